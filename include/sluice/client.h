@@ -1,0 +1,193 @@
+// The C++ client.
+//
+// Every class here is thread-safe. Every call retries by itself until its timeout, and may be
+// repeated after any error, also from a restarted process. The client installs no signal handler
+// and blocks all signals in its one background thread. Handles keep the connection alive, so they
+// may be destroyed in any order. None may be used across fork().
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "sluice/cluster_status.h"
+#include "sluice/error.h"
+#include "sluice/model.h"
+
+namespace sluice {
+
+namespace client {
+class Driver;
+template <class T>
+class Call;
+struct WriterHandle;
+struct ReaderHandle;
+struct StepHandle;
+}  // namespace client
+
+// A call that runs in the background. Its pieces' memory belongs to the client until Wait returns
+// or this object is destroyed, which cancels the call. T is void or OpenStep.
+template <class T>
+class SLUICE_API Pending {
+ public:
+  explicit Pending(std::unique_ptr<client::Call<T>> call);
+  Pending(Pending&& other) noexcept;
+  Pending& operator=(Pending&& other) noexcept;
+  ~Pending();
+
+  [[nodiscard]] bool Done() const;
+  // Blocks until the call ends, at its own timeout at the latest. May be called again.
+  [[nodiscard]] Result<T> Wait();
+
+ private:
+  std::unique_ptr<client::Call<T>> call_;
+};
+
+struct PutOptions {
+  bool seal = true;  // This is the participant's last put of the step.
+  Timeout timeout = kDefaultTimeout;
+};
+
+// One participant of one stream. It holds a lease: if it goes without Close or Detach, readers are
+// told that a producer was lost. Its calls take effect in the order in which they were made.
+class SLUICE_API Writer {
+ public:
+  explicit Writer(std::shared_ptr<client::WriterHandle> handle) : handle_(std::move(handle)) {}
+
+  // Declares the step and puts `pieces`. Success means that the bytes survive a node's loss. On
+  // any return the pieces' memory is the caller's again. After a retryable error or kCancelled the
+  // put may still take effect, whole; repeating it is safe.
+  [[nodiscard]] Status Put(Step step, const Declaration& declaration,
+                           std::span<const Source> pieces, PutOptions options = {}) const;
+  // The same for a step that somebody else declares; waits for that.
+  [[nodiscard]] Status Put(Step step, std::span<const Source> pieces,
+                           PutOptions options = {}) const;
+
+  // As Put, but returns at once. The arguments are copied; the memory they point to is not.
+  [[nodiscard]] Pending<void> StartPut(Step step, const Declaration& declaration,
+                                       std::span<const Source> pieces,
+                                       PutOptions options = {}) const;
+  [[nodiscard]] Pending<void> StartPut(Step step, std::span<const Source> pieces,
+                                       PutOptions options = {}) const;
+
+  // This participant has no more steps. The stream ends once all have closed. Does not wait for
+  // readers.
+  [[nodiscard]] Status Close(Timeout timeout = kDefaultTimeout) const;
+  // Gives up the lease without ending the stream: another process will carry on.
+  [[nodiscard]] Status Detach(Timeout timeout = kDefaultTimeout) const;
+
+ private:
+  std::shared_ptr<client::WriterHandle> handle_;
+};
+
+// A complete step, pinned in memory until it is released or the last copy of this handle goes.
+class SLUICE_API OpenStep {
+ public:
+  explicit OpenStep(std::shared_ptr<client::StepHandle> handle) : handle_(std::move(handle)) {}
+
+  [[nodiscard]] Step step() const;
+  [[nodiscard]] const Declaration& declaration() const;
+
+  // Fills `pieces` with exactly what was put. After an error their contents are unspecified.
+  [[nodiscard]] Status Get(std::span<const Target> pieces, Timeout timeout = kDefaultTimeout) const;
+  [[nodiscard]] Pending<void> StartGet(std::span<const Target> pieces,
+                                       Timeout timeout = kDefaultTimeout) const;
+
+  // Disjoint boxes that cover what nobody put of `array`.
+  [[nodiscard]] Result<std::vector<Box>> Holes(std::string_view array,
+                                               Timeout timeout = kDefaultTimeout) const;
+
+  // This consumer is done with the step, for good.
+  [[nodiscard]] Status Release(Timeout timeout = kDefaultTimeout) const;
+  [[nodiscard]] Pending<void> StartRelease(Timeout timeout = kDefaultTimeout) const;
+  // Ends the pin without releasing, and waits for that. Destruction does so without waiting.
+  [[nodiscard]] Status Unpin(Timeout timeout = kDefaultTimeout) const;
+
+ private:
+  std::shared_ptr<client::StepHandle> handle_;
+};
+
+// One consumer of one stream: a rank of a declared group.
+class SLUICE_API Reader {
+ public:
+  explicit Reader(std::shared_ptr<client::ReaderHandle> handle) : handle_(std::move(handle)) {}
+
+  // Waits until every participant has sealed `step`.
+  [[nodiscard]] Result<OpenStep> Open(Step step, Timeout timeout = kDefaultTimeout) const;
+  [[nodiscard]] Pending<OpenStep> StartOpen(Step step, Timeout timeout = kDefaultTimeout) const;
+
+  // Opens the oldest step that this consumer has not released and this Reader has not opened, so a
+  // restarted consumer resumes where it left off. After kIncomplete, Error::step says which step:
+  // call again to go on waiting for it, or release it to move on.
+  [[nodiscard]] Result<OpenStep> Next(Timeout timeout = kDefaultTimeout) const;
+  [[nodiscard]] Pending<OpenStep> StartNext(Timeout timeout = kDefaultTimeout) const;
+
+  // Releases a step, opened or not. Releasing an incomplete step gives it up for the whole group,
+  // whose other ranks then get kIncomplete for it. Releasing twice is harmless.
+  [[nodiscard]] Status Release(Step step, Timeout timeout = kDefaultTimeout) const;
+
+ private:
+  std::shared_ptr<client::ReaderHandle> handle_;
+};
+
+struct ClientOptions {
+  std::string cluster_file{};  // Empty: $SLUICE_CLUSTER. It need not exist yet.
+  Timeout connect_timeout = kDefaultTimeout;
+  // Polled about every 100 ms on a thread that is blocked in a call, with no lock held. True ends
+  // that call with kCancelled, and the client stays usable.
+  std::function<bool()> interrupted{};
+};
+
+// A connection to a cluster. One client does its copying and checksums on one thread at a time,
+// so threads that each move much data should each have their own.
+class SLUICE_API Client {
+ public:
+  [[nodiscard]] static Result<Client> Connect(ClientOptions options = {});
+
+  [[nodiscard]] Result<Writer> OpenWriter(std::string_view stream, Rank participant,
+                                          Timeout timeout = kDefaultTimeout) const;
+  // Sends nothing: the consumer is checked against each step's declaration.
+  [[nodiscard]] Result<Reader> OpenReader(std::string_view stream, std::string_view group,
+                                          Rank rank) const;
+
+  // Records a step without waiting for its room.
+  [[nodiscard]] Status Declare(std::string_view stream, Step step, const Declaration& declaration,
+                               Timeout timeout = kDefaultTimeout) const;
+
+  // Ends the stream on behalf of all its participants. Declaring a new step reopens it.
+  [[nodiscard]] Status CloseStream(std::string_view stream,
+                                   Timeout timeout = kDefaultTimeout) const;
+  // Discards one step, read or not.
+  [[nodiscard]] Status Abort(std::string_view stream, Step step,
+                             Timeout timeout = kDefaultTimeout) const;
+  // Counts a consumer, or with no rank its whole group, as having released every step, now and
+  // until the stream is rewound.
+  [[nodiscard]] Status Retire(std::string_view stream, std::string_view group,
+                              std::optional<Rank> rank, Timeout timeout = kDefaultTimeout) const;
+  // Discards `first` and all later steps, so that they can be put again, and refuses every Writer
+  // opened so far. Call it from one process, before the restarted model opens its writers.
+  [[nodiscard]] Status Rewind(std::string_view stream, Step first,
+                              Timeout timeout = kDefaultTimeout) const;
+
+  // Answers even without a quorum, as long as one node does.
+  [[nodiscard]] Result<ClusterStatus> GetStatus(Timeout timeout = kDefaultTimeout) const;
+  // Starts moving a node's fragments and vote away. It is removed when nothing is left.
+  [[nodiscard]] Status DrainNode(std::uint32_t node, Timeout timeout = kDefaultTimeout) const;
+  // Declares that a dead node will never return, so that what only it held counts as lost.
+  [[nodiscard]] Status RemoveNode(std::uint32_t node, Timeout timeout = kDefaultTimeout) const;
+
+ private:
+  explicit Client(std::shared_ptr<client::Driver> driver) : driver_(std::move(driver)) {}
+
+  std::shared_ptr<client::Driver> driver_;
+};
+
+// The library's version, such as "0.1.0".
+SLUICE_API std::string_view Version();
+
+}  // namespace sluice

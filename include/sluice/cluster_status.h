@@ -1,0 +1,104 @@
+// A picture of a running cluster, as `sluice status` shows it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sluice/model.h"
+
+namespace sluice {
+
+enum class BufferState : std::uint8_t { kWaiting, kFilling, kIncomplete, kReady, kReading };
+
+enum class NodeState : std::uint8_t {
+  kUp,
+  kRecovering,  // Restarted, and still rebuilding what it lost. It takes puts.
+  kDraining,    // Its fragments are moving to other nodes; then it is removed.
+  kDead,        // Silent for too long. It may return.
+  kRemoved,
+};
+
+SLUICE_API std::string_view StateName(BufferState state);
+SLUICE_API std::string_view StateName(NodeState state);
+
+// What a node says of itself. Totals count from the start of its process.
+struct NodeUsage {
+  std::uint64_t memory_used = 0;  // fragments in the arena
+  std::uint64_t memory_capacity = 0;
+  std::uint64_t flash_used = 0;
+  std::uint64_t flash_capacity = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t spilled_bytes = 0;
+  std::uint64_t flash_read_bytes = 0;
+  std::uint64_t flash_errors = 0;
+  std::uint64_t repaired_bytes = 0;
+  std::uint64_t peak_rss_bytes = 0;
+};
+
+struct NodeStatus {
+  std::uint32_t id = 0;
+  std::string host;
+  std::string address;
+  std::int64_t pid = 0;
+  std::vector<std::string> data_dirs;
+  NodeState state = NodeState::kUp;  // in the ledger
+  bool up = false;                   // It answered just now. If not, `usage` is zero.
+  bool leader = false;
+  bool voter = false;
+  std::uint32_t times_declared_dead = 0;
+  NodeUsage usage;
+};
+
+// Lists of ranks in a status stop at this many; the counts beside them are exact.
+inline constexpr std::size_t kMaxListedRanks = 16;
+
+struct MissingRank {
+  Rank rank = 0;
+  std::string host;  // Empty if the rank has never connected.
+};
+
+struct LaggingGroup {
+  std::string name;
+  std::uint32_t unreleased_count = 0;
+  std::vector<Rank> unreleased;
+};
+
+struct BufferStatus {
+  std::string stream;
+  Step step = 0;
+  BufferState state = BufferState::kWaiting;
+  std::uint64_t written_bytes = 0;  // acknowledged, without parity
+  std::uint64_t memory_bytes = 0;   // with parity, as is flash_bytes
+  std::uint64_t flash_bytes = 0;
+  std::uint32_t participants = 0;
+  std::uint32_t missing_count = 0;
+  std::vector<MissingRank> missing;
+  std::vector<LaggingGroup> lagging;
+  std::string waiting_for;  // Why a waiting buffer has no room, in words.
+};
+
+struct StreamStatus {
+  std::string name;
+  bool closed = false;
+  std::vector<MissingRank> lost_producers;
+  std::uint64_t freed_steps = 0;
+};
+
+struct ClusterStatus {
+  // Every acknowledged byte, and the ledger, would survive one more node's loss.
+  bool is_protected = false;
+  // The ledger is taking commands. If not, `awaiting` says why, and the rest may be stale.
+  bool has_quorum = false;
+  std::string awaiting;
+  bool domains_are_hosts = false;  // Otherwise each node is a failure domain.
+  std::uint32_t data_fragments = 0;
+  std::uint32_t parity_fragments = 0;
+  std::vector<NodeStatus> nodes;  // Removed nodes are left out.
+  std::vector<StreamStatus> streams;
+  std::vector<BufferStatus> buffers;
+};
+
+}  // namespace sluice

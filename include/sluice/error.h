@@ -1,0 +1,62 @@
+// How every Sluice call reports failure.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include <tl/expected.hpp>
+
+#define SLUICE_API __attribute__((visibility("default")))
+
+namespace sluice {
+
+// One list serves the wire and every language. The numbers never change.
+enum class Code : std::uint8_t {
+  // Try again later. The client has already retried until the call's timeout.
+  kBackpressure = 1,  // There is no room for the step yet.
+  kUnavailable = 2,   // The cluster, or too much of it, cannot be reached.
+  kNotYet = 3,        // The step is not declared or not complete, and nobody is overdue.
+
+  // Decide what to do about the step or the stream.
+  kIncomplete = 10,    // The fill timeout expired. Wait again, or release the step to give it up.
+  kEndOfStream = 11,   // The producers closed the stream and no step is left.
+  kProducerLost = 12,  // A producer died between steps.
+  kAlreadyFreed = 13,  // The step was released, and its bytes are gone.
+  kAborted = 14,       // The step was aborted or given up, or this consumer was retired.
+  kRewound = 15,       // The stream was rewound. A writer must stop; a reader may call again.
+  kDataLost = 16,      // More fragments are proven gone than the parity covers.
+
+  // Fix the call.
+  kInvalidArgument = 20,
+  kOverlap = 21,      // Another participant has put part of this box.
+  kConflict = 22,     // It differs from what was declared or put before.
+  kTooLarge = 23,     // It can never fit, or passes a stated limit.
+  kNoSuchArray = 24,  // The step is complete and has no such array.
+  kHole = 25,         // Nobody put part of the box, and the array has no fill value.
+  kDenied = 26,       // Wrong cluster, key or protocol version.
+
+  kCancelled = 30,  // The caller cancelled or interrupted the call.
+  kSystem = 31,     // The operating system refused something, or a peer sent nonsense.
+};
+
+struct Error {
+  Code code = Code::kSystem;
+  std::string message;                  // Names the stream, the step and the ranks concerned.
+  std::optional<std::uint64_t> step{};  // Set with kIncomplete, and with kRewound (its first step).
+};
+
+template <class T>
+using Result = tl::expected<T, Error>;
+using Status = Result<void>;
+
+// Whether the same call can succeed later with nobody's intervention.
+constexpr bool IsRetryable(Code code) {
+  return code == Code::kBackpressure || code == Code::kUnavailable || code == Code::kNotYet;
+}
+
+// A stable lower-case name, such as "end_of_stream".
+SLUICE_API std::string_view CodeName(Code code);
+
+}  // namespace sluice

@@ -1,0 +1,130 @@
+// What a step is made of. Shapes and boxes are in C order and count from 0.
+#pragma once
+
+#include <chrono>
+#include <complex>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+#include "sluice/error.h"
+
+namespace sluice {
+
+using Step = std::uint64_t;
+using Rank = std::uint32_t;
+using Timeout = std::chrono::milliseconds;
+
+inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(60);
+inline constexpr Timeout kForever = Timeout::max();
+
+inline constexpr std::size_t kMaxAxes = 8;
+inline constexpr std::size_t kMaxNameBytes = 255;
+inline constexpr std::size_t kMaxArrays = 65'536;        // in a step
+inline constexpr std::size_t kMaxPieces = 262'144;       // in one put or get
+inline constexpr std::size_t kMaxConsumerGroups = 64;    // in a step
+inline constexpr std::uint32_t kMaxRanks = 1U << 20;     // participants, or consumers in all
+inline constexpr Step kMaxStep = (Step{1} << 63U) - 1U;  // so that signed languages can name it
+
+// The numbers never change.
+enum class DType : std::uint8_t {
+  kInt8 = 0,
+  kUint8 = 1,
+  kInt16 = 2,
+  kUint16 = 3,
+  kInt32 = 4,
+  kUint32 = 5,
+  kInt64 = 6,
+  kUint64 = 7,
+  kFloat32 = 8,
+  kFloat64 = 9,
+  kComplex64 = 10,
+  kComplex128 = 11,
+};
+
+// Bytes in one element; 0 for a value that is no DType.
+SLUICE_API std::size_t SizeOf(DType dtype);
+// NumPy's name for the type, such as "float32".
+SLUICE_API std::string_view DTypeName(DType dtype);
+
+template <class T>
+constexpr DType DTypeOf() {
+  if constexpr (std::is_same_v<T, float>) {
+    return DType::kFloat32;
+  } else if constexpr (std::is_same_v<T, double>) {
+    return DType::kFloat64;
+  } else if constexpr (std::is_same_v<T, std::complex<float>>) {
+    return DType::kComplex64;
+  } else if constexpr (std::is_same_v<T, std::complex<double>>) {
+    return DType::kComplex128;
+  } else {
+    static_assert(std::is_integral_v<T> || std::is_same_v<T, std::byte>, "not an element type");
+    return static_cast<DType>(2 * __builtin_ctz(sizeof(T)) + (std::is_signed_v<T> ? 0 : 1));
+  }
+}
+
+// The indices [start, start + count) along each axis. A scalar's box has no axes.
+struct Box {
+  std::vector<std::uint64_t> start;
+  std::vector<std::uint64_t> count;
+  bool operator==(const Box&) const = default;
+};
+
+struct ArraySpec {
+  std::string name;
+  DType dtype = DType::kUint8;
+  std::vector<std::uint64_t> shape;
+  std::vector<std::byte> fill{};    // One element that holes read as. Empty: a hole is an error.
+  std::vector<std::string> dims{};  // A name for each axis, or none.
+  std::string units{};
+  bool operator==(const ArraySpec&) const = default;
+};
+
+// The bytes of `value`, for ArraySpec::fill.
+template <class T>
+std::vector<std::byte> FillValue(T value) {
+  std::vector<std::byte> bytes(sizeof value);
+  std::memcpy(bytes.data(), &value, sizeof value);
+  return bytes;
+}
+
+struct ConsumerGroup {
+  std::string name;
+  std::uint32_t ranks = 1;
+  bool operator==(const ConsumerGroup&) const = default;
+};
+
+// Everything that must be known of a step before its first put. Every rank may declare it: equal
+// declarations agree, and an unequal one is a conflict.
+struct Declaration {
+  std::vector<ArraySpec> arrays;
+  std::uint32_t participants = 1;
+  std::vector<ConsumerGroup> consumers;
+  // The step turns incomplete when it receives nothing, or a missing rank is silent, for this long.
+  Timeout fill_timeout = std::chrono::seconds(30);
+  // The most that all participants will put, where holes make that less than the arrays' size.
+  std::optional<std::uint64_t> expected_bytes{};
+  // Puts wait while this many older steps of the stream are not yet freed. 0: no limit.
+  std::uint32_t queue_limit = 0;
+  bool operator==(const Declaration&) const = default;
+};
+
+// A box of an array, and the caller's memory for it.
+template <class Pointer>
+struct Piece {
+  std::string array;
+  Box box;
+  DType dtype = DType::kUint8;  // Must be the declared type: nothing is converted.
+  Pointer data = nullptr;       // The box's first element. May be null if the box is empty.
+  // Bytes between neighbours along each axis, of any sign. Empty: packed in C order.
+  std::vector<std::int64_t> strides{};
+};
+using Source = Piece<const void*>;
+using Target = Piece<void*>;
+
+}  // namespace sluice

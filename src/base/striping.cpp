@@ -1,0 +1,37 @@
+#include "base/striping.h"
+
+#include <algorithm>
+
+namespace sluice {
+
+std::uint32_t DataFragmentsFor(const StripePolicy& policy, std::size_t domains) {
+  if (domains <= policy.parity) return 0;
+  const std::size_t spare = domains >= policy.parity + 3 ? 1 : 0;
+  return std::min<std::size_t>(policy.data, domains - policy.parity - spare);
+}
+
+Striping Striping::For(std::uint64_t bytes, std::uint32_t max_data, const StripePolicy& policy) {
+  Striping striping{.bytes = bytes, .parity = policy.parity};
+  if (bytes == 0) return striping;
+  striping.data = std::clamp<std::uint64_t>(bytes / policy.min_fragment_bytes, 1, max_data);
+  const std::uint64_t stripes =
+      DivideUp(bytes, std::uint64_t{policy.max_fragment_bytes} * striping.data);
+  striping.fragment_bytes = RoundUp(DivideUp(bytes, stripes * striping.data), kBlockBytes);
+  return striping;
+}
+
+bool Striping::Valid() const {
+  constexpr std::uint64_t kMaxPutBytes = std::uint64_t{1} << 42U;  // Fragment numbers fit 32 bits.
+  return data >= 1 && data <= kMaxDataFragments && parity <= kMaxParityFragments &&
+         fragment_bytes >= kBlockBytes && fragment_bytes <= kMaxFragmentBytes &&
+         fragment_bytes % kBlockBytes == 0 && bytes <= kMaxPutBytes;
+}
+
+std::uint32_t Striping::Length(std::uint64_t fragment) const {
+  const std::uint64_t column = fragment % width();
+  const std::uint64_t offset =
+      (fragment / width() * data + (column < data ? column : 0)) * fragment_bytes;
+  return offset >= bytes ? 0 : std::min<std::uint64_t>(fragment_bytes, bytes - offset);
+}
+
+}  // namespace sluice

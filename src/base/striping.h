@@ -1,0 +1,104 @@
+// How a put's bytes are cut into fragments, and where those are kept.
+//
+// A put is one byte string: its pieces, each packed in C order. Stripe s has fragments
+// s * width() to (s + 1) * width() - 1, data first, then parity.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/basics.h"
+#include "base/checksum.h"
+#include "sluice/cluster_status.h"
+
+namespace sluice {
+
+inline constexpr std::uint32_t kMaxDataFragments = 16;
+inline constexpr std::uint32_t kMaxParityFragments = 2;
+inline constexpr std::uint32_t kMaxFragmentBytes = kMiB;
+
+// A cluster's choice of stripes, fixed when it is founded.
+struct StripePolicy {
+  std::uint32_t data = 8;    // The most data fragments in a stripe. 1 is a mirror.
+  std::uint32_t parity = 1;  // Losses survived. 0 is only for measuring what protection costs.
+  std::uint32_t min_fragment_bytes = 64 * kKiB;   // A small put gets fewer fragments instead.
+  std::uint32_t max_fragment_bytes = 256 * kKiB;  // A large put gets more stripes instead.
+};
+
+// Data fragments in a full stripe over `domains` failure domains; 0 if no put can be protected.
+// Where it can, it leaves one domain out, so that repair has somewhere to go.
+[[nodiscard]] std::uint32_t DataFragmentsFor(const StripePolicy& policy, std::size_t domains);
+
+struct Striping {
+  std::uint64_t bytes = 0;
+  std::uint32_t fragment_bytes = kBlockBytes;  // Whole blocks, so no block spans two fragments.
+  std::uint32_t data = 1;
+  std::uint32_t parity = 0;
+
+  // Cuts `bytes` evenly into stripes of at most `max_data` data fragments.
+  static Striping For(std::uint64_t bytes, std::uint32_t max_data, const StripePolicy& policy);
+
+  [[nodiscard]] bool Valid() const;
+  [[nodiscard]] std::uint32_t width() const { return data + parity; }
+  [[nodiscard]] std::uint64_t stripes() const {
+    return DivideUp(bytes, std::uint64_t{fragment_bytes} * data);
+  }
+  [[nodiscard]] std::uint64_t fragments() const { return stripes() * width(); }
+  // The last stripe's data may end early: the rest counts as zeros, and a fragment of length 0 is
+  // stored nowhere. Parity is as long as its stripe's first fragment.
+  [[nodiscard]] std::uint32_t Length(std::uint64_t fragment) const;
+};
+
+struct FragmentId {
+  Generation generation{};
+  PutId put{};
+  std::uint32_t index = 0;
+  auto operator<=>(const FragmentId&) const = default;
+};
+
+// What a fragment takes in an arena, with its header and checksums. The ledger counts in these.
+inline constexpr std::uint64_t kRecordHeaderBytes = 64;
+inline constexpr std::uint64_t kArenaGranuleBytes = 256;
+constexpr std::uint64_t StoredBytes(std::uint64_t length) {
+  return RoundUp(kRecordHeaderBytes + length + ChecksumBytes(length), kArenaGranuleBytes);
+}
+
+// A stored put. No two fragments of a stripe are in one failure domain.
+struct Placement {
+  PutId put{};
+  Striping striping;
+  std::vector<NodeId> nodes;  // By fragment; kNoNode for those of length 0.
+};
+
+// A node's word that it stored fragments of a put.
+struct Receipt {
+  NodeId node = kNoNode;
+  Incarnation incarnation{};
+};
+
+struct Address {
+  std::string host;  // A name or a numeric address.
+  std::uint16_t port = 0;
+  bool operator==(const Address&) const = default;
+};
+
+constexpr bool TakesPuts(NodeState state) {
+  return state == NodeState::kUp || state == NodeState::kRecovering;
+}
+
+// The ledger's membership, as much as moving data needs.
+struct ClusterMap {
+  struct Node {
+    Address control;
+    Address data;
+    NodeId domain = kNoNode;
+    NodeState state = NodeState::kRemoved;  // Also for ids that were never used.
+  };
+  std::uint64_t version = 0;  // Grows with every change.
+  StripePolicy policy;
+  std::vector<Node> nodes;  // By NodeId.
+};
+
+}  // namespace sluice

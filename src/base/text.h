@@ -1,0 +1,24 @@
+// Sizes, times and users' names as people type and read them.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/basics.h"
+#include "sluice/model.h"
+
+namespace sluice {
+
+// "4096", "4G", "4 GiB", "1.5gb". K, M, G, T and KiB... are powers of 1024; kB, MB... of 1000.
+[[nodiscard]] Result<std::uint64_t> ParseSize(std::string_view text);
+// A size with an optional "/s".
+[[nodiscard]] Result<std::uint64_t> ParseRate(std::string_view text);
+// "30s", "500 ms", "2m", "1h". A bare number is seconds.
+[[nodiscard]] Result<Timeout> ParseDuration(std::string_view text);
+
+// "1.5 GiB"
+[[nodiscard]] std::string FormatSize(std::uint64_t bytes);
+// In single quotes, with control characters and invalid UTF-8 escaped: safe in a log or terminal.
+[[nodiscard]] std::string Quoted(std::string_view name);
+
+}  // namespace sluice

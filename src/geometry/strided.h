@@ -1,0 +1,42 @@
+// A regular pattern of bytes: a box of an array, in someone's memory or inside a put.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/basics.h"
+#include "sluice/model.h"
+
+namespace sluice::geometry {
+
+// Runs of `run_bytes`, one at `offset` + sum(i * stride) for each index i along the axes. Taken in
+// C order, the runs' bytes are numbered from 0: those numbers are "positions".
+struct Strided {
+  struct Axis {
+    std::uint64_t count = 0;
+    std::int64_t stride = 0;
+  };
+  std::int64_t offset = 0;
+  std::uint64_t run_bytes = 0;
+  boost::container::static_vector<Axis, kMaxAxes> axes{};  // Outermost first.
+
+  // `count` elements along each axis, `strides` apart (empty: packed), in the fewest, longest runs.
+  static Strided Of(std::span<const std::uint64_t> count, std::span<const std::int64_t> strides,
+                    std::size_t element_bytes);
+
+  [[nodiscard]] std::uint64_t bytes() const;
+  // For a pattern from a peer: whether it is well formed, its offsets ascend, and positions
+  // [from, to) all lie at offsets in [0, limit). Safe on any values.
+  [[nodiscard]] bool Within(std::uint64_t from, std::uint64_t to, std::uint64_t limit) const;
+  [[nodiscard]] std::int64_t OffsetOf(std::uint64_t position) const;
+  // How many positions lie before `limit`. Offsets must ascend.
+  [[nodiscard]] std::uint64_t PositionsBefore(std::int64_t limit) const;
+};
+
+// Copy between the positions that start at `from`, counted from `base`, and packed bytes.
+void Gather(const std::byte* base, const Strided& pattern, std::uint64_t from, ByteSpan out);
+void Scatter(ByteView in, std::byte* base, const Strided& pattern, std::uint64_t from);
+
+}  // namespace sluice::geometry

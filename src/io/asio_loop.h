@@ -1,0 +1,37 @@
+// The real loop: Asio on epoll, and TCP.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "io/loop.h"
+
+namespace sluice::io {
+
+class AsioLoop : public Loop {
+ public:
+  // Destroy a loop's channels and listeners before it. Tasks not yet run are dropped.
+  [[nodiscard]] static Result<std::unique_ptr<AsioLoop>> Create();
+
+  // One thread at a time runs the loop; which one may change, under the caller's own lock.
+  virtual void Run() = 0;   // until Stop
+  virtual void Stop() = 0;  // from any thread
+  // Waits up to `limit` for something to do, then does all that is due.
+  virtual void RunOnce(Duration limit) = 0;
+};
+
+// Accepts connections for as long as it lives, and deals them out to loops in turn.
+class Listener {
+ public:
+  // Called on loops[index], with a channel that belongs to that loop.
+  using Accept = std::function<void(std::size_t index, std::unique_ptr<Channel>)>;
+
+  // Port 0 takes a free one. Connections queue up until Start.
+  [[nodiscard]] static Result<std::unique_ptr<Listener>> Bind(std::vector<AsioLoop*> loops,
+                                                              const Address& address);
+  virtual ~Listener() = default;
+  [[nodiscard]] virtual std::uint16_t port() const = 0;
+  virtual void Start(Accept accept) = 0;
+};
+
+}  // namespace sluice::io

@@ -1,0 +1,35 @@
+// The port for files. The daemon and the simulator each implement it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/basics.h"
+
+namespace sluice::io {
+
+// Offsets, lengths and addresses given to a direct directory are multiples of this.
+inline constexpr std::size_t kDirectAlignment = 4096;
+
+// A flat folder of files that only their owner can read. Calls block, and are thread-safe. A
+// direct directory bypasses the page cache. Names are the caller's own, never a user's text.
+class Directory {
+ public:
+  struct File {
+    std::string name;
+    std::uint64_t bytes = 0;
+  };
+
+  virtual ~Directory() = default;
+  [[nodiscard]] virtual Result<std::vector<File>> List() = 0;
+  // Creates or replaces the file, all or nothing, and syncs it.
+  [[nodiscard]] virtual Status Write(const std::string& name, ByteView contents) = 0;
+  // Survives the process but is not synced; a crash may leave any prefix. Not for direct ones.
+  [[nodiscard]] virtual Status Append(const std::string& name, ByteView more) = 0;
+  // Fills all of `into`, or fails.
+  [[nodiscard]] virtual Status Read(const std::string& name, std::uint64_t offset,
+                                    ByteSpan into) = 0;
+  [[nodiscard]] virtual Status Remove(const std::string& name) = 0;
+};
+
+}  // namespace sluice::io

@@ -1,0 +1,28 @@
+// Real files: folders, and the mapping behind an arena.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "io/directory.h"
+
+namespace sluice::io {
+
+enum class Caching { kBuffered, kDirect };
+
+// Creates the folder, for its owner only, if it is missing.
+[[nodiscard]] Result<std::unique_ptr<Directory>> OpenDirectory(const std::filesystem::path& path,
+                                                               Caching caching);
+
+// A shared mapping of a file that is allocated and paged in whole, so that using it cannot fail.
+// A new file is all zeros. The file is locked: a second process gets an error.
+class MappedFile {
+ public:
+  // An existing file of another size is an error.
+  [[nodiscard]] static Result<std::unique_ptr<MappedFile>> Open(const std::filesystem::path& path,
+                                                                std::uint64_t bytes);
+  virtual ~MappedFile() = default;
+  [[nodiscard]] virtual ByteSpan bytes() const = 0;
+};
+
+}  // namespace sluice::io

@@ -1,0 +1,89 @@
+// The ports for time and the network. The daemon and the simulator each implement them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <utility>
+
+#include <boost/container/small_vector.hpp>
+
+#include "base/basics.h"
+#include "base/striping.h"
+
+namespace sluice::io {
+
+// A message: a head, which is copied, and a body of payload, which never is.
+struct Frame {
+  Bytes head;
+  boost::container::small_vector<ByteView, 2> body{};
+  std::shared_ptr<const void> owner{};  // Held until the body is sent or the channel is destroyed.
+};
+
+// Where a frame's body is to be received. Empty: the body is skipped.
+using Landing = boost::container::small_vector<ByteSpan, 2>;
+
+// Any of these calls may destroy the channel. None is made from inside a call to the channel.
+class Receiver {
+ public:
+  // The spans returned add up to `body_bytes`, and stay valid until OnBody or the channel's end.
+  virtual Landing OnHead(ByteView head, std::size_t body_bytes) = 0;
+  // Follows each OnHead that had a body, skipped or not.
+  virtual void OnBody() {}
+  // The last call. kDenied if either end refused the other; else retryable.
+  virtual void OnClosed(const Error& why) = 0;
+
+ protected:
+  ~Receiver() = default;
+};
+
+// An ordered, reliable stream of frames, used only on its loop. Destroying it closes it at once:
+// unsent frames are dropped, and no body or landing is touched again.
+class Channel {
+ public:
+  virtual ~Channel() = default;
+  virtual void Start(Receiver& receiver) = 0;
+  // Never blocks or fails. Small frames sent in one turn of the loop share a system call; a large
+  // body starts to leave at once, while it is still in cache.
+  virtual void Send(Frame frame) = 0;
+  // A larger head or body from the peer closes the channel, before anything is allocated for it.
+  virtual void Limit(std::size_t head_bytes, std::size_t body_bytes) = 0;
+  [[nodiscard]] virtual std::size_t UnsentBytes() const = 0;
+  // Grows whenever bytes arrive, so that a slow link can be told from a silent peer.
+  [[nodiscard]] virtual std::uint64_t ReceivedBytes() const = 0;
+};
+
+using Task = std::function<void()>;
+
+// One thread's work. Only Post may be called from other threads.
+class Loop {
+ public:
+  virtual ~Loop() = default;
+  [[nodiscard]] virtual Instant Now() const = 0;
+  // Never 0. Unpredictable in the daemon, seeded in the simulator.
+  virtual std::uint64_t Random() = 0;
+  // Tasks run in the order posted, after the network events that are already due.
+  virtual void Post(Task task) = 0;
+  virtual void After(Duration delay, Task task) = 0;
+  // Frames may be sent at once. Failure to connect arrives as OnClosed, naming the address.
+  virtual std::unique_ptr<Channel> Connect(const Address& address) = 0;
+};
+
+// Ties tasks to their owner: once this is destroyed, on the tasks' loop, they do nothing.
+class Lifetime {
+ public:
+  Lifetime() = default;
+  Lifetime(const Lifetime&) = delete;
+  Lifetime& operator=(const Lifetime&) = delete;
+
+  template <class F>
+  [[nodiscard]] auto Guard(F task) const {
+    return [alive = std::weak_ptr(alive_), task = std::move(task)](auto&&... args) mutable {
+      if (!alive.expired()) task(std::forward<decltype(args)>(args)...);
+    };
+  }
+
+ private:
+  std::shared_ptr<const bool> alive_ = std::make_shared<const bool>(true);
+};
+
+}  // namespace sluice::io

@@ -1,0 +1,77 @@
+// A staging node, over whatever I/O it is given: the daemon's or the simulator's.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/directory.h"
+#include "io/loop.h"
+#include "sluice/cluster_status.h"
+#include "wire/cluster_file.h"
+
+namespace sluice::core {
+class Ledger;
+}
+namespace sluice::store {
+class Store;
+}
+
+namespace sluice::node {
+
+inline constexpr std::uint64_t kMinMemoryBytes = 64 * kMiB;
+
+// How `--memory` is shared out. What is left covers code, connections and scratch.
+constexpr std::uint64_t LedgerBytesFor(std::uint64_t memory) { return 4 * kMiB + memory / 32; }
+constexpr std::uint64_t ArenaBytesFor(std::uint64_t memory) {
+  return (memory - LedgerBytesFor(memory) - 26 * kMiB) / kMiB * kMiB;
+}
+
+struct NodeConfig {
+  NodeId id = 0;  // One past the founders joins the running cluster.
+  wire::ClusterFile cluster;
+  std::string host;  // Nodes with the same one fail together.
+  Address control;   // as others reach them
+  Address data;
+  std::int64_t pid = 0;
+  std::vector<std::string> data_dirs;
+  std::uint64_t ledger_bytes = 0;
+  std::uint64_t flash_bytes = 0;
+  std::uint64_t flash_bytes_per_s = 0;
+};
+
+// All of it outlives the node, and the loops have stopped before the node is destroyed.
+struct NodeIo {
+  io::Loop* control = nullptr;
+  std::vector<io::Loop*> data;
+  io::Loop* repair = nullptr;
+  io::Loop* flash_loop = nullptr;
+  ByteSpan arena;
+  io::Directory* log = nullptr;    // Buffered, beside the arena.
+  io::Directory* flash = nullptr;  // Direct; null for none.
+  std::function<std::uint64_t()> peak_rss_bytes;
+  // Called on the control loop once the node has been removed from the cluster, and may exit.
+  std::function<void()> on_removed;
+};
+
+class Node {
+ public:
+  // Takes back what an earlier process stored. Call it before the loops run.
+  [[nodiscard]] static Result<std::unique_ptr<Node>> Start(NodeConfig config, NodeIo io);
+  virtual ~Node() = default;
+
+  // Each takes a freshly accepted connection, on the loop that it belongs to.
+  virtual void AcceptControl(std::unique_ptr<io::Channel> channel) = 0;
+  virtual void AcceptData(std::size_t loop, std::unique_ptr<io::Channel> channel) = 0;
+
+  // For metrics and checks. The first two may be used from any thread, the rest on the control one.
+  [[nodiscard]] virtual NodeUsage Usage() const = 0;
+  [[nodiscard]] virtual const store::Store& store() const = 0;
+  [[nodiscard]] virtual const core::Ledger& ledger() const = 0;
+  [[nodiscard]] virtual bool Leading() const = 0;
+  // This node's view of streams and buffers. Nodes' `up` and `usage`, and is_protected, are unset.
+  [[nodiscard]] virtual ClusterStatus View() const = 0;
+};
+
+}  // namespace sluice::node

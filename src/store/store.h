@@ -1,0 +1,74 @@
+// A node's fragments, in its arena and on flash. It holds whatever it is given until told
+// otherwise: what to keep, spill and evict is the ledger's decision.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/striping.h"
+#include "io/directory.h"
+#include "io/loop.h"
+#include "sluice/cluster_status.h"
+
+namespace sluice::store {
+
+// Heap that a store and its data servers use for payload, at most: spill, flash reads, selections.
+inline constexpr std::uint64_t kScratchBytes = 8 * kMiB;
+
+struct StoreOptions {
+  ByteSpan arena;                  // Zeros, or what an earlier process left.
+  std::uint64_t owner = 0;         // Of this cluster and node. Another owner's records are ignored.
+  io::Directory* flash = nullptr;  // Direct. Null: no spilling.
+  io::Loop* flash_loop = nullptr;  // Does all flash I/O, and may block in it.
+  std::uint64_t flash_bytes = 0;
+  std::uint64_t flash_bytes_per_s = 0;  // Reads and writes together. 0: the device's own pace.
+};
+
+struct HeldFragment {
+  FragmentId id;
+  std::uint32_t length = 0;
+  bool in_memory = false;
+  bool on_flash = false;
+};
+
+// What happened since the last look.
+struct StoreNews {
+  std::vector<Generation> written;  // Fragments arrived.
+  std::vector<Generation> spilled;  // Fragments reached flash.
+  std::vector<Generation> damaged;  // A bad copy was discarded.
+  bool refused = false;             // The arena had no room for a fragment.
+};
+
+// Thread-safe. Nothing here waits for flash, except Open. Destroy it after its loops have stopped.
+class Store {
+ public:
+  // Takes back every record that verifies. Fails only on a format from a later release.
+  [[nodiscard]] static Result<std::unique_ptr<Store>> Open(const StoreOptions& options);
+  virtual ~Store() = default;
+
+  // The StoredBytes that an arena of this size can hold, however its free space is scattered.
+  [[nodiscard]] static std::uint64_t Capacity(std::uint64_t arena_bytes);
+
+  // Copies in a fragment followed by its checksums. False if the arena is full.
+  [[nodiscard]] virtual bool Insert(const FragmentId& id, std::uint32_t length, ByteView body) = 0;
+
+  [[nodiscard]] virtual std::vector<Generation> Generations() const = 0;
+  [[nodiscard]] virtual std::vector<HeldFragment> Inventory(Generation generation) const = 0;
+  virtual StoreNews TakeNews() = 0;
+  // All but peak_rss_bytes and repaired_bytes.
+  [[nodiscard]] virtual NodeUsage Usage() const = 0;
+
+  // Room comes back once transfers in progress have finished with it.
+  virtual void Drop(Generation generation) = 0;
+  virtual void Drop(const FragmentId& id) = 0;
+
+  // Replaces the list of what to copy to flash, first to last. Fragments of these generations that
+  // arrive later are copied too, and none twice. Failures are retried, at a gentle pace.
+  virtual void SetSpillOrder(std::vector<Generation> generations) = 0;
+  // Gives up memory, of fragments that are synced on flash only, until the generation has at most
+  // `resident_bytes` (in StoredBytes) left in the arena.
+  virtual void Trim(Generation generation, std::uint64_t resident_bytes) = 0;
+};
+
+}  // namespace sluice::store

@@ -1,0 +1,91 @@
+// The data path as its users see it: storing a put, reading parts of puts, rebuilding a fragment.
+// It knows nothing of the ledger. Clients use it, and so do nodes, for repair.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/striping.h"
+#include "geometry/strided.h"
+#include "io/loop.h"
+#include "wire/handshake.h"
+
+namespace sluice::transfer {
+
+// Work in progress. Destroying it cancels it: the caller's memory is not touched again and the
+// callback is not called. The callback runs once, never inside the call that starts the work, and
+// may destroy this object. By then, too, the caller's memory is its own again.
+class Transfer {
+ public:
+  virtual ~Transfer() = default;
+};
+
+struct PutJob {
+  struct Part {
+    const std::byte* base = nullptr;
+    geometry::Strided pattern;
+  };
+  Generation generation{};
+  std::vector<Part> parts;  // The put is their bytes, in order. There may be none.
+  // Where in the cluster this rank sticks, as a fraction of the way through the participants.
+  // Neighbours share nodes, so that a reader of neighbouring small puts asks few nodes.
+  double home = 0;
+};
+
+struct StoredPut {
+  Placement placement;
+  std::vector<Receipt> receipts;  // One for each node in the placement.
+  Digest digest;                  // Of the bytes alone, however they were striped.
+};
+
+struct GetJob {
+  // Position p of `source`, in the put, goes to position p of `target`.
+  struct Part {
+    std::uint32_t put = 0;  // index into `puts`
+    geometry::Strided source;
+    std::byte* base = nullptr;
+    geometry::Strided target;
+  };
+  Generation generation{};
+  std::vector<Placement> puts;
+  std::vector<Part> parts;
+};
+
+// Connections to nodes' data ports, and what is known of their health. Used on one loop, and
+// outlives its transfers. A silent node is routed around without waiting for the ledger. A transfer
+// ends by itself, with a retryable error, when it runs out of nodes to try; the caller retries
+// with a fresh map. Memory use is bounded, however large or many the transfers.
+class DataPath {
+ public:
+  template <class T>
+  using Done = std::function<void(Result<T>)>;
+
+  [[nodiscard]] static std::unique_ptr<DataPath> Create(io::Loop& loop,
+                                                        wire::Credentials credentials);
+  virtual ~DataPath() = default;
+
+  // Must be called before the first transfer.
+  virtual void SetMap(const ClusterMap& map) = 0;
+
+  // Stores every fragment, parity too, under a fresh PutId. kBackpressure if nodes are full.
+  [[nodiscard]] virtual std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) = 0;
+  // The digest that Put would give, with nothing sent.
+  [[nodiscard]] virtual std::unique_ptr<Transfer> DigestOnly(PutJob job, Done<Digest> done) = 0;
+
+  // Rebuilds from parity what cannot be read. kDataLost if, in two successive rounds of asking, the
+  // same incarnations lacked more of a stripe than its parity covers; removed nodes lack
+  // everything. Fragments also move and get freed, so that is proof only if the placement is still
+  // the ledger's afterwards. The message names the nodes.
+  [[nodiscard]] virtual std::unique_ptr<Transfer> Get(GetJob job, Done<void> done) = 0;
+
+  // One whole fragment, data or parity, then its checksums: from its node if that has it, else
+  // from the rest of its stripe. Errors are as for Get. The view lasts for the callback.
+  [[nodiscard]] virtual std::unique_ptr<Transfer> Recover(Generation generation,
+                                                          const Placement& placement,
+                                                          std::uint32_t fragment,
+                                                          Done<ByteView> done) = 0;
+};
+
+}  // namespace sluice::transfer

@@ -1,0 +1,28 @@
+// Every connection starts with both ends proving that they hold the cluster's key.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+
+#include "io/loop.h"
+
+namespace sluice::wire {
+
+inline constexpr std::uint32_t kProtocolVersion = 1;
+
+struct Credentials {
+  std::string cluster_id;
+  std::array<std::byte, 32> key{};
+};
+
+// Both return a channel that holds frames back until the peer has proved itself, and only then
+// applies Limit: a stranger gets a few hundred bytes and a few seconds. A refusal reaches both
+// receivers as kDenied, with the reason. ReceivedBytes counts from the proof.
+[[nodiscard]] std::unique_ptr<io::Channel> Dial(io::Loop& loop, const Address& address,
+                                                const Credentials& credentials);
+[[nodiscard]] std::unique_ptr<io::Channel> Admit(io::Loop& loop,
+                                                 std::unique_ptr<io::Channel> accepted,
+                                                 const Credentials& credentials);
+
+}  // namespace sluice::wire

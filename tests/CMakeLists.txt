@@ -1,0 +1,16 @@
+find_package(GTest REQUIRED)
+find_package(rapidcheck REQUIRED)
+include(GoogleTest)
+
+foreach(folder support sim cluster history fuzz install)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+    add_subdirectory(${folder})
+  endif()
+endforeach()
+
+foreach(layer base geometry core io wire consensus store transfer)
+  sluice_test(${layer}_test unit/${layer} sluice_${layer} rapidcheck $<TARGET_NAME_IF_EXISTS:sluice_fakes>)
+endforeach()
+if(TARGET transfer_test)
+  target_link_libraries(transfer_test PRIVATE sluice_store)
+endif()
