@@ -1,0 +1,265 @@
+// The C client (C99 or later). It mirrors sluice/client.h, which gives each call's full contract.
+//
+// A call that can fail returns SLUICE_OK or a code, and never throws, exits or prints. After a
+// failure, handles that it would have returned are NULL. Shapes and boxes are in C order and count
+// from 0. Handles may be shared between threads and freed in any order, but not used across
+// fork(). Every sluice_*_free accepts NULL. The numbers and layouts here never change.
+#ifndef SLUICE_SLUICE_H_
+#define SLUICE_SLUICE_H_
+
+// NOLINTBEGIN(modernize-*,readability-identifier-naming,*-macro-usage): this header is C.
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+// ---- Errors
+
+typedef int sluice_code;
+enum {
+  SLUICE_OK = 0,
+  // Try again later. The client has already retried until the call's timeout.
+  SLUICE_BACKPRESSURE = 1,
+  SLUICE_UNAVAILABLE = 2,
+  SLUICE_NOT_YET = 3,
+  // Decide what to do about the step or the stream.
+  SLUICE_INCOMPLETE = 10,
+  SLUICE_END_OF_STREAM = 11,
+  SLUICE_PRODUCER_LOST = 12,
+  SLUICE_ALREADY_FREED = 13,
+  SLUICE_ABORTED = 14,
+  SLUICE_REWOUND = 15,
+  SLUICE_DATA_LOST = 16,
+  // Fix the call.
+  SLUICE_INVALID_ARGUMENT = 20,
+  SLUICE_OVERLAP = 21,
+  SLUICE_CONFLICT = 22,
+  SLUICE_TOO_LARGE = 23,
+  SLUICE_NO_SUCH_ARRAY = 24,
+  SLUICE_HOLE = 25,
+  SLUICE_DENIED = 26,
+
+  SLUICE_CANCELLED = 30,
+  SLUICE_SYSTEM = 31
+};
+
+// The message of this thread's last failed call. Valid until its next failed call.
+const char* sluice_error_message(void);
+// The step that this thread's last failure names (SLUICE_INCOMPLETE, SLUICE_REWOUND), or -1.
+int64_t sluice_error_step(void);
+// A stable lower-case name, such as "end_of_stream".
+const char* sluice_code_name(sluice_code code);
+bool sluice_is_retryable(sluice_code code);
+// The library's version, such as "0.1.0".
+const char* sluice_version(void);
+
+// ---- Arrays and pieces
+
+#define SLUICE_MAX_AXES 8
+// Timeouts are in milliseconds.
+#define SLUICE_DEFAULT_TIMEOUT INT64_C(60000)
+#define SLUICE_FOREVER INT64_MAX
+
+typedef int sluice_dtype;
+enum {
+  SLUICE_INT8 = 0,
+  SLUICE_UINT8 = 1,
+  SLUICE_INT16 = 2,
+  SLUICE_UINT16 = 3,
+  SLUICE_INT32 = 4,
+  SLUICE_UINT32 = 5,
+  SLUICE_INT64 = 6,
+  SLUICE_UINT64 = 7,
+  SLUICE_FLOAT32 = 8,
+  SLUICE_FLOAT64 = 9,
+  SLUICE_COMPLEX64 = 10,
+  SLUICE_COMPLEX128 = 11
+};
+
+typedef struct sluice_array {
+  const char* name;
+  sluice_dtype dtype;
+  int axes;  // 0 for a scalar.
+  const uint64_t* shape;
+  const void* fill;         // One element that holes read as. NULL: a hole is an error.
+  const char* const* dims;  // A name for each axis, or NULL.
+  const char* units;        // May be NULL.
+} sluice_array;
+
+// A box of an array, and the memory that it is put from.
+typedef struct sluice_source {
+  const char* array;
+  sluice_dtype dtype;  // Must be the declared type: nothing is converted.
+  int axes;
+  const uint64_t* start;  // NULL: all zero.
+  const uint64_t* count;
+  const void* data;        // The box's first element. May be NULL if the box is empty.
+  const int64_t* strides;  // Bytes between neighbours on each axis, of any sign. NULL: packed.
+} sluice_source;
+
+// The same for memory that a get fills.
+typedef struct sluice_target {
+  const char* array;
+  sluice_dtype dtype;
+  int axes;
+  const uint64_t* start;
+  const uint64_t* count;
+  void* data;
+  const int64_t* strides;
+} sluice_target;
+
+// ---- Declarations. One may serve many steps. Do not change one while another thread uses it.
+
+typedef struct sluice_declaration sluice_declaration;
+
+sluice_code sluice_declaration_new(uint32_t participants, sluice_declaration** declaration);
+void sluice_declaration_free(sluice_declaration* declaration);
+// Copies everything that `array` points to. A name that is already there is replaced in place.
+sluice_code sluice_declaration_set_array(sluice_declaration* declaration,
+                                         const sluice_array* array);
+sluice_code sluice_declaration_add_consumers(sluice_declaration* declaration, const char* group,
+                                             uint32_t ranks);
+sluice_code sluice_declaration_set_fill_timeout(sluice_declaration* declaration,
+                                                int64_t timeout_ms);
+sluice_code sluice_declaration_set_expected_bytes(sluice_declaration* declaration, uint64_t bytes);
+sluice_code sluice_declaration_set_queue_limit(sluice_declaration* declaration, uint32_t steps);
+
+// ---- Connecting
+
+typedef struct sluice_client sluice_client;
+
+// Polled about every 100 ms on a thread that is blocked in a call. True ends that call with
+// SLUICE_CANCELLED, and the client stays usable.
+typedef bool (*sluice_interrupt_hook)(void* context);
+
+// `cluster_file` NULL or empty: $SLUICE_CLUSTER. The file need not exist yet.
+sluice_code sluice_connect(const char* cluster_file, int64_t timeout_ms, sluice_client** client);
+sluice_code sluice_connect_interruptible(const char* cluster_file, int64_t timeout_ms,
+                                         sluice_interrupt_hook interrupted, void* context,
+                                         sluice_client** client);
+void sluice_client_free(sluice_client* client);
+
+// ---- Calls in the background
+
+// The memory of a call's pieces belongs to the client until a wait returns or the call is freed.
+// Its other arguments are copied.
+typedef struct sluice_call sluice_call;
+typedef struct sluice_step sluice_step;
+
+bool sluice_call_done(const sluice_call* call);
+// Blocks until the call ends, and returns its code. `step` receives what sluice_start_open or
+// sluice_start_next opened; pass NULL for other calls.
+sluice_code sluice_call_wait(sluice_call* call, sluice_step** step);
+// Cancels the call if it is still running.
+void sluice_call_free(sluice_call* call);
+
+// ---- Writing
+
+typedef struct sluice_writer sluice_writer;
+
+sluice_code sluice_open_writer(const sluice_client* client, const char* stream,
+                               uint32_t participant, int64_t timeout_ms, sluice_writer** writer);
+
+// Flags of a put.
+enum {
+  SLUICE_SEAL = 0,  // This is the participant's last put of the step.
+  SLUICE_MORE = 1   // Another follows.
+};
+
+// Declares the step, unless `declaration` is NULL, and puts the pieces. SLUICE_OK means that they
+// survive a node's loss. On any return their memory is the caller's again.
+sluice_code sluice_put(const sluice_writer* writer, uint64_t step,
+                       const sluice_declaration* declaration, const sluice_source* pieces,
+                       size_t piece_count, int flags, int64_t timeout_ms);
+sluice_code sluice_start_put(const sluice_writer* writer, uint64_t step,
+                             const sluice_declaration* declaration, const sluice_source* pieces,
+                             size_t piece_count, int flags, int64_t timeout_ms, sluice_call** call);
+// This participant has no more steps. Does not wait for readers.
+sluice_code sluice_writer_close(const sluice_writer* writer, int64_t timeout_ms);
+// Leaves without ending the stream: another process will carry on.
+sluice_code sluice_writer_detach(const sluice_writer* writer, int64_t timeout_ms);
+// Without a close or detach first, readers are told that a producer was lost.
+void sluice_writer_free(sluice_writer* writer);
+
+// ---- Reading
+
+typedef struct sluice_reader sluice_reader;
+
+sluice_code sluice_open_reader(const sluice_client* client, const char* stream, const char* group,
+                               uint32_t rank, sluice_reader** reader);
+void sluice_reader_free(sluice_reader* reader);
+
+// Waits until every participant has sealed step `number`.
+sluice_code sluice_open(const sluice_reader* reader, uint64_t number, int64_t timeout_ms,
+                        sluice_step** step);
+sluice_code sluice_start_open(const sluice_reader* reader, uint64_t number, int64_t timeout_ms,
+                              sluice_call** call);
+// Opens the oldest step that this consumer has not released and this reader has not opened.
+sluice_code sluice_next(const sluice_reader* reader, int64_t timeout_ms, sluice_step** step);
+sluice_code sluice_start_next(const sluice_reader* reader, int64_t timeout_ms, sluice_call** call);
+// Releases a step, opened or not. An incomplete one is given up for the whole group.
+sluice_code sluice_reader_release(const sluice_reader* reader, uint64_t number, int64_t timeout_ms);
+
+uint64_t sluice_step_number(const sluice_step* step);
+size_t sluice_step_array_count(const sluice_step* step);
+// Describe an array. What `array` then points to lives as long as `step`.
+sluice_code sluice_step_array(const sluice_step* step, size_t index, sluice_array* array);
+sluice_code sluice_step_find_array(const sluice_step* step, const char* name, sluice_array* array);
+
+// Disjoint boxes that cover what nobody put of `array`: for each, its start and then its count,
+// one number an axis. Pass `*boxes` to sluice_free.
+sluice_code sluice_step_holes(const sluice_step* step, const char* array, int64_t timeout_ms,
+                              uint64_t** boxes, size_t* box_count);
+void sluice_free(void* memory);
+
+// Fills the pieces with exactly what was put. After an error their contents are unspecified.
+sluice_code sluice_get(const sluice_step* step, const sluice_target* pieces, size_t piece_count,
+                       int64_t timeout_ms);
+sluice_code sluice_start_get(const sluice_step* step, const sluice_target* pieces,
+                             size_t piece_count, int64_t timeout_ms, sluice_call** call);
+
+// This consumer is done with the step, for good. The handle must still be freed.
+sluice_code sluice_release(const sluice_step* step, int64_t timeout_ms);
+sluice_code sluice_start_release(const sluice_step* step, int64_t timeout_ms, sluice_call** call);
+// Lets the step leave memory, without releasing it, and waits for that.
+sluice_code sluice_unpin(const sluice_step* step, int64_t timeout_ms);
+// Unpins without waiting. It never releases.
+void sluice_step_free(sluice_step* step);
+
+// ---- Administration
+
+#define SLUICE_WHOLE_GROUP INT64_C(-1)
+
+// Records a step without waiting for its room.
+sluice_code sluice_declare(const sluice_client* client, const char* stream, uint64_t step,
+                           const sluice_declaration* declaration, int64_t timeout_ms);
+// Ends the stream on behalf of all its participants.
+sluice_code sluice_close_stream(const sluice_client* client, const char* stream,
+                                int64_t timeout_ms);
+// Discards one step, read or not.
+sluice_code sluice_abort(const sluice_client* client, const char* stream, uint64_t step,
+                         int64_t timeout_ms);
+// Counts one consumer, or SLUICE_WHOLE_GROUP, as having released every step.
+sluice_code sluice_retire(const sluice_client* client, const char* stream, const char* group,
+                          int64_t rank, int64_t timeout_ms);
+// Discards `first` and all later steps, and refuses every writer opened so far.
+sluice_code sluice_rewind(const sluice_client* client, const char* stream, uint64_t first,
+                          int64_t timeout_ms);
+// The text of `sluice status --json`. Pass `*json` to sluice_free.
+sluice_code sluice_status_json(const sluice_client* client, int64_t timeout_ms, char** json);
+// Starts moving a node's fragments and vote away.
+sluice_code sluice_drain_node(const sluice_client* client, uint32_t node, int64_t timeout_ms);
+// Declares that a dead node will never return.
+sluice_code sluice_remove_node(const sluice_client* client, uint32_t node, int64_t timeout_ms);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+// NOLINTEND(modernize-*,readability-identifier-naming,*-macro-usage)
+
+#endif  // SLUICE_SLUICE_H_
