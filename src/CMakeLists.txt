@@ -11,4 +11,5 @@ sluice_layer(store sluice_wire)
 sluice_layer(transfer sluice_wire deps::isal)
 sluice_layer(node sluice_consensus sluice_store sluice_transfer spdlog::spdlog_header_only)
 sluice_layer(client sluice_transfer)
+sluice_layer(launch sluice_client)
 
