@@ -1,0 +1,35 @@
+"""The Python client of Sluice, which hands arrays from a simulation to its analysis.
+
+    client = sluice.connect()
+    for step in client.reader("ocean", "analysis"):
+        print(step.number, step["temp"][0, 100:200, :].mean())
+
+Shapes are in C order and indices count from 0. Timeouts are in seconds, and None waits for ever.
+Every call retries by itself until its timeout, lets other threads run, and honours Ctrl-C.
+"""
+
+from . import _native, errors, status
+from ._client import Client, connect
+from ._model import Array, Declaration, Piece
+from ._reader import Reader
+from ._step import Step, Variable
+from ._writer import PendingPut, Writer
+from .errors import SluiceError
+
+__version__: str = _native.version()
+
+__all__ = [
+    "Array",
+    "Client",
+    "Declaration",
+    "PendingPut",
+    "Piece",
+    "Reader",
+    "SluiceError",
+    "Step",
+    "Variable",
+    "Writer",
+    "connect",
+    "errors",
+    "status",
+]

@@ -1,0 +1,103 @@
+"""The connection to a cluster."""
+
+from __future__ import annotations
+
+import os
+
+from . import _native
+from ._handle import Handle
+from ._model import DEFAULT_TIMEOUT, Declaration
+from ._reader import Reader
+from ._writer import Writer
+from .status import ClusterStatus
+
+
+def connect(
+    cluster: str | os.PathLike[str] | None = None, *, timeout: float | None = DEFAULT_TIMEOUT
+) -> Client:
+    """Connects through a cluster file, by default $SLUICE_CLUSTER. It need not exist yet."""
+    return Client(_native.Client(os.fsencode(cluster or ""), timeout))
+
+
+class Client:
+    """A connection to a cluster, made by `connect`.
+
+    It is thread-safe, but copies on one thread at a time, so threads that each move much data
+    should each have their own.
+    """
+
+    def __init__(self, native: _native.Client) -> None:
+        self._handle = Handle(native, "the client")
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Lets go of the connection, which ends when its writers, readers and steps have gone."""
+        self._handle.drop()
+
+    def writer(
+        self, stream: str, participant: int = 0, *, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> Writer:
+        """Joins a stream as one of its producers."""
+        native = self._handle.get().open_writer(stream, participant, timeout)
+        return Writer(Handle(native, f"writer {participant} of stream '{stream}'"))
+
+    def reader(
+        self, stream: str, group: str, rank: int = 0, *, timeout: float | None = DEFAULT_TIMEOUT
+    ) -> Reader:
+        """Reads a stream as one rank of a group. `timeout` bounds each of the reader's waits."""
+        native = self._handle.get().open_reader(stream, group, rank)
+        return Reader(Handle(native, f"reader {group}/{rank} of stream '{stream}'"), stream, timeout)
+
+    def declare(
+        self,
+        stream: str,
+        step: int,
+        declaration: Declaration,
+        *,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> None:
+        """Records a step without waiting for its room."""
+        self._handle.get().declare(stream, step, declaration._compiled, timeout)
+
+    def close_stream(self, stream: str, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Ends a stream on behalf of all its participants. Declaring a new step reopens it."""
+        self._handle.get().close_stream(stream, timeout)
+
+    def abort(self, stream: str, step: int, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Discards one step, read or not."""
+        self._handle.get().abort(stream, step, timeout)
+
+    def retire(
+        self,
+        stream: str,
+        group: str,
+        rank: int | None = None,
+        *,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> None:
+        """Counts a consumer, or with no rank its whole group, as having released every step."""
+        self._handle.get().retire(stream, group, rank, timeout)
+
+    def rewind(self, stream: str, first: int, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Discards `first` and all later steps, and refuses every writer opened so far.
+
+        Call it from one process, before the restarted model opens its writers.
+        """
+        self._handle.get().rewind(stream, first, timeout)
+
+    def status(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> ClusterStatus:
+        """Describes the cluster. Answers even without a quorum, as long as one node does."""
+        return self._handle.get().status(timeout)
+
+    def drain_node(self, node: int, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Starts moving a node's fragments and vote away. It is removed when nothing is left."""
+        self._handle.get().drain_node(node, timeout)
+
+    def remove_node(self, node: int, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Declares that a dead node will never return, so that what only it held counts as lost."""
+        self._handle.get().remove_node(node, timeout)

@@ -1,0 +1,126 @@
+"""What a step is made of."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from types import MappingProxyType
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike, NDArray
+
+from . import _native
+from .errors import InvalidArgumentError
+
+DEFAULT_TIMEOUT = 60.0
+
+
+class Piece(NamedTuple):
+    """A box of an array, and the memory that holds it or is to receive it.
+
+    The box has the shape of `data`, which may be any view, and begins at `start` or the origin.
+    """
+
+    array: str
+    data: ArrayLike
+    start: Sequence[int] | None = None
+
+
+Sources: TypeAlias = Mapping[str, ArrayLike] | Iterable[Piece]
+Targets: TypeAlias = Mapping[str, NDArray[Any]] | Iterable[Piece]
+
+
+def flatten(pieces: Sources, start: Sequence[int] | None) -> Iterable[_native.Piece]:
+    """Lists pieces in the one form that the extension takes."""
+    if isinstance(pieces, Mapping):
+        return [(array, data, start) for array, data in pieces.items()]
+    if start is not None:
+        raise InvalidArgumentError("`start` goes with a dict of arrays; a Piece has its own")
+    return pieces
+
+
+@dataclass(frozen=True, init=False)
+class Array:
+    """One array of a step. Holes read as `fill`; without one, reading a hole is an error."""
+
+    name: str
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]
+    dims: tuple[str, ...]
+    units: str
+    _fill: bytes = field(repr=False)  # As bytes, a NaN equals itself.
+
+    def __init__(
+        self,
+        name: str,
+        dtype: DTypeLike,
+        shape: int | Iterable[int] = (),
+        *,
+        fill: complex | np.number[Any] | None = None,
+        dims: str | Iterable[str] = (),
+        units: str = "",
+    ) -> None:
+        vars(self).update(
+            name=name,
+            dtype=np.dtype(dtype),
+            shape=tuple(shape) if isinstance(shape, Iterable) else (shape,),
+            dims=(dims,) if isinstance(dims, str) else tuple(dims),
+            units=units,
+        )
+        vars(self)["_fill"] = b"" if fill is None else self._encode(fill)
+
+    @property
+    def fill(self) -> np.number[Any] | None:
+        """What holes read as."""
+        return np.frombuffer(self._fill, self.dtype)[0] if self._fill else None
+
+    def _encode(self, fill: Any) -> bytes:
+        if self.dtype.kind in "iu":
+            limits = np.iinfo(self.dtype.name)
+            if not (limits.min <= fill <= limits.max and fill == int(fill)):
+                raise InvalidArgumentError(
+                    f"array '{self.name}': {self.dtype} cannot hold the fill value {fill}"
+                )
+        return np.array(fill, self.dtype).tobytes()
+
+
+@dataclass(frozen=True, init=False)
+class Declaration:
+    """Everything that must be known of a step before its first put.
+
+    Every rank may declare a step: equal declarations agree, and an unequal one is a conflict.
+    Make it once and use it for every step that it fits.
+    """
+
+    arrays: tuple[Array, ...]
+    consumers: Mapping[str, int] = field(hash=False)
+    """The number of ranks in each group that must release the step."""
+    participants: int
+    fill_timeout: float
+    """The step turns incomplete when it receives nothing for this many seconds."""
+    expected_bytes: int | None
+    """The most that will be put, where holes make that less than the arrays' size."""
+    queue_limit: int
+    """Puts wait while this many older steps are not yet freed. 0: no limit."""
+    _compiled: _native.Declaration = field(repr=False, compare=False)
+
+    def __init__(
+        self,
+        arrays: Iterable[Array],
+        *,
+        consumers: Mapping[str, int],
+        participants: int = 1,
+        fill_timeout: float = 30.0,
+        expected_bytes: int | None = None,
+        queue_limit: int = 0,
+    ) -> None:
+        vars(self).update(
+            arrays=tuple(arrays),
+            consumers=MappingProxyType(dict(consumers)),
+            participants=participants,
+            fill_timeout=fill_timeout,
+            expected_bytes=expected_bytes,
+            queue_limit=queue_limit,
+        )
+        vars(self)["_compiled"] = _native.Declaration(self)

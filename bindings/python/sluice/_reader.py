@@ -1,0 +1,77 @@
+"""The consumer's side of a stream."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from typing import NoReturn
+
+from . import _native
+from ._handle import Handle
+from ._step import Catalog, Step
+from .errors import EndOfStreamError, InvalidArgumentError
+
+
+class Reader:
+    """One consumer of one stream, made by `Client.reader`."""
+
+    timeout: float | None
+    """How long each call of this reader and of its steps may take."""
+
+    def __init__(self, handle: Handle[_native.Reader], stream: str, timeout: float | None) -> None:
+        self.timeout = timeout
+        self._handle = handle
+        self._stream = stream
+        self._catalog: Catalog | None = None
+
+    def __repr__(self) -> str:
+        return f"<sluice {self._handle.description}>"
+
+    def __enter__(self) -> Reader:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Iterator[Step]:
+        """Yields steps until the stream ends, releasing each when the loop comes back for more.
+
+        A step whose loop body raises, breaks or returns is not released.
+        """
+        while True:
+            try:
+                step = self.next()
+            except EndOfStreamError:
+                return
+            yield step
+            step.release()
+
+    def __length_hint__(self) -> NoReturn:
+        """Stops list(), tuple() and sorted(), which ask for this before they iterate."""
+        raise InvalidArgumentError(
+            "collecting a reader's steps would release them unread: use `for step in reader:`"
+        )
+
+    def next(self) -> Step:
+        """Opens the oldest step that this consumer has not released nor this reader opened.
+
+        After IncompleteError, call again to go on waiting, or release its `step` to move on.
+        """
+        return self._wrap(self._handle.get().next(self.timeout))
+
+    def open(self, step: int) -> Step:
+        """Waits until every participant has sealed `step`."""
+        return self._wrap(self._handle.get().open(step, self.timeout))
+
+    def release(self, step: int) -> None:
+        """Releases a step, opened or not. An incomplete step is given up for the whole group."""
+        self._handle.get().release(step, self.timeout)
+
+    def close(self) -> None:
+        """Lets go of the reader. It releases nothing, and steps already open stay usable."""
+        self._handle.drop()
+
+    def _wrap(self, native: _native.Step) -> Step:
+        # Declarations repeat, and comparing two in C++ costs far less than converting one.
+        if self._catalog is None or not native.is_declared_as(self._catalog.declaration._compiled):
+            self._catalog = Catalog(native.declaration())
+        return Step(native, self._stream, self._catalog, self.timeout)

@@ -1,0 +1,124 @@
+"""NumPy's basic indexing, in terms of the boxes that the service reads."""
+
+from __future__ import annotations
+
+import math
+import operator
+from collections.abc import Callable, Iterable
+from types import EllipsisType
+from typing import Any, SupportsIndex, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._model import Array, Piece
+from .errors import HoleError, InvalidArgumentError
+
+_Term: TypeAlias = SupportsIndex | slice | EllipsisType | None
+Index: TypeAlias = _Term | tuple[_Term, ...]
+Getter: TypeAlias = Callable[[Iterable[Piece]], None]
+
+SCRATCH_BYTES = 8 << 20
+
+
+class Selection:
+    """The elements that an index picks from an array, and the memory that is to receive them."""
+
+    def __init__(self, array: Array, index: Index, out: NDArray[Any] | None = None) -> None:
+        self._name = array.name
+        self._ranges: list[range] = []  # Ascending, one for each of the array's axes.
+        shape: list[int] = []
+        view: list[Any] = []  # The index that gives `out` the axes and direction of the ranges.
+        for term in _expand(index, array):
+            if term is None:
+                shape.append(1)
+                view.append(0)
+                continue
+            picked = _pick(term, array, axis=len(self._ranges))
+            if isinstance(picked, int):
+                self._ranges.append(range(picked, picked + 1))
+                view.append(None)
+            else:
+                direction = slice(None, None, 1 if picked.step > 0 else -1)
+                self._ranges.append(picked[direction])
+                shape.append(len(picked))
+                view.append(direction)
+        if out is None:
+            out = np.empty(shape, array.dtype)
+        elif out.shape != tuple(shape) or out.dtype != array.dtype:
+            raise InvalidArgumentError(
+                f"array '{array.name}': the selection is {array.dtype} of shape {tuple(shape)}, "
+                f"but `out` is {out.dtype} of shape {out.shape}"
+            )
+        self.out = out
+        self._view: NDArray[Any] = out[(*view, ...)]
+
+    def as_piece(self) -> Piece | None:
+        """The one box that reads the selection in place, unless it skips elements."""
+        if self._view.size == 0:
+            return Piece(self._name, self._view)
+        if self._view.shape == _extent(self._ranges):
+            return Piece(self._name, self._view, [axis.start for axis in self._ranges])
+        return None
+
+    def gather(self, get: Getter) -> None:
+        """Reads a selection that skips elements, through a bounded scratch array."""
+        _gather(get, self._name, self._ranges, self._view)
+
+
+def _expand(index: Index, array: Array) -> list[Any]:
+    """Writes out the ellipsis, which is implied at the end, as full slices."""
+    terms: list[Any] = list(index) if isinstance(index, tuple) else [index]
+    ellipses = [at for at, term in enumerate(terms) if term is ...]
+    if len(ellipses) > 1:
+        raise IndexError("an index can only have a single ellipsis ('...')")
+    given = sum(term is not None and term is not ... for term in terms)
+    if given > len(array.shape):
+        raise IndexError(f"{given} indices for array '{array.name}' of shape {array.shape}")
+    at = ellipses[0] if ellipses else len(terms)
+    terms[at : at + 1] = [slice(None)] * (len(array.shape) - given)
+    return terms
+
+
+def _pick(term: object, array: Array, axis: int) -> int | range:
+    length = array.shape[axis]
+    if isinstance(term, slice):
+        return range(length)[term]
+    if isinstance(term, bool | np.bool_) or not hasattr(term, "__index__") or np.ndim(term) > 0:
+        raise IndexError(
+            f"array '{array.name}' takes integers, slices, `...` and None as indices, not "
+            f"{type(term).__name__}: read a slice first, then index the result"
+        )
+    position = operator.index(term)
+    if not -length <= position < length:
+        raise IndexError(
+            f"index {position} is out of bounds for axis {axis} of array '{array.name}' "
+            f"of shape {array.shape}"
+        )
+    return position % length
+
+
+def _extent(ranges: list[range]) -> tuple[int, ...]:
+    return tuple(axis[-1] - axis[0] + 1 for axis in ranges)
+
+
+def _gather(get: Getter, name: str, ranges: list[range], out: NDArray[Any]) -> None:
+    """Reads the enclosing box and picks from it, or halves a selection whose box won't do."""
+    start, extent = [axis.start for axis in ranges], _extent(ranges)
+    if extent == out.shape:
+        get([Piece(name, out, start)])
+        return
+    if math.prod(extent) * out.itemsize <= SCRATCH_BYTES:
+        box = np.empty(extent, out.dtype)
+        try:
+            get([Piece(name, box, start)])
+        except HoleError:
+            del box  # The hole may lie between the selected elements.
+        else:
+            out[...] = box[tuple(slice(None, None, axis.step) for axis in ranges)]
+            return
+    cut = next(at for at, axis in enumerate(ranges) if len(axis) > 1)
+    middle = len(ranges[cut]) // 2
+    for half in slice(middle), slice(middle, None):
+        part = [*ranges[:cut], ranges[cut][half], *ranges[cut + 1 :]]
+        _gather(get, name, part, out[(slice(None),) * cut + (half,)])

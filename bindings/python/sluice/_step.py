@@ -1,0 +1,175 @@
+"""An open step and its arrays."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from . import _native
+from ._handle import Handle
+from ._model import Array, Declaration, Piece, Targets, flatten
+from ._selection import Index, Selection
+from .errors import NoSuchArrayError
+
+if TYPE_CHECKING:
+    import xarray
+
+
+class Catalog:
+    """A declaration, with its arrays by name."""
+
+    def __init__(self, declaration: Declaration) -> None:
+        self.declaration = declaration
+        self.arrays = {array.name: array for array in declaration.arrays}
+
+
+class Step(Mapping[str, "Variable"]):
+    """A complete step, pinned in the cluster's memory. It maps names to `Variable`.
+
+    A `with` block releases it if it ends normally, and only unpins it if it raises.
+    """
+
+    number: int
+    declaration: Declaration
+    timeout: float | None
+    """How long each call may take. It starts as the reader's."""
+
+    def __init__(
+        self, native: _native.Step, stream: str, catalog: Catalog, timeout: float | None
+    ) -> None:
+        self.number = native.number()
+        self.declaration = catalog.declaration
+        self.timeout = timeout
+        self._arrays = catalog.arrays
+        self._handle = Handle(native, f"step {self.number} of stream '{stream}'")
+
+    def __repr__(self) -> str:
+        return f"<sluice {self._handle.description}, with {len(self)} arrays>"
+
+    def __enter__(self) -> Step:
+        return self
+
+    def __exit__(self, raised: type[BaseException] | None, *details: object) -> None:
+        if raised is None:
+            self.release()
+        self._handle.drop()  # Ends the pin without waiting, so Ctrl-C stays prompt.
+
+    def __len__(self) -> int:
+        return len(self._arrays)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._arrays)
+
+    def __getitem__(self, name: str) -> Variable:
+        return Variable(self, self._array(name))
+
+    def read(
+        self, arrays: str | Iterable[str] | Mapping[str, Index] | None = None
+    ) -> dict[str, NDArray[Any]]:
+        """Reads several arrays in one request: all, those named, or a selection of each."""
+        if isinstance(arrays, Mapping):
+            selections = {name: Selection(self._array(name), at) for name, at in arrays.items()}
+            self._fill(selections.values())
+            return {name: selection.out for name, selection in selections.items()}
+        whole = {array.name: np.empty(array.shape, array.dtype) for array in self._named(arrays)}
+        self.read_into(whole)
+        return whole
+
+    def read_into(self, pieces: Targets, *, start: Sequence[int] | None = None) -> None:
+        """Fills the caller's arrays or views in place, in one request.
+
+        `pieces` is a list of `Piece`, or a dict of arrays by name that all begin at `start`.
+        After an error their contents are unspecified.
+        """
+        self._handle.get().get(flatten(pieces, start), self.timeout)
+
+    def to_xarray(
+        self,
+        arrays: str | Iterable[str] | None = None,
+        *,
+        isel: Mapping[str, int | slice] | None = None,
+    ) -> xarray.Dataset:
+        """Reads all arrays or those named, with their dimension names and units.
+
+        `isel` selects along named dimensions, so that only that part is read.
+        """
+        from ._xarray import to_dataset  # xarray is optional, and slow to import.
+
+        return to_dataset(self, self._named(arrays), isel or {})
+
+    def release(self) -> None:
+        """Says that this consumer is done with the step, for good. Does nothing after `unpin`."""
+        if self._handle.is_open:
+            self._handle.get().release(self.timeout)
+            self._handle.drop()
+
+    def unpin(self) -> None:
+        """Closes the step without releasing it, so that it can be opened again."""
+        if self._handle.is_open:
+            self._handle.get().unpin(self.timeout)
+            self._handle.drop()
+
+    def _array(self, name: str) -> Array:
+        if name not in self._arrays:
+            raise NoSuchArrayError(f"{self._handle.description} has no array {name!r}")
+        return self._arrays[name]
+
+    def _named(self, names: str | Iterable[str] | None) -> Sequence[Array]:
+        if names is None:
+            return self.declaration.arrays
+        return [self._array(name) for name in ([names] if isinstance(names, str) else names)]
+
+    def _fill(self, selections: Iterable[Selection]) -> None:
+        boxes: list[Piece] = []
+        for selection in selections:
+            if piece := selection.as_piece():
+                boxes.append(piece)
+            else:
+                selection.gather(self.read_into)
+        if boxes:
+            self.read_into(boxes)
+
+
+class Variable:
+    """One array of an open step. Indexing it reads just that part, as NumPy would pick it."""
+
+    name: str
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]
+    dims: tuple[str, ...]
+    units: str
+    fill: np.number[Any] | None
+
+    def __init__(self, step: Step, array: Array) -> None:
+        self.name, self.dtype, self.shape = array.name, array.dtype, array.shape
+        self.dims, self.units, self.fill = array.dims, array.units, array.fill
+        self._step = step
+        self._array = array
+
+    def __repr__(self) -> str:
+        return f"<sluice variable '{self.name}': {self.dtype} of shape {self.shape}>"
+
+    def __getitem__(self, index: Index) -> Any:
+        """An array, or a NumPy scalar if the index leaves no axis."""
+        values = self.read(index)
+        return values if values.ndim else values[()]
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        return np.asarray(self.read(), dtype)
+
+    def read(self, index: Index = ..., *, out: NDArray[Any] | None = None) -> NDArray[Any]:
+        """Reads a selection into a new array, or in place into `out`, which may be any view."""
+        selection = Selection(self._array, index, out)
+        self._step._fill([selection])
+        return selection.out
+
+    def holes(self) -> list[tuple[slice, ...]]:
+        """Disjoint boxes that cover what nobody put, each usable as an index."""
+        boxes = self._step._handle.get().holes(self.name, self._step.timeout)
+        return [
+            tuple(slice(first, first + length) for first, length in zip(start, count, strict=True))
+            for start, count in boxes
+        ]

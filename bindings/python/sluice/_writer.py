@@ -1,0 +1,117 @@
+"""The producer's side of a stream."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Sequence
+
+from . import _native
+from ._handle import Handle
+from ._model import DEFAULT_TIMEOUT, Declaration, Sources, flatten
+
+
+class PendingPut:
+    """A put in the background. It keeps its arrays alive; leave them unchanged until it is done."""
+
+    def __init__(self, native: _native.PendingPut) -> None:
+        self._handle = Handle(native, "the put's writer")
+        self._reported = False
+
+    def done(self) -> bool:
+        """Whether `wait` would return or raise at once."""
+        return self._handle.get().done()
+
+    def wait(self) -> None:
+        """Returns when the put is saved, or raises. Either way the arrays are the caller's again."""
+        try:
+            self._handle.get().wait()
+        finally:
+            self._reported = True
+
+
+class Writer:
+    """One participant of one stream, made by `Client.writer`.
+
+    A `with` block closes it only if it ends normally. If it raises, readers are told that a
+    producer was lost, so a crash is never taken for the end of the stream.
+    """
+
+    def __init__(self, handle: Handle[_native.Writer]) -> None:
+        self._handle = handle
+        self._pending: list[PendingPut] = []
+        self._collecting = threading.Lock()
+
+    def __repr__(self) -> str:
+        return f"<sluice {self._handle.description}>"
+
+    def __enter__(self) -> Writer:
+        return self
+
+    def __exit__(self, raised: type[BaseException] | None, *details: object) -> None:
+        try:
+            if raised is None:
+                self.close()
+        finally:
+            for put in self._pending:
+                put._handle.drop()  # Cancels it.
+            self._handle.drop()
+
+    def put(
+        self,
+        step: int,
+        pieces: Sources,
+        declaration: Declaration | None = None,
+        *,
+        start: Sequence[int] | None = None,
+        seal: bool = True,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> None:
+        """Puts this participant's part of a step, and returns once it survives a node's loss.
+
+        `pieces` is a list of `Piece`, or a dict of arrays by name that all begin at `start`.
+        Without a declaration, it waits for somebody else's. Pass `seal=False` if more puts of the
+        step follow. After an error the put may still take effect, whole; repeating it is safe.
+        """
+        self.start_put(step, pieces, declaration, start=start, seal=seal, timeout=timeout).wait()
+
+    def start_put(
+        self,
+        step: int,
+        pieces: Sources,
+        declaration: Declaration | None = None,
+        *,
+        start: Sequence[int] | None = None,
+        seal: bool = True,
+        timeout: float | None = DEFAULT_TIMEOUT,
+    ) -> PendingPut:
+        """As `put`, but returns at once.
+
+        If it fails and nobody waits for it, a later call of this writer raises the error.
+        """
+        self._collect(block=False)
+        compiled = declaration._compiled if declaration is not None else None
+        native = self._handle.get().start_put(step, compiled, flatten(pieces, start), seal, timeout)
+        put = PendingPut(native)
+        self._pending.append(put)
+        return put
+
+    def close(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Waits for pending puts, and says that no more steps follow. Does not wait for readers."""
+        if self._handle.is_open:
+            self._collect(block=True)
+            self._handle.get().close(timeout)
+            self._handle.drop()
+
+    def detach(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """As `close`, but leaves the stream open: another process will carry on."""
+        self._collect(block=True)
+        self._handle.get().detach(timeout)
+        self._handle.drop()
+
+    def _collect(self, *, block: bool) -> None:
+        """Forgets the oldest puts that have ended, raising any error that nobody has seen."""
+        with self._collecting:
+            while self._pending and (block or self._pending[0].done()):
+                put = self._pending.pop(0)
+                if not put._reported:
+                    put.wait()

@@ -1,0 +1,100 @@
+"""A picture of a running cluster, as `Client.status` returns it.
+
+The extension fills these in the order of the fields in include/sluice/cluster_status.h.
+"""
+
+from dataclasses import dataclass
+from typing import Literal
+
+
+@dataclass(frozen=True)
+class NodeUsage:
+    """What a node says of itself, in bytes. Totals count from the start of its process."""
+
+    memory_used: int
+    memory_capacity: int
+    flash_used: int
+    flash_capacity: int
+    received_bytes: int
+    sent_bytes: int
+    spilled_bytes: int
+    flash_read_bytes: int
+    flash_errors: int
+    repaired_bytes: int
+    peak_rss_bytes: int
+
+
+@dataclass(frozen=True)
+class NodeStatus:
+    """One staging node. If it is not `up`, it did not answer just now and `usage` is zero."""
+
+    id: int
+    host: str
+    address: str
+    pid: int
+    data_dirs: list[str]
+    state: Literal["up", "recovering", "draining", "dead"]
+    up: bool
+    leader: bool
+    voter: bool
+    times_declared_dead: int
+    usage: NodeUsage
+
+
+@dataclass(frozen=True)
+class MissingRank:
+    """A producer that is waited for. `host` is empty if it has never connected."""
+
+    rank: int
+    host: str
+
+
+@dataclass(frozen=True)
+class LaggingGroup:
+    """Consumers that have not released a step. The list stops at 16; the count is exact."""
+
+    name: str
+    unreleased_count: int
+    unreleased: list[int]
+
+
+@dataclass(frozen=True)
+class BufferStatus:
+    """A step that is not yet freed. `memory_bytes` and `flash_bytes` include parity."""
+
+    stream: str
+    step: int
+    state: Literal["waiting", "filling", "incomplete", "ready", "reading"]
+    written_bytes: int
+    memory_bytes: int
+    flash_bytes: int
+    participants: int
+    missing_count: int
+    missing: list[MissingRank]
+    lagging: list[LaggingGroup]
+    waiting_for: str
+
+
+@dataclass(frozen=True)
+class StreamStatus:
+    """One stream."""
+
+    name: str
+    closed: bool
+    lost_producers: list[MissingRank]
+    freed_steps: int
+
+
+@dataclass(frozen=True)
+class ClusterStatus:
+    """The whole cluster. Without a quorum, `awaiting` says why, and the rest may be stale."""
+
+    is_protected: bool
+    has_quorum: bool
+    awaiting: str
+    domains_are_hosts: bool
+    data_fragments: int
+    parity_fragments: int
+    nodes: list[NodeStatus]
+    streams: list[StreamStatus]
+    buffers: list[BufferStatus]
