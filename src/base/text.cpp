@@ -108,22 +108,23 @@ std::string FormatSize(std::uint64_t bytes) {
   return fmt::format("{:g} {}", std::round(value * 10) / 10, kNames[unit]);
 }
 
-std::string Quoted(std::string_view name) {
+std::string Escaped(std::string_view text) {
   namespace utf = boost::nowide::utf;
-  std::string out = "'";
-  while (!name.empty()) {
-    const char* next = name.data();
-    const utf::code_point point = utf::utf_traits<char>::decode(next, name.data() + name.size());
+  std::string out;
+  while (!text.empty()) {
+    const char* next = text.data();
+    const utf::code_point point = utf::utf_traits<char>::decode(next, text.data() + text.size());
     if (point == utf::illegal || point == utf::incomplete || IsUnprintable(point)) {
-      out += fmt::format("\\x{:02x}", static_cast<unsigned char>(name.front()));
-      name.remove_prefix(1);
-      continue;
+      out += fmt::format("\\x{:02x}", static_cast<unsigned char>(text.front()));
+      text.remove_prefix(1);
+    } else {
+      out.append(text.data(), next);
+      text.remove_prefix(next - text.data());
     }
-    if (point == '\\' || point == '\'') out += '\\';
-    out.append(name.data(), next);
-    name.remove_prefix(next - name.data());
   }
-  return out + "'";
+  return out;
 }
+
+std::string Quoted(std::string_view name) { return "'" + Escaped(name) + "'"; }
 
 }  // namespace sluice

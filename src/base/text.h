@@ -18,7 +18,9 @@ namespace sluice {
 
 // "1.5 GiB"
 [[nodiscard]] std::string FormatSize(std::uint64_t bytes);
-// In single quotes, with control characters and invalid UTF-8 escaped: safe in a log or terminal.
+// With control characters and invalid UTF-8 as \xNN: safe in a log or terminal.
+[[nodiscard]] std::string Escaped(std::string_view text);
+// Escaped, and in single quotes.
 [[nodiscard]] std::string Quoted(std::string_view name);
 
 }  // namespace sluice

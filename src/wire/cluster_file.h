@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/striping.h"
@@ -15,6 +17,19 @@ struct ClusterFile {
   // The control addresses of the founding nodes, by NodeId. Later ones are found through these.
   std::vector<Address> founders;
 };
+
+inline constexpr std::size_t kMinNodes = 3;
+
+// "host:port" or "[IPv6]:port".
+[[nodiscard]] Result<Address> ParseAddress(std::string_view text);
+[[nodiscard]] std::string FormatAddress(const Address& address);
+
+// Whether `nodes` founders can form a cluster that stripes its puts so.
+[[nodiscard]] Status CheckFounding(std::size_t nodes, const StripePolicy& policy);
+// A random key, and a random id that starts with `id_prefix`.
+[[nodiscard]] Credentials NewCredentials(std::string_view id_prefix = "");
+// The key file that WriteClusterFile puts beside `path`.
+[[nodiscard]] std::filesystem::path KeyFileFor(const std::filesystem::path& path);
 
 // kUnavailable if the file is not there (yet). Any other error names the file and the cause.
 [[nodiscard]] Result<ClusterFile> ReadClusterFile(const std::filesystem::path& path);

@@ -1,0 +1,190 @@
+#include "wire/cluster_file.h"
+
+#include <sodium.h>
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "base/text.h"
+#include "wire/settings_file.h"
+
+namespace sluice::wire {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::uint32_t kFormat = 1;
+constexpr std::size_t kMaxIdBytes = 64;
+constexpr std::size_t kMaxHostBytes = 253;
+
+std::string Hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
+
+// Letters, digits and the characters of `others`.
+bool IsWord(std::string_view text, std::size_t max_bytes, std::string_view others) {
+  return !text.empty() && text.size() <= max_bytes && std::ranges::all_of(text, [&](char c) {
+    return std::isalnum(c, std::locale::classic()) || others.find(c) != std::string_view::npos;
+  });
+}
+
+Result<StripePolicy> PolicyFrom(const json& stripes) {
+  StripePolicy policy;
+  for (const auto& [name, field] : {std::pair{"data", &policy.data},
+                                    {"parity", &policy.parity},
+                                    {"min_fragment_bytes", &policy.min_fragment_bytes},
+                                    {"max_fragment_bytes", &policy.max_fragment_bytes}}) {
+    const json& value = stripes.at(name);
+    if (!value.is_number_unsigned() || value.get<std::uint64_t>() > UINT32_MAX) {
+      return Fail(Code::kInvalidArgument, "stripes.{} must be a small whole number", name);
+    }
+    value.get_to(*field);
+  }
+  return policy;
+}
+
+Result<std::vector<Address>> FoundersFrom(const json& list) {
+  std::vector<Address> founders;
+  for (const std::string& text : list.get<std::vector<std::string>>()) {
+    auto address = ParseAddress(text);
+    if (!address) return Fail(address.error());
+    founders.push_back(std::move(*address));
+  }
+  return founders;
+}
+
+Status Validate(const ClusterFile& file) {
+  if (!IsWord(file.credentials.cluster_id, kMaxIdBytes, "-_")) {
+    return Fail(Code::kInvalidArgument, "cluster_id must be 1 to {} letters, digits or dashes",
+                kMaxIdBytes);
+  }
+  std::set<std::string> seen;
+  for (const Address& founder : file.founders) {
+    if (!seen.insert(FormatAddress(founder)).second) {
+      return Fail(Code::kInvalidArgument, "{} is listed twice", FormatAddress(founder));
+    }
+  }
+  return CheckFounding(file.founders.size(), file.policy);
+}
+
+// The key file names its cluster, so that a reader who comes between the two files' replacement
+// tries again instead of pairing one cluster's key with another's addresses.
+Status ReadKey(const std::filesystem::path& path, Credentials& credentials) {
+  return ReadJson(path, [&](const json& document) -> Status {
+    if (document.at("cluster_id").get<std::string>() != credentials.cluster_id) {
+      return Fail(Code::kUnavailable, "it is another cluster's key: copy both files together");
+    }
+    const auto hex = document.at("key").get<std::string>();
+    auto& key = credentials.key;
+    const bool parsed = hex.size() == 2 * key.size() &&
+                        sodium_hex2bin(reinterpret_cast<unsigned char*>(key.data()), key.size(),
+                                       hex.data(), hex.size(), nullptr, nullptr, nullptr) == 0;
+    if (!parsed) return Fail(Code::kInvalidArgument, "the key must be 64 hexadecimal digits");
+    return {};
+  });
+}
+
+}  // namespace
+
+Result<Address> ParseAddress(std::string_view text) {
+  const std::string trimmed = boost::trim_copy(std::string(text), std::locale::classic());
+  const std::size_t colon = std::min(trimmed.rfind(':'), trimmed.size());
+  const std::string port = trimmed.substr(std::min(colon + 1, trimmed.size()));
+  Address address{.host = trimmed.substr(0, colon)};
+  const bool bracketed = address.host.starts_with('[') && address.host.ends_with(']');
+  if (bracketed) address.host = address.host.substr(1, address.host.size() - 2);
+  const char* const end = port.data() + port.size();
+  if (std::from_chars(port.data(), end, address.port).ptr != end || address.port == 0 ||
+      !IsWord(address.host, kMaxHostBytes, bracketed ? ":.%" : ".-_")) {
+    return Fail(Code::kInvalidArgument,
+                "{} is not an address: write HOST:PORT or [IPv6]:PORT, with a port up to 65535",
+                Quoted(text.substr(0, kMaxHostBytes)));
+  }
+  return address;
+}
+
+std::string FormatAddress(const Address& address) {
+  if (address.host.find(':') != std::string::npos) {
+    return fmt::format("[{}]:{}", address.host, address.port);
+  }
+  return fmt::format("{}:{}", address.host, address.port);
+}
+
+Status CheckFounding(std::size_t nodes, const StripePolicy& policy) {
+  if (nodes < kMinNodes || nodes > kMaxNodes) {
+    return Fail(Code::kInvalidArgument, "a cluster has {} to {} nodes, not {}", kMinNodes,
+                kMaxNodes, nodes);
+  }
+  if (policy.data < 1 || policy.data > kMaxDataFragments || policy.parity > kMaxParityFragments) {
+    return Fail(Code::kInvalidArgument,
+                "a stripe has 1 to {} data fragments and up to {} of parity, not {}+{}",
+                kMaxDataFragments, kMaxParityFragments, policy.data, policy.parity);
+  }
+  const std::uint32_t low = policy.min_fragment_bytes;
+  const std::uint32_t high = policy.max_fragment_bytes;
+  if (low < kBlockBytes || low > high || high > kMaxFragmentBytes || low % kBlockBytes != 0 ||
+      high % kBlockBytes != 0) {
+    return Fail(Code::kInvalidArgument,
+                "the smallest and largest fragment must be multiples of {} up to {}, in that "
+                "order, not {} and {} bytes",
+                FormatSize(kBlockBytes), FormatSize(kMaxFragmentBytes), low, high);
+  }
+  return {};
+}
+
+Credentials NewCredentials(std::string_view id_prefix) {
+  Check(sodium_init() >= 0, "libsodium starts");
+  Credentials credentials;
+  std::array<std::byte, 8> id{};
+  randombytes_buf(id.data(), id.size());
+  randombytes_buf(credentials.key.data(), credentials.key.size());
+  credentials.cluster_id = std::string(id_prefix) + Hex(id);
+  return credentials;
+}
+
+std::filesystem::path KeyFileFor(const std::filesystem::path& path) {
+  std::filesystem::path key_file = path;
+  if (key_file.extension() == ".json") key_file.replace_extension();
+  return key_file += ".key";
+}
+
+Result<ClusterFile> ReadClusterFile(const std::filesystem::path& path) {
+  return ReadJson(path, [&](const json& document) -> Result<ClusterFile> {
+    if (document.at("format") != kFormat) {
+      return Fail(Code::kInvalidArgument, "Sluice {} reads only cluster files with \"format\": {}",
+                  SLUICE_VERSION, kFormat);
+    }
+    const auto policy = PolicyFrom(document.at("stripes"));
+    if (!policy) return Fail(policy.error());
+    auto founders = FoundersFrom(document.at("founders"));
+    if (!founders) return Fail(founders.error());
+    ClusterFile file{.policy = *policy, .founders = std::move(*founders)};
+    document.at("cluster_id").get_to(file.credentials.cluster_id);
+    std::error_code unresolved;  // Then the key is looked for, and missed, by its bare name.
+    const auto folder = std::filesystem::canonical(path, unresolved).parent_path();
+    const auto key_file = folder / document.at("key_file").get<std::string>();
+    return Validate(file).and_then([&] { return ReadKey(key_file, file.credentials); }).map([&] {
+      return file;
+    });
+  });
+}
+
+Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& file) {
+  const auto key_file = KeyFileFor(path);
+  const json key{{"cluster_id", file.credentials.cluster_id}, {"key", Hex(file.credentials.key)}};
+  json document{{"format", kFormat},
+                {"cluster_id", file.credentials.cluster_id},
+                {"key_file", key_file.filename()},
+                {"stripes",
+                 {{"data", file.policy.data},
+                  {"parity", file.policy.parity},
+                  {"min_fragment_bytes", file.policy.min_fragment_bytes},
+                  {"max_fragment_bytes", file.policy.max_fragment_bytes}}}};
+  for (const Address& founder : file.founders) document["founders"] += FormatAddress(founder);
+  return Validate(file).and_then([&] { return WriteJson(key_file, key); }).and_then([&] {
+    return WriteJson(path, document);
+  });
+}
+
+}  // namespace sluice::wire

@@ -1,0 +1,43 @@
+// Small text and JSON files, which only their owner can read.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include <nlohmann/json.hpp>
+
+#include "base/basics.h"
+#include "base/text.h"
+
+namespace sluice::wire {
+
+inline constexpr std::uint64_t kMaxSettingsBytes = 4 * kMiB;
+
+// "cannot <verb> '<path>': <cause>"
+[[nodiscard]] Error FileError(std::string_view verb, const std::filesystem::path& path, int cause);
+
+// Without a byte order mark. kUnavailable if the file is not there.
+[[nodiscard]] Result<std::string> ReadText(const std::filesystem::path& path);
+// Readers see the old contents or the new, never a part.
+[[nodiscard]] Status WriteText(const std::filesystem::path& path, std::string_view text);
+
+// `interpret` turns the document into a Result, and may leave wrong types to nlohmann's checks.
+template <class Interpret>
+[[nodiscard]] auto ReadJson(const std::filesystem::path& path, Interpret interpret)
+    -> decltype(interpret(nlohmann::json())) {
+  const auto text = ReadText(path);
+  if (!text) return Fail(text.error());
+  try {
+    return interpret(nlohmann::json::parse(*text)).map_error([&](const Error& error) {
+      return Error{error.code, fmt::format("{}: {}", Quoted(path.native()), error.message)};
+    });
+  } catch (const nlohmann::json::exception& error) {
+    const std::string_view what = error.what();  // "[json.exception.kind] cause"
+    return Fail(Code::kInvalidArgument, "{} is malformed: {}", Quoted(path.native()),
+                Escaped(what.substr(what.find(' ') + 1)));
+  }
+}
+
+[[nodiscard]] Status WriteJson(const std::filesystem::path& path, const nlohmann::json& document);
+
+}  // namespace sluice::wire

@@ -1,0 +1,87 @@
+#include "wire/status_json.h"
+
+#include <nlohmann/json.hpp>
+
+namespace sluice::wire {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+template <class T>
+Json Each(const std::vector<T>& items, Json (*convert)(const T&)) {
+  Json list = Json::array();
+  for (const T& item : items) list.push_back(convert(item));
+  return list;
+}
+
+Json RankJson(const MissingRank& missing) {
+  return {{"rank", missing.rank}, {"host", missing.host}};
+}
+
+Json GroupJson(const LaggingGroup& group) {
+  return {{"group", group.name},
+          {"unreleased_count", group.unreleased_count},
+          {"unreleased", group.unreleased}};
+}
+
+Json NodeJson(const NodeStatus& node) {
+  return {{"id", node.id},
+          {"host", node.host},
+          {"address", node.address},
+          {"pid", node.pid},
+          {"up", node.up},
+          {"state", StateName(node.state)},
+          {"leader", node.leader},
+          {"voter", node.voter},
+          {"times_declared_dead", node.times_declared_dead},
+          {"data_dirs", node.data_dirs},
+          {"memory_used", node.usage.memory_used},
+          {"memory_capacity", node.usage.memory_capacity},
+          {"flash_used", node.usage.flash_used},
+          {"flash_capacity", node.usage.flash_capacity},
+          {"received_bytes", node.usage.received_bytes},
+          {"sent_bytes", node.usage.sent_bytes},
+          {"spilled_bytes", node.usage.spilled_bytes},
+          {"flash_read_bytes", node.usage.flash_read_bytes},
+          {"flash_errors", node.usage.flash_errors},
+          {"repaired_bytes", node.usage.repaired_bytes},
+          {"peak_rss_bytes", node.usage.peak_rss_bytes}};
+}
+
+Json StreamJson(const StreamStatus& stream) {
+  return {{"name", stream.name},
+          {"closed", stream.closed},
+          {"freed_steps", stream.freed_steps},
+          {"lost_producers", Each(stream.lost_producers, RankJson)}};
+}
+
+Json BufferJson(const BufferStatus& buffer) {
+  return {{"stream", buffer.stream},
+          {"step", buffer.step},
+          {"state", StateName(buffer.state)},
+          {"written_bytes", buffer.written_bytes},
+          {"memory_bytes", buffer.memory_bytes},
+          {"flash_bytes", buffer.flash_bytes},
+          {"participants", buffer.participants},
+          {"missing_count", buffer.missing_count},
+          {"missing", Each(buffer.missing, RankJson)},
+          {"lagging", Each(buffer.lagging, GroupJson)},
+          {"waiting_for", buffer.waiting_for}};
+}
+
+}  // namespace
+
+std::string StatusJson(const ClusterStatus& status) {
+  const Json document{{"protected", status.is_protected},
+                      {"quorum", status.has_quorum},
+                      {"awaiting", status.awaiting},
+                      {"failure_domain", status.domains_are_hosts ? "host" : "node"},
+                      {"data_fragments", status.data_fragments},
+                      {"parity_fragments", status.parity_fragments},
+                      {"nodes", Each(status.nodes, NodeJson)},
+                      {"streams", Each(status.streams, StreamJson)},
+                      {"buffers", Each(status.buffers, BufferJson)}};
+  return document.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace sluice::wire
