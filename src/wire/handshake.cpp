@@ -1,0 +1,264 @@
+// The caller sends Hello, the listener Challenge, the caller Proof and then its frames. Each proof
+// is an HMAC of its sender's role and both nonces, so it cannot be replayed or reflected.
+#include "wire/handshake.h"
+
+#include <sodium.h>
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+
+#include "base/codec.h"
+
+namespace sluice::wire {
+namespace {
+
+constexpr std::size_t kMaxStrangerHeadBytes = 512;
+constexpr std::size_t kMaxQuotedBytes = 200;
+constexpr Duration kStrangerPatience = 5s;
+// Longer, because a listener that is paused or has thousands of callers is no stranger's trick.
+constexpr Duration kListenerPatience = 20s;
+// The peer hangs up once it has read a refusal. One that doesn't is not waited for.
+constexpr Duration kRefusalPatience = 500ms;
+
+using Nonce = std::array<std::uint64_t, 2>;
+using Mac = std::array<std::byte, crypto_auth_hmacsha256_BYTES>;
+
+// Every message of the handshake. This layout never changes, so that any two releases can tell each
+// other their versions; `rest` is read only if those are equal.
+struct Envelope {
+  std::string magic;
+  std::uint32_t version = 0;
+  Bytes rest;
+};
+constexpr std::string_view kMagic = "sluice";
+
+struct Hello {
+  std::string cluster_id;
+  Nonce nonce{};
+};
+struct Challenge {
+  Nonce nonce{};
+  Mac mac{};
+};
+struct Proof {
+  Mac mac{};
+};
+struct Refusal {
+  std::string reason;
+};
+using Message = std::variant<Hello, Challenge, Proof, Refusal>;
+
+enum class Role : std::uint8_t { kCaller, kListener };
+
+struct Transcript {
+  Role prover{};
+  Nonce caller{};
+  Nonce listener{};
+};
+
+// A stranger's words, made fit for a log.
+std::string Printable(std::string text) {
+  text.resize(std::min(text.size(), kMaxQuotedBytes));
+  std::ranges::replace_if(
+      text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return text;
+}
+
+class GuardedChannel final : public io::Channel, private io::Receiver {
+ public:
+  GuardedChannel(io::Loop& loop, std::unique_ptr<io::Channel> inner, Role role,
+                 const Credentials& credentials, std::string peer)
+      : inner_(std::move(inner)),
+        pending_(std::make_unique<Pending>(loop, role, credentials, std::move(peer))) {
+    inner_->Limit(kMaxStrangerHeadBytes, 0);
+    OwnNonce() = {loop.Random(), loop.Random()};
+    if (role == Role::kCaller) Say(Hello{credentials.cluster_id, OwnNonce()});
+  }
+
+  void Start(io::Receiver& receiver) override {
+    receiver_ = &receiver;
+    inner_->Start(*this);
+    CloseAfter(pending_->role == Role::kCaller ? kListenerPatience : kStrangerPatience);
+  }
+
+  void Send(io::Frame frame) override {
+    if (!pending_) return inner_->Send(std::move(frame));
+    pending_->held_bytes += frame.head.size();
+    for (const ByteView part : frame.body) pending_->held_bytes += part.size();
+    pending_->held.push_back(std::move(frame));
+  }
+
+  void Limit(std::size_t head_bytes, std::size_t body_bytes) override {
+    if (!pending_) return inner_->Limit(head_bytes, body_bytes);
+    pending_->limit = {head_bytes, body_bytes};
+  }
+
+  [[nodiscard]] std::size_t UnsentBytes() const override {
+    return pending_ ? pending_->held_bytes : inner_->UnsentBytes();
+  }
+
+  [[nodiscard]] std::uint64_t ReceivedBytes() const override {
+    return pending_ ? 0 : inner_->ReceivedBytes() - received_before_proof_;
+  }
+
+ private:
+  // All that is needed only until the peer has proved itself.
+  struct Pending {
+    Pending(io::Loop& on, Role as, Credentials own, std::string other)
+        : loop(on), role(as), credentials(std::move(own)), peer(std::move(other)) {}
+
+    io::Loop& loop;
+    Role role;
+    Credentials credentials;
+    std::string peer;
+    Nonce caller_nonce{};
+    Nonce listener_nonce{};
+    bool challenged = false;
+    std::optional<std::string> refusal;
+    std::vector<io::Frame> held;
+    std::size_t held_bytes = 0;
+    std::pair<std::size_t, std::size_t> limit{std::numeric_limits<std::size_t>::max(),
+                                              std::numeric_limits<std::size_t>::max()};
+    io::Lifetime timers;
+  };
+
+  io::Landing OnHead(ByteView head, std::size_t body_bytes) override {
+    if (!pending_) return receiver_->OnHead(head, body_bytes);
+    if (!pending_->refusal) Read(head);
+    return {};
+  }
+
+  void OnBody() override { receiver_->OnBody(); }
+
+  void OnClosed(const Error& why) override {
+    if (!pending_) return receiver_->OnClosed(why);
+    Close(why);
+  }
+
+  void Read(ByteView head) {
+    const auto envelope = Decode<Envelope>(head);
+    if (!envelope || envelope->magic != kMagic) return Refuse("the peer does not speak Sluice");
+    if (envelope->version != kProtocolVersion) {
+      const bool calling = pending_->role == Role::kCaller;
+      return Refuse(fmt::format("the caller speaks protocol version {} and the node version {}",
+                                calling ? kProtocolVersion : envelope->version,
+                                calling ? envelope->version : kProtocolVersion));
+    }
+    const auto message = Decode<Message>(envelope->rest);
+    if (!message) return Refuse("the handshake is malformed");
+    std::visit([this](const auto& kind) { On(kind); }, *message);
+  }
+
+  void On(const Hello& hello) {
+    if (!Expect(Role::kListener, false)) return;
+    if (hello.cluster_id != pending_->credentials.cluster_id) {
+      return Refuse(fmt::format("the caller wants cluster '{}' but the node belongs to '{}'",
+                                Printable(hello.cluster_id), pending_->credentials.cluster_id));
+    }
+    pending_->caller_nonce = hello.nonce;
+    pending_->challenged = true;
+    Say(Challenge{OwnNonce(), MacOf(Role::kListener)});
+  }
+
+  void On(const Challenge& challenge) {
+    if (!Expect(Role::kCaller, false)) return;
+    pending_->listener_nonce = challenge.nonce;
+    if (!Verify(challenge.mac, Role::kListener)) return;
+    Say(Proof{MacOf(Role::kCaller)});
+    Open();
+  }
+
+  void On(const Proof& proof) {
+    if (Expect(Role::kListener, true) && Verify(proof.mac, Role::kCaller)) Open();
+  }
+
+  void On(const Refusal& refusal) {
+    pending_->refusal = Printable(refusal.reason);
+    Close({});
+  }
+
+  bool Expect(Role role, bool challenged) {
+    const bool expected = pending_->role == role && pending_->challenged == challenged;
+    if (!expected) Refuse("the handshake is out of order");
+    return expected;
+  }
+
+  bool Verify(const Mac& mac, Role prover) {
+    const bool proved = sodium_memcmp(mac.data(), MacOf(prover).data(), mac.size()) == 0;
+    if (!proved) Refuse("the caller and the node hold different cluster keys");
+    return proved;
+  }
+
+  // HMAC-SHA-256 has one implementation in libsodium, so it needs no sodium_init and its globals.
+  [[nodiscard]] Mac MacOf(Role prover) const {
+    static_assert(sizeof(Credentials::key) == crypto_auth_hmacsha256_KEYBYTES);
+    const Bytes text = Encode(Transcript{prover, pending_->caller_nonce, pending_->listener_nonce});
+    Mac mac{};
+    crypto_auth_hmacsha256(
+        reinterpret_cast<unsigned char*>(mac.data()),
+        reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+        reinterpret_cast<const unsigned char*>(pending_->credentials.key.data()));
+    return mac;
+  }
+
+  Nonce& OwnNonce() {
+    return pending_->role == Role::kCaller ? pending_->caller_nonce : pending_->listener_nonce;
+  }
+
+  void Say(const Message& message) {
+    inner_->Send({Encode(Envelope{std::string(kMagic), kProtocolVersion, Encode(message)})});
+  }
+
+  void Open() {
+    const std::unique_ptr<Pending> done = std::move(pending_);
+    // The proof itself counts, as a sign of life.
+    received_before_proof_ = inner_->ReceivedBytes() - 1;
+    inner_->Limit(done->limit.first, done->limit.second);
+    for (io::Frame& frame : done->held) inner_->Send(std::move(frame));
+  }
+
+  // The receiver is told later: it would destroy the channel, and the reason with it.
+  void Refuse(std::string reason) {
+    Say(Refusal{reason});
+    pending_->refusal = std::move(reason);
+    CloseAfter(kRefusalPatience);
+  }
+
+  void CloseAfter(Duration patience) {
+    pending_->loop.After(patience, pending_->timers.Guard([this] {
+      if (!inner_) return;
+      Close({Code::kUnavailable, pending_->peer + " did not finish the handshake in time"});
+    }));
+  }
+
+  void Close(Error why) {
+    if (pending_->refusal) {
+      why = {Code::kDenied, fmt::format("the connection with {} was refused: {}", pending_->peer,
+                                        *pending_->refusal)};
+    }
+    inner_.reset();
+    receiver_->OnClosed(why);
+  }
+
+  std::unique_ptr<io::Channel> inner_;
+  std::unique_ptr<Pending> pending_;  // Stays, if the handshake fails.
+  io::Receiver* receiver_ = nullptr;
+  std::uint64_t received_before_proof_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<io::Channel> Dial(io::Loop& loop, const Address& address,
+                                  const Credentials& credentials) {
+  return std::make_unique<GuardedChannel>(loop, loop.Connect(address), Role::kCaller, credentials,
+                                          fmt::format("{}:{}", address.host, address.port));
+}
+
+std::unique_ptr<io::Channel> Admit(io::Loop& loop, std::unique_ptr<io::Channel> accepted,
+                                   const Credentials& credentials) {
+  return std::make_unique<GuardedChannel>(loop, std::move(accepted), Role::kListener, credentials,
+                                          "a caller");
+}
+
+}  // namespace sluice::wire

@@ -1,0 +1,91 @@
+// A network of named hosts that carries frames as TCP would, and fails as TCP does.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "sim/fakes/scheduler.h"
+
+namespace sluice::sim {
+
+// A host's link. Traffic between two hosts gets the worse of each figure.
+struct Link {
+  Duration latency = 50us;  // One way.
+  Duration jitter = 50us;
+  std::uint64_t bytes_per_s = 2 * kGiB;
+  // What a sender may be ahead of a receiver that is not reading, as socket buffers allow.
+  std::size_t window_bytes = 512 * kKiB;
+};
+
+// How long a connection is held up by a partition or a lost machine before it fails.
+inline constexpr Duration kGiveUpAfter = 30s;
+
+struct Host {
+  std::string name;
+  Link link;
+  Instant sending_until{};
+  bool powered = true;
+  bool isolated = false;
+};
+
+// Where a channel lives.
+struct Site {
+  Host* host = nullptr;
+  Strand* strand = nullptr;
+};
+
+class Connection;
+
+class Network {
+ public:
+  using Accept = std::function<void(std::unique_ptr<io::Channel>)>;
+  struct Listener {
+    Site site;
+    Accept accept;
+  };
+
+  Network(Scheduler& scheduler, const Link& link) : scheduler_(scheduler), default_link_(link) {}
+
+  void SetLink(const std::string& host, const Link& link) { HostNamed(host).link = link; }
+  // Holds up what `from` sends to `to`, and new connections either way. Call it twice for both
+  // ways.
+  void Cut(const std::string& from, const std::string& to) { cuts_.emplace(from, to); }
+  // Cuts the host off from all others, both ways.
+  void Isolate(const std::string& host) { HostNamed(host).isolated = true; }
+  // Ends every Cut and Isolate. What was held up arrives a little later.
+  void Heal();
+  // Breaks this share of the host's connections. Both ends are told.
+  void Reset(const std::string& host, std::uint64_t percent = 100);
+
+  // Heads and bodies that have left the host so far.
+  [[nodiscard]] std::uint64_t SentBytes(const std::string& host) { return sent_bytes_[host]; }
+  // Connections whose end on this host is open.
+  [[nodiscard]] std::size_t OpenConnections(const std::string& host);
+
+ private:
+  friend class Connection;
+  friend class FakeLoop;
+  friend class Process;
+  friend class World;
+
+  Host& HostNamed(const std::string& name);
+  [[nodiscard]] bool Passes(const Host& from, const Host& to) const;
+  void Listen(std::uint16_t port, Listener listener);
+  [[nodiscard]] const Listener* ListenerAt(const Host& host, std::uint16_t port) const;
+  std::unique_ptr<io::Channel> Connect(Site from, const Address& address);
+  // Closes the listeners and channels of strands that have died.
+  void Reap();
+  void RetryHeldUp();
+  std::vector<std::shared_ptr<Connection>> Connections();
+
+  Scheduler& scheduler_;
+  Link default_link_;
+  std::map<std::string, Host> hosts_;
+  std::map<std::string, std::uint64_t> sent_bytes_;
+  std::set<std::pair<std::string, std::string>> cuts_;
+  std::map<std::pair<std::string, std::uint16_t>, Listener> listeners_;
+  std::vector<std::weak_ptr<Connection>> connections_;
+};
+
+}  // namespace sluice::sim
