@@ -1,0 +1,164 @@
+#include "io/epoll_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "io/tcp_channel.h"
+
+namespace sluice::io {
+namespace {
+
+constexpr int kEventsPerTurn = 256;
+// Keep "for ever" clear of overflow.
+constexpr Duration kLongestSleep = 1h;
+constexpr Duration kLongestTimer = 24h * 365 * 100;
+
+}  // namespace
+
+void Mailbox::Post(Task task) {
+  // Rung under the lock, since the task may be what lets another thread destroy the loop.
+  const std::scoped_lock lock(mutex_);
+  tasks_.push_back(std::move(task));
+  if (std::exchange(asleep_, false)) eventfd_write(bell_.get(), 1);
+}
+
+bool Mailbox::AllowSleep() {
+  const std::scoped_lock lock(mutex_);
+  asleep_ = tasks_.empty();
+  return asleep_;
+}
+
+void Mailbox::TakeInto(std::vector<Task>& empty) {
+  const std::scoped_lock lock(mutex_);
+  asleep_ = false;
+  tasks_.swap(empty);
+}
+
+Result<std::unique_ptr<AsioLoop>> AsioLoop::Create() {
+  Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  Descriptor bell(epoll ? eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK) : -1);
+  // Every write to the bell is an edge, so it never needs reading.
+  epoll_event rung{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
+  if (!bell || epoll_ctl(epoll.get(), EPOLL_CTL_ADD, bell.get(), &rung) < 0) {
+    return Fail(Code::kSystem, "cannot create an event loop: {}", ErrnoText());
+  }
+  return std::make_unique<EpollLoop>(std::move(epoll), std::move(bell));
+}
+
+EpollLoop::EpollLoop(Descriptor epoll, Descriptor bell)
+    : epoll_(std::move(epoll)), mailbox_(std::make_shared<Mailbox>(std::move(bell))) {}
+
+EpollLoop::~EpollLoop() {
+  // Tasks may own channels, which need the loop, and destroying one task may post another.
+  do {
+    running_.clear();
+    std::exchange(timers_, {});
+    mailbox_->TakeInto(running_);
+  } while (!running_.empty() || !timers_.empty());
+}
+
+std::uint64_t EpollLoop::Random() {
+  if (entropy_left_ == 0) {
+    Check(getentropy(entropy_.data(), sizeof entropy_) == 0, "the kernel supplies randomness");
+    entropy_left_ = entropy_.size();
+  }
+  return std::max<std::uint64_t>(entropy_[--entropy_left_], 1);
+}
+
+void EpollLoop::After(Duration delay, Task task) {
+  timers_.emplace(Now() + std::clamp<Duration>(delay, 0s, kLongestTimer), std::move(task));
+}
+
+std::unique_ptr<Channel> EpollLoop::Connect(const Address& address) {
+  return std::make_unique<TcpChannel>(*this, address);
+}
+
+void EpollLoop::Run() {
+  while (!std::exchange(stopped_, false)) RunOnce(kLongestSleep);
+}
+
+void EpollLoop::Stop() {
+  Post([this] { stopped_ = true; });
+}
+
+void EpollLoop::RunOnce(Duration limit) {
+  FlushSockets();
+  Poll(limit);
+  ServeSockets();
+  RunTimers();
+  RunTasks();
+  FlushSockets();
+}
+
+bool EpollLoop::Watch(const Descriptor& socket, Watcher& watcher) {
+  epoll_event wanted{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+                     .data = {.ptr = &watcher}};
+  return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &wanted) == 0;
+}
+
+void EpollLoop::Unwatch(const Descriptor& socket) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket.get(), nullptr);
+}
+
+void EpollLoop::ServeAgain(Watcher& watcher) {
+  if (!watcher.to_serve_.is_linked()) to_serve_.push_back(watcher);
+}
+
+void EpollLoop::FlushSoon(Watcher& watcher) {
+  if (!watcher.to_flush_.is_linked()) to_flush_.push_back(watcher);
+}
+
+// Only takes notes: a callback could destroy a watcher that is further on in the same batch.
+void EpollLoop::Poll(Duration limit) {
+  if (!timers_.empty()) limit = std::min(limit, timers_.begin()->first - Now());
+  const bool sleep = limit > 0s && to_serve_.empty() && mailbox_->AllowSleep();
+  const auto timeout =
+      std::chrono::ceil<std::chrono::milliseconds>(sleep ? std::min(limit, kLongestSleep) : 0s);
+
+  std::array<epoll_event, kEventsPerTurn> events;  // NOLINT(*-member-init): the kernel fills it
+  const int count =
+      epoll_wait(epoll_.get(), events.data(), kEventsPerTurn, static_cast<int>(timeout.count()));
+  Check(count >= 0 || errno == EINTR, "the loop's descriptor stays open");
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    if (auto* watcher = static_cast<Watcher*>(event.data.ptr)) {
+      watcher->events_ |= event.events;
+      ServeAgain(*watcher);
+    }
+  }
+}
+
+void EpollLoop::ServeSockets() {
+  decltype(to_serve_) due;
+  due.swap(to_serve_);
+  while (!due.empty()) {
+    Watcher& watcher = due.front();
+    due.pop_front();
+    watcher.Serve(std::exchange(watcher.events_, 0));
+  }
+}
+
+void EpollLoop::RunTimers() {
+  if (timers_.empty()) return;
+  const Instant now = Now();
+  while (!timers_.empty() && timers_.begin()->first < now) {
+    timers_.extract(timers_.begin()).mapped()();
+  }
+}
+
+void EpollLoop::RunTasks() {
+  mailbox_->TakeInto(running_);
+  for (Task& task : running_) std::exchange(task, nullptr)();
+  running_.clear();
+}
+
+void EpollLoop::FlushSockets() {
+  while (!to_flush_.empty()) {
+    Watcher& watcher = to_flush_.front();
+    to_flush_.pop_front();
+    watcher.Flush();
+  }
+}
+
+}  // namespace sluice::io

@@ -1,0 +1,106 @@
+// The loop as its sockets see it. Internal to this layer.
+//
+// Each socket is registered once, edge-triggered, and remembers for itself whether it can be read
+// or written. A message thus costs one read or write, and a share of one epoll_wait.
+#pragma once
+
+#include <array>
+#include <map>
+#include <mutex>
+
+#include <boost/intrusive/list.hpp>
+
+#include "io/asio_loop.h"
+#include "io/descriptor.h"
+
+namespace sluice::io {
+
+// A socket's owner. It leaves the loop's queues when it is destroyed.
+class Watcher {
+ public:
+  // `events` are epoll's, or none after EpollLoop::ServeAgain.
+  virtual void Serve(std::uint32_t events) = 0;
+  virtual void Flush() {}
+
+ protected:
+  ~Watcher() = default;
+
+ private:
+  friend class EpollLoop;
+  using Hook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  Hook to_serve_;
+  Hook to_flush_;
+  std::uint32_t events_ = 0;
+};
+
+// Tasks on their way to a loop. Other threads may share it, and outlive the loop.
+class Mailbox {
+ public:
+  explicit Mailbox(Descriptor bell) : bell_(std::move(bell)) {}
+
+  void Post(Task task);
+  // False if tasks are waiting. Otherwise the next Post rings the bell.
+  [[nodiscard]] bool AllowSleep();
+  void TakeInto(std::vector<Task>& empty);
+
+ private:
+  Descriptor bell_;
+  std::mutex mutex_;
+  std::vector<Task> tasks_;
+  bool asleep_ = false;
+};
+
+class EpollLoop final : public AsioLoop {
+ public:
+  EpollLoop(Descriptor epoll, Descriptor bell);
+  ~EpollLoop() override;
+
+  [[nodiscard]] Instant Now() const override { return std::chrono::steady_clock::now(); }
+  std::uint64_t Random() override;
+  void Post(Task task) override { mailbox_->Post(std::move(task)); }
+  void After(Duration delay, Task task) override;
+  std::unique_ptr<Channel> Connect(const Address& address) override;
+  void Run() override;
+  void Stop() override;
+  void RunOnce(Duration limit) override;
+
+  // False, with errno set, if the kernel refuses. From any thread.
+  [[nodiscard]] bool Watch(const Descriptor& socket, Watcher& watcher);
+  // Closing is not enough: a forked child may hold the socket open.
+  void Unwatch(const Descriptor& socket);
+  // In the next turn, after the others have had theirs.
+  void ServeAgain(Watcher& watcher);
+  // Before the loop next sleeps or returns.
+  void FlushSoon(Watcher& watcher);
+
+  [[nodiscard]] const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
+  // For the watcher being served, until it returns.
+  [[nodiscard]] ByteSpan scratch() { return scratch_; }
+
+ private:
+  template <Watcher::Hook Watcher::*kHook>
+  using Queue =
+      boost::intrusive::list<Watcher, boost::intrusive::member_hook<Watcher, Watcher::Hook, kHook>,
+                             boost::intrusive::constant_time_size<false>>;
+
+  void Poll(Duration limit);
+  void ServeSockets();
+  void RunTimers();
+  void RunTasks();
+  void FlushSockets();
+
+  Descriptor epoll_;
+  std::shared_ptr<Mailbox> mailbox_;
+  Queue<&Watcher::to_serve_> to_serve_;
+  Queue<&Watcher::to_flush_> to_flush_;
+  std::multimap<Instant, Task> timers_;
+  std::vector<Task> running_;
+  bool stopped_ = false;
+  Bytes scratch_ = Bytes(64 * kKiB);
+  std::array<std::uint64_t, 32> entropy_{};
+  std::size_t entropy_left_ = 0;
+};
+
+}  // namespace sluice::io

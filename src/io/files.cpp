@@ -1,0 +1,198 @@
+#include "io/files.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <atomic>
+
+#include "io/descriptor.h"
+
+namespace sluice::io {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr mode_t kOwnerFile = 0600;
+constexpr mode_t kOwnerFolder = 0700;
+// A file has this in front of its name until it is whole.
+constexpr std::string_view kDraftPrefix = ".draft-";
+
+tl::unexpected<Error> Cannot(std::string_view verb, const fs::path& path, int error = errno) {
+  return Fail(Code::kSystem, "cannot {} {}: {}", verb, path.string(), ErrnoText(error));
+}
+
+Descriptor OpenFile(const fs::path& path, int flags) {
+  return Descriptor(Uninterrupted(
+      [&] { return open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, kOwnerFile); }));
+}
+
+bool WriteAll(const Descriptor& file, ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written =
+        Uninterrupted([&] { return write(file.get(), bytes.data(), bytes.size()); });
+    if (written < 0) return false;
+    bytes = bytes.subspan(static_cast<std::size_t>(written));
+  }
+  return true;
+}
+
+class RealDirectory final : public Directory {
+ public:
+  RealDirectory(fs::path path, Descriptor folder, Caching caching)
+      : path_(std::move(path)), folder_(std::move(folder)), caching_(caching) {}
+
+  Result<std::vector<File>> List() override {
+    return ListAll().map([](std::vector<File> files) {
+      std::erase_if(files, IsDraft);
+      return files;
+    });
+  }
+
+  Status Write(const std::string& name, ByteView contents) override {
+    const fs::path target = path_ / name;
+    const fs::path draft = path_ / fmt::format("{}{}", kDraftPrefix, drafts_++);
+    const Descriptor file = Open(draft, O_WRONLY | O_CREAT | O_TRUNC);
+    if (file && WriteAll(file, contents) && fdatasync(file.get()) == 0 &&
+        rename(draft.c_str(), target.c_str()) == 0 && fsync(folder_.get()) == 0) {
+      return {};
+    }
+    const int error = errno;
+    unlink(draft.c_str());
+    return Cannot("write", target, error);
+  }
+
+  Status Append(const std::string& name, ByteView more) override {
+    Check(caching_ == Caching::kBuffered, "a direct directory is never appended to");
+    const fs::path target = path_ / name;
+    const Descriptor file = Open(target, O_WRONLY | O_CREAT | O_APPEND);
+    if (!file || !WriteAll(file, more)) return Cannot("append to", target);
+    return {};
+  }
+
+  Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
+    const fs::path source = path_ / name;
+    const Descriptor file = Open(source, O_RDONLY);
+    if (!file) return Cannot("open", source);
+    while (!into.empty()) {
+      const ssize_t length = Uninterrupted(
+          [&] { return pread(file.get(), into.data(), into.size(), static_cast<off_t>(offset)); });
+      if (length < 0) return Cannot("read", source);
+      if (length == 0) {
+        return Fail(Code::kSystem, "cannot read {}: it ends before byte {}", source.string(),
+                    offset + into.size());
+      }
+      offset += static_cast<std::uint64_t>(length);
+      into = into.subspan(static_cast<std::size_t>(length));
+    }
+    return {};
+  }
+
+  Status Remove(const std::string& name) override {
+    const fs::path target = path_ / name;
+    if (unlink(target.c_str()) < 0 && errno != ENOENT) return Cannot("remove", target);
+    return {};
+  }
+
+  // Those that an earlier process died writing.
+  Status RemoveDrafts() {
+    const auto files = ListAll();
+    if (!files) return Fail(files.error());
+    for (const File& file : *files) {
+      if (!IsDraft(file)) continue;
+      if (Status removed = Remove(file.name); !removed) return removed;
+    }
+    return {};
+  }
+
+ private:
+  static bool IsDraft(const File& file) { return file.name.starts_with(kDraftPrefix); }
+
+  [[nodiscard]] Result<std::vector<File>> ListAll() const {
+    std::vector<File> files;
+    std::error_code error;
+    for (fs::directory_iterator entry(path_, error); !error && entry != fs::directory_iterator();
+         entry.increment(error)) {
+      std::error_code not_a_file;
+      const std::uint64_t bytes = entry->file_size(not_a_file);
+      if (!not_a_file) files.push_back({entry->path().filename(), bytes});
+    }
+    if (error) return Cannot("list", path_, error.value());
+    return files;
+  }
+
+  [[nodiscard]] Descriptor Open(const fs::path& path, int flags) const {
+    Descriptor file = OpenFile(path, flags);
+    // A memory file system refuses this, and has no second copy to avoid.
+    if (file && caching_ == Caching::kDirect) fcntl(file.get(), F_SETFL, O_DIRECT);
+    return file;
+  }
+
+  fs::path path_;
+  Descriptor folder_;
+  Caching caching_;
+  std::atomic<std::uint64_t> drafts_ = 0;
+};
+
+class RealMapping final : public MappedFile {
+ public:
+  RealMapping(Descriptor locked, ByteSpan bytes) : locked_(std::move(locked)), bytes_(bytes) {}
+  ~RealMapping() override { munmap(bytes_.data(), bytes_.size()); }
+
+  [[nodiscard]] ByteSpan bytes() const override { return bytes_; }
+
+ private:
+  Descriptor locked_;
+  ByteSpan bytes_;
+};
+
+// The size is set first and at once, so a process that dies here leaves a file that can be
+// reopened.
+int Allocate(const Descriptor& file, off_t bytes) {
+  if (ftruncate(file.get(), bytes) < 0) return errno;
+  int error = EINTR;
+  while (error == EINTR) error = posix_fallocate(file.get(), 0, bytes);
+  return error;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching caching) {
+  const fs::path named = path.has_filename() ? path : path.parent_path();
+  std::error_code error;
+  if (named.has_parent_path()) fs::create_directories(named.parent_path(), error);
+  if (error) return Cannot("create", path, error.value());
+  if (mkdir(path.c_str(), kOwnerFolder) < 0 && errno != EEXIST) return Cannot("create", path);
+
+  Descriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder) return Cannot("open", path);
+  auto directory = std::make_unique<RealDirectory>(path, std::move(folder), caching);
+  if (const Status clean = directory->RemoveDrafts(); !clean) return Fail(clean.error());
+  return directory;
+}
+
+Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::uint64_t bytes) {
+  Descriptor file = OpenFile(path, O_RDWR | O_CREAT);
+  if (!file) return Cannot("open", path);
+  if (flock(file.get(), LOCK_EX | LOCK_NB) < 0) {
+    if (errno != EWOULDBLOCK) return Cannot("lock", path);
+    return Fail(Code::kSystem, "{} is in use by another process", path.string());
+  }
+  const off_t found = lseek(file.get(), 0, SEEK_END);
+  if (found != 0 && std::cmp_not_equal(found, bytes)) {
+    return Fail(Code::kInvalidArgument, "{} has {} bytes, but {} were asked for", path.string(),
+                found, bytes);
+  }
+  if (const int error = Allocate(file, static_cast<off_t>(bytes)); error != 0) {
+    if (found == 0) unlink(path.c_str());
+    return Cannot(fmt::format("allocate {} bytes for", bytes), path, error);
+  }
+  void* base =
+      mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
+  if (base == MAP_FAILED) return Cannot("map", path);
+  return std::make_unique<RealMapping>(std::move(file),
+                                       ByteSpan(static_cast<std::byte*>(base), bytes));
+}
+
+}  // namespace sluice::io

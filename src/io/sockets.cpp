@@ -1,0 +1,93 @@
+#include "io/sockets.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+namespace sluice::io {
+namespace {
+
+constexpr int kKeepaliveIdleSeconds = 10;
+constexpr int kKeepaliveIntervalSeconds = 5;
+constexpr int kGiveUpMilliseconds = 30'000;
+
+Endpoints LookUp(const Address& address, int flags) {
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  const int error =
+      getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
+  if (error != 0) {
+    return Fail(Code::kUnavailable, "cannot resolve the name: {}",
+                error == EAI_SYSTEM ? ErrnoText() : gai_strerror(error));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, &freeaddrinfo);
+  std::vector<Endpoint> endpoints;
+  for (; found != nullptr; found = found->ai_next) {
+    Endpoint& endpoint = endpoints.emplace_back();
+    endpoint.length = found->ai_addrlen;
+    std::memcpy(&endpoint.storage, found->ai_addr, found->ai_addrlen);
+  }
+  return endpoints;
+}
+
+Address AddressFrom(decltype(&getsockname) query, const Descriptor& socket) {
+  Endpoint endpoint;
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  if (query(socket.get(), endpoint.get(), &endpoint.length) < 0 ||
+      getnameinfo(endpoint.get(), endpoint.length, host.data(), host.size(), port.data(),
+                  port.size(), NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return {};
+  }
+  return {host.data(), static_cast<std::uint16_t>(std::stoi(port.data()))};
+}
+
+}  // namespace
+
+Endpoints Resolve(const Address& address) { return LookUp(address, 0); }
+
+void ResolveInBackground(const Address& address, std::function<void(Endpoints)> done) {
+  if (Endpoints numeric = LookUp(address, AI_NUMERICHOST)) return done(std::move(numeric));
+
+  // The thread inherits a mask that leaves the host program's signals to its own threads.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  try {
+    std::thread([address, done] { done(Resolve(address)); }).detach();
+  } catch (const std::system_error& error) {
+    done(Fail(Code::kUnavailable, "cannot start a thread to resolve the name: {}", error.what()));
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+Address LocalAddress(const Descriptor& socket) { return AddressFrom(&getsockname, socket); }
+
+Address PeerAddress(const Descriptor& socket) { return AddressFrom(&getpeername, socket); }
+
+std::string ToText(const Address& address) {
+  if (address.host.find(':') != std::string::npos) {
+    return fmt::format("[{}]:{}", address.host, address.port);
+  }
+  return fmt::format("{}:{}", address.host, address.port);
+}
+
+Descriptor OpenSocket(const Endpoint& endpoint) {
+  Descriptor opened(
+      socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!opened) return opened;
+  SetOption(opened, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetOption(opened, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(opened, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  SetOption(opened, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  SetOption(opened, IPPROTO_TCP, TCP_USER_TIMEOUT, kGiveUpMilliseconds);
+  return opened;
+}
+
+}  // namespace sluice::io

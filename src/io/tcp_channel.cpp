@@ -1,0 +1,244 @@
+#include "io/tcp_channel.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace sluice::io {
+namespace {
+
+// Worth a system call of its own, rather than a copy or a wait for the end of the turn.
+constexpr std::size_t kLargeBodyBytes = 16 * kKiB;
+// What is read ahead goes through the scratch, so it is little wherever a large body may follow.
+constexpr std::size_t kLookaheadAfterLargeBody = 256;
+constexpr std::size_t kFirstLookahead = 8 * kKiB;
+// A busy connection then waits for the others.
+constexpr std::size_t kBytesPerTurn = kMiB;
+
+msghdr MessageOf(Segments& segments) {
+  return {.msg_iov = segments.parts().data(), .msg_iovlen = segments.parts().size()};
+}
+
+}  // namespace
+
+TcpChannel::TcpChannel(EpollLoop& loop, const Address& address) : loop_(loop), peer_(address) {
+  ResolveInBackground(address, [mailbox = loop.mailbox(), alive = Alive(self_)](Endpoints found) {
+    mailbox->Post([alive, found = std::move(found)] {
+      if (const auto self = alive.lock()) (*self)->OnResolved(found);
+    });
+  });
+}
+
+TcpChannel::TcpChannel(EpollLoop& loop, Descriptor accepted)
+    : loop_(loop),
+      peer_(PeerAddress(accepted)),
+      socket_(std::move(accepted)),
+      state_(State::kOpen),
+      writable_(true) {
+  if (!loop_.Watch(socket_, *this)) Abandon(ErrnoText());
+}
+
+TcpChannel::~TcpChannel() { CloseSocket(); }
+
+void TcpChannel::Start(Receiver& receiver) {
+  receiver_ = &receiver;
+  loop_.ServeAgain(*this);
+}
+
+void TcpChannel::Limit(std::size_t head_bytes, std::size_t body_bytes) {
+  max_head_bytes_ = head_bytes;
+  max_body_bytes_ = body_bytes;
+}
+
+void TcpChannel::Serve(std::uint32_t events) {
+  if (state_ == State::kConnecting && events != 0) FinishConnecting();
+  if (state_ == State::kFailed && receiver_ != nullptr) {
+    state_ = State::kReported;
+    return receiver_->OnClosed({Code::kUnavailable, ToText(peer_) + ": " + failure_});
+  }
+  if (state_ != State::kOpen) return;
+
+  peer_done_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  readable_ |= (events & EPOLLIN) != 0 || peer_done_;
+  writable_ |= (events & EPOLLOUT) != 0;
+  if (unsent_.bytes() > 0) loop_.FlushSoon(*this);
+  if (readable_ && receiver_ != nullptr) Receive();
+}
+
+void TcpChannel::OnResolved(Endpoints endpoints) {
+  if (!endpoints) return Abandon(endpoints.error().message);
+  untried_.assign(endpoints->rbegin(), endpoints->rend());
+  state_ = State::kConnecting;
+  ConnectToNext(0);
+}
+
+void TcpChannel::ConnectToNext(int last_error) {
+  while (!untried_.empty()) {
+    const Endpoint endpoint = untried_.back();
+    untried_.pop_back();
+    CloseSocket();
+    socket_ = OpenSocket(endpoint);
+    if (socket_ &&
+        (connect(socket_.get(), endpoint.get(), endpoint.length) == 0 || errno == EINPROGRESS) &&
+        loop_.Watch(socket_, *this)) {
+      return;
+    }
+    last_error = errno;
+  }
+  Abandon("cannot connect: " + ErrnoText(last_error));
+}
+
+void TcpChannel::FinishConnecting() {
+  int error = 0;
+  socklen_t length = sizeof error;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &length);
+  // TCP lets a socket that draws the very port it is calling connect to itself.
+  if (error == 0 && LocalAddress(socket_) == PeerAddress(socket_)) error = ECONNREFUSED;
+  if (error != 0) return ConnectToNext(error);
+  untried_ = std::vector<Endpoint>();
+  state_ = State::kOpen;
+}
+
+void TcpChannel::Send(Frame frame) {
+  if (unsent_.Push(std::move(frame)) >= kLargeBodyBytes) return Flush();
+  loop_.FlushSoon(*this);
+}
+
+void TcpChannel::Flush() {
+  if (state_ != State::kOpen || !writable_ || unsent_.bytes() == 0) return;
+  Segments segments;
+  unsent_.Peek(segments, kBytesPerTurn);
+  const msghdr message = MessageOf(segments);
+  const ssize_t sent =
+      Uninterrupted([&] { return sendmsg(socket_.get(), &message, MSG_NOSIGNAL); });
+  // A failure is left for the reading side to find, after the peer's last words.
+  writable_ = std::cmp_equal(sent, segments.bytes());
+  if (sent < 0) return;
+  const SendQueue::Chunks done = unsent_.Pop(static_cast<std::size_t>(sent));
+  if (writable_ && unsent_.bytes() > 0) loop_.ServeAgain(*this);
+}
+
+void TcpChannel::Receive() {
+  const Alive alive = self_;
+  const std::uint64_t start = received_bytes_;
+  while (readable_) {
+    if (received_bytes_ - start >= kBytesPerTurn) return loop_.ServeAgain(*this);
+    std::size_t lookahead = received_bytes_ == start ? kFirstLookahead : loop_.scratch().size();
+    if (large_body_) lookahead = kLookaheadAfterLargeBody;
+    if (!ReadOnce(lookahead, alive)) return;
+  }
+}
+
+bool TcpChannel::ReadOnce(std::size_t lookahead_bytes, const Alive& alive) {
+  Segments segments;
+  const bool whole_landing = std::all_of(landing_.rbegin(), landing_.rend(),
+                                         [&](ByteView part) { return segments.Add(part); });
+  const std::size_t landing_bytes = segments.bytes();
+  if (whole_landing) segments.Add(loop_.scratch().first(lookahead_bytes));
+
+  msghdr message = MessageOf(segments);
+  const ssize_t result = Uninterrupted([&] { return recvmsg(socket_.get(), &message, 0); });
+  if (result <= 0) {
+    readable_ = false;
+    if (result == 0) {
+      Abandon("the peer closed the connection");
+    } else if (errno != EAGAIN) {
+      Abandon(ErrnoText());
+    }
+    return false;
+  }
+
+  const auto length = static_cast<std::size_t>(result);
+  received_bytes_ += length;
+  // A short read emptied the socket, so there is no need to ask again and be told EAGAIN.
+  readable_ = length == segments.bytes() || peer_done_;
+  const std::size_t landed = std::min(length, landing_bytes);
+  return (landed == 0 || AdvanceBody(landed, alive)) &&
+         Parse(loop_.scratch().first(length - landed), alive);
+}
+
+bool TcpChannel::Parse(ByteView bytes, const Alive& alive) {
+  while (!bytes.empty()) {
+    if (body_left_ == 0) {
+      if (!TakeHead(bytes, alive)) return false;
+      continue;
+    }
+    const std::size_t length =
+        std::min(bytes.size(), landing_.empty() ? body_left_ : landing_.back().size());
+    if (!landing_.empty()) std::memcpy(landing_.back().data(), bytes.data(), length);
+    bytes = bytes.subspan(length);
+    if (!AdvanceBody(length, alive)) return false;
+  }
+  return true;
+}
+
+std::optional<ByteView> TcpChannel::Assemble(ByteView& bytes, std::size_t length) {
+  if (partial_.empty() && bytes.size() >= length) return bytes.first(length);
+  if (partial_.size() < length) {
+    const ByteView more = bytes.first(std::min(bytes.size(), length - partial_.size()));
+    partial_.reserve(length);
+    partial_.insert(partial_.end(), more.begin(), more.end());
+    bytes = bytes.subspan(more.size());
+  }
+  if (partial_.size() < length) return std::nullopt;
+  return ByteView(partial_).first(length);
+}
+
+bool TcpChannel::TakeHead(ByteView& bytes, const Alive& alive) {
+  FramePrefix prefix{};
+  const std::optional<ByteView> start = Assemble(bytes, sizeof prefix);
+  if (!start) return true;
+  std::memcpy(&prefix, start->data(), sizeof prefix);
+  if (prefix.head_bytes > max_head_bytes_ || prefix.body_bytes > max_body_bytes_) {
+    Abandon(fmt::format("the peer sent a frame of {} + {} bytes, past the limit of {} + {}",
+                        prefix.head_bytes.value(), prefix.body_bytes.value(), max_head_bytes_,
+                        max_body_bytes_));
+    return false;
+  }
+  const std::optional<ByteView> whole = Assemble(bytes, sizeof prefix + prefix.head_bytes);
+  if (!whole) return true;
+  if (partial_.empty()) bytes = bytes.subspan(whole->size());
+
+  const Bytes keeps_head = std::exchange(partial_, {});
+  const Landing landing = receiver_->OnHead(whole->subspan(sizeof prefix), prefix.body_bytes);
+  if (alive.expired()) return false;
+
+  std::size_t room = 0;
+  for (auto part = landing.rbegin(); part != landing.rend(); ++part) {
+    if (!part->empty()) landing_.push_back(*part);
+    room += part->size();
+  }
+  Check(landing.empty() || room == prefix.body_bytes, "a landing is as long as its body");
+  body_left_ = prefix.body_bytes;
+  large_body_ = room >= kLargeBodyBytes;
+  return true;
+}
+
+bool TcpChannel::AdvanceBody(std::size_t length, const Alive& alive) {
+  body_left_ -= length;
+  while (!landing_.empty() && length >= landing_.back().size()) {
+    length -= landing_.back().size();
+    landing_.pop_back();
+  }
+  if (!landing_.empty()) landing_.back() = landing_.back().subspan(length);
+  if (body_left_ == 0) receiver_->OnBody();
+  return !alive.expired();
+}
+
+void TcpChannel::CloseSocket() {
+  if (!socket_) return;
+  // The peer is owed half a frame. A reset tells it now, not after all that is queued.
+  if (unsent_.bytes() > 0) SetOption(socket_, SOL_SOCKET, SO_LINGER, linger{1, 0});
+  loop_.Unwatch(socket_);
+  socket_ = Descriptor();
+}
+
+void TcpChannel::Abandon(std::string why) {
+  CloseSocket();
+  state_ = State::kFailed;
+  failure_ = std::move(why);
+  loop_.ServeAgain(*this);
+}
+
+}  // namespace sluice::io

@@ -1,0 +1,74 @@
+// A channel over one TCP socket. Internal to this layer.
+#pragma once
+
+#include <limits>
+#include <optional>
+
+#include "io/epoll_loop.h"
+#include "io/send_queue.h"
+#include "io/sockets.h"
+
+namespace sluice::io {
+
+class TcpChannel final : public Channel, private Watcher {
+ public:
+  TcpChannel(EpollLoop& loop, const Address& address);
+  TcpChannel(EpollLoop& loop, Descriptor accepted);
+  ~TcpChannel() override;
+
+  void Start(Receiver& receiver) override;
+  void Send(Frame frame) override;
+  void Limit(std::size_t head_bytes, std::size_t body_bytes) override;
+  [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
+  [[nodiscard]] std::uint64_t ReceivedBytes() const override { return received_bytes_; }
+
+ private:
+  enum class State : std::uint8_t { kResolving, kConnecting, kOpen, kFailed, kReported };
+  // Expires if a callback destroys the channel.
+  using Alive = std::weak_ptr<TcpChannel*>;
+
+  void Serve(std::uint32_t events) override;
+  void Flush() override;
+
+  void OnResolved(Endpoints endpoints);
+  void ConnectToNext(int last_error);
+  void FinishConnecting();
+
+  void Receive();
+  // These return false once nothing more is to be received; the channel may then be gone.
+  bool ReadOnce(std::size_t lookahead_bytes, const Alive& alive);
+  bool Parse(ByteView bytes, const Alive& alive);
+  bool TakeHead(ByteView& bytes, const Alive& alive);
+  bool AdvanceBody(std::size_t length, const Alive& alive);
+  // The first `length` bytes of the frame, in one piece, if that many have arrived.
+  std::optional<ByteView> Assemble(ByteView& bytes, std::size_t length);
+
+  void CloseSocket();
+  // The receiver is told in a later turn.
+  void Abandon(std::string why);
+
+  EpollLoop& loop_;
+  Address peer_;
+  Descriptor socket_;
+  State state_ = State::kResolving;
+  bool readable_ = false;
+  bool writable_ = false;
+  bool peer_done_ = false;  // The end of the stream is queued, and will raise no new edge.
+  std::vector<Endpoint> untried_;
+  std::string failure_;
+
+  SendQueue unsent_;
+
+  Receiver* receiver_ = nullptr;
+  std::size_t max_head_bytes_ = std::numeric_limits<std::size_t>::max();
+  std::size_t max_body_bytes_ = std::numeric_limits<std::size_t>::max();
+  Bytes partial_;    // A prefix and head that did not arrive in one read.
+  Landing landing_;  // What is left of it, last span first.
+  std::size_t body_left_ = 0;
+  bool large_body_ = false;
+  std::uint64_t received_bytes_ = 0;
+
+  std::shared_ptr<TcpChannel*> self_ = std::make_shared<TcpChannel*>(this);
+};
+
+}  // namespace sluice::io

@@ -1,0 +1,80 @@
+#include "io/files.h"
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+#include <fstream>
+
+#include "unit/io/recorder.h"
+
+namespace sluice::io {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+
+class FilesTest : public testing::Test {
+ protected:
+  FilesTest() {
+    std::string name = fs::temp_directory_path() / "sluice-files-XXXXXX";
+    root_ = mkdtemp(name.data());
+  }
+  ~FilesTest() override { fs::remove_all(root_); }
+
+  static bool IsPrivate(const fs::path& path) {
+    return (fs::status(path).permissions() & ~fs::perms::owner_all) == fs::perms::none;
+  }
+
+  fs::path root_;
+};
+
+TEST_F(FilesTest, WritesAppendsReadsAndRemoves) {
+  const auto folder = OpenDirectory(root_ / "a/b/", Caching::kBuffered).value();
+  ASSERT_TRUE(folder->Write("log", BytesOf("to be replaced")));
+  ASSERT_TRUE(folder->Write("log", BytesOf("one")));
+  ASSERT_TRUE(folder->Append("log", BytesOf("two")));
+  EXPECT_THAT(folder->List().value(), ElementsAre(FieldsAre("log", 6)));
+  EXPECT_TRUE(IsPrivate(root_ / "a/b") && IsPrivate(root_ / "a/b/log"));
+
+  Bytes read(4);
+  ASSERT_TRUE(folder->Read("log", 2, read));
+  EXPECT_EQ(read, BytesOf("etwo"));
+  EXPECT_THAT(folder->Read("log", 3, read).error().message, HasSubstr("log: it ends"));
+
+  EXPECT_TRUE(folder->Remove("log") && folder->Remove("log"));
+  EXPECT_FALSE(folder->Read("log", 0, read));
+}
+
+TEST_F(FilesTest, ADirectFolderReadsBackWhatItWrote) {
+  const auto folder = OpenDirectory(root_, Caching::kDirect).value();
+  alignas(kDirectAlignment) std::array<std::byte, 2 * kDirectAlignment> written{};
+  alignas(kDirectAlignment) std::array<std::byte, kDirectAlignment> read{};
+  std::ranges::copy(Pattern(written.size()), written.begin());
+  ASSERT_TRUE(folder->Write("spill", written));
+  ASSERT_TRUE(folder->Read("spill", kDirectAlignment, read));
+  EXPECT_TRUE(std::ranges::equal(read, std::span(written).last(read.size())));
+}
+
+TEST_F(FilesTest, AHalfWrittenFileIsRemovedOnOpening) {
+  std::ofstream(root_ / ".draft-7") << "half";
+  ASSERT_TRUE(OpenDirectory(root_, Caching::kBuffered));
+  EXPECT_TRUE(fs::is_empty(root_));
+}
+
+TEST_F(FilesTest, AMappingIsPrivateLockedAndKept) {
+  const fs::path path = root_ / "arena";
+  auto mapping = MappedFile::Open(path, kMiB).value();
+  EXPECT_EQ(std::ranges::count(mapping->bytes(), std::byte{}), kMiB);
+  EXPECT_TRUE(IsPrivate(path));
+  EXPECT_THAT(MappedFile::Open(path, kMiB).error().message, HasSubstr("in use"));
+  mapping->bytes().back() = std::byte{7};
+  mapping.reset();
+
+  EXPECT_THAT(MappedFile::Open(path, 2 * kMiB).error().message, HasSubstr("1048576"));
+  EXPECT_EQ(MappedFile::Open(path, kMiB).value()->bytes().back(), std::byte{7});
+}
+
+}  // namespace
+}  // namespace sluice::io

@@ -1,0 +1,104 @@
+// What only the real loop has: threads, names, descriptors and a shared kernel.
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <future>
+#include <thread>
+
+#include "io/asio_loop.h"
+#include "unit/io/recorder.h"
+
+namespace sluice::io {
+namespace {
+
+using testing::HasSubstr;
+
+class RealLoopTest : public testing::Test {
+ protected:
+  void Serve() {
+    listener_->Start([this](std::size_t, auto channel) { server_.Adopt(std::move(channel)); });
+  }
+  // Returns the turns that it took.
+  int RunUntil(const std::function<bool()>& done) {
+    int turns = 0;
+    for (; !done(); ++turns) loop_->RunOnce(1s);
+    return turns;
+  }
+
+  std::unique_ptr<AsioLoop> loop_ = AsioLoop::Create().value();
+  std::unique_ptr<Listener> listener_ = Listener::Bind({loop_.get()}, {"127.0.0.1", 0}).value();
+  Address address_{"127.0.0.1", listener_->port()};
+  Recorder server_;
+  Recorder client_;
+};
+
+TEST_F(RealLoopTest, PostAndStopWakeASleepingLoop) {
+  std::thread runner([&] { loop_->Run(); });
+  for (int round = 0; round < 1000; ++round) {
+    auto ran = std::make_shared<std::promise<std::thread::id>>();
+    auto thread = ran->get_future();
+    loop_->Post([ran] { ran->set_value(std::this_thread::get_id()); });
+    EXPECT_EQ(thread.get(), runner.get_id());
+  }
+  loop_->Stop();
+  runner.join();
+}
+
+TEST_F(RealLoopTest, ANameIsResolved) {
+  Serve();
+  client_.Adopt(loop_->Connect({"localhost", address_.port}));
+  client_.channel->Send({BytesOf("hello")});
+  RunUntil([&] { return !server_.heads.empty() || client_.closed; });
+  EXPECT_FALSE(client_.closed);
+}
+
+TEST_F(RealLoopTest, ABusyPortIsNamed) {
+  const auto second = Listener::Bind({loop_.get()}, address_);
+  ASSERT_FALSE(second);
+  EXPECT_THAT(second.error().message, HasSubstr(fmt::format("127.0.0.1:{}", address_.port)));
+}
+
+TEST_F(RealLoopTest, ConnectionsAreDealtOutInTurn) {
+  const auto other = AsioLoop::Create().value();
+  const auto listener = Listener::Bind({loop_.get(), other.get()}, {"127.0.0.1", 0}).value();
+  std::vector<std::size_t> dealt;
+  listener->Start([&](std::size_t index, auto) { dealt.push_back(index); });
+  std::array<std::unique_ptr<Channel>, 4> callers;
+  for (auto& caller : callers) caller = loop_->Connect({"127.0.0.1", listener->port()});
+  while (dealt.size() < callers.size()) {
+    loop_->RunOnce(1ms);
+    other->RunOnce(1ms);
+  }
+  EXPECT_THAT(dealt, testing::UnorderedElementsAre(0, 0, 1, 1));
+}
+
+TEST_F(RealLoopTest, AFloodIsTakenInTurns) {
+  Serve();
+  client_.Adopt(loop_->Connect(address_));
+  const Bytes body(64 * kMiB);
+  client_.channel->Send({BytesOf("skip"), {body}});
+  EXPECT_GE(RunUntil([&] { return !server_.bodies.empty(); }), 32);
+}
+
+TEST_F(RealLoopTest, AListenerWithNoDescriptorsWaitsAndRecovers) {
+  Serve();
+  client_.Adopt(loop_->Connect(address_));
+  client_.channel->Send({BytesOf("hello")});
+  loop_->RunOnce(0s);
+
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  bool waited = false;
+  loop_->After(200ms, [&] { waited = true; });
+  const int turns = RunUntil([&] { return waited; });
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+
+  EXPECT_LT(turns, 50);
+  EXPECT_TRUE(server_.heads.empty());
+  RunUntil([&] { return !server_.heads.empty(); });
+}
+
+}  // namespace
+}  // namespace sluice::io
