@@ -1,0 +1,116 @@
+#include "consensus/member.h"
+
+#include <algorithm>
+
+#include "consensus/refounding.h"
+#include "consensus/voters.h"
+
+namespace sluice::consensus {
+namespace {
+
+// Time as the member lived it. A long gap between calls is this process's own stall, with its
+// peers' messages still waiting to be read, so little of it counts as their silence.
+class WakingClock {
+ public:
+  explicit WakingClock(Instant real) : real_(real) {}
+
+  void Advance(Instant real) {
+    constexpr Duration kLongestStep = 100ms;
+    now_ += std::clamp(real - real_, Duration::zero(), kLongestStep);
+    real_ = std::max(real_, real);
+  }
+  [[nodiscard]] const Instant& now() const { return now_; }
+
+ private:
+  Instant real_;
+  Instant now_{1h};  // So that a default Instant is long past.
+};
+
+class RaftMember final : public Member {
+ public:
+  RaftMember(NodeId self, LogFile file, Host& host, std::uint64_t seed, Instant now)
+      : self_(self),
+        clock_(now),
+        file_(std::move(file)),
+        replica_(self, file_, host, seed, clock_.now()),
+        refounding_(replica_, file_, host, clock_.now()),
+        steering_(replica_, file_, clock_.now()) {}
+
+  void Found(const std::vector<Seat>& voters, ByteView genesis, Instant now) override {
+    clock_.Advance(now);
+    refounding_.Found(voters, genesis);
+  }
+
+  void Receive(NodeId from, ByteView message, Instant now) override {
+    clock_.Advance(now);
+    auto parsed = Parse(from, message);
+    if (!parsed || from == self_) return;
+    auto& [head, entries] = *parsed;
+    if (auto* raft = std::get_if<RaftMessage>(&head)) {
+      replica_.Receive(std::move(*raft), std::move(entries));
+    } else if (auto* founding = std::get_if<Founding>(&head)) {
+      refounding_.OnFounding(std::move(*founding), std::move(entries));
+    } else if (const auto* renounce = std::get_if<Renounce>(&head)) {
+      refounding_.OnRenounce(from, *renounce);
+    } else if (const auto* standing = std::get_if<Standing>(&head)) {
+      refounding_.OnStanding(from, *standing);
+    } else {
+      refounding_.OnInquire(from);
+    }
+  }
+
+  void Tick(Instant now) override {
+    clock_.Advance(now);
+    replica_.Tick();
+    refounding_.Tick();
+  }
+
+  bool Propose(ByteView entry, Instant now) override {
+    clock_.Advance(now);
+    if (!Leading()) return false;
+    replica_.Propose(entry);
+    return true;
+  }
+
+  void Steer(const std::vector<Candidate>& nodes, Instant now) override {
+    clock_.Advance(now);
+    if (Leading()) steering_.Step(nodes);
+  }
+
+  [[nodiscard]] Seat seat() const override { return {self_, replica_.seat()}; }
+  [[nodiscard]] bool HasLog() const override { return !log().empty(); }
+  [[nodiscard]] std::uint64_t term() const override { return file_.term(); }
+  [[nodiscard]] bool Leading() const override { return replica_.Leading(); }
+  [[nodiscard]] std::size_t Uncommitted() const override {
+    return log().last().index - log().committed();
+  }
+  [[nodiscard]] std::vector<Seat> Voters() const override {
+    std::vector<Seat> voters;
+    for (const SeatId seat : VotersOf(log().MembershipAt(log().committed()))) {
+      voters.push_back({NodeOf(seat), seat});
+    }
+    return voters;
+  }
+  [[nodiscard]] std::string Awaiting() const override { return refounding_.Awaiting(); }
+
+ private:
+  [[nodiscard]] const Log& log() const { return file_.log(); }
+
+  const NodeId self_;
+  WakingClock clock_;
+  LogFile file_;
+  Replica replica_;
+  Refounding refounding_;
+  Steering steering_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Member>> Member::Open(NodeId self, io::Directory& directory, Host& host,
+                                             std::uint64_t seed, Instant now) {
+  LogFile file(directory, host);
+  if (Status loaded = file.Load(); !loaded) return Fail(std::move(loaded.error()));
+  return std::make_unique<RaftMember>(self, std::move(file), host, seed, now);
+}
+
+}  // namespace sluice::consensus

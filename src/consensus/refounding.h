@@ -1,0 +1,84 @@
+// Founding a group, and founding it anew when restarts have left it without a quorum.
+//
+// 1. A member with a log and no leader keeps asking its newest membership's voters how they stand.
+// 2. If a recovery quorum has logs and no leader, and cannot elect one, the most advanced of them
+//    coordinates: it asks each to renounce, at a ballot above all their terms.
+// 3. Each that is no further along saves the ballot, vacates its seat and answers with a new one.
+// 4. With a recovery quorum of those, the coordinator adds a membership of the new seats to its
+//    log, with the ballot as its term, and sends them the whole log. Ordinary Raft takes over.
+//
+// A recovery quorum meets every majority in two nodes where it can, so the old group can commit
+// nothing more, and the coordinator has all it did commit even if one node came back with old data.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "consensus/replica.h"
+
+namespace sluice::consensus {
+
+constexpr std::size_t RecoveryQuorum(std::size_t voters) {
+  return voters <= 3 ? voters : voters - 1;
+}
+
+class Refounding {
+ public:
+  Refounding(Replica& replica, LogFile& file, Host& host, const Instant& now);
+
+  void Found(const std::vector<Seat>& voters, ByteView genesis);
+  void Tick();
+  void OnInquire(NodeId from);
+  void OnRenounce(NodeId from, const Renounce& renounce);
+  void OnStanding(NodeId from, const Standing& standing);
+  void OnFounding(Founding founding, std::vector<Entry> entries);
+  [[nodiscard]] std::string Awaiting() const;
+
+ private:
+  struct Heard {
+    Standing standing;
+    Instant at;
+  };
+  struct Promise {
+    Term ballot = 0;
+    NodeId coordinator = kNoNode;
+    SeatId seat = 0;
+  };
+  using Standings = std::vector<Standing>;
+
+  [[nodiscard]] NodeId self() const { return NodeOf(replica_.seat()); }
+  [[nodiscard]] bool Leaderless() const { return !log_.empty() && !replica_.Led(); }
+  [[nodiscard]] Standing OwnStanding() const;
+  // Of the voters' nodes, this one included, as far as they have been heard lately.
+  [[nodiscard]] Standings Survey() const;
+  [[nodiscard]] bool Quorate(const Standings& standings) const;
+  [[nodiscard]] bool ShouldCoordinate(const Standings& standings) const;
+  [[nodiscard]] bool Seated(const Standing& standing) const;
+  [[nodiscard]] bool Coordinating() const;
+  [[nodiscard]] bool Granted(const Standing& standing) const;
+  [[nodiscard]] Standings Grants() const;
+
+  void Poll();
+  void Consider(const Standings& standings);
+  void Grant(NodeId coordinator, const Renounce& renounce);
+  void Complete(const Standings& grants);
+  void Launch(Snapshot snapshot, std::vector<Entry> entries, const std::vector<SeatId>& seats);
+  void Offer(const std::vector<SeatId>& seats);
+
+  Replica& replica_;
+  LogFile& file_;
+  const Log& log_;
+  Host& host_;
+  const Instant& now_;
+
+  std::map<NodeId, Heard> heard_;
+  Promise promise_;
+  Instant poll_due_;
+  Instant offer_due_;
+  std::optional<Instant> electing_since_;
+  Duration patience_;
+};
+
+}  // namespace sluice::consensus

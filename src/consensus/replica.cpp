@@ -1,0 +1,207 @@
+#include "consensus/replica.h"
+
+#include <algorithm>
+
+namespace sluice::consensus {
+namespace {
+
+// A leader heard this recently is defended against candidates. It is under the least election
+// timeout, so the first follower to time out is not turned away by the others.
+constexpr Duration kLoyalty = Libraft::kElectionTimeout * 3 / 4;
+// A follower silent for this long is sent only heartbeats, not the same backlog again and again.
+constexpr Duration kAbsence = 2 * Libraft::kElectionTimeout;
+
+}  // namespace
+
+Replica::Replica(NodeId self, LogFile& file, Host& host, std::uint64_t seed, const Instant& now)
+    : self_(self), file_(file), log_(file.log()), host_(host), now_(now), random_(seed) {
+  Vacate();
+}
+
+SeatId Replica::DrawSeat(NodeId node) {
+  return (random_() | 1U) << std::numeric_limits<NodeId>::digits | node;
+}
+
+void Replica::Vacate() {
+  seat_ = DrawSeat(self_);
+  Occupy(Log());
+}
+
+void Replica::Occupy(const Log& log) {
+  live_ = !log.empty();
+  raft_.emplace(seat_, file_.term(), log, static_cast<unsigned>(random_()), now_);
+  followers_.clear();
+}
+
+bool Replica::Start(Snapshot snapshot, std::vector<Entry> entries) {
+  Check(!live_, "only an empty seat is given a log");
+  if (!file_.Replace(std::move(snapshot), std::move(entries))) return false;
+  Occupy(log_);
+  return true;
+}
+
+void Replica::Campaign() {
+  raft_->Hurry();
+  Tick();
+}
+
+bool Replica::Led() const { return raft_->leader() || now_ - leader_heard_ < kLoyalty; }
+
+bool Replica::Leading() const {
+  return raft_->leader() && log_.PositionOf(log_.committed()).term == raft_->term() &&
+         now_ >= handing_over_until_;
+}
+
+Duration Replica::Silence(SeatId seat) const {
+  const auto follower = followers_.find(seat);
+  return follower == followers_.end() ? Duration::zero() : now_ - follower->second.heard;
+}
+
+void Replica::Receive(RaftMessage message, std::vector<Entry> entries) {
+  if (message.to != seat_) return;
+  const bool current = message.term >= raft_->term();
+  auto* const append = std::get_if<Append>(&message.body);
+  auto* const snapshot = std::get_if<Snapshot>(&message.body);
+  if (current && (append != nullptr || snapshot != nullptr)) leader_heard_ = now_;
+  if (current && append != nullptr && !SkipCompacted(*append, entries)) return;
+  if (snapshot != nullptr && live_ && snapshot->base.index <= log_.committed()) return;
+  if (auto* request = std::get_if<VoteRequest>(&message.body)) request->forced |= !Led();
+  if (const auto follower = followers_.find(message.from);
+      follower != followers_.end() && std::holds_alternative<AppendReply>(message.body)) {
+    follower->second.heard = now_;
+  }
+
+  Libraft::Effects effects = raft_->Receive(message, entries);
+  file_.RaiseTerm(raft_->term());
+  if (effects.install) {
+    Install(std::move(*snapshot));
+  } else if (effects.append_from != 0 && append == nullptr) {
+    Submit(std::move(effects), {});
+  } else {
+    if (effects.append_from != 0) {
+      const LogIndex kept = effects.append_from - 1;
+      const bool undoes_change = log_.LastChange() > kept;
+      file_.DropAfter(kept);
+      for (Entry& entry : std::span(entries).subspan(kept - append->previous.index)) {
+        file_.Append(std::move(entry));
+      }
+      if (undoes_change || log_.LastChange() > kept) raft_->Follow(log_.membership());
+    }
+    Perform(std::move(effects));
+  }
+  Settle();
+}
+
+// What was compacted is committed, so it matches any current leader's log. False if it does not.
+bool Replica::SkipCompacted(Append& append, std::vector<Entry>& entries) const {
+  const Position base = log_.base();
+  if (!live_ || append.previous.index >= base.index) return true;
+  const std::size_t skipped = std::min(entries.size(), base.index - append.previous.index);
+  entries.erase(entries.begin(), entries.begin() + static_cast<std::ptrdiff_t>(skipped));
+  append.previous = base;
+  return entries.empty() || entries.front().term >= base.term;
+}
+
+void Replica::Install(Snapshot snapshot) {
+  if (!file_.Replace(std::move(snapshot), {})) return Vacate();
+  live_ = true;
+  Perform(raft_->Installed(log_));
+}
+
+void Replica::Tick() {
+  Perform(raft_->Tick());
+  Settle();
+}
+
+void Replica::Propose(ByteView data) {
+  Submit(raft_->Submit(), {.data = {data.begin(), data.end()}});
+  Settle();
+}
+
+void Replica::Change(Membership membership) {
+  Libraft::Effects effects = raft_->SubmitChange(membership);
+  Submit(std::move(effects), {.membership = std::move(membership)});
+  Settle();
+}
+
+// The message follows the last entries sent, so the successor will have them unless some are lost.
+void Replica::HandOver(SeatId successor) {
+  handing_over_until_ = now_ + Libraft::kElectionTimeout;
+  Send(host_, NodeOf(successor),
+       RaftMessage{seat_, successor, raft_->term(), TakeOver{log_.last()}});
+}
+
+void Replica::Submit(Libraft::Effects effects, Entry entry) {
+  entry.term = raft_->term();
+  file_.Append(std::move(entry));
+  TrackFollowers();
+  Perform(std::move(effects));
+}
+
+void Replica::Perform(Libraft::Effects effects) {
+  file_.RaiseTerm(raft_->term());
+  // A leader's messages promise nothing, so followers can be writing while it does.
+  if (raft_->leader()) Transmit(std::exchange(effects.messages, {}));
+  if (live_ && !file_.Save()) return Vacate();
+  Transmit(std::move(effects.messages));
+  if (effects.append_from != 0) Transmit(raft_->Stored(log_.last().index).messages);
+}
+
+void Replica::Transmit(std::vector<Libraft::Outgoing> messages) {
+  for (auto& [message, count] : messages) {
+    if (std::holds_alternative<Snapshot>(message.body)) {
+      SendSnapshot(std::move(message));
+      continue;
+    }
+    Entries entries;
+    if (auto* append = std::get_if<Append>(&message.body)) {
+      // The library does not see that an empty follower needs the snapshot at index 1.
+      if (append->previous.index == 0) {
+        SendSnapshot(message);
+        append->previous = log_.base();
+      }
+      if (Silence(message.to) < kAbsence) entries = log_.After(append->previous.index).first(count);
+    }
+    const NodeId to = NodeOf(message.to);
+    Send(host_, to, std::move(message), entries);
+  }
+}
+
+// It stands at the commit index, not the base, so it never has less than the ghost it replaces.
+void Replica::SendSnapshot(RaftMessage message) {
+  Follower& follower = followers_[message.to];
+  if (now_ < follower.snapshot_due || Silence(message.to) >= kAbsence) return;
+  const Snapshot& snapshot = message.body.emplace<Snapshot>(file_.SnapshotAt(log_.committed()));
+  follower.snapshot_due = now_ + DeliveryAllowance(snapshot.state.size());
+  const NodeId to = NodeOf(message.to);
+  Send(host_, to, std::move(message));
+}
+
+void Replica::Settle() {
+  if (!raft_->leader()) {
+    followers_.clear();
+    handing_over_until_ = {};
+  } else if (log_.last().term < raft_->term()) {
+    Submit(raft_->Submit(), {});  // Earlier terms' entries commit only behind one of this term.
+  }
+  if (!live_) return;
+  file_.Commit(raft_->committed());
+  for (LogIndex applied = host_.Applied();
+       applied >= log_.base().index && applied < log_.committed(); ++applied) {
+    host_.Apply(applied + 1, log_.After(applied).front().data);
+  }
+  if (file_.CompactIfDue()) raft_->Compacted(log_.base());
+}
+
+void Replica::TrackFollowers() {
+  if (!followers_.empty() && log_.LastChange() < log_.last().index) return;
+  std::map<SeatId, Follower> followers;
+  for (const Server& server : log_.membership()) {
+    if (server.seat == seat_) continue;
+    const auto known = followers_.find(server.seat);
+    followers[server.seat] = known == followers_.end() ? Follower{now_} : known->second;
+  }
+  followers_ = std::move(followers);
+}
+
+}  // namespace sluice::consensus

@@ -1,0 +1,76 @@
+// Ordinary Raft in one seat: it moves entries between libraft, the log file, peers and the host.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "consensus/libraft.h"
+#include "consensus/log_file.h"
+
+namespace sluice::consensus {
+
+// A seat starts empty, and whatever log the file has is then a ghost: kept, but never voted with.
+// It becomes live with a leader's snapshot or with Start(). A failed write vacates it.
+class Replica {
+ public:
+  Replica(NodeId self, LogFile& file, Host& host, std::uint64_t seed, const Instant& now);
+
+  // Leaves the seat for good and draws an empty one, which refuses terms below the file's.
+  void Vacate();
+  // Gives an empty seat a whole log. False if it could not be written.
+  bool Start(Snapshot snapshot, std::vector<Entry> entries);
+  // Calls an election without waiting for the timeout.
+  void Campaign();
+  [[nodiscard]] SeatId DrawSeat(NodeId node);
+
+  void Receive(RaftMessage message, std::vector<Entry> entries);
+  void Tick();
+
+  // These three need Leading(). A change needs the last one to be committed.
+  void Propose(ByteView data);
+  void Change(Membership membership);
+  void HandOver(SeatId successor);
+
+  [[nodiscard]] SeatId seat() const { return seat_; }
+  [[nodiscard]] bool live() const { return live_; }
+  // Is the leader, or has just heard from one.
+  [[nodiscard]] bool Led() const;
+  [[nodiscard]] bool Leading() const;
+  // As the leader sees another seat. One that has not answered yet is silent since it was met.
+  [[nodiscard]] LogIndex Matched(SeatId seat) const { return raft_->Matched(seat); }
+  [[nodiscard]] Duration Silence(SeatId seat) const;
+
+ private:
+  struct Follower {
+    Instant heard;
+    Instant snapshot_due;
+  };
+
+  void Occupy(const Log& log);
+  [[nodiscard]] bool SkipCompacted(Append& append, std::vector<Entry>& entries) const;
+  void Install(Snapshot snapshot);
+  void Submit(Libraft::Effects effects, Entry entry);
+  void Perform(Libraft::Effects effects);
+  void Transmit(std::vector<Libraft::Outgoing> messages);
+  void SendSnapshot(RaftMessage message);
+  void Settle();
+  void TrackFollowers();
+
+  const NodeId self_;
+  LogFile& file_;
+  const Log& log_;
+  Host& host_;
+  const Instant& now_;
+  std::mt19937_64 random_;
+
+  SeatId seat_ = 0;
+  bool live_ = false;
+  std::optional<Libraft> raft_;
+  Instant leader_heard_;
+  Instant handing_over_until_;
+  std::map<SeatId, Follower> followers_;  // Only on the leader.
+};
+
+}  // namespace sluice::consensus

@@ -1,0 +1,191 @@
+#include "consensus/voters.h"
+
+#include <algorithm>
+
+namespace sluice::consensus {
+namespace {
+
+constexpr std::size_t kFullSet = 5;
+constexpr std::size_t kSmallSet = 3;
+// A lone voter would commit to one node's memory.
+constexpr std::size_t kFewestVoters = 2;
+// A few heartbeats.
+constexpr Duration kAnswerTime = 150ms;
+constexpr Duration kStandbyPatience = 2s;
+constexpr Duration kPassOverTime = 1s;
+
+using DomainCounts = std::map<NodeId, std::size_t>;
+
+DomainCounts FitByDomain(const std::vector<Candidate>& nodes) {
+  DomainCounts counts;
+  for (const Candidate& node : nodes) {
+    if (node.fit) ++counts[node.domain];
+  }
+  return counts;
+}
+
+// As many as can be lost. With under three domains no spread survives one's loss, so none is asked.
+std::size_t DomainLimit(std::size_t seats, const DomainCounts& domains) {
+  return domains.size() < kSmallSet ? seats : seats - Majority(seats);
+}
+
+std::size_t SeatsFor(const DomainCounts& domains) {
+  std::size_t usable = 0;
+  for (const auto& [domain, nodes] : domains) {
+    usable += std::min(nodes, DomainLimit(kFullSet, domains));
+  }
+  return usable >= kFullSet ? kFullSet : kSmallSet;
+}
+
+// Takes from the least used domain each time, and otherwise in the order given.
+std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats, std::size_t limit) {
+  std::vector<Seat> chosen;
+  DomainCounts used;
+  while (chosen.size() < seats && !eligible.empty()) {
+    const auto next = std::ranges::min_element(
+        eligible, {}, [&](const Candidate& node) { return used[node.domain]; });
+    if (++used[next->domain] > limit) break;
+    chosen.push_back(next->seat);
+    eligible.erase(next);
+  }
+  return chosen;
+}
+
+bool Available(const Candidate& node) { return node.fit && node.responsive && node.seat.id != 0; }
+
+// A node that is not listed is unfit and silent.
+Candidate Find(SeatId seat, const std::vector<Candidate>& nodes) {
+  const auto found =
+      std::ranges::find(nodes, NodeOf(seat), [](const Candidate& node) { return node.seat.node; });
+  return found == nodes.end() ? Candidate{} : *found;
+}
+
+}  // namespace
+
+std::vector<Seat> ChooseVoters(const std::vector<Candidate>& candidates) {
+  std::vector<Candidate> eligible;
+  std::ranges::copy_if(candidates, std::back_inserter(eligible), Available);
+  const DomainCounts domains = FitByDomain(eligible);
+  const std::size_t seats = SeatsFor(domains);
+  return Spread(std::move(eligible), seats, DomainLimit(seats, domains));
+}
+
+void Steering::Step(const std::vector<Candidate>& nodes) {
+  if (log_.LastChange() > log_.committed()) return;
+  if (HandOverIfUnfit(nodes) || RemoveSuperseded(nodes)) return;
+  const auto standby = std::ranges::find(log_.membership(), false, &Server::voter);
+  if (standby != log_.membership().end()) {
+    Tend(standby->seat, nodes);
+  } else {
+    Rebalance(nodes);
+  }
+}
+
+bool Steering::Answering(SeatId seat) const {
+  return replica_.Matched(seat) != 0 && replica_.Silence(seat) < kAnswerTime;
+}
+
+// A node's report can be older than its seat, so the seat must have fallen silent too.
+bool Steering::Superseded(SeatId seat, const std::vector<Candidate>& nodes) const {
+  const SeatId reported = Find(seat, nodes).seat.id;
+  return reported != 0 && reported != seat && replica_.Silence(seat) >= kAnswerTime;
+}
+
+bool Steering::HandOverIfUnfit(const std::vector<Candidate>& nodes) {
+  if (Find(replica_.seat(), nodes).fit) return false;
+  std::vector<SeatId> heirs = VotersOf(log_.membership());
+  std::erase_if(heirs, [&](SeatId seat) {
+    return !Available(Find(seat, nodes)) || !Answering(seat) ||
+           replica_.Matched(seat) < log_.committed();
+  });
+  if (heirs.empty()) return false;
+  replica_.HandOver(heirs.front());
+  return true;
+}
+
+bool Steering::RemoveSuperseded(const std::vector<Candidate>& nodes) {
+  const Membership membership = log_.membership();
+  return std::ranges::any_of(membership, [&](const Server& server) {
+    return server.voter && Superseded(server.seat, nodes) && Remove(server.seat);
+  });
+}
+
+void Steering::Tend(SeatId standby, const std::vector<Candidate>& nodes) {
+  const LogIndex matched = replica_.Matched(standby);
+  if (catch_up_.seat != standby || catch_up_.term != file_.term() || catch_up_.matched != matched) {
+    catch_up_ = {standby, file_.term(), matched, now_};
+  }
+  const bool stalled =
+      now_ - catch_up_.at > kStandbyPatience + DeliveryAllowance(file_.state_bytes());
+  if (stalled || !Find(standby, nodes).fit || Superseded(standby, nodes)) {
+    if (!Remove(standby)) return;
+    passed_over_until_[NodeOf(standby)] = now_ + kPassOverTime;
+    catch_up_ = {};
+  } else if (Answering(standby) && matched >= log_.LastChange() &&
+             matched + Libraft::kMaxEntriesInFlight >= log_.committed()) {
+    Membership membership = log_.membership();
+    std::ranges::find(membership, standby, &Server::seat)->voter = true;
+    if (Change(std::move(membership))) catch_up_ = {};
+  }
+}
+
+// Grows before it shrinks, so that a voter is replaced and not just lost.
+void Steering::Rebalance(const std::vector<Candidate>& nodes) {
+  std::vector<SeatId> voters = VotersOf(log_.membership());
+  // From the most worth keeping to the least.
+  std::ranges::stable_sort(voters, {}, [&](SeatId seat) {
+    return std::tuple(!Find(seat, nodes).fit, seat != replica_.seat(), !Answering(seat));
+  });
+  const auto is_voter = [&](NodeId node) { return std::ranges::count(voters, node, NodeOf) != 0; };
+
+  std::vector<Candidate> eligible;
+  bool any_dead = false;
+  for (const SeatId voter : voters) {
+    const Candidate node = Find(voter, nodes);
+    if (node.fit) eligible.push_back(node);
+    any_dead |= !node.fit && !node.responsive;
+  }
+  std::erase_if(passed_over_until_, [&](const auto& node) { return node.second <= now_; });
+  std::ranges::copy_if(nodes, std::back_inserter(eligible), [&](const Candidate& node) {
+    return Available(node) && ValidSeat(node.seat.id) && NodeOf(node.seat.id) == node.seat.node &&
+           !is_voter(node.seat.node) && !passed_over_until_.contains(node.seat.node);
+  });
+
+  // A dead voter may come back, so its place is kept until another node can take it.
+  const DomainCounts domains = FitByDomain(nodes);
+  const std::size_t seats = any_dead && voters.size() >= kFullSet ? kFullSet : SeatsFor(domains);
+  const std::vector<Seat> wanted = Spread(std::move(eligible), seats, DomainLimit(seats, domains));
+
+  const auto newcomer = std::ranges::find_if_not(wanted, is_voter, &Seat::node);
+  if (newcomer != wanted.end() && voters.size() <= seats) {
+    Membership membership = log_.membership();
+    membership.push_back({newcomer->id, false});
+    Change(std::move(membership));
+    return;
+  }
+  for (auto voter = voters.rbegin(); voter != voters.rend(); ++voter) {
+    const Candidate node = Find(*voter, nodes);
+    const bool draining = !node.fit && node.responsive;
+    const bool unwanted = std::ranges::count(wanted, NodeOf(*voter), &Seat::node) == 0;
+    if (unwanted && voters.size() > (draining ? kSmallSet : seats) && Remove(*voter)) return;
+  }
+}
+
+bool Steering::Remove(SeatId seat) {
+  Membership membership = log_.membership();
+  std::erase_if(membership, [&](const Server& server) { return server.seat == seat; });
+  return seat != replica_.seat() && Change(std::move(membership));
+}
+
+// Refuses a membership that could not commit just now.
+bool Steering::Change(Membership membership) {
+  const std::vector<SeatId> voters = VotersOf(membership);
+  const auto answering = std::ranges::count_if(voters, [&](SeatId s) { return Answering(s); });
+  if (voters.size() < kFewestVoters || std::cmp_less(answering, Majority(voters.size()))) {
+    return false;
+  }
+  replica_.Change(std::move(membership));
+  return true;
+}
+
+}  // namespace sluice::consensus

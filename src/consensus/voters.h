@@ -1,0 +1,48 @@
+// Which nodes should vote, and the leader's steps towards that, one server at a time.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "consensus/replica.h"
+
+namespace sluice::consensus {
+
+class Steering {
+ public:
+  Steering(Replica& replica, const LogFile& file, const Instant& now)
+      : replica_(replica), file_(file), log_(file.log()), now_(now) {}
+
+  // Needs Replica::Leading().
+  void Step(const std::vector<Candidate>& nodes);
+
+ private:
+  // The standby's progress, as last seen.
+  struct CatchUp {
+    SeatId seat = 0;
+    Term term = 0;
+    LogIndex matched = 0;
+    Instant at;
+  };
+
+  [[nodiscard]] bool Answering(SeatId seat) const;
+  [[nodiscard]] bool Superseded(SeatId seat, const std::vector<Candidate>& nodes) const;
+  // Each returns whether it acted.
+  bool HandOverIfUnfit(const std::vector<Candidate>& nodes);
+  bool RemoveSuperseded(const std::vector<Candidate>& nodes);
+  bool Remove(SeatId seat);
+  bool Change(Membership membership);
+
+  void Tend(SeatId standby, const std::vector<Candidate>& nodes);
+  void Rebalance(const std::vector<Candidate>& nodes);
+
+  Replica& replica_;
+  const LogFile& file_;
+  const Log& log_;
+  const Instant& now_;
+  CatchUp catch_up_;
+  std::map<NodeId, Instant> passed_over_until_;  // Nodes that failed as a standby.
+};
+
+}  // namespace sluice::consensus
