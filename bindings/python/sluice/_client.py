@@ -6,7 +6,7 @@ import os
 
 from . import _native
 from ._handle import Handle
-from ._model import DEFAULT_TIMEOUT, Declaration
+from ._model import DEFAULT_TIMEOUT, Declaration, compiled
 from ._reader import Reader
 from ._writer import Writer
 from .status import ClusterStatus
@@ -51,7 +51,9 @@ class Client:
     ) -> Reader:
         """Reads a stream as one rank of a group. `timeout` bounds each of the reader's waits."""
         native = self._handle.get().open_reader(stream, group, rank)
-        return Reader(Handle(native, f"reader {group}/{rank} of stream '{stream}'"), stream, timeout)
+        return Reader(
+            Handle(native, f"reader {group}/{rank} of stream '{stream}'"), stream, timeout
+        )
 
     def declare(
         self,
@@ -62,7 +64,7 @@ class Client:
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> None:
         """Records a step without waiting for its room."""
-        self._handle.get().declare(stream, step, declaration._compiled, timeout)
+        self._handle.get().declare(stream, step, compiled(declaration), timeout)
 
     def close_stream(self, stream: str, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Ends a stream on behalf of all its participants. Declaring a new step reopens it."""

@@ -85,6 +85,15 @@ class Array:
         return np.array(fill, self.dtype).tobytes()
 
 
+def decode_array(
+    name: str, dtype: str, shape: list[int], fill: bytes, dims: list[str], units: str
+) -> Array:
+    """Makes an Array of what the cluster holds, for the extension."""
+    array = Array(name, dtype, shape, dims=dims, units=units)
+    vars(array)["_fill"] = fill
+    return array
+
+
 @dataclass(frozen=True, init=False)
 class Declaration:
     """Everything that must be known of a step before its first put.
@@ -115,6 +124,8 @@ class Declaration:
         expected_bytes: int | None = None,
         queue_limit: int = 0,
     ) -> None:
+        if not isinstance(consumers, Mapping):
+            raise TypeError('consumers must be a dict of group sizes, such as {"analysis": 4}')
         vars(self).update(
             arrays=tuple(arrays),
             consumers=MappingProxyType(dict(consumers)),
@@ -124,3 +135,10 @@ class Declaration:
             queue_limit=queue_limit,
         )
         vars(self)["_compiled"] = _native.Declaration(self)
+
+
+def compiled(declaration: Declaration) -> _native.Declaration:
+    """The declaration as the C++ client takes it."""
+    if not isinstance(declaration, Declaration):
+        raise TypeError(f"expected a sluice.Declaration, not {type(declaration).__name__}")
+    return declaration._compiled

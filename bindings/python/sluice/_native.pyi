@@ -17,6 +17,15 @@ class PendingPut:
     def wait(self) -> None: ...
 
 class Writer:
+    def put(
+        self,
+        step: int,
+        declaration: Declaration | None,
+        pieces: Iterable[Piece],
+        seal: bool,
+        timeout: _Seconds,
+        /,
+    ) -> None: ...
     def start_put(
         self,
         step: int,

@@ -7,6 +7,7 @@ from typing import NoReturn
 
 from . import _native
 from ._handle import Handle
+from ._model import compiled
 from ._step import Catalog, Step
 from .errors import EndOfStreamError, InvalidArgumentError
 
@@ -72,6 +73,6 @@ class Reader:
 
     def _wrap(self, native: _native.Step) -> Step:
         # Declarations repeat, and comparing two in C++ costs far less than converting one.
-        if self._catalog is None or not native.is_declared_as(self._catalog.declaration._compiled):
+        if self._catalog is None or not native.is_declared_as(compiled(self._catalog.declaration)):
             self._catalog = Catalog(native.declaration())
         return Step(native, self._stream, self._catalog, self.timeout)

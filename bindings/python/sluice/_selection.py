@@ -80,7 +80,7 @@ def _expand(index: Index, array: Array) -> list[Any]:
     return terms
 
 
-def _pick(term: object, array: Array, axis: int) -> int | range:
+def _pick(term: Any, array: Array, axis: int) -> int | range:
     length = array.shape[axis]
     if isinstance(term, slice):
         return range(length)[term]

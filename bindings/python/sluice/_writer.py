@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from . import _native
 from ._handle import Handle
-from ._model import DEFAULT_TIMEOUT, Declaration, Sources, flatten
+from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten
 
 
 class PendingPut:
@@ -22,11 +22,9 @@ class PendingPut:
         return self._handle.get().done()
 
     def wait(self) -> None:
-        """Returns when the put is saved, or raises. Either way the arrays are the caller's again."""
-        try:
-            self._handle.get().wait()
-        finally:
-            self._reported = True
+        """Returns when the put is saved, or raises. Either way the arrays are free again."""
+        self._reported = True
+        self._handle.get().wait()
 
 
 class Writer:
@@ -72,7 +70,8 @@ class Writer:
         Without a declaration, it waits for somebody else's. Pass `seal=False` if more puts of the
         step follow. After an error the put may still take effect, whole; repeating it is safe.
         """
-        self.start_put(step, pieces, declaration, start=start, seal=seal, timeout=timeout).wait()
+        self._collect(block=False)
+        self._handle.get().put(step, _optional(declaration), flatten(pieces, start), seal, timeout)
 
     def start_put(
         self,
@@ -89,9 +88,11 @@ class Writer:
         If it fails and nobody waits for it, a later call of this writer raises the error.
         """
         self._collect(block=False)
-        compiled = declaration._compiled if declaration is not None else None
-        native = self._handle.get().start_put(step, compiled, flatten(pieces, start), seal, timeout)
-        put = PendingPut(native)
+        put = PendingPut(
+            self._handle.get().start_put(
+                step, _optional(declaration), flatten(pieces, start), seal, timeout
+            )
+        )
         self._pending.append(put)
         return put
 
@@ -115,3 +116,7 @@ class Writer:
                 put = self._pending.pop(0)
                 if not put._reported:
                     put.wait()
+
+
+def _optional(declaration: Declaration | None) -> _native.Declaration | None:
+    return None if declaration is None else compiled(declaration)

@@ -24,12 +24,12 @@ def to_dataset(
         array.name: tuple(isel.get(dim, slice(None)) for dim in _dims(array)) for array in arrays
     }
     values = step.read(indices)
-    variables = {
-        array.name: xarray.Variable(
+    variables = {  # Each is (dims, data, attrs, encoding).
+        array.name: (
             [dim for dim in _dims(array) if isinstance(isel.get(dim, slice(None)), slice)],
             values[array.name],
-            attrs={"units": array.units} if array.units else {},
-            encoding={} if array.fill is None else {"_FillValue": array.fill},
+            {"units": array.units} if array.units else {},
+            {} if array.fill is None else {"_FillValue": array.fill},
         )
         for array in arrays
     }

@@ -1,0 +1,44 @@
+# Makes the package importable from <build>/python. pip builds the same target through setup.py.
+function(sluice_has_numpy result python)
+  execute_process(COMMAND ${python} -c "import numpy" RESULT_VARIABLE failed ERROR_QUIET)
+  if(failed)
+    set(${result} FALSE PARENT_SCOPE)
+  endif()
+endfunction()
+
+find_program(Python_EXECUTABLE python3 VALIDATOR sluice_has_numpy)
+if(Python_EXECUTABLE)
+  find_package(Python 3.10 COMPONENTS Interpreter Development.Module)
+  set(PYBIND11_NOPYTHON ON)
+  find_package(pybind11 2.10 CONFIG)
+endif()
+if(NOT Python_FOUND OR NOT pybind11_FOUND)
+  message(WARNING "The Python package is left out: it needs Python's headers, NumPy and pybind11")
+  return()
+endif()
+
+set(package ${PROJECT_BINARY_DIR}/python/sluice)
+file(GLOB python_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/sluice sluice/*.py*)
+file(MAKE_DIRECTORY ${package})
+foreach(name ${python_files})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/sluice/${name} ${package}/${name} SYMBOLIC)
+endforeach()
+
+set(exports ${CMAKE_CURRENT_SOURCE_DIR}/native/exports.map)
+Python_add_library(sluice_python MODULE WITH_SOABI
+                   native/calls.cpp native/convert.cpp native/module.cpp native/pieces.cpp)
+target_link_libraries(sluice_python PRIVATE sluice_client pybind11::headers)
+target_link_options(sluice_python PRIVATE LINKER:--version-script=${exports})
+set_target_properties(sluice_python PROPERTIES OUTPUT_NAME _native
+                      LIBRARY_OUTPUT_DIRECTORY ${package} LINK_DEPENDS ${exports})
+
+if(BUILD_TESTING)
+  file(GLOB tests CONFIGURE_DEPENDS tests/test_*.py)
+  foreach(test ${tests})
+    cmake_path(GET test STEM name)
+    string(REPLACE "test_" "python." name ${name})
+    add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -B -m pytest -q ${test})
+    set_tests_properties(${name} PROPERTIES LABELS python TIMEOUT 600 ENVIRONMENT_MODIFICATION
+      "PYTHONPATH=set:${PROJECT_BINARY_DIR}/python;PATH=path_list_prepend:${PROJECT_BINARY_DIR}/bin")
+  endforeach()
+endif()

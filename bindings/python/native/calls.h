@@ -1,0 +1,65 @@
+// How a call into the client behaves inside a Python process: the GIL, signals, errors and fork().
+#pragma once
+
+#include <pybind11/pybind11.h>
+#include <unistd.h>
+
+#include <functional>
+#include <memory>
+#include <type_traits>
+#include <utility>
+
+#include "sluice/error.h"
+
+namespace sluice::python {
+
+namespace py = pybind11;
+
+// Throws the exception of sluice.errors that stands for the error's code.
+[[noreturn]] void Raise(const Error& error);
+
+// For ClientOptions::interrupted. Runs Python's signal handlers; if one raises, the exception stays
+// set on this thread for Await to throw.
+bool SignalHandlerRaised();
+
+// Lets other threads run for as long as it lives.
+class WithoutGil {
+ public:
+  WithoutGil() = default;
+  WithoutGil(const WithoutGil&) = delete;
+  WithoutGil& operator=(const WithoutGil&) = delete;
+  // While the interpreter exits, taking the GIL ends a daemon thread by unwinding its stack. From
+  // a noexcept destructor, such as gil_scoped_release's, that would abort the process.
+  ~WithoutGil() noexcept(false) { PyEval_RestoreThread(thread_); }
+
+ private:
+  PyThreadState* thread_ = PyEval_SaveThread();
+};
+
+// Makes a blocking call without the GIL, and returns its value or throws its error.
+template <class Function, class... Arguments>
+auto Await(Function&& function, Arguments&&... arguments) {
+  auto result = [&] {
+    const WithoutGil unlocked;
+    return std::invoke(function, std::forward<Arguments>(arguments)...);
+  }();
+  if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+  if (!result) Raise(result.error());
+  if constexpr (!std::is_same_v<decltype(result), Status>) return std::move(*result);
+}
+
+// A forked child has copies of the parent's handles, but not the thread that their destructors
+// would wait for, so it leaves them be.
+struct DeleteUnlessForked {
+  pid_t owner = getpid();
+
+  template <class T>
+  void operator()(T* object) const {
+    if (getpid() == owner) delete object;
+  }
+};
+
+template <class T>
+using HandleClass = py::class_<T, std::unique_ptr<T, DeleteUnlessForked>>;
+
+}  // namespace sluice::python

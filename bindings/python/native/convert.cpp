@@ -1,0 +1,159 @@
+#include "convert.h"
+
+#include <fmt/format.h>
+
+#include <chrono>
+#include <cmath>
+#include <span>
+
+#include <boost/core/type_name.hpp>
+#include <boost/pfr/core.hpp>
+
+#include "calls.h"
+
+namespace sluice::python {
+namespace {
+
+using namespace py::literals;
+using Seconds = std::chrono::duration<double>;
+
+// Takes over a new reference from the C API, where null means that an exception is set.
+template <class T = py::object>
+T Own(PyObject* object) {
+  if (object == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<T>(object);
+}
+
+std::string Repr(py::handle value) { return py::repr(value); }
+
+ArraySpec ToArraySpec(py::handle array) {
+  ArraySpec spec{.name = ToText(array.attr("name"), "an array's name")};
+  spec.dtype = ToDType(array.attr("dtype"), spec.name);
+  spec.shape = ToNaturals(array.attr("shape"), "a shape");
+  const auto fill = array.attr("_fill").cast<std::string>();
+  const auto fill_bytes = std::as_bytes(std::span(fill));
+  spec.fill.assign(fill_bytes.begin(), fill_bytes.end());
+  for (const py::handle dim : array.attr("dims")) spec.dims.push_back(ToText(dim, "a dimension"));
+  spec.units = ToText(array.attr("units"), "units");
+  return spec;
+}
+
+// Turns a part of a status into the dataclass of the same name in `classes`, field by field.
+template <class T>
+py::object FromStatusPart(const T& part, const py::module_& classes) {
+  if constexpr (std::is_integral_v<T>) {
+    return py::cast(part);
+  } else if constexpr (std::is_enum_v<T>) {
+    return FromText(StateName(part));
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    return FromText(part);
+  } else if constexpr (std::is_aggregate_v<T>) {
+    py::list fields;
+    boost::pfr::for_each_field(
+        part, [&](const auto& field) { fields.append(FromStatusPart(field, classes)); });
+    const std::string name = boost::core::type_name<T>();
+    return classes.attr(name.substr(name.rfind(':') + 1).c_str())(*fields);
+  } else {
+    py::list items;
+    for (const auto& item : part) items.append(FromStatusPart(item, classes));
+    return items;
+  }
+}
+
+}  // namespace
+
+void RaiseWrongType(std::string_view what, std::string_view wanted, py::handle value) {
+  throw py::type_error(
+      fmt::format("{} must be {}, not {}", what, wanted, Py_TYPE(value.ptr())->tp_name));
+}
+
+std::uint64_t ToNatural(py::handle value, std::string_view what, std::uint64_t most) {
+  if (!PyIndex_Check(value.ptr())) RaiseWrongType(what, "an int", value);
+  int overflow = 0;
+  const auto number = PyLong_AsLongLongAndOverflow(value.ptr(), &overflow);
+  if (number >= 0 && static_cast<std::uint64_t>(number) <= most) return number;
+  if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+  Raise({Code::kInvalidArgument,
+         fmt::format("{} is out of range for {}: use 0 to {}", Repr(value), what, most)});
+}
+
+std::vector<std::uint64_t> ToNaturals(py::handle values, std::string_view what) {
+  if (!PySequence_Check(values.ptr())) RaiseWrongType(what, "one int for each axis", values);
+  std::vector<std::uint64_t> numbers;
+  numbers.reserve(kMaxAxes);
+  for (const py::handle value : values) numbers.push_back(ToNatural(value, what));
+  return numbers;
+}
+
+std::string ToText(py::handle value, std::string_view what) {
+  if (!PyUnicode_Check(value.ptr())) RaiseWrongType(what, "a str", value);
+  return Own<py::bytes>(PyUnicode_AsEncodedString(value.ptr(), "utf-8", "surrogateescape"));
+}
+
+py::str FromText(std::string_view text) {
+  return Own<py::str>(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "surrogateescape"));
+}
+
+Timeout ToTimeout(py::handle seconds) {
+  if (seconds.is_none()) return kForever;
+  if (!PyNumber_Check(seconds.ptr())) RaiseWrongType("a timeout", "seconds or None", seconds);
+  const Seconds timeout(Own<py::float_>(PyNumber_Float(seconds.ptr())).cast<double>());
+  if (std::isnan(timeout.count()) || timeout.count() < 0) {
+    Raise({Code::kInvalidArgument,
+           fmt::format("a timeout cannot be {}: None waits for ever", Repr(seconds))});
+  }
+  return timeout < kForever ? std::chrono::round<Timeout>(timeout) : kForever;
+}
+
+DType ToDType(py::handle dtype, std::string_view array) {
+  const std::string name = py::str(dtype);  // Such as "float32", or ">f4" for the other byte order.
+  for (std::uint8_t number = 0; SizeOf(DType{number}) != 0; ++number) {
+    if (DTypeName(DType{number}) == name) return DType{number};
+  }
+  Raise({Code::kInvalidArgument,
+         fmt::format("array '{}' has type {}: use an integer type, float32, float64, complex64 or "
+                     "complex128, in native byte order",
+                     array, name)});
+}
+
+Declaration ToDeclaration(py::handle declaration) {
+  Declaration result{
+      .participants = ToUint32(declaration.attr("participants"), "participants"),
+      .fill_timeout = ToTimeout(declaration.attr("fill_timeout")),
+      .queue_limit = ToUint32(declaration.attr("queue_limit"), "queue_limit"),
+  };
+  for (const py::handle array : declaration.attr("arrays")) {
+    result.arrays.push_back(ToArraySpec(array));
+  }
+  for (const auto [name, ranks] : py::dict(declaration.attr("consumers"))) {
+    result.consumers.push_back({ToText(name, "a group"), ToUint32(ranks, "a group's size")});
+  }
+  if (const py::object bytes = declaration.attr("expected_bytes"); !bytes.is_none()) {
+    result.expected_bytes = ToNatural(bytes, "expected_bytes");
+  }
+  return result;
+}
+
+py::object FromDeclaration(const Declaration& declaration) {
+  const py::module_ model = py::module_::import("sluice._model");
+  py::list arrays;
+  for (const ArraySpec& spec : declaration.arrays) {
+    py::list dims;
+    for (const std::string& dim : spec.dims) dims.append(FromText(dim));
+    const py::bytes fill(reinterpret_cast<const char*>(spec.fill.data()), spec.fill.size());
+    arrays.append(model.attr("decode_array")(FromText(spec.name), DTypeName(spec.dtype), spec.shape,
+                                             fill, dims, FromText(spec.units)));
+  }
+  py::dict consumers;
+  for (const auto& [name, ranks] : declaration.consumers) consumers[FromText(name)] = ranks;
+  return model.attr("Declaration")(
+      arrays, "consumers"_a = consumers, "participants"_a = declaration.participants,
+      "fill_timeout"_a = Seconds(declaration.fill_timeout).count(),
+      "expected_bytes"_a = declaration.expected_bytes, "queue_limit"_a = declaration.queue_limit);
+}
+
+py::object FromStatus(const ClusterStatus& status) {
+  return FromStatusPart(status, py::module_::import("sluice.status"));
+}
+
+}  // namespace sluice::python

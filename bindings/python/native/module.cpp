@@ -1,0 +1,164 @@
+// The extension sluice._native: the C++ client, call for call. The package gives it its manners.
+//
+// Arguments come as plain objects, so that a wrong one gets a message that names it. They are
+// converted before Await lets go of the GIL.
+#include <optional>
+#include <utility>
+
+#include "calls.h"
+#include "convert.h"
+#include "pieces.h"
+#include "sluice/client.h"
+
+namespace sluice::python {
+namespace {
+
+using Arg = py::handle;
+
+struct PendingPut {
+  Borrowed<Source> memory;
+  Pending<void> call;  // Destroyed first, which ends the client's use of the memory.
+};
+
+PendingPut StartPut(const Writer& writer, Arg step, const Declaration* declaration, Arg pieces,
+                    bool seal, Arg timeout) {
+  const PutOptions options{.seal = seal, .timeout = ToTimeout(timeout)};
+  Borrowed<Source> memory = Borrow<Source>(pieces);
+  Pending<void> call = declaration != nullptr
+                           ? writer.StartPut(ToStep(step), *declaration, memory.pieces, options)
+                           : writer.StartPut(ToStep(step), memory.pieces, options);
+  return {std::move(memory), std::move(call)};
+}
+
+void Wait(PendingPut& put) {
+  Await([&] { return put.call.Wait(); });
+}
+
+// A method whose only argument is its timeout.
+template <class Class, class T>
+auto Timed(Result<T> (Class::*method)(Timeout) const) {
+  return
+      [method](const Class& self, Arg timeout) { return Await(method, self, ToTimeout(timeout)); };
+}
+
+// A method of the reader that takes a step.
+template <class T>
+auto OnStep(Result<T> (Reader::*method)(Step, Timeout) const) {
+  return [method](const Reader& self, Arg step, Arg timeout) {
+    return Await(method, self, ToStep(step), ToTimeout(timeout));
+  };
+}
+
+// A method of the client that takes a stream and a step.
+auto OnStep(Status (Client::*method)(std::string_view, Step, Timeout) const) {
+  return [method](const Client& self, Arg stream, Arg step, Arg timeout) {
+    Await(method, self, ToText(stream, "a stream"), ToStep(step), ToTimeout(timeout));
+  };
+}
+
+auto OnNode(Status (Client::*method)(std::uint32_t, Timeout) const) {
+  return [method](const Client& self, Arg node, Arg timeout) {
+    Await(method, self, ToUint32(node, "a node"), ToTimeout(timeout));
+  };
+}
+
+void BindWriter(const py::module_& module) {
+  HandleClass<PendingPut>(module, "PendingPut")
+      .def("done", [](const PendingPut& self) { return self.call.Done(); })
+      .def("wait", &Wait);
+
+  HandleClass<Writer>(module, "Writer")
+      .def("put",
+           [](const Writer& self, Arg step, const Declaration* declaration, Arg pieces, bool seal,
+              Arg timeout) {
+             PendingPut put = StartPut(self, step, declaration, pieces, seal, timeout);
+             Wait(put);
+           })
+      .def("start_put", &StartPut)
+      .def("close", Timed(&Writer::Close))
+      .def("detach", Timed(&Writer::Detach));
+}
+
+void BindReader(const py::module_& module) {
+  HandleClass<OpenStep>(module, "Step")
+      .def("number", &OpenStep::step)
+      .def("declaration", [](const OpenStep& self) { return FromDeclaration(self.declaration()); })
+      .def("is_declared_as", [](const OpenStep& self,
+                                const Declaration& other) { return self.declaration() == other; })
+      .def("get",
+           [](const OpenStep& self, Arg pieces, Arg timeout) {
+             const Borrowed<Target> memory = Borrow<Target>(pieces);
+             Await(&OpenStep::Get, self, memory.pieces, ToTimeout(timeout));
+           })
+      .def("holes",
+           [](const OpenStep& self, Arg array, Arg timeout) {
+             py::list holes;
+             for (const Box& box :
+                  Await(&OpenStep::Holes, self, ToText(array, "an array"), ToTimeout(timeout))) {
+               holes.append(py::make_tuple(box.start, box.count));
+             }
+             return holes;
+           })
+      .def("release", Timed(&OpenStep::Release))
+      .def("unpin", Timed(&OpenStep::Unpin));
+
+  HandleClass<Reader>(module, "Reader")
+      .def("next", Timed(&Reader::Next))
+      .def("open", OnStep(&Reader::Open))
+      .def("release", OnStep(&Reader::Release));
+}
+
+void BindClient(const py::module_& module) {
+  HandleClass<Client>(module, "Client")
+      .def(py::init([](const std::string& cluster_file, Arg timeout) {
+        return Await(&Client::Connect, ClientOptions{.cluster_file = cluster_file,
+                                                     .connect_timeout = ToTimeout(timeout),
+                                                     .interrupted = SignalHandlerRaised});
+      }))
+      .def("open_writer",
+           [](const Client& self, Arg stream, Arg participant, Arg timeout) {
+             return Await(&Client::OpenWriter, self, ToText(stream, "a stream"),
+                          ToUint32(participant, "a participant"), ToTimeout(timeout));
+           })
+      .def("open_reader",
+           [](const Client& self, Arg stream, Arg group, Arg rank) {
+             return Await(&Client::OpenReader, self, ToText(stream, "a stream"),
+                          ToText(group, "a group"), ToUint32(rank, "a rank"));
+           })
+      .def("declare",
+           [](const Client& self, Arg stream, Arg step, const Declaration& declaration,
+              Arg timeout) {
+             Await(&Client::Declare, self, ToText(stream, "a stream"), ToStep(step), declaration,
+                   ToTimeout(timeout));
+           })
+      .def("close_stream",
+           [](const Client& self, Arg stream, Arg timeout) {
+             Await(&Client::CloseStream, self, ToText(stream, "a stream"), ToTimeout(timeout));
+           })
+      .def("retire",
+           [](const Client& self, Arg stream, Arg group, Arg rank, Arg timeout) {
+             Await(&Client::Retire, self, ToText(stream, "a stream"), ToText(group, "a group"),
+                   rank.is_none() ? std::nullopt : std::optional(ToUint32(rank, "a rank")),
+                   ToTimeout(timeout));
+           })
+      .def("status",
+           [](const Client& self, Arg timeout) {
+             return FromStatus(Await(&Client::GetStatus, self, ToTimeout(timeout)));
+           })
+      .def("abort", OnStep(&Client::Abort))
+      .def("rewind", OnStep(&Client::Rewind))
+      .def("drain_node", OnNode(&Client::DrainNode))
+      .def("remove_node", OnNode(&Client::RemoveNode));
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  module.def("version", &Version);
+  py::class_<Declaration>(module, "Declaration").def(py::init(&ToDeclaration));
+  BindWriter(module);
+  BindReader(module);
+  BindClient(module);
+}
+
+}  // namespace sluice::python

@@ -1,0 +1,94 @@
+#include "pieces.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <bit>
+#include <optional>
+#include <string_view>
+#include <type_traits>
+
+#include "calls.h"
+#include "convert.h"
+
+namespace sluice::python {
+namespace {
+
+py::object AsNumPy(py::handle data) { return py::module_::import("numpy").attr("asarray")(data); }
+
+// The usual codes of the struct module. Asking NumPy is as right, but costs microseconds a piece.
+std::optional<DType> PlainDType(const Py_buffer& buffer) {
+  const std::string_view format = buffer.format;
+  if (format == "f") return DType::kFloat32;
+  if (format == "d") return DType::kFloat64;
+  if (format == "Zf") return DType::kComplex64;
+  if (format == "Zd") return DType::kComplex128;
+  const std::size_t at = std::string_view("bBhHiIlLqQ").find(format);
+  if (format.size() != 1 || at == std::string_view::npos) return std::nullopt;
+  static constexpr std::array kSigned{DType::kInt8, DType::kInt16, DType::kInt32, DType::kInt64};
+  static constexpr std::array kUnsigned{DType::kUint8, DType::kUint16, DType::kUint32,
+                                        DType::kUint64};
+  return (at % 2 == 0 ? kSigned : kUnsigned).at(std::countr_zero<std::size_t>(buffer.itemsize));
+}
+
+template <class P>
+py::memoryview ViewOf(py::handle data, std::string_view array) {
+  const bool is_buffer = PyObject_CheckBuffer(data.ptr()) != 0;
+  if constexpr (std::is_same_v<P, Source>) {
+    if (std::string_view(Py_TYPE(data.ptr())->tp_name) == "MaskedArray") {
+      Raise({Code::kInvalidArgument,
+             fmt::format("the mask of '{}' would be lost: put its .filled(value)", array)});
+    }
+    return {is_buffer ? py::reinterpret_borrow<py::object>(data) : AsNumPy(data)};
+  } else {
+    if (!is_buffer) RaiseWrongType(fmt::format("the memory for '{}'", array), "an array", data);
+    py::memoryview view(py::reinterpret_borrow<py::object>(data));
+    if (PyMemoryView_GET_BUFFER(view.ptr())->readonly != 0) {
+      Raise({Code::kInvalidArgument, fmt::format("the memory for '{}' is read-only", array)});
+    }
+    return view;
+  }
+}
+
+template <class P>
+void Append(py::handle triple, Borrowed<P>& borrowed) {
+  if (!PyTuple_Check(triple.ptr()) || PyTuple_GET_SIZE(triple.ptr()) != 3) {
+    RaiseWrongType("each piece", "a sluice.Piece", triple);
+  }
+  const auto field = [&](int at) { return py::handle(PyTuple_GET_ITEM(triple.ptr(), at)); };
+  P& piece = borrowed.pieces.emplace_back();
+  piece.array = ToText(field(0), "an array's name");
+
+  const py::memoryview& view = borrowed.views.emplace_back(ViewOf<P>(field(1), piece.array));
+  const Py_buffer& buffer = *PyMemoryView_GET_BUFFER(view.ptr());
+  const std::optional<DType> plain = PlainDType(buffer);
+  piece.dtype = plain ? *plain : ToDType(AsNumPy(field(1)).attr("dtype"), piece.array);
+  piece.data = buffer.buf;
+  if (PyBuffer_IsContiguous(&buffer, 'C') == 0) {
+    piece.strides.assign(buffer.strides, buffer.strides + buffer.ndim);
+  }
+
+  piece.box.count.assign(buffer.shape, buffer.shape + buffer.ndim);
+  piece.box.start = field(2).is_none() ? std::vector<std::uint64_t>(buffer.ndim)
+                                       : ToNaturals(field(2), "a start");
+  if (piece.box.start.size() != piece.box.count.size()) {
+    Raise(
+        {Code::kInvalidArgument, fmt::format("the data for '{}' has {} axes, but its start has {}",
+                                             piece.array, buffer.ndim, piece.box.start.size())});
+  }
+}
+
+}  // namespace
+
+template <class P>
+Borrowed<P> Borrow(py::handle pieces) {
+  Borrowed<P> borrowed;
+  borrowed.pieces.reserve(py::len_hint(pieces));
+  for (const py::handle triple : pieces) Append(triple, borrowed);
+  return borrowed;
+}
+
+template Borrowed<Source> Borrow(py::handle pieces);
+template Borrowed<Target> Borrow(py::handle pieces);
+
+}  // namespace sluice::python

@@ -1,0 +1,265 @@
+"""Streams start, end, fail and restart, and steps are released exactly when they should be."""
+
+import gc
+import weakref
+from pathlib import Path
+from typing import NoReturn
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+import sluice
+from sluice import Client, Piece, Reader, errors
+from support import (
+    declaration_of,
+    die,
+    held_steps,
+    put_steps,
+    run_until_killed,
+    wait_until,
+)
+
+FILL_TIMEOUT = 1.0
+
+
+class BugInUserCodeError(Exception):
+    pass
+
+
+def read_steps(reader: Reader, count: int) -> list[int]:
+    numbers = []
+    for _ in range(count):
+        with reader.next() as step:
+            numbers.append(step["n"][()])
+    return numbers
+
+
+def test_a_closed_stream_ends_after_its_backlog(client: Client, stream: str) -> None:
+    with client.writer(stream) as writer:
+        put_steps(writer, range(5))
+    reader = client.reader(stream, "analysis")
+    assert [step["n"][()] for step in reader] == [0, 1, 2, 3, 4]
+    with pytest.raises(errors.EndOfStreamError):
+        reader.next()
+    wait_until(lambda: not held_steps(client, stream))
+
+
+@pytest.mark.parametrize("killed", [True, False], ids=["killed", "raises"])
+def test_a_failed_model_is_lost_not_ended(
+    cluster: Path, client: Client, stream: str, killed: bool
+) -> None:
+    def model() -> NoReturn:
+        with sluice.connect(cluster).writer(stream) as writer:
+            put_steps(writer, range(5), fill_timeout=FILL_TIMEOUT)
+            if killed:
+                die()
+            raise BugInUserCodeError
+
+    if killed:
+        run_until_killed(model)
+    else:
+        with pytest.raises(BugInUserCodeError) as kept_alive:  # noqa: F841
+            model()
+    reader = client.reader(stream, "analysis")
+    assert read_steps(reader, 5) == [0, 1, 2, 3, 4]
+    with pytest.raises(errors.ProducerLostError, match=stream):
+        next(iter(reader))
+
+
+def test_a_computing_model_is_waited_for(client: Client, stream: str) -> None:
+    reader = client.reader(stream, "analysis", timeout=10 * FILL_TIMEOUT)
+    with client.writer(stream) as writer:
+        put_steps(writer, range(5), fill_timeout=FILL_TIMEOUT)
+        assert read_steps(reader, 5) == [0, 1, 2, 3, 4]
+        with pytest.raises(errors.NotYetError):
+            reader.next()
+        put_steps(writer, range(5, 6))
+    assert [step.number for step in reader] == [5]
+
+
+def test_a_detached_writer_is_carried_on_by_another(client: Client, stream: str) -> None:
+    with client.writer(stream) as writer:
+        put_steps(writer, range(2))
+        writer.detach()
+    with client.writer(stream) as writer:
+        put_steps(writer, range(2, 4))
+        writer.detach()
+    client.close_stream(stream)
+    assert [step.number for step in client.reader(stream, "analysis")] == [0, 1, 2, 3]
+
+
+def test_only_a_block_that_ends_normally_releases(client: Client, stream: str) -> None:
+    def resumes_at() -> int:
+        return client.reader(stream, "analysis").next().number
+
+    def fail_in_loop(number: int) -> None:
+        for step in client.reader(stream, "analysis"):
+            if step.number == number:
+                raise BugInUserCodeError
+
+    with client.writer(stream) as writer:
+        put_steps(writer, range(5))
+    with pytest.raises(BugInUserCodeError), client.reader(stream, "analysis").next():
+        raise BugInUserCodeError
+    assert resumes_at() == 0
+    with pytest.raises(BugInUserCodeError):
+        fail_in_loop(1)
+    assert resumes_at() == 1
+    for _ in client.reader(stream, "analysis"):
+        break
+    assert resumes_at() == 1
+    with pytest.raises(errors.InvalidArgumentError, match="unread"):
+        list(client.reader(stream, "analysis"))
+    assert resumes_at() == 1
+
+
+def test_the_loop_does_not_release_a_step_that_failed_or_was_unpinned(
+    client: Client, stream: str
+) -> None:
+    with client.writer(stream) as writer:
+        put_steps(writer, range(4))
+    for step in client.reader(stream, "analysis"):
+        if step.number == 1:
+            with pytest.raises(BugInUserCodeError), step:
+                raise BugInUserCodeError
+        elif step.number == 2:
+            step.unpin()
+    assert [step.number for step in client.reader(stream, "analysis")] == [1, 2]
+
+
+def test_a_killed_consumer_resumes_and_counts_once(
+    cluster: Path, client: Client, stream: str, tmp_path: Path
+) -> None:
+    def consumer() -> NoReturn:
+        """Saves one result, and dies after reading the next."""
+        for attempt, step in enumerate(sluice.connect(cluster).reader(stream, "analysis", 0)):
+            value = step["n"][()]
+            if attempt == 1:
+                die()
+            with (tmp_path / "results").open("a") as results:
+                print(value, file=results)
+        raise AssertionError("the stream ended early")
+
+    with client.writer(stream) as writer:
+        put_steps(writer, range(51), consumers={"analysis": 2})
+    for _ in range(50):
+        run_until_killed(consumer)
+    assert (tmp_path / "results").read_text().split() == [str(step) for step in range(50)]
+    assert [step.number for step in client.reader(stream, "analysis", 0)] == [50]
+    assert [step["n"][()] for step in client.reader(stream, "analysis", 1)] == list(range(51))
+    wait_until(lambda: not held_steps(client, stream))
+
+
+def test_a_rewind_starts_a_new_attempt(client: Client, stream: str) -> None:
+    def put(writers: list[sluice.Writer], ranks: int, step: int, value: int) -> None:
+        declaration = declaration_of({"t": np.zeros(6, int)}, participants=ranks)
+        for rank, writer in enumerate(writers):
+            part = Piece("t", np.full(6 // ranks, value), [rank * 6 // ranks])
+            writer.put(step, [part], declaration)
+
+    old = [client.writer(stream, rank) for rank in range(2)]
+    for number in range(15):
+        put(old, 2, number, value=number)
+    put(old[:1], 2, 15, value=15)
+    reader = client.reader(stream, "analysis")
+    for number in range(12):
+        with reader.next() as step:
+            assert_array_equal(step["t"][:], number)
+
+    with pytest.raises(errors.ConflictError):
+        put(old, 2, 13, value=-13)
+    client.rewind(stream, 10)
+    new = [client.writer(stream, rank) for rank in range(3)]
+    for number in range(10, 17):
+        put(new, 3, number, value=-number)
+    with pytest.raises(errors.RewoundError):
+        put(old, 2, 17, value=17)
+    for writer in new:
+        writer.close()
+
+    with pytest.raises(errors.RewoundError) as told:
+        reader.next()
+    assert told.value.step == 10
+    assert [list(step["t"][:]) for step in reader] == [[-n] * 6 for n in range(10, 17)]
+
+
+def test_an_incomplete_step_is_named_and_can_be_given_up(client: Client, stream: str) -> None:
+    reader = client.reader(stream, "analysis")
+    with client.writer(stream) as writer:
+        put_steps(writer, range(3, 4), participants=2, fill_timeout=FILL_TIMEOUT)
+        put_steps(writer, range(4, 5))
+        with pytest.raises(errors.IncompleteError, match=stream) as incomplete:
+            reader.next()
+        assert incomplete.value.step == 3
+        (buffer,) = (b for b in client.status().buffers if (b.stream, b.step) == (stream, 3))
+        assert (buffer.state, [late.rank for late in buffer.missing]) == ("incomplete", [1])
+        reader.release(3)
+        assert read_steps(reader, 1) == [4]
+
+
+def test_abort_and_retire_free_a_backlog(client: Client, stream: str) -> None:
+    with client.writer(stream) as writer:
+        put_steps(writer, range(3), consumers={"analysis": 1, "gone": 2})
+    client.abort(stream, 1)
+    assert [step.number for step in client.reader(stream, "analysis")] == [0, 2]
+    client.retire(stream, "gone", 0)
+    buffers = [buffer for buffer in client.status().buffers if buffer.stream == stream]
+    assert [buffer.lagging for buffer in buffers] == [
+        [sluice.status.LaggingGroup("gone", 1, [1])]
+    ] * 2
+    client.retire(stream, "gone")
+    wait_until(lambda: not held_steps(client, stream))
+    with pytest.raises(errors.AlreadyFreedError):
+        client.reader(stream, "analysis").open(0)
+
+
+def test_a_work_array_can_be_refilled_when_put_returns(client: Client, stream: str) -> None:
+    work = np.empty(100_000)
+    client.declare(stream, 0, declaration_of({"t": work, "s": work}))
+    with client.writer(stream) as writer:
+        work[:] = 1
+        writer.put(0, {"t": work}, seal=False)
+        work[:] = 2
+        writer.start_put(0, {"s": work}).wait()
+        work[:] = 3
+    with client.reader(stream, "analysis").open(0) as step:
+        assert_array_equal(step["t"][:], 1)
+        assert_array_equal(step["s"][:], 2)
+
+
+def test_a_pending_put_keeps_its_arrays_alive(client: Client, stream: str) -> None:
+    with client.writer(stream) as writer:
+        values = np.arange(1e6)
+        declaration, alive = declaration_of({"t": values}), weakref.ref(values)
+        assert not writer.start_put(0, {"t": values}).done()  # It waits for the declaration.
+        del values
+        gc.collect()
+        assert alive() is not None
+        client.declare(stream, 0, declaration)
+    assert alive() is None
+    with client.reader(stream, "analysis").next() as step:
+        assert_array_equal(step["t"][:], np.arange(1e6))
+
+
+def test_a_failed_put_that_nobody_waited_for_is_raised(client: Client, stream: str) -> None:
+    writer = client.writer(stream)
+    put_steps(writer, range(1))
+    with pytest.raises(errors.ConflictError):
+        writer.start_put(0, {"n": 7}).wait()
+    put_steps(writer, range(1, 2))  # That error has been seen, so it is not raised again.
+    writer.start_put(1, {"n": 7})
+    with pytest.raises(errors.ConflictError):
+        writer.close()
+    writer.close()
+    assert [step["n"][()] for step in client.reader(stream, "analysis")] == [0, 1]
+
+
+def test_status_describes_the_nodes(client: Client) -> None:
+    wait_until(lambda: client.status().is_protected)
+    status = client.status()
+    assert status.has_quorum
+    assert [(node.state, node.up) for node in status.nodes] == [("up", True)] * 3
+    assert sum(node.leader for node in status.nodes) == 1
+    assert all(Path(f"/proc/{node.pid}/comm").read_text() == "sluice\n" for node in status.nodes)
+    assert all(node.usage.memory_capacity > node.usage.flash_capacity == 0 for node in status.nodes)
