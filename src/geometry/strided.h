@@ -31,6 +31,10 @@ struct Strided {
   // [from, to) all lie at offsets in [0, limit). Safe on any values.
   [[nodiscard]] bool Within(std::uint64_t from, std::uint64_t to, std::uint64_t limit) const;
   [[nodiscard]] std::int64_t OffsetOf(std::uint64_t position) const;
+  // Whether positions [from, to), of which there is at least one, are all in the same run.
+  [[nodiscard]] bool InOneRun(std::uint64_t from, std::uint64_t to) const {
+    return from / run_bytes == (to - 1) / run_bytes;
+  }
   // How many positions lie before `limit`. Offsets must ascend.
   [[nodiscard]] std::uint64_t PositionsBefore(std::int64_t limit) const;
 };

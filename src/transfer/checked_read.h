@@ -1,0 +1,40 @@
+// One read from one node, with its checksums verified.
+#pragma once
+
+#include <functional>
+
+#include "transfer/context.h"
+#include "transfer/encoder.h"
+
+namespace sluice::transfer {
+
+constexpr bool Succeeded(const Answer& answer) {
+  return answer && answer->outcome == wire::DataOutcome::kDone;
+}
+
+class CheckedRead final : Call {
+ public:
+  // Bytes that fail their checksums count as kFailed, and the node is told to check its copy. The
+  // view lasts for the callback, which may destroy this.
+  using Done = std::function<void(const Answer&, ByteView)>;
+
+  // Receives into `into` unless that is empty. It then holds anything at all after a failure.
+  CheckedRead(Context& context, NodeId node, wire::ReadBlocks request, ByteSpan into, Done done);
+  CheckedRead(Context& context, NodeId node, wire::ReadSelection request, Done done);
+
+ private:
+  io::Frame MakeFrame(std::uint64_t id) override;
+  io::Landing Land(std::size_t body_bytes) override;
+  void OnAnswer(const Answer& answer) override;
+
+  Context& context_;
+  NodeId node_;
+  FragmentId fragment_;
+  std::size_t length_ = 0;
+  wire::DataRequest request_;
+  Done done_;
+  Scratch landed_;
+  Checksums sums_;  // Empty until a body of the right size arrives.
+};
+
+}  // namespace sluice::transfer

@@ -1,0 +1,84 @@
+// Turns a put's parts into fragments: data and parity, each with its checksums.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include <boost/container/small_vector.hpp>
+#include <boost/container/static_vector.hpp>
+
+#include "transfer/erasure_code.h"
+#include "transfer/scratch_pool.h"
+#include "transfer/transfer.h"
+
+namespace sluice::transfer {
+
+// Room for the checksums of a fragment of the usual size, without an allocation.
+using Checksums = boost::container::small_vector<std::byte, ChecksumBytes(256 * kKiB)>;
+
+struct Fragment {
+  // `bytes` are in `scratch` if there is any, and else in the caller's memory.
+  explicit Fragment(ByteView contents, std::shared_ptr<const void> holder = {});
+  [[nodiscard]] ByteView checksums() const { return {sums.data(), sums.size()}; }
+
+  ByteView bytes;
+  std::shared_ptr<const void> scratch;
+  Checksums sums;
+};
+using SharedFragment = std::shared_ptr<const Fragment>;
+
+// The parts of a put, as one string of bytes.
+class PutBytes {
+ public:
+  // The parts must outlive this.
+  PutBytes(std::span<const PutJob::Part> parts, ScratchPool& pool);
+
+  [[nodiscard]] std::uint64_t size() const { return ends_.empty() ? 0 : ends_.back(); }
+  // Copies only if the range is not one run of memory.
+  [[nodiscard]] SharedFragment Cut(std::uint64_t offset, std::size_t length) const;
+
+ private:
+  std::span<const PutJob::Part> parts_;
+  std::vector<std::uint64_t> ends_;
+  ScratchPool& pool_;
+};
+
+// Makes one stripe's fragments, in order of column. Each data fragment goes into the parity as it
+// is cut, while it is in cache.
+class StripeEncoder {
+ public:
+  StripeEncoder(const PutBytes& put, const Striping& striping, std::uint64_t stripe,
+                ScratchPool& pool);
+
+  // Null for a fragment of length 0.
+  [[nodiscard]] SharedFragment Next();
+
+ private:
+  struct Parity {
+    Scratch scratch;
+    WeightedSum sum;
+  };
+
+  const PutBytes& put_;
+  Striping striping_;
+  std::uint64_t stripe_;
+  std::uint32_t column_ = 0;
+  boost::container::static_vector<Parity, kMaxParityFragments> parity_;
+  SharedFragment mirrored_;
+};
+
+// Any one fragment, made afresh.
+[[nodiscard]] SharedFragment EncodeFragment(const PutBytes& put, const Striping& striping,
+                                            std::uint64_t fragment, ScratchPool& pool);
+
+// A put's digest: a hash of its blocks' checksums and its length, however they are grouped.
+class Digester {
+ public:
+  void Add(ByteView checksums);
+  [[nodiscard]] Digest Finish(std::uint64_t put_bytes) &&;
+
+ private:
+  Bytes pending_;  // The digest of what came before, if anything did, then checksums.
+};
+
+}  // namespace sluice::transfer

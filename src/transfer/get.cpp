@@ -1,0 +1,206 @@
+#include "transfer/get.h"
+
+#include <list>
+
+#include "transfer/checked_read.h"
+#include "transfer/read_plan.h"
+#include "transfer/rebuild.h"
+
+namespace sluice::transfer {
+namespace {
+
+Status CheckJob(const GetJob& job) {
+  for (const Placement& placement : job.puts) {
+    if (Status status = CheckPlacement(placement); !status) return status;
+  }
+  for (const GetJob::Part& part : job.parts) {
+    if (part.put >= job.puts.size() ||
+        !part.source.Within(0, part.source.bytes(), job.puts[part.put].striping.bytes) ||
+        part.source.bytes() != part.target.bytes()) {
+      return Fail(Code::kSystem, "a part of a get does not match the put that it is from");
+    }
+  }
+  return {};
+}
+
+class GetTransfer final : public Job {
+ public:
+  GetTransfer(Context& context, GetJob job, DataPath::Done<void> done)
+      : Job(context.window),
+        context_(context),
+        job_(std::move(job)),
+        done_(std::move(done)),
+        random_(context.loop.Random()) {}
+
+ private:
+  struct Read {
+    explicit Read(FragmentRead what) : wanted(std::move(what)) {}
+
+    FragmentRead wanted;
+    Window::Share share;
+    std::optional<CheckedRead> direct;
+    std::optional<Answer> failure;  // of the direct read, from the fragment's own node
+    Scratch scratch;
+    std::unique_ptr<Rebuild> rebuild;
+  };
+  using Reads = std::list<Read>;
+
+  void Step() override {
+    if (!plan_) {
+      if (Status status = CheckJob(job_); !status) return Finish(std::move(status));
+      plan_.emplace(job_, random_);
+    }
+    if (!to_rebuild_.empty()) {
+      reads_.splice(reads_.begin(), to_rebuild_, to_rebuild_.begin());
+      StartRebuild(reads_.begin());
+    } else if (!plan_->empty()) {
+      StartRead(reads_.emplace(reads_.begin(), plan_->Next()));
+    } else if (reads_.empty()) {
+      Finish({});
+    } else {
+      Sleep();
+    }
+  }
+
+  // The fragment, or in a mirror any copy of it, if a node in good standing has it.
+  [[nodiscard]] std::optional<std::uint32_t> ChooseCopy(const FragmentRead& wanted) const {
+    const Striping& striping = wanted.placement->striping;
+    const std::uint32_t copies = striping.data == 1 ? striping.width() : 1;
+    for (std::uint32_t i = 0; i < copies; ++i) {
+      const std::uint32_t copy = wanted.fragment + (random_ % copies + i) % copies;
+      if (context_.links.StandingOf(wanted.placement->nodes[copy]) == Standing::kGood) return copy;
+    }
+    return std::nullopt;
+  }
+
+  void StartRead(Reads::iterator read) {
+    FragmentRead& wanted = read->wanted;
+    const std::optional<std::uint32_t> copy = ChooseCopy(wanted);
+    if (!copy) return StartRebuild(read);
+    wanted.fragment = *copy;
+    const NodeId node = wanted.placement->nodes[*copy];
+    const FragmentId id{job_.generation, wanted.placement->put, *copy};
+    if (wanted.Thin()) {
+      read->share = context_.window.Take(wanted.selected_bytes);
+      read->direct.emplace(context_, node, wire::ReadSelection{id, wanted.Selection()},
+                           [this, read](const Answer& answer, ByteView selection) {
+                             if (!Succeeded(answer)) return QueueRebuild(read, answer);
+                             read->wanted.CopyFromSelection(selection);
+                             Retire(read);
+                           });
+    } else {
+      read->share = context_.window.Take(wanted.hull_bytes);
+      read->direct.emplace(context_, node,
+                           wire::ReadBlocks{id, wanted.hull_offset, wanted.hull_bytes},
+                           wanted.HullTarget(), [this, read](const Answer& answer, ByteView hull) {
+                             if (!Succeeded(answer)) return QueueRebuild(read, answer);
+                             OnHull(read, hull);
+                           });
+    }
+  }
+
+  // A rebuild moves several times the bytes, so it waits for room in the window again.
+  void QueueRebuild(Reads::iterator read, const Answer& answer) {
+    read->failure.emplace(answer);
+    read->share = {};
+    to_rebuild_.splice(to_rebuild_.end(), reads_, read);
+    Wake();
+  }
+
+  void StartRebuild(Reads::iterator read) {
+    const FragmentRead& wanted = read->wanted;
+    ByteSpan hull = wanted.HullTarget();
+    if (hull.empty()) {
+      read->scratch = context_.scratch.Take(wanted.hull_bytes);
+      hull = read->scratch.bytes;
+    }
+    read->rebuild = std::make_unique<Rebuild>(context_, job_.generation, *wanted.placement,
+                                              wanted.fragment, wanted.hull_offset, hull);
+    read->share = context_.window.Take(read->rebuild->cost());
+    if (read->failure) read->rebuild->NoteFailure(*read->failure);
+    read->rebuild->Start([this, read, hull](Status status) {
+      status ? OnHull(read, hull) : Finish(std::move(status));
+    });
+  }
+
+  void OnHull(Reads::iterator read, ByteView hull) {
+    if (read->wanted.HullTarget().empty()) read->wanted.CopyFromHull(hull);
+    Retire(read);
+  }
+
+  void Retire(Reads::iterator read) {
+    reads_.erase(read);
+    if (reads_.empty() && to_rebuild_.empty() && plan_->empty()) Finish({});
+  }
+
+  void Finish(Status status) {
+    reads_.clear();
+    Report(std::move(done_), std::move(status));
+  }
+
+  Context& context_;
+  GetJob job_;
+  DataPath::Done<void> done_;
+  std::uint64_t random_;
+  std::optional<ReadPlan> plan_;
+  Reads reads_;  // under way
+  Reads to_rebuild_;
+};
+
+class RecoverTransfer final : public Job {
+ public:
+  RecoverTransfer(Context& context, Generation generation, Placement placement,
+                  std::uint32_t fragment, DataPath::Done<ByteView> done)
+      : Job(context.window),
+        context_(context),
+        generation_(generation),
+        placement_(std::move(placement)),
+        fragment_(fragment),
+        done_(std::move(done)) {}
+
+ private:
+  void Step() override {
+    Sleep();
+    if (Status status = CheckPlacement(placement_); !status) {
+      return Report(std::move(done_), Fail(status.error()));
+    }
+    const std::uint32_t length = placement_.striping.Length(fragment_);
+    if (length == 0) {
+      return Report(std::move(done_),
+                    Fail(Code::kInvalidArgument, "the put has no fragment {}", fragment_));
+    }
+    const Scratch body = context_.scratch.Take(length + ChecksumBytes(length));
+    rebuild_.emplace(context_, generation_, placement_, fragment_, 0, body.bytes.first(length));
+    share_ = context_.window.Take(rebuild_->cost());
+    rebuild_->Start([this, body, length](const Status& status) {
+      share_ = {};
+      if (!status) return Report(std::move(done_), Fail(status.error()));
+      WriteChecksums(body.bytes.first(length), body.bytes.subspan(length));
+      // The callback holds the bytes, because it may destroy this transfer.
+      Report<ByteView>([body, done = std::move(done_)](const auto& result) { done(result); },
+                       body.bytes);
+    });
+  }
+
+  Context& context_;
+  Generation generation_;
+  Placement placement_;
+  std::uint32_t fragment_;
+  DataPath::Done<ByteView> done_;
+  Window::Share share_;
+  std::optional<Rebuild> rebuild_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transfer> StartGet(Context& context, GetJob job, DataPath::Done<void> done) {
+  return std::make_unique<GetTransfer>(context, std::move(job), std::move(done));
+}
+
+std::unique_ptr<Transfer> StartRecover(Context& context, Generation generation, Placement placement,
+                                       std::uint32_t fragment, DataPath::Done<ByteView> done) {
+  return std::make_unique<RecoverTransfer>(context, generation, std::move(placement), fragment,
+                                           std::move(done));
+}
+
+}  // namespace sluice::transfer

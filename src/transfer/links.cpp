@@ -1,0 +1,218 @@
+#include "transfer/links.h"
+
+#include <algorithm>
+
+#include <boost/container/flat_set.hpp>
+
+namespace sluice::transfer {
+namespace {
+
+constexpr std::size_t kMaxOpenLinks = 128;
+
+constexpr Duration kTick = 20ms;
+constexpr Duration kPingAfter = 40ms;
+constexpr Duration kPatience = 150ms;
+// When several domains fall silent together, the cause is more likely load than failure.
+constexpr Duration kCrowdPatience = 1s;
+constexpr Duration kLastResortPatience = 4s;
+// A node may be silent this many times as long as others lately were before they answered.
+constexpr int kLullFactor = 3;
+// How long a lull or a cut bears on patience.
+constexpr Duration kMemory = 10s;
+
+constexpr Duration kFirstProbeDelay = 20ms;
+constexpr Duration kMaxProbeDelay = 1s;
+
+// The largest of the durations noted lately.
+class RecentPeak {
+ public:
+  void Note(Duration value, Instant now) {
+    if (value < At(now)) return;
+    peak_ = value;
+    expires_ = now + kMemory;
+  }
+  [[nodiscard]] Duration At(Instant now) const { return now < expires_ ? peak_ : Duration(); }
+
+ private:
+  Duration peak_{};
+  Instant expires_;
+};
+
+}  // namespace
+
+struct Links::Peer {
+  NodeId node = kNoNode;
+  Link link;
+  std::uint64_t last_use = 0;  // 0: not among the open.
+  Duration silence{};
+  bool pinged = false;  // in this silence
+  RecentPeak lull{};    // Silences that ended well.
+  RecentPeak cut{};     // Silences that did not.
+  std::optional<std::string> suspected_for{};
+  bool probing = false;
+};
+
+Links::Links(io::Loop& loop, wire::Credentials credentials)
+    : loop_(loop), credentials_(std::move(credentials)) {}
+
+Links::~Links() = default;
+
+void Links::SetMap(const ClusterMap& map) {
+  const ClusterMap old = std::exchange(map_, map);
+  // Transfers under way may still name any node that was ever known.
+  for (std::size_t node = map_.nodes.size(); node < old.nodes.size(); ++node) {
+    map_.nodes.push_back(old.nodes[node]);
+    map_.nodes.back().state = NodeState::kDead;
+  }
+  peers_.resize(map_.nodes.size());
+  for (const auto& peer : peers_) {
+    if (!peer) continue;
+    const ClusterMap::Node& now = map_.nodes[peer->node];
+    const ClusterMap::Node& before = old.nodes[peer->node];
+    if (now.data != before.data) peer->link.MoveTo(now.data);
+    if (now.data != before.data || now.state != before.state) peer->suspected_for.reset();
+  }
+}
+
+Standing Links::StandingOf(NodeId node) const {
+  if (node == kNoNode) return Standing::kRemoved;
+  if (node >= map_.nodes.size()) return Standing::kUnknown;
+  const NodeState state = map_.nodes[node].state;
+  if (state == NodeState::kRemoved) return Standing::kRemoved;
+  if (peers_[node] && peers_[node]->suspected_for) return Standing::kSuspect;
+  return state == NodeState::kDead ? Standing::kDead : Standing::kGood;
+}
+
+NodeId Links::DomainOf(NodeId node) const {
+  return node < map_.nodes.size() ? map_.nodes[node].domain : kNoNode;
+}
+
+std::string Links::Describe(NodeId node) const {
+  const Standing standing = StandingOf(node);
+  if (standing == Standing::kUnknown) return fmt::format("node {} (address unknown)", node);
+  if (standing == Standing::kRemoved) return fmt::format("node {} (removed)", node);
+  const Address& address = map_.nodes[node].data;
+  std::string text = fmt::format("node {} at {}:{}", node, address.host, address.port);
+  if (standing == Standing::kSuspect) text += fmt::format(" ({})", *peers_[node]->suspected_for);
+  return text;
+}
+
+void Links::OnReply(NodeId node) { peers_[node]->suspected_for.reset(); }
+
+void Links::OnFailure(NodeId node, const std::string& why) {
+  Peer& peer = *peers_[node];
+  peer.suspected_for = why;
+  peer.silence = {};
+  peer.pinged = false;
+  if (!peer.probing) ProbeLater(node, kFirstProbeDelay);
+}
+
+Link& Links::Use(NodeId node) {
+  Check(node < peers_.size(), "only nodes in the map are asked");
+  std::unique_ptr<Peer>& peer = peers_[node];
+  if (!peer) {
+    peer.reset(new Peer{node, Link(loop_, credentials_, *this, node, map_.nodes[node].data)});
+  }
+  if (std::exchange(peer->last_use, ++uses_) == 0) {
+    CloseSurplus();
+    open_.push_back(peer.get());
+  }
+  if (!ticking_) TickLater();
+  return peer->link;
+}
+
+void Links::CloseSurplus() {
+  while (open_.size() >= kMaxOpenLinks) {
+    const auto stalest = std::ranges::min_element(
+        open_, {}, [](const Peer* peer) { return std::pair(peer->link.busy(), peer->last_use); });
+    if ((*stalest)->link.busy()) return;
+    (*stalest)->link.Disconnect();
+    (*stalest)->last_use = 0;
+    open_.erase(stalest);
+  }
+}
+
+void Links::TickLater() {
+  ticking_ = true;
+  last_tick_ = loop_.Now();
+  loop_.After(kTick, lifetime_.Guard([this] { Tick(); }));
+}
+
+void Links::Tick() {
+  // If this process was held up, replies may be waiting unread: that time is not the node's.
+  const Duration elapsed = std::min(loop_.Now() - last_tick_, kTick);
+  for (Peer* peer : open_) Listen(*peer, elapsed);
+
+  std::vector<Peer*> overdue;
+  for (Peer* peer : open_) {
+    if (peer->silence >= kPatience && peer->silence >= PatienceWith(*peer)) overdue.push_back(peer);
+  }
+  for (Peer* peer : overdue) {
+    if (StandingOf(peer->node) == Standing::kGood) peer->cut.Note(peer->silence, loop_.Now());
+    peer->link.GiveUp(fmt::format("silent for {} ms", peer->silence / 1ms));
+  }
+
+  ticking_ = false;
+  if (std::ranges::any_of(open_, [](const Peer* peer) { return peer->link.busy(); })) {
+    TickLater();
+  } else {
+    CloseSurplus();
+  }
+}
+
+void Links::Listen(Peer& peer, Duration elapsed) {
+  const bool progressed = peer.link.Progressed();
+  if (progressed || !peer.link.busy()) {
+    // A suspect's long silence says nothing about the load on the rest.
+    if (progressed && !peer.probing) peer.lull.Note(peer.silence, loop_.Now());
+    peer.silence = {};
+    peer.pinged = false;
+    return;
+  }
+  peer.silence += elapsed;
+  // A node that is only waiting for its flash answers this at once.
+  if (peer.silence >= kPingAfter && !std::exchange(peer.pinged, true)) {
+    peer.link.Tell(wire::DataPing{});
+  }
+}
+
+Duration Links::PatienceWith(const Peer& peer) const {
+  if (StandingOf(peer.node) != Standing::kGood) return kLastResortPatience;
+  const Instant now = loop_.Now();
+  Duration patience = std::max(kPatience, 2 * peer.cut.At(now));
+  boost::container::flat_set<NodeId> silent_domains;
+  for (const Peer* other : open_) {
+    if (StandingOf(other->node) != Standing::kGood) continue;
+    if (other != &peer) patience = std::max(patience, kLullFactor * other->lull.At(now));
+    if (other->silence >= kPatience / 2) silent_domains.insert(DomainOf(other->node));
+  }
+  if (silent_domains.size() > map_.policy.parity) patience = std::max(patience, kCrowdPatience);
+  return std::min(patience, kLastResortPatience);
+}
+
+void Links::ProbeLater(NodeId node, Duration delay) {
+  peers_[node]->probing = true;
+  loop_.After(delay, lifetime_.Guard([this, node, delay] {
+    Peer& peer = *peers_[node];
+    // The map tells when a dead node returns.
+    if (StandingOf(node) != Standing::kSuspect || map_.nodes[node].state == NodeState::kDead) {
+      peer.probing = false;
+      peer.silence = {};
+      return;
+    }
+    if (!peer.link.busy()) Tell(node, wire::DataPing{});
+    ProbeLater(node, std::min(2 * delay, kMaxProbeDelay));
+  }));
+}
+
+std::string DescribeAll(const Links& links, std::span<const NodeId> nodes) {
+  constexpr std::size_t kMaxNamed = 8;
+  std::string text;
+  for (const NodeId node : nodes.first(std::min(nodes.size(), kMaxNamed))) {
+    text += (text.empty() ? "" : ", ") + links.Describe(node);
+  }
+  if (nodes.size() > kMaxNamed) text += fmt::format(" and {} more", nodes.size() - kMaxNamed);
+  return text;
+}
+
+}  // namespace sluice::transfer

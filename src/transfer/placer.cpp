@@ -1,0 +1,166 @@
+#include "transfer/placer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numbers>
+#include <numeric>
+
+#include <boost/container/small_vector.hpp>
+
+namespace sluice::transfer {
+namespace {
+
+constexpr Duration kAvoidFullFor = 250ms;
+// Up to this many nodes, sticking to some of them would save too few connections to matter.
+constexpr std::size_t kSmallRing = 16;
+// A put that has this much for every node is huge, and goes to them all.
+constexpr std::uint64_t kHugeBytesPerNode = 4 * kMiB;
+// A client's arc moves on by one node for each so many bytes, so even a lone rank loads all nodes.
+constexpr std::uint64_t kDriftBytes = 32 * kMiB;
+constexpr std::uint64_t kTinyDriftBytes = 256 * kKiB;
+
+using Domains = boost::container::small_vector<NodeId, kMaxDataFragments + kMaxParityFragments>;
+
+bool Has(const Domains& domains, NodeId domain) {
+  return std::ranges::find(domains, domain) != domains.end();
+}
+
+// Counts the domains that have an eligible node, but no further than `enough`.
+template <class Eligible>
+std::size_t CountDomains(const Links& links, std::span<const NodeId> nodes, std::size_t enough,
+                         Eligible eligible) {
+  Domains found;
+  for (const NodeId node : nodes) {
+    if (found.size() == enough) break;
+    if (eligible(node) && !Has(found, links.DomainOf(node))) found.push_back(links.DomainOf(node));
+  }
+  return found.size();
+}
+
+template <class Wanted>
+std::vector<NodeId> Those(std::span<const NodeId> nodes, Wanted wanted) {
+  std::vector<NodeId> those;
+  std::ranges::copy_if(nodes, std::back_inserter(those), wanted);
+  return those;
+}
+
+// Where the fractional part of `turns` falls among `size` places.
+std::size_t PlaceOf(double turns, std::size_t size) {
+  constexpr double kRoundingSlack = 1e-9;  // So that rank r of n is at place r of n.
+  if (!std::isfinite(turns)) return 0;
+  const double place = (turns - std::floor(turns)) * static_cast<double>(size);
+  return static_cast<std::size_t>(place + kRoundingSlack) % size;
+}
+
+}  // namespace
+
+Placer::Placer(io::Loop& loop, const Links& links)
+    : loop_(loop), links_(links), rotation_(loop.Random() % kMaxNodes) {}
+
+void Placer::OnNewMap() {
+  const ClusterMap& map = links_.map();
+  std::map<NodeId, std::vector<NodeId>> by_domain;
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    if (TakesPuts(map.nodes[node].state)) by_domain[map.nodes[node].domain].push_back(node);
+  }
+  std::multimap<double, NodeId> by_angle;  // Each domain's nodes, spaced evenly around the ring.
+  for (const auto& [domain, nodes] : by_domain) {
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      by_angle.emplace((static_cast<double>(i) + 0.5) / static_cast<double>(nodes.size()),
+                       nodes[i]);
+    }
+  }
+  ring_.clear();
+  for (const auto& [angle, node] : by_angle) ring_.push_back(node);
+  domains_ = by_domain.size();
+  max_data_ = DataFragmentsFor(map.policy, domains_);
+  full_until_.resize(map.nodes.size(), Instant::min());
+}
+
+void Placer::NoteFull(NodeId node) { full_until_[node] = loop_.Now() + kAvoidFullFor; }
+
+Result<Striping> Placer::Plan(std::uint64_t bytes) const {
+  const StripePolicy& policy = links_.map().policy;
+  if (bytes == 0) return Striping::For(0, 1, policy);
+  if (max_data_ == 0) {
+    return Fail(Code::kUnavailable, "a put needs {} failure domains, and {} are up",
+                policy.parity + 1, domains_);
+  }
+  const std::size_t widest = max_data_ + policy.parity;
+  const std::size_t reachable =
+      CountDomains(links_, ring_, widest, [this](NodeId node) { return Reachable(node); });
+  if (reachable <= policy.parity) {
+    return Fail(Code::kUnavailable, "a put needs {} failure domains, and cannot reach {}",
+                policy.parity + 1, DescribeAll(links_, Suspects()));
+  }
+  const std::size_t usable = CountDomains(
+      links_, ring_, widest, [this](NodeId node) { return Reachable(node) && !Full(node); });
+  const std::size_t reserved_width = std::max<std::size_t>(widest - 1, policy.parity + 1);
+  const std::size_t width = std::max(usable, std::min(reachable, reserved_width));
+  const Striping striping = Striping::For(bytes, width - policy.parity, policy);
+  if (!striping.Valid()) return Fail(Code::kTooLarge, "a put of {} bytes is too large", bytes);
+  if (striping.width() > usable) {
+    return Fail(Code::kBackpressure, "no room on {}",
+                DescribeAll(links_, Those(ring_, [this](NodeId node) { return Full(node); })));
+  }
+  return striping;
+}
+
+Placer::Route Placer::NextRoute(const PutJob& job, const Striping& striping) {
+  if (ring_.empty()) return {};
+  const std::size_t home = PlaceOf(job.home, ring_.size());
+  if (striping.data == 1 && striping.stripes() == 1) {
+    return TinyRoute(job.generation, home, striping.bytes);
+  }
+  const bool huge = striping.bytes >= kHugeBytesPerNode * ring_.size();
+  const std::size_t arc_size = huge ? ring_.size() : StickyArcSize();
+  // Stripes follow one another around the arc, in steps that bring parity to every node in turn.
+  std::size_t step = striping.width();
+  while (std::gcd(step, arc_size) != 1) ++step;
+  rotation_ += step;
+  if (arc_size == ring_.size()) return {home, arc_size, rotation_};
+  striped_bytes_ += std::uint64_t{striping.fragment_bytes} * striping.data;
+  return {home + striped_bytes_ / kDriftBytes, arc_size, rotation_};
+}
+
+// Neighbours must agree without talking, so this depends only on what they have in common.
+Placer::Route Placer::TinyRoute(Generation generation, std::size_t home, std::uint64_t bytes) {
+  if (std::exchange(tiny_generation_, generation) != generation) tiny_bytes_ = 0;
+  // Multiples of the golden ratio spread evenly, whichever generations a stream happens to get.
+  const double turns = static_cast<double>(generation) * std::numbers::phi;
+  const std::size_t start = PlaceOf(turns, StickyArcSize()) + tiny_bytes_ / kTinyDriftBytes;
+  tiny_bytes_ += StoredBytes(bytes);
+  return {home, ring_.size(), start};
+}
+
+std::optional<NodeId> Placer::Pick(const Route& route, std::span<const NodeId> stripe) const {
+  Domains used;
+  for (const NodeId node : stripe) {
+    if (node != kNoNode) used.push_back(links_.DomainOf(node));
+  }
+  const std::size_t arc_size = std::min(route.arc_size, ring_.size());
+  for (std::size_t i = 0; i < ring_.size(); ++i) {
+    const std::size_t along = i < arc_size ? (route.start + i) % arc_size : i;
+    const NodeId node = ring_[(route.arc_first + along) % ring_.size()];
+    if (!Has(used, links_.DomainOf(node)) && Reachable(node) && !Full(node)) return node;
+  }
+  return std::nullopt;
+}
+
+std::vector<NodeId> Placer::Suspects() const {
+  return Those(ring_, [this](NodeId node) { return !Reachable(node); });
+}
+
+bool Placer::Reachable(NodeId node) const { return links_.StandingOf(node) == Standing::kGood; }
+
+bool Placer::Full(NodeId node) const {
+  return full_until_[node] != Instant::min() && loop_.Now() < full_until_[node];
+}
+
+std::size_t Placer::StickyArcSize() const {
+  if (ring_.size() <= kSmallRing) return ring_.size();
+  return std::min<std::size_t>(ring_.size(), max_data_ + links_.map().policy.parity + 1);
+}
+
+}  // namespace sluice::transfer

@@ -1,0 +1,60 @@
+// Chooses how wide a put's stripes are, and which node gets each fragment.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "transfer/links.h"
+#include "transfer/transfer.h"
+
+namespace sluice::transfer {
+
+// Nodes that take puts stand in a ring, with their failure domains interleaved. A put uses an arc
+// of the ring, and goes past the arc's end only to get around full and suspect nodes.
+class Placer {
+ public:
+  // An order in which to try nodes: once around the arc, from `start`, then the rest of the ring.
+  struct Route {
+    std::size_t arc_first = 0;
+    std::size_t arc_size = 1;
+    std::size_t start = 0;  // within the arc
+  };
+
+  Placer(io::Loop& loop, const Links& links);
+
+  // Call it after the links have their new map.
+  void OnNewMap();
+  void NoteFull(NodeId node);
+
+  // The widest stripes that the usable nodes allow. kBackpressure if only full nodes stand in the
+  // way: they narrow a stripe by one fragment at most, since the ledger has reserved no more.
+  [[nodiscard]] Result<Striping> Plan(std::uint64_t bytes) const;
+  // Call it once for each stripe, in order. It moves on each time, to even out the load.
+  [[nodiscard]] Route NextRoute(const PutJob& job, const Striping& striping);
+  // The first usable node in a domain that `stripe` does not use.
+  [[nodiscard]] std::optional<NodeId> Pick(const Route& route,
+                                           std::span<const NodeId> stripe) const;
+
+  // Nodes that would take puts, but for having failed us.
+  [[nodiscard]] std::vector<NodeId> Suspects() const;
+
+ private:
+  [[nodiscard]] bool Reachable(NodeId node) const;
+  [[nodiscard]] bool Full(NodeId node) const;
+  [[nodiscard]] std::size_t StickyArcSize() const;
+  [[nodiscard]] Route TinyRoute(Generation generation, std::size_t home, std::uint64_t bytes);
+
+  io::Loop& loop_;
+  const Links& links_;
+  std::vector<NodeId> ring_;
+  std::size_t domains_ = 0;
+  std::uint32_t max_data_ = 0;
+  std::vector<Instant> full_until_;  // By NodeId.
+
+  std::size_t rotation_;
+  std::uint64_t striped_bytes_ = 0;
+  Generation tiny_generation_{};
+  std::uint64_t tiny_bytes_ = 0;  // in that generation
+};
+
+}  // namespace sluice::transfer

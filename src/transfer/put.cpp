@@ -1,0 +1,213 @@
+#include "transfer/put.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/codec.h"
+#include "transfer/encoder.h"
+#include "transfer/roll_call.h"
+
+namespace sluice::transfer {
+namespace {
+
+// Each one that fails leaves fragments behind, until the ledger has them dropped.
+constexpr int kMaxAttempts = 8;
+constexpr int kMaxNodesPerFragment = 32;
+
+class PutTransfer final : public Job {
+ public:
+  PutTransfer(Context& context, PutJob job, DataPath::Done<StoredPut> done)
+      : Job(context.window),
+        context_(context),
+        job_(std::move(job)),
+        bytes_(job_.parts, context.scratch),
+        done_(std::move(done)) {}
+
+ private:
+  // One fragment on its way. Its bytes are let go once sent, and made again if they must go again.
+  struct Store final : Call {
+    Store(PutTransfer& owner, std::uint32_t number) : put(owner), index(number) {}
+
+    io::Frame MakeFrame(std::uint64_t id) override { return put.FrameFor(*this, id); }
+    void OnAnswer(const Answer& answer) override { put.OnAnswer(*this, answer); }
+
+    PutTransfer& put;
+    std::uint32_t index;
+    Placer::Route route;
+    SharedFragment unsent;
+    Window::Share share;
+    int nodes_tried = 0;
+  };
+
+  // Everything under one PutId.
+  struct Attempt {
+    Placement placement;
+    std::uint32_t next_fragment = 0;
+    Placer::Route route{};                   // of the stripe being sent
+    std::optional<StripeEncoder> encoder{};  // likewise
+    Digester digester{};
+    std::map<std::uint32_t, Store> stores{};  // By fragment.
+    std::map<NodeId, Incarnation> receipts{};
+  };
+
+  void Step() override {
+    if (!attempt_) return Begin();
+    if (attempt_->next_fragment < attempt_->placement.nodes.size()) return SendNext();
+    Sleep();
+    if (attempt_->stores.empty()) Succeed();
+  }
+
+  void Begin() {
+    const Result<Striping> striping = context_.placer.Plan(bytes_.size());
+    if (striping) {
+      roll_call_.reset();
+      attempt_.emplace(Attempt{{PutId{context_.loop.Random()}, *striping,
+                                std::vector<NodeId>(striping->fragments(), kNoNode)}});
+    } else if (striping.error().code == Code::kUnavailable && !roll_call_) {
+      AwaitSuspects();
+    } else if (roll_call_ && !roll_call_->finished()) {
+      Sleep();
+    } else {
+      roll_call_.reset();
+      Report(std::move(done_), Fail(striping.error()));
+    }
+  }
+
+  // With too few nodes left there is no way around the suspects, so they get time to answer.
+  void AwaitSuspects() {
+    roll_call_.emplace(context_.loop, context_.links, context_.placer.Suspects(),
+                       [this] { Wake(); });
+  }
+
+  void SendNext() {
+    Attempt& attempt = *attempt_;
+    const Striping& striping = attempt.placement.striping;
+    const std::uint32_t index = attempt.next_fragment++;
+    const std::uint32_t column = index % striping.width();
+    if (column == 0) {
+      attempt.route = context_.placer.NextRoute(job_, striping);
+      attempt.encoder.emplace(bytes_, striping, index / striping.width(), context_.scratch);
+    }
+    SharedFragment fragment = attempt.encoder->Next();
+    if (column + 1 == striping.width()) attempt.encoder.reset();
+    if (!fragment) return;
+    if (column < striping.data) attempt.digester.Add(fragment->checksums());
+
+    Store& store = attempt.stores.try_emplace(index, *this, index).first->second;
+    store.route = attempt.route;
+    store.share = context_.window.Take(fragment->bytes.size());
+    store.unsent = std::move(fragment);
+    Place(store);
+  }
+
+  void Place(Store& store) {
+    std::vector<NodeId>& nodes = attempt_->placement.nodes;
+    const std::uint32_t width = attempt_->placement.striping.width();
+    nodes[store.index] = kNoNode;
+    const std::optional<NodeId> node = context_.placer.Pick(
+        store.route, std::span(nodes).subspan(store.index - store.index % width, width));
+    if (!node || ++store.nodes_tried > kMaxNodesPerFragment) return Restart();
+    nodes[store.index] = *node;
+    context_.links.Ask(*node, store);
+  }
+
+  io::Frame FrameFor(Store& store, std::uint64_t id) {
+    const Placement& placement = attempt_->placement;
+    SharedFragment fragment = std::move(store.unsent);
+    if (!fragment) {
+      fragment = EncodeFragment(bytes_, placement.striping, store.index, context_.scratch);
+    }
+    const wire::StoreFragment request{{job_.generation, placement.put, store.index},
+                                      placement.striping.Length(store.index)};
+    return {
+        Encode(wire::DataRequest{id, request}), {fragment->bytes, fragment->checksums()}, fragment};
+  }
+
+  void OnAnswer(Store& store, const Answer& answer) {
+    const NodeId node = attempt_->placement.nodes[store.index];
+    if (!answer || answer->outcome != wire::DataOutcome::kDone) {
+      if (answer) context_.placer.NoteFull(node);
+      NoteTrouble(node, answer ? Code::kBackpressure : Code::kUnavailable);
+      return Place(store);
+    }
+    const Incarnation incarnation = answer->from.incarnation;
+    if (attempt_->receipts.emplace(node, incarnation).first->second != incarnation) {
+      NoteTrouble(node, Code::kUnavailable);
+      return Restart();  // The node has restarted, and may have lost what it took before.
+    }
+    attempt_->stores.erase(std::uint32_t{store.index});
+    if (attempt_->stores.empty() && attempt_->next_fragment == attempt_->placement.nodes.size()) {
+      Succeed();
+    }
+  }
+
+  void NoteTrouble(NodeId node, Code code) {
+    last_trouble_ = code;
+    if (std::ranges::find(troubled_, node) == troubled_.end()) troubled_.push_back(node);
+  }
+
+  void Restart() {
+    attempt_.reset();
+    if (++failed_attempts_ < kMaxAttempts) return Wake();
+    Report(std::move(done_), Fail(last_trouble_, "a put failed {} times, on {}", failed_attempts_,
+                                  DescribeAll(context_.links, troubled_)));
+  }
+
+  void Succeed() {
+    StoredPut stored{
+        std::move(attempt_->placement), {}, std::move(attempt_->digester).Finish(bytes_.size())};
+    for (const auto& [node, incarnation] : attempt_->receipts) {
+      stored.receipts.push_back({node, incarnation});
+    }
+    Report(std::move(done_), std::move(stored));
+  }
+
+  Context& context_;
+  PutJob job_;
+  PutBytes bytes_;
+  DataPath::Done<StoredPut> done_;
+  std::optional<Attempt> attempt_;
+  std::optional<RollCall> roll_call_;
+  int failed_attempts_ = 0;
+  std::vector<NodeId> troubled_;
+  Code last_trouble_ = Code::kUnavailable;
+};
+
+class DigestTransfer final : public Job {
+ public:
+  DigestTransfer(Context& context, PutJob job, DataPath::Done<Digest> done)
+      : Job(context.window),
+        window_(context.window),
+        job_(std::move(job)),
+        bytes_(job_.parts, context.scratch),
+        done_(std::move(done)) {}
+
+ private:
+  void Step() override {
+    constexpr std::uint64_t kStepBytes = 64 * kBlockBytes;
+    const std::uint64_t length = std::min(kStepBytes, bytes_.size() - offset_);
+    if (length == 0) return Report(std::move(done_), std::move(digester_).Finish(offset_));
+    const Window::Share work = window_.Take(length);
+    digester_.Add(bytes_.Cut(offset_, length)->checksums());
+    offset_ += length;
+  }
+
+  Window& window_;
+  PutJob job_;
+  PutBytes bytes_;
+  DataPath::Done<Digest> done_;
+  Digester digester_;
+  std::uint64_t offset_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Transfer> StartPut(Context& context, PutJob job, DataPath::Done<StoredPut> done) {
+  return std::make_unique<PutTransfer>(context, std::move(job), std::move(done));
+}
+
+std::unique_ptr<Transfer> StartDigest(Context& context, PutJob job, DataPath::Done<Digest> done) {
+  return std::make_unique<DigestTransfer>(context, std::move(job), std::move(done));
+}
+
+}  // namespace sluice::transfer

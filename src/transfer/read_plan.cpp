@@ -1,0 +1,129 @@
+#include "transfer/read_plan.h"
+
+#include <algorithm>
+#include <array>
+
+namespace sluice::transfer {
+namespace {
+
+using Slice = FragmentRead::Slice;
+
+geometry::Strided Rebased(geometry::Strided pattern, std::int64_t origin) {
+  pattern.offset -= origin;
+  return pattern;
+}
+
+ByteSpan TargetRun(const Slice& slice) {
+  const GetJob::Part& part = *slice.part;
+  if (!part.target.InOneRun(slice.from, slice.to)) return {};
+  return {part.base + part.target.OffsetOf(slice.from), slice.to - slice.from};
+}
+
+void CopySlice(const Slice& slice, ByteView hull, const geometry::Strided& source) {
+  const GetJob::Part& part = *slice.part;
+  if (source.InOneRun(slice.from, slice.to)) {
+    const ByteView run = hull.subspan(source.OffsetOf(slice.from), slice.to - slice.from);
+    return geometry::Scatter(run, part.base, part.target, slice.from);
+  }
+  if (const ByteSpan run = TargetRun(slice); !run.empty()) {
+    return geometry::Gather(hull.data(), source, slice.from, run);
+  }
+  std::array<std::byte, 16 * kKiB> packed;  // NOLINT: written before it is read
+  for (std::uint64_t from = slice.from; from < slice.to; from += packed.size()) {
+    const ByteSpan some = ByteSpan(packed).first(std::min(packed.size(), slice.to - from));
+    geometry::Gather(hull.data(), source, from, some);
+    geometry::Scatter(some, part.base, part.target, from);
+  }
+}
+
+}  // namespace
+
+bool FragmentRead::Thin() const {
+  if (2 * selected_bytes >= hull_bytes || hull_bytes <= kBlockBytes) return false;
+  constexpr std::size_t kMaxNumberBytes = 10;
+  constexpr std::size_t kFixedNumbers = 6;  // Of the request, and again of each part.
+  std::size_t numbers = kFixedNumbers;
+  for (const Slice& slice : slices) numbers += kFixedNumbers + 2 * slice.part->source.axes.size();
+  return numbers * kMaxNumberBytes <= wire::kMaxDataHeadBytes;
+}
+
+std::vector<wire::ReadSelection::Part> FragmentRead::Selection() const {
+  std::vector<wire::ReadSelection::Part> parts;
+  parts.reserve(slices.size());
+  for (const Slice& slice : slices) {
+    parts.push_back({Rebased(slice.part->source, start), slice.from, slice.to});
+  }
+  return parts;
+}
+
+ByteSpan FragmentRead::HullTarget() const {
+  // Offsets ascend, so a lone slice as large as its hull is that hull.
+  return slices.size() == 1 && selected_bytes == hull_bytes ? TargetRun(slices[0]) : ByteSpan();
+}
+
+void FragmentRead::CopyFromHull(ByteView hull) const {
+  for (const Slice& slice : slices) {
+    CopySlice(slice, hull, Rebased(slice.part->source, start + hull_offset));
+  }
+}
+
+void FragmentRead::CopyFromSelection(ByteView selection) const {
+  for (const auto& [part, from, to] : slices) {
+    geometry::Scatter(selection.first(to - from), part->base, part->target, from);
+    selection = selection.subspan(to - from);
+  }
+}
+
+ReadPlan::ReadPlan(const GetJob& job, std::uint64_t random) : job_(job) {
+  if (job.parts.empty()) return;
+  const GetJob::Part& first = job.parts[random % job.parts.size()];
+  std::int64_t first_offset = 0;
+  if (const std::uint64_t bytes = first.source.bytes(); bytes > 0) {
+    first_offset = static_cast<std::int64_t>(FragmentAt(first, random / job.parts.size() % bytes) *
+                                             job.puts[first.put].striping.fragment_bytes);
+  }
+  for (const GetJob::Part& part : job.parts) {
+    const std::uint64_t bytes = part.source.bytes();
+    std::uint64_t before = part.put < first.put ? bytes : 0;
+    if (part.put == first.put) before = part.source.PositionsBefore(first_offset);
+    Push(true, {&part, 0, before});
+    Push(false, {&part, before, bytes});
+  }
+}
+
+FragmentRead ReadPlan::Next() {
+  const Place place = cursors_.top().place;
+  const auto [second_lap, put, preceding] = place;
+  const Striping& striping = job_.puts[put].striping;
+  FragmentRead read{.placement = &job_.puts[put],
+                    .fragment = static_cast<std::uint32_t>(
+                        preceding / striping.data * striping.width() + preceding % striping.data),
+                    .start = static_cast<std::int64_t>(preceding * striping.fragment_bytes)};
+  const std::uint64_t length = striping.Length(read.fragment);
+  std::uint64_t lowest = length;
+  std::uint64_t highest = 0;
+  while (!cursors_.empty() && cursors_.top().place == place) {
+    const auto [part, from, end] = cursors_.top().rest;
+    cursors_.pop();
+    const std::uint64_t to = part->source.PositionsBefore(read.start + striping.fragment_bytes);
+    read.slices.push_back({part, from, to});
+    read.selected_bytes += to - from;
+    lowest = std::min<std::uint64_t>(lowest, part->source.OffsetOf(from) - read.start);
+    highest = std::max<std::uint64_t>(highest, part->source.OffsetOf(to - 1) - read.start);
+    Push(second_lap, {part, to, end});
+  }
+  read.hull_offset = lowest - lowest % kBlockBytes;
+  read.hull_bytes = std::min(length, RoundUp(highest + 1, kBlockBytes)) - read.hull_offset;
+  return read;
+}
+
+std::uint64_t ReadPlan::FragmentAt(const GetJob::Part& part, std::uint64_t position) const {
+  return part.source.OffsetOf(position) / job_.puts[part.put].striping.fragment_bytes;
+}
+
+void ReadPlan::Push(bool second_lap, const Slice& rest) {
+  if (rest.from == rest.to) return;
+  cursors_.push({{second_lap, rest.part->put, FragmentAt(*rest.part, rest.from)}, rest});
+}
+
+}  // namespace sluice::transfer

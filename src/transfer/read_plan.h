@@ -1,0 +1,71 @@
+// Cuts a get into reads of one fragment each, and copies what they bring to its targets.
+#pragma once
+
+#include <optional>
+#include <queue>
+#include <tuple>
+#include <vector>
+
+#include <boost/container/small_vector.hpp>
+
+#include "transfer/transfer.h"
+#include "wire/data_messages.h"
+
+namespace sluice::transfer {
+
+// All that a get wants from one data fragment. It points into the job.
+struct FragmentRead {
+  struct Slice {
+    const GetJob::Part* part = nullptr;
+    std::uint64_t from = 0;  // positions
+    std::uint64_t to = 0;
+  };
+
+  const Placement* placement = nullptr;
+  std::uint32_t fragment = 0;
+  std::int64_t start = 0;  // of the fragment, in the put
+  boost::container::small_vector<Slice, 1> slices{};
+  std::uint64_t selected_bytes = 0;
+  // The blocks from the first byte wanted to the last, counted from the fragment's start.
+  std::uint32_t hull_offset = 0;
+  std::uint32_t hull_bytes = 0;
+
+  // Whether to have the node gather the selection, instead of sending the hull.
+  [[nodiscard]] bool Thin() const;
+  [[nodiscard]] std::vector<wire::ReadSelection::Part> Selection() const;
+  // Where the hull belongs, if it is wanted whole and in one run of memory. Else empty.
+  [[nodiscard]] ByteSpan HullTarget() const;
+
+  void CopyFromHull(ByteView hull) const;
+  void CopyFromSelection(ByteView selection) const;
+};
+
+// Keeps one cursor for each part, however many fragments it spans.
+class ReadPlan {
+ public:
+  // The job's sources lie within their puts, and it outlives the plan. `random` picks where to
+  // start, so that readers of the same data do not all ask the same node at once.
+  ReadPlan(const GetJob& job, std::uint64_t random);
+
+  [[nodiscard]] bool empty() const { return cursors_.empty(); }
+  [[nodiscard]] FragmentRead Next();
+
+ private:
+  // Whether it comes before the starting place, the put, and how many data fragments precede it.
+  using Place = std::tuple<bool, std::uint32_t, std::uint64_t>;
+  struct Cursor {
+    Place place;
+    FragmentRead::Slice rest;
+    bool operator<(const Cursor& other) const {  // The queue gives its greatest first.
+      return std::tie(other.place, other.rest.part) < std::tie(place, rest.part);
+    }
+  };
+
+  [[nodiscard]] std::uint64_t FragmentAt(const GetJob::Part& part, std::uint64_t position) const;
+  void Push(bool second_lap, const FragmentRead::Slice& rest);
+
+  const GetJob& job_;
+  std::priority_queue<Cursor> cursors_;
+};
+
+}  // namespace sluice::transfer

@@ -1,0 +1,144 @@
+#include "transfer/rebuild.h"
+
+#include <algorithm>
+
+namespace sluice::transfer {
+namespace {
+
+constexpr int kMaxRounds = 3;
+// For a node that keeps answering pings and failing reads.
+constexpr int kMaxTimesUnreached = 3;
+
+}  // namespace
+
+Status CheckPlacement(const Placement& placement) {
+  if (placement.striping.Valid() && placement.nodes.size() == placement.striping.fragments()) {
+    return {};
+  }
+  return Fail(Code::kSystem, "the placement of a put of {} bytes is malformed",
+              placement.striping.bytes);
+}
+
+Rebuild::Rebuild(Context& context, Generation generation, const Placement& placement,
+                 std::uint32_t fragment, std::uint32_t offset, ByteSpan out)
+    : context_(context),
+      placement_(placement),
+      stripe_start_{generation, placement.put, fragment - fragment % placement.striping.width()},
+      target_(fragment - stripe_start_.index),
+      offset_(offset),
+      out_(out) {
+  const std::uint32_t end = RoundUp(offset + out.size(), kBlockBytes);
+  for (std::uint32_t column = 0; column < placement.striping.width(); ++column) {
+    const std::uint32_t index = stripe_start_.index + column;
+    const std::uint32_t length = std::clamp(placement.striping.Length(index), offset, end) - offset;
+    columns_.push_back({placement.nodes[index], length});
+  }
+}
+
+void Rebuild::Start(Done done) {
+  done_ = std::move(done);
+  Advance();
+}
+
+void Rebuild::Advance() {
+  const std::uint32_t data = placement_.striping.data;
+  ColumnNumbers others = Candidates();
+  const bool sufficient = others.size() >= data;
+  if (sufficient) others.resize(data);
+  if (!columns_[target_].now.ruled_out &&
+      (!sufficient || StandingOf(target_) <= StandingOf(others.back()))) {
+    return Ask({target_}, {1}, true);
+  }
+  if (sufficient) return Ask(others, WeightsToRebuild(target_, {others.data(), data}), true);
+
+  // Too few are left, but what they say may yet tell "lost" from "unreachable".
+  ColumnNumbers unheard;
+  std::ranges::copy_if(others, std::back_inserter(unheard), [this](std::uint32_t column) {
+    return columns_[column].length > 0 && !columns_[column].now.delivered;
+  });
+  if (unheard.empty()) return EndRound();
+  Ask(unheard, Weights(unheard.size(), 0), false);
+}
+
+Standing Rebuild::StandingOf(std::uint32_t column) const {
+  if (columns_[column].length == 0) return Standing::kGood;
+  return context_.links.StandingOf(columns_[column].node);
+}
+
+// The other columns that may yet deliver, best first.
+Rebuild::ColumnNumbers Rebuild::Candidates() {
+  ColumnNumbers candidates;
+  for (std::uint32_t column = 0; column < columns_.size(); ++column) {
+    Findings& findings = columns_[column].now;
+    if (StandingOf(column) == Standing::kRemoved) findings.absent_from = Incarnation{};
+    if (StandingOf(column) >= Standing::kUnknown) findings.ruled_out = true;
+    if (column != target_ && !findings.ruled_out) candidates.push_back(column);
+  }
+  std::ranges::sort(candidates, {},
+                    [this](std::uint32_t column) { return std::pair(StandingOf(column), column); });
+  return candidates;
+}
+
+void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool sufficient) {
+  reads_.clear();
+  sum_ = WeightedSum(out_);
+  sum_is_good_ = sufficient;
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    Column& column = columns_[sources[i]];
+    if (column.length == 0) continue;
+    column.last_resort = StandingOf(sources[i]) != Standing::kGood;
+    wire::ReadBlocks request{stripe_start_, offset_, column.length};
+    request.fragment.index += sources[i];
+    const auto on_read = [this, &column, weight = weights[i]](const Answer& answer,
+                                                              ByteView bytes) {
+      Note(column, answer);
+      sum_is_good_ = sum_is_good_ && Succeeded(answer);
+      if (sum_is_good_) sum_.Add(weight, bytes);
+      if (--awaited_ > 0) return;
+      sum_is_good_ ? Finish({}) : Advance();
+    };
+    ++awaited_;
+    reads_.emplace_back(context_, column.node, request, ByteSpan(), on_read);
+  }
+}
+
+void Rebuild::Note(Column& column, const Answer& answer) {
+  Findings& findings = column.now;
+  if (Succeeded(answer)) {
+    findings.delivered = true;
+  } else if (answer) {
+    findings.ruled_out = true;
+    if (answer->outcome == wire::DataOutcome::kAbsent) {
+      findings.absent_from = answer->from.incarnation;
+    }
+  } else {
+    findings.ruled_out = column.last_resort || ++findings.times_unreached == kMaxTimesUnreached;
+  }
+}
+
+void Rebuild::EndRound() {
+  std::vector<NodeId> failed;
+  std::vector<NodeId> absent_twice;
+  std::size_t absent = 0;
+  for (Column& column : columns_) {
+    const Findings findings = std::exchange(column.now, {});
+    if (findings.ruled_out) failed.push_back(column.node);
+    if (findings.absent_from) ++absent;
+    if (findings.absent_from && findings.absent_from == column.was_absent_from) {
+      absent_twice.push_back(column.node);
+    }
+    column.was_absent_from = findings.absent_from;
+  }
+  const std::uint32_t parity = placement_.striping.parity;
+  if (absent_twice.size() > parity) {
+    return Finish(Fail(Code::kDataLost, "a stripe survives {} losses, and is gone from {}", parity,
+                       DescribeAll(context_.links, absent_twice)));
+  }
+  if (absent > parity && ++round_ <= kMaxRounds) return Advance();
+  Finish(Fail(Code::kUnavailable, "too much of a stripe cannot be read now, on {}",
+              DescribeAll(context_.links, failed)));
+}
+
+void Rebuild::Finish(Status status) { std::exchange(done_, nullptr)(std::move(status)); }
+
+}  // namespace sluice::transfer

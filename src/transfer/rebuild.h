@@ -1,0 +1,79 @@
+// Gets a range of one fragment by whatever means remain, or proves it lost.
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include <boost/container/static_vector.hpp>
+
+#include "transfer/checked_read.h"
+#include "transfer/erasure_code.h"
+
+namespace sluice::transfer {
+
+// For a placement from a peer.
+[[nodiscard]] Status CheckPlacement(const Placement& placement);
+
+// Asks the most promising set of nodes, then the next, until one set delivers or none is left. That
+// is a round. A round that finds too much absent is repeated: fragments move, and only two rounds
+// show that they were all absent at one time.
+class Rebuild {
+ public:
+  // May destroy the Rebuild, and may be called from inside Start.
+  using Done = std::function<void(Status)>;
+
+  // Fills `out` from `offset`, a block boundary, in the fragment. The placement must outlive this.
+  Rebuild(Context& context, Generation generation, const Placement& placement,
+          std::uint32_t fragment, std::uint32_t offset, ByteSpan out);
+
+  // The bytes that it may have in flight.
+  [[nodiscard]] std::uint64_t cost() const { return out_.size() * placement_.striping.data; }
+
+  // Takes account of a failed read of the fragment itself, which the caller tried first.
+  void NoteFailure(const Answer& answer) { Note(columns_[target_], answer); }
+  void Start(Done done);
+
+ private:
+  static constexpr std::size_t kMaxWidth = kMaxDataFragments + kMaxParityFragments;
+  using ColumnNumbers = boost::container::static_vector<std::uint32_t, kMaxWidth>;
+
+  // What this round has shown.
+  struct Findings {
+    bool delivered = false;
+    bool ruled_out = false;
+    int times_unreached = 0;
+    std::optional<Incarnation> absent_from;
+  };
+  struct Column {
+    NodeId node = kNoNode;
+    std::uint32_t length = 0;  // To read. 0: the range is all zeros here.
+    bool last_resort = false;  // It was not in good standing when last asked.
+    Findings now{};
+    std::optional<Incarnation> was_absent_from{};  // in the round before
+  };
+
+  void Advance();
+  [[nodiscard]] Standing StandingOf(std::uint32_t column) const;
+  [[nodiscard]] ColumnNumbers Candidates();
+  void Ask(const ColumnNumbers& sources, const Weights& weights, bool sufficient);
+  static void Note(Column& column, const Answer& answer);
+  void EndRound();
+  void Finish(Status status);
+
+  Context& context_;
+  const Placement& placement_;
+  FragmentId stripe_start_;
+  std::uint32_t target_;  // column
+  std::uint32_t offset_;
+  ByteSpan out_;
+  Done done_;
+
+  boost::container::static_vector<Column, kMaxWidth> columns_;
+  int round_ = 1;
+  std::list<CheckedRead> reads_;
+  std::size_t awaited_ = 0;
+  WeightedSum sum_;
+  bool sum_is_good_ = false;
+};
+
+}  // namespace sluice::transfer

@@ -1,0 +1,46 @@
+#include "transfer/transfer.h"
+
+#include "transfer/get.h"
+#include "transfer/put.h"
+
+namespace sluice::transfer {
+namespace {
+
+class StripedDataPath final : public DataPath {
+ public:
+  StripedDataPath(io::Loop& loop, wire::Credentials credentials)
+      : context_(loop, std::move(credentials)) {}
+
+  void SetMap(const ClusterMap& map) override {
+    context_.links.SetMap(map);
+    context_.placer.OnNewMap();
+  }
+
+  std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) override {
+    return StartPut(context_, std::move(job), std::move(done));
+  }
+
+  std::unique_ptr<Transfer> DigestOnly(PutJob job, Done<Digest> done) override {
+    return StartDigest(context_, std::move(job), std::move(done));
+  }
+
+  std::unique_ptr<Transfer> Get(GetJob job, Done<void> done) override {
+    return StartGet(context_, std::move(job), std::move(done));
+  }
+
+  std::unique_ptr<Transfer> Recover(Generation generation, const Placement& placement,
+                                    std::uint32_t fragment, Done<ByteView> done) override {
+    return StartRecover(context_, generation, placement, fragment, std::move(done));
+  }
+
+ private:
+  Context context_;
+};
+
+}  // namespace
+
+std::unique_ptr<DataPath> DataPath::Create(io::Loop& loop, wire::Credentials credentials) {
+  return std::make_unique<StripedDataPath>(loop, std::move(credentials));
+}
+
+}  // namespace sluice::transfer

@@ -1,0 +1,86 @@
+// Bounds the bytes that all transfers have in flight, and gives room to the oldest first.
+#pragma once
+
+#include <map>
+
+#include "io/loop.h"
+#include "transfer/transfer.h"
+
+namespace sluice::transfer {
+
+class Job;
+
+class Window {
+ public:
+  // Room in the window, until destroyed.
+  class Share {
+   public:
+    Share() = default;
+    Share(Share&& other) noexcept { *this = std::move(other); }
+    Share& operator=(Share&& other) noexcept;
+    ~Share();
+
+   private:
+    friend Window;
+    Share(Window& window, std::uint64_t bytes) : window_(&window), bytes_(bytes) {}
+
+    Window* window_ = nullptr;
+    std::uint64_t bytes_ = 0;
+  };
+
+  explicit Window(io::Loop& loop) : loop_(loop) {}
+
+  // For a job's Step. Never refuses, so the last step before the window shuts may overshoot it.
+  [[nodiscard]] Share Take(std::uint64_t bytes);
+
+ private:
+  friend Job;
+
+  [[nodiscard]] bool HasWork() const;
+  void Schedule();
+  void Turn();
+
+  io::Loop& loop_;
+  std::map<std::uint64_t, Job*> awake_;  // By ticket.
+  std::uint64_t next_ticket_ = 0;
+  std::uint64_t in_flight_bytes_ = 0;
+  std::uint64_t turn_bytes_ = 0;
+  bool scheduled_ = false;
+  io::Lifetime lifetime_;
+};
+
+// A transfer that works in small steps, while it is awake and the window has room. It starts awake.
+class Job : public Transfer {
+ public:
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  ~Job() override { Sleep(); }
+
+ protected:
+  explicit Job(Window& window) : window_(window), ticket_(window.next_ticket_++) { Wake(); }
+
+  void Wake();
+  void Sleep();
+
+  // The caller's code runs in a task of its own, where it is free to destroy anything.
+  template <class T>
+  void Report(DataPath::Done<T> done, std::type_identity_t<Result<T>> result) {
+    Sleep();
+    window_.loop_.Post(
+        lifetime_.Guard([done = std::move(done), result = std::move(result)]() mutable {
+          done(std::move(result));
+        }));
+  }
+
+ private:
+  friend Window;
+
+  // Starts about one fragment's worth of work, or goes to sleep.
+  virtual void Step() = 0;
+
+  Window& window_;
+  std::uint64_t ticket_;
+  io::Lifetime lifetime_;
+};
+
+}  // namespace sluice::transfer
