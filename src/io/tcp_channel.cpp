@@ -205,10 +205,11 @@ bool TcpChannel::TakeHead(ByteView& bytes, const Alive& alive) {
   if (alive.expired()) return false;
 
   std::size_t room = 0;
-  for (auto part = landing.rbegin(); part != landing.rend(); ++part) {
-    if (!part->empty()) landing_.push_back(*part);
-    room += part->size();
+  for (const ByteSpan part : landing) {
+    if (!part.empty()) landing_.push_back(part);
+    room += part.size();
   }
+  std::ranges::reverse(landing_);
   Check(landing.empty() || room == prefix.body_bytes, "a landing is as long as its body");
   body_left_ = prefix.body_bytes;
   large_body_ = room >= kLargeBodyBytes;

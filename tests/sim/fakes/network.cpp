@@ -37,7 +37,7 @@ bool Network::Passes(const Host& from, const Host& to) const {
 
 void Network::Listen(std::uint16_t port, Listener listener) {
   const std::string& host = listener.site.host->name;
-  Check(listeners_.try_emplace({host, port}, std::move(listener)).second, "the port is free");
+  Check(listeners_.emplace(std::pair(host, port), std::move(listener)).second, "the port is free");
 }
 
 const Network::Listener* Network::ListenerAt(const Host& host, std::uint16_t port) const {
