@@ -18,6 +18,7 @@ add_compile_options($<$<COMPILE_LANGUAGE:C,CXX>:-Wall> $<$<COMPILE_LANGUAGE:C,CX
 
 include(CTest)
 include(cmake/Dependencies.cmake)
+include(cmake/Fortran.cmake)
 include(cmake/Targets.cmake)
 
 add_subdirectory(src)

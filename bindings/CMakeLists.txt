@@ -1,0 +1,5 @@
+add_subdirectory(c)
+add_subdirectory(fortran)
+if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/python/CMakeLists.txt)
+  add_subdirectory(python)
+endif()

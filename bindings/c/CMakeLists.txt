@@ -1,0 +1,13 @@
+# libsluice.so holds the C and the C++ API. The layers that define public C++ functions go in as
+# objects, because a linker takes from an archive only what is called.
+add_library(sluice_shared SHARED boundary.cpp client.cpp reading.cpp writing.cpp
+            $<TARGET_OBJECTS:sluice_client> $<TARGET_OBJECTS:sluice_base>)
+add_library(Sluice::sluice ALIAS sluice_shared)
+set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(sluice_shared PROPERTIES OUTPUT_NAME sluice EXPORT_NAME sluice
+                      VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
+                      LINK_DEPENDS ${exports})
+target_link_options(sluice_shared PRIVATE LINKER:--version-script=${exports} LINKER:--gc-sections
+                    LINKER:--as-needed)
+target_link_libraries(sluice_shared PRIVATE sluice_client INTERFACE $<BUILD_INTERFACE:tl::expected>)
+target_include_directories(sluice_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

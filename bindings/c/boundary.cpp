@@ -1,0 +1,152 @@
+#include "boundary.h"
+
+#include <cstring>
+#include <new>
+#include <utility>
+
+namespace sluice::c {
+namespace {
+
+static_assert(SLUICE_MAX_AXES == kMaxAxes);
+static_assert(Timeout(SLUICE_FOREVER) == kForever);
+static_assert(Timeout(SLUICE_DEFAULT_TIMEOUT) == kDefaultTimeout);
+
+Error& LastError() {
+  thread_local Error error;
+  return error;
+}
+
+DType ToDType(sluice_dtype dtype, std::string_view array) {
+  if (dtype < SLUICE_INT8 || dtype > SLUICE_COMPLEX128) {
+    throw std::invalid_argument(fmt::format("array '{}': {} is not an element type", array, dtype));
+  }
+  return static_cast<DType>(dtype);
+}
+
+std::size_t ToAxes(int axes, std::string_view array) {
+  if (axes < 0 || axes > SLUICE_MAX_AXES) {
+    throw std::invalid_argument(
+        fmt::format("array '{}' has {} axes; the limit is {}", array, axes, kMaxAxes));
+  }
+  return static_cast<std::size_t>(axes);
+}
+
+template <class T>
+std::vector<T> PerAxis(const T* values, std::size_t axes, std::string_view name) {
+  if (axes == 0) {
+    return {};
+  }
+  const std::span all(Required(values, name), axes);
+  return {all.begin(), all.end()};
+}
+
+template <class CPiece>
+auto ToPiece(const CPiece& given) {
+  Piece<decltype(given.data)> piece{.array = Required(given.array, "name of a piece's array"),
+                                    .data = given.data};
+  const std::size_t axes = ToAxes(given.axes, piece.array);
+  piece.dtype = ToDType(given.dtype, piece.array);
+  piece.box.count = PerAxis(given.count, axes, "count of a piece");
+  piece.box.start = given.start != nullptr ? PerAxis(given.start, axes, "start of a piece")
+                                           : std::vector<std::uint64_t>(axes);
+  if (given.strides != nullptr) {
+    piece.strides = PerAxis(given.strides, axes, "strides of a piece");
+  }
+  return piece;
+}
+
+template <class CPiece>
+auto ToPieceList(const CPiece* given, std::size_t count) {
+  std::vector<Piece<decltype(given->data)>> pieces;
+  if (count > 0) {
+    pieces.reserve(count);
+    for (const CPiece& piece : std::span(Required(given, "list of pieces"), count)) {
+      pieces.push_back(ToPiece(piece));
+    }
+  }
+  return pieces;
+}
+
+}  // namespace
+
+sluice_code Report(Error error) noexcept {
+  LastError() = std::move(error);
+  return static_cast<sluice_code>(LastError().code);
+}
+
+sluice_code Report(Code code, const char* message) noexcept {
+  try {
+    return Report(Error{code, message});
+  } catch (const std::bad_alloc&) {
+    return Report(Error{Code::kSystem, "out of memory"});  // Short enough not to allocate.
+  }
+}
+
+void* CopyOut(const void* data, std::size_t bytes) {
+  if (bytes == 0) {
+    return nullptr;
+  }
+  return std::memcpy(::operator new(bytes), data, bytes);
+}
+
+Timeout ToTimeout(std::int64_t timeout_ms) {
+  if (timeout_ms < 0) {
+    throw std::invalid_argument(fmt::format(
+        "a timeout of {} ms is negative; SLUICE_FOREVER waits without limit", timeout_ms));
+  }
+  return Timeout(timeout_ms);
+}
+
+ArraySpec ToSpec(const sluice_array& array) {
+  ArraySpec spec{.name = Required(array.name, "array's name")};
+  const std::size_t axes = ToAxes(array.axes, spec.name);
+  spec.dtype = ToDType(array.dtype, spec.name);
+  spec.shape = PerAxis(array.shape, axes, "array's shape");
+  if (array.fill != nullptr) {
+    const ByteView fill(static_cast<const std::byte*>(array.fill), SizeOf(spec.dtype));
+    spec.fill.assign(fill.begin(), fill.end());
+  }
+  if (array.dims != nullptr) {
+    for (const char* dim : std::span(array.dims, axes)) {
+      spec.dims.emplace_back(Required(dim, "name of an axis"));
+    }
+  }
+  if (array.units != nullptr) {
+    spec.units = array.units;
+  }
+  return spec;
+}
+
+std::vector<Source> ToPieces(const sluice_source* pieces, std::size_t count) {
+  return ToPieceList(pieces, count);
+}
+
+std::vector<Target> ToPieces(const sluice_target* pieces, std::size_t count) {
+  return ToPieceList(pieces, count);
+}
+
+}  // namespace sluice::c
+
+const char* sluice_error_message() { return sluice::c::LastError().message.c_str(); }
+
+int64_t sluice_error_step() {
+  const auto& step = sluice::c::LastError().step;
+  return step ? static_cast<int64_t>(*step) : -1;
+}
+
+// CodeName and Version return string literals, which end in a NUL.
+const char* sluice_code_name(sluice_code code) {
+  if (code == SLUICE_OK) {
+    return "ok";
+  }
+  return std::in_range<std::uint8_t>(code) ? CodeName(static_cast<sluice::Code>(code)).data()
+                                           : "unknown";
+}
+
+const char* sluice_version() { return sluice::Version().data(); }
+
+bool sluice_is_retryable(sluice_code code) {
+  return std::in_range<std::uint8_t>(code) && IsRetryable(static_cast<sluice::Code>(code));
+}
+
+void sluice_free(void* memory) { ::operator delete(memory); }

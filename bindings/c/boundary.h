@@ -1,0 +1,97 @@
+// What stands behind the C handles, and how arguments and failures cross into C.
+#pragma once
+
+#include <exception>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <variant>
+#include <vector>
+
+#include "base/basics.h"
+#include "sluice/client.h"
+#include "sluice/sluice.h"
+
+struct sluice_client {
+  sluice::Client client;
+};
+struct sluice_writer {
+  sluice::Writer writer;
+};
+struct sluice_reader {
+  sluice::Reader reader;
+};
+struct sluice_call {
+  std::variant<sluice::Pending<void>, sluice::Pending<sluice::OpenStep>> pending;
+};
+struct sluice_declaration {
+  sluice::Declaration declaration;
+  std::unordered_map<std::string, std::size_t> index_of{};
+};
+struct sluice_step {
+  explicit sluice_step(sluice::OpenStep opened);
+
+  sluice::OpenStep step;
+  // Both point into the step's declaration.
+  std::unordered_map<std::string_view, std::size_t> index_of;
+  std::vector<std::vector<const char*>> dims;
+};
+
+namespace sluice::c {
+
+// Keeps `error` as this thread's last failure, and returns its code.
+sluice_code Report(Error error) noexcept;
+sluice_code Report(Code code, const char* message) noexcept;
+
+// Runs the body of a C function, which returns a Status. The conversions below throw
+// std::invalid_argument, so that they can be nested in one expression; it stops here.
+template <class Body>
+sluice_code Guard(const Body& body) noexcept {
+  try {
+    Status status = body();
+    return status ? SLUICE_OK : Report(std::move(status.error()));
+  } catch (const std::invalid_argument& refusal) {
+    return Report(Code::kInvalidArgument, refusal.what());
+  } catch (const std::exception& failure) {
+    return Report(Code::kSystem, failure.what());
+  }
+}
+
+template <class T>
+T* Required(T* pointer, std::string_view name) {
+  if (pointer == nullptr) {
+    throw std::invalid_argument(fmt::format("the {} is null or not open", name));
+  }
+  return pointer;
+}
+
+// Guard for a function that makes a handle from the Result that `make` returns.
+template <class Handle, class Make>
+sluice_code Create(Handle** handle, const Make& make) noexcept {
+  return Guard([&] {
+    *Required(handle, "place for the new handle") = nullptr;
+    return make().map([&](auto made) { *handle = new Handle{std::move(made)}; });
+  });
+}
+
+// Create for a function whose `start` returns a Pending.
+template <class Start>
+sluice_code StartCall(sluice_call** call, const Start& start) noexcept {
+  return Create(call, [&] { return Result<decltype(start())>(start()); });
+}
+
+template <class Handle>
+void Destroy(Handle* handle) noexcept {
+  delete handle;
+}
+
+// A copy for sluice_free.
+void* CopyOut(const void* data, std::size_t bytes);
+
+Timeout ToTimeout(std::int64_t timeout_ms);
+ArraySpec ToSpec(const sluice_array& array);
+std::vector<Source> ToPieces(const sluice_source* pieces, std::size_t count);
+std::vector<Target> ToPieces(const sluice_target* pieces, std::size_t count);
+
+}  // namespace sluice::c

@@ -1,0 +1,106 @@
+// Declarations and puts.
+#include <utility>
+
+#include "boundary.h"
+
+using namespace sluice;
+using namespace sluice::c;
+
+namespace {
+
+const Writer& Unwrap(const sluice_writer* writer) { return Required(writer, "writer")->writer; }
+
+template <class Change>
+sluice_code Edit(sluice_declaration* declaration, const Change& change) {
+  return Guard([&] {
+    change(Required(declaration, "declaration")->declaration);
+    return Status{};
+  });
+}
+
+PutOptions ToOptions(int flags, std::int64_t timeout_ms) {
+  if (flags != SLUICE_SEAL && flags != SLUICE_MORE) {
+    throw std::invalid_argument(
+        fmt::format("a put's flags are {}, not SLUICE_SEAL or SLUICE_MORE", flags));
+  }
+  return {.seal = flags == SLUICE_SEAL, .timeout = ToTimeout(timeout_ms)};
+}
+
+}  // namespace
+
+sluice_code sluice_declaration_new(uint32_t participants, sluice_declaration** declaration) {
+  return Create(declaration,
+                [&] { return Result<Declaration>(Declaration{.participants = participants}); });
+}
+
+void sluice_declaration_free(sluice_declaration* declaration) { Destroy(declaration); }
+
+sluice_code sluice_declaration_set_array(sluice_declaration* declaration,
+                                         const sluice_array* array) {
+  return Edit(declaration, [&](Declaration& edited) {
+    ArraySpec spec = ToSpec(*Required(array, "array"));
+    const std::size_t index =
+        declaration->index_of.try_emplace(spec.name, edited.arrays.size()).first->second;
+    if (index == edited.arrays.size()) {
+      edited.arrays.push_back(std::move(spec));
+    } else {
+      edited.arrays[index] = std::move(spec);
+    }
+  });
+}
+
+sluice_code sluice_declaration_add_consumers(sluice_declaration* declaration, const char* group,
+                                             uint32_t ranks) {
+  return Edit(declaration, [&](Declaration& edited) {
+    edited.consumers.push_back({Required(group, "group"), ranks});
+  });
+}
+
+sluice_code sluice_declaration_set_fill_timeout(sluice_declaration* declaration,
+                                                int64_t timeout_ms) {
+  return Edit(declaration,
+              [&](Declaration& edited) { edited.fill_timeout = ToTimeout(timeout_ms); });
+}
+
+sluice_code sluice_declaration_set_expected_bytes(sluice_declaration* declaration, uint64_t bytes) {
+  return Edit(declaration, [&](Declaration& edited) { edited.expected_bytes = bytes; });
+}
+
+sluice_code sluice_declaration_set_queue_limit(sluice_declaration* declaration, uint32_t steps) {
+  return Edit(declaration, [&](Declaration& edited) { edited.queue_limit = steps; });
+}
+
+sluice_code sluice_put(const sluice_writer* writer, uint64_t step,
+                       const sluice_declaration* declaration, const sluice_source* pieces,
+                       size_t piece_count, int flags, int64_t timeout_ms) {
+  return Guard([&] {
+    const std::vector<Source> sources = ToPieces(pieces, piece_count);
+    const PutOptions options = ToOptions(flags, timeout_ms);
+    return declaration != nullptr
+               ? Unwrap(writer).Put(step, declaration->declaration, sources, options)
+               : Unwrap(writer).Put(step, sources, options);
+  });
+}
+
+sluice_code sluice_start_put(const sluice_writer* writer, uint64_t step,
+                             const sluice_declaration* declaration, const sluice_source* pieces,
+                             size_t piece_count, int flags, int64_t timeout_ms,
+                             sluice_call** call) {
+  return StartCall(call, [&] {
+    const std::vector<Source> sources = ToPieces(pieces, piece_count);
+    const PutOptions options = ToOptions(flags, timeout_ms);
+    return declaration != nullptr
+               ? Unwrap(writer).StartPut(step, declaration->declaration, sources, options)
+               : Unwrap(writer).StartPut(step, sources, options);
+  });
+}
+
+sluice_code sluice_writer_close(const sluice_writer* writer, int64_t timeout_ms) {
+  return Guard([&] { return Unwrap(writer).Close(ToTimeout(timeout_ms)); });
+}
+
+sluice_code sluice_writer_detach(const sluice_writer* writer, int64_t timeout_ms) {
+  return Guard([&] { return Unwrap(writer).Detach(ToTimeout(timeout_ms)); });
+}
+
+void sluice_writer_free(sluice_writer* writer) { Destroy(writer); }

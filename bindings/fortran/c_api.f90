@@ -1,0 +1,239 @@
+! The C functions and structures of sluice/sluice.h that the Fortran client uses.
+module sluice_c_api
+  use, intrinsic :: iso_c_binding
+  implicit none
+  public
+
+  integer, parameter :: max_axes = 8
+
+  type, bind(c) :: c_array
+    type(c_ptr) :: name = c_null_ptr
+    integer(c_int) :: dtype = 0, axes = 0
+    type(c_ptr) :: shape = c_null_ptr, fill = c_null_ptr, dims = c_null_ptr, units = c_null_ptr
+  end type
+
+  ! Both sluice_source and sluice_target.
+  type, bind(c) :: c_piece
+    type(c_ptr) :: array
+    integer(c_int) :: dtype, axes
+    type(c_ptr) :: start, count, data, strides
+  end type
+
+  abstract interface
+    subroutine c_destructor(handle) bind(c)
+      import
+      type(c_ptr), value :: handle
+    end subroutine
+    integer(c_int) function c_with_int64(handle, number) bind(c)
+      import
+      type(c_ptr), value :: handle
+      integer(c_int64_t), value :: number
+    end function
+    integer(c_int) function c_stream_step_action(client, stream, step, timeout) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(c_char), intent(in) :: stream(*)
+      integer(c_int64_t), value :: step, timeout
+    end function
+  end interface
+
+  procedure(c_destructor), bind(c, name="sluice_free") :: c_free
+  procedure(c_destructor), bind(c, name="sluice_client_free") :: c_client_free
+  procedure(c_destructor), bind(c, name="sluice_declaration_free") :: c_declaration_free
+  procedure(c_destructor), bind(c, name="sluice_writer_free") :: c_writer_free
+  procedure(c_destructor), bind(c, name="sluice_reader_free") :: c_reader_free
+  procedure(c_destructor), bind(c, name="sluice_step_free") :: c_step_free
+  procedure(c_destructor), bind(c, name="sluice_call_free") :: c_call_free
+  procedure(c_with_int64), bind(c, name="sluice_declaration_set_fill_timeout") :: c_set_fill_timeout
+  procedure(c_with_int64), bind(c, name="sluice_declaration_set_expected_bytes") :: c_set_expected
+  procedure(c_with_int64), bind(c, name="sluice_writer_close") :: c_writer_close
+  procedure(c_with_int64), bind(c, name="sluice_writer_detach") :: c_writer_detach
+  procedure(c_with_int64), bind(c, name="sluice_release") :: c_release
+  procedure(c_stream_step_action), bind(c, name="sluice_abort") :: c_abort
+  procedure(c_stream_step_action), bind(c, name="sluice_rewind") :: c_rewind
+
+  interface
+    integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
+      import
+      type(c_ptr), value :: text
+    end function
+    type(c_ptr) function c_error_message() bind(c, name="sluice_error_message")
+      import
+    end function
+    integer(c_int64_t) function c_error_step() bind(c, name="sluice_error_step")
+      import
+    end function
+    pure logical(c_bool) function c_is_retryable(code) bind(c, name="sluice_is_retryable")
+      import
+      integer(c_int), value :: code
+    end function
+
+    integer(c_int) function c_declaration_new(participants, declaration) &
+        bind(c, name="sluice_declaration_new")
+      import
+      integer(c_int32_t), value :: participants
+      type(c_ptr), intent(out) :: declaration
+    end function
+    integer(c_int) function c_set_array(declaration, array) &
+        bind(c, name="sluice_declaration_set_array")
+      import
+      type(c_ptr), value :: declaration
+      type(c_array), intent(in) :: array
+    end function
+    integer(c_int) function c_add_consumers(declaration, group, ranks) &
+        bind(c, name="sluice_declaration_add_consumers")
+      import
+      type(c_ptr), value :: declaration
+      character(c_char), intent(in) :: group(*)
+      integer(c_int32_t), value :: ranks
+    end function
+    integer(c_int) function c_set_queue_limit(declaration, steps) &
+        bind(c, name="sluice_declaration_set_queue_limit")
+      import
+      type(c_ptr), value :: declaration
+      integer(c_int32_t), value :: steps
+    end function
+
+    integer(c_int) function c_connect(cluster_file, timeout, client) bind(c, name="sluice_connect")
+      import
+      character(c_char), intent(in) :: cluster_file(*)
+      integer(c_int64_t), value :: timeout
+      type(c_ptr), intent(out) :: client
+    end function
+    integer(c_int) function c_open_writer(client, stream, participant, timeout, writer) &
+        bind(c, name="sluice_open_writer")
+      import
+      type(c_ptr), value :: client
+      character(c_char), intent(in) :: stream(*)
+      integer(c_int32_t), value :: participant
+      integer(c_int64_t), value :: timeout
+      type(c_ptr), intent(out) :: writer
+    end function
+    integer(c_int) function c_open_reader(client, stream, group, rank, reader) &
+        bind(c, name="sluice_open_reader")
+      import
+      type(c_ptr), value :: client
+      character(c_char), intent(in) :: stream(*), group(*)
+      integer(c_int32_t), value :: rank
+      type(c_ptr), intent(out) :: reader
+    end function
+    integer(c_int) function c_retire(client, stream, group, rank, timeout) &
+        bind(c, name="sluice_retire")
+      import
+      type(c_ptr), value :: client
+      character(c_char), intent(in) :: stream(*), group(*)
+      integer(c_int64_t), value :: rank, timeout
+    end function
+
+    integer(c_int) function c_put(writer, step, declaration, pieces, count, flags, timeout) &
+        bind(c, name="sluice_put")
+      import
+      type(c_ptr), value :: writer, declaration
+      integer(c_int64_t), value :: step, timeout
+      type(c_piece), intent(in) :: pieces(*)
+      integer(c_size_t), value :: count
+      integer(c_int), value :: flags
+    end function
+    integer(c_int) function c_start_put(writer, step, declaration, pieces, count, flags, timeout, &
+                                        request) bind(c, name="sluice_start_put")
+      import
+      type(c_ptr), value :: writer, declaration
+      integer(c_int64_t), value :: step, timeout
+      type(c_piece), intent(in) :: pieces(*)
+      integer(c_size_t), value :: count
+      integer(c_int), value :: flags
+      type(c_ptr), intent(out) :: request
+    end function
+    logical(c_bool) function c_call_done(request) bind(c, name="sluice_call_done")
+      import
+      type(c_ptr), value :: request
+    end function
+    integer(c_int) function c_call_wait(request, step) bind(c, name="sluice_call_wait")
+      import
+      type(c_ptr), value :: request, step
+    end function
+
+    integer(c_int) function c_open(reader, number, timeout, step) bind(c, name="sluice_open")
+      import
+      type(c_ptr), value :: reader
+      integer(c_int64_t), value :: number, timeout
+      type(c_ptr), intent(out) :: step
+    end function
+    integer(c_int) function c_next(reader, timeout, step) bind(c, name="sluice_next")
+      import
+      type(c_ptr), value :: reader
+      integer(c_int64_t), value :: timeout
+      type(c_ptr), intent(out) :: step
+    end function
+    integer(c_int) function c_reader_release(reader, number, timeout) &
+        bind(c, name="sluice_reader_release")
+      import
+      type(c_ptr), value :: reader
+      integer(c_int64_t), value :: number, timeout
+    end function
+    integer(c_int64_t) function c_step_number(step) bind(c, name="sluice_step_number")
+      import
+      type(c_ptr), value :: step
+    end function
+    integer(c_size_t) function c_array_count(step) bind(c, name="sluice_step_array_count")
+      import
+      type(c_ptr), value :: step
+    end function
+    integer(c_int) function c_step_array(step, index, array) bind(c, name="sluice_step_array")
+      import
+      type(c_ptr), value :: step
+      integer(c_size_t), value :: index
+      type(c_array), intent(out) :: array
+    end function
+    integer(c_int) function c_find_array(step, name, array) bind(c, name="sluice_step_find_array")
+      import
+      type(c_ptr), value :: step
+      character(c_char), intent(in) :: name(*)
+      type(c_array), intent(out) :: array
+    end function
+    integer(c_int) function c_holes(step, name, timeout, boxes, count) &
+        bind(c, name="sluice_step_holes")
+      import
+      type(c_ptr), value :: step
+      character(c_char), intent(in) :: name(*)
+      integer(c_int64_t), value :: timeout
+      type(c_ptr), intent(out) :: boxes
+      integer(c_size_t), intent(out) :: count
+    end function
+    integer(c_int) function c_get(step, pieces, count, timeout) bind(c, name="sluice_get")
+      import
+      type(c_ptr), value :: step
+      type(c_piece), intent(in) :: pieces(*)
+      integer(c_size_t), value :: count
+      integer(c_int64_t), value :: timeout
+    end function
+    integer(c_int) function c_start_get(step, pieces, count, timeout, request) &
+        bind(c, name="sluice_start_get")
+      import
+      type(c_ptr), value :: step
+      type(c_piece), intent(in) :: pieces(*)
+      integer(c_size_t), value :: count
+      integer(c_int64_t), value :: timeout
+      type(c_ptr), intent(out) :: request
+    end function
+  end interface
+
+contains
+
+  ! Without its padding, and with a NUL.
+  pure function to_c(text)
+    character(*), intent(in) :: text
+    character(len_trim(text) + 1, c_char) :: to_c
+    to_c = trim(text)//c_null_char
+  end function
+
+  subroutine from_c(pointer, text)
+    type(c_ptr), intent(in) :: pointer
+    character(:), allocatable, intent(out) :: text
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(pointer, letters, [c_strlen(pointer)])
+    allocate (character(size(letters)) :: text)
+    if (size(letters) > 0) text = transfer(letters, text)
+  end subroutine
+
+end module
