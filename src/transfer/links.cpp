@@ -209,7 +209,8 @@ std::string DescribeAll(const Links& links, std::span<const NodeId> nodes) {
   constexpr std::size_t kMaxNamed = 8;
   std::string text;
   for (const NodeId node : nodes.first(std::min(nodes.size(), kMaxNamed))) {
-    text += (text.empty() ? "" : ", ") + links.Describe(node);
+    if (!text.empty()) text += ", ";
+    text += links.Describe(node);
   }
   if (nodes.size() > kMaxNamed) text += fmt::format(" and {} more", nodes.size() - kMaxNamed);
   return text;
