@@ -22,7 +22,7 @@ namespace {
 
 constexpr Duration kHeartbeat = 40ms;
 constexpr Duration kMaxElectionTimeout = 3s;
-// After this long with no failed election, the timeout goes back to its least.
+// After this long with no cause to back off, the timeout goes back to its least.
 constexpr Duration kCalm = 10s;
 constexpr unsigned char kMessageVersion = 2;
 constexpr const char* kNoAddress = "";
@@ -240,7 +240,7 @@ Libraft::Effects Libraft::Receive(const RaftMessage& message, const TakeOver& ta
 }
 
 Libraft::Effects Libraft::Tick() {
-  if (election_timeout_ > kElectionTimeout && now_ - failed_election_at_ > kCalm) {
+  if (election_timeout_ > kElectionTimeout && now_ - backed_off_at_ > kCalm) {
     SetElectionTimeout(kElectionTimeout);
   }
   if (leader()) {
@@ -256,8 +256,7 @@ Libraft::Effects Libraft::Tick() {
     // The library would go on raising the term, alone, with no more pre-votes.
     raft_->candidate_state.in_pre_vote = true;
     raft_->candidate_state.disrupt_leader = false;
-    failed_election_at_ = now_;
-    SetElectionTimeout(std::min(election_timeout_ * 3 / 2, kMaxElectionTimeout));
+    BackOff(election_timeout_ * 3 / 2);
   }
   return Step({.type = RAFT_TIMEOUT});
 }
@@ -297,6 +296,15 @@ void Libraft::Follow(const Membership& membership) {
 }
 
 void Libraft::Hurry() { raft_->election_timer_start = 0; }
+
+void Libraft::ExpectRoundTrip(Duration round_trip) {
+  if (round_trip * 3 / 2 > election_timeout_) BackOff(2 * round_trip);
+}
+
+void Libraft::BackOff(Duration timeout) {
+  backed_off_at_ = now_;
+  SetElectionTimeout(std::min(timeout, kMaxElectionTimeout));
+}
 
 void Libraft::SetElectionTimeout(Duration timeout) {
   election_timeout_ = timeout;

@@ -49,6 +49,8 @@ class Libraft {
   void Follow(const Membership& membership);
   // Makes the next Tick() call an election.
   void Hurry();
+  // Lengthens the election timeout for a while, if votes could not return within it.
+  void ExpectRoundTrip(Duration round_trip);
 
   [[nodiscard]] Term term() const;
   [[nodiscard]] bool leader() const;
@@ -67,12 +69,13 @@ class Libraft {
   Effects Receive(const RaftMessage& message, const VoteReply& reply, Entries entries);
   Effects Receive(const RaftMessage& message, const Snapshot& snapshot, Entries entries);
   Effects Receive(const RaftMessage& message, const TakeOver& take_over, Entries entries);
+  void BackOff(Duration timeout);
   void SetElectionTimeout(Duration timeout);
 
   const Instant& now_;
   std::unique_ptr<raft> raft_;
   Duration election_timeout_ = kElectionTimeout;
-  Instant failed_election_at_;
+  Instant backed_off_at_;
   Instant elected_at_;
 };
 

@@ -55,7 +55,7 @@ class RaftMember final : public Member {
     } else if (const auto* standing = std::get_if<Standing>(&head)) {
       refounding_.OnStanding(from, *standing);
     } else {
-      refounding_.OnInquire(from);
+      refounding_.OnInquire(from, std::get<Inquire>(head));
     }
   }
 

@@ -38,10 +38,13 @@ struct RaftMessage {
 };
 
 // Refounding's messages go from node to node. Inquire and Renounce are answered with a Standing.
-struct Inquire {};
+struct Inquire {
+  Duration sent{};  // By the sender's clock.
+};
 struct Renounce {
   Term ballot = 0;
   Position last;  // Of the coordinator's log.
+  Inquire inquire;
 };
 struct Standing {
   SeatId seat = 0;
@@ -51,6 +54,7 @@ struct Standing {
   Position last;
   LogIndex applied = 0;
   NodeId promised_to = kNoNode;  // The coordinator for whose ballot, `term`, the seat was drawn.
+  Inquire answers;
 };
 // With its entries, a whole log for a voter that has none yet.
 struct Founding {

@@ -15,6 +15,7 @@ constexpr Duration kStandingLifetime = 700ms;
 // know an older membership. It doubles with each refounding, in case they were merely slow.
 constexpr Duration kLeastPatience = 2s;
 constexpr Duration kMostPatience = 16s;
+constexpr int kRoundTripsToElect = 10;
 
 bool HasLog(const Standing& standing) { return standing.last.index != 0; }
 
@@ -72,11 +73,13 @@ Refounding::Standings Refounding::Survey() const {
   return standings;
 }
 
-// A founding that was cut short leaves too few logs, but then every voter's word will do.
+// Once every voter's node has answered, an empty one is a known loss and not a possible one, so a
+// majority of logs will do. So will any, if the first founding was cut short.
 bool Refounding::Quorate(const Standings& standings) const {
   const std::size_t voters = VotersOf(log_.membership()).size();
-  return std::cmp_greater_equal(std::ranges::count_if(standings, HasLog), RecoveryQuorum(voters)) ||
-         (log_.Unused() && standings.size() == voters);
+  const auto logs = static_cast<std::size_t>(std::ranges::count_if(standings, HasLog));
+  if (standings.size() < voters) return logs >= RecoveryQuorum(voters);
+  return logs >= Majority(voters) || log_.Unused();
 }
 
 bool Refounding::ShouldCoordinate(const Standings& standings) const {
@@ -107,15 +110,34 @@ Refounding::Standings Refounding::Grants() const {
 
 void Refounding::Tick() {
   if (!Leaderless()) {
-    heard_.clear();
-    electing_since_.reset();
+    Forget();
     patience_ = kLeastPatience;
+    round_trip_ = {};
   } else if (now_ >= poll_due_) {
     Poll();
   }
 }
 
+// Standings from before a founding would make its seats look lost, and start another.
+void Refounding::Forget() {
+  heard_.clear();
+  forgotten_at_ = now_;
+  electing_since_.reset();
+}
+
+// The median, so that one stalled peer does not slow the election down.
+void Refounding::MeasureRoundTrip() {
+  std::vector<Duration> round_trips;
+  for (const auto& [node, heard] : heard_) {
+    if (now_ - heard.at < kStandingLifetime) round_trips.push_back(heard.round_trip);
+  }
+  std::ranges::sort(round_trips);
+  if (!round_trips.empty()) round_trip_ = round_trips[(round_trips.size() - 1) / 2];
+  replica_.ExpectRoundTrip(round_trip_);
+}
+
 void Refounding::Poll() {
+  MeasureRoundTrip();
   const Standings standings = Survey();
   poll_due_ = now_ + (AnyLed(standings) ? kSlowPollInterval : kPollInterval);
   if (!file_.Save()) return;
@@ -127,8 +149,9 @@ void Refounding::Poll() {
   if (!unfounded.empty() && now_ >= offer_due_) Offer(unfounded);
 
   Consider(standings);
-  Message question = Inquire{};
-  if (Coordinating()) question = Renounce{promise_.ballot, log_.last()};
+  const Inquire inquire{now_.time_since_epoch()};
+  Message question = inquire;
+  if (Coordinating()) question = Renounce{promise_.ballot, log_.last(), inquire};
   for (const SeatId voter : VotersOf(log_.membership())) {
     if (NodeOf(voter) != self()) Send(host_, NodeOf(voter), question);
   }
@@ -149,7 +172,7 @@ void Refounding::Consider(const Standings& standings) {
   const auto seated = std::ranges::count_if(standings, [&](auto& one) { return Seated(one); });
   if (std::cmp_greater_equal(seated, Majority(VotersOf(log_.membership()).size()))) {
     if (!electing_since_) electing_since_ = now_;
-    if (now_ - *electing_since_ < patience_) return;
+    if (now_ - *electing_since_ < patience_ + kRoundTripsToElect * round_trip_) return;
     patience_ = std::min(2 * patience_, kMostPatience);
   }
   electing_since_.reset();
@@ -158,13 +181,16 @@ void Refounding::Consider(const Standings& standings) {
 }
 
 // A member that cannot write stays silent, so that nobody waits for it to coordinate.
-void Refounding::OnInquire(NodeId from) {
-  if (file_.Save()) Send(host_, from, OwnStanding());
+void Refounding::OnInquire(NodeId from, Inquire inquire) {
+  if (!file_.Save()) return;
+  Standing standing = OwnStanding();
+  standing.answers = inquire;
+  Send(host_, from, standing);
 }
 
 void Refounding::OnRenounce(NodeId from, const Renounce& renounce) {
   Grant(from, renounce);
-  OnInquire(from);
+  OnInquire(from, renounce.inquire);
 }
 
 void Refounding::Grant(NodeId coordinator, const Renounce& renounce) {
@@ -176,8 +202,9 @@ void Refounding::Grant(NodeId coordinator, const Renounce& renounce) {
 }
 
 void Refounding::OnStanding(NodeId from, const Standing& standing) {
-  if (!Leaderless()) return;
-  heard_[from] = {standing, now_};
+  const Instant asked(standing.answers.sent);
+  if (!Leaderless() || asked < forgotten_at_ || asked > now_) return;
+  heard_[from] = {standing, now_, now_ - asked};
   if (!Coordinating()) return;
   // With fewer than all, the rest get until the next poll.
   const Standings grants = Grants();
@@ -206,6 +233,7 @@ void Refounding::Complete(const Standings& grants) {
 void Refounding::Launch(Snapshot snapshot, std::vector<Entry> entries,
                         const std::vector<SeatId>& seats) {
   if (!replica_.Start(std::move(snapshot), std::move(entries))) return;
+  Forget();
   Offer(seats);
   replica_.Campaign();
 }
@@ -234,6 +262,7 @@ void Refounding::OnFounding(Founding founding, std::vector<Entry> entries) {
   }
   file_.RaiseTerm(founding.term);
   if (!replica_.Start(std::move(founding.snapshot), std::move(entries))) return replica_.Vacate();
+  Forget();
   offer_due_ = now_ + DeliveryAllowance(file_.state_bytes());
 }
 

@@ -30,7 +30,7 @@ class Refounding {
 
   void Found(const std::vector<Seat>& voters, ByteView genesis);
   void Tick();
-  void OnInquire(NodeId from);
+  void OnInquire(NodeId from, Inquire inquire);
   void OnRenounce(NodeId from, const Renounce& renounce);
   void OnStanding(NodeId from, const Standing& standing);
   void OnFounding(Founding founding, std::vector<Entry> entries);
@@ -40,6 +40,7 @@ class Refounding {
   struct Heard {
     Standing standing;
     Instant at;
+    Duration round_trip;
   };
   struct Promise {
     Term ballot = 0;
@@ -53,6 +54,7 @@ class Refounding {
   [[nodiscard]] Standing OwnStanding() const;
   // Of the voters' nodes, this one included, as far as they have been heard lately.
   [[nodiscard]] Standings Survey() const;
+
   [[nodiscard]] bool Quorate(const Standings& standings) const;
   [[nodiscard]] bool ShouldCoordinate(const Standings& standings) const;
   [[nodiscard]] bool Seated(const Standing& standing) const;
@@ -61,6 +63,8 @@ class Refounding {
   [[nodiscard]] Standings Grants() const;
 
   void Poll();
+  void Forget();
+  void MeasureRoundTrip();
   void Consider(const Standings& standings);
   void Grant(NodeId coordinator, const Renounce& renounce);
   void Complete(const Standings& grants);
@@ -74,6 +78,8 @@ class Refounding {
   const Instant& now_;
 
   std::map<NodeId, Heard> heard_;
+  Instant forgotten_at_;
+  Duration round_trip_{};
   Promise promise_;
   Instant poll_due_;
   Instant offer_due_;

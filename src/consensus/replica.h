@@ -23,6 +23,7 @@ class Replica {
   bool Start(Snapshot snapshot, std::vector<Entry> entries);
   // Calls an election without waiting for the timeout.
   void Campaign();
+  void ExpectRoundTrip(Duration round_trip) { raft_->ExpectRoundTrip(round_trip); }
   [[nodiscard]] SeatId DrawSeat(NodeId node);
 
   void Receive(RaftMessage message, std::vector<Entry> entries);

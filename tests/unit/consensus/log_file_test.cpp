@@ -1,0 +1,100 @@
+#include "consensus/log_file.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "sim/fakes/fake_directory.h"
+
+namespace sluice::consensus {
+namespace {
+
+class LogFileTest : public testing::Test, public Host {
+ protected:
+  void Send(NodeId /*to*/, Bytes /*message*/) override {}
+  [[nodiscard]] LogIndex Applied() const override { return kBase.index; }
+  void Apply(LogIndex /*index*/, ByteView /*entry*/) override {}
+  [[nodiscard]] Bytes Snapshot() const override { return state; }
+  void Restore(ByteView snapshot) override { state.assign(snapshot.begin(), snapshot.end()); }
+
+  void SetUp() override {
+    ASSERT_TRUE(file.Replace({kBase, {{0x10000, true}}, Bytes(5, std::byte{7})}, {}));
+    ASSERT_TRUE(Add(file, 2));
+    ASSERT_TRUE(Add(file, 2));
+  }
+
+  static bool Add(LogFile& to, Term term) {
+    to.RaiseTerm(term);
+    to.Append({term, {}, Bytes(3)});
+    return to.Save();
+  }
+
+  LogFile Reopen() {
+    state.clear();
+    LogFile reopened(disk, *this);
+    EXPECT_TRUE(reopened.Load());
+    return reopened;
+  }
+
+  Bytes& contents() { return disk.files()[LogFile::kName]; }
+
+  static constexpr Position kBase{2, 10};
+  sim::FakeDirectory disk;
+  Bytes state;
+  LogFile file{disk, *this};
+};
+
+TEST_F(LogFileTest, KeepsStateTermAndOverwrittenEntries) {
+  file.DropAfter(10);
+  ASSERT_TRUE(Add(file, 3));
+  file.RaiseTerm(9);
+  ASSERT_TRUE(file.Save());
+  const LogFile reopened = Reopen();
+  EXPECT_EQ(reopened.log().last(), (Position{3, 11}));
+  EXPECT_EQ(reopened.term(), 9);
+  EXPECT_EQ(state, Bytes(5, std::byte{7}));
+}
+
+TEST_F(LogFileTest, DropsATornRecordAndCarriesOn) {
+  const std::size_t whole_before = contents().size();
+  ASSERT_TRUE(Add(file, 2));
+  const Bytes whole = contents();
+  for (std::size_t size = whole_before; size < whole.size(); ++size) {
+    contents() = whole;
+    contents().resize(size);
+    LogFile reopened = Reopen();
+    EXPECT_EQ(reopened.log().last(), (Position{2, 12}));
+    ASSERT_TRUE(Add(reopened, 4));
+    EXPECT_EQ(Reopen().log().last(), (Position{4, 13}));
+  }
+}
+
+TEST_F(LogFileTest, AnyDamagedByteMeansNoLog) {
+  for (std::byte& byte : contents()) {
+    byte ^= std::byte{0x10};
+    EXPECT_TRUE(Reopen().log().empty());
+    EXPECT_TRUE(state.empty());
+    byte ^= std::byte{0x10};
+  }
+}
+
+TEST_F(LogFileTest, CatchesUpAfterAFailedWrite) {
+  disk.faults().write_failure_percent = 100;
+  EXPECT_FALSE(Add(file, 2));
+  EXPECT_FALSE(file.Replace({{5, 50}, {{0x10000, true}}, {}}, {}));
+  disk.faults() = {};
+  ASSERT_TRUE(file.Save());
+  EXPECT_EQ(Reopen().log().last(), (Position{2, 13}));
+}
+
+TEST_F(LogFileTest, RefusesALaterFormat) {
+  contents()[8] = std::byte{2};
+  const Checksum checksum = ChecksumOf(ByteView(contents()).first(16));
+  std::memcpy(&contents()[16], &checksum, sizeof checksum);
+  const Status loaded = LogFile(disk, *this).Load();
+  ASSERT_FALSE(loaded);
+  EXPECT_THAT(loaded.error().message, testing::HasSubstr("later release"));
+}
+
+}  // namespace
+}  // namespace sluice::consensus
