@@ -3,6 +3,7 @@ find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
+find_package(prometheus-cpp REQUIRED)
 find_package(tl-expected REQUIRED)
 
 # Wraps a C library that ships no CMake package as the target deps::<name>.

@@ -9,7 +9,8 @@ sluice_layer(wire sluice_io sluice_core deps::sodium nlohmann_json::nlohmann_jso
 sluice_layer(consensus sluice_io deps::raft)
 sluice_layer(store sluice_wire)
 sluice_layer(transfer sluice_wire deps::isal)
-sluice_layer(node sluice_consensus sluice_store sluice_transfer spdlog::spdlog_header_only)
+sluice_layer(node sluice_consensus sluice_store sluice_transfer spdlog::spdlog_header_only
+             prometheus-cpp::pull)
 sluice_layer(client sluice_transfer)
-sluice_layer(launch sluice_client)
+sluice_layer(launch sluice_node sluice_client)
 

@@ -6,11 +6,12 @@
 #include <filesystem>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "base/striping.h"
+#include "launch/node_folder.h"
+#include "launch/readiness.h"
 
 namespace sluice::launch {
 
@@ -55,6 +56,8 @@ class LocalCluster {
   [[nodiscard]] Status Up(Timeout timeout = kStartTimeout);
   // Waits until there is a quorum and every running node takes puts. An error names the node.
   [[nodiscard]] Status WaitUntilReady(Timeout timeout = kStartTimeout);
+  // Stops every node, keeping its data.
+  [[nodiscard]] Status StopAll();
   // Stops every node and removes the cluster's data, shared memory and files.
   [[nodiscard]] Status Down();
 
@@ -79,23 +82,24 @@ class LocalCluster {
   [[nodiscard]] std::string CrashOutput(NodeId node) const;
 
  private:
-  LocalCluster(std::filesystem::path program, std::filesystem::path folder);
+  LocalCluster(const std::filesystem::path& program, const std::filesystem::path& folder);
 
-  [[nodiscard]] Status Found(Timeout timeout);
+  [[nodiscard]] NodeFolder Folder(NodeId node) const;
+  [[nodiscard]] Status Found();
   [[nodiscard]] Status AllotPorts();
   [[nodiscard]] Status Save() const;
   [[nodiscard]] std::vector<std::string> CommandLine(NodeId node) const;
-  [[nodiscard]] Status StartMissing();
-  [[nodiscard]] Result<std::set<NodeId>> Running();
+  [[nodiscard]] Awaited Running() const;
   [[nodiscard]] Status Signal(NodeId node, int signal) const;
   [[nodiscard]] Status End(NodeId node, int signal);
+  void Reap(NodeId node);
 
   std::filesystem::path program_;
   std::filesystem::path folder_;
   LocalOptions options_;
   std::string address_;
   std::vector<std::uint16_t> ports_;  // Control, then data, for each node.
-  std::map<NodeId, pid_t> children_;  // Started by this object, and not yet seen to end.
+  std::map<NodeId, pid_t> children_;  // Started by this object, and not yet reaped.
 };
 
 }  // namespace sluice::launch

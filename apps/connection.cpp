@@ -1,0 +1,79 @@
+#include "connection.h"
+
+#include <atomic>
+#include <csignal>
+#include <filesystem>
+
+#include "launch/node_folder.h"
+
+namespace sluice::cli {
+namespace {
+
+std::atomic<bool> interrupted = false;
+
+// A second signal ends the process at once.
+void CatchInterrupts() {
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) { interrupted = true; };
+  action.sa_flags = SA_RESETHAND;
+  for (const int signal : {SIGINT, SIGTERM}) ::sigaction(signal, &action, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+}  // namespace
+
+void Connection::Define(CLI::App& app) {
+  app.add_option("--cluster", cluster_file_, "The cluster's file [default: $SLUICE_CLUSTER]");
+  AddDuration(app, "--wait", wait_, "How long to keep trying");
+}
+
+Result<Client> Connection::Connect() {
+  CatchInterrupts();
+  start_ = std::chrono::steady_clock::now();
+  return Client::Connect({.cluster_file = FindClusterFile(cluster_file_),
+                          .connect_timeout = Patience(),
+                          .interrupted = Interrupted});
+}
+
+Timeout Connection::Remaining(std::uint64_t bytes) const {
+  constexpr std::uint64_t kSlowBytesPerMillisecond = 100'000;
+  const auto elapsed = duration_cast<Timeout>(std::chrono::steady_clock::now() - start_);
+  return std::max<Timeout>(wait_ - elapsed, 300ms) + Timeout(bytes / kSlowBytesPerMillisecond);
+}
+
+Timeout Connection::Patience() const { return std::max<Timeout>(wait_, 2s); }
+
+bool Interrupted() { return interrupted; }
+
+std::string FindClusterFile(const std::string& given) {
+  const char* const inherited = std::getenv("SLUICE_CLUSTER");
+  const std::filesystem::path path = given.empty() && inherited != nullptr ? inherited : given;
+  if (path.empty()) {
+    throw CLI::ValidationError("name the cluster's file with --cluster, or set SLUICE_CLUSTER");
+  }
+  std::error_code unreadable;
+  return is_directory(path, unreadable) ? path / launch::kClusterFileName : path;
+}
+
+void AddStream(CLI::App& app, std::string& stream) {
+  app.add_option("STREAM", stream, "The stream's name")->required()->check(NotEmpty());
+}
+
+void AddStep(CLI::App& app, Step& step, const std::string& help) {
+  app.add_option("STEP", step, help)->required()->transform(Number(0, kMaxStep));
+}
+
+void Consumer::Define(CLI::App& app) {
+  AddStream(app, stream);
+  app.add_option("--consumer", rank, "This consumer's rank in its group")
+      ->required()
+      ->transform(Number(0, kMaxRanks - 1));
+  app.add_option("--group", group, "The consumer's group")->capture_default_str();
+}
+
+Result<Reader> Consumer::Open(Connection& connection) const {
+  return connection.Connect().and_then(
+      [&](const Client& client) { return client.OpenReader(stream, group, rank); });
+}
+
+}  // namespace sluice::cli

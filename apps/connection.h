@@ -1,0 +1,52 @@
+// How a command reaches a running cluster, and the arguments that name things in one.
+#pragma once
+
+#include <string>
+
+#include "command.h"
+
+namespace sluice::cli {
+
+// The options --cluster and --wait.
+class Connection {
+ public:
+  explicit Connection(Timeout wait = kDefaultTimeout) : wait_(wait) {}
+
+  void Define(CLI::App& app);
+
+  // Starts the clock. From here on SIGINT and SIGTERM cancel calls, so that commands can tidy up.
+  [[nodiscard]] Result<Client> Connect();
+  // What is left of --wait, plus time to move `bytes`. Always enough for a few round trips.
+  [[nodiscard]] Timeout Remaining(std::uint64_t bytes = 0) const;
+  // All of --wait, for calls that come after the waiting is over.
+  [[nodiscard]] Timeout Patience() const;
+
+ private:
+  std::string cluster_file_;
+  Timeout wait_;
+  Instant start_;
+};
+
+[[nodiscard]] bool Interrupted();
+
+// `given`, else $SLUICE_CLUSTER. A folder stands for the cluster.json in it.
+[[nodiscard]] std::string FindClusterFile(const std::string& given);
+
+void AddStream(CLI::App& app, std::string& stream);
+void AddStep(CLI::App& app, Step& step, const std::string& help = "The step's number");
+
+// The names that plain bytes and their readers go by in the libraries.
+inline constexpr const char* kPlainArray = "bytes";
+inline constexpr const char* kPlainGroup = "consumers";
+
+// STREAM, --consumer and --group.
+struct Consumer {
+  void Define(CLI::App& app);
+  [[nodiscard]] Result<Reader> Open(Connection& connection) const;
+
+  std::string stream;
+  std::string group = kPlainGroup;
+  Rank rank = 0;
+};
+
+}  // namespace sluice::cli

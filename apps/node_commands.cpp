@@ -1,0 +1,205 @@
+// node, wait, init, drain and remove: a cluster over several machines.
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "connection.h"
+#include "launch/host_list.h"
+#include "launch/meeting.h"
+#include "launch/node_folder.h"
+#include "launch/node_process.h"
+#include "node_flags.h"
+#include "wire/settings_file.h"
+
+namespace sluice::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+CLI::Option* AddRunName(CLI::App& app, std::string& run) {
+  run = launch::DefaultRunName();
+  return app.add_option("--run", run, "Another name is another cluster [default: the Slurm job]");
+}
+
+class Node {
+ public:
+  void Define(CLI::App& app) {
+    app.add_option("--id", options_.id, "Its number, from 0. One past the founders joins them")
+        ->envname("SLURM_PROCID")
+        ->required()
+        ->transform(Number(0, kMaxNodes - 1));
+    DefineDiscovery(app);
+    app.add_option("--interface", options_.interface,
+                   "An interface, subnet or address to serve on [default: all]");
+    app.add_option("--host", options_.host, "Its failure domain [default: the host's name]");
+    AddPort(app, "--control-port", options_.control_port,
+            "Where the cluster file gives none [default: a free one, kept over restarts]");
+    AddPort(app, "--data-port", options_.data_port, "[default: a free one]");
+    AddPort(app, "--metrics-port", options_.metrics_port, "Serve Prometheus metrics");
+    app.add_flag("--log-to-file", options_.log_to_file, "Log to node.log in its folder");
+    app.add_option("--owner", options_.owner, "Remove its data and exit if this parent dies")
+        ->transform(Number(1, INT32_MAX));
+    AddResourceFlags(app, options_);
+    AddStripeFlags(app, options_.policy);
+  }
+
+  Status Run() {
+    if (!options_.shared_dir.empty()) {
+      RequireUsage(wire::CheckFounding(options_.founders, options_.policy));
+    } else if (!options_.state_dir.empty()) {
+      options_.cluster_file = FindClusterFile(options_.cluster_file);
+    } else {
+      throw CLI::RequiredError("--dir or --state-dir");
+    }
+    return launch::RunNode(options_);
+  }
+
+ private:
+  void DefineDiscovery(CLI::App& app) {
+    const std::string shared = "To meet its peers in a shared folder";
+    auto* const dir = app.add_option("--dir", options_.shared_dir, "The folder")->group(shared);
+    auto* const nodes = AddNodeCount(app, options_.founders, "How many found the cluster");
+    dir->needs(nodes->group(shared)->needs(dir));
+    AddRunName(app, options_.run)->group(shared)->needs(dir);
+    AddDuration(app, "--wait", options_.meeting_timeout, "How long to wait for them")
+        ->group(shared);
+
+    const std::string listed = "To find them in a cluster file";
+    app.add_option("--cluster", options_.cluster_file, "The file [default: $SLUICE_CLUSTER]")
+        ->group(listed)
+        ->excludes(dir);
+    app.add_option("--state-dir", options_.state_dir, "A folder of its own")
+        ->group(listed)
+        ->excludes(dir);
+  }
+
+  launch::NodeOptions options_;
+};
+
+class Wait {
+ public:
+  void Define(CLI::App& app) {
+    auto* const dir = app.add_option("--dir", folder_, "The folder in which the nodes meet");
+    AddRunName(app, run_)->needs(dir);
+    app.add_option("--cluster", cluster_file_, "Or the cluster's file [default: $SLUICE_CLUSTER]")
+        ->excludes(dir);
+    AddDuration(app, "--wait", wait_, "How long the nodes may take to start");
+  }
+
+  Status Run() {
+    if (!folder_.empty()) return launch::Meeting(folder_, run_).AwaitReady(wait_);
+    const std::string path = FindClusterFile(cluster_file_);
+    const auto founders = [&] {
+      return wire::ReadClusterFile(path).map([](const wire::ClusterFile& file) {
+        launch::Awaited awaited;
+        while (awaited.size() < file.founders.size()) awaited.try_emplace(awaited.size());
+        return awaited;
+      });
+    };
+    return launch::AwaitCluster(path, founders, wait_);
+  }
+
+ private:
+  std::string folder_;
+  std::string run_;
+  std::string cluster_file_;
+  Timeout wait_ = 5min;
+};
+
+class Init {
+ public:
+  void Define(CLI::App& app) {
+    auto* const addresses = app.add_option("ADDRESS", addresses_, "HOST:PORT of node 0, 1, ...");
+    app.add_option("--hosts-file", hosts_file_, "Or a file of them")->excludes(addresses);
+    AddPort(app, "--port", port_, "The port of hosts that are listed without one");
+    app.add_option("--dir", folder_, "Where to write cluster.json and cluster.key")
+        ->capture_default_str()
+        ->check(NotEmpty());
+    app.add_flag("--force", force_, "Replace those of another cluster");
+    AddStripeFlags(app, policy_);
+  }
+
+  Status Run() {
+    const auto founders = Founders();
+    if (!founders) return Fail(Code::kSystem, "{}", founders.error().message);
+    RequireUsage(wire::CheckFounding(founders->size(), policy_));
+    const fs::path path = fs::path(folder_) / launch::kClusterFileName;
+    if (!force_ && fs::exists(path)) {
+      return Fail(Code::kConflict, "{} exists: replace it with --force", Quoted(path.native()));
+    }
+    const wire::ClusterFile file{wire::NewCredentials(), policy_, *founders};
+    return launch::CreateFolders(folder_)
+        .and_then([&] { return wire::WriteClusterFile(path, file); })
+        .map([&] {
+          for (std::size_t node = 0; node < file.founders.size(); ++node) {
+            fmt::print("node {}: {}\n", node, wire::FormatAddress(file.founders[node]));
+          }
+          fmt::print("Copy {} and {} to every node and client\n", Escaped(path.native()),
+                     Escaped(wire::KeyFileFor(path).native()));
+        });
+  }
+
+ private:
+  [[nodiscard]] Result<std::vector<Address>> Founders() const {
+    if (hosts_file_.empty()) {
+      auto founders = launch::ParseHostList(fmt::to_string(fmt::join(addresses_, " ")), port_);
+      if (!founders) RequireUsage(Fail(founders.error()));
+      return founders;
+    }
+    return wire::ReadText(hosts_file_).and_then([&](const std::string& text) {
+      return launch::ParseHostList(text, port_);
+    });
+  }
+
+  std::vector<std::string> addresses_;
+  std::string hosts_file_;
+  std::uint16_t port_ = 0;
+  std::string folder_ = ".";
+  bool force_ = false;
+  StripePolicy policy_;
+};
+
+// Asks for a node's departure, and waits until the cluster no longer lists it.
+template <Status (Client::*kRequest)(std::uint32_t, Timeout) const>
+class Dismiss {
+ public:
+  void Define(CLI::App& app) {
+    app.add_option("NODE", node_, "The node's id")->required()->transform(Number(0, kMaxNodes - 1));
+    connection_.Define(app);
+  }
+
+  Status Run() {
+    const auto client = connection_.Connect();
+    if (!client) return Fail(client.error());
+    return ((*client).*kRequest)(node_, connection_.Remaining()).and_then([&] {
+      return launch::Retry(connection_.Remaining(), [&] { return CheckGone(*client); });
+    });
+  }
+
+ private:
+  [[nodiscard]] Status CheckGone(const Client& client) const {
+    if (Interrupted())
+      return Fail(Code::kCancelled, "interrupted; node {} is still leaving", node_);
+    return client.GetStatus(connection_.Remaining()).and_then([&](const auto& status) -> Status {
+      const auto node = std::ranges::find(status.nodes, node_, &NodeStatus::id);
+      if (node == status.nodes.end()) return {};
+      return Fail(Code::kNotYet, "node {} is still leaving, and holds {}: run this again to wait",
+                  node_, FormatSize(node->usage.memory_used + node->usage.flash_used));
+    });
+  }
+
+  Connection connection_{10min};
+  std::uint32_t node_ = 0;
+};
+
+}  // namespace
+
+void AddNodeCommands(const CommandGroup& group) {
+  group.Add<Node>("node", "Run one node in the foreground, for srun or systemd");
+  group.Add<Wait>("wait", "Wait until a starting cluster takes puts");
+  group.Add<Init>("init", "Write the cluster file and key for nodes that share no folder");
+  group.Add<Dismiss<&Client::DrainNode>>("drain", "Move a node's data away, then remove the node");
+  group.Add<Dismiss<&Client::RemoveNode>>("remove", "Declare that a dead node will never return");
+}
+
+}  // namespace sluice::cli

@@ -1,0 +1,180 @@
+#include "status_text.h"
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "base/text.h"
+
+namespace sluice::cli {
+namespace {
+
+using Row = std::vector<std::string>;
+
+std::string Table(const std::vector<Row>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    std::ranges::transform(row, widths, widths.begin(), [](const auto& cell, std::size_t width) {
+      return std::max(cell.size(), width);
+    });
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      text += fmt::format("{:{}}  ", row[column], widths[column]);
+    }
+    text.erase(text.find_last_not_of(' ') + 1);
+    text += '\n';
+  }
+  return text;
+}
+
+std::string Share(std::uint64_t used, std::uint64_t capacity) {
+  if (capacity == 0) return "none";
+  return fmt::format("{} of {}", FormatSize(used), FormatSize(capacity));
+}
+
+// "rank 3", or "ranks 3, 4 and 20 more".
+std::string NameRanks(const std::vector<std::string>& listed, std::size_t count) {
+  return fmt::format(
+      "{} {}{}", count == 1 ? "rank" : "ranks", fmt::join(listed, ", "),
+      count > listed.size() ? fmt::format(" and {} more", count - listed.size()) : "");
+}
+
+std::string NameProducers(const std::vector<MissingRank>& ranks, std::size_t count) {
+  std::vector<std::string> listed(ranks.size());
+  std::ranges::transform(ranks, listed.begin(), [](const MissingRank& missing) {
+    if (missing.host.empty()) return fmt::format("{} (not connected)", missing.rank);
+    return fmt::format("{} (on {})", missing.rank, Escaped(missing.host));
+  });
+  return "producer " + NameRanks(listed, count);
+}
+
+std::string NameConsumers(const std::vector<LaggingGroup>& groups) {
+  std::vector<std::string> phrases;
+  for (const LaggingGroup& group : groups) {
+    std::vector<std::string> listed;
+    for (const Rank rank : group.unreleased) listed.push_back(std::to_string(rank));
+    phrases.push_back(fmt::format("consumer {} of group {}",
+                                  NameRanks(listed, group.unreleased_count), Quoted(group.name)));
+  }
+  return fmt::to_string(fmt::join(phrases, "; "));
+}
+
+std::string WhyHeld(const BufferStatus& buffer) {
+  switch (buffer.state) {
+    case BufferState::kWaiting:
+      return "has no room yet: " + Escaped(buffer.waiting_for);
+    case BufferState::kFilling:
+      return "is waiting for " + NameProducers(buffer.missing, buffer.missing_count);
+    case BufferState::kIncomplete:
+      return fmt::format("is overdue, and lacks {}: restart what is missing, or `sluice abort` it",
+                         NameProducers(buffer.missing, buffer.missing_count));
+    default:
+      return "is complete, and not yet released by " + NameConsumers(buffer.lagging);
+  }
+}
+
+// Later steps of a stream wait behind the oldest one in the same state, so only that is named.
+std::string Holdups(const ClusterStatus& status) {
+  std::string text;
+  for (const StreamStatus& stream : status.streams) {
+    if (stream.lost_producers.empty()) continue;
+    text += fmt::format("Stream {} has lost {}.\n", Quoted(stream.name),
+                        NameProducers(stream.lost_producers, stream.lost_producers.size()));
+  }
+  std::set<std::pair<std::string_view, BufferState>> named;
+  for (const BufferStatus& buffer : status.buffers) {
+    const BufferState state = std::min(buffer.state, BufferState::kReady);
+    if (!named.emplace(buffer.stream, state).second) continue;
+    text += fmt::format("Step {} of {} {}.\n", buffer.step, Quoted(buffer.stream), WhyHeld(buffer));
+  }
+  return text.empty() ? "No step is waiting for anybody.\n" : text;
+}
+
+std::string Health(const ClusterStatus& status) {
+  NodeUsage total;
+  for (const NodeStatus& node : status.nodes) {
+    for (const auto field : {&NodeUsage::memory_used, &NodeUsage::memory_capacity,
+                             &NodeUsage::flash_used, &NodeUsage::flash_capacity}) {
+      total.*field += node.usage.*field;
+    }
+  }
+  std::string text = fmt::format(
+      "{} of {} nodes are up, {} against the loss of one more. Stripes are {}+{}, across {}.\n"
+      "Memory in use: {}. Flash: {}.\n",
+      std::ranges::count(status.nodes, true, &NodeStatus::up), status.nodes.size(),
+      status.is_protected ? "protected" : "NOT protected", status.data_fragments,
+      status.parity_fragments, status.domains_are_hosts ? "hosts" : "nodes",
+      Share(total.memory_used, total.memory_capacity),
+      Share(total.flash_used, total.flash_capacity));
+  if (!status.has_quorum) {
+    text +=
+        fmt::format("There is no quorum, so this may be stale: {}.\n", Escaped(status.awaiting));
+  }
+  return text;
+}
+
+std::string BufferTable(const std::vector<BufferStatus>& buffers) {
+  constexpr std::size_t kMaxRows = 24;
+  if (buffers.empty()) return "";
+  std::vector<Row> rows{{"STREAM", "STEP", "STATE", "SEALED", "WRITTEN", "MEMORY", "FLASH"}};
+  for (const BufferStatus& buffer : std::span(buffers).first(std::min(buffers.size(), kMaxRows))) {
+    rows.push_back(
+        {Escaped(buffer.stream), std::to_string(buffer.step), std::string(StateName(buffer.state)),
+         fmt::format("{}/{}", buffer.participants - buffer.missing_count, buffer.participants),
+         FormatSize(buffer.written_bytes), FormatSize(buffer.memory_bytes),
+         FormatSize(buffer.flash_bytes)});
+  }
+  if (buffers.size() <= kMaxRows) return Table(rows) + "\n";
+  return Table(rows) +
+         fmt::format("and {} more, which --json lists\n\n", buffers.size() - kMaxRows);
+}
+
+Row Traffic(const NodeStatus& node, const EarlierStatus& earlier) {
+  const auto before = std::ranges::find(earlier.status.nodes, node.id, &NodeStatus::id);
+  const bool comparable =
+      node.up && before != earlier.status.nodes.end() && before->up && before->pid == node.pid;
+  Row cells;
+  for (const auto total : {&NodeUsage::received_bytes, &NodeUsage::sent_bytes,
+                           &NodeUsage::spilled_bytes, &NodeUsage::repaired_bytes}) {
+    if (!comparable) {
+      cells.emplace_back("-");
+      continue;
+    }
+    const auto bytes = static_cast<double>(node.usage.*total - before->usage.*total);
+    const double seconds = std::chrono::duration<double>(earlier.age).count();
+    cells.push_back(FormatSize(static_cast<std::uint64_t>(bytes / seconds)) + "/s");
+  }
+  return cells;
+}
+
+std::string NodeTable(const std::vector<NodeStatus>& nodes, const EarlierStatus* earlier) {
+  std::vector<Row> rows;
+  const auto add = [&](Row row, const Row& more) {
+    row.insert(row.end(), more.begin(), more.end());
+    rows.push_back(std::move(row));
+  };
+  add({"NODE", "HOST", "STATE", "ROLE", "MEMORY", "FLASH"},
+      earlier != nullptr ? Row{"IN", "OUT", "SPILL", "REPAIR"} : Row{"ADDRESS", "PID"});
+  for (const NodeStatus& node : nodes) {
+    const bool silent = !node.up && node.state != NodeState::kDead;
+    const char* const role = node.voter ? "voter" : "-";
+    add({std::to_string(node.id), Escaped(node.host),
+         std::string(silent ? "silent" : StateName(node.state)), node.leader ? "leader" : role,
+         node.up ? Share(node.usage.memory_used, node.usage.memory_capacity) : "-",
+         node.up ? Share(node.usage.flash_used, node.usage.flash_capacity) : "-"},
+        earlier != nullptr ? Traffic(node, *earlier)
+                           : Row{Escaped(node.address), std::to_string(node.pid)});
+  }
+  return Table(rows);
+}
+
+}  // namespace
+
+std::string StatusText(const ClusterStatus& status, const EarlierStatus* earlier) {
+  return fmt::format("{}\n{}\n{}{}", Health(status), Holdups(status), BufferTable(status.buffers),
+                     NodeTable(status.nodes, earlier));
+}
+
+}  // namespace sluice::cli

@@ -1,0 +1,82 @@
+// close, abort, retire and rewind.
+
+#include <optional>
+
+#include "connection.h"
+
+namespace sluice::cli {
+namespace {
+
+class Close {
+ public:
+  void Define(CLI::App& app) {
+    AddStream(app, stream_);
+    connection_.Define(app);
+  }
+
+  Status Run() {
+    return connection_.Connect().and_then(
+        [&](const Client& client) { return client.CloseStream(stream_, connection_.Remaining()); });
+  }
+
+ private:
+  Connection connection_;
+  std::string stream_;
+};
+
+template <Status (Client::*kDiscard)(std::string_view, Step, Timeout) const>
+class Discard {
+ public:
+  void Define(CLI::App& app) {
+    AddStream(app, stream_);
+    AddStep(app, step_);
+    connection_.Define(app);
+  }
+
+  Status Run() {
+    return connection_.Connect().and_then([&](const Client& client) {
+      return (client.*kDiscard)(stream_, step_, connection_.Remaining());
+    });
+  }
+
+ private:
+  Connection connection_;
+  std::string stream_;
+  Step step_ = 0;
+};
+
+class Retire {
+ public:
+  void Define(CLI::App& app) {
+    AddStream(app, stream_);
+    app.add_option("--consumer", rank_, "The rank to retire [default: all of --group]")
+        ->transform(Number(0, kMaxRanks - 1));
+    app.add_option("--group", group_, fmt::format("Its group [default: {}]", kPlainGroup));
+    connection_.Define(app);
+  }
+
+  Status Run() {
+    if (!rank_ && !group_) throw CLI::RequiredError("--consumer or --group");
+    return connection_.Connect().and_then([&](const Client& client) {
+      return client.Retire(stream_, group_.value_or(kPlainGroup), rank_, connection_.Remaining());
+    });
+  }
+
+ private:
+  Connection connection_;
+  std::string stream_;
+  std::optional<std::string> group_;
+  std::optional<Rank> rank_;
+};
+
+}  // namespace
+
+void AddStreamCommands(const CommandGroup& group) {
+  group.Add<Close>("close", "End a stream, so that its readers know that no step will follow");
+  group.Add<Discard<&Client::Abort>>("abort", "Discard one step, read or not");
+  group.Add<Retire>("retire", "Stop waiting for a consumer, or a whole group, for good");
+  group.Add<Discard<&Client::Rewind>>("rewind",
+                                      "Discard a step and all later ones, to put them again");
+}
+
+}  // namespace sluice::cli

@@ -1,0 +1,148 @@
+#include "launch/machine.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netdb.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <fstream>
+#include <memory>
+
+#include <boost/asio/ip/address.hpp>
+#include <boost/asio/ip/network_v4.hpp>
+#include <boost/asio/ip/network_v6.hpp>
+
+#include "base/text.h"
+#include "node/node.h"
+
+namespace sluice::launch {
+namespace {
+
+namespace fs = std::filesystem;
+namespace ip = boost::asio::ip;
+
+struct Interface {
+  std::string name;
+  ip::address address;
+};
+
+// Those that are up, IPv4 first. Link-local addresses are left out: peers could not name them.
+std::vector<Interface> Interfaces() {
+  ifaddrs* list = nullptr;
+  if (::getifaddrs(&list) != 0) return {};
+  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(list, &::freeifaddrs);
+  std::vector<Interface> found;
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    std::array<char, NI_MAXHOST> text{};
+    if (entry->ifa_addr == nullptr || (entry->ifa_flags & IFF_UP) == 0 ||
+        ::getnameinfo(entry->ifa_addr, sizeof(sockaddr_in6), text.data(), text.size(), nullptr, 0,
+                      NI_NUMERICHOST) != 0) {
+      continue;
+    }
+    const ip::address address = ip::make_address(text.data());
+    if (address.is_v6() && address.to_v6().is_link_local()) continue;
+    found.push_back({entry->ifa_name, address});
+  }
+  std::ranges::stable_partition(found, [](const Interface& one) { return one.address.is_v4(); });
+  return found;
+}
+
+bool InSubnet(const ip::address& address, const std::string& text) {
+  boost::system::error_code malformed;
+  if (address.is_v4()) {
+    const auto subnet = ip::make_network_v4(text, malformed);
+    return !malformed &&
+           ip::network_v4(address.to_v4(), subnet.prefix_length()).network() == subnet.network();
+  }
+  const auto subnet = ip::make_network_v6(text, malformed);
+  return !malformed &&
+         ip::network_v6(address.to_v6(), subnet.prefix_length()).network() == subnet.network();
+}
+
+// The least number in `file` of the group and its ancestors. "max" is no number.
+std::uint64_t TightestLimit(const fs::path& mount, fs::path group, const char* file) {
+  std::uint64_t tightest = UINT64_MAX;
+  for (;; group = group.parent_path()) {
+    std::uint64_t limit = 0;
+    if (std::ifstream(mount / group.relative_path() / file) >> limit) {
+      tightest = std::min(tightest, limit);
+    }
+    if (!group.has_relative_path()) return tightest;
+  }
+}
+
+}  // namespace
+
+std::string HostName() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  Check(::gethostname(name.data(), name.size()) == 0, "a host name fits HOST_NAME_MAX");
+  return name.data();
+}
+
+Result<std::string> InterfaceAddress(const std::string& choice) {
+  boost::system::error_code not_numeric;
+  const ip::address numeric = ip::make_address(choice, not_numeric);
+  if (!not_numeric) return numeric.to_string();
+  std::vector<std::string> offered;
+  for (const auto& [name, address] : Interfaces()) {
+    if (name == choice || InSubnet(address, choice)) return address.to_string();
+    offered.push_back(fmt::format("{} ({})", name, address.to_string()));
+  }
+  return Fail(Code::kInvalidArgument, "{} has no interface or subnet {}; it has {}", HostName(),
+              Quoted(choice), fmt::join(offered, ", "));
+}
+
+MemoryLimit FindMemoryLimit(const fs::path& root) {
+  MemoryLimit limit{.bytes = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES)) *
+                             static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE))};
+  const fs::path mount = root / "sys/fs/cgroup";
+  std::ifstream groups(root / "proc/self/cgroup");
+  std::string id;
+  std::string controllers;
+  std::string group;
+  while (std::getline(groups, id, ':') && std::getline(groups, controllers, ':') &&
+         std::getline(groups, group)) {
+    std::uint64_t bytes = UINT64_MAX;
+    if (controllers.empty()) bytes = TightestLimit(mount, group, "memory.max");
+    if (controllers == "memory") {
+      bytes = TightestLimit(mount / "memory", group, "memory.limit_in_bytes");
+    }
+    if (bytes < limit.bytes) limit = {.bytes = bytes, .from_cgroup = true};
+  }
+  return limit;
+}
+
+std::uint64_t DefaultMemory(const MemoryLimit& limit, std::size_t nodes_here) {
+  // A cgroup is also charged for socket buffers and page tables. A bare machine has other tenants.
+  const std::uint64_t usable = limit.from_cgroup ? limit.bytes / 4 * 3 : limit.bytes / 2;
+  return std::max(node::kMinMemoryBytes, usable / nodes_here / kMiB * kMiB);
+}
+
+std::size_t DefaultThreads(std::uint64_t memory, std::size_t nodes_here) {
+  constexpr std::size_t kEnoughForAnyLink = 8;
+  constexpr std::uint64_t kMemoryPerThread = 128 * kMiB;
+  cpu_set_t allowed;
+  const bool known = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
+  const std::size_t cores = known ? CPU_COUNT(&allowed) : CPU_SETSIZE;
+  const std::size_t wanted = std::min(DivideUp(cores, 2 * nodes_here), memory / kMemoryPerThread);
+  return std::clamp<std::size_t>(wanted, 1, kEnoughForAnyLink);
+}
+
+Status CheckMemory(std::uint64_t memory, std::size_t nodes_here, const MemoryLimit& limit) {
+  if (memory < node::kMinMemoryBytes) {
+    return Fail(Code::kInvalidArgument, "a node needs at least {} of memory, not {}",
+                FormatSize(node::kMinMemoryBytes), FormatSize(memory));
+  }
+  if (memory > limit.bytes / nodes_here) {
+    return Fail(Code::kTooLarge, "{} x {} of memory is more than the {} that {}: lower --memory",
+                nodes_here, FormatSize(memory), FormatSize(limit.bytes),
+                limit.from_cgroup ? "this cgroup allows" : "this machine has");
+  }
+  return {};
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,33 @@
+// What this machine has to offer a node.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/basics.h"
+
+namespace sluice::launch {
+
+[[nodiscard]] std::string HostName();
+
+// The address of this machine on an interface ("ib0"), in a subnet ("10.1.0.0/16"), or as given.
+// IPv4 is preferred. An error lists what the machine has.
+[[nodiscard]] Result<std::string> InterfaceAddress(const std::string& choice);
+
+struct MemoryLimit {
+  std::uint64_t bytes = 0;
+  bool from_cgroup = false;  // Otherwise it is all the machine's RAM.
+};
+
+// The tightest limit on this process. `root` holds proc/ and sys/.
+[[nodiscard]] MemoryLimit FindMemoryLimit(const std::filesystem::path& root = "/");
+
+// Defaults for each of `nodes_here` nodes that share this machine.
+[[nodiscard]] std::uint64_t DefaultMemory(const MemoryLimit& limit, std::size_t nodes_here);
+[[nodiscard]] std::size_t DefaultThreads(std::uint64_t memory, std::size_t nodes_here);
+
+// Whether `nodes_here` nodes of `memory` each can run under `limit`.
+[[nodiscard]] Status CheckMemory(std::uint64_t memory, std::size_t nodes_here,
+                                 const MemoryLimit& limit);
+
+}  // namespace sluice::launch

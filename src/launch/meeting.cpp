@@ -1,0 +1,85 @@
+#include "launch/meeting.h"
+
+#include <cstdlib>
+
+#include "base/text.h"
+#include "launch/node_folder.h"
+
+namespace sluice::launch {
+
+std::string DefaultRunName() {
+  const char* const job = std::getenv("SLURM_JOB_ID");
+  const char* const requeues = std::getenv("SLURM_RESTART_COUNT");
+  if (job == nullptr) return "default";
+  return requeues == nullptr ? job : fmt::format("{}.{}", job, requeues);
+}
+
+Result<wire::ClusterFile> Meeting::Attend(NodeId node, std::uint32_t founders,
+                                          const StripePolicy& policy, Timeout timeout) const {
+  const Status met = Retry(timeout, [&]() -> Status {
+    const auto cluster = Founded();
+    if (cluster) return {};
+    if (node != 0) return Fail(cluster.error());
+    return Roll(founders).and_then([&](std::vector<Address> addresses) {
+      return wire::WriteClusterFile(folder_ / kClusterFileName, {wire::NewCredentials(IdPrefix()),
+                                                                 policy, std::move(addresses)});
+    });
+  });
+  if (!met) return Fail(WhyNotFounded(met.error()));
+  return Founded();
+}
+
+Status Meeting::AwaitReady(Timeout timeout) const {
+  const auto founders = [&]() -> Result<Awaited> {
+    const auto cluster = Founded();
+    if (!cluster) return Fail(WhyNotFounded(cluster.error()));
+    Awaited awaited;
+    for (std::size_t node = 0; node < cluster->founders.size(); ++node) {
+      const auto record = NodeFolder::In(folder_, node).Read();
+      if (!record || !record->removed) awaited[node] = std::nullopt;
+    }
+    return awaited;
+  };
+  return AwaitCluster(folder_ / kClusterFileName, founders, timeout);
+}
+
+std::string Meeting::IdPrefix() const {
+  return fmt::format("{:016x}-", ChecksumOf(as_bytes(std::span(run_))));
+}
+
+Result<wire::ClusterFile> Meeting::Founded() const {
+  auto cluster = wire::ReadClusterFile(folder_ / kClusterFileName);
+  if (cluster && cluster->credentials.cluster_id.starts_with(IdPrefix())) return cluster;
+  return Fail(Code::kUnavailable, "run {} has no cluster yet: {}", Quoted(run_),
+              cluster ? "the folder holds another run's" : cluster.error().message);
+}
+
+Result<std::vector<Address>> Meeting::Roll(std::uint32_t founders) const {
+  std::vector<Address> addresses;
+  std::vector<NodeId> absent;
+  for (std::uint32_t node = 0; node < founders; ++node) {
+    const auto record = NodeFolder::In(folder_, node).Read();
+    if (record && record->run == run_) {
+      addresses.push_back(record->control);
+    } else {
+      absent.push_back(node);
+    }
+  }
+  if (absent.empty()) return addresses;
+  return Fail(Code::kUnavailable, "still waiting for {} of run {} to start in {}",
+              NameNodes(absent), Quoted(run_), Quoted(folder_.native()));
+}
+
+Error Meeting::WhyNotFounded(const Error& cause) const {
+  if (!IsRetryable(cause.code)) return cause;
+  for (const NodeFolder& node : NodeFolder::FindAll(folder_)) {
+    const auto record = node.Read();
+    if (!record || record->run != run_) continue;
+    const auto roll = Roll(record->founders);
+    return roll ? cause : roll.error();
+  }
+  return {Code::kUnavailable, fmt::format("no node of run {} has started in {}", Quoted(run_),
+                                          Quoted(folder_.native()))};
+}
+
+}  // namespace sluice::launch

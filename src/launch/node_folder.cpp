@@ -1,0 +1,216 @@
+#include "launch/node_folder.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <set>
+
+#include "launch/machine.h"
+#include "launch/process.h"
+#include "wire/cluster_file.h"
+#include "wire/settings_file.h"
+
+namespace sluice {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
+
+namespace launch {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, id, machine, control, run, founders, cluster_id,
+                                   memory, memory_folder, flash_folder, removed)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kRecordName = "node.json";
+constexpr const char* kLockName = "node.lock";
+constexpr std::string_view kNodePrefix = "node-";
+constexpr std::string_view kDataPrefix = "sluice-";
+
+// Empty if the folder cannot be listed.
+std::vector<fs::path> EntriesStartingWith(const fs::path& folder, std::string_view prefix) {
+  std::vector<fs::path> found;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
+    if (entry->path().filename().native().starts_with(prefix)) found.push_back(entry->path());
+  }
+  return found;
+}
+
+bool IsNodeFolder(const fs::path& path) {
+  std::error_code unreadable;
+  return fs::exists(path / kLockName, unreadable);
+}
+
+// Data folders are named after their cluster's folder, so they can be found after it is deleted.
+std::string DataPrefixFor(const fs::path& cluster_folder) {
+  std::error_code unresolved;
+  const fs::path folder = fs::weakly_canonical(fs::absolute(cluster_folder), unresolved) / "";
+  return fmt::format("{}{:016x}-", kDataPrefix, ChecksumOf(as_bytes(std::span(folder.native()))));
+}
+
+Status RemoveTree(const fs::path& path) {
+  std::error_code error;
+  // Several tasks of a job may be removing the same tree.
+  do {
+    fs::remove_all(path, error);
+  } while (error == std::errc::no_such_file_or_directory);
+  if (error) return Fail(wire::FileError("remove", path, error.value()));
+  return {};
+}
+
+// Memory whose node's folder was deleted, or taken over by a node on another machine.
+Status RemoveStrayMemory(const fs::path& cluster_folder) {
+  for (const fs::path& stray : EntriesStartingWith(kSharedMemory, DataPrefixFor(cluster_folder))) {
+    struct stat info {};
+    if (::lstat(stray.c_str(), &info) != 0 || info.st_uid != ::geteuid()) continue;
+    if (Status removed = RemoveTree(stray); !removed) return removed;
+  }
+  return {};
+}
+
+// The machines that have nodes of the cluster. If there are none, its files are removed.
+std::vector<std::string> RemoveClusterFilesIfLast(const fs::path& cluster_folder) {
+  const fs::path cluster_file = cluster_folder / kClusterFileName;
+  const auto cluster = wire::ReadClusterFile(cluster_file);
+  std::set<std::string> machines;
+  for (const NodeFolder& node : NodeFolder::FindAll(cluster_folder)) {
+    const auto record = node.Read();
+    if (record && cluster && record->cluster_id == cluster->credentials.cluster_id) {
+      machines.insert(record->machine);
+    }
+  }
+  if (cluster && machines.empty()) {
+    for (const fs::path& file :
+         {cluster_file, wire::KeyFileFor(cluster_file), cluster_folder / kLocalFileName}) {
+      ::unlink(file.c_str());
+    }
+  }
+  return {machines.begin(), machines.end()};
+}
+
+}  // namespace
+
+NodeFolder NodeFolder::In(const fs::path& cluster_folder, NodeId node) {
+  return NodeFolder(cluster_folder / fmt::format("{}{}", kNodePrefix, node));
+}
+
+std::vector<NodeFolder> NodeFolder::FindAll(const fs::path& cluster_folder) {
+  if (IsNodeFolder(cluster_folder)) return {NodeFolder(cluster_folder)};
+  std::vector<NodeFolder> found;
+  for (const fs::path& path : EntriesStartingWith(cluster_folder, kNodePrefix)) {
+    if (IsNodeFolder(path)) found.emplace_back(path);
+  }
+  return found;
+}
+
+Status NodeFolder::Create() const {
+  return CreateFolders(path_.parent_path())
+      .and_then([&] { return CreatePrivateFolder(path_); })
+      .and_then([&]() -> Status {
+        const fs::path lock = path_ / kLockName;
+        const int descriptor = ::open(lock.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+        if (descriptor < 0) return Fail(wire::FileError("create", lock, errno));
+        ::close(descriptor);
+        return {};
+      });
+}
+
+Result<NodeFolder::Lock> NodeFolder::Claim() const {
+  if (Status created = Create(); !created) return Fail(created.error());
+  const fs::path path = path_ / kLockName;
+  Lock lock(std::fopen(path.c_str(), "r+e"), &std::fclose);
+  if (!lock) return Fail(wire::FileError("open", path, errno));
+  const struct flock whole { .l_type = F_WRLCK, .l_whence = SEEK_SET };
+  if (::fcntl(::fileno(lock.get()), F_SETLK, &whole) == 0) return lock;
+  if (errno != EAGAIN && errno != EACCES) return Fail(wire::FileError("lock", path, errno));
+  return Fail(Code::kConflict, "a node is already running in {}", Quoted(path_.native()));
+}
+
+std::optional<pid_t> NodeFolder::Pid() const {
+  const Lock file(std::fopen((path_ / kLockName).c_str(), "re"), &std::fclose);
+  struct flock holder {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  if (!file || ::fcntl(::fileno(file.get()), F_GETLK, &holder) != 0) return std::nullopt;
+  if (holder.l_type == F_UNLCK || holder.l_pid <= 0) return std::nullopt;
+  return holder.l_pid;
+}
+
+Result<NodeRecord> NodeFolder::Read() const {
+  return wire::ReadJson(path_ / kRecordName, [](const nlohmann::json& document) {
+    return Result<NodeRecord>(document.get<NodeRecord>());
+  });
+}
+
+Status NodeFolder::Write(const NodeRecord& record) const {
+  return wire::WriteJson(path_ / kRecordName, record);
+}
+
+bool NodeFolder::IsHere() const {
+  const auto record = Read();
+  return !record || record->machine == HostName();
+}
+
+std::string NodeFolder::DataFolderName(const NodeRecord& record, std::string_view kind) const {
+  const bool in_cluster_folder = path_ == In(path_.parent_path(), record.id).path();
+  return fmt::format("{}{}-{}-{}", DataPrefixFor(in_cluster_folder ? path_.parent_path() : path_),
+                     record.cluster_id, record.id, kind);
+}
+
+Status NodeFolder::RemoveData() const { return RemoveDataFolders(Read().value_or(NodeRecord{})); }
+
+Status NodeFolder::Remove() const {
+  return RemoveData().map([&] {
+    for (const char* name : {kRecordName, "node.log", "node.1.log", "crash.log", kLockName}) {
+      ::unlink((path_ / name).c_str());
+    }
+    ::rmdir(path_.c_str());
+  });
+}
+
+Status RemoveDataFolder(const fs::path& folder) {
+  return folder.filename().native().starts_with(kDataPrefix) ? RemoveTree(folder) : Status();
+}
+
+Status RemoveDataFolders(const NodeRecord& record) {
+  return RemoveDataFolder(record.memory_folder).and_then([&] {
+    return RemoveDataFolder(record.flash_folder);
+  });
+}
+
+Status CreatePrivateFolder(const fs::path& path) {
+  struct stat info {};
+  if ((::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) || ::lstat(path.c_str(), &info) != 0) {
+    return Fail(wire::FileError("create", path, errno));
+  }
+  if (info.st_uid == ::geteuid()) return {};
+  return Fail(Code::kDenied, "{} belongs to another user", Quoted(path.native()));
+}
+
+Status CreateFolders(const fs::path& path) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  if (error) return Fail(wire::FileError("create", path, error.value()));
+  return {};
+}
+
+Result<std::vector<std::string>> TakeDown(const fs::path& cluster_folder) {
+  std::vector<NodeFolder> nodes = NodeFolder::FindAll(cluster_folder);
+  std::erase_if(nodes, [](const NodeFolder& node) { return !node.IsHere(); });
+  std::vector<pid_t> pids;
+  for (const NodeFolder& node : nodes) {
+    if (const auto pid = node.Pid()) pids.push_back(*pid);
+  }
+  Status status = EndProcesses(pids, SIGTERM);
+  for (const NodeFolder& node : nodes) status = status.and_then([&] { return node.Remove(); });
+  return status.and_then([&] { return RemoveStrayMemory(cluster_folder); }).map([&] {
+    return RemoveClusterFilesIfLast(cluster_folder);
+  });
+}
+
+}  // namespace launch
+}  // namespace sluice

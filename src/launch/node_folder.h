@@ -1,0 +1,84 @@
+// The small folder through which a node's process, its successors and `sluice down` find its data.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/striping.h"
+
+namespace sluice::launch {
+
+inline constexpr const char* kClusterFileName = "cluster.json";
+inline constexpr const char* kLocalFileName = "local.json";  // What `sluice up` was asked for.
+inline constexpr const char* kSharedMemory = "/dev/shm";
+
+struct NodeRecord {
+  NodeId id = 0;
+  std::string machine;  // Where the process ran, whatever its failure domain is called.
+  Address control;
+  std::string run;  // With `founders`: the meeting in a shared folder that it came to, if any.
+  std::uint32_t founders = 0;
+  std::string cluster_id;  // Empty until the meeting has ended, as is the rest.
+  std::uint64_t memory = 0;
+  std::string memory_folder;
+  std::string flash_folder;
+  bool removed = false;
+};
+
+class NodeFolder {
+ public:
+  using Lock = std::unique_ptr<std::FILE, decltype(&std::fclose)>;
+
+  explicit NodeFolder(std::filesystem::path path) : path_(std::move(path)) {}
+  [[nodiscard]] static NodeFolder In(const std::filesystem::path& cluster_folder, NodeId node);
+  // Those in `cluster_folder`, or that folder itself if it is a node's.
+  [[nodiscard]] static std::vector<NodeFolder> FindAll(const std::filesystem::path& cluster_folder);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] std::filesystem::path log_file() const { return path_ / "node.log"; }
+  [[nodiscard]] std::filesystem::path crash_file() const { return path_ / "crash.log"; }
+
+  [[nodiscard]] Status Create() const;
+  // Makes this process the node's, until the lock is dropped. It must not call Pid: closing any
+  // descriptor of a file drops a process's lock on it.
+  [[nodiscard]] Result<Lock> Claim() const;
+  // Who holds the lock, by the kernel's word. Unlike a pid on file, it cannot be a stranger.
+  [[nodiscard]] std::optional<pid_t> Pid() const;
+
+  // kUnavailable if no node has started here.
+  [[nodiscard]] Result<NodeRecord> Read() const;
+  [[nodiscard]] Status Write(const NodeRecord& record) const;
+  // False if the record says that the process and data are on another machine.
+  [[nodiscard]] bool IsHere() const;
+
+  // A name for the node's memory or flash folder that no other node or cluster has.
+  [[nodiscard]] std::string DataFolderName(const NodeRecord& record, std::string_view kind) const;
+  [[nodiscard]] Status RemoveData() const;
+  // Removes the data and the folder's own files, and the folder if that empties it.
+  [[nodiscard]] Status Remove() const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+// Each leaves alone a path that DataFolderName did not make.
+[[nodiscard]] Status RemoveDataFolder(const std::filesystem::path& folder);
+[[nodiscard]] Status RemoveDataFolders(const NodeRecord& record);
+
+// Creates a folder for its owner only. If it exists, it must belong to this user.
+[[nodiscard]] Status CreatePrivateFolder(const std::filesystem::path& path);
+// Creates a folder and its parents as mkdir -p would.
+[[nodiscard]] Status CreateFolders(const std::filesystem::path& path);
+
+// Stops the nodes of `cluster_folder` that run on this machine and removes their data. The
+// cluster's own files go with its last node. Returns the machines that still have nodes.
+[[nodiscard]] Result<std::vector<std::string>> TakeDown(
+    const std::filesystem::path& cluster_folder);
+
+}  // namespace sluice::launch

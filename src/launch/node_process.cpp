@@ -1,0 +1,241 @@
+#include "launch/node_process.h"
+
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/rotating_file_sink.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "launch/machine.h"
+#include "launch/meeting.h"
+#include "launch/node_folder.h"
+#include "launch/process.h"
+#include "node/daemon.h"
+
+namespace sluice::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using node::Daemon;
+
+// One node's way from its command line to a running daemon.
+class NodeProcess {
+ public:
+  explicit NodeProcess(const NodeOptions& options)
+      : options_(options),
+        folder_(Meets() ? NodeFolder::In(fs::absolute(options.shared_dir), options.id)
+                        : NodeFolder(fs::absolute(options.state_dir))) {}
+
+  Status Run() {
+    if (Status read = ReadCluster(); !read) return read;
+    const auto lock = folder_.Claim();
+    if (!lock) return Fail(lock.error());
+    StartLogging();
+    node::PrepareProcess();
+    const auto exit = Recall()
+                          .and_then([&] { return Bind(); })
+                          .and_then([&] { return Meet(); })
+                          .and_then([&] { return OpenMemory(); })
+                          .and_then([&] { return OpenFlash(); })
+                          .and_then([&] { return Serve(); });
+    daemon_.reset();
+    return exit.and_then([&](Daemon::Exit how) { return Leave(how); });
+  }
+
+ private:
+  [[nodiscard]] bool Meets() const { return !options_.shared_dir.empty(); }
+  [[nodiscard]] bool IsFounder() const { return options_.id < cluster_.founders.size(); }
+
+  [[nodiscard]] std::size_t NodesHere() const {
+    const auto count = std::ranges::count(cluster_.founders, record_.control.host, &Address::host);
+    return std::max<std::size_t>(count, 1);
+  }
+
+  Status ReadCluster() {
+    if (Meets()) return wire::CheckFounding(options_.founders, options_.policy);
+    auto cluster = wire::ReadClusterFile(options_.cluster_file);
+    if (!cluster) return Fail(Code::kSystem, "{}", cluster.error().message);
+    cluster_ = std::move(*cluster);
+    return {};
+  }
+
+  void StartLogging() const {
+    constexpr std::size_t kOlderFiles = 1;
+    spdlog::set_default_logger(
+        options_.log_to_file
+            ? spdlog::rotating_logger_mt("node", folder_.log_file(), kMiB, kOlderFiles)
+            : spdlog::stderr_logger_mt("node"));
+    spdlog::set_pattern(fmt::format("%Y-%m-%d %T.%e node {} %l: %v", options_.id));
+    spdlog::set_level(spdlog::level::warn);
+    spdlog::flush_on(spdlog::level::trace);
+    spdlog::cfg::load_env_levels();
+  }
+
+  // Takes over the record of this node's last process, or starts a new one.
+  Status Recall() {
+    const auto last = folder_.Read();
+    if (!last && last.error().code != Code::kUnavailable) return Fail(last.error());
+    if (last && (!Meets() || last->run == options_.run)) return Resume(*last);
+    record_.id = options_.id;
+    record_.machine = HostName();
+    record_.run = options_.run;
+    record_.founders = options_.founders;
+    return folder_.IsHere() ? folder_.RemoveData() : Status();
+  }
+
+  Status Resume(const NodeRecord& last) {
+    const bool same = Meets() ? last.machine == HostName() && last.founders == options_.founders
+                              : last.cluster_id == cluster_.credentials.cluster_id;
+    if (!same || last.id != options_.id) {
+      return Fail(Code::kConflict, "{} belongs to node {} on {}, of a cluster set up otherwise: {}",
+                  Quoted(folder_.path().native()), last.id, Quoted(last.machine),
+                  Meets() ? "give this run another name with --run"
+                          : "choose another --state-dir, or discard it with `sluice down`");
+    }
+    if (last.removed) {
+      return Fail(Code::kConflict, "node {} was removed from its cluster: join with a new --id",
+                  last.id);
+    }
+    record_ = last;
+    record_.machine = HostName();
+    return {};
+  }
+
+  Status Bind() {
+    Address control{.host = HostName(), .port = record_.control.port};
+    if (!options_.interface.empty()) {
+      const auto address = InterfaceAddress(options_.interface);
+      if (!address) return Fail(address.error());
+      control.host = bind_host_ = *address;
+    }
+    if (options_.control_port != 0) control.port = options_.control_port;
+    if (IsFounder()) control = cluster_.founders[options_.id];
+    if (bind_host_.empty())
+      bind_host_ = control.host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+    auto daemon = Daemon::Bind({bind_host_, control.port});
+    if (!daemon) return Fail(Code::kSystem, "{}", daemon.error().message);
+    daemon_.emplace(std::move(*daemon));
+    record_.control = {control.host, daemon_->control_port()};
+    return {};
+  }
+
+  Status Meet() {
+    if (Meets()) {
+      auto cluster = folder_.Write(record_).and_then([&] {
+        return Meeting(options_.shared_dir, options_.run)
+            .Attend(options_.id, options_.founders, options_.policy, options_.meeting_timeout);
+      });
+      if (!cluster) return Fail(cluster.error());
+      cluster_ = std::move(*cluster);
+    }
+    if (record_.cluster_id == cluster_.credentials.cluster_id) return {};
+    // The run's cluster file was deleted and has been made anew, so its old data is nobody's.
+    record_.cluster_id = cluster_.credentials.cluster_id;
+    record_.memory = 0;
+    record_.memory_folder = record_.flash_folder = "";
+    return folder_.RemoveData();
+  }
+
+  Status OpenMemory() {
+    const MemoryLimit limit = FindMemoryLimit();
+    if (record_.memory == 0) record_.memory = DefaultMemory(limit, NodesHere());
+    std::error_code unreadable;
+    const bool kept = fs::exists(fs::path(record_.memory_folder) / "arena", unreadable);
+    if (kept && record_.memory != options_.memory.value_or(record_.memory)) {
+      return Fail(Code::kConflict,
+                  "this node holds data under --memory {}: to resize it, drain it and add another",
+                  FormatSize(record_.memory));
+    }
+    record_.memory = options_.memory.value_or(record_.memory);
+    if (Status fits = CheckMemory(record_.memory, 1, limit); !fits) return fits;
+    if (kept) return OpenMemoryIn(fs::path(record_.memory_folder).parent_path());
+    if (!options_.memory_dir.empty()) return OpenMemoryIn(fs::absolute(options_.memory_dir));
+    const Status shared = OpenMemoryIn(kSharedMemory);
+    if (shared) return {};
+    spdlog::warn("{}; keeping the arena in {} instead, where a disk may slow it",
+                 shared.error().message, Quoted(folder_.path().native()));
+    return RemoveDataFolder(record_.memory_folder).and_then([&] {
+      return OpenMemoryIn(folder_.path());
+    });
+  }
+
+  Status OpenMemoryIn(const fs::path& parent) {
+    return Reserve(parent, "memory", record_.memory_folder).and_then([&] {
+      return daemon_->OpenMemory(record_.memory_folder, node::ArenaBytesFor(record_.memory));
+    });
+  }
+
+  Status OpenFlash() {
+    std::error_code unreadable;
+    const bool kept = !fs::is_empty(record_.flash_folder, unreadable) && !unreadable;
+    if (options_.flash == 0) {
+      return kept ? Fail(Code::kConflict, "this node holds spilled data: give it its --flash again")
+                  : Status();
+    }
+    fs::path parent =
+        options_.flash_dir.empty() ? folder_.path() : fs::absolute(options_.flash_dir);
+    if (kept) parent = fs::path(record_.flash_folder).parent_path();
+    return Reserve(parent, "flash", record_.flash_folder).and_then([&] {
+      return daemon_->OpenFlash(record_.flash_folder);
+    });
+  }
+
+  // Records a data folder before creating it, so that no crash can hide it from `sluice down`.
+  Status Reserve(const fs::path& parent, std::string_view kind, std::string& recorded) {
+    if (fs::path(recorded).parent_path() != parent) {
+      recorded = parent / folder_.DataFolderName(record_, kind);
+    }
+    return folder_.Write(record_).and_then([&] { return CreateFolders(parent); }).and_then([&] {
+      return CreatePrivateFolder(recorded);
+    });
+  }
+
+  Result<Daemon::Exit> Serve() {
+    node::NodeConfig config{.id = options_.id,
+                            .cluster = cluster_,
+                            .host = options_.host.empty() ? HostName() : options_.host,
+                            .control = record_.control,
+                            .data = record_.control,
+                            .pid = ::getpid(),
+                            .data_dirs = {record_.memory_folder},
+                            .ledger_bytes = node::LedgerBytesFor(record_.memory),
+                            .flash_bytes = options_.flash,
+                            .flash_bytes_per_s = options_.flash_bytes_per_s};
+    if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
+    const std::size_t threads =
+        options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, NodesHere());
+    return daemon_->Run(std::move(config),
+                        {.data_threads = threads,
+                         .data_bind = {bind_host_, options_.data_port},
+                         .metrics_bind = {bind_host_, options_.metrics_port},
+                         .owner = options_.owner,
+                         .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); }});
+  }
+
+  Status Leave(Daemon::Exit how) {
+    if (how == Daemon::Exit::kStopped) return {};
+    record_.removed = how == Daemon::Exit::kRemoved;
+    // From the record in memory: a dead owner's folder may have been deleted already.
+    return RemoveDataFolders(record_).and_then([&] { return folder_.Write(record_); });
+  }
+
+  const NodeOptions& options_;
+  NodeFolder folder_;
+  NodeRecord record_;
+  wire::ClusterFile cluster_;
+  std::string bind_host_;
+  std::optional<Daemon> daemon_;
+};
+
+}  // namespace
+
+Status RunNode(const NodeOptions& options) {
+  ::umask(S_IRWXG | S_IRWXO);
+  return NodeProcess(options).Run();
+}
+
+}  // namespace sluice::launch

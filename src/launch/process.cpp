@@ -1,0 +1,93 @@
+#include "launch/process.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "wire/settings_file.h"
+
+namespace sluice::launch {
+namespace {
+
+// What follows `label` in /proc/<pid>/status; empty if there is no such process or line.
+std::string StatusField(pid_t pid, std::string_view label) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(label)) return boost::trim_copy(line.substr(label.size()));
+  }
+  return {};
+}
+
+bool SignalAndWait(std::span<const pid_t> pids, int signal, Duration patience) {
+  for (const pid_t pid : pids) {
+    if (!IsAlive(pid)) continue;
+    ::kill(pid, signal);
+    ::kill(pid, SIGCONT);  // A paused process acts on no other signal than SIGKILL.
+  }
+  const Instant deadline = std::chrono::steady_clock::now() + patience;
+  while (std::ranges::any_of(pids, IsAlive)) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(1ms);
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<pid_t> Spawn(std::vector<std::string> command, const Redirects& redirects) {
+  std::vector<char*> arguments(command.size() + 1, nullptr);
+  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+
+  constexpr int kAppend = O_WRONLY | O_CREAT | O_APPEND;
+  posix_spawn_file_actions_t files;
+  ::posix_spawn_file_actions_init(&files);
+  ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, redirects.input.c_str(), O_RDONLY, 0);
+  ::posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, redirects.output.c_str(), kAppend,
+                                     0600);
+  ::posix_spawn_file_actions_addopen(&files, STDERR_FILENO, redirects.errors.c_str(), kAppend,
+                                     0600);
+  ::posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+
+  sigset_t all;
+  sigset_t none;
+  sigfillset(&all);
+  sigemptyset(&none);
+  posix_spawnattr_t attributes;
+  ::posix_spawnattr_init(&attributes);
+  ::posix_spawnattr_setsigdefault(&attributes, &all);
+  ::posix_spawnattr_setsigmask(&attributes, &none);
+  ::posix_spawnattr_setflags(&attributes,
+                             POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSIGMASK);
+
+  pid_t pid = 0;
+  const int error =
+      ::posix_spawn(&pid, arguments[0], &files, &attributes, arguments.data(), environ);
+  ::posix_spawnattr_destroy(&attributes);
+  ::posix_spawn_file_actions_destroy(&files);
+  if (error != 0) return Fail(wire::FileError("run", command.front(), error));
+  return pid;
+}
+
+bool IsAlive(pid_t pid) {
+  const std::string state = StatusField(pid, "State:");
+  if (state.starts_with('Z')) return std::atoi(StatusField(pid, "Threads:").c_str()) > 1;
+  return !state.empty() && !state.starts_with('X');
+}
+
+std::uint64_t PeakRssBytes(pid_t pid) {
+  return std::strtoull(StatusField(pid, "VmHWM:").c_str(), nullptr, 10) * kKiB;
+}
+
+Status EndProcesses(std::span<const pid_t> pids, int signal) {
+  if (SignalAndWait(pids, signal, 10s) || SignalAndWait(pids, SIGKILL, 60s)) return {};
+  return Fail(Code::kSystem, "not all of the processes {} could be ended", fmt::join(pids, ", "));
+}
+
+}  // namespace sluice::launch

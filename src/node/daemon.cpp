@@ -1,0 +1,185 @@
+#include "node/daemon.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <malloc.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "base/text.h"
+#include "io/descriptor.h"
+#include "node/metrics.h"
+
+namespace sluice::node {
+namespace {
+
+enum LoopIndex : std::size_t { kControl, kRepair, kFlash, kFirstData };
+
+void RaiseDescriptorLimit() {
+  constexpr rlim_t kEnough = 4096;
+  rlimit limit{};
+  Check(::getrlimit(RLIMIT_NOFILE, &limit) == 0, "the descriptor limit can be read");
+  limit.rlim_cur = limit.rlim_max;
+  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_max < kEnough) {
+    spdlog::warn(
+        "only {} files may be open, and each client needs up to two: raise `ulimit -Hn` to twice "
+        "the number of clients",
+        limit.rlim_max);
+  }
+}
+
+// By default glibc gives each thread a heap, and raises its thresholds after any large free. Freed
+// memory would then stay resident, outside every budget.
+void BoundAllocator() {
+  ::mallopt(M_ARENA_MAX, 2);
+  ::mallopt(M_MMAP_THRESHOLD, kMiB);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * kMiB);
+}
+
+// A memory file system may refuse O_DIRECT, but then has no second copy to avoid.
+bool BypassesPageCache(const std::filesystem::path& folder) {
+  struct statfs info {};
+  if (::statfs(folder.c_str(), &info) == 0 && info.f_type == TMPFS_MAGIC) return true;
+  const std::filesystem::path probe = folder / ".probe";
+  const io::Descriptor file(::open(probe.c_str(), O_WRONLY | O_CREAT | O_DIRECT, 0600));
+  const bool refused = !file && errno == EINVAL;
+  ::unlink(probe.c_str());
+  return !refused;
+}
+
+// Threads started afterwards inherit the mask, so only AwaitExit sees these.
+sigset_t BlockStopSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed, pid_t owner) {
+  constexpr timespec kPeriod{.tv_sec = 0, .tv_nsec = 250'000'000};
+  while (true) {
+    const bool stopped = ::sigtimedwait(&signals, nullptr, &kPeriod) > 0;
+    if (removed) return Daemon::Exit::kRemoved;
+    if (owner != 0 && ::getppid() != owner) return Daemon::Exit::kOrphaned;
+    if (stopped) return Daemon::Exit::kStopped;
+  }
+}
+
+// Runs each loop on its own thread for as long as it lives.
+class LoopThreads {
+ public:
+  explicit LoopThreads(std::span<const std::unique_ptr<io::AsioLoop>> loops) : loops_(loops) {
+    constexpr std::array kNames = {"control", "repair", "flash", "data"};
+    for (std::size_t index = 0; index < loops.size(); ++index) {
+      threads_.emplace_back(&io::AsioLoop::Run, loops[index].get());
+      ::pthread_setname_np(threads_.back().native_handle(),
+                           kNames[std::min<std::size_t>(index, kFirstData)]);
+    }
+  }
+  ~LoopThreads() {
+    for (const auto& loop : loops_) loop->Stop();
+  }
+
+ private:
+  std::span<const std::unique_ptr<io::AsioLoop>> loops_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+void PrepareProcess() {
+  RaiseDescriptorLimit();
+  BoundAllocator();
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+Result<Daemon> Daemon::Bind(const Address& control) {
+  Daemon daemon;
+  auto listener = daemon.AddLoop().and_then(
+      [&](io::AsioLoop* loop) { return io::Listener::Bind({loop}, control); });
+  if (!listener) return Fail(listener.error());
+  daemon.control_listener_ = std::move(*listener);
+  return daemon;
+}
+
+Status Daemon::OpenMemory(const std::filesystem::path& folder, std::uint64_t arena_bytes) {
+  auto log = io::OpenDirectory(folder / "log", io::Caching::kBuffered);
+  if (!log) return Fail(log.error());
+  auto arena = io::MappedFile::Open(folder / "arena", arena_bytes);
+  if (!arena) return Fail(arena.error());
+  log_ = std::move(*log);
+  arena_ = std::move(*arena);
+  return {};
+}
+
+Status Daemon::OpenFlash(const std::filesystem::path& folder) {
+  auto flash = io::OpenDirectory(folder, io::Caching::kDirect);
+  if (!flash) return Fail(flash.error());
+  if (!BypassesPageCache(folder)) {
+    return Fail(Code::kSystem,
+                "the file system of {} refuses direct I/O, so spills would fill the page cache: "
+                "choose another --flash-dir, or --flash 0",
+                Quoted(folder.native()));
+  }
+  flash_ = std::move(*flash);
+  return {};
+}
+
+Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
+  const sigset_t signals = BlockStopSignals();
+  std::vector<io::AsioLoop*> data_loops;
+  while (data_loops.size() < options.data_threads) {
+    const auto loop = AddLoop();
+    if (!loop) return Fail(loop.error());
+    if (loops_.size() > kFirstData) data_loops.push_back(*loop);
+  }
+  const auto data_listener = io::Listener::Bind(data_loops, options.data_bind);
+  if (!data_listener) return Fail(data_listener.error());
+  config.data.port = (*data_listener)->port();
+
+  std::atomic<bool> removed = false;
+  NodeIo node_io = Io();
+  node_io.peak_rss_bytes = options.peak_rss_bytes;
+  node_io.on_removed = [&removed] { removed = true; };
+  const auto started = Node::Start(std::move(config), std::move(node_io));
+  if (!started) return Fail(started.error());
+  Node& node = **started;
+
+  const auto metrics = ServeMetrics(options.metrics_bind, node, *loops_[kControl]);
+  if (!metrics) return Fail(metrics.error());
+  control_listener_->Start([&node](std::size_t /*loop*/, std::unique_ptr<io::Channel> channel) {
+    node.AcceptControl(std::move(channel));
+  });
+  (*data_listener)->Start(std::bind_front(&Node::AcceptData, &node));
+  const LoopThreads threads(loops_);
+  return AwaitExit(signals, removed, options.owner);
+}
+
+Result<io::AsioLoop*> Daemon::AddLoop() {
+  auto loop = io::AsioLoop::Create();
+  if (!loop) return Fail(loop.error());
+  return loops_.emplace_back(std::move(*loop)).get();
+}
+
+NodeIo Daemon::Io() const {
+  NodeIo node_io{.control = loops_[kControl].get(),
+                 .repair = loops_[kRepair].get(),
+                 .flash_loop = loops_[kFlash].get(),
+                 .arena = arena_->bytes(),
+                 .log = log_.get(),
+                 .flash = flash_.get()};
+  for (const auto& loop : std::span(loops_).subspan(kFirstData)) node_io.data.push_back(loop.get());
+  return node_io;
+}
+
+}  // namespace sluice::node

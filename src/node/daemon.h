@@ -1,0 +1,57 @@
+// A node with real I/O: threads, sockets, and files for its arena, log and flash.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "io/asio_loop.h"
+#include "io/files.h"
+#include "node/node.h"
+
+namespace sluice::node {
+
+// Readies the whole process for a node: descriptor limit, allocator and SIGPIPE. Call it first.
+void PrepareProcess();
+
+// Each step comes apart from the next because a node must know its port to meet its peers, and
+// must have met them to know its share of the machine. Call them in order, on the main thread.
+class Daemon {
+ public:
+  enum class Exit { kStopped, kRemoved, kOrphaned };
+
+  struct RunOptions {
+    std::size_t data_threads = 1;
+    Address data_bind;     // Port 0 takes a free one, which then replaces NodeConfig::data's.
+    Address metrics_bind;  // Port 0: no metrics.
+    pid_t owner = 0;       // If not 0, the node exits once this process is no longer its parent.
+    std::function<std::uint64_t()> peak_rss_bytes;
+  };
+
+  // Binds the control port. Port 0 takes a free one.
+  [[nodiscard]] static Result<Daemon> Bind(const Address& control);
+  [[nodiscard]] std::uint16_t control_port() const { return control_listener_->port(); }
+
+  // Each takes back what an earlier process left in `folder`. OpenMemory may be tried again.
+  [[nodiscard]] Status OpenMemory(const std::filesystem::path& folder, std::uint64_t arena_bytes);
+  [[nodiscard]] Status OpenFlash(const std::filesystem::path& folder);
+
+  // Serves until SIGTERM or SIGINT, the node's removal, or its owner's death.
+  [[nodiscard]] Result<Exit> Run(NodeConfig config, const RunOptions& options);
+
+ private:
+  Daemon() = default;
+
+  [[nodiscard]] Result<io::AsioLoop*> AddLoop();
+  [[nodiscard]] NodeIo Io() const;
+
+  // In this order, so that each outlives whatever may still refer to it.
+  std::unique_ptr<io::MappedFile> arena_;
+  std::unique_ptr<io::Directory> log_;
+  std::unique_ptr<io::Directory> flash_;
+  std::vector<std::unique_ptr<io::AsioLoop>> loops_;  // control, repair, flash, then data
+  std::unique_ptr<io::Listener> control_listener_;
+};
+
+}  // namespace sluice::node

@@ -1,0 +1,147 @@
+#include "node/metrics.h"
+
+#include <prometheus/collectable.h>
+#include <prometheus/exposer.h>
+#include <prometheus/metric_family.h>
+
+#include <array>
+#include <future>
+#include <map>
+#include <optional>
+
+#include "base/text.h"
+
+namespace sluice::node {
+namespace {
+
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+struct Metric {
+  const char* name;
+  const char* help;
+};
+
+constexpr auto kUsageMetrics = std::to_array<std::pair<Metric, std::uint64_t NodeUsage::*>>({
+    {{"memory_used_bytes", "Fragments in the arena"}, &NodeUsage::memory_used},
+    {{"memory_capacity_bytes", "Size of the arena"}, &NodeUsage::memory_capacity},
+    {{"flash_used_bytes", "Fragments on flash"}, &NodeUsage::flash_used},
+    {{"flash_capacity_bytes", "Room on flash"}, &NodeUsage::flash_capacity},
+    {{"peak_rss_bytes", "Peak resident size of the process"}, &NodeUsage::peak_rss_bytes},
+    {{"received_bytes_total", "Payload received"}, &NodeUsage::received_bytes},
+    {{"sent_bytes_total", "Payload sent"}, &NodeUsage::sent_bytes},
+    {{"spilled_bytes_total", "Payload written to flash"}, &NodeUsage::spilled_bytes},
+    {{"flash_read_bytes_total", "Payload read from flash"}, &NodeUsage::flash_read_bytes},
+    {{"flash_errors_total", "Failed flash operations"}, &NodeUsage::flash_errors},
+    {{"repaired_bytes_total", "Payload rebuilt from parity"}, &NodeUsage::repaired_bytes},
+});
+constexpr Metric kLeader{"leader", "Whether this node leads the ledger"};
+constexpr Metric kQuorum{"quorum", "Whether the ledger is taking commands"};
+constexpr Metric kNodes{"nodes", "Nodes of the cluster, by state"};
+constexpr Metric kBuffers{"buffers", "Buffers of the cluster, by stream and state"};
+constexpr Metric kMissing{"missing_participants", "Participants that incomplete steps lack"};
+constexpr Metric kLost{"lost_producers", "Producers that died between steps"};
+constexpr Metric kFreed{"freed_steps_total", "Steps that all consumers have released"};
+
+// Sums samples that have the same name and labels.
+class Samples {
+ public:
+  void Add(const Metric& metric, std::uint64_t value, Labels labels = {}) {
+    Family& family = families_[metric.name];
+    family.help = metric.help;
+    family.values[std::move(labels)] += static_cast<double>(value);
+  }
+
+  [[nodiscard]] std::vector<MetricFamily> Families() const {
+    std::vector<MetricFamily> out;
+    for (const auto& [name, family] : families_) {
+      const MetricType type = name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
+      out.push_back({.name = "sluice_" + name, .help = family.help, .type = type});
+      for (const auto& [labels, value] : family.values) {
+        out.back().metric.push_back({.label = labels, .counter = {value}, .gauge = {value}});
+      }
+    }
+    return out;
+  }
+
+ private:
+  struct Family {
+    std::string help;
+    std::map<Labels, double> values;
+  };
+  std::map<std::string, Family> families_;
+};
+
+void AddLedgerSamples(const Node& node, Samples& samples) {
+  const ClusterStatus view = node.View();
+  samples.Add(kLeader, node.Leading() ? 1 : 0);
+  samples.Add(kQuorum, view.has_quorum ? 1 : 0);
+  for (const NodeStatus& member : view.nodes) {
+    samples.Add(kNodes, 1, {{"state", std::string(StateName(member.state))}});
+  }
+  for (const StreamStatus& stream : view.streams) {
+    const Labels labels{{"stream", Escaped(stream.name)}};
+    samples.Add(kFreed, stream.freed_steps, labels);
+    samples.Add(kLost, stream.lost_producers.size(), labels);
+  }
+  for (const BufferStatus& buffer : view.buffers) {
+    const std::string stream = Escaped(buffer.stream);
+    samples.Add(kBuffers, 1, {{"stream", stream}, {"state", std::string(StateName(buffer.state))}});
+    const bool overdue = buffer.state == BufferState::kIncomplete;
+    samples.Add(kMissing, overdue ? buffer.missing_count : 0, {{"stream", stream}});
+  }
+}
+
+class Collector : public prometheus::Collectable {
+ public:
+  Collector(const Node& node, io::Loop& control) : node_(node), control_(control) {}
+
+  std::vector<MetricFamily> Collect() const override {
+    Samples samples = LedgerSamples();
+    const NodeUsage usage = node_.Usage();
+    for (const auto& [metric, field] : kUsageMetrics) samples.Add(metric, usage.*field);
+    return samples.Families();
+  }
+
+ private:
+  // Empty if the control loop is stuck or has stopped.
+  Samples LedgerSamples() const {
+    const auto promise = std::make_shared<std::promise<Samples>>();
+    std::future<Samples> future = promise->get_future();
+    control_.Post([&node = node_, promise] {
+      Samples samples;
+      AddLedgerSamples(node, samples);
+      promise->set_value(std::move(samples));
+    });
+    return future.wait_for(2s) == std::future_status::ready ? future.get() : Samples();
+  }
+
+  const Node& node_;
+  io::Loop& control_;
+};
+
+struct Endpoint {
+  Endpoint(const std::string& address, const Node& node, io::Loop& control)
+      : collector(std::make_shared<Collector>(node, control)), exposer(address, /*num_threads=*/1) {
+    exposer.RegisterCollectable(collector);
+  }
+
+  std::shared_ptr<Collector> collector;
+  prometheus::Exposer exposer;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<void>> ServeMetrics(const Address& address, const Node& node,
+                                           io::Loop& control) {
+  if (address.port == 0) return nullptr;
+  const std::string text = wire::FormatAddress(address);
+  try {
+    return std::make_shared<Endpoint>(text, node, control);
+  } catch (const std::runtime_error&) {
+    return Fail(Code::kSystem, "cannot serve metrics on {}: is the port in use?", text);
+  }
+}
+
+}  // namespace sluice::node
