@@ -16,6 +16,12 @@ namespace sluice::store {
 // Heap that a store and its data servers use for payload, at most: spill, flash reads, selections.
 inline constexpr std::uint64_t kScratchBytes = 8 * kMiB;
 
+// Heap that the index of fragments, in memory and on flash, may use. Past it the store is full.
+// A fragment takes 40 to 110 bytes, so an arena of 4 KiB fragments fits, and one of tiny ones not.
+constexpr std::uint64_t IndexBytesFor(std::uint64_t arena_bytes) { return kMiB + arena_bytes / 32; }
+
+struct DataPath;
+
 struct StoreOptions {
   ByteSpan arena;                  // Zeros, or what an earlier process left.
   std::uint64_t owner = 0;         // Of this cluster and node. Another owner's records are ignored.
@@ -30,20 +36,25 @@ struct HeldFragment {
   std::uint32_t length = 0;
   bool in_memory = false;
   bool on_flash = false;
+  // Reads of the flash copy keep failing. The fault may pass, so this is no proof of loss, but the
+  // fragment is worth rebuilding: storing it again replaces that copy.
+  bool unreadable = false;
 };
 
 // What happened since the last look.
 struct StoreNews {
   std::vector<Generation> written;  // Fragments arrived.
   std::vector<Generation> spilled;  // Fragments reached flash.
-  std::vector<Generation> damaged;  // A bad copy was discarded.
+  std::vector<Generation> damaged;  // A bad copy was discarded, or one became unreadable.
   bool refused = false;             // The arena had no room for a fragment.
 };
 
-// Thread-safe. Nothing here waits for flash, except Open. Destroy it after its loops have stopped.
+// Thread-safe. Nothing here waits for flash, except Open. Destroy it after its loops have stopped
+// and its data servers are gone.
 class Store {
  public:
-  // Takes back every record that verifies. Fails only on a format from a later release.
+  // Takes back every record that verifies. That may include dropped ones, whose segment on flash
+  // was still in use. Fails only on a format from a later release.
   [[nodiscard]] static Result<std::unique_ptr<Store>> Open(const StoreOptions& options);
   virtual ~Store() = default;
 
@@ -69,6 +80,9 @@ class Store {
   // Gives up memory, of fragments that are synced on flash only, until the generation has at most
   // `resident_bytes` (in StoredBytes) left in the arena.
   virtual void Trim(Generation generation, std::uint64_t resident_bytes) = 0;
+
+  // For DataServer.
+  [[nodiscard]] virtual DataPath& data_path() = 0;
 };
 
 }  // namespace sluice::store

@@ -1,0 +1,181 @@
+#include "store/data_connection.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace sluice::store {
+namespace {
+
+using wire::DataOutcome;
+
+// A connection that has this much scratch, or is about to, starts no more reads that need it.
+constexpr std::uint32_t kScratchShareBytes = 512 * kKiB;
+// A peer that lets this much pile up in replies without bodies is not reading them.
+constexpr std::uint64_t kMaxUnsentHeadBytes = 512 * kKiB;
+
+// Even an empty reply counts, so that one connection cannot fill the flash queue.
+std::uint32_t ShareFor(std::uint64_t reply_bytes) {
+  constexpr std::uint64_t kLeastBytes = 8 * kKiB;
+  return static_cast<std::uint32_t>(std::max(reply_bytes, kLeastBytes));
+}
+
+}  // namespace
+
+// Owns a reply's body until the channel is done with it.
+class DataConnection::UnsentRead {
+ public:
+  UnsentRead(std::weak_ptr<DataConnection> connection, ReadAnswer answer, std::uint32_t share,
+             std::uint32_t body_bytes)
+      : connection_(std::move(connection)),
+        answer_(std::move(answer)),
+        share_(share),
+        body_bytes_(body_bytes) {}
+  UnsentRead(const UnsentRead&) = delete;
+  UnsentRead& operator=(const UnsentRead&) = delete;
+  ~UnsentRead() {
+    if (const auto connection = connection_.lock()) connection->EndRead(share_, body_bytes_);
+  }
+
+ private:
+  std::weak_ptr<DataConnection> connection_;
+  ReadAnswer answer_;
+  std::uint32_t share_;
+  std::uint32_t body_bytes_;
+};
+
+void DataConnection::Start() {
+  channel_->Limit(wire::kMaxDataHeadBytes, wire::kMaxDataBodyBytes);
+  channel_->Start(*this);
+}
+
+std::uint32_t DataConnection::CountStall() {
+  NoteSendProgress();
+  const std::uint64_t received = channel_->ReceivedBytes();
+  // Pings from a peer that takes no replies are not progress.
+  const bool receiving = std::exchange(last_received_, received) != received && arrival_;
+  if (!Transferring() || (receiving && unsent_body_bytes_ == 0)) return stalls_ = 0;
+  return ++stalls_;
+}
+
+io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
+  const Result<wire::DataRequest> request = Decode<wire::DataRequest>(head);
+  const auto* store = request ? std::get_if<wire::StoreFragment>(&request->what) : nullptr;
+  const bool well_formed =
+      store != nullptr ? IsFragmentLength(store->length) && body_bytes == BodyBytes(store->length)
+                       : request && body_bytes == 0;
+  if (!well_formed || Flooding()) {
+    Close();
+  } else if (store != nullptr) {
+    return BeginStore(request->id, *store);
+  } else if (FragmentToRead(*request) != nullptr) {
+    BeginRead(*request, head);
+  } else {
+    Reply(request->id, DataOutcome::kDone);
+  }
+  return {};
+}
+
+void DataConnection::OnBody() {
+  const std::unique_ptr<Arrival> arrival = std::move(arrival_);
+  server_.path.received_bytes.fetch_add(arrival->what.length, std::memory_order_relaxed);
+  Reply(arrival->request, FinishStore(*arrival));
+}
+
+io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreFragment& what) {
+  arrival_ = std::make_unique<Arrival>(
+      Arrival{request, what, server_.path.index.Reserve(what.fragment, what.length)});
+  server_.on_transfer();
+  const std::optional<Pin>& room = arrival_->reservation.room;
+  return room ? room->Body() : io::Landing{};
+}
+
+DataOutcome DataConnection::FinishStore(Arrival& arrival) {
+  FragmentIndex& index = server_.path.index;
+  const auto& [id, length] = arrival.what;
+  auto& [state, room] = arrival.reservation;
+  if (room) {
+    state = index.Commit(id, std::move(*room));
+  } else if (state == Storing::kHeld && index.Find(id).copies.length != length) {
+    return DataOutcome::kFailed;  // The copy that made this one needless has gone since.
+  }
+  if (state == Storing::kHeld) return DataOutcome::kDone;
+  return state == Storing::kFull ? DataOutcome::kFull : DataOutcome::kInvalid;
+}
+
+void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) {
+  if (++reads_ > wire::kMaxReadsInFlight) {
+    Close();
+    return;
+  }
+  const bool may_take_scratch = waiting_.empty() && scratch_share_ < kScratchShareBytes;
+  auto begun = server_.path.reads.Begin(request, head, may_take_scratch);
+  if (auto* answer = std::get_if<ReadAnswer>(&begun)) {
+    const std::uint32_t share = answer->scratch ? ShareFor(answer->scratch->size()) : 0;
+    scratch_share_ += share;
+    SendAnswer(request.id, std::move(*answer), share);
+    return;
+  }
+  waiting_.push_back({request.id, std::get<ReadService::Deferred>(std::move(begun))});
+  ResumeReads();
+}
+
+void DataConnection::ResumeReads() {
+  for (; !waiting_.empty() && scratch_share_ < kScratchShareBytes; waiting_.pop_front()) {
+    WaitingRead& next = waiting_.front();
+    const std::uint32_t share = ShareFor(next.read->plan().reply_bytes);
+    scratch_share_ += share;
+    server_.path.reads.Resume(
+        std::move(next.read),
+        {&server_.loop, weak_from_this(), [this, request = next.request, share](ReadAnswer answer) {
+           SendAnswer(request, std::move(answer), share);
+         }});
+  }
+}
+
+void DataConnection::SendAnswer(std::uint64_t request, ReadAnswer answer, std::uint32_t share) {
+  const DataOutcome outcome = answer.outcome;
+  io::Frame frame;
+  std::uint32_t body_bytes = 0;
+  for (const ByteSpan span : answer.body) {
+    frame.body.emplace_back(span);
+    body_bytes += static_cast<std::uint32_t>(span.size());
+  }
+  if (body_bytes == 0) {
+    EndRead(share, 0);
+  } else {
+    unsent_body_bytes_ += body_bytes;
+    server_.path.sent_bytes.fetch_add(body_bytes, std::memory_order_relaxed);
+    server_.on_transfer();
+    frame.owner =
+        std::make_shared<const UnsentRead>(weak_from_this(), std::move(answer), share, body_bytes);
+  }
+  Reply(request, outcome, std::move(frame));
+}
+
+// May be called from inside the channel, which ResumeReads never calls.
+void DataConnection::EndRead(std::uint32_t share, std::uint32_t body_bytes) {
+  --reads_;
+  scratch_share_ -= share;
+  unsent_body_bytes_ -= body_bytes;
+  if (body_bytes > 0) stalls_ = 0;
+  ResumeReads();
+}
+
+void DataConnection::Reply(std::uint64_t request, DataOutcome outcome, io::Frame frame) {
+  frame.head = Encode(wire::DataReply{request, outcome, server_.self});
+  NoteSendProgress();
+  channel_->Send(std::move(frame));
+  last_unsent_ = channel_->UnsentBytes();
+}
+
+void DataConnection::NoteSendProgress() {
+  const std::size_t unsent = channel_->UnsentBytes();
+  if (unsent < std::exchange(last_unsent_, unsent)) stalls_ = 0;
+}
+
+bool DataConnection::Flooding() const {
+  return channel_->UnsentBytes() > unsent_body_bytes_ + kMaxUnsentHeadBytes;
+}
+
+}  // namespace sluice::store

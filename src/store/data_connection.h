@@ -1,0 +1,77 @@
+// One client's connection to the data port.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "store/data_path.h"
+
+namespace sluice::store {
+
+class DataConnection final : public io::Receiver,
+                             public std::enable_shared_from_this<DataConnection> {
+ public:
+  // What the connections of one server share.
+  struct Server {
+    io::Loop& loop;
+    DataPath& path;
+    Receipt self;
+    std::function<void()> on_transfer;             // One has begun to hold the store's memory.
+    std::function<void(std::uint64_t key)> close;  // Destroys one.
+  };
+
+  DataConnection(const Server& server, std::uint64_t key, std::unique_ptr<io::Channel> channel)
+      : server_(server), key_(key), channel_(std::move(channel)) {}
+
+  void Start();
+
+  // Whether the store's memory is waiting on the peer: for the rest of a body, or to take a reply.
+  [[nodiscard]] bool Transferring() const { return arrival_ != nullptr || unsent_body_bytes_ > 0; }
+  [[nodiscard]] bool HoldsScratch() const { return scratch_share_ > 0 && unsent_body_bytes_ > 0; }
+  // For how many calls in a row, this one included, a transfer has not moved.
+  [[nodiscard]] std::uint32_t CountStall();
+
+ private:
+  // A fragment whose body is on its way.
+  struct Arrival {
+    std::uint64_t request = 0;
+    wire::StoreFragment what;
+    FragmentIndex::Reservation reservation;
+  };
+  struct WaitingRead {
+    std::uint64_t request = 0;
+    ReadService::Deferred read;
+  };
+  class UnsentRead;
+
+  io::Landing OnHead(ByteView head, std::size_t body_bytes) override;
+  void OnBody() override;
+  void OnClosed(const Error& /*why*/) override { Close(); }
+
+  [[nodiscard]] io::Landing BeginStore(std::uint64_t request, const wire::StoreFragment& what);
+  [[nodiscard]] wire::DataOutcome FinishStore(Arrival& arrival);
+  void BeginRead(const wire::DataRequest& request, ByteView head);
+  void ResumeReads();
+  void SendAnswer(std::uint64_t request, ReadAnswer answer, std::uint32_t share);
+  void EndRead(std::uint32_t share, std::uint32_t body_bytes);
+  void Reply(std::uint64_t request, wire::DataOutcome outcome, io::Frame frame = {});
+  void NoteSendProgress();
+  [[nodiscard]] bool Flooding() const;
+  // Nothing may touch the connection afterwards.
+  void Close() { server_.close(key_); }
+
+  const Server& server_;
+  const std::uint64_t key_;
+  std::unique_ptr<Arrival> arrival_;
+  std::list<WaitingRead> waiting_;  // For this connection's share of scratch.
+  std::uint32_t reads_ = 0;         // Asked for, and not yet sent.
+  std::uint32_t scratch_share_ = 0;
+  std::uint32_t unsent_body_bytes_ = 0;
+  std::uint32_t stalls_ = 0;
+  std::uint64_t last_received_ = 0;
+  std::size_t last_unsent_ = 0;
+  std::unique_ptr<io::Channel> channel_;  // Destroyed first, while its landing is still reserved.
+};
+
+}  // namespace sluice::store

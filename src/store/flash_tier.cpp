@@ -1,0 +1,111 @@
+#include "store/flash_tier.h"
+
+#include <algorithm>
+
+namespace sluice::store {
+namespace {
+
+// Reads go first, but after this many bytes of them a segment is written: when both are
+// backlogged, reads get three quarters of the device.
+constexpr std::uint64_t kReadBytesPerSpill = 3 * kMaxSegmentBytes;
+
+}  // namespace
+
+FlashTier::FlashTier(const StoreOptions& options, FragmentIndex& index)
+    : loop_(*options.flash_loop),
+      files_(options, index),
+      spiller_(index, files_, loop_),
+      pacer_(options.flash_bytes_per_s) {}
+
+Status FlashTier::Recover() {
+  if (Status recovered = files_.Recover(); !recovered) return recovered;
+  awake_ = false;
+  Wake();
+  return {};
+}
+
+void FlashTier::Enqueue(Reader reader) {
+  {
+    const std::scoped_lock lock(mutex_);
+    readers_.push_back(std::move(reader));
+  }
+  Wake();
+}
+
+void FlashTier::Wake() {
+  if (awake_.exchange(true)) return;
+  loop_.Post(lifetime_.Guard([this] {
+    awake_ = false;
+    Step();
+  }));
+}
+
+void FlashTier::Step() {
+  const bool removed = RemoveGarbage();
+  if (Transfer() || removed) Wake();
+}
+
+bool FlashTier::RemoveGarbage() {
+  if (!files_.HasGarbage() || !Reached(removal_backoff_.ready_at())) return false;
+  const bool removed = files_.RemoveGarbage();
+  removal_backoff_.Note(removed, loop_.Now());
+  return true;
+}
+
+bool FlashTier::Transfer() {
+  if (!Reached(pacer_.ready_at())) return false;
+  const Instant started = loop_.Now();
+  const bool spill_first = read_since_spill_ >= kReadBytesPerSpill;
+  if (RecoverMore() || (spill_first && Spill())) {
+    pacer_.Charge(started, files_.TakeTransferredBytes());
+    return true;
+  }
+  const bool read = ServeRead();
+  if (!read && !Spill()) return false;
+  const std::uint64_t bytes = files_.TakeTransferredBytes();
+  pacer_.Charge(started, bytes);
+  // Reads from the cache count a little, or enough of them could hold up spilling for ever.
+  if (read) read_since_spill_ += std::max(bytes, PageCache::kPageBytes);
+  return true;
+}
+
+bool FlashTier::RecoverMore() {
+  if (files_.Recovered() || !Reached(recovery_backoff_.ready_at())) return false;
+  const bool progressed = files_.RecoverMore();
+  recovery_backoff_.Note(progressed, loop_.Now());
+  return true;
+}
+
+bool FlashTier::ServeRead() {
+  Reader reader;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (readers_.empty()) return false;
+    reader = std::move(readers_.front());
+    readers_.pop_front();
+  }
+  reader(files_);
+  return true;
+}
+
+bool FlashTier::Spill() {
+  read_since_spill_ = 0;
+  const std::optional<Instant> due = spiller_.DueAt();
+  return due && Reached(*due) && spiller_.Spill();
+}
+
+bool FlashTier::Reached(Instant when) {
+  const Instant now = loop_.Now();
+  if (when <= now) return true;
+  if (!alarm_ || when < *alarm_) {
+    alarm_ = when;
+    loop_.After(when - now, lifetime_.Guard([this, when] {
+      if (alarm_ != when) return;  // An earlier alarm took its place.
+      alarm_.reset();
+      Step();
+    }));
+  }
+  return false;
+}
+
+}  // namespace sluice::store

@@ -1,0 +1,324 @@
+#include "store/fragment_index.h"
+
+#include <algorithm>
+
+namespace sluice::store {
+namespace {
+
+// Bulk changes let go of the lock this often, in fragments.
+constexpr std::size_t kBatch = 256;
+
+// Nothing if a fresh copy is wanted.
+std::optional<Storing> AnswerToDuplicate(const Copies& copies, std::uint32_t length) {
+  if (!copies.held()) return std::nullopt;
+  if (copies.length != length) return Storing::kOtherLength;
+  if (copies.in_memory() || !copies.unreadable()) return Storing::kHeld;
+  return std::nullopt;
+}
+
+template <class Set>
+std::vector<Generation> Drain(Set& generations) {
+  std::vector<Generation> drained(generations.begin(), generations.end());
+  generations.clear();
+  return drained;
+}
+
+}  // namespace
+
+// Holds the lock, and afterwards wakes the flash tier if the change gave it work.
+class FragmentIndex::Change {
+ public:
+  explicit Change(FragmentIndex& index) : index_(index), lock_(index.mutex_) {}
+  Change(const Change&) = delete;
+  Change& operator=(const Change&) = delete;
+  ~Change() {
+    const bool wake = std::exchange(index_.flash_has_work_, false);
+    lock_.unlock();
+    if (wake && index_.wake_flash_) index_.wake_flash_();
+  }
+
+ private:
+  FragmentIndex& index_;
+  std::unique_lock<std::mutex> lock_;
+};
+
+Pin::~Pin() {
+  if (index_) index_->Unpin(slot_);
+}
+
+FragmentIndex::FragmentIndex(ByteSpan arena, std::uint64_t owner)
+    : owner_(owner), max_heap_bytes_(IndexBytesFor(arena.size())), arena_(arena, owner) {}
+
+Status FragmentIndex::Recover() {
+  const std::scoped_lock lock(mutex_);
+  return arena_.Recover([this](const FragmentId& id, Slot slot) {
+    if (Get(id).held()) return false;
+    Set(id, {}, {slot.length, slot.granule});
+    return true;
+  });
+}
+
+FragmentIndex::Reservation FragmentIndex::Reserve(const FragmentId& id, std::uint32_t length) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto answer = AnswerToDuplicate(Get(id), length)) return {*answer};
+  const std::optional<Slot> slot = arena_.Allocate(length);
+  if (!slot) return {Refuse()};
+  pinned_[slot->granule].retired = true;
+  return {Storing::kReserved, PinSlot(*slot)};
+}
+
+Storing FragmentIndex::Commit(const FragmentId& id, Pin room) {
+  const Slot slot = room.slot_;
+  WriteHeader({owner_, id, slot.length, room.scattered()}, room.record_.front());
+
+  const Change change(*this);
+  const Copies before = Get(id);
+  if (const auto answer = AnswerToDuplicate(before, slot.length)) return *answer;
+  if (!before.held() && !IndexHasRoom(id.generation)) return Refuse();
+  arena_.Publish(slot);
+  pinned_.erase(slot.granule);
+  room.index_.reset();
+  Set(id, before, {slot.length, slot.granule});
+  written_.insert(id.generation);
+  return Storing::kHeld;
+}
+
+FragmentIndex::Found FragmentIndex::Find(const FragmentId& id) {
+  const std::scoped_lock lock(mutex_);
+  const Copies copies = Get(id);
+  if (!copies.in_memory()) return {copies, std::nullopt};
+  return {copies, PinSlot(copies.slot())};
+}
+
+bool FragmentIndex::ProvablyAbsent(const FragmentId& id) const {
+  const std::scoped_lock lock(mutex_);
+  return !Get(id).held() && (!unread_through_ || id.generation > *unread_through_);
+}
+
+void FragmentIndex::DiscardFromMemory(const FragmentId& id, const Pin& copy) {
+  const Change change(*this);
+  const Copies copies = Get(id);
+  if (copies.granule != copy.slot_.granule) return;
+  Set(id, copies, copies.WithoutMemory());
+  damaged_.insert(id.generation);
+}
+
+void FragmentIndex::DiscardFromFlash(const FragmentId& id, SegmentNumber segment) {
+  const Change change(*this);
+  const Copies copies = Get(id);
+  if (copies.segment != segment) return;
+  Set(id, copies, copies.WithoutFlash());
+  damaged_.insert(id.generation);
+}
+
+void FragmentIndex::NoteFlashRead(const FragmentId& id, SegmentNumber segment, bool succeeded) {
+  const Change change(*this);
+  const Copies before = Get(id);
+  if (before.segment != segment || (!succeeded && before.unreadable())) return;
+  Copies after = before;
+  after.failed_reads = succeeded ? 0 : before.failed_reads + 1;
+  Set(id, before, after);
+  if (after.unreadable()) damaged_.insert(id.generation);
+}
+
+std::vector<Generation> FragmentIndex::Generations() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Generation> generations;
+  generations.reserve(tables_.size());
+  for (const auto& [generation, table] : tables_) generations.push_back(generation);
+  return generations;
+}
+
+std::vector<HeldFragment> FragmentIndex::Inventory(Generation generation) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<HeldFragment> held;
+  const auto table = tables_.find(generation);
+  if (table == tables_.end()) return held;
+  held.reserve(table->second.size());
+  table->second.ForEach([&](const FragmentId& id, const Copies& copies) {
+    held.push_back({id, copies.length, copies.in_memory(), copies.on_flash(), copies.unreadable()});
+  });
+  return held;
+}
+
+StoreNews FragmentIndex::TakeNews() {
+  const std::scoped_lock lock(mutex_);
+  const bool refused = std::exchange(reported_refusals_, refusals_) != refusals_;
+  return {Drain(written_), Drain(spilled_), Drain(damaged_), refused};
+}
+
+void FragmentIndex::Drop(Generation generation) {
+  decltype(tables_)::node_type table;
+  {
+    const std::scoped_lock lock(mutex_);
+    table = tables_.extract(generation);
+    if (table.empty()) return;
+    heap_bytes_ -= table.mapped().HeapBytes();
+  }
+  std::vector<Copies> dropped;
+  dropped.reserve(table.mapped().size());
+  table.mapped().ForEach([&](const FragmentId&, const Copies& one) { dropped.push_back(one); });
+  // In address order each slot joins the hole before it, so the free list stays short.
+  std::ranges::sort(dropped, {}, &Copies::granule);
+  for (std::size_t next = 0; next < dropped.size();) {
+    const Change change(*this);
+    for (const std::size_t end = std::min(next + kBatch, dropped.size()); next < end; ++next) {
+      if (dropped[next].in_memory()) Retire(dropped[next].slot());
+      if (dropped[next].on_flash()) ReleaseSegment(dropped[next].segment);
+    }
+  }
+}
+
+void FragmentIndex::Drop(const FragmentId& id) {
+  const Change change(*this);
+  if (const Copies copies = Get(id); copies.held()) Set(id, copies, {});
+}
+
+void FragmentIndex::SetSpillOrder(std::vector<Generation> generations) {
+  GenerationSet members(generations.begin(), generations.end());
+  const Change change(*this);
+  if (generations == spill_order_) return;
+  spill_order_ = std::move(generations);
+  spilling_ = std::move(members);
+  flash_has_work_ = true;
+}
+
+void FragmentIndex::Trim(Generation generation, std::uint64_t resident_bytes) {
+  for (;;) {
+    const Change change(*this);
+    const auto found = tables_.find(generation);
+    if (found == tables_.end()) return;
+    FragmentTable& table = found->second;
+    for (std::size_t evicted = 0; evicted < kBatch; ++evicted) {
+      if (table.resident_bytes() <= resident_bytes) return;
+      heap_bytes_ -= table.HeapBytes();
+      const std::optional<FragmentId> id = table.PopEvictable();
+      heap_bytes_ += table.HeapBytes();
+      if (!id) return;
+      const Copies copies = table.Get(*id);
+      Check(copies.on_flash(), "memory is given up only for a copy on flash");
+      Set(*id, copies, copies.WithoutMemory());
+    }
+  }
+}
+
+NodeUsage FragmentIndex::MemoryUsage() const {
+  const std::scoped_lock lock(mutex_);
+  return {.memory_used = arena_.used_bytes(), .memory_capacity = arena_.capacity_bytes()};
+}
+
+std::uint64_t FragmentIndex::refusals() const {
+  const std::scoped_lock lock(mutex_);
+  return refusals_;
+}
+
+FragmentIndex::SpillWork FragmentIndex::NextToSpill(std::uint64_t enough) const {
+  const std::scoped_lock lock(mutex_);
+  SpillWork work;
+  for (const Generation generation : spill_order_) {
+    const auto table = tables_.find(generation);
+    if (table == tables_.end() || table->second.unspilled_bytes() == 0) continue;
+    if (std::ranges::count(work.generations, generation) > 0) continue;
+    work.generations.push_back(generation);
+    work.bytes += table->second.unspilled_bytes();
+    if (work.bytes >= enough) break;
+  }
+  return work;
+}
+
+void FragmentIndex::AddSegment(SegmentNumber segment, std::span<const SegmentRecord> records,
+                               Origin origin) {
+  const Change change(*this);
+  live_records_[segment] = 1;  // Released below, which disposes of a segment that nothing needs.
+  for (const SegmentRecord& record : records) {
+    const Copies before = Get(record.id);
+    const bool wanted = before.held() ? !before.on_flash() && before.length == record.length
+                                      : origin == Origin::kRecovered;
+    if (!wanted) continue;
+    ++live_records_[segment];
+    Set(record.id, before,
+        {record.length, before.granule, segment,
+         static_cast<std::uint16_t>(record.offset / kArenaGranuleBytes)});
+    spilled_.insert(record.id.generation);
+    if (!before.held()) written_.insert(record.id.generation);
+  }
+  ReleaseSegment(segment);
+}
+
+std::vector<SegmentNumber> FragmentIndex::TakeDeadSegments() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(dead_segments_, {});
+}
+
+void FragmentIndex::SetUnreadThrough(std::optional<Generation> newest) {
+  const std::scoped_lock lock(mutex_);
+  unread_through_ = newest;
+}
+
+void FragmentIndex::Unpin(Slot slot) {
+  const std::scoped_lock lock(mutex_);
+  const auto pinned = pinned_.find(slot.granule);
+  if (--pinned->second.pins > 0) return;
+  if (pinned->second.retired) arena_.Free(slot);
+  pinned_.erase(pinned);
+}
+
+Copies FragmentIndex::Get(const FragmentId& id) const {
+  const auto table = tables_.find(id.generation);
+  return table == tables_.end() ? Copies{} : table->second.Get(id);
+}
+
+void FragmentIndex::Set(const FragmentId& id, const Copies& before, const Copies& after) {
+  if (before.in_memory() && before.granule != after.granule) Retire(before.slot());
+  if (before.on_flash() && before.segment != after.segment) ReleaseSegment(before.segment);
+  if (after.in_memory() && !after.on_flash() && spilling_.contains(id.generation)) {
+    flash_has_work_ = true;
+  }
+
+  const auto [entry, created] = tables_.try_emplace(id.generation, id.generation);
+  FragmentTable& table = entry->second;
+  if (!created) heap_bytes_ -= table.HeapBytes();
+  table.Set(id, after);
+  if (table.size() == 0) {
+    tables_.erase(entry);
+  } else {
+    heap_bytes_ += table.HeapBytes();
+  }
+}
+
+bool FragmentIndex::IndexHasRoom(Generation generation) const {
+  const auto table = tables_.find(generation);
+  if (table == tables_.end()) return heap_bytes_ < max_heap_bytes_;
+  const std::uint64_t growth = table->second.GrowthBytes();
+  return growth == 0 || heap_bytes_ + growth <= max_heap_bytes_;
+}
+
+Pin FragmentIndex::PinSlot(Slot slot) {
+  ++pinned_[slot.granule].pins;
+  return {shared_from_this(), slot, arena_.Record(slot)};
+}
+
+// The mark goes before the memory can be reused, so recovery never meets a half-written record.
+void FragmentIndex::Retire(Slot slot) {
+  arena_.Withdraw(slot);
+  if (const auto pinned = pinned_.find(slot.granule); pinned != pinned_.end()) {
+    pinned->second.retired = true;
+  } else {
+    arena_.Free(slot);
+  }
+}
+
+void FragmentIndex::ReleaseSegment(SegmentNumber segment) {
+  const auto live = live_records_.find(segment);
+  if (--live->second > 0) return;
+  live_records_.erase(live);
+  dead_segments_.push_back(segment);
+  flash_has_work_ = true;
+}
+
+Storing FragmentIndex::Refuse() {
+  ++refusals_;
+  return Storing::kFull;
+}
+
+}  // namespace sluice::store

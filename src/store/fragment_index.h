@@ -1,0 +1,152 @@
+// What the store holds and where, and who is using it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include <boost/container/flat_set.hpp>
+
+#include "store/fragment_table.h"
+#include "store/store.h"
+
+namespace sluice::store {
+
+class FragmentIndex;
+
+// Keeps a record's memory from being reused, whatever is dropped or trimmed. It may outlive the
+// store, but its bytes may not be used then.
+class Pin {
+ public:
+  Pin(Pin&&) noexcept = default;
+  Pin& operator=(Pin&&) = delete;
+  ~Pin();
+
+  [[nodiscard]] Spans Body() const { return Body(0, BodyBytes(slot_.length)); }
+  [[nodiscard]] Spans Body(std::uint64_t offset, std::uint64_t bytes) const {
+    return Slice(record_, kRecordHeaderBytes + offset, bytes);
+  }
+  [[nodiscard]] bool scattered() const { return record_.size() > 1; }
+
+ private:
+  friend class FragmentIndex;
+  Pin(std::shared_ptr<FragmentIndex> index, Slot slot, Spans record)
+      : index_(std::move(index)), slot_(slot), record_(std::move(record)) {}
+
+  std::shared_ptr<FragmentIndex> index_;
+  Slot slot_;
+  Spans record_;
+};
+
+enum class Storing : std::uint8_t {
+  kHeld,         // A complete copy is held.
+  kReserved,     // Fill the room's body, then Commit it. Destroying it gives the room back.
+  kFull,         // The arena or the index has no room.
+  kOtherLength,  // A fragment of this name and another length is held.
+};
+
+// Thread-safe. Its lock is never held over payload or I/O.
+class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
+ public:
+  struct Found {
+    Copies copies;
+    std::optional<Pin> pin;  // Set if there is a copy in memory.
+  };
+  struct Reservation {
+    Storing state = Storing::kFull;
+    std::optional<Pin> room{};
+  };
+
+  FragmentIndex(ByteSpan arena, std::uint64_t owner);
+
+  // These two come before any other call. `wake` is called, without the lock, when there is
+  // something to spill or a segment to remove.
+  void OnFlashWork(std::function<void()> wake) { wake_flash_ = std::move(wake); }
+  [[nodiscard]] Status Recover();
+
+  [[nodiscard]] Reservation Reserve(const FragmentId& id, std::uint32_t length);
+  [[nodiscard]] Storing Commit(const FragmentId& id, Pin room);
+  [[nodiscard]] Found Find(const FragmentId& id);
+  // No copy is held, and none can be in a segment that has yet to be read.
+  [[nodiscard]] bool ProvablyAbsent(const FragmentId& id) const;
+
+  // Each names the copy that was found bad, in case it has been replaced since.
+  void DiscardFromMemory(const FragmentId& id, const Pin& copy);
+  void DiscardFromFlash(const FragmentId& id, SegmentNumber segment);
+  void NoteFlashRead(const FragmentId& id, SegmentNumber segment, bool succeeded);
+
+  // As in Store.
+  [[nodiscard]] std::vector<Generation> Generations() const;
+  [[nodiscard]] std::vector<HeldFragment> Inventory(Generation generation) const;
+  StoreNews TakeNews();
+  void Drop(Generation generation);
+  void Drop(const FragmentId& id);
+  void SetSpillOrder(std::vector<Generation> generations);
+  void Trim(Generation generation, std::uint64_t resident_bytes);
+
+  [[nodiscard]] NodeUsage MemoryUsage() const;
+  [[nodiscard]] std::uint64_t refusals() const;
+
+  // The start of the spill order: generations with work left, until they hold `enough` of it.
+  struct SpillWork {
+    std::vector<Generation> generations;
+    std::uint64_t bytes = 0;
+  };
+  [[nodiscard]] SpillWork NextToSpill(std::uint64_t enough) const;
+
+  enum class Origin : std::uint8_t {
+    kSpilled,    // Fragments that were dropped during the write stay dropped.
+    kRecovered,  // Every fragment is taken back.
+  };
+  // The segment must be verified and synced.
+  void AddSegment(SegmentNumber segment, std::span<const SegmentRecord> records, Origin origin);
+  // Those whose last record has gone.
+  [[nodiscard]] std::vector<SegmentNumber> TakeDeadSegments();
+  // Segments that could not be read may hold generations up to this one.
+  void SetUnreadThrough(std::optional<Generation> newest);
+
+ private:
+  friend class Pin;
+  using GenerationSet = boost::container::flat_set<Generation>;
+  struct Pinned {
+    std::uint32_t pins = 0;
+    bool retired = false;  // It belongs to no fragment, so the last pin frees it.
+  };
+  class Change;
+
+  void Unpin(Slot slot);
+
+  // The rest need the lock.
+  [[nodiscard]] Copies Get(const FragmentId& id) const;
+  // Every change to one fragment: gives up the copies that `after` lacks.
+  void Set(const FragmentId& id, const Copies& before, const Copies& after);
+  [[nodiscard]] bool IndexHasRoom(Generation generation) const;
+  [[nodiscard]] Pin PinSlot(Slot slot);
+  void Retire(Slot slot);
+  void ReleaseSegment(SegmentNumber segment);
+  [[nodiscard]] Storing Refuse();
+
+  const std::uint64_t owner_;
+  const std::uint64_t max_heap_bytes_;
+  std::function<void()> wake_flash_;
+
+  mutable std::mutex mutex_;
+  Arena arena_;
+  std::map<Generation, FragmentTable> tables_;
+  std::uint64_t heap_bytes_ = 0;
+  boost::unordered_flat_map<std::uint32_t, Pinned> pinned_;  // By first granule.
+  boost::unordered_flat_map<SegmentNumber, std::uint32_t> live_records_;
+  std::vector<SegmentNumber> dead_segments_;
+  std::vector<Generation> spill_order_;
+  GenerationSet spilling_;  // The same generations.
+  bool flash_has_work_ = false;
+  std::optional<Generation> unread_through_;
+  GenerationSet written_, spilled_, damaged_;
+  std::uint64_t refusals_ = 0;
+  std::uint64_t reported_refusals_ = 0;
+};
+
+}  // namespace sluice::store

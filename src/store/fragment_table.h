@@ -1,0 +1,79 @@
+// Where each fragment of one generation is.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include <boost/container_hash/hash.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "store/arena.h"
+#include "store/segment.h"
+
+namespace sluice::store {
+
+// A fragment's copies: in the arena, on flash, or both.
+struct Copies {
+  static constexpr std::uint32_t kNoGranule = 0xFFFF'FFFF;
+  static constexpr std::uint8_t kFailuresUntilUnreadable = 3;
+
+  std::uint32_t length = 0;
+  std::uint32_t granule = kNoGranule;
+  SegmentNumber segment = 0;
+  std::uint16_t segment_granule = 0;
+  std::uint8_t failed_reads = 0;  // Of the flash copy, in a row.
+
+  [[nodiscard]] bool in_memory() const { return granule != kNoGranule; }
+  [[nodiscard]] bool on_flash() const { return segment != 0; }
+  [[nodiscard]] bool held() const { return in_memory() || on_flash(); }
+  [[nodiscard]] bool unreadable() const { return failed_reads >= kFailuresUntilUnreadable; }
+  [[nodiscard]] Slot slot() const { return {granule, length}; }
+  [[nodiscard]] std::uint64_t segment_offset() const {
+    return segment_granule * kArenaGranuleBytes;
+  }
+  [[nodiscard]] Copies WithoutMemory() const {
+    return {length, kNoGranule, segment, segment_granule, failed_reads};
+  }
+  [[nodiscard]] Copies WithoutFlash() const { return {length, granule}; }
+};
+
+// Pure bookkeeping, at 32 bytes a bucket. Not thread-safe.
+class FragmentTable {
+ public:
+  explicit FragmentTable(Generation generation) : generation_(generation) {}
+
+  [[nodiscard]] Copies Get(const FragmentId& id) const;
+  // Copies that are not held() erase the fragment.
+  void Set(const FragmentId& id, const Copies& copies);
+  // Takes the last fragment that came to have both copies, and still has.
+  [[nodiscard]] std::optional<FragmentId> PopEvictable();
+
+  template <class Visitor>
+  void ForEach(Visitor visit) const {
+    for (const auto& [key, copies] : entries_) visit(IdOf(key), copies);
+  }
+
+  [[nodiscard]] std::size_t size() const { return entries_.size(); }
+  [[nodiscard]] std::uint64_t resident_bytes() const { return resident_bytes_; }
+  [[nodiscard]] std::uint64_t unspilled_bytes() const { return unspilled_bytes_; }
+  [[nodiscard]] std::uint64_t HeapBytes() const;
+  // What one more fragment would allocate.
+  [[nodiscard]] std::uint64_t GrowthBytes() const;
+
+ private:
+  using Key = std::pair<PutId, std::uint32_t>;
+  using Entries = boost::unordered_flat_map<Key, Copies>;
+
+  [[nodiscard]] FragmentId IdOf(const Key& key) const {
+    return {generation_, key.first, key.second};
+  }
+  [[nodiscard]] std::uint64_t BucketBytes() const;
+
+  Generation generation_;
+  Entries entries_;
+  std::vector<Key> evictable_;
+  std::uint64_t resident_bytes_ = 0;
+  std::uint64_t unspilled_bytes_ = 0;
+};
+
+}  // namespace sluice::store

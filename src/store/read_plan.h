@@ -1,0 +1,28 @@
+// What a read asks of a fragment, wherever that is kept. Pure functions.
+#pragma once
+
+#include <optional>
+
+#include "store/record.h"
+#include "wire/data_messages.h"
+
+namespace sluice::store {
+
+struct ReadPlan {
+  std::uint32_t length = 0;       // of the fragment
+  BlockRange blocks;              // Covers all that the read touches.
+  std::uint32_t reply_bytes = 0;  // with checksums
+};
+
+// Null unless the request is a ReadBlocks, a ReadSelection or a CheckFragment.
+[[nodiscard]] const FragmentId* FragmentToRead(const wire::DataRequest& request);
+
+// Nothing if the request makes no sense for a fragment of this length. Safe on any request.
+[[nodiscard]] std::optional<ReadPlan> PlanRead(const wire::DataRequest& request,
+                                               std::uint32_t length);
+
+// Fills `reply` from the fragment's body, touching only the plan's blocks and their checksums.
+void BuildReply(const wire::DataRequest& request, const ReadPlan& plan, ByteView body,
+                ByteSpan reply);
+
+}  // namespace sluice::store

@@ -1,0 +1,157 @@
+#include "store/read_service.h"
+
+#include "base/codec.h"
+
+namespace sluice::store {
+namespace {
+
+using wire::DataOutcome;
+
+// The most that one read needs: the largest reply, and a scattered record joined up.
+constexpr std::uint64_t kMemoryScratchBytes = 2 * wire::kMaxDataBodyBytes;
+constexpr std::uint64_t kFlashScratchBytes =
+    kScratchBytes - kMemoryScratchBytes - SegmentFiles::kHeapBytes;
+static_assert(kFlashScratchBytes >= 2 * wire::kMaxDataBodyBytes);
+
+// Reads that would wait beyond this are answered kFailed, and so tried again later.
+constexpr std::uint64_t kMaxDeferredBytes = 4 * kMiB;
+
+std::uint64_t ScratchBytes(const ReadPlan& plan, const Pin& pin) {
+  return plan.reply_bytes + (pin.scattered() ? BodyBytes(plan.length) : 0);
+}
+
+ReadAnswer InPlace(const ReadPlan& plan, Pin pin) {
+  const BlockRange blocks = plan.blocks;
+  Spans body = pin.Body(blocks.begin, blocks.bytes());
+  const Spans sums = pin.Body(blocks.SumsOffset(plan.length), ChecksumBytes(blocks.bytes()));
+  body.insert(body.end(), sums.begin(), sums.end());
+  return {.body = std::move(body), .pin = std::move(pin)};
+}
+
+ReadAnswer InScratch(const wire::DataRequest& request, const ReadPlan& plan, ByteView body,
+                     ScratchPool::Lease scratch) {
+  if (plan.reply_bytes == 0) return {};
+  const ByteSpan reply = scratch->first(plan.reply_bytes);
+  BuildReply(request, plan, body, reply);
+  return {.body = {reply}, .scratch = std::move(scratch)};
+}
+
+// Runs `answer` on the caller's loop, if the caller is still there.
+template <class Answerer>
+void Complete(ReadService::Caller caller, Answerer answer) {
+  io::Loop& loop = *caller.loop;
+  loop.Post([caller = std::move(caller), answer = std::move(answer)]() mutable {
+    if (!caller.alive.expired()) caller.done(answer());
+  });
+}
+
+void CompleteWith(ReadService::Caller caller, ReadAnswer answer) {
+  Complete(std::move(caller),
+           [held = std::make_shared<ReadAnswer>(std::move(answer))] { return std::move(*held); });
+}
+
+}  // namespace
+
+DeferredRead::DeferredRead(ByteView head, const FragmentId& id, const ReadPlan& plan,
+                           std::shared_ptr<Total> total_bytes)
+    : head_(head.begin(), head.end()), id_(id), plan_(plan), total_bytes_(std::move(total_bytes)) {
+  *total_bytes_ += HeapBytes();
+}
+
+wire::DataRequest DeferredRead::Request() const { return Decode<wire::DataRequest>(head_).value(); }
+
+std::uint64_t DeferredRead::HeapBytes() const {
+  constexpr std::uint64_t kQueueEntryBytes = 128;
+  return sizeof(*this) + head_.size() + kQueueEntryBytes;
+}
+
+ReadService::ReadService(FragmentIndex& index, FlashTier* flash)
+    : index_(index),
+      flash_(flash),
+      memory_scratch_(kMemoryScratchBytes),
+      flash_scratch_(kFlashScratchBytes) {}
+
+std::variant<ReadAnswer, ReadService::Deferred> ReadService::Begin(const wire::DataRequest& request,
+                                                                   ByteView head,
+                                                                   bool may_take_scratch) {
+  const FragmentId& id = *FragmentToRead(request);
+  auto [copies, pin] = index_.Find(id);
+  if (!copies.held()) return NoCopy(id);
+  const std::optional<ReadPlan> plan = PlanRead(request, copies.length);
+  if (!plan) return ReadAnswer{DataOutcome::kInvalid};
+
+  if (pin && std::holds_alternative<wire::ReadBlocks>(request.what)) {
+    return InPlace(*plan, std::move(*pin));
+  }
+  if (pin && may_take_scratch) {
+    if (ScratchPool::Lease scratch = memory_scratch_.TryTake(ScratchBytes(*plan, *pin))) {
+      return FromMemory(request, *plan, *pin, std::move(scratch));
+    }
+  }
+  if (*deferred_bytes_ > kMaxDeferredBytes) return ReadAnswer{DataOutcome::kFailed};
+  return std::make_shared<const DeferredRead>(head, id, *plan, deferred_bytes_);
+}
+
+void ReadService::Resume(Deferred read, Caller caller) {
+  auto [copies, pin] = index_.Find(read->id());
+  if (copies.length != read->plan().length) {
+    CompleteWith(std::move(caller), NoCopy(read->id()));
+  } else if (pin) {
+    ResumeFromMemory(std::move(read), std::move(caller), std::move(*pin));
+  } else {
+    ResumeFromFlash(std::move(read), std::move(caller));
+  }
+}
+
+bool ReadService::ShortOfScratch() const {
+  return memory_scratch_.HasWaiters() || flash_scratch_.HasWaiters();
+}
+
+// Readers take kAbsent as evidence of loss, so any doubt gives kFailed.
+ReadAnswer ReadService::NoCopy(const FragmentId& id) const {
+  return {index_.ProvablyAbsent(id) ? DataOutcome::kAbsent : DataOutcome::kFailed};
+}
+
+ReadAnswer ReadService::FromMemory(const wire::DataRequest& request, const ReadPlan& plan,
+                                   const Pin& pin, ScratchPool::Lease scratch) {
+  const Spans spans = pin.Body();
+  ByteView body = spans.front();
+  if (pin.scattered()) {
+    const ByteSpan joined = scratch->subspan(plan.reply_bytes);
+    CopyOut(spans, joined);
+    body = joined;
+  }
+  if (BlocksMatch(body, plan.length, plan.blocks)) {
+    return InScratch(request, plan, body, std::move(scratch));
+  }
+  const FragmentId& id = *FragmentToRead(request);
+  index_.DiscardFromMemory(id, pin);
+  return NoCopy(id);
+}
+
+void ReadService::ResumeFromMemory(Deferred read, Caller caller, Pin pin) {
+  const std::uint64_t bytes = ScratchBytes(read->plan(), pin);
+  memory_scratch_.Take(
+      bytes, [this, read = std::move(read), caller = std::move(caller),
+              pin = std::make_shared<const Pin>(std::move(pin))](ScratchPool::Lease scratch) {
+        Complete(caller, [this, read, pin, scratch = std::move(scratch)]() mutable {
+          return FromMemory(read->Request(), read->plan(), *pin, std::move(scratch));
+        });
+      });
+}
+
+void ReadService::ResumeFromFlash(Deferred read, Caller caller) {
+  const std::uint64_t bytes = read->plan().reply_bytes;
+  flash_scratch_.Take(bytes, [this, read = std::move(read),
+                              caller = std::move(caller)](ScratchPool::Lease scratch) {
+    flash_->Enqueue([this, read, caller, scratch = std::move(scratch)](SegmentFiles& files) {
+      if (caller.alive.expired()) return;
+      const ReadPlan& plan = read->plan();
+      const std::optional<ByteView> body = files.Read(read->id(), plan.length, plan.blocks);
+      CompleteWith(caller,
+                   body ? InScratch(read->Request(), plan, *body, scratch) : NoCopy(read->id()));
+    });
+  });
+}
+
+}  // namespace sluice::store

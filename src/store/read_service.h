@@ -1,0 +1,81 @@
+// Answers reads from the arena or from flash, in bounded memory.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <variant>
+
+#include "store/flash_tier.h"
+#include "store/read_plan.h"
+#include "store/scratch_pool.h"
+
+namespace sluice::store {
+
+struct ReadAnswer {
+  wire::DataOutcome outcome = wire::DataOutcome::kDone;
+  Spans body{};
+  // One of these keeps the body alive.
+  std::optional<Pin> pin{};
+  ScratchPool::Lease scratch{};
+};
+
+// A valid read that has to wait. It stays encoded, which is up to 30 times smaller.
+class DeferredRead {
+ public:
+  using Total = std::atomic<std::uint64_t>;
+
+  DeferredRead(ByteView head, const FragmentId& id, const ReadPlan& plan,
+               std::shared_ptr<Total> total_bytes);
+  DeferredRead(const DeferredRead&) = delete;
+  DeferredRead& operator=(const DeferredRead&) = delete;
+  ~DeferredRead() { *total_bytes_ -= HeapBytes(); }
+
+  [[nodiscard]] wire::DataRequest Request() const;
+  [[nodiscard]] const FragmentId& id() const { return id_; }
+  [[nodiscard]] const ReadPlan& plan() const { return plan_; }
+
+ private:
+  [[nodiscard]] std::uint64_t HeapBytes() const;
+
+  Bytes head_;
+  FragmentId id_;
+  ReadPlan plan_;
+  std::shared_ptr<Total> total_bytes_;
+};
+
+// Thread-safe.
+class ReadService {
+ public:
+  using Deferred = std::shared_ptr<const DeferredRead>;
+  struct Caller {
+    io::Loop* loop = nullptr;
+    std::weak_ptr<const void> alive;       // Once it expires, on `loop`, the read is abandoned.
+    std::function<void(ReadAnswer)> done;  // Called on `loop`, never from inside Resume.
+  };
+
+  ReadService(FragmentIndex& index, FlashTier* flash);
+
+  // `request` is a read, decoded from `head`. Never waits, and takes scratch only if allowed.
+  [[nodiscard]] std::variant<ReadAnswer, Deferred> Begin(const wire::DataRequest& request,
+                                                         ByteView head, bool may_take_scratch);
+  void Resume(Deferred read, Caller caller);
+
+  [[nodiscard]] bool ShortOfScratch() const;
+
+ private:
+  [[nodiscard]] ReadAnswer NoCopy(const FragmentId& id) const;
+  [[nodiscard]] ReadAnswer FromMemory(const wire::DataRequest& request, const ReadPlan& plan,
+                                      const Pin& pin, ScratchPool::Lease scratch);
+  void ResumeFromMemory(Deferred read, Caller caller, Pin pin);
+  void ResumeFromFlash(Deferred read, Caller caller);
+
+  FragmentIndex& index_;
+  FlashTier* flash_;
+  // Two pools, so that reads queued for a slow device hold up no read from memory.
+  ScratchPool memory_scratch_;
+  ScratchPool flash_scratch_;
+  std::shared_ptr<DeferredRead::Total> deferred_bytes_ = std::make_shared<DeferredRead::Total>(0);
+};
+
+}  // namespace sluice::store

@@ -1,0 +1,59 @@
+// The file in which records go to flash. See docs/formats.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "io/directory.h"
+#include "store/record.h"
+
+namespace sluice::store {
+
+// Two of the largest records fit, or eight of the usual size.
+inline constexpr std::uint64_t kMaxSegmentBytes = 2 * kMiB + 64 * kKiB;
+
+using SegmentNumber = std::uint32_t;  // From 1.
+
+struct SegmentName {
+  SegmentNumber number = 0;
+  Generation newest{};  // Bounds what may be inside, should the file be unreadable.
+
+  [[nodiscard]] std::string ToString() const;
+  [[nodiscard]] static std::optional<SegmentName> Parse(std::string_view name);
+  // Also true of what an interrupted write leaves behind.
+  [[nodiscard]] static bool Resembles(std::string_view name);
+};
+
+struct SegmentRecord {
+  FragmentId id;
+  std::uint32_t length = 0;
+  std::uint32_t offset = 0;
+};
+
+// Lays out a segment in the caller's buffer.
+class SegmentBuilder {
+ public:
+  // The file will be no larger than `buffer`, which is a whole number of pages, and at least one.
+  SegmentBuilder(ByteSpan buffer, std::uint64_t owner);
+
+  // Where the next record's body goes. Empty if there is no room for it.
+  [[nodiscard]] ByteSpan NextBody(std::uint32_t length) const;
+  // Keeps the body just copied there, unless its checksums are wrong.
+  [[nodiscard]] bool Add(const FragmentId& id, std::uint32_t length);
+
+  [[nodiscard]] const std::vector<SegmentRecord>& records() const { return records_; }
+  [[nodiscard]] ByteView Finish();
+
+ private:
+  ByteSpan buffer_;
+  std::uint64_t owner_;
+  std::uint64_t end_;
+  std::vector<SegmentRecord> records_;
+};
+
+// The owner's records that verify. Safe on any bytes; fails only on a later release's format.
+[[nodiscard]] Result<std::vector<SegmentRecord>> ParseSegment(ByteView file, std::uint64_t owner);
+
+}  // namespace sluice::store

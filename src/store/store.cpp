@@ -1,0 +1,77 @@
+#include "store/store.h"
+
+#include "store/data_path.h"
+
+namespace sluice::store {
+namespace {
+
+class TieredStore final : public Store {
+ public:
+  explicit TieredStore(const StoreOptions& options)
+      : index_(std::make_shared<FragmentIndex>(options.arena, options.owner)),
+        flash_(options.flash != nullptr ? std::make_unique<FlashTier>(options, *index_) : nullptr),
+        data_path_{*index_, ReadService(*index_, flash_.get())} {
+    if (flash_) index_->OnFlashWork([this] { flash_->Wake(); });
+  }
+
+  Status Recover() {
+    const Status recovered = index_->Recover();
+    return recovered && flash_ ? flash_->Recover() : recovered;
+  }
+
+  bool Insert(const FragmentId& id, std::uint32_t length, ByteView body) override {
+    Check(IsFragmentLength(length) && body.size() == BodyBytes(length), "a whole fragment");
+    auto [state, room] = index_->Reserve(id, length);
+    if (room) {
+      CopyIn(body, room->Body());
+      state = index_->Commit(id, std::move(*room));
+    }
+    return state == Storing::kHeld;
+  }
+
+  std::vector<Generation> Generations() const override { return index_->Generations(); }
+  std::vector<HeldFragment> Inventory(Generation generation) const override {
+    return index_->Inventory(generation);
+  }
+  StoreNews TakeNews() override { return index_->TakeNews(); }
+
+  NodeUsage Usage() const override {
+    NodeUsage usage = index_->MemoryUsage();
+    usage.received_bytes = data_path_.received_bytes;
+    usage.sent_bytes = data_path_.sent_bytes;
+    if (flash_) flash_->AddUsage(usage);
+    return usage;
+  }
+
+  void Drop(Generation generation) override { index_->Drop(generation); }
+  void Drop(const FragmentId& id) override { index_->Drop(id); }
+  void SetSpillOrder(std::vector<Generation> generations) override {
+    index_->SetSpillOrder(std::move(generations));
+  }
+  void Trim(Generation generation, std::uint64_t resident_bytes) override {
+    index_->Trim(generation, resident_bytes);
+  }
+
+  DataPath& data_path() override { return data_path_; }
+
+ private:
+  std::shared_ptr<FragmentIndex> index_;  // Shared with pins.
+  std::unique_ptr<FlashTier> flash_;
+  DataPath data_path_;  // Destroyed first: reads that wait for scratch refer to the flash tier.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> Store::Open(const StoreOptions& options) {
+  Check(options.flash == nullptr || options.flash_loop != nullptr, "flash comes with its loop");
+  auto store = std::make_unique<TieredStore>(options);
+  if (Status recovered = store->Recover(); !recovered) return Fail(recovered.error());
+  store->TakeNews();  // What was already there is no news.
+  return store;
+}
+
+std::uint64_t Store::Capacity(std::uint64_t arena_bytes) {
+  return Arena::GranulesIn(arena_bytes) * kArenaGranuleBytes;
+}
+
+}  // namespace sluice::store
