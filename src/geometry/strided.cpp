@@ -10,6 +10,9 @@ namespace {
 
 using Axis = Strided::Axis;
 
+constexpr std::size_t kCacheLineBytes = 64;
+constexpr std::size_t kPrefetchBytes = 8 * kKiB;
+
 template <std::size_t kBytes>
 constexpr std::integral_constant<std::size_t, kBytes> kFixed;
 
@@ -48,8 +51,45 @@ void MoveRuns(Run run, Spread* strided, Axis rows, Axis columns, Packed* packed)
   }
 }
 
+// The offsets of a plane's runs, in order.
+struct RunWalk {
+  Axis rows;
+  Axis columns;
+  std::uint64_t row = 0;
+  std::uint64_t column = 0;
+
+  std::int64_t Next() {
+    const std::int64_t offset = Along(rows, row) + Along(columns, column);
+    if (++column == columns.count) {
+      column = 0;
+      ++row;
+    }
+    return offset;
+  }
+};
+
+// Runs of a few cache lines, such as a tile's rows between their halos, end before the processor
+// sees a stream in them. So each is fetched well before it is moved.
+template <class Spread, class Packed>
+void MoveShortRuns(std::size_t run, Spread* strided, Axis rows, Axis columns, Packed* packed) {
+  const std::uint64_t lead = kPrefetchBytes / run;
+  const std::uint64_t runs = rows.count * columns.count;
+  RunWalk to_fetch{rows, columns};
+  RunWalk to_move{rows, columns};
+  for (std::uint64_t i = 0; i < runs + lead; ++i) {
+    if (i < runs) {
+      Spread* ahead = strided + to_fetch.Next();
+      for (std::size_t at = 0; at < run; at += kCacheLineBytes) __builtin_prefetch(ahead + at);
+    }
+    if (i >= lead) Move(strided + to_move.Next(), packed + (i - lead) * run, run);
+  }
+}
+
 template <class Spread, class Packed>
 void MovePlane(std::size_t run, Spread* strided, Axis rows, Axis columns, Packed* packed) {
+  if (run >= kCacheLineBytes && run <= kPrefetchBytes / 4) {
+    return MoveShortRuns(run, strided, rows, columns, packed);
+  }
   const auto move = [&](auto bytes) { MoveRuns(bytes, strided, rows, columns, packed); };
   switch (run) {
     case 1:
