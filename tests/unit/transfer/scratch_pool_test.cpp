@@ -1,0 +1,34 @@
+#include "transfer/scratch_pool.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/fakes/world.h"
+
+namespace sluice::transfer {
+namespace {
+
+TEST(ScratchPool, LendsTheLastBufferReturnedAndNoneTwice) {
+  sim::World world(1);
+  ScratchPool pool(world.Spawn("a").loop());
+  Scratch first = pool.Take(5000);
+  Scratch second = pool.Take(5000);
+  EXPECT_NE(first.bytes.data(), second.bytes.data());
+  second.owner.reset();
+  first.owner.reset();
+  EXPECT_EQ(pool.Take(6000).bytes.data(), first.bytes.data());
+}
+
+TEST(ScratchPool, KeepsLittleAndSoonNothing) {
+  sim::World world(1);
+  ScratchPool pool(world.Spawn("a").loop());
+  std::vector<Scratch> loans(20);
+  for (Scratch& loan : loans) loan = pool.Take(kMiB);
+  world.RunFor(10s);
+  loans.clear();
+  EXPECT_EQ(pool.idle_bytes(), 8 * kMiB);
+  world.RunFor(5s);
+  EXPECT_EQ(pool.idle_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace sluice::transfer
