@@ -14,3 +14,4 @@ sluice_layer(node sluice_consensus sluice_store sluice_transfer spdlog::spdlog_h
 sluice_layer(client sluice_transfer)
 sluice_layer(launch sluice_node sluice_client)
 
+sluice_layer(bench sluice_launch)

@@ -1,0 +1,131 @@
+#include "bench/run.h"
+
+#include <sys/resource.h>
+
+#include <random>
+
+#include "base/codec.h"
+#include "bench/interrupt.h"
+#include "bench/progress.h"
+#include "bench/supervisor.h"
+#include "wire/cluster_file.h"
+
+namespace sluice::bench {
+namespace {
+
+// Enough of the workload to catch a host that was given another file or other overrides.
+Digest Fingerprint(const Workload& workload, const Decomposition& decomposition) {
+  struct Essentials {
+    std::uint64_t seed;
+    std::uint32_t steps;
+    Declaration declaration;
+    Timeout compute;
+    bool async;
+    std::vector<Event> events;
+  };
+  return DigestOf(
+      Encode(Essentials{workload.seed, workload.steps, decomposition.Declare(0),
+                        workload.producers.compute, workload.producers.async, workload.events}));
+}
+
+Result<std::unique_ptr<Hosts>> MeetHosts(const Workload& workload,
+                                         const Decomposition& decomposition,
+                                         const RunOptions& options) {
+  // A cluster remembers the steps that a stream has freed, so each run needs a new one.
+  std::random_device random;
+  std::string stream = fmt::format("bench-{:08x}{:08x}", random(), random());
+  if (options.cluster_file.empty()) return std::make_unique<Hosts>(std::move(stream));
+  const Result<wire::ClusterFile> cluster = wire::ReadClusterFile(options.cluster_file);
+  if (!cluster) return Fail(cluster.error());
+  if (options.spread.hosts == 1) return std::make_unique<Hosts>(std::move(stream));
+  const Meeting meeting{.coordinator = options.coordinator,
+                        .credentials = cluster->credentials,
+                        .workload = Fingerprint(workload, decomposition),
+                        .hosts = options.spread.hosts,
+                        .host_index = options.spread.host_index,
+                        .steps = workload.steps,
+                        .patience = options.patience};
+  return meeting.host_index == 0 ? Coordinate(meeting, std::move(stream)) : Follow(meeting);
+}
+
+Result<std::unique_ptr<Testbed>> StartTestbed(const Workload& workload, const RunOptions& options) {
+  if (!options.cluster_file.empty()) {
+    if (std::ranges::none_of(workload.events, &Event::HitsNode)) return nullptr;
+    return Fail(Code::kInvalidArgument,
+                "node events need a cluster that bench starts: drop them, or drop --cluster");
+  }
+  const Progress progress(workload.steps);
+  progress.Draw(fmt::format("  starting {} nodes", workload.cluster.nodes));
+  return Testbed::Start(options.scratch, options.logs,
+                        {.nodes = workload.cluster.nodes,
+                         .memory = workload.cluster.memory,
+                         .flash = workload.cluster.flash,
+                         .flash_bytes_per_s = workload.cluster.flash_bytes_per_s,
+                         .policy = options.policy,
+                         .threads = options.node_threads});
+}
+
+Result<Board> MakeBoard(const Workload& workload, const std::vector<Process>& processes,
+                        const Spread& spread, Nanos clock_offset) {
+  Board::Setup setup{
+      .steps = workload.steps, .only_host = spread.hosts == 1, .clock_offset = clock_offset};
+  for (const Process& process : processes) {
+    for (const Crew& crew : process) {
+      (crew.group ? setup.consumers : setup.producers) += crew.ranks.size();
+    }
+  }
+  return Board::Create(setup);
+}
+
+// Only a producer's absence excuses an incomplete step.
+Status CheckCompleteness(const Workload& workload, const std::vector<StepRecord>& steps) {
+  const auto first_excuse = std::ranges::find_if(workload.events, &Event::HitsProducer);
+  const Step end = first_excuse == workload.events.end() ? steps.size() : first_excuse->step;
+  for (Step step = 0; step < end; ++step) {
+    if (steps[step].given_up == 0) continue;
+    return Fail(Code::kSystem, "step {} was incomplete, though no event kept a producer away",
+                step);
+  }
+  return {};
+}
+
+// A process with many ranks has many sockets.
+void AllowAllFiles() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+}  // namespace
+
+RunResult Run(const Workload& workload, const Decomposition& decomposition,
+              const RunOptions& options) {
+  CatchInterrupts();
+  AllowAllFiles();
+  const auto testbed = StartTestbed(workload, options);
+  if (!testbed) return {.outcome = Fail(testbed.error())};
+  Result<Board> board = RunStopped();  // Outlives the hosts, which need to meet before it is made.
+  const auto hosts = MeetHosts(workload, decomposition, options);
+  if (!hosts) return {.outcome = Fail(hosts.error())};
+  const std::vector<Process> processes = DealRanks(workload, options.spread);
+  board = MakeBoard(workload, processes, options.spread, (*hosts)->clock_offset());
+  if (!board) return {.outcome = (*hosts)->Conclude(Fail(board.error()))};
+
+  const Job job{.workload = workload,
+                .decomposition = decomposition,
+                .board = *board,
+                .cluster_file = *testbed ? (*testbed)->cluster_file() : options.cluster_file,
+                .stream = (*hosts)->stream()};
+  auto [outcome, measured] = Supervise(job, processes, **hosts,
+                                       {.patience = options.patience,
+                                        .watch_interval = options.watch_interval,
+                                        .watches_cluster = options.spread.host_index == 0,
+                                        .testbed = testbed->get()});
+  if (outcome && measured) outcome = CheckCompleteness(workload, measured->steps);
+  RunResult result{.outcome = (*hosts)->Conclude(outcome)};
+  if (measured) result.report = MakeReport(workload, decomposition, *measured);
+  return result;
+}
+
+}  // namespace sluice::bench
