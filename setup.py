@@ -17,8 +17,8 @@ class BuildWithCMake(build_ext):  # type: ignore[misc]
         module = Path(self.get_ext_fullpath(extension.name))
         build = Path(self.build_temp)
         jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", str(len(os.sched_getaffinity(0))))
-        options = ["-DBUILD_TESTING=OFF", f"-DPython_EXECUTABLE={sys.executable}"]
-        cmake("-S", ROOT, "-B", build, *options)
+        options = ["-DSLUICE_CLIENT_ONLY=ON", "-DBUILD_TESTING=OFF"]
+        cmake("-S", ROOT, "-B", build, *options, f"-DPython_EXECUTABLE={sys.executable}")
         cmake("--build", build, "--target", "sluice_python", "--parallel", jobs)
         self.copy_file(build / "python" / "sluice" / module.name, module)
 

@@ -1,4 +1,8 @@
 # Makes the package importable from <build>/python. pip builds the same target through setup.py.
+if(SLUICE_SANITIZER)
+  return()  # An interpreter that was built without the sanitizer cannot load it.
+endif()
+
 function(sluice_has_numpy result python)
   execute_process(COMMAND ${python} -c "import numpy" RESULT_VARIABLE failed ERROR_QUIET)
   if(failed)

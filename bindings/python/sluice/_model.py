@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from types import MappingProxyType
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, SupportsIndex, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -24,14 +24,14 @@ class Piece(NamedTuple):
 
     array: str
     data: ArrayLike
-    start: Sequence[int] | None = None
+    start: Sequence[SupportsIndex] | None = None
 
 
 Sources: TypeAlias = Mapping[str, ArrayLike] | Iterable[Piece]
 Targets: TypeAlias = Mapping[str, NDArray[Any]] | Iterable[Piece]
 
 
-def flatten(pieces: Sources, start: Sequence[int] | None) -> Iterable[_native.Piece]:
+def flatten(pieces: Sources, start: Sequence[SupportsIndex] | None) -> Iterable[_native.Piece]:
     """Lists pieces in the one form that the extension takes."""
     if isinstance(pieces, Mapping):
         return [(array, data, start) for array, data in pieces.items()]

@@ -1,10 +1,10 @@
 from collections.abc import Iterable, Sequence
-from typing import TypeAlias
+from typing import SupportsIndex, TypeAlias
 
 from . import _model
 from .status import ClusterStatus
 
-Piece: TypeAlias = tuple[str, object, Sequence[int] | None]
+Piece: TypeAlias = tuple[str, object, Sequence[SupportsIndex] | None]
 _Seconds: TypeAlias = float | None
 
 def version() -> str: ...

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, SupportsIndex
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -78,7 +78,7 @@ class Step(Mapping[str, "Variable"]):
         self.read_into(whole)
         return whole
 
-    def read_into(self, pieces: Targets, *, start: Sequence[int] | None = None) -> None:
+    def read_into(self, pieces: Targets, *, start: Sequence[SupportsIndex] | None = None) -> None:
         """Fills the caller's arrays or views in place, in one request.
 
         `pieces` is a list of `Piece`, or a dict of arrays by name that all begin at `start`.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import threading
 from collections.abc import Sequence
+from typing import SupportsIndex
 
 from . import _native
 from ._handle import Handle
@@ -60,7 +61,7 @@ class Writer:
         pieces: Sources,
         declaration: Declaration | None = None,
         *,
-        start: Sequence[int] | None = None,
+        start: Sequence[SupportsIndex] | None = None,
         seal: bool = True,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> None:
@@ -79,7 +80,7 @@ class Writer:
         pieces: Sources,
         declaration: Declaration | None = None,
         *,
-        start: Sequence[int] | None = None,
+        start: Sequence[SupportsIndex] | None = None,
         seal: bool = True,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> PendingPut:

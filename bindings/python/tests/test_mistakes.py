@@ -89,7 +89,7 @@ def test_memory_that_cannot_be_filled_is_refused(client: Client, stream: str) ->
         with pytest.raises(InvalidArgumentError, match="read-only"):
             step.read_into({"t": np.broadcast_to(0.0, GOOD.shape)})
         with pytest.raises(TypeError, match="must be an array, not list"):
-            step.read_into({"t": GOOD.tolist()})
+            step.read_into([Piece("t", GOOD.tolist())])
         with pytest.raises(errors.NoSuchArrayError, match="salt"):
             step.read_into({"salt": GOOD.copy()})
 
