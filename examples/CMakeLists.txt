@@ -1,0 +1,7 @@
+add_subdirectory(handoff)
+if(TARGET Sluice::fortran)
+  find_package(MPI COMPONENTS Fortran)
+  if(MPI_Fortran_HAVE_F08_MODULE)
+    add_subdirectory(tidewater)
+  endif()
+endif()
