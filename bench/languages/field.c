@@ -1,0 +1,49 @@
+#include "field.h"
+
+#include <stdio.h>
+#include <stdlib.h>
+
+void Die(const char* message) {
+  fprintf(stderr, "%s\n", message);
+  exit(EXIT_FAILURE);
+}
+
+struct Field NewField(int argc, char** argv) {
+  if (argc != 8) Die("usage: driver STREAM STEPS ARRAYS NZ NY NX HALO");
+  struct Field field = {.stream = argv[1],
+                        .steps = atoll(argv[2]),
+                        .arrays = atoll(argv[3]),
+                        .shape = {atoll(argv[4]), atoll(argv[5]), atoll(argv[6])},
+                        .halo = atoll(argv[7])};
+  field.strides[2] = sizeof(double);
+  field.strides[1] = field.strides[2] * (field.shape[2] + 2 * field.halo);
+  field.strides[0] = field.strides[1] * (field.shape[1] + 2 * field.halo);
+  field.values = calloc(field.arrays * field.shape[0], field.strides[0]);
+  if (field.values == NULL) Die("out of memory");
+  return field;
+}
+
+static double* Row(const struct Field* field, uint64_t plane, uint64_t row) {
+  const uint64_t bytes = plane * field->strides[0] + (row + field->halo) * field->strides[1];
+  return field->values + bytes / sizeof(double) + field->halo;
+}
+
+double* Interior(const struct Field* field, uint64_t array) {
+  return Row(field, array * field->shape[0], 0);
+}
+
+void Visit(const struct Field* field, uint64_t step, enum Action action) {
+  int64_t expected = step;
+  for (uint64_t plane = 0; plane < field->arrays * field->shape[0]; ++plane) {
+    for (uint64_t row = 0; row < field->shape[1]; ++row) {
+      double* values = Row(field, plane, row);
+      for (uint64_t i = 0; i < field->shape[2]; ++i, ++expected) {
+        if (action != kVerify) {
+          values[i] = action == kFill ? expected : -1;
+        } else if (values[i] != expected) {
+          Die("a value came back wrong");
+        }
+      }
+    }
+  }
+}
