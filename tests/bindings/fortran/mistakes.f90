@@ -1,0 +1,70 @@
+! Every mistake comes back as a code and a message, and the program carries on.
+program mistakes
+  use checks
+  implicit none
+  character(40) :: padded
+  real :: t(4, 3), deep(1, 1, 1, 1, 1, 1, 1, 1, 1)
+  logical :: mask(4, 3)
+  type(sluice_declaration) :: never_created
+  type(sluice_piece) :: never_set(1)
+  t = 1; deep = 1; mask = .true.
+
+  call client%connect(status, "no-such-cluster.json   ", timeout=0.1)
+  call refused(sluice_unavailable, "no-such-cluster.json")
+  call expect(status%retryable(), "a missing cluster may yet start")
+  call client%open_writer("ocean", 0, writer, status)
+  call refused(sluice_invalid_argument, "client is null or not open")
+  call writer%put(0, "t", t, status)
+  call refused(sluice_invalid_argument, "writer is null or not open")
+  call step%get("t", t, status)
+  call refused(sluice_invalid_argument, "step is null or not open")
+
+  padded = "ocean"
+  call begin(padded)
+  call client%open_reader("ocean", "analysis    ", 0, reader, status); call ok()
+  call layout%set_array("t", sluice_float32, status, [4, -3])
+  call refused(sluice_invalid_argument, "not negative")
+  call layout%set_array("t", sluice_float32, status, [4, 3], fill=0d0)
+  call refused(sluice_invalid_argument, "fill value")
+  call layout%set_array("t", sluice_float32, status, [4, 3], dims=["x"])
+  call refused(sluice_invalid_argument, "dims")
+  call layout%set_array("t", 99, status, [4, 3])
+  call refused(sluice_invalid_argument, "element type")
+  padded = "t"
+  call layout%set_array(padded, sluice_float32, status, [4, 3]); call ok()
+
+  call writer%put(0, "t", t, status, declaration=never_created)
+  call refused(sluice_invalid_argument, "not been created")
+  call writer%put(0, never_set, status, layout)
+  call refused(sluice_invalid_argument, "never set")
+  call writer%put(0, "t", t, status, [0, 1], layout)
+  call refused(sluice_invalid_argument, "count from 1")
+  call writer%put(0, "t", t, status, [1], layout)
+  call refused(sluice_invalid_argument, "one index for each dimension")
+  call writer%put(0, "t", mask, status, declaration=layout)
+  call refused(sluice_invalid_argument, "not integer, real or complex")
+  call writer%put(0, "t", deep, status, declaration=layout)
+  call refused(sluice_invalid_argument, "more than 8")
+  call writer%put(0, repeat("t", 256), t, status, declaration=layout)
+  call refused(sluice_invalid_argument, "longer than 255")
+  call writer%put(0, "t", t, status, declaration=layout, timeout=-1.0)
+  call refused(sluice_invalid_argument, "negative")
+  call writer%put(-1, "t", t, status, declaration=layout)
+  call refused(sluice_invalid_argument, "step")
+  call writer%put(0, "t", dble(t), status, declaration=layout)
+  call refused(sluice_invalid_argument, "float32")
+  call writer%put(0, "t", t, status, [2, 1], layout)
+  call refused(sluice_invalid_argument, "'t'")
+
+  call writer%put(0, "t", t, status, declaration=layout, timeout=sluice_forever); call ok()
+  call open_next()
+  call step%get("salt", t, status)
+  call refused(sluice_no_such_array, "salt")
+  t = 0
+  call step%get(padded, t, status); call ok()
+  call expect(all(t == 1), "padded and trimmed names match")
+
+  call client%rewind("ocean", 0, status); call ok()
+  call writer%put(1, "t", t, status, declaration=layout)
+  call refused(sluice_rewound, "ocean")
+end program

@@ -1,0 +1,76 @@
+"""The examples run, give the right answers, and are what the manual shows."""
+
+import re
+import runpy
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import BUILD, EXAMPLES, HANDOFF_OUTPUT, run
+from numpy.typing import NDArray
+from PIL import Image
+
+from support import ROOT
+
+
+@pytest.mark.parametrize(
+    ("producer", "consumer"),
+    [
+        ("produce_c", ["consume_cpp"]),
+        ("produce_cpp", ["consume_fortran"]),
+        ("produce_fortran", ["consume_c"]),
+        ("produce_fortran", [sys.executable, EXAMPLES / "handoff/consume.py"]),
+    ],
+)
+@pytest.mark.usefixtures("cluster")
+def test_languages_hand_off_to_each_other(producer: str, consumer: list[object]) -> None:
+    run(producer)
+    assert run(*consumer) == HANDOFF_OUTPUT
+
+
+def steps_without_staging(folder: Path) -> NDArray[np.float64]:
+    """Runs the model with output_to_files.f90, and joins its tiles: (step, field, y, x)."""
+    run("mpiexec", "-n", 7, "tidewater_to_files", cwd=folder)
+    steps = np.zeros((24, 4, 240, 360))
+    for file in folder.glob("tile*.bin"):
+        numbers = np.fromfile(file)
+        j, i, rows, columns = numbers[:4].astype(int)
+        fields = numbers[4:].reshape(24, -1)[:, 1:]
+        steps[..., j : j + rows, i : i + columns] = fields.reshape(24, 4, rows, columns)
+    return steps
+
+
+def test_tidewater_matches_a_run_with_no_staging(tmp_path: Path) -> None:
+    run(EXAMPLES / "tidewater/run.sh", tmp_path)
+    staged = np.load(tmp_path / "tidewater.npz")
+
+    tides = runpy.run_path(str(EXAMPLES / "tidewater/tides.py"))
+    steps = steps_without_staging(tmp_path)
+    expected = tides["summarize"](dict(zip(tides["FIELDS"], step, strict=True)) for step in steps)
+    assert set(staged) == set(expected)
+    for name, values in expected.items():
+        np.testing.assert_array_equal(staged[name], values, name)
+    assert 2.9 < staged["range"].max() < 20, "the tide runs, and does not blow up"
+    assert Image.open(tmp_path / "tidewater.png").size == (720, 480)
+
+
+@pytest.mark.parametrize("page", ["c.md", "cpp.md", "fortran.md"])
+def test_the_manual_quotes_tested_code(page: str) -> None:
+    def unindented(text: str) -> str:
+        return re.sub(r"^ +", "", text, flags=re.MULTILINE)
+
+    files = [file for pattern in ("*.c", "*.cpp", "*.f90") for file in EXAMPLES.rglob(pattern)]
+    tested = unindented("".join(file.read_text() for file in files))
+    manual = (ROOT / "docs" / page).read_text()
+    blocks = re.findall(r"^```(?:c|cpp|fortran)\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
+    assert blocks
+    for block in blocks:
+        assert unindented(block) in tested
+
+
+def test_the_language_benchmark_runs() -> None:
+    script = ROOT / "bench/languages/run.py"
+    table = run(sys.executable, "-B", script, "--build", BUILD, "--quick", "--rounds", 1)
+    for language in ("C++", "C", "Fortran", "Python", "command"):
+        assert f"| packed | {language} |" in table

@@ -1,0 +1,84 @@
+"""The installed Fortran module, under two compilers."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import pkg_config, run
+
+import sluice
+
+SOURCES = Path(__file__).parent / "fortran"
+COMPILERS = {
+    "gfortran": ["gfortran", "-O2", "-std=f2018", "-Wall", "-Werror"],
+    "gfortran-checked": ["gfortran", "-O0", "-g", "-fcheck=bounds,pointer,mem"],
+    "flang": ["flang-22", "-O2"],
+}
+
+Build = Callable[[Path], Path]
+
+
+@pytest.fixture(scope="module", params=COMPILERS)
+def build(
+    request: pytest.FixtureRequest, prefix: Path, tmp_path_factory: pytest.TempPathFactory
+) -> Build:
+    """Compiles a source file, and returns the program."""
+    folder = tmp_path_factory.mktemp("fortran")
+    compiler = COMPILERS[request.param]
+    module = pkg_config(prefix, "--variable=fortran_source")
+    run(*compiler, "-c", *module, SOURCES / "checks.f90", cwd=folder)
+    libraries = ["sluice.o", "checks.o", *pkg_config(prefix, "--libs")]
+
+    def build_program(source: Path) -> Path:
+        run(*compiler, source, *libraries, "-o", source.stem, cwd=folder)
+        return folder / source.stem
+
+    return build_program
+
+
+@pytest.mark.parametrize("program", ["arrays", "mistakes"])
+@pytest.mark.usefixtures("cluster")
+def test_the_programs_own_checks_hold(build: Build, program: str) -> None:
+    assert run(build(SOURCES / f"{program}.f90")) == ""
+
+
+@pytest.mark.parametrize("build", ["gfortran"], indirect=True)
+@pytest.mark.parametrize("cluster", [{"nodes": 10, "memory": "700MiB"}], indirect=True)
+@pytest.mark.usefixtures("cluster")
+def test_sizes_past_32_bits(build: Build) -> None:
+    assert run(build(SOURCES / "sizes.f90")) == ""
+
+
+@pytest.mark.usefixtures("cluster")
+def test_python_reads_across_fortran_tiles(build: Build) -> None:
+    tile = build(SOURCES / "tile.f90")
+    for rank in range(4):
+        run(tile, rank)
+
+    k, j, i = np.indices((3, 10, 12)) + 1
+    expected = 10000 * k + 100 * j + i
+    for rank, box in enumerate([np.s_[:, 3:7, :], np.s_[1:2, :, 4:9], np.s_[1:, 4:6, 5:7]]):
+        with sluice.connect().reader("ocean", "analysis", rank).next() as step:
+            t = step["t"]
+            assert (t.dtype.name, t.shape) == ("float32", (3, 10, 12))
+            assert (t.dims, t.units) == (("z", "y", "x"), "K")
+            np.testing.assert_array_equal(t[box], expected[box])
+
+
+@pytest.mark.parametrize("values", ["2*kept", "without_target"])
+def test_a_piece_whose_memory_could_vanish_does_not_compile(
+    build: Build, tmp_path: Path, values: str
+) -> None:
+    def program(argument: str) -> Path:
+        source = tmp_path / "piece.f90"
+        source.write_text(
+            "use sluice\nreal, target :: kept(2)\nreal :: without_target(2)\n"
+            "type(sluice_piece) :: piece\nwithout_target = 1\nkept = without_target\n"
+            f"piece = sluice_piece('a', {argument})\nend\n"
+        )
+        return source
+
+    build(program("kept"))
+    with pytest.raises(AssertionError, match=r"piece\.f90:7"):
+        build(program(values))

@@ -1,0 +1,82 @@
+"""Each way of installing carries a hand-off, outside the checkout and without root."""
+
+import os
+import re
+import shutil
+import tempfile
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+import pytest
+from harness import BUILD, HANDOFF_OUTPUT, pkg_config, run
+
+NOBODY = 65534
+
+
+@pytest.fixture
+def home() -> Iterator[Path]:
+    """A folder that any user can write to."""
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder).chmod(0o777)
+        yield Path(folder)
+
+
+def examples_of(prefix: Path) -> Path:
+    return prefix / "share/doc/sluice/examples/handoff"
+
+
+def build_with_pkg_config(prefix: Path, home: Path) -> None:
+    """Uses the lines that docs/install.md gives."""
+    build = partial(run, cwd=home)
+    sources, flags = examples_of(prefix), pkg_config(prefix, "--cflags", "--libs")
+    module, libs = pkg_config(prefix, "--variable=fortran_source"), pkg_config(prefix, "--libs")
+    build("gfortran", *module, sources / "produce.f90", *libs, "-o", "produce_fortran")
+    build("cc", sources / "consume.c", *flags, "-o", "consume_c")
+    build("c++", "-std=c++20", sources / "consume.cpp", *flags, "-o", "consume_cpp")
+
+
+def assert_hands_off(prefix: Path, home: Path, consumer: str) -> None:
+    user = {"user": NOBODY, "group": NOBODY, "extra_groups": []} if os.geteuid() == 0 else {}
+    environment = {"PATH": f"{prefix}/bin", "SLUICE_CLUSTER": f"{home}/cluster/cluster.json"}
+    as_user = partial(run, cwd=home, env=environment, **user)
+    as_user("sluice", "up", "--dir", "cluster", "--nodes", 3, "--memory", "128MiB", "--flash", 0)
+    try:
+        as_user("./produce_fortran")
+        assert as_user(f"./{consumer}") == HANDOFF_OUTPUT
+    finally:
+        as_user("sluice", "down", "--dir", "cluster")
+
+
+def package(generator: str, pattern: str, home: Path) -> Path:
+    run("cpack", "-G", generator, "-B", home, cwd=BUILD)
+    (file,) = home.glob(pattern)
+    return file
+
+
+def test_an_installed_tree_serves_a_cmake_project(prefix: Path, home: Path) -> None:
+    copy = shutil.copytree(prefix, home / "prefix", symlinks=True)
+    run("cmake", "-S", examples_of(copy), "-B", home, f"-DCMAKE_PREFIX_PATH={copy}")
+    run("cmake", "--build", home, "--parallel", 2)
+    assert_hands_off(copy, home, "consume_cpp")
+
+
+def test_the_tarball_needs_only_the_c_and_cpp_runtimes(home: Path) -> None:
+    run("tar", "-xf", package("TGZ", "*.tar.gz", home), "-C", home)
+    (prefix,) = home.glob("sluice-*/")
+    for binary in (prefix / "bin/sluice", *prefix.glob("lib*/libsluice.so")):
+        libraries = re.findall(r"(\S+?)\.so\S* => (\S+)", run("ldd", binary))
+        outside = {name for name, path in libraries if not path.startswith(str(prefix))}
+        assert outside <= {"libc", "libm", "libgcc_s", "libstdc++"}
+    assert (prefix / "share/doc/sluice/licenses/libisal2.txt").exists()
+    build_with_pkg_config(prefix, home)
+    assert_hands_off(prefix, home, "consume_cpp")
+
+
+def test_the_deb_depends_on_debians_libraries(home: Path) -> None:
+    deb = package("DEB", "*.deb", home)
+    assert "libisal2" in run("dpkg-deb", "--field", deb, "Depends")
+    run("dpkg-deb", "--extract", deb, home / "root")
+    assert not list(home.glob("root/**/libisal*.so*"))
+    build_with_pkg_config(home / "root/usr", home)
+    assert_hands_off(home / "root/usr", home, "consume_c")
