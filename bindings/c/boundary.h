@@ -2,6 +2,7 @@
 #pragma once
 
 #include <exception>
+#include <memory>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -71,7 +72,8 @@ template <class Handle, class Make>
 sluice_code Create(Handle** handle, const Make& make) noexcept {
   return Guard([&] {
     *Required(handle, "place for the new handle") = nullptr;
-    return make().map([&](auto made) { *handle = new Handle{std::move(made)}; });
+    return make().map(
+        [&](auto made) { *handle = std::make_unique<Handle>(Handle{std::move(made)}).release(); });
   });
 }
 
