@@ -87,6 +87,7 @@ Status LogFile::Load() {
   } else {
     log_ = {};
     term_ = 0;
+    witnessed_ = 0;
   }
   MarkSaved();
   return {};
@@ -109,7 +110,7 @@ bool LogFile::Replay(ByteView records, Bytes& state) {
 }
 
 bool LogFile::Replay(WithEntries<Record> record, Bytes& state) {
-  auto& [term, after, snapshot] = record.head;
+  auto& [term, witnessed, after, snapshot] = record.head;
   if (snapshot) {
     if (!ValidImage(*snapshot, {}, term)) return false;
     log_ = Log(snapshot->base, std::move(snapshot->membership));
@@ -118,6 +119,7 @@ bool LogFile::Replay(WithEntries<Record> record, Bytes& state) {
   if (after < log_.base().index || after > log_.last().index) return false;
   if (!ValidRun(log_.PositionOf(after), record.entries, term)) return false;
   RaiseTerm(term);
+  witnessed_ = witnessed;
   log_.DropAfter(after);
   for (Entry& entry : record.entries) Append(std::move(entry));
   return true;
@@ -127,7 +129,18 @@ Snapshot LogFile::SnapshotAt(LogIndex index) const {
   return {log_.PositionOf(index), log_.MembershipAt(index), host_.Snapshot()};
 }
 
-void LogFile::RaiseTerm(Term term) { term_ = std::max(term_, term); }
+void LogFile::RaiseTerm(Term term) {
+  if (term <= term_) return;
+  term_ = term;
+  head_saved_ = false;
+}
+
+// One such index is proof enough, so a former voter does not go on writing.
+void LogFile::Witness(LogIndex committed) {
+  if (committed <= log_.last().index || witnessed_ > log_.last().index) return;
+  witnessed_ = committed;
+  head_saved_ = false;
+}
 
 void LogFile::Append(Entry entry) {
   appended_bytes_ += MemoryOf(entry);
@@ -140,10 +153,10 @@ void LogFile::DropAfter(LogIndex index) {
 }
 
 bool LogFile::Save() {
-  if (log_.empty() || (saved_term_ == term_ && saved_through_ == log_.last().index)) return true;
+  if (log_.empty() || (head_saved_ && saved_through_ == log_.last().index)) return true;
   if (torn_) return Rewrite();
   Bytes bytes;
-  AddRecord(Record{term_, saved_through_}, log_.After(saved_through_), bytes);
+  AddRecord(Record{term_, witnessed_, saved_through_}, log_.After(saved_through_), bytes);
   torn_ = !directory_.Append(kName, bytes);
   if (!torn_) MarkSaved();
   return !torn_;
@@ -152,7 +165,7 @@ bool LogFile::Save() {
 bool LogFile::Replace(Snapshot snapshot, std::vector<Entry> entries) {
   const Position base = snapshot.base;
   RaiseTerm(entries.empty() ? base.term : entries.back().term);
-  const Record record{term_, base.index, std::move(snapshot)};
+  const Record record{term_, witnessed_, base.index, std::move(snapshot)};
   if (!WriteWhole(record, entries)) return false;
   log_ = Log(base, record.snapshot->membership);
   appended_bytes_ = 0;
@@ -178,7 +191,7 @@ bool LogFile::CompactIfDue() {
 
 bool LogFile::Rewrite() {
   const LogIndex base = log_.base().index;
-  if (!WriteWhole({term_, base, SnapshotAt(base)}, log_.After(base))) return false;
+  if (!WriteWhole({term_, witnessed_, base, SnapshotAt(base)}, log_.After(base))) return false;
   MarkSaved();
   return true;
 }
@@ -194,7 +207,7 @@ bool LogFile::WriteWhole(const Record& record, Entries entries) {
 }
 
 void LogFile::MarkSaved() {
-  saved_term_ = term_;
+  head_saved_ = true;
   saved_through_ = log_.last().index;
 }
 

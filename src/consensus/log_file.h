@@ -26,12 +26,15 @@ class LogFile {
   [[nodiscard]] const Log& log() const { return log_; }
   // The highest term seen or ballot promised.
   [[nodiscard]] Term term() const { return term_; }
+  // An index that was committed elsewhere when this log did not reach it, or 0.
+  [[nodiscard]] LogIndex witnessed() const { return witnessed_; }
   [[nodiscard]] std::size_t state_bytes() const { return state_bytes_; }
   // With the host's present state.
   [[nodiscard]] Snapshot SnapshotAt(LogIndex index) const;
 
   // These change only memory. Nothing that depends on them may be promised before Save().
   void RaiseTerm(Term term);
+  void Witness(LogIndex committed);
   void Append(Entry entry);
   void DropAfter(LogIndex index);
   void Commit(LogIndex index) { log_.Commit(index); }
@@ -46,6 +49,7 @@ class LogFile {
  private:
   struct Record {
     Term term = 0;
+    LogIndex witnessed = 0;
     LogIndex after = 0;  // The record's entries take the place of all that followed this index.
     std::optional<Snapshot> snapshot;
   };
@@ -60,8 +64,9 @@ class LogFile {
   Host& host_;
   Log log_;
   Term term_ = 0;
+  LogIndex witnessed_ = 0;
 
-  Term saved_term_ = 0;
+  bool head_saved_ = true;  // term_ and witnessed_.
   LogIndex saved_through_ = 0;
   bool torn_ = false;  // The file may end in part of a record, so nothing can be appended.
   std::size_t state_bytes_ = 0;

@@ -24,7 +24,8 @@ struct Candidate {
   Seat seat;  // The one it last reported; id 0 if it has not been heard by this leader.
   NodeId domain = kNoNode;
   bool fit = false;         // False once it is dead, draining or removed.
-  bool responsive = false;  // Heard just now. Only these are given a new vote.
+  bool responsive = false;  // Heard just now. Only these are given a new vote. An unfit voter
+  // that is responsive is draining, and goes even with no replacement.
 };
 
 // What the log drives. Every node has one, and other nodes also feed it committed entries, so it
@@ -75,10 +76,12 @@ class Member {
   // its own node is unfit. `nodes` lists every node. Call it about every 100 ms.
   virtual void Steer(const std::vector<Candidate>& nodes, Instant now) = 0;
 
+  // Changes at a refounding, and when the log cannot be written.
   [[nodiscard]] virtual Seat seat() const = 0;
   [[nodiscard]] virtual bool HasLog() const = 0;
   [[nodiscard]] virtual std::uint64_t term() const = 0;
   // Elected, and has applied an entry of its own term. Terms only grow, across refoundings too.
+  // False while it hands over the lead, and true again in the same term if that fails.
   [[nodiscard]] virtual bool Leading() const = 0;
   // Entries proposed and not yet committed.
   [[nodiscard]] virtual std::size_t Uncommitted() const = 0;

@@ -52,7 +52,7 @@ struct Standing {
   bool led = false;
   Term term = 0;
   Position last;
-  LogIndex applied = 0;
+  LogIndex committed = 0;        // As far as it knows. No shorter log may refound the group.
   NodeId promised_to = kNoNode;  // The coordinator for whose ballot, `term`, the seat was drawn.
   Inquire answers;
 };

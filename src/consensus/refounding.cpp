@@ -23,9 +23,8 @@ bool AnyLed(const std::vector<Standing>& standings) {
   return std::ranges::any_of(standings, &Standing::led);
 }
 
-// A host that has applied beyond a log proves that the log lacks committed entries.
 bool CanYieldTo(Position last, const Standing& standing) {
-  return standing.last <= last && standing.applied <= last.index;
+  return standing.last <= last && standing.committed <= last.index;
 }
 
 }  // namespace
@@ -56,13 +55,24 @@ Standing Refounding::OwnStanding() const {
           replica_.Led(),
           file_.term(),
           log_.last(),
-          host_.Applied(),
+          std::max(host_.Applied(), file_.witnessed()),
           promised ? promise_.coordinator : kNoNode};
+}
+
+// Two voters and a standby may have become three voters, of which a majority includes only one of
+// the two. So there the standby counts as a voter.
+std::vector<SeatId> Refounding::Electorate() const {
+  std::vector<SeatId> seats = VotersOf(log_.membership());
+  if (seats.size() > 2) return seats;
+  for (const Server& server : log_.membership()) {
+    if (!server.voter) seats.push_back(server.seat);
+  }
+  return seats;
 }
 
 Refounding::Standings Refounding::Survey() const {
   Standings standings;
-  for (const SeatId voter : VotersOf(log_.membership())) {
+  for (const SeatId voter : Electorate()) {
     const auto heard = heard_.find(NodeOf(voter));
     if (NodeOf(voter) == self()) {
       standings.push_back(OwnStanding());
@@ -76,7 +86,7 @@ Refounding::Standings Refounding::Survey() const {
 // Once every voter's node has answered, an empty one is a known loss and not a possible one, so a
 // majority of logs will do. So will any, if the first founding was cut short.
 bool Refounding::Quorate(const Standings& standings) const {
-  const std::size_t voters = VotersOf(log_.membership()).size();
+  const std::size_t voters = Electorate().size();
   const auto logs = static_cast<std::size_t>(std::ranges::count_if(standings, HasLog));
   if (standings.size() < voters) return logs >= RecoveryQuorum(voters);
   return logs >= Majority(voters) || log_.Unused();
@@ -140,6 +150,7 @@ void Refounding::Poll() {
   MeasureRoundTrip();
   const Standings standings = Survey();
   poll_due_ = now_ + (AnyLed(standings) ? kSlowPollInterval : kPollInterval);
+  for (const Standing& standing : standings) file_.Witness(standing.committed);
   if (!file_.Save()) return;
 
   std::vector<SeatId> unfounded;
@@ -152,7 +163,7 @@ void Refounding::Poll() {
   const Inquire inquire{now_.time_since_epoch()};
   Message question = inquire;
   if (Coordinating()) question = Renounce{promise_.ballot, log_.last(), inquire};
-  for (const SeatId voter : VotersOf(log_.membership())) {
+  for (const SeatId voter : Electorate()) {
     if (NodeOf(voter) != self()) Send(host_, NodeOf(voter), question);
   }
 }
@@ -208,7 +219,7 @@ void Refounding::OnStanding(NodeId from, const Standing& standing) {
   if (!Coordinating()) return;
   // With fewer than all, the rest get until the next poll.
   const Standings grants = Grants();
-  if (grants.size() == VotersOf(log_.membership()).size() && Quorate(grants)) Complete(grants);
+  if (grants.size() == Electorate().size() && Quorate(grants)) Complete(grants);
 }
 
 // A node that did not answer keeps its place, under a seat that nobody holds. Were it left out, a
@@ -216,7 +227,7 @@ void Refounding::OnStanding(NodeId from, const Standing& standing) {
 void Refounding::Complete(const Standings& grants) {
   Entry founding{promise_.ballot};
   std::vector<SeatId> seats;
-  for (const SeatId voter : VotersOf(log_.membership())) {
+  for (const SeatId voter : Electorate()) {
     const auto grant = std::ranges::find(grants, NodeOf(voter),
                                          [](const Standing& one) { return NodeOf(one.seat); });
     if (grant != grants.end()) seats.push_back(grant->seat);
@@ -269,7 +280,7 @@ void Refounding::OnFounding(Founding founding, std::vector<Entry> entries) {
 std::string Refounding::Awaiting() const {
   const Standings standings = Survey();
   if (!Leaderless() || AnyLed(standings)) return {};
-  const std::vector<SeatId> voters = VotersOf(log_.membership());
+  const std::vector<SeatId> voters = Electorate();
   std::vector<NodeId> missing;
   for (const SeatId voter : voters) {
     const auto has_its_log = [&](const Standing& standing) {

@@ -9,6 +9,8 @@
 //
 // A recovery quorum meets every majority in two nodes where it can, so the old group can commit
 // nothing more, and the coordinator has all it did commit even if one node came back with old data.
+// It is the logs of all but one voter (of all, up to three), or an answer from every voter and the
+// logs of a majority.
 #pragma once
 
 #include <map>
@@ -52,7 +54,8 @@ class Refounding {
   [[nodiscard]] NodeId self() const { return NodeOf(replica_.seat()); }
   [[nodiscard]] bool Leaderless() const { return !log_.empty() && !replica_.Led(); }
   [[nodiscard]] Standing OwnStanding() const;
-  // Of the voters' nodes, this one included, as far as they have been heard lately.
+  [[nodiscard]] std::vector<SeatId> Electorate() const;
+  // Of the electorate's nodes, this one included, as far as they have been heard lately.
   [[nodiscard]] Standings Survey() const;
 
   [[nodiscard]] bool Quorate(const Standings& standings) const;

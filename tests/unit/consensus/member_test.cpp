@@ -137,6 +137,30 @@ TEST_P(MemberTest, RefoundingGoesOnWithoutAVoterThatCannotWrite) {
   EXPECT_TRUE(group.RunUntilCommit(2s));
 }
 
+TEST_P(MemberTest, RefoundsWithOneDiskOfThreeKnownToBeLost) {
+  Group& group = Start(3);
+  const NodeId lost = group.Leader();
+  group.RestartAll();
+  group.Kill(lost);
+  EXPECT_FALSE(group.RunUntilCommit(10s));
+  group[lost].disk = sim::FakeDirectory();
+  group.Restart(lost);
+  EXPECT_TRUE(group.Settle(3, 1s));
+}
+
+TEST_P(MemberTest, ALogOnceSeenToBeBehindNeverRefounds) {
+  Group& group = Start(4);
+  ASSERT_THAT(group.Voters(), ElementsAre(0, 1, 2));
+  const std::vector older{group[0].disk, group[1].disk};
+  group[2].draining = true;
+  group.Run(3s);
+  ASSERT_THAT(group.Voters(), ElementsAre(0, 1, 3));
+  for (NodeId node = 0; node < 2; ++node) group[node].disk = older[node];
+  group.RestartAll();
+  group.Kill(3);
+  EXPECT_FALSE(group.RunUntilCommit(10s));
+}
+
 TEST_P(MemberTest, OldDisksYieldToTheMostAdvancedLog) {
   Group& group = Start(3);
   const std::vector older{group[0].disk, group[1].disk};
