@@ -200,20 +200,12 @@ bool SegmentFiles::HasGarbage() {
 bool SegmentFiles::RemoveGarbage() {
   File file = std::move(garbage_.front());
   garbage_.pop_front();
-  // A failed write may have left no file to remove.
-  if (!directory_.Remove(file.name) && Exists(file.name)) {
-    ++errors_;
+  if (!Succeeded(directory_.Remove(file.name))) {
     garbage_.push_back(std::move(file));
     return false;
   }
   used_ -= file.bytes;
   return true;
-}
-
-// True when in doubt.
-bool SegmentFiles::Exists(const std::string& name) {
-  const Result<std::vector<File>> listing = directory_.List();
-  return !listing || std::ranges::count(*listing, name, &File::name) > 0;
 }
 
 void SegmentFiles::AddUsage(NodeUsage& usage) const {

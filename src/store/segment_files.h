@@ -53,7 +53,6 @@ class SegmentFiles {
   void PublishUnread();
   [[nodiscard]] bool ReadRecord(const Copies& copies, BlockRange range);
   [[nodiscard]] bool ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);
-  [[nodiscard]] bool Exists(const std::string& name);
   // Counts failures.
   template <class T>
   [[nodiscard]] bool Succeeded(const Result<T>& result) {
