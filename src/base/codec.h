@@ -20,6 +20,15 @@
 #include "base/basics.h"
 
 namespace sluice {
+
+// A field that is left out of the encoding, because it can be worked out from the others.
+template <class T>
+struct Unsaved {
+  T value{};
+  T* operator->() { return &value; }
+  const T* operator->() const { return &value; }
+};
+
 namespace codec {
 
 template <class T, template <class...> class Template>
@@ -66,10 +75,12 @@ class Writer {
     } else if constexpr (kIs<T, std::optional>) {
       Write(value.has_value());
       if (value) Write(*value);
+    } else if constexpr (kIs<T, std::shared_ptr>) {
+      Write(*value);
     } else if constexpr (kIs<T, std::variant>) {
       Varint(value.index());
       std::visit([this](const auto& held) { this->Write(held); }, value);
-    } else if constexpr (!std::is_empty_v<T>) {
+    } else if constexpr (!std::is_empty_v<T> && !kIs<T, Unsaved>) {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->Write(field); });
     }
   }
@@ -115,9 +126,12 @@ class Reader {
       Read(value.second);
     } else if constexpr (kIs<T, std::optional>) {
       if (Next<bool>()) value = Next<typename T::value_type>();
+    } else if constexpr (kIs<T, std::shared_ptr>) {
+      using Held = std::remove_const_t<typename T::element_type>;
+      value = std::make_shared<Held>(Next<Held>());
     } else if constexpr (kIs<T, std::variant>) {
       ReadVariant(value);
-    } else if constexpr (!std::is_empty_v<T>) {
+    } else if constexpr (!std::is_empty_v<T> && !kIs<T, Unsaved>) {
       boost::pfr::for_each_field(value, [this](auto& field) { this->Read(field); });
     }
   }

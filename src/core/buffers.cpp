@@ -1,0 +1,224 @@
+#include "core/buffers.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "core/declaration.h"
+
+namespace sluice::core {
+namespace {
+
+// A producer's retry can lag by only as many steps as can be freed without it.
+constexpr std::size_t kRememberedSteps = 3;
+
+// Heap use, lookups and allocator overhead included.
+constexpr std::uint64_t kBufferMetadata = 1024;
+constexpr std::uint64_t kShareMetadata = 80;
+constexpr std::uint64_t kPutMetadata = 224;
+constexpr std::uint64_t kPatchMetadata = 320;
+constexpr std::uint64_t kArrayMetadata = 256;
+
+std::uint64_t MetadataOf(const Put& put) {
+  return kPutMetadata + put.placement.striping.fragments() * sizeof(NodeId) +
+         (put.placement.striping.width() * kShareMetadata) / 8;
+}
+
+template <class T>
+Interned<T>& Hold(State& state, std::map<Digest, Interned<T>>& pool, const Digest& digest,
+                  std::shared_ptr<const T> value, std::uint64_t metadata_bytes) {
+  Interned<T>& interned = pool[digest];
+  if (interned.references++ == 0) {
+    interned.value = std::move(value);
+    interned.metadata_bytes = metadata_bytes;
+    state.metadata_bytes += metadata_bytes;
+  }
+  return interned;
+}
+
+template <class T>
+void LetGo(State& state, std::map<Digest, Interned<T>>& pool, const Digest& digest) {
+  const auto found = pool.find(digest);
+  if (--found->second.references > 0) return;
+  state.metadata_bytes -= found->second.metadata_bytes;
+  pool.erase(found);
+}
+
+void LetGoOfMetadata(State& state, const Buffer& buffer) {
+  for (const Put& put : buffer.puts) {
+    LetGo(state, state.layouts, put.layout);
+    state.metadata_bytes -= MetadataOf(put);
+  }
+  LetGo(state, state.declarations, buffer.declared);
+  state.metadata_bytes -= kBufferMetadata;
+}
+
+Buffer TakeOut(State& state, Buffer& buffer) {
+  state.Touch(buffer);
+  while (!buffer.shares.empty()) state.SetShare(buffer, buffer.shares.begin()->first, {});
+  Stream& stream = state.streams.at(buffer.stream);
+  stream.live.erase(buffer.step);
+  stream.freed.Add(buffer.step);
+  ++stream.freed_steps;
+  return std::move(state.buffers.extract(buffer.generation).mapped());
+}
+
+void Remember(State& state, Buffer buffer) {
+  // A decomposition that wanders would grow the shared tiling without end.
+  std::shared_ptr<Tiling>& shared = state.declarations.at(buffer.declared).tiling.value;
+  if (shared && shared->size() > 2 * std::max(buffer.puts.size(), buffer.sealed.members.size())) {
+    shared.reset();
+  }
+  buffer.lookups->tiling.reset();
+  buffer.lookups->by_id = {};
+  for (Put& put : buffer.puts) put.placement.nodes = {};
+
+  Stream& stream = state.streams.at(buffer.stream);
+  stream.remembered[buffer.step] = buffer.generation;
+  state.remembered.emplace(buffer.generation, std::move(buffer));
+  if (stream.remembered.size() > kRememberedSteps) {
+    const auto by_age = &std::pair<const Step, Generation>::second;
+    ForgetRemembered(state, std::ranges::min_element(stream.remembered, {}, by_age)->second);
+  }
+  const std::uint64_t budget = MetadataBudget(state);
+  while (state.metadata_bytes > budget / 2 && state.remembered.size() > 1 &&
+         (state.remembered.size() > stream.remembered.size() || state.metadata_bytes > budget)) {
+    ForgetRemembered(state, state.remembered.begin()->first);
+  }
+}
+
+void IndexPut(Buffer& buffer, std::uint32_t index) {
+  buffer.lookups->by_layout.emplace(buffer.puts[index].layout, index);
+  buffer.lookups->by_id.emplace(buffer.puts[index].placement.put, index);
+}
+
+}  // namespace
+
+Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
+                     const Digest& declared, std::shared_ptr<const Declaration> declaration) {
+  const std::uint64_t metadata_bytes = declaration->arrays.size() * kArrayMetadata;
+  Interned<Declaration>& interned =
+      Hold(state, state.declarations, declared, std::move(declaration), metadata_bytes);
+  Stream& stream = state.streams[stream_name];
+  state.last_generation = Generation{static_cast<std::uint64_t>(state.last_generation) + 1};
+  state.metadata_bytes += kBufferMetadata;
+
+  Buffer& buffer = state.buffers[state.last_generation];
+  buffer.generation = state.last_generation;
+  buffer.stream = stream_name;
+  buffer.step = step;
+  buffer.epoch = stream.epoch();
+  buffer.declared = declared;
+  buffer.lookups->declaration = interned.value;
+  buffer.lookups->tiling = interned.tiling.value;
+  if (!buffer.lookups->tiling) Retile(state, buffer);
+  buffer.expected_bytes = ExpectedBytes(buffer.declaration());
+  buffer.sealed.members.resize(buffer.declaration().participants);
+  for (const ConsumerGroup& group : buffer.declaration().consumers) {
+    buffer.groups.emplace_back().released.members.resize(group.ranks);
+  }
+  ApplyRetirements(stream, buffer);
+
+  stream.live[step] = buffer.generation;
+  stream.participants = buffer.declaration().participants;
+  stream.expected_bytes = buffer.expected_bytes;
+  stream.fill_timeout = buffer.declaration().fill_timeout;
+  stream.closed = false;
+  state.Touch(buffer);
+  return buffer;
+}
+
+void RecordPut(State& state, Buffer& buffer, Put put, std::shared_ptr<const Layout> layout) {
+  const std::uint64_t metadata_bytes = layout->size() * kPatchMetadata;
+  Hold(state, state.layouts, put.layout, std::move(layout), metadata_bytes);
+  state.metadata_bytes += MetadataOf(put);
+  const Placement& placement = put.placement;
+  for (std::size_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
+    const NodeId node = placement.nodes[fragment];
+    if (node == kNoNode) continue;
+    const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
+    Share share = buffer.ShareOf(node);
+    share.bytes += bytes;
+    state.SetShare(buffer, node, share);
+    buffer.stored_bytes += bytes;
+  }
+  buffer.written_bytes += placement.striping.bytes;
+  buffer.puts.push_back(std::move(put));
+  IndexPut(buffer, buffer.puts.size() - 1);
+}
+
+void ApplyRetirements(const Stream& stream, Buffer& buffer) {
+  for (const Retire& retired : stream.retired) {
+    const std::optional<std::size_t> group = FindGroup(buffer.declaration(), retired.group);
+    if (!group) continue;
+    RankSet& released = buffer.groups[*group].released;
+    if (!retired.rank) {
+      released.AddAll();
+    } else if (*retired.rank < released.members.size()) {
+      released.Add(*retired.rank);
+    }
+    std::erase_if(buffer.pins, [&](const auto& pin) {
+      const Consumer& holder = pin.first.first;
+      return holder.group == retired.group && released.Has(holder.rank);
+    });
+  }
+}
+
+void FreeIfReleased(State& state, Buffer& buffer) {
+  const auto all_released = [](const GroupProgress& group) { return group.released.full(); };
+  if (!std::ranges::all_of(buffer.groups, all_released)) return;
+  if (buffer.complete()) return Remember(state, TakeOut(state, buffer));
+  // A step that everyone skipped still fills, so that its producers see nothing amiss.
+  if (!buffer.expired && std::ranges::none_of(buffer.groups, &GroupProgress::gave_up)) return;
+  Note(state.streams.at(buffer.stream).given_up, buffer.step);
+  Discard(state, buffer);
+}
+
+void Discard(State& state, Buffer& buffer) { LetGoOfMetadata(state, TakeOut(state, buffer)); }
+
+void ForgetRemembered(State& state, Generation generation) {
+  const Buffer& buffer = state.remembered.at(generation);
+  state.streams.at(buffer.stream).remembered.erase(buffer.step);
+  LetGoOfMetadata(state, buffer);
+  state.remembered.erase(generation);
+}
+
+void Note(std::set<Step>& steps, Step step) {
+  constexpr std::size_t kNotedSteps = 4096;
+  steps.insert(step);
+  if (steps.size() > kNotedSteps) steps.erase(steps.begin());
+}
+
+void Retile(State& state, Buffer& buffer) {
+  auto tiling = std::make_shared<Tiling>(buffer.declaration());
+  for (const Put& put : buffer.puts) tiling->Add(put.layout, state.layouts.at(put.layout).value);
+  buffer.lookups->tiling = tiling;
+  state.declarations.at(buffer.declared).tiling.value = std::move(tiling);
+}
+
+void RebuildLookups(State& state) {
+  for (auto* buffers : {&state.buffers, &state.remembered}) {
+    for (auto& [generation, buffer] : *buffers) {
+      buffer.lookups->declaration = state.declarations.at(buffer.declared).value;
+      for (std::uint32_t put = 0; put < buffer.puts.size(); ++put) IndexPut(buffer, put);
+    }
+  }
+  for (auto& [generation, buffer] : state.buffers) {
+    const std::shared_ptr<Tiling>& shared = state.declarations.at(buffer.declared).tiling.value;
+    const auto known = [&](const Put& put) { return shared->Contains(put.layout); };
+    if (shared && std::ranges::all_of(buffer.puts, known)) {
+      buffer.lookups->tiling = shared;
+    } else {
+      Retile(state, buffer);
+    }
+  }
+}
+
+std::uint64_t MetadataBudget(const State& state) {
+  std::uint64_t smallest = std::numeric_limits<std::uint64_t>::max();
+  for (const Node& node : state.nodes) {
+    if (!node.removed) smallest = std::min(smallest, node.info.ledger_bytes);
+  }
+  return smallest - smallest / 3;  // The rest is for the log and for snapshots.
+}
+
+}  // namespace sluice::core

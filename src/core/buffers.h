@@ -1,0 +1,34 @@
+// A buffer's birth and death, and the bookkeeping that must stay in step with them.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// The step is new to the stream. `declaration` is valid, and has the digest `declared`.
+Buffer& CreateBuffer(State& state, const std::string& stream, Step step, const Digest& declared,
+                     std::shared_ptr<const Declaration> declaration);
+
+// The put is valid, and its layout is in the buffer's tiling.
+void RecordPut(State& state, Buffer& buffer, Put put, std::shared_ptr<const Layout> layout);
+
+// Counts the retired consumers as having released the buffer.
+void ApplyRetirements(const Stream& stream, Buffer& buffer);
+
+// Frees the buffer if every consumer has released it and no more is to come.
+void FreeIfReleased(State& state, Buffer& buffer);
+// Frees it regardless, and keeps nothing of it.
+void Discard(State& state, Buffer& buffer);
+void ForgetRemembered(State& state, Generation generation);
+// Adds to a stream's bounded list of steps that ended in an unusual way.
+void Note(std::set<Step>& steps, Step step);
+
+// Gives the buffer a tiling with only its own layouts, which later buffers will share.
+void Retile(State& state, Buffer& buffer);
+// Works out the lookups that a snapshot leaves out.
+void RebuildLookups(State& state);
+
+// The most metadata that every node has room for.
+[[nodiscard]] std::uint64_t MetadataBudget(const State& state);
+
+}  // namespace sluice::core

@@ -1,0 +1,153 @@
+#include "core/declaration.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/text.h"
+#include "geometry/box.h"
+
+namespace sluice::core {
+namespace {
+
+// Keeps every offset, and every sum over a step, within a signed 64-bit number.
+constexpr std::uint64_t kMaxArrayBytes = std::uint64_t{1} << 62U;
+constexpr Timeout kMaxFillTimeout = std::chrono::hours(24 * 365);
+
+Status CheckArray(const ArraySpec& array) {
+  if (Status named = CheckName("array", array.name); !named) return named;
+  const auto fail = [&](Code code, std::string_view why) {
+    return Fail(code, "array {} {}", Quoted(array.name), why);
+  };
+  const std::size_t element_bytes = SizeOf(array.dtype);
+  if (element_bytes == 0) return fail(Code::kInvalidArgument, "has an unknown type");
+  if (array.shape.size() > kMaxAxes) {
+    return fail(Code::kTooLarge, fmt::format("has more than {} axes", kMaxAxes));
+  }
+  std::uint64_t bytes = element_bytes;
+  for (const std::uint64_t extent : array.shape) {
+    if (extent > kMaxArrayBytes / bytes) return fail(Code::kTooLarge, "passes 2^62 bytes");
+    bytes *= std::max<std::uint64_t>(extent, 1);
+  }
+  if (!array.fill.empty() && array.fill.size() != element_bytes) {
+    return fail(Code::kInvalidArgument, "has a fill value of another type");
+  }
+  if (!array.dims.empty() && array.dims.size() != array.shape.size()) {
+    return fail(Code::kInvalidArgument, "must name all its axes or none");
+  }
+  const auto too_long = [](const std::string& text) { return text.size() > kMaxNameBytes; };
+  if (too_long(array.units) || std::ranges::any_of(array.dims, too_long)) {
+    return fail(Code::kTooLarge, fmt::format("has a label over {} bytes", kMaxNameBytes));
+  }
+  return {};
+}
+
+Status CheckGroup(const ConsumerGroup& group) {
+  if (group.ranks == 0) {
+    return Fail(Code::kInvalidArgument, "consumer group {} has no ranks", Quoted(group.name));
+  }
+  return CheckName("consumer group", group.name);
+}
+
+template <class Item>
+Status CheckAll(const std::vector<Item>& items, std::string_view kind, std::size_t limit,
+                Status (*check)(const Item&)) {
+  if (items.size() > limit) {
+    return Fail(Code::kTooLarge, "{} {}s pass the limit of {}", items.size(), kind, limit);
+  }
+  std::set<std::string_view> names;
+  for (const Item& item : items) {
+    if (Status valid = check(item); !valid) return valid;
+    if (!names.insert(item.name).second) {
+      return Fail(Code::kInvalidArgument, "{} {} is declared twice", kind, Quoted(item.name));
+    }
+  }
+  return {};
+}
+
+std::string Describe(const ArraySpec& array) {
+  return fmt::format("{} {}[{}]", Quoted(array.name), DTypeName(array.dtype),
+                     fmt::join(array.shape, ", "));
+}
+
+}  // namespace
+
+Status CheckName(std::string_view kind, std::string_view name) {
+  if (name.empty()) return Fail(Code::kInvalidArgument, "the {} name is empty", kind);
+  if (name.size() > kMaxNameBytes) {
+    return Fail(Code::kTooLarge, "the {} name has {} bytes; the limit is {}", kind, name.size(),
+                kMaxNameBytes);
+  }
+  if (name.find('\0') != std::string_view::npos) {
+    return Fail(Code::kInvalidArgument, "the {} name {} holds a NUL", kind, Quoted(name));
+  }
+  return {};
+}
+
+Status CheckDeclaration(const Declaration& declaration) {
+  if (Status valid = CheckAll(declaration.arrays, "array", kMaxArrays, CheckArray); !valid) {
+    return valid;
+  }
+  if (Status valid =
+          CheckAll(declaration.consumers, "consumer group", kMaxConsumerGroups, CheckGroup);
+      !valid) {
+    return valid;
+  }
+  std::uint64_t consumers = 0;
+  for (const ConsumerGroup& group : declaration.consumers) consumers += group.ranks;
+  if (declaration.participants == 0 || consumers == 0) {
+    return Fail(Code::kInvalidArgument, "a step needs at least one participant and one consumer");
+  }
+  if (declaration.participants > kMaxRanks || consumers > kMaxRanks) {
+    return Fail(Code::kTooLarge, "{} participants and {} consumers: the limit is {} of each",
+                declaration.participants, consumers, kMaxRanks);
+  }
+  if (declaration.fill_timeout <= Timeout::zero() || declaration.fill_timeout > kMaxFillTimeout) {
+    return Fail(Code::kInvalidArgument, "the fill timeout must be between 1 ms and a year");
+  }
+  return {};
+}
+
+std::uint64_t ExpectedBytes(const Declaration& declaration) {
+  std::uint64_t bytes = 0;
+  for (const ArraySpec& array : declaration.arrays) {
+    bytes = std::min(bytes + geometry::Elements(array.shape) * SizeOf(array.dtype), kMaxArrayBytes);
+  }
+  return std::min(bytes, declaration.expected_bytes.value_or(bytes));
+}
+
+std::optional<std::size_t> FindGroup(const Declaration& declaration, std::string_view name) {
+  const auto found = std::ranges::find(declaration.consumers, name, &ConsumerGroup::name);
+  if (found == declaration.consumers.end()) return std::nullopt;
+  return found - declaration.consumers.begin();
+}
+
+std::string Difference(const Declaration& first, const Declaration& second) {
+  const auto differ = [](std::string_view what, const auto& was, const auto& now) {
+    return fmt::format("{} {}, not {}", what, was, now);
+  };
+  if (first.participants != second.participants) {
+    return differ("participants:", first.participants, second.participants);
+  }
+  if (first.arrays.size() != second.arrays.size()) {
+    return differ("arrays:", first.arrays.size(), second.arrays.size());
+  }
+  if (const auto [was, now] = std::ranges::mismatch(first.arrays, second.arrays);
+      was != first.arrays.end()) {
+    if (Describe(*was) != Describe(*now)) return differ("array", Describe(*was), Describe(*now));
+    return fmt::format("another fill value, units or axis names for {}", Quoted(was->name));
+  }
+  if (first.consumers != second.consumers) return "other consumers";
+  if (first.fill_timeout != second.fill_timeout) {
+    return differ("fill timeout in ms:", first.fill_timeout.count(), second.fill_timeout.count());
+  }
+  if (first.queue_limit != second.queue_limit) {
+    return differ("queue limit:", first.queue_limit, second.queue_limit);
+  }
+  return "other expected bytes";
+}
+
+std::string NameOf(std::string_view stream, Step step) {
+  return fmt::format("stream {} step {}", Quoted(stream), step);
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,93 @@
+#include "core/layout.h"
+
+#include <algorithm>
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/text.h"
+#include "geometry/box.h"
+
+namespace sluice::core {
+namespace {
+
+using Ranges = boost::container::static_vector<geometry::BoxIndex::Range, kMaxAxes + 1>;
+
+Ranges RangesOf(const Patch& patch, std::size_t axes) {
+  Ranges ranges(axes, {0, 1});
+  ranges[0] = {patch.first_array, patch.first_array + patch.arrays};
+  for (std::size_t axis = 0; axis < patch.box.start.size(); ++axis) {
+    ranges[axis + 1] = {patch.box.start[axis], patch.box.start[axis] + patch.box.count[axis]};
+  }
+  return ranges;
+}
+
+std::size_t MostAxes(const Declaration& declaration) {
+  std::size_t axes = 0;
+  for (const ArraySpec& array : declaration.arrays) axes = std::max(axes, array.shape.size());
+  return axes;
+}
+
+}  // namespace
+
+std::uint64_t Patch::array_bytes() const { return geometry::Elements(box.count) * element_bytes; }
+
+void Append(Layout& layout, std::uint32_t array, std::uint32_t element_bytes, const Box& box) {
+  if (!layout.empty()) {
+    Patch& last = layout.back();
+    if (last.first_array + last.arrays == array && last.element_bytes == element_bytes &&
+        last.box == box) {
+      ++last.arrays;
+      return;
+    }
+  }
+  layout.push_back({array, 1, element_bytes, box, BytesOf(layout)});
+}
+
+bool Matches(const Layout& layout, const Declaration& declaration) {
+  std::uint64_t offset = 0;
+  std::uint64_t pieces = 0;
+  for (const Patch& patch : layout) {
+    pieces += patch.arrays;
+    if (patch.arrays == 0 || patch.offset != offset || pieces > kMaxPieces ||
+        std::uint64_t{patch.first_array} + patch.arrays > declaration.arrays.size()) {
+      return false;
+    }
+    for (const ArraySpec& array :
+         std::span(declaration.arrays).subspan(patch.first_array, patch.arrays)) {
+      if (SizeOf(array.dtype) != patch.element_bytes || !geometry::Inside(patch.box, array.shape) ||
+          patch.array_bytes() == 0 ||
+          __builtin_add_overflow(offset, patch.array_bytes(), &offset)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+std::string DescribeOverlap(const Patch& a, const Patch& b, const Declaration& declaration) {
+  return fmt::format("array {} {}",
+                     Quoted(declaration.arrays[std::max(a.first_array, b.first_array)].name),
+                     geometry::Describe(geometry::Intersect(a.box, b.box).value_or(a.box)));
+}
+
+Tiling::Tiling(const Declaration& declaration) : axes_(MostAxes(declaration) + 1), index_(axes_) {}
+
+void Tiling::Add(const Digest& digest, std::shared_ptr<const Layout> layout) {
+  for (std::uint32_t patch = 0; patch < layout->size(); ++patch) {
+    const Ranges ranges = RangesOf((*layout)[patch], axes_);
+    index_.Add({ranges.data(), ranges.size()});
+    entries_.push_back({static_cast<std::uint32_t>(layouts_.size()), patch});
+  }
+  layouts_.emplace_back(digest, std::move(layout));
+  digests_.insert(digest);
+}
+
+void Tiling::ForEachOverlap(const Patch& patch, const Visit& visit) const {
+  const Ranges ranges = RangesOf(patch, axes_);
+  index_.ForEachMeeting({ranges.data(), ranges.size()}, [&](std::size_t found) {
+    const auto& [digest, layout] = layouts_[entries_[found].layout];
+    visit(digest, (*layout)[entries_[found].patch]);
+  });
+}
+
+}  // namespace sluice::core

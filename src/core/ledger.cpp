@@ -1,0 +1,127 @@
+#include "core/ledger.h"
+
+#include <algorithm>
+
+#include "core/admission.h"
+#include "core/buffers.h"
+#include "core/declaration.h"
+#include "core/membership.h"
+#include "core/rules.h"
+#include "core/verdicts.h"
+
+namespace sluice::core {
+namespace {
+
+// Covers the encodings of State and of Batch. A snapshot's first byte.
+constexpr std::byte kLedgerFormat{1};
+constexpr std::size_t kMaxStreams = 16'384;
+
+Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& command) {
+  return std::visit(
+      [&]<class Action>(Action& action) -> Status {
+        if constexpr (std::is_same_v<Action, Sync>) {
+          return {};
+        } else {
+          // Readers may finish with what a rewind kept. Everything else belongs to one attempt.
+          std::optional<Step> step;
+          if constexpr (std::is_same_v<Action, Release> || std::is_same_v<Action, Pin>) {
+            step = action.step;
+          } else if constexpr (std::is_same_v<Action, Unpin>) {
+            return Apply(context, action);
+          } else if constexpr (std::is_same_v<Action, Rewind>) {
+            if (std::ranges::count(context.stream.rewinds, action.token, &Rewind::token)) return {};
+          }
+          Status current = CheckEpoch(context.name, context.stream, epoch, step);
+          return current ? Apply(context, action) : current;
+        }
+      },
+      command);
+}
+
+bool Unused(const Stream& stream) {
+  return stream.live.empty() && stream.freed_steps == 0 && stream.writers.empty() &&
+         stream.rewinds.empty() && !stream.closed;
+}
+
+Outcome OutcomeOf(Status status) {
+  return status ? Outcome{} : Outcome{.error = std::move(status.error())};
+}
+
+}  // namespace
+
+Changes Ledger::ApplyEntry(ByteView entry, Incarnation origin, const OnBatch& on_batch) {
+  ++state_.index;
+  std::vector<std::pair<Batch, std::vector<Outcome>>> answers;
+  // Raft's own entries are empty. Anything malformed is skipped by every replica alike.
+  const auto batches = entry.empty() ? std::vector<Bytes>() : Decode<std::vector<Bytes>>(entry);
+  for (const Bytes& encoded : batches ? std::span(*batches) : std::span<const Bytes>()) {
+    Result<Batch> batch = Decode<Batch>(encoded);
+    if (!batch) continue;
+    std::vector<Outcome> outcomes;
+    for (Command& command : batch->commands) {
+      Outcome outcome = Execute(command);
+      outcome.index = state_.index;
+      if (batch->origin == origin) outcomes.push_back(std::move(outcome));
+    }
+    if (batch->origin == origin) answers.emplace_back(std::move(*batch), std::move(outcomes));
+  }
+  if (state_.changes->room) Admit(state_);
+  for (auto& [batch, outcomes] : answers) on_batch(batch, std::move(outcomes));
+  return std::exchange(state_.changes.value, {});
+}
+
+Outcome Ledger::Execute(Command& command) {
+  return std::visit(
+      [this]<class Kind>(Kind& kind) -> Outcome {
+        if constexpr (std::is_same_v<Kind, StreamCommand>) {
+          return Execute(kind);
+        } else if constexpr (std::is_same_v<Kind, BufferCommand>) {
+          const auto found = state_.buffers.find(kind.generation);
+          if (found == state_.buffers.end()) return {};
+          std::visit([&](const auto& action) { Apply(state_, found->second, action); },
+                     kind.action);
+          return {};
+        } else {
+          return OutcomeOf(Apply(state_, kind));
+        }
+      },
+      command);
+}
+
+Outcome Ledger::Execute(StreamCommand& command) {
+  if (Status named = CheckName("stream", command.stream); !named) return OutcomeOf(named);
+  const auto [entry, added] = state_.streams.try_emplace(command.stream);
+  StreamContext context{state_, entry->first, entry->second};
+  const bool allowed =
+      state_.streams.size() <= kMaxStreams || std::holds_alternative<Sync>(command.action);
+  Outcome outcome =
+      OutcomeOf(allowed ? Dispatch(context, command.epoch, command.action)
+                        : Fail(Code::kTooLarge, "a cluster takes at most {} streams", kMaxStreams));
+  outcome.needs_body = context.needs_body;
+  outcome.epoch = entry->second.epoch();
+  if (added && Unused(entry->second)) state_.streams.erase(entry);
+  return outcome;
+}
+
+Bytes Ledger::Snapshot() const {
+  Bytes snapshot{kLedgerFormat};
+  codec::Writer(snapshot).Write(state_);
+  return snapshot;
+}
+
+Result<bool> Ledger::Restore(ByteView snapshot) {
+  if (snapshot.empty() || snapshot[0] != kLedgerFormat) {
+    return Fail(Code::kDenied, "the ledger is in a format that this release does not know");
+  }
+  // The index comes first, so a snapshot that is not needed costs nothing.
+  LogIndex index = 0;
+  codec::Reader(snapshot.subspan(1)).Read(index);
+  if (index <= state_.index) return false;
+  Result<State> state = Decode<State>(snapshot.subspan(1));
+  if (!state) return Fail(state.error());
+  state_ = std::move(*state);
+  RebuildLookups(state_);
+  return true;
+}
+
+}  // namespace sluice::core

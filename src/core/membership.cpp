@@ -1,0 +1,167 @@
+#include "core/membership.h"
+
+#include <algorithm>
+
+namespace sluice::core {
+namespace {
+
+constexpr std::size_t kMinHostDomains = 3;
+
+NodeId DomainFor(const State& state, const NodeInfo& joining) {
+  if (!state.domains_are_hosts) return joining.id;
+  std::set<NodeId> taken;
+  for (const Node& node : state.nodes) {
+    if (node.domain != kNoNode && node.info.host == joining.host) return node.domain;
+    if (node.info.id != joining.id) taken.insert(node.domain);
+  }
+  NodeId domain = 0;
+  while (taken.contains(domain)) ++domain;
+  return domain;
+}
+
+void MapChanged(State& state) {
+  ++state.map_version;
+  state.changes->nodes = true;
+  state.changes->room = true;
+}
+
+void Enrol(State& state, const NodeInfo& info) {
+  if (info.id >= state.nodes.size()) state.nodes.resize(info.id + 1);
+  Node& node = state.nodes[info.id];
+  node.domain = DomainFor(state, info);
+  node.info = info;
+  node.draining = node.draining && !node.removed;
+  node.dead = false;
+  node.removed = false;
+  MapChanged(state);
+}
+
+// Whether a fragment of the stripe, among those numbered below `end`, is soundly in `domain`.
+bool StripeUses(const State& state, const Placement& placement, std::size_t fragment,
+                std::size_t end, NodeId domain) {
+  for (std::size_t other = fragment - fragment % placement.striping.width(); other < end; ++other) {
+    const NodeId node = placement.nodes[other];
+    if (other != fragment && node != kNoNode && state.nodes[node].domain == domain) return true;
+  }
+  return false;
+}
+
+Status Unknown(const Receipt& receipt) {
+  return Fail(Code::kUnavailable, "node {} has restarted; look at its state again", receipt.node);
+}
+
+}  // namespace
+
+State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders) {
+  std::set<std::string> hosts;
+  for (const NodeInfo& founder : founders) hosts.insert(founder.host);
+  State state{.policy = policy, .domains_are_hosts = hosts.size() >= kMinHostDomains};
+  for (const NodeInfo& founder : founders) Enrol(state, founder);
+  return state;
+}
+
+Status Apply(State& state, const Join& join) {
+  const NodeId id = join.node.id;
+  if (id >= kMaxNodes) return Fail(Code::kTooLarge, "node ids end at {}", kMaxNodes - 1);
+  const Node before = id < state.nodes.size() ? state.nodes[id] : Node{};
+  const bool restarted = before.info.incarnation != join.node.incarnation;
+  if (before.info.incarnation != join.replaces) return Unknown({id});
+  if (!restarted && (before.removed || !before.dead)) return {};
+  Enrol(state, join.node);
+  state.nodes[id].recovering = true;
+  if (!restarted) return {};
+  // What an earlier process said of its flash no longer counts.
+  for (auto& [generation, buffer] : state.buffers) {
+    const Share share = buffer.ShareOf(id);
+    state.SetShare(buffer, id, {share.bytes, share.evicted, share.evicted});
+  }
+  return {};
+}
+
+Status Apply(State& state, const Recovered& recovered) {
+  Node* node = state.FindNode(recovered.node);
+  if (node == nullptr) return Unknown(recovered.node);
+  if (std::exchange(node->recovering, false)) MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const DeclareDead& death) {
+  Node* node = state.FindNode(death.node);
+  if (node == nullptr) return Unknown(death.node);
+  if (std::exchange(node->dead, true)) return {};
+  ++node->times_declared_dead;
+  MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const Drain& drain) {
+  Node* leaving = state.FindNode(drain.node);
+  if (leaving == nullptr) return Unknown(drain.node);
+  if (leaving->draining || leaving->removed) return {};
+  std::size_t staying = 0;
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (&node == leaving || !TakesPuts(node.state())) continue;
+    ++staying;
+    domains.insert(node.domain);
+  }
+  if (staying < kMinNodes || domains.size() < kMinHostDomains) {
+    return Fail(Code::kInvalidArgument,
+                "draining node {} would leave {} nodes in {} failure domains, and protection "
+                "needs {}; add a node first",
+                drain.node.node, staying, domains.size(), kMinNodes);
+  }
+  leaving->draining = true;
+  MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const Remove& remove) {
+  Node* node = state.FindNode(remove.node);
+  if (node == nullptr) return Unknown(remove.node);
+  if (node->removed) return {};
+  if (!node->dead && !(node->draining && node->stored_bytes == 0)) {
+    return Fail(Code::kInvalidArgument, "node {} is {}, not dead; drain it instead",
+                remove.node.node, StateName(node->state()));
+  }
+  node->removed = true;
+  MapChanged(state);
+  return {};
+}
+
+ClusterMap MapOf(const State& state) {
+  ClusterMap map{.version = state.map_version, .policy = state.policy};
+  for (const Node& node : state.nodes) {
+    map.nodes.push_back({node.info.control, node.info.data, node.domain, node.state()});
+  }
+  return map;
+}
+
+bool Misplaced(const State& state, const Placement& placement, std::size_t fragment) {
+  if (placement.nodes[fragment] == kNoNode) return false;
+  const Node& node = state.nodes[placement.nodes[fragment]];
+  return !TakesPuts(node.state()) || StripeUses(state, placement, fragment, fragment, node.domain);
+}
+
+bool CanAdopt(const State& state, const Placement& placement, std::size_t fragment, NodeId node) {
+  const std::size_t width = placement.striping.width();
+  return TakesPuts(state.nodes[node].state()) &&
+         !StripeUses(state, placement, fragment, RoundUp(fragment + 1, width),
+                     state.nodes[node].domain);
+}
+
+NodeId AdopterOf(const State& state, const Placement& placement, std::size_t fragment) {
+  // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
+  constexpr std::uint64_t kGuesses = 32;
+  std::uint64_t place = 0;
+  for (std::uint64_t tries = 0; tries < kGuesses + state.nodes.size(); ++tries) {
+    const std::array<std::uint64_t, 3> key{static_cast<std::uint64_t>(placement.put), fragment,
+                                           tries};
+    place = tries < kGuesses ? ChecksumOf(std::as_bytes(std::span(key))) : place + 1;
+    place %= state.nodes.size();
+    if (CanAdopt(state, placement, fragment, place)) return place;
+  }
+  return kNoNode;
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,31 @@
+// Nodes coming and going, and what that means for the fragments placed on them.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+inline constexpr std::size_t kMinNodes = 3;
+
+// `founders` are in order of id, from 0.
+[[nodiscard]] State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders);
+
+[[nodiscard]] Status Apply(State& state, const Join& join);
+[[nodiscard]] Status Apply(State& state, const Recovered& recovered);
+[[nodiscard]] Status Apply(State& state, const DeclareDead& death);
+[[nodiscard]] Status Apply(State& state, const Drain& drain);
+[[nodiscard]] Status Apply(State& state, const Remove& remove);
+
+[[nodiscard]] ClusterMap MapOf(const State& state);
+
+// Whether a fragment should move: its node takes no puts, or shares a failure domain with an
+// earlier fragment of the stripe.
+[[nodiscard]] bool Misplaced(const State& state, const Placement& placement, std::size_t fragment);
+// Whether `node` could take a misplaced fragment without doubling up in a domain.
+[[nodiscard]] bool CanAdopt(const State& state, const Placement& placement, std::size_t fragment,
+                            NodeId node);
+// The one node that should take it, the same on every replica; kNoNode if none can.
+[[nodiscard]] NodeId AdopterOf(const State& state, const Placement& placement,
+                               std::size_t fragment);
+
+}  // namespace sluice::core

@@ -1,0 +1,239 @@
+// Declaring a step, and committing puts to it.
+#include <algorithm>
+
+#include "base/text.h"
+#include "core/buffers.h"
+#include "core/declaration.h"
+#include "core/membership.h"
+#include "core/room.h"
+#include "core/rules.h"
+#include "core/verdicts.h"
+
+namespace sluice::core {
+namespace {
+
+// The value behind a digest; null if the ledger lacks it and it did not come along.
+template <class T>
+std::shared_ptr<const T> Resolve(const std::map<Digest, Interned<T>>& pool, Named<T>& named) {
+  if (const auto found = pool.find(named.digest); found != pool.end()) return found->second.value;
+  return named.body ? std::make_shared<const T>(std::move(*named.body)) : nullptr;
+}
+
+Status AskForBody(StreamContext& context) {
+  context.needs_body = true;
+  return {};
+}
+
+void Wake(State& state, Buffer& buffer) {
+  ++buffer.progress;
+  if (std::exchange(buffer.expired, false)) state.Touch(buffer);
+}
+
+Status CheckRoom(StreamContext& context, Step step, const Declaration& declaration) {
+  const State& state = context.state;
+  const std::uint64_t bytes = ExpectedBytes(declaration);
+  const std::int64_t need = ReservationFor(state, bytes, declaration.participants);
+  const std::int64_t total = TotalRoom(state);
+  // With nodes down, stripes are narrower and the need is overstated.
+  const bool degraded = std::ranges::any_of(
+      state.nodes, [](const Node& node) { return node.state() == NodeState::kDead; });
+  if (need > total && (!degraded || bytes > static_cast<std::uint64_t>(total))) {
+    return Fail(Code::kTooLarge,
+                "{} can never fit: its {} need {} ({} bytes) with parity, and the cluster has {} "
+                "({} bytes) for steps; use more nodes or more memory",
+                NameOf(context.name, step), FormatSize(bytes), FormatSize(need), need,
+                FormatSize(total), total);
+  }
+  const auto& live = context.stream.live;
+  const std::uint64_t budget = MetadataBudget(state);
+  if (state.metadata_bytes > budget + budget / 4 && !live.empty() && live.begin()->first < step) {
+    return Fail(Code::kBackpressure, "{} must wait: the ledger is full until step {} is released",
+                NameOf(context.name, step), live.begin()->first);
+  }
+  return {};
+}
+
+Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) {
+  const std::shared_ptr<const Declaration> declaration = Resolve(context.state.declarations, named);
+  if (!declaration) return AskForBody(context);
+  if (step > kMaxStep) return Fail(Code::kTooLarge, "steps end at {}", kMaxStep);
+  if (!context.state.declarations.contains(named.digest)) {
+    if (Status valid = CheckDeclaration(*declaration); !valid) return valid;
+  }
+  if (Status fits = CheckRoom(context, step, *declaration); !fits) return fits;
+  CreateBuffer(context.state, context.name, step, named.digest, declaration);
+  return {};
+}
+
+Status Conflict(const Buffer& buffer, Rank participant, std::string_view what) {
+  return Fail(Code::kConflict,
+              "{}: rank {} {}; to put other data, rewind the stream to this step first",
+              buffer.Name(), participant, what);
+}
+
+// The ledger takes no client's word that a put is protected.
+Status CheckPlacement(const State& state, const Buffer& buffer, const Commit& commit,
+                      const Placement& placement, std::uint64_t bytes) {
+  const Striping& striping = placement.striping;
+  if (!striping.Valid() || striping.bytes != bytes || striping.parity != state.policy.parity ||
+      placement.nodes.size() != striping.fragments() || buffer.FindPut(placement.put) != nullptr) {
+    return Fail(Code::kInvalidArgument, "{}: the put is striped wrongly", buffer.Name());
+  }
+  if (commit.generation != buffer.generation || buffer.fenced.contains(placement.put)) {
+    return Fail(Code::kUnavailable, "{}: the put took too long to be committed", buffer.Name());
+  }
+  for (std::size_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
+    const NodeId node = placement.nodes[fragment];
+    if (node == kNoNode && striping.Length(fragment) == 0) continue;
+    const auto receipt = std::ranges::find(commit.receipts, node, &Receipt::node);
+    if (receipt == commit.receipts.end() || state.FindNode(*receipt) == nullptr ||
+        striping.Length(fragment) == 0 || Misplaced(state, placement, fragment)) {
+      return Fail(Code::kUnavailable, "{}: node {} restarted or left during the put", buffer.Name(),
+                  node);
+    }
+  }
+  return {};
+}
+
+Status CheckDisjoint(const Buffer& buffer, Rank participant,
+                     const std::shared_ptr<const Layout>& layout) {
+  if (layout->size() < 2) return {};
+  Tiling own(buffer.declaration());
+  own.Add({}, layout);
+  for (const Patch& patch : *layout) {
+    const Patch* clash = nullptr;
+    own.ForEachOverlap(patch, [&](const Digest&, const Patch& other) {
+      if (&other != &patch) clash = &other;
+    });
+    if (clash == nullptr) continue;
+    return Fail(Code::kOverlap, "{}: two pieces of rank {} overlap in {}", buffer.Name(),
+                participant, DescribeOverlap(patch, *clash, buffer.declaration()));
+  }
+  return {};
+}
+
+// Adds a layout to the buffer's tiling, unless it overlaps a put of this buffer.
+Status Tile(State& state, Buffer& buffer, Rank participant, const Digest& digest,
+            const std::shared_ptr<const Layout>& layout) {
+  if (Status disjoint = CheckDisjoint(buffer, participant, layout); !disjoint) return disjoint;
+  bool decomposition_changed = false;
+  Status verdict;
+  for (const Patch& patch : *layout) {
+    buffer.lookups->tiling->ForEachOverlap(patch, [&](const Digest& other, const Patch& theirs) {
+      decomposition_changed = true;
+      const auto put = buffer.lookups->by_layout.find(other);
+      if (put == buffer.lookups->by_layout.end() || !verdict) return;
+      const std::string where = DescribeOverlap(patch, theirs, buffer.declaration());
+      const Rank owner = buffer.puts[put->second].participant;
+      verdict = owner == participant ? Conflict(buffer, participant, "has already put " + where)
+                                     : Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}",
+                                            buffer.Name(), participant, owner, where);
+    });
+    if (!verdict) return verdict;
+  }
+  if (decomposition_changed) Retile(state, buffer);
+  buffer.lookups->tiling->Add(digest, layout);
+  return {};
+}
+
+Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Named<Layout>& named) {
+  State& state = context.state;
+  const std::shared_ptr<const Layout> layout = Resolve(state.layouts, named);
+  if (!layout) return AskForBody(context);
+  const bool checked = buffer.lookups->tiling->Contains(named.digest);
+  if (!commit.placement || layout->empty() ||
+      (!checked && !Matches(*layout, buffer.declaration()))) {
+    return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", buffer.Name());
+  }
+  if (!checked) {
+    if (Status tiled = Tile(state, buffer, commit.participant, named.digest, layout); !tiled) {
+      return tiled;
+    }
+  }
+  const std::uint64_t bytes = BytesOf(*layout);
+  if (bytes > buffer.expected_bytes - buffer.written_bytes) {
+    return Fail(Code::kInvalidArgument, "{}: rank {} takes it past the {} bytes declared",
+                buffer.Name(), commit.participant, buffer.expected_bytes);
+  }
+  if (Status placed = CheckPlacement(state, buffer, commit, *commit.placement, bytes); !placed) {
+    return placed;
+  }
+  RecordPut(state, buffer,
+            {commit.participant, named.digest, commit.contents, std::move(*commit.placement)},
+            layout);
+  return {};
+}
+
+// Whether the buffer already holds this very put. An error if it holds another in its place.
+Result<bool> IsRepeat(const State& state, const Buffer& buffer, const Commit& commit) {
+  if (!commit.layout) return true;
+  const auto found = buffer.lookups->by_layout.find(commit.layout->digest);
+  if (found == buffer.lookups->by_layout.end()) {
+    if (!buffer.sealed.Has(commit.participant)) return false;
+    return Fail(Conflict(buffer, commit.participant, "has sealed, with other boxes").error());
+  }
+  const Put& earlier = buffer.puts[found->second];
+  if (earlier.participant == commit.participant && earlier.contents == commit.contents) return true;
+  const Patch& patch = state.layouts.at(earlier.layout).value->front();
+  const std::string where = DescribeOverlap(patch, patch, buffer.declaration());
+  if (earlier.participant == commit.participant) {
+    return Fail(Conflict(buffer, commit.participant, "put other bytes in " + where).error());
+  }
+  return Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}", buffer.Name(),
+              commit.participant, earlier.participant, where);
+}
+
+}  // namespace
+
+Status Apply(StreamContext& context, Declare& declare) {
+  State& state = context.state;
+  const Result<const Buffer*> found =
+      BufferToWrite(state, context.name, context.stream, declare.step);
+  if (!found) {
+    if (found.error().code != Code::kNotYet) return Fail(found.error());
+    return declare.declaration ? DeclareNew(context, declare.step, *declare.declaration) : Status();
+  }
+  const Buffer& buffer = **found;
+  if (declare.declaration && declare.declaration->digest != buffer.declared) {
+    const auto other = Resolve(state.declarations, *declare.declaration);
+    if (!other) return AskForBody(context);
+    return Fail(Code::kConflict, "{} is already declared differently ({})", buffer.Name(),
+                Difference(buffer.declaration(), *other));
+  }
+  Buffer* live = state.FindLive(context.stream, declare.step);
+  if (live != nullptr && live->expired && live->epoch == context.stream.epoch()) Wake(state, *live);
+  return {};
+}
+
+Status Apply(StreamContext& context, Commit& commit) {
+  State& state = context.state;
+  const Result<const Buffer*> found =
+      BufferToWrite(state, context.name, context.stream, commit.step);
+  if (!found) return Fail(found.error());
+  if (Status known = CheckParticipant(**found, commit.participant); !known) return known;
+  const Result<bool> repeat = IsRepeat(state, **found, commit);
+  if (!repeat) return Fail(repeat.error());
+  if (*repeat && (!commit.seal || (*found)->sealed.Has(commit.participant))) return {};
+
+  // Only complete buffers are remembered, so this one is live.
+  Buffer& buffer = *state.FindLive(context.stream, commit.step);
+  if (buffer.epoch != context.stream.epoch()) {
+    return Conflict(buffer, commit.participant, "belongs to a later attempt than the step does");
+  }
+  if (!buffer.reservation) {
+    return Fail(Code::kBackpressure, "{} gave its room to an older step", buffer.Name());
+  }
+  if (!*repeat) {
+    Status added = AddPut(context, buffer, commit, *commit.layout);
+    if (!added || context.needs_body) return added;
+  }
+  Wake(state, buffer);
+  if (commit.seal) buffer.sealed.Add(commit.participant);
+  if (!buffer.complete()) return {};
+  buffer.fenced.clear();
+  state.Touch(buffer);
+  FreeIfReleased(state, buffer);
+  return {};
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,86 @@
+// Pins, releases and retirements.
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.h"
+#include "core/buffers.h"
+#include "core/declaration.h"
+#include "core/rules.h"
+#include "core/verdicts.h"
+
+namespace sluice::core {
+
+Status Apply(StreamContext& context, const Pin& pin) {
+  const Result<const Buffer*> readable =
+      BufferToRead(context.state, context.name, context.stream, pin.step, pin.consumer);
+  if (!readable) return Fail(readable.error());
+  Buffer& buffer = *context.state.FindLive(context.stream, pin.step);
+  if (buffer.state() == BufferState::kReady) context.state.Touch(buffer);
+  PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
+  holder = {pin.session, std::max(holder.attempt, pin.attempt)};
+  return {};
+}
+
+Status Apply(StreamContext& context, const Unpin& unpin) {
+  Buffer* buffer = context.state.FindLive(context.stream, unpin.pin.step);
+  if (buffer == nullptr) return {};
+  const auto found = buffer->pins.find({unpin.pin.consumer, unpin.pin.token});
+  if (found == buffer->pins.end() || found->second.attempt > unpin.pin.attempt) return {};
+  buffer->pins.erase(found);
+  if (buffer->pins.empty()) context.state.Touch(*buffer);
+  return {};
+}
+
+Status Apply(StreamContext& context, const Release& release) {
+  State& state = context.state;
+  const Consumer& consumer = release.consumer;
+  Buffer* buffer = state.FindLive(context.stream, release.step);
+  if (buffer == nullptr) {
+    if (context.stream.freed.Has(release.step)) return {};
+    return Fail(Code::kInvalidArgument, "{} is not declared, so it cannot be released",
+                NameOf(context.name, release.step));
+  }
+  const Result<std::size_t> index = GroupOf(*buffer, consumer);
+  if (!index) return Fail(index.error());
+  GroupProgress& group = buffer->groups[*index];
+  if (group.released.Has(consumer.rank)) return {};
+
+  auto& pins = buffer->pins;
+  const bool gives_up = !buffer->complete() && (buffer->expired || release.saw_incomplete);
+  const Rank first = gives_up ? 0 : consumer.rank;
+  const Rank end = gives_up ? kMaxRanks : consumer.rank + 1;
+  pins.erase(pins.lower_bound({{consumer.group, first}, {}}),
+             pins.lower_bound({{consumer.group, end}, {}}));
+  group.gave_up = gives_up;
+  gives_up ? group.released.AddAll() : group.released.Add(consumer.rank);
+  if (gives_up || pins.empty()) state.Touch(*buffer);
+  FreeIfReleased(state, *buffer);
+  return {};
+}
+
+Status Apply(StreamContext& context, const Retire& retire) {
+  State& state = context.state;
+  Stream& stream = context.stream;
+  std::vector<Buffer*> live;
+  Status known = Fail(Code::kInvalidArgument, "stream {} has no steps, and so no consumers",
+                      Quoted(context.name));
+  const auto look_in = [&](const Buffer& buffer) {
+    if (!known) known = GroupOf(buffer, {retire.group, retire.rank.value_or(0)}).map([](auto) {});
+  };
+  for (const auto& [step, generation] : stream.remembered) look_in(state.remembered.at(generation));
+  for (const auto& [step, generation] : stream.live) {
+    look_in(*live.emplace_back(&state.buffers.at(generation)));
+  }
+  if (!known && !stream.retired.contains(retire)) return known;
+
+  stream.retired.insert(retire);
+  state.changes->streams.insert(context.name);
+  for (Buffer* buffer : live) {
+    ApplyRetirements(stream, *buffer);
+    state.Touch(*buffer);
+    FreeIfReleased(state, *buffer);
+  }
+  return {};
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,30 @@
+// How much the cluster can hold, and how much a step needs. All in StoredBytes.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+struct Room {
+  // Leaves enough to lose any one failure domain, rebuild what it held, and still fill every
+  // admitted buffer.
+  std::int64_t safe = 0;
+  // Leaves nothing over. Only a stream's oldest step may count on this.
+  std::int64_t all = 0;
+};
+
+// What is neither resident nor reserved, on the nodes that take puts now.
+[[nodiscard]] Room FreeRoom(const State& state);
+// The safe room of the same cluster when it is empty and all its nodes are up.
+[[nodiscard]] std::int64_t TotalRoom(const State& state);
+
+// The worst case for a step whose participants each make one put: stripes one fragment narrower
+// than usual, small puts mirrored, headers and checksums.
+[[nodiscard]] std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
+                                          std::uint32_t participants);
+[[nodiscard]] std::int64_t ReservationFor(const State& state, const Buffer& buffer);
+
+// Failure domains with a node that takes puts.
+[[nodiscard]] std::size_t LiveDomains(const State& state);
+
+}  // namespace sluice::core

@@ -1,0 +1,41 @@
+// What each command does to the state. A command that fails changes nothing.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// The stream that a command is about. It may be new, and not yet in the state.
+struct StreamContext {
+  State& state;
+  const std::string& name;
+  Stream& stream;
+  bool needs_body = false;  // Set, with success returned, when a digest is unknown.
+};
+
+// put_rules.cpp
+[[nodiscard]] Status Apply(StreamContext& context, Declare& declare);
+[[nodiscard]] Status Apply(StreamContext& context, Commit& commit);
+
+// read_rules.cpp
+[[nodiscard]] Status Apply(StreamContext& context, const Pin& pin);
+[[nodiscard]] Status Apply(StreamContext& context, const Unpin& unpin);
+[[nodiscard]] Status Apply(StreamContext& context, const Release& release);
+[[nodiscard]] Status Apply(StreamContext& context, const Retire& retire);
+
+// stream_rules.cpp
+[[nodiscard]] Status Apply(StreamContext& context, const SetWriter& change);
+[[nodiscard]] Status Apply(StreamContext& context, const SetLost& change);
+[[nodiscard]] Status Apply(StreamContext& context, const CloseStream& close);
+[[nodiscard]] Status Apply(StreamContext& context, const Abort& abort);
+[[nodiscard]] Status Apply(StreamContext& context, const Rewind& rewind);
+
+// upkeep_rules.cpp. Their senders watch the state, so these do nothing rather than fail.
+void Apply(State& state, Buffer& buffer, const Expire& expire);
+void Apply(State& state, Buffer& buffer, const EndPins& end);
+void Apply(State& state, Buffer& buffer, const StartSpill& start);
+void Apply(State& state, Buffer& buffer, const Spilled& spilled);
+void Apply(State& state, Buffer& buffer, const Adopt& adopt);
+void Apply(State& state, Buffer& buffer, const Fence& fence);
+
+}  // namespace sluice::core

@@ -1,0 +1,179 @@
+// The ledger's contents. Encoded, this is the snapshot format.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/codec.h"
+#include "core/commands.h"
+#include "core/sets.h"
+
+namespace sluice::core {
+
+struct Put {
+  Rank participant = 0;
+  Digest layout;
+  Digest contents;
+  Placement placement;
+};
+
+// One node's part of one buffer, in StoredBytes: evicted <= spilled <= bytes.
+struct Share {
+  std::uint64_t bytes = 0;
+  std::uint64_t spilled = 0;
+  std::uint64_t evicted = 0;
+  [[nodiscard]] std::uint64_t resident() const { return bytes - evicted; }
+};
+
+struct GroupProgress {
+  RankSet released;
+  bool gave_up = false;
+};
+
+struct PinHolder {
+  SessionId session{};
+  std::uint32_t attempt = 0;
+};
+
+struct Buffer {
+  struct Lookups {
+    std::shared_ptr<const Declaration> declaration;
+    std::shared_ptr<Tiling> tiling;  // Has every layout of this buffer, and perhaps others.
+    boost::unordered_flat_map<Digest, std::uint32_t> by_layout;  // indices into `puts`
+    boost::unordered_flat_map<PutId, std::uint32_t> by_id;
+  };
+
+  Generation generation{};
+  std::string stream;
+  Step step = 0;
+  Epoch epoch = 0;
+  Digest declared;
+  std::uint64_t expected_bytes = 0;
+
+  std::optional<std::uint64_t> reservation;  // Set once admitted.
+  bool expired = false;
+  std::uint64_t progress = 0;     // Counts the events that restart the fill timeout.
+  std::uint64_t spill_order = 0;  // Nodes copy buffers to flash in this order. 0: not at all.
+
+  std::vector<Put> puts;
+  std::uint64_t written_bytes = 0;
+  std::uint64_t stored_bytes = 0;
+  std::map<NodeId, Share> shares;
+  std::set<PutId> fenced;
+
+  RankSet sealed;
+  std::vector<GroupProgress> groups;  // As in the declaration.
+  std::map<std::pair<Consumer, Token>, PinHolder> pins;
+
+  Unsaved<Lookups> lookups;
+
+  [[nodiscard]] const Declaration& declaration() const { return *lookups->declaration; }
+  [[nodiscard]] bool complete() const { return sealed.full(); }
+  [[nodiscard]] BufferState state() const;
+  // The eviction rule: a buffer that is being filled or read never leaves memory.
+  [[nodiscard]] bool MayLeaveMemory() const;
+  [[nodiscard]] const Put* FindPut(PutId id) const;
+  [[nodiscard]] Share ShareOf(NodeId node) const;
+  [[nodiscard]] std::string Name() const;
+};
+
+struct WriterLease {
+  Token token{};
+  SessionId session{};
+  WriterState state = WriterState::kAttached;
+  std::string host;
+};
+
+struct Stream {
+  std::map<Step, Generation> live;
+  std::map<Step, Generation> remembered;  // The last few that were freed.
+  StepSet freed;                          // For whatever reason.
+  std::set<Step> given_up;                // The newest of those freed before they were complete,
+  std::set<Step> aborted;                 // and of those aborted.
+  std::uint64_t freed_steps = 0;
+
+  std::map<Rank, WriterLease> writers;
+  std::set<Rank> lost;  // Attached writers whose lease has lapsed.
+  bool closed = false;  // By CloseStream, or by all its writers.
+  std::uint32_t closed_writers = 0;
+  std::set<Retire> retired;
+  std::vector<Rewind> rewinds;
+
+  // Of the newest declaration.
+  std::uint32_t participants = 0;
+  std::uint64_t expected_bytes = 0;
+  Timeout fill_timeout = Declaration{}.fill_timeout;
+
+  [[nodiscard]] Epoch epoch() const { return rewinds.size(); }
+};
+
+struct Node {
+  NodeInfo info;
+  NodeId domain = kNoNode;
+  bool recovering = false;
+  bool draining = false;
+  bool dead = false;
+  bool removed = true;
+  std::uint32_t times_declared_dead = 0;
+  std::uint64_t stored_bytes = 0;  // Sums over the buffers' shares.
+  std::uint64_t resident_bytes = 0;
+
+  [[nodiscard]] NodeState state() const;
+};
+
+// A declaration or a layout, kept once for all the buffers that use it.
+template <class T>
+struct Interned {
+  std::shared_ptr<const T> value;
+  std::uint64_t references = 0;
+  std::uint64_t metadata_bytes = 0;
+  Unsaved<std::shared_ptr<Tiling>> tiling;  // A declaration's newest, for its next buffer.
+};
+
+// What an entry changed that someone may be waiting for. A put that is not the last is no change.
+struct Changes {
+  std::set<std::string> streams;
+  std::set<Generation> buffers;  // Freed ones too.
+  std::set<Generation> evicted;
+  bool nodes = false;
+  bool room = false;  // Admission is worth another look.
+};
+
+struct State {
+  LogIndex index = 0;
+  StripePolicy policy;
+  bool domains_are_hosts = false;
+  std::uint64_t map_version = 0;
+  std::vector<Node> nodes;  // By NodeId.
+
+  std::map<std::string, Stream, std::less<>> streams;
+  std::map<Generation, Buffer> buffers;
+  std::map<Generation, Buffer> remembered;  // Freed, but kept to judge late retries by.
+  std::map<Digest, Interned<Declaration>> declarations;
+  std::map<Digest, Interned<Layout>> layouts;
+  Generation last_generation{};
+  std::uint64_t last_spill_order = 0;
+  std::uint64_t metadata_bytes = 0;  // An estimate of the memory that all this takes.
+
+  Unsaved<Changes> changes;
+
+  [[nodiscard]] const Stream* FindStream(std::string_view name) const;
+  [[nodiscard]] const Buffer* FindBuffer(Generation generation) const;
+  [[nodiscard]] const Buffer* FindLive(const Stream& stream, Step step) const;
+  [[nodiscard]] Buffer* FindLive(const Stream& stream, Step step);
+  [[nodiscard]] const Buffer* FindRemembered(const Stream& stream, Step step) const;
+  // Null unless the receipt is from the node's present incarnation.
+  [[nodiscard]] const Node* FindNode(const Receipt& receipt) const;
+  [[nodiscard]] Node* FindNode(const Receipt& receipt);
+
+  void Touch(const Buffer& buffer);
+  // Keeps the node's sums in step.
+  void SetShare(Buffer& buffer, NodeId node, const Share& share);
+};
+
+}  // namespace sluice::core

@@ -1,0 +1,64 @@
+// Timeouts, spilling and repair, as the leader and the nodes report them.
+#include <algorithm>
+
+#include "core/buffers.h"
+#include "core/membership.h"
+#include "core/rules.h"
+
+namespace sluice::core {
+
+void Apply(State& state, Buffer& buffer, const Expire& expire) {
+  if (buffer.complete() || buffer.progress != expire.progress) return;
+  buffer.expired = true;
+  state.Touch(buffer);
+  FreeIfReleased(state, buffer);
+}
+
+void Apply(State& state, Buffer& buffer, const EndPins& end) {
+  std::erase_if(buffer.pins, [&](const auto& pin) { return pin.second.session == end.session; });
+  state.Touch(buffer);
+}
+
+void Apply(State& state, Buffer& buffer, const StartSpill& /*start*/) {
+  if (buffer.spill_order != 0) return;
+  buffer.spill_order = ++state.last_spill_order;
+  state.changes->buffers.insert(buffer.generation);
+}
+
+void Apply(State& state, Buffer& buffer, const Spilled& spilled) {
+  const Share share = buffer.ShareOf(spilled.node.node);
+  if (state.FindNode(spilled.node) == nullptr || share.bytes != spilled.bytes) return;
+  state.SetShare(buffer, spilled.node.node, {share.bytes, share.bytes, share.evicted});
+  state.changes->room = true;
+}
+
+void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
+  const auto found = buffer.lookups->by_id.find(adopt.put);
+  if (found == buffer.lookups->by_id.end() || state.FindNode(adopt.node) == nullptr) return;
+  Placement& placement = buffer.puts[found->second].placement;
+  if (adopt.fragment >= placement.nodes.size() || !Misplaced(state, placement, adopt.fragment) ||
+      !CanAdopt(state, placement, adopt.fragment, adopt.node.node)) {
+    return;
+  }
+  const NodeId from = std::exchange(placement.nodes[adopt.fragment], adopt.node.node);
+  const std::uint64_t bytes = StoredBytes(placement.striping.Length(adopt.fragment));
+
+  const Share left = buffer.ShareOf(from);
+  const std::uint64_t rest = left.bytes - bytes;
+  state.SetShare(buffer, from, {rest, std::min(left.spilled, rest), std::min(left.evicted, rest)});
+  // What was evicted has no memory waiting for it: its new node passes it on to flash.
+  const std::uint64_t evicted = left.evicted - std::min(left.evicted, rest);
+  const Share taken = buffer.ShareOf(adopt.node.node);
+  state.SetShare(buffer, adopt.node.node,
+                 {taken.bytes + bytes, taken.spilled + evicted, taken.evicted + evicted});
+  state.changes->buffers.insert(buffer.generation);
+  state.changes->room = true;
+}
+
+void Apply(State& state, Buffer& buffer, const Fence& fence) {
+  if (buffer.complete() || buffer.FindPut(fence.put) != nullptr) return;
+  buffer.fenced.insert(fence.put);
+  state.changes->buffers.insert(buffer.generation);
+}
+
+}  // namespace sluice::core

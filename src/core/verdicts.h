@@ -1,0 +1,35 @@
+// Whether a step can be written or read, and if not, why: one wording for the ledger and for the
+// gateways that answer from it.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// Refuses a caller from before a rewind, unless it only concerns a `step` that the rewind kept.
+[[nodiscard]] Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
+                                std::optional<Step> step = std::nullopt);
+
+// The buffer that a put belongs to: live, or recently freed. kNotYet if it is undeclared.
+[[nodiscard]] Result<const Buffer*> BufferToWrite(const State& state, const std::string& name,
+                                                  const Stream& stream, Step step);
+[[nodiscard]] Status CheckParticipant(const Buffer& buffer, Rank participant);
+
+// The consumer's group, as an index into Buffer::groups.
+[[nodiscard]] Result<std::size_t> GroupOf(const Buffer& buffer, const Consumer& consumer);
+// The live buffer, complete or not, that the consumer may still read. kNotYet if that may change.
+[[nodiscard]] Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
+                                                 const Stream& stream, Step step,
+                                                 const Consumer& consumer);
+// The same for the consumer's oldest unreleased step that is not in `skip`.
+[[nodiscard]] Result<const Buffer*> NextToRead(const State& state, const std::string& name,
+                                               const Stream& stream, const Consumer& consumer,
+                                               const std::set<Step>& skip);
+
+// kIncomplete or kNotYet, naming the missing ranks and their hosts.
+[[nodiscard]] Error WhyUnfinished(const State& state, const Buffer& buffer);
+[[nodiscard]] std::vector<MissingRank> WithHosts(const Stream& stream,
+                                                 const std::vector<Rank>& ranks);
+[[nodiscard]] std::vector<Rank> FirstLost(const Stream& stream);
+
+}  // namespace sluice::core

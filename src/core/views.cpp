@@ -1,0 +1,81 @@
+#include "core/views.h"
+
+#include "core/admission.h"
+#include "core/room.h"
+#include "core/verdicts.h"
+
+namespace sluice::core {
+namespace {
+
+BufferStatus StatusOf(const State& state, const Stream& stream, const Buffer& buffer,
+                      bool explain_wait) {
+  BufferStatus status{.stream = buffer.stream,
+                      .step = buffer.step,
+                      .state = buffer.state(),
+                      .written_bytes = buffer.written_bytes,
+                      .participants = buffer.declaration().participants,
+                      .missing_count = buffer.sealed.absent()};
+  if (!buffer.complete()) status.missing = WithHosts(stream, buffer.sealed.FirstAbsent());
+  for (const auto& [node, share] : buffer.shares) {
+    status.memory_bytes += share.resident();
+    status.flash_bytes += share.spilled;
+  }
+  for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
+    const RankSet& released = buffer.groups[group].released;
+    if (released.full()) continue;
+    status.lagging.push_back(
+        {buffer.declaration().consumers[group].name, released.absent(), released.FirstAbsent()});
+  }
+  if (status.state == BufferState::kWaiting) {
+    status.waiting_for = explain_wait ? WhyWaiting(state, buffer) : "an older step is waiting";
+  }
+  return status;
+}
+
+}  // namespace
+
+Plan PlanFor(const Buffer& buffer, const Layout& wanted) {
+  Plan plan;
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> listed;
+  for (std::uint32_t index = 0; index < wanted.size(); ++index) {
+    buffer.lookups->tiling->ForEachOverlap(
+        wanted[index], [&](const Digest& layout, const Patch& stored) {
+          const auto put = buffer.lookups->by_layout.find(layout);
+          if (put == buffer.lookups->by_layout.end()) return;  // Another step's.
+          const auto [place, added] = listed.try_emplace(put->second, plan.puts.size());
+          if (added) plan.puts.push_back(buffer.puts[put->second].placement);
+          plan.matches.push_back({index, place->second, stored});
+        });
+  }
+  return plan;
+}
+
+ClusterStatus StatusOf(const State& state) {
+  ClusterStatus status{.domains_are_hosts = state.domains_are_hosts,
+                       .data_fragments = DataFragmentsFor(state.policy, LiveDomains(state)),
+                       .parity_fragments = state.policy.parity};
+  for (const Node& node : state.nodes) {
+    if (node.removed) continue;
+    const NodeInfo& info = node.info;
+    status.nodes.push_back({.id = info.id,
+                            .host = info.host,
+                            .address = fmt::format("{}:{}", info.control.host, info.control.port),
+                            .pid = info.pid,
+                            .data_dirs = info.data_dirs,
+                            .state = node.state(),
+                            .times_declared_dead = node.times_declared_dead});
+  }
+  for (const auto& [name, stream] : state.streams) {
+    status.streams.push_back(
+        {name, stream.closed, WithHosts(stream, FirstLost(stream)), stream.freed_steps});
+    bool older_waits = false;
+    for (const auto& [step, generation] : stream.live) {
+      const Buffer& buffer = state.buffers.at(generation);
+      status.buffers.push_back(StatusOf(state, stream, buffer, !older_waits));
+      older_waits = older_waits || buffer.state() == BufferState::kWaiting;
+    }
+  }
+  return status;
+}
+
+}  // namespace sluice::core

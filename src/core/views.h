@@ -1,0 +1,25 @@
+// What the ledger tells readers and operators.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// Where the wanted boxes of a buffer are stored. It names only the puts that they touch.
+struct Plan {
+  struct Match {
+    std::uint32_t wanted = 0;  // index into the wanted layout
+    std::uint32_t put = 0;     // index into `puts`
+    Patch stored;              // The whole of that put's patch.
+  };
+  std::vector<Placement> puts;
+  std::vector<Match> matches;
+};
+
+// `wanted` Matches the buffer's declaration.
+[[nodiscard]] Plan PlanFor(const Buffer& buffer, const Layout& wanted);
+
+// Everything in a ClusterStatus that the ledger alone knows.
+[[nodiscard]] ClusterStatus StatusOf(const State& state);
+
+}  // namespace sluice::core
