@@ -1,0 +1,62 @@
+// What the peers' drivers share: the job's shape, its values, the ranks' loops and the report.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+
+namespace peers {
+
+inline constexpr int kWarmUpSteps = 2;
+inline constexpr int kQueueLimit = 2;  // finished steps that may be unread
+
+using Words = std::span<std::uint64_t>;
+// Moves one rank's share of a step.
+using Transfer = std::function<void(int step, Words data)>;
+
+[[noreturn]] void Die(const std::string& why);
+// A tuning variable, which run.sh always sets.
+std::string Setting(const char* name);
+
+// One field of 64-bit words, cut evenly among the producers and among the consumers.
+struct Shape {
+  std::string peer;
+  int producers = 0;
+  int consumers = 0;
+  int steps = 0;
+  int compute_ms = 0;
+  std::size_t slice = 0;  // words a producer writes
+  std::size_t chunk = 0;  // words in each value or block that it hands to the peer
+  std::size_t part = 0;   // words a consumer reads
+
+  // PEER PRODUCERS CONSUMERS SLICE_BYTES STEPS COMPUTE_MS
+  static Shape Parse(std::span<char*> arguments);
+};
+
+// Ranks share barriers and measurements through a file in the working folder. No field data does.
+class Job {
+ public:
+  // One process `creates` the file's contents, before any rank starts its loop.
+  Job(Shape shape, bool creates);
+
+  [[nodiscard]] const Shape& shape() const { return shape_; }
+
+  // `put` returns once the slice is acknowledged and may be overwritten.
+  void Produce(int producer, const Transfer& put, void (*after_warm_up)() = nullptr) const;
+  // `get` fills the consumer's array and frees the staged copy.
+  void Consume(int consumer, const Transfer& get, void (*after_warm_up)() = nullptr) const;
+  // Prints one line of JSON, with the names that `sluice bench` uses.
+  void Report() const;
+
+ private:
+  struct Board;
+
+  void Loop(int rank, std::size_t words, void (*after_warm_up)(), const Transfer& run_step) const;
+
+  Shape shape_;
+  Board* board_ = nullptr;
+};
+
+}  // namespace peers
