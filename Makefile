@@ -1,0 +1,62 @@
+# Shortcuts over CMake. Each first installs what Debian 12 lacks, through sudo if need be.
+#
+#   make             build/bin/sluice, the libraries and the examples
+#   make demo        a verified hand-off through one node's death
+#   make tidewater   the example: a Fortran/MPI ocean model feeding Python analysis
+#   make test        all tests; test-asan and test-tsan run the C++ ones under sanitizers
+#   make lint        clang-format, clang-tidy, ruff, mypy and shellcheck
+#   make install     into PREFIX
+
+PREFIX ?= /usr/local
+CMAKE_FLAGS ?=
+# A test may run a whole cluster.
+TEST_JOBS ?= $(shell echo $$(($$(nproc) / 4 + 1)))
+
+# $(call configure,set-up level,folder,options)
+define configure
+@scripts/set-up.sh $(1)
+cmake -S . -B $(2) -G Ninja --log-level=WARNING $(3) $(CMAKE_FLAGS)
+endef
+
+# $(call run_tests,folder,options)
+define run_tests
+$(call configure,test,$(1),-DBUILD_TESTING=ON $(2))
+cmake --build $(1)
+ctest --test-dir $(1) -j $(TEST_JOBS) --output-on-failure --no-tests=error --output-junit junit.xml
+endef
+
+.PHONY: all demo tidewater test test-asan test-tsan lint install clean
+.NOTPARALLEL:
+
+all:
+	$(call configure,build,build,-DBUILD_TESTING=OFF)
+	cmake --build build
+
+demo:
+	$(call configure,build,build,-DBUILD_TESTING=OFF)
+	cmake --build build --target sluice
+	build/bin/sluice bench bench/workloads/demo.json
+
+tidewater:
+	$(call configure,test,build,-DBUILD_TESTING=OFF)
+	cmake --build build
+	examples/tidewater/run.sh
+
+test:
+	$(call run_tests,build)
+
+test-asan:
+	$(call run_tests,build-asan,-DSLUICE_SANITIZER=address)
+
+test-tsan:
+	$(call run_tests,build-tsan,-DSLUICE_SANITIZER=thread)
+
+lint:
+	$(call configure,lint,build,-DBUILD_TESTING=ON)
+	scripts/lint.sh build
+
+install: all
+	cmake --install build --prefix "$(PREFIX)"
+
+clean:
+	rm -rf build build-asan build-tsan

@@ -1,0 +1,49 @@
+#!/usr/bin/env bash
+# Installs whatever Debian 12 lacks to build, test or lint Sluice. Each level includes the last.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+case ${1:-} in
+  build) levels='build' ;;
+  test) levels='build|test' ;;
+  lint) levels='build|test|lint' ;;
+  *) echo "usage: $0 build|test|lint" >&2 && exit 2 ;;
+esac
+
+if ! grep -qsx VERSION_CODENAME=bookworm /etc/os-release; then
+  echo "This is not Debian 12, so nothing is installed: see scripts/packages.txt." >&2
+  exit 0
+fi
+
+install_packages() {
+  local missing=() package sudo=()
+  while read -r package; do
+    [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>&1) == installed* ]] || missing+=("$package")
+  done < <(sed -En "s/^($levels) //p" scripts/packages.txt | xargs -n 1)
+  ((${#missing[@]} > 0)) || return 0
+
+  echo "Installing ${missing[*]}"
+  ((EUID == 0)) || sudo=(sudo)
+  local apt=("${sudo[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
+  "${apt[@]}" update
+  "${apt[@]}" install -y --no-install-recommends "${missing[@]}"
+}
+
+has_libraft() {
+  printf '#include <raft.h>\n#if RAFT_VERSION_NUMBER < 2200\n#error\n#endif\n' |
+    cc -E -I build/deps/usr/include - >/dev/null 2>&1
+}
+
+# Debian 12 has no ruff.
+install_ruff() {
+  if command -v ruff >/dev/null || [[ -x build/deps/ruff/bin/ruff ]]; then return; fi
+  if ! command -v micromamba >/dev/null; then
+    echo "Linting needs ruff on the PATH, or micromamba to install it." >&2
+    exit 1
+  fi
+  micromamba create -q -y -p "$PWD/build/deps/ruff" -c conda-forge 'ruff=0.16'
+}
+
+install_packages
+has_libraft || scripts/fetch-libraft.sh build/deps
+if [[ $1 == lint ]]; then install_ruff; fi
