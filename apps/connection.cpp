@@ -11,15 +11,6 @@ namespace {
 
 std::atomic<bool> interrupted = false;
 
-// A second signal ends the process at once.
-void CatchInterrupts() {
-  struct sigaction action {};
-  action.sa_handler = [](int /*signal*/) { interrupted = true; };
-  action.sa_flags = SA_RESETHAND;
-  for (const int signal : {SIGINT, SIGTERM}) ::sigaction(signal, &action, nullptr);
-  std::signal(SIGPIPE, SIG_IGN);
-}
-
 }  // namespace
 
 void Connection::Define(CLI::App& app) {
@@ -42,6 +33,14 @@ Timeout Connection::Remaining(std::uint64_t bytes) const {
 }
 
 Timeout Connection::Patience() const { return std::max<Timeout>(wait_, 2s); }
+
+void CatchInterrupts() {
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) { interrupted = true; };
+  action.sa_flags = SA_RESETHAND;
+  for (const int signal : {SIGINT, SIGTERM}) ::sigaction(signal, &action, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+}
 
 bool Interrupted() { return interrupted; }
 

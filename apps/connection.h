@@ -14,7 +14,7 @@ class Connection {
 
   void Define(CLI::App& app);
 
-  // Starts the clock. From here on SIGINT and SIGTERM cancel calls, so that commands can tidy up.
+  // Starts the clock, and lets interrupts cancel calls, so that commands can tidy up.
   [[nodiscard]] Result<Client> Connect();
   // What is left of --wait, plus time to move `bytes`. Always enough for a few round trips.
   [[nodiscard]] Timeout Remaining(std::uint64_t bytes = 0) const;
@@ -27,6 +27,8 @@ class Connection {
   Instant start_;
 };
 
+// The first SIGINT or SIGTERM then only makes Interrupted true. A second ends the process.
+void CatchInterrupts();
 [[nodiscard]] bool Interrupted();
 
 // `given`, else $SLUICE_CLUSTER. A folder stands for the cluster.json in it.

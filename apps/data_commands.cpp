@@ -142,6 +142,7 @@ class Get {
   }
 
   Status Run() {
+    CatchInterrupts();  // before there is a draft to leave behind
     if (Status opened = output_.Open(file_); !opened) return opened;
     const auto step = consumer_.Open(connection_).and_then([&](const Reader& reader) {
       return reader.Open(step_, connection_.Remaining());

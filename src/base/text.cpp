@@ -7,7 +7,6 @@
 #include <optional>
 
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/erase.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/nowide/utf/utf.hpp>
 
@@ -65,8 +64,9 @@ std::optional<std::uint64_t> ParseQuantity(std::string_view text, std::span<cons
   const auto [end, error] = std::from_chars(number.begin(), number.end(), value);
   if (error != std::errc() || end != number.end() || unit == units.end()) return std::nullopt;
   const long double count = std::round(value * unit->factor);
-  const bool vanishes = count == 0 && value != 0;
-  if (vanishes || count >= 0x1p63L) return std::nullopt;
+  // "1.500" bytes may be a thousands separator at work.
+  const bool splits_smallest_unit = unit->factor == 1 && number.find('.') != std::string_view::npos;
+  if (splits_smallest_unit || (count == 0 && value != 0) || count >= 0x1p63L) return std::nullopt;
   return static_cast<std::uint64_t>(count);
 }
 
@@ -86,7 +86,8 @@ Result<std::uint64_t> ParseSize(std::string_view text) {
 
 Result<std::uint64_t> ParseRate(std::string_view text) {
   std::string size = Normalized(text);
-  if (size.ends_with("/s")) boost::erase_tail(size, 2);
+  const std::size_t slash = size.find('/');
+  if (slash != std::string::npos && Normalized(size.substr(slash + 1)) == "s") size.erase(slash);
   if (const auto bytes = ParseQuantity(size, kSizeUnits)) return *bytes;
   return Fail(Code::kInvalidArgument, "{} is not a rate: write one like 200MiB/s", Quoted(text));
 }

@@ -1,0 +1,158 @@
+// up, add, drain, remove and down.
+
+#include <csignal>
+
+#include "cli/command_line.h"
+#include "launch/process.h"
+
+namespace sluice::test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::Each;
+using testing::HasSubstr;
+
+constexpr const char* kUp = "up --nodes 4 --memory 96MiB --flash 64MiB";
+
+std::vector<pid_t> Pids(const Deployment& cluster) {
+  std::vector<pid_t> pids;
+  const nlohmann::json status = cluster.Status();
+  for (const auto& node : status.at("nodes")) pids.push_back(node.at("pid"));
+  return pids;
+}
+
+void Kill(const std::vector<pid_t>& pids) { Must(launch::EndProcesses(pids, SIGKILL)); }
+
+TEST(Up, StartsAClusterThatDownRemovesWithoutATrace) {
+  const Deployment cluster;
+  EXPECT_THAT(Output(cluster.InFolder(kUp)), HasSubstr(cluster.cluster_file()));
+  cluster.Put(Noise(kMiB));
+  const std::vector<pid_t> pids = Pids(cluster);
+  const std::vector<fs::path> data = cluster.DataDirs();
+  EXPECT_EQ(data.size(), 8U);
+  EXPECT_THAT(data, Each(Exists()));
+
+  const std::string notes = cluster.scratch().Write(cluster.folder() + "/node-notes/mine", "keep");
+  Output(cluster.InFolder("down"));
+  EXPECT_TRUE(std::ranges::none_of(pids, launch::IsAlive));
+  EXPECT_THAT(data, Each(Not(Exists())));
+  EXPECT_THAT(notes, Exists());
+  EXPECT_EQ(std::distance(fs::directory_iterator(cluster.folder()), {}), 1);
+}
+
+TEST(Up, KeepsEverythingFromOtherUsersAndIsQuiet) {
+  const Deployment cluster;
+  Output(cluster.InFolder(kUp));
+  cluster.Put(Noise(kMiB));
+  std::vector<fs::path> paths = cluster.DataDirs();
+  std::vector<fs::path> roots = paths;
+  roots.emplace_back(cluster.folder());
+  for (const fs::path& root : roots) {
+    paths.insert(paths.end(), fs::recursive_directory_iterator(root), {});
+  }
+  for (const fs::path& path : paths) {
+    std::error_code replaced;
+    const fs::perms shared = fs::status(path, replaced).permissions() & ~fs::perms::owner_all;
+    EXPECT_TRUE(replaced || shared == fs::perms::none) << path;
+    if (path.extension() != ".log") continue;
+    EXPECT_EQ(cluster.scratch().Read(path), "") << path;
+  }
+}
+
+TEST(Up, AgainStartsOnlyTheNodesThatAreNotRunning) {
+  const Deployment cluster;
+  Output(cluster.InFolder(kUp));
+  const std::string data = Noise(3 * kMiB);
+  cluster.Put(data);
+  const std::vector<pid_t> before = Pids(cluster);
+  const fs::path memory = cluster.Status().at("nodes").at(1).at("data_dirs").at(0);
+  Kill({before[1]});
+  fs::remove_all(memory);
+  EXPECT_EQ(cluster.Status().at("nodes").at(1).at("up"), false);
+
+  Output(cluster.InFolder("up"));
+  EXPECT_THAT(Pids(cluster),
+              testing::ElementsAre(before[0], testing::Ne(before[1]), before[2], before[3]));
+  EXPECT_TRUE(cluster.Holds(data));
+}
+
+TEST(Up, RecoversTheDataAfterEveryNodeIsKilled) {
+  const Deployment cluster;
+  Output(cluster.InFolder(kUp));
+  const std::string data = Noise(3 * kMiB);
+  cluster.Put(data);
+  Kill(Pids(cluster));
+  EXPECT_TRUE(Exits(cluster.Run("status --wait 1s"), 75, {cluster.cluster_file(), "127."}));
+  EXPECT_TRUE(Exits(cluster.InFolder("up --memory 128MiB"), 1, {"--memory", "sluice down"}));
+  Output(cluster.InFolder(kUp));
+  EXPECT_TRUE(cluster.Holds(data));
+}
+
+TEST(Up, NamesTheNodeThatCannotStartAndLeavesNothing) {
+  const Deployment cluster;
+  const std::string file = cluster.scratch().Write("not-a-folder", "");
+  const Outcome up = RunSluice(Line(kUp, {"--flash-dir", file, "--dir", cluster.folder()}));
+  EXPECT_TRUE(Exits(up, 1, {"node ", file}));
+  EXPECT_TRUE(fs::is_empty(cluster.folder()));
+}
+
+TEST(Up, TwoClustersOnOneMachineKeepApart) {
+  const Deployment first;
+  const Deployment second;
+  Output(first.InFolder(kUp));
+  Output(second.InFolder(kUp));
+  first.Put("first");
+  second.Put("second");
+
+  auto stray = nlohmann::json::parse(first.scratch().Read(first.cluster_file()));
+  stray["founders"] =
+      nlohmann::json::parse(second.scratch().Read(second.cluster_file()))["founders"];
+  const std::string stray_file = first.scratch().Write(first.folder() + "/stray", stray.dump());
+  EXPECT_TRUE(Exits(RunSluice({"status", "--cluster", stray_file}), 1, {"cluster"}));
+
+  Output(first.InFolder("down"));
+  EXPECT_TRUE(second.Holds("second"));
+}
+
+TEST(Down, RemovesADeadClustersMemoryEvenAfterItsFolderIsDeleted) {
+  const Deployment cluster;
+  Output(cluster.InFolder(kUp));
+  const std::vector<fs::path> data = cluster.DataDirs();
+  Kill(Pids(cluster));
+  fs::remove_all(cluster.folder());
+  Output(cluster.InFolder("down"));
+  EXPECT_THAT(data, Each(Not(Exists())));
+}
+
+TEST(Membership, EveryNodeCanBeReplacedInTurn) {
+  const Deployment cluster;
+  Output(cluster.InFolder("up --nodes 3 --memory 96MiB"));
+  const std::string data = Noise(3 * kMiB);
+  cluster.Put(data);
+  const std::vector<pid_t> founders = Pids(cluster);
+  const std::vector<fs::path> their_data = cluster.DataDirs();
+  for (const int node : {0, 1, 2}) {
+    EXPECT_EQ(Output(cluster.InFolder("add")), fmt::format("{}\n", node + 3));
+    Output(cluster.Run(fmt::format("drain {} --wait 90s", node)));
+    EXPECT_TRUE(Eventually([&] { return !launch::IsAlive(founders[node]); }));
+  }
+  EXPECT_THAT(their_data, Each(Not(Exists())));
+  Output(cluster.InFolder("up"));
+  EXPECT_EQ(Pids(cluster).size(), 3U);
+  EXPECT_TRUE(cluster.Holds(data));
+}
+
+TEST(Membership, OnlyADeadNodeCanBeRemovedOutright) {
+  const Deployment cluster;
+  Output(cluster.InFolder(kUp));
+  EXPECT_TRUE(Exits(cluster.Run("remove 9"), 1, {"9"}));
+  EXPECT_TRUE(Exits(cluster.Run("remove 3"), 1, {"3"}));
+  Kill({Pids(cluster).at(3)});
+  ASSERT_TRUE(Eventually([&] { return cluster.Status().at("nodes").at(3).at("state") == "dead"; }));
+  Output(cluster.Run("remove 3"));
+  Output(cluster.InFolder("up"));
+  EXPECT_EQ(Pids(cluster).size(), 3U);
+}
+
+}  // namespace
+}  // namespace sluice::test

@@ -1,0 +1,163 @@
+// node, wait and init: clusters whose nodes somebody else starts.
+
+#include <sys/resource.h>
+
+#include <csignal>
+#include <list>
+
+#include "cli/command_line.h"
+#include "io/asio_loop.h"
+
+namespace sluice::test {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+
+std::uint16_t FreePort(const std::string& host) {
+  const auto loop = Must(io::AsioLoop::Create());
+  return Must(io::Listener::Bind({loop.get()}, {host, 0}))->port();
+}
+
+class Nodes : public testing::Test {
+ protected:
+  // As srun would start it.
+  Process& StartTask(int task, const std::string& job, const Words& more = {}) {
+    Words command = InJob(job, "node --nodes 3 --memory 96M --interface 127.0.0.0/8");
+    command.insert(command.begin() + 1, fmt::format("SLURM_PROCID={}", task));
+    command.insert(command.end(), more.begin(), more.end());
+    return processes.emplace_back(command);
+  }
+  void StartJob(const std::string& job) {
+    for (const int task : {2, 1, 0}) StartTask(task, job);
+    Output(Process(InJob(job, "wait --wait 90s")).Wait());
+  }
+  Words InJob(const std::string& job, const std::string& line) {
+    Words command = SluiceCommand(Line(line, {"--dir", cluster.folder()}));
+    command.insert(command.begin(), {"/usr/bin/env", "SLURM_JOB_ID=" + job});
+    return command;
+  }
+
+  // Each on a loopback address of its own, as if on a host of its own.
+  static std::string HostOf(int node) { return fmt::format("127.0.1.{}", node + 1); }
+  void Init() {
+    std::string line = "init";
+    for (const int node : {0, 1, 2})
+      line += fmt::format(" {}:{}", HostOf(node), FreePort(HostOf(node)));
+    Output(cluster.InFolder(line));
+  }
+  Words ListedNode(int node, const std::string& options = "--memory 96M") {
+    return SluiceCommand(Line(
+        fmt::format("node --id {0} --host h{0} --interface {1} {2}", node, HostOf(node), options),
+        {"--cluster", cluster.cluster_file(), "--state-dir",
+         fmt::format("{}/node-{}", cluster.folder(), node)}));
+  }
+
+  Deployment cluster;
+  std::list<Process> processes;
+};
+
+TEST_F(Nodes, MeetInASharedFolderAndExitCleanlyOnDown) {
+  StartJob("100");
+  cluster.Put("hello");
+  EXPECT_TRUE(cluster.Holds("hello"));
+  EXPECT_TRUE(Exits(Process(InJob("100", "node --nodes 3 --id 1")).Wait(), 1, {"already running"}));
+  Output(cluster.InFolder("down"));
+  for (Process& node : processes) EXPECT_TRUE(Exits(node.Wait(), 0));
+  EXPECT_TRUE(std::filesystem::is_empty(cluster.folder()));
+}
+
+TEST_F(Nodes, WaitNamesTheOneThatNeverCame) {
+  EXPECT_TRUE(Exits(Process(InJob("100", "wait --wait 0")).Wait(), 75, {"no node of run '100'"}));
+  StartTask(0, "100");
+  StartTask(2, "100");
+  EXPECT_TRUE(Eventually([&] {
+    return bool{Exits(Process(InJob("100", "wait --wait 0")).Wait(), 75, {"for node 1 of"})};
+  }));
+}
+
+TEST_F(Nodes, KilledTogetherTheyRecoverInTheSameJobAndStartAfreshInTheNext) {
+  StartJob("100");
+  const std::string data = Noise(kMiB);
+  cluster.Put(data);
+  const auto old_data = cluster.DataDirs();
+  processes.clear();
+  StartJob("100");
+  EXPECT_TRUE(cluster.Holds(data));
+  processes.clear();
+
+  Process early(
+      SluiceCommand(Line("status --json --wait 90s --cluster", {cluster.cluster_file()})));
+  EXPECT_TRUE(Exits(Process(InJob("101", "wait --wait 1s")).Wait(), 75, {"101"}));
+  StartJob("101");
+  EXPECT_TRUE(nlohmann::json::parse(Output(early.Wait())).at("buffers").empty());
+  EXPECT_THAT(old_data, Each(Not(Exists())));
+}
+
+TEST_F(Nodes, AWrongInterfaceFailsAtOnce) {
+  const std::string node = "node --nodes 3 --id 0 --interface ";
+  EXPECT_TRUE(Exits(cluster.InFolder(node + "ib9"), 1, {"'ib9'", "lo (127.0.0.1)"}));
+}
+
+TEST_F(Nodes, FormAClusterFromAListWhichAnotherJoins) {
+  Init();
+  for (const int node : {0, 1, 2}) processes.emplace_back(ListedNode(node));
+  Output(cluster.Run("wait --wait 90s"));
+  const std::string data = Noise(kMiB);
+  cluster.Put(data);
+  processes.emplace_back(ListedNode(3));
+  EXPECT_TRUE(Eventually([&] { return cluster.Status().at("nodes").size() == 4; }));
+  EXPECT_EQ(cluster.Status().at("failure_domain"), "host");
+
+  processes.front().Signal(SIGTERM);
+  EXPECT_TRUE(Exits(processes.front().Wait(), 0));
+  EXPECT_TRUE(cluster.Holds(data));
+  EXPECT_TRUE(Exits(Process(ListedNode(0, "--memory 128M")).Wait(), 1, {"--memory 96 MiB"}));
+  Output(cluster.Run("drain 3 --wait 90s"));
+  EXPECT_TRUE(Exits(processes.back().Wait(), 0));
+  EXPECT_TRUE(Exits(Process(ListedNode(3)).Wait(), 1, {"was removed"}));
+}
+
+TEST_F(Nodes, RefuseTheFolderOfAnotherCluster) {
+  Init();
+  Process first(ListedNode(0));
+  ASSERT_TRUE(
+      Eventually([&] { return std::filesystem::exists(cluster.folder() + "/node-0/node.json"); }));
+  first.Signal(SIGKILL);
+  first.Wait();
+  Output(cluster.InFolder("init --force 127.0.1.1:1 127.0.1.2:1 127.0.1.3:1"));
+  EXPECT_TRUE(Exits(Process(ListedNode(0)).Wait(), 1, {"--state-dir"}));
+}
+
+TEST_F(Nodes, RaiseTheirOwnDescriptorLimit) {
+  Init();
+  Words command = ListedNode(0);
+  command.insert(command.begin(), {"/usr/bin/prlimit", "--nofile=1024:"});
+  const pid_t node = processes.emplace_back(command).pid();
+  ASSERT_TRUE(
+      Eventually([&] { return std::filesystem::exists(cluster.folder() + "/node-0/node.json"); }));
+  rlimit limit{};
+  ASSERT_EQ(::prlimit(node, RLIMIT_NOFILE, nullptr, &limit), 0);
+  EXPECT_EQ(limit.rlim_cur, limit.rlim_max);
+}
+
+TEST_F(Nodes, ServePrometheusMetrics) {
+  Init();
+  const std::uint16_t port = FreePort(HostOf(0));
+  processes.emplace_back(ListedNode(0, fmt::format("--memory 96M --metrics-port {}", port)));
+  for (const int node : {1, 2}) processes.emplace_back(ListedNode(node));
+  Output(RunSluice(Line("declare --bytes 1 --participants 1 --consumers 1 --cluster",
+                        {cluster.cluster_file(), "a\"} 9", "0"})));
+  std::string page;
+  EXPECT_TRUE(Eventually([&] {
+    page = Process(Line(fmt::format("/usr/bin/curl -s --noproxy * {}:{}/metrics", HostOf(0), port)))
+               .Wait()
+               .out;
+    return page.find(R"(sluice_buffers{stream="a\"} 9",state="filling"} 1)") != std::string::npos;
+  })) << page;
+  EXPECT_THAT(page, HasSubstr("# TYPE sluice_received_bytes_total counter"));
+  EXPECT_THAT(page, HasSubstr("\nsluice_memory_used_bytes 0\n"));
+}
+
+}  // namespace
+}  // namespace sluice::test

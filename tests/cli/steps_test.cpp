@@ -1,0 +1,190 @@
+// The commands that move and manage steps.
+
+#include <csignal>
+#include <numeric>
+
+#include "cli/command_line.h"
+
+namespace sluice::test {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Steps : public ClusterTest {
+ protected:
+  void SetUp() override { Start({.nodes = 4}); }
+
+  Outcome Run(const std::string& line, std::string_view input = "") {
+    return Sluice(Line(line), input);
+  }
+  void Do(const std::string& line, std::string_view input = "") { Output(Run(line, input)); }
+  Words GetInto(const std::string& line) {
+    return Line(line, {"-o", outputs / "out", "--cluster", cluster().cluster_file()});
+  }
+  void PutWhole(Step step, const std::string& bytes, const std::string& options = "--consumers 1") {
+    Do(fmt::format("declare sst {} --bytes {} --participants 1 {}", step, bytes.size(), options));
+    Do(fmt::format("put sst {} --participant 0 --offset 0 -", step), bytes);
+  }
+
+  ScratchFolder outputs;
+};
+
+TEST_F(Steps, GoFromProducersToConsumersWhoCutThemAnotherWay) {
+  const std::string data = Noise(20 * kMiB + 3);
+  Do(fmt::format("declare sst 007 --bytes {} --participants 3 --consumers 2", data.size()));
+  Output(Sluice(
+      Line("put sst 7 --participant 1 --offset 1M", {scratch().Write("b", data.substr(kMiB))})));
+  Do("put sst 7 --participant 0 --offset 0 --no-seal -", data.substr(0, 10));
+  Do("put sst 7 --participant 0 --offset 010 -", data.substr(10, kMiB - 10));
+  Do("put sst 7 --participant 2 --offset 0 /dev/null");
+
+  Output(RunSluice(GetInto("get sst 7 --consumer 0")));
+  EXPECT_TRUE(outputs.Read("out") == data);
+  EXPECT_EQ(Output(Run("get sst 7 --consumer 1 --offset 1048570 --length 12 -o -")),
+            data.substr(1048570, 12));
+  Do("release sst 7 --consumer 0");
+  Do("release sst 7 --consumer 0");
+  const ClusterStatus status = GetStatus();
+  ASSERT_EQ(status.buffers.size(), 1U);
+  EXPECT_EQ(status.buffers[0].state, BufferState::kReady) << "a get's pin ends with it";
+  Do("release sst 7 --consumer 1");
+  EXPECT_THAT(GetStatus().buffers, IsEmpty());
+  EXPECT_TRUE(Exits(Run("get sst 7 --consumer 1 -o -"), 1, {"sst", "7"}));
+}
+
+TEST_F(Steps, GetFetchesAnyRunOfATypedArray) {
+  std::vector<std::int32_t> values(3 * 5 * 7);
+  std::iota(values.begin(), values.end(), 0);
+  const Source piece{"temp", {{0, 0, 0}, {3, 5, 7}}, DType::kInt32, values.data()};
+  const Writer writer = Must(Connect().OpenWriter("sst", 0));
+  Must(writer.Put(0, {.arrays = {{"temp", DType::kInt32, {3, 5, 7}}}, .consumers = {{"maps"}}},
+                  {&piece, 1}));
+  const std::string bytes(reinterpret_cast<const char*>(values.data()), 4 * values.size());
+  const std::string get = "get sst 0 --group maps --consumer 0 -o -";
+  for (const auto& [offset, length] :
+       {std::pair{0, 420}, {4, 412}, {28, 140}, {136, 8}, {420, 0}}) {
+    EXPECT_EQ(
+        Output(Run(fmt::format("{} --array temp --offset {} --length {}", get, offset, length))),
+        bytes.substr(offset, length));
+  }
+  EXPECT_TRUE(Exits(Run(get), 1, {"no array 'bytes'", "'temp'"}));
+  EXPECT_TRUE(Exits(Run(get + " --array temp --offset 2"), 1, {"whole elements"}));
+  EXPECT_TRUE(Exits(Run(get + " --array temp --offset 424"), 1, {"bounds"}));
+}
+
+TEST_F(Steps, AFailedGetSaysWhetherToRetryAndLeavesNoFile) {
+  Do("declare sst 1 --bytes 2 --participants 2 --consumers 1 --fill-timeout 1h");
+  Do("declare sst 2 --bytes 2 --participants 2 --consumers 1 --fill-timeout 500ms");
+  Do("put sst 2 --participant 0 --offset 0 -", "a");
+  EXPECT_TRUE(Exits(RunSluice(GetInto("get sst 1 --consumer 0 --wait 1s")), 75, {"sst"}));
+  EXPECT_TRUE(Exits(RunSluice(GetInto("get sst 2 --consumer 0")), 3, {"sst", "2", "1"}));
+  EXPECT_TRUE(Exits(RunSluice(GetInto("get sst 2 --consumer 5")), 1, {"5"}));
+  EXPECT_TRUE(is_empty(outputs.path()));
+
+  Do("put sst 2 --participant 1 --offset 1 -", "b");
+  EXPECT_EQ(Output(Run("get sst 2 --consumer 0 -o -")), "ab");
+  EXPECT_TRUE(Exits(Run("get sst 2 --consumer 0 -o /dev/full"), 1, {"No space"}));
+}
+
+TEST_F(Steps, AnInterruptedGetLeavesNoFile) {
+  Process get(SluiceCommand(GetInto("get sst 0 --consumer 0 --wait 1h")));
+  ASSERT_TRUE(Eventually([&] { return !is_empty(outputs.path()); }));
+  get.Signal(SIGINT);
+  EXPECT_TRUE(Exits(get.Wait(), 1));
+  EXPECT_TRUE(is_empty(outputs.path()));
+}
+
+TEST_F(Steps, BadPutsAreRefusedAndLoseNothing) {
+  const std::string declare = "declare sst 0 --participants 2 --consumers 1 --bytes ";
+  Do(declare + "4");
+  Do(declare + "4");
+  Do("put sst 0 --participant 0 --offset 0 -", "ab");
+  Do("put sst 0 --participant 0 --offset 0 -", "ab");
+  EXPECT_TRUE(Exits(Run(declare + "5"), 1, {"sst"}));
+  EXPECT_TRUE(Exits(Run("put sst 0 --participant 0 --offset 0 -", "xy"), 1, {"sst"}));
+  EXPECT_TRUE(Exits(Run("put sst 0 --participant 1 --offset 1 -", "xy"), 1, {"sst"}));
+  EXPECT_TRUE(Exits(Run("put sst 0 --participant 1 --offset 3 -", "xy"), 1, {"sst"}));
+  EXPECT_TRUE(Exits(Run("put sst 0 --participant 9 --offset 2 -", "xy"), 1, {"sst", "9"}));
+  EXPECT_TRUE(Exits(Run("put sst 0 --participant 1 --offset 2 no-such-file"), 1, {"no-such-file"}));
+  EXPECT_TRUE(Exits(Run("declare big 0 --participants 1 --consumers 1 --bytes 1T"), 1, {"big"}));
+  Do("put sst 0 --participant 1 --offset 2 -", "cd");
+  EXPECT_EQ(Output(Run("get sst 0 --consumer 0 -o -")), "abcd");
+}
+
+TEST_F(Steps, AQueueLimitHoldsPutsBackUntilARelease) {
+  PutWhole(0, "a");
+  Do("declare sst 1 --bytes 1 --participants 1 --consumers 1 --queue-limit 1");
+  EXPECT_TRUE(Exits(Run("put sst 1 --participant 0 --offset 0 --wait 1s -", "b"), 75, {"sst"}));
+  EXPECT_THAT(Output(Run("status")), HasSubstr("Step 1 of 'sst' has no room yet"));
+  Do("release sst 0 --consumer 0");
+  Do("put sst 1 --participant 0 --offset 0 -", "b");
+}
+
+TEST_F(Steps, NextWalksAStreamToItsEnd) {
+  PutWhole(10, "a");
+  PutWhole(20, "b");
+  for (const std::string step : {"10", "20"}) {
+    EXPECT_EQ(Output(Run("next sst --consumer 0")), step + "\n");
+    Do("release sst --consumer 0 " + step);
+  }
+  EXPECT_TRUE(Exits(Run("next sst --consumer 0 --wait 500ms"), 75));
+  Do("declare sst 30 --bytes 2 --participants 2 --consumers 1 --fill-timeout 200ms");
+  Do("put sst 30 --participant 0 --offset 0 -", "c");
+  const Outcome overdue = Run("next sst --consumer 0");
+  EXPECT_TRUE(Exits(overdue, 3));
+  EXPECT_EQ(overdue.out, "30\n");
+  Do("release sst 30 --consumer 0");
+  Do("close sst");
+  EXPECT_TRUE(Exits(Run("next sst --consumer 0"), 4));
+}
+
+TEST_F(Steps, AbortRewindAndRetireClearABacklog) {
+  for (const Step step : {0, 1, 2}) PutWhole(step, "old", "--consumers 2");
+  Do("abort sst 0");
+  EXPECT_TRUE(Exits(Run("get sst 0 --consumer 0 -o -"), 1, {"sst"}));
+  Do("rewind sst 2");
+  PutWhole(2, "new", "--consumers 2");
+  EXPECT_EQ(Output(Run("get sst 1 --consumer 0 -o -")), "old");
+  EXPECT_EQ(Output(Run("get sst 2 --consumer 0 -o -")), "new");
+  Do("release sst 1 --consumer 0");
+  Do("retire sst --consumer 1");
+  EXPECT_EQ(GetStatus().buffers.size(), 1U);
+  Do("retire sst --group consumers");
+  EXPECT_THAT(GetStatus().buffers, IsEmpty());
+}
+
+TEST_F(Steps, StatusSaysWhoIsHoldingTheWorkflowUp) {
+  PutWhole(0, "a", "--consumers 3");
+  Do("release sst 0 --consumer 1");
+  Do("declare sst 1 --bytes 2 --participants 2 --consumers 1 --fill-timeout 1h");
+  Do("put sst 1 --participant 0 --offset 0 -", "b");
+  const Writer late = Must(Connect().OpenWriter("sst", 1));
+  const std::string host = GetStatus().nodes.at(0).host;
+
+  const auto tells_all = AllOf(
+      HasSubstr("4 of 4 nodes are up"), HasSubstr("Memory in use: "),
+      HasSubstr("Step 0 of 'sst' is complete, and not yet released by consumer ranks 0, 2 of"),
+      HasSubstr("Step 1 of 'sst' is waiting for producer rank 1 (on " + host + ")"));
+  EXPECT_THAT(Output(Run("status")), tells_all);
+  EXPECT_THAT(Output(Run("top --frames 2 --interval 100ms")), AllOf(tells_all, HasSubstr("B/s")));
+
+  const auto buffers = nlohmann::json::parse(Output(Run("status --json"))).at("buffers");
+  EXPECT_EQ(buffers.at(0).at("state"), "ready");
+  EXPECT_GT(buffers.at(0).at("memory_bytes"), 0);
+  EXPECT_EQ(buffers.at(0).at("flash_bytes"), 0);
+  EXPECT_EQ(buffers.at(0).at("lagging").at(0).at("unreleased"), nlohmann::json({0, 2}));
+  EXPECT_EQ(buffers.at(1).at("missing").at(0), nlohmann::json({{"rank", 1}, {"host", host}}));
+}
+
+TEST_F(Steps, AStreamsNameStaysText) {
+  const std::string name = "../$(x) {} \"\x1b[2J";
+  Output(Sluice({"declare", name, "0", "--bytes", "1", "--participants", "1", "--consumers", "1"}));
+  EXPECT_THAT(Output(Run("status")), HasSubstr(R"(../$(x) {} "\x1b[2J)"));
+  const auto status = nlohmann::json::parse(Output(Run("status --json")));
+  EXPECT_EQ(status.at("buffers").at(0).at("stream"), name);
+}
+
+}  // namespace
+}  // namespace sluice::test

@@ -1,0 +1,64 @@
+#include "launch/machine.h"
+
+#include <gtest/gtest.h>
+
+#include "node/node.h"
+#include "support/results.h"
+#include "support/scratch_folder.h"
+
+namespace sluice::test {
+namespace {
+
+using launch::FindMemoryLimit;
+using launch::InterfaceAddress;
+
+TEST(MemoryLimit, IsTheTightestOfAVersion2GroupAndItsAncestors) {
+  const ScratchFolder root;
+  root.Write("proc/self/cgroup", "0::/slurm/job_7/step_0\n");
+  root.Write("sys/fs/cgroup/slurm/memory.max", "1073741824\n");
+  root.Write("sys/fs/cgroup/slurm/job_7/memory.max", "536870912\n");
+  root.Write("sys/fs/cgroup/slurm/job_7/step_0/memory.max", "max\n");
+  EXPECT_EQ(FindMemoryLimit(root.path()).bytes, 512 * kMiB);
+  EXPECT_TRUE(FindMemoryLimit(root.path()).from_cgroup);
+}
+
+TEST(MemoryLimit, IsFoundInAVersion1ContainerThatSeesOnlyItsOwnGroup) {
+  const ScratchFolder root;
+  root.Write("proc/self/cgroup", "5:cpu,cpuacct:/other\n4:memory:/docker/abc\n0::/\n");
+  root.Write("sys/fs/cgroup/memory/memory.limit_in_bytes", "536870912\n");
+  EXPECT_EQ(FindMemoryLimit(root.path()).bytes, 512 * kMiB);
+}
+
+TEST(MemoryLimit, IsTheMachinesWhenNoGroupHasOne) {
+  const ScratchFolder root;
+  const std::uint64_t ram = FindMemoryLimit(root.path()).bytes;
+  root.Write("proc/self/cgroup", "4:memory:/\n");
+  root.Write("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712\n");
+  EXPECT_EQ(FindMemoryLimit(root.path()).bytes, ram);
+  EXPECT_FALSE(FindMemoryLimit(root.path()).from_cgroup);
+}
+
+TEST(MemoryLimit, IsSharedByDefaultWithRoomToSpare) {
+  const launch::MemoryLimit limit{.bytes = 512 * kMiB, .from_cgroup = true};
+  EXPECT_EQ(launch::DefaultMemory(limit, 1), 384 * kMiB);
+  EXPECT_EQ(launch::DefaultMemory(limit, 3), 128 * kMiB);
+  EXPECT_TRUE(Ok(launch::CheckMemory(128 * kMiB, 4, limit)));
+  EXPECT_TRUE(FailsWith(launch::CheckMemory(launch::DefaultMemory(limit, 9), 9, limit),
+                        Code::kTooLarge, "512 MiB that this cgroup allows"));
+  EXPECT_FALSE(launch::CheckMemory(node::kMinMemoryBytes - 1, 1, limit));
+}
+
+TEST(Interface, IsChosenByNameSubnetOrAddress) {
+  EXPECT_EQ(Must(InterfaceAddress("lo")), "127.0.0.1");
+  EXPECT_EQ(Must(InterfaceAddress("127.9.0.0/8")), "127.0.0.1");
+  EXPECT_EQ(Must(InterfaceAddress("127.1.2.3")), "127.1.2.3");
+}
+
+TEST(Interface, ListsTheChoicesAfterAWrongOne) {
+  for (const char* wrong : {"no-such0", "127.9.0.0/16", "127.0.0.0/99"}) {
+    EXPECT_TRUE(FailsWith(InterfaceAddress(wrong), Code::kInvalidArgument, "lo (127.0.0.1)"));
+  }
+}
+
+}  // namespace
+}  // namespace sluice::test
