@@ -6,7 +6,7 @@ namespace sluice::store {
 namespace {
 
 // Bulk changes let go of the lock this often, in fragments.
-constexpr std::size_t kBatch = 256;
+constexpr std::size_t kBatch = 1024;
 
 // Nothing if a fresh copy is wanted.
 std::optional<Storing> AnswerToDuplicate(const Copies& copies, std::uint32_t length) {
@@ -39,7 +39,7 @@ class FragmentIndex::Change {
 
  private:
   FragmentIndex& index_;
-  std::unique_lock<std::mutex> lock_;
+  std::unique_lock<PoliteMutex> lock_;
 };
 
 Pin::~Pin() {
@@ -160,7 +160,7 @@ void FragmentIndex::Drop(Generation generation) {
   table.mapped().ForEach([&](const FragmentId&, const Copies& one) { dropped.push_back(one); });
   // In address order each slot joins the hole before it, so the free list stays short.
   std::ranges::sort(dropped, {}, &Copies::granule);
-  for (std::size_t next = 0; next < dropped.size();) {
+  for (std::size_t next = 0; next < dropped.size(); mutex_.LetOthersIn()) {
     const Change change(*this);
     for (const std::size_t end = std::min(next + kBatch, dropped.size()); next < end; ++next) {
       if (dropped[next].in_memory()) Retire(dropped[next].slot());
@@ -184,7 +184,7 @@ void FragmentIndex::SetSpillOrder(std::vector<Generation> generations) {
 }
 
 void FragmentIndex::Trim(Generation generation, std::uint64_t resident_bytes) {
-  for (;;) {
+  for (;; mutex_.LetOthersIn()) {
     const Change change(*this);
     const auto found = tables_.find(generation);
     if (found == tables_.end()) return;

@@ -4,13 +4,13 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
 #include <boost/container/flat_set.hpp>
 
 #include "store/fragment_table.h"
+#include "store/polite_mutex.h"
 #include "store/store.h"
 
 namespace sluice::store {
@@ -133,7 +133,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   const std::uint64_t max_heap_bytes_;
   std::function<void()> wake_flash_;
 
-  mutable std::mutex mutex_;
+  mutable PoliteMutex mutex_;
   Arena arena_;
   std::map<Generation, FragmentTable> tables_;
   std::uint64_t heap_bytes_ = 0;

@@ -19,7 +19,7 @@ class Model {
            std::count(taken_.begin() + extent.first, taken_.begin() + extent.end(), 1) == 0;
   }
   [[nodiscard]] bool HasHole(std::uint32_t count) const {
-    return !std::ranges::search_n(taken_, count, 0).empty();
+    return std::search_n(taken_.begin(), taken_.end(), count, 0) != taken_.end();
   }
   [[nodiscard]] std::uint32_t free_granules() const { return std::ranges::count(taken_, 0); }
   void Mark(Extent extent, int taken) {

@@ -40,9 +40,11 @@ inline bool Insert(Store& store, const FragmentId& id, std::uint32_t length) {
 
 // Flips a bit of the fragment's data wherever `medium` holds it. False if it does not.
 inline bool Damage(ByteSpan medium, const FragmentId& id) {
-  const auto found = std::ranges::search(medium, DataOf(id, 16));
-  if (!found.empty()) found.front() ^= std::byte{1};
-  return !found.empty();
+  const Bytes start = DataOf(id, 16);
+  const auto found = std::search(medium.begin(), medium.end(), start.begin(), start.end());
+  if (found == medium.end()) return false;
+  *found ^= std::byte{1};
+  return true;
 }
 
 }  // namespace sluice::store
