@@ -188,7 +188,7 @@ Libraft::Effects Libraft::Receive(const RaftMessage& message, const Append& appe
 
 Libraft::Effects Libraft::Receive(const RaftMessage& message, const AppendReply& reply,
                                   Entries /*entries*/) {
-  // A late rejection of what has since been matched would trip the library's assertions.
+  // A late rejection of what has since been matched would move the next index below the match.
   const LogIndex matched = Matched(message.from);
   raft_message in = From(message, RAFT_APPEND_ENTRIES_RESULT);
   in.append_entries_result = {kMessageVersion, message.term};

@@ -8,7 +8,7 @@ namespace sluice::consensus {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
-// While others have a leader. A voter that was removed unawares stays at this pace.
+// While others keep a leader that this member lacks, as when it was removed unawares.
 constexpr Duration kSlowPollInterval = 250ms;
 constexpr Duration kStandingLifetime = 700ms;
 // How long seats that look like a majority get to elect a leader. They may be unable to, if they
@@ -149,7 +149,8 @@ void Refounding::MeasureRoundTrip() {
 void Refounding::Poll() {
   MeasureRoundTrip();
   const Standings standings = Survey();
-  poll_due_ = now_ + (AnyLed(standings) ? kSlowPollInterval : kPollInterval);
+  const bool left_out = AnyLed(standings) && now_ - forgotten_at_ > kLeastPatience;
+  poll_due_ = now_ + (left_out ? kSlowPollInterval : kPollInterval);
   for (const Standing& standing : standings) file_.Witness(standing.committed);
   if (!file_.Save()) return;
 

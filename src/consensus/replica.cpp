@@ -148,7 +148,8 @@ void Replica::Perform(Libraft::Effects effects) {
 }
 
 void Replica::Transmit(std::vector<Libraft::Outgoing> messages) {
-  for (auto& [message, count] : messages) {
+  for (Libraft::Outgoing& outgoing : messages) {
+    RaftMessage& message = outgoing.message;
     if (std::holds_alternative<Snapshot>(message.body)) {
       SendSnapshot(std::move(message));
       continue;
@@ -160,7 +161,9 @@ void Replica::Transmit(std::vector<Libraft::Outgoing> messages) {
         SendSnapshot(message);
         append->previous = log_.base();
       }
-      if (Silence(message.to) < kAbsence) entries = log_.After(append->previous.index).first(count);
+      if (Silence(message.to) < kAbsence) {
+        entries = log_.After(append->previous.index).first(outgoing.entries);
+      }
     }
     const NodeId to = NodeOf(message.to);
     Send(host_, to, std::move(message), entries);

@@ -43,7 +43,8 @@ void Group::Node::Restore(ByteView snapshot) {
 }
 
 Group::Group(std::size_t nodes, std::uint64_t seed, std::size_t domains) : rng(seed) {
-  for (NodeId id = 0; id < nodes; ++id) {
+  while (size() < nodes) {
+    const NodeId id = size();
     nodes_.emplace_back(*this, id).domain = static_cast<NodeId>(id % domains);
     Restart(id);
   }
