@@ -4,10 +4,10 @@
 
 #include "base/text.h"
 #include "bench/run.h"
-#include "wire/cluster_file.h"
+#include "node_flags.h"
 #include "wire/settings_file.h"
 
-namespace sluice {
+namespace sluice::cli {
 namespace {
 
 struct Arguments {
@@ -23,88 +23,62 @@ struct Arguments {
   bool async = false;
 };
 
-// An option whose text `parse` turns into `target`.
-template <class T, class Parse>
-CLI::Option* AddParsed(CLI::App& app, const std::string& name, T& target, Parse parse,
-                       const std::string& help) {
-  const auto assign = [&target, name, parse](const std::string& text) {
-    const auto value = parse(text);
-    if (!value) throw CLI::ValidationError(name, value.error().message);
-    target = *value;
-  };
-  return app.add_option_function<std::string>(name, assign, help);
-}
-
-Result<std::uint32_t> ParseFragmentSize(std::string_view text) {
-  return ParseSize(text).map([](std::uint64_t bytes) {
-    return static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX));
-  });
-}
-
 void AddRankOptions(CLI::App& app, Arguments& arguments) {
-  bench::RunOptions& run = arguments.run;
-  const CLI::Range ranks(1U, kMaxRanks);
+  bench::Spread& spread = arguments.run.spread;
   app.option_defaults()->group("Ranks");
-  app.add_option("--ranks-per-process", run.spread.ranks_per_process,
-                 "Default: 1, up to 512 ranks a machine")
-      ->check(ranks);
-  app.add_option("--ranks-per-client", run.spread.ranks_per_client,
-                 "Ranks that share a thread and a client. Default: 1, up to 16,384 ranks")
-      ->check(ranks);
+  app.add_option("--ranks-per-process", spread.ranks_per_process,
+                 "[default: 1, up to 512 ranks a machine]")
+      ->transform(Number(1, kMaxRanks));
+  app.add_option("--ranks-per-client", spread.ranks_per_client,
+                 "Those that share a thread too [default: 1, up to 16,384 ranks]")
+      ->transform(Number(1, kMaxRanks));
   app.add_option("--steps", arguments.steps, "In place of the workload's; later events are dropped")
-      ->check(CLI::Range(1U, bench::kMaxSteps));
-  app.add_option("--compute-ms", arguments.compute_ms, "In place of the producers' compute_ms");
+      ->transform(Number(1, bench::kMaxSteps));
+  app.add_option("--compute-ms", arguments.compute_ms, "In place of the producers' compute_ms")
+      ->transform(Number(0, INT32_MAX));
   app.add_flag("--async", arguments.async, "Make the producers' puts non-blocking");
 }
 
-CLI::Option* AddRunningClusterOptions(CLI::App& app, bench::RunOptions& run) {
+void AddRunningClusterOptions(CLI::App& app, bench::RunOptions& run) {
   app.option_defaults()->group("A running cluster");
-  CLI::Option* cluster = app.add_option("--cluster", run.cluster_file,
-                                        "Its cluster.json. $SLUICE_CLUSTER is not consulted")
-                             ->type_name("FILE");
-  CLI::Option* coordinator = AddParsed(app, "--coordinator", run.coordinator, wire::ParseAddress,
-                                       "Where host 0 is to listen for the others")
-                                 ->type_name("HOST:PORT");
-  CLI::Option* index = app.add_option("--host-index", run.spread.host_index,
-                                      "Which this is, from 0. Host 0 prints the figures");
+  CLI::Option* cluster =
+      app.add_option("--cluster", run.cluster_file, "Its file; $SLUICE_CLUSTER is not consulted")
+          ->type_name("FILE");
+  const auto set_coordinator = [&run](const std::string& text) {
+    RequireUsage(
+        wire::ParseAddress(text).map([&](Address at) { run.coordinator = std::move(at); }));
+  };
   CLI::Option* hosts =
-      app.add_option("--hosts", run.spread.hosts,
-                     "Spread the ranks over this many machines, each running bench")
-          ->check(CLI::Range(1U, kMaxRanks))
-          ->needs(cluster, coordinator, index);
+      app.add_option("--hosts", run.spread.hosts, "Spread the ranks over this many machines")
+          ->transform(Number(1, kMaxRanks));
+  CLI::Option* index =
+      app.add_option("--host-index", run.spread.host_index, "Which this is; 0 prints the figures")
+          ->transform(Number(0, kMaxRanks));
+  CLI::Option* coordinator = app.add_option_function<std::string>(
+      "--coordinator", set_coordinator, "HOST:PORT, where host 0 listens for the others");
+  hosts->needs(cluster, index, coordinator);
   index->needs(hosts);
   coordinator->needs(hosts);
-  return cluster;
 }
 
-void AddOwnClusterOptions(CLI::App& app, Arguments& arguments, CLI::Option* running_cluster) {
+void AddOwnClusterOptions(CLI::App& app, Arguments& arguments) {
   bench::RunOptions& run = arguments.run;
-  app.option_defaults()->group("The cluster that bench starts");
-  for (CLI::Option* option : {
-           app.add_option("--nodes", arguments.nodes, "In place of the workload's"),
-           AddParsed(app, "--memory", arguments.memory, ParseSize, "Likewise")->type_name("SIZE"),
-           AddParsed(app, "--flash", arguments.flash, ParseSize, "Likewise")->type_name("SIZE"),
-           AddParsed(app, "--flash-rate", arguments.flash_rate, ParseRate, "Likewise")
-               ->type_name("RATE"),
-           app.add_option("--data-fragments", run.policy.data,
-                          "The most in a stripe; 1 is a mirror")
-               ->capture_default_str(),
-           app.add_option("--parity", run.policy.parity, "Parity fragments in a stripe")
-               ->capture_default_str(),
-           AddParsed(app, "--min-fragment", run.policy.min_fragment_bytes, ParseFragmentSize,
-                     "A small put gets fewer fragments instead of smaller ones")
-               ->type_name("SIZE"),
-           AddParsed(app, "--max-fragment", run.policy.max_fragment_bytes, ParseFragmentSize,
-                     "A large put gets more stripes instead of larger fragments")
-               ->type_name("SIZE"),
-           app.add_option("--threads", run.node_threads, "Data threads of each node"),
-           app.add_option("--scratch", run.scratch, "A folder on a real disk, for flash")
-               ->type_name("DIR")
-               ->capture_default_str(),
-           app.add_option("--logs", run.logs, "Keep the nodes' logs in this folder")
-               ->type_name("DIR"),
-       }) {
-    option->excludes(running_cluster);
+  const std::size_t options_before = app.get_options().size();
+  app.option_defaults()->group("The cluster that bench starts, in place of the workload's");
+  app.add_option("--nodes", arguments.nodes, "How many")
+      ->transform(Number(wire::kMinNodes, kMaxNodes));
+  app.add_option("--memory", arguments.memory, "Of each")->transform(Size(node::kMinMemoryBytes));
+  app.add_option("--flash", arguments.flash, "Of each")->transform(Size());
+  app.add_option("--flash-rate", arguments.flash_rate, "Of each")->transform(Rate());
+  app.add_option("--threads", run.node_threads, "Data threads of each")->transform(Number(1, 64));
+  app.add_option("--scratch", run.scratch, "A folder on a real disk, for flash")
+      ->type_name("DIR")
+      ->capture_default_str();
+  app.add_option("--logs", run.logs, "Keep the nodes' logs here")->type_name("DIR");
+  AddStripeFlags(app, run.policy);
+  const std::vector<CLI::Option*> options = app.get_options();
+  for (CLI::Option* option : std::span(options).subspan(options_before)) {
+    option->excludes("--cluster");
   }
 }
 
@@ -129,56 +103,57 @@ Result<bench::Workload> LoadWorkload(const Arguments& arguments) {
   return workload;
 }
 
-int RunBench(const Arguments& arguments) {
-  constexpr int kFailed = 1;
-  constexpr int kWrongUsage = 2;
-  const bench::Spread& spread = arguments.run.spread;
-  const Result<bench::Workload> workload =
-      spread.host_index < spread.hosts
-          ? LoadWorkload(arguments)
-          : Fail(Code::kInvalidArgument, "--host-index must be less than --hosts");
-  if (!workload) {
-    fmt::print(stderr, "sluice bench: {}\n", workload.error().message);
-    return kWrongUsage;
-  }
+void PrintJson(const bench::Workload& workload, const bench::RunResult& result) {
+  bench::Report report = result.report.value_or(bench::Report{{"name", workload.name}});
+  report["verified"] = result.outcome.has_value();
+  if (!result.outcome) report["error"] = result.outcome.error().message;
+  fmt::print("{}\n", report.dump(-1, ' ', true, bench::Report::error_handler_t::replace));
+}
 
-  const bool reports = spread.host_index == 0;
-  std::FILE* prose = arguments.json ? stderr : stdout;
-  const bench::Decomposition decomposition(*workload);
-  if (reports) fmt::print(prose, "{}", bench::Introduce(*workload, decomposition));
-  std::fflush(prose);
-  auto [outcome, figures] = bench::Run(*workload, decomposition, arguments.run);
-  if (figures) fmt::print(prose, "{}", bench::Summarize(*figures));
-  if (outcome && reports)
-    fmt::print(prose, "Every value was right, and nothing is left allocated.\n");
-  std::fflush(prose);
-  if (!outcome) fmt::print(stderr, "sluice bench: {}\n", outcome.error().message);
-  if (arguments.json) {
-    bench::Report report = figures.value_or(bench::Report{{"name", workload->name}});
-    report["verified"] = outcome.has_value();
-    if (!outcome) report["error"] = outcome.error().message;
-    fmt::print("{}\n", report.dump(-1, ' ', true, bench::Report::error_handler_t::replace));
-  }
-  if (outcome) return 0;
-  return outcome.error().code == Code::kInvalidArgument ? kWrongUsage : kFailed;
+Status RunBench(const Arguments& arguments, const bench::Workload& workload) {
+  const bool first_host = arguments.run.spread.host_index == 0;
+  const auto say = [&](const std::string& text) {
+    std::FILE* stream = arguments.json ? stderr : stdout;
+    if (first_host) fmt::print(stream, "{}", text);
+    std::fflush(stream);
+  };
+  const bench::Decomposition decomposition(workload);
+  say(bench::Introduce(workload, decomposition));
+  const bench::RunResult result = bench::Run(workload, decomposition, arguments.run);
+  if (result.report) say(bench::Summarize(*result.report));
+  if (result.outcome) say("Every value was right, and nothing is left allocated.\n");
+  if (arguments.json) PrintJson(workload, result);
+  return result.outcome;
+}
+
+ExitCode Execute(const Arguments& arguments) {
+  const Result<bench::Workload> workload = LoadWorkload(arguments);
+  const Status usable = workload.and_then(
+      [&](const bench::Workload& loaded) { return bench::CheckOptions(loaded, arguments.run); });
+  if (Report(usable) != kDone) return kWrongUsage;
+  return Report(RunBench(arguments, *workload)) == kDone ? kDone : kFailed;
 }
 
 }  // namespace
+}  // namespace sluice::cli
 
-void AddBenchCommand(CLI::App& app, int& exit_code) {
-  const auto arguments = std::make_shared<Arguments>();
-  CLI::App& bench = *app.add_subcommand("bench", "Run a workload, verify every value, and time it");
-  bench.add_option("WORKLOAD", arguments->workload_file, "A workload's JSON file")->required();
-  bench.add_flag("--json", arguments->json, "Print the figures as one line of JSON");
-  AddParsed(bench, "--patience", arguments->run.patience, ParseDuration,
-            "Fail when nothing moves for this long. Default: 3m")
-      ->type_name("TIME");
-  AddParsed(bench, "--watch", arguments->run.watch_interval, ParseDuration,
-            "Time between looks at the cluster's status; 0 for none. Default: 200ms or more")
-      ->type_name("TIME");
-  AddRankOptions(bench, *arguments);
-  AddOwnClusterOptions(bench, *arguments, AddRunningClusterOptions(bench, arguments->run));
-  bench.callback([arguments, &exit_code] { exit_code = RunBench(*arguments); });
+void sluice::AddBenchCommand(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<cli::Arguments>();
+  bench::RunOptions& run = arguments->run;
+  CLI::App& command =
+      *app.add_subcommand("bench", "Run a workload, verify every value, and time it");
+  command.add_option("WORKLOAD", arguments->workload_file, "A workload's JSON file")->required();
+  command.add_flag("--json", arguments->json, "Print the figures as one line of JSON");
+  cli::AddDuration(command, "--patience", run.patience, "Fail when nothing moves for this long");
+  cli::AddDuration(command, "--watch", run.watch_interval,
+                   "The least time between looks at the cluster's status; 0 for none");
+  cli::AddRankOptions(command, *arguments);
+  cli::AddRunningClusterOptions(command, run);
+  cli::AddOwnClusterOptions(command, *arguments);
+  command.callback([arguments, &app, &exit_code] {
+    // The program's own --cluster, given before the command's name.
+    const CLI::Option* cluster = app.get_option_no_throw("--cluster");
+    if (cluster != nullptr && *cluster) arguments->run.cluster_file = cluster->as<std::string>();
+    exit_code = cli::Execute(*arguments);
+  });
 }
-
-}  // namespace sluice

@@ -49,11 +49,7 @@ Result<std::unique_ptr<Hosts>> MeetHosts(const Workload& workload,
 }
 
 Result<std::unique_ptr<Testbed>> StartTestbed(const Workload& workload, const RunOptions& options) {
-  if (!options.cluster_file.empty()) {
-    if (std::ranges::none_of(workload.events, &Event::HitsNode)) return nullptr;
-    return Fail(Code::kInvalidArgument,
-                "node events need a cluster that bench starts: drop them, or drop --cluster");
-  }
+  if (!options.cluster_file.empty()) return nullptr;
   const Progress progress(workload.steps);
   progress.Draw(fmt::format("  starting {} nodes", workload.cluster.nodes));
   return Testbed::Start(options.scratch, options.logs,
@@ -98,6 +94,24 @@ void AllowAllFiles() {
 }
 
 }  // namespace
+
+Status CheckOptions(const Workload& workload, const RunOptions& options) {
+  if (options.spread.host_index >= options.spread.hosts) {
+    return Fail(Code::kInvalidArgument, "--host-index must be less than --hosts");
+  }
+  for (const Event& event : workload.events) {
+    if (event.HitsNode() && !options.cluster_file.empty()) {
+      return Fail(Code::kInvalidArgument,
+                  "node events need a cluster that bench starts: drop them, or drop --cluster");
+    }
+    if (event.node >= workload.cluster.nodes) {
+      return Fail(Code::kInvalidArgument, "--nodes leaves no node {} for the event at step {}",
+                  *event.node, event.step);
+    }
+  }
+  return options.cluster_file.empty() ? wire::CheckFounding(workload.cluster.nodes, options.policy)
+                                      : Status();
+}
 
 RunResult Run(const Workload& workload, const Decomposition& decomposition,
               const RunOptions& options) {

@@ -15,7 +15,7 @@ struct RunOptions {
   Spread spread;
   Address coordinator;  // Where the first of several hosts listens.
   Timeout patience = std::chrono::minutes(3);
-  std::optional<Timeout> watch_interval;
+  Timeout watch_interval = 200ms;
   std::string cluster_file;  // Empty: start the workload's cluster, with the settings below.
 
   StripePolicy policy;
@@ -28,6 +28,9 @@ struct RunResult {
   Status outcome;                // Success means that all was right, on every host.
   std::optional<Report> report;  // On the first host, if all steps ran.
 };
+
+// Whether the workload can be run so. Run needs that.
+[[nodiscard]] Status CheckOptions(const Workload& workload, const RunOptions& options);
 
 // Forks and catches signals, so it needs a process of its own, whose program is `sluice`.
 [[nodiscard]] RunResult Run(const Workload& workload, const Decomposition& decomposition,

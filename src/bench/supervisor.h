@@ -12,7 +12,7 @@ namespace sluice::bench {
 
 struct Supervision {
   Duration patience{};  // How long nothing may move, beyond the workload's own pauses.
-  std::optional<Timeout> watch_interval;
+  Timeout watch_interval{};
   bool watches_cluster = true;  // Only the first host does.
   Testbed* testbed = nullptr;   // Null for a cluster that was already running.
 };

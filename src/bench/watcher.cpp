@@ -67,12 +67,10 @@ Result<ClusterStatus> Watcher::Look() {
   return status;
 }
 
-void Watcher::Watch(std::optional<Timeout> interval) {
-  constexpr Timeout kLeastInterval = 200ms;
+void Watcher::Watch(Timeout least_interval) {
+  if (least_interval == 0ms) return;
   constexpr Timeout kIntervalPerNode = 4ms;
-  const Timeout pause =
-      interval.value_or(std::max<Timeout>(kLeastInterval, figures().nodes * kIntervalPerNode));
-  if (pause == 0ms) return;
+  const Timeout pause = std::max<Timeout>(least_interval, figures().nodes * kIntervalPerNode);
   while (board_.Sleep(pause)) std::ignore = Look();
 }
 

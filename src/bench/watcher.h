@@ -51,9 +51,9 @@ class Watcher {
 
   // Asks once, and adds the answer to the figures.
   Result<ClusterStatus> Look();
-  // Looks until the run is stopped. Each look asks every node, so by default a larger
-  // cluster is looked at less often.
-  void Watch(std::optional<Timeout> interval);
+  // Looks until the run is stopped. Each look asks every node, so a larger cluster is looked at
+  // less often.
+  void Watch(Timeout least_interval);
 
   [[nodiscard]] ClusterFigures figures() const;
 
