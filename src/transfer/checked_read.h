@@ -8,10 +8,6 @@
 
 namespace sluice::transfer {
 
-constexpr bool Succeeded(const Answer& answer) {
-  return answer && answer->outcome == wire::DataOutcome::kDone;
-}
-
 class CheckedRead final : Call {
  public:
   // Bytes that fail their checksums count as kFailed, and the node is told to check its copy. The

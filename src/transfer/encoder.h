@@ -17,7 +17,7 @@ namespace sluice::transfer {
 using Checksums = boost::container::small_vector<std::byte, ChecksumBytes(256 * kKiB)>;
 
 struct Fragment {
-  // `bytes` are in `scratch` if there is any, and else in the caller's memory.
+  // Without a holder, the contents are in the caller's memory.
   explicit Fragment(ByteView contents, std::shared_ptr<const void> holder = {});
   [[nodiscard]] ByteView checksums() const { return {sums.data(), sums.size()}; }
 

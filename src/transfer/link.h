@@ -16,6 +16,10 @@ class Link;
 using Request = decltype(wire::DataRequest::what);
 using Answer = std::optional<wire::DataReply>;  // Empty: the node was not reached.
 
+constexpr bool Succeeded(const Answer& answer) {
+  return answer && answer->outcome == wire::DataOutcome::kDone;
+}
+
 // One request. Once it is answered or destroyed, the link no longer touches the memory it named.
 class Call {
  public:

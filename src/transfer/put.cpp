@@ -125,9 +125,10 @@ class PutTransfer final : public Job {
 
   void OnAnswer(Store& store, const Answer& answer) {
     const NodeId node = attempt_->placement.nodes[store.index];
-    if (!answer || answer->outcome != wire::DataOutcome::kDone) {
-      if (answer) context_.placer.NoteFull(node);
-      NoteTrouble(node, answer ? Code::kBackpressure : Code::kUnavailable);
+    if (!Succeeded(answer)) {
+      const bool full = answer && answer->outcome == wire::DataOutcome::kFull;
+      if (full) context_.placer.NoteFull(node);
+      NoteTrouble(node, full ? Code::kBackpressure : Code::kUnavailable);
       return Place(store);
     }
     const Incarnation incarnation = answer->from.incarnation;

@@ -66,7 +66,7 @@ class DataPath {
                                                         wire::Credentials credentials);
   virtual ~DataPath() = default;
 
-  // Must be called before the first transfer.
+  // Must be called before the first transfer, and be no older than any placement that is read.
   virtual void SetMap(const ClusterMap& map) = 0;
 
   // Stores every fragment, parity too, under a fresh PutId. kBackpressure if nodes are full.

@@ -96,6 +96,16 @@ TEST_F(Health, ASlowNodeIsWaitedForWhenThereIsNoOtherWay) {
   EXPECT_TRUE(Holds(three.GetAll(placement), contents));
 }
 
+TEST_F(Health, ANodeWhoseFlashIsSlowIsWaitedFor) {
+  const Placement placement = rig.MustPut(contents);
+  rig.SpillAll();
+  rig.node(1).flash_loop->Pause();
+  rig.world().After(20s, [&] { rig.node(1).flash_loop->Resume(); });
+  EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
+  EXPECT_GE(rig.took(), 20s);
+  EXPECT_LT(rig.BytesSentByNodes(), contents.size() * 21 / 20);
+}
+
 TEST_F(Health, ACutOffClientGetsARetryableErrorAndThenRecovers) {
   const Placement placement = rig.MustPut(contents);
   rig.world().network().Isolate(Rig::kClientHost);

@@ -67,6 +67,15 @@ TEST_F(Loss, UnreachableIsNotLost) {
   EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
 }
 
+TEST_F(Loss, UnreadableFlashIsNotLost) {
+  rig.SpillAll();
+  for (const NodeId node : placement.nodes)
+    rig.node(node).flash.faults().read_failure_percent = 100;
+  EXPECT_TRUE(FailsWith(rig.GetAll(placement), Code::kUnavailable));
+  for (const NodeId node : placement.nodes) rig.node(node).flash.faults().read_failure_percent = 0;
+  EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
+}
+
 TEST_F(Loss, ANodeNewerThanTheMapIsNotLost) {
   Placement newer = placement;
   newer.nodes[0] = 100;

@@ -41,7 +41,13 @@ void Rig::Start(NodeId id, std::optional<NodeId> claimed) {
   Node& node = nodes_[id];
   node.process = &world_.Spawn(HostOf(id));
   sim::FakeLoop& loop = node.process->loop();
-  node.store = store::Store::Open({.arena = node.arena, .owner = id + 1U}).value();
+  node.flash_loop = &node.process->NewLoop();
+  node.store = store::Store::Open({.arena = node.arena,
+                                   .owner = id + 1U,
+                                   .flash = &node.flash,
+                                   .flash_loop = node.flash_loop,
+                                   .flash_bytes = kGiB})
+                   .value();
   node.server = store::DataServer::Create(loop, *node.store,
                                           {claimed.value_or(id), Incarnation{loop.Random()}});
   node.process->Listen(kPort, loop, [&node, &loop](std::unique_ptr<io::Channel> channel) {
@@ -60,6 +66,12 @@ void Rig::Fill(NodeId id) {
   WriteChecksums(ByteView(body).first(kBlockBytes), ByteSpan(body).subspan(kBlockBytes));
   FragmentId ballast{Generation{1}, PutId{1}};
   while (nodes_[id].store->Insert(ballast, kBlockBytes, body)) ++ballast.index;
+}
+
+void Rig::SpillAll() {
+  for (Node& node : nodes_) node.store->SetSpillOrder({kGeneration});
+  world_.RunFor(5s);
+  for (Node& node : nodes_) node.store->Trim(kGeneration, 0);
 }
 
 void Rig::Corrupt(NodeId id, ByteView bytes) {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <optional>
 
+#include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
 #include "store/data_server.h"
 #include "transfer/transfer.h"
@@ -28,7 +29,9 @@ class Rig {
  public:
   struct Node {
     sim::Process* process = nullptr;
+    sim::FakeLoop* flash_loop = nullptr;
     Bytes arena;
+    sim::FakeDirectory flash{sim::FakeDirectory::Kind::kDirect};
     std::unique_ptr<store::Store> store;
     std::unique_ptr<store::DataServer> server;
   };
@@ -48,6 +51,8 @@ class Rig {
   void Start(NodeId id, std::optional<NodeId> claimed = {});
   void Wipe(NodeId id);
   void Fill(NodeId id);
+  // Leaves every node's fragments on flash only.
+  void SpillAll();
   // Flips a bit in every stored copy of these bytes.
   void Corrupt(NodeId id, ByteView bytes);
   void SetState(NodeId id, NodeState state);

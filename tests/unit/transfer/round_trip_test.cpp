@@ -115,6 +115,55 @@ TEST(RoundTrip, AnySelectionIsRightBeforeAndAfterAsManyLossesAsParities) {
   }
 }
 
+// A fault that strikes within the next few transfers, and passes without destroying anything.
+void DisturbSoon(Rig& rig) {
+  sim::World& world = rig.world();
+  world.After(world.rng().Between(0us, 1500us), [&rig, &world] {
+    const auto node = static_cast<NodeId>(world.rng().Below(rig.map().nodes.size()));
+    const Duration lasts = world.rng().OneOf<Duration>({100us, 100ms, 2s, 20s});
+    sim::Process* process = rig.node(node).process;
+    if (!process->alive()) return;
+    switch (world.rng().Below(4)) {
+      case 0:
+        rig.Crash(node);
+        return world.After(lasts, [&rig, node] { rig.Start(node); });
+      case 1:
+        process->Pause();
+        return world.After(lasts, [process] { process->Resume(); });
+      case 2:
+        world.network().Cut(Rig::HostOf(node), Rig::kClientHost);
+        return world.After(lasts, [&world] { world.network().Heal(); });
+      default:
+        return world.network().Reset(Rig::kClientHost, 50);
+    }
+  });
+}
+
+TEST(RoundTrip, PassingFaultsCostTimeButNeverARightAnswer) {
+  int failures = 0;
+  for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RigOptions options{.nodes = 3 + seed % 5, .arena_bytes = 8 * kMiB, .seed = seed};
+    options.policy.parity = 1 + seed % 2;
+    Rig rig(options);
+    const auto until_done = [&](const auto& attempt) {
+      for (int faults = 3;; faults = 0, ++failures) {
+        for (; faults > 0; --faults) DisturbSoon(rig);
+        auto result = attempt();
+        if (result || !IsRetryable(result.error().code)) return result;
+        rig.world().RunFor(1s);
+      }
+    };
+    for (int step = 0; step < 3; ++step) {
+      const Bytes contents = rig.RandomBytes(rig.world().rng().Between(1, 600'000));
+      const Placement placement = until_done([&] { return rig.Put(contents); }).value().placement;
+      EXPECT_TRUE(WellPlaced(placement, rig.map()));
+      EXPECT_TRUE(Holds(until_done([&] { return rig.GetAll(placement); }), contents));
+    }
+  }
+  EXPECT_GT(failures, 0) << "the faults never went beyond what parity hides";
+}
+
 TEST(RoundTrip, AnEmptyPutOrGetSucceedsWithoutNodes) {
   Rig rig({.nodes = 0});
   const StoredPut stored = rig.Put(PutJob{kGeneration, {}}).value();
