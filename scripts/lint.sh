@@ -14,6 +14,6 @@ tracked '*.sh' .ci/run | xargs -0 shellcheck || failed=1
 ruff check . || failed=1
 ruff format --check . || failed=1
 mypy || failed=1
-run-clang-tidy -quiet -j "$(nproc)" -p "$build" '\.(c|cpp)$' 2>&1 |
-  sed -E 's/\x1b\[[0-9;]*m//g; /^clang-tidy|^[0-9]+ warnings? generated/d' || failed=1
+run-clang-tidy-22 -quiet -hide-progress -j "$(nproc)" -p "$build" '\.(c|cpp)$' 2>&1 |
+  sed -E '/^$|^[0-9]+ warnings? generated/d' || failed=1
 exit "$failed"
