@@ -34,7 +34,7 @@ struct Consumer {
 
 // ---- From clients, about one stream.
 
-// Changes nothing. Whoever sees it applied is up to date, and learns the epoch.
+// Changes nothing. Its outcome tells the stream's epoch.
 struct Sync {};
 
 // Also wakes an incomplete step. With no declaration, that is all it does.
@@ -179,8 +179,11 @@ struct BufferCommand {
   Action action;
 };
 
-using Command =
-    std::variant<StreamCommand, BufferCommand, Join, Recovered, DeclareDead, Drain, Remove>;
+// Changes nothing. A replica that has applied it has all that was committed before it was sent.
+struct Barrier {};
+
+using Command = std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead,
+                             Drain, Remove>;
 
 // One node's commands, combined. A log entry is a list of encoded batches.
 struct Batch {

@@ -49,9 +49,9 @@ Outcome OutcomeOf(Status status) {
 
 }  // namespace
 
-Changes Ledger::ApplyEntry(ByteView entry, Incarnation origin, const OnBatch& on_batch) {
+Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
   ++state_.index;
-  std::vector<std::pair<Batch, std::vector<Outcome>>> answers;
+  std::vector<Answered> answered;
   // Raft's own entries are empty. Anything malformed is skipped by every replica alike.
   const auto batches = entry.empty() ? std::vector<Bytes>() : Decode<std::vector<Bytes>>(entry);
   for (const Bytes& encoded : batches ? std::span(*batches) : std::span<const Bytes>()) {
@@ -63,17 +63,18 @@ Changes Ledger::ApplyEntry(ByteView entry, Incarnation origin, const OnBatch& on
       outcome.index = state_.index;
       if (batch->origin == origin) outcomes.push_back(std::move(outcome));
     }
-    if (batch->origin == origin) answers.emplace_back(std::move(*batch), std::move(outcomes));
+    if (batch->origin == origin) answered.push_back({batch->serial, std::move(outcomes)});
   }
   if (state_.changes->room) Admit(state_);
-  for (auto& [batch, outcomes] : answers) on_batch(batch, std::move(outcomes));
-  return std::exchange(state_.changes.value, {});
+  return {std::exchange(state_.changes.value, {}), std::move(answered)};
 }
 
 Outcome Ledger::Execute(Command& command) {
   return std::visit(
       [this]<class Kind>(Kind& kind) -> Outcome {
-        if constexpr (std::is_same_v<Kind, StreamCommand>) {
+        if constexpr (std::is_same_v<Kind, Barrier>) {
+          return {};
+        } else if constexpr (std::is_same_v<Kind, StreamCommand>) {
           return Execute(kind);
         } else if constexpr (std::is_same_v<Kind, BufferCommand>) {
           const auto found = state_.buffers.find(kind.generation);

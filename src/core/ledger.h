@@ -2,25 +2,33 @@
 // I/O, no clock and no randomness, and it sees extents, never payload.
 #pragma once
 
-#include <functional>
+#include <vector>
 
 #include "core/state.h"
 
 namespace sluice::core {
 
+// The outcomes of one batch's commands, in order.
+struct Answered {
+  std::uint64_t serial = 0;
+  std::vector<Outcome> outcomes;
+};
+
+struct Applied {
+  Changes changes;
+  std::vector<Answered> answered;
+};
+
 class Ledger {
  public:
-  using OnBatch = std::function<void(const Batch&, std::vector<Outcome>)>;
-
   // Empty, at index 0, until it is restored.
   Ledger() = default;
   explicit Ledger(State state) : state_(std::move(state)) {}
 
   [[nodiscard]] const State& state() const { return state_; }
 
-  // Applies the next log entry. `on_batch` hears the outcomes of the batches from `origin`, after
-  // the whole entry has been applied.
-  Changes ApplyEntry(ByteView entry, Incarnation origin, const OnBatch& on_batch);
+  // Applies the next log entry, and answers its batches from `origin`.
+  Applied ApplyEntry(ByteView entry, Incarnation origin);
 
   [[nodiscard]] Bytes Snapshot() const;
   // Whether it took the snapshot, which it does only if that is ahead.

@@ -1,0 +1,44 @@
+// The connections that clients and other nodes make to this node's control port.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "node/gateway.h"
+#include "node/surveyor.h"
+
+namespace sluice::node {
+
+class ControlPort {
+ public:
+  struct Parts {
+    const Self& self;
+    const core::State& state;
+    Peers& peers;
+    Gateway& gateway;
+    Surveyor& surveyor;
+    std::function<bool()> healthy;
+    std::function<void(NodeId, wire::PeerMessage)> deliver;
+  };
+
+  explicit ControlPort(Parts parts);
+  ~ControlPort();
+
+  void Accept(std::unique_ptr<io::Channel> channel);
+  // The clients heard from since the last call.
+  [[nodiscard]] wire::Heartbeat TakeLeases();
+
+ private:
+  class Connection;
+
+  const Bytes& MapReply();
+
+  Parts parts_;
+  wire::Heartbeat leases_;
+  std::pair<std::uint64_t, Bytes> map_reply_;  // version, encoding
+  std::uint64_t serial_ = 0;
+  std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+};
+
+}  // namespace sluice::node

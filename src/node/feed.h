@@ -1,0 +1,72 @@
+// Carries committed entries from the leader to every node, down a tree, and with them the news of
+// who leads. Raft itself involves only the voters, and tells even them of a commit late.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "consensus/member.h"
+#include "node/peers.h"
+
+namespace sluice::node {
+
+class Feed {
+ public:
+  // Received entries and snapshots go to `replica`.
+  Feed(const Self& self, Peers& peers, consensus::Host& replica);
+
+  // kNoNode until one is heard of.
+  [[nodiscard]] NodeId leader() const { return pulse_.leader; }
+  [[nodiscard]] std::uint64_t term() const { return pulse_.term; }
+  // Whether the leader has been heard from lately,
+  [[nodiscard]] bool InTouch() const;
+  // and whether this replica had caught up with it then.
+  [[nodiscard]] bool Current() const;
+
+  // To be called for every entry that the replica applies, wherever it came from.
+  void Publish(LogIndex index, ByteView entry);
+  // To be called when the replica has jumped to a snapshot.
+  void Restart();
+  // On the leader, about every 50 ms.
+  void Pulse(std::uint64_t term);
+  // Tells a node who leads, if that is known.
+  void Greet(NodeId node);
+
+  void Receive(NodeId from, const wire::Pulse& pulse);
+  void Receive(NodeId from, const wire::Subscribe& subscription);
+  void Receive(NodeId from, const wire::Entry& entry);
+  void Receive(NodeId from, const wire::Snapshot& snapshot);
+  void Tick();
+
+ private:
+  struct Subscriber {
+    LogIndex next = 0;
+    Instant renewed_at;
+    Pace snapshots;
+  };
+
+  [[nodiscard]] NodeId BestUpstream() const;
+  void Subscribe(bool missed_some);
+  void CatchUp(NodeId node, Subscriber& subscriber);
+
+  const Self& self_;
+  Peers& peers_;
+  consensus::Host& replica_;
+
+  wire::Pulse pulse_;  // The newest.
+  std::optional<Instant> heard_at_;
+  std::optional<Instant> current_at_;
+  std::pair<std::uint64_t, std::uint64_t> forwarded_;  // term, serial
+
+  NodeId upstream_ = kNoNode;
+  Instant upstream_heard_at_;
+  Instant bypass_parent_until_;
+  Pace renewals_;
+  Pace complaints_;
+
+  std::deque<Bytes> recent_;  // Prepared messages, up to the replica's index.
+  std::size_t recent_bytes_ = 0;
+  std::map<NodeId, Subscriber> subscribers_;
+};
+
+}  // namespace sluice::node

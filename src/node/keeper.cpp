@@ -1,0 +1,232 @@
+#include "node/keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/membership.h"
+
+namespace sluice::node {
+namespace {
+
+// Few enough that repair leaves the links to the model.
+constexpr std::size_t kMaxRebuilding = 4;
+constexpr Duration kRepairRetry = 200ms;
+constexpr Duration kLostRetry = 2s;
+
+// Fencing a put that is only slow costs it a retry, so that is done early only when room is short.
+constexpr Duration kStrayPatience = 60s;
+constexpr Duration kStrayPatienceWhenFull = 5s;
+
+constexpr Duration kWarningPeriod = 60s;
+
+}  // namespace
+
+Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, Proposer& proposer,
+               Repairer& repairer)
+    : self_(self), state_(state), store_(store), proposer_(proposer), repairer_(repairer) {}
+
+void Keeper::OnChanges(const core::Changes& changes) {
+  if (!Enrolled()) return;
+  if (changes.nodes) RecheckAll();
+  for (const Generation generation : changes.buffers) {
+    if (state_.FindBuffer(generation) == nullptr) {
+      Forget(generation);
+    } else {
+      work_.try_emplace(generation);
+    }
+  }
+  for (const Generation generation : changes.evicted) Evict(state_.buffers.at(generation));
+}
+
+void Keeper::RecheckAll() {
+  audited_ = false;
+  for (const Generation generation : store_.Generations()) work_.try_emplace(generation);
+  for (const auto& [generation, buffer] : state_.buffers) work_[generation].check_placements = true;
+}
+
+void Keeper::Audit() {
+  if (!Enrolled()) return;
+  const Instant now = self_.loop.Now();
+  const store::StoreNews news = store_.TakeNews();
+  for (const auto* list : {&news.written, &news.spilled, &news.damaged}) {
+    for (const Generation generation : *list) work_.try_emplace(generation);
+  }
+  receiving_.insert(news.written.begin(), news.written.end());
+  if (news.refused) refused_at_ = now;
+  if (!news.damaged.empty() && warnings_.Due(now, kWarningPeriod)) {
+    spdlog::warn("a damaged fragment was discarded; it will be rebuilt from parity");
+  }
+
+  for (auto entry = work_.begin(); entry != work_.end();) {
+    const auto current = entry++;
+    if (const core::Buffer* buffer = state_.FindBuffer(current->first)) {
+      if (!Audit(*buffer, current->second)) work_.erase(current);
+    } else if (current->first <= state_.last_generation) {
+      Forget(current->first);
+    }
+  }
+  audited_ = true;
+
+  std::vector<Generation> order;
+  std::ranges::copy(std::views::keys(to_spill_), std::back_inserter(order));
+  std::ranges::sort(order, {}, [this](Generation generation) { return to_spill_.at(generation); });
+  if (order != spill_order_) store_.SetSpillOrder(spill_order_ = std::move(order));
+  StartRepairs();
+}
+
+bool Keeper::Sound() const {
+  return audited_ && std::ranges::all_of(std::views::values(work_), &Work::sound);
+}
+
+bool Keeper::Whole() const {
+  return audited_ && std::ranges::none_of(std::views::values(work_), &Work::lacking);
+}
+
+std::vector<Generation> Keeper::TakeReceiving() {
+  const std::set<Generation> taken = std::exchange(receiving_, {});
+  return {taken.begin(), taken.end()};
+}
+
+bool Keeper::Enrolled() const { return state_.FindNode(self_.receipt()) != nullptr; }
+
+void Keeper::Forget(Generation generation) {
+  store_.Drop(generation);
+  work_.erase(generation);
+  to_spill_.erase(generation);
+}
+
+bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
+  const Holdings held = Sift(buffer);
+  FenceStrays(buffer, held, work);
+  PlanRepairs(buffer, held, work);
+  Spill(buffer, held, work);
+  return !work.sound || work.reporting_spill || !work.strays.empty();
+}
+
+Keeper::Holdings Keeper::Sift(const core::Buffer& buffer) {
+  Holdings held;
+  for (const store::HeldFragment& fragment : store_.Inventory(buffer.generation)) {
+    const FragmentId& id = fragment.id;
+    const core::Put* put = buffer.FindPut(id.put);
+    if (put == nullptr && !buffer.complete() && !buffer.fenced.contains(id.put)) {
+      ++held.uncommitted[id.put];
+    } else if (put != nullptr && id.index < put->placement.nodes.size() &&
+               put->placement.nodes[id.index] == self_.id()) {
+      held.placed_here.push_back(id);
+      held.bytes += StoredBytes(fragment.length);
+      held.all_on_flash = held.all_on_flash && fragment.on_flash;
+    } else if (!rebuilding_.contains(id)) {
+      store_.Drop(id);
+    }
+  }
+  return held;
+}
+
+void Keeper::FenceStrays(const core::Buffer& buffer, const Holdings& held, Work& work) {
+  const Instant now = self_.loop.Now();
+  const bool room_wanted =
+      buffer.state() != BufferState::kFilling || refused_at_ > now - kStrayPatienceWhenFull;
+  std::map<PutId, Stray> strays;
+  for (const auto& [put, fragments] : held.uncommitted) {
+    const auto known = work.strays.find(put);
+    const bool idle = known != work.strays.end() && known->second.fragments == fragments;
+    Stray& stray = strays[put] = idle ? known->second : Stray{fragments, now};
+    if (now - stray.since < (room_wanted ? kStrayPatienceWhenFull : kStrayPatience)) continue;
+    stray.since = now;
+    proposer_.Propose(core::BufferCommand{buffer.generation, core::Fence{put}});
+  }
+  work.strays = std::move(strays);
+}
+
+void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work) {
+  work.lacking = held.bytes < buffer.ShareOf(self_.id()).bytes;
+  work.sound = !work.lacking;
+  work.to_rebuild.clear();
+  if (!work.lacking && !work.check_placements) return;
+
+  const Instant now = self_.loop.Now();
+  std::erase_if(work.retry_at, [&](const auto& entry) { return entry.second <= now; });
+  const std::set<FragmentId> have(held.placed_here.begin(), held.placed_here.end());
+  work.check_placements = false;
+  for (const core::Put& put : buffer.puts) {
+    const Placement& placement = put.placement;
+    for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
+      const FragmentId id{buffer.generation, placement.put, index};
+      bool mine = placement.nodes[index] == self_.id() && !have.contains(id);
+      if (core::Misplaced(state_, placement, index)) {
+        work.check_placements = true;
+        mine = mine || core::AdopterOf(state_, placement, index) == self_.id();
+      }
+      if (mine && !work.retry_at.contains(id)) work.to_rebuild.push_back(id);
+    }
+  }
+  work.sound = !work.lacking && !work.check_placements;
+}
+
+void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, Work& work) {
+  if (buffer.spill_order == 0) return;
+  const core::Share share = buffer.ShareOf(self_.id());
+  // Rebuilt fragments of an evicted share have no memory to stay in, whoever is reading.
+  if (!held.all_on_flash && (buffer.MayLeaveMemory() || share.evicted > 0)) {
+    to_spill_[buffer.generation] = buffer.spill_order;
+  } else {
+    to_spill_.erase(buffer.generation);
+  }
+  work.reporting_spill =
+      held.all_on_flash && held.bytes == share.bytes && share.spilled < share.bytes;
+  if (work.reporting_spill && spill_reports_.insert(buffer.generation).second) {
+    proposer_.Propose(
+        core::BufferCommand{buffer.generation, core::Spilled{self_.receipt(), share.bytes}},
+        [this, generation = buffer.generation](const auto&) { spill_reports_.erase(generation); });
+  }
+  if (share.evicted > 0 && buffer.MayLeaveMemory()) Evict(buffer);
+}
+
+void Keeper::Evict(const core::Buffer& buffer) {
+  Check(buffer.MayLeaveMemory(), "a buffer that is being filled or read is never evicted");
+  const core::Share share = buffer.ShareOf(self_.id());
+  if (share.evicted > 0) store_.Trim(buffer.generation, share.resident());
+}
+
+void Keeper::StartRepairs() {
+  // Oldest first, which is the order of generations.
+  for (auto& [generation, work] : work_) {
+    const core::Buffer* buffer = state_.FindBuffer(generation);
+    for (; buffer != nullptr && !work.to_rebuild.empty(); work.to_rebuild.pop_front()) {
+      if (transfers_ >= kMaxRebuilding) return;
+      const FragmentId id = work.to_rebuild.front();
+      if (!rebuilding_.insert(id).second) continue;
+      ++transfers_;
+      repairer_.Rebuild(id, buffer->FindPut(id.put)->placement,
+                        [this, id](const Status& rebuilt) { OnRebuilt(id, rebuilt); });
+    }
+  }
+}
+
+void Keeper::OnRebuilt(const FragmentId& id, const Status& rebuilt) {
+  --transfers_;
+  const auto finish = [this, id](const core::Outcome& /*outcome*/ = {}) {
+    rebuilding_.erase(id);
+    work_.try_emplace(id.generation);
+  };
+  const core::Buffer* buffer = state_.FindBuffer(id.generation);
+  if (buffer != nullptr && !rebuilt) {
+    const bool lost = rebuilt.error().code == Code::kDataLost;
+    work_[id.generation].retry_at[id] = self_.loop.Now() + (lost ? kLostRetry : kRepairRetry);
+    if (lost && warnings_.Due(self_.loop.Now(), kWarningPeriod)) {
+      spdlog::warn("cannot rebuild part of {}: {}", buffer->Name(), rebuilt.error().message);
+    }
+  }
+  if (buffer != nullptr && rebuilt &&
+      buffer->FindPut(id.put)->placement.nodes[id.index] != self_.id()) {
+    const core::Adopt adopt{self_.receipt(), id.put, id.index};
+    proposer_.Propose(core::BufferCommand{id.generation, adopt}, finish);
+  } else {
+    finish();
+  }
+  StartRepairs();
+}
+
+}  // namespace sluice::node

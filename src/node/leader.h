@@ -1,0 +1,50 @@
+// What a node does while it leads, for one term: it merges the nodes' batches into log entries,
+// keeps the feed alive, and acts on what the warden finds.
+#pragma once
+
+#include <deque>
+
+#include "node/proposer.h"
+#include "node/warden.h"
+
+namespace sluice::node {
+
+// Between a node's heartbeats. It grows with the cluster, so that the leader's load does not.
+[[nodiscard]] Duration HeartbeatPeriod(const core::State& state);
+
+class Leader {
+ public:
+  Leader(const Self& self, const core::State& state, consensus::Member& member, Feed& feed,
+         Proposer& proposer);
+
+  [[nodiscard]] std::uint64_t term() const { return term_; }
+
+  void Receive(NodeId from, wire::Propose proposal);
+  void Receive(NodeId from, const wire::Heartbeat& heartbeat);
+  // An entry was committed, so there may be room for another.
+  void FlushSoon();
+  void Tick();
+
+ private:
+  void Flush();
+  void Review();
+
+  const Self& self_;
+  const core::State& state_;
+  consensus::Member& member_;
+  Feed& feed_;
+  Proposer& proposer_;
+  std::uint64_t term_;
+  Warden warden_;
+  std::deque<Bytes> batches_;
+  bool flush_posted_ = false;
+  bool review_in_flight_ = false;
+  Instant next_entry_at_;
+  Instant ticked_at_;
+  Pace pulses_;
+  Pace greetings_;
+  Pace reviews_;
+  io::Lifetime lifetime_;
+};
+
+}  // namespace sluice::node

@@ -1,0 +1,237 @@
+// Wires a node's parts together, and hands each message and each applied entry to the right ones.
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/ledger.h"
+#include "core/membership.h"
+#include "node/control_port.h"
+#include "node/enrolment.h"
+#include "node/leader.h"
+#include "store/data_server.h"
+
+namespace sluice::node {
+namespace {
+
+constexpr Duration kTickPeriod = 20ms;
+constexpr Duration kAuditPeriod = 50ms;
+
+Self SelfOf(NodeConfig config, const NodeIo& io) {
+  return {.info = {.id = config.id,
+                   .incarnation = Incarnation{io.control->Random()},
+                   .host = std::move(config.host),
+                   .control = std::move(config.control),
+                   .data = std::move(config.data),
+                   .pid = config.pid,
+                   .data_dirs = std::move(config.data_dirs),
+                   .memory_bytes = store::Store::Capacity(io.arena.size()),
+                   .flash_bytes = io.flash != nullptr ? config.flash_bytes : 0,
+                   .ledger_bytes = config.ledger_bytes},
+          .cluster = std::move(config.cluster),
+          .loop = *io.control};
+}
+
+class StagingNode final : public Node, private consensus::Host {
+ public:
+  StagingNode(NodeConfig config, NodeIo io, std::unique_ptr<store::Store> store)
+      : io_(std::move(io)),
+        self_(SelfOf(std::move(config), io_)),
+        store_(std::move(store)),
+        peers_(self_, state(), [this](auto message) { Deliver(self_.id(), std::move(message)); }),
+        feed_(self_, peers_, *this),
+        proposer_(self_, peers_, feed_),
+        repairer_(self_, state(), *io_.repair, *store_),
+        keeper_(self_, state(), *store_, proposer_, repairer_),
+        gateway_(self_, state(), proposer_),
+        surveyor_(self_, state(), peers_, feed_, proposer_),
+        port_({self_, state(), peers_, gateway_, surveyor_,
+               [this] { return feed_.Current() && !proposer_.Stuck(); },
+               [this](NodeId from, auto message) { Deliver(from, std::move(message)); }}) {
+    for (io::Loop* loop : io_.data) {
+      data_servers_.push_back(store::DataServer::Create(*loop, *store_, self_.receipt()));
+    }
+  }
+
+  Status Open() {
+    auto member =
+        consensus::Member::Open(self_.id(), *io_.log, *this, self_.loop.Random(), self_.loop.Now());
+    if (!member) return Fail(member.error());
+    if (unreadable_) return Fail(*unreadable_);
+    member_ = std::move(*member);
+    enrolment_.emplace(self_, state(), peers_, feed_, *member_, proposer_, keeper_,
+                       !store_->Generations().empty());
+    self_.loop.Post(lifetime_.Guard([this] { Tick(); }));
+    return {};
+  }
+
+  void AcceptControl(std::unique_ptr<io::Channel> channel) override {
+    port_.Accept(std::move(channel));
+  }
+  void AcceptData(std::size_t loop, std::unique_ptr<io::Channel> channel) override {
+    data_servers_[loop]->Serve(
+        wire::Admit(*io_.data[loop], std::move(channel), self_.cluster.credentials));
+  }
+
+  [[nodiscard]] NodeUsage Usage() const override {
+    NodeUsage usage = store_->Usage();
+    usage.repaired_bytes = repairer_.repaired_bytes();
+    usage.peak_rss_bytes = io_.peak_rss_bytes ? io_.peak_rss_bytes() : 0;
+    return usage;
+  }
+  [[nodiscard]] const store::Store& store() const override { return *store_; }
+  [[nodiscard]] const core::Ledger& ledger() const override { return ledger_; }
+  [[nodiscard]] bool Leading() const override { return member_->Leading(); }
+  [[nodiscard]] ClusterStatus View() const override {
+    ClusterStatus status = core::StatusOf(state());
+    status.has_quorum = feed_.Current();
+    return status;
+  }
+
+ private:
+  [[nodiscard]] const core::State& state() const { return ledger_.state(); }
+
+  void Send(NodeId to, Bytes message) override {
+    peers_.Send(to, wire::Consensus{std::move(message)});
+  }
+  [[nodiscard]] LogIndex Applied() const override { return state().index; }
+  [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
+
+  void Apply(LogIndex index, ByteView entry) override {
+    Check(index == state().index + 1, "entries are applied in order");
+    feed_.Publish(index, entry);
+    core::Applied applied = ledger_.ApplyEntry(entry, self_.info.incarnation);
+    // Room is given back before anyone hears that there is room.
+    keeper_.OnChanges(applied.changes);
+    for (core::Answered& batch : applied.answered) proposer_.OnApplied(std::move(batch));
+    for (const std::string& stream : applied.changes.streams) gateway_.Wake(stream);
+    if (leader_) leader_->FlushSoon();
+  }
+
+  void Restore(ByteView snapshot) override {
+    const Result<bool> restored = ledger_.Restore(snapshot);
+    if (!restored && !std::exchange(unreadable_, restored.error())) {
+      spdlog::error("cannot read the ledger: {}", restored.error().message);
+    }
+    if (!restored.value_or(false)) return;
+    feed_.Restart();
+    keeper_.RecheckAll();
+    gateway_.WakeAll();
+  }
+
+  void Deliver(NodeId from, wire::PeerMessage message) {
+    std::visit([&](auto& held) { Receive(from, std::move(held)); }, message);
+  }
+
+  template <class Message>
+  void Receive(NodeId from, Message message) {
+    if constexpr (std::is_same_v<Message, wire::Consensus>) {
+      member_->Receive(from, message.message, self_.loop.Now());
+      FollowLeadership();
+    } else if constexpr (std::is_same_v<Message, wire::Seek>) {
+      enrolment_->Receive(from, std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::Probe>) {
+      peers_.Send(from, ReportFor(message));
+    } else if constexpr (std::is_same_v<Message, wire::Report>) {
+      surveyor_.Receive(from, std::move(message));
+    } else if constexpr (requires { leader_->Receive(from, std::move(message)); }) {
+      if (leader_) leader_->Receive(from, std::move(message));
+    } else {
+      const std::uint64_t term = feed_.term();
+      feed_.Receive(from, message);
+      if (feed_.term() != term) OnNewLeader();
+    }
+  }
+
+  wire::Report ReportFor(const wire::Probe& probe) {
+    keeper_.Audit();
+    wire::Report report{probe.survey, self_.info.incarnation, member_->seat().id, keeper_.Sound(),
+                        Usage(),      member_->Awaiting()};
+    if (report.awaiting.empty()) report.awaiting = enrolment_->Awaiting();
+    if (!leader_) return report;
+    for (const consensus::Seat& seat : member_->Voters()) {
+      report.voters.emplace_back(seat.node, seat.id);
+    }
+    return report;
+  }
+
+  void FollowLeadership() {
+    if (leader_ && (!member_->Leading() || leader_->term() != member_->term())) leader_.reset();
+    if (leader_ || !member_->Leading()) return;
+    leader_.emplace(self_, state(), *member_, feed_, proposer_).Tick();
+    OnNewLeader();
+  }
+
+  void OnNewLeader() {
+    heartbeats_.Reset();
+    proposer_.Tick();
+  }
+
+  void SendHeartbeat() {
+    wire::Heartbeat heartbeat = port_.TakeLeases();
+    heartbeat.incarnation = self_.info.incarnation;
+    heartbeat.seat = member_->seat().id;
+    heartbeat.receiving = keeper_.TakeReceiving();
+    // A node that can talk but not hear is of no use, and should be declared dead.
+    if (feed_.InTouch()) peers_.Send(feed_.leader(), std::move(heartbeat));
+  }
+
+  void Tick() {
+    const Instant now = self_.loop.Now();
+    member_->Tick(now);
+    FollowLeadership();
+    if (leader_) leader_->Tick();
+    peers_.Tick();
+    feed_.Tick();
+    proposer_.Tick();
+    gateway_.Tick();
+    if (audits_.Due(now, kAuditPeriod)) keeper_.Audit();
+    enrolment_->Tick();
+    if (heartbeats_.Due(now, HeartbeatPeriod(state()))) SendHeartbeat();
+    self_.loop.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));
+    if (enrolment_->Dismissed() && io_.on_removed) std::exchange(io_.on_removed, nullptr)();
+  }
+
+  NodeIo io_;
+  Self self_;
+  core::Ledger ledger_;
+  std::optional<Error> unreadable_;
+  std::unique_ptr<store::Store> store_;
+  std::vector<std::unique_ptr<store::DataServer>> data_servers_;
+  Peers peers_;
+  Feed feed_;
+  Proposer proposer_;
+  Repairer repairer_;
+  Keeper keeper_;
+  Gateway gateway_;
+  Surveyor surveyor_;
+  std::unique_ptr<consensus::Member> member_;
+  std::optional<Enrolment> enrolment_;
+  std::optional<Leader> leader_;
+  ControlPort port_;
+  Pace audits_;
+  Pace heartbeats_;
+  io::Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::Start(NodeConfig config, NodeIo io) {
+  const std::size_t founders = config.cluster.founders.size();
+  if (founders < core::kMinNodes || founders > kMaxNodes || config.id >= kMaxNodes ||
+      founders <= config.cluster.policy.parity) {
+    return Fail(Code::kInvalidArgument, "a cluster has {} to {} nodes", core::kMinNodes, kMaxNodes);
+  }
+  const Bytes identity = Encode(std::pair(config.cluster.credentials.cluster_id, config.id));
+  auto store = store::Store::Open({.arena = io.arena,
+                                   .owner = ChecksumOf(identity),
+                                   .flash = io.flash,
+                                   .flash_loop = io.flash_loop,
+                                   .flash_bytes = config.flash_bytes,
+                                   .flash_bytes_per_s = config.flash_bytes_per_s});
+  if (!store) return Fail(store.error());
+  auto node = std::make_unique<StagingNode>(std::move(config), std::move(io), std::move(*store));
+  if (Status opened = node->Open(); !opened) return Fail(opened.error());
+  return node;
+}
+
+}  // namespace sluice::node

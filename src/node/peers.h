@@ -1,0 +1,51 @@
+// Messages to other nodes, over connections that are made when needed.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "core/state.h"
+#include "node/self.h"
+#include "wire/control_messages.h"
+
+namespace sluice::node {
+
+class Peers {
+ public:
+  // `deliver_to_self` is called from a task of its own.
+  Peers(const Self& self, const core::State& state,
+        std::function<void(wire::PeerMessage)> deliver_to_self);
+  ~Peers();
+
+  // Drops the message if the node cannot be reached.
+  void Send(NodeId to, wire::PeerMessage message);
+  // For a message that goes to many: encode it once, with Prepare.
+  [[nodiscard]] static Bytes Prepare(wire::PeerMessage message);
+  void SendPrepared(NodeId to, Bytes head);
+
+  // A node says where it is. That outranks the ledger and the cluster file, which may be older.
+  void Learn(NodeId node, const Address& address);
+  [[nodiscard]] std::size_t UnsentBytes(NodeId to) const;
+  // Whether the connection to the node failed, and no new one has worked, at `since` or later.
+  [[nodiscard]] bool FailedSince(NodeId node, Instant since) const;
+
+  // Replaces connections that have gone quiet: after a partition, TCP's own retries can take
+  // minutes. Closes idle ones.
+  void Tick();
+
+ private:
+  class Link;
+
+  Link& LinkTo(NodeId node);
+  [[nodiscard]] std::optional<Address> AddressOf(NodeId node, const Link& link) const;
+
+  const Self& self_;
+  const core::State& state_;
+  std::function<void(wire::PeerMessage)> deliver_to_self_;
+  std::map<NodeId, std::unique_ptr<Link>> links_;
+  Pace checks_;
+  io::Lifetime lifetime_;
+};
+
+}  // namespace sluice::node

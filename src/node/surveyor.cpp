@@ -1,0 +1,104 @@
+#include "node/surveyor.h"
+
+#include <algorithm>
+
+#include "core/views.h"
+
+namespace sluice::node {
+namespace {
+
+constexpr Duration kPatience = 1s;
+constexpr Duration kPollPeriod = 2ms;
+
+}  // namespace
+
+Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
+                   Proposer& proposer)
+    : self_(self), state_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
+
+io::Coroutine<wire::Reply::What> Surveyor::Serve() {
+  io::Signal<bool> synced;
+  if (feed_.InTouch()) {
+    proposer_.Propose(core::Barrier{}, [set = synced.Setter()](const auto&) { set(true); });
+  }
+  self_.loop.After(feed_.InTouch() ? 2 * kPatience : 0s, [set = synced.Setter()] { set(false); });
+  const bool has_quorum = co_await synced;
+
+  const auto reports = std::make_shared<Reports>();
+  std::erase_if(surveys_, [](const auto& survey) { return survey.second.expired(); });
+  surveys_[++serial_] = reports;
+  const Instant asked_at = self_.loop.Now();
+  for (NodeId node = 0; node < std::max(state_.nodes.size(), self_.cluster.founders.size());
+       ++node) {
+    if (node >= state_.nodes.size() || !state_.nodes[node].removed) {
+      peers_.Send(node, wire::Probe{serial_});
+    }
+  }
+  while (!AllIn(*reports, asked_at) && self_.loop.Now() - asked_at < kPatience) {
+    auto woken = io::Sleep(self_.loop, kPollPeriod);
+    co_await woken;
+  }
+  co_return Summarise(*reports, has_quorum);
+}
+
+void Surveyor::Receive(NodeId from, wire::Report report) {
+  const auto survey = surveys_.find(report.survey);
+  if (survey == surveys_.end()) return;
+  if (const auto reports = survey->second.lock()) (*reports)[from] = std::move(report);
+}
+
+bool Surveyor::AllIn(const Reports& reports, Instant asked_at) const {
+  const std::size_t nodes = state_.index > 0 ? state_.nodes.size() : self_.cluster.founders.size();
+  for (NodeId node = 0; node < nodes; ++node) {
+    const bool gone = state_.index > 0 && (state_.nodes[node].dead || state_.nodes[node].removed);
+    if (!gone && !reports.contains(node) && !peers_.FailedSince(node, asked_at)) return false;
+  }
+  return true;
+}
+
+bool Surveyor::Protected(const Reports& reports) const {
+  for (const core::Node& node : state_.nodes) {
+    if (node.dead || node.removed) {
+      if (node.stored_bytes > 0) return false;
+      continue;
+    }
+    const auto report = reports.find(node.info.id);
+    if (report == reports.end() || report->second.incarnation != node.info.incarnation ||
+        !report->second.sound || node.recovering) {
+      return false;
+    }
+  }
+  const auto leader = reports.find(feed_.leader());
+  if (leader == reports.end() || state_.policy.parity == 0) return false;
+  const auto& voters = leader->second.voters;
+  const std::size_t seated = std::ranges::count_if(voters, [&](const auto& voter) {
+    const auto report = reports.find(voter.first);
+    return report != reports.end() && report->second.seat == voter.second;
+  });
+  return seated > voters.size() / 2 + 1;
+}
+
+ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const {
+  ClusterStatus status = core::StatusOf(state_);
+  status.has_quorum = has_quorum;
+  status.is_protected = has_quorum && Protected(reports);
+  const auto leader = has_quorum ? reports.find(feed_.leader()) : reports.end();
+  for (NodeStatus& node : status.nodes) {
+    const auto report = reports.find(node.id);
+    node.up = report != reports.end();
+    if (node.up) node.usage = report->second.usage;
+    if (leader == reports.end()) continue;
+    node.leader = node.id == leader->first;
+    node.voter = std::ranges::count(leader->second.voters, node.id,
+                                    &std::pair<NodeId, std::uint64_t>::first) > 0;
+  }
+  if (has_quorum) return status;
+  const auto explains = [](const auto& report) { return !report.second.awaiting.empty(); };
+  const auto explained = std::ranges::find_if(reports, explains);
+  status.awaiting = explained != reports.end()
+                        ? explained->second.awaiting
+                        : fmt::format("node {} cannot reach a leader", self_.id());
+  return status;
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,174 @@
+// Messages on a node's control port. Frames have no body. A head sent to the port is one encoded
+// ControlMessage, and a head sent back is one Reply.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/commands.h"
+#include "core/views.h"
+
+namespace sluice::wire {
+
+inline constexpr std::size_t kMaxRequestBytes = 32 * kMiB;
+inline constexpr std::size_t kMaxReplyBytes = 2 * kGiB;  // and between nodes: snapshots
+inline constexpr std::size_t kMaxRequestsInFlight = 16'384;
+
+// ---- Between a client and its gateway, which may be any node.
+
+// Renews the session's lease.
+struct Ping {
+  SessionId session{};
+  std::vector<Token> putting;  // Writers that are inside a put, and so are not late.
+};
+struct Pong {
+  bool healthy = false;  // In touch with the leader.
+};
+
+// Has the id of the request that the client no longer wants. No reply.
+struct Cancel {};
+
+// Waits for a step's room. Answered by a Grant.
+struct Begin {
+  std::string stream;
+  core::Epoch epoch = 0;
+  core::Declare declare;
+  Rank participant = 0;
+};
+struct Grant {
+  bool needs_body = false;  // As in core::Outcome.
+  // The participant can add nothing. Only a repeat can succeed, so no bytes need be sent.
+  bool repeat_only = false;
+  Generation generation{};
+  std::optional<Declaration> declaration{};  // If the request had none.
+};
+
+// Pins a step and waits until it is complete. Answered by Opened.
+struct Open {
+  std::string stream;
+  core::Epoch epoch = 0;
+  core::Pin pin;
+  // If set, the step is not the pin's but the consumer's oldest unreleased one, apart from these.
+  std::optional<std::set<Step>> next_after;
+  std::optional<Step> known_incomplete;  // Worth another fill timeout's wait.
+  Digest known_declaration;
+};
+struct Opened {
+  Step step = 0;
+  LogIndex index = 0;
+  core::Named<Declaration> declaration;
+};
+
+// Asks where boxes of an open step are. Answered by a core::Plan.
+struct Locate {
+  std::string stream;
+  core::Epoch epoch = 0;
+  core::Pin pin;
+  LogIndex index = 0;  // A replica that lagged behind this would pass a put off as a hole.
+  core::Layout wanted;
+};
+
+// Answered by a ClusterStatus.
+struct Survey {};
+
+// Drains a node, or removes a dead one. Answered by a core::Outcome, as a StreamCommand is.
+struct Dismiss {
+  std::uint32_t node = 0;
+  bool drain = true;
+};
+
+struct Request {
+  using What =
+      std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey, Dismiss>;
+  std::uint64_t id = 0;
+  Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
+  What what;
+};
+
+// A changed ClusterMap is sent, with id 0, ahead of any reply that could depend on it.
+struct Reply {
+  using What = std::variant<Pong, Error, core::Outcome, Grant, Opened, core::Plan, ClusterStatus,
+                            ClusterMap>;
+  std::uint64_t id = 0;
+  What what;
+};
+
+// ---- Between nodes. Each sends on connections that it dialled, and any message may be lost.
+
+// First on a connection.
+struct Introduce {
+  NodeId from = kNoNode;
+  NodeId to = kNoNode;
+  Address address;
+};
+// Answered on the same connection, with an empty Pong.
+struct LinkCheck {};
+
+struct Consensus {
+  Bytes message;
+};
+
+// The leader's sign of life, passed down the feed.
+struct Pulse {
+  std::uint64_t term = 0;
+  std::uint64_t serial = 0;
+  NodeId leader = kNoNode;
+  Address address;
+  LogIndex index = 0;
+};
+// From a node that knows of no leader. Answered by a Pulse, if there is one.
+struct Seek {
+  core::NodeInfo node;
+  std::uint64_t seat = 0;
+  bool blank = false;  // It has nothing of any earlier cluster.
+};
+
+// Starts or renews a feed of committed entries.
+struct Subscribe {
+  LogIndex applied = 0;
+  bool missed_some = false;
+};
+struct Entry {
+  LogIndex index = 0;
+  Bytes entry;
+};
+struct Snapshot {
+  Bytes snapshot;
+};
+
+// To the leader.
+struct Propose {
+  Bytes batch;
+};
+struct Heartbeat {
+  Incarnation incarnation{};
+  std::uint64_t seat = 0;
+  // Since the last one:
+  std::vector<SessionId> sessions;
+  std::vector<Token> putting;
+  std::vector<Generation> receiving;
+};
+
+// A gateway's survey of the cluster.
+struct Probe {
+  std::uint64_t survey = 0;
+};
+struct Report {
+  std::uint64_t survey = 0;
+  Incarnation incarnation{};
+  std::uint64_t seat = 0;
+  bool sound = false;  // It holds all that it should, and knows of nothing that should move.
+  NodeUsage usage;
+  std::string awaiting;
+  std::vector<std::pair<NodeId, std::uint64_t>> voters;  // With their seats. From the leader only.
+};
+
+using PeerMessage = std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Propose,
+                                 Heartbeat, Probe, Report>;
+
+using ControlMessage = std::variant<Request, Introduce, LinkCheck, PeerMessage>;
+
+}  // namespace sluice::wire
