@@ -1,1 +1,97 @@
+// Runs a session for the threads of somebody else's program.
+//
+// A blocked caller runs the loop itself, which saves two thread switches a call and keeps its data
+// in its own cache. The background thread runs it only for non-blocking calls, and to renew leases.
 #pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "client/session.h"
+#include "io/asio_loop.h"
+#include "sluice/client.h"
+
+namespace sluice::client {
+
+enum class Mode : std::uint8_t { kBlocking, kBackground };
+
+class Driver {
+ public:
+  // What a caller and the loop share about one call.
+  struct Slot {
+    Mode mode = Mode::kBlocking;
+    std::unique_ptr<Operation> operation;  // on the loop
+    bool ended = false;                    // on the loop
+    bool done = false;                     // under the mutex
+  };
+  template <class T>
+  struct Outcome : Slot {
+    Result<T> result = Fail(Code::kCancelled, "cancelled");  // Read it once the call is done.
+  };
+
+  [[nodiscard]] static Result<std::shared_ptr<Driver>> Create(ClientOptions options);
+  Driver(std::unique_ptr<io::AsioLoop> loop, ClientOptions options);
+  ~Driver();
+
+  // `make(session, attempts)` runs on the loop, and returns one of the session's calls.
+  template <class T, class Make>
+  std::shared_ptr<Outcome<T>> Start(Mode mode, Timeout timeout, Make make) {
+    auto slot = std::make_shared<Outcome<T>>();
+    slot->mode = mode;
+    Launch(mode, [this, slot, timeout, make = std::move(make)]() mutable {
+      auto operation = session_->Run<T>(
+          timeout, [&](Attempts& attempts) { return make(*session_, attempts); },
+          [this, slot](Result<T> result) {
+            slot->result = std::move(result);
+            End(*slot);
+          });
+      if (!slot->ended) slot->operation = std::move(operation);
+    });
+    return slot;
+  }
+
+  template <class T, class Make>
+  Result<T> Run(Timeout timeout, Make make) {
+    const auto slot = Start<T>(Mode::kBlocking, timeout, std::move(make));
+    Wait(slot);
+    return std::move(slot->result);
+  }
+
+  [[nodiscard]] bool Done(const Slot& slot);
+  // Cancels the call if the program interrupts the wait.
+  void Wait(const std::shared_ptr<Slot>& slot);
+  void Cancel(const std::shared_ptr<Slot>& slot);
+  // Runs `task` on the loop soon, without waiting.
+  void Tell(std::function<void(Session&)> task);
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  void Launch(Mode mode, io::Task task);
+  void End(Slot& slot);
+  // False if interrupted.
+  bool Await(const Slot& slot, bool interruptible);
+  void Drive(Lock& lock, Duration limit);
+  void RunInBackground();
+  // A forked child has none of the threads, and must leave the parent's connections alone.
+  [[nodiscard]] bool Forked() const;
+
+  std::unique_ptr<io::AsioLoop> loop_;
+  std::unique_ptr<Session> session_;
+  std::function<bool()> interrupted_;
+  int pid_;
+
+  std::mutex mutex_;
+  std::condition_variable progress_;  // A call is done, or the loop is free.
+  std::condition_variable background_work_;
+  bool driving_ = false;
+  bool told_ = false;
+  bool awaiting_pong_ = false;
+  bool stopping_ = false;
+  std::size_t background_calls_ = 0;
+  std::thread background_;
+};
+
+}  // namespace sluice::client

@@ -26,6 +26,7 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   const bool own = found != stream.writers.end() && found->second.token == change.token;
   const bool attaching = change.state == WriterState::kAttached;
   // A writer's lease only moves forwards, and a successor's is not its to detach.
+  if (own && attaching) found->second.session = change.session;
   if (own ? change.state <= found->second.state : change.state == WriterState::kDetached) return {};
   WriterLease& lease = stream.writers[change.participant];
   stream.closed_writers -= lease.state == WriterState::kClosed ? 1 : 0;

@@ -35,7 +35,7 @@ BufferStatus StatusOf(const State& state, const Stream& stream, const Buffer& bu
 }  // namespace
 
 Plan PlanFor(const Buffer& buffer, const Layout& wanted) {
-  Plan plan;
+  Plan plan{buffer.generation};
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> listed;
   for (std::uint32_t index = 0; index < wanted.size(); ++index) {
     buffer.lookups->tiling->ForEachOverlap(

@@ -12,8 +12,9 @@ struct Plan {
     std::uint32_t put = 0;     // index into `puts`
     Patch stored;              // The whole of that put's patch.
   };
+  Generation generation{};
   std::vector<Placement> puts;
-  std::vector<Match> matches;
+  std::vector<Match> matches;  // In order of `wanted`.
 };
 
 // `wanted` Matches the buffer's declaration.

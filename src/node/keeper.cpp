@@ -114,6 +114,7 @@ Keeper::Holdings Keeper::Sift(const core::Buffer& buffer) {
       ++held.uncommitted[id.put];
     } else if (put != nullptr && id.index < put->placement.nodes.size() &&
                put->placement.nodes[id.index] == self_.id()) {
+      if (fragment.unreadable) continue;  // Rebuilt like a missing one.
       held.placed_here.push_back(id);
       held.bytes += StoredBytes(fragment.length);
       held.all_on_flash = held.all_on_flash && fragment.on_flash;

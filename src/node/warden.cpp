@@ -13,6 +13,7 @@ constexpr Duration kLongestStep = 250ms;
 
 // Clients renew every 500 ms, and may need a second to find another gateway.
 constexpr Duration kShortestLease = 2s;
+constexpr Duration kShortestExcuse = 750ms;
 constexpr Duration kPinLease = 3s;
 constexpr Duration kLeaseReviewPeriod = 250ms;
 constexpr Duration kForgetAfter = 10s;
@@ -54,7 +55,11 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   erase_if(leases_, [this](auto& entry) {
     return !std::exchange(entry.second.needed, false) && now_ - entry.second.since > kForgetAfter;
   });
-  erase_if(putting_, [this](const auto& entry) { return now_ - entry.second > kShortestLease; });
+  Duration longest = kShortestExcuse;
+  for (const auto& [name, stream] : state_.streams) {
+    longest = std::max<Duration>(longest, stream.fill_timeout);
+  }
+  erase_if(putting_, [&](const auto& entry) { return now_ - entry.second > longest; });
   return commands;
 }
 
@@ -122,8 +127,10 @@ bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
 
   // A rank that is held in a put, of this step or an earlier one, is not late. But it is no excuse
   // for another rank that is.
+  const auto excused_for = std::max<Duration>(buffer.declaration().fill_timeout, kShortestExcuse);
   const auto is_putting = [&](const auto& writer) {
-    return missing(writer.first) && putting_.contains(writer.second.token);
+    const auto heard = putting_.find(writer.second.token);
+    return missing(writer.first) && heard != putting_.end() && now_ - heard->second < excused_for;
   };
   return std::ranges::count_if(stream.writers, is_putting) < buffer.sealed.absent();
 }

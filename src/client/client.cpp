@@ -1,0 +1,311 @@
+// The public API: each call hands its arguments to the session, through the driver.
+#include "sluice/client.h"
+
+#include "client/driver.h"
+#include "core/declaration.h"
+
+namespace sluice {
+namespace client {
+
+// Owns a state that lives on the loop, and tells the session when its last user has gone.
+template <class State>
+struct Handle {
+  Handle(std::shared_ptr<Driver> driver, std::shared_ptr<State> state)
+      : driver(std::move(driver)), state(std::move(state)) {}
+  Handle(const Handle&) = delete;
+  Handle& operator=(const Handle&) = delete;
+  ~Handle() {
+    if constexpr (!std::is_same_v<State, ReaderState>) {
+      if (!settled) driver->Tell([state = state](Session& session) { session.Abandon(*state); });
+    }
+  }
+
+  std::shared_ptr<Driver> driver;
+  std::shared_ptr<State> state;
+  std::atomic<bool> settled = false;  // Known to need no goodbye, which saves waking a thread.
+};
+
+struct ReaderHandle : Handle<ReaderState> {
+  using Handle::Handle;
+};
+struct StepHandle : Handle<StepState> {
+  using Handle::Handle;
+};
+struct WriterHandle : Handle<WriterState> {
+  using Handle::Handle;
+
+  // Steps are usually declared alike, and comparing is cheaper than checking and hashing.
+  Result<std::shared_ptr<const Schema>> SchemaOf(const Declaration& declaration) {
+    const std::lock_guard lock(mutex);
+    if (last_schema && last_schema->declaration() == declaration) return last_schema;
+    return Schema::Of(declaration).map([this](auto schema) { return last_schema = schema; });
+  }
+
+  std::mutex mutex;
+  std::shared_ptr<const Schema> last_schema;
+};
+
+template <class T>
+class Call {
+ public:
+  using Raw = std::conditional_t<std::is_void_v<T>, void, Session::StepPtr>;
+
+  template <class Owner, class Make>
+  static Pending<T> Start(const std::shared_ptr<Owner>& owner, Mode mode, Timeout timeout,
+                          Make make) {
+    auto slot = owner->driver->template Start<Raw>(mode, timeout, std::move(make));
+    return Pending<T>(std::make_unique<Call>(owner, owner->driver, std::move(slot)));
+  }
+
+  Call(std::shared_ptr<const void> owner, std::shared_ptr<Driver> driver,
+       std::shared_ptr<Driver::Outcome<Raw>> slot)
+      : owner_(std::move(owner)), driver_(std::move(driver)), slot_(std::move(slot)) {}
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call() {
+    driver_->Cancel(slot_);
+    // A step that opened unseen gets a handle all the same, whose end is the end of its pin.
+    if constexpr (!std::is_void_v<T>) Publish();
+  }
+
+  bool Done() { return driver_->Done(*slot_); }
+  Result<T> Wait() {
+    driver_->Wait(slot_);
+    return Publish();
+  }
+
+ private:
+  Result<T> Publish() {
+    if constexpr (std::is_void_v<T>) {
+      return slot_->result;
+    } else {
+      return slot_->result.map([this](const Session::StepPtr& step) {
+        std::call_once(published_, [&] { step_ = std::make_shared<StepHandle>(driver_, step); });
+        return OpenStep(step_);
+      });
+    }
+  }
+
+  std::shared_ptr<const void> owner_;
+  std::shared_ptr<Driver> driver_;
+  std::shared_ptr<Driver::Outcome<Raw>> slot_;
+  std::once_flag published_;
+  std::shared_ptr<StepHandle> step_;
+};
+
+namespace {
+
+Session::Steps<void> Refuse(Error error) { co_return Fail(std::move(error)); }
+
+Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, Step step,
+                       const Declaration* declaration, std::span<const Source> pieces,
+                       PutOptions options) {
+  const auto schema = declaration != nullptr ? writer->SchemaOf(*declaration) : nullptr;
+  PutCall call{step,
+               schema.value_or(nullptr),
+               {pieces.begin(), pieces.end()},
+               options.seal,
+               mode == Mode::kBlocking};
+  return Call<void>::Start(writer, mode, options.timeout,
+                           [state = writer->state, schema, call = std::move(call)](
+                               Session& session, Attempts& attempts) mutable {
+                             return schema ? session.Put(attempts, state, std::move(call))
+                                           : Refuse(schema.error());
+                           });
+}
+
+Status EndWriter(WriterHandle& writer, core::WriterState how, Timeout timeout) {
+  return writer.driver->Run<void>(timeout, [&](Session& session, Attempts& attempts) {
+    return session.EndWriter(attempts, writer.state, how);
+  });
+}
+
+Pending<OpenStep> StartOpen(const std::shared_ptr<ReaderHandle>& reader, Mode mode,
+                            std::optional<Step> step, Timeout timeout) {
+  return Call<OpenStep>::Start(reader, mode, timeout,
+                               [state = reader->state, step](Session& session, Attempts& attempts) {
+                                 return session.Open(attempts, state, step);
+                               });
+}
+
+Pending<void> StartGet(const std::shared_ptr<StepHandle>& step, Mode mode,
+                       std::span<const Target> pieces, Timeout timeout) {
+  return Call<void>::Start(step, mode, timeout,
+                           [state = step->state, copy = std::vector(pieces.begin(), pieces.end())](
+                               Session& session, Attempts& attempts) mutable {
+                             return session.Get(attempts, state, std::move(copy));
+                           });
+}
+
+Pending<void> StartRelease(const std::shared_ptr<StepHandle>& step, Mode mode, Timeout timeout) {
+  return Call<void>::Start(step, mode, timeout,
+                           [state = step->state](Session& session, Attempts& attempts) {
+                             return session.Release(attempts, state);
+                           });
+}
+
+Status Administer(Driver& driver, std::string_view stream, core::StreamCommand::Action action,
+                  Timeout timeout) {
+  return driver.Run<void>(timeout, [&](Session& session, Attempts& attempts) {
+    return session.Administer(attempts, std::string(stream), std::move(action));
+  });
+}
+
+Status Dismiss(Driver& driver, std::uint32_t node, bool drain, Timeout timeout) {
+  return driver.Run<void>(timeout, [&](Session& session, Attempts& attempts) {
+    return session.Dismiss(attempts, node, drain);
+  });
+}
+
+}  // namespace
+}  // namespace client
+
+using client::Attempts;
+using client::Mode;
+using client::Session;
+
+template <class T>
+Pending<T>::Pending(std::unique_ptr<client::Call<T>> call) : call_(std::move(call)) {}
+template <class T>
+Pending<T>::Pending(Pending&& other) noexcept = default;
+template <class T>
+Pending<T>& Pending<T>::operator=(Pending&& other) noexcept = default;
+template <class T>
+Pending<T>::~Pending() = default;
+template <class T>
+bool Pending<T>::Done() const {
+  return call_->Done();
+}
+template <class T>
+Result<T> Pending<T>::Wait() {
+  return call_->Wait();
+}
+template class Pending<void>;
+template class Pending<OpenStep>;
+
+Status Writer::Put(Step step, const Declaration& declaration, std::span<const Source> pieces,
+                   PutOptions options) const {
+  return client::StartPut(handle_, Mode::kBlocking, step, &declaration, pieces, options).Wait();
+}
+Status Writer::Put(Step step, std::span<const Source> pieces, PutOptions options) const {
+  return client::StartPut(handle_, Mode::kBlocking, step, nullptr, pieces, options).Wait();
+}
+Pending<void> Writer::StartPut(Step step, const Declaration& declaration,
+                               std::span<const Source> pieces, PutOptions options) const {
+  return client::StartPut(handle_, Mode::kBackground, step, &declaration, pieces, options);
+}
+Pending<void> Writer::StartPut(Step step, std::span<const Source> pieces,
+                               PutOptions options) const {
+  return client::StartPut(handle_, Mode::kBackground, step, nullptr, pieces, options);
+}
+Status Writer::Close(Timeout timeout) const {
+  return client::EndWriter(*handle_, core::WriterState::kClosed, timeout);
+}
+Status Writer::Detach(Timeout timeout) const {
+  return client::EndWriter(*handle_, core::WriterState::kDetached, timeout);
+}
+
+Step OpenStep::step() const { return handle_->state->pin.step; }
+const Declaration& OpenStep::declaration() const { return handle_->state->schema->declaration(); }
+Status OpenStep::Get(std::span<const Target> pieces, Timeout timeout) const {
+  return client::StartGet(handle_, Mode::kBlocking, pieces, timeout).Wait();
+}
+Pending<void> OpenStep::StartGet(std::span<const Target> pieces, Timeout timeout) const {
+  return client::StartGet(handle_, Mode::kBackground, pieces, timeout);
+}
+Result<std::vector<Box>> OpenStep::Holes(std::string_view array, Timeout timeout) const {
+  return handle_->driver->Run<std::vector<Box>>(timeout, [&](Session& session, Attempts& attempts) {
+    return session.Holes(attempts, handle_->state, std::string(array));
+  });
+}
+Status OpenStep::Release(Timeout timeout) const {
+  return client::StartRelease(handle_, Mode::kBlocking, timeout).Wait().map([this] {
+    handle_->settled = true;
+  });
+}
+Pending<void> OpenStep::StartRelease(Timeout timeout) const {
+  return client::StartRelease(handle_, Mode::kBackground, timeout);
+}
+Status OpenStep::Unpin(Timeout timeout) const {
+  return handle_->driver->Run<void>(timeout, [&](Session& session, Attempts& attempts) {
+    return session.Unpin(attempts, handle_->state);
+  });
+}
+
+Result<OpenStep> Reader::Open(Step step, Timeout timeout) const {
+  return client::StartOpen(handle_, Mode::kBlocking, step, timeout).Wait();
+}
+Pending<OpenStep> Reader::StartOpen(Step step, Timeout timeout) const {
+  return client::StartOpen(handle_, Mode::kBackground, step, timeout);
+}
+Result<OpenStep> Reader::Next(Timeout timeout) const {
+  return client::StartOpen(handle_, Mode::kBlocking, std::nullopt, timeout).Wait();
+}
+Pending<OpenStep> Reader::StartNext(Timeout timeout) const {
+  return client::StartOpen(handle_, Mode::kBackground, std::nullopt, timeout);
+}
+Status Reader::Release(Step step, Timeout timeout) const {
+  return handle_->driver->Run<void>(timeout, [&](Session& session, Attempts& attempts) {
+    return session.Release(attempts, handle_->state, step);
+  });
+}
+
+Result<Client> Client::Connect(ClientOptions options) {
+  return client::Driver::Create(std::move(options)).map([](std::shared_ptr<client::Driver> driver) {
+    return Client(std::move(driver));
+  });
+}
+
+Result<Writer> Client::OpenWriter(std::string_view stream, Rank participant,
+                                  Timeout timeout) const {
+  if (Status named = core::CheckName("stream", stream); !named) return Fail(named.error());
+  const auto open = [&](Session& session, Attempts& attempts) {
+    return session.OpenWriter(attempts, std::string(stream), participant);
+  };
+  return driver_->Run<Session::WriterPtr>(timeout, open).map([this](Session::WriterPtr state) {
+    return Writer(std::make_shared<client::WriterHandle>(driver_, std::move(state)));
+  });
+}
+
+Result<Reader> Client::OpenReader(std::string_view stream, std::string_view group,
+                                  Rank rank) const {
+  if (Status named = core::CheckName("stream", stream); !named) return Fail(named.error());
+  if (Status named = core::CheckName("consumer group", group); !named) return Fail(named.error());
+  return Reader(std::make_shared<client::ReaderHandle>(
+      driver_, std::make_shared<client::ReaderState>(
+                   client::ReaderState{std::string(stream), {std::string(group), rank}})));
+}
+
+Status Client::Declare(std::string_view stream, Step step, const Declaration& declaration,
+                       Timeout timeout) const {
+  const auto schema = client::Schema::Of(declaration);
+  if (!schema) return Fail(schema.error());
+  const core::Named<Declaration> named{(*schema)->digest(), declaration};
+  return client::Administer(*driver_, stream, core::Declare{step, named}, timeout);
+}
+Status Client::CloseStream(std::string_view stream, Timeout timeout) const {
+  return client::Administer(*driver_, stream, core::CloseStream{}, timeout);
+}
+Status Client::Abort(std::string_view stream, Step step, Timeout timeout) const {
+  return client::Administer(*driver_, stream, core::Abort{step}, timeout);
+}
+Status Client::Retire(std::string_view stream, std::string_view group, std::optional<Rank> rank,
+                      Timeout timeout) const {
+  return client::Administer(*driver_, stream, core::Retire{std::string(group), rank}, timeout);
+}
+Status Client::Rewind(std::string_view stream, Step first, Timeout timeout) const {
+  return client::Administer(*driver_, stream, core::Rewind{first}, timeout);
+}
+
+Result<ClusterStatus> Client::GetStatus(Timeout timeout) const {
+  return driver_->Run<ClusterStatus>(
+      timeout, [](Session& session, Attempts& attempts) { return session.GetStatus(attempts); });
+}
+Status Client::DrainNode(std::uint32_t node, Timeout timeout) const {
+  return client::Dismiss(*driver_, node, true, timeout);
+}
+Status Client::RemoveNode(std::uint32_t node, Timeout timeout) const {
+  return client::Dismiss(*driver_, node, false, timeout);
+}
+
+}  // namespace sluice

@@ -1,0 +1,171 @@
+#include "client/driver.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstdlib>
+
+namespace sluice::client {
+namespace {
+
+constexpr Duration kInterruptPeriod = 100ms;
+constexpr Duration kIdlePeriod = 250ms;
+
+std::string HostName() {
+  std::array<char, kMaxNameBytes + 1> name{};
+  gethostname(name.data(), kMaxNameBytes);
+  return name.data();
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
+  if (const char* file = std::getenv("SLUICE_CLUSTER"); options.cluster_file.empty()) {  // NOLINT
+    if (file == nullptr || *file == '\0') {
+      return Fail(Code::kInvalidArgument,
+                  "no cluster is named: set SLUICE_CLUSTER to the path of its cluster.json");
+    }
+    options.cluster_file = file;
+  }
+  auto loop = io::AsioLoop::Create();
+  if (!loop) return Fail(loop.error());
+  const std::string file = options.cluster_file;
+  const Timeout timeout = options.connect_timeout;
+  std::shared_ptr<Driver> driver(new Driver(std::move(*loop), std::move(options)),
+                                 [](Driver* dying) {
+                                   if (!dying->Forked()) delete dying;
+                                 });
+
+  // The new thread inherits a full mask, so the program's signals stay with its own threads.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  Status status;
+  try {
+    driver->background_ = std::thread([self = driver.get()] { self->RunInBackground(); });
+  } catch (const std::system_error& error) {
+    status = Fail(Code::kSystem, "cannot start the client's thread: {}", error.what());
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (!status) return Fail(status.error());
+
+  status = driver->Run<void>(
+      timeout, [](Session& session, Attempts& attempts) { return session.Connect(attempts); });
+  if (status) return driver;
+  return Fail(status.error().code, "cannot use the cluster of {}: {}", file,
+              status.error().message);
+}
+
+Driver::Driver(std::unique_ptr<io::AsioLoop> loop, ClientOptions options)
+    : loop_(std::move(loop)),
+      session_(std::make_unique<Session>(
+          *loop_, [file = std::move(options.cluster_file)] { return wire::ReadClusterFile(file); },
+          HostName())),
+      interrupted_(std::move(options.interrupted)),
+      pid_(getpid()) {}
+
+Driver::~Driver() {
+  {
+    const Lock lock(mutex_);
+    stopping_ = true;
+  }
+  background_work_.notify_one();
+  loop_->Post([] {});
+  if (background_.joinable()) background_.join();
+  // The handles' last words: one turn to say them, and one to send them.
+  loop_->RunOnce({});
+  loop_->RunOnce({});
+}
+
+bool Driver::Done(const Slot& slot) {
+  const Lock lock(mutex_);
+  return slot.done;
+}
+
+void Driver::Wait(const std::shared_ptr<Slot>& slot) {
+  if (!Await(*slot, static_cast<bool>(interrupted_))) Cancel(slot);
+}
+
+void Driver::Cancel(const std::shared_ptr<Slot>& slot) {
+  if (Forked() || Done(*slot)) return;
+  loop_->Post([this, slot] { End(*slot); });
+  Await(*slot, false);
+}
+
+void Driver::Tell(std::function<void(Session&)> task) {
+  if (Forked()) return;
+  loop_->Post([this, task = std::move(task)] { task(*session_); });
+  const Lock lock(mutex_);
+  told_ = true;
+  background_work_.notify_one();
+}
+
+void Driver::Launch(Mode mode, io::Task task) {
+  if (mode == Mode::kBlocking) return loop_->Post(std::move(task));
+  {
+    const Lock lock(mutex_);
+    ++background_calls_;
+  }
+  loop_->Post(std::move(task));
+  background_work_.notify_one();
+}
+
+void Driver::End(Slot& slot) {
+  if (std::exchange(slot.ended, true)) return;
+  slot.operation.reset();
+  const Lock lock(mutex_);
+  slot.done = true;
+  if (slot.mode == Mode::kBackground) --background_calls_;
+  progress_.notify_all();
+}
+
+bool Driver::Await(const Slot& slot, bool interruptible) {
+  const Duration limit = interruptible ? kInterruptPeriod : 1h;
+  Instant poll_at = loop_->Now() + limit;
+  Lock lock(mutex_);
+  bool interrupted = false;
+  while (!slot.done && !interrupted) {
+    if (driving_) {
+      progress_.wait_for(lock, limit);
+    } else {
+      Drive(lock, limit);
+    }
+    if (!interruptible || slot.done || loop_->Now() < poll_at) continue;
+    poll_at = loop_->Now() + limit;
+    lock.unlock();
+    interrupted = interrupted_();
+    lock.lock();
+  }
+  if (background_calls_ > 0 || told_) background_work_.notify_one();
+  return !interrupted;
+}
+
+void Driver::Drive(Lock& lock, Duration limit) {
+  driving_ = true;
+  told_ = false;
+  lock.unlock();
+  loop_->RunOnce(limit);
+  const bool awaiting_pong = session_->AwaitingPong();
+  lock.lock();
+  driving_ = false;
+  awaiting_pong_ = awaiting_pong;
+  progress_.notify_all();
+}
+
+void Driver::RunInBackground() {
+  Lock lock(mutex_);
+  while (!stopping_) {
+    if (!driving_ && (background_calls_ > 0 || told_ || awaiting_pong_)) {
+      Drive(lock, kIdlePeriod);
+    } else if (background_work_.wait_for(lock, kIdlePeriod) == std::cv_status::timeout &&
+               !driving_) {
+      Drive(lock, {});
+    }
+  }
+}
+
+bool Driver::Forked() const { return getpid() != pid_; }
+
+}  // namespace sluice::client

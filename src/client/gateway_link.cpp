@@ -1,0 +1,176 @@
+#include "client/gateway_link.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace sluice::client {
+namespace {
+
+// A request that has just been made is watched closely; one that has waited long, less so.
+constexpr Duration kShortestTick = 50ms;
+constexpr Duration kLongestTick = 250ms;
+constexpr Duration kRenewalPeriod = 400ms;
+
+// Patience doubles with each move, so that load which slows every node does not chase clients
+// round the cluster, and halves again while all is well.
+constexpr Duration kLeastPatience = 100ms;
+constexpr Duration kFirstPatience = 1s;
+constexpr Duration kMostPatience = 4s;
+constexpr Duration kPatienceHalfLife = 2s;
+constexpr Duration kLeastStay = 250ms;
+
+constexpr std::size_t kFailuresBeforeRereading = 3;
+constexpr std::uint64_t kUnasked = 0;
+
+}  // namespace
+
+GatewayLink::GatewayLink(io::Loop& loop, ClusterSource source, Hooks hooks)
+    : loop_(loop), source_(std::move(source)), hooks_(std::move(hooks)), patience_(kFirstPatience) {
+  Arm(kLongestTick);
+}
+
+GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what, OnReply on_reply) {
+  if (Status dialled = Dial(); !dialled) {
+    on_reply(std::move(dialled.error()));
+    return {*this, kUnasked};
+  }
+  const bool needs_leader =
+      !std::holds_alternative<wire::Survey>(what) && !std::holds_alternative<wire::Ping>(what);
+  asked_[++serial_] = {std::move(on_reply), needs_leader};
+  Send(serial_, patience, std::move(what));
+  active_at_ = loop_.Now();
+  if (tick_at_ - active_at_ > kShortestTick) Arm(kShortestTick);
+  return {*this, serial_};
+}
+
+void GatewayLink::Tell(wire::Request::What what) {
+  if (Dial()) Send(++serial_, {}, std::move(what));
+}
+
+void GatewayLink::MoveOn(std::string_view why) {
+  OnClosed(
+      {Code::kUnavailable, fmt::format("the node at {} {}", wire::FormatAddress(address_), why)});
+}
+
+io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
+  Result<wire::Reply> reply = Decode<wire::Reply>(head);
+  if (!reply) {
+    MoveOn("sent a malformed reply");
+    return {};
+  }
+  ever_answered_ = true;
+  failures_ = 0;
+  if (auto* map = std::get_if<ClusterMap>(&reply->what)) {
+    if (map->version > map_.version) hooks_.on_map(map_ = std::move(*map));
+  } else if (const auto asked = asked_.extract(reply->id)) {
+    active_at_ = loop_.Now();
+    asked.mapped().on_reply(std::move(reply->what));
+  } else if (const auto* pong = std::get_if<wire::Pong>(&reply->what)) {
+    OnPong(*pong);
+  }
+  return {};
+}
+
+void GatewayLink::OnClosed(const Error& why) {
+  const Error error = why;  // It may be the channel's.
+  channel_.reset();
+  awaiting_pong_ = false;
+  ++failures_;
+  for (const auto& [id, asked] : std::exchange(asked_, {})) asked.on_reply(error);
+}
+
+void GatewayLink::OnPong(const wire::Pong& pong) {
+  awaiting_pong_ = false;
+  const auto needs_leader = [](const auto& entry) { return entry.second.needs_leader; };
+  if (!pong.healthy && loop_.Now() - dialled_at_ > kLeastStay &&
+      std::ranges::all_of(asked_, needs_leader)) {
+    MoveOn("has no leader; `sluice status` says what is awaited");
+  }
+}
+
+Status GatewayLink::Dial() {
+  if (channel_) return {};
+  if (!ever_answered_ || failures_ >= kFailuresBeforeRereading) {
+    Result<wire::ClusterFile> cluster = source_();
+    if (!ever_answered_ && !cluster) return Fail(std::move(cluster.error()));
+    // Once attached to one cluster, a client never strays to its successor.
+    if (!ever_answered_ ||
+        (cluster && cluster->credentials.cluster_id == credentials().cluster_id)) {
+      cluster_ = std::move(*cluster);
+    }
+  }
+  address_ = Choose();
+  channel_ = wire::Dial(loop_, address_, credentials());
+  channel_->Limit(wire::kMaxReplyBytes, 0);
+  channel_->Start(*this);
+  dialled_at_ = loop_.Now();
+  received_bytes_ = 0;
+  SendPing();
+  return {};
+}
+
+Address GatewayLink::Choose() {
+  std::vector<const Address*> choices;
+  for (const ClusterMap::Node& node : map_.nodes) {
+    if (TakesPuts(node.state) && node.control != address_) choices.push_back(&node.control);
+  }
+  if (choices.empty() || failures_ >= kFailuresBeforeRereading) {
+    for (const Address& founder : cluster_.founders) {
+      if (founder != address_) choices.push_back(&founder);
+    }
+  }
+  return choices.empty() ? address_ : *choices[loop_.Random() % choices.size()];
+}
+
+void GatewayLink::Send(std::uint64_t id, Timeout patience, wire::Request::What what) {
+  channel_->Send({Encode(wire::ControlMessage(wire::Request{id, patience, std::move(what)}))});
+}
+
+void GatewayLink::SendPing() {
+  Send(kUnasked, {}, hooks_.ping());
+  pinged_at_ = loop_.Now();
+  awaiting_pong_ = true;
+  silence_ = {};
+}
+
+void GatewayLink::Withdraw(std::uint64_t id) {
+  if (asked_.erase(id) > 0) Send(id, {}, wire::Cancel{});
+}
+
+void GatewayLink::Arm(Duration period) {
+  tick_at_ = loop_.Now() + period;
+  timer_ = std::make_unique<io::Lifetime>();
+  loop_.After(period, timer_->Guard([this, period] { Tick(period); }));
+}
+
+void GatewayLink::Tick(Duration period) {
+  if (channel_) Watch(period);
+  if (ever_answered_) (void)Dial();
+  const Duration age = asked_.empty() ? 2 * kLongestTick : loop_.Now() - active_at_;
+  Arm(std::clamp(age / 2, kShortestTick, kLongestTick));
+  hooks_.on_tick();
+}
+
+// Silence is counted in planned ticks, so a stall of this process is not held against the node.
+void GatewayLink::Watch(Duration period) {
+  const Instant now = loop_.Now();
+  const bool heard = channel_->ReceivedBytes() != received_bytes_;
+  received_bytes_ = channel_->ReceivedBytes();
+  if (!awaiting_pong_) {
+    if (now - patience_changed_at_ > kPatienceHalfLife) {
+      patience_ = std::max(patience_ / 2, kLeastPatience);
+      patience_changed_at_ = now;
+    }
+    const bool waiting = !asked_.empty() && now - active_at_ >= kShortestTick / 2;
+    if (waiting || now - pinged_at_ >= kRenewalPeriod) SendPing();
+    return;
+  }
+  silence_ = heard ? Duration() : silence_ + std::min(period, now - pinged_at_);
+  if (silence_ < patience_) return;
+  patience_ = std::min(2 * patience_, kMostPatience);
+  patience_changed_at_ = now;
+  MoveOn("does not answer");
+}
+
+}  // namespace sluice::client

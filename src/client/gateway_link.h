@@ -1,0 +1,99 @@
+// A client's connection to its gateway, which may be any node. It renews the client's lease, and
+// moves to another node when this one is silent or cut off from the leader.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "io/loop.h"
+#include "wire/cluster_file.h"
+#include "wire/control_messages.h"
+
+namespace sluice::client {
+
+// Reads the cluster file. Called again whenever the cluster cannot be reached.
+using ClusterSource = std::function<Result<wire::ClusterFile>()>;
+
+class GatewayLink final : private io::Receiver {
+ public:
+  using OnReply = std::function<void(wire::Reply::What)>;
+
+  struct Hooks {
+    std::function<void(const ClusterMap&)> on_map;
+    std::function<void()> on_tick;  // At least four times a second.
+    std::function<wire::Ping()> ping;
+  };
+
+  // Destroying it withdraws the request.
+  class Ticket {
+   public:
+    Ticket(GatewayLink& link, std::uint64_t id) : link_(link), id_(id) {}
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    ~Ticket() { link_.Withdraw(id_); }
+
+   private:
+    GatewayLink& link_;
+    std::uint64_t id_;
+  };
+
+  GatewayLink(io::Loop& loop, ClusterSource source, Hooks hooks);
+
+  // One try: if the connection fails the reply is an Error, perhaps before this returns.
+  [[nodiscard]] Ticket Ask(Timeout patience, wire::Request::What what, OnReply on_reply);
+  // Sends a request whose reply, or loss, does not matter.
+  void Tell(wire::Request::What what);
+  void MoveOn(std::string_view why);
+
+  // Fixed once a node has answered.
+  [[nodiscard]] const wire::Credentials& credentials() const { return cluster_.credentials; }
+  [[nodiscard]] std::uint64_t map_version() const { return map_.version; }
+  [[nodiscard]] bool awaiting_pong() const { return awaiting_pong_; }
+
+ private:
+  struct Asked {
+    OnReply on_reply;
+    bool needs_leader = true;
+  };
+
+  io::Landing OnHead(ByteView head, std::size_t body_bytes) override;
+  void OnClosed(const Error& why) override;
+  void OnPong(const wire::Pong& pong);
+
+  Status Dial();
+  Address Choose();
+  void Send(std::uint64_t id, Timeout patience, wire::Request::What what);
+  void SendPing();
+  void Withdraw(std::uint64_t id);
+  void Arm(Duration period);
+  void Tick(Duration period);
+  void Watch(Duration period);
+
+  io::Loop& loop_;
+  ClusterSource source_;
+  Hooks hooks_;
+  wire::ClusterFile cluster_;
+  ClusterMap map_;
+  bool ever_answered_ = false;
+  std::size_t failures_ = 0;  // In a row.
+
+  std::unique_ptr<io::Channel> channel_;
+  Address address_;
+  Instant dialled_at_;
+  std::uint64_t serial_ = 0;
+  std::map<std::uint64_t, Asked> asked_;
+
+  Instant active_at_;  // The last request or reply.
+  Instant pinged_at_;
+  bool awaiting_pong_ = false;
+  std::uint64_t received_bytes_ = 0;
+  Duration silence_{};
+  Duration patience_;
+  Instant patience_changed_at_;
+
+  Instant tick_at_;
+  std::unique_ptr<io::Lifetime> timer_;
+};
+
+}  // namespace sluice::client

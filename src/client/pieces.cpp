@@ -1,0 +1,201 @@
+#include "client/pieces.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/text.h"
+#include "core/declaration.h"
+#include "geometry/box.h"
+
+namespace sluice::client {
+namespace {
+
+template <class P>
+Status CheckPiece(const P& piece, const ArraySpec& array) {
+  const auto fail = [&](const std::string& why) {
+    return Fail(Code::kInvalidArgument, "array {}: {}", Quoted(array.name), why);
+  };
+  if (piece.dtype != array.dtype) {
+    return fail(fmt::format("it holds {}, not {}", DTypeName(array.dtype), DTypeName(piece.dtype)));
+  }
+  if (!geometry::Inside(piece.box, array.shape)) {
+    return fail(fmt::format("the box {} is outside its shape [{}]", geometry::Describe(piece.box),
+                            fmt::join(array.shape, ", ")));
+  }
+  if (!piece.strides.empty() && piece.strides.size() != array.shape.size()) {
+    return fail(fmt::format("{} strides for {} axes", piece.strides.size(), array.shape.size()));
+  }
+  if (piece.data == nullptr && geometry::Elements(piece.box.count) > 0) {
+    return fail("the memory for a box that is not empty is null");
+  }
+  return {};
+}
+
+// The elements of `part`, in memory that holds `whole` with these strides (empty: packed).
+geometry::Strided Select(const Box& part, const Box& whole, std::span<const std::int64_t> strides,
+                         std::size_t element_bytes) {
+  std::array<std::int64_t, kMaxAxes> packed{};
+  if (strides.empty()) {
+    auto stride = static_cast<std::int64_t>(element_bytes);
+    for (std::size_t axis = whole.count.size(); axis-- > 0;) {
+      packed[axis] = std::exchange(stride, stride * static_cast<std::int64_t>(whole.count[axis]));
+    }
+    strides = std::span(packed).first(whole.count.size());
+  }
+  geometry::Strided pattern = geometry::Strided::Of(part.count, strides, element_bytes);
+  for (std::size_t axis = 0; axis < strides.size(); ++axis) {
+    pattern.offset +=
+        static_cast<std::int64_t>(part.start[axis] - whole.start[axis]) * strides[axis];
+  }
+  return pattern;
+}
+
+Status FillHoles(const Target& target, const ArraySpec& array, std::vector<Box> covered) {
+  constexpr std::size_t kChunkBytes = 16 * kKiB;
+  Bytes chunk;
+  for (const Box& hole : geometry::Uncovered(target.box, std::move(covered))) {
+    if (array.fill.empty()) {
+      return Fail(Code::kHole, "nobody put {} of array {}, and it has no fill value",
+                  geometry::Describe(hole), Quoted(array.name));
+    }
+    if (chunk.empty()) chunk = array.fill;
+    const geometry::Strided pattern = Select(hole, target.box, target.strides, array.fill.size());
+    const std::uint64_t bytes = pattern.bytes();
+    while (chunk.size() < std::min(bytes, kChunkBytes)) {
+      chunk.resize(2 * chunk.size());
+      std::copy_n(chunk.begin(), chunk.size() / 2, chunk.begin() + std::ssize(chunk) / 2);
+    }
+    for (std::uint64_t done = 0; done < bytes; done += chunk.size()) {
+      geometry::Scatter(ByteView(chunk).first(std::min(chunk.size(), bytes - done)),
+                        static_cast<std::byte*>(target.data), pattern, done);
+    }
+  }
+  return {};
+}
+
+// A node's plan decides where this process writes, so it is checked.
+bool Sensible(const core::Plan::Match& match, const core::Plan& plan, const core::Layout& wanted) {
+  if (match.wanted >= wanted.size() || match.put >= plan.puts.size()) return false;
+  const core::Patch& patch = wanted[match.wanted];
+  const Placement& put = plan.puts[match.put];
+  return match.stored.box.start.size() == patch.box.start.size() &&
+         match.stored.box.count.size() == patch.box.start.size() &&
+         match.stored.element_bytes == patch.element_bytes && put.striping.Valid() &&
+         put.nodes.size() == put.striping.fragments() && match.stored.end() <= put.striping.bytes;
+}
+
+// Adds the reads for one wanted patch, whose pieces are `targets`, and fills its holes.
+Status PreparePatch(const Schema& schema, const core::Patch& wanted,
+                    std::span<const Target* const> targets,
+                    std::span<const core::Plan::Match> matches, transfer::GetJob& job) {
+  std::vector<std::uint64_t> covered_bytes(wanted.arrays);
+  std::vector<std::vector<const Box*>> covers(wanted.arrays);
+  for (const core::Plan::Match& match : matches) {
+    const core::Patch& stored = match.stored;
+    const std::optional<Box> shared = geometry::Intersect(wanted.box, stored.box);
+    if (!shared) continue;
+    const geometry::Strided first_source = Select(*shared, stored.box, {}, wanted.element_bytes);
+    const std::uint32_t end =
+        std::min(wanted.first_array + wanted.arrays, stored.first_array + stored.arrays);
+    for (auto array = std::max(wanted.first_array, stored.first_array); array < end; ++array) {
+      const std::size_t index = array - wanted.first_array;
+      const Target& target = *targets[index];
+      transfer::GetJob::Part& part = job.parts.emplace_back(transfer::GetJob::Part{
+          match.put, first_source, static_cast<std::byte*>(target.data),
+          Select(*shared, target.box, target.strides, wanted.element_bytes)});
+      part.source.offset += static_cast<std::int64_t>(stored.offset + (array - stored.first_array) *
+                                                                          stored.array_bytes());
+      covered_bytes[index] += first_source.bytes();
+      covers[index].push_back(&stored.box);
+    }
+  }
+  for (std::size_t index = 0; index < wanted.arrays; ++index) {
+    if (covered_bytes[index] == wanted.array_bytes()) continue;
+    std::vector<Box> covered;
+    for (const Box* cover : covers[index]) covered.push_back(*cover);
+    const ArraySpec& array = schema.declaration().arrays[wanted.first_array + index];
+    if (Status filled = FillHoles(*targets[index], array, std::move(covered)); !filled)
+      return filled;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const Schema>> Schema::Of(Declaration declaration) {
+  if (Status valid = core::CheckDeclaration(declaration); !valid) return Fail(valid.error());
+  auto schema = std::make_shared<Schema>();
+  schema->digest_ = DigestOf(Encode(declaration));
+  for (const ArraySpec& array : declaration.arrays) {
+    schema->arrays_.emplace(array.name, schema->arrays_.size());
+  }
+  schema->declaration_ = std::move(declaration);
+  return schema;
+}
+
+Result<std::uint32_t> Schema::Find(const std::string& array) const {
+  const auto found = arrays_.find(array);
+  if (found == arrays_.end()) return Fail(Code::kNoSuchArray, "it has no array {}", Quoted(array));
+  return found->second;
+}
+
+template <class P>
+Result<Arranged<P>> Arrange(const Schema& schema, const std::vector<P>& pieces) {
+  if (pieces.size() > kMaxPieces) {
+    return Fail(Code::kTooLarge, "{} pieces in one call; the limit is {}", pieces.size(),
+                kMaxPieces);
+  }
+  std::vector<std::pair<std::uint32_t, const P*>> order;
+  for (const P& piece : pieces) {
+    const Result<std::uint32_t> array = schema.Find(piece.array);
+    if (!array) return Fail(array.error());
+    if (Status valid = CheckPiece(piece, schema.declaration().arrays[*array]); !valid) {
+      return Fail(valid.error());
+    }
+    if (geometry::Elements(piece.box.count) > 0) order.emplace_back(*array, &piece);
+  }
+  std::ranges::stable_sort(
+      order, {}, [](const auto& entry) { return std::tie(entry.first, entry.second->box.start); });
+  Arranged<P> arranged;
+  for (const auto& [array, piece] : order) {
+    core::Append(arranged.layout, array, SizeOf(piece->dtype), piece->box);
+    arranged.pieces.push_back(piece);
+  }
+  return arranged;
+}
+
+template Result<Arranged<Source>> Arrange(const Schema&, const std::vector<Source>&);
+template Result<Arranged<Target>> Arrange(const Schema&, const std::vector<Target>&);
+
+std::vector<transfer::PutJob::Part> PartsOf(const Arranged<Source>& sources) {
+  std::vector<transfer::PutJob::Part> parts;
+  parts.reserve(sources.pieces.size());
+  for (const Source* piece : sources.pieces) {
+    parts.push_back(
+        {static_cast<const std::byte*>(piece->data),
+         geometry::Strided::Of(piece->box.count, piece->strides, SizeOf(piece->dtype))});
+  }
+  return parts;
+}
+
+Result<transfer::GetJob> PrepareGet(const Schema& schema, const Arranged<Target>& targets,
+                                    const core::Plan& plan) {
+  const auto sensible = [&](const auto& match) { return Sensible(match, plan, targets.layout); };
+  if (!std::ranges::all_of(plan.matches, sensible) ||
+      !std::ranges::is_sorted(plan.matches, {}, &core::Plan::Match::wanted)) {
+    return Fail(Code::kSystem, "a node sent a plan that makes no sense");
+  }
+  transfer::GetJob job{.generation = plan.generation, .puts = plan.puts};
+  std::span<const Target* const> pieces = targets.pieces;
+  for (std::uint32_t index = 0; index < targets.layout.size(); ++index) {
+    const core::Patch& wanted = targets.layout[index];
+    const auto matches =
+        std::ranges::equal_range(plan.matches, index, {}, &core::Plan::Match::wanted);
+    Status prepared = PreparePatch(schema, wanted, pieces.first(wanted.arrays), matches, job);
+    if (!prepared) return Fail(std::move(prepared.error()));
+    pieces = pieces.subspan(wanted.arrays);
+  }
+  return job;
+}
+
+}  // namespace sluice::client

@@ -1,0 +1,163 @@
+// Opening a step, getting from it, and releasing it.
+#include <limits>
+
+#include "base/codec.h"
+#include "client/session.h"
+#include "geometry/box.h"
+
+namespace sluice::client {
+namespace {
+
+core::StreamCommand UnpinOf(const StepState& step) {
+  core::Unpin unpin{step.pin};
+  unpin.pin.attempt = std::numeric_limits<std::uint32_t>::max();
+  return {step.reader->stream, step.epoch, std::move(unpin)};
+}
+
+void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
+  if (error.code == Code::kIncomplete) reader.incomplete = error.step;
+  if (error.code != Code::kRewound || reader.epoch != asked_in) return;
+  // One rewind at a time, so that the caller hears of each.
+  reader.epoch = asked_in + 1;
+  reader.opened.erase(reader.opened.lower_bound(error.step.value_or(0)), reader.opened.end());
+  reader.incomplete.reset();
+}
+
+}  // namespace
+
+Session::Steps<core::Epoch> Session::EpochOf(Attempts& attempts, ReaderState& reader) {
+  if (!reader.epoch) {
+    const Result<core::Outcome> outcome = co_await Sync(attempts, reader.stream);
+    if (!outcome) co_return Fail(outcome.error());
+    reader.epoch = reader.epoch.value_or(outcome->epoch);
+  }
+  co_return *reader.epoch;
+}
+
+Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr reader,
+                                               std::optional<Step> step) {
+  attempts.Concern(reader->stream, step);
+  const Result<core::Epoch> epoch = co_await EpochOf(attempts, *reader);
+  if (!epoch) co_return Fail(epoch.error());
+  wire::Open open{
+      reader->stream, *epoch, {step.value_or(0), reader->consumer, Draw<Token>(), 0, id_}};
+  for (;; ++open.pin.attempt) {
+    auto opened =
+        std::make_shared<StepState>(StepState{reader, *epoch, open.pin, 0, reader->schema});
+    if (!step) open.next_after = reader->opened;
+    open.known_incomplete = reader->incomplete;
+    open.known_declaration = opened->schema ? opened->schema->digest() : Digest{};
+    auto asked = Ask<wire::Opened>(attempts.Left(), open);
+    Result<wire::Opened> answer = co_await asked;
+    if (!answer) {
+      const bool again = co_await attempts.Retry(answer.error());
+      if (again) continue;
+      LearnFrom(*reader, *epoch, answer.error());
+      co_return Fail(answer.error());
+    }
+    opened->pin.step = answer->step;
+    opened->index = answer->index;
+    if (answer->declaration.digest != open.known_declaration) {
+      auto schema = Schema::Of(std::move(answer->declaration.body).value_or(Declaration{}));
+      if (!schema) co_return Fail(schema.error());
+      reader->schema = opened->schema = *schema;
+    }
+    if (reader->incomplete == answer->step) reader->incomplete.reset();
+    if (reader->opened.insert(answer->step).second || step) co_return opened;
+    Abandon(*opened);  // Another thread's Next got this step first.
+  }
+}
+
+Session::Steps<core::Plan> Session::Locate(Attempts& attempts, StepState& step,
+                                           const core::Layout& wanted) {
+  step.pinned = true;  // The gateway restores a pin that has ended.
+  return Insist<core::Plan>(
+      attempts, wire::Locate{step.reader->stream, step.epoch, step.pin, step.index, wanted});
+}
+
+Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces) {
+  attempts.Concern(step->reader->stream, step->pin.step);
+  const Result<Arranged<Target>> targets = Arrange(*step->schema, pieces);
+  if (!targets) co_return Fail(targets.error());
+  if (targets->layout.empty()) co_return Status();
+
+  Status outcome;
+  // Fragments also go missing because they have moved. They are lost only if the ledger, asked
+  // afterwards, still places them where they were sought.
+  std::optional<std::pair<Bytes, std::uint64_t>> sought;
+  for (;;) {
+    const Result<core::Plan> plan = co_await Locate(attempts, *step, targets->layout);
+    if (!plan) co_return Fail(plan.error());
+    const std::uint64_t map_version = gateway_.map_version();
+    if (sought && *sought == std::pair(Encode(plan->puts), map_version)) co_return outcome;
+    sought.reset();
+
+    Result<transfer::GetJob> job = PrepareGet(*step->schema, *targets, *plan);
+    if (!job) co_return Fail(job.error());
+    io::Signal<Status> done;
+    const auto transfer = data_->Get(std::move(*job), done.Setter());
+    outcome = co_await done;
+    if (outcome) co_return outcome;
+    if (outcome.error().code == Code::kDataLost) {
+      sought.emplace(Encode(plan->puts), map_version);
+      const Result<core::Outcome> synced = co_await Sync(attempts, step->reader->stream);
+      if (!synced) co_return Fail(synced.error());
+      step->index = synced->index;
+    } else {
+      const bool again = co_await attempts.Retry(outcome.error());
+      if (!again) co_return outcome;
+    }
+  }
+}
+
+Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step,
+                                                std::string array) {
+  attempts.Concern(step->reader->stream, step->pin.step);
+  const Result<std::uint32_t> index = step->schema->Find(array);
+  if (!index) co_return Fail(index.error());
+  const ArraySpec& spec = step->schema->declaration().arrays[*index];
+  const Box whole = geometry::Whole(spec.shape);
+  if (geometry::Elements(spec.shape) == 0) co_return std::vector<Box>();
+  core::Layout wanted;
+  core::Append(wanted, *index, SizeOf(spec.dtype), whole);
+  Result<core::Plan> plan = co_await Locate(attempts, *step, wanted);
+  if (!plan) co_return Fail(plan.error());
+  std::vector<Box> covered;
+  for (core::Plan::Match& match : plan->matches) covered.push_back(std::move(match.stored.box));
+  co_return geometry::Uncovered(whole, std::move(covered));
+}
+
+Session::Steps<void> Session::Release(Attempts& attempts, ReaderPtr reader, Step step) {
+  attempts.Concern(reader->stream, step);
+  const Result<core::Epoch> epoch = co_await EpochOf(attempts, *reader);
+  if (!epoch) co_return Fail(epoch.error());
+  co_return co_await ReleaseIn(attempts, *reader, *epoch, step);
+}
+
+Session::Steps<void> Session::Release(Attempts& attempts, StepPtr step) {
+  attempts.Concern(step->reader->stream, step->pin.step);
+  const Status released = co_await ReleaseIn(attempts, *step->reader, step->epoch, step->pin.step);
+  if (released) step->pinned = false;
+  co_return released;
+}
+
+Session::Steps<void> Session::ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch,
+                                        Step step) {
+  const core::Release release{step, reader.consumer, reader.incomplete == step};
+  auto submitted = Submit(attempts, core::StreamCommand{reader.stream, epoch, release});
+  const Result<core::Outcome> outcome = co_await submitted;
+  co_return outcome.map([&](const auto&) { reader.opened.erase(step); });
+}
+
+Session::Steps<void> Session::Unpin(Attempts& attempts, StepPtr step) {
+  attempts.Concern(step->reader->stream, step->pin.step);
+  auto submitted = Submit(attempts, UnpinOf(*step));
+  const Result<core::Outcome> outcome = co_await submitted;
+  co_return outcome.map([&](const auto&) { step->pinned = false; });
+}
+
+void Session::Abandon(StepState& step) {
+  if (std::exchange(step.pinned, false)) gateway_.Tell(UnpinOf(step));
+}
+
+}  // namespace sluice::client

@@ -1,0 +1,135 @@
+#include "client/session.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "core/declaration.h"
+
+namespace sluice::client {
+namespace {
+
+constexpr Duration kLongestPause = 500ms;
+// A gateway answers at the deadline with the reason for the wait, which is worth waiting for.
+constexpr Duration kGrace = 500ms;
+// A stale cluster file may name a port that a new cluster has, just before it replaces the file.
+constexpr Duration kRefusalPatience = 1s;
+constexpr int kSurveysWithoutQuorum = 3;
+
+}  // namespace
+
+Attempts::Attempts(io::Loop& loop, Timeout timeout)
+    : loop_(loop), deadline_(io::DeadlineAfter(loop.Now(), timeout)) {}
+
+Timeout Attempts::Left() const {
+  return std::max(std::chrono::ceil<Timeout>(deadline_ - loop_.Now()), Timeout::zero());
+}
+
+io::Coroutine<bool> Attempts::Retry(const Error& error) {
+  const Instant now = loop_.Now();
+  // Another cluster may have been given a dead node's address, so a refusal is not final either.
+  const bool retryable = IsRetryable(error.code) || error.code == Code::kDenied;
+  if (!retryable || now >= deadline_) co_return false;
+  last_error_ = error;
+  const bool first = !failing_since_;
+  if (first) failing_since_ = now;
+  const Duration pause = std::clamp<Duration>((now - *failing_since_) / 4, 1ms, kLongestPause);
+  auto woken = io::Sleep(loop_, first ? Duration() : std::min(pause, deadline_ - now));
+  co_return co_await woken;
+}
+
+void Attempts::Concern(const std::string& stream, std::optional<Step> step) {
+  stream_ = stream;
+  step_ = step;
+}
+
+Error Attempts::Explain(Error error) const {
+  if (stream_.empty() || error.message.find(Quoted(stream_)) != std::string::npos) return error;
+  const std::string subject = step_ ? core::NameOf(stream_, *step_) : "stream " + Quoted(stream_);
+  error.message = fmt::format("{}: {}", subject, error.message);
+  return error;
+}
+
+Session::Session(io::Loop& loop, ClusterSource source, std::string host)
+    : loop_(loop),
+      host_(std::move(host)),
+      id_(Draw<SessionId>()),
+      gateway_(loop, std::move(source),
+               {.on_map = [this](const ClusterMap& map) { OnMap(map); },
+                .on_tick = [this] { OnTick(); },
+                .ping =
+                    [this] {
+                      return wire::Ping{id_, {putting_.begin(), putting_.end()}};
+                    }}) {}
+
+Session::Steps<void> Session::Connect(Attempts& attempts) {
+  for (std::optional<Instant> refused_at;;) {
+    auto asked = Ask<wire::Pong>(attempts.Left(), wire::Ping{id_});
+    Result<wire::Pong> pong = co_await asked;
+    if (pong) co_return Status();
+    if (pong.error().code == Code::kDenied) {
+      refused_at = refused_at.value_or(loop_.Now());
+      if (loop_.Now() - *refused_at > kRefusalPatience) co_return Fail(pong.error());
+    }
+    const bool again = co_await attempts.Retry(pong.error());
+    if (!again) co_return Fail(pong.error());
+  }
+}
+
+Session::Steps<void> Session::Administer(Attempts& attempts, std::string stream,
+                                         core::StreamCommand::Action action) {
+  attempts.Concern(stream);
+  if (auto* rewind = std::get_if<core::Rewind>(&action)) rewind->token = Draw<Token>();
+  Result<core::Outcome> outcome = co_await Sync(attempts, stream);
+  if (!outcome) co_return Fail(outcome.error());
+  auto submitted = Submit(attempts, core::StreamCommand{stream, outcome->epoch, std::move(action)});
+  outcome = co_await submitted;
+  co_return outcome.map([](const auto&) {});
+}
+
+Session::Steps<void> Session::Dismiss(Attempts& attempts, std::uint32_t node, bool drain) {
+  auto submitted = Submit(attempts, wire::Dismiss{node, drain});
+  const Result<core::Outcome> outcome = co_await submitted;
+  co_return outcome.map([](const auto&) {});
+}
+
+Session::Steps<ClusterStatus> Session::GetStatus(Attempts& attempts) {
+  for (int surveys = 1;; ++surveys) {
+    auto asked = Insist<ClusterStatus>(attempts, wire::Survey{});
+    Result<ClusterStatus> status = co_await asked;
+    // It may be this one node that is cut off.
+    if (!status || status->has_quorum || surveys == kSurveysWithoutQuorum || attempts.Left() < 3s) {
+      co_return status;
+    }
+    gateway_.MoveOn("has no leader");
+  }
+}
+
+Session::Steps<core::Outcome> Session::Submit(Attempts& attempts, wire::Request::What what) {
+  auto asked = Insist<core::Outcome>(attempts, std::move(what));
+  Result<core::Outcome> outcome = co_await asked;
+  if (outcome && outcome->error) co_return Fail(std::move(*outcome->error));
+  co_return outcome;
+}
+
+Session::Steps<core::Outcome> Session::Sync(Attempts& attempts, const std::string& stream) {
+  return Submit(attempts, core::StreamCommand{stream, 0, core::Sync{}});
+}
+
+void Session::OnMap(const ClusterMap& map) {
+  if (!data_) data_ = transfer::DataPath::Create(loop_, gateway_.credentials());
+  data_->SetMap(map);
+}
+
+void Session::OnTick() {
+  const auto overdue = [now = loop_.Now()](const Timed* operation) {
+    return now - kGrace > operation->attempts.deadline();
+  };
+  // Ending one operation may end others, so each search starts afresh.
+  for (auto late = std::ranges::find_if(running_, overdue); late != running_.end();
+       late = std::ranges::find_if(running_, overdue)) {
+    const Error silence{Code::kUnavailable, "the call did not finish in time; try again later"};
+    (*late)->CutShort((*late)->attempts.last_error().value_or(silence));
+  }
+}
+
+}  // namespace sluice::client

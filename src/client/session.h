@@ -1,0 +1,259 @@
+// The client's logic, driven by a loop: the public API runs it over TCP, and the simulator over a
+// fake network. Calls have the meanings given in sluice/client.h. Used only on its loop.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/gateway_link.h"
+#include "client/pieces.h"
+#include "io/coroutine.h"
+#include "transfer/transfer.h"
+
+namespace sluice::client {
+
+// A call in progress. Destroying it cancels it, and ends all use of the caller's memory.
+class Operation {
+ public:
+  virtual ~Operation() = default;
+};
+
+// One call's deadline, and its way of retrying.
+class Attempts {
+ public:
+  Attempts(io::Loop& loop, Timeout timeout);
+
+  [[nodiscard]] Instant deadline() const { return deadline_; }
+  [[nodiscard]] Timeout Left() const;
+  // Whether to try again after `error`. If so, it has paused for a while first.
+  io::Coroutine<bool> Retry(const Error& error);
+  // What to tell the caller if the call is cut short.
+  [[nodiscard]] const std::optional<Error>& last_error() const { return last_error_; }
+
+  // Explain makes sure that an error names what the call concerned.
+  void Concern(const std::string& stream, std::optional<Step> step = std::nullopt);
+  [[nodiscard]] Error Explain(Error error) const;
+
+ private:
+  io::Loop& loop_;
+  Instant deadline_;
+  std::optional<Instant> failing_since_;
+  std::optional<Error> last_error_;
+  std::string stream_;
+  std::optional<Step> step_;
+};
+
+struct WriterState {
+  std::string stream;
+  Rank participant = 0;
+  core::Epoch epoch = 0;
+  Token token{};
+  bool ended = false;
+  std::list<std::function<void(bool)>> queue;  // Calls waiting their turn, after the running one.
+  // Layouts of non-blocking puts that have not succeeded. Their step must not be sealed blindly.
+  std::map<Step, std::set<Digest>> unconfirmed;
+  std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
+  std::vector<Digest> known_layouts;
+};
+
+struct ReaderState {
+  std::string stream;
+  core::Consumer consumer;
+  std::optional<core::Epoch> epoch{};
+  std::set<Step> opened{};  // And not released.
+  std::optional<Step> incomplete{};
+  std::shared_ptr<const Schema> schema{};
+};
+
+struct StepState {
+  std::shared_ptr<ReaderState> reader;
+  core::Epoch epoch = 0;
+  core::Pin pin;
+  LogIndex index = 0;
+  std::shared_ptr<const Schema> schema;
+  bool pinned = true;
+};
+
+struct PutCall {
+  Step step = 0;
+  std::shared_ptr<const Schema> schema;  // Null if somebody else declares the step.
+  std::vector<Source> pieces;
+  bool seal = true;
+  bool watched = true;  // The caller sees the result before making its next call.
+};
+
+class Session {
+ public:
+  template <class T>
+  using Steps = io::Coroutine<Result<T>>;
+  using WriterPtr = std::shared_ptr<WriterState>;
+  using ReaderPtr = std::shared_ptr<ReaderState>;
+  using StepPtr = std::shared_ptr<StepState>;
+
+  // `host` is how this process's machine is named to operators.
+  Session(io::Loop& loop, ClusterSource source, std::string host);
+
+  // Runs one of the calls below, for example
+  //   session.Run<void>(10s, [&](Attempts& a) { return session.Put(a, writer, call); }, done);
+  // `make` is called at once. `done` is called once, perhaps before Run returns, and may destroy
+  // the operation. The session outlives its operations.
+  template <class T, class Make>
+  [[nodiscard]] std::unique_ptr<Operation> Run(Timeout timeout, Make make,
+                                               std::function<void(Result<T>)> done);
+
+  // Must succeed before any other call.
+  Steps<void> Connect(Attempts& attempts);
+
+  // writing.cpp
+  Steps<WriterPtr> OpenWriter(Attempts& attempts, std::string stream, Rank participant);
+  Steps<void> Put(Attempts& attempts, WriterPtr writer, PutCall call);
+  // `state` is kClosed or kDetached.
+  Steps<void> EndWriter(Attempts& attempts, WriterPtr writer, core::WriterState state);
+  // Tells the cluster, without waiting, that a writer went without being ended.
+  void Abandon(WriterState& writer);
+
+  // reading.cpp. With no step, Open is Reader::Next.
+  Steps<StepPtr> Open(Attempts& attempts, ReaderPtr reader, std::optional<Step> step);
+  Steps<void> Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces);
+  Steps<std::vector<Box>> Holes(Attempts& attempts, StepPtr step, std::string array);
+  Steps<void> Release(Attempts& attempts, ReaderPtr reader, Step step);
+  Steps<void> Release(Attempts& attempts, StepPtr step);
+  Steps<void> Unpin(Attempts& attempts, StepPtr step);
+  // Ends the pin without waiting.
+  void Abandon(StepState& step);
+
+  // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind (with no token).
+  Steps<void> Administer(Attempts& attempts, std::string stream,
+                         core::StreamCommand::Action action);
+  Steps<void> Dismiss(Attempts& attempts, std::uint32_t node, bool drain);
+  Steps<ClusterStatus> GetStatus(Attempts& attempts);
+
+  // Whether the loop must keep running for the gateway's health to be judged fairly.
+  [[nodiscard]] bool AwaitingPong() const { return gateway_.awaiting_pong(); }
+
+ private:
+  template <class T>
+  class Running;
+  class Timed;
+  class Turn;
+
+  template <class T>
+  T Draw() {
+    return T{loop_.Random()};
+  }
+
+  // One try.
+  template <class Answer>
+  Steps<Answer> Ask(Timeout patience, wire::Request::What what);
+  // Tries until the deadline.
+  template <class Answer>
+  Steps<Answer> Insist(Attempts& attempts, wire::Request::What what);
+  // Tries until the ledger has applied it. An outcome with an error is returned as that error.
+  Steps<core::Outcome> Submit(Attempts& attempts, wire::Request::What what);
+  // Waits for the gateway to catch up with the ledger.
+  Steps<core::Outcome> Sync(Attempts& attempts, const std::string& stream);
+
+  Steps<wire::Grant> Begin(Attempts& attempts, WriterState& writer, PutCall& call);
+  Steps<void> Store(Attempts& attempts, WriterState& writer, PutCall& call);
+  Steps<void> Send(transfer::PutJob& job, bool digest_only, core::Commit& commit);
+  Steps<void> Commit(Attempts& attempts, WriterState& writer, core::Commit& commit,
+                     const core::Layout& layout);
+
+  Steps<core::Epoch> EpochOf(Attempts& attempts, ReaderState& reader);
+  Steps<core::Plan> Locate(Attempts& attempts, StepState& step, const core::Layout& wanted);
+  Steps<void> ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch, Step step);
+
+  void OnMap(const ClusterMap& map);
+  // Cuts short the calls that are well past their deadlines.
+  void OnTick();
+
+  io::Loop& loop_;
+  std::string host_;
+  SessionId id_;
+  std::list<Timed*> running_;
+  std::set<Token> putting_;
+  std::unique_ptr<transfer::DataPath> data_;
+  GatewayLink gateway_;
+};
+
+// The part of an operation that does not depend on its result's type.
+class Session::Timed : public Operation {
+ public:
+  Timed(Session& session, Timeout timeout)
+      : attempts(session.loop_, timeout),
+        session_(session),
+        place_(session.running_.insert(session.running_.end(), this)) {}
+  ~Timed() override { Delist(); }
+
+  virtual void CutShort(Error why) = 0;
+
+  Attempts attempts;
+
+ protected:
+  void Delist() {
+    if (place_) session_.running_.erase(*std::exchange(place_, std::nullopt));
+  }
+
+ private:
+  Session& session_;
+  std::optional<std::list<Timed*>::iterator> place_;
+};
+
+template <class T>
+class Session::Running final : public Timed {
+ public:
+  using Timed::Timed;
+
+  void Start(Steps<T> steps, std::function<void(Result<T>)> done) {
+    done_ = std::move(done);
+    steps_.emplace(std::move(steps)).Start([this](Result<T> result) { End(std::move(result)); });
+  }
+  void CutShort(Error why) override { End(Fail(std::move(why))); }
+
+ private:
+  void End(Result<T> result) {
+    Delist();
+    steps_.reset();
+    if (!result) result.error() = attempts.Explain(std::move(result.error()));
+    std::exchange(done_, nullptr)(std::move(result));
+  }
+
+  std::optional<Steps<T>> steps_;
+  std::function<void(Result<T>)> done_;
+};
+
+template <class T, class Make>
+std::unique_ptr<Operation> Session::Run(Timeout timeout, Make make,
+                                        std::function<void(Result<T>)> done) {
+  auto running = std::make_unique<Running<T>>(*this, timeout);
+  running->Start(make(running->attempts), std::move(done));
+  return running;
+}
+
+template <class Answer>
+Session::Steps<Answer> Session::Ask(Timeout patience, wire::Request::What what) {
+  io::Signal<wire::Reply::What> replied;
+  const GatewayLink::Ticket ticket = gateway_.Ask(patience, std::move(what), replied.Setter());
+  wire::Reply::What reply = co_await replied;
+  if (auto* answer = std::get_if<Answer>(&reply)) co_return std::move(*answer);
+  if (auto* error = std::get_if<Error>(&reply)) co_return Fail(std::move(*error));
+  co_return Fail(Code::kSystem, "a node answered with the wrong kind of message");
+}
+
+template <class Answer>
+Session::Steps<Answer> Session::Insist(Attempts& attempts, wire::Request::What what) {
+  for (;;) {
+    auto asked = Ask<Answer>(attempts.Left(), what);
+    Result<Answer> answer = co_await asked;
+    if (answer) co_return answer;
+    const bool again = co_await attempts.Retry(answer.error());
+    if (!again) co_return answer;
+  }
+}
+
+}  // namespace sluice::client

@@ -1,0 +1,196 @@
+// A put: wait for the step's room, store the fragments, commit.
+#include <algorithm>
+
+#include "base/codec.h"
+#include "client/session.h"
+#include "core/declaration.h"
+
+namespace sluice::client {
+namespace {
+
+constexpr std::size_t kKnownLayouts = 32;
+
+// Tells a writer's puts of one step apart, before anything is known of the step.
+Digest BoxesOf(const std::vector<Source>& pieces) {
+  std::vector<std::pair<std::string, Box>> boxes;
+  boxes.reserve(pieces.size());
+  for (const Source& piece : pieces) boxes.emplace_back(piece.array, piece.box);
+  return DigestOf(Encode(boxes));
+}
+
+core::StreamCommand SetWriter(const WriterState& writer, core::WriterState state, SessionId session,
+                              const std::string& host) {
+  return {writer.stream, writer.epoch,
+          core::SetWriter{writer.participant, writer.token, session, state, host}};
+}
+
+}  // namespace
+
+// A place in a writer's queue of calls.
+class Session::Turn {
+ public:
+  Turn(Session& session, WriterState& writer)
+      : session_(session),
+        writer_(writer),
+        place_(writer.queue.insert(writer.queue.end(), reached.Setter())) {
+    if (writer.queue.size() == 1) writer.queue.front()(true);
+    session.putting_.insert(writer.token);
+  }
+  Turn(const Turn&) = delete;
+  Turn& operator=(const Turn&) = delete;
+  ~Turn() {
+    const bool was_first = place_ == writer_.queue.begin();
+    writer_.queue.erase(place_);
+    if (writer_.queue.empty()) {
+      session_.putting_.erase(writer_.token);
+    } else if (was_first) {
+      session_.loop_.Post([next = writer_.queue.front()] { next(true); });
+    }
+  }
+
+  io::Signal<bool> reached;
+
+ private:
+  Session& session_;
+  WriterState& writer_;
+  std::list<std::function<void(bool)>>::iterator place_;
+};
+
+Session::Steps<Session::WriterPtr> Session::OpenWriter(Attempts& attempts, std::string stream,
+                                                       Rank participant) {
+  attempts.Concern(stream);
+  Result<core::Outcome> outcome = co_await Sync(attempts, stream);
+  if (!outcome) co_return Fail(outcome.error());
+  auto writer = std::make_shared<WriterState>(WriterState{.stream = stream,
+                                                          .participant = participant,
+                                                          .epoch = outcome->epoch,
+                                                          .token = Draw<Token>()});
+  auto attached = Submit(attempts, SetWriter(*writer, core::WriterState::kAttached, id_, host_));
+  outcome = co_await attached;
+  co_return outcome.map([&](const auto&) { return writer; });
+}
+
+Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall call) {
+  attempts.Concern(writer->stream, call.step);
+  if (!call.seal && !call.watched) writer->unconfirmed[call.step].insert(BoxesOf(call.pieces));
+  Turn turn(*this, *writer);
+  co_await turn.reached;
+  if (writer->ended) co_return Fail(Code::kInvalidArgument, "the writer is closed");
+
+  // Sealing after a failure that the caller has not seen would turn that put's boxes into holes.
+  auto unconfirmed = writer->unconfirmed.extract(call.step);
+  std::set<Digest> others = unconfirmed ? unconfirmed.mapped() : std::set<Digest>();
+  if (unconfirmed) others.erase(BoxesOf(call.pieces));
+  if (call.seal && !others.empty()) {
+    co_return Fail(Code::kCancelled,
+                   "rank {} did not seal, because an earlier non-blocking put of the step failed",
+                   writer->participant);
+  }
+  if (!call.seal) writer->unconfirmed.insert(std::move(unconfirmed));
+
+  Status stored;
+  for (bool again = true; again;) {
+    stored = co_await Store(attempts, *writer, call);
+    if (stored) break;
+    again = co_await attempts.Retry(stored.error());
+  }
+  if (const auto step = writer->unconfirmed.find(call.step);
+      stored && step != writer->unconfirmed.end()) {
+    step->second.erase(BoxesOf(call.pieces));
+    if (step->second.empty()) writer->unconfirmed.erase(step);
+  }
+  co_return stored;
+}
+
+Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, PutCall& call) {
+  // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
+  Result<Arranged<Source>> sources;
+  const bool known = call.schema != nullptr;
+  if (known && !(sources = Arrange(*call.schema, call.pieces))) co_return Fail(sources.error());
+  const Result<wire::Grant> grant = co_await Begin(attempts, writer, call);
+  if (!grant) co_return Fail(grant.error());
+  if (!known && !(sources = Arrange(*call.schema, call.pieces))) co_return Fail(sources.error());
+
+  core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
+  if (!sources->layout.empty()) {
+    commit.layout = {DigestOf(Encode(sources->layout))};
+    const double home =
+        static_cast<double>(writer.participant) / call.schema->declaration().participants;
+    transfer::PutJob job{grant->generation, PartsOf(*sources), home};
+    const Status sent = co_await Send(job, grant->repeat_only, commit);
+    if (!sent) co_return sent;
+  }
+  co_return co_await Commit(attempts, writer, commit, sources->layout);
+}
+
+Session::Steps<wire::Grant> Session::Begin(Attempts& attempts, WriterState& writer, PutCall& call) {
+  wire::Begin begin{writer.stream, writer.epoch, {call.step}, writer.participant};
+  bool send_body =
+      call.schema && (!writer.schema || writer.schema->digest() != call.schema->digest());
+  for (;; send_body = true) {
+    if (call.schema) begin.declare.declaration = {call.schema->digest()};
+    if (send_body) begin.declare.declaration->body = call.schema->declaration();
+    auto asked = Ask<wire::Grant>(attempts.Left(), begin);
+    Result<wire::Grant> grant = co_await asked;
+    if (!grant) co_return grant;
+    if (call.schema && grant->needs_body) continue;
+    if (!call.schema) {
+      auto schema = Schema::Of(std::move(grant->declaration).value_or(Declaration{}));
+      if (!schema) co_return Fail(schema.error());
+      call.schema = *schema;
+    }
+    writer.schema = call.schema;
+    co_return grant;
+  }
+}
+
+Session::Steps<void> Session::Send(transfer::PutJob& job, bool digest_only, core::Commit& commit) {
+  if (digest_only) {
+    io::Signal<Result<Digest>> done;
+    const auto transfer = data_->DigestOnly(std::move(job), done.Setter());
+    const Result<Digest> digest = co_await done;
+    co_return digest.map([&](const Digest& contents) { commit.contents = contents; });
+  }
+  io::Signal<Result<transfer::StoredPut>> done;
+  const auto transfer = data_->Put(std::move(job), done.Setter());
+  Result<transfer::StoredPut> stored = co_await done;
+  if (!stored) co_return Fail(stored.error());
+  commit.contents = stored->digest;
+  commit.placement = std::move(stored->placement);
+  commit.receipts = std::move(stored->receipts);
+  co_return Status();
+}
+
+Session::Steps<void> Session::Commit(Attempts& attempts, WriterState& writer, core::Commit& commit,
+                                     const core::Layout& layout) {
+  std::vector<Digest>& known = writer.known_layouts;
+  const bool is_new = commit.layout && std::ranges::count(known, commit.layout->digest) == 0;
+  for (bool send_body = is_new;; send_body = true) {
+    if (send_body && commit.layout) commit.layout->body = layout;
+    auto submitted = Submit(attempts, core::StreamCommand{writer.stream, writer.epoch, commit});
+    const Result<core::Outcome> outcome = co_await submitted;
+    if (!outcome) co_return Fail(outcome.error());
+    if (!outcome->needs_body) break;
+  }
+  if (is_new) known.push_back(commit.layout->digest);
+  if (known.size() > kKnownLayouts) known.erase(known.begin());
+  co_return Status();
+}
+
+Session::Steps<void> Session::EndWriter(Attempts& attempts, WriterPtr writer,
+                                        core::WriterState state) {
+  attempts.Concern(writer->stream);
+  Turn turn(*this, *writer);
+  co_await turn.reached;
+  auto submitted = Submit(attempts, SetWriter(*writer, state, id_, host_));
+  const Result<core::Outcome> outcome = co_await submitted;
+  co_return outcome.map([&](const auto&) { writer->ended = true; });
+}
+
+void Session::Abandon(WriterState& writer) {
+  // Its lease passes to a session that will never renew it.
+  if (std::exchange(writer.ended, true)) return;
+  gateway_.Tell(SetWriter(writer, core::WriterState::kAttached, Draw<SessionId>(), host_));
+}
+
+}  // namespace sluice::client
