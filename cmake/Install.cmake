@@ -48,6 +48,8 @@ install(FILES LICENSE ${packaging}/THIRD_PARTY.md DESTINATION ${doc_dir})
 install(DIRECTORY examples/handoff DESTINATION ${doc_dir}/examples)
 install(FILES /usr/share/common-licenses/GPL-3 /usr/share/common-licenses/LGPL-3
               /usr/share/common-licenses/Apache-2.0 DESTINATION ${doc_dir}/licenses OPTIONAL)
+install(FILES ${raft_INCLUDE_DIR}/../share/doc/libraft-dev/copyright
+        DESTINATION ${doc_dir}/licenses RENAME libraft.txt OPTIONAL)
 foreach(package libboost1.81-dev libcivetweb1 libcli11-dev libexpected-dev libfmt-dev libisal2
                 libprometheus-cpp-core1.0 libsodium23 libspdlog-dev libxxhash0 nlohmann-json3-dev
                 zlib1g)

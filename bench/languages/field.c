@@ -8,13 +8,20 @@ void Die(const char* message) {
   exit(EXIT_FAILURE);
 }
 
+static uint64_t Number(const char* text) {
+  char* end;
+  const uint64_t number = strtoull(text, &end, 10);
+  if (end == text || *end != '\0') Die("an argument is not a number");
+  return number;
+}
+
 struct Field NewField(int argc, char** argv) {
   if (argc != 8) Die("usage: driver STREAM STEPS ARRAYS NZ NY NX HALO");
   struct Field field = {.stream = argv[1],
-                        .steps = atoll(argv[2]),
-                        .arrays = atoll(argv[3]),
-                        .shape = {atoll(argv[4]), atoll(argv[5]), atoll(argv[6])},
-                        .halo = atoll(argv[7])};
+                        .steps = Number(argv[2]),
+                        .arrays = Number(argv[3]),
+                        .shape = {Number(argv[4]), Number(argv[5]), Number(argv[6])},
+                        .halo = Number(argv[7])};
   field.strides[2] = sizeof(double);
   field.strides[1] = field.strides[2] * (field.shape[2] + 2 * field.halo);
   field.strides[0] = field.strides[1] * (field.shape[1] + 2 * field.halo);
@@ -25,7 +32,7 @@ struct Field NewField(int argc, char** argv) {
 
 static double* Row(const struct Field* field, uint64_t plane, uint64_t row) {
   const uint64_t bytes = plane * field->strides[0] + (row + field->halo) * field->strides[1];
-  return field->values + bytes / sizeof(double) + field->halo;
+  return (double*)((char*)field->values + bytes) + field->halo;
 }
 
 double* Interior(const struct Field* field, uint64_t array) {
