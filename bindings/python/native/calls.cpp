@@ -1,6 +1,7 @@
 #include "calls.h"
 
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include "convert.h"
 

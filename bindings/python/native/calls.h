@@ -1,11 +1,9 @@
-// How a call into the client behaves inside a Python process: the GIL, signals, errors and fork().
+// How a call into the client behaves inside a Python process: the GIL, signals and errors.
 #pragma once
 
 #include <pybind11/pybind11.h>
-#include <unistd.h>
 
 #include <functional>
-#include <memory>
 #include <type_traits>
 #include <utility>
 
@@ -47,19 +45,5 @@ auto Await(Function&& function, Arguments&&... arguments) {
   if (!result) Raise(result.error());
   if constexpr (!std::is_same_v<decltype(result), Status>) return std::move(*result);
 }
-
-// A forked child has copies of the parent's handles, but not the thread that their destructors
-// would wait for, so it leaves them be.
-struct DeleteUnlessForked {
-  pid_t owner = getpid();
-
-  template <class T>
-  void operator()(T* object) const {
-    if (getpid() == owner) delete object;
-  }
-};
-
-template <class T>
-using HandleClass = py::class_<T, std::unique_ptr<T, DeleteUnlessForked>>;
 
 }  // namespace sluice::python

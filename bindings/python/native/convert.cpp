@@ -91,7 +91,7 @@ std::string ToText(py::handle value, std::string_view what) {
 }
 
 py::str FromText(std::string_view text) {
-  return Own<py::str>(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "surrogateescape"));
+  return Own<py::str>(PyUnicode_DecodeUTF8(std::data(text), std::ssize(text), "surrogateescape"));
 }
 
 Timeout ToTimeout(py::handle seconds) {

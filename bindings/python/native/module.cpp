@@ -30,8 +30,14 @@ PendingPut StartPut(const Writer& writer, Arg step, const Declaration* declarati
   return {std::move(memory), std::move(call)};
 }
 
-void Wait(PendingPut& put) {
-  Await([&] { return put.call.Wait(); });
+void Put(const Writer& writer, Arg step, const Declaration* declaration, Arg pieces, bool seal,
+         Arg timeout) {
+  const PutOptions options{.seal = seal, .timeout = ToTimeout(timeout)};
+  const Borrowed<Source> memory = Borrow<Source>(pieces);
+  Await([&, number = ToStep(step)] {
+    return declaration != nullptr ? writer.Put(number, *declaration, memory.pieces, options)
+                                  : writer.Put(number, memory.pieces, options);
+  });
 }
 
 // A method whose only argument is its timeout.
@@ -63,24 +69,19 @@ auto OnNode(Status (Client::*method)(std::uint32_t, Timeout) const) {
 }
 
 void BindWriter(const py::module_& module) {
-  HandleClass<PendingPut>(module, "PendingPut")
+  py::class_<PendingPut>(module, "PendingPut")
       .def("done", [](const PendingPut& self) { return self.call.Done(); })
-      .def("wait", &Wait);
+      .def("wait", [](PendingPut& self) { Await(&Pending<void>::Wait, self.call); });
 
-  HandleClass<Writer>(module, "Writer")
-      .def("put",
-           [](const Writer& self, Arg step, const Declaration* declaration, Arg pieces, bool seal,
-              Arg timeout) {
-             PendingPut put = StartPut(self, step, declaration, pieces, seal, timeout);
-             Wait(put);
-           })
+  py::class_<Writer>(module, "Writer")
+      .def("put", &Put)
       .def("start_put", &StartPut)
       .def("close", Timed(&Writer::Close))
       .def("detach", Timed(&Writer::Detach));
 }
 
 void BindReader(const py::module_& module) {
-  HandleClass<OpenStep>(module, "Step")
+  py::class_<OpenStep>(module, "Step")
       .def("number", &OpenStep::step)
       .def("declaration", [](const OpenStep& self) { return FromDeclaration(self.declaration()); })
       .def("is_declared_as", [](const OpenStep& self,
@@ -102,14 +103,14 @@ void BindReader(const py::module_& module) {
       .def("release", Timed(&OpenStep::Release))
       .def("unpin", Timed(&OpenStep::Unpin));
 
-  HandleClass<Reader>(module, "Reader")
+  py::class_<Reader>(module, "Reader")
       .def("next", Timed(&Reader::Next))
       .def("open", OnStep(&Reader::Open))
       .def("release", OnStep(&Reader::Release));
 }
 
 void BindClient(const py::module_& module) {
-  HandleClass<Client>(module, "Client")
+  py::class_<Client>(module, "Client")
       .def(py::init([](const std::string& cluster_file, Arg timeout) {
         return Await(&Client::Connect, ClientOptions{.cluster_file = cluster_file,
                                                      .connect_timeout = ToTimeout(timeout),

@@ -92,7 +92,7 @@ def test_land_tiles_read_as_the_fill_value_and_are_listed(
     client: Client, stream: str, fill: float
 ) -> None:
     tiles = [np.s_[y : y + 5, x : x + 6] for y in range(0, 20, 5) for x in range(0, 24, 6)]
-    sea = [tile for at, tile in enumerate(tiles) if at not in (0, 6, 7)]
+    sea = [tile for at, tile in enumerate(tiles) if at not in (0, 5, 6)]
     values, expected = field(20, 24), np.full((20, 24), fill)
     arrays = [Array("t", "f8", values.shape, fill=fill), Array("unfilled", "f8", values.shape)]
     declaration = Declaration(arrays, participants=len(sea), consumers={"analysis": 1})
