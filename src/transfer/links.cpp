@@ -41,7 +41,10 @@ class RecentPeak {
 }  // namespace
 
 struct Links::Peer {
-  NodeId node = kNoNode;
+  Peer(Links& links, NodeId id)
+      : node(id), link(links.loop_, links.credentials_, links, id, links.map_.nodes[id].data) {}
+
+  NodeId node;
   Link link;
   std::uint64_t last_use = 0;  // 0: not among the open.
   Duration silence{};
@@ -110,9 +113,7 @@ void Links::OnFailure(NodeId node, const std::string& why) {
 Link& Links::Use(NodeId node) {
   Check(node < peers_.size(), "only nodes in the map are asked");
   std::unique_ptr<Peer>& peer = peers_[node];
-  if (!peer) {
-    peer.reset(new Peer{node, Link(loop_, credentials_, *this, node, map_.nodes[node].data)});
-  }
+  if (!peer) peer = std::make_unique<Peer>(*this, node);
   if (std::exchange(peer->last_use, ++uses_) == 0) {
     CloseSurplus();
     open_.push_back(peer.get());

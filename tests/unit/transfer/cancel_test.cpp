@@ -27,7 +27,7 @@ TEST(Cancel, APutSendsNothingMoreFromItsMemory) {
     EXPECT_EQ(placement.striping.data, 4);
     ASSERT_TRUE(Holds(rig.GetAll(placement), other));
     for (std::size_t node = 0; node < rig.map().nodes.size(); ++node) {
-      ASSERT_TRUE(std::ranges::search(rig.node(node).arena, reused).empty());
+      ASSERT_EQ(rig.FindInArena(node, reused), nullptr);
     }
   }
 }

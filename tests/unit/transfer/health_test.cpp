@@ -12,6 +12,11 @@ class Health : public testing::Test {
     return std::ranges::find(placement.nodes, node) != placement.nodes.end();
   }
 
+  void PauseFor(NodeId node, Duration span) {
+    rig.node(node).process->Pause();
+    rig.world().After(span, [this, node] { rig.node(node).process->Resume(); });
+  }
+
   Rig rig;
   const Bytes contents = rig.RandomBytes(kMiB);
 };
@@ -73,6 +78,19 @@ TEST_F(Health, AStalledClientBlamesNoNode) {
   EXPECT_GT(rig.took(), 9s);
   EXPECT_EQ(placement.striping.data, 4);
   EXPECT_LT(rig.world().network().SentBytes(Rig::kClientHost), contents.size() * 13 / 10);
+}
+
+TEST_F(Health, TimeThatTheClientWasNotListeningIsNotSilence) {
+  PauseFor(1, 100ms);
+  rig.world().After(10ms, [&] { rig.client_loop().Pause(); });
+  rig.world().After(10s, [&] { rig.client_loop().Resume(); });
+  EXPECT_TRUE(Uses(rig.MustPut(contents), 1));
+}
+
+TEST_F(Health, WhenAllNodesAreLateTheLatestGetsLonger) {
+  for (const NodeId node : {0, 2, 3, 4, 5}) PauseFor(node, 400ms);
+  PauseFor(1, 800ms);
+  EXPECT_TRUE(Uses(rig.MustPut(contents), 1));
 }
 
 TEST_F(Health, NothingIsSentTwiceOnSlowOrDistantLinks) {

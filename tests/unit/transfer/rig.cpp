@@ -75,9 +75,15 @@ void Rig::SpillAll() {
 }
 
 void Rig::Corrupt(NodeId id, ByteView bytes) {
-  const auto found = std::ranges::search(nodes_[id].arena, bytes);
-  ASSERT_FALSE(found.empty()) << "node " << id << " does not hold those bytes";
-  found.front() ^= std::byte{1};
+  std::byte* found = FindInArena(id, bytes);
+  ASSERT_NE(found, nullptr) << "node " << id << " does not hold those bytes";
+  *found ^= std::byte{1};
+}
+
+std::byte* Rig::FindInArena(NodeId id, ByteView bytes) {
+  Bytes& arena = nodes_[id].arena;
+  const auto found = std::search(arena.begin(), arena.end(), bytes.begin(), bytes.end());
+  return found == arena.end() ? nullptr : &*found;
 }
 
 void Rig::SetState(NodeId id, NodeState state) {

@@ -53,8 +53,9 @@ class Rig {
   void Fill(NodeId id);
   // Leaves every node's fragments on flash only.
   void SpillAll();
-  // Flips a bit in every stored copy of these bytes.
+  // Flips a bit in the node's copy of these bytes.
   void Corrupt(NodeId id, ByteView bytes);
+  std::byte* FindInArena(NodeId id, ByteView bytes);
   void SetState(NodeId id, NodeState state);
   void SetAddress(NodeId id, Address address);
   [[nodiscard]] std::uint64_t HeldBytes(NodeId id);
