@@ -30,8 +30,9 @@ compile() {
   if [ -e "$program" ] && [ -z "$(find "${sources[@]}" "$here/handoff.h" -newer "$program")" ]; then
     return
   fi
-  "$prefix"/bin/*-conda-linux-gnu-g++ -std=c++20 -O3 -march=native -Wall -isystem "$prefix/include" \
-    "${sources[@]}" -o "$program" -L"$prefix/lib" -Wl,-rpath,"$prefix/lib" -pthread "$@"
+  "$prefix/bin/$(uname -m)-conda-linux-gnu-g++" -std=c++20 -O3 -march=native -Wall \
+    -isystem "$prefix/include" "${sources[@]}" -o "$program" \
+    -L"$prefix/lib" -Wl,-rpath,"$prefix/lib" -pthread "$@"
 }
 
 # serve PORT OPTION...

@@ -97,13 +97,15 @@ Board::Board(const Setup& setup, Mapping header, Mapping tallies)
 }
 
 void Board::Ready(std::size_t ranks) const {
-  if ((shared().ready_ranks += ranks) > setup_.producers + setup_.consumers) Raise(kReady, 1);
+  const std::uint32_t ready = shared().ready_ranks += ranks;
+  if (ready > setup_.producers + setup_.consumers) Raise(kReady, 1);
 }
 
 void Board::Record(Step step, const StepRecord& seen) const { TallyOf(step).record.Merge(seen); }
 
 void Board::Finish(Side side, Step step, std::size_t ranks) const {
-  if ((TallyOf(step).finished[static_cast<std::size_t>(side)] += ranks) == RanksOf(side)) {
+  const std::uint32_t finished = TallyOf(step).finished[static_cast<std::size_t>(side)] += ranks;
+  if (finished == RanksOf(side)) {
     Raise(side == Side::kProducers ? kProduced : kConsumed, step + 1);
   }
   ForgetOldTallies(step);

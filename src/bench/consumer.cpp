@@ -116,7 +116,8 @@ class Consumer {
 
   [[noreturn]] void DieInGet(const std::vector<Reading>& readings) const {
     if (readings.empty()) Die();
-    const Pending<void> get = readings.front().step.StartGet(readings.front().member->pieces);
+    [[maybe_unused]] const Pending<void> get =
+        readings.front().step.StartGet(readings.front().member->pieces);
     std::ignore = board_.Sleep(std::chrono::nanoseconds(last_get_ / 2));
     Die();
   }

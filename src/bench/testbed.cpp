@@ -27,7 +27,7 @@ Result<std::unique_ptr<Testbed>> Testbed::Start(const fs::path& scratch, fs::pat
 
 Testbed::~Testbed() {
   const auto warn = [](const Error& error) { fmt::print(stderr, "warning: {}\n", error.message); };
-  for (NodeId node = 0; node < cluster_.options().nodes && !logs_.empty(); ++node) {
+  for (std::uint32_t node = 0; node < cluster_.options().nodes && !logs_.empty(); ++node) {
     wire::WriteText(logs_ / fmt::format("node{}.log", node),
                     cluster_.Log(node) + cluster_.CrashOutput(node))
         .or_else(warn);
@@ -56,7 +56,7 @@ Status Testbed::Revive(NodeId node) {
 
 Status Testbed::CheckNodes() {
   const std::scoped_lock lock(mutex_);
-  for (NodeId node = 0; node < cluster_.options().nodes; ++node) {
+  for (std::uint32_t node = 0; node < cluster_.options().nodes; ++node) {
     if (killed_.contains(node) || cluster_.Pid(node)) continue;
     return Fail(Code::kSystem, "node {} has ended by itself: {}", node, cluster_.CrashOutput(node));
   }
@@ -65,7 +65,7 @@ Status Testbed::CheckNodes() {
 
 std::uint64_t Testbed::PeakRssBytes() {
   const std::scoped_lock lock(mutex_);
-  for (NodeId node = 0; node < cluster_.options().nodes; ++node) {
+  for (std::uint32_t node = 0; node < cluster_.options().nodes; ++node) {
     peak_rss_bytes_ = std::max(peak_rss_bytes_, cluster_.PeakRssBytes(node));
   }
   return peak_rss_bytes_;
