@@ -1,0 +1,57 @@
+#include "sim/caller.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sluice::sim {
+namespace {
+
+// Waited in slices, so that time for which the process was paused is not held against the call.
+constexpr Duration kGraceSlice = 500ms;
+constexpr int kGraceSlices = 6;
+
+void AfterSlices(io::Loop& loop, int slices, io::Task task) {
+  if (slices == 0) return task();
+  loop.After(kGraceSlice, [&loop, slices, task] { AfterSlices(loop, slices - 1, task); });
+}
+
+}  // namespace
+
+Caller::Caller(const Stage& stage, FakeLoop& loop, std::string name)
+    : stage_(stage),
+      loop_(loop),
+      name_(std::move(name)),
+      session_(
+          loop, [&stage]() -> Result<wire::ClusterFile> { return stage.cluster_file; }, name_) {}
+
+Script Caller::Connect() {
+  const auto connect = [this](client::Attempts& attempts) { return session_.Connect(attempts); };
+  if (connected_) co_return {};
+  Status connected;
+  do {
+    connected = co_await Try<void>("connect", connect, stage_.plan.call_timeout);
+  } while (Again(connected, false));
+  connected_ = Expect(connected);
+  co_return {};
+}
+
+void Caller::Begin(const char* what) { doing_ = what + step_; }
+
+void Caller::End(const Error* error) {
+  last_error_ = error != nullptr ? fmt::format(" -> {}: {}", CodeName(error->code), error->message)
+                                 : std::string();
+  spdlog::info("{}{}", Doing(), error != nullptr ? "" : " -> ok");
+  ++stage_.report
+        .counts[error != nullptr ? fmt::format("call: {}", CodeName(error->code)) : "call: ok"];
+}
+
+std::shared_ptr<io::Lifetime> Caller::Watch(Timeout timeout) {
+  auto call = std::make_shared<io::Lifetime>();
+  const io::Task complain = call->Guard([this] {
+    stage_.report.Require(false, "promise 5: a call outlived its timeout: {}", Doing());
+  });
+  loop_.After(timeout,
+              call->Guard([this, complain] { AfterSlices(loop_, kGraceSlices, complain); }));
+  return call;
+}
+
+}  // namespace sluice::sim

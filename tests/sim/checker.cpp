@@ -1,0 +1,209 @@
+#include "sim/checker.h"
+
+#include <ranges>
+
+#include "core/declaration.h"
+#include "core/ledger.h"
+#include "sim/dataset.h"
+#include "store/store.h"
+
+namespace sluice::sim {
+namespace {
+
+// Replicas that differ go on differing, so comparing them at some indices is enough.
+constexpr LogIndex kCompareEvery = 3;
+
+std::uint64_t EvictedBytes(const core::Buffer& buffer) {
+  std::uint64_t bytes = 0;
+  for (const auto& [node, share] : buffer.shares) bytes += share.evicted;
+  return bytes;
+}
+
+}  // namespace
+
+void Checker::Look() {
+  const LogIndex index_before = index_;
+  bool stores_changed = false;
+  sightings_.resize(cluster_.machines().size());
+  for (const Machine& machine : cluster_.machines()) {
+    if (!machine.node) continue;
+    const core::Ledger& ledger = machine.node->ledger();
+    const LogIndex index = ledger.state().index;
+    if (std::exchange(sightings_[machine.id].index, index) != index) LookAtLedger(machine, ledger);
+  }
+  for (const Machine& machine : cluster_.machines()) {
+    if (!machine.node) continue;
+    Sighting& seen = sightings_[machine.id];
+    const NodeUsage now = machine.node->store().Usage();
+    const std::array usage{now.memory_used, now.flash_used, now.received_bytes};
+    const bool restarted = std::exchange(seen.starts, machine.starts) != machine.starts;
+    // A fragment takes its room before it is whole, so the ledger may be the first sign of it.
+    if (std::exchange(seen.usage, usage) != usage || restarted || index_ != index_before) {
+      TakeInventory(machine, seen, restarted);
+      stores_changed = true;
+    }
+  }
+  if (stores_changed) CheckFragments();
+  if (std::exchange(history_version_, history_.version) != history_.version ||
+      index_ != index_before) {
+    CheckHistory();
+  }
+}
+
+void Checker::LookAtLedger(const Machine& machine, const core::Ledger& ledger) {
+  const LogIndex index = ledger.state().index;
+  if (index > 0 && index % kCompareEvery == 0) {
+    const Digest digest = DigestOf(ledger.Snapshot());
+    report_.Require(digests_.try_emplace(index, digest).first->second == digest,
+                    "replicas: {} differs from another at index {}", machine.address, index);
+  }
+  if (index > index_) Advance(ledger.state());
+}
+
+void Checker::Advance(const core::State& state) {
+  const auto earlier = std::exchange(buffers_, {});
+  for (const auto& [generation, buffer] : state.buffers) {
+    const StepName name{buffer.stream, buffer.step};
+    buffers_.emplace(name, buffer);
+    for (const core::Put& put : buffer.puts) CheckStriping(buffer, put.placement);
+    if (const auto before = earlier.find(name); before != earlier.end()) {
+      CheckEviction(before->second, buffer, state.index == index_ + 1);
+    }
+    if (EvictedBytes(buffer) > 0 && evicted_.insert(generation).second) {
+      report_.Count("reached: buffer evicted", buffer.Name());
+    }
+  }
+  for (const auto& [name, buffer] : earlier) {
+    const auto step = history_.steps.find(name);
+    report_.Require(
+        buffers_.contains(name) || (step != history_.steps.end() && step->second.MayBeFreed()),
+        "promise 3: {} was freed before all its consumers released it", buffer.Name());
+  }
+  index_ = state.index;
+}
+
+// Unless `after` is the very next state, the buffer may have been at rest in between.
+void Checker::CheckEviction(const core::Buffer& before, const core::Buffer& after,
+                            bool next_entry) {
+  if (EvictedBytes(after) <= EvictedBytes(before)) return;
+  const auto filling = [](const core::Buffer& buffer) {
+    return !buffer.complete() && !buffer.expired;
+  };
+  const bool read = after.complete() && std::ranges::any_of(after.pins, [&](const auto& pin) {
+                      return next_entry || (before.complete() && before.pins.contains(pin.first));
+                    });
+  const bool filled =
+      filling(after) && (next_entry || (filling(before) && before.progress == after.progress));
+  report_.Require(!read && !filled, "eviction rule: {} was evicted while it was being {}",
+                  after.Name(), read ? "read" : "filled");
+}
+
+void Checker::CheckStriping(const core::Buffer& buffer, const Placement& placement) {
+  const Striping& striping = placement.striping;
+  bool sound = striping.parity == plan_.policy.parity;
+  for (std::size_t fragment = 0; sound && fragment < striping.fragments(); ++fragment) {
+    const NodeId node = placement.nodes[fragment];
+    sound = (node == kNoNode) == (striping.Length(fragment) == 0);
+    if (node == kNoNode) continue;
+    for (std::size_t other = fragment - fragment % striping.width(); other < fragment; ++other) {
+      const NodeId neighbour = placement.nodes[other];
+      sound = sound && (neighbour == kNoNode ||
+                        cluster_.machines()[neighbour].host != cluster_.machines()[node].host);
+    }
+  }
+  if (sound) return;
+  report_.Require(false, "promise 2: a put of {} would not survive a host's loss", buffer.Name());
+}
+
+void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restarted) {
+  const store::Store& store = machine.node->store();
+  const auto before = std::exchange(seen.in_memory, {});
+  for (const Generation generation : store.Generations()) {
+    for (const store::HeldFragment& held : store.Inventory(generation)) {
+      seen.in_memory.emplace(held.id, held.in_memory);
+      if (held.in_memory || restarted || evicted_.contains(generation)) continue;
+      const auto was = before.find(held.id);
+      const bool live = std::ranges::count(std::views::values(buffers_), generation,
+                                           &core::Buffer::generation) > 0;
+      report_.Require(!live || was == before.end() || !was->second,
+                      "eviction rule: {} gave up memory of a buffer that was not evicted",
+                      machine.address);
+    }
+  }
+}
+
+void Checker::CheckFragments() {
+  for (const auto& [name, buffer] : buffers_) {
+    for (const core::Put& put : buffer.puts) CheckStripes(buffer, put.placement);
+  }
+}
+
+void Checker::CheckStripes(const core::Buffer& buffer, const Placement& placement) {
+  std::uint32_t missing = 0;
+  for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
+    if (fragment % placement.striping.width() == 0) missing = 0;
+    const NodeId node = placement.nodes[fragment];
+    if (node == kNoNode) continue;
+    const Machine& machine = cluster_.machines()[node];
+    const bool held =
+        sightings_[node].in_memory.contains({buffer.generation, placement.put, fragment});
+    if (held && !(machine.gone && machine.has_lost_data)) continue;
+    report_.Require(machine.has_lost_data, "promise 2: {} lacks fragment {} of a put of {}",
+                    machine.address, fragment, buffer.Name());
+    if (++missing <= placement.striping.parity) continue;
+    report_.Require(loss_allowed_, "promise 2: a stripe of {} has lost {} fragments", buffer.Name(),
+                    missing);
+    lost_.insert({buffer.stream, buffer.step});
+  }
+}
+
+void Checker::CheckHistory() {
+  for (const auto& [name, step] : history_.steps) {
+    if (step.reported_lost && !lost_.contains(name)) {
+      report_.Require(false, "{} was reported lost, but its parity covers what is gone",
+                      core::NameOf(name.first, name.second));
+    }
+    if (const auto buffer = buffers_.find(name); buffer != buffers_.end()) {
+      CheckStep(step, buffer->second);
+    } else if (std::ranges::any_of(step.producers, &StepHistory::Producer::acknowledged) &&
+               !step.MayBeFreed()) {
+      report_.Require(false, "promise 2: {} was acknowledged, but is not in the ledger",
+                      core::NameOf(name.first, name.second));
+    }
+  }
+}
+
+void Checker::CheckStep(const StepHistory& step, const core::Buffer& buffer) {
+  const StreamPlan& stream = *step.stream;
+  const std::string name = buffer.Name();
+  report_.Require(!buffer.complete() || step.MayBeComplete(),
+                  "promise 1: {} is complete before every participant has sealed", name);
+  std::vector<std::uint64_t> recorded(step.producers.size());
+  for (const core::Put& put : buffer.puts)
+    recorded[put.participant] += put.placement.striping.bytes;
+  for (Rank rank = 0; rank < recorded.size(); ++rank) {
+    const auto [attempted, acknowledged] = step.producers[rank];
+    report_.Require(recorded[rank] >= BytesPut(stream, rank, acknowledged) &&
+                        (acknowledged < stream.puts_per_rank || buffer.sealed.Has(rank)),
+                    "promise 2: {} lacks an acknowledged put of rank {}", name, rank);
+    report_.Require(recorded[rank] <= BytesPut(stream, rank, attempted),
+                    "promise 3: {} holds more of rank {} than it put", name, rank);
+  }
+}
+
+std::string Checker::Leftovers() const {
+  if (!buffers_.empty()) return buffers_.begin()->second.Name() + " is not freed";
+  for (const Machine& machine : cluster_.machines()) {
+    if (!machine.node || machine.gone) continue;
+    if (sightings_[machine.id].index != index_) return machine.address + " is behind";
+    const NodeUsage usage = machine.node->store().Usage();
+    if (usage.memory_used + usage.flash_used + machine.disk.flash.UsedBytes() > 0) {
+      return fmt::format("{} holds {} bytes in memory and {} on flash, in files of {}",
+                         machine.address, usage.memory_used, usage.flash_used,
+                         machine.disk.flash.UsedBytes());
+    }
+  }
+  return {};
+}
+
+}  // namespace sluice::sim

@@ -1,0 +1,58 @@
+// Holds the nodes' ledgers and stores against the promises, and against what ranks were told.
+#pragma once
+
+#include "core/state.h"
+#include "sim/cluster.h"
+#include "sim/history.h"
+
+namespace sluice::sim {
+
+class Checker {
+ public:
+  Checker(const Plan& plan, Cluster& cluster, const History& history, Report& report)
+      : plan_(plan), cluster_(cluster), history_(history), report_(report) {}
+
+  // Call it after every event. It costs little when nothing has changed.
+  void Look();
+  // From now on, stripes may lack more than their parity covers.
+  void AllowLoss() { loss_allowed_ = true; }
+
+  // What the nodes still hold or disagree on, in words. Empty once all is clean.
+  [[nodiscard]] std::string Leftovers() const;
+
+ private:
+  // The last that was seen of a node, which stands while it is down.
+  struct Sighting {
+    std::uint32_t starts = 0;
+    LogIndex index = 0;
+    std::array<std::uint64_t, 3> usage{};
+    std::map<FragmentId, bool> in_memory;  // All its fragments.
+  };
+
+  void LookAtLedger(const Machine& machine, const core::Ledger& ledger);
+  void Advance(const core::State& state);
+  void CheckEviction(const core::Buffer& before, const core::Buffer& after, bool next_entry);
+  void CheckStriping(const core::Buffer& buffer, const Placement& placement);
+  void TakeInventory(const Machine& machine, Sighting& seen, bool restarted);
+  void CheckFragments();
+  void CheckStripes(const core::Buffer& buffer, const Placement& placement);
+  void CheckHistory();
+  void CheckStep(const StepHistory& step, const core::Buffer& buffer);
+
+  const Plan& plan_;
+  Cluster& cluster_;
+  const History& history_;
+  Report& report_;
+  bool loss_allowed_ = false;
+
+  std::vector<Sighting> sightings_;
+  std::map<LogIndex, Digest> digests_;
+  // From the furthest that any replica has been.
+  LogIndex index_ = 0;
+  std::map<StepName, core::Buffer> buffers_;
+  std::set<Generation> evicted_;
+  std::set<StepName> lost_;
+  std::uint64_t history_version_ = 0;
+};
+
+}  // namespace sluice::sim

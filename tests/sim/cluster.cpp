@@ -1,0 +1,98 @@
+#include "sim/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sluice::sim {
+namespace {
+
+constexpr std::uint16_t kControlPort = 7000;
+constexpr std::uint16_t kDataPort = 7001;
+constexpr std::uint64_t kLedgerBytes = 4 * kMiB;
+
+}  // namespace
+
+Cluster::Cluster(World& world, const Plan& plan, Report& report)
+    : world_(world),
+      plan_(plan),
+      report_(report),
+      file_{.credentials = {"simulated", {std::byte{1}}}, .policy = plan.policy} {
+  for (std::uint32_t id = 0; id < plan.nodes; ++id) {
+    Machine& founder = Add(fmt::format("host{}", id / plan.nodes_per_host));
+    file_.founders.push_back({founder.address, kControlPort});
+    world.After(world.rng().Between(0ms, 100ms), [this, &founder] { Start(founder); });
+  }
+}
+
+Cluster::~Cluster() {
+  for (Machine& machine : machines_) Kill(machine);
+}
+
+Machine& Cluster::Add(std::string host) {
+  const auto id = static_cast<NodeId>(machines_.size());
+  return machines_.emplace_back(Machine{
+      .id = id, .address = fmt::format("n{}", id), .host = std::move(host), .disk = BlankDisk()});
+}
+
+Disk Cluster::BlankDisk() {
+  return {Bytes(plan_.arena_bytes),
+          FakeDirectory(FakeDirectory::Kind::kBuffered, world_.rng().Next()),
+          FakeDirectory(FakeDirectory::Kind::kDirect, world_.rng().Next())};
+}
+
+node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
+  return {.id = machine.id,
+          .cluster = file_,
+          .host = machine.host,
+          .control = {machine.address, kControlPort},
+          .data = {machine.address, kDataPort},
+          .ledger_bytes = kLedgerBytes,
+          .flash_bytes = plan_.flash_bytes,
+          .flash_bytes_per_s = plan_.flash_bytes_per_s};
+}
+
+void Cluster::Start(Machine& machine) {
+  if (machine.node || machine.gone) return;
+  Process& process = world_.Spawn(machine.address);
+  FakeLoop& control = process.loop();
+  FakeLoop& data = process.NewLoop();
+  FakeLoop& repair = process.NewLoop();
+  FakeLoop& flash = process.NewLoop();
+  machine.process = &process;
+  machine.loops = {&control, &data, &repair, &flash};
+  ++machine.starts;
+  spdlog::info("* start {}", machine.address);
+
+  const auto on_removed = [this, &machine] {
+    report_.Count("reached: node removed", machine.address);
+    machine.gone = true;
+    world_.After(1ms, [this, &machine] { Kill(machine); });
+  };
+  auto started = node::Node::Start(ConfigOf(machine),
+                                   {.control = &control,
+                                    .data = {&data},
+                                    .repair = &repair,
+                                    .flash_loop = &flash,
+                                    .arena = machine.disk.arena,
+                                    .log = &machine.disk.log,
+                                    .flash = plan_.flash_bytes > 0 ? &machine.disk.flash : nullptr,
+                                    .peak_rss_bytes = [] { return std::uint64_t{0}; },
+                                    .on_removed = on_removed});
+  if (!started) {
+    return report_.Require(false, "{} cannot start: {}", machine.address, started.error().message);
+  }
+  machine.node = std::move(*started);
+  process.Listen(kControlPort, control,
+                 std::bind_front(&node::Node::AcceptControl, machine.node.get()));
+  process.Listen(kDataPort, data, std::bind_front(&node::Node::AcceptData, machine.node.get(), 0));
+}
+
+void Cluster::Kill(Machine& machine) {
+  if (!machine.node) return;
+  // A process that is killed runs no destructors, so whatever they write is undone.
+  Disk as_left = machine.disk;
+  machine.process->Kill();
+  machine.node.reset();
+  machine.disk = std::move(as_left);
+}
+
+}  // namespace sluice::sim

@@ -1,0 +1,61 @@
+// The real nodes, each in a fake process with a fake disk.
+#pragma once
+
+#include <deque>
+
+#include "node/node.h"
+#include "sim/fakes/fake_directory.h"
+#include "sim/fakes/world.h"
+#include "sim/plan.h"
+#include "sim/report.h"
+
+namespace sluice::sim {
+
+// What outlives a node's process.
+struct Disk {
+  Bytes arena;
+  FakeDirectory log;
+  FakeDirectory flash;
+};
+
+struct Machine {
+  NodeId id = 0;
+  std::string address;  // Each has its own, so that it can be cut off alone.
+  std::string host;     // Its failure domain.
+  Disk disk;
+  std::uint32_t starts = 0;
+  bool has_lost_data = false;
+  bool gone = false;  // Never to be started again.
+
+  Process* process = nullptr;
+  std::vector<FakeLoop*> loops{};
+  std::unique_ptr<node::Node> node{};  // Null while it is down.
+};
+
+class Cluster {
+ public:
+  // Starts the founders, not all at once.
+  Cluster(World& world, const Plan& plan, Report& report);
+  ~Cluster();
+
+  [[nodiscard]] const wire::ClusterFile& file() const { return file_; }
+  [[nodiscard]] std::deque<Machine>& machines() { return machines_; }
+
+  // A machine that is not yet started.
+  Machine& Add(std::string host);
+  // These two do nothing if it is so already.
+  void Start(Machine& machine);
+  void Kill(Machine& machine);
+  [[nodiscard]] Disk BlankDisk();
+
+ private:
+  [[nodiscard]] node::NodeConfig ConfigOf(const Machine& machine) const;
+
+  World& world_;
+  const Plan& plan_;
+  Report& report_;
+  wire::ClusterFile file_;
+  std::deque<Machine> machines_;
+};
+
+}  // namespace sluice::sim

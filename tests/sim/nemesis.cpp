@@ -1,0 +1,353 @@
+#include "sim/nemesis.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sluice::sim {
+namespace {
+
+constexpr std::size_t kMaxMachines = 10;
+
+}  // namespace
+
+Nemesis::Nemesis(const Stage& stage, Cluster& cluster, Workload& workload, Checker& checker)
+    : world_(stage.world),
+      rng_(stage.world.rng()),
+      plan_(stage.plan),
+      report_(stage.report),
+      cluster_(cluster),
+      workload_(workload),
+      checker_(checker),
+      loop_(stage.world.Spawn("nemesis").loop()),
+      operator_(stage, loop_) {}
+
+void Nemesis::Launch(Script script) {
+  ++active_;
+  scripts_.emplace_back(std::move(script)).Start([this](Ended) { --active_; });
+}
+
+Script Nemesis::Storm() {
+  co_await io::Sleep(loop_, 101ms);
+  if (!plan_.faults_while_founding) co_await operator_.AwaitProtection();
+  const Instant end = loop_.Now() + plan_.storm;
+  while (!plan_.faults.empty() && loop_.Now() < end && !workload_.Finished()) {
+    // Some faults come on the heels of the last, while it is still being handled.
+    co_await io::Sleep(loop_, rng_.Between(0s, rng_.Percent(25) ? 20ms : plan_.fault_gap));
+    Launch(Inject(rng_.Pick(plan_.faults)));
+  }
+  co_return {};
+}
+
+Script Nemesis::Inject(Fault fault) {
+  switch (fault) {
+    case Fault::kPause:
+      return Pause(*AnyMachine().process, "fault: pause node");
+    case Fault::kStallThread:
+      return StallThread();
+    case Fault::kIsolate:
+      return Isolate();
+    case Fault::kCutLinks:
+      return CutLinks();
+    case Fault::kResetConnections:
+      return ResetConnections();
+    case Fault::kSlowLink:
+      return SlowLink();
+    case Fault::kBadFlash:
+      return BadFlash();
+    case Fault::kRestart:
+      return Restart(OnHosts(rng_.OneOf({1U, 1U, 2U})));
+    case Fault::kRestartAll:
+      return Restart(OnHosts(kMaxMachines));
+    case Fault::kLoseDisk:
+      return Destroy(LoseDisk());
+    case Fault::kCorruptFlash:
+      return Destroy(CorruptFlash());
+    case Fault::kLoseNode:
+      return Destroy(LoseNode());
+    case Fault::kLosePastParity:
+      return Destroy(LosePastParity());
+    case Fault::kJoin:
+      return Join();
+    case Fault::kDrain:
+      return Drain();
+    case Fault::kKillRank:
+      return KillRank();
+    case Fault::kPauseRank:
+      return Pause(workload_.AnyRank().process(), "fault: pause rank");
+  }
+  Panic("every fault has a script");
+}
+
+Script Nemesis::Pause(Process& process, const char* what) {
+  report_.Count(what, process.host());
+  process.Pause();
+  co_await AWhile();
+  spdlog::info("* resume {}", process.host());
+  process.Resume();
+  co_return {};
+}
+
+Script Nemesis::StallThread() {
+  Machine& machine = AnyMachine();
+  const std::size_t thread = rng_.Below(machine.loops.size());
+  FakeLoop& loop = *machine.loops[thread];
+  report_.Count("fault: stall one thread", fmt::format("{} thread {}", machine.address, thread));
+  loop.Pause();
+  co_await AWhile();
+  spdlog::info("* resume {} thread {}", machine.address, thread);
+  loop.Resume();
+  co_return {};
+}
+
+Script Nemesis::Isolate() {
+  const std::string address = AnyAddress();
+  report_.Count("fault: isolate", address);
+  world_.network().Isolate(address);
+  co_await AWhile();
+  spdlog::info("* heal");
+  world_.network().Heal();
+  co_return {};
+}
+
+Script Nemesis::CutLinks() {
+  std::vector<std::string> near;
+  std::vector<std::string> far;
+  for (const Machine& machine : cluster_.machines()) {
+    if (rng_.Percent(85)) (rng_.Percent(40) ? near : far).push_back(machine.address);
+  }
+  for (const auto& rank : workload_.ranks()) {
+    if (rng_.Percent(50)) (rng_.Percent(50) ? near : far).push_back(rank->address());
+  }
+  const bool one_way = rng_.Percent(50);
+  report_.Count(one_way ? "fault: partition one way" : "fault: partition",
+                fmt::format("{} | {}", fmt::join(near, " "), fmt::join(far, " ")));
+  for (const std::string& from : near) {
+    for (const std::string& to : far) {
+      world_.network().Cut(from, to);
+      if (!one_way) world_.network().Cut(to, from);
+    }
+  }
+  co_await AWhile();
+  spdlog::info("* heal");
+  world_.network().Heal();
+  co_return {};
+}
+
+Script Nemesis::ResetConnections() {
+  const std::string address = AnyAddress();
+  report_.Count("fault: reset connections", address);
+  for (std::uint64_t left = rng_.Between(1, 10); left > 0; --left) {
+    world_.network().Reset(address, 60);
+    co_await io::Sleep(loop_, rng_.Between(0ms, 30ms));
+  }
+  co_return {};
+}
+
+Script Nemesis::SlowLink() {
+  const std::string address = AnyAddress();
+  report_.Count("fault: slow link", address);
+  Link slow = plan_.link;
+  slow.latency = rng_.Between(1ms, 200ms);
+  slow.bytes_per_s = rng_.Between(100 * kKiB, 5 * kMiB);
+  world_.network().SetLink(address, slow);
+  co_await AWhile();
+  world_.network().SetLink(address, plan_.link);
+  co_return {};
+}
+
+Script Nemesis::BadFlash() {
+  Machine& machine = AnyMachine();
+  report_.Count("fault: failing flash", machine.address);
+  machine.disk.flash.faults().read_failure_percent = rng_.OneOf({0U, 30U, 100U});
+  machine.disk.flash.faults().write_failure_percent = rng_.OneOf({0U, 30U, 100U});
+  co_await AWhile();
+  machine.disk.flash.faults() = {};
+  co_return {};
+}
+
+Script Nemesis::Restart(Victims victims) {
+  if (destroying_) co_return {};
+  ++restarting_;
+  const bool silently = rng_.Percent(25);
+  for (Machine* machine : victims) {
+    report_.Count("fault: kill node", machine->address);
+    Stop(*machine, silently);
+  }
+  const auto up = [](const Machine& machine) { return machine.node != nullptr; };
+  if (std::ranges::none_of(cluster_.machines(), up)) report_.Count("fault: kill all nodes");
+  co_await AWhile();
+  for (Machine* machine : victims) {
+    cluster_.Start(*machine);
+    co_await io::Sleep(loop_, rng_.Between(0ms, rng_.Percent(80) ? 20ms : 1s));
+  }
+  --restarting_;
+  co_return {};
+}
+
+Script Nemesis::KillRank() {
+  RankProcess& rank = workload_.AnyRank();
+  report_.Count("fault: kill rank", rank.address());
+  rank.Kill();
+  co_await AWhile();
+  rank.Start();
+  co_return {};
+}
+
+Script Nemesis::Join() {
+  if (cluster_.machines().size() >= kMaxMachines) co_return {};
+  Machine& machine = cluster_.Add(fmt::format("host{}", cluster_.machines().size()));
+  report_.Count("fault: join", machine.address);
+  cluster_.Start(machine);
+  co_return {};
+}
+
+// As in a rolling upgrade: the replacement comes first, so that every step still fits.
+Script Nemesis::Drain() {
+  if (draining_ || destroying_ || cluster_.machines().size() >= kMaxMachines) co_return {};
+  draining_ = true;
+  Machine& leaving = AnyMachine();
+  Machine& replacement = cluster_.Add(leaving.host);
+  cluster_.Start(replacement);
+  co_await operator_.AwaitUp(replacement.id);
+  report_.Count("fault: drain", leaving.address);
+  while (!leaving.gone) {
+    co_await operator_.Drain(leaving.id);
+    co_await io::Sleep(loop_, 500ms);
+  }
+  draining_ = false;
+  co_return {};
+}
+
+Script Nemesis::Destroy(Script loss) {
+  if (destroying_ || corrupted_) co_return {};
+  destroying_ = true;
+  while (restarting_ > 0) co_await io::Sleep(loop_, 50ms);
+  co_await operator_.AwaitProtection();
+  co_await loss;
+  co_await operator_.AwaitProtection();
+  destroying_ = false;
+  co_return {};
+}
+
+Script Nemesis::LoseDisk() {
+  const Victims victims = OnHosts(rng_.Between(1, plan_.policy.parity));
+  std::vector<Disk> older;
+  for (const Machine* machine : victims) older.push_back(machine->disk);
+  const std::uint64_t kind = rng_.Below(4);
+  if (kind == 0) {
+    co_await AWhile();
+    co_await operator_.AwaitProtection();
+  }
+  for (std::size_t index = 0; index < victims.size(); ++index) {
+    Machine& machine = *victims[index];
+    if (machine.gone) continue;
+    Stop(machine, rng_.Percent(50));
+    machine.has_lost_data = true;
+    Disk blank = cluster_.BlankDisk();
+    if (kind == 0) {
+      report_.Count("fault: older disk", machine.address);
+      machine.disk = std::move(older[index]);
+      machine.disk.flash.faults() = {};
+    } else if (kind == 1) {
+      report_.Count("fault: no disk", machine.address);
+      machine.disk = std::move(blank);
+    } else if (kind == 2) {
+      report_.Count("fault: power loss, only flash left", machine.address);
+      machine.disk.arena = std::move(blank.arena);
+      machine.disk.log = std::move(blank.log);
+    } else {
+      report_.Count("fault: torn log, damaged arena", machine.address);
+      machine.disk.log.TearAppends();
+      for (int flips = 0; flips < 20; ++flips) rng_.Pick(machine.disk.arena) ^= std::byte{4};
+    }
+  }
+  co_await AWhile();
+  for (Machine* machine : victims) cluster_.Start(*machine);
+  co_return {};
+}
+
+Script Nemesis::CorruptFlash() {
+  Machine& machine = AnyMachine();
+  for (int tries = 0; tries < 20 && !corrupted_; ++tries) {
+    corrupted_ = machine.disk.flash.Corrupt();
+    if (!corrupted_) co_await io::Sleep(loop_, 100ms);
+  }
+  if (!corrupted_) co_return {};
+  machine.has_lost_data = true;
+  report_.Count("fault: corrupt flash", machine.address);
+  for (int more = 0; more < 3; ++more) machine.disk.flash.Corrupt();
+  co_return {};
+}
+
+Script Nemesis::LoseNode() {
+  if (draining_ || cluster_.machines().size() >= kMaxMachines) co_return {};
+  Machine& lost = AnyMachine();
+  report_.Count("fault: lose node for good", lost.address);
+  Stop(lost, true);
+  lost.has_lost_data = true;
+  lost.gone = true;
+  co_await AWhile();
+  Machine& replacement = cluster_.Add(lost.host);
+  cluster_.Start(replacement);
+  co_await operator_.AwaitUp(replacement.id);
+  co_await operator_.Remove(lost.id);
+  co_return {};
+}
+
+// The logs stay, so that the ledger lives to say what was lost.
+Script Nemesis::LosePastParity() {
+  const Victims victims = OnHosts(plan_.policy.parity + rng_.Between(1, 2));
+  report_.Count("fault: loss past the parity");
+  checker_.AllowLoss();
+  for (Machine* machine : victims) {
+    Stop(*machine, false);
+    machine->has_lost_data = true;
+    Disk blank = cluster_.BlankDisk();
+    blank.log = std::move(machine->disk.log);
+    machine->disk = std::move(blank);
+  }
+  co_await AWhile();
+  for (Machine* machine : victims) cluster_.Start(*machine);
+  co_return {};
+}
+
+// Often the leader.
+Machine& Nemesis::AnyMachine() {
+  Victims present;
+  const bool want_leader = rng_.Percent(40);
+  for (Machine& machine : cluster_.machines()) {
+    if (machine.gone) continue;
+    if (want_leader && machine.node && machine.node->Leading()) return machine;
+    present.push_back(&machine);
+  }
+  return *rng_.Pick(present);
+}
+
+Nemesis::Victims Nemesis::OnHosts(std::size_t hosts) {
+  if (hosts == 1 && rng_.Percent(50)) return {&AnyMachine()};
+  std::set<std::string> chosen;
+  for (std::size_t tries = 0; tries < 10 * hosts && chosen.size() < hosts; ++tries) {
+    chosen.insert(AnyMachine().host);
+  }
+  Victims victims;
+  for (Machine& machine : cluster_.machines()) {
+    if (machine.gone || !chosen.contains(machine.host)) continue;
+    victims.insert(victims.begin() + rng_.Between(0, victims.size()), &machine);
+  }
+  return victims;
+}
+
+std::string Nemesis::AnyAddress() {
+  return rng_.Percent(75) ? AnyMachine().address : workload_.AnyRank().address();
+}
+
+void Nemesis::Stop(Machine& machine, bool silently) {
+  cluster_.Kill(machine);
+  if (silently) world_.PowerOff(machine.address);
+}
+
+io::Signal<bool> Nemesis::AWhile() {
+  return io::Sleep(loop_,
+                   rng_.Between(0s, rng_.OneOf<Duration>({5ms, 100ms, 1s, 1s, 4s, 4s, 12s})));
+}
+
+}  // namespace sluice::sim

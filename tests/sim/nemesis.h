@@ -1,0 +1,77 @@
+// Injects the plan's faults. Each is a script that also undoes what can be undone.
+//
+// Faults that only cost time overlap freely. One that destroys data waits until the cluster says
+// that it is protected, as an operator would, and no node restarts until it says so again.
+#pragma once
+
+#include <list>
+
+#include "sim/checker.h"
+#include "sim/operator.h"
+#include "sim/workload.h"
+
+namespace sluice::sim {
+
+class Nemesis {
+ public:
+  Nemesis(const Stage& stage, Cluster& cluster, Workload& workload, Checker& checker);
+
+  void Start() { Launch(Storm()); }
+  void AwaitProtection() { Launch(operator_.AwaitProtection()); }
+  // The storm is over, every fault has been undone, and any wait for protection has ended.
+  [[nodiscard]] bool Calm() const { return active_ == 0; }
+  // In words, for when it is not.
+  [[nodiscard]] std::string Awaiting() const { return operator_.awaiting(); }
+
+ private:
+  using Victims = std::vector<Machine*>;
+
+  Script Storm();
+  void Launch(Script script);
+  Script Inject(Fault fault);
+
+  Script Pause(Process& process, const char* what);
+  Script StallThread();
+  Script Isolate();
+  Script CutLinks();
+  Script ResetConnections();
+  Script SlowLink();
+  Script BadFlash();
+  Script Restart(Victims victims);
+  Script KillRank();
+  Script Join();
+  Script Drain();
+
+  Script Destroy(Script loss);
+  Script LoseDisk();
+  Script CorruptFlash();
+  Script LoseNode();
+  Script LosePastParity();
+
+  Machine& AnyMachine();
+  // The nodes of this many hosts; of a shared host, sometimes just one.
+  Victims OnHosts(std::size_t hosts);
+  std::string AnyAddress();
+  void Stop(Machine& machine, bool silently);
+  // From too short to notice to long enough to be declared dead.
+  io::Signal<bool> AWhile();
+
+  World& world_;
+  Rng& rng_;
+  const Plan& plan_;
+  Report& report_;
+  Cluster& cluster_;
+  Workload& workload_;
+  Checker& checker_;
+  FakeLoop& loop_;
+  Operator operator_;
+
+  std::size_t active_ = 0;
+  std::size_t restarting_ = 0;
+  bool destroying_ = false;
+  bool draining_ = false;
+  bool corrupted_ = false;  // Nobody may notice, so no later loss is sure to be covered.
+  std::list<Script> scripts_;
+};
+
+}  // namespace sluice::sim

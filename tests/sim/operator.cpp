@@ -1,0 +1,71 @@
+#include "sim/operator.h"
+
+namespace sluice::sim {
+namespace {
+
+constexpr Duration kPollPeriod = 150ms;
+constexpr Timeout kPatience = 5s;
+
+std::string Summary(const ClusterStatus& status) {
+  std::string text = status.has_quorum ? "quorum" : status.awaiting;
+  for (const NodeStatus& node : status.nodes) {
+    text += fmt::format("; n{} {}{}{}", node.id, StateName(node.state), node.up ? "" : " silent",
+                        node.leader  ? " leader"
+                        : node.voter ? " voter"
+                                     : "");
+  }
+  return text;
+}
+
+}  // namespace
+
+Script Operator::AwaitProtection() {
+  return AwaitStatus("protection", &ClusterStatus::is_protected);
+}
+
+Script Operator::AwaitUp(NodeId node) {
+  return AwaitStatus(fmt::format("n{} up", node), [node](const ClusterStatus& status) {
+    const auto found = std::ranges::find(status.nodes, node, &NodeStatus::id);
+    return status.has_quorum && found != status.nodes.end() && found->state == NodeState::kUp;
+  });
+}
+
+Script Operator::Drain(NodeId node) {
+  const Status drained = co_await Dismiss(node, true);
+  awaiting_ = fmt::format("n{} drained ({})", node, drained ? "draining" : drained.error().message);
+  co_return {};
+}
+
+Script Operator::Remove(NodeId node) {
+  while (true) {
+    const Status removed = co_await Dismiss(node, false);
+    if (removed) co_return {};
+    awaiting_ = fmt::format("n{} removed ({})", node, removed.error().message);
+    co_await caller_.Sleep(kPollPeriod);
+  }
+}
+
+Script Operator::AwaitStatus(std::string what, std::function<bool(const ClusterStatus&)> good) {
+  const auto ask = [this](client::Attempts& attempts) {
+    return caller_.session().GetStatus(attempts);
+  };
+  co_await caller_.Connect();
+  while (true) {
+    const Result<ClusterStatus> status =
+        co_await caller_.Try<ClusterStatus>("status", ask, kPatience);
+    if (status && good(*status)) co_return {};
+    if (status || status.error().code != Code::kCancelled) {
+      awaiting_ = fmt::format("{} ({})", what, status ? Summary(*status) : status.error().message);
+    }
+    co_await caller_.Sleep(kPollPeriod);
+  }
+}
+
+io::Coroutine<Status> Operator::Dismiss(NodeId node, bool drain) {
+  const auto dismiss = [this, node, drain](client::Attempts& attempts) {
+    return caller_.session().Dismiss(attempts, node, drain);
+  };
+  return caller_.Try<void>(drain ? "drain" : "remove", dismiss, kPatience);
+}
+
+}  // namespace sluice::sim

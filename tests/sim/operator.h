@@ -1,0 +1,30 @@
+// Looks after the cluster through the client's calls alone, and believes what it is told.
+#pragma once
+
+#include "sim/caller.h"
+
+namespace sluice::sim {
+
+class Operator {
+ public:
+  Operator(const Stage& stage, FakeLoop& loop) : caller_(stage, loop, "operator") {}
+
+  Script AwaitProtection();
+  Script AwaitUp(NodeId node);
+  // One try, which may be refused.
+  Script Drain(NodeId node);
+  // Until the node has been declared dead, and so can be removed.
+  Script Remove(NodeId node);
+
+  // What was last asked for in vain.
+  [[nodiscard]] const std::string& awaiting() const { return awaiting_; }
+
+ private:
+  Script AwaitStatus(std::string what, std::function<bool(const ClusterStatus&)> good);
+  io::Coroutine<Status> Dismiss(NodeId node, bool drain);
+
+  Caller caller_;
+  std::string awaiting_;
+};
+
+}  // namespace sluice::sim

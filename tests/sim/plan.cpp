@@ -1,0 +1,132 @@
+#include "sim/plan.h"
+
+#include <fmt/chrono.h>
+
+#include "core/declaration.h"
+#include "core/membership.h"
+#include "core/room.h"
+#include "sim/dataset.h"
+#include "store/store.h"
+
+namespace sluice::sim {
+namespace {
+
+Duration DrawSpan(Rng& rng, std::initializer_list<Duration> choices) { return rng.OneOf(choices); }
+
+StreamPlan DrawStream(Rng& rng, std::string name, Duration storm) {
+  StreamPlan stream{.name = std::move(name), .steps = rng.Between(2, 10)};
+  stream.puts_per_rank = rng.OneOf({1U, 1U, 2U});
+  stream.declare_percent = rng.OneOf({0U, 100U, 100U});
+  stream.late_percent = rng.OneOf({0U, 0U, 4U});
+  stream.holes = rng.Percent(20);
+  const Duration even_pace = 2 * storm / static_cast<int>(stream.steps);
+  stream.producer_pace = DrawSpan(rng, {5ms, even_pace / 4, even_pace});
+  stream.consumer_pace = DrawSpan(rng, {even_pace / 4, even_pace, even_pace});
+
+  Declaration& declaration = stream.declaration;
+  declaration.participants = rng.Between(1, 4);
+  declaration.fill_timeout = rng.OneOf<Timeout>({1s, 2s, 5s});
+  declaration.queue_limit = rng.OneOf({0U, 0U, 0U, 2U});
+  for (std::uint64_t array = rng.Between(1, 3); array > 0; --array) {
+    declaration.arrays.push_back({
+        .name = fmt::format("a{}", array),
+        .dtype = DType::kUint32,
+        .shape = {rng.Between(3, 40), rng.Between(1, rng.OneOf({8U, 300U, 700U}))},
+        .fill = stream.holes ? FillValue(kFill) : Bytes(),
+    });
+  }
+  for (std::uint64_t group = rng.Between(1, 2); group > 0; --group) {
+    declaration.consumers.push_back({fmt::format("g{}", group), rng.OneOf({1U, 1U, 2U, 3U})});
+  }
+  return stream;
+}
+
+void DrawCluster(Rng& rng, Plan& plan) {
+  plan.nodes = rng.OneOf({3U, 3U, 4U, 4U, 5U, 5U, 6U, 6U, 7U});
+  plan.nodes_per_host = plan.nodes >= 6 && rng.Percent(50) ? 2 : 1;
+  const bool many_domains = DivideUp(plan.nodes, plan.nodes_per_host) >= 5;
+  plan.policy = {.data = rng.OneOf({1U, 2U, 8U, 8U}),
+                 .parity = many_domains && rng.Percent(40) ? 2U : 1U,
+                 .min_fragment_bytes = kBlockBytes,
+                 .max_fragment_bytes = rng.OneOf({4096U, 8192U, 32768U})};
+  plan.link = {.latency = DrawSpan(rng, {20us, 200us, 2ms}),
+               .jitter = DrawSpan(rng, {20us, 500us, 5ms}),
+               .bytes_per_s = rng.OneOf({5 * kMiB, 100 * kMiB, 2 * kGiB}),
+               .window_bytes = rng.OneOf({8 * kKiB, 512 * kKiB})};
+  plan.post_jitter = DrawSpan(rng, {5us, 100us, 1ms});
+}
+
+// The smallest arena with which the cluster holds `steps` of its largest step.
+std::uint64_t ArenaFor(const Plan& plan, std::int64_t steps) {
+  for (std::uint64_t arena = 16 * kKiB;; arena = RoundUp(arena + arena / 8, kBlockBytes)) {
+    std::vector<core::NodeInfo> founders;
+    for (NodeId id = 0; id < plan.nodes; ++id) {
+      founders.push_back({.id = id,
+                          .host = std::to_string(id / plan.nodes_per_host),
+                          .memory_bytes = store::Store::Capacity(arena)});
+    }
+    const core::State state = core::Genesis(plan.policy, founders);
+    const auto fits = [&](const StreamPlan& stream) {
+      return steps * core::ReservationFor(state, core::ExpectedBytes(stream.declaration),
+                                          stream.declaration.participants) <=
+             core::TotalRoom(state);
+    };
+    if (std::ranges::all_of(plan.streams, fits)) return arena;
+  }
+}
+
+// Each run leaves many kinds out, so that the rest meet more often.
+std::vector<Fault> DrawFaults(Rng& rng) {
+  std::vector<Fault> faults;
+  const std::uint64_t percent = rng.OneOf({0U, 20U, 20U, 40U, 40U, 40U, 80U, 80U});
+  for (std::size_t kind = 0; kind < kFaultKinds; ++kind) {
+    const auto fault = static_cast<Fault>(kind);
+    if (rng.Percent(fault == Fault::kLosePastParity ? percent / 4 : percent)) {
+      faults.insert(faults.end(), rng.Between(1, 3), fault);
+    }
+  }
+  return faults;
+}
+
+}  // namespace
+
+Plan Plan::Draw(Rng& rng) {
+  Plan plan;
+  DrawCluster(rng, plan);
+  plan.storm = DrawSpan(rng, {2s, 6s, 15s});
+  plan.fault_gap = plan.storm / rng.OneOf({2, 5, 12});
+  plan.faults = DrawFaults(rng);
+  plan.faults_while_founding = rng.Percent(10);
+
+  for (std::uint64_t stream = rng.OneOf({1U, 1U, 2U}); stream > 0; --stream) {
+    plan.streams.push_back(DrawStream(rng, fmt::format("s{}", stream), plan.storm));
+  }
+  plan.call_timeout = rng.OneOf<Timeout>({500ms, 3s, 60s});
+  plan.repeat_percent = rng.OneOf({0U, 10U, 50U});
+  plan.cancel_percent = rng.OneOf({0U, 5U, 25U});
+  plan.give_up_percent = rng.OneOf({0U, 0U, 30U});
+
+  plan.arena_bytes = ArenaFor(plan, rng.OneOf({2, 2, 3, 8}));
+  plan.flash_bytes = plan.arena_bytes * rng.OneOf({0U, 1U, 20U, 20U});
+  plan.flash_bytes_per_s = plan.arena_bytes * rng.OneOf({0U, 0U, 2U, 50U});
+  return plan;
+}
+
+std::string Plan::Describe() const {
+  using std::chrono::duration_cast;
+  std::string text = fmt::format(
+      "{} nodes, {} a host; stripes {}+{}; arena {}, flash {} at {}/s; latency {}; storm {}; "
+      "call timeout {}",
+      nodes, nodes_per_host, policy.data, policy.parity, arena_bytes, flash_bytes,
+      flash_bytes_per_s, duration_cast<std::chrono::microseconds>(link.latency),
+      duration_cast<Timeout>(storm), call_timeout);
+  for (const StreamPlan& stream : streams) {
+    text += fmt::format(
+        "\n{}: {} steps of {} bytes, {} ranks x {} puts, {} groups, fill timeout {}", stream.name,
+        stream.steps, core::ExpectedBytes(stream.declaration), stream.declaration.participants,
+        stream.puts_per_rank, stream.declaration.consumers.size(), stream.declaration.fill_timeout);
+  }
+  return text;
+}
+
+}  // namespace sluice::sim

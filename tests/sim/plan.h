@@ -1,0 +1,73 @@
+// Everything about a run that is drawn before it starts.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/striping.h"
+#include "sim/fakes/network.h"
+#include "sluice/model.h"
+
+namespace sluice::sim {
+
+struct StreamPlan {
+  std::string name;
+  Declaration declaration;  // Its arrays are 2-d, of uint32.
+  Step steps = 0;
+  std::uint32_t puts_per_rank = 1;
+  std::uint64_t declare_percent = 100;  // of puts; rank 0 always declares
+  std::uint64_t late_percent = 0;       // of puts, which then outwait the fill timeout
+  bool holes = false;                   // The last row of each array is never put.
+  // The most that a rank computes between steps.
+  Duration producer_pace{};
+  Duration consumer_pace{};
+};
+
+enum class Fault : std::uint8_t {
+  kPause,
+  kStallThread,
+  kIsolate,
+  kCutLinks,
+  kResetConnections,
+  kSlowLink,
+  kBadFlash,
+  kRestart,
+  kRestartAll,
+  kLoseDisk,
+  kCorruptFlash,
+  kLoseNode,
+  kLosePastParity,
+  kJoin,
+  kDrain,
+  kKillRank,
+  kPauseRank,
+};
+inline constexpr std::size_t kFaultKinds = static_cast<std::size_t>(Fault::kPauseRank) + 1;
+
+struct Plan {
+  std::uint32_t nodes = 0;
+  std::uint32_t nodes_per_host = 1;
+  StripePolicy policy;
+  std::uint64_t arena_bytes = 0;
+  std::uint64_t flash_bytes = 0;
+  std::uint64_t flash_bytes_per_s = 0;
+  Link link;
+  Duration post_jitter{};
+
+  std::vector<StreamPlan> streams;
+  Timeout call_timeout{};
+  std::uint64_t repeat_percent = 0;   // of calls that succeeded, and are made again
+  std::uint64_t cancel_percent = 0;   // of calls
+  std::uint64_t give_up_percent = 0;  // of incomplete steps
+
+  std::vector<Fault> faults;  // Drawn from evenly, so a kind may be listed several times.
+  Duration fault_gap{};       // The most between the starts of two.
+  Duration storm{};           // How long faults go on starting.
+  bool faults_while_founding = false;
+
+  [[nodiscard]] static Plan Draw(Rng& rng);
+  [[nodiscard]] std::string Describe() const;
+};
+
+}  // namespace sluice::sim

@@ -1,0 +1,176 @@
+#include "sim/ranks.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sim/dataset.h"
+
+namespace sluice::sim {
+
+using client::Attempts;
+
+void RankProcess::Start() {
+  if (caller_) return;
+  spdlog::info("* start {}", address_);
+  finished_ = false;
+  process_ = &stage_.world.Spawn(address_);
+  caller_.emplace(stage_, process_->loop(), address_);
+  script_.emplace(Run()).Start([this](Ended) { finished_ = true; });
+}
+
+void RankProcess::Kill() {
+  if (!caller_) return;
+  process_->Kill();
+  script_.reset();
+  caller_.reset();
+}
+
+Script Producer::Run() {
+  co_await caller().Connect();
+  const auto attach = [&](Attempts& a) { return session().OpenWriter(a, stream().name, rank()); };
+  const auto writer = co_await caller().Insist<client::Session::WriterPtr>("attach", attach);
+  if (!caller().Expect(writer)) co_return {};
+
+  for (Step step = checkpoint_; step < stream().steps; ++step) {
+    caller().SetStep(step);
+    co_await caller().Sleep(rng().Between(0s, stream().producer_pace));
+    for (std::uint32_t put = 0; put < stream().puts_per_rank; ++put) {
+      if (rng().Percent(stream().late_percent)) {
+        stage().report.Count("fault: late rank", address());
+        co_await caller().Sleep(stream().declaration.fill_timeout + 500ms);
+      }
+      co_await Put(*writer, step, put);
+    }
+    if (rng().Percent(60)) checkpoint_ = step + 1;
+  }
+
+  const auto close = [&](Attempts& a) {
+    return session().EndWriter(a, *writer, core::WriterState::kClosed);
+  };
+  const Status closed = co_await caller().Insist<void>("close", close);
+  caller().Expect(closed);
+  co_return {};
+}
+
+Script Producer::Put(client::Session::WriterPtr writer, Step step, std::uint32_t put) {
+  const auto raise = [put](std::uint32_t& count) { count = std::max(count, put + 1); };
+  Status result;
+  do {
+    // Each try has memory of its own, which is gone as soon as the call has ended.
+    const std::vector<Tile> tiles = TilesToPut(stream(), step, rank(), put, rng());
+    client::PutCall call{.step = step, .seal = put + 1 == stream().puts_per_rank};
+    if (rank() == 0 || rng().Percent(stream().declare_percent)) {
+      call.schema = client::Schema::Of(stream().declaration).value();
+    }
+    for (const Tile& tile : tiles) call.pieces.push_back(tile.AsSource());
+    const auto start = [&](Attempts& a) { return session().Put(a, writer, call); };
+
+    raise(HistoryOf(step).producers[rank()].attempted);
+    result = co_await caller().Try<void>("put", start, stage().plan.call_timeout);
+    if (result) raise(HistoryOf(step).producers[rank()].acknowledged);
+  } while (caller().Again(result, true));
+
+  const bool too_late =
+      !result && HistoryOf(step).MayBeFreed() &&
+      (result.error().code == Code::kAlreadyFreed || result.error().code == Code::kAborted);
+  if (!too_late) caller().Expect(result);
+  co_return {};
+}
+
+Consumer::Consumer(const Stage& stage, const StreamPlan& stream, std::size_t group, Rank rank)
+    : RankProcess(
+          stage, stream, rank,
+          fmt::format("{}-{}-c{}", stream.name, stream.declaration.consumers[group].name, rank)),
+      group_(group),
+      uses_next_(stage.world.rng().Percent(50)) {}
+
+Script Consumer::Run() {
+  co_await caller().Connect();
+  const auto reader = std::make_shared<client::ReaderState>();
+  reader->stream = stream().name;
+  reader->consumer = {stream().declaration.consumers[group_].name, rank()};
+  const auto open = [&](Attempts& a) {
+    return session().Open(a, reader, uses_next_ ? std::nullopt : std::optional(next_));
+  };
+
+  while (next_ < stream().steps) {
+    caller().SetStep(next_);
+    const Result<StepPtr> opened = co_await caller().Insist<StepPtr>("open", open);
+    if (!opened) {
+      co_await OnRefused(reader, opened.error());
+      continue;
+    }
+    const Step step = (*opened)->pin.step;
+    stage().report.Require(HistoryOf(step).MayBeComplete(),
+                           "promise 1: opened before every participant has sealed: {}", Doing());
+    stage().report.Require(step >= next_, "promise 3: step {} came twice: {}", step, Doing());
+    for (; next_ < step; ++next_) {
+      stage().report.Require(MayHaveReleased(next_), "promise 3: a step was skipped: {}", Doing());
+    }
+    co_await Read(*opened);
+    co_await Release(reader, step, *opened);
+    co_await caller().Sleep(rng().Between(0s, stream().consumer_pace));
+  }
+  co_return {};
+}
+
+Script Consumer::OnRefused(ReaderPtr reader, Error error) {
+  const Step step = error.step.value_or(next_);
+  if (error.code == Code::kIncomplete || error.code == Code::kProducerLost) {
+    const bool all_punctual =
+        stage().plan.faults.empty() && stream().late_percent == 0 && stream().producer_pace < 100ms;
+    stage().report.Require(!all_punctual, "a punctual rank was blamed: {}", Doing());
+    HistoryOf(step).reported_incomplete |= error.code == Code::kIncomplete;
+    bool& giving_up = HistoryOf(step).groups[group_].giving_up;
+    if (error.code == Code::kIncomplete && rng().Percent(stage().plan.give_up_percent)) {
+      stage().report.Count("reached: step given up");
+      giving_up = true;
+    }
+    if (giving_up) co_await Release(reader, step, nullptr);
+    co_await caller().Sleep(100ms);
+    co_return {};
+  }
+  const bool excused = error.code == Code::kAlreadyFreed || error.code == Code::kEndOfStream;
+  stage().report.Require(excused && MayHaveReleased(next_), "unexpected error: {}", Doing());
+  co_await Release(reader, next_, nullptr);
+  co_return {};
+}
+
+Script Consumer::Read(StepPtr open) {
+  const Step step = open->pin.step;
+  Status result;
+  do {
+    if (rng().Percent(30)) co_await caller().Sleep(rng().Between(0s, stream().consumer_pace));
+    std::vector<Tile> tiles = TilesToGet(stream(), step, rng());
+    std::vector<Target> pieces;
+    std::ranges::transform(tiles, std::back_inserter(pieces), &Tile::AsTarget);
+    const auto start = [&](Attempts& a) { return session().Get(a, open, pieces); };
+    result = co_await caller().Try<void>("get", start, stage().plan.call_timeout);
+    stage().report.Require(!result || std::ranges::all_of(tiles, &Tile::IsRight),
+                           "promise 1: wrong bytes: {}", Doing());
+  } while (caller().Again(result, true));
+
+  if (!result && result.error().code == Code::kDataLost) {
+    HistoryOf(step).reported_lost = true;
+  } else if (result || result.error().code != Code::kAlreadyFreed || !MayHaveReleased(step)) {
+    caller().Expect(result);
+  }
+  co_return {};
+}
+
+Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
+  HistoryOf(step).groups[group_].releasing.insert(rank());
+  const auto release = [&](Attempts& a) {
+    return open ? session().Release(a, open) : session().Release(a, reader, step);
+  };
+  const Status released = co_await caller().Insist<void>("release", release);
+  caller().Expect(released);
+  if (step == next_) ++next_;
+  co_return {};
+}
+
+bool Consumer::MayHaveReleased(Step step) {
+  const StepHistory::Group& group = HistoryOf(step).groups[group_];
+  return group.giving_up || group.releasing.contains(rank());
+}
+
+}  // namespace sluice::sim

@@ -1,0 +1,12 @@
+#include "sim/report.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sluice::sim {
+
+void Report::Count(const std::string& what, std::string_view detail) {
+  ++counts[what];
+  spdlog::info("* {} {}", what, detail);
+}
+
+}  // namespace sluice::sim

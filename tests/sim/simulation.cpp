@@ -1,0 +1,136 @@
+#include "sim/simulation.h"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/nemesis.h"
+
+namespace sluice::sim {
+namespace {
+
+// For each phase of a run, in virtual time.
+constexpr Duration kPhaseLimit = 180s;
+// Beyond the fill timeout: a lease's lapse, and the leader's noticing it.
+constexpr Duration kIncompleteSlack = 2s;
+
+class VirtualTime final : public spdlog::custom_flag_formatter {
+ public:
+  VirtualTime(const World& world, Instant start) : world_(world), start_(start) {}
+
+  void format(const spdlog::details::log_msg& /*message*/, const std::tm& /*wall_time*/,
+              spdlog::memory_buf_t& line) override {
+    const std::chrono::duration<double> elapsed = world_.Now() - start_;
+    fmt::format_to(std::back_inserter(line), "{:10.4f}", elapsed.count());
+  }
+  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<VirtualTime>(*this);
+  }
+
+ private:
+  const World& world_;
+  Instant start_;
+};
+
+void SetUpLog(const World& world, bool verbose) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>();
+  formatter->add_flag<VirtualTime>('*', world, world.Now()).set_pattern("%* %v");
+  spdlog::set_formatter(std::move(formatter));
+  spdlog::set_level(verbose ? spdlog::level::info : spdlog::level::off);
+}
+
+// One step, whose second participant died before it could put.
+StreamPlan OrphanedStream() {
+  return {.name = "orphaned",
+          .declaration = {.arrays = {{"a", DType::kUint32, {2, 2}}},
+                          .participants = 2,
+                          .consumers = {{"g", 1}},
+                          .fill_timeout = 1s},
+          .steps = 1,
+          .late_percent = 1};
+}
+
+class Simulation {
+ public:
+  Simulation(World& world, const Plan& plan, Report& report)
+      : cluster_(world, plan, report),
+        stage_{world, plan, cluster_.file(), history_, report},
+        checker_(plan, cluster_, history_, report),
+        workload_(stage_),
+        nemesis_(stage_, cluster_, workload_, checker_) {}
+
+  void Run() {
+    nemesis_.Start();
+    Await([&] { return nemesis_.Calm(); }, kPhaseLimit,
+          [&] { return "the faults were not overcome; awaiting " + nemesis_.Awaiting(); });
+    Await([&] { return workload_.Finished(); }, kPhaseLimit,
+          [] { return "the ranks did not finish"; });
+    nemesis_.AwaitProtection();
+    Await([&] { return nemesis_.Calm(); }, kPhaseLimit,
+          [&] { return "awaiting " + nemesis_.Awaiting(); });
+    AwaitEmpty();
+    OrphanAStep();
+    AwaitEmpty();
+  }
+
+ private:
+  template <class Done, class Otherwise>
+  void Await(Done done, Duration limit, Otherwise otherwise) {
+    const auto over = [&] {
+      checker_.Look();
+      return !stage_.report.failure.empty() || done();
+    };
+    if (stage_.world.RunUntil(over, limit)) return;
+    stage_.report.Require(false, "no progress: {}{}", otherwise(), workload_.Unfinished());
+  }
+
+  void AwaitEmpty() {
+    Await([&] { return checker_.Leftovers().empty(); }, kPhaseLimit,
+          [&] { return checker_.Leftovers(); });
+  }
+
+  // Promise 5 has a deadline, which only a healthy cluster can be held to.
+  void OrphanAStep() {
+    Producer survivor(stage_, orphaned_, 0);
+    Consumer reader(stage_, orphaned_, 0, 0);
+    survivor.Start();
+    reader.Start();
+    StepHistory& step = history_.Of(orphaned_, 0);
+    Await([&] { return step.producers[0].acknowledged > 0 && reader.connected(); }, kPhaseLimit,
+          [&] { return survivor.Doing(); });
+    if (stage_.world.rng().Percent(50)) survivor.Kill();
+    Await([&] { return step.reported_incomplete; },
+          orphaned_.declaration.fill_timeout + kIncompleteSlack,
+          [&] { return "promise 5: a reader was not told in time: " + reader.Doing(); });
+    step.groups[0].giving_up = true;
+    Await([&] { return reader.finished(); }, kPhaseLimit, [&] { return reader.Doing(); });
+  }
+
+  const StreamPlan orphaned_ = OrphanedStream();
+  History history_;
+  Cluster cluster_;
+  Stage stage_;
+  Checker checker_;
+  Workload workload_;
+  Nemesis nemesis_;
+};
+
+}  // namespace
+
+Report Simulate(std::uint64_t seed, bool verbose) {
+  Rng rng(seed);
+  const Plan plan = Plan::Draw(rng);
+  World world(rng.Next(), plan.link);
+  world.SetPostJitter(plan.post_jitter);
+  SetUpLog(world, verbose);
+  spdlog::info("seed {}: {}", seed, plan.Describe());
+
+  Report report;
+  const Instant start = world.Now();
+  Simulation(world, plan, report).Run();
+  report.trace = world.trace();
+  report.counts["total: events"] = world.events();
+  report.counts["total: virtual seconds"] = (world.Now() - start) / 1s;
+  return report;
+}
+
+}  // namespace sluice::sim

@@ -1,0 +1,12 @@
+// One run: a cluster, its ranks and a storm of faults, all drawn from a seed.
+#pragma once
+
+#include "sim/report.h"
+
+namespace sluice::sim {
+
+// Checks the promises after every event. Once the faults are over, every step must be put, read and
+// freed, and the cluster must end up protected and empty.
+[[nodiscard]] Report Simulate(std::uint64_t seed, bool verbose);
+
+}  // namespace sluice::sim

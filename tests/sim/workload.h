@@ -1,0 +1,45 @@
+// All the ranks of a run.
+#pragma once
+
+#include "sim/ranks.h"
+
+namespace sluice::sim {
+
+class Workload {
+ public:
+  // Starts them.
+  explicit Workload(const Stage& stage) : rng_(stage.world.rng()) {
+    for (const StreamPlan& stream : stage.plan.streams) {
+      const Declaration& declaration = stream.declaration;
+      for (Rank rank = 0; rank < declaration.participants; ++rank) {
+        ranks_.push_back(std::make_unique<Producer>(stage, stream, rank));
+      }
+      for (std::size_t group = 0; group < declaration.consumers.size(); ++group) {
+        for (Rank rank = 0; rank < declaration.consumers[group].ranks; ++rank) {
+          ranks_.push_back(std::make_unique<Consumer>(stage, stream, group, rank));
+        }
+      }
+    }
+    for (const auto& rank : ranks_) rank->Start();
+  }
+
+  [[nodiscard]] const std::vector<std::unique_ptr<RankProcess>>& ranks() const { return ranks_; }
+  RankProcess& AnyRank() { return *rng_.Pick(ranks_); }
+
+  [[nodiscard]] bool Finished() const {
+    return std::ranges::all_of(ranks_, &RankProcess::finished);
+  }
+  [[nodiscard]] std::string Unfinished() const {
+    std::string text;
+    for (const auto& rank : ranks_) {
+      if (!rank->finished()) text += "\n    " + rank->Doing();
+    }
+    return text;
+  }
+
+ private:
+  Rng& rng_;
+  std::vector<std::unique_ptr<RankProcess>> ranks_;
+};
+
+}  // namespace sluice::sim
