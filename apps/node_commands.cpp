@@ -24,7 +24,8 @@ CLI::Option* AddRunName(CLI::App& app, std::string& run) {
 class Node {
  public:
   void Define(CLI::App& app) {
-    app.add_option("--id", options_.id, "Its number, from 0. One past the founders joins them")
+    app.add_option("--id", options_.id,
+                   "Its number, from 0. A number past the founders' joins them")
         ->envname("SLURM_PROCID")
         ->required()
         ->transform(Number(0, kMaxNodes - 1));
@@ -36,6 +37,9 @@ class Node {
             "Where the cluster file gives none [default: a free one, kept over restarts]");
     AddPort(app, "--data-port", options_.data_port, "[default: a free one]");
     AddPort(app, "--metrics-port", options_.metrics_port, "Serve Prometheus metrics");
+    app.add_option("--ledger-memory", options_.ledger_memory,
+                   "The ledger's part of --memory [default: 6MiB + a 40th]")
+        ->transform(Size());
     app.add_flag("--log-to-file", options_.log_to_file, "Log to node.log in its folder");
     app.add_option("--owner", options_.owner, "Remove its data and exit if this parent dies")
         ->transform(Number(1, INT32_MAX));
@@ -171,12 +175,29 @@ class Dismiss {
   Status Run() {
     const auto client = connection_.Connect();
     if (!client) return Fail(client.error());
-    return ((*client).*kRequest)(node_, connection_.Remaining()).and_then([&] {
-      return launch::Retry(connection_.Remaining(), [&] { return CheckGone(*client); });
-    });
+    return CheckAFounderStays(*client)
+        .and_then([&] { return ((*client).*kRequest)(node_, connection_.Remaining()); })
+        .and_then([&] {
+          return launch::Retry(connection_.Remaining(), [&] { return CheckGone(*client); });
+        });
   }
 
  private:
+  [[nodiscard]] Status CheckAFounderStays(const Client& client) const {
+    const auto file = wire::ReadClusterFile(connection_.cluster_file());
+    if (!file) return Fail(file.error());
+    const auto stays = [&](const NodeStatus& node) {
+      return node.id != node_ && node.id < file->founders.size();
+    };
+    return client.GetStatus(connection_.Remaining()).and_then([&](const auto& status) -> Status {
+      if (std::ranges::any_of(status.nodes, stays)) return {};
+      return Fail(Code::kConflict,
+                  "node {} is the last that the cluster file lists, so nobody could find the "
+                  "cluster without it: first start another founder again",
+                  node_);
+    });
+  }
+
   [[nodiscard]] Status CheckGone(const Client& client) const {
     if (Interrupted())
       return Fail(Code::kCancelled, "interrupted; node {} is still leaving", node_);

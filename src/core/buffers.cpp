@@ -17,6 +17,7 @@ constexpr std::uint64_t kShareMetadata = 80;
 constexpr std::uint64_t kPutMetadata = 224;
 constexpr std::uint64_t kPatchMetadata = 320;
 constexpr std::uint64_t kArrayMetadata = 256;
+constexpr std::uint64_t kWriterMetadata = 128;
 
 std::uint64_t MetadataOf(const Put& put) {
   return kPutMetadata + put.placement.striping.fragments() * sizeof(NodeId) +
@@ -211,6 +212,11 @@ void RebuildLookups(State& state) {
       Retile(state, buffer);
     }
   }
+}
+
+std::uint64_t LeastMetadata(const Declaration& declaration) {
+  return declaration.participants * (kPutMetadata + kPatchMetadata + kWriterMetadata) +
+         declaration.arrays.size() * kArrayMetadata;
 }
 
 std::uint64_t MetadataBudget(const State& state) {

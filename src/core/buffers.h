@@ -28,6 +28,8 @@ void Retile(State& state, Buffer& buffer);
 // Works out the lookups that a snapshot leaves out.
 void RebuildLookups(State& state);
 
+// The least metadata that one step brings: a put, a box and a lease for each participant.
+[[nodiscard]] std::uint64_t LeastMetadata(const Declaration& declaration);
 // The most metadata that every node has room for.
 [[nodiscard]] std::uint64_t MetadataBudget(const State& state);
 

@@ -46,6 +46,13 @@ Status CheckRoom(StreamContext& context, Step step, const Declaration& declarati
   }
   const auto& live = context.stream.live;
   const std::uint64_t budget = MetadataBudget(state);
+  if (LeastMetadata(declaration) > budget) {
+    return Fail(Code::kTooLarge,
+                "{} can never fit: tracking its {} participants and {} arrays takes {} on every "
+                "node, and they have {} for that; raise their --memory or --ledger-memory",
+                NameOf(context.name, step), declaration.participants, declaration.arrays.size(),
+                FormatSize(LeastMetadata(declaration)), FormatSize(budget));
+  }
   if (state.metadata_bytes > budget + budget / 4 && !live.empty() && live.begin()->first < step) {
     return Fail(Code::kBackpressure, "{} must wait: the ledger is full until step {} is released",
                 NameOf(context.name, step), live.begin()->first);

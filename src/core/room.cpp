@@ -9,7 +9,7 @@ namespace {
 
 // One part in this many of each arena is never promised. It absorbs abandoned attempts, and nodes
 // that hear of a free a moment after the next step's producers do.
-constexpr std::uint64_t kSlack = 50;
+constexpr std::uint64_t kSlack = 80;
 
 struct Domain {
   std::int64_t free = 0;

@@ -96,11 +96,8 @@ class NodeProcess {
                   Meets() ? "give this run another name with --run"
                           : "choose another --state-dir, or discard it with `sluice down`");
     }
-    if (last.removed) {
-      return Fail(Code::kConflict, "node {} was removed from its cluster: join with a new --id",
-                  last.id);
-    }
     record_ = last;
+    record_.removed = false;  // It joins again, empty.
     record_.machine = HostName();
     return {};
   }
@@ -152,6 +149,9 @@ class NodeProcess {
     }
     record_.memory = options_.memory.value_or(record_.memory);
     if (Status fits = CheckMemory(record_.memory, 1, limit); !fits) return fits;
+    const auto shares = node::ShareMemory(record_.memory, options_.ledger_memory);
+    if (!shares) return Fail(shares.error());
+    shares_ = *shares;
     if (kept) return OpenMemoryIn(fs::path(record_.memory_folder).parent_path());
     if (!options_.memory_dir.empty()) return OpenMemoryIn(fs::absolute(options_.memory_dir));
     const Status shared = OpenMemoryIn(kSharedMemory);
@@ -165,7 +165,7 @@ class NodeProcess {
 
   Status OpenMemoryIn(const fs::path& parent) {
     return Reserve(parent, "memory", record_.memory_folder).and_then([&] {
-      return daemon_->OpenMemory(record_.memory_folder, node::ArenaBytesFor(record_.memory));
+      return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes);
     });
   }
 
@@ -202,7 +202,7 @@ class NodeProcess {
                             .data = record_.control,
                             .pid = ::getpid(),
                             .data_dirs = {record_.memory_folder},
-                            .ledger_bytes = node::LedgerBytesFor(record_.memory),
+                            .ledger_bytes = shares_.ledger_bytes,
                             .flash_bytes = options_.flash,
                             .flash_bytes_per_s = options_.flash_bytes_per_s};
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
@@ -226,6 +226,7 @@ class NodeProcess {
   const NodeOptions& options_;
   NodeFolder folder_;
   NodeRecord record_;
+  node::MemoryShares shares_;
   wire::ClusterFile cluster_;
   std::string bind_host_;
   std::optional<Daemon> daemon_;

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/text.h"
 #include "core/ledger.h"
 #include "core/membership.h"
 #include "node/control_port.h"
@@ -214,6 +215,22 @@ class StagingNode final : public Node, private consensus::Host {
 };
 
 }  // namespace
+
+Result<MemoryShares> ShareMemory(std::uint64_t memory, std::optional<std::uint64_t> ledger_bytes) {
+  // Code, connections, queued reads and repair.
+  constexpr std::uint64_t kFixedBytes = 16 * kMiB + store::kScratchBytes;
+  constexpr std::uint64_t kLeastLedgerBytes = 6 * kMiB;
+  const std::uint64_t ledger = ledger_bytes.value_or(kLeastLedgerBytes + memory / 40);
+  const std::uint64_t rest = memory - std::min(memory, kFixedBytes + ledger);
+  if (ledger < kLeastLedgerBytes || rest < kMinMemoryBytes / 4) {
+    return Fail(
+        Code::kInvalidArgument,
+        "a ledger of {} does not suit a node of {}: it needs at least {}, and must leave {}",
+        FormatSize(ledger), FormatSize(memory), FormatSize(kLeastLedgerBytes),
+        FormatSize(kFixedBytes + kMinMemoryBytes / 4));
+  }
+  return MemoryShares{ledger, (rest - store::IndexBytesFor(rest)) / kMiB * kMiB};
+}
 
 Result<std::unique_ptr<Node>> Node::Start(NodeConfig config, NodeIo io) {
   const std::size_t founders = config.cluster.founders.size();

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,14 +23,17 @@ namespace sluice::node {
 
 inline constexpr std::uint64_t kMinMemoryBytes = 64 * kMiB;
 
-// How `--memory` is shared out. What is left covers code, connections and scratch.
-constexpr std::uint64_t LedgerBytesFor(std::uint64_t memory) { return 4 * kMiB + memory / 32; }
-constexpr std::uint64_t ArenaBytesFor(std::uint64_t memory) {
-  return (memory - LedgerBytesFor(memory) - 26 * kMiB) / kMiB * kMiB;
-}
+// How `--memory` is shared out.
+struct MemoryShares {
+  std::uint64_t ledger_bytes = 0;
+  std::uint64_t arena_bytes = 0;
+};
+// With no `ledger_bytes`, the ledger's share is enough for thousands of ranks.
+[[nodiscard]] Result<MemoryShares> ShareMemory(std::uint64_t memory,
+                                               std::optional<std::uint64_t> ledger_bytes);
 
 struct NodeConfig {
-  NodeId id = 0;  // One past the founders joins the running cluster.
+  NodeId id = 0;  // Any id past the founders' joins the running cluster.
   wire::ClusterFile cluster;
   std::string host;  // Nodes with the same one fail together.
   Address control;   // as others reach them

@@ -18,7 +18,7 @@ inline constexpr std::uint64_t kScratchBytes = 8 * kMiB;
 
 // Heap that the index of fragments, in memory and on flash, may use. Past it the store is full.
 // A fragment takes 40 to 110 bytes, so an arena of 4 KiB fragments fits, and one of tiny ones not.
-constexpr std::uint64_t IndexBytesFor(std::uint64_t arena_bytes) { return kMiB + arena_bytes / 32; }
+constexpr std::uint64_t IndexBytesFor(std::uint64_t arena_bytes) { return kMiB + arena_bytes / 64; }
 
 struct DataPath;
 
