@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/room.h"
 #include "core/views.h"
 
 namespace sluice::node {
@@ -9,6 +10,21 @@ namespace {
 
 constexpr Duration kPatience = 1s;
 constexpr Duration kPollPeriod = 2ms;
+
+// As many domains as the stripes can lose, if there are enough for a majority to outlast that.
+std::size_t LossesToSurvive(const core::State& state) {
+  return core::LiveDomains(state) > 2 * state.policy.parity ? state.policy.parity : 1;
+}
+
+std::size_t VotersAfterLosses(std::map<NodeId, std::size_t> by_domain, std::size_t losses) {
+  for (; losses > 0 && !by_domain.empty(); --losses) {
+    by_domain.erase(
+        std::ranges::max_element(by_domain, {}, &std::pair<const NodeId, std::size_t>::second));
+  }
+  std::size_t left = 0;
+  for (const auto& [domain, voters] : by_domain) left += voters;
+  return left;
+}
 
 }  // namespace
 
@@ -71,11 +87,13 @@ bool Surveyor::Protected(const Reports& reports) const {
   const auto leader = reports.find(feed_.leader());
   if (leader == reports.end() || state_.policy.parity == 0) return false;
   const auto& voters = leader->second.voters;
-  const std::size_t seated = std::ranges::count_if(voters, [&](const auto& voter) {
-    const auto report = reports.find(voter.first);
-    return report != reports.end() && report->second.seat == voter.second;
-  });
-  return seated > voters.size() / 2 + 1;
+  std::map<NodeId, std::size_t> seated;  // By domain.
+  for (const auto& [node, seat] : voters) {
+    const auto report = reports.find(node);
+    if (report == reports.end() || report->second.seat != seat) continue;
+    if (node < state_.nodes.size()) ++seated[state_.nodes[node].domain];
+  }
+  return VotersAfterLosses(std::move(seated), LossesToSurvive(state_)) > voters.size() / 2;
 }
 
 ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const {
