@@ -31,9 +31,14 @@ class ControlPort::Connection final : public io::Receiver {
 
  private:
   bool Handle(const wire::Introduce& introduction) {
-    if (introduction.to != parts_.self.id() || introduction.from >= kMaxNodes) return false;
+    if (introduction.from >= kMaxNodes) return false;
+    parts_.peers.Learn(introduction.from, introduction.address);
+    if (introduction.to != parts_.self.id()) {
+      // The cluster file may list this node in a founder's place. The caller is told who leads.
+      parts_.deliver(introduction.from, wire::Seek{});
+      return false;
+    }
     peer_ = introduction.from;
-    parts_.peers.Learn(peer_, introduction.address);
     channel_->Limit(wire::kMaxReplyBytes, 0);
     return true;
   }
