@@ -1,5 +1,7 @@
 #include "sim/checker.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "core/declaration.h"
@@ -130,6 +132,10 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
                       machine.address);
     }
   }
+  if (!machine.started_on_bad_flash) return;
+  for (const auto& [id, in_memory] : before) {
+    if (!in_memory) seen.in_memory.emplace(id, false);
+  }
 }
 
 void Checker::CheckFragments() {
@@ -188,6 +194,25 @@ void Checker::CheckStep(const StepHistory& step, const core::Buffer& buffer) {
                     "promise 2: {} lacks an acknowledged put of rank {}", name, rank);
     report_.Require(recorded[rank] <= BytesPut(stream, rank, attempted),
                     "promise 3: {} holds more of rank {} than it put", name, rank);
+  }
+}
+
+void Checker::LogState() const {
+  for (const Machine& machine : cluster_.machines()) {
+    if (!machine.node) continue;
+    const NodeUsage usage = machine.node->Usage();
+    spdlog::info("= {} on {} at index {}: memory {} of {}, flash {}", machine.address, machine.host,
+                 sightings_[machine.id].index, usage.memory_used, usage.memory_capacity,
+                 usage.flash_used);
+  }
+  for (const auto& [name, buffer] : buffers_) {
+    std::string shares;
+    for (const auto& [node, share] : buffer.shares) {
+      shares += fmt::format(" n{} {}/{}/{}", node, share.bytes, share.spilled, share.evicted);
+    }
+    spdlog::info("= {} is {}, reserved {}, spill order {}; stored/spilled/evicted:{}",
+                 buffer.Name(), StateName(buffer.state()), buffer.reservation.value_or(0),
+                 buffer.spill_order, shares);
   }
 }
 

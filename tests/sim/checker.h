@@ -19,6 +19,7 @@ class Checker {
 
   // What the nodes still hold or disagree on, in words. Empty once all is clean.
   [[nodiscard]] std::string Leftovers() const;
+  void LogState() const;
 
  private:
   // The last that was seen of a node, which stands while it is down.

@@ -33,6 +33,12 @@ Machine& Cluster::Add(std::string host) {
       .id = id, .address = fmt::format("n{}", id), .host = std::move(host), .disk = BlankDisk()});
 }
 
+void Cluster::ListInstead(const Machine& leaving, const Machine& replacement) {
+  for (Address& listed : file_.founders) {
+    if (listed.host == leaving.address) listed.host = replacement.address;
+  }
+}
+
 Disk Cluster::BlankDisk() {
   return {Bytes(plan_.arena_bytes),
           FakeDirectory(FakeDirectory::Kind::kBuffered, world_.rng().Next()),
@@ -60,6 +66,7 @@ void Cluster::Start(Machine& machine) {
   machine.process = &process;
   machine.loops = {&control, &data, &repair, &flash};
   ++machine.starts;
+  machine.started_on_bad_flash = machine.disk.flash.faults().read_failure_percent > 0;
   spdlog::info("* start {}", machine.address);
 
   const auto on_removed = [this, &machine] {

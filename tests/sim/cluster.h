@@ -25,7 +25,8 @@ struct Machine {
   Disk disk;
   std::uint32_t starts = 0;
   bool has_lost_data = false;
-  bool gone = false;  // Never to be started again.
+  bool started_on_bad_flash = false;  // Its store may not know yet of all that it holds.
+  bool gone = false;                  // Never to be started again.
 
   Process* process = nullptr;
   std::vector<FakeLoop*> loops{};
@@ -46,6 +47,8 @@ class Cluster {
   // These two do nothing if it is so already.
   void Start(Machine& machine);
   void Kill(Machine& machine);
+  // Edits the cluster file, as an operator does before its last founder goes.
+  void ListInstead(const Machine& leaving, const Machine& replacement);
   [[nodiscard]] Disk BlankDisk();
 
  private:

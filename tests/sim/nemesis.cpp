@@ -208,6 +208,7 @@ Script Nemesis::Drain() {
   Machine& replacement = cluster_.Add(leaving.host);
   cluster_.Start(replacement);
   co_await operator_.AwaitUp(replacement.id);
+  cluster_.ListInstead(leaving, replacement);
   report_.Count("fault: drain", leaving.address);
   while (!leaving.gone) {
     co_await operator_.Drain(leaving.id);
@@ -281,6 +282,8 @@ Script Nemesis::CorruptFlash() {
 Script Nemesis::LoseNode() {
   if (draining_ || cluster_.machines().size() >= kMaxMachines) co_return {};
   Machine& lost = AnyMachine();
+  co_await operator_.AwaitUp(lost.id);
+  co_await operator_.AwaitProtection();
   report_.Count("fault: lose node for good", lost.address);
   Stop(lost, true);
   lost.has_lost_data = true;
@@ -289,6 +292,7 @@ Script Nemesis::LoseNode() {
   Machine& replacement = cluster_.Add(lost.host);
   cluster_.Start(replacement);
   co_await operator_.AwaitUp(replacement.id);
+  cluster_.ListInstead(lost, replacement);
   co_await operator_.Remove(lost.id);
   co_return {};
 }

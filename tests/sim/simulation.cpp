@@ -80,6 +80,7 @@ class Simulation {
       return !stage_.report.failure.empty() || done();
     };
     if (stage_.world.RunUntil(over, limit)) return;
+    checker_.LogState();
     stage_.report.Require(false, "no progress: {}{}", otherwise(), workload_.Unfinished());
   }
 
@@ -90,6 +91,7 @@ class Simulation {
 
   // Promise 5 has a deadline, which only a healthy cluster can be held to.
   void OrphanAStep() {
+    if (!stage_.report.failure.empty()) return;
     Producer survivor(stage_, orphaned_, 0);
     Consumer reader(stage_, orphaned_, 0, 0);
     survivor.Start();
