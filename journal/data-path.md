@@ -90,6 +90,11 @@ node costs one transfer under 200 ms, and a crashed one under 20 ms. The price o
 that two nodes paused together cost a second. With the machine's load average above 100, no put of
 32 clients was narrowed by a false cut.
 
+Logging every cut in two runs of `sluice bench bench/workloads/node-faults.json` (172 ranks, 10
+nodes) showed 633, each of the paused node and each after 160 ms. Yet the worst stall around a pause
+was 400 to 540 ms. Each client finds out for itself, so a reader's wait, a producer's wait and a
+change of gateway may add up; the shares were not measured.
+
 A put never sends to a suspect as a last resort. After a blip on the client's own link every node
 is suspect, and the put would become a mirror, at twice the memory. It pings them instead, and plans
 again 20 ms after the first answer.
