@@ -74,6 +74,7 @@ class Up {
         {"--hosts", now.hosts == old.hosts},
         {"--metrics-port", now.metrics_port == old.metrics_port},
         {"--memory", now.memory == old.memory},
+        {"--ledger-memory", now.ledger_memory == old.ledger_memory},
         {"--flash", now.flash == old.flash},
         {"--flash-rate", now.flash_bytes_per_s == old.flash_bytes_per_s},
         {"--threads", now.threads == old.threads},

@@ -18,12 +18,13 @@ void Connection::Define(CLI::App& app) {
   AddDuration(app, "--wait", wait_, "How long to keep trying");
 }
 
+std::string Connection::cluster_file() const { return FindClusterFile(cluster_file_); }
+
 Result<Client> Connection::Connect() {
   CatchInterrupts();
   start_ = std::chrono::steady_clock::now();
-  return Client::Connect({.cluster_file = FindClusterFile(cluster_file_),
-                          .connect_timeout = Patience(),
-                          .interrupted = Interrupted});
+  return Client::Connect(
+      {.cluster_file = cluster_file(), .connect_timeout = Patience(), .interrupted = Interrupted});
 }
 
 Timeout Connection::Remaining(std::uint64_t bytes) const {
@@ -39,7 +40,6 @@ void CatchInterrupts() {
   action.sa_handler = [](int /*signal*/) { interrupted = true; };
   action.sa_flags = SA_RESETHAND;
   for (const int signal : {SIGINT, SIGTERM}) ::sigaction(signal, &action, nullptr);
-  std::signal(SIGPIPE, SIG_IGN);
 }
 
 bool Interrupted() { return interrupted; }

@@ -13,6 +13,7 @@ class Connection {
   explicit Connection(Timeout wait = kDefaultTimeout) : wait_(wait) {}
 
   void Define(CLI::App& app);
+  [[nodiscard]] std::string cluster_file() const;
 
   // Starts the clock, and lets interrupts cancel calls, so that commands can tidy up.
   [[nodiscard]] Result<Client> Connect();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <numeric>
 #include <optional>
 
@@ -142,7 +143,9 @@ class Get {
   }
 
   Status Run() {
-    CatchInterrupts();  // before there is a draft to leave behind
+    // No signal may leave a draft or a pin behind.
+    CatchInterrupts();
+    std::signal(SIGPIPE, SIG_IGN);
     if (Status opened = output_.Open(file_); !opened) return opened;
     const auto step = consumer_.Open(connection_).and_then([&](const Reader& reader) {
       return reader.Open(step_, connection_.Remaining());

@@ -37,9 +37,6 @@ class Node {
             "Where the cluster file gives none [default: a free one, kept over restarts]");
     AddPort(app, "--data-port", options_.data_port, "[default: a free one]");
     AddPort(app, "--metrics-port", options_.metrics_port, "Serve Prometheus metrics");
-    app.add_option("--ledger-memory", options_.ledger_memory,
-                   "The ledger's part of --memory [default: 6MiB + a 40th]")
-        ->transform(Size());
     app.add_flag("--log-to-file", options_.log_to_file, "Log to node.log in its folder");
     app.add_option("--owner", options_.owner, "Remove its data and exit if this parent dies")
         ->transform(Number(1, INT32_MAX));

@@ -40,6 +40,9 @@ void AddResourceFlags(CLI::App& app, Options& options) {
   };
   add("--memory", options.memory, "A bound on its whole process [default: a share of the machine]")
       ->transform(Size(node::kMinMemoryBytes));
+  add("--ledger-memory", options.ledger_memory,
+      "The part of --memory for metadata [default: 6 MiB and a fortieth]")
+      ->transform(Size(1));
   add("--flash", options.flash, "Room for spilled steps [default: 0, no spilling]")
       ->transform(Size());
   add("--flash-rate", options.flash_bytes_per_s, "A cap on its flash traffic, like 200MiB/s")

@@ -67,7 +67,7 @@ class Top {
     if (!client) return Fail(client.error());
     EarlierStatus earlier;
     Instant taken = Clock::now();
-    for (std::uint64_t frame = 0; frame < frames_ && std::ferror(stdout) == 0; ++frame) {
+    for (std::uint64_t frame = 0; frame < frames_; ++frame) {
       if (frame > 0) Sleep();
       auto status = client->GetStatus(connection_.Patience());
       if (Interrupted()) break;

@@ -12,6 +12,7 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
+#include "io/descriptor.h"
 #include "launch/machine.h"
 #include "launch/node_folder.h"
 #include "launch/process.h"
@@ -26,8 +27,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StripePolicy, data, parity, min_fragment_byte
 
 namespace launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalOptions, nodes, memory, flash, flash_bytes_per_s, policy,
-                                   threads, hosts, flash_dir, memory_dir, metrics_port, temporary)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalOptions, nodes, memory, ledger_memory, flash,
+                                   flash_bytes_per_s, policy, threads, hosts, flash_dir, memory_dir,
+                                   metrics_port, temporary)
 
 namespace {
 
@@ -47,10 +49,8 @@ std::string NewLoopbackAddress() {
 bool CanBind(const std::string& host, std::uint16_t port) {
   sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port)};
   ::inet_pton(AF_INET, host.c_str(), &address.sin_addr);
-  const int socket = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const bool bound = ::bind(socket, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0;
-  ::close(socket);
-  return bound;
+  const io::Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return ::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0;
 }
 
 std::string LastLine(std::string text) {
@@ -104,8 +104,7 @@ Status LocalCluster::Up(Timeout timeout) {
   // Looks each time, since a node that was killed just now may still have seemed to be running.
   const auto start_missing = [&]() -> Result<Awaited> {
     for (std::uint32_t node = 0; node < options_.nodes; ++node) {
-      const auto record = Folder(node).Read();
-      if (Pid(node) || (record && record->removed)) continue;
+      if (Pid(node) || Folder(node).WasRemoved()) continue;
       if (!started.insert(node).second) {
         return Fail(Code::kSystem, "node {} stopped as it was starting: {}", node,
                     LastLine(CrashOutput(node)));
@@ -160,6 +159,10 @@ Status LocalCluster::Restart(NodeId node) {
 }
 
 Result<NodeId> LocalCluster::Add() {
+  for (std::uint32_t node = 0; node < options_.nodes; ++node) {
+    if (Folder(node).WasRemoved() && !Pid(node))
+      return Start(node).map([&] { return NodeId(node); });
+  }
   const NodeId node = options_.nodes;
   return wire::CheckFounding(node + 1, options_.policy)
       .and_then([&] {
@@ -240,6 +243,7 @@ std::vector<std::string> LocalCluster::CommandLine(NodeId node) const {
   add("--data-port", ports_[2 * node + 1]);
   add("--memory", options_.memory);
   add("--flash", options_.flash);
+  if (options_.ledger_memory != 0) add("--ledger-memory", options_.ledger_memory);
   if (options_.flash_bytes_per_s != 0) add("--flash-rate", options_.flash_bytes_per_s);
   if (options_.threads != 0) add("--threads", options_.threads);
   if (!options_.hosts.empty()) add("--host", options_.hosts[node % options_.hosts.size()]);

@@ -19,6 +19,7 @@ namespace sluice::launch {
 struct LocalOptions {
   std::uint32_t nodes = 3;
   std::uint64_t memory = 128 * kMiB;
+  std::uint64_t ledger_memory = 0;      // Part of `memory`. 0: the usual share.
   std::uint64_t flash = 0;              // 0 turns spilling off.
   std::uint64_t flash_bytes_per_s = 0;  // 0: as fast as the device.
   StripePolicy policy{};
@@ -69,7 +70,7 @@ class LocalCluster {
   [[nodiscard]] Status Resume(NodeId node);   // SIGCONT
   [[nodiscard]] Status Wipe(NodeId node);     // Kill, then delete all that it stored.
   [[nodiscard]] Status Restart(NodeId node);  // Kill, then Start.
-  [[nodiscard]] Result<NodeId> Add();         // Starts a new node, which joins.
+  [[nodiscard]] Result<NodeId> Add();  // Starts a node, under a drained one's id if there is one.
 
   // Empty if the node is not running.
   [[nodiscard]] std::optional<pid_t> Pid(NodeId node) const;

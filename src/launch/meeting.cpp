@@ -35,8 +35,7 @@ Status Meeting::AwaitReady(Timeout timeout) const {
     if (!cluster) return Fail(WhyNotFounded(cluster.error()));
     Awaited awaited;
     for (std::size_t node = 0; node < cluster->founders.size(); ++node) {
-      const auto record = NodeFolder::In(folder_, node).Read();
-      if (!record || !record->removed) awaited[node] = std::nullopt;
+      if (!NodeFolder::In(folder_, node).WasRemoved()) awaited[node] = std::nullopt;
     }
     return awaited;
   };

@@ -30,6 +30,16 @@ constexpr const char* kLockName = "node.lock";
 constexpr std::string_view kNodePrefix = "node-";
 constexpr std::string_view kDataPrefix = "sluice-";
 
+using FileLock = struct flock;
+constexpr FileLock kWholeFile{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+
+Result<io::Descriptor> OpenLock(const fs::path& folder, int flags) {
+  const fs::path path = folder / kLockName;
+  io::Descriptor lock(::open(path.c_str(), flags | O_CLOEXEC, 0600));
+  if (!lock) return Fail(wire::FileError("open", path, errno));
+  return lock;
+}
+
 // Empty if the folder cannot be listed.
 std::vector<fs::path> EntriesStartingWith(const fs::path& folder, std::string_view prefix) {
   std::vector<fs::path> found;
@@ -58,8 +68,8 @@ Status RemoveTree(const fs::path& path) {
   do {
     fs::remove_all(path, error);
   } while (error == std::errc::no_such_file_or_directory);
-  if (error) return Fail(wire::FileError("remove", path, error.value()));
-  return {};
+  if (!error || error == std::errc::not_a_directory) return {};
+  return Fail(wire::FileError("remove", path, error.value()));
 }
 
 // Memory whose node's folder was deleted, or taken over by a node on another machine.
@@ -110,32 +120,21 @@ std::vector<NodeFolder> NodeFolder::FindAll(const fs::path& cluster_folder) {
 Status NodeFolder::Create() const {
   return CreateFolders(path_.parent_path())
       .and_then([&] { return CreatePrivateFolder(path_); })
-      .and_then([&]() -> Status {
-        const fs::path lock = path_ / kLockName;
-        const int descriptor = ::open(lock.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
-        if (descriptor < 0) return Fail(wire::FileError("create", lock, errno));
-        ::close(descriptor);
-        return {};
-      });
+      .and_then([&] { return OpenLock(path_, O_WRONLY | O_CREAT); })
+      .map([](const io::Descriptor& /*lock*/) {});
 }
 
-Result<NodeFolder::Lock> NodeFolder::Claim() const {
-  if (Status created = Create(); !created) return Fail(created.error());
-  const fs::path path = path_ / kLockName;
-  Lock lock(std::fopen(path.c_str(), "r+e"), &std::fclose);
-  if (!lock) return Fail(wire::FileError("open", path, errno));
-  const struct flock whole { .l_type = F_WRLCK, .l_whence = SEEK_SET };
-  if (::fcntl(::fileno(lock.get()), F_SETLK, &whole) == 0) return lock;
-  if (errno != EAGAIN && errno != EACCES) return Fail(wire::FileError("lock", path, errno));
+Result<io::Descriptor> NodeFolder::Claim() const {
+  auto lock = Create().and_then([&] { return OpenLock(path_, O_WRONLY); });
+  if (!lock || ::fcntl(lock->get(), F_SETLK, &kWholeFile) == 0) return lock;
+  if (errno != EAGAIN && errno != EACCES) return Fail(wire::FileError("lock", path_, errno));
   return Fail(Code::kConflict, "a node is already running in {}", Quoted(path_.native()));
 }
 
 std::optional<pid_t> NodeFolder::Pid() const {
-  const Lock file(std::fopen((path_ / kLockName).c_str(), "re"), &std::fclose);
-  struct flock holder {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET
-  };
-  if (!file || ::fcntl(::fileno(file.get()), F_GETLK, &holder) != 0) return std::nullopt;
+  const auto lock = OpenLock(path_, O_RDONLY);
+  FileLock holder = kWholeFile;
+  if (!lock || ::fcntl(lock->get(), F_GETLK, &holder) != 0) return std::nullopt;
   if (holder.l_type == F_UNLCK || holder.l_pid <= 0) return std::nullopt;
   return holder.l_pid;
 }
@@ -148,6 +147,11 @@ Result<NodeRecord> NodeFolder::Read() const {
 
 Status NodeFolder::Write(const NodeRecord& record) const {
   return wire::WriteJson(path_ / kRecordName, record);
+}
+
+bool NodeFolder::WasRemoved() const {
+  const auto record = Read();
+  return record && record->removed;
 }
 
 bool NodeFolder::IsHere() const {

@@ -3,14 +3,13 @@
 
 #include <sys/types.h>
 
-#include <cstdio>
 #include <filesystem>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/striping.h"
+#include "io/descriptor.h"
 
 namespace sluice::launch {
 
@@ -33,8 +32,6 @@ struct NodeRecord {
 
 class NodeFolder {
  public:
-  using Lock = std::unique_ptr<std::FILE, decltype(&std::fclose)>;
-
   explicit NodeFolder(std::filesystem::path path) : path_(std::move(path)) {}
   [[nodiscard]] static NodeFolder In(const std::filesystem::path& cluster_folder, NodeId node);
   // Those in `cluster_folder`, or that folder itself if it is a node's.
@@ -45,15 +42,16 @@ class NodeFolder {
   [[nodiscard]] std::filesystem::path crash_file() const { return path_ / "crash.log"; }
 
   [[nodiscard]] Status Create() const;
-  // Makes this process the node's, until the lock is dropped. It must not call Pid: closing any
+  // Makes this process the node's, until the result is closed. It must not call Pid: closing any
   // descriptor of a file drops a process's lock on it.
-  [[nodiscard]] Result<Lock> Claim() const;
+  [[nodiscard]] Result<io::Descriptor> Claim() const;
   // Who holds the lock, by the kernel's word. Unlike a pid on file, it cannot be a stranger.
   [[nodiscard]] std::optional<pid_t> Pid() const;
 
   // kUnavailable if no node has started here.
   [[nodiscard]] Result<NodeRecord> Read() const;
   [[nodiscard]] Status Write(const NodeRecord& record) const;
+  [[nodiscard]] bool WasRemoved() const;
   // False if the record says that the process and data are on another machine.
   [[nodiscard]] bool IsHere() const;
 

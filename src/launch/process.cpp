@@ -25,6 +25,10 @@ std::string StatusField(pid_t pid, std::string_view label) {
   return {};
 }
 
+std::uint64_t StatusNumber(pid_t pid, std::string_view label) {
+  return std::strtoull(StatusField(pid, label).c_str(), nullptr, 10);
+}
+
 bool SignalAndWait(std::span<const pid_t> pids, int signal, Duration patience) {
   for (const pid_t pid : pids) {
     if (!IsAlive(pid)) continue;
@@ -77,13 +81,11 @@ Result<pid_t> Spawn(std::vector<std::string> command, const Redirects& redirects
 
 bool IsAlive(pid_t pid) {
   const std::string state = StatusField(pid, "State:");
-  if (state.starts_with('Z')) return std::atoi(StatusField(pid, "Threads:").c_str()) > 1;
+  if (state.starts_with('Z')) return StatusNumber(pid, "Threads:") > 1;
   return !state.empty() && !state.starts_with('X');
 }
 
-std::uint64_t PeakRssBytes(pid_t pid) {
-  return std::strtoull(StatusField(pid, "VmHWM:").c_str(), nullptr, 10) * kKiB;
-}
+std::uint64_t PeakRssBytes(pid_t pid) { return StatusNumber(pid, "VmHWM:") * kKiB; }
 
 Status EndProcesses(std::span<const pid_t> pids, int signal) {
   if (SignalAndWait(pids, signal, 10s) || SignalAndWait(pids, SIGKILL, 60s)) return {};

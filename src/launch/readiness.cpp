@@ -43,7 +43,7 @@ Status AwaitCluster(const std::filesystem::path& cluster_file,
     const auto nodes = awaited();
     if (!nodes) return Fail(nodes.error());
     if (!client) {
-      auto connected = Client::Connect({.cluster_file = cluster_file, .connect_timeout = patience});
+      auto connected = Client::Connect({.cluster_file = cluster_file, .connect_timeout = 1s});
       if (!connected) return Fail(connected.error());
       client = std::move(*connected);
     }

@@ -14,6 +14,9 @@
 
 namespace sluice::test {
 
+using testing::Each;
+using testing::HasSubstr;
+using testing::Not;
 using Words = std::vector<std::string>;
 
 // The words of `line`, then `more`, which may hold blanks.

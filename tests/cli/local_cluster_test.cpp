@@ -4,13 +4,12 @@
 
 #include "cli/command_line.h"
 #include "launch/process.h"
+#include "wire/settings_file.h"
 
 namespace sluice::test {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::Each;
-using testing::HasSubstr;
 
 constexpr const char* kUp = "up --nodes 4 --memory 96MiB --flash 64MiB";
 
@@ -54,7 +53,7 @@ TEST(Up, KeepsEverythingFromOtherUsersAndIsQuiet) {
     std::error_code replaced;
     const fs::perms shared = fs::status(path, replaced).permissions() & ~fs::perms::owner_all;
     EXPECT_TRUE(replaced || shared == fs::perms::none) << path;
-    if (path.extension() != ".log") continue;
+    if (path.filename() != "node.log" && path.filename() != "crash.log") continue;
     EXPECT_EQ(cluster.scratch().Read(path), "") << path;
   }
 }
@@ -124,22 +123,39 @@ TEST(Down, RemovesADeadClustersMemoryEvenAfterItsFolderIsDeleted) {
   EXPECT_THAT(data, Each(Not(Exists())));
 }
 
+void Drain(const Deployment& cluster, int node, pid_t pid) {
+  Output(cluster.Run(fmt::format("drain {} --wait 90s", node)));
+  EXPECT_TRUE(Eventually([&] { return !launch::IsAlive(pid); }));
+}
+
 TEST(Membership, EveryNodeCanBeReplacedInTurn) {
   const Deployment cluster;
   Output(cluster.InFolder("up --nodes 3 --memory 96MiB"));
   const std::string data = Noise(3 * kMiB);
   cluster.Put(data);
-  const std::vector<pid_t> founders = Pids(cluster);
-  const std::vector<fs::path> their_data = cluster.DataDirs();
+  EXPECT_TRUE(Exits(cluster.Run("drain 0"), 1, {"add a node first"}));
+  EXPECT_EQ(Output(cluster.InFolder("add")), "3\n");
+  const std::vector<pid_t> pids = Pids(cluster);
+  const std::vector<fs::path> folders = cluster.DataDirs();
   for (const int node : {0, 1, 2}) {
-    EXPECT_EQ(Output(cluster.InFolder("add")), fmt::format("{}\n", node + 3));
-    Output(cluster.Run(fmt::format("drain {} --wait 90s", node)));
-    EXPECT_TRUE(Eventually([&] { return !launch::IsAlive(founders[node]); }));
+    Drain(cluster, node, pids[node]);
+    EXPECT_THAT(folders[node], Not(Exists()));
+    EXPECT_EQ(Output(cluster.InFolder("add")), fmt::format("{}\n", node));
   }
-  EXPECT_THAT(their_data, Each(Not(Exists())));
+  Drain(cluster, 3, pids[3]);
   Output(cluster.InFolder("up"));
   EXPECT_EQ(Pids(cluster).size(), 3U);
   EXPECT_TRUE(cluster.Holds(data));
+}
+
+TEST(Membership, TheLastFounderStays) {
+  const Deployment cluster;
+  Output(cluster.InFolder("up --nodes 3 --memory 96MiB"));
+  Output(cluster.InFolder("up --nodes 6"));
+  Output(cluster.Run("drain 0"));
+  Output(cluster.Run("drain 1"));
+  EXPECT_TRUE(Exits(cluster.Run("drain 2"), 1, {"last that the cluster file lists"}));
+  EXPECT_EQ(Pids(cluster).size(), 4U);
 }
 
 TEST(Membership, OnlyADeadNodeCanBeRemovedOutright) {
@@ -150,8 +166,19 @@ TEST(Membership, OnlyADeadNodeCanBeRemovedOutright) {
   Kill({Pids(cluster).at(3)});
   ASSERT_TRUE(Eventually([&] { return cluster.Status().at("nodes").at(3).at("state") == "dead"; }));
   Output(cluster.Run("remove 3"));
-  Output(cluster.InFolder("up"));
   EXPECT_EQ(Pids(cluster).size(), 3U);
+}
+
+TEST(Manual, ItsFirstExampleRuns) {
+  const ScratchFolder scratch;
+  const std::string manual = Must(wire::ReadText(SLUICE_MANUAL));
+  const std::size_t start = manual.find("sluice up");
+  const std::string example = manual.substr(start, manual.find("```", start) - start);
+  const std::string script =
+      R"(set -e; cd "$1"; PATH=$2:$PATH; trap 'sluice down --dir staging' EXIT;)";
+  const std::string bin = fs::path(SluiceProgram()).parent_path();
+  Process shell({"/bin/sh", "-c", script + example, "sh", scratch.path(), bin});
+  EXPECT_THAT(Output(shell.Wait()), testing::EndsWith("\nhello world"));
 }
 
 }  // namespace

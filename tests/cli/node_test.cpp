@@ -7,17 +7,20 @@
 
 #include "cli/command_line.h"
 #include "io/asio_loop.h"
+#include "wire/cluster_file.h"
 
 namespace sluice::test {
 namespace {
-
-using testing::Each;
-using testing::HasSubstr;
 
 std::uint16_t FreePort(const std::string& host) {
   const auto loop = Must(io::AsioLoop::Create());
   return Must(io::Listener::Bind({loop.get()}, {host, 0}))->port();
 }
+
+struct IdleReceiver final : io::Receiver {
+  io::Landing OnHead(ByteView /*head*/, std::size_t /*body_bytes*/) override { return {}; }
+  void OnClosed(const Error& why) override { ADD_FAILURE() << why.message; }
+};
 
 class Nodes : public testing::Test {
  protected:
@@ -115,7 +118,8 @@ TEST_F(Nodes, FormAClusterFromAListWhichAnotherJoins) {
   EXPECT_TRUE(Exits(Process(ListedNode(0, "--memory 128M")).Wait(), 1, {"--memory 96 MiB"}));
   Output(cluster.Run("drain 3 --wait 90s"));
   EXPECT_TRUE(Exits(processes.back().Wait(), 0));
-  EXPECT_TRUE(Exits(Process(ListedNode(3)).Wait(), 1, {"was removed"}));
+  processes.emplace_back(ListedNode(3, "--memory 128M"));
+  EXPECT_TRUE(Eventually([&] { return cluster.Status().at("nodes").size() == 4; }));
 }
 
 TEST_F(Nodes, RefuseTheFolderOfAnotherCluster) {
@@ -129,16 +133,35 @@ TEST_F(Nodes, RefuseTheFolderOfAnotherCluster) {
   EXPECT_TRUE(Exits(Process(ListedNode(0)).Wait(), 1, {"--state-dir"}));
 }
 
-TEST_F(Nodes, RaiseTheirOwnDescriptorLimit) {
-  Init();
-  Words command = ListedNode(0);
-  command.insert(command.begin(), {"/usr/bin/prlimit", "--nofile=1024:"});
-  const pid_t node = processes.emplace_back(command).pid();
-  ASSERT_TRUE(
-      Eventually([&] { return std::filesystem::exists(cluster.folder() + "/node-0/node.json"); }));
+TEST_F(Nodes, TakeMoreClientsThanTheirSoftDescriptorLimit) {
+  constexpr std::ptrdiff_t kClients = 1500;
   rlimit limit{};
-  ASSERT_EQ(::prlimit(node, RLIMIT_NOFILE, nullptr, &limit), 0);
-  EXPECT_EQ(limit.rlim_cur, limit.rlim_max);
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  limit.rlim_cur = limit.rlim_max;
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  Init();
+  for (const int node : {0, 1, 2}) {
+    Words command = ListedNode(node);
+    command.insert(command.begin(), {"/usr/bin/prlimit", "--nofile=1024:"});
+    processes.emplace_back(command);
+  }
+  Output(cluster.Run("wait --wait 90s"));
+
+  const wire::ClusterFile file = Must(wire::ReadClusterFile(cluster.cluster_file()));
+  const auto loop = Must(io::AsioLoop::Create());
+  IdleReceiver idle;
+  std::vector<std::unique_ptr<io::Channel>> clients;
+  while (std::ssize(clients) < kClients) {
+    clients.push_back(wire::Dial(*loop, file.founders[0], file.credentials));
+    clients.back()->Start(idle);
+  }
+  const std::string descriptors = fmt::format("/proc/{}/fd", processes.front().pid());
+  EXPECT_TRUE(Eventually([&] {
+    for (int turn = 0; turn < 50; ++turn) loop->RunOnce(1ms);
+    return std::distance(std::filesystem::directory_iterator(descriptors), {}) > kClients;
+  }));
+  cluster.Put("hello");
+  EXPECT_TRUE(cluster.Holds("hello"));
 }
 
 TEST_F(Nodes, ServePrometheusMetrics) {

@@ -9,7 +9,6 @@ namespace sluice::test {
 namespace {
 
 using testing::AllOf;
-using testing::HasSubstr;
 using testing::IsEmpty;
 
 class Steps : public ClusterTest {

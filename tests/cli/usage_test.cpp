@@ -6,8 +6,6 @@
 namespace sluice::test {
 namespace {
 
-using testing::HasSubstr;
-
 TEST(Usage, PrintsItsVersion) {
   EXPECT_EQ(Output(RunSluice({"--version"})), fmt::format("sluice {}\n", Version()));
 }
