@@ -12,7 +12,9 @@ module sluice_arrays
     private
     type(c_ptr) :: handle = c_null_ptr
   contains
-    procedure :: create, set_array, add_consumers, free
+    procedure :: create, add_consumers, free
+    procedure, private :: set_array_int32, set_array_int64
+    generic :: set_array => set_array_int32, set_array_int64
   end type
 
   type, public :: sluice_array
@@ -44,13 +46,28 @@ contains
     call report(status, code)
   end subroutine
 
-  ! Adds an array, or replaces the one with that name. With no shape it is a scalar.
-  subroutine set_array(self, name, dtype, status, shape, fill, dims, units)
+  ! With no shape, the array is a scalar.
+  subroutine set_array_int32(self, name, dtype, status, shape, fill, dims, units)
     class(sluice_declaration), intent(inout) :: self
     character(*), intent(in) :: name
     integer, intent(in) :: dtype
     type(sluice_status), intent(out) :: status
-    class(*), intent(in), optional :: shape(:)
+    integer(c_int32_t), intent(in), optional :: shape(:)
+    class(*), target, intent(in), optional :: fill
+    character(*), intent(in), optional :: dims(:), units
+    integer(c_int64_t), allocatable :: extents(:)
+    allocate (extents(0))
+    if (present(shape)) extents = shape
+    call set_array_int64(self, name, dtype, status, extents, fill, dims, units)
+  end subroutine
+
+  ! Adds an array, or replaces the one with that name.
+  subroutine set_array_int64(self, name, dtype, status, shape, fill, dims, units)
+    class(sluice_declaration), intent(inout) :: self
+    character(*), intent(in) :: name
+    integer, intent(in) :: dtype
+    type(sluice_status), intent(out) :: status
+    integer(c_int64_t), intent(in) :: shape(:)
     class(*), target, intent(in), optional :: fill
     character(*), intent(in), optional :: dims(:), units
     type :: c_text
@@ -63,15 +80,11 @@ contains
     integer(c_int) :: fill_type
     integer :: axes, axis
 
-    axes = 0
-    if (present(shape)) axes = size(shape)
-    extents = 0
-    do axis = 1, min(axes, max_axes)
-      extents(axis) = to_int64(shape(axes + 1 - axis))
-    end do
+    axes = size(shape)
+    if (axes <= max_axes) extents(:axes) = shape(axes:1:-1)
     c_name%text = to_c(name)
     array = c_array(c_loc(c_name%text), int(dtype, c_int), int(axes, c_int), c_loc(extents))
-    if (any(extents < 0)) call mistake("its shape must be integers that are not negative")
+    if (any(shape < 0)) call mistake("its shape is negative")
 
     if (present(fill)) then
       call inspect(fill, fill_type, array%fill)

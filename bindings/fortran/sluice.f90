@@ -10,5 +10,5 @@ module sluice
   implicit none
   public
   private :: handle_of, from_c_array, describe, to_c_pieces, inspect, to_int64, to_milliseconds
-  private :: report, refuse
+  private :: place, report, refuse
 end module

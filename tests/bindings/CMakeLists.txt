@@ -6,7 +6,7 @@ function(sluice_python_tests label)
   foreach(test ${tests})
     cmake_path(GET test STEM name)
     string(REPLACE "test_" "${label}." name ${name})
-    add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -B -m pytest -q -p harness ${test})
+    add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -B -m pytest -q --tb=short -p harness ${test})
     set(path ${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/bindings/python/tests)
     set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 600 ENVIRONMENT
       "SLUICE_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${path}:${PROJECT_SOURCE_DIR}/tests/bindings")

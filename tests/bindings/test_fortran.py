@@ -5,14 +5,18 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import pkg_config, run
+from harness import EXAMPLES, HANDOFF_OUTPUT, pkg_config, run
 
 import sluice
 
 SOURCES = Path(__file__).parent / "fortran"
 COMPILERS = {
     "gfortran": ["gfortran", "-O2", "-std=f2018", "-Wall", "-Werror"],
-    "gfortran-checked": ["gfortran", "-O0", "-g", "-fcheck=bounds,pointer,mem"],
+    "gfortran-checked": [
+        "gfortran",
+        "-fcheck=bounds,pointer,mem",
+        "-ffpe-trap=invalid,zero,overflow",
+    ],
     "flang": ["flang-22", "-O2"],
 }
 
@@ -64,6 +68,15 @@ def test_python_reads_across_fortran_tiles(build: Build) -> None:
             assert (t.dtype.name, t.shape) == ("float32", (3, 10, 12))
             assert (t.dims, t.units) == (("z", "y", "x"), "K")
             np.testing.assert_array_equal(t[box], expected[box])
+
+
+@pytest.mark.usefixtures("cluster")
+def test_it_works_with_promoted_default_kinds(prefix: Path) -> None:
+    promotion = ["-fdefault-integer-8", "-fdefault-real-8", "-fdefault-double-8"]
+    module, libs = pkg_config(prefix, "--variable=fortran_source"), pkg_config(prefix, "--libs")
+    run("gfortran", *promotion, *module, EXAMPLES / "handoff/produce.f90", *libs, "-o", "produce")
+    run("./produce")
+    assert run("consume_c") == HANDOFF_OUTPUT
 
 
 @pytest.mark.parametrize("values", ["2*kept", "without_target"])

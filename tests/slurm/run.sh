@@ -56,6 +56,7 @@ slurmd -D &>slurmd.log &
 
 export PATH=$build/bin:$PATH PYTHONPATH=$build/python PYTHON=/usr/bin/python3
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_btl=self,vader
+export OMPI_MCA_oob_tcp_if_include=127.0.0.0/8
 if ! timeout 300 sbatch --wait --output=job.log examples/slurm/job.sh --interface lo; then
   tail -n 30 ./*.log
   exit 1

@@ -8,6 +8,7 @@ program arrays
   call every_rank()
   call sections_and_bounds()
   call expressions_and_components()
+  call shapes_and_starts_from_components()
   call work_array_is_free_when_put_returns()
   call background_calls()
   call empty_participants()
@@ -143,13 +144,13 @@ contains
 
   subroutine expressions_and_components()
     type :: cell
-      real :: depth
       integer :: other(3)
+      real :: depth
     end type
-    type(cell) :: cells(3)
+    type(cell), target :: cells(3)
     real :: a(2, 3), b(3, 2)
     a = reshape([1, 2, 3, 4, 5, 6], [2, 3])
-    cells = [cell(1, 7), cell(2, 7), cell(3, 7)]
+    cells = [cell(7, 1), cell(7, 2), cell(7, 3)]
     call begin("expressions")
     call layout%set_array("twice", sluice_float32, status, [2, 3]); call ok()
     call layout%set_array("turned", sluice_float32, status, [3, 2]); call ok()
@@ -167,6 +168,29 @@ contains
     cells%depth = 0
     call step%get("depth", cells%depth, status); call ok()
     call expect(all(cells%depth == [1, 2, 3]) .and. all(cells%other(1) == 7), "a component arrives")
+    cells%depth = 0
+    call step%get([sluice_piece("depth", cells%depth)], status)
+    if (status%failed()) call refused(sluice_invalid_argument, "section of components")
+    call expect(status%failed() .or. all(cells%depth == [1, 2, 3]), "as a piece, or is refused")
+    call expect(all([cells%other(1), cells%other(2)] == 7), "its neighbours are left alone")
+  end subroutine
+
+  subroutine shapes_and_starts_from_components()
+    type :: axis
+      integer :: unused = 9, length, first
+    end type
+    type(axis) :: axes(2)
+    type(sluice_array) :: array
+    integer :: a(3, 4)
+    axes = [axis(length=3, first=2), axis(length=4, first=3)]
+    call begin("axes")
+    call layout%set_array("a", sluice_int32, status, axes%length, fill=0); call ok()
+    call writer%put(0, "a", reshape([5], [1, 1]), status, axes%first, layout); call ok()
+    call open_next()
+    call step%inquire("a", array, status); call ok()
+    call expect(all(array%shape == [3, 4]), "the shape is the components'")
+    call step%get("a", a, status); call ok()
+    call expect(a(2, 3) == 5 .and. sum(a) == 5, "and so is the start")
   end subroutine
 
   subroutine work_array_is_free_when_put_returns()

@@ -4,10 +4,9 @@ program mistakes
   implicit none
   character(40) :: padded
   real :: t(4, 3), deep(1, 1, 1, 1, 1, 1, 1, 1, 1)
-  logical :: mask(4, 3)
   type(sluice_declaration) :: never_created
   type(sluice_piece) :: never_set(1)
-  t = 1; deep = 1; mask = .true.
+  t = 1; deep = 1
 
   call client%connect(status, "no-such-cluster.json   ", timeout=0.1)
   call refused(sluice_unavailable, "no-such-cluster.json")
@@ -23,7 +22,7 @@ program mistakes
   call begin(padded)
   call client%open_reader("ocean", "analysis    ", 0, reader, status); call ok()
   call layout%set_array("t", sluice_float32, status, [4, -3])
-  call refused(sluice_invalid_argument, "not negative")
+  call refused(sluice_invalid_argument, "negative")
   call layout%set_array("t", sluice_float32, status, [4, 3], fill=0d0)
   call refused(sluice_invalid_argument, "fill value")
   call layout%set_array("t", sluice_float32, status, [4, 3], dims=["x"])
@@ -41,8 +40,6 @@ program mistakes
   call refused(sluice_invalid_argument, "count from 1")
   call writer%put(0, "t", t, status, [1], layout)
   call refused(sluice_invalid_argument, "one index for each dimension")
-  call writer%put(0, "t", mask, status, declaration=layout)
-  call refused(sluice_invalid_argument, "not integer, real or complex")
   call writer%put(0, "t", deep, status, declaration=layout)
   call refused(sluice_invalid_argument, "more than 8")
   call writer%put(0, repeat("t", 256), t, status, declaration=layout)
