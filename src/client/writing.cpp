@@ -112,15 +112,20 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   if (!known && !(sources = Arrange(*call.schema, call.pieces))) co_return Fail(sources.error());
 
   core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
+  const auto disown = [this, generation = grant->generation](PutId put) {
+    gateway_.Tell(wire::Disown{generation, put});
+  };
   if (!sources->layout.empty()) {
     commit.layout = {DigestOf(Encode(sources->layout))};
     const double home =
         static_cast<double>(writer.participant) / call.schema->declaration().participants;
-    transfer::PutJob job{grant->generation, PartsOf(*sources), home};
+    transfer::PutJob job{grant->generation, PartsOf(*sources), home, disown};
     const Status sent = co_await Send(job, grant->repeat_only, commit);
     if (!sent) co_return sent;
   }
-  co_return co_await Commit(attempts, writer, commit, sources->layout);
+  const Status committed = co_await Commit(attempts, writer, commit, sources->layout);
+  if (!committed && commit.placement) disown(commit.placement->put);
+  co_return committed;
 }
 
 Session::Steps<wire::Grant> Session::Begin(Attempts& attempts, WriterState& writer, PutCall& call) {

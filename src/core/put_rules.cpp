@@ -220,10 +220,14 @@ Status Apply(StreamContext& context, Commit& commit) {
   if (Status known = CheckParticipant(**found, commit.participant); !known) return known;
   const Result<bool> repeat = IsRepeat(state, **found, commit);
   if (!repeat) return Fail(repeat.error());
+  Buffer* live = state.FindLive(context.stream, commit.step);
+  if (*repeat && commit.placement && live != nullptr) {
+    Apply(state, *live, Fence{commit.placement->put});  // A second copy only takes room.
+  }
   if (*repeat && (!commit.seal || (*found)->sealed.Has(commit.participant))) return {};
 
   // Only complete buffers are remembered, so this one is live.
-  Buffer& buffer = *state.FindLive(context.stream, commit.step);
+  Buffer& buffer = *live;
   if (buffer.epoch != context.stream.epoch()) {
     return Conflict(buffer, commit.participant, "belongs to a later attempt than the step does");
   }

@@ -167,6 +167,11 @@ Gateway::Answer Gateway::Serve(wire::Dismiss dismiss, Instant /*deadline*/) {
   co_return co_await applied;
 }
 
+Gateway::Answer Gateway::Serve(wire::Disown disown, Instant /*deadline*/) {
+  auto applied = Submit(core::BufferCommand{disown.generation, core::Fence{disown.put}});
+  co_return co_await applied;
+}
+
 void Gateway::Wake(const std::string& stream) {
   const auto woken = sleepers_.extract(stream);
   if (woken.empty()) return;

@@ -22,6 +22,7 @@ class PutTransfer final : public Job {
         job_(std::move(job)),
         bytes_(job_.parts, context.scratch),
         done_(std::move(done)) {}
+  ~PutTransfer() override { Abandon(); }
 
  private:
   // One fragment on its way. Its bytes are let go once sent, and made again if they must go again.
@@ -147,8 +148,15 @@ class PutTransfer final : public Job {
     if (std::ranges::find(troubled_, node) == troubled_.end()) troubled_.push_back(node);
   }
 
-  void Restart() {
+  void Abandon() {
+    if (attempt_ && !attempt_->receipts.empty() && job_.on_abandoned) {
+      job_.on_abandoned(attempt_->placement.put);
+    }
     attempt_.reset();
+  }
+
+  void Restart() {
+    Abandon();
     if (++failed_attempts_ < kMaxAttempts) return Wake();
     Report(std::move(done_), Fail(last_trouble_, "a put failed {} times, on {}", failed_attempts_,
                                   DescribeAll(context_.links, troubled_)));
@@ -160,6 +168,7 @@ class PutTransfer final : public Job {
     for (const auto& [node, incarnation] : attempt_->receipts) {
       stored.receipts.push_back({node, incarnation});
     }
+    attempt_->receipts.clear();  // The attempt is now the caller's to commit or abandon.
     Report(std::move(done_), std::move(stored));
   }
 

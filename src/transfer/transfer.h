@@ -32,6 +32,8 @@ struct PutJob {
   // Where in the cluster this rank sticks, as a fraction of the way through the participants.
   // Neighbours share nodes, so that a reader of neighbouring small puts asks few nodes.
   double home = 0;
+  // Told of each attempt that is given up, or cancelled, after nodes have taken some of it.
+  std::function<void(PutId)> on_abandoned{};
 };
 
 struct StoredPut {

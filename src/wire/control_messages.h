@@ -80,9 +80,16 @@ struct Dismiss {
   bool drain = true;
 };
 
+// An attempt will never be committed. Left to linger, its fragments would take the room that was
+// reserved for the next attempt. Answered by a core::Outcome.
+struct Disown {
+  Generation generation{};
+  PutId put{};
+};
+
 struct Request {
   using What =
-      std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey, Dismiss>;
+      std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey, Dismiss, Disown>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;
