@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from types import MappingProxyType
 from typing import Any, NamedTuple, SupportsIndex, TypeAlias
 
@@ -135,6 +136,12 @@ class Declaration:
             queue_limit=queue_limit,
         )
         vars(self)["_compiled"] = _native.Declaration(self)
+
+    def __reduce__(self) -> tuple[Callable[[], Declaration], tuple[()]]:
+        """Lets one rank make it and send it to the others."""
+        arguments = vars(self) | {"consumers": dict(self.consumers)}
+        del arguments["_compiled"]
+        return partial(Declaration, **arguments), ()
 
 
 def compiled(declaration: Declaration) -> _native.Declaration:

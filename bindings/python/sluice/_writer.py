@@ -38,7 +38,7 @@ class Writer:
     def __init__(self, handle: Handle[_native.Writer]) -> None:
         self._handle = handle
         self._pending: list[PendingPut] = []
-        self._collecting = threading.Lock()
+        self._collecting = threading.RLock()  # A signal handler may call in during a wait.
 
     def __repr__(self) -> str:
         return f"<sluice {self._handle.description}>"

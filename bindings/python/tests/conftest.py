@@ -8,7 +8,7 @@ import sluice
 from support import running_cluster
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     with running_cluster(tmp_path_factory.mktemp("cluster")) as cluster_file:
         yield cluster_file

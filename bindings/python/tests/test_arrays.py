@@ -1,6 +1,7 @@
 """Values arrive where they belong, from and into any kind of memory."""
 
 import array
+import pickle
 from collections.abc import Callable
 
 import numpy as np
@@ -103,7 +104,7 @@ def test_land_tiles_read_as_the_fill_value_and_are_listed(
             writer.put(0, pieces, declaration, start=[axis.start for axis in tile])
 
     with client.reader(stream, "analysis").next() as step:
-        assert step.declaration == declaration
+        assert step.declaration == declaration == pickle.loads(pickle.dumps(declaration))
         assert_array_equal(step["t"][...], expected)
         listed = np.zeros(values.shape, int)
         for hole in step["t"].holes():

@@ -29,6 +29,7 @@ def test_a_wheel_from_a_git_url_hands_steps_over(
     cluster: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.delenv("PYTHONPATH", raising=False)
+    monkeypatch.setenv("CMAKE_BUILD_TYPE", "None")  # Unoptimised, it compiles sooner.
     pip = [sys.executable, "-m", "pip", "--isolated"]
     offline = ["--no-index", "--no-deps", "--no-build-isolation", "--no-cache-dir"]
     commit_sources(tmp_path / "sluice")
