@@ -10,6 +10,7 @@
 #include <random>
 #include <set>
 
+#include <boost/algorithm/string/erase.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
 #include "io/descriptor.h"
@@ -53,9 +54,10 @@ bool CanBind(const std::string& host, std::uint16_t port) {
   return ::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0;
 }
 
-std::string LastLine(std::string text) {
-  boost::trim(text);
-  return text.substr(text.rfind('\n') + 1);
+// The last line, without the program's name in front.
+std::string LastWords(std::string output) {
+  boost::trim(output);
+  return boost::erase_first_copy(output.substr(output.rfind('\n') + 1), "sluice: ");
 }
 
 }  // namespace
@@ -107,7 +109,7 @@ Status LocalCluster::Up(Timeout timeout) {
       if (Pid(node) || Folder(node).WasRemoved()) continue;
       if (!started.insert(node).second) {
         return Fail(Code::kSystem, "node {} stopped as it was starting: {}", node,
-                    LastLine(CrashOutput(node)));
+                    LastWords(CrashOutput(node)));
       }
       if (Status spawned = Start(node); !spawned) return Fail(spawned.error());
     }

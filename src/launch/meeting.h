@@ -24,12 +24,13 @@ class Meeting {
   // For a node that has written its record. Returns the run's cluster, founded now or earlier.
   [[nodiscard]] Result<wire::ClusterFile> Attend(NodeId node, std::uint32_t founders,
                                                  const StripePolicy& policy, Timeout timeout) const;
+  // The run's cluster, or a retryable error if the folder does not hold it.
+  [[nodiscard]] Result<wire::ClusterFile> Founded() const;
   // For a job script. Waits until the founders that have not been removed take puts.
   [[nodiscard]] Status AwaitReady(Timeout timeout) const;
 
  private:
   [[nodiscard]] std::string IdPrefix() const;
-  [[nodiscard]] Result<wire::ClusterFile> Founded() const;
   // The founders' addresses, or a retryable error that names those not yet there.
   [[nodiscard]] Result<std::vector<Address>> Roll(std::uint32_t founders) const;
   [[nodiscard]] Error WhyNotFounded(const Error& cause) const;

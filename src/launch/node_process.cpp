@@ -111,8 +111,8 @@ class NodeProcess {
     }
     if (options_.control_port != 0) control.port = options_.control_port;
     if (IsFounder()) control = cluster_.founders[options_.id];
-    if (bind_host_.empty())
-      bind_host_ = control.host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+    const bool is_ipv6 = control.host.find(':') != std::string::npos;
+    if (bind_host_.empty()) bind_host_ = is_ipv6 ? "::" : "0.0.0.0";
     auto daemon = Daemon::Bind({bind_host_, control.port});
     if (!daemon) return Fail(Code::kSystem, "{}", daemon.error().message);
     daemon_.emplace(std::move(*daemon));
@@ -121,30 +121,35 @@ class NodeProcess {
   }
 
   Status Meet() {
-    if (Meets()) {
-      auto cluster = folder_.Write(record_).and_then([&] {
-        return Meeting(options_.shared_dir, options_.run)
-            .Attend(options_.id, options_.founders, options_.policy, options_.meeting_timeout);
-      });
-      if (!cluster) return Fail(cluster.error());
-      cluster_ = std::move(*cluster);
+    if (!Meets()) return {};
+    const Meeting meeting(options_.shared_dir, options_.run);
+    if (Status written = folder_.Write(record_); !written) return written;
+    // A node that has been in a cluster never founds another: that would discard the first's data.
+    const bool returning = !record_.cluster_id.empty();
+    auto cluster = returning ? meeting.Founded()
+                             : meeting.Attend(options_.id, options_.founders, options_.policy,
+                                              options_.meeting_timeout);
+    if (returning && (!cluster || cluster->credentials.cluster_id != record_.cluster_id)) {
+      return Fail(Code::kConflict,
+                  "the cluster file of run {} is gone or unreadable: restore it, or start afresh "
+                  "with another --run or after `sluice down`",
+                  Quoted(options_.run));
     }
-    if (record_.cluster_id == cluster_.credentials.cluster_id) return {};
-    // The run's cluster file was deleted and has been made anew, so its old data is nobody's.
-    record_.cluster_id = cluster_.credentials.cluster_id;
-    record_.memory = 0;
-    record_.memory_folder = record_.flash_folder = "";
-    return folder_.RemoveData();
+    if (!cluster) return Fail(cluster.error());
+    cluster_ = std::move(*cluster);
+    return {};
   }
 
   Status OpenMemory() {
+    record_.cluster_id = cluster_.credentials.cluster_id;
     const MemoryLimit limit = FindMemoryLimit();
     if (record_.memory == 0) record_.memory = DefaultMemory(limit, NodesHere());
     std::error_code unreadable;
-    const bool kept = fs::exists(fs::path(record_.memory_folder) / "arena", unreadable);
+    const bool kept = !record_.memory_folder.empty() &&
+                      fs::exists(fs::path(record_.memory_folder) / "arena", unreadable);
     if (kept && record_.memory != options_.memory.value_or(record_.memory)) {
       return Fail(Code::kConflict,
-                  "this node holds data under --memory {}: to resize it, drain it and add another",
+                  "this node holds data under --memory {}: to resize it, drain it first",
                   FormatSize(record_.memory));
     }
     record_.memory = options_.memory.value_or(record_.memory);
@@ -172,10 +177,10 @@ class NodeProcess {
   Status OpenFlash() {
     std::error_code unreadable;
     const bool kept = !fs::is_empty(record_.flash_folder, unreadable) && !unreadable;
-    if (options_.flash == 0) {
-      return kept ? Fail(Code::kConflict, "this node holds spilled data: give it its --flash again")
-                  : Status();
+    if (options_.flash == 0 && kept) {
+      return Fail(Code::kConflict, "this node holds spilled data: give it its --flash again");
     }
+    if (options_.flash == 0) return {};
     fs::path parent =
         options_.flash_dir.empty() ? folder_.path() : fs::absolute(options_.flash_dir);
     if (kept) parent = fs::path(record_.flash_folder).parent_path();

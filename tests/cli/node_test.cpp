@@ -25,10 +25,9 @@ struct IdleReceiver final : io::Receiver {
 class Nodes : public testing::Test {
  protected:
   // As srun would start it.
-  Process& StartTask(int task, const std::string& job, const Words& more = {}) {
+  Process& StartTask(int task, const std::string& job) {
     Words command = InJob(job, "node --nodes 3 --memory 96M --interface 127.0.0.0/8");
     command.insert(command.begin() + 1, fmt::format("SLURM_PROCID={}", task));
-    command.insert(command.end(), more.begin(), more.end());
     return processes.emplace_back(command);
   }
   void StartJob(const std::string& job) {
@@ -95,6 +94,17 @@ TEST_F(Nodes, KilledTogetherTheyRecoverInTheSameJobAndStartAfreshInTheNext) {
   StartJob("101");
   EXPECT_TRUE(nlohmann::json::parse(Output(early.Wait())).at("buffers").empty());
   EXPECT_THAT(old_data, Each(Not(Exists())));
+}
+
+TEST_F(Nodes, DoNotFoundAnewOverTheirDataWhileTheKeyIsMissing) {
+  StartJob("100");
+  cluster.Put("hello");
+  processes.clear();
+  std::filesystem::rename(cluster.folder() + "/cluster.key", cluster.scratch() / "key");
+  EXPECT_TRUE(Exits(StartTask(0, "100").Wait(), 1, {"restore it"}));
+  std::filesystem::rename(cluster.scratch() / "key", cluster.folder() + "/cluster.key");
+  StartJob("100");
+  EXPECT_TRUE(cluster.Holds("hello"));
 }
 
 TEST_F(Nodes, AWrongInterfaceFailsAtOnce) {
