@@ -15,6 +15,8 @@ namespace {
 // Replicas that differ go on differing, so comparing them at some indices is enough.
 constexpr LogIndex kCompareEvery = 3;
 
+StepName NameOf(const core::Buffer& buffer) { return {buffer.stream, buffer.step, buffer.epoch}; }
+
 std::uint64_t EvictedBytes(const core::Buffer& buffer) {
   std::uint64_t bytes = 0;
   for (const auto& [node, share] : buffer.shares) bytes += share.evicted;
@@ -63,9 +65,15 @@ void Checker::LookAtLedger(const Machine& machine, const core::Ledger& ledger) {
 }
 
 void Checker::Advance(const core::State& state) {
+  for (const auto& [name, stream] : state.streams) {
+    CheckWriters(name, stream);
+    std::vector<Step>& firsts = history_.rewinds[name];
+    while (firsts.size() < stream.rewinds.size())
+      firsts.push_back(stream.rewinds[firsts.size()].first);
+  }
   const auto earlier = std::exchange(buffers_, {});
   for (const auto& [generation, buffer] : state.buffers) {
-    const StepName name{buffer.stream, buffer.step};
+    const StepName name = NameOf(buffer);
     buffers_.emplace(name, buffer);
     for (const core::Put& put : buffer.puts) CheckStriping(buffer, put.placement);
     if (const auto before = earlier.find(name); before != earlier.end()) {
@@ -76,12 +84,18 @@ void Checker::Advance(const core::State& state) {
     }
   }
   for (const auto& [name, buffer] : earlier) {
-    const auto step = history_.steps.find(name);
-    report_.Require(
-        buffers_.contains(name) || (step != history_.steps.end() && step->second.MayBeFreed()),
-        "promise 3: {} was freed before all its consumers released it", buffer.Name());
+    report_.Require(buffers_.contains(name) || history_.MayBeGone(name),
+                    "promise 3: {} was freed before all its consumers released it", buffer.Name());
   }
   index_ = state.index;
+}
+
+void Checker::CheckWriters(const std::string& name, const core::Stream& stream) {
+  for (const auto& [rank, lease] : stream.writers) {
+    const auto newest = history_.writers.find({name, rank});
+    report_.Require(newest == history_.writers.end() || newest->second == lease.token,
+                    "an older writer took the lease of rank {} of {}", rank, name);
+  }
 }
 
 // Unless `after` is the very next state, the buffer may have been at rest in between.
@@ -159,7 +173,7 @@ void Checker::CheckStripes(const core::Buffer& buffer, const Placement& placemen
     if (++missing <= placement.striping.parity) continue;
     report_.Require(loss_allowed_, "promise 2: a stripe of {} has lost {} fragments", buffer.Name(),
                     missing);
-    lost_.insert({buffer.stream, buffer.step});
+    lost_.insert(NameOf(buffer));
   }
 }
 
@@ -167,14 +181,14 @@ void Checker::CheckHistory() {
   for (const auto& [name, step] : history_.steps) {
     if (step.reported_lost && !lost_.contains(name)) {
       report_.Require(false, "{} was reported lost, but its parity covers what is gone",
-                      core::NameOf(name.first, name.second));
+                      core::NameOf(name.stream, name.step));
     }
     if (const auto buffer = buffers_.find(name); buffer != buffers_.end()) {
       CheckStep(step, buffer->second);
     } else if (std::ranges::any_of(step.producers, &StepHistory::Producer::acknowledged) &&
-               !step.MayBeFreed()) {
+               !history_.MayBeGone(name)) {
       report_.Require(false, "promise 2: {} was acknowledged, but is not in the ledger",
-                      core::NameOf(name.first, name.second));
+                      core::NameOf(name.stream, name.step));
     }
   }
 }

@@ -9,7 +9,7 @@ namespace sluice::sim {
 
 class Checker {
  public:
-  Checker(const Plan& plan, Cluster& cluster, const History& history, Report& report)
+  Checker(const Plan& plan, Cluster& cluster, History& history, Report& report)
       : plan_(plan), cluster_(cluster), history_(history), report_(report) {}
 
   // Call it after every event. It costs little when nothing has changed.
@@ -32,6 +32,7 @@ class Checker {
 
   void LookAtLedger(const Machine& machine, const core::Ledger& ledger);
   void Advance(const core::State& state);
+  void CheckWriters(const std::string& name, const core::Stream& stream);
   void CheckEviction(const core::Buffer& before, const core::Buffer& after, bool next_entry);
   void CheckStriping(const core::Buffer& buffer, const Placement& placement);
   void TakeInventory(const Machine& machine, Sighting& seen, bool restarted);
@@ -42,7 +43,7 @@ class Checker {
 
   const Plan& plan_;
   Cluster& cluster_;
-  const History& history_;
+  History& history_;
   Report& report_;
   bool loss_allowed_ = false;
 

@@ -7,7 +7,6 @@ namespace {
 
 constexpr std::uint16_t kControlPort = 7000;
 constexpr std::uint16_t kDataPort = 7001;
-constexpr std::uint64_t kLedgerBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -51,7 +50,7 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
           .host = machine.host,
           .control = {machine.address, kControlPort},
           .data = {machine.address, kDataPort},
-          .ledger_bytes = kLedgerBytes,
+          .ledger_bytes = plan_.ledger_bytes,
           .flash_bytes = plan_.flash_bytes,
           .flash_bytes_per_s = plan_.flash_bytes_per_s};
 }

@@ -1,5 +1,7 @@
 #include "sim/dataset.h"
 
+#include "base/codec.h"
+
 namespace sluice::sim {
 namespace {
 
@@ -17,9 +19,10 @@ Box BoxToPut(const StreamPlan& stream, const ArraySpec& array, Rank rank, std::u
 
 }  // namespace
 
-Tile::Tile(const StreamPlan& stream, Step step, std::size_t array, Box box, bool column_major)
+Tile::Tile(const StreamPlan& stream, const StepName& step, std::size_t array, Box box,
+           bool column_major)
     : array_(&stream.declaration.arrays[array]),
-      salt_(ChecksumOf(std::as_bytes(std::span(stream.name))) + (step << 40U) + (array << 32U)),
+      salt_(ChecksumOf(Encode(std::pair(step, array)))),
       rows_put_(RowsPut(stream, *array_)),
       box_(std::move(box)),
       row_stride_(column_major ? 1 : box_.count[1]),
@@ -43,8 +46,8 @@ std::vector<std::uint32_t> Tile::Expected() const {
   return values;
 }
 
-std::vector<Tile> TilesToPut(const StreamPlan& stream, Step step, Rank rank, std::uint32_t put,
-                             Rng& rng) {
+std::vector<Tile> TilesToPut(const StreamPlan& stream, const StepName& step, Rank rank,
+                             std::uint32_t put, Rng& rng) {
   std::vector<Tile> tiles;
   for (std::size_t array = 0; array < stream.declaration.arrays.size(); ++array) {
     Box box = BoxToPut(stream, stream.declaration.arrays[array], rank, put);
@@ -53,7 +56,7 @@ std::vector<Tile> TilesToPut(const StreamPlan& stream, Step step, Rank rank, std
   return tiles;
 }
 
-std::vector<Tile> TilesToGet(const StreamPlan& stream, Step step, Rng& rng) {
+std::vector<Tile> TilesToGet(const StreamPlan& stream, const StepName& step, Rng& rng) {
   std::vector<Tile> tiles;
   for (std::size_t array = 0; array < stream.declaration.arrays.size(); ++array) {
     Box box{{0, 0}, stream.declaration.arrays[array].shape};

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "sim/plan.h"
+#include "sim/history.h"
 
 namespace sluice::sim {
 
@@ -12,7 +12,8 @@ inline constexpr std::uint32_t kFill = 0xF111F111;
 // A box of one array of one step, in memory of its own.
 class Tile {
  public:
-  Tile(const StreamPlan& stream, Step step, std::size_t array, Box box, bool column_major);
+  Tile(const StreamPlan& stream, const StepName& step, std::size_t array, Box box,
+       bool column_major);
 
   void Fill();
   [[nodiscard]] bool IsRight() const;
@@ -42,10 +43,11 @@ class Tile {
 };
 
 // What a rank sends in its put number `put` of a step: some rows of each array, perhaps none.
-[[nodiscard]] std::vector<Tile> TilesToPut(const StreamPlan& stream, Step step, Rank rank,
-                                           std::uint32_t put, Rng& rng);
+[[nodiscard]] std::vector<Tile> TilesToPut(const StreamPlan& stream, const StepName& step,
+                                           Rank rank, std::uint32_t put, Rng& rng);
 // Whole arrays, blocks and thin columns, not yet filled.
-[[nodiscard]] std::vector<Tile> TilesToGet(const StreamPlan& stream, Step step, Rng& rng);
+[[nodiscard]] std::vector<Tile> TilesToGet(const StreamPlan& stream, const StepName& step,
+                                           Rng& rng);
 
 // Of a rank's first `puts` puts of any step.
 [[nodiscard]] std::uint64_t BytesPut(const StreamPlan& stream, Rank rank, std::uint32_t puts);

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "core/commands.h"
 #include "sim/plan.h"
 
 namespace sluice::sim {
@@ -44,15 +45,43 @@ struct StepHistory {
   bool reported_lost = false;  // A get returned kDataLost.
 };
 
-using StepName = std::pair<std::string, Step>;
+// After a rewind a step is put again, with other numbers.
+struct StepName {
+  std::string stream;
+  Step step = 0;
+  core::Epoch epoch = 0;  // In which it was declared.
+  auto operator<=>(const StepName&) const = default;
+};
 
 struct History {
-  StepHistory& Of(const StreamPlan& stream, Step step) {
+  // The step as a caller in `epoch` knows it.
+  [[nodiscard]] StepName NameOf(const std::string& stream, Step step, core::Epoch epoch) const {
+    while (epoch > 0 && rewinds.at(stream)[epoch - 1] > step) --epoch;
+    return {stream, step, epoch};
+  }
+  StepHistory& Of(const StreamPlan& stream, Step step, core::Epoch epoch) {
     ++version;
-    return steps.try_emplace({stream.name, step}, stream).first->second;
+    return steps.try_emplace(NameOf(stream.name, step, epoch), stream).first->second;
+  }
+
+  [[nodiscard]] core::Epoch EpochOf(const std::string& stream) const {
+    return rewinds.contains(stream) ? rewinds.at(stream).size() : 0;
+  }
+  // The first step that has been discarded since `epoch`; past any step if none has.
+  [[nodiscard]] Step RewoundTo(const std::string& stream, core::Epoch epoch) const {
+    if (epoch >= EpochOf(stream)) return kMaxStep;
+    return std::ranges::min(std::span(rewinds.at(stream)).subspan(epoch));
+  }
+  [[nodiscard]] bool MayBeGone(const StepName& name) const {
+    return name.step >= RewoundTo(name.stream, name.epoch) ||
+           (steps.contains(name) && steps.at(name).MayBeFreed());
   }
 
   std::map<StepName, StepHistory> steps;
+  // The newest writer of each rank, unless it is opening another.
+  std::map<std::pair<std::string, Rank>, Token> writers;
+  // Each rewind's first step. This is the ledger's word, since a cancelled call may yet count.
+  std::map<std::string, std::vector<Step>> rewinds;
   std::uint64_t version = 0;  // Grows whenever something may have changed.
 };
 

@@ -5,7 +5,7 @@
 namespace sluice::sim {
 namespace {
 
-constexpr std::size_t kMaxMachines = 10;
+constexpr std::size_t kMaxAddedMachines = 4;
 
 }  // namespace
 
@@ -13,6 +13,7 @@ Nemesis::Nemesis(const Stage& stage, Cluster& cluster, Workload& workload, Check
     : world_(stage.world),
       rng_(stage.world.rng()),
       plan_(stage.plan),
+      history_(stage.history),
       report_(stage.report),
       cluster_(cluster),
       workload_(workload),
@@ -32,8 +33,20 @@ Script Nemesis::Storm() {
   while (!plan_.faults.empty() && loop_.Now() < end && !workload_.Finished()) {
     // Some faults come on the heels of the last, while it is still being handled.
     co_await io::Sleep(loop_, rng_.Between(0s, rng_.Percent(25) ? 20ms : plan_.fault_gap));
+    if (rng_.Percent(50)) co_await AwaitBusyMoment();
     Launch(Inject(rng_.Pick(plan_.faults)));
   }
+  co_return {};
+}
+
+// Ranks are idle most of the time, and a fault finds more in the middle of a call.
+Script Nemesis::AwaitBusyMoment() {
+  const std::uint64_t version = history_.version;
+  const Duration hop = plan_.link.latency + plan_.link.jitter + plan_.post_jitter;
+  for (int looks = 0; looks < 300 && history_.version == version; ++looks) {
+    co_await io::Sleep(loop_, 3 * hop);
+  }
+  co_await io::Sleep(loop_, rng_.Between(0s, 6 * hop));
   co_return {};
 }
 
@@ -53,10 +66,14 @@ Script Nemesis::Inject(Fault fault) {
       return SlowLink();
     case Fault::kBadFlash:
       return BadFlash();
+    case Fault::kBadLog:
+      return Destroy(BadLog());
+    case Fault::kRewind:
+      return Rewind();
     case Fault::kRestart:
       return Restart(OnHosts(rng_.OneOf({1U, 1U, 2U})));
     case Fault::kRestartAll:
-      return Restart(OnHosts(kMaxMachines));
+      return Restart(OnHosts(cluster_.machines().size()));
     case Fault::kLoseDisk:
       return Destroy(LoseDisk());
     case Fault::kCorruptFlash:
@@ -164,6 +181,15 @@ Script Nemesis::BadFlash() {
   co_return {};
 }
 
+Script Nemesis::BadLog() {
+  Machine& machine = AnyMachine();
+  report_.Count("fault: failing log", machine.address);
+  machine.disk.log.faults().write_failure_percent = rng_.OneOf({10U, 100U});
+  co_await AWhile();
+  machine.disk.log.faults() = {};
+  co_return {};
+}
+
 Script Nemesis::Restart(Victims victims) {
   if (destroying_) co_return {};
   ++restarting_;
@@ -192,8 +218,26 @@ Script Nemesis::KillRank() {
   co_return {};
 }
 
+// The old producers run on until they are told, as those of a hung job might.
+Script Nemesis::Rewind() {
+  if (std::exchange(rewinding_, true)) co_return {};
+  const StreamPlan& stream = rng_.Pick(plan_.streams);
+  const std::vector<RankProcess*> producers = workload_.RanksOf<Producer>(stream);
+  const Step checkpoint = std::ranges::min(producers, {}, &RankProcess::Progress)->Progress();
+  const Step first = checkpoint - rng_.Between(0, std::min<Step>(checkpoint, 2));
+  report_.Count("fault: rewind", fmt::format("{} to step {}", stream.name, first));
+  co_await operator_.Rewind(stream.name, first);
+  for (RankProcess* rank : workload_.RanksOf<RankProcess>(stream)) {
+    if (!rank->finished() && std::ranges::count(producers, rank) == 0) continue;
+    rank->Kill();
+    rank->Start();
+  }
+  rewinding_ = false;
+  co_return {};
+}
+
 Script Nemesis::Join() {
-  if (cluster_.machines().size() >= kMaxMachines) co_return {};
+  if (!MayAddMachine()) co_return {};
   Machine& machine = cluster_.Add(fmt::format("host{}", cluster_.machines().size()));
   report_.Count("fault: join", machine.address);
   cluster_.Start(machine);
@@ -202,7 +246,7 @@ Script Nemesis::Join() {
 
 // As in a rolling upgrade: the replacement comes first, so that every step still fits.
 Script Nemesis::Drain() {
-  if (draining_ || destroying_ || cluster_.machines().size() >= kMaxMachines) co_return {};
+  if (draining_ || destroying_ || !MayAddMachine()) co_return {};
   draining_ = true;
   Machine& leaving = AnyMachine();
   Machine& replacement = cluster_.Add(leaving.host);
@@ -223,6 +267,8 @@ Script Nemesis::Destroy(Script loss) {
   destroying_ = true;
   while (restarting_ > 0) co_await io::Sleep(loop_, 50ms);
   co_await operator_.AwaitProtection();
+  if (rng_.Percent(50)) co_await io::Sleep(loop_, rng_.Between(0s, plan_.fault_gap));
+  if (rng_.Percent(50)) co_await AwaitBusyMoment();
   co_await loss;
   co_await operator_.AwaitProtection();
   destroying_ = false;
@@ -280,9 +326,9 @@ Script Nemesis::CorruptFlash() {
 }
 
 Script Nemesis::LoseNode() {
-  if (draining_ || cluster_.machines().size() >= kMaxMachines) co_return {};
+  if (draining_ || !MayAddMachine()) co_return {};
   Machine& lost = AnyMachine();
-  co_await operator_.AwaitUp(lost.id);
+  co_await operator_.AwaitUp(lost.id);  // One that never joined cannot be removed.
   co_await operator_.AwaitProtection();
   report_.Count("fault: lose node for good", lost.address);
   Stop(lost, true);
@@ -312,6 +358,10 @@ Script Nemesis::LosePastParity() {
   co_await AWhile();
   for (Machine* machine : victims) cluster_.Start(*machine);
   co_return {};
+}
+
+bool Nemesis::MayAddMachine() const {
+  return cluster_.machines().size() < plan_.nodes + kMaxAddedMachines;
 }
 
 // Often the leader.
@@ -350,6 +400,7 @@ void Nemesis::Stop(Machine& machine, bool silently) {
 }
 
 io::Signal<bool> Nemesis::AWhile() {
+  if (rng_.Percent(1)) return io::Sleep(loop_, kGiveUpAfter + 2s);
   return io::Sleep(loop_,
                    rng_.Between(0s, rng_.OneOf<Duration>({5ms, 100ms, 1s, 1s, 4s, 4s, 12s})));
 }

@@ -27,6 +27,7 @@ class Nemesis {
   using Victims = std::vector<Machine*>;
 
   Script Storm();
+  Script AwaitBusyMoment();
   void Launch(Script script);
   Script Inject(Fault fault);
 
@@ -37,8 +38,10 @@ class Nemesis {
   Script ResetConnections();
   Script SlowLink();
   Script BadFlash();
+  Script BadLog();
   Script Restart(Victims victims);
   Script KillRank();
+  Script Rewind();
   Script Join();
   Script Drain();
 
@@ -48,6 +51,7 @@ class Nemesis {
   Script LoseNode();
   Script LosePastParity();
 
+  [[nodiscard]] bool MayAddMachine() const;
   Machine& AnyMachine();
   // The nodes of this many hosts; of a shared host, sometimes just one.
   Victims OnHosts(std::size_t hosts);
@@ -59,6 +63,7 @@ class Nemesis {
   World& world_;
   Rng& rng_;
   const Plan& plan_;
+  const History& history_;
   Report& report_;
   Cluster& cluster_;
   Workload& workload_;
@@ -69,6 +74,7 @@ class Nemesis {
   std::size_t active_ = 0;
   std::size_t restarting_ = 0;
   bool destroying_ = false;
+  bool rewinding_ = false;
   bool draining_ = false;
   bool corrupted_ = false;  // Nobody may notice, so no later loss is sure to be covered.
   std::list<Script> scripts_;

@@ -45,6 +45,20 @@ Script Operator::Remove(NodeId node) {
   }
 }
 
+Script Operator::Rewind(std::string stream, Step first) {
+  const auto rewind = [&](client::Attempts& attempts) {
+    return caller_.session().Administer(attempts, stream, core::Rewind{first});
+  };
+  co_await caller_.Connect();
+  Status rewound;
+  do {
+    rewound = co_await caller_.Try<void>("rewind", rewind, kPatience);
+  } while (caller_.Again(rewound, false));
+  // An earlier try may have got there first.
+  if (rewound || rewound.error().code != Code::kRewound) caller_.Expect(rewound);
+  co_return {};
+}
+
 Script Operator::AwaitStatus(std::string what, std::function<bool(const ClusterStatus&)> good) {
   const auto ask = [this](client::Attempts& attempts) {
     return caller_.session().GetStatus(attempts);

@@ -15,6 +15,7 @@ class Operator {
   Script Drain(NodeId node);
   // Until the node has been declared dead, and so can be removed.
   Script Remove(NodeId node);
+  Script Rewind(std::string stream, Step first);
 
   // What was last asked for in vain.
   [[nodiscard]] const std::string& awaiting() const { return awaiting_; }

@@ -43,12 +43,13 @@ StreamPlan DrawStream(Rng& rng, std::string name, Duration storm) {
 
 void DrawCluster(Rng& rng, Plan& plan) {
   plan.nodes = rng.OneOf({3U, 3U, 4U, 4U, 5U, 5U, 6U, 6U, 7U});
+  if (rng.Percent(1)) plan.nodes = rng.Between(17, 20);  // Past one level of the feed tree.
   plan.nodes_per_host = plan.nodes >= 6 && rng.Percent(50) ? 2 : 1;
   const bool many_domains = DivideUp(plan.nodes, plan.nodes_per_host) >= 5;
   plan.policy = {.data = rng.OneOf({1U, 2U, 8U, 8U}),
                  .parity = many_domains && rng.Percent(40) ? 2U : 1U,
                  .min_fragment_bytes = kBlockBytes,
-                 .max_fragment_bytes = rng.OneOf({4096U, 8192U, 32768U})};
+                 .max_fragment_bytes = rng.OneOf({4096U, 8192U, 16384U})};
   plan.link = {.latency = DrawSpan(rng, {20us, 200us, 2ms}),
                .jitter = DrawSpan(rng, {20us, 500us, 5ms}),
                .bytes_per_s = rng.OneOf({5 * kMiB, 100 * kMiB, 2 * kGiB}),
@@ -58,7 +59,8 @@ void DrawCluster(Rng& rng, Plan& plan) {
 
 // The smallest arena with which the cluster holds `steps` of its largest step.
 std::uint64_t ArenaFor(const Plan& plan, std::int64_t steps) {
-  for (std::uint64_t arena = 16 * kKiB;; arena = RoundUp(arena + arena / 8, kBlockBytes)) {
+  for (std::uint64_t arena = 4 * plan.policy.max_fragment_bytes;;
+       arena = RoundUp(arena + arena / 8, kBlockBytes)) {
     std::vector<core::NodeInfo> founders;
     for (NodeId id = 0; id < plan.nodes; ++id) {
       founders.push_back({.id = id,
@@ -107,6 +109,7 @@ Plan Plan::Draw(Rng& rng) {
   plan.give_up_percent = rng.OneOf({0U, 0U, 30U});
 
   plan.arena_bytes = ArenaFor(plan, rng.OneOf({2, 2, 3, 8}));
+  plan.ledger_bytes = rng.OneOf({64 * kKiB, 6 * kMiB, 6 * kMiB});
   plan.flash_bytes = plan.arena_bytes * rng.OneOf({0U, 1U, 20U, 20U});
   plan.flash_bytes_per_s = plan.arena_bytes * rng.OneOf({0U, 0U, 2U, 50U});
   return plan;
@@ -115,9 +118,10 @@ Plan Plan::Draw(Rng& rng) {
 std::string Plan::Describe() const {
   using std::chrono::duration_cast;
   std::string text = fmt::format(
-      "{} nodes, {} a host; stripes {}+{}; arena {}, flash {} at {}/s; latency {}; storm {}; "
+      "{} nodes, {} a host; stripes {}+{}; arena {}, ledger {}, flash {} at {}/s; latency {}; "
+      "storm {}; "
       "call timeout {}",
-      nodes, nodes_per_host, policy.data, policy.parity, arena_bytes, flash_bytes,
+      nodes, nodes_per_host, policy.data, policy.parity, arena_bytes, ledger_bytes, flash_bytes,
       flash_bytes_per_s, duration_cast<std::chrono::microseconds>(link.latency),
       duration_cast<Timeout>(storm), call_timeout);
   for (const StreamPlan& stream : streams) {

@@ -32,6 +32,7 @@ enum class Fault : std::uint8_t {
   kResetConnections,
   kSlowLink,
   kBadFlash,
+  kBadLog,
   kRestart,
   kRestartAll,
   kLoseDisk,
@@ -40,6 +41,7 @@ enum class Fault : std::uint8_t {
   kLosePastParity,
   kJoin,
   kDrain,
+  kRewind,
   kKillRank,
   kPauseRank,
 };
@@ -50,6 +52,7 @@ struct Plan {
   std::uint32_t nodes_per_host = 1;
   StripePolicy policy;
   std::uint64_t arena_bytes = 0;
+  std::uint64_t ledger_bytes = 0;
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
   Link link;

@@ -24,13 +24,29 @@ void RankProcess::Kill() {
   caller_.reset();
 }
 
+bool RankProcess::Enter(core::Epoch epoch) {
+  if (epoch <= epoch_) return false;
+  for (; epoch_ < epoch; ++epoch_) {
+    resume_at_ = std::min(resume_at_, stage_.history.rewinds.at(stream_.name).at(epoch_));
+  }
+  return true;
+}
+
+bool RankProcess::Expect(const Status& status) {
+  const bool rewound = !status && status.error().code == Code::kRewound && Outdated();
+  return !rewound && caller_->Expect(status);
+}
+
 Script Producer::Run() {
   co_await caller().Connect();
+  stage().history.writers.erase({stream().name, rank()});
   const auto attach = [&](Attempts& a) { return session().OpenWriter(a, stream().name, rank()); };
   const auto writer = co_await caller().Insist<client::Session::WriterPtr>("attach", attach);
-  if (!caller().Expect(writer)) co_return {};
+  if (!Expect(writer.map([](const auto&) {}))) co_return {};
+  Enter((*writer)->epoch);
+  stage().history.writers[{stream().name, rank()}] = (*writer)->token;
 
-  for (Step step = checkpoint_; step < stream().steps; ++step) {
+  for (Step step = resume_at(); step < stream().steps; ++step) {
     caller().SetStep(step);
     co_await caller().Sleep(rng().Between(0s, stream().producer_pace));
     for (std::uint32_t put = 0; put < stream().puts_per_rank; ++put) {
@@ -38,25 +54,27 @@ Script Producer::Run() {
         stage().report.Count("fault: late rank", address());
         co_await caller().Sleep(stream().declaration.fill_timeout + 500ms);
       }
-      co_await Put(*writer, step, put);
+      const Status stored = co_await Put(*writer, step, put);
+      if (!Expect(stored)) co_return {};
     }
-    if (rng().Percent(60)) checkpoint_ = step + 1;
+    if (rng().Percent(60)) ResumeAt(step + 1);
   }
 
   const auto close = [&](Attempts& a) {
     return session().EndWriter(a, *writer, core::WriterState::kClosed);
   };
   const Status closed = co_await caller().Insist<void>("close", close);
-  caller().Expect(closed);
+  Expect(closed);
   co_return {};
 }
 
-Script Producer::Put(client::Session::WriterPtr writer, Step step, std::uint32_t put) {
+io::Coroutine<Status> Producer::Put(client::Session::WriterPtr writer, Step step,
+                                    std::uint32_t put) {
   const auto raise = [put](std::uint32_t& count) { count = std::max(count, put + 1); };
   Status result;
   do {
     // Each try has memory of its own, which is gone as soon as the call has ended.
-    const std::vector<Tile> tiles = TilesToPut(stream(), step, rank(), put, rng());
+    const std::vector<Tile> tiles = TilesToPut(stream(), NameOf(step), rank(), put, rng());
     client::PutCall call{.step = step, .seal = put + 1 == stream().puts_per_rank};
     if (rank() == 0 || rng().Percent(stream().declare_percent)) {
       call.schema = client::Schema::Of(stream().declaration).value();
@@ -72,8 +90,7 @@ Script Producer::Put(client::Session::WriterPtr writer, Step step, std::uint32_t
   const bool too_late =
       !result && HistoryOf(step).MayBeFreed() &&
       (result.error().code == Code::kAlreadyFreed || result.error().code == Code::kAborted);
-  if (!too_late) caller().Expect(result);
-  co_return {};
+  co_return too_late ? Status() : result;
 }
 
 Consumer::Consumer(const Stage& stage, const StreamPlan& stream, std::size_t group, Rank rank)
@@ -89,32 +106,43 @@ Script Consumer::Run() {
   reader->stream = stream().name;
   reader->consumer = {stream().declaration.consumers[group_].name, rank()};
   const auto open = [&](Attempts& a) {
-    return session().Open(a, reader, uses_next_ ? std::nullopt : std::optional(next_));
+    return session().Open(a, reader, uses_next_ ? std::nullopt : std::optional(resume_at()));
   };
 
-  while (next_ < stream().steps) {
-    caller().SetStep(next_);
-    const Result<StepPtr> opened = co_await caller().Insist<StepPtr>("open", open);
-    if (!opened) {
+  for (ended_ = false; !ended_ || Outdated();) {
+    caller().SetStep(resume_at());
+    const Result<StepPtr> opened =
+        co_await caller().Try<StepPtr>("open", open, stage().plan.call_timeout);
+    if (Enter(reader->epoch.value_or(0))) {
+      ended_ = false;
+      if (opened) session().Abandon(**opened);
+      reader->opened.clear();
+    } else if (opened) {
+      co_await OnOpened(reader, *opened);
+    } else if (!caller().Again(opened, false)) {
       co_await OnRefused(reader, opened.error());
-      continue;
     }
-    const Step step = (*opened)->pin.step;
-    stage().report.Require(HistoryOf(step).MayBeComplete(),
-                           "promise 1: opened before every participant has sealed: {}", Doing());
-    stage().report.Require(step >= next_, "promise 3: step {} came twice: {}", step, Doing());
-    for (; next_ < step; ++next_) {
-      stage().report.Require(MayHaveReleased(next_), "promise 3: a step was skipped: {}", Doing());
-    }
-    co_await Read(*opened);
-    co_await Release(reader, step, *opened);
-    co_await caller().Sleep(rng().Between(0s, stream().consumer_pace));
   }
   co_return {};
 }
 
+Script Consumer::OnOpened(ReaderPtr reader, StepPtr open) {
+  const Step step = open->pin.step;
+  Report& report = stage().report;
+  report.Require(HistoryOf(step).MayBeComplete(),
+                 "promise 1: opened before every participant has sealed: {}", Doing());
+  report.Require(step >= resume_at(), "promise 3: step {} came twice: {}", step, Doing());
+  for (; resume_at() < step; ResumeAt(resume_at() + 1)) {
+    report.Require(MayHaveReleased(resume_at()), "promise 3: a step was skipped: {}", Doing());
+  }
+  co_await Read(open);
+  co_await Release(reader, step, open);
+  co_await caller().Sleep(rng().Between(0s, stream().consumer_pace));
+  co_return {};
+}
+
 Script Consumer::OnRefused(ReaderPtr reader, Error error) {
-  const Step step = error.step.value_or(next_);
+  const Step step = error.step.value_or(resume_at());
   if (error.code == Code::kIncomplete || error.code == Code::kProducerLost) {
     const bool all_punctual =
         stage().plan.faults.empty() && stream().late_percent == 0 && stream().producer_pace < 100ms;
@@ -129,9 +157,11 @@ Script Consumer::OnRefused(ReaderPtr reader, Error error) {
     co_await caller().Sleep(100ms);
     co_return {};
   }
+  ended_ = error.code == Code::kEndOfStream && resume_at() == stream().steps;
+  if (ended_) co_return {};
   const bool excused = error.code == Code::kAlreadyFreed || error.code == Code::kEndOfStream;
-  stage().report.Require(excused && MayHaveReleased(next_), "unexpected error: {}", Doing());
-  co_await Release(reader, next_, nullptr);
+  stage().report.Require(excused && MayHaveReleased(resume_at()), "unexpected error: {}", Doing());
+  co_await Release(reader, resume_at(), nullptr);
   co_return {};
 }
 
@@ -140,7 +170,7 @@ Script Consumer::Read(StepPtr open) {
   Status result;
   do {
     if (rng().Percent(30)) co_await caller().Sleep(rng().Between(0s, stream().consumer_pace));
-    std::vector<Tile> tiles = TilesToGet(stream(), step, rng());
+    std::vector<Tile> tiles = TilesToGet(stream(), NameOf(step), rng());
     std::vector<Target> pieces;
     std::ranges::transform(tiles, std::back_inserter(pieces), &Tile::AsTarget);
     const auto start = [&](Attempts& a) { return session().Get(a, open, pieces); };
@@ -152,7 +182,7 @@ Script Consumer::Read(StepPtr open) {
   if (!result && result.error().code == Code::kDataLost) {
     HistoryOf(step).reported_lost = true;
   } else if (result || result.error().code != Code::kAlreadyFreed || !MayHaveReleased(step)) {
-    caller().Expect(result);
+    Expect(result);
   }
   co_return {};
 }
@@ -163,8 +193,7 @@ Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
     return open ? session().Release(a, open) : session().Release(a, reader, step);
   };
   const Status released = co_await caller().Insist<void>("release", release);
-  caller().Expect(released);
-  if (step == next_) ++next_;
+  if (Expect(released) && step == resume_at()) ResumeAt(step + 1);
   co_return {};
 }
 

@@ -19,6 +19,13 @@ class RankProcess {
   [[nodiscard]] bool connected() const { return caller_ && caller_->connected(); }
   [[nodiscard]] bool finished() const { return finished_; }
   [[nodiscard]] const std::string& address() const { return address_; }
+  [[nodiscard]] const StreamPlan& stream() const { return stream_; }
+  // It has done with all earlier steps, and a new process starts here.
+  [[nodiscard]] Step resume_at() const { return resume_at_; }
+  // The same, given rewinds that it has not heard of.
+  [[nodiscard]] Step Progress() const {
+    return std::min(resume_at_, stage_.history.RewoundTo(stream_.name, epoch_));
+  }
   [[nodiscard]] Process& process() { return *process_; }
   [[nodiscard]] std::string Doing() const { return caller_ ? caller_->Doing() : address_; }
 
@@ -26,18 +33,29 @@ class RankProcess {
   virtual Script Run() = 0;
 
   [[nodiscard]] const Stage& stage() const { return stage_; }
-  [[nodiscard]] const StreamPlan& stream() const { return stream_; }
   [[nodiscard]] Rank rank() const { return rank_; }
   Caller& caller() { return *caller_; }
   client::Session& session() { return caller_->session(); }
   Rng& rng() { return stage_.world.rng(); }
-  StepHistory& HistoryOf(Step step) { return stage_.history.Of(stream_, step); }
+  StepHistory& HistoryOf(Step step) { return stage_.history.Of(stream_, step, epoch_); }
+  [[nodiscard]] StepName NameOf(Step step) const {
+    return stage_.history.NameOf(stream_.name, step, epoch_);
+  }
+  // Goes back to where the stream was rewound to, if that is behind. Returns whether it was
+  // rewound.
+  bool Enter(core::Epoch epoch);
+  void ResumeAt(Step step) { resume_at_ = step; }
+  [[nodiscard]] bool Outdated() const { return epoch_ < stage_.history.EpochOf(stream_.name); }
+  // Fails the run on an error, unless it is due news of a rewind.
+  bool Expect(const Status& status);
 
  private:
   const Stage& stage_;
   const StreamPlan& stream_;
   Rank rank_;
   std::string address_;
+  core::Epoch epoch_ = 0;
+  Step resume_at_ = 0;
   bool finished_ = false;
   Process* process_ = nullptr;
   std::optional<Caller> caller_;
@@ -51,9 +69,7 @@ class Producer final : public RankProcess {
 
  private:
   Script Run() override;
-  Script Put(client::Session::WriterPtr writer, Step step, std::uint32_t put);
-
-  Step checkpoint_ = 0;  // Where it resumes, which may be before steps that it has put.
+  io::Coroutine<Status> Put(client::Session::WriterPtr writer, Step step, std::uint32_t put);
 };
 
 class Consumer final : public RankProcess {
@@ -65,6 +81,7 @@ class Consumer final : public RankProcess {
   using StepPtr = client::Session::StepPtr;
 
   Script Run() override;
+  Script OnOpened(ReaderPtr reader, StepPtr open);
   Script OnRefused(ReaderPtr reader, Error error);
   Script Read(StepPtr open);
   // With no `open`, the step is released unread.
@@ -74,7 +91,7 @@ class Consumer final : public RankProcess {
 
   std::size_t group_;
   bool uses_next_;
-  Step next_ = 0;  // The first step that it has not seen released.
+  bool ended_ = false;  // It has been told that the stream has.
 };
 
 }  // namespace sluice::sim

@@ -96,7 +96,7 @@ class Simulation {
     Consumer reader(stage_, orphaned_, 0, 0);
     survivor.Start();
     reader.Start();
-    StepHistory& step = history_.Of(orphaned_, 0);
+    StepHistory& step = history_.Of(orphaned_, 0, 0);
     Await([&] { return step.producers[0].acknowledged > 0 && reader.connected(); }, kPhaseLimit,
           [&] { return survivor.Doing(); });
     if (stage_.world.rng().Percent(50)) survivor.Kill();
@@ -104,7 +104,7 @@ class Simulation {
           orphaned_.declaration.fill_timeout + kIncompleteSlack,
           [&] { return "promise 5: a reader was not told in time: " + reader.Doing(); });
     step.groups[0].giving_up = true;
-    Await([&] { return reader.finished(); }, kPhaseLimit, [&] { return reader.Doing(); });
+    Await([&] { return reader.resume_at() == 1; }, kPhaseLimit, [&] { return reader.Doing(); });
   }
 
   const StreamPlan orphaned_ = OrphanedStream();

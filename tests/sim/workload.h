@@ -24,6 +24,16 @@ class Workload {
   }
 
   [[nodiscard]] const std::vector<std::unique_ptr<RankProcess>>& ranks() const { return ranks_; }
+  // Of one stream, those that are of this kind.
+  template <class Kind>
+  [[nodiscard]] std::vector<RankProcess*> RanksOf(const StreamPlan& stream) const {
+    std::vector<RankProcess*> found;
+    for (const auto& rank : ranks_) {
+      if (&rank->stream() == &stream && dynamic_cast<Kind*>(rank.get()))
+        found.push_back(rank.get());
+    }
+    return found;
+  }
   RankProcess& AnyRank() { return *rng_.Pick(ranks_); }
 
   [[nodiscard]] bool Finished() const {
