@@ -1,10 +1,5 @@
 #include "bench/board.h"
 
-#include <linux/futex.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <climits>
 #include <functional>
 
 #include <boost/pfr/core.hpp>
@@ -25,25 +20,19 @@ void KeepFirst(std::int64_t& field, std::int64_t value, Order order) {
   }
 }
 
-// std::atomic's own waiting works only within a process.
-void Ring(std::atomic<std::uint32_t>& bell) {
-  ++bell;
-  syscall(SYS_futex, &bell, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
-}
-
 }  // namespace
 
 struct Board::Shared {
   std::array<Word, kLevelCount> local{};
   std::array<Word, kLevelCount> published{};
   Word ready_ranks;
-  Word stopped;
   Word failure_claimed;
   Word failure_written;
   // Consumers' progress has its own bell, so that it does not wake producers at their barrier.
-  alignas(kCacheLine) Word consumed_bell;
-  alignas(kCacheLine) Word common_bell;
-  alignas(kCacheLine) Word local_bell;
+  Bell consumed_bell;
+  Bell common_bell;
+  Bell local_bell;
+  Bell stop_bell;
   std::array<char, kMaxReasonBytes> reason{};
 };
 
@@ -131,7 +120,7 @@ void Board::Raise(Level level, std::uint32_t value) const {
 }
 
 void Board::Announce(Level level) const {
-  Ring(setup_.only_host ? BellFor(level) : shared().local_bell);
+  (setup_.only_host ? BellFor(level) : shared().local_bell).Ring();
 }
 
 std::uint32_t Board::Get(Level level) const {
@@ -139,17 +128,11 @@ std::uint32_t Board::Get(Level level) const {
 }
 
 bool Board::Sleep(Duration length) const {
-  const Nanos end = LocalNow() + std::chrono::nanoseconds(length).count();
-  constexpr Nanos kSecond = std::nano::den;
-  for (Nanos left = end - LocalNow(); left > 0 && !Stopped(); left = end - LocalNow()) {
-    const timespec timeout{.tv_sec = left / kSecond, .tv_nsec = left % kSecond};
-    SleepOn(shared().stopped, 0, &timeout);
+  const Instant end = std::chrono::steady_clock::now() + length;
+  for (; length > 0s && !Stopped(); length = end - std::chrono::steady_clock::now()) {
+    shared().stop_bell.Wait(0, length);
   }
   return !Stopped();
-}
-
-void Board::SleepOn(Word& word, std::uint32_t value, const timespec* timeout) {
-  syscall(SYS_futex, &word, FUTEX_WAIT, value, timeout, nullptr, 0);
 }
 
 std::optional<Levels> Board::AwaitLocalChange(const std::optional<Levels>& last) const {
@@ -164,7 +147,7 @@ std::optional<Levels> Board::AwaitLocalChange(const std::optional<Levels>& last)
 void Board::Publish(const Levels& levels) const {
   for (std::size_t index = 0; index < kLevelCount; ++index) {
     if (shared().published[index].exchange(levels[index]) != levels[index]) {
-      Ring(BellFor(static_cast<Level>(index)));
+      BellFor(static_cast<Level>(index)).Ring();
     }
   }
 }
@@ -183,8 +166,8 @@ double Board::FinishedShare(Side side, Step step) const {
 
 void Board::Stop() const {
   Shared& all = shared();
-  for (Word* bell : {&all.stopped, &all.consumed_bell, &all.common_bell, &all.local_bell}) {
-    Ring(*bell);
+  for (Bell* bell : {&all.stop_bell, &all.consumed_bell, &all.common_bell, &all.local_bell}) {
+    bell->Ring();
   }
 }
 
@@ -195,7 +178,7 @@ void Board::Fail(std::string_view reason) const {
   Stop();
 }
 
-bool Board::Stopped() const { return shared().stopped != 0; }
+bool Board::Stopped() const { return shared().stop_bell.Rings() != 0; }
 
 std::optional<std::string> Board::Failure() const {
   if (shared().failure_written == 0) return std::nullopt;
@@ -212,7 +195,7 @@ std::uint32_t Board::RanksOf(Side side) const {
   return side == Side::kProducers ? setup_.producers : setup_.consumers;
 }
 
-Board::Word& Board::BellFor(Level level) const {
+Bell& Board::BellFor(Level level) const {
   return level == kConsumed ? shared().consumed_bell : shared().common_bell;
 }
 

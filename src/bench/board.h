@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/bell.h"
 #include "bench/mapping.h"
 #include "sluice/model.h"
 
@@ -107,20 +108,19 @@ class Board {
   Board(const Setup& setup, Mapping header, Mapping tallies);
 
   template <class Condition>
-  bool AwaitBell(Word& bell, const Condition& holds) const {
+  bool AwaitBell(Bell& bell, const Condition& holds) const {
     for (;;) {
-      const std::uint32_t rings = bell;
+      const std::uint32_t rings = bell.Rings();
       if (holds()) return true;
       if (Stopped()) return false;
-      SleepOn(bell, rings, nullptr);
+      bell.Wait(rings);
     }
   }
-  static void SleepOn(Word& word, std::uint32_t value, const timespec* timeout);
 
   [[nodiscard]] Shared& shared() const;
   [[nodiscard]] Tally& TallyOf(Step step) const;
   [[nodiscard]] std::uint32_t RanksOf(Side side) const;
-  [[nodiscard]] Word& BellFor(Level level) const;
+  [[nodiscard]] Bell& BellFor(Level level) const;
   void Raise(Level level, std::uint32_t value) const;
   void Announce(Level level) const;
   void ForgetOldTallies(Step step) const;

@@ -1,5 +1,6 @@
 #include "bench/values.h"
 
+#include <array>
 #include <type_traits>
 
 // The dispatch among clones runs before ThreadSanitizer's runtime is ready for it.
@@ -24,32 +25,51 @@ struct Plane {
   std::uint64_t slope = 0;
 };
 
-// Calls visit(element, expected) on each element. The low bits of a linear sequence repeat soon,
-// so a byte takes the top of a 32-bit term.
-template <class T, class Visit>
-[[gnu::always_inline]] inline void VisitAs(const Plane plane, Visit visit) {
+// Calls visit(lane, element, expected) on each element, in blocks of kLanes columns that compile to
+// whole vectors. A row's last block overlaps the one before it, which is cheaper than a remainder.
+template <class T, std::size_t kLanes, class Visit>
+[[gnu::always_inline]] inline void VisitBlocks(const Plane plane, Visit visit) {
+  // The low bits of a linear sequence repeat soon, so a byte takes the top of a 32-bit term.
   using Term = std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t>;
   constexpr unsigned kShift = 8 * (sizeof(Term) - sizeof(T));
+  std::array<Term, kLanes> ramp{};
+  for (std::size_t lane = 0; lane < kLanes; ++lane) ramp[lane] = lane * plane.slope;
   for (std::uint64_t row = 0; row < plane.rows; ++row) {
     T* elements = reinterpret_cast<T*>(plane.data + row * plane.row_stride);
-    auto term = static_cast<Term>(plane.first_term + row * plane.row_slope);
-    for (std::uint64_t column = 0; column < plane.columns; ++column) {
-      visit(elements[column], static_cast<T>(term >> kShift));
-      term += static_cast<Term>(plane.slope);
-    }
+    const auto visit_block = [&](std::uint64_t column) {
+      const Term term = plane.first_term + row * plane.row_slope + column * plane.slope;
+#pragma GCC unroll 1
+      for (std::size_t lane = 0; lane < kLanes; ++lane) {
+        visit(lane, elements[column + lane], static_cast<T>(Term(term + ramp[lane]) >> kShift));
+      }
+    };
+    const std::uint64_t last = plane.columns - kLanes;
+    for (std::uint64_t column = 0; column < last; column += kLanes) visit_block(column);
+    visit_block(last);
   }
 }
 
 template <class T>
+constexpr std::size_t kVectorLanes = 64 / sizeof(T);
+
+template <class T, class Visit>
+[[gnu::always_inline]] inline void VisitAs(const Plane& plane, Visit visit) {
+  if (plane.columns >= kVectorLanes<T>) return VisitBlocks<T, kVectorLanes<T>>(plane, visit);
+  VisitBlocks<T, 1>(plane, visit);
+}
+
+template <class T>
 [[gnu::always_inline]] inline void FillAs(const Plane& plane) {
-  VisitAs<T>(plane, [](T& element, T expected) { element = expected; });
+  VisitAs<T>(plane, [](std::size_t /*lane*/, T& element, T expected) { element = expected; });
 }
 
 template <class T>
 [[gnu::always_inline]] inline bool MatchesAs(const Plane& plane) {
-  T difference = 0;
-  VisitAs<T>(plane, [&](T element, T expected) { difference |= element ^ expected; });
-  return difference == 0;
+  std::array<T, kVectorLanes<T>> differences{};
+  VisitAs<T>(plane, [&](std::size_t lane, T element, T expected) {
+    differences[lane] |= element ^ expected;
+  });
+  return differences == decltype(differences){};
 }
 
 SLUICE_VECTORISED void Fill(const Plane& plane) {
