@@ -1,0 +1,62 @@
+"""Runs every check on a record, and says how much the record exercised."""
+
+from collections import Counter
+
+from . import liveness, safety
+from .record import Record
+
+CHECKS = (
+    safety.answers_are_allowed,
+    safety.opens_follow_all_seals,
+    safety.gets_return_what_was_put,
+    safety.retries_agree,
+    safety.freed_only_after_all_release,
+    safety.each_step_is_delivered_once,
+    safety.whole_group_hears_of_a_give_up,
+    safety.errors_have_a_cause,
+    safety.retries_are_counted_once,
+    safety.filling_steps_stay_in_memory,
+    liveness.calls_keep_their_timeouts,
+    liveness.readers_hear_of_missing_producers,
+    liveness.everything_finishes,
+)
+MOST_SHOWN = 5
+
+
+def violations(record: Record) -> dict[str, list[str]]:
+    """By the name of the check that found them."""
+    found = {check.__name__: list(check(record)) for check in CHECKS}
+    if not any(call.op == "get" and call.ok for call in record.calls):
+        found["something_was_read"] = ["no get succeeded, so the record proves nothing"]
+    return {name: lines for name, lines in found.items() if lines}
+
+
+def summary(record: Record) -> list[str]:
+    answers = Counter((call.op, call.code) for call in record.calls)
+    faults = Counter(event["name"] for _, event in record.events("fault"))
+    read = {(call.rank.stream, call.step) for call in record.calls if call.op == "get" and call.ok}
+    put_bytes = sum(call.details["bytes"] for call in record.calls if call.op == "put" and call.ok)
+    spilled = {
+        (buffer["stream"], buffer["step"])
+        for _, status in record.events("status")
+        for buffer in status["buffers"]
+        if buffer["flash_bytes"]
+    }
+    return [
+        f"{len(record.calls)} calls by {len(record.processes)} processes, "
+        f"{put_bytes / 1e9:.2f} GB acknowledged, {len(read)} steps read, "
+        f"{len(spilled)} seen on flash",
+        "answers: " + ", ".join(f"{op} {code} {n}" for (op, code), n in sorted(answers.items())),
+        f"{faults.total()} faults recorded: {dict(faults)}",
+    ]
+
+
+def report(record: Record) -> bool:
+    """Prints the verdict, and returns whether every promise was kept."""
+    print(*summary(record), sep="\n")
+    found = violations(record)
+    for name, lines in found.items():
+        print(f"VIOLATED {name}, {len(lines)} times:", *lines[:MOST_SHOWN], sep="\n  ")
+    if not found:
+        print("Every promise was kept.")
+    return not found

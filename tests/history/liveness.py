@@ -1,0 +1,115 @@
+"""Checks that nothing hangs. Durations are only ever measured on a single machine's clock."""
+
+import signal
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import groupby
+from math import inf
+
+from .record import Call, Event, Rank, Record
+from .safety import OPENS, RELEASES, unsealed
+
+SLACK_SECONDS = 3.0  # for scheduling delays on a busy machine
+
+Interval = tuple[float, float]
+
+
+def is_healthy(status: Event) -> bool:
+    nodes_are_up = all(node["up"] and node["state"] == "up" for node in status["nodes"])
+    return bool(status["quorum"] and status["protected"] and nodes_are_up)
+
+
+def is_empty(status: Event) -> bool:
+    used = any(node["memory_used"] or node["flash_used"] for node in status["nodes"])
+    return not used and not status["buffers"]
+
+
+def _span(call: Call) -> Interval:
+    return call.invoked.seconds, min(call.returned.seconds, call.process.ended)
+
+
+def _longest_gap(window: Interval, excused: list[Interval]) -> float:
+    """The longest stretch of `window` that no excused interval touches."""
+    start, end = window
+    longest = 0.0
+    for low, high in sorted(excused):
+        longest = max(longest, min(low, end) - start)
+        start = max(start, high)
+    return max(longest, end - start)
+
+
+def calls_keep_their_timeouts(record: Record) -> Iterator[str]:
+    for call in record.calls:
+        took = _longest_gap(_span(call), call.process.pauses)
+        if took > call.details["timeout_ms"] / 1000 + SLACK_SECONDS:
+            yield f"{call}, after {took:.1f} s, with a timeout of {call.details['timeout_ms']} ms"
+
+
+def _troubled_times(record: Record, machine: int) -> list[Interval]:
+    """All times but those between samples that show a healthy cluster under one leader."""
+
+    def steady_leader(sample: Event) -> list[int] | None:
+        healthy = sample["type"] == "status" and is_healthy(sample)
+        return [node["id"] for node in sample["nodes"] if node["leader"]] if healthy else None
+
+    samples = [each for each in record.machines[machine] if each["type"] in {"status", "no_status"}]
+    troubled, since = [], -inf
+    for leader, run in groupby(samples, steady_leader):
+        if leader:
+            times = [sample["ns"] / 1e9 for sample in run]
+            troubled.append((since, times[0]))
+            since = times[-1]
+    return [*troubled, (since, inf)]
+
+
+def _waits(record: Record) -> Iterator[tuple[Call, int]]:
+    """Each open, and the step it waited for. Steps count up from 0 and are released in order."""
+    oldest: dict[Rank, int] = defaultdict(int)
+    for call in record.calls:
+        if call.op in RELEASES:
+            oldest[call.rank] = call.details["step"] + 1
+        elif call.op in OPENS:
+            yield call, oldest[call.rank] if call.step is None else call.step
+
+
+def readers_hear_of_missing_producers(record: Record) -> Iterator[str]:
+    troubled = {machine: _troubled_times(record, machine) for machine in record.machines}
+    for call, step in _waits(record):
+        stream, machine = call.rank.stream, call.process.machine
+        limit = record.streams[stream].fill_timeout_ms / 1000 + SLACK_SECONDS
+        start, end = _span(call)
+        if end - start <= limit:
+            continue
+        excused = [*troubled[machine], *call.process.pauses, *_excuses(record, call, step)]
+        if (waited := _longest_gap((start, end), excused)) > limit:
+            yield f"{call}, after {waited:.1f} s in which unsealed step {step} received nothing"
+
+
+def _excuses(record: Record, call: Call, step: int) -> Iterator[Interval]:
+    """When the step may have been without room, receiving a put, or complete."""
+    order, machine = record.order, call.process.machine
+    puts = sorted(
+        record.on_step(call.rank.stream, step, "put"),
+        key=lambda put: order.earliest(put.invoked, machine),
+    )
+    yield -inf, min((order.latest(put.returned, machine) for put in puts if put.ok), default=inf)
+    for count, put in enumerate(puts, 1):
+        over = order.latest(put.returned._replace(seconds=_span(put)[1]), machine)
+        complete = not unsealed(record, call.rank.stream, puts[:count])
+        yield order.earliest(put.invoked, machine), inf if complete else over
+
+
+def everything_finishes(record: Record) -> Iterator[str]:
+    for process in record.processes.values():
+        if process.exit_code not in {0, -signal.SIGKILL}:
+            yield f"{process.name} ended with {process.exit_code}"
+    finished = {process.rank for process in record.processes.values() if process.exit_code == 0}
+    for stream in record.streams.values():
+        for group, size in {"": stream.participants, **stream.groups}.items():
+            ranks = (Rank(stream.name, group, number) for number in range(size))
+            yield from (f"{rank} never finished" for rank in ranks if rank not in finished)
+    for machine, events in record.machines.items():
+        last = next((each for each in reversed(events) if each["type"] == "status"), None)
+        if last is None or not (is_healthy(last) and is_empty(last)):
+            yield f"machine {machine} never saw the cluster end up healthy and empty: {last}"
+    yield from (event["message"] for _, event in record.events("cluster_failure"))

@@ -1,0 +1,70 @@
+"""One client machine's own log, and the two things it listens to: the cluster and its peers."""
+
+import json
+import socket
+import struct
+import subprocess
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from .record import Event
+
+BEACON = struct.Struct("<iq")  # the sender's number and its clock
+BEACON_SECONDS = 0.005
+NODE_FIELDS = ("id", "pid", "up", "state", "leader", "memory_used", "flash_used")
+BUFFER_FIELDS = ("stream", "step", "state", "written_bytes", "flash_bytes")
+
+
+class MachineLog:
+    """Thread-safe."""
+
+    def __init__(self, folder: Path, machine: int) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self.folder = folder
+        self.machine = machine
+        self._path = folder / f"machine-{machine}.jsonl"
+        self._path.touch(exist_ok=False)
+        self._lock = threading.Lock()
+
+    def write(self, kind: str, **details: Any) -> None:
+        with self._lock, self._path.open("a") as file:
+            event = {"type": kind, "ns": time.monotonic_ns(), **details}
+            print(json.dumps(event, separators=(",", ":")), file=file)
+
+
+def fetch_status(sluice: Path, cluster: Path) -> Event | None:
+    command = [str(sluice), "status", "--json", "--wait", "2s", "--cluster", str(cluster)]
+    result = subprocess.run(command, capture_output=True, check=False, timeout=60)
+    return json.loads(result.stdout) if result.returncode == 0 else None
+
+
+def log_status(log: MachineLog, status: Event | None) -> None:
+    if status is None:
+        log.write("no_status")
+        return
+    log.write(
+        "status",
+        quorum=status["quorum"],
+        awaiting=status["awaiting"],
+        protected=status["protected"],
+        nodes=[{name: node[name] for name in NODE_FIELDS} for node in status["nodes"]],
+        buffers=[{name: each[name] for name in BUFFER_FIELDS} for each in status["buffers"]],
+    )
+
+
+def exchange_beacons(log: MachineLog, peers: list[tuple[str, int]], stop: threading.Event) -> None:
+    """Sends this machine's clock to the others, and logs theirs. Beacons may be lost or late."""
+    addresses = [(socket.gethostbyname(host), port) for host, port in peers]
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as link:
+        link.bind(addresses.pop(log.machine))
+        link.setblocking(False)
+        while not stop.wait(BEACON_SECONDS):
+            with suppress(OSError):  # Nothing more has arrived, or a peer is cut off.
+                for address in addresses:
+                    link.sendto(BEACON.pack(log.machine, time.monotonic_ns()), address)
+                while True:
+                    sender, sent_ns = BEACON.unpack(link.recv(BEACON.size))
+                    log.write("beacon", sender=sender, sent_ns=sent_ns)

@@ -1,0 +1,159 @@
+"""Reads a record: a log for each machine, and one for each process that it started."""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from math import inf
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from .order import Moment, Order
+
+Event = dict[str, Any]
+
+RETRYABLE = frozenset({"backpressure", "unavailable", "not_yet"})
+NO_ANSWER = "no_answer"  # The process ended during the call.
+
+
+@dataclass(frozen=True)
+class Stream:
+    name: str
+    seed: int
+    participants: int
+    groups: dict[str, int]
+    array_bytes: int
+    queue_limit: int
+    fill_timeout_ms: int = 1000
+
+
+class Rank(NamedTuple):
+    stream: str
+    group: str  # empty for a producer
+    number: int
+
+
+@dataclass
+class Process:
+    name: str
+    rank: Rank
+    machine: int
+    exit_code: int | None = None
+    ended: float = inf
+    pauses: list[tuple[float, float]] = field(default_factory=list)
+
+
+@dataclass
+class Call:
+    process: Process
+    line: int
+    op: str
+    code: str
+    invoked: Moment
+    returned: Moment  # infinitely late if there was no answer
+    details: Event  # the arguments and the results
+
+    @property
+    def rank(self) -> Rank:
+        return self.process.rank
+
+    @property
+    def step(self) -> int | None:
+        return self.details.get("step")
+
+    @property
+    def ok(self) -> bool:
+        return self.code == "ok"
+
+    @property
+    def may_take_effect(self) -> bool:
+        return self.ok or self.code in RETRYABLE or self.code == NO_ANSWER
+
+    def __str__(self) -> str:
+        step = "" if self.step is None else f" of step {self.step}"
+        message = f" ({self.details['message']})" if "message" in self.details else ""
+        return f"{self.process.name}.jsonl:{self.line}: {self.op}{step} -> {self.code}{message}"
+
+
+def read_events(path: Path) -> list[Event]:
+    """A killed process may leave its last line unfinished, which is dropped."""
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+
+
+def moment_of(event: Event, machine: int) -> Moment:
+    return Moment(machine, event["ns"] / 1e9)
+
+
+def pair_calls(process: Process, events: list[Event]) -> Iterator[Call]:
+    """A process makes one call at a time, so invocations and returns alternate."""
+    for index in range(0, len(events), 2):
+        invoke, *rest = events[index : index + 2]
+        answer = rest[0] if rest else {"code": NO_ANSWER, "ns": inf}
+        times = moment_of(invoke, process.machine), moment_of(answer, process.machine)
+        yield Call(process, index + 1, invoke["op"], answer["code"], *times, answer | invoke)
+
+
+class Record:
+    def __init__(self, machines: dict[int, list[Event]], logs: dict[str, list[Event]]) -> None:
+        self.machines = machines
+        self.streams: dict[str, Stream] = {}
+        self.processes: dict[str, Process] = {}
+        for machine, events in machines.items():
+            for event in events:
+                self._follow_processes(event, machine)
+        self.order = Order(
+            (Moment(event["sender"], event["sent_ns"] / 1e9), heard)
+            for heard, event in self.events("beacon")
+        )
+        self.calls = [
+            call for name, each in self.processes.items() for call in pair_calls(each, logs[name])
+        ]
+        self._by_step: dict[tuple[str, int | None], list[Call]] = defaultdict(list)
+        for call in self.calls:
+            self._by_step[call.rank.stream, call.step].append(call)
+
+    @classmethod
+    def load(cls, folders: Iterable[Path]) -> "Record":
+        paths = [path for folder in folders for path in folder.glob("*.jsonl")]
+        logs = {path.stem: read_events(path) for path in paths}
+        machines = {
+            int(name.removeprefix("machine-")): events
+            for name, events in logs.items()
+            if name.startswith("machine-")
+        }
+        return cls(machines, logs)
+
+    def events(self, kind: str) -> Iterator[tuple[Moment, Event]]:
+        for machine, events in self.machines.items():
+            yield from ((moment_of(each, machine), each) for each in events if each["type"] == kind)
+
+    def steps(self, stream: str) -> list[int]:
+        return sorted(step for name, step in self._by_step if name == stream and step is not None)
+
+    def on_step(self, stream: str, step: int | None, *ops: str) -> list[Call]:
+        return [call for call in self._by_step.get((stream, step), []) if call.op in ops]
+
+    def beside(self, call: Call, *ops: str) -> list[Call]:
+        """The calls of those kinds on the same step as `call`."""
+        return self.on_step(call.rank.stream, call.step, *ops)
+
+    def may_explain(self, cause: Call, effect: Call) -> bool:
+        """Whether `cause` can have taken effect by the time that `effect` returned."""
+        return cause.may_take_effect and not self.order.before(effect.returned, cause.invoked)
+
+    def done_before(self, first: Call, second: Call) -> bool:
+        """Whether `first` had certainly succeeded when `second` was invoked."""
+        return first.ok and self.order.before(first.returned, second.invoked)
+
+    def _follow_processes(self, event: Event, machine: int) -> None:
+        match event["type"]:
+            case "started":
+                stream = self.streams[event["stream"]["name"]] = Stream(**event["stream"])
+                rank = Rank(stream.name, event["group"], event["rank"])
+                self.processes[event["process"]] = Process(event["process"], rank, machine)
+            case "ended":
+                process = self.processes[event["process"]]
+                process.exit_code, process.ended = event["exit_code"], event["ns"] / 1e9
+            case "resumed":
+                pause = event["paused_ns"] / 1e9, event["ns"] / 1e9
+                self.processes[event["process"]].pauses.append(pause)

@@ -1,0 +1,140 @@
+// A consumer that sometimes lags, reads twice, and gives an incomplete step up.
+#include <algorithm>
+
+#include "block.h"
+#include "rank.h"
+
+namespace sluice::history {
+namespace {
+
+std::uint64_t SharedElements(const Box& a, const Box& b) {
+  std::uint64_t elements = 1;
+  for (std::size_t axis = 0; axis < a.start.size(); ++axis) {
+    const std::uint64_t low = std::max(a.start[axis], b.start[axis]);
+    const std::uint64_t high =
+        std::min(a.start[axis] + a.count[axis], b.start[axis] + b.count[axis]);
+    elements *= high > low ? high - low : 0;
+  }
+  return elements;
+}
+
+// Says of each cell whether `holes` cover all, none or some of it.
+std::map<std::string, std::string> Coverage(const ArrayPlan& array, const std::vector<Box>& holes) {
+  std::map<std::string, std::string> coverage;
+  for (std::size_t row = 0; row < kCellsPerAxis; ++row) {
+    for (std::size_t column = 0; column < kCellsPerAxis; ++column) {
+      const Box cell = array.BoxOf({{row, row + 1}, {column, column + 1}});
+      std::uint64_t covered = 0;
+      for (const Box& hole : holes) covered += SharedElements(cell, hole);
+      const bool all = covered == SharedElements(cell, cell);
+      coverage[array.CellName(row, column)] = all ? "all" : covered == 0 ? "none" : "some";
+    }
+  }
+  return coverage;
+}
+
+class Consumer {
+ public:
+  Consumer(Process& process, Reader reader) : process_(process), reader_(std::move(reader)) {}
+
+  Status Run() {
+    for (;;) {
+      if (process_.Unlucky(120)) process_.Sleep(500, 4000);
+      Result<OpenStep> next = Persist([&] { return Opened(reader_.StartNext(Invoke("next"))); });
+      if (Failed(next, Code::kEndOfStream)) return {};
+      Status handled = next ? Read(std::move(*next)) : Cope(next.error());
+      if (!handled) return handled;
+    }
+  }
+
+ private:
+  Timeout Invoke(std::string_view op) { return process_.Invoke(op); }
+  Timeout Invoke(std::string_view op, Step step) { return process_.Invoke(op, {{"step", step}}); }
+
+  Result<OpenStep> Opened(Pending<OpenStep> pending) {
+    Result<OpenStep> open = process_.Await(std::move(pending));
+    if (!open) return process_.Return(std::move(open));
+    const bool as_declared =
+        open->declaration() == PlanStep(process_.options().stream, open->step()).declaration;
+    return process_.Return(open, {{"step", open->step()}, {"as_declared", as_declared}});
+  }
+
+  Status Cope(const Error& error) {
+    if (error.code == Code::kIncomplete && error.step) {
+      if (process_.WindingDown() || process_.dice().OneIn(4))
+        return Release("give_up", *error.step);
+    } else if (error.code != Code::kProducerLost) {
+      return tl::unexpected(error);
+    }
+    process_.Sleep(20, 100);
+    return {};
+  }
+
+  Status Read(OpenStep open) {
+    const Step step = open.step();
+    const StepPlan plan = PlanStep(process_.options().stream, step);
+    // The first rank of a group reads everything, so that no acknowledged byte goes unchecked.
+    if (Status got = Get(open, plan, process_.options().rank == 0); !got) return got;
+    if (process_.Unlucky(8)) AskForHoles(open, plan.arrays.back());
+    if (process_.Unlucky(150)) process_.Sleep(500, 2500);
+    if (process_.Unlucky(5)) {
+      if (Status got = Get(open, plan, /*whole=*/false); !got) return got;
+    }
+    if (process_.Unlucky(10)) {
+      if (Status got = ReopenAndGet(std::move(open), plan); !got) return got;
+    }
+    return Release("release", step).and_then([&] {
+      return process_.Unlucky(10) ? Release("release", step) : Status{};
+    });
+  }
+
+  Status ReopenAndGet(OpenStep open, const StepPlan& plan) {
+    const Step step = open.step();
+    return Persist([&] { return process_.Return(open.Unpin(Invoke("unpin", step))); })
+        .and_then([&] {
+          return Persist([&] { return Opened(reader_.StartOpen(step, Invoke("open", step))); });
+        })
+        .and_then([&](const OpenStep& again) { return Get(again, plan, /*whole=*/false); });
+  }
+
+  Span AnySpan() {
+    const std::size_t first = process_.dice().Between(0, kCellsPerAxis - 1);
+    return {first, process_.dice().Between(first + 1, kCellsPerAxis)};
+  }
+
+  Status Get(const OpenStep& open, const StepPlan& plan, bool whole) {
+    std::vector<Block> blocks;
+    for (const ArrayPlan& array : plan.arrays) {
+      blocks.emplace_back(array, whole ? Rectangle{} : Rectangle{AnySpan(), AnySpan()},
+                          process_.dice().Between(0, 2));
+    }
+    return Persist([&] {
+      const Status got =
+          process_.Await(open.StartGet(PiecesOf<Target>(blocks), Invoke("get", open.step())));
+      return process_.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}}});
+    });
+  }
+
+  void AskForHoles(const OpenStep& open, const ArrayPlan& array) {
+    const auto holes = open.Holes(array.spec.name, Invoke("holes", open.step()));
+    std::ignore =
+        process_.Return(holes, {{"cells", holes ? Coverage(array, *holes) : CellHashes{}}});
+  }
+
+  Status Release(std::string_view op, Step step) {
+    return Persist([&] { return process_.Return(reader_.Release(step, Invoke(op, step))); });
+  }
+
+  Process& process_;
+  Reader reader_;
+};
+
+}  // namespace
+
+Status Consume(Process& process, const Client& client) {
+  const RankOptions& options = process.options();
+  return client.OpenReader(options.stream.name, options.group, options.rank)
+      .and_then([&](const Reader& reader) { return Consumer(process, reader).Run(); });
+}
+
+}  // namespace sluice::history

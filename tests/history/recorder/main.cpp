@@ -1,0 +1,49 @@
+// One process of one rank. workload.py starts it, with its settings as one JSON argument.
+#include <iostream>
+
+#include "rank.h"
+
+namespace sluice::history {
+namespace {
+
+RankOptions ParseOptions(const Json& json) {
+  const Json& stream = json.at("stream");
+  std::vector<ConsumerGroup> groups;
+  for (const auto& [name, ranks] : stream.at("groups").items()) groups.push_back({name, ranks});
+  return {.stream = {.name = stream.at("name"),
+                     .seed = stream.at("seed"),
+                     .participants = stream.at("participants"),
+                     .groups = groups,
+                     .array_bytes = stream.at("array_bytes"),
+                     .queue_limit = stream.at("queue_limit"),
+                     .fill_timeout = Timeout(stream.at("fill_timeout_ms").get<int>())},
+          .group = json.at("group"),
+          .rank = json.at("rank"),
+          .first_step = json.at("first_step"),
+          .luck = json.at("luck"),
+          .pace = Timeout(json.at("pace_ms").get<int>()),
+          .wind_down_ns = json.at("wind_down_ns")};
+}
+
+Status Run(Process& process) {
+  const auto play = process.options().group.empty() ? Produce : Consume;
+  return Persist([&] {
+           return process.Return(Client::Connect({.connect_timeout = process.Invoke("connect")}));
+         })
+      .and_then([&](const Client& client) { return play(process, client); });
+}
+
+}  // namespace
+}  // namespace sluice::history
+
+int main(int argc, char** argv) {
+  using namespace sluice::history;
+  if (argc != 2) {
+    std::cerr << "usage: history_recorder SETTINGS_AS_JSON\n";
+    return 2;
+  }
+  Process process(ParseOptions(Json::parse(argv[1])));
+  const sluice::Status status = Run(process);
+  if (!status) std::cerr << status.error().message << '\n';
+  return status ? 0 : 1;
+}

@@ -1,0 +1,78 @@
+// What each step of a stream looks like. Every process derives the same plan from the seed.
+//
+// An array is cut into a grid of uneven cells. Producers put and consumers get different rectangles
+// of cells, and both record one hash a cell, so the checker can compare them without the bytes.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "sluice/model.h"
+
+namespace sluice::history {
+
+inline constexpr std::size_t kCellsPerAxis = 5;
+
+class Dice {
+ public:
+  explicit Dice(std::initializer_list<std::uint64_t> seeds);
+
+  std::uint64_t Bits() { return engine_(); }
+  std::uint64_t Between(std::uint64_t low, std::uint64_t high) {
+    return low + Bits() % (high - low + 1);
+  }
+  bool OneIn(std::uint64_t n) { return Bits() % n == 0; }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+struct StreamPlan {
+  std::string name;
+  std::uint64_t seed = 0;
+  std::uint32_t participants = 1;
+  std::vector<ConsumerGroup> groups;
+  std::uint64_t array_bytes = 0;  // about the largest
+  std::uint32_t queue_limit = 0;
+  Timeout fill_timeout{};
+};
+
+// The cells [first, last) along one axis.
+struct Span {
+  std::size_t first = 0;
+  std::size_t last = kCellsPerAxis;
+};
+
+struct Rectangle {
+  Span rows;
+  Span columns;
+};
+
+struct Tile {
+  Rectangle cells;
+  Rank owner = 0;
+};
+
+struct ArrayPlan {
+  using Edges = std::array<std::uint64_t, kCellsPerAxis + 1>;
+
+  ArraySpec spec;
+  Edges row_edges{};
+  Edges column_edges{};
+  std::vector<Tile> tiles;  // What they leave out is a hole.
+
+  [[nodiscard]] Box BoxOf(const Rectangle& cells) const;
+  [[nodiscard]] std::string CellName(std::size_t row, std::size_t column) const;
+};
+
+struct StepPlan {
+  std::vector<ArrayPlan> arrays;
+  Declaration declaration;
+};
+
+StepPlan PlanStep(const StreamPlan& stream, Step step);
+
+}  // namespace sluice::history

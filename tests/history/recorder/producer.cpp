@@ -1,0 +1,121 @@
+// A producer that is sometimes late, repeats itself, and contradicts itself.
+#include <thread>
+
+#include "block.h"
+#include "rank.h"
+
+namespace sluice::history {
+namespace {
+
+// One put of a step. It comes in two versions, with the same boxes and different bytes.
+struct Part {
+  Step step = 0;
+  std::size_t index = 0;
+  bool seal = false;
+  const Declaration* declaration = nullptr;
+  std::vector<Block> blocks;
+};
+
+enum class Mode : std::uint8_t { kBlocking, kBackground };
+
+class Producer {
+ public:
+  Producer(Process& process, Writer writer) : process_(process), writer_(std::move(writer)) {}
+
+  Status Run() {
+    for (Step step = options().first_step; !process_.WindingDown(); ++step) {
+      if (process_.Unlucky(150)) process_.Sleep(200, 2500);
+      std::this_thread::sleep_for(options().pace);
+      const Status put = PutStep(step);
+      if (!put && !Failed(put, Code::kAlreadyFreed) && !Failed(put, Code::kAborted)) return put;
+    }
+    return Persist([&] { return process_.Return(writer_.Close(process_.Invoke("close"))); });
+  }
+
+ private:
+  [[nodiscard]] const RankOptions& options() const { return process_.options(); }
+
+  // The same in every process of this rank, so that a restarted one repeats the same puts.
+  [[nodiscard]] std::vector<Part> Split(const StepPlan& plan, Step step) const {
+    Dice dice{options().stream.seed, step, options().rank};
+    std::vector<Part> parts(dice.Between(1, 3));
+    for (const ArrayPlan& array : plan.arrays) {
+      for (const Tile& tile : array.tiles) {
+        if (tile.owner != options().rank) continue;
+        Part& part = parts[dice.Bits() % parts.size()];
+        part.blocks.emplace_back(array, tile.cells, dice.Between(0, 2));
+      }
+    }
+    for (std::size_t i = 0; i < parts.size(); ++i) {
+      parts[i].step = step;
+      parts[i].index = i;
+      parts[i].declaration = &plan.declaration;
+    }
+    parts.back().seal = true;
+    return parts;
+  }
+
+  Status PutStep(Step step) {
+    const StepPlan plan = PlanStep(options().stream, step);
+    for (Part& part : Split(plan, step)) {
+      if (Status put = PutEitherVersion(part); !put) return put;
+      // The checker judges the answers to these repeats. They block, because a writer refuses to
+      // seal after a background put has failed.
+      if (process_.Unlucky(6)) std::ignore = Put(part, /*second_version=*/false, Mode::kBlocking);
+      if (process_.Unlucky(10)) std::ignore = Put(part, /*second_version=*/true, Mode::kBlocking);
+    }
+    return {};
+  }
+
+  // Sometimes changes version after an unknown outcome, so that the two versions race.
+  Status PutEitherVersion(Part& part) {
+    bool second_version = process_.Unlucky(8);
+    for (;;) {
+      Status put = Put(part, second_version, Mode::kBackground);
+      if (Failed(put, Code::kConflict)) {
+        second_version = !second_version;
+        process_.Sleep(1, 20);
+      } else if (put || !IsRetryable(put.error().code)) {
+        return put;
+      } else if (process_.Unlucky(3)) {
+        second_version = !second_version;
+      }
+    }
+  }
+
+  Status Put(Part& part, bool second_version, Mode mode) {
+    Dice noise{options().stream.seed, part.step, options().rank, part.index, second_version};
+    std::uint64_t bytes = 0;
+    for (Block& block : part.blocks) {
+      block.FillWithNoise(noise.Bits());
+      bytes += block.PayloadBytes();
+    }
+    const Timeout timeout = process_.Invoke("put", {{"step", part.step},
+                                                    {"part", part.index},
+                                                    {"seal", part.seal},
+                                                    {"bytes", bytes},
+                                                    {"cells", HashesOf(part.blocks)}});
+    const std::vector<Source> pieces = PiecesOf<Source>(part.blocks);
+    const PutOptions how{.seal = part.seal, .timeout = timeout};
+    return process_.Return(
+        mode == Mode::kBlocking
+            ? writer_.Put(part.step, *part.declaration, pieces, how)
+            : process_.Await(writer_.StartPut(part.step, *part.declaration, pieces, how)));
+  }
+
+  Process& process_;
+  Writer writer_;
+};
+
+}  // namespace
+
+Status Produce(Process& process, const Client& client) {
+  const RankOptions& options = process.options();
+  const Result<Writer> writer = Persist([&] {
+    return process.Return(
+        client.OpenWriter(options.stream.name, options.rank, process.Invoke("attach")));
+  });
+  return writer.and_then([&](const Writer& opened) { return Producer(process, opened).Run(); });
+}
+
+}  // namespace sluice::history

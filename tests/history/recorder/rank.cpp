@@ -1,0 +1,43 @@
+#include "rank.h"
+
+#include <iostream>
+#include <thread>
+
+namespace sluice::history {
+namespace {
+
+constexpr Timeout kPatientTimeout = std::chrono::seconds(8);
+
+std::int64_t MonotonicNs() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+}  // namespace
+
+bool Process::WindingDown() const { return MonotonicNs() >= options_.wind_down_ns; }
+
+void Process::Sleep(std::uint64_t least_ms, std::uint64_t most_ms) {
+  std::this_thread::sleep_for(Timeout(dice_.Between(least_ms, most_ms)));
+}
+
+Timeout Process::Invoke(std::string_view op, Json details) {
+  const Timeout timeout = Unlucky(8) ? Timeout(1U << dice_.Between(0, 8)) : kPatientTimeout;
+  details["op"] = op;
+  details["timeout_ms"] = timeout.count();
+  Record("invoke", std::move(details));
+  return timeout;
+}
+
+void Process::Record(std::string_view type, Json event) {
+  event["type"] = type;
+  event["ns"] = MonotonicNs();
+  std::cout << event << '\n' << std::flush;
+}
+
+void Process::MaybeDie() {
+  if (!Unlucky(400)) return;
+  std::this_thread::sleep_for(std::chrono::microseconds(1U << dice_.Between(4, 13)));
+  std::raise(SIGKILL);
+}
+
+}  // namespace sluice::history

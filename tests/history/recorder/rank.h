@@ -1,0 +1,90 @@
+// What a producer and a consumer share: their settings, their record, and their bad luck.
+#pragma once
+
+#include <chrono>
+#include <csignal>
+#include <string>
+#include <utility>
+
+#include <nlohmann/json.hpp>
+
+#include "plan.h"
+#include "sluice/client.h"
+
+namespace sluice::history {
+
+using Json = nlohmann::json;
+
+struct RankOptions {
+  StreamPlan stream;
+  std::string group;  // Empty for a producer.
+  Rank rank = 0;
+  Step first_step = 0;
+  std::uint64_t luck = 0;         // Seeds this process's own choices.
+  Timeout pace{};                 // The least time between a producer's steps.
+  std::int64_t wind_down_ns = 0;  // On the monotonic clock.
+};
+
+// One process of a rank. It writes its record to standard output, a line of JSON an event, each
+// flushed before the next thing happens.
+class Process {
+ public:
+  explicit Process(RankOptions options) : options_(std::move(options)), dice_{options_.luck} {}
+
+  [[nodiscard]] const RankOptions& options() const { return options_; }
+  Dice& dice() { return dice_; }
+
+  // From now on producers close, consumers stop waiting for them, and nobody is unlucky.
+  [[nodiscard]] bool WindingDown() const;
+  bool Unlucky(std::uint64_t one_in) { return dice_.OneIn(one_in) && !WindingDown(); }
+  void Sleep(std::uint64_t least_ms, std::uint64_t most_ms);
+
+  // Records an invocation, and returns the timeout to use: now and then a very short one, which
+  // leaves the call's outcome unknown.
+  Timeout Invoke(std::string_view op, Json details = Json::object());
+
+  template <class T>
+  Result<T> Return(Result<T> result, Json details = Json::object()) {
+    details["code"] = result ? "ok" : CodeName(result.error().code);
+    if (!result) {
+      details["message"] = result.error().message;
+      if (result.error().step) details["step"] = *result.error().step;
+    }
+    Record("return", std::move(details));
+    return result;
+  }
+
+  // Waits for a call, unless the process is killed in the middle of it.
+  template <class T>
+  Result<T> Await(Pending<T> pending) {
+    MaybeDie();
+    return pending.Wait();
+  }
+
+ private:
+  static void Record(std::string_view type, Json event);
+  void MaybeDie();
+
+  RankOptions options_;
+  Dice dice_;
+};
+
+template <class T>
+bool Failed(const Result<T>& result, Code code) {
+  return !result && result.error().code == code;
+}
+
+// Repeats `call` for as long as it fails with a retryable error.
+template <class Call>
+auto Persist(Call call) {
+  for (;;) {
+    auto result = call();
+    if (result || !IsRetryable(result.error().code)) return result;
+  }
+}
+
+// Each runs until the stream ends, or until an error that leaves no way to go on.
+Status Produce(Process& process, const Client& client);
+Status Consume(Process& process, const Client& client);
+
+}  // namespace sluice::history

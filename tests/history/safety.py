@@ -1,0 +1,200 @@
+"""Checks that no answer is wrong. Each yields a line for every violation that the record proves."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from .order import Moment
+from .record import NO_ANSWER, RETRYABLE, Call, Event, Rank, Record
+
+OPENS = ("next", "open")
+RELEASES = ("release", "give_up")
+STEP_IS_GONE = frozenset({"already_freed", "aborted"})
+
+# What each call may answer besides success and a retryable error. Other checks ask for the cause.
+FINAL_ANSWERS = {
+    "put": {"conflict", *STEP_IS_GONE},
+    "next": {"incomplete", "producer_lost", "end_of_stream"},
+}
+
+
+def answers_are_allowed(record: Record) -> Iterator[str]:
+    for call in record.calls:
+        if call.code not in {"ok", NO_ANSWER, *RETRYABLE, *FINAL_ANSWERS.get(call.op, ())}:
+            yield str(call)
+
+
+def opens_follow_all_seals(record: Record) -> Iterator[str]:
+    for call in record.calls:
+        if call.op in OPENS and call.ok:
+            puts = [put for put in record.beside(call, "put") if record.may_explain(put, call)]
+            if missing := unsealed(record, call.rank.stream, puts):
+                yield f"{call}, before participants {missing} sealed"
+            if not call.details["as_declared"]:
+                yield f"{call}, with a declaration that nobody made"
+
+
+def unsealed(record: Record, stream: str, puts: list[Call]) -> list[int]:
+    sealed = {put.rank.number for put in puts if put.details["seal"]}
+    return sorted(set(range(record.streams[stream].participants)) - sealed)
+
+
+def parts_of(puts: list[Call]) -> list[list[Call]]:
+    """Groups a step's puts into the attempts at the same boxes."""
+    parts: dict[tuple[Rank, int], list[Call]] = defaultdict(list)
+    for put in puts:
+        parts[put.rank, put.details["part"]].append(put)
+    return list(parts.values())
+
+
+def gets_return_what_was_put(record: Record) -> Iterator[str]:
+    for stream in record.streams:
+        for step in record.steps(stream):
+            yield from _step_reads_back(record, stream, step)
+
+
+def _step_reads_back(record: Record, stream: str, step: int) -> Iterator[str]:
+    """One version of each part, an acknowledged one if any, must explain all gets of the step."""
+    gets = [get for get in record.on_step(stream, step, "get") if get.ok]
+    written: set[str] = set()
+    for attempts in parts_of(record.on_step(stream, step, "put")):
+        written.update(attempts[0].details["cells"])
+        saved = [put.details["cells"] for put in attempts if put.ok]
+        candidates = [put for put in attempts if not saved or put.details["cells"] in saved]
+        for get in gets:
+            candidates = [
+                put for put in candidates if record.may_explain(put, get) and _agree(put, get)
+            ]
+            if not candidates:
+                yield f"{get}, with other bytes than those of {attempts[0]} and its repeats"
+                break
+    for call in record.on_step(stream, step, "get", "holes"):
+        for cell, seen in call.details.get("cells", {}).items():
+            if call.op == "get" and cell not in written and seen != "fill":
+                yield f"{call}, with bytes in cell {cell}, which nobody put"
+            if call.op == "holes" and seen != ("none" if cell in written else "all"):
+                yield f"{call}, which cover {seen} of cell {cell}"
+
+
+def _agree(put: Call, get: Call) -> bool:
+    got = get.details["cells"]
+    return all(got.get(cell, sent) == sent for cell, sent in put.details["cells"].items())
+
+
+def retries_agree(record: Record) -> Iterator[str]:
+    for stream in record.streams:
+        for step in record.steps(stream):
+            for attempts in parts_of(record.on_step(stream, step, "put")):
+                for put in attempts:
+                    yield from _retry_is_answered_rightly(record, put, attempts)
+
+
+def _retry_is_answered_rightly(record: Record, put: Call, attempts: list[Call]) -> Iterator[str]:
+    same = [other for other in attempts if other.details["cells"] == put.details["cells"]]
+    rivals = [other for other in attempts if other.details["cells"] != put.details["cells"]]
+    if put.ok and any(record.done_before(rival, put) for rival in rivals):
+        yield f"{put}, after other bytes were acknowledged for the same boxes"
+    if put.code == "conflict":
+        if any(other.ok for other in same):
+            yield f"{put}, though the same bytes were acknowledged"
+        elif not any(record.may_explain(rival, put) for rival in rivals):
+            yield f"{put}, though no other bytes were put"
+
+
+def freed_only_after_all_release(record: Record) -> Iterator[str]:
+    for call in record.calls:
+        if call.code not in STEP_IS_GONE:
+            continue
+        releases = [
+            each for each in record.beside(call, *RELEASES) if record.may_explain(each, call)
+        ]
+        for group, size in record.streams[call.rank.stream].groups.items():
+            own = [each for each in releases if each.rank.group == group]
+            given_up = any(each.op == "give_up" for each in own)
+            if not given_up and len({each.rank for each in own}) < size:
+                yield f"{call}, before group {group} released it"
+
+
+def each_step_is_delivered_once(record: Record) -> Iterator[str]:
+    """`next` never offers a released step, and never passes over one that is still owed."""
+    for call in record.calls:
+        if call.op == "next" and any(
+            record.done_before(each, call) for each in _releases(record, call.rank, call.step)
+        ):
+            yield f"{call}, which this consumer had released"
+    for call, step in _steps_passed_over(record):
+        if not _given_up(record, call, step):
+            yield f"{call}, passing over step {step}"
+
+
+def whole_group_hears_of_a_give_up(record: Record) -> Iterator[str]:
+    told = {(call.rank, call.step) for call in record.calls if call.code == "incomplete"}
+    for call, step in _steps_passed_over(record):
+        if _given_up(record, call, step) and (call.rank, step) not in told:
+            yield f"{call}, with no word of step {step}, which another rank gave up"
+
+
+def _given_up(record: Record, call: Call, step: int | None) -> bool:
+    return any(
+        each.rank.group == call.rank.group and record.may_explain(each, call)
+        for each in record.on_step(call.rank.stream, step, "give_up")
+    )
+
+
+def _steps_passed_over(record: Record) -> Iterator[tuple[Call, int]]:
+    nexts: dict[Rank, list[Call]] = defaultdict(list)
+    for call in record.calls:
+        if call.op == "next" and call.code in {"ok", "incomplete", "end_of_stream"}:
+            nexts[call.rank].append(call)
+    for rank, calls in nexts.items():
+        owed = record.steps(rank.stream)[::-1]
+        for call in calls:
+            while owed and (call.step is None or owed[-1] < call.step):
+                step = owed.pop()
+                if _passes_over(record, call, step):
+                    yield call, step
+
+
+def _releases(record: Record, rank: Rank, step: int | None) -> list[Call]:
+    return [each for each in record.on_step(rank.stream, step, *RELEASES) if each.rank == rank]
+
+
+def _passes_over(record: Record, call: Call, step: int) -> bool:
+    acknowledged = any(put.ok for put in record.on_step(call.rank.stream, step, "put"))
+    releases = _releases(record, call.rank, step)
+    return acknowledged and not any(record.may_explain(each, call) for each in releases)
+
+
+def errors_have_a_cause(record: Record) -> Iterator[str]:
+    for call in record.calls:
+        stream = call.rank.stream
+        if call.code == "incomplete":
+            puts = [put for put in record.beside(call, "put") if record.done_before(put, call)]
+            if not _given_up(record, call, call.step) and not unsealed(record, stream, puts):
+                yield f"{call}, after every seal was acknowledged"
+        elif call.code == "end_of_stream":
+            closes = record.on_step(stream, None, "close")
+            closed = {close.rank for close in closes if record.may_explain(close, call)}
+            if len(closed) < record.streams[stream].participants:
+                yield f"{call}, before every participant closed"
+
+
+def _sightings(record: Record) -> Iterator[tuple[Moment, Event, list[Call]]]:
+    """Each buffer of each status, with all the puts that were ever made to it."""
+    for moment, status in record.events("status"):
+        for buffer in status["buffers"]:
+            yield moment, buffer, record.on_step(buffer["stream"], buffer["step"], "put")
+
+
+def retries_are_counted_once(record: Record) -> Iterator[str]:
+    for moment, buffer, puts in _sightings(record):
+        if buffer["written_bytes"] > sum(part[0].details["bytes"] for part in parts_of(puts)):
+            yield f"{moment}: {buffer} holds more than was put"
+
+
+def filling_steps_stay_in_memory(record: Record) -> Iterator[str]:
+    """A step that stalls past its fill timeout may be spilled, and may then resume filling."""
+    for moment, buffer, puts in _sightings(record):
+        if buffer["state"] == "filling" and buffer["flash_bytes"] and puts:
+            begun = min(record.order.earliest(put.invoked, moment.machine) for put in puts)
+            if moment.seconds - begun < record.streams[buffer["stream"]].fill_timeout_ms / 1000:
+                yield f"{moment}: {buffer} was spilled while it was being filled"

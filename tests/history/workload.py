@@ -1,0 +1,129 @@
+"""Runs this machine's share of the ranks against a cluster, and restarts those that die."""
+
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import asdict, dataclass
+from itertools import count
+from pathlib import Path
+from random import Random
+
+from .liveness import is_empty, is_healthy
+from .machine import MachineLog, exchange_beacons, fetch_status, log_status
+from .record import Stream, read_events
+
+# The longest outlasts the fill timeout and the checker's slack, so that silence would show.
+RESTART_DELAYS = (0, 0, 0, 0, 0.1, 0.3, 0.3, 1.5, 5.5)
+STATUS_SECONDS = 0.2
+
+
+@dataclass(frozen=True)
+class Settings:
+    sluice: Path
+    recorder: Path
+    cluster: Path
+    seed: int
+    seconds: float
+    patience: float  # for finishing, once `seconds` are over
+    pace_ms: int
+    peers: list[tuple[str, int]]  # every client machine, this one too; empty if it is alone
+
+
+def streams(seed: int) -> list[Stream]:
+    """Large steps with no queue limit, which fill memory and flash; middling ones; tiny ones."""
+    return [
+        Stream(f"large-{seed}", 3 * seed, 3, {"maps": 2, "archive": 1}, 4 << 20, queue_limit=0),
+        Stream(f"middling-{seed}", 3 * seed + 1, 4, {"maps": 2}, 1 << 20, queue_limit=8),
+        Stream(f"tiny-{seed}", 3 * seed + 2, 2, {"maps": 1, "archive": 1}, 8 << 10, queue_limit=3),
+    ]
+
+
+class Workload:
+    def __init__(self, settings: Settings, log: MachineLog) -> None:
+        self._settings = settings
+        self._log = log
+        self._wind_down = time.monotonic() + settings.seconds
+        self._deadline = self._wind_down + settings.patience
+
+    def run(self) -> None:
+        """Returns when the ranks are done and the cluster is empty, or patience has run out."""
+        ranks = [
+            (stream, group, number)
+            for stream in streams(self._settings.seed)
+            for group, size in {"": stream.participants, **stream.groups}.items()
+            for number in range(size)
+        ]
+        own = ranks[self._log.machine :: len(self._settings.peers) or 1]
+        stop = threading.Event()
+        with ThreadPoolExecutor(len(own) + 1) as pool:
+            tasks = [pool.submit(self._run_rank, *rank) for rank in own]
+            beacons = self._settings.peers and pool.submit(
+                exchange_beacons, self._log, self._settings.peers, stop
+            )
+            try:
+                while time.monotonic() < self._deadline:
+                    done = all(task.done() for task in tasks)
+                    if self._sample_shows_rest() and done:
+                        break
+                    time.sleep(STATUS_SECONDS)
+            finally:
+                stop.set()
+        for task in [*tasks, beacons] if beacons else tasks:
+            task.result()
+
+    def _sample_shows_rest(self) -> bool:
+        status = fetch_status(self._settings.sluice, self._settings.cluster)
+        log_status(self._log, status)
+        return status is not None and is_healthy(status) and is_empty(status)
+
+    def _run_rank(self, stream: Stream, group: str, number: int) -> None:
+        rank_name = f"{stream.name}.{group or 'producer'}-{number}"
+        random = Random(rank_name)
+        reached = 0
+        for life in count():
+            name = f"{rank_name}.{life}"
+            options = {
+                "stream": asdict(stream),
+                "group": group,
+                "rank": number,
+                "first_step": max(0, reached - random.randrange(3)),
+                "luck": random.getrandbits(32),
+                "pace_ms": self._settings.pace_ms,
+                "wind_down_ns": int(self._wind_down * 1e9),
+            }
+            path = self._log.folder / f"{name}.jsonl"
+            self._log.write("started", process=name, **options)
+            exit_code = self._run_process(path, json.dumps(options))
+            self._log.write("ended", process=name, exit_code=exit_code)
+            if exit_code != -signal.SIGKILL or time.monotonic() > self._deadline:
+                return
+            reached = max([reached, *(event.get("step", 0) for event in read_events(path))])
+            time.sleep(random.choice(RESTART_DELAYS))
+
+    def _run_process(self, path: Path, options: str) -> int:
+        random = Random(path.stem)
+        environment = os.environ | {"SLUICE_CLUSTER": str(self._settings.cluster)}
+        command = [str(self._settings.recorder), options]
+        with (
+            path.open("x") as output,
+            subprocess.Popen(command, stdout=output, env=environment) as process,
+        ):
+            while time.monotonic() < self._deadline:
+                with suppress(subprocess.TimeoutExpired):
+                    return process.wait(timeout=0.5)
+                if random.randrange(150) == 0 and time.monotonic() < self._wind_down:
+                    self._pause(process, path.stem, random.uniform(0.2, 4))
+            process.kill()
+            return process.wait()
+
+    def _pause(self, process: "subprocess.Popen[bytes]", name: str, seconds: float) -> None:
+        paused_ns = time.monotonic_ns()
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        process.send_signal(signal.SIGCONT)
+        self._log.write("resumed", process=name, paused_ns=paused_ns)
