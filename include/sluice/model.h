@@ -126,5 +126,7 @@ struct Piece {
 };
 using Source = Piece<const void*>;
 using Target = Piece<void*>;
+// GCC 12 crashes if a nested braced list is the first to need these default initializers.
+static_assert(sizeof(Source{}) == sizeof(Target{}));
 
 }  // namespace sluice
