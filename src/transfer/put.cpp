@@ -197,7 +197,7 @@ class DigestTransfer final : public Job {
     constexpr std::uint64_t kStepBytes = 64 * kBlockBytes;
     const std::uint64_t length = std::min(kStepBytes, bytes_.size() - offset_);
     if (length == 0) return Report(std::move(done_), std::move(digester_).Finish(offset_));
-    const Window::Share work = window_.Take(length);
+    window_.Spend(length);
     digester_.Add(bytes_.Cut(offset_, length)->checksums());
     offset_ += length;
   }

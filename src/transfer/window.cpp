@@ -5,7 +5,11 @@
 namespace sluice::transfer {
 namespace {
 
-constexpr std::uint64_t kWindowBytes = 8 * kMiB;
+constexpr std::uint64_t kLeastWindowBytes = 192 * kKiB;
+constexpr std::uint64_t kFirstWindowBytes = 512 * kKiB;
+constexpr std::uint64_t kMostWindowBytes = 8 * kMiB;
+// A request that takes this much longer than the quickest has been standing in queues.
+constexpr Duration kQueueingDelay = 20ms;
 // Small requests count as this much, which bounds their number, and so the busy connections.
 constexpr std::uint64_t kLeastShareBytes = 32 * kKiB;
 // After this much work the loop gets a turn, for replies and control messages.
@@ -16,13 +20,26 @@ constexpr std::uint64_t kTurnBytes = 2 * kMiB;
 Window::Share& Window::Share::operator=(Share&& other) noexcept {
   std::swap(window_, other.window_);
   std::swap(bytes_, other.bytes_);
+  std::swap(taken_at_, other.taken_at_);
   return *this;
 }
 
 Window::Share::~Share() {
-  if (window_ == nullptr) return;
-  window_->in_flight_bytes_ -= bytes_;
-  window_->Schedule();
+  if (window_ != nullptr) window_->Return(bytes_, window_->loop_.Now() - taken_at_);
+}
+
+Window::Window(io::Loop& loop) : loop_(loop), limit_bytes_(kFirstWindowBytes) {}
+
+// Over one round trip, the limit halves or grows by a quarter.
+void Window::Return(std::uint64_t bytes, Duration held_for) {
+  quickest_ = std::min(held_for, quickest_.value_or(held_for));
+  if (held_for > *quickest_ + kQueueingDelay) {
+    limit_bytes_ = std::max(limit_bytes_ - std::min(bytes, limit_bytes_) / 2, kLeastWindowBytes);
+  } else if (!awake_.empty()) {
+    limit_bytes_ = std::min(limit_bytes_ + bytes / 4, kMostWindowBytes);
+  }
+  in_flight_bytes_ -= bytes;
+  Schedule();
 }
 
 Window::Share Window::Take(std::uint64_t bytes) {
@@ -32,7 +49,7 @@ Window::Share Window::Take(std::uint64_t bytes) {
   return {*this, bytes};
 }
 
-bool Window::HasWork() const { return !awake_.empty() && in_flight_bytes_ < kWindowBytes; }
+bool Window::HasWork() const { return !awake_.empty() && in_flight_bytes_ < limit_bytes_; }
 
 void Window::Schedule() {
   if (scheduled_ || !HasWork()) return;

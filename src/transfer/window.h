@@ -1,4 +1,8 @@
 // Bounds the bytes that all transfers have in flight, and gives room to the oldest first.
+//
+// The bound follows the delay that requests meet. A machine's hundred ranks all put at the same
+// moment, each on ten connections, and TCP lets each connection burst: with a fixed bound the links
+// overflow, and the step waits for retransmission timeouts.
 #pragma once
 
 #include <map>
@@ -22,27 +26,34 @@ class Window {
 
    private:
     friend Window;
-    Share(Window& window, std::uint64_t bytes) : window_(&window), bytes_(bytes) {}
+    Share(Window& window, std::uint64_t bytes)
+        : window_(&window), bytes_(bytes), taken_at_(window.loop_.Now()) {}
 
     Window* window_ = nullptr;
     std::uint64_t bytes_ = 0;
+    Instant taken_at_;
   };
 
-  explicit Window(io::Loop& loop) : loop_(loop) {}
+  explicit Window(io::Loop& loop);
 
   // For a job's Step. Never refuses, so the last step before the window shuts may overshoot it.
   [[nodiscard]] Share Take(std::uint64_t bytes);
+  // For a Step that works on bytes without sending them.
+  void Spend(std::uint64_t bytes) { turn_bytes_ += bytes; }
 
  private:
   friend Job;
 
   [[nodiscard]] bool HasWork() const;
+  void Return(std::uint64_t bytes, Duration held_for);
   void Schedule();
   void Turn();
 
   io::Loop& loop_;
   std::map<std::uint64_t, Job*> awake_;  // By ticket.
   std::uint64_t next_ticket_ = 0;
+  std::uint64_t limit_bytes_;
+  std::optional<Duration> quickest_;
   std::uint64_t in_flight_bytes_ = 0;
   std::uint64_t turn_bytes_ = 0;
   bool scheduled_ = false;
