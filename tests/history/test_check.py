@@ -204,6 +204,9 @@ class CheckTest(unittest.TestCase):
 
     def test_spilled_while_filling(self) -> None:
         self.history.show_buffer(1, state="filling", flash_bytes=4)
+        self.assert_violates()
+        for who in PRODUCERS:
+            self.history.call(f"{who} attach", who, "attach", 0.8)
         self.assert_violates("filling_steps_stay_in_memory")
 
     def test_give_up_that_a_rank_never_hears_of(self) -> None:
