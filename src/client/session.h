@@ -53,6 +53,7 @@ struct WriterState {
   Rank participant = 0;
   core::Epoch epoch = 0;
   Token token{};
+  LogIndex opened_at = 0;
   bool ended = false;
   std::list<std::function<void(bool)>> queue;  // Calls waiting their turn, after the running one.
   // Layouts of non-blocking puts that have not succeeded. Their step must not be sealed blindly.

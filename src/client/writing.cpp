@@ -20,8 +20,9 @@ Digest BoxesOf(const std::vector<Source>& pieces) {
 
 core::StreamCommand SetWriter(const WriterState& writer, core::WriterState state, SessionId session,
                               const std::string& host) {
-  return {writer.stream, writer.epoch,
-          core::SetWriter{writer.participant, writer.token, session, state, host}};
+  return {
+      writer.stream, writer.epoch,
+      core::SetWriter{writer.participant, writer.token, session, state, host, writer.opened_at}};
 }
 
 }  // namespace
@@ -64,7 +65,8 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Attempts& attempts, std::
   auto writer = std::make_shared<WriterState>(WriterState{.stream = stream,
                                                           .participant = participant,
                                                           .epoch = outcome->epoch,
-                                                          .token = Draw<Token>()});
+                                                          .token = Draw<Token>(),
+                                                          .opened_at = outcome->index});
   auto attached = Submit(attempts, SetWriter(*writer, core::WriterState::kAttached, id_, host_));
   outcome = co_await attached;
   co_return outcome.map([&](const auto&) { return writer; });

@@ -51,6 +51,7 @@ struct SetWriter {
   SessionId session{};
   WriterState state = WriterState::kAttached;
   std::string host;
+  LogIndex opened_at = 0;  // When the writer began to open, which tells the newer of two.
 };
 
 // Records a stored put. Its acknowledgement is this command's outcome, and nothing else.

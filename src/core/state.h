@@ -87,6 +87,7 @@ struct WriterLease {
   SessionId session{};
   WriterState state = WriterState::kAttached;
   std::string host;
+  LogIndex opened_at = 0;
 };
 
 struct Stream {

@@ -25,13 +25,14 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   const auto found = stream.writers.find(change.participant);
   const bool own = found != stream.writers.end() && found->second.token == change.token;
   const bool attaching = change.state == WriterState::kAttached;
-  // A writer's lease only moves forwards, and a successor's is not its to detach.
+  // A writer's lease only moves forwards, and a successor's is not its to take or detach.
+  if (found != stream.writers.end() && change.opened_at < found->second.opened_at) return {};
   if (own && attaching) found->second.session = change.session;
   if (own ? change.state <= found->second.state : change.state == WriterState::kDetached) return {};
   WriterLease& lease = stream.writers[change.participant];
   stream.closed_writers -= lease.state == WriterState::kClosed ? 1 : 0;
   stream.closed_writers += change.state == WriterState::kClosed ? 1 : 0;
-  lease = {change.token, change.session, change.state, change.host};
+  lease = {change.token, change.session, change.state, change.host, change.opened_at};
   stream.lost.erase(change.participant);
   if (attaching) stream.closed = false;
 
