@@ -94,7 +94,7 @@ class Follower final : public Hosts {
   // Also ends when there is a verdict.
   Status Await(const std::function<bool()>& done) {
     const Instant deadline = loop_->Now() + meeting_.patience;
-    const std::string awaited = "the coordinator at " + wire::FormatAddress(meeting_.coordinator);
+    const std::string awaited = "the coordinator at " + FormatAddress(meeting_.coordinator);
     while (!verdict_ && !done()) {
       Poll(50ms);
       if (Status waiting = KeepWaiting(deadline, awaited); !waiting) return waiting;
