@@ -2,9 +2,7 @@
 
 #include <atomic>
 #include <csignal>
-#include <filesystem>
-
-#include "launch/node_folder.h"
+#include <cstdlib>
 
 namespace sluice::cli {
 namespace {
@@ -46,12 +44,11 @@ bool Interrupted() { return interrupted; }
 
 std::string FindClusterFile(const std::string& given) {
   const char* const inherited = std::getenv("SLUICE_CLUSTER");
-  const std::filesystem::path path = given.empty() && inherited != nullptr ? inherited : given;
+  std::string path = given.empty() && inherited != nullptr ? inherited : given;
   if (path.empty()) {
     throw CLI::ValidationError("name the cluster's file with --cluster, or set SLUICE_CLUSTER");
   }
-  std::error_code unreadable;
-  return is_directory(path, unreadable) ? path / launch::kClusterFileName : path;
+  return path;
 }
 
 void AddStream(CLI::App& app, std::string& stream) {

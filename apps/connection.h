@@ -32,7 +32,7 @@ class Connection {
 void CatchInterrupts();
 [[nodiscard]] bool Interrupted();
 
-// `given`, else $SLUICE_CLUSTER. A folder stands for the cluster.json in it.
+// `given`, else $SLUICE_CLUSTER.
 [[nodiscard]] std::string FindClusterFile(const std::string& given);
 
 void AddStream(CLI::App& app, std::string& stream);

@@ -133,7 +133,7 @@ class Init {
         .and_then([&] { return wire::WriteClusterFile(path, file); })
         .map([&] {
           for (std::size_t node = 0; node < file.founders.size(); ++node) {
-            fmt::print("node {}: {}\n", node, wire::FormatAddress(file.founders[node]));
+            fmt::print("node {}: {}\n", node, FormatAddress(file.founders[node]));
           }
           fmt::print("Copy {} and {} to every node and client\n", Escaped(path.native()),
                      Escaped(wire::KeyFileFor(path).native()));

@@ -34,4 +34,11 @@ std::uint32_t Striping::Length(std::uint64_t fragment) const {
   return offset >= bytes ? 0 : std::min<std::uint64_t>(fragment_bytes, bytes - offset);
 }
 
+std::string FormatAddress(const Address& address) {
+  if (address.host.find(':') != std::string::npos) {
+    return fmt::format("[{}]:{}", address.host, address.port);
+  }
+  return fmt::format("{}:{}", address.host, address.port);
+}
+
 }  // namespace sluice

@@ -84,6 +84,9 @@ struct Address {
   bool operator==(const Address&) const = default;
 };
 
+// "host:port", or "[IPv6]:port".
+[[nodiscard]] std::string FormatAddress(const Address& address);
+
 constexpr bool TakesPuts(NodeState state) {
   return state == NodeState::kUp || state == NodeState::kRecovering;
 }

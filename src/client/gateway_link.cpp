@@ -49,8 +49,7 @@ void GatewayLink::Tell(wire::Request::What what) {
 }
 
 void GatewayLink::MoveOn(std::string_view why) {
-  OnClosed(
-      {Code::kUnavailable, fmt::format("the node at {} {}", wire::FormatAddress(address_), why)});
+  OnClosed({Code::kUnavailable, fmt::format("the node at {} {}", FormatAddress(address_), why)});
 }
 
 io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
@@ -73,7 +72,8 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
 }
 
 void GatewayLink::OnClosed(const Error& why) {
-  const Error error = why;  // It may be the channel's.
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it may be the channel's.
+  const Error error = why;
   channel_.reset();
   awaiting_pong_ = false;
   ++failures_;

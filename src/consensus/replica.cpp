@@ -74,6 +74,7 @@ void Replica::Receive(RaftMessage message, std::vector<Entry> entries) {
   Libraft::Effects effects = raft_->Receive(message, entries);
   file_.RaiseTerm(raft_->term());
   if (effects.install) {
+    Check(snapshot != nullptr, "only a snapshot is installed");
     Install(std::move(*snapshot));
   } else if (effects.append_from != 0 && append == nullptr) {
     Submit(std::move(effects), {});

@@ -226,7 +226,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   }
   if (*repeat && (!commit.seal || (*found)->sealed.Has(commit.participant))) return {};
 
-  // Only complete buffers are remembered, so this one is live.
+  Check(live != nullptr, "only complete buffers are remembered");
   Buffer& buffer = *live;
   if (buffer.epoch != context.stream.epoch()) {
     return Conflict(buffer, commit.participant, "belongs to a later attempt than the step does");

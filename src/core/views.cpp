@@ -59,7 +59,7 @@ ClusterStatus StatusOf(const State& state) {
     const NodeInfo& info = node.info;
     status.nodes.push_back({.id = info.id,
                             .host = info.host,
-                            .address = fmt::format("{}:{}", info.control.host, info.control.port),
+                            .address = FormatAddress(info.control),
                             .pid = info.pid,
                             .data_dirs = info.data_dirs,
                             .state = node.state(),

@@ -77,13 +77,6 @@ Address LocalAddress(const Descriptor& socket) { return AddressFrom(&getsockname
 
 Address PeerAddress(const Descriptor& socket) { return AddressFrom(&getpeername, socket); }
 
-std::string ToText(const Address& address) {
-  if (address.host.find(':') != std::string::npos) {
-    return fmt::format("[{}]:{}", address.host, address.port);
-  }
-  return fmt::format("{}:{}", address.host, address.port);
-}
-
 Descriptor OpenSocket(const Endpoint& endpoint) {
   Descriptor opened(
       socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));

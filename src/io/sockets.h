@@ -28,7 +28,6 @@ void ResolveInBackground(const Address& address, std::function<void(Endpoints)> 
 // Numeric. Empty if the socket has none.
 [[nodiscard]] Address LocalAddress(const Descriptor& socket);
 [[nodiscard]] Address PeerAddress(const Descriptor& socket);
-[[nodiscard]] std::string ToText(const Address& address);
 
 // Non-blocking and close-on-exec. It sends without delay and fails after 30 s of silence from the
 // peer's machine. The sockets that it accepts inherit those two options.

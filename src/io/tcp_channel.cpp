@@ -55,7 +55,7 @@ void TcpChannel::Serve(std::uint32_t events) {
   if (state_ == State::kConnecting && events != 0) FinishConnecting();
   if (state_ == State::kFailed && receiver_ != nullptr) {
     state_ = State::kReported;
-    return receiver_->OnClosed({Code::kUnavailable, ToText(peer_) + ": " + failure_});
+    return receiver_->OnClosed({Code::kUnavailable, FormatAddress(peer_) + ": " + failure_});
   }
   if (state_ != State::kOpen) return;
 

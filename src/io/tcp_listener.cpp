@@ -72,7 +72,7 @@ Result<std::unique_ptr<Listener>> Listener::Bind(std::vector<AsioLoop*> loops,
                                                  const Address& address) {
   Check(!loops.empty(), "a listener has a loop");
   const auto refused = [&](const std::string& why) {
-    return Fail(Code::kSystem, "cannot listen on {}: {}", ToText(address), why);
+    return Fail(Code::kSystem, "cannot listen on {}: {}", FormatAddress(address), why);
   };
   const Endpoints endpoints = Resolve(address);
   if (!endpoints) return refused(endpoints.error().message);

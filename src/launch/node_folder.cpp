@@ -9,7 +9,6 @@
 
 #include "launch/machine.h"
 #include "launch/process.h"
-#include "wire/cluster_file.h"
 #include "wire/settings_file.h"
 
 namespace sluice {

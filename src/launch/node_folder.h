@@ -10,10 +10,11 @@
 
 #include "base/striping.h"
 #include "io/descriptor.h"
+#include "wire/cluster_file.h"
 
 namespace sluice::launch {
 
-inline constexpr const char* kClusterFileName = "cluster.json";
+using wire::kClusterFileName;
 inline constexpr const char* kLocalFileName = "local.json";  // What `sluice up` was asked for.
 inline constexpr const char* kSharedMemory = "/dev/shm";
 

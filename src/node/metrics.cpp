@@ -136,7 +136,7 @@ struct Endpoint {
 Result<std::shared_ptr<void>> ServeMetrics(const Address& address, const Node& node,
                                            io::Loop& control) {
   if (address.port == 0) return nullptr;
-  const std::string text = wire::FormatAddress(address);
+  const std::string text = FormatAddress(address);
   try {
     return std::make_shared<Endpoint>(text, node, control);
   } catch (const std::runtime_error&) {

@@ -124,7 +124,7 @@ class StagingNode final : public Node, private consensus::Host {
   }
 
   template <class Message>
-  void Receive(NodeId from, Message message) {
+  void Receive(NodeId from, Message message) {  // NOLINT(performance-*): some kinds are moved on.
     if constexpr (std::is_same_v<Message, wire::Consensus>) {
       member_->Receive(from, message.message, self_.loop.Now());
       FollowLeadership();

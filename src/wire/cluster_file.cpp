@@ -104,13 +104,6 @@ Result<Address> ParseAddress(std::string_view text) {
   return address;
 }
 
-std::string FormatAddress(const Address& address) {
-  if (address.host.find(':') != std::string::npos) {
-    return fmt::format("[{}]:{}", address.host, address.port);
-  }
-  return fmt::format("{}:{}", address.host, address.port);
-}
-
 Status CheckFounding(std::size_t nodes, const StripePolicy& policy) {
   if (nodes < kMinNodes || nodes > kMaxNodes) {
     return Fail(Code::kInvalidArgument, "a cluster has {} to {} nodes, not {}", kMinNodes,
@@ -149,7 +142,10 @@ std::filesystem::path KeyFileFor(const std::filesystem::path& path) {
   return key_file += ".key";
 }
 
-Result<ClusterFile> ReadClusterFile(const std::filesystem::path& path) {
+Result<ClusterFile> ReadClusterFile(const std::filesystem::path& file_or_folder) {
+  std::error_code unreadable;  // Opening then says why.
+  const bool is_folder = is_directory(file_or_folder, unreadable);
+  const auto path = is_folder ? file_or_folder / kClusterFileName : file_or_folder;
   return ReadJson(path, [&](const json& document) -> Result<ClusterFile> {
     if (document.at("format") != kFormat) {
       return Fail(Code::kInvalidArgument, "Sluice {} reads only cluster files with \"format\": {}",
@@ -161,8 +157,7 @@ Result<ClusterFile> ReadClusterFile(const std::filesystem::path& path) {
     if (!founders) return Fail(founders.error());
     ClusterFile file{.policy = *policy, .founders = std::move(*founders)};
     document.at("cluster_id").get_to(file.credentials.cluster_id);
-    std::error_code unresolved;  // Then the key is looked for, and missed, by its bare name.
-    const auto folder = std::filesystem::canonical(path, unresolved).parent_path();
+    const auto folder = std::filesystem::canonical(path, unreadable).parent_path();
     const auto key_file = folder / document.at("key_file").get<std::string>();
     return Validate(file).and_then([&] { return ReadKey(key_file, file.credentials); }).map([&] {
       return file;

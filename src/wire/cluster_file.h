@@ -18,11 +18,11 @@ struct ClusterFile {
   std::vector<Address> founders;
 };
 
+inline constexpr const char* kClusterFileName = "cluster.json";
 inline constexpr std::size_t kMinNodes = 3;
 
 // "host:port" or "[IPv6]:port".
 [[nodiscard]] Result<Address> ParseAddress(std::string_view text);
-[[nodiscard]] std::string FormatAddress(const Address& address);
 
 // Whether `nodes` founders can form a cluster that stripes its puts so.
 [[nodiscard]] Status CheckFounding(std::size_t nodes, const StripePolicy& policy);
@@ -31,8 +31,9 @@ inline constexpr std::size_t kMinNodes = 3;
 // The key file that WriteClusterFile puts beside `path`.
 [[nodiscard]] std::filesystem::path KeyFileFor(const std::filesystem::path& path);
 
+// A folder stands for the cluster.json in it.
 // kUnavailable if the file is not there (yet). Any other error names the file and the cause.
-[[nodiscard]] Result<ClusterFile> ReadClusterFile(const std::filesystem::path& path);
+[[nodiscard]] Result<ClusterFile> ReadClusterFile(const std::filesystem::path& file_or_folder);
 // Replaces the file and its key file atomically.
 [[nodiscard]] Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& file);
 

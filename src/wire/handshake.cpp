@@ -252,7 +252,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
 std::unique_ptr<io::Channel> Dial(io::Loop& loop, const Address& address,
                                   const Credentials& credentials) {
   return std::make_unique<GuardedChannel>(loop, loop.Connect(address), Role::kCaller, credentials,
-                                          fmt::format("{}:{}", address.host, address.port));
+                                          FormatAddress(address));
 }
 
 std::unique_ptr<io::Channel> Admit(io::Loop& loop, std::unique_ptr<io::Channel> accepted,

@@ -37,7 +37,8 @@ TEST_F(ClusterFileTest, ReadsBackWhatWasWritten) {
   EXPECT_EQ(read.policy.parity, 2U);
 }
 
-TEST_F(ClusterFileTest, FindsTheKeyThroughALink) {
+TEST_F(ClusterFileTest, IsFoundThroughItsFolderOrALink) {
+  EXPECT_TRUE(Ok(wire::ReadClusterFile(folder.path())));
   const ScratchFolder elsewhere;
   fs::create_symlink(path, elsewhere / "link.json");
   EXPECT_TRUE(Ok(wire::ReadClusterFile(elsewhere / "link.json")));
