@@ -114,6 +114,8 @@ std::vector<Buffer*> NextInLine(State& state) {
 }  // namespace
 
 void Admit(State& state) {
+  while (RepairIsCramped(state) && EvictOne(state)) {
+  }
   for (bool admitted = true; admitted;) {
     admitted = false;
     const std::vector<Buffer*> line = NextInLine(state);

@@ -153,13 +153,18 @@ bool CanAdopt(const State& state, const Placement& placement, std::size_t fragme
 NodeId AdopterOf(const State& state, const Placement& placement, std::size_t fragment) {
   // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
   constexpr std::uint64_t kGuesses = 32;
+  const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
   std::uint64_t place = 0;
   for (std::uint64_t tries = 0; tries < kGuesses + state.nodes.size(); ++tries) {
     const std::array<std::uint64_t, 3> key{static_cast<std::uint64_t>(placement.put), fragment,
                                            tries};
     place = tries < kGuesses ? ChecksumOf(std::as_bytes(std::span(key))) : place + 1;
     place %= state.nodes.size();
-    if (CanAdopt(state, placement, fragment, place)) return place;
+    const Node& node = state.nodes[place];
+    if (node.resident_bytes + bytes <= node.info.memory_bytes &&
+        CanAdopt(state, placement, fragment, place)) {
+      return place;
+    }
   }
   return kNoNode;
 }

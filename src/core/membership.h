@@ -24,7 +24,8 @@ inline constexpr std::size_t kMinNodes = 3;
 // Whether `node` could take a misplaced fragment without doubling up in a domain.
 [[nodiscard]] bool CanAdopt(const State& state, const Placement& placement, std::size_t fragment,
                             NodeId node);
-// The one node that should take it, the same on every replica; kNoNode if none can.
+// The one node that should take it, the same on every replica; kNoNode if none that can has
+// room.
 [[nodiscard]] NodeId AdopterOf(const State& state, const Placement& placement,
                                std::size_t fragment);
 

@@ -24,6 +24,13 @@ struct Room {
                                           std::uint32_t participants);
 [[nodiscard]] std::int64_t ReservationFor(const State& state, const Buffer& buffer);
 
+// Fragments are waiting to move, and some node is so full that it may be unable to take its part.
+[[nodiscard]] bool RepairIsCramped(const State& state);
+// A tenth is left for uneven placement, and for files that are partly dead.
+[[nodiscard]] inline std::uint64_t UsableFlash(const Node& node) {
+  return node.info.flash_bytes / 10 * 9;
+}
+
 // Failure domains with a node that takes puts.
 [[nodiscard]] std::size_t LiveDomains(const State& state);
 

@@ -3,9 +3,20 @@
 
 #include "core/buffers.h"
 #include "core/membership.h"
+#include "core/room.h"
 #include "core/rules.h"
 
 namespace sluice::core {
+namespace {
+
+bool HasFlashFor(const State& state, NodeId node, std::uint64_t bytes) {
+  for (const auto& [generation, buffer] : state.buffers) {
+    if (buffer.spill_order != 0) bytes += buffer.ShareOf(node).bytes;
+  }
+  return bytes <= UsableFlash(state.nodes[node]);
+}
+
+}  // namespace
 
 void Apply(State& state, Buffer& buffer, const Expire& expire) {
   if (buffer.complete() || buffer.progress != expire.progress) return;
@@ -46,8 +57,9 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
   const Share left = buffer.ShareOf(from);
   const std::uint64_t rest = left.bytes - bytes;
   state.SetShare(buffer, from, {rest, std::min(left.spilled, rest), std::min(left.evicted, rest)});
-  // What was evicted has no memory waiting for it: its new node passes it on to flash.
-  const std::uint64_t evicted = left.evicted - std::min(left.evicted, rest);
+  // What was evicted has no memory waiting for it: its new node passes it on to flash, if it can.
+  const bool passes_on = HasFlashFor(state, adopt.node.node, bytes);
+  const std::uint64_t evicted = passes_on ? left.evicted - std::min(left.evicted, rest) : 0;
   const Share taken = buffer.ShareOf(adopt.node.node);
   state.SetShare(buffer, adopt.node.node,
                  {taken.bytes + bytes, taken.spilled + evicted, taken.evicted + evicted});

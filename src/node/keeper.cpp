@@ -182,7 +182,7 @@ void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, Work& work)
         core::BufferCommand{buffer.generation, core::Spilled{self_.receipt(), share.bytes}},
         [this, generation = buffer.generation](const auto&) { spill_reports_.erase(generation); });
   }
-  if (share.evicted > 0 && buffer.MayLeaveMemory()) Evict(buffer);
+  if (share.evicted > 0) store_.Trim(buffer.generation, share.resident());
 }
 
 void Keeper::Evict(const core::Buffer& buffer) {

@@ -19,11 +19,10 @@ struct Pressure {
 };
 
 Pressure PressureOf(const core::State& state) {
-  Pressure pressure;
+  Pressure pressure{.someone_waits = core::RepairIsCramped(state)};
   for (const core::Node& node : state.nodes) {
-    // A tenth is left for uneven placement, and for files that are partly dead.
     if (TakesPuts(node.state())) {
-      pressure.flash_free += static_cast<std::int64_t>(node.info.flash_bytes / 10 * 9);
+      pressure.flash_free += static_cast<std::int64_t>(core::UsableFlash(node));
     }
   }
   for (const auto& [generation, buffer] : state.buffers) {
