@@ -6,6 +6,7 @@
 
 #include "core/declaration.h"
 #include "core/ledger.h"
+#include "core/membership.h"
 #include "sim/dataset.h"
 #include "store/store.h"
 
@@ -208,6 +209,39 @@ void Checker::CheckStep(const StepHistory& step, const core::Buffer& buffer) {
                     "promise 2: {} lacks an acknowledged put of rank {}", name, rank);
     report_.Require(recorded[rank] <= BytesPut(stream, rank, attempted),
                     "promise 3: {} holds more of rank {} than it put", name, rank);
+  }
+}
+
+void Checker::CheckRepairIsStarved() {
+  LogState();
+  for (const Machine& machine : cluster_.machines()) {
+    if (!machine.node || !machine.node->Leading()) continue;
+    const core::State& state = machine.node->ledger().state();
+    for (const auto& [generation, buffer] : state.buffers) {
+      for (const core::Put& put : buffer.puts) CheckStarved(state, buffer, put.placement);
+    }
+  }
+}
+
+void Checker::CheckStarved(const core::State& state, const core::Buffer& buffer,
+                           const Placement& placement) {
+  for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
+    const bool misplaced = core::Misplaced(state, placement, fragment);
+    for (const Machine& machine : cluster_.machines()) {
+      if (!machine.node || machine.id >= state.nodes.size()) continue;
+      const bool could_take = misplaced ? core::CanAdopt(state, placement, fragment, machine.id)
+                                        : placement.nodes[fragment] == machine.id &&
+                                              !sightings_[machine.id].in_memory.contains(
+                                                  {buffer.generation, placement.put, fragment});
+      const NodeUsage usage = machine.node->Usage();
+      std::uint64_t room = usage.memory_capacity - usage.memory_used;
+      for (const auto& [generation, other] : state.buffers) {
+        const core::Share share = other.ShareOf(machine.id);
+        if (other.MayLeaveMemory()) room += share.spilled - share.evicted;
+      }
+      report_.Require(!could_take || room < StoredBytes(placement.striping.Length(fragment)),
+                      "repair of {} is stuck, though {} has room", buffer.Name(), machine.address);
+    }
   }
 }
 

@@ -19,6 +19,8 @@ class Checker {
 
   // What the nodes still hold or disagree on, in words. Empty once all is clean.
   [[nodiscard]] std::string Leftovers() const;
+  // For when repair has had ample time: what is left undone must be for want of room.
+  void CheckRepairIsStarved();
   void LogState() const;
 
  private:
@@ -38,6 +40,8 @@ class Checker {
   void TakeInventory(const Machine& machine, Sighting& seen, bool restarted);
   void CheckFragments();
   void CheckStripes(const core::Buffer& buffer, const Placement& placement);
+  void CheckStarved(const core::State& state, const core::Buffer& buffer,
+                    const Placement& placement);
   void CheckHistory();
   void CheckStep(const StepHistory& step, const core::Buffer& buffer);
 

@@ -82,6 +82,7 @@ struct History {
   std::map<std::pair<std::string, Rank>, Token> writers;
   // Each rewind's first step. This is the ledger's word, since a cancelled call may yet count.
   std::map<std::string, std::vector<Step>> rewinds;
+  bool holding = false;       // Consumers put off their releases.
   std::uint64_t version = 0;  // Grows whenever something may have changed.
 };
 

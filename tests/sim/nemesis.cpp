@@ -5,6 +5,7 @@
 namespace sluice::sim {
 namespace {
 
+constexpr Duration kLongestHold = 100s;
 constexpr std::size_t kMaxAddedMachines = 4;
 
 }  // namespace
@@ -75,17 +76,17 @@ Script Nemesis::Inject(Fault fault) {
     case Fault::kRestartAll:
       return Restart(OnHosts(cluster_.machines().size()));
     case Fault::kLoseDisk:
-      return Destroy(LoseDisk());
+      return WithStepsHeld(Destroy(LoseDisk()));
     case Fault::kCorruptFlash:
       return Destroy(CorruptFlash());
     case Fault::kLoseNode:
-      return Destroy(LoseNode());
+      return WithStepsHeld(Destroy(LoseNode()));
     case Fault::kLosePastParity:
       return Destroy(LosePastParity());
     case Fault::kJoin:
       return Join();
     case Fault::kDrain:
-      return Drain();
+      return WithStepsHeld(Drain());
     case Fault::kKillRank:
       return KillRank();
     case Fault::kPauseRank:
@@ -262,6 +263,24 @@ Script Nemesis::Drain() {
   co_return {};
 }
 
+// Freeing a step also ends the need to repair or move it, which would hide a repair that is stuck.
+Script Nemesis::WithStepsHeld(Script fault) {
+  const bool loses_data = std::ranges::count(plan_.faults, Fault::kLosePastParity) > 0;
+  if (loses_data || history_.holding || rng_.Percent(50)) co_return co_await fault;
+  report_.Count("fault: readers stop releasing");
+  history_.holding = true;
+  const io::Lifetime hold;
+  loop_.After(kLongestHold, hold.Guard([this] {
+    report_.Count("reached: repair waits for releases");
+    checker_.CheckRepairIsStarved();
+    history_.holding = false;
+  }));
+  co_await AWhile();
+  co_await fault;
+  history_.holding = false;
+  co_return {};
+}
+
 Script Nemesis::Destroy(Script loss) {
   if (destroying_ || corrupted_) co_return {};
   destroying_ = true;
@@ -334,6 +353,11 @@ Script Nemesis::LoseNode() {
   Stop(lost, true);
   lost.has_lost_data = true;
   lost.gone = true;
+  const bool spare_domain = plan_.nodes_per_host == 1 && plan_.nodes >= 2 * plan_.policy.parity + 2;
+  if (spare_domain && rng_.Percent(50)) {
+    co_await operator_.AwaitProtection();
+    report_.Count("reached: protected without the lost node");
+  }
   co_await AWhile();
   Machine& replacement = cluster_.Add(lost.host);
   cluster_.Start(replacement);

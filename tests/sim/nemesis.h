@@ -45,6 +45,7 @@ class Nemesis {
   Script Join();
   Script Drain();
 
+  Script WithStepsHeld(Script fault);
   Script Destroy(Script loss);
   Script LoseDisk();
   Script CorruptFlash();
@@ -63,7 +64,7 @@ class Nemesis {
   World& world_;
   Rng& rng_;
   const Plan& plan_;
-  const History& history_;
+  History& history_;
   Report& report_;
   Cluster& cluster_;
   Workload& workload_;

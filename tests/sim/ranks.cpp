@@ -188,6 +188,7 @@ Script Consumer::Read(StepPtr open) {
 }
 
 Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
+  while (stage().history.holding) co_await caller().Sleep(100ms);
   HistoryOf(step).groups[group_].releasing.insert(rank());
   const auto release = [&](Attempts& a) {
     return open ? session().Release(a, open) : session().Release(a, reader, step);
