@@ -64,8 +64,10 @@ class Call {
   Call& operator=(const Call&) = delete;
   ~Call() {
     driver_->Cancel(slot_);
-    // A step that opened unseen gets a handle all the same, whose end is the end of its pin.
-    if constexpr (!std::is_void_v<T>) Publish();
+    if constexpr (!std::is_void_v<T>) {
+      if (step_ || !slot_->result) return;
+      driver_->Tell([step = *slot_->result](Session& session) { session.UndoOpen(*step); });
+    }
   }
 
   bool Done() { return driver_->Done(*slot_); }

@@ -63,7 +63,8 @@ Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr rea
       reader->schema = opened->schema = *schema;
     }
     if (reader->incomplete == answer->step) reader->incomplete.reset();
-    if (reader->opened.insert(answer->step).second || step) co_return opened;
+    opened->first_open = reader->opened.insert(answer->step).second;
+    if (opened->first_open || step) co_return opened;
     Abandon(*opened);  // Another thread's Next got this step first.
   }
 }
@@ -158,6 +159,11 @@ Session::Steps<void> Session::Unpin(Attempts& attempts, StepPtr step) {
 
 void Session::Abandon(StepState& step) {
   if (std::exchange(step.pinned, false)) gateway_.Tell(UnpinOf(step));
+}
+
+void Session::UndoOpen(StepState& step) {
+  if (step.first_open) step.reader->opened.erase(step.pin.step);
+  Abandon(step);
 }
 
 }  // namespace sluice::client

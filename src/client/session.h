@@ -78,6 +78,7 @@ struct StepState {
   LogIndex index = 0;
   std::shared_ptr<const Schema> schema;
   bool pinned = true;
+  bool first_open = false;  // Its reader had not opened the step before.
 };
 
 struct PutCall {
@@ -127,6 +128,8 @@ class Session {
   Steps<void> Unpin(Attempts& attempts, StepPtr step);
   // Ends the pin without waiting.
   void Abandon(StepState& step);
+  // For a step that the caller never saw, which Next must therefore offer again.
+  void UndoOpen(StepState& step);
 
   // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind (with no token).
   Steps<void> Administer(Attempts& attempts, std::string stream,
