@@ -26,6 +26,7 @@ struct Candidate {
   bool fit = false;         // False once it is dead, draining or removed.
   bool responsive = false;  // Heard just now. Only these are given a new vote. An unfit voter
   // that is responsive is draining, and goes even with no replacement.
+  bool removed = false;  // It will not return, so it also goes with no replacement.
 };
 
 // What the log drives. Every node has one, and other nodes also feed it committed entries, so it

@@ -16,6 +16,8 @@ constexpr Duration kPassOverTime = 1s;
 
 using DomainCounts = std::map<NodeId, std::size_t>;
 
+bool Leaving(const Candidate& node) { return node.removed || (!node.fit && node.responsive); }
+
 DomainCounts FitByDomain(const std::vector<Candidate>& nodes) {
   DomainCounts counts;
   for (const Candidate& node : nodes) {
@@ -143,7 +145,7 @@ void Steering::Rebalance(const std::vector<Candidate>& nodes) {
   for (const SeatId voter : voters) {
     const Candidate node = Find(voter, nodes);
     if (node.fit) eligible.push_back(node);
-    any_dead |= !node.fit && !node.responsive;
+    any_dead |= !node.fit && !Leaving(node);
   }
   std::erase_if(passed_over_until_, [&](const auto& node) { return node.second <= now_; });
   std::ranges::copy_if(nodes, std::back_inserter(eligible), [&](const Candidate& node) {
@@ -164,10 +166,9 @@ void Steering::Rebalance(const std::vector<Candidate>& nodes) {
     return;
   }
   for (auto voter = voters.rbegin(); voter != voters.rend(); ++voter) {
-    const Candidate node = Find(*voter, nodes);
-    const bool draining = !node.fit && node.responsive;
+    const bool leaving = Leaving(Find(*voter, nodes));
     const bool unwanted = std::ranges::count(wanted, NodeOf(*voter), &Seat::node) == 0;
-    if (unwanted && voters.size() > (draining ? kSmallSet : seats) && Remove(*voter)) return;
+    if (unwanted && voters.size() > (leaving ? kSmallSet : seats) && Remove(*voter)) return;
   }
 }
 

@@ -72,7 +72,8 @@ std::vector<consensus::Candidate> Warden::Candidates() const {
     candidates.push_back({.seat = {id, watch != nodes_.end() ? watch->second.seat : 0},
                           .domain = node.domain,
                           .fit = TakesPuts(node.state()),
-                          .responsive = !node.dead && HeardWithin(id, kResponsiveWithin)});
+                          .responsive = !node.dead && HeardWithin(id, kResponsiveWithin),
+                          .removed = node.removed});
   }
   return candidates;
 }
