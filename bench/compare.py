@@ -82,10 +82,10 @@ def command_for(trial: Trial, options: argparse.Namespace) -> list[str]:
 
 
 def measure(trial: Trial, options: argparse.Namespace) -> Run:
-    """A run that fails is kept too, unverified and with its last words."""
+    """A run that fails is kept too, unverified and with what it printed."""
     done = subprocess.run(command_for(trial, options), capture_output=True, text=True, check=False)
     if done.returncode != 0:
-        return Run(trial, {"verified": False, "error": done.stderr.strip()[-1000:]})
+        return Run(trial, {"verified": False, "error": done.stderr.strip()[:2000]})
     result = json.loads(done.stdout.splitlines()[-1])
     result.pop("per_step", None)
     return Run(trial, result)
@@ -113,16 +113,16 @@ def standings(runs: list[Run]) -> dict[tuple[str, str], dict[Trial, list[float]]
 
 def tabulate(runs: list[Run]) -> str:
     lines = [
-        "| Workload | Measure | System | Median | Every run | Sluice's, over this |",
-        "|---|---|---|---|---|---|",
+        "| Workload | Measure | System | Median | Every run | Sluice / this | Async / this |",
+        "|---|---|---|---|---|---|---|",
     ]
     for (test, workload), systems in standings(runs).items():
-        ours = systems.get(Trial(workload, test, "sluice"))
+        ours = [systems.get(Trial(workload, test, name)) for name in ("sluice", "sluice-async")]
         for trial, values in systems.items():
             median = statistics.median(values)
-            ratio = f"{statistics.median(ours) / median:.2f}x" if ours else ""
+            ratios = [f"{statistics.median(own) / median:.2f}x" if own else "" for own in ours]
             every = ", ".join(f"{value:.4g}" for value in values)
-            cells = [workload, UNITS[test], label(trial), f"{median:.4g}", every, ratio]
+            cells = [workload, UNITS[test], label(trial), f"{median:.4g}", every, *ratios]
             lines.append(f"| {' | '.join(cells)} |")
     return "\n".join(lines) + "\n"
 
