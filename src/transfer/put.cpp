@@ -21,7 +21,9 @@ class PutTransfer final : public Job {
         context_(context),
         job_(std::move(job)),
         bytes_(job_.parts, context.scratch),
-        done_(std::move(done)) {}
+        done_(std::move(done)) {
+    Demand(bytes_.size());
+  }
   ~PutTransfer() override { Abandon(); }
 
  private:

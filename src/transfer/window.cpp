@@ -5,11 +5,15 @@
 namespace sluice::transfer {
 namespace {
 
-constexpr std::uint64_t kLeastWindowBytes = 192 * kKiB;
+constexpr std::uint64_t kLeastWindowBytes = 32 * kKiB;
+constexpr std::uint64_t kSmallWindowBytes = 256 * kKiB;
 constexpr std::uint64_t kFirstWindowBytes = 512 * kKiB;
 constexpr std::uint64_t kMostWindowBytes = 8 * kMiB;
 // A request that takes this much longer than the quickest has been standing in queues.
 constexpr Duration kQueueingDelay = 20ms;
+// This much longer, and even one request at a time is too many.
+constexpr Duration kOverflowDelay = 40ms;
+constexpr std::uint64_t kMostRoundTrips = 32;
 // Small requests count as this much, which bounds their number, and so the busy connections.
 constexpr std::uint64_t kLeastShareBytes = 32 * kKiB;
 // After this much work the loop gets a turn, for replies and control messages.
@@ -30,16 +34,37 @@ Window::Share::~Share() {
 
 Window::Window(io::Loop& loop) : loop_(loop), limit_bytes_(kFirstWindowBytes) {}
 
-// Over one round trip, the limit halves or grows by a quarter.
 void Window::Return(std::uint64_t bytes, Duration held_for) {
-  quickest_ = std::min(held_for, quickest_.value_or(held_for));
-  if (held_for > *quickest_ + kQueueingDelay) {
-    limit_bytes_ = std::max(limit_bytes_ - std::min(bytes, limit_bytes_) / 2, kLeastWindowBytes);
-  } else if (!awake_.empty()) {
-    limit_bytes_ = std::min(limit_bytes_ + bytes / 4, kMostWindowBytes);
-  }
   in_flight_bytes_ -= bytes;
+  quickest_ = std::min(held_for, quickest_.value_or(held_for));
+  Adapt(bytes, held_for - *quickest_);
+  // A window of less than one request is a pause between requests.
+  const std::uint64_t request = std::min(bytes, kSmallWindowBytes);
+  if (request > limit_bytes_ && !std::exchange(resting_, true)) {
+    const Duration rest =
+        std::min(held_for, kOverflowDelay) * (request - limit_bytes_) / limit_bytes_;
+    loop_.After(rest, lifetime_.Guard([this] {
+      resting_ = false;
+      Schedule();
+    }));
+  }
   Schedule();
+}
+
+// Over one round trip, a large limit halves or grows by a quarter.
+void Window::Adapt(std::uint64_t bytes, Duration queued) {
+  const std::uint64_t weight = std::min(bytes, limit_bytes_);
+  if (limit_bytes_ > kSmallWindowBytes && queued > kQueueingDelay) {
+    limit_bytes_ = std::max(limit_bytes_ - weight / 2, kSmallWindowBytes);
+  } else if (queued > kOverflowDelay) {
+    limit_bytes_ -= weight / 4;
+  } else if (!awake_.empty()) {
+    limit_bytes_ += std::max(weight / 4, bytes / 8);
+  }
+  // A few large readers must not starve behind the queues of many small writers.
+  const std::uint64_t fair =
+      std::clamp(demand_bytes_ / kMostRoundTrips, kLeastWindowBytes, kMostWindowBytes / 4);
+  limit_bytes_ = std::clamp(limit_bytes_, fair, kMostWindowBytes);
 }
 
 Window::Share Window::Take(std::uint64_t bytes) {
@@ -49,7 +74,9 @@ Window::Share Window::Take(std::uint64_t bytes) {
   return {*this, bytes};
 }
 
-bool Window::HasWork() const { return !awake_.empty() && in_flight_bytes_ < limit_bytes_; }
+bool Window::HasWork() const {
+  return !awake_.empty() && in_flight_bytes_ < limit_bytes_ && !resting_;
+}
 
 void Window::Schedule() {
   if (scheduled_ || !HasWork()) return;

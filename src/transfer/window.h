@@ -46,14 +46,17 @@ class Window {
 
   [[nodiscard]] bool HasWork() const;
   void Return(std::uint64_t bytes, Duration held_for);
+  void Adapt(std::uint64_t bytes, Duration queued);
   void Schedule();
   void Turn();
 
   io::Loop& loop_;
   std::map<std::uint64_t, Job*> awake_;  // By ticket.
   std::uint64_t next_ticket_ = 0;
+  std::uint64_t demand_bytes_ = 0;
   std::uint64_t limit_bytes_;
   std::optional<Duration> quickest_;
+  bool resting_ = false;
   std::uint64_t in_flight_bytes_ = 0;
   std::uint64_t turn_bytes_ = 0;
   bool scheduled_ = false;
@@ -65,10 +68,16 @@ class Job : public Transfer {
  public:
   Job(const Job&) = delete;
   Job& operator=(const Job&) = delete;
-  ~Job() override { Sleep(); }
+  ~Job() override {
+    Sleep();
+    window_.demand_bytes_ -= bytes_;
+  }
 
  protected:
   explicit Job(Window& window) : window_(window), ticket_(window.next_ticket_++) { Wake(); }
+
+  // Says how much the whole job moves. Call it once.
+  void Demand(std::uint64_t bytes) { window_.demand_bytes_ += bytes_ = bytes; }
 
   void Wake();
   void Sleep();
@@ -91,6 +100,7 @@ class Job : public Transfer {
 
   Window& window_;
   std::uint64_t ticket_;
+  std::uint64_t bytes_ = 0;
   io::Lifetime lifetime_;
 };
 
