@@ -130,6 +130,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
 
 void RecordPut(State& state, Buffer& buffer, Put put, std::shared_ptr<const Layout> layout) {
   const std::uint64_t metadata_bytes = layout->size() * kPatchMetadata;
+  buffer.patches += layout->size();
   Hold(state, state.layouts, put.layout, std::move(layout), metadata_bytes);
   state.metadata_bytes += MetadataOf(put);
   const Placement& placement = put.placement;
@@ -217,6 +218,22 @@ void RebuildLookups(State& state) {
 std::uint64_t LeastMetadata(const Declaration& declaration) {
   return declaration.participants * (kPutMetadata + kPatchMetadata + kWriterMetadata) +
          declaration.arrays.size() * kArrayMetadata;
+}
+
+std::uint64_t MetadataWith(const Buffer& buffer, const Layout& layout) {
+  return (buffer.puts.size() + 1) * kPutMetadata +
+         (buffer.patches + layout.size()) * kPatchMetadata;
+}
+
+bool MakeRoomFor(State& state, const Layout& layout) {
+  // A step is admitted with room for one patch from each participant.
+  if (layout.size() == 1) return true;
+  const std::uint64_t budget = MetadataBudget(state);
+  while (state.metadata_bytes + layout.size() * kPatchMetadata > budget + budget / 4) {
+    if (state.remembered.empty()) return false;
+    ForgetRemembered(state, state.remembered.begin()->first);
+  }
+  return true;
 }
 
 std::uint64_t MetadataBudget(const State& state) {

@@ -30,6 +30,10 @@ void RebuildLookups(State& state);
 
 // The least metadata that one step brings: a put, a box and a lease for each participant.
 [[nodiscard]] std::uint64_t LeastMetadata(const Declaration& declaration);
+// The metadata of the buffer's puts, with one more.
+[[nodiscard]] std::uint64_t MetadataWith(const Buffer& buffer, const Layout& layout);
+// Whether the ledger can take a new layout, if need be by forgetting freed buffers.
+[[nodiscard]] bool MakeRoomFor(State& state, const Layout& layout);
 // The most metadata that every node has room for.
 [[nodiscard]] std::uint64_t MetadataBudget(const State& state);
 

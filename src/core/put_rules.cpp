@@ -57,6 +57,12 @@ Status CheckRoom(StreamContext& context, Step step, const Declaration& declarati
     return Fail(Code::kBackpressure, "{} must wait: the ledger is full until step {} is released",
                 NameOf(context.name, step), live.begin()->first);
   }
+  // A higher mark, which one stream's declarations never reach.
+  if (state.metadata_bytes > budget + budget / 2 && live.empty() &&
+      context.stream.freed_steps == 0) {
+    return Fail(Code::kBackpressure, "{} must wait: the ledger is full of other streams' steps",
+                NameOf(context.name, step));
+  }
   return {};
 }
 
@@ -143,6 +149,16 @@ Status Tile(State& state, Buffer& buffer, Rank participant, const Digest& digest
   return {};
 }
 
+Status LedgerFull(const State& state, const Buffer& buffer, Rank participant, std::size_t boxes) {
+  const bool will_pass =
+      std::ranges::any_of(state.buffers, [](const auto& other) { return other.second.complete(); });
+  return Fail(will_pass ? Code::kBackpressure : Code::kTooLarge,
+              "{}: the ledger, at {}, has no room for rank {}'s {} boxes; {}", buffer.Name(),
+              FormatSize(state.metadata_bytes), participant, boxes,
+              will_pass ? "older steps must be released first"
+                        : "put fewer boxes, or raise the nodes' --ledger-memory");
+}
+
 Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Named<Layout>& named) {
   State& state = context.state;
   const std::shared_ptr<const Layout> layout = Resolve(state.layouts, named);
@@ -151,6 +167,15 @@ Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Named<Layo
   if (!commit.placement || layout->empty() ||
       (!checked && !Matches(*layout, buffer.declaration()))) {
     return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", buffer.Name());
+  }
+  if (MetadataWith(buffer, *layout) > MetadataBudget(state)) {
+    return Fail(Code::kTooLarge,
+                "{} is cut into more pieces than nodes can track in {}; put fewer and larger "
+                "boxes, or raise their --memory or --ledger-memory",
+                buffer.Name(), FormatSize(MetadataBudget(state)));
+  }
+  if (!state.layouts.contains(named.digest) && !MakeRoomFor(state, *layout)) {
+    return LedgerFull(state, buffer, commit.participant, layout->size());
   }
   if (!checked) {
     if (Status tiled = Tile(state, buffer, commit.participant, named.digest, layout); !tiled) {

@@ -63,6 +63,7 @@ struct Buffer {
   std::vector<Put> puts;
   std::uint64_t written_bytes = 0;
   std::uint64_t stored_bytes = 0;
+  std::uint64_t patches = 0;  // In all its puts' layouts.
   std::map<NodeId, Share> shares;
   std::set<PutId> fenced;
 
@@ -97,6 +98,8 @@ struct Stream {
   std::set<Step> given_up;                // The newest of those freed before they were complete,
   std::set<Step> aborted;                 // and of those aborted.
   std::uint64_t freed_steps = 0;
+ // By step and group: who has released a step that the group gave up. The rest must be told.
+ std::map<std::pair<Step, std::string>, RankSet> giving_up;
 
   std::map<Rank, WriterLease> writers;
   std::set<Rank> lost;  // Attached writers whose lease has lapsed.
