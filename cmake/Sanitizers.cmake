@@ -1,7 +1,8 @@
 set(SLUICE_SANITIZER "" CACHE STRING "address (with undefined behaviour), thread, or nothing")
 
 if(SLUICE_SANITIZER STREQUAL "address")
-  set(sanitize -fsanitize=address,undefined -fno-sanitize-recover=all)
+  # The vptr check opens a pipe, so it accuses sound code in a process that is out of descriptors.
+  set(sanitize -fsanitize=address,undefined -fno-sanitize=vptr -fno-sanitize-recover=all)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
 elseif(SLUICE_SANITIZER STREQUAL "thread")
   set(sanitize -fsanitize=thread)
