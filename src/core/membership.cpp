@@ -150,14 +150,15 @@ bool CanAdopt(const State& state, const Placement& placement, std::size_t fragme
                      state.nodes[node].domain);
 }
 
-NodeId AdopterOf(const State& state, const Placement& placement, std::size_t fragment) {
+NodeId AdopterOf(const State& state, const Placement& placement, std::size_t fragment,
+                 std::uint64_t round) {
   // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
   constexpr std::uint64_t kGuesses = 32;
   const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
   std::uint64_t place = 0;
   for (std::uint64_t tries = 0; tries < kGuesses + state.nodes.size(); ++tries) {
-    const std::array<std::uint64_t, 3> key{static_cast<std::uint64_t>(placement.put), fragment,
-                                           tries};
+    const std::array<std::uint64_t, 4> key{static_cast<std::uint64_t>(placement.put), fragment,
+                                           round, tries};
     place = tries < kGuesses ? ChecksumOf(std::as_bytes(std::span(key))) : place + 1;
     place %= state.nodes.size();
     const Node& node = state.nodes[place];

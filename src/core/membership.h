@@ -25,8 +25,8 @@ inline constexpr std::size_t kMinNodes = 3;
 [[nodiscard]] bool CanAdopt(const State& state, const Placement& placement, std::size_t fragment,
                             NodeId node);
 // The one node that should take it, the same on every replica; kNoNode if none that can has
-// room.
-[[nodiscard]] NodeId AdopterOf(const State& state, const Placement& placement,
-                               std::size_t fragment);
+// room. Each round draws afresh.
+[[nodiscard]] NodeId AdopterOf(const State& state, const Placement& placement, std::size_t fragment,
+                               std::uint64_t round);
 
 }  // namespace sluice::core

@@ -112,13 +112,15 @@ std::int64_t ReservationFor(const State& state, const Buffer& buffer) {
 }
 
 bool RepairIsCramped(const State& state) {
-  const auto leaving = [](const Node& node) { return !Live(node) && node.stored_bytes > 0; };
+  const auto unsound = [](const Node& node) {
+    return node.state() != NodeState::kUp && node.stored_bytes > 0;
+  };
   const auto cramped = [&](const Node& node) {
     const std::uint64_t wanted =
         node.info.memory_bytes / 16 + StoredBytes(state.policy.max_fragment_bytes);
     return Live(node) && node.resident_bytes + wanted > node.info.memory_bytes;
   };
-  return std::ranges::any_of(state.nodes, leaving) && std::ranges::any_of(state.nodes, cramped);
+  return std::ranges::any_of(state.nodes, unsound) && std::ranges::any_of(state.nodes, cramped);
 }
 
 std::size_t LiveDomains(const State& state) { return Domains(state, Live, true).size(); }

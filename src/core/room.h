@@ -24,7 +24,8 @@ struct Room {
                                           std::uint32_t participants);
 [[nodiscard]] std::int64_t ReservationFor(const State& state, const Buffer& buffer);
 
-// Fragments are waiting to move, and some node is so full that it may be unable to take its part.
+// Fragments are waiting to be moved or rebuilt, and some node is so full that it may be unable to
+// take its part.
 [[nodiscard]] bool RepairIsCramped(const State& state);
 // A tenth is left for uneven placement, and for files that are partly dead.
 [[nodiscard]] inline std::uint64_t UsableFlash(const Node& node) {

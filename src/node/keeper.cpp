@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kMaxRebuilding = 4;
 constexpr Duration kRepairRetry = 200ms;
 constexpr Duration kLostRetry = 2s;
+// An adopter can be fuller than the ledger knows. If nothing moves for this long, others are drawn.
+constexpr Duration kAdoptionRound = 5s;
 
 // Fencing a put that is only slow costs it a retry, so that is done early only when room is short.
 constexpr Duration kStrayPatience = 60s;
@@ -150,19 +152,22 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
   const Instant now = self_.loop.Now();
   std::erase_if(work.retry_at, [&](const auto& entry) { return entry.second <= now; });
   const std::set<FragmentId> have(held.placed_here.begin(), held.placed_here.end());
-  work.check_placements = false;
+  const std::uint64_t round = work.misplaced > 0 ? (now - work.moved_at) / kAdoptionRound : 0;
+  std::size_t misplaced = 0;
   for (const core::Put& put : buffer.puts) {
     const Placement& placement = put.placement;
     for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
       const FragmentId id{buffer.generation, placement.put, index};
       bool mine = placement.nodes[index] == self_.id() && !have.contains(id);
       if (core::Misplaced(state_, placement, index)) {
-        work.check_placements = true;
-        mine = mine || core::AdopterOf(state_, placement, index) == self_.id();
+        ++misplaced;
+        mine = mine || core::AdopterOf(state_, placement, index, round) == self_.id();
       }
       if (mine && !work.retry_at.contains(id)) work.to_rebuild.push_back(id);
     }
   }
+  if (std::exchange(work.misplaced, misplaced) != misplaced) work.moved_at = now;
+  work.check_placements = misplaced > 0;
   work.sound = !work.lacking && !work.check_placements;
 }
 

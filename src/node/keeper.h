@@ -41,6 +41,8 @@ class Keeper {
     bool lacking = false;
     bool sound = true;
     bool reporting_spill = false;
+    std::size_t misplaced = 0;
+    Instant moved_at;  // When that count last changed.
     std::map<PutId, Stray> strays;
     std::deque<FragmentId> to_rebuild;
     std::map<FragmentId, Instant> retry_at;
