@@ -23,7 +23,7 @@ finish() {
 trap finish EXIT
 chmod 755 "$work"
 cd "$work"
-mkdir spool state
+mkdir spool state memory
 ln -s "$source/examples" examples
 
 host=$(hostname -s)
@@ -57,11 +57,13 @@ slurmd -D &>slurmd.log &
 export PATH=$build/bin:$PATH PYTHONPATH=$build/python PYTHON=/usr/bin/python3
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_btl=self,vader
 export OMPI_MCA_oob_tcp_if_include=127.0.0.0/8
-if ! timeout 300 sbatch --wait --output=job.log examples/slurm/job.sh --interface lo; then
+job=(examples/slurm/job.sh --interface lo --memory-dir "$work/memory")
+if ! timeout 300 sbatch --wait --output=job.log "${job[@]}"; then
   tail -n 30 ./*.log
   exit 1
 fi
 cat job.log
+rmdir memory  # Fails if the job left staged data behind.
 
 SLUICE_BUILD=$build examples/tidewater/run.sh "$work/local" >/dev/null
 $PYTHON - tidewater-*/tidewater.npz local/tidewater.npz <<'CHECK'

@@ -46,6 +46,20 @@ TEST_F(CApiTest, AWorkArrayIsFreeWhenPutReturns) {
   EXPECT_THAT(work, Each(35));
 }
 
+TEST_F(CApiTest, OffsetsHave64Bits) {
+  constexpr std::uint64_t kStart = (std::uint64_t{1} << 40U) + 7;
+  Begin();
+  DeclareBytes("a", 2 * kStart);
+  Must(sluice_declaration_set_expected_bytes(layout_, 3));
+  Must(PutBytes(0, "a", std::vector<std::uint8_t>{1, 2, 3}, kStart));
+
+  OpenNext();
+  std::array<std::uint8_t, 2> got{};
+  Must(GetBytes("a", got, kStart + 1));
+  EXPECT_THAT(got, ElementsAre(2, 3));
+  EXPECT_TRUE(Returns(GetBytes("a", got, 7), SLUICE_HOLE));
+}
+
 TEST_F(CApiTest, EveryWaitHasABackgroundForm) {
   Begin();
   DeclareBytes("a", 3);
