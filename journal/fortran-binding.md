@@ -1,0 +1,65 @@
+# Passing Fortran arrays without a copy, under any compiler
+
+## The problem
+
+A model puts `t(1:ni, 1:nj, :)`, the inside of an array with halos. The client needs its address,
+type and byte strides. The library is built once, and the model may use any Fortran compiler, so the
+C side cannot read a C descriptor (`CFI_cdesc_t`): each compiler has its own layout and type codes.
+The module therefore measures strides itself, as the distances between the addresses of neighbouring
+elements, which `select rank` and `c_loc` give in standard Fortran.
+
+The open question was the dummy argument's declaration.
+
+## First version: one `class(*)` procedure
+
+`class(*), target :: values(..)` gives one `put` for every type and rank, with `select type` on the
+first element. `start` and `shape` were `class(*)` too, to take both kinds of integer. A trial program
+printed the addresses that gfortran 12 and flang 22 gave for sections, reversed sections, whole
+allocatable arrays and `cells%x`. I saw one fault in it, that gfortran kept an allocatable's lower
+bounds, and added `lbound` to the indices.
+
+It passed the hand-offs and Tidewater. Then the tests with awkward arguments gave silently wrong values
+under gfortran 12, three times. flang 22 passed that file of tests.
+
+| Argument | What gfortran 12 did |
+|---|---|
+| An array or pointer with lower bounds other than 1 | `lbound` said 1 outside `select rank`, while indexing inside it used the caller's bounds |
+| `cells%depth` or `z%im` as values | Passed the address of `cells(1)`, not of the component, and a packed stride |
+| `axes%length` as a shape | Gave a wrong shape |
+
+The second was already in the trial's output, and I misread it. The stride was 8 where 24 was right, and
+I took that for a harmless temporary. The component was first in its type, which hid the wrong
+address. The test now puts it last.
+
+## What each declaration does with `cells%depth` in gfortran 12
+
+| Dummy | Result |
+|---|---|
+| `class(*), target :: a(..)` | Wrong address and stride |
+| `real, target :: a(..)` | A temporary, copied in and out: right. `z%im` crashes the compiler, which is at least loud |
+| `real, pointer, intent(in) :: a(..)` | Wrong address and stride |
+| `real, pointer, intent(in) :: a(:)` | Right stride, wrong address |
+| The assumed-rank pointer, passed on to a `bind(c)` procedure | Right stride, wrong address |
+
+## The choice
+
+- `put`, `get`, `start` and `shape` have typed dummies. That is 8 element types times 2 kinds of index,
+  so CMake repeats marked blocks of the source, and users get one generated file. A `logical` array is
+  now a compile error, where it was a run-time one. Only scalars (`step`, `fill`,
+  `expected_bytes`) are still `class(*)`.
+- A `sluice_piece` outlives the call that makes it, so a temporary would dangle. Its dummy is
+  `pointer, intent(in)`, which makes both compilers reject expressions and variables without `target`.
+- That leaves `sluice_piece("d", cells%depth)` wrong under gfortran. The last row of the table gives a
+  check: the module finds the last element's address both directly and through a `bind(c)` procedure, and
+  refuses the piece if they differ. A section of one element has no stride to disagree on, so it is not
+  caught; the manual says so.
+
+flang 19 aborts on any assumed-rank dummy in a procedure written in Fortran. One procedure for each rank
+would avoid `select rank`, at nine times the procedures. I did not build that.
+
+## Cost
+
+`bench/languages` makes 400 pieces anew for each call. Fortran then reaches 92 to 93% of C++'s rate on
+400 arrays of 8 KiB (80 to 81% in a shorter run). On the haloed array its get came out at 75% and 83% in two runs,
+which looked like a real gap, although the client is given the same strides. With 40 rounds it was 115%:
+the machine's load average was above 80 throughout, and the gap was noise. Nothing was tuned.
