@@ -1,0 +1,261 @@
+// Memory as the kernel counts it, on nodes and in clients; and transfers of several gigabytes.
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <deque>
+#include <fstream>
+#include <numeric>
+
+#include "cluster/harness/flow_test.h"
+#include "launch/machine.h"
+#include "launch/process.h"
+
+namespace sluice::test {
+namespace {
+
+// Resets this process's peak resident size to its present one, and returns that.
+std::uint64_t ResetPeakRss() {
+  std::ofstream("/proc/self/clear_refs") << "5";
+  return launch::PeakRssBytes(::getpid());
+}
+
+std::uint64_t GrowthSince(std::uint64_t rss) {
+  return std::max(launch::PeakRssBytes(::getpid()), rss) - rss;
+}
+
+class Memory : public FlowTest {
+ protected:
+  void SetUp() override {
+    if (kSanitized) GTEST_SKIP() << "a sanitizer's shadow memory would be counted";
+  }
+
+  void ExpectNodesWithinBudget() {
+    for (NodeId node = 0; node < nodes(); ++node) {
+      EXPECT_LE(cluster().PeakRssBytes(node), cluster().options().memory) << "node " << node;
+    }
+  }
+  std::uint64_t LargestNodeRss() {
+    std::uint64_t largest = 0;
+    for (NodeId node = 0; node < nodes(); ++node) {
+      largest = std::max(largest, cluster().PeakRssBytes(node));
+    }
+    return largest;
+  }
+  // Fills memory and flash, loses a node, and reads everything back while it is rebuilt.
+  void SpillAndRebuild(Flow& flow, Step steps) {
+    Must(flow.Produce(0, steps));
+    EXPECT_GT(TotalNow(&NodeUsage::spilled_bytes), 0);
+    ExpectNodesWithinBudget();
+    Must(cluster().Wipe(0));
+    Must(cluster().Start(0));
+    EXPECT_TRUE(Ok(flow.Read(0, steps)));
+    AwaitProtected();
+  }
+};
+
+TEST_F(Memory, TheSmallestNodesStayInBudgetWhileSpillingAndRebuilding) {
+  Start({.nodes = 4, .memory = kSmallestNode, .flash = 256 * kMiB});
+  Flow flow = NewFlow({.bytes = 16 * kMiB, .producers = 16, .consumers = 3});
+  SpillAndRebuild(flow, 12);
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(Memory, TheSmallestNodesStayInBudgetUnderABacklogOfTinyPuts) {
+  constexpr Rank kRanks = 512;
+  Start({.memory = kSmallestNode});
+  Flow flow = NewFlow({.bytes = kRanks * sizeof(std::uint64_t), .producers = kRanks});
+  const Step waiting = FillUp(flow);
+  ExpectNodesWithinBudget();
+  Must(cluster().Wipe(0));
+  Revive(0);
+  EXPECT_TRUE(Ok(flow.Consume(0, waiting)));
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(Memory, TheSmallestNodesStayInBudgetUnderEndlessDeclarations) {
+  Start({.memory = kSmallestNode});
+  const Client client = Connect();
+  Declaration declaration{.consumers = {{kGroup, 1}}, .fill_timeout = kNever};
+  Status declared;
+  for (Step step = 0; declared; ++step) {
+    declaration.arrays.clear();
+    for (int array = 0; array < 200; ++array) {
+      declaration.arrays.push_back({fmt::format("{}-{}", step, array), DType::kInt8, {1}});
+    }
+    declared = Impatiently(
+        [&](Timeout timeout) { return client.Declare("ocean", step, declaration, timeout); });
+  }
+  EXPECT_TRUE(FailsWith(declared, Code::kBackpressure, "the ledger is full"));
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(Memory, TheSmallestNodesStayInBudgetUnderEndlessStreams) {
+  Start({.memory = kSmallestNode});
+  const Client client = Connect();
+  const Declaration declaration = FlowSpec{.bytes = 0}.declaration();
+  Status declared;
+  for (int stream = 0; declared && stream < 20'000; ++stream) {
+    declared = Impatiently([&](Timeout timeout) {
+      return client.Declare(fmt::format("{:0200}", stream), 0, declaration, timeout);
+    });
+  }
+  EXPECT_TRUE(FailsWith(declared, Code::kBackpressure, "the ledger is full"));
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(Memory, TheSmallestNodesRefuseAStepCutIntoMorePiecesThanTheyCanTrack) {
+  constexpr std::uint64_t kPieces = 1'000;
+  Start({.memory = kSmallestNode});
+  Flow flow = NewFlow({.bytes = 8 * kMiB});
+  const std::uint64_t value = 0;
+  Status put;
+  for (std::uint64_t first = 0; put && first < 200 * kPieces; first += kPieces) {
+    std::vector<Source> pieces;
+    for (std::uint64_t at = first; at < first + kPieces; ++at) {
+      pieces.push_back({kArray, {{2 * at}, {1}}, DType::kUint64, &value});
+    }
+    put = flow.writer().Put(0, flow.spec().declaration(), pieces,
+                            {.seal = false, .timeout = kPatience});
+  }
+  EXPECT_TRUE(FailsWith(put, Code::kTooLarge, "--ledger-memory"));
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(Memory, StaysFlatOverTenThousandSmallSteps) {
+  Start({.flash = 64 * kMiB});
+  Flow flow = NewFlow({.bytes = 4 * kKiB, .queue_limit = 16});
+  const auto pass = [&](Step first, Step end) {
+    auto model = InBackground([&] { return flow.Produce(first, end); });
+    Must(flow.Consume(first, end));
+    Must(model.get());
+    AwaitEmpty();
+  };
+  pass(0, 5'000);
+  const std::uint64_t node_rss = LargestNodeRss();
+  const std::uint64_t client_rss = ResetPeakRss();
+  pass(5'000, 10'000);
+  EXPECT_LT(LargestNodeRss() - node_rss, 2 * kMiB);
+  EXPECT_LT(GrowthSince(client_rss), kMiB);
+}
+
+TEST_F(Memory, StaysFlatInAClientThatGetsAnArrayFiveHundredTimes) {
+  Start();
+  Flow flow = NewFlow({.bytes = 16 * kMiB});
+  Must(flow.Produce(0));
+  Slice slice(flow.spec(), 0, 0, 1);
+  const std::uint64_t rss = ResetPeakRss();
+  for (int round = 0; round < 500; ++round) {
+    Must(Must(flow.reader().Open(0, kPatience)).Get(slice.Targets(), kPatience));
+  }
+  EXPECT_TRUE(Ok(slice.Verify()));
+  EXPECT_LT(GrowthSince(rss), 16 * kMiB);
+}
+
+class HeavyMemory : public Memory {
+ protected:
+  void SetUp() override {
+    Memory::SetUp();
+    if (launch::FindMemoryLimit().bytes < 7 * kGiB) GTEST_SKIP() << "it needs 7 GiB of memory";
+  }
+};
+
+TEST_F(HeavyMemory, AcknowledgedBytesFillTwoThirdsOfNineNodes) {
+  constexpr std::uint64_t kNodeBytes = 512 * kMiB;
+  Start({.nodes = 9, .memory = kNodeBytes});
+  Flow flow = NewFlow({.bytes = 64 * kMiB, .producers = 8, .consumers = 3});
+  const Step steps = FillUp(flow);
+  EXPECT_GE(100 * steps * flow.spec().bytes / (9 * kNodeBytes), 65);
+  ExpectNodesWithinBudget();
+  Must(cluster().Kill(4));
+  EXPECT_TRUE(Ok(flow.Consume(0, steps)));
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(HeavyMemory, NodesStayInBudgetWithThousandsOfClientsSpillingAndRebuilding) {
+  constexpr Rank kClients = 2'000;
+  rlimit files{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &files), 0);
+  files.rlim_cur = files.rlim_max;
+  if (files.rlim_max < 10 * kClients || ::setrlimit(RLIMIT_NOFILE, &files) != 0) {
+    GTEST_SKIP() << "it needs " << 10 * kClients << " descriptors";
+  }
+  Start({.nodes = 4, .memory = 128 * kMiB, .flash = 512 * kMiB});
+  const FlowSpec crowd{.stream = "crowd", .bytes = 32 * kMiB, .producers = kClients};
+  std::deque<Flow> clients;
+  for (Rank rank = 0; rank < kClients; ++rank) {
+    Must(clients.emplace_back(Connect(), crowd).Put(0, rank));
+  }
+  Flow flow = NewFlow({.bytes = 32 * kMiB, .producers = 8, .consumers = 3});
+  SpillAndRebuild(flow, 10);
+
+  std::deque<Slice> slices;
+  std::vector<Pending<void>> puts;
+  for (Rank rank = 0; rank < kClients; ++rank) {
+    const Slice& slice = slices.emplace_back(Slice::Produced(crowd, 1, rank));
+    puts.push_back(clients[rank].writer(rank).StartPut(1, crowd.declaration(), slice.Sources(),
+                                                       {.timeout = kPatience}));
+  }
+  for (Pending<void>& put : puts) Must(put.Wait());
+  EXPECT_TRUE(Ok(clients[0].Consume(0, 2)));
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(HeavyMemory, AClientGrowsByUnder32MiBForAStridedGigabyte) {
+  constexpr std::uint64_t kRow = 128;
+  constexpr std::uint64_t kRows = kGiB / sizeof(std::uint64_t) / kRow;
+  constexpr std::uint64_t kHaloedRow = kRow + 2;
+  Start({.nodes = 9, .memory = 224 * kMiB});
+  std::vector<std::uint64_t> field(kRows * kHaloedRow);
+  std::iota(field.begin(), field.end(), 0);
+  const Target interior{
+      kArray, {{0, 0}, {kRows, kRow}}, DType::kUint64, &field[1], {kHaloedRow * 8, 8}};
+  const Declaration declaration{{{kArray, DType::kUint64, interior.box.count}}, 1, {{kGroup, 1}}};
+
+  const std::uint64_t rss = ResetPeakRss();
+  Flow flow = NewFlow();
+  Must(flow.writer().Put(
+      0, declaration,
+      {{Source{kArray, interior.box, interior.dtype, interior.data, interior.strides}}},
+      {.timeout = kPatience}));
+  std::ranges::fill(field, 0);
+  Must(cluster().Kill(4));  // Rebuilding from parity takes the most memory.
+  Must(Must(flow.reader().Open(0, kPatience)).Get({&interior, 1}, kPatience));
+  EXPECT_LT(GrowthSince(rss), 32 * kMiB);
+
+  const auto is_halo = [](std::size_t index) { return (index + 1) % kHaloedRow < 2; };
+  std::size_t index = 0;
+  while (index < field.size() && field[index] == (is_halo(index) ? 0 : index)) ++index;
+  EXPECT_EQ(index, field.size());
+}
+
+using HeavyTransfers = Memory;
+
+TEST_F(HeavyTransfers, OnePutAndOneGetPassTwoAndFourGigabytes) {
+  if (launch::FindMemoryLimit().bytes < 14 * kGiB) GTEST_SKIP() << "it needs 14 GiB of memory";
+  Start({.nodes = 9, .memory = 704 * kMiB});
+  Flow flow = NewFlow();
+  std::vector<std::uint64_t> words(4 * kGiB / sizeof(std::uint64_t) + 1);
+  for (const std::uint64_t bytes : {2 * kGiB + 1, 4 * kGiB + 1}) {
+    const Step step = bytes / (4 * kGiB);
+    const std::span whole = std::span(words).first(bytes / sizeof(std::uint64_t));
+    const Box box{{0}, {bytes}};
+    std::iota(whole.begin(), whole.end(), step);
+    words[whole.size()] = 0x5a;
+    Must(flow.writer().Put(step, {{{kArray, DType::kUint8, {bytes}}}, 1, {{kGroup, 1}}},
+                           {{Source{kArray, box, DType::kUint8, words.data()}}},
+                           {.timeout = kForever}));
+
+    std::fill_n(words.begin(), whole.size() + 1, 0);
+    const OpenStep open = Must(flow.reader().Open(step, kPatience));
+    Must(open.Get({{Target{kArray, box, DType::kUint8, words.data()}}}, kForever));
+    std::size_t index = 0;
+    while (index < whole.size() && whole[index] == step + index) ++index;
+    EXPECT_EQ(index, whole.size());
+    EXPECT_EQ(words[whole.size()], 0x5a);
+    Must(open.Release());
+  }
+  ExpectNodesWithinBudget();
+}
+
+}  // namespace
+}  // namespace sluice::test
