@@ -68,7 +68,8 @@ class SLUICE_API Writer {
   [[nodiscard]] Status Put(Step step, std::span<const Source> pieces,
                            PutOptions options = {}) const;
 
-  // As Put, but returns at once. The arguments are copied; the memory they point to is not.
+  // As Put, but returns at once. The arguments are copied; the memory they point to is not. If one
+  // that does not seal fails, the step's next seal fails too, once, with kCancelled.
   [[nodiscard]] Pending<void> StartPut(Step step, const Declaration& declaration,
                                        std::span<const Source> pieces,
                                        PutOptions options = {}) const;
@@ -123,7 +124,8 @@ class SLUICE_API Reader {
 
   // Opens the oldest step that this consumer has not released and this Reader has not opened, so a
   // restarted consumer resumes where it left off. After kIncomplete, Error::step says which step:
-  // call again to go on waiting for it, or release it to move on.
+  // call again to go on waiting for it, or release it to move on. Every rank of a group that gave a
+  // step up gets kIncomplete for it at least once.
   [[nodiscard]] Result<OpenStep> Next(Timeout timeout = kDefaultTimeout) const;
   [[nodiscard]] Pending<OpenStep> StartNext(Timeout timeout = kDefaultTimeout) const;
 

@@ -31,6 +31,10 @@ GatewayLink::GatewayLink(io::Loop& loop, ClusterSource source, Hooks hooks)
 }
 
 GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what, OnReply on_reply) {
+  if (channel_ && asked_.empty() && node_ && hooks_.suspected(*node_) &&
+      loop_.Now() - dialled_at_ > kLeastStay) {
+    MoveOn("does not answer");
+  }
   if (Status dialled = Dial(); !dialled) {
     on_reply(std::move(dialled.error()));
     return {*this, kUnasked};
@@ -62,6 +66,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
   failures_ = 0;
   if (auto* map = std::get_if<ClusterMap>(&reply->what)) {
     if (map->version > map_.version) hooks_.on_map(map_ = std::move(*map));
+    Identify();
   } else if (const auto asked = asked_.extract(reply->id)) {
     active_at_ = loop_.Now();
     asked.mapped().on_reply(std::move(reply->what));
@@ -101,6 +106,7 @@ Status GatewayLink::Dial() {
     }
   }
   address_ = Choose();
+  Identify();
   channel_ = wire::Dial(loop_, address_, credentials());
   channel_->Limit(wire::kMaxReplyBytes, 0);
   channel_->Start(*this);
@@ -112,8 +118,11 @@ Status GatewayLink::Dial() {
 
 Address GatewayLink::Choose() {
   std::vector<const Address*> choices;
-  for (const ClusterMap::Node& node : map_.nodes) {
-    if (TakesPuts(node.state) && node.control != address_) choices.push_back(&node.control);
+  for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
+    const ClusterMap::Node& node = map_.nodes[id];
+    if (TakesPuts(node.state) && node.control != address_ && !hooks_.suspected(id)) {
+      choices.push_back(&node.control);
+    }
   }
   if (choices.empty() || failures_ >= kFailuresBeforeRereading) {
     for (const Address& founder : cluster_.founders) {
@@ -121,6 +130,12 @@ Address GatewayLink::Choose() {
     }
   }
   return choices.empty() ? address_ : *choices[loop_.Random() % choices.size()];
+}
+
+void GatewayLink::Identify() {
+  const auto node = std::ranges::find(map_.nodes, address_, &ClusterMap::Node::control);
+  node_.reset();
+  if (node != map_.nodes.end()) node_ = node - map_.nodes.begin();
 }
 
 void GatewayLink::Send(std::uint64_t id, Timeout patience, wire::Request::What what) {
@@ -170,6 +185,7 @@ void GatewayLink::Watch(Duration period) {
   if (silence_ < patience_) return;
   patience_ = std::min(2 * patience_, kMostPatience);
   patience_changed_at_ = now;
+  if (node_) hooks_.on_silent(*node_);
   MoveOn("does not answer");
 }
 

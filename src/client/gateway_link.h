@@ -23,6 +23,8 @@ class GatewayLink final : private io::Receiver {
     std::function<void(const ClusterMap&)> on_map;
     std::function<void()> on_tick;  // At least four times a second.
     std::function<wire::Ping()> ping;
+    std::function<void(NodeId)> on_silent;
+    std::function<bool(NodeId)> suspected;  // by the data path
   };
 
   // Destroying it withdraws the request.
@@ -63,6 +65,7 @@ class GatewayLink final : private io::Receiver {
 
   Status Dial();
   Address Choose();
+  void Identify();
   void Send(std::uint64_t id, Timeout patience, wire::Request::What what);
   void SendPing();
   void Withdraw(std::uint64_t id);
@@ -80,6 +83,7 @@ class GatewayLink final : private io::Receiver {
 
   std::unique_ptr<io::Channel> channel_;
   Address address_;
+  std::optional<NodeId> node_;
   Instant dialled_at_;
   std::uint64_t serial_ = 0;
   std::map<std::uint64_t, Asked> asked_;

@@ -15,12 +15,13 @@ core::StreamCommand UnpinOf(const StepState& step) {
 }
 
 void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
-  if (error.code == Code::kIncomplete) reader.incomplete = error.step;
+  if (error.code == Code::kIncomplete && error.step) reader.incomplete.insert(*error.step);
   if (error.code != Code::kRewound || reader.epoch != asked_in) return;
   // One rewind at a time, so that the caller hears of each.
   reader.epoch = asked_in + 1;
-  reader.opened.erase(reader.opened.lower_bound(error.step.value_or(0)), reader.opened.end());
-  reader.incomplete.reset();
+  for (std::set<Step>* steps : {&reader.opened, &reader.incomplete}) {
+    steps->erase(steps->lower_bound(error.step.value_or(0)), steps->end());
+  }
 }
 
 }  // namespace
@@ -62,7 +63,7 @@ Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr rea
       if (!schema) co_return Fail(schema.error());
       reader->schema = opened->schema = *schema;
     }
-    if (reader->incomplete == answer->step) reader->incomplete.reset();
+    reader->incomplete.erase(answer->step);
     opened->first_open = reader->opened.insert(answer->step).second;
     if (opened->first_open || step) co_return opened;
     Abandon(*opened);  // Another thread's Next got this step first.
@@ -144,10 +145,13 @@ Session::Steps<void> Session::Release(Attempts& attempts, StepPtr step) {
 
 Session::Steps<void> Session::ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch,
                                         Step step) {
-  const core::Release release{step, reader.consumer, reader.incomplete == step};
+  const core::Release release{step, reader.consumer, reader.incomplete.contains(step)};
   auto submitted = Submit(attempts, core::StreamCommand{reader.stream, epoch, release});
   const Result<core::Outcome> outcome = co_await submitted;
-  co_return outcome.map([&](const auto&) { reader.opened.erase(step); });
+  co_return outcome.map([&](const auto&) {
+    reader.opened.erase(step);
+    reader.incomplete.erase(step);
+  });
 }
 
 Session::Steps<void> Session::Unpin(Attempts& attempts, StepPtr step) {

@@ -59,7 +59,9 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host)
                 .ping =
                     [this] {
                       return wire::Ping{id_, {putting_.begin(), putting_.end()}};
-                    }}) {}
+                    },
+                .on_silent = [this](NodeId node) { data_->Suspect(node); },
+                .suspected = [this](NodeId node) { return data_->Suspected(node); }}) {}
 
 Session::Steps<void> Session::Connect(Attempts& attempts) {
   for (std::optional<Instant> refused_at;;) {

@@ -66,8 +66,8 @@ struct ReaderState {
   std::string stream;
   core::Consumer consumer;
   std::optional<core::Epoch> epoch{};
-  std::set<Step> opened{};  // And not released.
-  std::optional<Step> incomplete{};
+  std::set<Step> opened{};      // And not released.
+  std::set<Step> incomplete{};  // Reported as such, and not opened or released since.
   std::shared_ptr<const Schema> schema{};
 };
 

@@ -17,14 +17,19 @@ bool IsOldest(const State& state, const Buffer& buffer) {
 // Takes the buffer that will be read last out of memory, on the nodes that have it on flash.
 bool EvictOne(State& state) {
   Buffer* victim = nullptr;
+  std::pair<bool, bool> best;
   for (auto& [generation, buffer] : state.buffers) {
+    const auto shares = std::views::values(buffer.shares);
     const auto on_both = [](const Share& share) { return share.spilled > share.evicted; };
     if (buffer.spill_order == 0 || !buffer.MayLeaveMemory() ||
-        std::ranges::none_of(std::views::values(buffer.shares), on_both)) {
+        std::ranges::none_of(shares, on_both)) {
       continue;
     }
-    // An incomplete buffer may never be read at all.
-    if (victim == nullptr || victim->complete() || !buffer.complete()) victim = &buffer;
+    // Stripes need room on nearly every node, so half a buffer is of little use. An incomplete
+    // buffer may never be read at all.
+    const auto copied = [](const Share& share) { return share.spilled == share.bytes; };
+    const std::pair merit(std::ranges::all_of(shares, copied), !buffer.complete());
+    if (merit >= best) std::tie(victim, best) = std::pair(&buffer, merit);
   }
   if (victim == nullptr) return false;
   for (const auto& [node, share] : victim->shares) {

@@ -225,17 +225,6 @@ std::uint64_t MetadataWith(const Buffer& buffer, const Layout& layout) {
          (buffer.patches + layout.size()) * kPatchMetadata;
 }
 
-bool MakeRoomFor(State& state, const Layout& layout) {
-  // A step is admitted with room for one patch from each participant.
-  if (layout.size() == 1) return true;
-  const std::uint64_t budget = MetadataBudget(state);
-  while (state.metadata_bytes + layout.size() * kPatchMetadata > budget + budget / 4) {
-    if (state.remembered.empty()) return false;
-    ForgetRemembered(state, state.remembered.begin()->first);
-  }
-  return true;
-}
-
 std::uint64_t MetadataBudget(const State& state) {
   std::uint64_t smallest = std::numeric_limits<std::uint64_t>::max();
   for (const Node& node : state.nodes) {

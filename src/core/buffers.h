@@ -32,8 +32,6 @@ void RebuildLookups(State& state);
 [[nodiscard]] std::uint64_t LeastMetadata(const Declaration& declaration);
 // The metadata of the buffer's puts, with one more.
 [[nodiscard]] std::uint64_t MetadataWith(const Buffer& buffer, const Layout& layout);
-// Whether the ledger can take a new layout, if need be by forgetting freed buffers.
-[[nodiscard]] bool MakeRoomFor(State& state, const Layout& layout);
 // The most metadata that every node has room for.
 [[nodiscard]] std::uint64_t MetadataBudget(const State& state);
 

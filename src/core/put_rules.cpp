@@ -149,16 +149,6 @@ Status Tile(State& state, Buffer& buffer, Rank participant, const Digest& digest
   return {};
 }
 
-Status LedgerFull(const State& state, const Buffer& buffer, Rank participant, std::size_t boxes) {
-  const bool will_pass =
-      std::ranges::any_of(state.buffers, [](const auto& other) { return other.second.complete(); });
-  return Fail(will_pass ? Code::kBackpressure : Code::kTooLarge,
-              "{}: the ledger, at {}, has no room for rank {}'s {} boxes; {}", buffer.Name(),
-              FormatSize(state.metadata_bytes), participant, boxes,
-              will_pass ? "older steps must be released first"
-                        : "put fewer boxes, or raise the nodes' --ledger-memory");
-}
-
 Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Named<Layout>& named) {
   State& state = context.state;
   const std::shared_ptr<const Layout> layout = Resolve(state.layouts, named);
@@ -173,9 +163,6 @@ Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Named<Layo
                 "{} is cut into more pieces than nodes can track in {}; put fewer and larger "
                 "boxes, or raise their --memory or --ledger-memory",
                 buffer.Name(), FormatSize(MetadataBudget(state)));
-  }
-  if (!state.layouts.contains(named.digest) && !MakeRoomFor(state, *layout)) {
-    return LedgerFull(state, buffer, commit.participant, layout->size());
   }
   if (!checked) {
     if (Status tiled = Tile(state, buffer, commit.participant, named.digest, layout); !tiled) {

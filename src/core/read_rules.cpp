@@ -10,6 +10,22 @@
 
 namespace sluice::core {
 
+namespace {
+
+// The oldest are forgotten, since a dead consumer never releases.
+constexpr std::size_t kMaxGivingUp = 256;
+
+void AcknowledgeGiveUp(Stream& stream, const Release& release) {
+  const auto found = stream.giving_up.find({release.step, release.consumer.group});
+  if (found == stream.giving_up.end() || release.consumer.rank >= found->second.members.size())
+    return;
+  found->second.Add(release.consumer.rank);
+  if (found->second.full()) stream.giving_up.erase(found);
+  if (stream.giving_up.size() > kMaxGivingUp) stream.giving_up.erase(stream.giving_up.begin());
+}
+
+}  // namespace
+
 Status Apply(StreamContext& context, const Pin& pin) {
   const Result<const Buffer*> readable =
       BufferToRead(context.state, context.name, context.stream, pin.step, pin.consumer);
@@ -34,6 +50,7 @@ Status Apply(StreamContext& context, const Unpin& unpin) {
 Status Apply(StreamContext& context, const Release& release) {
   State& state = context.state;
   const Consumer& consumer = release.consumer;
+  AcknowledgeGiveUp(context.stream, release);
   Buffer* buffer = state.FindLive(context.stream, release.step);
   if (buffer == nullptr) {
     if (context.stream.freed.Has(release.step)) return {};
@@ -52,6 +69,10 @@ Status Apply(StreamContext& context, const Release& release) {
   pins.erase(pins.lower_bound({{consumer.group, first}, {}}),
              pins.lower_bound({{consumer.group, end}, {}}));
   group.gave_up = gives_up;
+  if (gives_up) {
+    context.stream.giving_up[{release.step, consumer.group}] = group.released;
+    AcknowledgeGiveUp(context.stream, release);
+  }
   gives_up ? group.released.AddAll() : group.released.Add(consumer.rank);
   if (gives_up || pins.empty()) state.Touch(*buffer);
   FreeIfReleased(state, *buffer);

@@ -95,6 +95,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     if (step >= rewind.first) ForgetRemembered(state, generation);
   }
   stream.freed.EraseFrom(rewind.first);
+  stream.giving_up.erase(stream.giving_up.lower_bound({rewind.first, ""}), stream.giving_up.end());
   for (std::set<Step>* noted : {&stream.given_up, &stream.aborted}) {
     noted->erase(noted->lower_bound(rewind.first), noted->end());
   }

@@ -54,6 +54,18 @@ Status CheckNotRetired(const std::string& name, const Stream& stream, const Cons
   return {};
 }
 
+std::optional<Step> FirstUntold(const Stream& stream, const Consumer& consumer,
+                                const std::set<Step>& told) {
+  for (const auto& [key, released] : stream.giving_up) {
+    const auto& [step, group] = key;
+    if (group == consumer.group && consumer.rank < released.members.size() &&
+        !released.Has(consumer.rank) && !told.contains(step)) {
+      return step;
+    }
+  }
+  return std::nullopt;
+}
+
 bool GaveUp(const Buffer* buffer, const Consumer& consumer) {
   if (buffer == nullptr) return false;
   const std::optional<std::size_t> group = FindGroup(buffer->declaration(), consumer.group);
@@ -131,12 +143,15 @@ Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
 }
 
 Result<const Buffer*> NextToRead(const State& state, const std::string& name, const Stream& stream,
-                                 const Consumer& consumer, const std::set<Step>& skip) {
+                                 const Consumer& consumer, const std::set<Step>& skip,
+                                 const std::set<Step>& told) {
   if (Status active = CheckNotRetired(name, stream, consumer); !active) return Fail(active.error());
+  const std::optional<Step> given_up = FirstUntold(stream, consumer, told);
   // A group may be left out of some steps. One that is in none is probably misspelt.
   const Buffer* left_out_of = nullptr;
   bool named = false;
   for (const auto& [step, generation] : stream.live) {
+    if (given_up && *given_up <= step) break;
     const Buffer& buffer = state.buffers.at(generation);
     if (!FindGroup(buffer.declaration(), consumer.group)) {
       left_out_of = &buffer;
@@ -147,6 +162,7 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
     if (!group) return Fail(group.error());
     if (!buffer.groups[*group].released.Has(consumer.rank) && !skip.contains(step)) return &buffer;
   }
+  if (given_up) return GivenUp(name, *given_up);
   Error error = NothingToRead(fmt::format("the next step of {}", Quoted(name)), stream).value();
   if (left_out_of != nullptr && !named) {
     error.message += fmt::format(" ({})", GroupOf(*left_out_of, consumer).error().message);

@@ -21,10 +21,12 @@ namespace sluice::core {
 [[nodiscard]] Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
                                                  const Stream& stream, Step step,
                                                  const Consumer& consumer);
-// The same for the consumer's oldest unreleased step that is not in `skip`.
+// The same for the consumer's oldest unreleased step that is not in `skip`. One that its group gave
+// up is kIncomplete, unless the consumer has been `told` so.
 [[nodiscard]] Result<const Buffer*> NextToRead(const State& state, const std::string& name,
                                                const Stream& stream, const Consumer& consumer,
-                                               const std::set<Step>& skip);
+                                               const std::set<Step>& skip,
+                                               const std::set<Step>& told);
 
 // kIncomplete or kNotYet, naming the missing ranks and their hosts.
 [[nodiscard]] Error WhyUnfinished(const State& state, const Buffer& buffer);

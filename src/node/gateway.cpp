@@ -120,7 +120,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
         co_return OpenedOf(state_, buffer, open.known_declaration);
       }
       if (buffer.expired) {
-        const bool again = open.known_incomplete == buffer.step;
+        const bool again = open.known_incomplete.contains(buffer.step);
         give_up_at = again ? std::min(deadline, began + buffer.declaration().fill_timeout) : began;
       }
     }
@@ -247,7 +247,8 @@ Result<const core::Buffer*> Gateway::BufferFor(const wire::Open& open) const {
   const core::Consumer& consumer = open.pin.consumer;
   return core::CheckEpoch(open.stream, stream, open.epoch).and_then([&] {
     return open.next_after
-               ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after)
+               ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
+                                  open.known_incomplete)
                : core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
   });
 }

@@ -36,6 +36,14 @@ Pressure PressureOf(const core::State& state) {
   return pressure;
 }
 
+// Readers who are taking a step back from flash need the device more than the next spill does.
+bool CatchingUp(const core::State& state, const core::Stream& stream) {
+  const core::Buffer& oldest = state.buffers.at(stream.live.begin()->second);
+  const auto evicted = [](const core::Share& share) { return share.evicted > 0; };
+  return oldest.state() == BufferState::kReading &&
+         std::ranges::any_of(std::views::values(oldest.shares), evicted);
+}
+
 }  // namespace
 
 std::vector<Generation> SpillPolicy::Choose(const core::State& state, Duration now) {
@@ -50,6 +58,7 @@ std::vector<Generation> SpillPolicy::Choose(const core::State& state, Duration n
 
   std::vector<Generation> chosen;
   for (const core::Stream* stream : lagging) {
+    if (!pressure.someone_waits && CatchingUp(state, *stream)) continue;
     // The newest first, since it will be read last. LRU would pick the very next to be read.
     for (const auto& [step, generation] : std::views::reverse(stream->live)) {
       const core::Buffer& buffer = state.buffers.at(generation);

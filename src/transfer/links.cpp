@@ -100,6 +100,11 @@ std::string Links::Describe(NodeId node) const {
   return text;
 }
 
+void Links::Suspect(NodeId node) {
+  if (StandingOf(node) != Standing::kGood || Use(node).busy()) return;
+  OnFailure(node, "silent on its control port");
+}
+
 void Links::OnReply(NodeId node) { peers_[node]->suspected_for.reset(); }
 
 void Links::OnFailure(NodeId node, const std::string& why) {

@@ -33,6 +33,9 @@ class Links final : Link::Observer {
   // For messages: its number and address, and why it is suspect.
   [[nodiscard]] std::string Describe(NodeId node) const;
 
+  // On somebody else's evidence. Calls in progress go on.
+  void Suspect(NodeId node);
+
   void Ask(NodeId node, Call& call) { Use(node).Ask(call); }
   void Tell(NodeId node, Request request) { Use(node).Tell(std::move(request)); }
 

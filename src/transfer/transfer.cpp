@@ -16,6 +16,11 @@ class StripedDataPath final : public DataPath {
     context_.placer.OnNewMap();
   }
 
+  void Suspect(NodeId node) override { context_.links.Suspect(node); }
+  [[nodiscard]] bool Suspected(NodeId node) const override {
+    return context_.links.StandingOf(node) == Standing::kSuspect;
+  }
+
   std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) override {
     return StartPut(context_, std::move(job), std::move(done));
   }

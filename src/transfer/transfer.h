@@ -71,6 +71,10 @@ class DataPath {
   // Must be called before the first transfer, and be no older than any placement that is read.
   virtual void SetMap(const ClusterMap& map) = 0;
 
+  // So that one node's silence is waited out once, not on the control and the data connection each.
+  virtual void Suspect(NodeId node) = 0;
+  [[nodiscard]] virtual bool Suspected(NodeId node) const = 0;
+
   // Stores every fragment, parity too, under a fresh PutId. kBackpressure if nodes are full.
   [[nodiscard]] virtual std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) = 0;
   // The digest that Put would give, with nothing sent.

@@ -53,7 +53,8 @@ struct Open {
   core::Pin pin;
   // If set, the step is not the pin's but the consumer's oldest unreleased one, apart from these.
   std::optional<std::set<Step>> next_after;
-  std::optional<Step> known_incomplete;  // Worth another fill timeout's wait.
+  // Already reported: each is worth another fill timeout's wait, unless it has been given up.
+ std::set<Step> known_incomplete;
   Digest known_declaration;
 };
 struct Opened {
