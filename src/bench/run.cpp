@@ -8,6 +8,7 @@
 #include "bench/interrupt.h"
 #include "bench/progress.h"
 #include "bench/supervisor.h"
+#include "node/node.h"
 #include "wire/cluster_file.h"
 
 namespace sluice::bench {
@@ -48,14 +49,33 @@ Result<std::unique_ptr<Hosts>> MeetHosts(const Workload& workload,
   return meeting.host_index == 0 ? Coordinate(meeting, std::move(stream)) : Follow(meeting);
 }
 
-Result<std::unique_ptr<Testbed>> StartTestbed(const Workload& workload, const RunOptions& options) {
+// Every node's ledger lists every box, so a user who scatters an array sizes the ledger to suit.
+std::uint64_t LedgerMemory(const Workload& workload, const Decomposition& decomposition) {
+  constexpr std::uint64_t kBytesPerBox = 512;
+  if (workload.cluster.ledger_memory != 0 || workload.producers.scatter == 0) {
+    return workload.cluster.ledger_memory;
+  }
+  std::uint64_t bytes = node::ShareMemory(workload.cluster.memory, std::nullopt)
+                            .value_or(node::MemoryShares{})
+                            .ledger_bytes;
+  for (Rank rank = 0; rank < workload.producers.Ranks(); ++rank) {
+    for (std::size_t array = 0; array < workload.arrays.size(); ++array) {
+      bytes += decomposition.Written(rank, array).size() * kBytesPerBox;
+    }
+  }
+  return bytes;
+}
+
+Result<std::unique_ptr<Testbed>> StartTestbed(const Workload& workload,
+                                              const Decomposition& decomposition,
+                                              const RunOptions& options) {
   if (!options.cluster_file.empty()) return nullptr;
   const Progress progress(workload.steps);
   progress.Draw(fmt::format("  starting {} nodes", workload.cluster.nodes));
   return Testbed::Start(options.scratch, options.logs,
                         {.nodes = workload.cluster.nodes,
                          .memory = workload.cluster.memory,
-                         .ledger_memory = workload.cluster.ledger_memory,
+                         .ledger_memory = LedgerMemory(workload, decomposition),
                          .flash = workload.cluster.flash,
                          .flash_bytes_per_s = workload.cluster.flash_bytes_per_s,
                          .policy = options.policy,
@@ -118,7 +138,7 @@ RunResult Run(const Workload& workload, const Decomposition& decomposition,
               const RunOptions& options) {
   CatchInterrupts();
   AllowAllFiles();
-  const auto testbed = StartTestbed(workload, options);
+  const auto testbed = StartTestbed(workload, decomposition, options);
   if (!testbed) return {.outcome = Fail(testbed.error())};
   Result<Board> board = RunStopped();  // Outlives the hosts, which need to meet before it is made.
   const auto hosts = MeetHosts(workload, decomposition, options);
