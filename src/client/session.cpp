@@ -13,6 +13,8 @@ constexpr Duration kLongestPause = 500ms;
 constexpr Duration kGrace = 500ms;
 // A stale cluster file may name a port that a new cluster has, just before it replaces the file.
 constexpr Duration kRefusalPatience = 1s;
+// Larger puts would hold up the control messages that they travel with.
+constexpr std::uint64_t kMaxParcelBytes = 8 * kKiB;
 constexpr int kSurveysWithoutQuorum = 3;
 
 }  // namespace
@@ -120,6 +122,7 @@ Session::Steps<core::Outcome> Session::Sync(Attempts& attempts, const std::strin
 void Session::OnMap(const ClusterMap& map) {
   if (!data_) data_ = transfer::DataPath::Create(loop_, gateway_.credentials());
   data_->SetMap(map);
+  max_parcel_bytes_ = std::min<std::uint64_t>(map.policy.min_fragment_bytes / 8, kMaxParcelBytes);
 }
 
 void Session::OnTick() {

@@ -162,7 +162,8 @@ class Session {
   // Waits for the gateway to catch up with the ledger.
   Steps<core::Outcome> Sync(Attempts& attempts, const std::string& stream);
 
-  Steps<wire::Grant> Begin(Attempts& attempts, WriterState& writer, PutCall& call);
+  Steps<wire::Grant> Begin(Attempts& attempts, WriterState& writer, PutCall& call,
+                           std::optional<wire::Parcel> parcel);
   Steps<void> Store(Attempts& attempts, WriterState& writer, PutCall& call);
   Steps<void> Send(transfer::PutJob& job, bool digest_only, core::Commit& commit);
   Steps<void> Commit(Attempts& attempts, WriterState& writer, core::Commit& commit,
@@ -182,6 +183,7 @@ class Session {
   std::list<Timed*> running_;
   std::set<Token> putting_;
   std::unique_ptr<transfer::DataPath> data_;
+  std::uint64_t max_parcel_bytes_ = 0;
   GatewayLink gateway_;
 };
 

@@ -1,4 +1,5 @@
-// A put: wait for the step's room, store the fragments, commit.
+// A put: wait for the step's room, store the fragments, commit. A tiny one goes along with its
+// request for room, and the gateway does the rest.
 #include <algorithm>
 
 #include "base/codec.h"
@@ -16,6 +17,19 @@ Digest BoxesOf(const std::vector<Source>& pieces) {
   boxes.reserve(pieces.size());
   for (const Source& piece : pieces) boxes.emplace_back(piece.array, piece.box);
   return DigestOf(Encode(boxes));
+}
+
+bool Knows(const WriterState& writer, const Digest& layout) {
+  return std::ranges::count(writer.known_layouts, layout) > 0;
+}
+
+std::optional<wire::Parcel> ParcelOf(const WriterState& writer, const Arranged<Source>& sources,
+                                     bool seal, std::uint64_t max_bytes) {
+  if (sources.layout.empty() || core::BytesOf(sources.layout) > max_bytes) return std::nullopt;
+  const Digest layout = DigestOf(Encode(sources.layout));
+  if (!Knows(writer, layout)) return std::nullopt;
+  auto [bytes, contents] = transfer::Pack(PartsOf(sources));
+  return wire::Parcel{seal, layout, contents, std::move(bytes)};
 }
 
 core::StreamCommand SetWriter(const WriterState& writer, core::WriterState state, SessionId session,
@@ -109,8 +123,11 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   Result<Arranged<Source>> sources;
   const bool known = call.schema != nullptr;
   if (known && !(sources = Arrange(*call.schema, call.pieces))) co_return Fail(sources.error());
-  const Result<wire::Grant> grant = co_await Begin(attempts, writer, call);
+  auto begun =
+      Begin(attempts, writer, call, ParcelOf(writer, *sources, call.seal, max_parcel_bytes_));
+  const Result<wire::Grant> grant = co_await begun;
   if (!grant) co_return Fail(grant.error());
+  if (grant->committed) co_return Status();
   if (!known && !(sources = Arrange(*call.schema, call.pieces))) co_return Fail(sources.error());
 
   core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
@@ -120,7 +137,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   if (!sources->layout.empty()) {
     commit.layout = {DigestOf(Encode(sources->layout))};
     const double home =
-        static_cast<double>(writer.participant) / call.schema->declaration().participants;
+        transfer::HomeOf(writer.participant, call.schema->declaration().participants);
     transfer::PutJob job{grant->generation, PartsOf(*sources), home, disown};
     const Status sent = co_await Send(job, grant->repeat_only, commit);
     if (!sent) co_return sent;
@@ -130,8 +147,10 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   co_return committed;
 }
 
-Session::Steps<wire::Grant> Session::Begin(Attempts& attempts, WriterState& writer, PutCall& call) {
-  wire::Begin begin{writer.stream, writer.epoch, {call.step}, writer.participant};
+Session::Steps<wire::Grant> Session::Begin(Attempts& attempts, WriterState& writer, PutCall& call,
+                                           std::optional<wire::Parcel> parcel) {
+  wire::Begin begin{
+      writer.stream, writer.epoch, {call.step}, writer.participant, std::move(parcel)};
   bool send_body =
       call.schema && (!writer.schema || writer.schema->digest() != call.schema->digest());
   for (;; send_body = true) {
@@ -171,7 +190,7 @@ Session::Steps<void> Session::Send(transfer::PutJob& job, bool digest_only, core
 Session::Steps<void> Session::Commit(Attempts& attempts, WriterState& writer, core::Commit& commit,
                                      const core::Layout& layout) {
   std::vector<Digest>& known = writer.known_layouts;
-  const bool is_new = commit.layout && std::ranges::count(known, commit.layout->digest) == 0;
+  const bool is_new = commit.layout && !Knows(writer, commit.layout->digest);
   for (bool send_body = is_new;; send_body = true) {
     if (send_body && commit.layout) commit.layout->body = layout;
     auto submitted = Submit(attempts, core::StreamCommand{writer.stream, writer.epoch, commit});

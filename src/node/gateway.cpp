@@ -67,7 +67,7 @@ wire::Opened OpenedOf(const core::State& state, const core::Buffer& buffer, cons
 }  // namespace
 
 Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer)
-    : self_(self), state_(state), proposer_(proposer) {}
+    : self_(self), state_(state), proposer_(proposer), courier_(self, state, proposer) {}
 
 Gateway::Answer Gateway::Serve(core::StreamCommand command, Instant /*deadline*/) {
   auto applied = Submit(std::move(command));
@@ -75,6 +75,17 @@ Gateway::Answer Gateway::Serve(core::StreamCommand command, Instant /*deadline*/
 }
 
 Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline) {
+  const Courier::Room parcel_room = begin.parcel ? courier_.MakeRoom(*begin.parcel) : nullptr;
+  if (!parcel_room) begin.parcel.reset();
+  wire::Reply::What answer = co_await AwaitRoom(begin, deadline);
+  auto* grant = std::get_if<wire::Grant>(&answer);
+  if (begin.parcel && grant != nullptr && !grant->needs_body && !grant->repeat_only) {
+    grant->committed = co_await courier_.Deliver(begin, state_.buffers.at(grant->generation));
+  }
+  co_return answer;
+}
+
+Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
   const std::optional<core::Named<Declaration>>& declaration = begin.declare.declaration;
   for (bool asked_ledger = false;;) {
     // A stale grant is harmless, because the commit goes through the log.

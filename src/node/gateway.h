@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "io/coroutine.h"
+#include "node/courier.h"
 #include "node/proposer.h"
 
 namespace sluice::node {
@@ -35,6 +36,7 @@ class Gateway {
   };
   using DeclareKey = std::tuple<std::string, core::Epoch, Step, Digest, bool>;
 
+  Answer AwaitRoom(const wire::Begin& begin, Instant deadline);
   io::Signal<core::Outcome> Submit(core::Command command);
   // Many ranks declare the same step at once; the log gets one command for them all.
   io::Signal<core::Outcome> Declare(const wire::Begin& begin);
@@ -48,6 +50,7 @@ class Gateway {
   const Self& self_;
   const core::State& state_;
   Proposer& proposer_;
+  Courier courier_;
   std::map<std::string, std::vector<Sleeper>> sleepers_;
   std::map<DeclareKey, std::vector<Proposer::Done>> declaring_;
 };

@@ -1,5 +1,6 @@
 #include "transfer/transfer.h"
 
+#include "transfer/encoder.h"
 #include "transfer/get.h"
 #include "transfer/put.h"
 
@@ -43,6 +44,18 @@ class StripedDataPath final : public DataPath {
 };
 
 }  // namespace
+
+std::pair<Bytes, Digest> Pack(std::span<const PutJob::Part> parts) {
+  Bytes packed;
+  for (const auto& [base, pattern] : parts) {
+    packed.resize(packed.size() + pattern.bytes());
+    geometry::Gather(base, pattern, 0, ByteSpan(packed).last(pattern.bytes()));
+  }
+  Digester digester;
+  digester.Add(Fragment(packed).checksums());
+  const Digest digest = std::move(digester).Finish(packed.size());
+  return {std::move(packed), digest};
+}
 
 std::unique_ptr<DataPath> DataPath::Create(io::Loop& loop, wire::Credentials credentials) {
   return std::make_unique<StripedDataPath>(loop, std::move(credentials));

@@ -36,6 +36,13 @@ struct PutJob {
   std::function<void(PutId)> on_abandoned{};
 };
 
+constexpr double HomeOf(Rank participant, std::uint32_t participants) {
+  return static_cast<double>(participant) / participants;
+}
+
+// A put's bytes in one string, and the digest that storing them gives. For tiny puts.
+[[nodiscard]] std::pair<Bytes, Digest> Pack(std::span<const PutJob::Part> parts);
+
 struct StoredPut {
   Placement placement;
   std::vector<Receipt> receipts;  // One for each node in the placement.

@@ -31,12 +31,21 @@ struct Pong {
 // Has the id of the request that the client no longer wants. No reply.
 struct Cancel {};
 
+// A whole tiny put, whose layout the ledger has seen. The gateway may store and commit it.
+struct Parcel {
+  bool seal = false;
+  Digest layout;
+  Digest contents;
+  Bytes bytes;
+};
+
 // Waits for a step's room. Answered by a Grant.
 struct Begin {
   std::string stream;
   core::Epoch epoch = 0;
   core::Declare declare;
   Rank participant = 0;
+  std::optional<Parcel> parcel{};
 };
 struct Grant {
   bool needs_body = false;  // As in core::Outcome.
@@ -44,6 +53,7 @@ struct Grant {
   bool repeat_only = false;
   Generation generation{};
   std::optional<Declaration> declaration{};  // If the request had none.
+  bool committed = false;                    // The parcel is: this is the put's acknowledgement.
 };
 
 // Pins a step and waits until it is complete. Answered by Opened.
