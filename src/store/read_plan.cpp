@@ -1,6 +1,7 @@
 #include "store/read_plan.h"
 
 #include <algorithm>
+#include <bitset>
 
 namespace sluice::store {
 namespace {
@@ -71,6 +72,23 @@ std::optional<ReadPlan> PlanRead(const wire::DataRequest& request, std::uint32_t
     return ReadPlan{length, {0, length}, 0};
   }
   return std::nullopt;
+}
+
+bool TouchedBlocksMatch(const wire::DataRequest& request, const ReadPlan& plan, ByteView body) {
+  const auto* read = std::get_if<wire::ReadSelection>(&request.what);
+  if (read == nullptr) return BlocksMatch(body, plan.length, plan.blocks);
+  std::bitset<kMaxFragmentBytes / kBlockBytes> checked;
+  for (const auto& [pattern, from, to] : read->parts) {
+    for (std::uint64_t position = from; position < to;) {
+      const auto block = static_cast<std::uint32_t>(pattern.OffsetOf(position) / kBlockBytes);
+      const std::uint32_t begin = block * kBlockBytes;
+      const std::uint32_t end = std::min<std::uint32_t>(begin + kBlockBytes, plan.length);
+      if (!checked[block] && !BlocksMatch(body, plan.length, {begin, end})) return false;
+      checked.set(block);
+      position = pattern.PositionsBefore(end);
+    }
+  }
+  return true;
 }
 
 void BuildReply(const wire::DataRequest& request, const ReadPlan& plan, ByteView body,

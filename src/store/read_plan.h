@@ -21,6 +21,10 @@ struct ReadPlan {
 [[nodiscard]] std::optional<ReadPlan> PlanRead(const wire::DataRequest& request,
                                                std::uint32_t length);
 
+// Whether every block that the read takes bytes from matches its checksum.
+[[nodiscard]] bool TouchedBlocksMatch(const wire::DataRequest& request, const ReadPlan& plan,
+                                      ByteView body);
+
 // Fills `reply` from the fragment's body, touching only the plan's blocks and their checksums.
 void BuildReply(const wire::DataRequest& request, const ReadPlan& plan, ByteView body,
                 ByteSpan reply);

@@ -121,7 +121,7 @@ ReadAnswer ReadService::FromMemory(const wire::DataRequest& request, const ReadP
     CopyOut(spans, joined);
     body = joined;
   }
-  if (BlocksMatch(body, plan.length, plan.blocks)) {
+  if (TouchedBlocksMatch(request, plan, body)) {
     return InScratch(request, plan, body, std::move(scratch));
   }
   const FragmentId& id = *FragmentToRead(request);
