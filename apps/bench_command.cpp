@@ -21,6 +21,7 @@ struct Arguments {
   std::optional<std::uint64_t> flash;
   std::optional<std::uint64_t> flash_rate;
   bool async = false;
+  bool no_barrier = false;
 };
 
 void AddRankOptions(CLI::App& app, Arguments& arguments) {
@@ -37,6 +38,7 @@ void AddRankOptions(CLI::App& app, Arguments& arguments) {
   app.add_option("--compute-ms", arguments.compute_ms, "In place of the producers' compute_ms")
       ->transform(Number(0, INT32_MAX));
   app.add_flag("--async", arguments.async, "Make the producers' puts non-blocking");
+  app.add_flag("--no-barrier", arguments.no_barrier, "Producers do not meet after each step");
 }
 
 void AddRunningClusterOptions(CLI::App& app, bench::RunOptions& run) {
@@ -95,6 +97,10 @@ Result<bench::Workload> LoadWorkload(const Arguments& arguments) {
                 [&](const bench::Event& event) { return event.step >= workload->steps; });
   if (arguments.compute_ms) workload->producers.compute = Timeout(*arguments.compute_ms);
   workload->producers.async |= arguments.async;
+  workload->producers.barrier = !arguments.no_barrier;
+  if (arguments.no_barrier && !workload->events.empty()) {
+    return Fail(Code::kInvalidArgument, "--no-barrier does not suit a workload that has events");
+  }
   bench::ClusterSize& cluster = workload->cluster;
   cluster = {.nodes = arguments.nodes.value_or(cluster.nodes),
              .memory = arguments.memory.value_or(cluster.memory),

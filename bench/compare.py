@@ -77,6 +77,7 @@ def command_for(trial: Trial, options: argparse.Namespace) -> list[str]:
         program = options.baseline if trial.system == "sluice-baseline" else options.sluice
         words = [program, "bench", path, "--json", "--ranks-per-process", 1]
         words += ["--compute-ms", compute_ms]
+        words += ["--no-barrier"] if (trial.test, trial.system) == (CAPACITY, "sluice") else []
         words += ["--async"] if trial.system == "sluice-async" else []
     return [str(word) for word in words]
 

@@ -82,9 +82,8 @@ class Producer {
     }
     board_.Finish(Side::kProducers, step, ranks_.size());
     if (std::exchange(absent_, false)) board_.Adjust(kAbsent, -1);
-    const bool met = board_.Await(
-        kProduced, [&] { return board_.Get(kProduced) > step || board_.Get(kAbsent) > 0; });
-    if (!met) return RunStopped();
+    const auto met = [&] { return board_.Get(kProduced) > step || board_.Get(kAbsent) > 0; };
+    if (workload_.producers.barrier && !board_.Await(kProduced, met)) return RunStopped();
     const bool warmed_up = step + 1 == workload_.WarmUpSteps() && WarmUpIsUneventful();
     if (!warmed_up && !workload_.producers.lockstep) return {};
     // No timed byte moves before the clock starts, and no other byte after.

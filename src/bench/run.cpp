@@ -22,11 +22,12 @@ Digest Fingerprint(const Workload& workload, const Decomposition& decomposition)
     Declaration declaration;
     Timeout compute;
     bool async;
+    bool barrier;
     std::vector<Event> events;
   };
-  return DigestOf(
-      Encode(Essentials{workload.seed, workload.steps, decomposition.Declare(0),
-                        workload.producers.compute, workload.producers.async, workload.events}));
+  return DigestOf(Encode(Essentials{workload.seed, workload.steps, decomposition.Declare(0),
+                                    workload.producers.compute, workload.producers.async,
+                                    workload.producers.barrier, workload.events}));
 }
 
 Result<std::unique_ptr<Hosts>> MeetHosts(const Workload& workload,

@@ -54,6 +54,7 @@ struct Producers {
   std::uint32_t scatter = 0;
   Timeout compute{};
   Timeout put_timeout = kDefaultTimeout;
+  bool barrier = true;
   bool lockstep = false;
   bool async = false;
 
