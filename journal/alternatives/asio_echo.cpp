@@ -9,7 +9,7 @@
 
 #include <boost/asio.hpp>
 
-#include "io/asio_loop.h"
+#include "io/event_loop.h"
 
 using namespace sluice;
 using Clock = std::chrono::steady_clock;
@@ -71,8 +71,8 @@ int main(int, char** argv) {
     return 0;
   }
   const bool bulk = mode == "bulk";
-  const auto loop = io::AsioLoop::Create().value();
-  const auto other = io::AsioLoop::Create().value();
+  const auto loop = io::EventLoop::Create().value();
+  const auto other = io::EventLoop::Create().value();
   const auto listener =
       io::Listener::Bind({bulk ? other.get() : loop.get()}, {"127.0.0.1", 0}).value();
   std::vector<LoopEnd> callers(count), served(count);

@@ -4,14 +4,14 @@
 #include "base/text.h"
 #include "bench/host_link.h"
 #include "bench/interrupt.h"
-#include "io/asio_loop.h"
+#include "io/event_loop.h"
 
 namespace sluice::bench {
 namespace {
 
 class Coordinator final : public Hosts {
  public:
-  Coordinator(Meeting meeting, std::string stream, std::unique_ptr<io::AsioLoop> loop)
+  Coordinator(Meeting meeting, std::string stream, std::unique_ptr<io::EventLoop> loop)
       : Hosts(std::move(stream)),
         meeting_(std::move(meeting)),
         loop_(std::move(loop)),
@@ -143,7 +143,7 @@ class Coordinator final : public Hosts {
   }
 
   const Meeting meeting_;
-  std::unique_ptr<io::AsioLoop> loop_;
+  std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<io::Listener> listener_;
   std::list<Follower> followers_;
   std::vector<Stage> stages_;   // by host
@@ -157,7 +157,7 @@ class Coordinator final : public Hosts {
 }  // namespace
 
 Result<std::unique_ptr<Hosts>> Coordinate(const Meeting& meeting, std::string stream) {
-  auto loop = io::AsioLoop::Create();
+  auto loop = io::EventLoop::Create();
   if (!loop) return Fail(loop.error());
   auto coordinator = std::make_unique<Coordinator>(meeting, std::move(stream), *std::move(loop));
   if (Status assembled = coordinator->Assemble(); !assembled) {

@@ -2,7 +2,7 @@
 #include "base/text.h"
 #include "bench/host_link.h"
 #include "bench/interrupt.h"
-#include "io/asio_loop.h"
+#include "io/event_loop.h"
 #include "wire/cluster_file.h"
 
 namespace sluice::bench {
@@ -10,7 +10,7 @@ namespace {
 
 class Follower final : public Hosts {
  public:
-  Follower(Meeting meeting, std::unique_ptr<io::AsioLoop> loop)
+  Follower(Meeting meeting, std::unique_ptr<io::EventLoop> loop)
       : Hosts(""), meeting_(std::move(meeting)), loop_(std::move(loop)) {}
 
   Status Join() {
@@ -103,7 +103,7 @@ class Follower final : public Hosts {
   }
 
   const Meeting meeting_;
-  std::unique_ptr<io::AsioLoop> loop_;
+  std::unique_ptr<io::EventLoop> loop_;
   std::optional<HostLink> link_;
   int clock_readings_ = 0;
   Nanos asked_at_ = 0;
@@ -115,7 +115,7 @@ class Follower final : public Hosts {
 }  // namespace
 
 Result<std::unique_ptr<Hosts>> Follow(const Meeting& meeting) {
-  auto loop = io::AsioLoop::Create();
+  auto loop = io::EventLoop::Create();
   if (!loop) return Fail(loop.error());
   auto follower = std::make_unique<Follower>(meeting, *std::move(loop));
   if (Status joined = follower->Join(); !joined) return Fail(joined.error());

@@ -28,7 +28,7 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
     }
     options.cluster_file = file;
   }
-  auto loop = io::AsioLoop::Create();
+  auto loop = io::EventLoop::Create();
   if (!loop) return Fail(loop.error());
   const std::string file = options.cluster_file;
   const Timeout timeout = options.connect_timeout;
@@ -58,7 +58,7 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
               status.error().message);
 }
 
-Driver::Driver(std::unique_ptr<io::AsioLoop> loop, ClientOptions options)
+Driver::Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options)
     : loop_(std::move(loop)),
       session_(std::make_unique<Session>(
           *loop_, [file = std::move(options.cluster_file)] { return wire::ReadClusterFile(file); },

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "client/session.h"
-#include "io/asio_loop.h"
+#include "io/event_loop.h"
 #include "sluice/client.h"
 
 namespace sluice::client {
@@ -32,7 +32,7 @@ class Driver {
   };
 
   [[nodiscard]] static Result<std::shared_ptr<Driver>> Create(ClientOptions options);
-  Driver(std::unique_ptr<io::AsioLoop> loop, ClientOptions options);
+  Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options);
   ~Driver();
 
   // `make(session, attempts)` runs on the loop, and returns one of the session's calls.
@@ -78,7 +78,7 @@ class Driver {
   // A forked child has none of the threads, and must leave the parent's connections alone.
   [[nodiscard]] bool Forked() const;
 
-  std::unique_ptr<io::AsioLoop> loop_;
+  std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<Session> session_;
   std::function<bool()> interrupted_;
   int pid_;

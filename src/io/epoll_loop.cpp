@@ -36,7 +36,7 @@ void Mailbox::TakeInto(std::vector<Task>& empty) {
   tasks_.swap(empty);
 }
 
-Result<std::unique_ptr<AsioLoop>> AsioLoop::Create() {
+Result<std::unique_ptr<EventLoop>> EventLoop::Create() {
   Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   Descriptor bell(epoll ? eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK) : -1);
   // Every write to the bell is an edge, so it never needs reading.

@@ -10,8 +10,8 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "io/asio_loop.h"
 #include "io/descriptor.h"
+#include "io/event_loop.h"
 
 namespace sluice::io {
 
@@ -52,7 +52,7 @@ class Mailbox {
   bool asleep_ = false;
 };
 
-class EpollLoop final : public AsioLoop {
+class EpollLoop final : public EventLoop {
  public:
   EpollLoop(Descriptor epoll, Descriptor bell);
   ~EpollLoop() override;

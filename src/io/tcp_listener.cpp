@@ -9,7 +9,7 @@ constexpr Duration kExhaustedPause = 50ms;
 
 class TcpListener final : public Listener, private Watcher {
  public:
-  TcpListener(std::vector<AsioLoop*> loops, Descriptor socket)
+  TcpListener(std::vector<EventLoop*> loops, Descriptor socket)
       : loops_(std::move(loops)), socket_(std::move(socket)) {}
   ~TcpListener() override { LoopAt(0).Unwatch(socket_); }
 
@@ -59,7 +59,7 @@ class TcpListener final : public Listener, private Watcher {
     });
   }
 
-  std::vector<AsioLoop*> loops_;
+  std::vector<EventLoop*> loops_;
   Descriptor socket_;
   std::shared_ptr<const Accept> accept_;
   std::size_t dealt_ = 0;
@@ -68,7 +68,7 @@ class TcpListener final : public Listener, private Watcher {
 
 }  // namespace
 
-Result<std::unique_ptr<Listener>> Listener::Bind(std::vector<AsioLoop*> loops,
+Result<std::unique_ptr<Listener>> Listener::Bind(std::vector<EventLoop*> loops,
                                                  const Address& address) {
   Check(!loops.empty(), "a listener has a loop");
   const auto refused = [&](const std::string& why) {

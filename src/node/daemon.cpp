@@ -78,10 +78,10 @@ Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed
 // Runs each loop on its own thread for as long as it lives.
 class LoopThreads {
  public:
-  explicit LoopThreads(std::span<const std::unique_ptr<io::AsioLoop>> loops) : loops_(loops) {
+  explicit LoopThreads(std::span<const std::unique_ptr<io::EventLoop>> loops) : loops_(loops) {
     constexpr std::array kNames = {"control", "repair", "flash", "data"};
     for (std::size_t index = 0; index < loops.size(); ++index) {
-      threads_.emplace_back(&io::AsioLoop::Run, loops[index].get());
+      threads_.emplace_back(&io::EventLoop::Run, loops[index].get());
       ::pthread_setname_np(threads_.back().native_handle(),
                            kNames[std::min<std::size_t>(index, kFirstData)]);
     }
@@ -91,7 +91,7 @@ class LoopThreads {
   }
 
  private:
-  std::span<const std::unique_ptr<io::AsioLoop>> loops_;
+  std::span<const std::unique_ptr<io::EventLoop>> loops_;
   std::vector<std::jthread> threads_;
 };
 
@@ -106,7 +106,7 @@ void PrepareProcess() {
 Result<Daemon> Daemon::Bind(const Address& control) {
   Daemon daemon;
   auto listener = daemon.AddLoop().and_then(
-      [&](io::AsioLoop* loop) { return io::Listener::Bind({loop}, control); });
+      [&](io::EventLoop* loop) { return io::Listener::Bind({loop}, control); });
   if (!listener) return Fail(listener.error());
   daemon.control_listener_ = std::move(*listener);
   return daemon;
@@ -137,7 +137,7 @@ Status Daemon::OpenFlash(const std::filesystem::path& folder) {
 
 Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   const sigset_t signals = BlockStopSignals();
-  std::vector<io::AsioLoop*> data_loops;
+  std::vector<io::EventLoop*> data_loops;
   while (data_loops.size() < options.data_threads) {
     const auto loop = AddLoop();
     if (!loop) return Fail(loop.error());
@@ -165,8 +165,8 @@ Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   return AwaitExit(signals, removed, options.owner);
 }
 
-Result<io::AsioLoop*> Daemon::AddLoop() {
-  auto loop = io::AsioLoop::Create();
+Result<io::EventLoop*> Daemon::AddLoop() {
+  auto loop = io::EventLoop::Create();
   if (!loop) return Fail(loop.error());
   return loops_.emplace_back(std::move(*loop)).get();
 }

@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/asio_loop.h"
+#include "io/event_loop.h"
 #include "io/files.h"
 #include "node/node.h"
 
@@ -43,14 +43,14 @@ class Daemon {
  private:
   Daemon() = default;
 
-  [[nodiscard]] Result<io::AsioLoop*> AddLoop();
+  [[nodiscard]] Result<io::EventLoop*> AddLoop();
   [[nodiscard]] NodeIo Io() const;
 
   // In this order, so that each outlives whatever may still refer to it.
   std::unique_ptr<io::MappedFile> arena_;
   std::unique_ptr<io::Directory> log_;
   std::unique_ptr<io::Directory> flash_;
-  std::vector<std::unique_ptr<io::AsioLoop>> loops_;  // control, repair, flash, then data
+  std::vector<std::unique_ptr<io::EventLoop>> loops_;  // control, repair, flash, then data
   std::unique_ptr<io::Listener> control_listener_;
 };
 

@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "bench/sample.h"
-#include "io/asio_loop.h"
+#include "io/event_loop.h"
 #include "support/cluster_test.h"
 
 namespace sluice::bench {
@@ -168,7 +168,7 @@ class RunningCluster : public test::ClusterTest {
  protected:
   void SetUp() override {
     Start();
-    const auto loop = Must(io::AsioLoop::Create());
+    const auto loop = Must(io::EventLoop::Create());
     port_ = Must(io::Listener::Bind({loop.get()}, {kAddress, 0}))->port();
   }
 

@@ -6,14 +6,14 @@
 #include <list>
 
 #include "cli/command_line.h"
-#include "io/asio_loop.h"
+#include "io/event_loop.h"
 #include "wire/cluster_file.h"
 
 namespace sluice::test {
 namespace {
 
 std::uint16_t FreePort(const std::string& host) {
-  const auto loop = Must(io::AsioLoop::Create());
+  const auto loop = Must(io::EventLoop::Create());
   return Must(io::Listener::Bind({loop.get()}, {host, 0}))->port();
 }
 
@@ -158,7 +158,7 @@ TEST_F(Nodes, TakeMoreClientsThanTheirSoftDescriptorLimit) {
   Output(cluster.Run("wait --wait 90s"));
 
   const wire::ClusterFile file = Must(wire::ReadClusterFile(cluster.cluster_file()));
-  const auto loop = Must(io::AsioLoop::Create());
+  const auto loop = Must(io::EventLoop::Create());
   IdleReceiver idle;
   std::vector<std::unique_ptr<io::Channel>> clients;
   while (std::ssize(clients) < kClients) {

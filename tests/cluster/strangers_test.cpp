@@ -9,8 +9,8 @@
 
 #include "base/codec.h"
 #include "cluster/harness/flow_test.h"
-#include "io/asio_loop.h"
 #include "io/descriptor.h"
+#include "io/event_loop.h"
 #include "io/send_queue.h"
 #include "wire/cluster_file.h"
 #include "wire/control_messages.h"
@@ -83,7 +83,7 @@ class Insider final : io::Receiver {
   }
   void OnClosed(const Error& /*why*/) override { closed_ = true; }
 
-  std::unique_ptr<io::AsioLoop> loop_ = Must(io::AsioLoop::Create());
+  std::unique_ptr<io::EventLoop> loop_ = Must(io::EventLoop::Create());
   std::unique_ptr<io::Channel> channel_;
   std::optional<Bytes> reply_;
   bool closed_ = false;

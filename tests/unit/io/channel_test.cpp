@@ -1,7 +1,7 @@
 // The contract of Loop and Channel, which the real ones and the fakes must both keep.
 #include <gmock/gmock.h>
 
-#include "io/asio_loop.h"
+#include "io/event_loop.h"
 #include "sim/fakes/world.h"
 #include "unit/io/recorder.h"
 
@@ -29,7 +29,7 @@ class Real {
   }
 
  private:
-  std::unique_ptr<AsioLoop> loop_ = AsioLoop::Create().value();
+  std::unique_ptr<EventLoop> loop_ = EventLoop::Create().value();
   std::unique_ptr<Listener> listener_;
 };
 

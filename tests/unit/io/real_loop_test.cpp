@@ -5,7 +5,7 @@
 #include <future>
 #include <thread>
 
-#include "io/asio_loop.h"
+#include "io/event_loop.h"
 #include "unit/io/recorder.h"
 
 namespace sluice::io {
@@ -25,7 +25,7 @@ class RealLoopTest : public testing::Test {
     return turns;
   }
 
-  std::unique_ptr<AsioLoop> loop_ = AsioLoop::Create().value();
+  std::unique_ptr<EventLoop> loop_ = EventLoop::Create().value();
   std::unique_ptr<Listener> listener_ = Listener::Bind({loop_.get()}, {"127.0.0.1", 0}).value();
   Address address_{"127.0.0.1", listener_->port()};
   Recorder server_;
@@ -59,7 +59,7 @@ TEST_F(RealLoopTest, ABusyPortIsNamed) {
 }
 
 TEST_F(RealLoopTest, ConnectionsAreDealtOutInTurn) {
-  const auto other = AsioLoop::Create().value();
+  const auto other = EventLoop::Create().value();
   const auto listener = Listener::Bind({loop_.get(), other.get()}, {"127.0.0.1", 0}).value();
   std::vector<std::size_t> dealt;
   listener->Start([&](std::size_t index, auto) { dealt.push_back(index); });

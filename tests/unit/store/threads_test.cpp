@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/codec.h"
-#include "io/asio_loop.h"
+#include "io/event_loop.h"
 #include "sim/fakes/fake_directory.h"
 #include "store/data_path.h"
 #include "unit/store/fragments.h"
@@ -52,7 +52,7 @@ class Worker {
 
   Store& store_;
   sim::Rng rng_;
-  std::unique_ptr<io::AsioLoop> loop_ = io::AsioLoop::Create().value();
+  std::unique_ptr<io::EventLoop> loop_ = io::EventLoop::Create().value();
   int from_memory_ = 0;
   int from_scratch_ = 0;
 };
@@ -60,7 +60,7 @@ class Worker {
 TEST(StoreThreadsTest, ReadsAreRightWhileOthersStoreSpillTrimAndDrop) {
   Bytes arena(3 * kMiB);
   sim::FakeDirectory flash(sim::FakeDirectory::Kind::kDirect);
-  const auto flash_loop = io::AsioLoop::Create().value();
+  const auto flash_loop = io::EventLoop::Create().value();
   const auto store = Store::Open({arena, kOwner, &flash, flash_loop.get(), 32 * kMiB}).value();
   std::thread flash_thread([&] { flash_loop->Run(); });
 

@@ -1,4 +1,4 @@
-// The real loop: Asio on epoll, and TCP.
+// The real loop: epoll, and TCP.
 #pragma once
 
 #include <functional>
@@ -8,10 +8,10 @@
 
 namespace sluice::io {
 
-class AsioLoop : public Loop {
+class EventLoop : public Loop {
  public:
   // Destroy a loop's channels and listeners before it. Tasks not yet run are dropped.
-  [[nodiscard]] static Result<std::unique_ptr<AsioLoop>> Create();
+  [[nodiscard]] static Result<std::unique_ptr<EventLoop>> Create();
 
   // One thread at a time runs the loop; which one may change, under the caller's own lock.
   virtual void Run() = 0;   // until Stop
@@ -27,7 +27,7 @@ class Listener {
   using Accept = std::function<void(std::size_t index, std::unique_ptr<Channel>)>;
 
   // Port 0 takes a free one. Connections queue up until Start.
-  [[nodiscard]] static Result<std::unique_ptr<Listener>> Bind(std::vector<AsioLoop*> loops,
+  [[nodiscard]] static Result<std::unique_ptr<Listener>> Bind(std::vector<EventLoop*> loops,
                                                               const Address& address);
   virtual ~Listener() = default;
   [[nodiscard]] virtual std::uint16_t port() const = 0;
