@@ -67,8 +67,8 @@ TEST(Cancel, ANodeThatWakesLateCannotWriteToAFinishedGet) {
 }
 
 TEST(Cancel, TheWindowBoundsBytesInFlightAndGetsThemBack) {
-  Rig rig({.policy = {}, .arena_bytes = 8 * kMiB, .link = {.window_bytes = kGiB}});
-  rig.MustPut(rig.RandomBytes(2 * kMiB));
+  Rig rig({.policy = {}, .arena_bytes = 16 * kMiB, .link = {.window_bytes = kGiB}});
+  rig.MustPut(rig.RandomBytes(48 * kMiB));  // Enough to open the window fully.
   for (std::size_t node = 0; node < rig.map().nodes.size(); ++node) rig.node(node).process->Pause();
   const std::uint64_t sent_before = rig.world().network().SentBytes(Rig::kClientHost);
   const Bytes large(64 * kMiB);
