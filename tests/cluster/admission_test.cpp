@@ -105,6 +105,25 @@ TEST_F(Admission, ALatePutGetsInWhenNewerStepsFillMemoryAndFlash) {
   ExpectALatePutToGetIn();
 }
 
+TEST_F(Admission, ALatePutOfManyBoxesGetsInWhenNewerStepsFillTheLedger) {
+  constexpr std::uint64_t kBoxes = 8'000;
+  StartWith(0);
+  Flow late = NewFlow({.bytes = kBoxes * sizeof(std::uint64_t)});
+  Must(late.Declare(0));
+  Flow newer = NewFlow({.bytes = 4 * kKiB, .producers = 512});
+  const Step waiting = FillUp(newer, 1);
+  ASSERT_THAT(BufferOf(newer, waiting).waiting_for, testing::HasSubstr("the ledger is full"));
+
+  const Slice slice = Slice::Produced(late.spec(), 0, 0);
+  const auto* values = static_cast<const std::uint64_t*>(slice.Sources()[0].data);
+  std::vector<Source> pieces;
+  for (std::uint64_t at = 0; at < kBoxes; ++at) {
+    pieces.push_back({kArray, {{at}, {1}}, DType::kUint64, &values[at]});
+  }
+  EXPECT_TRUE(Ok(late.writer().Put(0, pieces, {.timeout = kPatience})));
+  EXPECT_TRUE(Ok(late.Consume(0)));
+}
+
 TEST_F(Admission, ARankFarBehindCatchesUpWithoutFlash) {
   StartWith(0);
   ExpectALaggingRankToCatchUp();

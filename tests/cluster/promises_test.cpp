@@ -71,6 +71,18 @@ TEST_F(WholeSteps, HoldAllOrNothingOfAPutThatItsProcessDiedIn) {
   AwaitEmpty();
 }
 
+TEST_F(WholeSteps, StayExactWhenANodesMemoryIsCorrupted) {
+  Start({.nodes = 4, .memory = kSmallestNode});
+  Flow flow = NewFlow({.bytes = 16 * kMiB, .producers = 4, .consumers = 3});
+  Must(flow.Produce(0));
+  Corrupt(cluster().DataDirs(1).at(0) / "arena", kMiB);
+  EXPECT_TRUE(Ok(flow.Read(0)));
+  AwaitStatus("repair", [](const ClusterStatus& status) {
+    return status.is_protected && Total(status, &NodeUsage::repaired_bytes) > 0;
+  });
+  EXPECT_TRUE(Ok(flow.Consume(0)));
+}
+
 class AcknowledgedPuts : public FlowTest {
  protected:
   // A step of its own each time, whose last acknowledgement comes just before the harm.
@@ -368,8 +380,9 @@ TEST_F(DeadProducers, CostAGroupTheSameStepOnEveryRank) {
   Must(flow.reader(0).Release(0));
 
   EXPECT_TRUE(FailsWith(flow.Put(0, 1), Code::kAborted));
-  EXPECT_TRUE(FailsWith(flow.reader(1).Open(0), Code::kIncomplete));
   Must(flow.Produce(1));
+  EXPECT_TRUE(FailsWith(flow.reader(1).Next(), Code::kIncomplete, "step 0"));
+  EXPECT_TRUE(FailsWith(flow.reader(1).Open(0), Code::kIncomplete));
   EXPECT_TRUE(Ok(flow.Consume(1)));
   AwaitEmpty();
 }

@@ -6,7 +6,6 @@
 
 #include <csignal>
 #include <filesystem>
-#include <fstream>
 
 #include "cluster/harness/flow_test.h"
 #include "io/descriptor.h"
@@ -62,13 +61,8 @@ class Spill : public FlowTest {
   void Unplug(NodeId node) { fs::rename(FlashOf(node), FlashOf(node) += ".unplugged"); }
   void Plug(NodeId node) { fs::rename(FlashOf(node) += ".unplugged", FlashOf(node)); }
 
-  void Corrupt(NodeId node) {
-    for (const fs::path& segment : Segments(node)) {
-      std::fstream file(segment, std::ios::in | std::ios::out | std::ios::binary);
-      for (std::size_t at = 5'000; at + 8 < fs::file_size(segment); at += 100'000) {
-        file.seekp(static_cast<std::streamoff>(at)) << "bit rot!";
-      }
-    }
+  void CorruptFlash(NodeId node) {
+    for (const fs::path& segment : Segments(node)) Corrupt(segment, 5'000);
   }
 
  private:
@@ -258,7 +252,7 @@ TEST_F(BadFlash, WhenNoDeviceCanBeReadGetsAreRetryableAndNothingIsLost) {
 TEST_F(BadFlash, WhenOneDeviceIsCorruptedGetsStayExact) {
   StartWith();
   Must(flow().Produce(0, kBacklog));
-  Corrupt(2);
+  CorruptFlash(2);
   EXPECT_TRUE(Ok(flow().Read(0, kBacklog)));
   EXPECT_GT(TotalNow(&NodeUsage::flash_errors), 0);
   AwaitProtected();
@@ -269,7 +263,7 @@ TEST_F(BadFlash, WhenOneDeviceIsCorruptedGetsStayExact) {
 TEST_F(BadFlash, WhenEveryDeviceIsCorruptedGetsSaySoAndNeverLie) {
   StartWith();
   Must(flow().Produce(0, kBacklog));
-  for (NodeId node = 0; node < nodes(); ++node) Corrupt(node);
+  for (NodeId node = 0; node < nodes(); ++node) CorruptFlash(node);
   int lost = 0;
   for (Step step = 0; step < kBacklog; ++step) {
     const Status read = flow().Read(step);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "base/codec.h"
 
@@ -17,6 +18,14 @@ testing::AssertionResult Exited(const Outcome& outcome, int exit_code) {
 testing::AssertionResult Succeeded(const Outcome& outcome) { return Exited(outcome, 0); }
 testing::AssertionResult WasKilled(const Outcome& outcome) {
   return Exited(outcome, 128 + SIGKILL);
+}
+
+void Corrupt(const std::filesystem::path& file, std::uint64_t offset) {
+  constexpr std::string_view kDamage = "bit rot";
+  std::fstream stream(file, std::ios::in | std::ios::out | std::ios::binary);
+  for (; offset + kDamage.size() < std::filesystem::file_size(file); offset += 100'000) {
+    stream.seekp(static_cast<std::streamoff>(offset)) << kDamage;
+  }
 }
 
 std::optional<BufferStatus> FindBuffer(const ClusterStatus& status, const Flow& flow, Step step) {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <filesystem>
 #include <future>
 #include <memory>
 #include <optional>
@@ -42,6 +43,9 @@ template <class Call>
 
 [[nodiscard]] testing::AssertionResult Succeeded(const Outcome& outcome);
 [[nodiscard]] testing::AssertionResult WasKilled(const Outcome& outcome);
+
+// Overwrites a few bytes in every 100 kB of a file, from `offset` on.
+void Corrupt(const std::filesystem::path& file, std::uint64_t offset);
 
 [[nodiscard]] std::optional<BufferStatus> FindBuffer(const ClusterStatus& status, const Flow& flow,
                                                      Step step);
