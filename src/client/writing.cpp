@@ -122,13 +122,15 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
   Result<Arranged<Source>> sources;
   const bool known = call.schema != nullptr;
-  if (known && !(sources = Arrange(*call.schema, call.pieces))) co_return Fail(sources.error());
+  if (known) sources = Arrange(*call.schema, call.pieces);
+  if (!sources) co_return Fail(sources.error());
   auto begun =
       Begin(attempts, writer, call, ParcelOf(writer, *sources, call.seal, max_parcel_bytes_));
   const Result<wire::Grant> grant = co_await begun;
   if (!grant) co_return Fail(grant.error());
   if (grant->committed) co_return Status();
-  if (!known && !(sources = Arrange(*call.schema, call.pieces))) co_return Fail(sources.error());
+  if (!known) sources = Arrange(*call.schema, call.pieces);
+  if (!sources) co_return Fail(sources.error());
 
   core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
   const auto disown = [this, generation = grant->generation](PutId put) {

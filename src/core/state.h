@@ -98,8 +98,8 @@ struct Stream {
   std::set<Step> given_up;                // The newest of those freed before they were complete,
   std::set<Step> aborted;                 // and of those aborted.
   std::uint64_t freed_steps = 0;
- // By step and group: who has released a step that the group gave up. The rest must be told.
- std::map<std::pair<Step, std::string>, RankSet> giving_up;
+  // By step and group: who has released a step that the group gave up. The rest must be told.
+  std::map<std::pair<Step, std::string>, RankSet> giving_up;
 
   std::map<Rank, WriterLease> writers;
   std::set<Rank> lost;  // Attached writers whose lease has lapsed.

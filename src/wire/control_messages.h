@@ -64,7 +64,7 @@ struct Open {
   // If set, the step is not the pin's but the consumer's oldest unreleased one, apart from these.
   std::optional<std::set<Step>> next_after;
   // Already reported: each is worth another fill timeout's wait, unless it has been given up.
- std::set<Step> known_incomplete;
+  std::set<Step> known_incomplete;
   Digest known_declaration;
 };
 struct Opened {
