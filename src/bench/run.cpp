@@ -52,7 +52,7 @@ Result<std::unique_ptr<Hosts>> MeetHosts(const Workload& workload,
 
 // Every node's ledger lists every box, so a user who scatters an array sizes the ledger to suit.
 std::uint64_t LedgerMemory(const Workload& workload, const Decomposition& decomposition) {
-  constexpr std::uint64_t kBytesPerBox = 512;
+  constexpr std::uint64_t kBytesPerBox = 704;
   if (workload.cluster.ledger_memory != 0 || workload.producers.scatter == 0) {
     return workload.cluster.ledger_memory;
   }

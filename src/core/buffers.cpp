@@ -230,7 +230,7 @@ std::uint64_t MetadataBudget(const State& state) {
   for (const Node& node : state.nodes) {
     if (!node.removed) smallest = std::min(smallest, node.info.ledger_bytes);
   }
-  return smallest - smallest / 3;  // The rest is for the log and for snapshots.
+  return smallest / 2;  // The rest is for the log, the feed and snapshots.
 }
 
 }  // namespace sluice::core
