@@ -94,9 +94,10 @@ Result<Address> ParseAddress(std::string_view text) {
   Address address{.host = trimmed.substr(0, colon)};
   const bool bracketed = address.host.starts_with('[') && address.host.ends_with(']');
   if (bracketed) address.host = address.host.substr(1, address.host.size() - 2);
+  const bool ipv6 = bracketed && address.host.find(':') != std::string::npos;
   const char* const end = port.data() + port.size();
   if (std::from_chars(port.data(), end, address.port).ptr != end || address.port == 0 ||
-      !IsWord(address.host, kMaxHostBytes, bracketed ? ":.%" : ".-_")) {
+      !IsWord(address.host, kMaxHostBytes, ipv6 ? ":.%" : ".-_")) {
     return Fail(Code::kInvalidArgument,
                 "{} is not an address: write HOST:PORT or [IPv6]:PORT, with a port up to 65535",
                 Quoted(text.substr(0, kMaxHostBytes)));
