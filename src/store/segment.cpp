@@ -79,7 +79,7 @@ Result<std::vector<SegmentRecord>> ParseSegment(ByteView file, std::uint64_t own
     const std::uint64_t offset = *mark * kArenaGranuleBytes;
     if (offset >= file.size()) break;
     const std::optional<RecordHeader> header = ParseRecord(file.subspan(offset));
-    if (header && header->owner == owner) {
+    if (header && header->owner == owner && !header->scattered) {
       records.push_back({header->id, header->length, static_cast<std::uint32_t>(offset)});
     }
   }
