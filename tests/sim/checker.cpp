@@ -147,7 +147,9 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
                       machine.address);
     }
   }
-  if (!machine.started_on_bad_flash) return;
+  const bool same_disk =
+      std::exchange(seen.data_losses, machine.data_losses) == machine.data_losses;
+  if (!machine.started_on_bad_flash || !same_disk) return;
   for (const auto& [id, in_memory] : before) {
     if (!in_memory) seen.in_memory.emplace(id, false);
   }
@@ -168,8 +170,8 @@ void Checker::CheckStripes(const core::Buffer& buffer, const Placement& placemen
     const Machine& machine = cluster_.machines()[node];
     const bool held =
         sightings_[node].in_memory.contains({buffer.generation, placement.put, fragment});
-    if (held && !(machine.gone && machine.has_lost_data)) continue;
-    report_.Require(machine.has_lost_data, "promise 2: {} lacks fragment {} of a put of {}",
+    if (held && !(machine.gone && machine.data_losses > 0)) continue;
+    report_.Require(machine.data_losses > 0, "promise 2: {} lacks fragment {} of a put of {}",
                     machine.address, fragment, buffer.Name());
     if (++missing <= placement.striping.parity) continue;
     report_.Require(loss_allowed_, "promise 2: a stripe of {} has lost {} fragments", buffer.Name(),

@@ -27,6 +27,7 @@ class Checker {
   // The last that was seen of a node, which stands while it is down.
   struct Sighting {
     std::uint32_t starts = 0;
+    std::uint32_t data_losses = 0;
     LogIndex index = 0;
     std::array<std::uint64_t, 3> usage{};
     std::map<FragmentId, bool> in_memory;  // All its fragments.

@@ -24,7 +24,7 @@ struct Machine {
   std::string host;     // Its failure domain.
   Disk disk;
   std::uint32_t starts = 0;
-  bool has_lost_data = false;
+  std::uint32_t data_losses = 0;
   bool started_on_bad_flash = false;  // Its store may not know yet of all that it holds.
   bool gone = false;                  // Never to be started again.
 

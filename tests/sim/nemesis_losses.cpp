@@ -52,7 +52,7 @@ Script Nemesis::LoseDisk() {
     Machine& machine = *victims[index];
     if (machine.gone) continue;
     Stop(machine, rng_.Percent(50));
-    machine.has_lost_data = true;
+    ++machine.data_losses;
     Disk blank = cluster_.BlankDisk();
     if (kind == 0) {
       report_.Count("fault: older disk", machine.address);
@@ -83,7 +83,7 @@ Script Nemesis::CorruptFlash() {
     if (!corrupted_) co_await io::Sleep(loop_, 100ms);
   }
   if (!corrupted_) co_return {};
-  machine.has_lost_data = true;
+  ++machine.data_losses;
   report_.Count("fault: corrupt flash", machine.address);
   for (int more = 0; more < 3; ++more) machine.disk.flash.Corrupt();
   co_return {};
@@ -96,7 +96,7 @@ Script Nemesis::LoseNode() {
   co_await operator_.AwaitProtection();
   report_.Count("fault: lose node for good", lost.address);
   Stop(lost, true);
-  lost.has_lost_data = true;
+  ++lost.data_losses;
   lost.gone = true;
   const bool spare_domain = plan_.nodes_per_host == 1 && plan_.nodes >= 2 * plan_.policy.parity + 2;
   if (spare_domain && rng_.Percent(50)) {
@@ -119,7 +119,7 @@ Script Nemesis::LosePastParity() {
   checker_.AllowLoss();
   for (Machine* machine : victims) {
     Stop(*machine, false);
-    machine->has_lost_data = true;
+    ++machine->data_losses;
     Disk blank = cluster_.BlankDisk();
     blank.log = std::move(machine->disk.log);
     machine->disk = std::move(blank);
