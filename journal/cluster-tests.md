@@ -29,5 +29,8 @@ it cannot deadlock, was a way past `--memory`. It was: 200,000 boxes in one step
 declarations on as many streams as were accepted took them to 78 MiB. A step now has a limit of its own, which depends on
 no other step, so a late producer is still never refused because of a backlog.
 
+Under ThreadSanitizer the producers were slow enough that each 512 KiB step went to flash by itself, and files averaged
+400 KiB. The store waits only 20 ms for company, so the leader now lets small steps gather while nobody waits for room.
+
 Compiling the tests found one more: GCC 12 crashes on `std::vector<Source>{{...}}` unless something has already used
 `Piece`'s default initializers. `= {}` and an explicit constructor call did not help; a `sizeof(Source{})` in the header does.

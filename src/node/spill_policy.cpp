@@ -11,6 +11,8 @@ namespace {
 
 // Readers that free a step this often make room faster than flash would.
 constexpr Duration kLagAfter = 500ms;
+// While nobody waits, small buffers gather until each node has about this much to write.
+constexpr std::int64_t kWorthwhileBytes = kMiB;
 
 struct Pressure {
   std::int64_t flash_free = 0;
@@ -57,6 +59,7 @@ std::vector<Generation> SpillPolicy::Choose(const core::State& state, Duration n
   if (!pressure.someone_waits && core::FreeRoom(state).safe > total / 2) return {};
 
   std::vector<Generation> chosen;
+  std::int64_t chosen_bytes = 0;
   for (const core::Stream* stream : lagging) {
     if (!pressure.someone_waits && CatchingUp(state, *stream)) continue;
     // The newest first, since it will be read last. LRU would pick the very next to be read.
@@ -74,10 +77,13 @@ std::vector<Generation> SpillPolicy::Choose(const core::State& state, Duration n
         continue;
       }
       chosen.push_back(generation);
+      chosen_bytes += bytes;
       pressure.flash_free -= bytes;
       pressure.relief_coming = true;
     }
   }
+  const std::int64_t worthwhile = std::min(kWorthwhileBytes * std::ssize(state.nodes), total / 16);
+  if (!pressure.someone_waits && chosen_bytes < worthwhile) return {};
   return chosen;
 }
 

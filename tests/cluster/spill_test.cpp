@@ -44,8 +44,7 @@ class Spill : public FlowTest {
     AwaitStatus("spilling to settle", [](const ClusterStatus& status) {
       std::uint64_t known = 0;
       for (const BufferStatus& buffer : status.buffers) known += buffer.flash_bytes;
-      return status.is_protected && status.buffers.back().flash_bytes > 0 &&
-             known == Total(status, &NodeUsage::spilled_bytes);
+      return status.is_protected && known > 0 && known == Total(status, &NodeUsage::spilled_bytes);
     });
   }
 
