@@ -85,6 +85,8 @@ Session::Steps<void> Session::Administer(Attempts& attempts, std::string stream,
   if (auto* rewind = std::get_if<core::Rewind>(&action)) rewind->token = Draw<Token>();
   Result<core::Outcome> outcome = co_await Sync(attempts, stream);
   if (!outcome) co_return Fail(outcome.error());
+  if (auto* close = std::get_if<core::CloseStream>(&action)) close->as_of = outcome->index;
+  if (auto* abort = std::get_if<core::Abort>(&action)) abort->as_of = outcome->index;
   auto submitted = Submit(attempts, core::StreamCommand{stream, outcome->epoch, std::move(action)});
   outcome = co_await submitted;
   co_return outcome.map([](const auto&) {});

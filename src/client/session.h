@@ -131,7 +131,8 @@ class Session {
   // For a step that the caller never saw, which Next must therefore offer again.
   void UndoOpen(StepState& step);
 
-  // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind (with no token).
+  // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind; its token or
+  // `as_of` is filled in here.
   Steps<void> Administer(Attempts& attempts, std::string stream,
                          core::StreamCommand::Action action);
   Steps<void> Dismiss(Attempts& attempts, std::uint32_t node, bool drain);
@@ -181,7 +182,7 @@ class Session {
   std::string host_;
   SessionId id_;
   std::list<Timed*> running_;
-  std::set<Token> putting_;
+  std::map<Token, Step> putting_;
   std::unique_ptr<transfer::DataPath> data_;
   std::uint64_t max_parcel_bytes_ = 0;
   GatewayLink gateway_;

@@ -49,7 +49,6 @@ class Session::Turn {
         writer_(writer),
         place_(writer.queue.insert(writer.queue.end(), reached.Setter())) {
     if (writer.queue.size() == 1) writer.queue.front()(true);
-    session.putting_.insert(writer.token);
   }
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
@@ -91,6 +90,7 @@ Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall 
   if (!call.seal && !call.watched) writer->unconfirmed[call.step].insert(BoxesOf(call.pieces));
   Turn turn(*this, *writer);
   co_await turn.reached;
+  putting_[writer->token] = call.step;
   if (writer->ended) co_return Fail(Code::kInvalidArgument, "the writer is closed");
 
   // Sealing after a failure that the caller has not seen would turn that put's boxes into holes.

@@ -39,32 +39,24 @@ bool EvictOne(State& state) {
   return true;
 }
 
-// Takes back the newest reservation that holds nothing yet and is not its stream's oldest.
-bool RevokeOne(State& state) {
+void SetReservation(State& state, Buffer& buffer, std::optional<std::uint64_t> bytes) {
+  buffer.reservation = bytes;
+  if (bytes) ++buffer.progress;
+  state.Reckon(buffer);
+  state.Touch(buffer);
+}
+
+// Takes back the newest reservation that holds nothing yet. A stream's oldest step gives way only
+// once it has expired, and only to one that has not, or the two would take turns for ever.
+bool RevokeOneFor(State& state, const Buffer& claimant) {
   for (auto& [generation, buffer] : std::views::reverse(state.buffers)) {
     if (buffer.reservation && buffer.puts.empty() && !buffer.complete() &&
-        !IsOldest(state, buffer)) {
-      buffer.reservation.reset();
-      state.Touch(buffer);
+        ((buffer.expired && !claimant.expired) || !IsOldest(state, buffer))) {
+      SetReservation(state, buffer, std::nullopt);
       return true;
     }
   }
   return false;
-}
-
-void Reserve(State& state, Buffer& buffer, std::int64_t bytes) {
-  buffer.reservation = bytes;
-  ++buffer.progress;
-  state.Touch(buffer);
-}
-
-bool AdmitOldest(State& state, Buffer& buffer) {
-  const std::int64_t need = ReservationFor(state, buffer);
-  while (FreeRoom(state).all < need) {
-    if (!EvictOne(state) && !RevokeOne(state)) return false;
-  }
-  Reserve(state, buffer, need);
-  return true;
 }
 
 // Whether a step older than this one could still turn up. Streams count from 0 or from 1.
@@ -78,35 +70,91 @@ bool HasGapBefore(const Stream& stream, Step step) {
   return false;
 }
 
-// The room that a backlog must leave for steps that would come before it.
-std::int64_t Headroom(const State& state, const Buffer& buffer) {
-  std::int64_t bytes = 0;
-  for (const auto& [name, stream] : state.streams) {
-    const bool expected = name == buffer.stream
-                              ? HasGapBefore(stream, buffer.step)
-                              : stream.live.empty() && !stream.closed && stream.lost.empty();
-    if (expected) bytes += ReservationFor(state, stream.expected_bytes, stream.participants);
+// What the stream's next step needs, beyond the memory that its live steps will give back.
+std::int64_t OwedTo(const State& state, const Stream& stream, std::size_t domains) {
+  if (stream.closed || !stream.lost.empty()) return 0;
+  std::int64_t owed =
+      ReservationFor(state.policy, domains, stream.expected_bytes, stream.participants);
+  for (const Generation generation : std::views::values(stream.live)) {
+    const Buffer& buffer = state.buffers.at(generation);
+    std::uint64_t held = buffer.promised_bytes;
+    for (const Share& share : std::views::values(buffer.shares)) held += share.resident();
+    owed -= static_cast<std::int64_t>(held);
+    if (owed <= 0) return 0;
   }
-  return bytes;
+  return owed;
 }
 
-bool AdmitBacklog(State& state, Buffer& buffer) {
-  if (OverQueueLimit(state, buffer) || state.metadata_bytes > MetadataBudget(state)) return false;
-  const std::int64_t need = ReservationFor(state, buffer);
-  const std::int64_t headroom = Headroom(state, buffer);
-  for (Room room = FreeRoom(state); room.safe < need || room.all < need + headroom;
-       room = FreeRoom(state)) {
-    if (!EvictOne(state)) return false;
+// Offers room to the waiting buffers in turn. What it learns from a search of the whole ledger
+// holds for the rest of them, so thousands may wait at little cost.
+class Round {
+ public:
+  explicit Round(State& state) : state_(state) {}
+
+  bool AdmitOldest(Buffer& buffer) {
+    const std::int64_t need = ReservationFor(state_, buffer);
+    while (FreeRoom(state_).all < need) {
+      if (!Evict() && !RevokeFor(buffer)) return false;
+    }
+    SetReservation(state_, buffer, need);
+    return true;
   }
-  Reserve(state, buffer, need);
-  return true;
-}
+
+  bool AdmitBacklog(Buffer& buffer) {
+    if (OverQueueLimit(state_, buffer) || state_.metadata_bytes > MetadataBudget(state_)) {
+      return false;
+    }
+    const std::int64_t need = ReservationFor(state_, buffer);
+    for (Room room = FreeRoom(state_); room.safe < need || room.all < need + Headroom(buffer);
+         room = FreeRoom(state_)) {
+      if (!Evict()) return false;
+    }
+    SetReservation(state_, buffer, need);
+    owed_to_all_.reset();
+    return true;
+  }
+
+ private:
+  bool Evict() {
+    may_evict_ = may_evict_ && EvictOne(state_);
+    if (may_evict_) owed_to_all_.reset();
+    return may_evict_;
+  }
+
+  bool RevokeFor(const Buffer& claimant) {
+    bool& may_revoke = claimant.expired ? may_revoke_for_expired_ : may_revoke_;
+    may_revoke = may_revoke && RevokeOneFor(state_, claimant);
+    return may_revoke;
+  }
+
+  // The room that a backlog must leave for steps that would come before it.
+  std::int64_t Headroom(const Buffer& buffer) {
+    const std::size_t domains = LiveDomains(state_);
+    if (!owed_to_all_) {
+      owed_to_all_ = 0;
+      for (const auto& [name, stream] : state_.streams) {
+        *owed_to_all_ += OwedTo(state_, stream, domains);
+      }
+    }
+    const Stream& own = state_.streams.at(buffer.stream);
+    const std::int64_t for_gap = HasGapBefore(own, buffer.step)
+                                     ? ReservationFor(state_, own.expected_bytes, own.participants)
+                                     : 0;
+    return *owed_to_all_ - OwedTo(state_, own, domains) + for_gap;
+  }
+
+  State& state_;
+  bool may_evict_ = true;
+  bool may_revoke_ = true;
+  bool may_revoke_for_expired_ = true;
+  std::optional<std::int64_t> owed_to_all_;
+};
 
 // Each stream's first waiting buffer, the longest-waiting first.
 std::vector<Buffer*> NextInLine(State& state) {
   std::map<std::string_view, Buffer*> by_stream;
-  for (auto& [generation, buffer] : state.buffers) {
-    if (buffer.reservation || buffer.complete()) continue;
+  for (const Generation generation : state.waiting) {
+    Buffer& buffer = state.buffers.at(generation);
     Buffer*& first = by_stream[buffer.stream];
     if (first == nullptr || buffer.step < first->step) first = &buffer;
   }
@@ -124,13 +172,14 @@ void Admit(State& state) {
   for (bool admitted = true; admitted;) {
     admitted = false;
     const std::vector<Buffer*> line = NextInLine(state);
+    Round round(state);
     bool oldest_waits = false;
     for (Buffer* buffer : line) {
       if (!IsOldest(state, *buffer)) continue;
-      (AdmitOldest(state, *buffer) ? admitted : oldest_waits) = true;
+      (round.AdmitOldest(*buffer) ? admitted : oldest_waits) = true;
     }
     if (admitted || oldest_waits) continue;
-    for (Buffer* buffer : line) admitted = AdmitBacklog(state, *buffer) || admitted;
+    for (Buffer* buffer : line) admitted = round.AdmitBacklog(*buffer) || admitted;
   }
 }
 

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "core/declaration.h"
+#include "core/streams.h"
 
 namespace sluice::core {
 namespace {
@@ -17,7 +18,12 @@ constexpr std::uint64_t kShareMetadata = 80;
 constexpr std::uint64_t kPutMetadata = 224;
 constexpr std::uint64_t kPatchMetadata = 320;
 constexpr std::uint64_t kArrayMetadata = 256;
-constexpr std::uint64_t kWriterMetadata = 128;
+
+std::uint64_t MetadataOf(const Buffer& buffer) {
+  std::uint64_t ranks = buffer.sealed.members.size();
+  for (const GroupProgress& group : buffer.groups) ranks += group.released.members.size();
+  return kBufferMetadata + ranks / 8;
+}
 
 std::uint64_t MetadataOf(const Put& put) {
   return kPutMetadata + put.placement.striping.fragments() * sizeof(NodeId) +
@@ -50,11 +56,13 @@ void LetGoOfMetadata(State& state, const Buffer& buffer) {
     state.metadata_bytes -= MetadataOf(put);
   }
   LetGo(state, state.declarations, buffer.declared);
-  state.metadata_bytes -= kBufferMetadata;
+  state.metadata_bytes -= MetadataOf(buffer);
 }
 
 Buffer TakeOut(State& state, Buffer& buffer) {
   state.Touch(buffer);
+  buffer.reservation = 0;
+  state.Reckon(buffer);
   while (!buffer.shares.empty()) state.SetShare(buffer, buffer.shares.begin()->first, {});
   Stream& stream = state.streams.at(buffer.stream);
   stream.live.erase(buffer.step);
@@ -101,13 +109,13 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
       Hold(state, state.declarations, declared, std::move(declaration), metadata_bytes);
   Stream& stream = state.streams[stream_name];
   state.last_generation = Generation{static_cast<std::uint64_t>(state.last_generation) + 1};
-  state.metadata_bytes += kBufferMetadata;
 
   Buffer& buffer = state.buffers[state.last_generation];
   buffer.generation = state.last_generation;
   buffer.stream = stream_name;
   buffer.step = step;
   buffer.epoch = stream.epoch();
+  buffer.declared_at = state.index;
   buffer.declared = declared;
   buffer.lookups->declaration = interned.value;
   buffer.lookups->tiling = interned.tiling.value;
@@ -118,12 +126,14 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
     buffer.groups.emplace_back().released.members.resize(group.ranks);
   }
   ApplyRetirements(stream, buffer);
+  state.metadata_bytes += MetadataOf(buffer);
 
   stream.live[step] = buffer.generation;
   stream.participants = buffer.declaration().participants;
   stream.expected_bytes = buffer.expected_bytes;
   stream.fill_timeout = buffer.declaration().fill_timeout;
-  stream.closed = false;
+  stream.Reopen(state.index);
+  state.Reckon(buffer);
   state.Touch(buffer);
   return buffer;
 }

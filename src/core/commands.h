@@ -85,10 +85,15 @@ struct Release {
   bool saw_incomplete = false;  // Gives the step up even if it has begun to fill again since.
 };
 
-struct CloseStream {};
+// These two spare what has begun after `as_of`, when their caller was about to send them.
+struct CloseStream {
+  LogIndex as_of = 0;
+};
 struct Abort {
   Step step = 0;
+  LogIndex as_of = 0;
 };
+
 struct Retire {
   std::string group;
   std::optional<Rank> rank;
@@ -168,6 +173,7 @@ struct Adopt {
   Receipt node;
   PutId put{};
   std::uint32_t fragment = 0;
+  std::uint64_t map_version = 0;  // Once refused, the node drops its copy: no repeat may succeed.
 };
 // This attempt can no longer be committed, so its fragments may go.
 struct Fence {

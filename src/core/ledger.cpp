@@ -7,6 +7,7 @@
 #include "core/declaration.h"
 #include "core/membership.h"
 #include "core/rules.h"
+#include "core/streams.h"
 #include "core/verdicts.h"
 
 namespace sluice::core {
@@ -14,7 +15,6 @@ namespace {
 
 // Covers the encodings of State and of Batch. A snapshot's first byte.
 constexpr std::byte kLedgerFormat{1};
-constexpr std::size_t kMaxStreams = 16'384;
 
 Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& command) {
   return std::visit(
@@ -79,8 +79,10 @@ Outcome Ledger::Execute(Command& command) {
         } else if constexpr (std::is_same_v<Kind, BufferCommand>) {
           const auto found = state_.buffers.find(kind.generation);
           if (found == state_.buffers.end()) return {};
+          auto& [name, stream] = *state_.streams.find(found->second.stream);
           std::visit([&](const auto& action) { Apply(state_, found->second, action); },
                      kind.action);
+          ReckonStream(state_, name, stream);
           return {};
         } else {
           return OutcomeOf(Apply(state_, kind));
@@ -93,14 +95,16 @@ Outcome Ledger::Execute(StreamCommand& command) {
   if (Status named = CheckName("stream", command.stream); !named) return OutcomeOf(named);
   const auto [entry, added] = state_.streams.try_emplace(command.stream);
   StreamContext context{state_, entry->first, entry->second};
-  const bool allowed =
-      state_.streams.size() <= kMaxStreams || std::holds_alternative<Sync>(command.action);
-  Outcome outcome =
-      OutcomeOf(allowed ? Dispatch(context, command.epoch, command.action)
-                        : Fail(Code::kTooLarge, "a cluster takes at most {} streams", kMaxStreams));
+  const bool needs_room = added && !std::holds_alternative<Sync>(command.action);
+  const Status room = needs_room ? MakeRoomForNewStream(state_) : Status();
+  Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
   outcome.needs_body = context.needs_body;
   outcome.epoch = entry->second.epoch();
-  if (added && Unused(entry->second)) state_.streams.erase(entry);
+  if (added && Unused(entry->second)) {
+    state_.streams.erase(entry);
+  } else {
+    ReckonStream(state_, entry->first, entry->second);
+  }
   return outcome;
 }
 

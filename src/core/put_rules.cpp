@@ -252,6 +252,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   }
   Wake(state, buffer);
   if (commit.seal) buffer.sealed.Add(commit.participant);
+  state.Reckon(buffer);
   if (!buffer.complete()) return {};
   buffer.fenced.clear();
   state.Touch(buffer);

@@ -78,12 +78,8 @@ Room FreeRoom(const State& state) {
     // Repair is about to bring these bytes over.
     if (!Live(node)) room.safe -= static_cast<std::int64_t>(node.resident_bytes);
   }
-  for (const auto& [generation, buffer] : state.buffers) {
-    if (buffer.complete() || buffer.reservation.value_or(0) <= buffer.stored_bytes) continue;
-    const auto promised = static_cast<std::int64_t>(*buffer.reservation - buffer.stored_bytes);
-    room.safe -= promised;
-    room.all -= promised;
-  }
+  room.safe -= static_cast<std::int64_t>(state.promised_bytes);
+  room.all -= static_cast<std::int64_t>(state.promised_bytes);
   return room;
 }
 
@@ -94,9 +90,13 @@ std::int64_t TotalRoom(const State& state) {
 
 std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
                             std::uint32_t participants) {
-  const StripePolicy& policy = state.policy;
+  return ReservationFor(state.policy, LiveDomains(state), expected_bytes, participants);
+}
+
+std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains,
+                            std::uint64_t expected_bytes, std::uint32_t participants) {
   const std::uint64_t bytes = std::min(expected_bytes, std::uint64_t{1} << 60U);
-  const std::uint64_t data = NarrowData(policy, LiveDomains(state));
+  const std::uint64_t data = NarrowData(policy, domains);
   // A put too small for a full stripe has parity of under two of the smallest fragments.
   const std::uint64_t small_puts = std::uint64_t{participants} * 2 * policy.min_fragment_bytes;
   const std::uint64_t parity = policy.parity * std::min(bytes, bytes / data + small_puts);

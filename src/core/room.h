@@ -20,6 +20,8 @@ struct Room {
 
 // The worst case for a step whose participants each make one put: stripes one fragment narrower
 // than usual, small puts mirrored, headers and checksums.
+[[nodiscard]] std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains,
+                                          std::uint64_t expected_bytes, std::uint32_t participants);
 [[nodiscard]] std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
                                           std::uint32_t participants);
 [[nodiscard]] std::int64_t ReservationFor(const State& state, const Buffer& buffer);

@@ -1,5 +1,6 @@
 #include "core/state.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "core/declaration.h"
@@ -76,6 +77,18 @@ void State::Touch(const Buffer& buffer) {
   changes->streams.insert(buffer.stream);
   changes->buffers.insert(buffer.generation);
   changes->room = true;
+}
+
+void State::Reckon(Buffer& buffer) {
+  const std::uint64_t reserved = buffer.complete() ? 0 : buffer.reservation.value_or(0);
+  promised_bytes -= buffer.promised_bytes;
+  buffer.promised_bytes = reserved - std::min(reserved, buffer.stored_bytes);
+  promised_bytes += buffer.promised_bytes;
+  if (buffer.reservation) {
+    waiting.erase(buffer.generation);
+  } else {
+    waiting.insert(buffer.generation);
+  }
 }
 
 void State::SetShare(Buffer& buffer, NodeId node, const Share& share) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -52,10 +53,12 @@ struct Buffer {
   std::string stream;
   Step step = 0;
   Epoch epoch = 0;
+  LogIndex declared_at = 0;
   Digest declared;
   std::uint64_t expected_bytes = 0;
 
   std::optional<std::uint64_t> reservation;  // Set once admitted.
+  std::uint64_t promised_bytes = 0;          // The part of it that is still to be filled.
   bool expired = false;
   std::uint64_t progress = 0;     // Counts the events that restart the fill timeout.
   std::uint64_t spill_order = 0;  // Nodes copy buffers to flash in this order. 0: not at all.
@@ -104,6 +107,8 @@ struct Stream {
   std::map<Rank, WriterLease> writers;
   std::set<Rank> lost;  // Attached writers whose lease has lapsed.
   bool closed = false;  // By CloseStream, or by all its writers.
+  LogIndex reopened_at = 0;
+  std::uint32_t attached_writers = 0;
   std::uint32_t closed_writers = 0;
   std::set<Retire> retired;
   std::vector<Rewind> rewinds;
@@ -113,7 +118,13 @@ struct Stream {
   std::uint64_t expected_bytes = 0;
   Timeout fill_timeout = Declaration{}.fill_timeout;
 
+  std::uint64_t metadata_bytes = 0;  // Without its buffers'.
+  LogIndex finished_at = 0;          // 0 while it is in use.
+
   [[nodiscard]] Epoch epoch() const { return rewinds.size(); }
+  void Reopen(LogIndex now) {
+    if (std::exchange(closed, false)) reopened_at = now;
+  }
 };
 
 struct Node {
@@ -162,7 +173,13 @@ struct State {
   std::map<Digest, Interned<Layout>> layouts;
   Generation last_generation{};
   std::uint64_t last_spill_order = 0;
-  std::uint64_t metadata_bytes = 0;  // An estimate of the memory that all this takes.
+  std::uint64_t metadata_bytes = 0;         // An estimate of the memory that all this takes.
+  std::uint64_t stream_metadata_bytes = 0;  // The streams' own part of that.
+
+  // Kept in step with the above, so that an entry costs no pass over all buffers or streams.
+  std::set<Generation> waiting;
+  std::uint64_t promised_bytes = 0;
+  std::set<std::pair<LogIndex, std::string>> finished_streams;
 
   Unsaved<Changes> changes;
 
@@ -176,6 +193,8 @@ struct State {
   [[nodiscard]] Node* FindNode(const Receipt& receipt);
 
   void Touch(const Buffer& buffer);
+  // After any change to the buffer's reservation, stored bytes or completeness.
+  void Reckon(Buffer& buffer);
   // Keeps the node's sums in step.
   void SetShare(Buffer& buffer, NodeId node, const Share& share);
 };

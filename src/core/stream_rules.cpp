@@ -29,12 +29,16 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   if (found != stream.writers.end() && change.opened_at < found->second.opened_at) return {};
   if (own && attaching) found->second.session = change.session;
   if (own ? change.state <= found->second.state : change.state == WriterState::kDetached) return {};
+  if (found != stream.writers.end() && found->second.state == WriterState::kAttached) {
+    --stream.attached_writers;
+  }
+  stream.attached_writers += attaching ? 1 : 0;
   WriterLease& lease = stream.writers[change.participant];
   stream.closed_writers -= lease.state == WriterState::kClosed ? 1 : 0;
   stream.closed_writers += change.state == WriterState::kClosed ? 1 : 0;
   lease = {change.token, change.session, change.state, change.host, change.opened_at};
   stream.lost.erase(change.participant);
-  if (attaching) stream.closed = false;
+  if (attaching) stream.Reopen(context.state.index);
 
   // Before the first declaration, only the writers themselves say how many there are.
   const std::size_t needed = stream.participants > 0 ? stream.participants : stream.writers.size();
@@ -43,7 +47,7 @@ Status Apply(StreamContext& context, const SetWriter& change) {
     const auto writer = stream.writers.find(rank);
     if (writer == stream.writers.end() || writer->second.state != WriterState::kClosed) return {};
   }
-  return Apply(context, CloseStream{});
+  return Apply(context, CloseStream{context.state.index});
 }
 
 Status Apply(StreamContext& context, const SetLost& change) {
@@ -62,7 +66,8 @@ Status Apply(StreamContext& context, const SetLost& change) {
   return {};
 }
 
-Status Apply(StreamContext& context, const CloseStream& /*close*/) {
+Status Apply(StreamContext& context, const CloseStream& close) {
+  if (context.stream.reopened_at > close.as_of) return {};
   context.stream.closed = true;
   Changed(context);
   return {};
@@ -70,7 +75,8 @@ Status Apply(StreamContext& context, const CloseStream& /*close*/) {
 
 Status Apply(StreamContext& context, const Abort& abort) {
   Stream& stream = context.stream;
-  if (Buffer* buffer = context.state.FindLive(stream, abort.step)) {
+  Buffer* buffer = context.state.FindLive(stream, abort.step);
+  if (buffer != nullptr && buffer->declared_at <= abort.as_of) {
     Note(stream.aborted, abort.step);
     Discard(context.state, *buffer);
   }
@@ -103,6 +109,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   stream.lost.clear();
   stream.retired.clear();
   stream.closed = false;
+  stream.attached_writers = 0;
   stream.closed_writers = 0;
   stream.participants = 0;
   stream.rewinds.push_back(rewind);

@@ -45,7 +45,10 @@ void Apply(State& state, Buffer& buffer, const Spilled& spilled) {
 
 void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
   const auto found = buffer.lookups->by_id.find(adopt.put);
-  if (found == buffer.lookups->by_id.end() || state.FindNode(adopt.node) == nullptr) return;
+  if (found == buffer.lookups->by_id.end() || state.FindNode(adopt.node) == nullptr ||
+      adopt.map_version != state.map_version) {
+    return;
+  }
   Placement& placement = buffer.puts[found->second].placement;
   if (adopt.fragment >= placement.nodes.size() || !Misplaced(state, placement, adopt.fragment) ||
       !CanAdopt(state, placement, adopt.fragment, adopt.node.node)) {

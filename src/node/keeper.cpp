@@ -227,7 +227,7 @@ void Keeper::OnRebuilt(const FragmentId& id, const Status& rebuilt) {
   }
   if (buffer != nullptr && rebuilt &&
       buffer->FindPut(id.put)->placement.nodes[id.index] != self_.id()) {
-    const core::Adopt adopt{self_.receipt(), id.put, id.index};
+    const core::Adopt adopt{self_.receipt(), id.put, id.index, state_.map_version};
     proposer_.Propose(core::BufferCommand{id.generation, adopt}, finish);
   } else {
     finish();

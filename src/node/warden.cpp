@@ -33,7 +33,7 @@ void Warden::Hear(NodeId node, const wire::Heartbeat& heartbeat) {
     lease.since = now_;
     lease.heard = true;
   }
-  for (const Token writer : heartbeat.putting) putting_[writer] = now_;
+  for (const auto& [writer, step] : heartbeat.putting) putting_[writer] = {step, now_};
   for (const Generation generation : heartbeat.receiving) {
     if (const auto fill = fills_.find(generation); fill != fills_.end()) fill->second.since = now_;
   }
@@ -59,7 +59,7 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   for (const auto& [name, stream] : state_.streams) {
     longest = std::max<Duration>(longest, stream.fill_timeout);
   }
-  erase_if(putting_, [&](const auto& entry) { return now_ - entry.second > longest; });
+  erase_if(putting_, [&](const auto& entry) { return now_ - entry.second.heard_at > longest; });
   return commands;
 }
 
@@ -131,7 +131,8 @@ bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
   const auto excused_for = std::max<Duration>(buffer.declaration().fill_timeout, kShortestExcuse);
   const auto is_putting = [&](const auto& writer) {
     const auto heard = putting_.find(writer.second.token);
-    return missing(writer.first) && heard != putting_.end() && now_ - heard->second < excused_for;
+    return missing(writer.first) && heard != putting_.end() && heard->second.step <= buffer.step &&
+           now_ - heard->second.heard_at < excused_for;
   };
   return std::ranges::count_if(stream.writers, is_putting) < buffer.sealed.absent();
 }

@@ -42,6 +42,10 @@ class Warden {
     bool heard = false;  // Otherwise `since` is when it was first needed.
     bool needed = false;
   };
+  struct Putting {
+    Step step = 0;
+    Duration heard_at{};
+  };
   struct Fill {
     std::uint64_t progress = 0;
     Duration since{};
@@ -60,7 +64,7 @@ class Warden {
   std::map<NodeId, NodeWatch> nodes_;
   std::map<Generation, Fill> fills_;
   boost::unordered_flat_map<SessionId, Lease> leases_;
-  boost::unordered_flat_map<Token, Duration> putting_;
+  boost::unordered_flat_map<Token, Putting> putting_;
   SpillPolicy spill_policy_;
 };
 

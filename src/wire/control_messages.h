@@ -22,7 +22,8 @@ inline constexpr std::size_t kMaxRequestsInFlight = 16'384;
 // Renews the session's lease.
 struct Ping {
   SessionId session{};
-  std::vector<Token> putting;  // Writers that are inside a put, and so are not late.
+  // Writers that are inside a put of a step, and so are not late for it or for later ones.
+  std::vector<std::pair<Token, Step>> putting;
 };
 struct Pong {
   bool healthy = false;  // In touch with the leader.
@@ -166,7 +167,7 @@ struct Heartbeat {
   std::uint64_t seat = 0;
   // Since the last one:
   std::vector<SessionId> sessions;
-  std::vector<Token> putting;
+  std::vector<std::pair<Token, Step>> putting;
   std::vector<Generation> receiving;
 };
 

@@ -1,0 +1,18 @@
+// What streams cost the ledger, and when finished ones are forgotten.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+inline constexpr std::size_t kMaxStreams = 16'384;
+inline constexpr std::uint64_t kWriterMetadata = 128;
+
+// After any change to the stream: counts its metadata, and notes whether it is finished.
+void ReckonStream(State& state, const std::string& name, Stream& stream);
+
+// For a stream that has just been added. Forgets the streams that finished longest ago, if they
+// take too much memory; to the ledger, their names are then new again.
+[[nodiscard]] Status MakeRoomForNewStream(State& state);
+
+}  // namespace sluice::core
