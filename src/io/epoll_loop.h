@@ -65,6 +65,7 @@ class EpollLoop final : public EventLoop {
   void Run() override;
   void Stop() override;
   void RunOnce(Duration limit) override;
+  void LendFrom(const MappedFile& file) override { lender_ = &file; }
 
   // False, with errno set, if the kernel refuses. From any thread.
   [[nodiscard]] bool Watch(const Descriptor& socket, Watcher& watcher);
@@ -76,6 +77,7 @@ class EpollLoop final : public EventLoop {
   void FlushSoon(Watcher& watcher);
 
   [[nodiscard]] const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
+  [[nodiscard]] const MappedFile* lender() const { return lender_; }
   // For the watcher being served, until it returns.
   [[nodiscard]] ByteSpan scratch() { return scratch_; }
 
@@ -93,6 +95,7 @@ class EpollLoop final : public EventLoop {
 
   Descriptor epoll_;
   std::shared_ptr<Mailbox> mailbox_;
+  const MappedFile* lender_ = nullptr;
   Queue<&Watcher::to_serve_> to_serve_;
   Queue<&Watcher::to_flush_> to_flush_;
   std::multimap<Instant, Task> timers_;

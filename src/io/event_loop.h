@@ -8,6 +8,8 @@
 
 namespace sluice::io {
 
+class MappedFile;
+
 class EventLoop : public Loop {
  public:
   // Destroy a loop's channels and listeners before it. Tasks not yet run are dropped.
@@ -18,6 +20,11 @@ class EventLoop : public Loop {
   virtual void Stop() = 0;  // from any thread
   // Waits up to `limit` for something to do, then does all that is due.
   virtual void RunOnce(Duration limit) = 0;
+
+  // Channels lend the socket the pages of a long span of `file`, instead of copying them. Such
+  // bytes can still change after their frame's owner is let go, so the receiver must check them
+  // against a short span, which is always copied. The process must ignore SIGPIPE.
+  virtual void LendFrom(const MappedFile& file) = 0;
 };
 
 // Accepts connections for as long as it lives, and deals them out to loops in turn.

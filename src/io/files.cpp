@@ -141,6 +141,7 @@ class RealMapping final : public MappedFile {
   ~RealMapping() override { munmap(bytes_.data(), bytes_.size()); }
 
   [[nodiscard]] ByteSpan bytes() const override { return bytes_; }
+  [[nodiscard]] int descriptor() const override { return locked_.get(); }
 
  private:
   Descriptor locked_;

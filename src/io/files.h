@@ -23,6 +23,7 @@ class MappedFile {
                                                                 std::uint64_t bytes);
   virtual ~MappedFile() = default;
   [[nodiscard]] virtual ByteSpan bytes() const = 0;
+  [[nodiscard]] virtual int descriptor() const = 0;
 };
 
 }  // namespace sluice::io
