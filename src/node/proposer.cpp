@@ -4,7 +4,9 @@ namespace sluice::node {
 namespace {
 
 // No timer decides when a batch is full: commands gather while earlier batches are on their way.
-constexpr std::size_t kMaxBatchesInFlight = 2;
+// The nodes share this many, so that a large cluster does not swamp its leader.
+constexpr std::size_t kBatchesInFlight = 72;
+constexpr std::size_t kLeastBatchesPerNode = 2;
 constexpr std::size_t kMaxBatchCommands = 1024;
 constexpr Duration kResendAfter = 300ms;
 constexpr Duration kStuckAfter = 3s;
@@ -42,7 +44,9 @@ bool Proposer::Stuck() const {
 }
 
 void Proposer::FlushSoon() {
-  if (flush_posted_ || queue_.empty() || in_flight_.size() >= kMaxBatchesInFlight) return;
+  const std::size_t share =
+      std::max(kBatchesInFlight / self_.cluster.founders.size(), kLeastBatchesPerNode);
+  if (flush_posted_ || queue_.empty() || in_flight_.size() >= share) return;
   flush_posted_ = true;
   self_.loop.Post(lifetime_.Guard([this] { Flush(); }));
 }
