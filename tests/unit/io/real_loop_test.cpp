@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "io/event_loop.h"
+#include "io/files.h"
 #include "unit/io/recorder.h"
 
 namespace sluice::io {
@@ -78,6 +79,27 @@ TEST_F(RealLoopTest, AFloodIsTakenInTurns) {
   const Bytes body(64 * kMiB);
   client_.channel->Send({BytesOf("skip"), {body}});
   EXPECT_GE(RunUntil([&] { return !server_.bodies.empty(); }), 32);
+}
+
+TEST_F(RealLoopTest, LentAndCopiedSpansArriveInOrderThroughAFullSocket) {
+  const std::string path = fmt::format("{}lender-{}", testing::TempDir(), address_.port);
+  const auto file = MappedFile::Open(path, 16 * kMiB).value();
+  std::filesystem::remove(path);
+  std::ranges::copy(Pattern(16 * kMiB), file->bytes().begin());
+  loop_->LendFrom(*file);
+  Serve();
+  client_.Adopt(loop_->Connect(address_));
+
+  const Bytes elsewhere = Pattern(100'000);
+  const Frame frame{BytesOf("mixed"),
+                    {file->bytes().subspan(77), elsewhere, file->bytes().first(8),
+                     file->bytes().subspan(5, kMiB)}};
+  Bytes expected;
+  for (const ByteView part : frame.body) expected.insert(expected.end(), part.begin(), part.end());
+  client_.channel->Send(frame);
+  client_.channel->Send(frame);
+  RunUntil([&] { return server_.bodies.size() == 2; });
+  EXPECT_TRUE(server_.bodies[0] == expected && server_.bodies[1] == expected);
 }
 
 TEST_F(RealLoopTest, AListenerWithNoDescriptorsWaitsAndRecovers) {
