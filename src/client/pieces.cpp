@@ -73,15 +73,20 @@ Status FillHoles(const Target& target, const ArraySpec& array, std::vector<Box> 
   return {};
 }
 
-// A node's plan decides where this process writes, so it is checked.
-bool Sensible(const core::Plan::Match& match, const core::Plan& plan, const core::Layout& wanted) {
+bool Sensible(const core::Plan::Match& match, const core::Plan& plan, const core::Layout& wanted,
+              const Declaration& declaration) {
   if (match.wanted >= wanted.size() || match.put >= plan.puts.size()) return false;
   const core::Patch& patch = wanted[match.wanted];
+  const core::Patch& stored = match.stored;
   const Placement& put = plan.puts[match.put];
-  return match.stored.box.start.size() == patch.box.start.size() &&
-         match.stored.box.count.size() == patch.box.start.size() &&
-         match.stored.element_bytes == patch.element_bytes && put.striping.Valid() &&
-         put.nodes.size() == put.striping.fragments() && match.stored.end() <= put.striping.bytes;
+  const std::uint32_t shared_array = std::max(patch.first_array, stored.first_array);
+  // In this order, each bound keeps the next one's arithmetic from overflowing.
+  return shared_array < patch.first_array + patch.arrays &&
+         stored.element_bytes == patch.element_bytes &&
+         geometry::Inside(stored.box, declaration.arrays[shared_array].shape) &&
+         put.striping.Valid() && put.nodes.size() == put.striping.fragments() &&
+         stored.arrays <= kMaxArrays && stored.offset <= put.striping.bytes &&
+         stored.array_bytes() <= put.striping.bytes && stored.end() <= put.striping.bytes;
 }
 
 // Adds the reads for one wanted patch, whose pieces are `targets`, and fills its holes.
@@ -178,13 +183,20 @@ std::vector<transfer::PutJob::Part> PartsOf(const Arranged<Source>& sources) {
   return parts;
 }
 
-Result<transfer::GetJob> PrepareGet(const Schema& schema, const Arranged<Target>& targets,
-                                    const core::Plan& plan) {
-  const auto sensible = [&](const auto& match) { return Sensible(match, plan, targets.layout); };
+Status CheckPlan(const Schema& schema, const core::Layout& wanted, const core::Plan& plan) {
+  const auto sensible = [&](const core::Plan::Match& match) {
+    return Sensible(match, plan, wanted, schema.declaration());
+  };
   if (!std::ranges::all_of(plan.matches, sensible) ||
       !std::ranges::is_sorted(plan.matches, {}, &core::Plan::Match::wanted)) {
     return Fail(Code::kSystem, "a node sent a plan that makes no sense");
   }
+  return {};
+}
+
+Result<transfer::GetJob> PrepareGet(const Schema& schema, const Arranged<Target>& targets,
+                                    const core::Plan& plan) {
+  if (Status sound = CheckPlan(schema, targets.layout, plan); !sound) return Fail(sound.error());
   transfer::GetJob job{.generation = plan.generation, .puts = plan.puts};
   std::span<const Target* const> pieces = targets.pieces;
   for (std::uint32_t index = 0; index < targets.layout.size(); ++index) {

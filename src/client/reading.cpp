@@ -124,6 +124,7 @@ Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step
   core::Append(wanted, *index, SizeOf(spec.dtype), whole);
   Result<core::Plan> plan = co_await Locate(attempts, *step, wanted);
   if (!plan) co_return Fail(plan.error());
+  if (Status sound = CheckPlan(*step->schema, wanted, *plan); !sound) co_return Fail(sound.error());
   std::vector<Box> covered;
   for (core::Plan::Match& match : plan->matches) covered.push_back(std::move(match.stored.box));
   co_return geometry::Uncovered(whole, std::move(covered));
