@@ -1,0 +1,65 @@
+# The simulator, and what it found
+
+## The problem
+
+The promises must hold through kills, partitions, lost disks and memory pressure, in any order. Tests on real
+processes try a few orders in a minute and cannot repeat one. `docs/simulator.md` says what the simulator draws and
+checks; this is how it came to be so.
+
+## Choices
+
+- **Frames, not packets.** A fake channel reads a body from the sender's memory late and in parts, and writes it to the
+  landing the same way, so a buffer that is let go too soon shows up under AddressSanitizer. One typed test holds the
+  fake and the TCP channel to the same contract.
+- **A kill runs no destructors.** The simulator must destroy the node's objects, so it copies the disk first and puts
+  it back afterwards.
+- **The status decides when a loss is fair.** A fault that destroys data waits until `GetStatus` says protected, not
+  until the simulator's own view does. A wrong status is then a failure like any other, and that found bug 1.
+- **A process for each seed,** so that a broken invariant or a hang is reported with its seed.
+- **Tiny sizes.** With 4 to 16 KiB fragments and arenas of 2 to 8 steps, a seed is about 30,000 events and 20 virtual
+  seconds, and takes about 40 ms. About one seed in five evicts a buffer.
+
+## Bugs found
+
+None returned wrong bytes. All but the last stopped progress or left data unprotected.
+
+| | Seen as | Cause | Fix |
+|---|---|---|---|
+| 1 | The ledger never regained a leader after a loss that the status had called covered. 3 seeds in 10,000 | The status counted voters, not their hosts. With one of five gone, two of the other four could share a host. With two parities it allowed for only one loss | The voters must keep a majority after losing the worst domains |
+| 2 | New nodes could not join once every founder had been drained. The commonest failure of the first run | The documented remedy is to list current nodes in the cluster file. A joining node then called one by the founder's id, and was hung up on | A node that is called by another's id still says who leads |
+| 3 | A put got "no room" for ever, in a step whose room was reserved. 7 in 10,000 | A failed attempt's fragments stayed for 5 s. Each retry took the little that had come free, failed, and left its own, so the arenas stayed full of abandoned attempts | The client disowns an attempt as it abandons it, and the ledger fences the second copy of a repeated put |
+| 4 | Repair or a drain stopped while other nodes had room. Bugs 4 to 6 together: about 1 in 100 | A fragment had one adopter, chosen with no regard to room | Adopters must have room, and others are drawn if nothing moves for 5 s |
+| 5 | The same | Only a waiting step caused eviction. Repair did not, even with whole steps already on flash | Cramped repair spills and evicts too |
+| 6 | A wiped node stayed "recovering" | Rebuilt fragments of an evicted share went to flash, but kept their memory while the step was open | They give it up, as the ledger had decided before the step was opened |
+| 7 | Three healthy nodes were never protected. 9 in 20,000 | A removed node kept its vote when none could replace it | The tests on real processes found it at the same time: a removed voter is dropped |
+| 8 | A rank's lease went back to a writer that it had abandoned. 1 in 12,000 | An attach that reached the log late replaced its successor's. That can reopen a closed stream, or make a live rank look lost | An attach carries the index at which it began, and the older one loses |
+
+**Passing seeds hid bugs 4 to 6.** Some 35,000 seeds had shown no sign of them, because readers kept freeing steps, and
+a freed step needs no repair. Once some seeds had readers hold their steps until protection was back, 30 of 2,805
+failed. Bug 8 was seen in the code first: 5,000 seeds passed with a check written for it, before one failed.
+
+**Still so:** when no node that could take a fragment has room, and nothing can be evicted, repair waits for readers
+to release a step. About 1 seed in 4,000 gets there.
+
+## Failures that were the simulator's own
+
+- Fragments "missing" after a restart on failing flash. The store rightly had not read them yet. The first correction
+  went too far, and remembered the contents of a disk that had been destroyed.
+- Arenas smaller than one fragment, which `--memory` does not allow.
+- An operator removing a node that had never joined, and a restarted reader that missed a rewind.
+
+## Planted bugs
+
+`tests/sim/planted/run.sh` applies each to a copy, and requires a seed that fails with it and passes without.
+
+| Bug | Seed | Caught as |
+|---|---|---|
+| Acknowledge before parity | 5 | A node lacks a fragment of a committed put |
+| Count a retry twice | 1 | A step is complete before every participant has sealed |
+| Free early | 1 | A step was freed before all its consumers released it |
+| Evict a pinned buffer | 5 | A step was evicted while it was being read |
+| A restarted voter votes at once | 73 | Two replicas differ at the same index |
+
+The first version of the first patch dropped the wait for all parity. The ledger refused every such put for want of a
+receipt, so it tested the ledger and not the checker. The patch now skips only parity bound for a node that has already
+given one. Seed numbers hold for one commit, since any change to the messages changes every run.
