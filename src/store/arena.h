@@ -41,9 +41,10 @@ class Arena {
   [[nodiscard]] Status Recover(const Found& found);
 
   [[nodiscard]] std::uint64_t capacity_bytes() const { return records_.size(); }
-  [[nodiscard]] std::uint64_t used_bytes() const {
-    return capacity_bytes() - allocator_.free_granules() * kArenaGranuleBytes;
+  [[nodiscard]] std::uint64_t free_bytes() const {
+    return allocator_.free_granules() * kArenaGranuleBytes;
   }
+  [[nodiscard]] std::uint64_t used_bytes() const { return capacity_bytes() - free_bytes(); }
 
   // Takes exactly StoredBytes(length), and fails only if fewer are free.
   [[nodiscard]] std::optional<Slot> Allocate(std::uint32_t length);

@@ -47,7 +47,9 @@ Pin::~Pin() {
 }
 
 FragmentIndex::FragmentIndex(ByteSpan arena, std::uint64_t owner)
-    : owner_(owner), max_heap_bytes_(IndexBytesFor(arena.size())), arena_(arena, owner) {}
+    : owner_(owner),
+      arena_(arena, owner),
+      max_heap_bytes_(IndexBytesFor(arena.size()) - cache_.MaxHeapBytes()) {}
 
 Status FragmentIndex::Recover() {
   const std::scoped_lock lock(mutex_);
@@ -59,8 +61,15 @@ Status FragmentIndex::Recover() {
 }
 
 FragmentIndex::Reservation FragmentIndex::Reserve(const FragmentId& id, std::uint32_t length) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock cache_bytes(cache_bytes_mutex_, std::defer_lock);
+  std::unique_lock lock(mutex_);
+  if (cache_.stored_bytes() > 0 && arena_.free_bytes() < StoredBytes(length)) {
+    lock.unlock();
+    cache_bytes.lock();
+    lock.lock();
+  }
   if (const auto answer = AnswerToDuplicate(Get(id), length)) return {*answer};
+  cache_.MakeRoom(length);
   const std::optional<Slot> slot = arena_.Allocate(length);
   if (!slot) return {Refuse()};
   pinned_[slot->granule].retired = true;
@@ -119,6 +128,42 @@ void FragmentIndex::NoteFlashRead(const FragmentId& id, SegmentNumber segment, b
   after.failed_reads = succeeded ? 0 : before.failed_reads + 1;
   Set(id, before, after);
   if (after.unreadable()) damaged_.insert(id.generation);
+}
+
+bool FragmentIndex::CouldCache(std::uint32_t length) const {
+  const std::scoped_lock lock(mutex_);
+  return cache_.CouldHold(length);
+}
+
+void FragmentIndex::Cache(const Copies& copies, ByteView body) {
+  const std::scoped_lock cache_bytes(cache_bytes_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::optional<Slot> slot = cache_.Add(copies.place(), copies.length);
+  if (!slot) return;
+  const Spans record = arena_.Record(*slot);
+  lock.unlock();
+  CopyIn(body, Slice(record, kRecordHeaderBytes, body.size()));
+}
+
+bool FragmentIndex::ReadCached(const Copies& copies, BlockRange range, ByteSpan body) {
+  const std::scoped_lock cache_bytes(cache_bytes_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::optional<Slot> slot = cache_.Find(copies.place());
+  if (!slot) return false;
+  const Spans record = arena_.Record(*slot);
+  lock.unlock();
+  const auto copy = [&](std::uint64_t offset, std::uint64_t bytes) {
+    CopyOut(Slice(record, kRecordHeaderBytes + offset, bytes), body.subspan(offset, bytes));
+  };
+  copy(range.begin, range.bytes());
+  copy(range.SumsOffset(copies.length), ChecksumBytes(range.bytes()));
+  return true;
+}
+
+void FragmentIndex::Uncache(SegmentNumber segment) {
+  const std::scoped_lock cache_bytes(cache_bytes_mutex_);
+  const std::scoped_lock lock(mutex_);
+  cache_.Forget(segment);
 }
 
 std::vector<Generation> FragmentIndex::Generations() const {
@@ -204,7 +249,8 @@ void FragmentIndex::Trim(Generation generation, std::uint64_t resident_bytes) {
 
 NodeUsage FragmentIndex::MemoryUsage() const {
   const std::scoped_lock lock(mutex_);
-  return {.memory_used = arena_.used_bytes(), .memory_capacity = arena_.capacity_bytes()};
+  return {.memory_used = arena_.used_bytes() - cache_.stored_bytes(),
+          .memory_capacity = arena_.capacity_bytes()};
 }
 
 std::uint64_t FragmentIndex::refusals() const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -78,6 +79,13 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   void DiscardFromFlash(const FragmentId& id, SegmentNumber segment);
   void NoteFlashRead(const FragmentId& id, SegmentNumber segment, bool succeeded);
 
+  // The read cache, whose room counts as free: Reserve takes it back, waiting for one copy at most.
+  [[nodiscard]] bool CouldCache(std::uint32_t length) const;
+  void Cache(const Copies& copies, ByteView body);
+  // Fills in `range` and its checksums, unverified. False if the record is not cached.
+  [[nodiscard]] bool ReadCached(const Copies& copies, BlockRange range, ByteSpan body);
+  void Uncache(SegmentNumber segment);
+
   // As in Store.
   [[nodiscard]] std::vector<Generation> Generations() const;
   [[nodiscard]] std::vector<HeldFragment> Inventory(Generation generation) const;
@@ -130,11 +138,14 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] Storing Refuse();
 
   const std::uint64_t owner_;
-  const std::uint64_t max_heap_bytes_;
   std::function<void()> wake_flash_;
 
+  // Held to copy into or out of the cache, and to take room from it. Locked before `mutex_`.
+  std::mutex cache_bytes_mutex_;
   mutable PoliteMutex mutex_;
   Arena arena_;
+  ReadCache cache_{arena_};
+  const std::uint64_t max_heap_bytes_;
   std::map<Generation, FragmentTable> tables_;
   std::uint64_t heap_bytes_ = 0;
   boost::unordered_flat_map<std::uint32_t, Pinned> pinned_;  // By first granule.

@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "store/arena.h"
+#include "store/read_cache.h"
 #include "store/segment.h"
 
 namespace sluice::store {
@@ -28,6 +29,7 @@ struct Copies {
   [[nodiscard]] bool held() const { return in_memory() || on_flash(); }
   [[nodiscard]] bool unreadable() const { return failed_reads >= kFailuresUntilUnreadable; }
   [[nodiscard]] Slot slot() const { return {granule, length}; }
+  [[nodiscard]] FlashPlace place() const { return {segment, segment_granule}; }
   [[nodiscard]] std::uint64_t segment_offset() const {
     return segment_granule * kArenaGranuleBytes;
   }

@@ -1,5 +1,5 @@
-// The pages most recently read from flash. Neighbouring records share pages, and neighbouring
-// readers share records, so this is what keeps a backlog from being read several times.
+// The pages most recently read from flash. Neighbouring records share pages, as do thin reads of
+// one record. Whole records are kept by ReadCache.
 #pragma once
 
 #include <vector>

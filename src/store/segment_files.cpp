@@ -125,6 +125,20 @@ std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, std::uint32_t l
                                            BlockRange range) {
   const Copies copies = index_.Find(id).copies;
   if (!copies.on_flash() || copies.length != length) return std::nullopt;
+  const ByteSpan body =
+      buffer_.bytes().subspan(copies.segment_offset() + kRecordHeaderBytes, BodyBytes(length));
+  if (index_.ReadCached(copies, range, body)) {
+    if (BlocksMatch(body, length, range)) return body;
+    index_.Uncache(copies.segment);
+  }
+  // Whoever wants the rest of the record will soon ask. Thinner reads cost only their own pages.
+  const bool keep = range.bytes() > length / 2 && index_.CouldCache(length);
+  if (!Fetch(id, copies, keep ? BlockRange{0, length} : range)) return std::nullopt;
+  if (keep) index_.Cache(copies, body);
+  return body;
+}
+
+bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange range) {
   const ByteView record = buffer_.bytes().subspan(copies.segment_offset());
   const ByteView body = record.subspan(kRecordHeaderBytes, BodyBytes(copies.length));
   const RecordHeader expected{.owner = owner_, .id = id, .length = copies.length};
@@ -133,13 +147,13 @@ std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, std::uint32_t l
   for (int attempt = 0; attempt < 2; ++attempt) {
     const bool delivered = ReadRecord(copies, range);
     if (!delivered || copies.failed_reads > 0) index_.NoteFlashRead(id, copies.segment, delivered);
-    if (!delivered) return std::nullopt;
-    if (ParseHeader(record) == expected && BlocksMatch(body, copies.length, range)) return body;
+    if (!delivered) return false;
+    if (ParseHeader(record) == expected && BlocksMatch(body, copies.length, range)) return true;
     cache_.Clear();
   }
   ++errors_;
   index_.DiscardFromFlash(id, copies.segment);
-  return std::nullopt;
+  return false;
 }
 
 // Reads the header, the blocks and their checksums, joining parts whose pages touch.
@@ -192,6 +206,7 @@ bool SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::ui
 
 bool SegmentFiles::HasGarbage() {
   for (const SegmentNumber dead : index_.TakeDeadSegments()) {
+    index_.Uncache(dead);
     garbage_.push_back(std::move(files_.extract(dead).mapped()));
   }
   return !garbage_.empty();

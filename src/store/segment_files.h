@@ -51,6 +51,8 @@ class SegmentFiles {
   // Whether the device delivered it.
   [[nodiscard]] Result<bool> Load(const SegmentName& name);
   void PublishUnread();
+  // Into the buffer, verified.
+  [[nodiscard]] bool Fetch(const FragmentId& id, const Copies& copies, BlockRange range);
   [[nodiscard]] bool ReadRecord(const Copies& copies, BlockRange range);
   [[nodiscard]] bool ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);
   // Counts failures.

@@ -106,15 +106,17 @@ TEST_F(Spill, WritesNothingTwiceHoweverOftenStepsAreRead) {
 TEST_F(Spill, ReadsABacklogBackOnceWhileWritersGoOn) {
   constexpr Step kSteps = 2 * kBacklog;
   StartWith();
-  Must(flow().Produce(0, kBacklog));
-  auto writers = InBackground([&] { return flow().Produce(kBacklog, kSteps); });
-  Must(flow().Consume(0, kSteps));
+  // Each reader wants a third of every row, and so touches every page of every fragment.
+  Flow crossed = NewFlow({.bytes = 8 * kMiB, .producers = 4, .consumers = 3, .columns = 256});
+  Must(crossed.Produce(0, kBacklog));
+  auto writers = InBackground([&] { return crossed.Produce(kBacklog, kSteps); });
+  Must(crossed.Consume(0, kSteps));
   Must(writers.get());
 
   const std::uint64_t read_back = TotalNow(&NodeUsage::flash_read_bytes);
   EXPECT_GT(read_back, 0);
   EXPECT_LE(read_back, TotalNow(&NodeUsage::spilled_bytes));
-  EXPECT_LE(read_back, kSteps * flow().spec().bytes);
+  EXPECT_LE(read_back, kSteps * crossed.spec().bytes);
 }
 
 TEST_F(Spill, NeverEvictsAStepThatIsFillingOrBeingRead) {

@@ -10,9 +10,18 @@ namespace {
 
 constexpr std::uint64_t kValueBytes = sizeof(std::uint64_t);
 
-Box ShareOf(std::uint64_t values, Rank rank, std::uint32_t ranks) {
-  const std::uint64_t start = values * rank / ranks;
-  return {{start}, {values * (rank + 1) / ranks - start}};
+std::vector<std::uint64_t> ShapeOf(const FlowSpec& spec) {
+  const std::uint64_t values = spec.bytes / kValueBytes;
+  if (spec.columns == 0) return {values};
+  return {values / spec.columns, spec.columns};
+}
+
+Box ShareOf(const FlowSpec& spec, std::size_t axis, Rank rank, std::uint32_t ranks) {
+  const std::vector<std::uint64_t> shape = ShapeOf(spec);
+  Box share{std::vector<std::uint64_t>(shape.size()), shape};
+  share.start[axis] = shape[axis] * rank / ranks;
+  share.count[axis] = shape[axis] * (rank + 1) / ranks - share.start[axis];
+  return share;
 }
 
 // Stops at the first error.
@@ -29,7 +38,7 @@ Status ForEachRank(Step first, Step end, std::uint32_t ranks, Act act) {
 }  // namespace
 
 Declaration FlowSpec::declaration() const {
-  return {.arrays = {{kArray, DType::kUint64, {bytes / kValueBytes}}},
+  return {.arrays = {{kArray, DType::kUint64, ShapeOf(*this)}},
           .participants = producers,
           .consumers = {{kGroup, consumers}},
           .fill_timeout = fill_timeout,
@@ -37,12 +46,16 @@ Declaration FlowSpec::declaration() const {
 }
 
 Slice::Slice(const FlowSpec& spec, Step step, Rank rank, std::uint32_t ranks)
+    : Slice(spec, step, ShareOf(spec, ShapeOf(spec).size() - 1, rank, ranks)) {}
+
+Slice::Slice(const FlowSpec& spec, Step step, Box box)
     : seed_(ChecksumOf(Encode(std::pair(spec.stream, std::pair(step, spec.attempt))))),
-      box_(ShareOf(spec.bytes / kValueBytes, rank, ranks)),
-      values_(box_.count[0]) {}
+      columns_(spec.columns),
+      box_(std::move(box)),
+      values_(box_.count[0] * (columns_ == 0 ? 1 : box_.count[1])) {}
 
 Slice Slice::Produced(const FlowSpec& spec, Step step, Rank producer) {
-  Slice slice(spec, step, producer, spec.producers);
+  Slice slice(spec, step, ShareOf(spec, 0, producer, spec.producers));
   for (std::size_t index = 0; index < slice.values_.size(); ++index) {
     slice.values_[index] = slice.ValueAt(index);
   }
@@ -58,7 +71,7 @@ std::vector<Target> Slice::Targets() { return {{kArray, box_, DType::kUint64, va
 Status Slice::Verify() const {
   for (std::size_t index = 0; index < values_.size(); ++index) {
     if (values_[index] == ValueAt(index)) continue;
-    return Fail(Code::kSystem, "value {} is {:#x}, but {:#x} was put", box_.start[0] + index,
+    return Fail(Code::kSystem, "value {} is {:#x}, but {:#x} was put", PositionOf(index),
                 values_[index], ValueAt(index));
   }
   return {};
@@ -66,9 +79,15 @@ Status Slice::Verify() const {
 
 void Slice::Scribble() { std::ranges::fill(values_, 0xdead); }
 
+std::uint64_t Slice::PositionOf(std::size_t index) const {
+  if (columns_ == 0) return box_.start[0] + index;
+  const std::uint64_t width = box_.count[1];
+  return (box_.start[0] + index / width) * columns_ + box_.start[1] + index % width;
+}
+
 std::uint64_t Slice::ValueAt(std::size_t index) const {
   constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
-  return (seed_ + box_.start[0] + index) * kOdd;
+  return (seed_ + PositionOf(index)) * kOdd;
 }
 
 const Writer& Flow::writer(Rank producer) {

@@ -25,6 +25,8 @@ struct FlowSpec {
   Timeout fill_timeout = kNever;
   std::uint32_t queue_limit = 0;
   std::uint64_t attempt = 0;  // Each has other values.
+  // If set, the numbers form rows of this length. Producers share out rows, and consumers columns.
+  std::uint64_t columns = 0;
 
   [[nodiscard]] Declaration declaration() const;
 };
@@ -42,9 +44,13 @@ class Slice {
   void Scribble();
 
  private:
+  Slice(const FlowSpec& spec, Step step, Box box);
+  // In the whole array.
+  [[nodiscard]] std::uint64_t PositionOf(std::size_t index) const;
   [[nodiscard]] std::uint64_t ValueAt(std::size_t index) const;
 
   std::uint64_t seed_;
+  std::uint64_t columns_;
   Box box_;
   std::vector<std::uint64_t> values_;
 };
