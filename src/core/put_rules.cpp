@@ -125,24 +125,34 @@ Status CheckDisjoint(const Buffer& buffer, Rank participant,
   return {};
 }
 
+struct Clash {
+  std::uint32_t put = 0;
+  const Patch* patch = nullptr;
+};
+
 // Adds a layout to the buffer's tiling, unless it overlaps a put of this buffer.
 Status Tile(State& state, Buffer& buffer, Rank participant, const Digest& digest,
             const std::shared_ptr<const Layout>& layout) {
   if (Status disjoint = CheckDisjoint(buffer, participant, layout); !disjoint) return disjoint;
   bool decomposition_changed = false;
-  Status verdict;
   for (const Patch& patch : *layout) {
+    // The earliest, since the order of the search differs on a replica restored from a snapshot.
+    std::optional<Clash> clash;
     buffer.lookups->tiling->ForEachOverlap(patch, [&](const Digest& other, const Patch& theirs) {
       decomposition_changed = true;
       const auto put = buffer.lookups->by_layout.find(other);
-      if (put == buffer.lookups->by_layout.end() || !verdict) return;
-      const std::string where = DescribeOverlap(patch, theirs, buffer.declaration());
-      const Rank owner = buffer.puts[put->second].participant;
-      verdict = owner == participant ? Conflict(buffer, participant, "has already put " + where)
-                                     : Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}",
-                                            buffer.Name(), participant, owner, where);
+      if (put == buffer.lookups->by_layout.end()) return;
+      const std::tuple place(put->second, theirs.offset);
+      if (!clash || place < std::tuple(clash->put, clash->patch->offset)) {
+        clash = {put->second, &theirs};
+      }
     });
-    if (!verdict) return verdict;
+    if (!clash) continue;
+    const std::string where = DescribeOverlap(patch, *clash->patch, buffer.declaration());
+    const Rank owner = buffer.puts[clash->put].participant;
+    if (owner == participant) return Conflict(buffer, participant, "has already put " + where);
+    return Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}", buffer.Name(), participant,
+                owner, where);
   }
   if (decomposition_changed) Retile(state, buffer);
   buffer.lookups->tiling->Add(digest, layout);
