@@ -50,8 +50,19 @@ last one and compares it in C++.
 
 If `for step in reader:` released nothing, the most natural program would fill the cluster and stall the model. So the
 loop releases a step when it asks for the next. An iterator cannot tell `break` from an exception, so neither releases:
-a step read twice is better than one lost. The price is that `list(reader)` would release everything unread. `list`,
-`tuple` and `sorted` ask for `__length_hint__` first, so the reader refuses there. A comprehension cannot be caught.
+a step read twice is better than one lost.
+
+At first the loop released every step, and `__length_hint__` raised, to stop `list(reader)`. That missed
+`[step for step in reader]` and `[step["t"] for step in reader]`, which lost a whole stream. Three rules were weighed; only
+the last was built.
+
+| Rule for a step that was never read | Flaw |
+|---|---|
+| Refuse if its reference count shows a holder besides the loop variable | `list(islice(reader, 3))` has one holder, like a plain loop. `enumerate` has two, like a comprehension |
+| Release it once it is garbage | The loop variable holds it until the next step arrives, which with a queue limit of 1 is never |
+| Always refuse, and release nothing | A loop that skips a step must call `step.release()` |
+
+The last costs one line, which the error names, and depends on nothing but what the program did.
 
 ## Slices with a step
 

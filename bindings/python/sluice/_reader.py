@@ -3,13 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
-from typing import NoReturn
 
 from . import _native
 from ._handle import Handle
 from ._model import compiled
 from ._step import Catalog, Step
-from .errors import EndOfStreamError, InvalidArgumentError
+from .errors import EndOfStreamError
 
 
 class Reader:
@@ -36,7 +35,8 @@ class Reader:
     def __iter__(self) -> Iterator[Step]:
         """Yields steps until the stream ends, releasing each when the loop comes back for more.
 
-        A step whose loop body raises, breaks or returns is not released.
+        A step whose loop body raises, breaks or returns is not released. Nor is one that was never
+        read, as in `list(reader)`: moving on from it raises. To skip a step, call its `release`.
         """
         while True:
             try:
@@ -44,13 +44,7 @@ class Reader:
             except EndOfStreamError:
                 return
             yield step
-            step.release()
-
-    def __length_hint__(self) -> NoReturn:
-        """Stops list(), tuple() and sorted(), which ask for this before they iterate."""
-        raise InvalidArgumentError(
-            "collecting a reader's steps would release them unread: use `for step in reader:`"
-        )
+            step._release_if_read()
 
     def next(self) -> Step:
         """Opens the oldest step that this consumer has not released nor this reader opened.

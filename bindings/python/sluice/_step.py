@@ -12,7 +12,7 @@ from . import _native
 from ._handle import Handle
 from ._model import Array, Declaration, Piece, Targets, flatten
 from ._selection import Index, Selection
-from .errors import NoSuchArrayError
+from .errors import InvalidArgumentError, NoSuchArrayError
 
 if TYPE_CHECKING:
     import xarray
@@ -44,6 +44,7 @@ class Step(Mapping[str, "Variable"]):
         self.declaration = catalog.declaration
         self.timeout = timeout
         self._arrays = catalog.arrays
+        self._was_read = False
         self._handle = Handle(native, f"step {self.number} of stream '{stream}'")
 
     def __repr__(self) -> str:
@@ -85,6 +86,7 @@ class Step(Mapping[str, "Variable"]):
         After an error their contents are unspecified.
         """
         self._handle.get().get(flatten(pieces, start), self.timeout)
+        self._was_read = True
 
     def to_xarray(
         self,
@@ -112,6 +114,15 @@ class Step(Mapping[str, "Variable"]):
             self._handle.get().unpin(self.timeout)
             self._handle.drop()
 
+    def _release_if_read(self) -> None:
+        """An iterator cannot tell a step that was skipped from one that is kept for later."""
+        if self._handle.is_open and not self._was_read:
+            raise InvalidArgumentError(
+                f"the loop moved on from {self._handle.description} without reading it, so it is "
+                "not released: read it inside the loop, or call step.release() to skip it"
+            )
+        self.release()
+
     def _array(self, name: str) -> Array:
         if name not in self._arrays:
             raise NoSuchArrayError(f"{self._handle.description} has no array {name!r}")
@@ -131,6 +142,7 @@ class Step(Mapping[str, "Variable"]):
                 selection.gather(self.read_into)
         if boxes:
             self.read_into(boxes)
+        self._was_read = True  # Also by a rank whose selection is empty.
 
 
 class Variable:

@@ -59,6 +59,15 @@ def hand_over(client: sluice.Client, stream: str, arrays: dict[str, Values]) -> 
     return client.reader(stream, "analysis").next()
 
 
+def skip_all(reader: sluice.Reader) -> list[int]:
+    """Releases every step unread, and returns their numbers."""
+    numbers = []
+    for step in reader:
+        numbers.append(step.number)
+        step.release()
+    return numbers
+
+
 def held_steps(client: sluice.Client, stream: str) -> list[int]:
     return [buffer.step for buffer in client.status().buffers if buffer.stream == stream]
 

@@ -17,7 +17,7 @@ from numpy.testing import assert_array_equal
 
 import sluice
 from sluice import Client, errors
-from support import MIB, hand_over, put_steps, run_forked, run_program, running_cluster
+from support import MIB, hand_over, put_steps, run_forked, run_program, running_cluster, skip_all
 
 
 @contextlib.contextmanager
@@ -72,7 +72,7 @@ def test_ctrl_c_ends_a_wait_for_a_step(client: Client, stream: str) -> None:
         reader.next()
     with client.writer(stream) as writer:
         put_steps(writer, range(2))
-    assert [step.number for step in reader] == [0, 1]
+    assert skip_all(reader) == [0, 1]
 
 
 def test_ctrl_c_ends_a_get(client: Client, stream: str) -> None:
@@ -158,7 +158,7 @@ def test_a_forked_child_is_refused_and_spares_its_parent(client: Client, stream:
     with client.writer(stream) as writer:
         assert run_forked(child) == 0
         put_steps(writer, range(1))
-    assert [step.number for step in client.reader(stream, "analysis")] == [0]
+    assert skip_all(client.reader(stream, "analysis")) == [0]
 
 
 def test_the_interpreter_exits_with_calls_in_progress(cluster: Path) -> None:

@@ -1,7 +1,9 @@
 """Streams start, end, fail and restart, and steps are released exactly when they should be."""
 
 import gc
+import itertools
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
@@ -17,6 +19,7 @@ from support import (
     held_steps,
     put_steps,
     run_until_killed,
+    skip_all,
     wait_until,
 )
 
@@ -75,7 +78,7 @@ def test_a_computing_model_is_waited_for(client: Client, stream: str) -> None:
         with pytest.raises(errors.NotYetError):
             reader.next()
         put_steps(writer, range(5, 6))
-    assert [step.number for step in reader] == [5]
+    assert skip_all(reader) == [5]
 
 
 def test_a_detached_writer_is_carried_on_by_another(client: Client, stream: str) -> None:
@@ -86,7 +89,7 @@ def test_a_detached_writer_is_carried_on_by_another(client: Client, stream: str)
         put_steps(writer, range(2, 4))
         writer.detach()
     client.close_stream(stream)
-    assert [step.number for step in client.reader(stream, "analysis")] == [0, 1, 2, 3]
+    assert skip_all(client.reader(stream, "analysis")) == [0, 1, 2, 3]
 
 
 def test_only_a_block_that_ends_normally_releases(client: Client, stream: str) -> None:
@@ -97,6 +100,7 @@ def test_only_a_block_that_ends_normally_releases(client: Client, stream: str) -
         for step in client.reader(stream, "analysis"):
             if step.number == number:
                 raise BugInUserCodeError
+            step.read()
 
     with client.writer(stream) as writer:
         put_steps(writer, range(5))
@@ -109,9 +113,39 @@ def test_only_a_block_that_ends_normally_releases(client: Client, stream: str) -
     for _ in client.reader(stream, "analysis"):
         break
     assert resumes_at() == 1
-    with pytest.raises(errors.InvalidArgumentError, match="unread"):
-        list(client.reader(stream, "analysis"))
-    assert resumes_at() == 1
+
+
+@pytest.mark.parametrize(
+    "collect",
+    [
+        list,
+        lambda reader: [step for step in reader if step.number >= 0],
+        lambda reader: [step["n"] for step in reader],
+        lambda reader: list(itertools.islice(reader, 2)),
+        lambda reader: dict(enumerate(reader)),
+    ],
+)
+def test_steps_that_are_kept_for_later_are_not_released_unread(
+    client: Client, stream: str, collect: Callable[[sluice.Reader], object]
+) -> None:
+    with client.writer(stream) as writer:
+        put_steps(writer, range(3))
+    with pytest.raises(errors.InvalidArgumentError, match=r"step 0 .* without reading"):
+        collect(client.reader(stream, "analysis"))
+    assert [step["n"][()] for step in client.reader(stream, "analysis")] == [0, 1, 2]
+
+
+def test_a_loop_may_skip_a_step_or_read_none_of_its_values(client: Client, stream: str) -> None:
+    arrays = {"t": np.arange(4)}
+    with client.writer(stream) as writer:
+        for number in range(2):
+            writer.put(number, arrays, declaration_of(arrays))
+    for step in client.reader(stream, "analysis"):
+        if step.number == 0:
+            step.release()
+        else:
+            assert step["t"][2:2:3].size == 0
+    wait_until(lambda: not held_steps(client, stream))
 
 
 def test_the_loop_does_not_release_a_step_that_failed_or_was_unpinned(
@@ -125,7 +159,9 @@ def test_the_loop_does_not_release_a_step_that_failed_or_was_unpinned(
                 raise BugInUserCodeError
         elif step.number == 2:
             step.unpin()
-    assert [step.number for step in client.reader(stream, "analysis")] == [1, 2]
+        else:
+            step.read()
+    assert skip_all(client.reader(stream, "analysis")) == [1, 2]
 
 
 def test_a_killed_consumer_resumes_and_counts_once(
@@ -146,7 +182,7 @@ def test_a_killed_consumer_resumes_and_counts_once(
     for _ in range(50):
         run_until_killed(consumer)
     assert (tmp_path / "results").read_text().split() == [str(step) for step in range(50)]
-    assert [step.number for step in client.reader(stream, "analysis", 0)] == [50]
+    assert skip_all(client.reader(stream, "analysis", 0)) == [50]
     assert [step["n"][()] for step in client.reader(stream, "analysis", 1)] == list(range(51))
     wait_until(lambda: not held_steps(client, stream))
 
@@ -202,7 +238,7 @@ def test_abort_and_retire_free_a_backlog(client: Client, stream: str) -> None:
     with client.writer(stream) as writer:
         put_steps(writer, range(3), consumers={"analysis": 1, "gone": 2})
     client.abort(stream, 1)
-    assert [step.number for step in client.reader(stream, "analysis")] == [0, 2]
+    assert skip_all(client.reader(stream, "analysis")) == [0, 2]
     client.retire(stream, "gone", 0)
     buffers = [buffer for buffer in client.status().buffers if buffer.stream == stream]
     assert [buffer.lagging for buffer in buffers] == [
