@@ -164,7 +164,10 @@ Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Named<Layo
   const std::shared_ptr<const Layout> layout = Resolve(state.layouts, named);
   if (!layout) return AskForBody(context);
   const bool checked = buffer.lookups->tiling->Contains(named.digest);
-  if (!commit.placement || layout->empty() ||
+  // The tiling goes by digests, and how many it remembers differs between replicas.
+  const bool genuine =
+      state.layouts.contains(named.digest) || DigestOf(Encode(*layout)) == named.digest;
+  if (!commit.placement || layout->empty() || !genuine ||
       (!checked && !Matches(*layout, buffer.declaration()))) {
     return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", buffer.Name());
   }

@@ -23,6 +23,11 @@ Status Apply(StreamContext& context, const SetWriter& change) {
                 kMaxRanks - 1);
   }
   const auto found = stream.writers.find(change.participant);
+  if (found == stream.writers.end() && stream.metadata_bytes > MetadataBudget(context.state) / 2) {
+    return Fail(Code::kTooLarge,
+                "nodes cannot track more than {} writers; raise their --memory or --ledger-memory",
+                stream.writers.size());
+  }
   const bool own = found != stream.writers.end() && found->second.token == change.token;
   const bool attaching = change.state == WriterState::kAttached;
   // A writer's lease only moves forwards, and a successor's is not its to take or detach.

@@ -16,6 +16,8 @@ constexpr Duration kShortestLease = 2s;
 constexpr Duration kShortestExcuse = 750ms;
 constexpr Duration kPinLease = 3s;
 constexpr Duration kLeaseReviewPeriod = 250ms;
+// So that a pass over very many writers takes only a small part of the leader's time.
+constexpr Duration kLeaseReviewPeriodPerWriter = 8us;
 constexpr Duration kForgetAfter = 10s;
 
 // A step that misses a lost rank expires once the other ranks' puts have paused for this long.
@@ -48,17 +50,19 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   for (const Generation generation : spill_policy_.Choose(state_, now_)) {
     commands.emplace_back(core::BufferCommand{generation, core::StartSpill{}});
   }
-  if (now_ - leases_reviewed_at_ < kLeaseReviewPeriod) return commands;
-  leases_reviewed_at_ = now_;
+  if (now_ < next_lease_review_) return commands;
   ReviewWriters(commands);
   ReviewPins(commands);
   erase_if(leases_, [this](auto& entry) {
     return !std::exchange(entry.second.needed, false) && now_ - entry.second.since > kForgetAfter;
   });
   Duration longest = kShortestExcuse;
+  Duration period{};
   for (const auto& [name, stream] : state_.streams) {
     longest = std::max<Duration>(longest, stream.fill_timeout);
+    period += kLeaseReviewPeriodPerWriter * stream.writers.size();
   }
+  next_lease_review_ = now_ + std::max(period, kLeaseReviewPeriod);
   erase_if(putting_, [&](const auto& entry) { return now_ - entry.second.heard_at > longest; });
   return commands;
 }

@@ -60,7 +60,7 @@ class Warden {
 
   const core::State& state_;
   Duration now_{};
-  Duration leases_reviewed_at_{};
+  Duration next_lease_review_{};
   std::map<NodeId, NodeWatch> nodes_;
   std::map<Generation, Fill> fills_;
   boost::unordered_flat_map<SessionId, Lease> leases_;
