@@ -1,0 +1,65 @@
+// Commands that no correct client sends.
+#include <gtest/gtest.h>
+
+#include "core/buffers.h"
+#include "scenarios/rig.h"
+
+namespace sluice::test {
+namespace {
+
+bool Refused(const core::Outcome& outcome, Code code) {
+  return outcome.error && outcome.error->code == code;
+}
+
+// A replica that still has the digest in a tiling would skip checks that a restored one makes.
+TEST(BadCommands, ALayoutMustMatchItsDigest) {
+  Rig rig;
+  for (const Step step : {0, 1}) rig.Apply("sst", DeclareOf(step, StepOf(100)));
+  const core::Commit honest = rig.Store("sst", {0, 0, 0, 100});
+  rig.Apply("sst", honest);
+  rig.Apply("sst", core::Abort{0, rig.state().index});
+
+  core::Commit outside = rig.Store("sst", {1, 0, 500, 600});
+  outside.layout.value().digest = honest.layout.value().digest;
+  EXPECT_TRUE(Refused(rig.Apply("sst", outside), Code::kInvalidArgument));
+}
+
+TEST(BadCommands, APutMustBeProtected) {
+  Rig rig;
+  rig.Apply("sst", DeclareOf(0, StepOf(100)));
+  const core::Commit mirrored = rig.Store("sst", {0, 0, 0, 100});
+  const auto placed_on = [&](std::vector<NodeId> nodes) {
+    core::Commit commit = mirrored;
+    commit.placement.value().striping.parity = nodes.size() - 1;
+    commit.placement.value().nodes = std::move(nodes);
+    return rig.Apply("sst", commit);
+  };
+  EXPECT_TRUE(Refused(placed_on({0}), Code::kInvalidArgument));
+  EXPECT_TRUE(Refused(placed_on({0, 0}), Code::kUnavailable));
+  EXPECT_TRUE(Refused(placed_on({0, kNoNode}), Code::kUnavailable));
+  EXPECT_TRUE(Refused(placed_on({0, 99}), Code::kUnavailable));
+  EXPECT_FALSE(placed_on({0, 1}).error);
+}
+
+TEST(BadCommands, WritersAloneCannotOutgrowTheLedger) {
+  Rig rig({.ledger_bytes = 6 * kMiB});
+  core::Outcome outcome;
+  for (Rank rank = 0; rank < 100'000 && !outcome.error; ++rank) {
+    outcome = rig.Apply("sst", core::SetWriter{rank, Token{1}, SessionId{1}});
+  }
+  EXPECT_TRUE(Refused(outcome, Code::kTooLarge));
+  EXPECT_LT(rig.state().metadata_bytes, core::MetadataBudget(rig.state()));
+  EXPECT_FALSE(rig.Apply("sst", core::SetWriter{0, Token{2}, SessionId{2}}).error);
+}
+
+TEST(BadCommands, AMalformedEntryOnlyTakesItsIndex) {
+  core::Ledger ledger;
+  const Bytes junk(3, std::byte{0xFF});
+  for (const Bytes& entry : {junk, Encode(std::vector<Bytes>{junk})}) {
+    EXPECT_TRUE(ledger.ApplyEntry(entry, Incarnation{}).answered.empty());
+  }
+  EXPECT_EQ(ledger.state().index, 2);
+}
+
+}  // namespace
+}  // namespace sluice::test

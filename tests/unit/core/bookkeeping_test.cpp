@@ -1,0 +1,117 @@
+// The sums and indexes that the ledger keeps in step, and what it forgets.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "core/buffers.h"
+#include "core/streams.h"
+#include "unit/core/churn.h"
+
+namespace sluice::test {
+namespace {
+
+void ExpectSumsAgree(const core::State& state) {
+  std::set<Generation> waiting;
+  std::uint64_t promised = 0;
+  std::map<NodeId, std::uint64_t> placed;
+  std::map<NodeId, std::uint64_t> resident;
+  for (const auto& [generation, buffer] : state.buffers) {
+    if (!buffer.reservation) waiting.insert(generation);
+    if (!buffer.complete() && buffer.reservation > buffer.stored_bytes) {
+      promised += buffer.reservation.value_or(0) - buffer.stored_bytes;
+    }
+    for (const auto& [node, share] : buffer.shares) resident[node] += share.resident();
+    for (const core::Put& put : buffer.puts) {
+      for (std::size_t index = 0; index < put.placement.nodes.size(); ++index) {
+        placed[put.placement.nodes[index]] += StoredBytes(put.placement.striping.Length(index));
+      }
+    }
+  }
+  EXPECT_EQ(state.waiting, waiting);
+  EXPECT_EQ(state.promised_bytes, promised);
+  for (const core::Node& node : state.nodes) {
+    EXPECT_EQ(node.stored_bytes, placed[node.info.id]);
+    EXPECT_EQ(node.resident_bytes, resident[node.info.id]);
+  }
+}
+
+void ExpectWritersCounted(const core::Stream& stream) {
+  std::map<core::WriterState, std::uint32_t> writers;
+  for (const auto& [rank, writer] : stream.writers) ++writers[writer.state];
+  EXPECT_EQ(stream.attached_writers, writers[core::WriterState::kAttached]);
+  EXPECT_EQ(stream.closed_writers, writers[core::WriterState::kClosed]);
+}
+
+TEST(Bookkeeping, AgreesWithARecountAndReturnsToZero) {
+  for (std::uint64_t seed = 0; seed < 50 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Churn churn(seed);
+    Rig& rig = churn.rig();
+    rig.on_applied = [&](const auto&...) {
+      ExpectSumsAgree(rig.state());
+      ExpectWritersCounted(rig.StreamOf("ocean"));
+    };
+    churn.Run(500);
+    for (const char* stream : {"ocean", "ice"}) rig.Apply(stream, core::Rewind{0, Token{~seed}});
+    EXPECT_TRUE(rig.state().layouts.empty() && rig.state().declarations.empty());
+    EXPECT_EQ(rig.state().metadata_bytes, rig.state().stream_metadata_bytes);
+  }
+}
+
+class ManyStreams : public testing::Test {
+ protected:
+  std::optional<Error> Attach(const std::string& stream) {
+    return rig_.Apply(stream, core::SetWriter{0, Token{1}, SessionId{1}}).error;
+  }
+
+  void UseAndClose(const std::string& stream) {
+    ASSERT_FALSE(Attach(stream));
+    rig_.Apply(stream, DeclareOf(0, StepOf(100)));
+    ASSERT_FALSE(rig_.Apply(stream, rig_.Store(stream, {0, 0, 0, 100})).error);
+    rig_.Apply(stream, core::Release{0, {"analysis", 0}});
+    rig_.Apply(stream, core::CloseStream{rig_.state().index});
+  }
+
+  Rig rig_{{.ledger_bytes = 6 * kMiB}};
+};
+
+TEST_F(ManyStreams, FinishedOnesAreForgottenOldestFirstAndNoOthers) {
+  ASSERT_FALSE(Attach("computing"));
+  rig_.Apply("unread", DeclareOf(0, StepOf(100)));
+  rig_.Apply("unread", core::CloseStream{rig_.state().index});
+  rig_.Apply("rewound", core::Rewind{0, Token{1}});
+  for (std::size_t run = 0; run <= core::kMaxStreams; ++run) {
+    ASSERT_NO_FATAL_FAILURE(UseAndClose(fmt::format("run{}", run)));
+    ASSERT_LT(rig_.state().metadata_bytes, core::MetadataBudget(rig_.state()));
+  }
+  EXPECT_EQ(rig_.state().FindStream("run0"), nullptr);
+  EXPECT_TRUE(rig_.StreamOf(fmt::format("run{}", core::kMaxStreams - 500)).closed);
+  EXPECT_EQ(rig_.StreamOf("computing").writers.size(), 1);
+  EXPECT_NE(rig_.Find("unread", 0), nullptr);
+  EXPECT_EQ(rig_.StreamOf("rewound").epoch(), 1);
+}
+
+TEST_F(ManyStreams, InUseAreRefusedPastTheBudgetUntilSomeClose) {
+  std::size_t opened = 0;
+  while (!Attach(std::to_string(opened))) ++opened;
+  EXPECT_EQ(Attach("more").value_or(Error{}).code, Code::kTooLarge);
+  EXPECT_LT(rig_.state().metadata_bytes, core::MetadataBudget(rig_.state()) + 4 * kKiB);
+  for (std::size_t stream = 0; stream < 100; ++stream) {
+    rig_.Apply(std::to_string(stream), core::CloseStream{rig_.state().index});
+  }
+  EXPECT_FALSE(Attach("more"));
+}
+
+TEST(StreamLimit, AsManyStreamsAsItAllowsAreAllAdmitted) {
+  Rig rig({.ledger_bytes = kGiB});
+  const Declaration declaration = StepOf(100);
+  for (std::size_t stream = 0; stream < core::kMaxStreams; ++stream) {
+    ASSERT_FALSE(rig.Apply(std::to_string(stream), DeclareOf(0, declaration)).error);
+  }
+  EXPECT_TRUE(rig.state().waiting.empty());
+  EXPECT_EQ(rig.Apply("more", DeclareOf(0, declaration)).error.value_or(Error{}).code,
+            Code::kTooLarge);
+}
+
+}  // namespace
+}  // namespace sluice::test

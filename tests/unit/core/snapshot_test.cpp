@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "core/views.h"
+#include "support/results.h"
+#include "unit/core/churn.h"
+
+namespace sluice::test {
+namespace {
+
+// Where a reader would be sent for all of each buffer. It comes from lookups that are not saved.
+std::set<Bytes> PlansOf(const core::State& state) {
+  std::set<Bytes> found;
+  for (const auto& [generation, buffer] : state.buffers) {
+    core::Layout whole;
+    core::Append(whole, 0, 1, {{0}, buffer.declaration().arrays[0].shape});
+    const core::Plan plan = core::PlanFor(buffer, whole);
+    EXPECT_EQ(plan.matches.size(), buffer.puts.size());
+    for (const core::Plan::Match& match : plan.matches) {
+      found.insert(Encode(std::pair(plan.puts[match.put], match.stored)));
+    }
+  }
+  return found;
+}
+
+// From every index one replica is restored, and follows the log for a while.
+TEST(Snapshot, AtAnyIndexContinuesIdentically) {
+  constexpr std::size_t kFollowers = 12;
+  for (std::uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Churn churn(seed);
+    const core::Ledger& original = churn.rig().ledger();
+    std::deque<core::Ledger> replicas;
+    churn.rig().on_applied = [&](const auto&, ByteView entry, const core::Applied& applied) {
+      for (core::Ledger& replica : replicas) {
+        EXPECT_TRUE(Encode(replica.ApplyEntry(entry, Rig::kOrigin)) == Encode(applied));
+      }
+      const Bytes snapshot = original.Snapshot();
+      EXPECT_TRUE(Must(replicas.emplace_back().Restore(snapshot)));
+      EXPECT_TRUE(replicas.front().Snapshot() == snapshot);
+      EXPECT_EQ(PlansOf(replicas.front().state()), PlansOf(original.state()));
+      if (replicas.size() > kFollowers) replicas.pop_front();
+    };
+    churn.Run(400);
+  }
+}
+
+TEST(Snapshot, NeverMovesAReplicaBack) {
+  Rig rig;
+  const Bytes older = rig.ledger().Snapshot();
+  rig.Apply("sst", DeclareOf(0, StepOf(100)));
+  core::Ledger replica;
+  EXPECT_TRUE(Must(replica.Restore(rig.ledger().Snapshot())));
+  EXPECT_FALSE(Must(replica.Restore(older)));
+  EXPECT_EQ(replica.Snapshot(), rig.ledger().Snapshot());
+}
+
+TEST(Snapshot, CutShortOrOfAnotherFormatIsRefused) {
+  Churn churn(1);
+  churn.Run(50);
+  Bytes snapshot = churn.rig().ledger().Snapshot();
+  core::Ledger replica;
+  for (std::size_t size = 0; size < snapshot.size(); ++size) {
+    EXPECT_FALSE(replica.Restore(ByteView(snapshot).first(size)).value_or(false)) << size;
+  }
+  snapshot[0] = std::byte{0xFF};
+  EXPECT_TRUE(FailsWith(replica.Restore(snapshot), Code::kDenied, "format"));
+  EXPECT_EQ(replica.state().index, 0);
+}
+
+}  // namespace
+}  // namespace sluice::test
