@@ -151,6 +151,7 @@ Result<Arranged<P>> Arrange(const Schema& schema, const std::vector<P>& pieces) 
                 kMaxPieces);
   }
   std::vector<std::pair<std::uint32_t, const P*>> order;
+  order.reserve(pieces.size());
   for (const P& piece : pieces) {
     const Result<std::uint32_t> array = schema.Find(piece.array);
     if (!array) return Fail(array.error());
@@ -159,9 +160,12 @@ Result<Arranged<P>> Arrange(const Schema& schema, const std::vector<P>& pieces) 
     }
     if (geometry::Elements(piece.box.count) > 0) order.emplace_back(*array, &piece);
   }
-  std::ranges::stable_sort(
-      order, {}, [](const auto& entry) { return std::tie(entry.first, entry.second->box.start); });
+  const auto place = [](const auto& entry) {
+    return std::tie(entry.first, entry.second->box.start);
+  };
+  if (!std::ranges::is_sorted(order, {}, place)) std::ranges::stable_sort(order, {}, place);
   Arranged<P> arranged;
+  arranged.pieces.reserve(order.size());
   for (const auto& [array, piece] : order) {
     core::Append(arranged.layout, array, SizeOf(piece->dtype), piece->box);
     arranged.pieces.push_back(piece);
@@ -198,6 +202,7 @@ Result<transfer::GetJob> PrepareGet(const Schema& schema, const Arranged<Target>
                                     const core::Plan& plan) {
   if (Status sound = CheckPlan(schema, targets.layout, plan); !sound) return Fail(sound.error());
   transfer::GetJob job{.generation = plan.generation, .puts = plan.puts};
+  job.parts.reserve(plan.matches.size());
   std::span<const Target* const> pieces = targets.pieces;
   for (std::uint32_t index = 0; index < targets.layout.size(); ++index) {
     const core::Patch& wanted = targets.layout[index];
