@@ -6,6 +6,8 @@ namespace sluice::core {
 namespace {
 
 constexpr std::size_t kMinHostDomains = 3;
+// Far above any arena. Sums over all nodes stay within a signed 64-bit number.
+constexpr std::uint64_t kMaxNodeMemoryBytes = std::uint64_t{1} << 48U;
 
 NodeId DomainFor(const State& state, const NodeInfo& joining) {
   if (!state.domains_are_hosts) return joining.id;
@@ -63,6 +65,9 @@ State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders)
 Status Apply(State& state, const Join& join) {
   const NodeId id = join.node.id;
   if (id >= kMaxNodes) return Fail(Code::kTooLarge, "node ids end at {}", kMaxNodes - 1);
+  if (join.node.memory_bytes > kMaxNodeMemoryBytes) {
+    return Fail(Code::kTooLarge, "node {} claims more memory than a node can use", id);
+  }
   const Node before = id < state.nodes.size() ? state.nodes[id] : Node{};
   const bool restarted = before.info.incarnation != join.node.incarnation;
   if (before.info.incarnation != join.replaces) return Unknown({id});
