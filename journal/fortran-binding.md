@@ -49,10 +49,19 @@ address. The test now puts it last.
   `expected_bytes`) are still `class(*)`.
 - A `sluice_piece` outlives the call that makes it, so a temporary would dangle. Its dummy is
   `pointer, intent(in)`, which makes both compilers reject expressions and variables without `target`.
-- That leaves `sluice_piece("d", cells%depth)` wrong under gfortran. The last row of the table gives a
-  check: the module finds the last element's address both directly and through a `bind(c)` procedure, and
-  refuses the piece if they differ. A section of one element has no stride to disagree on, so it is not
-  caught; the manual says so.
+- That leaves `sluice_piece("d", cells%depth)` wrong under gfortran, so it must be detected.
+
+## Detecting a misplaced section
+
+| Check | Result under gfortran 12 |
+|---|---|
+| Find the last element both directly and through a `bind(c)` procedure | Shipped first. One element has no stride to disagree on. Nor has a `complex` in a 12-byte type, because the stride is rounded down to whole elements |
+| Compare `is_contiguous` on those two paths | Tells `cells(i:i)%depth` from `x(i:i)`, but a strided single element is not contiguous on either path |
+| Make the constructor itself `bind(c)` | The address is right, but the generated code rounds strides in the same way |
+| `associated(pointer, values(:))`, with both the same array | False for all 7 misplaced arguments tried, and true for all 23 sound ones |
+
+The module uses the last. The standard makes it true, so a correct compiler loses nothing: flang 22 accepts all 30.
+gfortran's pointer still carries the size and type of `cells`, which a fresh section does not.
 
 flang 19 aborts on any assumed-rank dummy in a procedure written in Fortran. One procedure for each rank
 would avoid `select rank`, at nine times the procedures. I did not build that.

@@ -125,6 +125,13 @@ module sluice_c_api
       integer(c_int64_t), value :: rank, timeout
     end function
 
+    integer(c_int) function c_declare(client, stream, step, declaration, timeout) &
+        bind(c, name="sluice_declare")
+      import
+      type(c_ptr), value :: client, declaration
+      character(c_char), intent(in) :: stream(*)
+      integer(c_int64_t), value :: step, timeout
+    end function
     integer(c_int) function c_put(writer, step, declaration, pieces, count, flags, timeout) &
         bind(c, name="sluice_put")
       import

@@ -8,6 +8,8 @@ program arrays
   call every_rank()
   call sections_and_bounds()
   call expressions_and_components()
+  call pieces_of_components_are_right_or_refused()
+  call a_step_is_declared_ahead()
   call shapes_and_starts_from_components()
   call work_array_is_free_when_put_returns()
   call background_calls()
@@ -147,7 +149,7 @@ contains
       integer :: other(3)
       real :: depth
     end type
-    type(cell), target :: cells(3)
+    type(cell) :: cells(3)
     real :: a(2, 3), b(3, 2)
     a = reshape([1, 2, 3, 4, 5, 6], [2, 3])
     cells = [cell(7, 1), cell(7, 2), cell(7, 3)]
@@ -168,11 +170,59 @@ contains
     cells%depth = 0
     call step%get("depth", cells%depth, status); call ok()
     call expect(all(cells%depth == [1, 2, 3]) .and. all(cells%other(1) == 7), "a component arrives")
-    cells%depth = 0
-    call step%get([sluice_piece("depth", cells%depth)], status)
+  end subroutine
+
+  ! gfortran 12 misplaces these, so there they must be refused. Ordinary single elements never are.
+  subroutine pieces_of_components_are_right_or_refused()
+    type :: cell
+      integer :: other = 7
+      complex :: z = 0  ! Its stride is not a multiple of its size.
+    end type
+    type(cell), target :: cells(3, 2)
+    complex, target :: plain(3, 2)
+    complex :: sent(3, 2)
+    sent = reshape([1, 2, 3, 4, 5, 6], [3, 2])
+    call begin("components")
+    call layout%set_array("line", sluice_complex64, status, [3]); call ok()
+    call layout%set_array("grid", sluice_complex64, status, [3, 2]); call ok()
+    call writer%put(0, "line", sent(:, 1), status, declaration=layout, seal=.false.); call ok()
+    call writer%put(0, "grid", sent, status); call ok()
+    call open_next()
+
+    call step%get([sluice_piece("line", cells(2:2, 1)%z, [2])], status)
+    call right_or_refused(cells(2, 1)%z == sent(2, 1))
+    call step%get([sluice_piece("grid", cells(3:3:2, 2:2)%z, [3, 2])], status)
+    call right_or_refused(cells(3, 2)%z == sent(3, 2))
+    call step%get([sluice_piece("line", cells(:, 1)%z)], status)
+    call right_or_refused(all(cells(:, 1)%z == sent(:, 1)))
+    call step%get([sluice_piece("grid", cells%z)], status)
+    call right_or_refused(all(cells%z == sent))
+    call expect(all(cells%other == 7), "their neighbours are left alone")
+
+    plain = 0
+    call step%get([sluice_piece("line", plain(2:2, 1), [2]), &
+                   sluice_piece("grid", plain(3:3:2, 2:2), [3, 2])], status); call ok()
+    call expect(plain(2, 1) == 2 .and. plain(3, 2) == 6 .and. sum(plain) == 8, "one element arrives")
+  end subroutine
+
+  subroutine right_or_refused(right)
+    logical, intent(in) :: right
     if (status%failed()) call refused(sluice_invalid_argument, "section of components")
-    call expect(status%failed() .or. all(cells%depth == [1, 2, 3]), "as a piece, or is refused")
-    call expect(all([cells%other(1), cells%other(2)] == 7), "its neighbours are left alone")
+    call expect(status%failed() .or. right, "a section of components arrives, or is refused")
+  end subroutine
+
+  subroutine a_step_is_declared_ahead()
+    integer :: n
+    call begin("ahead")
+    call layout%set_array("n", sluice_int32, status); call ok()
+    call client%declare("ahead   ", 3, layout, status); call ok()
+    call layout%set_array("n", sluice_int64, status); call ok()
+    call client%declare("ahead", 3_int64, layout, status)
+    call refused(sluice_conflict, "'n'")
+    call writer%put(3, "n", 42, status); call ok()
+    call open_next()
+    call step%get("n", n, status); call ok()
+    call expect(step%number() == 3 .and. n == 42, "a put needs no declaration of its own")
   end subroutine
 
   subroutine shapes_and_starts_from_components()
