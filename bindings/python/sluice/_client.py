@@ -42,7 +42,7 @@ class Client:
     def writer(
         self, stream: str, participant: int = 0, *, timeout: float | None = DEFAULT_TIMEOUT
     ) -> Writer:
-        """Joins a stream as one of its producers."""
+        """Joins a stream as one of its producers. `timeout` is for joining: puts have their own."""
         native = self._handle.get().open_writer(stream, participant, timeout)
         return Writer(Handle(native, f"writer {participant} of stream '{stream}'"))
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Iterator
 
 from . import _native
@@ -41,7 +42,9 @@ class Reader:
         while True:
             try:
                 step = self.next()
-            except EndOfStreamError:
+            except EndOfStreamError as end:
+                if self._catalog is None:  # The group may be misspelt, which `end` then says.
+                    warnings.warn(f"this reader got no step: {end}", stacklevel=2)
                 return
             yield step
             step._release_if_read()

@@ -111,6 +111,12 @@ def test_closed_objects_say_so(client: Client, stream: str) -> None:
         client.status()
 
 
+def test_a_loop_over_a_misspelt_group_does_not_end_silently(client: Client, stream: str) -> None:
+    hand_over(client, stream, {"t": GOOD})
+    with pytest.warns(UserWarning, match="no consumer group 'analyses'"):
+        assert not list(client.reader(stream, "analyses"))
+
+
 def test_names_are_any_text(client: Client, stream: str) -> None:
     with hand_over(client, f"{stream} {{}}%s/海", {"θ {0}": GOOD}) as step:
         assert list(step) == ["θ {0}"]
