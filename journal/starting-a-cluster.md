@@ -47,8 +47,9 @@ entirely to other hosts.
 ## The default memory
 
 Three quarters of a cgroup's limit, and half of a bare machine. The cgroup is also charged for socket buffers and page
-tables, which no resident size shows. The quarter is a judgement, not a measurement: the tests check only that the
-limit is found, in version 1 and 2 layouts.
+tables, which no resident size shows. The quarter was a judgement. In a real version 1 group of 512 MiB, three default
+nodes took 71 steps of 8 MiB with no reader, then refused; the group peaked at 301 MiB and never touched its limit. That
+was with one client, so it says little about socket buffers.
 
 ## Linting
 

@@ -1,7 +1,9 @@
 """The examples run, give the right answers, and are what the manual shows."""
 
+import os
 import re
 import runpy
+import subprocess
 import sys
 from pathlib import Path
 
@@ -27,6 +29,18 @@ from support import ROOT
 def test_languages_hand_off_to_each_other(producer: str, consumer: list[object]) -> None:
     run(producer)
     assert run(*consumer) == HANDOFF_OUTPUT
+
+
+def test_the_readmes_hand_offs_run_as_written(tmp_path: Path) -> None:
+    blocks = re.findall(r"^```sh\n(.*?)^```", (ROOT / "README.md").read_text(), re.M | re.S)
+    (script,) = (block for block in blocks if "sluice up" in block)
+    (tmp_path / "build").symlink_to(BUILD)
+    (tmp_path / "examples").symlink_to(EXAMPLES)
+    try:
+        printed = run("sh", "-ec", script, env=os.environ | {"PATH": os.defpath, "PYTHONPATH": ""})
+    finally:
+        subprocess.run(["sluice", "down", "--dir", "my-cluster"], check=False)
+    assert printed.endswith(f"\nleft right\n{HANDOFF_OUTPUT}")
 
 
 def steps_without_staging(folder: Path) -> NDArray[np.float64]:
@@ -67,6 +81,18 @@ def test_the_manual_quotes_tested_code(page: str) -> None:
     assert blocks
     for block in blocks:
         assert unindented(block) in tested
+
+
+def test_the_table_of_scenarios_names_tests_that_exist() -> None:
+    folders = (ROOT / "tests", ROOT / "bindings/python/tests")
+    files = [file for top in folders for file in top.rglob("*") if file.suffix in {".cpp", ".py"}]
+    code = "".join(file.read_text() for file in files)
+    table = (ROOT / "tests/README.md").read_text().partition("## Users' scenarios")[2]
+    cpp = re.findall(r"`([A-Z]\w+)\.(\w*)\*?`", table)
+    wanted = [f"({suite}, {name}" for suite, name in cpp]
+    wanted += [f"def {name}" for name in re.findall(r"`(test_\w+)\*?`", table)]
+    assert wanted
+    assert [name for name in wanted if name not in code] == []
 
 
 def test_the_language_benchmark_runs() -> None:

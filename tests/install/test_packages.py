@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import subprocess
 import tempfile
 from collections.abc import Iterator
 from functools import partial
@@ -11,7 +12,15 @@ from pathlib import Path
 import pytest
 from harness import BUILD, HANDOFF_OUTPUT, pkg_config, run
 
+from support import ROOT
+
 NOBODY = 65534
+
+# Compiling the C++ again would take minutes, so this launcher copies the main build's objects.
+REUSE_OBJECT = """#!/bin/sh
+while [ "$1" != -o ]; do shift; done
+cp "../../objects/$2" "$2"
+"""
 
 
 @pytest.fixture
@@ -61,6 +70,15 @@ def test_an_installed_tree_serves_a_cmake_project(prefix: Path, home: Path) -> N
     assert_hands_off(copy, home, "consume_cpp")
 
 
+def test_the_manuals_check_of_an_installation_runs(prefix: Path, home: Path) -> None:
+    shutil.copytree(prefix, home / "sluice", symlinks=True)
+    manual = (ROOT / "docs/install.md").read_text()
+    blocks = re.findall(r"^```sh\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
+    script = "trap 'sluice down --dir staging' EXIT\n" + blocks[0] + blocks[-1]
+    printed = run("sh", "-ec", script, cwd=home, env={"HOME": str(home), "PATH": os.defpath})
+    assert printed.endswith(HANDOFF_OUTPUT)
+
+
 def test_the_tarball_needs_only_the_c_and_cpp_runtimes(home: Path) -> None:
     run("tar", "-xf", package("TGZ", "*.tar.gz", home), "-C", home)
     (prefix,) = home.glob("sluice-*/")
@@ -80,3 +98,46 @@ def test_the_deb_depends_on_debians_libraries(home: Path) -> None:
     assert not list(home.glob("root/**/libisal*.so*"))
     build_with_pkg_config(home / "root/usr", home)
     assert_hands_off(home / "root/usr", home, "consume_c")
+
+
+def offline_without_root() -> list[str]:
+    """The start of a command line."""
+    if os.geteuid() != 0:
+        return ["unshare", "--net", "--map-current-user"]
+    user = [f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
+    return ["unshare", "--net", "setpriv", *user]
+
+
+def copy_sources(source: Path) -> None:
+    """Also copies libraft, which is all that a first build would download."""
+    shutil.copytree(ROOT, source, ignore=shutil.ignore_patterns("build*", ".*"))
+    if (ROOT / "build/deps/usr").exists():
+        shutil.copytree(ROOT / "build/deps/usr", source / "build/deps/usr", symlinks=True)
+
+
+def copy_objects(folder: Path) -> None:
+    for part in ("src", "apps", "bindings", "examples", "bench"):
+        for file in (BUILD / part).rglob("*.cpp.o"):
+            copy = folder / file.relative_to(BUILD)
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(file, copy)
+
+
+def test_make_installs_into_a_private_prefix_offline(home: Path) -> None:
+    confined = offline_without_root()
+    if subprocess.run([*confined, "true"], check=False).returncode != 0:
+        pytest.skip("this machine gives no network namespace")
+    copy_sources(home / "source")
+    copy_objects(home / "objects")
+    launcher = home / "reuse-object"
+    launcher.write_text(REUSE_OBJECT)
+    launcher.chmod(0o755)
+    if os.geteuid() == 0:
+        run("chown", "-R", NOBODY, home)
+
+    settings = [f"PREFIX={home}/prefix", f"CMAKE_FLAGS=-DCMAKE_CXX_COMPILER_LAUNCHER={launcher}"]
+    environment = {"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": str(home)}
+    run(*confined, "make", "install", *settings, cwd=home / "source", env=environment)
+    shutil.rmtree(home / "source")
+    build_with_pkg_config(home / "prefix", home)
+    assert_hands_off(home / "prefix", home, "consume_c")
