@@ -123,7 +123,7 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
 void DataConnection::ResumeReads() {
   for (; !waiting_.empty() && scratch_share_ < kScratchShareBytes; waiting_.pop_front()) {
     WaitingRead& next = waiting_.front();
-    const std::uint32_t share = ShareFor(next.read->plan().reply_bytes);
+    const std::uint32_t share = ShareFor(next.read->plan().reply_bytes());
     scratch_share_ += share;
     server_.path.reads.Resume(
         std::move(next.read),

@@ -54,24 +54,16 @@ bool FlashTier::RemoveGarbage() {
 
 bool FlashTier::Transfer() {
   if (!Reached(pacer_.ready_at())) return false;
-  const Instant started = loop_.Now();
   const bool spill_first = read_since_spill_ >= kReadBytesPerSpill;
-  if (RecoverMore() || (spill_first && Spill())) {
-    pacer_.Charge(started, files_.TakeTransferredBytes());
-    return true;
-  }
-  const bool read = ServeRead();
-  if (!read && !Spill()) return false;
-  const std::uint64_t bytes = files_.TakeTransferredBytes();
-  pacer_.Charge(started, bytes);
-  // Reads from the cache count a little, or enough of them could hold up spilling for ever.
-  if (read) read_since_spill_ += std::max(bytes, PageCache::kPageBytes);
-  return true;
+  return RecoverMore() || (spill_first && Spill()) || ServeRead() ||
+         (Reached(anticipation_.Pause(loop_.Now())) && Spill());
 }
 
 bool FlashTier::RecoverMore() {
   if (files_.Recovered() || !Reached(recovery_backoff_.ready_at())) return false;
+  const Instant started = loop_.Now();
   const bool progressed = files_.RecoverMore();
+  Charge(started);
   recovery_backoff_.Note(progressed, loop_.Now());
   return true;
 }
@@ -84,14 +76,28 @@ bool FlashTier::ServeRead() {
     reader = std::move(readers_.front());
     readers_.pop_front();
   }
+  const Instant started = loop_.Now();
   reader(files_);
+  // Reads from a cache count a little, or enough of them could hold up spilling for ever.
+  read_since_spill_ += std::max(Charge(started), PageCache::kPageBytes);
+  anticipation_.NoteRead(loop_.Now());
   return true;
 }
 
 bool FlashTier::Spill() {
   read_since_spill_ = 0;
+  const Instant started = loop_.Now();
   const std::optional<Instant> due = spiller_.DueAt();
-  return due && Reached(*due) && spiller_.Spill();
+  if (!due || !Reached(*due) || !spiller_.Spill()) return false;
+  Charge(started);
+  anticipation_.NoteSpill(std::max(loop_.Now(), pacer_.ready_at()) - started);
+  return true;
+}
+
+std::uint64_t FlashTier::Charge(Instant started) {
+  const std::uint64_t bytes = files_.TakeTransferredBytes();
+  pacer_.Charge(started, bytes);
+  return bytes;
 }
 
 bool FlashTier::Reached(Instant when) {

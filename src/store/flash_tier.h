@@ -34,6 +34,8 @@ class FlashTier {
   [[nodiscard]] bool RecoverMore();
   [[nodiscard]] bool ServeRead();
   [[nodiscard]] bool Spill();
+  // Returns the bytes moved since the last call.
+  std::uint64_t Charge(Instant started);
   // If not yet, sets the alarm.
   [[nodiscard]] bool Reached(Instant when);
 
@@ -41,6 +43,7 @@ class FlashTier {
   SegmentFiles files_;
   Spiller spiller_;
   Pacer pacer_;
+  Anticipation anticipation_;
   Backoff removal_backoff_;
   Backoff recovery_backoff_;
   std::uint64_t read_since_spill_ = 0;

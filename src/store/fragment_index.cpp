@@ -160,6 +160,11 @@ bool FragmentIndex::ReadCached(const Copies& copies, BlockRange range, ByteSpan 
   return true;
 }
 
+void FragmentIndex::NoteServed(const Copies& copies, std::uint32_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  cache_.NoteServed(copies.place(), bytes);
+}
+
 void FragmentIndex::Uncache(SegmentNumber segment) {
   const std::scoped_lock cache_bytes(cache_bytes_mutex_);
   const std::scoped_lock lock(mutex_);

@@ -84,6 +84,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   void Cache(const Copies& copies, ByteView body);
   // Fills in `range` and its checksums, unverified. False if the record is not cached.
   [[nodiscard]] bool ReadCached(const Copies& copies, BlockRange range, ByteSpan body);
+  void NoteServed(const Copies& copies, std::uint32_t bytes);
   void Uncache(SegmentNumber segment);
 
   // As in Store.

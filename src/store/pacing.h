@@ -1,4 +1,4 @@
-// When flash may next be used: after its rate allows, and after a failure.
+// When flash may next be used: after its rate allows, after a read, and after a failure.
 #pragma once
 
 #include <algorithm>
@@ -28,6 +28,31 @@ class Pacer {
 
   std::uint64_t bytes_per_s_;
   Instant ready_at_ = Instant::min();
+};
+
+// Reads from a cache empty the queue at once, though their readers are about to ask for more. A
+// spill that slipped into each such gap would take most of the device, so it first waits a little.
+// Between two spills these pauses add up to half the time of one, at most.
+class Anticipation {
+ public:
+  void NoteRead(Instant now) { until_ = now + pause_; }
+  void NoteSpill(Duration took) {
+    pause_ = took / (2 * kPauses);
+    pauses_left_ = kPauses;
+  }
+  // Until when to expect another read.
+  [[nodiscard]] Instant Pause(Instant now) {
+    if (until_ <= now || pauses_left_ == 0) return now;
+    --pauses_left_;
+    return until_;
+  }
+
+ private:
+  static constexpr int kPauses = 8;
+
+  Duration pause_{};
+  int pauses_left_ = 0;
+  Instant until_ = Instant::min();
 };
 
 class Backoff {

@@ -1,5 +1,7 @@
 #include "store/read_cache.h"
 
+#include <algorithm>
+
 namespace sluice::store {
 namespace {
 
@@ -23,17 +25,26 @@ bool ReadCache::CouldHold(std::uint32_t length) const {
 
 std::optional<Slot> ReadCache::Add(FlashPlace place, std::uint32_t length) {
   if (!CouldHold(length)) return std::nullopt;
-  if (by_age_.size() == MaxEntries()) Remove(by_age_.begin());
+  if (queue_.size() == MaxEntries()) Remove(queue_.begin());
   MakeRoom(length);
   const Slot slot = arena_.Allocate(length).value();
-  const bool added = by_place_.emplace(place, by_age_.insert(by_age_.end(), {place, slot})).second;
+  const bool added =
+      by_place_.emplace(place, queue_.insert(queue_.end(), {place, slot, length})).second;
   Check(added, "a record is cached once");
   stored_bytes_ += StoredBytes(length);
   return slot;
 }
 
+void ReadCache::NoteServed(FlashPlace place, std::uint32_t bytes) {
+  const auto found = by_place_.find(place);
+  if (found == by_place_.end()) return;
+  const Entries::iterator entry = found->second;
+  entry->unserved_bytes -= std::min(bytes, entry->unserved_bytes);
+  if (entry->unserved_bytes == 0) queue_.splice(queue_.begin(), queue_, entry);
+}
+
 void ReadCache::MakeRoom(std::uint32_t length) {
-  while (!by_age_.empty() && arena_.free_bytes() < StoredBytes(length)) Remove(by_age_.begin());
+  while (!queue_.empty() && arena_.free_bytes() < StoredBytes(length)) Remove(queue_.begin());
 }
 
 void ReadCache::Forget(SegmentNumber segment) {
@@ -49,7 +60,7 @@ void ReadCache::Remove(Entries::iterator entry) {
   arena_.Free(entry->slot);
   stored_bytes_ -= StoredBytes(entry->slot.length);
   by_place_.erase(entry->place);
-  by_age_.erase(entry);
+  queue_.erase(entry);
 }
 
 }  // namespace sluice::store

@@ -19,8 +19,8 @@ struct FlashPlace {
   auto operator<=>(const FlashPlace&) const = default;
 };
 
-// First in, first out. The copies are never published, so a later process sees only free room.
-// Pure bookkeeping, and not thread-safe.
+// Copies that have served as many bytes as they hold go first, and then the oldest. None is ever
+// published, so a later process sees only free room. Pure bookkeeping, and not thread-safe.
 class ReadCache {
  public:
   explicit ReadCache(Arena& arena) : arena_(arena) {}
@@ -30,8 +30,9 @@ class ReadCache {
 
   [[nodiscard]] std::optional<Slot> Find(FlashPlace place) const;
   [[nodiscard]] bool CouldHold(std::uint32_t length) const;
-  // Room for the caller to fill, at the expense of older copies. The place must not be cached.
+  // Room for the caller to fill, at the expense of other copies. The place must not be cached.
   [[nodiscard]] std::optional<Slot> Add(FlashPlace place, std::uint32_t length);
+  void NoteServed(FlashPlace place, std::uint32_t bytes);
   // Gives up copies until the arena can allocate this length, or none is left.
   void MakeRoom(std::uint32_t length);
   void Forget(SegmentNumber segment);
@@ -40,6 +41,7 @@ class ReadCache {
   struct Entry {
     FlashPlace place;
     Slot slot;
+    std::uint32_t unserved_bytes = 0;
   };
   using Entries = std::list<Entry>;
 
@@ -47,7 +49,7 @@ class ReadCache {
   void Remove(Entries::iterator entry);
 
   Arena& arena_;
-  Entries by_age_;
+  Entries queue_;  // The front goes first.
   std::map<FlashPlace, Entries::iterator> by_place_;
   std::uint64_t stored_bytes_ = 0;
 };

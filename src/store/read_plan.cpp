@@ -14,7 +14,7 @@ std::optional<ReadPlan> PlanBlocks(const wire::ReadBlocks& read, std::uint32_t l
   if (blocks.begin % kBlockBytes != 0 || (blocks.end % kBlockBytes != 0 && blocks.end != length)) {
     return std::nullopt;
   }
-  return ReadPlan{length, blocks, static_cast<std::uint32_t>(BodyBytes(read.length))};
+  return ReadPlan{length, blocks, read.length};
 }
 
 std::optional<ReadPlan> PlanSelection(const wire::ReadSelection& read, std::uint32_t length) {
@@ -32,7 +32,7 @@ std::optional<ReadPlan> PlanSelection(const wire::ReadSelection& read, std::uint
   if (selected == 0) return std::nullopt;
   const BlockRange blocks{static_cast<std::uint32_t>(begin / kBlockBytes * kBlockBytes),
                           std::min(static_cast<std::uint32_t>(RoundUp(end, kBlockBytes)), length)};
-  return ReadPlan{length, blocks, static_cast<std::uint32_t>(BodyBytes(selected))};
+  return ReadPlan{length, blocks, static_cast<std::uint32_t>(selected)};
 }
 
 void CopyBlocks(const ReadPlan& plan, ByteView body, ByteSpan reply) {

@@ -9,9 +9,11 @@
 namespace sluice::store {
 
 struct ReadPlan {
-  std::uint32_t length = 0;       // of the fragment
-  BlockRange blocks;              // Covers all that the read touches.
-  std::uint32_t reply_bytes = 0;  // with checksums
+  std::uint32_t length = 0;      // of the fragment
+  BlockRange blocks;             // Covers all that the read touches.
+  std::uint32_t data_bytes = 0;  // of the reply
+
+  [[nodiscard]] std::uint64_t reply_bytes() const { return BodyBytes(data_bytes); }
 };
 
 // Null unless the request is a ReadBlocks, a ReadSelection or a CheckFragment.

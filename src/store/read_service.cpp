@@ -17,7 +17,7 @@ static_assert(kFlashScratchBytes >= 2 * wire::kMaxDataBodyBytes);
 constexpr std::uint64_t kMaxDeferredBytes = 4 * kMiB;
 
 std::uint64_t ScratchBytes(const ReadPlan& plan, const Pin& pin) {
-  return plan.reply_bytes + (pin.scattered() ? BodyBytes(plan.length) : 0);
+  return plan.reply_bytes() + (pin.scattered() ? BodyBytes(plan.length) : 0);
 }
 
 ReadAnswer InPlace(const ReadPlan& plan, Pin pin) {
@@ -30,8 +30,8 @@ ReadAnswer InPlace(const ReadPlan& plan, Pin pin) {
 
 ReadAnswer InScratch(const wire::DataRequest& request, const ReadPlan& plan, ByteView body,
                      ScratchPool::Lease scratch) {
-  if (plan.reply_bytes == 0) return {};
-  const ByteSpan reply = scratch->first(plan.reply_bytes);
+  if (plan.reply_bytes() == 0) return {};
+  const ByteSpan reply = scratch->first(plan.reply_bytes());
   BuildReply(request, plan, body, reply);
   return {.body = {reply}, .scratch = std::move(scratch)};
 }
@@ -117,7 +117,7 @@ ReadAnswer ReadService::FromMemory(const wire::DataRequest& request, const ReadP
   const Spans spans = pin.Body();
   ByteView body = spans.front();
   if (pin.scattered()) {
-    const ByteSpan joined = scratch->subspan(plan.reply_bytes);
+    const ByteSpan joined = scratch->subspan(plan.reply_bytes());
     CopyOut(spans, joined);
     body = joined;
   }
@@ -141,13 +141,13 @@ void ReadService::ResumeFromMemory(Deferred read, Caller caller, Pin pin) {
 }
 
 void ReadService::ResumeFromFlash(Deferred read, Caller caller) {
-  const std::uint64_t bytes = read->plan().reply_bytes;
+  const std::uint64_t bytes = read->plan().reply_bytes();
   flash_scratch_.Take(bytes, [this, read = std::move(read),
                               caller = std::move(caller)](ScratchPool::Lease scratch) {
     flash_->Enqueue([this, read, caller, scratch = std::move(scratch)](SegmentFiles& files) {
       if (caller.alive.expired()) return;
       const ReadPlan& plan = read->plan();
-      const std::optional<ByteView> body = files.Read(read->id(), plan.length, plan.blocks);
+      const std::optional<ByteView> body = files.Read(read->id(), plan);
       CompleteWith(caller,
                    body ? InScratch(read->Request(), plan, *body, scratch) : NoCopy(read->id()));
     });

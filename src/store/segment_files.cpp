@@ -121,26 +121,29 @@ bool SegmentFiles::Write(SegmentBuilder& segment) {
   return true;
 }
 
-std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, std::uint32_t length,
-                                           BlockRange range) {
+std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, const ReadPlan& plan) {
   const Copies copies = index_.Find(id).copies;
-  if (!copies.on_flash() || copies.length != length) return std::nullopt;
-  const ByteSpan body =
-      buffer_.bytes().subspan(copies.segment_offset() + kRecordHeaderBytes, BodyBytes(length));
-  if (index_.ReadCached(copies, range, body)) {
-    if (BlocksMatch(body, length, range)) return body;
-    index_.Uncache(copies.segment);
+  if (!copies.on_flash() || copies.length != plan.length) return std::nullopt;
+  if (!Recall(copies, plan.blocks)) {
+    // Whoever wants the rest of the record will soon ask. Thinner reads cost only their own pages.
+    const bool keep = plan.blocks.bytes() > plan.length / 2 && index_.CouldCache(plan.length);
+    if (!Fetch(id, copies, keep ? BlockRange{0, plan.length} : plan.blocks)) return std::nullopt;
+    if (keep) index_.Cache(copies, BodyOf(copies));
   }
-  // Whoever wants the rest of the record will soon ask. Thinner reads cost only their own pages.
-  const bool keep = range.bytes() > length / 2 && index_.CouldCache(length);
-  if (!Fetch(id, copies, keep ? BlockRange{0, length} : range)) return std::nullopt;
-  if (keep) index_.Cache(copies, body);
-  return body;
+  index_.NoteServed(copies, plan.data_bytes);
+  return BodyOf(copies);
+}
+
+bool SegmentFiles::Recall(const Copies& copies, BlockRange range) {
+  if (!index_.ReadCached(copies, range, BodyOf(copies))) return false;
+  if (BlocksMatch(BodyOf(copies), copies.length, range)) return true;
+  index_.Uncache(copies.segment);
+  return false;
 }
 
 bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange range) {
   const ByteView record = buffer_.bytes().subspan(copies.segment_offset());
-  const ByteView body = record.subspan(kRecordHeaderBytes, BodyBytes(copies.length));
+  const ByteView body = BodyOf(copies);
   const RecordHeader expected{.owner = owner_, .id = id, .length = copies.length};
 
   // Bytes can be garbled on their way in, so a copy is condemned only by a second, uncached read.
@@ -154,6 +157,11 @@ bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange 
   ++errors_;
   index_.DiscardFromFlash(id, copies.segment);
   return false;
+}
+
+ByteSpan SegmentFiles::BodyOf(const Copies& copies) const {
+  return buffer_.bytes().subspan(copies.segment_offset() + kRecordHeaderBytes,
+                                 BodyBytes(copies.length));
 }
 
 // Reads the header, the blocks and their checksums, joining parts whose pages touch.

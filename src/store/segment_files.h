@@ -7,6 +7,7 @@
 
 #include "store/fragment_index.h"
 #include "store/page_cache.h"
+#include "store/read_plan.h"
 
 namespace sluice::store {
 
@@ -31,10 +32,9 @@ class SegmentFiles {
   // Writes it, reads it back, and only then tells the index.
   [[nodiscard]] bool Write(SegmentBuilder& segment);
 
-  // The fragment's body, of which only `range` and its checksums are filled in, and verified.
-  // Nothing if the device failed, or if the copy was bad and has been discarded.
-  [[nodiscard]] std::optional<ByteView> Read(const FragmentId& id, std::uint32_t length,
-                                             BlockRange range);
+  // The fragment's body, of which only the plan's blocks and checksums are filled in, and
+  // verified. Nothing if the device failed, or if the copy was bad and has been discarded.
+  [[nodiscard]] std::optional<ByteView> Read(const FragmentId& id, const ReadPlan& plan);
 
   [[nodiscard]] bool HasGarbage();
   // Removes one file.
@@ -51,8 +51,10 @@ class SegmentFiles {
   // Whether the device delivered it.
   [[nodiscard]] Result<bool> Load(const SegmentName& name);
   void PublishUnread();
-  // Into the buffer, verified.
+  // These two fill in the record at its place in the buffer, and verify it.
+  [[nodiscard]] bool Recall(const Copies& copies, BlockRange range);
   [[nodiscard]] bool Fetch(const FragmentId& id, const Copies& copies, BlockRange range);
+  [[nodiscard]] ByteSpan BodyOf(const Copies& copies) const;
   [[nodiscard]] bool ReadRecord(const Copies& copies, BlockRange range);
   [[nodiscard]] bool ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);
   // Counts failures.

@@ -35,6 +35,20 @@ TEST_F(ReadCacheTest, ReadersThatCutAcrossRecordsFetchEachOnce) {
   EXPECT_LE(usage().flash_read_bytes, usage().flash_used);
 }
 
+TEST_F(ReadCacheTest, ARecordThatIsHalfReadOutlastsThoseThatAreFinished) {
+  const std::uint32_t count = FillUp(2, kUsualBytes);
+  for (std::uint32_t index = count - 4; index < count; ++index) store_->Drop(Id(2, index));
+  const auto read_half = [&](std::uint32_t index, std::int64_t half) {
+    return peer_->OutcomeOf(Every(Id(1, index), half * 64, 64, kUsualBytes / 128, 128));
+  };
+  ASSERT_EQ(read_half(0, 0), DataOutcome::kDone);
+  for (std::uint32_t index = 1; index < kFragments; ++index) {
+    for (const std::int64_t half : {0, 1}) ASSERT_EQ(read_half(index, half), DataOutcome::kDone);
+  }
+  ASSERT_EQ(read_half(0, 1), DataOutcome::kDone);
+  EXPECT_LE(usage().flash_read_bytes, usage().flash_used);
+}
+
 TEST_F(ReadCacheTest, WorksInScatteredRoom) {
   const std::uint32_t count = FillUp(2, 10'000);
   for (std::uint32_t index = 0; index < count; index += 2) store_->Drop(Id(2, index));
