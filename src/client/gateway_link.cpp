@@ -87,6 +87,7 @@ void GatewayLink::OnClosed(const Error& why) {
 
 void GatewayLink::OnPong(const wire::Pong& pong) {
   awaiting_pong_ = false;
+  slack_ = std::clamp<Timeout>(pong.slack, 0ms, 1min);
   const auto needs_leader = [](const auto& entry) { return entry.second.needs_leader; };
   if (!pong.healthy && loop_.Now() - dialled_at_ > kLeastStay &&
       std::ranges::all_of(asked_, needs_leader)) {
@@ -182,7 +183,7 @@ void GatewayLink::Watch(Duration period) {
     return;
   }
   silence_ = heard ? Duration() : silence_ + std::min(period, now - pinged_at_);
-  if (silence_ < patience_) return;
+  if (silence_ < patience_ + slack_) return;
   patience_ = std::min(2 * patience_, kMostPatience);
   patience_changed_at_ = now;
   if (node_) hooks_.on_silent(*node_);

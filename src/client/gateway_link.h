@@ -94,6 +94,7 @@ class GatewayLink final : private io::Receiver {
   std::uint64_t received_bytes_ = 0;
   Duration silence_{};
   Duration patience_;
+  Duration slack_{};
   Instant patience_changed_at_;
 
   Instant tick_at_;

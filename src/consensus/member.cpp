@@ -59,6 +59,8 @@ class RaftMember final : public Member {
     }
   }
 
+  void ExpectDelay(Duration delay) override { replica_.ExpectRoundTrip(delay); }
+
   void Tick(Instant now) override {
     clock_.Advance(now);
     replica_.Tick();

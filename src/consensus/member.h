@@ -68,6 +68,8 @@ class Member {
   virtual void Found(const std::vector<Seat>& voters, ByteView genesis, Instant now) = 0;
 
   virtual void Receive(NodeId from, ByteView message, Instant now) = 0;
+  // Keeps elections from starting over a leader's silence of this long, for the next few seconds.
+  virtual void ExpectDelay(Duration delay) = 0;
   // Call about every 20 ms.
   virtual void Tick(Instant now) = 0;
 

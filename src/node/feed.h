@@ -13,7 +13,7 @@ namespace sluice::node {
 class Feed {
  public:
   // Received entries and snapshots go to `replica`.
-  Feed(const Self& self, Peers& peers, consensus::Host& replica);
+  Feed(const Self& self, const core::State& state, Peers& peers, consensus::Host& replica);
 
   // kNoNode until one is heard of.
   [[nodiscard]] NodeId leader() const { return pulse_.leader; }
@@ -47,26 +47,32 @@ class Feed {
 
   [[nodiscard]] NodeId BestUpstream() const;
   void Subscribe(bool missed_some);
-  void CatchUp(NodeId node, Subscriber& subscriber);
+  void NoteProgress(LogIndex applied);
+  void CatchUp(NodeId node, Subscriber& subscriber, LogIndex applied);
 
   const Self& self_;
+  const core::State& state_;
   Peers& peers_;
   consensus::Host& replica_;
 
   wire::Pulse pulse_;  // The newest.
   std::optional<Instant> heard_at_;
   std::optional<Instant> current_at_;
+  std::optional<LogIndex> catching_up_to_;
   std::pair<std::uint64_t, std::uint64_t> forwarded_;  // term, serial
 
   NodeId upstream_ = kNoNode;
   Instant upstream_heard_at_;
-  Instant bypass_parent_until_;
+  std::uint64_t detours_ =
+      0;  // Upstreams that have fallen silent since the last return to the tree.
+  Instant detour_at_;
   Pace renewals_;
   Pace complaints_;
 
   std::deque<Bytes> recent_;  // Prepared messages, up to the replica's index.
   std::size_t recent_bytes_ = 0;
   std::map<NodeId, Subscriber> subscribers_;
+  NodeId snapshot_to_ = kNoNode;
 };
 
 }  // namespace sluice::node

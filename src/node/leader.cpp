@@ -6,6 +6,7 @@ namespace sluice::node {
 namespace {
 
 constexpr std::size_t kMaxUncommittedEntries = 2;
+constexpr std::size_t kRememberedBatches = 32;
 constexpr std::size_t kMaxEntryBytes = 256 * kKiB;
 // Every entry wakes every node, so a large cluster gets fewer and larger ones.
 constexpr Duration kEntryGapPerNode = 10us;
@@ -33,7 +34,11 @@ Leader::Leader(const Self& self, const core::State& state, consensus::Member& me
   spdlog::info("node {} leads in term {}", self.id(), term_);
 }
 
-void Leader::Receive(NodeId /*from*/, wire::Propose proposal) {
+void Leader::Receive(NodeId from, wire::Propose proposal) {
+  // Logging a batch twice is harmless, except that it adds load just when the feed is lagging.
+  auto& taken = taken_.try_emplace(from, kRememberedBatches).first->second;
+  if (std::ranges::find(taken, proposal.token) != taken.end()) return;
+  taken.push_back(proposal.token);
   batches_.push_back(std::move(proposal.batch));
   FlushSoon();
 }
@@ -69,7 +74,8 @@ void Leader::Tick() {
   if (pulses_.Due(now, kPulsePeriod)) feed_.Pulse(term_);
   if (greetings_.Due(now, kGreetingPeriod)) {
     for (const core::Node& node : state_.nodes) {
-      if (!node.removed && !warden_.HeardWithin(node.info.id, 3 * HeartbeatPeriod(state_))) {
+      if (!node.removed &&
+          !warden_.HeardWithin(node.info.id, 3 * HeartbeatPeriod(state_) + SlackFor(state_))) {
         feed_.Greet(node.info.id);
       }
     }

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include <boost/circular_buffer.hpp>
+
 #include "node/proposer.h"
 #include "node/warden.h"
 
@@ -37,6 +39,7 @@ class Leader {
   std::uint64_t term_;
   Warden warden_;
   std::deque<Bytes> batches_;
+  std::map<NodeId, boost::circular_buffer<Token>> taken_;  // Each node's last few batches.
   bool flush_posted_ = false;
   bool review_in_flight_ = false;
   Instant next_entry_at_;

@@ -39,8 +39,8 @@ class StagingNode final : public Node, private consensus::Host {
         self_(SelfOf(std::move(config), io_)),
         store_(std::move(store)),
         peers_(self_, state(), [this](auto message) { Deliver(self_.id(), std::move(message)); }),
-        feed_(self_, peers_, *this),
-        proposer_(self_, peers_, feed_),
+        feed_(self_, state(), peers_, *this),
+        proposer_(self_, state(), peers_, feed_),
         repairer_(self_, state(), *io_.repair, *store_),
         keeper_(self_, state(), *store_, proposer_, repairer_),
         gateway_(self_, state(), proposer_),
@@ -115,6 +115,7 @@ class StagingNode final : public Node, private consensus::Host {
     }
     if (!restored.value_or(false)) return;
     feed_.Restart();
+    proposer_.OnSkipped();
     keeper_.RecheckAll();
     gateway_.WakeAll();
   }
@@ -178,6 +179,7 @@ class StagingNode final : public Node, private consensus::Host {
 
   void Tick() {
     const Instant now = self_.loop.Now();
+    member_->ExpectDelay(SlackFor(state()));
     member_->Tick(now);
     FollowLeadership();
     if (leader_) leader_->Tick();

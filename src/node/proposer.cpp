@@ -13,8 +13,8 @@ constexpr Duration kStuckAfter = 3s;
 
 }  // namespace
 
-Proposer::Proposer(const Self& self, Peers& peers, const Feed& feed)
-    : self_(self), peers_(peers), feed_(feed) {}
+Proposer::Proposer(const Self& self, const core::State& state, Peers& peers, const Feed& feed)
+    : self_(self), state_(state), peers_(peers), feed_(feed) {}
 
 void Proposer::Propose(core::Command command, Done done) {
   queue_.emplace_back(std::move(command), std::move(done));
@@ -31,6 +31,10 @@ void Proposer::OnApplied(core::Answered batch) {
   FlushSoon();
 }
 
+void Proposer::OnSkipped() {
+  for (auto& [serial, flight] : in_flight_) flight.proposal.token = Token{self_.loop.Random()};
+}
+
 void Proposer::Tick() {
   if (!feed_.InTouch()) return;
   for (auto& [serial, flight] : in_flight_) {
@@ -39,8 +43,8 @@ void Proposer::Tick() {
 }
 
 bool Proposer::Stuck() const {
-  return !in_flight_.empty() &&
-         self_.loop.Now() - in_flight_.begin()->second.first_sent_at > kStuckAfter;
+  return !in_flight_.empty() && self_.loop.Now() - in_flight_.begin()->second.first_sent_at >
+                                    kStuckAfter + 4 * SlackFor(state_);
 }
 
 void Proposer::FlushSoon() {
@@ -59,7 +63,7 @@ void Proposer::Flush() {
     batch.commands.push_back(std::move(queue_.front().first));
     flight.callbacks.push_back(std::move(queue_.front().second));
   }
-  flight.batch = Encode(batch);
+  flight.proposal = {Token{self_.loop.Random()}, Encode(batch)};
   flight.first_sent_at = self_.loop.Now();
   Send(flight);
   FlushSoon();
@@ -68,9 +72,10 @@ void Proposer::Flush() {
 void Proposer::Send(InFlight& flight) {
   // A slow leader is not helped by more copies: wait as long again as has passed already.
   const Instant now = self_.loop.Now();
-  flight.resend_at = now + std::clamp(now - flight.first_sent_at, kResendAfter, kStuckAfter);
+  flight.resend_at =
+      now + std::clamp(now - flight.first_sent_at, kResendAfter, kStuckAfter) + SlackFor(state_);
   flight.term = feed_.term();
-  peers_.Send(feed_.leader(), wire::Propose{flight.batch});
+  peers_.Send(feed_.leader(), flight.proposal);
 }
 
 }  // namespace sluice::node

@@ -15,11 +15,13 @@ class Proposer {
  public:
   using Done = std::function<void(core::Outcome)>;
 
-  Proposer(const Self& self, Peers& peers, const Feed& feed);
+  Proposer(const Self& self, const core::State& state, Peers& peers, const Feed& feed);
 
   // `done` is called once the local replica has applied the command, and never inside this call.
   void Propose(core::Command command, Done done = nullptr);
   void OnApplied(core::Answered batch);
+  // The replica has jumped to a snapshot, perhaps past batches that it will now never see applied.
+  void OnSkipped();
   void Tick();
 
   // Whether a batch has been waiting for so long that clients would do better elsewhere.
@@ -27,7 +29,7 @@ class Proposer {
 
  private:
   struct InFlight {
-    Bytes batch;
+    wire::Propose proposal;
     std::vector<Done> callbacks;
     Instant first_sent_at;
     Instant resend_at;
@@ -39,6 +41,7 @@ class Proposer {
   void Send(InFlight& flight);
 
   const Self& self_;
+  const core::State& state_;
   Peers& peers_;
   const Feed& feed_;
   std::deque<std::pair<core::Command, Done>> queue_;

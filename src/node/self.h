@@ -1,7 +1,7 @@
 // What every part of a node knows about the node.
 #pragma once
 
-#include "core/commands.h"
+#include "core/state.h"
 #include "io/loop.h"
 #include "wire/cluster_file.h"
 
@@ -15,6 +15,12 @@ struct Self {
   [[nodiscard]] NodeId id() const { return info.id; }
   [[nodiscard]] Receipt receipt() const { return {info.id, info.incarnation}; }
 };
+
+// What every timeout on the control path allows for, beyond its own length. A large ledger holds a
+// node's control thread up, and a large cluster's bursts queue on the links.
+[[nodiscard]] inline Duration SlackFor(const core::State& state) {
+  return 1ms * state.nodes.size() + 10ms * (state.metadata_bytes / kMiB);
+}
 
 // Says yes at most once a period.
 class Pace {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/self.h"
+
 namespace sluice::node {
 namespace {
 
@@ -97,7 +99,7 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
       watch.dead = node.dead;
       watch.since = now_;
     }
-    if (!node.dead && now_ - watch.since > kDeadAfter) {
+    if (!node.dead && now_ - watch.since > kDeadAfter + 2 * SlackFor(state_)) {
       commands.emplace_back(core::DeclareDead{receipt});
     }
     if (node.draining && node.stored_bytes == 0 &&
@@ -143,7 +145,8 @@ bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
 
 void Warden::ReviewWriters(Commands& commands) {
   for (const auto& [name, stream] : state_.streams) {
-    const Duration limit = std::max<Duration>(stream.fill_timeout, kShortestLease);
+    const Duration limit =
+        std::max<Duration>(stream.fill_timeout, kShortestLease + 2 * SlackFor(state_));
     for (const auto& [rank, writer] : stream.writers) {
       if (writer.state != core::WriterState::kAttached) continue;
       const Lease& lease = LeaseOf(writer.session);
@@ -160,7 +163,7 @@ void Warden::ReviewWriters(Commands& commands) {
 void Warden::ReviewPins(Commands& commands) {
   for (const auto& [generation, buffer] : state_.buffers) {
     for (const auto& [key, holder] : buffer.pins) {
-      if (now_ - LeaseOf(holder.session).since <= kPinLease) continue;
+      if (now_ - LeaseOf(holder.session).since <= kPinLease + 2 * SlackFor(state_)) continue;
       commands.emplace_back(core::BufferCommand{generation, core::EndPins{holder.session}});
     }
   }

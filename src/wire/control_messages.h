@@ -27,6 +27,7 @@ struct Ping {
 };
 struct Pong {
   bool healthy = false;  // In touch with the leader.
+  Timeout slack{};       // How much longer than usual a healthy node may be silent.
 };
 
 // Has the id of the request that the client no longer wants. No reply.
@@ -136,7 +137,8 @@ struct Pulse {
   std::uint64_t serial = 0;
   NodeId leader = kNoNode;
   Address address;
-  LogIndex index = 0;
+  LogIndex index = 0;  // The leader's.
+  LogIndex sent = 0;   // The last entry that went ahead of this to the same subscriber.
 };
 // From a node that knows of no leader. Answered by a Pulse, if there is one.
 struct Seek {
@@ -149,6 +151,7 @@ struct Seek {
 struct Subscribe {
   LogIndex applied = 0;
   bool missed_some = false;
+  bool leaving = false;
 };
 struct Entry {
   LogIndex index = 0;
@@ -160,6 +163,7 @@ struct Snapshot {
 
 // To the leader.
 struct Propose {
+  Token token{};  // The same when a batch is sent again, so that one leader logs it once.
   Bytes batch;
 };
 struct Heartbeat {
