@@ -39,7 +39,26 @@ a freed step needs no repair. Once some seeds had readers hold their steps until
 failed. Bug 8 was seen in the code first: 5,000 seeds passed with a check written for it, before one failed.
 
 **Still so:** when no node that could take a fragment has room, and nothing can be evicted, repair waits for readers
-to release a step. About 1 seed in 4,000 gets there.
+to release a step. About 1 seed in 5,000 gets there.
+
+## The long runs
+
+| Commit | Seeds | Events | Virtual time | CPU | Failed |
+|---|---|---|---|---|---|
+| cb588cc | 1 to 100,000 | 3.2 billion | 567 h | 64 min | 1, the checker's own mistake about a destroyed disk (below) |
+| 5a7a464 | 1 to 100,000 | 3.2 billion | 567 h | 65 min | 1, seed 30820, **which is real and not fixed** |
+| 27d4a02, with ASan and UBSan | 200,001 to 201,000 | | | | 0 |
+
+The first of these killed 216,884 nodes, all of a cluster at once 33,327 times. It made 107,184 partitions and
+isolations, destroyed or damaged 27,236 disks, and evicted 84,765 buffers. Each long run replayed about 5,000 seeds.
+
+**Seed 30820.** Three hosts; a node is drained, and its replacement is on the same host. Raft changes one voter at a
+time, so for a moment there are four, two of them on that host. The host lost its memory just then, right after the
+status said protected. Two logs of four are left and refounding asks for three, so the ledger stays down. Removing
+the old voter first is no better: of two voters, neither can be lost. A commit takes three of the four, so the two
+logs that are left do hold every committed entry between them, and refounding could accept them if it knew that neither
+is an older copy. That is a change to the rule that guards against older disks, and was not tried.
+`docs/guarantees.md` states the limit.
 
 ## Failures that were the simulator's own
 
