@@ -33,11 +33,12 @@ Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, con
     : self_(self), state_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
 
 io::Coroutine<wire::Reply::What> Surveyor::Serve() {
+  const Duration patience = kPatience + SlackFor(state_);
   io::Signal<bool> synced;
   if (feed_.InTouch()) {
     proposer_.Propose(core::Barrier{}, [set = synced.Setter()](const auto&) { set(true); });
   }
-  self_.loop.After(feed_.InTouch() ? 2 * kPatience : 0s, [set = synced.Setter()] { set(false); });
+  self_.loop.After(feed_.InTouch() ? 2 * patience : 0s, [set = synced.Setter()] { set(false); });
   const bool has_quorum = co_await synced;
 
   const auto reports = std::make_shared<Reports>();
@@ -50,7 +51,7 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve() {
       peers_.Send(node, wire::Probe{serial_});
     }
   }
-  while (!AllIn(*reports, asked_at) && self_.loop.Now() - asked_at < kPatience) {
+  while (!AllIn(*reports, asked_at) && self_.loop.Now() - asked_at < patience) {
     auto woken = io::Sleep(self_.loop, kPollPeriod);
     co_await woken;
   }
