@@ -4,11 +4,13 @@
 #   make demo        a verified hand-off through one node's death
 #   make tidewater   the example: a Fortran/MPI ocean model feeding Python analysis
 #   make test        all tests; test-asan and test-tsan run the C++ ones under sanitizers
+#   make fuzz        each parser under libFuzzer, for FUZZ_SECONDS; FUZZ_TARGETS picks some
 #   make lint        clang-format, clang-tidy, ruff, mypy and shellcheck
 #   make install     into PREFIX
 
 PREFIX ?= /usr/local
 CMAKE_FLAGS ?=
+FUZZ_SECONDS ?= 60
 # A test may run a whole cluster.
 TEST_JOBS ?= $(shell echo $$(($$(nproc) / 4 + 1)))
 
@@ -25,7 +27,7 @@ cmake --build $(1)
 ctest --test-dir $(1) -j $(TEST_JOBS) --output-on-failure --no-tests=error --output-junit junit.xml
 endef
 
-.PHONY: all demo tidewater test test-asan test-tsan lint install clean
+.PHONY: all demo tidewater test test-asan test-tsan fuzz lint install clean
 .NOTPARALLEL:
 
 all:
@@ -51,6 +53,14 @@ test-asan:
 test-tsan:
 	$(call run_tests,build-tsan,-DSLUICE_SANITIZER=thread)
 
+FUZZ_OPTIONS = -DCMAKE_C_COMPILER=clang-22 -DCMAKE_CXX_COMPILER=clang++-22 \
+  -DCMAKE_Fortran_COMPILER=NOTFOUND -DSLUICE_SANITIZER=address -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link
+
+fuzz:
+	$(call configure,fuzz,build-fuzz,-DBUILD_TESTING=ON $(FUZZ_OPTIONS))
+	cmake --build build-fuzz --target sluice_fuzz
+	scripts/fuzz.sh build-fuzz $(FUZZ_SECONDS) $(FUZZ_TARGETS)
+
 lint:
 	$(call configure,lint,build,-DBUILD_TESTING=ON)
 	scripts/lint.sh build
@@ -59,4 +69,4 @@ install: all
 	cmake --install build --prefix "$(PREFIX)"
 
 clean:
-	rm -rf build build-asan build-tsan
+	rm -rf build build-asan build-tsan build-fuzz

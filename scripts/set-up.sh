@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs whatever Debian 12 lacks to build, test or lint Sluice. Each level includes the last.
+# Installs whatever Debian 12 lacks to build, test, lint or fuzz Sluice. The last two include test.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -7,7 +7,8 @@ case ${1:-} in
   build) levels='build' ;;
   test) levels='build|test' ;;
   lint) levels='build|test|lint' ;;
-  *) echo "usage: $0 build|test|lint" >&2 && exit 2 ;;
+  fuzz) levels='build|test|fuzz' ;;
+  *) echo "usage: $0 build|test|lint|fuzz" >&2 && exit 2 ;;
 esac
 
 if ! grep -qsx VERSION_CODENAME=bookworm /etc/os-release; then

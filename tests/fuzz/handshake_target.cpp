@@ -1,0 +1,59 @@
+// Frames from a peer that has no key, to either side of the handshake. None may get through.
+#include "fuzz/endpoint.h"
+#include "fuzz/target.h"
+#include "sim/fakes/world.h"
+#include "wire/handshake.h"
+
+namespace sluice::fuzz {
+namespace {
+
+struct Talk {
+  bool to_listener = false;
+  std::vector<Bytes> heads;
+};
+
+// Whether it was understood well enough to be refused for its key.
+bool Accepts(const Talk& talk) {
+  const wire::Credentials credentials{"cluster"};
+  sim::World world(1);
+  sim::Process& process = world.Spawn("host");
+  std::optional<Endpoint> guarded;
+  std::optional<Endpoint> stranger;
+  process.Listen(1, process.loop(), [&](std::unique_ptr<io::Channel> channel) {
+    if (talk.to_listener) {
+      guarded.emplace(wire::Admit(process.loop(), std::move(channel), credentials));
+    } else {
+      stranger.emplace(std::move(channel));
+    }
+  });
+  if (talk.to_listener) {
+    stranger.emplace(process.loop().Connect({"host", 1}));
+  } else {
+    guarded.emplace(wire::Dial(process.loop(), {"host", 1}, credentials));
+  }
+  Check(world.RunUntil([&] { return guarded && stranger; }), "the two connect");
+  for (const Bytes& head : talk.heads) stranger->Send(head);
+  Check(world.RunUntil([&] { return guarded->closed.has_value(); }), "a stranger is hung up on");
+  Check(guarded->frames.empty(), "nothing from a stranger is delivered");
+  return guarded->closed->message.ends_with("different cluster keys");
+}
+
+// A message of the given kind, in the envelope that docs/formats.md describes.
+Bytes Say(std::uint8_t kind, const auto& message) {
+  return Encode(std::pair(std::pair(std::string("sluice"), wire::kProtocolVersion),
+                          Encode(std::pair(kind, message))));
+}
+
+Corpus<Talk> Talks() {
+  const std::array<std::uint64_t, 2> nonce{1, 2};
+  const std::array<std::byte, 32> mac{};
+  return {{{true, {Say(0, std::pair(std::string("cluster"), nonce)), Say(2, mac)}},
+           {false, {Say(1, std::pair(nonce, mac))}},
+           {false, {Say(3, std::string("different cluster keys"))}}}};
+}
+
+}  // namespace
+
+FuzzTarget HandshakeTarget() { return StructuredTarget("handshake", Accepts, Talks); }
+
+}  // namespace sluice::fuzz

@@ -1,0 +1,237 @@
+// Commands applied to a founded ledger, and the questions that gateways ask of it. A second
+// replica is restored from snapshots along the way, and must end up the same.
+#include "core/ledger.h"
+#include "core/membership.h"
+#include "core/verdicts.h"
+#include "fuzz/target.h"
+#include "wire/control_messages.h"
+#include "wire/status_json.h"
+
+namespace sluice::fuzz {
+namespace {
+
+using namespace core;
+
+struct RestoreReplica {};
+using Event = std::variant<Command, wire::Open, wire::Locate, RestoreReplica>;
+using Script = std::vector<Event>;
+
+constexpr Incarnation kOrigin{1};
+constexpr NodeId kFounders = 5;
+
+Receipt ReceiptOf(NodeId node) { return {node, Incarnation{node + 1U}}; }
+
+NodeInfo InfoOf(NodeId node) {
+  return {.id = node,
+          .incarnation = ReceiptOf(node).incarnation,
+          .host = std::to_string(node),
+          .memory_bytes = 4 * kMiB,
+          .flash_bytes = 64 * kMiB,
+          .ledger_bytes = 64 * kKiB};
+}
+
+Ledger Founded() {
+  std::vector<NodeInfo> founders;
+  for (NodeId node = 0; node < kFounders; ++node) founders.push_back(InfoOf(node));
+  return Ledger(Genesis({}, founders));
+}
+
+// The fuzzer cannot guess a digest, so an empty one stands for the right one.
+template <class T>
+void FillInDigest(std::optional<Named<T>>& named) {
+  if (named && named->body && named->digest == Digest{}) {
+    named->digest = DigestOf(Encode(*named->body));
+  }
+}
+
+// Each call says whether the ledger took the event without complaint.
+class Replicas {
+ public:
+  bool operator()(Command command) {
+    if (auto* sent = std::get_if<StreamCommand>(&command)) {
+      if (auto* declare = std::get_if<Declare>(&sent->action)) FillInDigest(declare->declaration);
+      if (auto* commit = std::get_if<Commit>(&sent->action)) FillInDigest(commit->layout);
+    }
+    const Bytes entry = Encode(std::vector<Bytes>{Encode(Batch{kOrigin, 1, {std::move(command)}})});
+    const Outcome outcome = first_.ApplyEntry(entry, kOrigin).answered.at(0).outcomes.at(0);
+    const Outcome other = second_.ApplyEntry(entry, kOrigin).answered.at(0).outcomes.at(0);
+    const auto gist = [](const Outcome& of) {
+      return std::tuple(of.error ? CodeName(of.error->code) : "", of.needs_body, of.epoch);
+    };
+    Check(gist(outcome) == gist(other), "replicas give the same outcome");
+    return !outcome.error && !outcome.needs_body;
+  }
+
+  bool operator()(const wire::Open& open) const {
+    const Stream* stream = state().FindStream(open.stream);
+    if (stream == nullptr || !CheckEpoch(open.stream, *stream, open.epoch)) return false;
+    const auto found =
+        NextToRead(state(), open.stream, *stream, open.pin.consumer,
+                   open.next_after.value_or(std::set<Step>()), open.known_incomplete);
+    return found && ((*found)->complete() || !WhyUnfinished(state(), **found).message.empty());
+  }
+
+  bool operator()(const wire::Locate& locate) const {
+    const Stream* stream = state().FindStream(locate.stream);
+    if (stream == nullptr) return false;
+    const auto found =
+        BufferToRead(state(), locate.stream, *stream, locate.pin.step, locate.pin.consumer);
+    return found && Matches(locate.wanted, (*found)->declaration()) &&
+           !PlanFor(**found, locate.wanted).matches.empty();
+  }
+
+  bool operator()(RestoreReplica /*restore*/) {
+    second_ = {};
+    const Result<bool> restored = second_.Restore(first_.Snapshot());
+    Check(restored.has_value(), "a snapshot can be restored");
+    if (!*restored) second_ = Founded();
+    return !wire::StatusJson(StatusOf(state())).empty();
+  }
+
+  void CheckAccounts() const {
+    Check(first_.Snapshot() == second_.Snapshot(), "replicas hold the same state");
+    for (NodeId node = 0; node < state().nodes.size(); ++node) {
+      std::uint64_t stored = 0;
+      for (const auto& [generation, buffer] : state().buffers) {
+        const Share share = buffer.ShareOf(node);
+        Check(share.evicted <= share.spilled && share.spilled <= share.bytes, "shares are ordered");
+        stored += share.bytes;
+      }
+      Check(stored == state().nodes[node].stored_bytes, "a node stores the sum of its shares");
+    }
+  }
+
+ private:
+  [[nodiscard]] const State& state() const { return second_.state(); }
+
+  Ledger first_ = Founded();
+  Ledger second_ = Founded();
+};
+
+bool Accepts(const Script& script) {
+  Replicas replicas;
+  bool accepted = true;
+  for (const Event& event : script) accepted = std::visit(replicas, event) && accepted;
+  replicas.CheckAccounts();
+  return accepted;
+}
+
+// ---- The corpus: two producers and two consumers of the stream "s".
+
+constexpr LogIndex kNow = 100;  // Past the end of every script.
+
+Declaration TwoArrays() {
+  return {.arrays = {{"a", DType::kFloat32, {4, 8}}, {"b", DType::kInt32, {4, 8}, FillValue(0)}},
+          .participants = 2,
+          .consumers = {{"g", 2}}};
+}
+
+Command On(StreamCommand::Action action, Epoch epoch = 0) {
+  return StreamCommand{"s", epoch, std::move(action)};
+}
+Command OnFirstBuffer(BufferCommand::Action action) { return BufferCommand{Generation{1}, action}; }
+
+Declare Declaring(Step step, Declaration declaration = TwoArrays()) {
+  return {step, Named<Declaration>{{}, std::move(declaration)}};
+}
+
+Layout TileOf(Rank rank) { return {{0, 2, 4, {{std::uint64_t{2} * rank, 0}, {2, 8}}}}; }
+
+Commit Putting(Step step, Rank rank) {
+  const Striping striping = Striping::For(BytesOf(TileOf(rank)), 1, {});
+  return {step,
+          rank,
+          true,
+          Generation{step + 1},
+          Named<Layout>{{}, TileOf(rank)},
+          {},
+          Placement{PutId{rank + 1}, striping, {0, 1}},
+          {ReceiptOf(0), ReceiptOf(1)}};
+}
+
+Script HandOff() {
+  const Pin pin{0, {"g", 0}};
+  return {On(SetWriter{0, Token{1}}),
+          On(Declaring(0)),
+          wire::Open{"s", 0, pin},
+          On(Putting(0, 0)),
+          On(Putting(0, 1)),
+          On(pin),
+          On(Declaring(1)),
+          RestoreReplica{},
+          wire::Locate{"s", 0, pin, 0, TileOf(0)},
+          On(Unpin{pin}),
+          On(Release{0, {"g", 0}}),
+          On(Release{0, {"g", 1}}),
+          On(Putting(0, 1)),
+          On(Putting(1, 0)),
+          On(CloseStream{kNow})};
+}
+
+Script GiveUpAndRewind() {
+  return {On(SetWriter{1, Token{1}}),
+          On(Declaring(0)),
+          On(Putting(0, 0)),
+          On(SetLost{1, Token{1}}),
+          OnFirstBuffer(Fence{PutId{2}}),
+          OnFirstBuffer(Expire{2}),
+          On(Release{0, {"g", 0}}),
+          RestoreReplica{},
+          On(Declaring(1)),
+          On(Declaring(2)),
+          On(Retire{"g", 1}),
+          On(Abort{1, kNow}),
+          On(Rewind{2, Token{2}}),
+          On(Declaring(2), 1)};
+}
+
+Script SpillAndRepair() {
+  Declaration large = TwoArrays();
+  large.arrays[0].shape[0] = 256 * kKiB;
+  return {On(Declaring(0)),
+          On(Putting(0, 0)),
+          On(Putting(0, 1)),
+          OnFirstBuffer(StartSpill{}),
+          OnFirstBuffer(Spilled{ReceiptOf(0), 2 * StoredBytes(BytesOf(TileOf(0)))}),
+          On(Declaring(1, large)),
+          On(Declaring(2, large)),
+          Command(DeclareDead{ReceiptOf(0)}),
+          OnFirstBuffer(Adopt{ReceiptOf(2), PutId{1}, 0, kFounders + 1}),
+          Command(Join{InfoOf(kFounders)}),
+          Command(Recovered{ReceiptOf(kFounders)}),
+          RestoreReplica{},
+          Command(Drain{ReceiptOf(1)}),
+          Command(Remove{ReceiptOf(0)}),
+          OnFirstBuffer(EndPins{})};
+}
+
+Script JoinWithEndlessMemory() {
+  NodeInfo node = InfoOf(kFounders);
+  node.memory_bytes = UINT64_MAX;
+  return {Command(Join{node}),
+          Command(DeclareDead{ReceiptOf(0)}),
+          Command(DeclareDead{ReceiptOf(1)}),
+          Command(DeclareDead{ReceiptOf(2)}),
+          Command(DeclareDead{ReceiptOf(3)}),
+          On(Declaring(0))};
+}
+
+// After the abort, only the first replica's tiling still knows the digest.
+Script PutUnderAnotherLayoutsDigest() {
+  Commit put = Putting(1, 0);
+  put.layout->digest = DigestOf(Encode(TileOf(0)));
+  put.layout->body->front().first_array = 99;
+  return {On(Declaring(0)),   On(Declaring(1)), On(Putting(0, 0)),
+          On(Abort{0, kNow}), RestoreReplica{}, On(put)};
+}
+
+Corpus<Script> Scripts() {
+  return {{HandOff(), GiveUpAndRewind(), SpillAndRepair()},
+          {JoinWithEndlessMemory(), PutUnderAnotherLayoutsDigest()}};
+}
+
+}  // namespace
+
+FuzzTarget LedgerTarget() { return StructuredTarget("ledger", Accepts, Scripts); }
+
+}  // namespace sluice::fuzz
