@@ -150,7 +150,7 @@ class Round {
   std::optional<std::int64_t> owed_to_all_;
 };
 
-// Each stream's first waiting buffer, the longest-waiting first.
+// Each stream's first waiting buffer, the longest-waiting first, but expired ones last.
 std::vector<Buffer*> NextInLine(State& state) {
   std::map<std::string_view, Buffer*> by_stream;
   for (const Generation generation : state.waiting) {
@@ -160,7 +160,9 @@ std::vector<Buffer*> NextInLine(State& state) {
   }
   std::vector<Buffer*> line;
   for (const auto& [stream, buffer] : by_stream) line.push_back(buffer);
-  std::ranges::sort(line, {}, &Buffer::generation);
+  std::ranges::sort(line, {}, [](const Buffer* buffer) {
+    return std::pair(buffer->expired, buffer->generation);
+  });
   return line;
 }
 
@@ -175,7 +177,8 @@ void Admit(State& state) {
     Round round(state);
     bool oldest_waits = false;
     for (Buffer* buffer : line) {
-      if (!IsOldest(state, *buffer)) continue;
+      // An expired step would only lose the room again to the one that waits, without end.
+      if (!IsOldest(state, *buffer) || (oldest_waits && buffer->expired)) continue;
       (round.AdmitOldest(*buffer) ? admitted : oldest_waits) = true;
     }
     if (admitted || oldest_waits) continue;
