@@ -125,7 +125,8 @@ class SLUICE_API Reader {
   // Opens the oldest step that this consumer has not released and this Reader has not opened, so a
   // restarted consumer resumes where it left off. After kIncomplete, Error::step says which step:
   // call again to go on waiting for it, or release it to move on. Every rank of a group that gave a
-  // step up gets kIncomplete for it at least once.
+  // step up gets kIncomplete for it at least once. At the end of the stream, a group that none of
+  // its steps named gets kInvalidArgument in place of kEndOfStream.
   [[nodiscard]] Result<OpenStep> Next(Timeout timeout = kDefaultTimeout) const;
   [[nodiscard]] Pending<OpenStep> StartNext(Timeout timeout = kDefaultTimeout) const;
 

@@ -124,6 +124,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   buffer.sealed.members.resize(buffer.declaration().participants);
   for (const ConsumerGroup& group : buffer.declaration().consumers) {
     buffer.groups.emplace_back().released.members.resize(group.ranks);
+    if (stream.groups.size() < kMaxGroupsNoted) stream.groups.insert(group.name);
   }
   ApplyRetirements(stream, buffer);
   state.metadata_bytes += MetadataOf(buffer);

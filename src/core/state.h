@@ -94,6 +94,8 @@ struct WriterLease {
   LogIndex opened_at = 0;
 };
 
+constexpr std::size_t kMaxGroupsNoted = 256;
+
 struct Stream {
   std::map<Step, Generation> live;
   std::map<Step, Generation> remembered;  // The last few that were freed.
@@ -110,6 +112,7 @@ struct Stream {
   LogIndex reopened_at = 0;
   std::uint32_t attached_writers = 0;
   std::uint32_t closed_writers = 0;
+  std::set<std::string> groups;  // That any step has named, until there are kMaxGroupsNoted.
   std::set<Retire> retired;
   std::vector<Rewind> rewinds;
 

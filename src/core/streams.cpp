@@ -14,7 +14,7 @@ constexpr std::size_t kFinishedStreamsKept = 16;
 
 std::uint64_t MetadataOf(const Stream& stream) {
   const std::size_t notes = stream.freed.intervals.size() + stream.given_up.size() +
-                            stream.aborted.size() + stream.giving_up.size() +
+                            stream.aborted.size() + stream.giving_up.size() + stream.groups.size() +
                             stream.retired.size() + stream.rewinds.size();
   return kStreamMetadata + stream.writers.size() * kWriterMetadata + notes * kNoteMetadata;
 }

@@ -66,6 +66,12 @@ std::optional<Step> FirstUntold(const Stream& stream, const Consumer& consumer,
   return std::nullopt;
 }
 
+// A group may be left out of some steps. One that is in none is probably misspelt.
+bool NeverNamed(const Stream& stream, const std::string& group) {
+  return !stream.groups.empty() && stream.groups.size() < kMaxGroupsNoted &&
+         !stream.groups.contains(group);
+}
+
 bool GaveUp(const Buffer* buffer, const Consumer& consumer) {
   if (buffer == nullptr) return false;
   const std::optional<std::size_t> group = FindGroup(buffer->declaration(), consumer.group);
@@ -147,25 +153,21 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
                                  const std::set<Step>& told) {
   if (Status active = CheckNotRetired(name, stream, consumer); !active) return Fail(active.error());
   const std::optional<Step> given_up = FirstUntold(stream, consumer, told);
-  // A group may be left out of some steps. One that is in none is probably misspelt.
-  const Buffer* left_out_of = nullptr;
-  bool named = false;
   for (const auto& [step, generation] : stream.live) {
     if (given_up && *given_up <= step) break;
     const Buffer& buffer = state.buffers.at(generation);
-    if (!FindGroup(buffer.declaration(), consumer.group)) {
-      left_out_of = &buffer;
-      continue;
-    }
-    named = true;
+    if (!FindGroup(buffer.declaration(), consumer.group)) continue;
     const Result<std::size_t> group = GroupOf(buffer, consumer);
     if (!group) return Fail(group.error());
     if (!buffer.groups[*group].released.Has(consumer.rank) && !skip.contains(step)) return &buffer;
   }
   if (given_up) return GivenUp(name, *given_up);
   Error error = NothingToRead(fmt::format("the next step of {}", Quoted(name)), stream).value();
-  if (left_out_of != nullptr && !named) {
-    error.message += fmt::format(" ({})", GroupOf(*left_out_of, consumer).error().message);
+  if (NeverNamed(stream, consumer.group)) {
+    // Until the stream is closed, a later step may still name the group.
+    if (stream.closed) error.code = Code::kInvalidArgument;
+    error.message += fmt::format(" (it has no consumer group {}; one that it has is {})",
+                                 Quoted(consumer.group), Quoted(*stream.groups.begin()));
   }
   return Fail(std::move(error));
 }

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import warnings
 from collections.abc import Iterator
 
 from . import _native
@@ -42,9 +41,7 @@ class Reader:
         while True:
             try:
                 step = self.next()
-            except EndOfStreamError as end:
-                if self._catalog is None:  # The group may be misspelt, which `end` then says.
-                    warnings.warn(f"this reader got no step: {end}", stacklevel=2)
+            except EndOfStreamError:
                 return
             yield step
             step._release_if_read()

@@ -113,8 +113,8 @@ def test_closed_objects_say_so(client: Client, stream: str) -> None:
 
 def test_a_loop_over_a_misspelt_group_does_not_end_silently(client: Client, stream: str) -> None:
     hand_over(client, stream, {"t": GOOD})
-    with pytest.warns(UserWarning, match="no consumer group 'analyses'"):
-        assert not list(client.reader(stream, "analyses"))
+    with pytest.raises(InvalidArgumentError, match="no consumer group 'analyses'"):
+        list(client.reader(stream, "analyses"))
 
 
 def test_names_are_any_text(client: Client, stream: str) -> None:
