@@ -3,8 +3,9 @@
 #include <unistd.h>
 
 #include <array>
-#include <csignal>
 #include <cstdlib>
+
+#include "io/threads.h"
 
 namespace sluice::client {
 namespace {
@@ -37,21 +38,11 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
                                    if (!dying->Forked()) delete dying;
                                  });
 
-  // The new thread inherits a full mask, so the program's signals stay with its own threads.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  Status status;
-  try {
-    driver->background_ = std::thread([self = driver.get()] { self->RunInBackground(); });
-  } catch (const std::system_error& error) {
-    status = Fail(Code::kSystem, "cannot start the client's thread: {}", error.what());
-  }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  if (!status) return Fail(status.error());
+  auto background = io::StartThread([self = driver.get()] { self->RunInBackground(); });
+  if (!background) return Fail(background.error());
+  driver->background_ = std::move(*background);
 
-  status = driver->Run<void>(
+  const Status status = driver->Run<void>(
       timeout, [](Session& session, Attempts& attempts) { return session.Connect(attempts); });
   if (status) return driver;
   return Fail(status.error().code, "cannot use the cluster of {}: {}", file,

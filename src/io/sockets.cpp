@@ -5,9 +5,9 @@
 #include <netinet/tcp.h>
 
 #include <array>
-#include <csignal>
 #include <cstring>
-#include <thread>
+
+#include "io/threads.h"
 
 namespace sluice::io {
 namespace {
@@ -60,17 +60,9 @@ Endpoints Resolve(const Address& address) { return LookUp(address, 0); }
 void ResolveInBackground(const Address& address, std::function<void(Endpoints)> done) {
   if (Endpoints numeric = LookUp(address, AI_NUMERICHOST)) return done(std::move(numeric));
 
-  // The thread inherits a mask that leaves the host program's signals to its own threads.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  try {
-    std::thread([address, done] { done(Resolve(address)); }).detach();
-  } catch (const std::system_error& error) {
-    done(Fail(Code::kUnavailable, "cannot start a thread to resolve the name: {}", error.what()));
-  }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  auto thread = StartThread([address, done] { done(Resolve(address)); });
+  if (thread) return thread->detach();
+  done(Fail(Code::kUnavailable, "cannot resolve the name: {}", thread.error().message));
 }
 
 Address LocalAddress(const Descriptor& socket) { return AddressFrom(&getsockname, socket); }
