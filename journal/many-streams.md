@@ -1,0 +1,18 @@
+# Many streams, and unused reservations
+
+**Problem.** 20,000 declarations on as many streams took 125 s on real nodes. Every entry made admission pass over all
+buffers twice, once to find those waiting and once to sum what was promised. Streams were also never counted against the
+ledger's memory, and never forgotten.
+
+**Choice.** The state keeps the waiting set and the promised sum in step, and a property test recounts both. With no
+network, 16,384 declarations on as many streams then took 55 to 86 ms on a loaded machine. The run on real nodes was not
+repeated. The warden still passes over all buffers 20 times a second, and a waiting backlog costs a pass over all streams.
+
+Forgetting a stream loses what tells a late retry from a new step. So only finished streams go, the oldest first, and only
+when a new one needs the memory. A rewound stream stays: its epoch is all that keeps an earlier attempt's writers out.
+
+**A mistake.** A step that was declared but never written kept its room for ever, and blocked another stream. Letting an
+expired, empty step lose its room fixed that, and brought an endless loop: the expired step was admitted, lost the room to
+a step that still did not fit, and was admitted again. 400 simulator seeds and 1,500 runs of the deadlock test passed. It
+showed only when a bug planted elsewhere in admission, to test the tests, made one hang rather than fail. Expired steps now
+wait behind any oldest step that has not expired (`expired_steps_do_not_take_turns.txt`).
