@@ -1,5 +1,3 @@
 add_subdirectory(c)
 add_subdirectory(fortran)
-if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/python/CMakeLists.txt)
-  add_subdirectory(python)
-endif()
+add_subdirectory(python)

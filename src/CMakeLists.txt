@@ -12,8 +12,6 @@ sluice_layer(client sluice_transfer)
 if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(consensus sluice_io deps::raft)
   sluice_layer(store sluice_wire)
-  # GCC 12 sees an overread, on a path that cannot run, wherever a small_vector is moved.
-  target_compile_options(sluice_store PUBLIC $<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-stringop-overread>)
   sluice_layer(node sluice_consensus sluice_store sluice_transfer spdlog::spdlog_header_only
                prometheus-cpp::pull)
   sluice_layer(launch sluice_node sluice_client)
