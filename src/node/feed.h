@@ -18,6 +18,7 @@ class Feed {
   // kNoNode until one is heard of.
   [[nodiscard]] NodeId leader() const { return pulse_.leader; }
   [[nodiscard]] std::uint64_t term() const { return pulse_.term; }
+  [[nodiscard]] std::size_t subscribers() const { return subscribers_.size(); }
   // Whether the leader has been heard from lately,
   [[nodiscard]] bool InTouch() const;
   // and whether this replica had caught up with it then.
@@ -63,8 +64,8 @@ class Feed {
 
   NodeId upstream_ = kNoNode;
   Instant upstream_heard_at_;
-  std::uint64_t detours_ =
-      0;  // Upstreams that have fallen silent since the last return to the tree.
+  // Upstreams that have fallen silent since the last return to the tree.
+  std::uint64_t detours_ = 0;
   Instant detour_at_;
   Pace renewals_;
   Pace complaints_;
