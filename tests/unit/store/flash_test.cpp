@@ -242,7 +242,7 @@ TEST_F(FlashTest, AFileThatCannotBeRemovedCountsUntilItIs) {
 TEST_F(FlashTest, ARestartWithoutTheArenaKeepsWhatVerifiesAndRemovesLeftovers) {
   StartWithEvicted(8);
   Bytes& segment = disk().files().begin()->second;
-  segment.resize(segment.size() - 5000);
+  segment.erase(segment.end() - 5000, segment.end());
   ASSERT_TRUE(Damage(segment, Id(1, 6)));
   disk().files()["segment-7-1"] = DataOf(Id(1), 3 * kMiB);
   disk().files()["segment-8-1"] = {};
