@@ -59,11 +59,11 @@ Standing Refounding::OwnStanding() const {
           promised ? promise_.coordinator : kNoNode};
 }
 
-// Two voters and a standby may have become three voters, of which a majority includes only one of
-// the two. So there the standby counts as a voter.
+// Two or four voters and a standby may have become three or five voters, of which a majority
+// includes only half of the former. So there the standby is asked too.
 std::vector<SeatId> Refounding::Electorate() const {
   std::vector<SeatId> seats = VotersOf(log_.membership());
-  if (seats.size() > 2) return seats;
+  if (seats.size() != 2 && seats.size() != 4) return seats;
   for (const Server& server : log_.membership()) {
     if (!server.voter) seats.push_back(server.seat);
   }
@@ -86,10 +86,26 @@ Refounding::Standings Refounding::Survey() const {
 // Once every voter's node has answered, an empty one is a known loss and not a possible one, so a
 // majority of logs will do. So will any, if the first founding was cut short.
 bool Refounding::Quorate(const Standings& standings) const {
+  if (VotersOf(log_.membership()).size() == 4) return QuorateOfFour(standings);
   const std::size_t voters = Electorate().size();
   const auto logs = static_cast<std::size_t>(std::ranges::count_if(standings, HasLog));
   if (standings.size() < voters) return logs >= RecoveryQuorum(voters);
   return logs >= Majority(voters) || log_.Unused();
+}
+
+// Three hosts cannot move a vote without one of them holding two of four for a moment. A commit
+// takes three, so the other two logs hold every one between them. That is not so if five voters may
+// still be in force, of which those two and the one that was to leave are a majority.
+bool Refounding::QuorateOfFour(const Standings& standings) const {
+  const std::vector<SeatId> voters = VotersOf(log_.membership());
+  const auto logs = std::ranges::count_if(standings, [&](const Standing& standing) {
+    return HasLog(standing) && std::ranges::count(voters, NodeOf(standing.seat), NodeOf) != 0;
+  });
+  const std::size_t silent = Electorate().size() - standings.size();
+  if (logs >= 3) return silent <= 1;
+  // A change is made only once the one before it is committed.
+  const LogIndex settled = std::max(log_.committed(), log_.LastChange() - 1);
+  return logs == 2 && silent == 0 && VotersOf(log_.MembershipAt(settled)).size() <= 4;
 }
 
 bool Refounding::ShouldCoordinate(const Standings& standings) const {

@@ -10,7 +10,7 @@
 // A recovery quorum meets every majority in two nodes where it can, so the old group can commit
 // nothing more, and the coordinator has all it did commit even if one node came back with old data.
 // It is the logs of all but one voter (of all, up to three), or an answer from every voter and the
-// logs of a majority.
+// logs of a majority (of half, with four).
 #pragma once
 
 #include <map>
@@ -59,6 +59,7 @@ class Refounding {
   [[nodiscard]] Standings Survey() const;
 
   [[nodiscard]] bool Quorate(const Standings& standings) const;
+  [[nodiscard]] bool QuorateOfFour(const Standings& standings) const;
   [[nodiscard]] bool ShouldCoordinate(const Standings& standings) const;
   [[nodiscard]] bool Seated(const Standing& standing) const;
   [[nodiscard]] bool Coordinating() const;

@@ -62,6 +62,16 @@ Candidate Find(SeatId seat, const std::vector<Candidate>& nodes) {
   return found == nodes.end() ? Candidate{} : *found;
 }
 
+// Whether `seat` is the only voter of its domain, and without it another domain would have two of
+// three votes. That one could commit alone, unknown to the logs that would refound after its loss.
+bool KeepsBalance(SeatId seat, const std::vector<SeatId>& voters,
+                  const std::vector<Candidate>& nodes) {
+  if (voters.size() != 4 || FitByDomain(nodes).size() < kSmallSet) return false;
+  DomainCounts votes;
+  for (const SeatId voter : voters) ++votes[Find(voter, nodes).domain];
+  return votes.size() == kSmallSet && votes[Find(seat, nodes).domain] == 1;
+}
+
 }  // namespace
 
 std::vector<Seat> ChooseVoters(const std::vector<Candidate>& candidates) {
@@ -108,7 +118,7 @@ bool Steering::HandOverIfUnfit(const std::vector<Candidate>& nodes) {
 bool Steering::RemoveSuperseded(const std::vector<Candidate>& nodes) {
   const Membership membership = log_.membership();
   return std::ranges::any_of(membership, [&](const Server& server) {
-    return server.voter && Superseded(server.seat, nodes) && Remove(server.seat);
+    return server.voter && Superseded(server.seat, nodes) && RemoveVoter(server.seat, nodes);
   });
 }
 
@@ -168,8 +178,13 @@ void Steering::Rebalance(const std::vector<Candidate>& nodes) {
   for (auto voter = voters.rbegin(); voter != voters.rend(); ++voter) {
     const bool leaving = Leaving(Find(*voter, nodes));
     const bool unwanted = std::ranges::count(wanted, NodeOf(*voter), &Seat::node) == 0;
-    if (unwanted && voters.size() > (leaving ? kSmallSet : seats) && Remove(*voter)) return;
+    if (unwanted && voters.size() > (leaving ? kSmallSet : seats) && RemoveVoter(*voter, nodes))
+      return;
   }
+}
+
+bool Steering::RemoveVoter(SeatId seat, const std::vector<Candidate>& nodes) {
+  return !KeepsBalance(seat, VotersOf(log_.membership()), nodes) && Remove(seat);
 }
 
 bool Steering::Remove(SeatId seat) {

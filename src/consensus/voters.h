@@ -31,6 +31,7 @@ class Steering {
   // Each returns whether it acted.
   bool HandOverIfUnfit(const std::vector<Candidate>& nodes);
   bool RemoveSuperseded(const std::vector<Candidate>& nodes);
+  bool RemoveVoter(SeatId seat, const std::vector<Candidate>& nodes);
   bool Remove(SeatId seat);
   bool Change(Membership membership);
 

@@ -164,7 +164,7 @@ void Group::Step() {
     const Duration phase = now_.time_since_epoch() + node * 7ms;
     if (phase % kTickInterval == 0ms) nodes_[node].member->Tick(now_);
     if (nodes_[node].member->Leading()) {
-      Lead(node, phase % kSteerInterval == 0ms);
+      Lead(node, steering && phase % kSteerInterval == 0ms);
     } else {
       reports_.erase(node);
     }

@@ -86,6 +86,7 @@ class Group {
 
   Conditions network;
   Load load;
+  bool steering = true;
   sim::Rng rng;
   std::function<void(NodeId from, NodeId to, const Bytes& message)> on_send;
 

@@ -247,6 +247,52 @@ TEST_P(MemberTest, SurvivesTheLossOfADomainAndSpreadsOutAgain) {
   EXPECT_THAT(by_domain, testing::UnorderedElementsAre(1, 2, 2));
 }
 
+TEST_P(MemberTest, SurvivesADomainLosingItsLogsAtAnyMomentOfAMoveWithinIt) {
+  for (Duration moment = 0ms; moment < 500ms; moment += 7ms) {
+    Group& group = Start(4, 3);
+    ASSERT_THAT(group.Voters(), ElementsAre(0, 1, 2));
+    group[0].draining = true;
+    group.Run(moment);
+    for (const NodeId node : {0, 3}) {
+      group.Kill(node);
+      group[node].disk = sim::FakeDirectory();
+      group.Restart(node);
+    }
+    ASSERT_TRUE(group.Settle(3)) << "after " << moment / 1ms << " ms";
+    ASSERT_EQ(group.violation(), "");
+  }
+}
+
+TEST_P(MemberTest, ARestartDuringAMoveGivesNoDomainAMajority) {
+  Group& group = Start(4, 3);
+  group[0].draining = true;
+  ASSERT_TRUE(group.RunUntil([&] { return group.Voters().size() == 4; }, 2s));
+  // The leader next steers when the old seat has been silent for long enough to be removed.
+  const NodeId leader = group.Leader();
+  group.Restart(leader == 1 ? 2 : 1);
+  group.steering = false;
+  group.Run(200ms);
+  group.steering = true;
+  const auto lopsided = [&] { return group.Voters() == std::vector<NodeId>{0, leader, 3}; };
+  EXPECT_FALSE(group.RunUntil(lopsided, 3s));
+  EXPECT_THAT(group.Voters(), ElementsAre(1, 2, 3));
+}
+
+TEST_P(MemberTest, FourVotersDoNotRefoundWithoutTheStandbyThatMayHaveJoinedThem) {
+  Group& group = Start(5);
+  group.load.feed = false;
+  group.Restart(4);
+  ASSERT_TRUE(group.RunUntil([&] { return group.Voters().size() == 4; }, 2s));
+  group.Run(120ms);  // Node 4 is a standby now.
+  ASSERT_EQ(group.Voters().size(), 4U);
+  group.Kill(3);
+  group.Kill(4);
+  for (const NodeId node : {0, 1, 2}) group.Restart(node);
+  EXPECT_FALSE(group.RunUntilCommit(10s));
+  group.Restart(4);
+  EXPECT_TRUE(group.RunUntilCommit(2s));
+}
+
 TEST_P(MemberTest, CompactionBoundsTheFileAndSnapshotsAreNotRepeated) {
   Group& group = Start(3);
   group.load = {.entry_bytes = 16 * kKiB, .state_bytes = 2 * kMiB, .feed = false};
