@@ -25,9 +25,14 @@ constexpr Duration kWarningPeriod = 60s;
 
 }  // namespace
 
-Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, Proposer& proposer,
-               Repairer& repairer)
-    : self_(self), state_(state), store_(store), proposer_(proposer), repairer_(repairer) {}
+Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, const Feed& feed,
+               Proposer& proposer, Repairer& repairer)
+    : self_(self),
+      state_(state),
+      store_(store),
+      feed_(feed),
+      proposer_(proposer),
+      repairer_(repairer) {}
 
 void Keeper::OnChanges(const core::Changes& changes) {
   if (!Enrolled()) return;
@@ -211,6 +216,18 @@ void Keeper::StartRepairs() {
   }
 }
 
+void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, const Error& error) {
+  const Instant now = self_.loop.Now();
+  const bool lost = error.code == Code::kDataLost;
+  Work& work = work_[id.generation];
+  work.retry_at[id] = now + (lost ? kLostRetry : kRepairRetry);
+  // A step that others have freed looks lost too, until this replica hears of it.
+  if (!lost || work.seemed_lost.insert(id).second || !feed_.Current()) return;
+  if (warnings_.Due(now, kWarningPeriod)) {
+    spdlog::warn("cannot rebuild part of {}: {}", buffer.Name(), error.message);
+  }
+}
+
 void Keeper::OnRebuilt(const FragmentId& id, const Status& rebuilt) {
   --transfers_;
   const auto finish = [this, id](const core::Outcome& /*outcome*/ = {}) {
@@ -218,13 +235,7 @@ void Keeper::OnRebuilt(const FragmentId& id, const Status& rebuilt) {
     work_.try_emplace(id.generation);
   };
   const core::Buffer* buffer = state_.FindBuffer(id.generation);
-  if (buffer != nullptr && !rebuilt) {
-    const bool lost = rebuilt.error().code == Code::kDataLost;
-    work_[id.generation].retry_at[id] = self_.loop.Now() + (lost ? kLostRetry : kRepairRetry);
-    if (lost && warnings_.Due(self_.loop.Now(), kWarningPeriod)) {
-      spdlog::warn("cannot rebuild part of {}: {}", buffer->Name(), rebuilt.error().message);
-    }
-  }
+  if (buffer != nullptr && !rebuilt) OnNotRebuilt(*buffer, id, rebuilt.error());
   if (buffer != nullptr && rebuilt &&
       buffer->FindPut(id.put)->placement.nodes[id.index] != self_.id()) {
     const core::Adopt adopt{self_.receipt(), id.put, id.index, state_.map_version};

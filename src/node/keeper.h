@@ -13,8 +13,8 @@ namespace sluice::node {
 
 class Keeper {
  public:
-  Keeper(const Self& self, const core::State& state, store::Store& store, Proposer& proposer,
-         Repairer& repairer);
+  Keeper(const Self& self, const core::State& state, store::Store& store, const Feed& feed,
+         Proposer& proposer, Repairer& repairer);
 
   // After each entry. Frees and evictions take effect before this returns.
   void OnChanges(const core::Changes& changes);
@@ -46,6 +46,7 @@ class Keeper {
     std::map<PutId, Stray> strays;
     std::deque<FragmentId> to_rebuild;
     std::map<FragmentId, Instant> retry_at;
+    std::set<FragmentId> seemed_lost;
   };
   struct Holdings {
     std::vector<FragmentId> placed_here;
@@ -65,11 +66,13 @@ class Keeper {
   void Spill(const core::Buffer& buffer, const Holdings& held, Work& work);
   void Evict(const core::Buffer& buffer);
   void StartRepairs();
+  void OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, const Error& error);
   void OnRebuilt(const FragmentId& id, const Status& rebuilt);
 
   const Self& self_;
   const core::State& state_;
   store::Store& store_;
+  const Feed& feed_;
   Proposer& proposer_;
   Repairer& repairer_;
 

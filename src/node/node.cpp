@@ -42,7 +42,7 @@ class StagingNode final : public Node, private consensus::Host {
         feed_(self_, state(), peers_, *this),
         proposer_(self_, state(), peers_, feed_),
         repairer_(self_, state(), *io_.repair, *store_),
-        keeper_(self_, state(), *store_, proposer_, repairer_),
+        keeper_(self_, state(), *store_, feed_, proposer_, repairer_),
         gateway_(self_, state(), proposer_),
         surveyor_(self_, state(), peers_, feed_, proposer_),
         port_({self_, state(), peers_, gateway_, surveyor_,
@@ -82,6 +82,7 @@ class StagingNode final : public Node, private consensus::Host {
   [[nodiscard]] const store::Store& store() const override { return *store_; }
   [[nodiscard]] const core::Ledger& ledger() const override { return ledger_; }
   [[nodiscard]] bool Leading() const override { return member_->Leading(); }
+  [[nodiscard]] std::size_t Subscribers() const override { return feed_.subscribers(); }
   [[nodiscard]] ClusterStatus View() const override {
     ClusterStatus status = core::StatusOf(state());
     status.has_quorum = feed_.Current();
