@@ -26,9 +26,44 @@ Lag is therefore a time: the stream has freed nothing for 500 ms, and memory is 
 The first version passed the hold itself in `lagging-analysis` and then never recovered: the worst
 stall was 930 to 1,530 ms against a median of 40 to 90, and 1.4 to 3.1 GiB were spilled for a hold of
 three steps. Flash there takes 0.94 s to write a step and 0.85 s to read one, and a step comes every
-second, so doing both is slower than the model. Reading one step back counted as lag, which started
-the next spill, which slowed the read. Two changes broke the loop:
+second, so doing both is slower than the model.
 
-- Nothing new is spilled while the oldest step is being read from flash, unless a producer is waiting.
-- Eviction prefers a buffer that is wholly on flash. Before, it took the newest from whichever nodes had
-  finished, found that too little, and took an older one as well, so that both had to be read back.
+### A wrong guess
+
+I blamed a loop in the policy: reading a step back counts as lag, which starts the next spill, which
+slows the read. I made two changes: nothing new is spilled while the oldest step is being read from
+flash, unless a producer is waiting; and eviction prefers a buffer that is wholly on flash. They did
+not cure it. The worst stall was then 2.2 to 2.6 s, and spilling only when full did better (1,201 ms,
+against 2,245 for this policy and 3,403 for LRU, one run each).
+
+### The cause
+
+Tracing `sluice status --json` showed that step 7 was spilled and evicted in time, but took 4 s to
+come back instead of 0.9 s: the nodes read about 1,000 MiB for a step of 412 MiB. The 24 readers cut
+across the producers' tiles, so two or more of them each fetched nearly all of every fragment, too far
+apart for a page cache of 1.5 MiB. The test of "a backlog is read once" had readers of contiguous
+ranges and could not see it. With readers of columns it failed, at 1.9 times.
+
+The cure is in the store: a record fetched from flash stays in the arena's free room
+([arena-and-flash.md](arena-and-flash.md)). Three runs of each, on a shared machine at a load of 18 to 67:
+
+| `lagging-analysis` | Worst stall, ms | Written, MiB | Read, MiB |
+|---|---|---|---|
+| Without the lag | 38, 47, 41 | 0 | 0 |
+| **As built** | 103, 53, 55 | 930 to 1,116 | 418 to 463 |
+| Without the read cache | 1,832, 58, 73 | 930 to 1,885 | 851 to 1,635 |
+| Without my two changes | 74, 52, 83 | 930 to 1,706 | 418 to 702 |
+| [Spill only when full](alternatives/spill-only-when-full.patch) | 1,075, 1,064, 1,078 | 533 to 574 | 418 |
+| [Least recently used](alternatives/evict-least-recently-used.patch) | 1,617, 2,103, 1,366 | 1,679 to 2,168 | 1,041 to 1,150 |
+
+- The 103 ms came in step 2, before the hold, at the highest load. From the hold on, that run's worst was 56.
+- Without the cache a step is read twice, which on a quiet machine is just fast enough. Once it is not,
+  the next step is evicted too and the delay compounds.
+- My two changes make no difference to the stall that three runs can show. They stay because without
+  them one run in three wrote and read much more.
+- Spilling only when full writes half as much, but the model waits for one whole step's write.
+- LRU evicts the step that is read next, so the readers start late, and more steps follow it to flash.
+
+Copying early needs the device to deliver its rate. Two earlier runs of the same code, while six
+other benchmarks and the tests shared the disk, had worst stalls of 965 and 178 ms, against 128 and 122
+without the lag.

@@ -79,8 +79,23 @@ up. I/O is one operation at a time, so a fast NVMe device will not be saturated.
 Records are packed at 256 bytes, but direct I/O reads pages, and a block's checksum is at the far end
 of its record. Without a cache a 4 KiB fragment would cost two or three pages. A 1.5 MiB page cache
 fixes that for reads in order, and lets readers that ask at about the same time share one read.
-Readers further apart than that each cost a read. Fragments of 1,000 bytes cost 1.28 times their
+Fragments of 1,000 bytes cost 1.28 times their
 size, which is their records' padding; the first version of the test forgot that and expected 1.1.
+
+I first accepted that readers further apart each cost a read. That lost the spill burst
+([admission-and-spill.md](admission-and-spill.md)), so whole records are now cached in the arena's free room:
+
+- A read that spans more than half of a record fetches all of it, if there is room to keep it. Thinner
+  reads cost only their own pages.
+- A copy is never marked, so a crash leaves free room. It is never pinned either: replies are copied out
+  of it, so a put that needs the room waits for one `memcpy` at most, and admission need not know.
+- Copies that have served as many bytes as they hold go first. In `slow-flash`, where memory is full and
+  the cache has only the repair reserve, that cut reads from 8.6-8.8 GiB to 8.4-8.5; with no cache they
+  were 10.2. Displacing the newest copy instead of the oldest gave 8.1 in one run, no better than the
+  8.0-8.4 that the same build gave without it.
+- Hits empty the read queue at once, and a spill slipped into each gap: the test of the device's shares
+  saw spills take 37% instead of 25%. A spill now waits briefly for the next read.
+- I did not build read-ahead. The readers' own requests brought a step back in time.
 
 Replies from flash and selections from memory have separate scratch. With one pool, reads queued for
 a hung device would hold all of it and stop reads that never needed flash.
