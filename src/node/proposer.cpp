@@ -3,14 +3,10 @@
 namespace sluice::node {
 namespace {
 
-// Commands gather while earlier batches are on their way.
+// No timer decides when a batch is full: commands gather while earlier batches are on their way.
 // The nodes share this many, so that a large cluster does not swamp its leader.
 constexpr std::size_t kBatchesInFlight = 72;
 constexpr std::size_t kLeastBatchesPerNode = 2;
-// In a large cluster a node's commands trickle in, and would reach the leader one to a packet. A
-// gap between batches keeps that under 7,000 packets a second, whatever the number of nodes.
-constexpr std::size_t kUncrowdedNodes = 32;
-constexpr Duration kGapPerNode = 150us;
 constexpr std::size_t kMaxBatchCommands = 1024;
 constexpr Duration kResendAfter = 300ms;
 constexpr Duration kStuckAfter = 3s;
@@ -56,15 +52,11 @@ void Proposer::FlushSoon() {
       std::max(kBatchesInFlight / self_.cluster.founders.size(), kLeastBatchesPerNode);
   if (flush_posted_ || queue_.empty() || in_flight_.size() >= share) return;
   flush_posted_ = true;
-  io::Task flush = lifetime_.Guard([this] { Flush(); });
-  const std::size_t crowd = std::max(state_.nodes.size(), kUncrowdedNodes) - kUncrowdedNodes;
-  const Duration gap = flushed_at_ + kGapPerNode * static_cast<int>(crowd) - self_.loop.Now();
-  gap > 0s ? self_.loop.After(gap, std::move(flush)) : self_.loop.Post(std::move(flush));
+  self_.loop.Post(lifetime_.Guard([this] { Flush(); }));
 }
 
 void Proposer::Flush() {
   flush_posted_ = false;
-  flushed_at_ = self_.loop.Now();
   core::Batch batch{.origin = self_.info.incarnation, .serial = ++serial_};
   InFlight& flight = in_flight_[batch.serial];
   for (; !queue_.empty() && batch.commands.size() < kMaxBatchCommands; queue_.pop_front()) {

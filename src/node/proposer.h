@@ -48,7 +48,6 @@ class Proposer {
   std::map<std::uint64_t, InFlight> in_flight_;
   std::uint64_t serial_ = 0;
   bool flush_posted_ = false;
-  Instant flushed_at_;
   io::Lifetime lifetime_;
 };
 
