@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/text.h"
 
 namespace sluice::client {
 namespace {
@@ -41,8 +42,15 @@ GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what,
   }
   const bool needs_leader =
       !std::holds_alternative<wire::Survey>(what) && !std::holds_alternative<wire::Ping>(what);
-  asked_[++serial_] = {std::move(on_reply), needs_leader};
-  Send(serial_, patience, std::move(what));
+  Bytes head = Encode(wire::ControlMessage(wire::Request{++serial_, patience, std::move(what)}));
+  if (head.size() > wire::kMaxRequestBytes) {
+    on_reply(Error{Code::kTooLarge,
+                   fmt::format("its arrays or boxes take {} to describe; the limit is {}",
+                               FormatSize(head.size()), FormatSize(wire::kMaxRequestBytes))});
+    return {*this, kUnasked};
+  }
+  asked_[serial_] = {std::move(on_reply), needs_leader};
+  channel_->Send({std::move(head)});
   active_at_ = loop_.Now();
   if (tick_at_ - active_at_ > kShortestTick) Arm(kShortestTick);
   return {*this, serial_};

@@ -132,21 +132,23 @@ Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step
 
 Session::Steps<void> Session::Release(Attempts& attempts, ReaderPtr reader, Step step) {
   attempts.Concern(reader->stream, step);
-  const Result<core::Epoch> epoch = co_await EpochOf(attempts, *reader);
-  if (!epoch) co_return Fail(epoch.error());
-  co_return co_await ReleaseIn(attempts, *reader, *epoch, step);
+  const Result<core::Outcome> now = co_await Sync(attempts, reader->stream);
+  if (!now) co_return Fail(now.error());
+  reader->epoch = reader->epoch.value_or(now->epoch);
+  co_return co_await ReleaseIn(attempts, *reader, *reader->epoch, step, now->index);
 }
 
 Session::Steps<void> Session::Release(Attempts& attempts, StepPtr step) {
   attempts.Concern(step->reader->stream, step->pin.step);
-  const Status released = co_await ReleaseIn(attempts, *step->reader, step->epoch, step->pin.step);
+  const Status released =
+      co_await ReleaseIn(attempts, *step->reader, step->epoch, step->pin.step, step->index);
   if (released) step->pinned = false;
   co_return released;
 }
 
 Session::Steps<void> Session::ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch,
-                                        Step step) {
-  const core::Release release{step, reader.consumer, reader.incomplete.contains(step)};
+                                        Step step, LogIndex as_of) {
+  const core::Release release{step, reader.consumer, reader.incomplete.contains(step), as_of};
   auto submitted = Submit(attempts, core::StreamCommand{reader.stream, epoch, release});
   const Result<core::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) {

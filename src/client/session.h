@@ -172,7 +172,8 @@ class Session {
 
   Steps<core::Epoch> EpochOf(Attempts& attempts, ReaderState& reader);
   Steps<core::Plan> Locate(Attempts& attempts, StepState& step, const core::Layout& wanted);
-  Steps<void> ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch, Step step);
+  Steps<void> ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch, Step step,
+                        LogIndex as_of);
 
   void OnMap(const ClusterMap& map);
   // Cuts short the calls that are well past their deadlines.

@@ -5,6 +5,7 @@
 // expects (an epoch, a generation, an incarnation, a token) and does nothing in any other.
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <string>
 #include <variant>
@@ -83,6 +84,8 @@ struct Release {
   Step step = 0;
   Consumer consumer;
   bool saw_incomplete = false;  // Gives the step up even if it has begun to fill again since.
+  // A step declared after this is spared, so a release that was refused stays refused.
+  LogIndex as_of = std::numeric_limits<LogIndex>::max();
 };
 
 // These two spare what has begun after `as_of`, when their caller was about to send them.

@@ -52,7 +52,7 @@ Status Apply(StreamContext& context, const Release& release) {
   const Consumer& consumer = release.consumer;
   AcknowledgeGiveUp(context.stream, release);
   Buffer* buffer = state.FindLive(context.stream, release.step);
-  if (buffer == nullptr) {
+  if (buffer == nullptr || buffer->declared_at > release.as_of) {
     if (context.stream.freed.Has(release.step)) return {};
     return Fail(Code::kInvalidArgument, "{} is not declared, so it cannot be released",
                 NameOf(context.name, release.step));

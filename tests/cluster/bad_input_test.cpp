@@ -65,6 +65,17 @@ TEST_F(BadInput, ABoxPastTheEdgeIsRefused) {
   EXPECT_TRUE(FailsWith(Put(1, {Junk(50, kHuge)}), Code::kInvalidArgument, "outside"));
 }
 
+TEST_F(BadInput, ADeclarationTooLongToSendIsRefusedAtOnce) {
+  const std::string label(kMaxNameBytes, 'x');
+  Declaration wordy{.consumers = {{"readers", 1}}};
+  for (int array = 0; array < 20'000; ++array) {
+    wordy.arrays.push_back({.name = std::to_string(array),
+                            .shape = std::vector<std::uint64_t>(kMaxAxes, 1),
+                            .dims = std::vector(kMaxAxes, label)});
+  }
+  EXPECT_TRUE(FailsWith(Connect().Declare("wordy", 0, wordy), Code::kTooLarge, "32 MiB"));
+}
+
 TEST_F(BadInput, APieceMustMatchItsArray) {
   std::vector<Source> pieces(5, Junk(50, 50));
   pieces[0].array = "salt";
