@@ -69,9 +69,34 @@ What went wrong on the way:
    trip, which now sets a floor under the election timeout. With round trips of 500 to 700 ms, recovery from a
    restart of all went from 8.3 s (at most 33) to 3.8 s (at most 4.5).
 
-One weakness is known and left. With four voters, three logs may meet the next membership's majority only once.
-Losing a commit that way takes an old disk, an absent node, and two logs that both stopped before that change and
-never saw a later commit. Asking for all four would stall whenever one more node is down during a replacement.
+## Four voters
+
+Raft changes one voter at a time, so three become three others by way of four. The simulator lost a ledger there: the
+replacement was on the leaving voter's host, that host lost its memory, and refounding asked for three logs of four.
+
+| Option | Verdict |
+|---|---|
+| Remove the leaving voter first | Not built. Of two voters neither can be lost, so two hosts are at risk instead of one |
+| Pass the vote by way of another domain | Not built. With three hosts, that domain then holds the two of four |
+| Joint consensus | libraft has none |
+| Refound from two logs of four, once every node has answered | Chosen. A commit takes three, so those two hold every one |
+
+The worry had been that one of the two logs is an older copy. That takes bad disks in two domains, as it does with three
+voters. The real danger, found on paper, was a neighbouring membership in which the lost host commits without either log:
+
+- **The four have become five.** The two logs do know of the standby, so it must answer too, and if it is ahead it
+  coordinates. The same answer is now asked for beside three logs, since three may meet a majority of five only once.
+- **The four have become three,** two of them on that host. While three domains are fit, the leader no longer removes
+  a domain's only voter if that would be the result. A restart during the move used to cause just that.
+- **The four were five, and the change never committed.** Two logs are not accepted unless they show that it did. The
+  ledger then stays down, and `docs/guarantees.md` says so. Asking the leaving voter too should close this; it was not tried.
+
+Each of the three new tests in `member_test.cpp` fails without the change. The first wipes the host at every 7 ms of a move.
+
+Part of an older weakness is left. Three logs of four may meet a majority of the next *three* voters only once, and
+three logs of an uncommitted four may meet a majority of the five before them only once. Losing a commit that way takes
+an old disk, an absent node, and two logs that both missed the commit and never heard of it. Asking for all four would
+stall whenever one more node is down during a replacement.
 
 ## Figures
 
@@ -85,7 +110,8 @@ Simulated time, with 5 nodes and 1 to 2 ms each way unless stated; 1,000 seeds e
 | One follower restarts (until it votes again) | 404 | 454 | 455 |
 | The leader is killed, with round trips of 500 to 700 ms | 6,006 | 12,481 | 16,235 |
 
-`SLUICE_SEEDS=0:100000 consensus_test --gtest_filter='Faults*'` passes, as do 3,200 other seeds under ASan and
-UBSan. A seed has 3, 4, 5, 7 or 12 nodes and four rounds of kills, restarts, pauses, one-way cuts, lost and
+`SLUICE_SEEDS=0:100000 consensus_test --gtest_filter='Faults*'` passed, as did 3,200 other seeds under ASan and
+UBSan. After the change for four voters, the first 56,000 were run again and pass.
+A seed has 3, 4, 5, 7 or 12 nodes and four rounds of kills, restarts, pauses, one-way cuts, lost and
 repeated messages, failing writes, drains, and at most one bad disk. As a check on the checker, letting a log
 refound without comparing it to the others makes hosts disagree in 1,109 of 3,000 seeds.

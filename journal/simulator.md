@@ -46,7 +46,7 @@ to release a step. About 1 seed in 5,000 gets there.
 | Commit | Seeds | Events | Virtual time | CPU | Failed |
 |---|---|---|---|---|---|
 | cb588cc | 1 to 100,000 | 3.2 billion | 567 h | 64 min | 1, the checker's own mistake about a destroyed disk (below) |
-| 5a7a464 | 1 to 100,000 | 3.2 billion | 567 h | 65 min | 1, seed 30820, **which is real and not fixed** |
+| 5a7a464 | 1 to 100,000 | 3.2 billion | 567 h | 65 min | 1, seed 30820, which was real (below) |
 | 27d4a02, with ASan and UBSan | 200,001 to 201,000 | | | | 0 |
 
 The first of these killed 216,884 nodes, all of a cluster at once 33,327 times. It made 107,184 partitions and
@@ -54,11 +54,18 @@ isolations, destroyed or damaged 27,236 disks, and evicted 84,765 buffers. Each 
 
 **Seed 30820.** Three hosts; a node is drained, and its replacement is on the same host. Raft changes one voter at a
 time, so for a moment there are four, two of them on that host. The host lost its memory just then, right after the
-status said protected. Two logs of four are left and refounding asks for three, so the ledger stays down. Removing
-the old voter first is no better: of two voters, neither can be lost. A commit takes three of the four, so the two
-logs that are left do hold every committed entry between them, and refounding could accept them if it knew that neither
-is an older copy. That is a change to the rule that guards against older disks, and was not tried.
-`docs/guarantees.md` states the limit.
+status said protected. Two logs of four are left and refounding asks for three, so the ledger stays down. Refounding now
+accepts two logs of four once every node has answered: see [Four voters](ledger-replication.md#four-voters).
+
+## Sixty nodes
+
+Only 1 seed in 100 has a feed tree at all, so `staged/feed_test.cpp` sets one up. It pauses the leader for 350 ms and
+for 2 s, and kills the six busiest inner nodes during a pause. It found no bug. Over 12 seeds of each test, no node had
+more than 10 subscribers, and the busiest node's busiest second was at most 2.6 times that before the faults. As a check
+on the test, sending every detour to the leader gives it 59 subscribers and 5.3 times the traffic, and the test fails.
+
+The first version took 22 s a run. The time was the checker's, hashing 60 replicas of a backlog that grew while the
+reader waited for the dead nodes. A queue limit of 4 steps brought it to about 3 s.
 
 ## Failures that were the simulator's own
 
