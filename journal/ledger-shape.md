@@ -18,7 +18,7 @@ libraft changes membership one server at a time, and it tells followers of a com
 next append or heartbeat, which would add up to 40 ms to every acknowledgement. Not built; the last
 point came from reading its source.
 
-**Every node a replica, fed by a tree.** Chosen. Committed entries go down a tree of fan-out 16.
+**Every node a replica, fed by a tree.** Chosen. Committed entries go down a tree.
 Everything a node needs is then a lookup in its own copy, and the outcome of a command is whatever
 the proposing node's own replica computes, so the leader sends no replies at all. Voters take the
 feed too, and apply an entry from whichever source has it first.
