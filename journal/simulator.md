@@ -47,6 +47,7 @@ to release a step. About 1 seed in 5,000 gets there.
 |---|---|---|---|---|---|
 | cb588cc | 1 to 100,000 | 3.2 billion | 567 h | 64 min | 1, the checker's own mistake about a destroyed disk (below) |
 | 5a7a464 | 1 to 100,000 | 3.2 billion | 567 h | 65 min | 1, seed 30820, which was real (below) |
+| 1511a17 | 1 to 100,000 | 3.1 billion | 567 h | 68 min | 1, seed 97367, **which is real and not fixed** |
 | 27d4a02, with ASan and UBSan | 200,001 to 201,000 | | | | 0 |
 
 The first of these killed 216,884 nodes, all of a cluster at once 33,327 times. It made 107,184 partitions and
@@ -55,7 +56,15 @@ isolations, destroyed or damaged 27,236 disks, and evicted 84,765 buffers. Each 
 **Seed 30820.** Three hosts; a node is drained, and its replacement is on the same host. Raft changes one voter at a
 time, so for a moment there are four, two of them on that host. The host lost its memory just then, right after the
 status said protected. Two logs of four are left and refounding asks for three, so the ledger stays down. Refounding now
-accepts two logs of four once every node has answered: see [Four voters](ledger-replication.md#four-voters).
+accepts two logs of four once every node has answered: see [Four voters](ledger-replication.md#four-voters). With that
+change alone applied, this seed passes at 5a7a464, and so does its twin, seed 3912 at 3fbd297.
+
+**Seed 97367** is the same fault with five voters, which the fix overlooked. Five hosts and two parities; node 0 is
+drained, and its replacement on the same host makes six voters. Then that host and one other lose their disks. All six
+answer, three have logs, and refounding asks for four. The seed also fails without the change for four voters.
+Accepting three logs of six makes it pass, but that was not kept: the next five voters could commit on the three lost
+nodes alone, so it needs guards like those for four. Meanwhile the status misleads, since the emptied node 0 says that
+the cluster is waiting to start.
 
 ## Sixty nodes
 
@@ -83,9 +92,9 @@ reader waited for the dead nodes. A queue limit of 4 steps brought it to about 3
 | Acknowledge before parity | 5 | A node lacks a fragment of a committed put |
 | Count a retry twice | 1 | A step is complete before every participant has sealed |
 | Free early | 1 | A step was freed before all its consumers released it |
-| Evict a pinned buffer | 5 | A step was evicted while it was being read |
-| A restarted voter votes at once | 73 | Two replicas differ at the same index |
+| Evict a pinned buffer | 3 | A step was evicted while it was being read |
+| A restarted voter votes at once | 580 | The ledger never regains a leader |
 
 The first version of the first patch dropped the wait for all parity. The ledger refused every such put for want of a
 receipt, so it tested the ledger and not the checker. The patch now skips only parity bound for a node that has already
-given one. Seed numbers hold for one commit, since any change to the messages changes every run.
+given one. Seed numbers are those of 1511a17, and hold for one commit, since any change to the messages changes every run.
