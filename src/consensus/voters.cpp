@@ -141,7 +141,7 @@ void Steering::Tend(SeatId standby, const std::vector<Candidate>& nodes) {
   }
 }
 
-// Grows before it shrinks, so that a voter is replaced and not just lost.
+// Grows before it shrinks where it can, so that a voter is replaced and not just lost.
 void Steering::Rebalance(const std::vector<Candidate>& nodes) {
   std::vector<SeatId> voters = VotersOf(log_.membership());
   // From the most worth keeping to the least.
@@ -170,6 +170,17 @@ void Steering::Rebalance(const std::vector<Candidate>& nodes) {
 
   const auto newcomer = std::ranges::find_if_not(wanted, is_voter, &Seat::node);
   if (newcomer != wanted.end() && voters.size() <= seats) {
+    // A vote that stays in its domain is given up first. In passing, the domain would otherwise
+    // hold one more of six votes than the loss of it allows, whereas four votes can be refounded.
+    const NodeId domain = Find(newcomer->id, nodes).domain;
+    const auto predecessor = std::ranges::find_if(voters, [&](SeatId voter) {
+      const Candidate node = Find(voter, nodes);
+      return !node.fit && node.domain == domain;
+    });
+    if (voters.size() == kFullSet && predecessor != voters.end()) {
+      RemoveVoter(*predecessor, nodes);
+      return;
+    }
     Membership membership = log_.membership();
     membership.push_back({newcomer->id, false});
     Change(std::move(membership));

@@ -263,6 +263,22 @@ TEST_P(MemberTest, SurvivesADomainLosingItsLogsAtAnyMomentOfAMoveWithinIt) {
   }
 }
 
+TEST_P(MemberTest, FiveVotersSurviveTwoDomainsLosingTheirLogsDuringAMoveWithinOne) {
+  for (Duration moment = 0ms; moment < 500ms; moment += 7ms) {
+    Group& group = Start(6, 5);
+    ASSERT_THAT(group.Voters(), ElementsAre(0, 1, 2, 3, 4));
+    group[0].draining = true;
+    group.Run(moment);
+    for (const NodeId node : {0, 5, 3}) {
+      group.Kill(node);
+      group[node].disk = sim::FakeDirectory();
+      group.Restart(node);
+    }
+    EXPECT_TRUE(group.Settle(5)) << "after " << moment / 1ms << " ms";
+    ASSERT_EQ(group.violation(), "");
+  }
+}
+
 TEST_P(MemberTest, ARestartDuringAMoveGivesNoDomainAMajority) {
   Group& group = Start(4, 3);
   group[0].draining = true;
