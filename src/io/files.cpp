@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <atomic>
+#include <thread>
 
 #include "io/descriptor.h"
 
@@ -176,9 +177,15 @@ Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching c
 Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::uint64_t bytes) {
   Descriptor file = OpenFile(path, O_RDWR | O_CREAT);
   if (!file) return Cannot("open", path);
-  if (flock(file.get(), LOCK_EX | LOCK_NB) < 0) {
+  // A killed process's mapping, and with it the lock, outlives the process for as long as anything
+  // still looks at its memory, as `ps` does.
+  const Instant deadline = std::chrono::steady_clock::now() + 3s;
+  while (flock(file.get(), LOCK_EX | LOCK_NB) < 0) {
     if (errno != EWOULDBLOCK) return Cannot("lock", path);
-    return Fail(Code::kSystem, "{} is in use by another process", path.string());
+    if (std::chrono::steady_clock::now() > deadline) {
+      return Fail(Code::kSystem, "{} is in use by another process", path.string());
+    }
+    std::this_thread::sleep_for(10ms);
   }
   const off_t found = lseek(file.get(), 0, SEEK_END);
   if (found != 0 && std::cmp_not_equal(found, bytes)) {

@@ -76,5 +76,14 @@ TEST_F(FilesTest, AMappingIsPrivateLockedAndKept) {
   EXPECT_EQ(MappedFile::Open(path, kMiB).value()->bytes().back(), std::byte{7});
 }
 
+TEST_F(FilesTest, AMappingWaitsForOneThatIsAboutToEnd) {
+  auto dying = MappedFile::Open(root_ / "arena", kMiB).value();
+  const std::jthread kernel([&] {
+    std::this_thread::sleep_for(100ms);
+    dying.reset();
+  });
+  EXPECT_TRUE(MappedFile::Open(root_ / "arena", kMiB).has_value());
+}
+
 }  // namespace
 }  // namespace sluice::io
