@@ -25,7 +25,7 @@ public headers and the manual.
 | After a failed `StartPut`, the step's seal fails with `kCancelled`. No document said so | Intended, and now in the header. The recorder's deliberate repeats use `Put` |
 | A step that has turned incomplete is spilled, and can resume filling with bytes on flash | Intended, and now in the guarantees |
 | `SLUICE_CLUSTER` could name a folder for the command, but not for the library | Fixed |
-| Just after a partition healed, two nodes warned that a stripe was "gone" from two nodes. Both steps were read correctly at that time and freed within about half a second of the one warning that could be timed | Not fixed. Probably a rebuild racing with the free |
+| Just after a partition healed, two nodes warned that a stripe was "gone" from two nodes. Both steps were read correctly at that time and freed within about half a second of the one warning that could be timed | Fixed: a rebuild raced with the free, and a node now warns only if a later attempt agrees |
 
 Two of the checker's own first rules were wrong:
 
@@ -57,6 +57,9 @@ drop unsynced writes, capped disks, and jumps of every clock by up to an hour.
 |---|---|---|---|---|---|
 | 280226d | 520 s | 40, with the leader's machine destroyed and replaced, and 6 power cuts (1 also emptied RAM) | 145,472 | 8,657 | The skipped step |
 | 75e75f4 | 385 s | 32, with 9 power cuts (6 also emptied RAM) | 133,963 | 7,777 | None |
+| 9e09f5e | 445 s | 33, with the leader's machine destroyed and replaced, and 9 power cuts | 128,996 | 7,470 | None |
+| cfb621f | 385 s | 28, with the leader's machine destroyed and replaced, and 8 power cuts | 113,580 | 6,624 | None |
+| 5058c9b | 225 s | 18, with 5 power cuts | 74,896 | 4,284 | None |
 
 Each build also had whatever edits were uncommitted at the time. No run returned a wrong byte, lost acknowledged data,
 hung, or left memory or flash in use.

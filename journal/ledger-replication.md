@@ -93,7 +93,7 @@ voters. The real danger, found on paper, was a neighbouring membership in which 
 
 Each of the three new tests in `member_test.cpp` fails without the change. The first wipes the host at every 7 ms of a move.
 
-Six voters have the same fault, and it is **not fixed**: seed 97367 in [the simulator's journal](simulator.md).
+Six voters had the same fault, and are now avoided within a domain: seed 97367 in [the simulator's journal](simulator.md).
 
 Part of an older weakness is left too. Three logs of four may meet a majority of the next *three* voters only once, and
 three logs of an uncommitted four may meet a majority of the five before them only once. Losing a commit that way takes

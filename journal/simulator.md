@@ -47,7 +47,8 @@ to release a step. About 1 seed in 5,000 gets there.
 |---|---|---|---|---|---|
 | cb588cc | 1 to 100,000 | 3.2 billion | 567 h | 64 min | 1, the checker's own mistake about a destroyed disk (below) |
 | 5a7a464 | 1 to 100,000 | 3.2 billion | 567 h | 65 min | 1, seed 30820, which was real (below) |
-| 1511a17 | 1 to 100,000 | 3.1 billion | 567 h | 68 min | 1, seed 97367, **which is real and not fixed** |
+| 1511a17 | 1 to 100,000 | 3.1 billion | 567 h | 68 min | 1, seed 97367, which was real (below) |
+| cfb621f | 1 to 100,000 | 3.1 billion | 566 h | | 1, seed 81480, **which still fails** (below) |
 | 27d4a02, with ASan and UBSan | 200,001 to 201,000 | | | | 0 |
 
 The first of these killed 216,884 nodes, all of a cluster at once 33,327 times. It made 107,184 partitions and
@@ -65,6 +66,15 @@ answer, three have logs, and refounding asks for four. The seed also fails witho
 Accepting three logs of six makes it pass, but that was not kept: the next five voters could commit on the three lost
 nodes alone, so it needs guards like those for four. Meanwhile the status misleads, since the emptied node 0 says that
 the cluster is waiting to start.
+
+The fix that was kept avoids the sixth voter: among five, a vote that stays in its domain is given up first, so the move
+passes through four, which can be refounded. A test that wipes two domains at every 7 ms of a move failed at 14 of 72
+moments before, and at none after.
+
+**Seed 81480** passed before that change and fails since. Five domains and two parities. Node 0 is dead and has lost its
+disk; it holds nothing, so the status says protected, which with four domains up means against one loss. Before node 0
+has rejoined, two more lose their memory. From the trace, that is past what is promised, and the fault script should ask
+for five live domains before it takes two. The script has not been changed, and nobody else has checked that reading.
 
 ## Sixty nodes
 
