@@ -293,7 +293,7 @@ Status Client::Abort(std::string_view stream, Step step, Timeout timeout) const 
 }
 Status Client::Retire(std::string_view stream, std::string_view group, std::optional<Rank> rank,
                       Timeout timeout) const {
-  return client::Administer(*driver_, stream, core::Retire{std::string(group), rank}, timeout);
+  return client::Administer(*driver_, stream, core::Retire{{std::string(group), rank}}, timeout);
 }
 Status Client::Rewind(std::string_view stream, Step first, Timeout timeout) const {
   return client::Administer(*driver_, stream, core::Rewind{first}, timeout);

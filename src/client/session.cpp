@@ -17,6 +17,8 @@ constexpr Duration kRefusalPatience = 1s;
 constexpr std::uint64_t kMaxParcelBytes = 8 * kKiB;
 constexpr int kSurveysWithoutQuorum = 3;
 
+core::StreamCommand SyncOf(const std::string& stream) { return {stream, 0, core::Sync{}}; }
+
 }  // namespace
 
 Attempts::Attempts(io::Loop& loop, Timeout timeout)
@@ -83,19 +85,36 @@ Session::Steps<void> Session::Administer(Attempts& attempts, std::string stream,
                                          core::StreamCommand::Action action) {
   attempts.Concern(stream);
   if (auto* rewind = std::get_if<core::Rewind>(&action)) rewind->token = Draw<Token>();
-  Result<core::Outcome> outcome = co_await Sync(attempts, stream);
-  if (!outcome) co_return Fail(outcome.error());
-  if (auto* close = std::get_if<core::CloseStream>(&action)) close->as_of = outcome->index;
-  if (auto* abort = std::get_if<core::Abort>(&action)) abort->as_of = outcome->index;
-  auto submitted = Submit(attempts, core::StreamCommand{stream, outcome->epoch, std::move(action)});
-  outcome = co_await submitted;
-  co_return outcome.map([](const auto&) {});
+  return Decide(attempts, SyncOf(stream), [stream, action](const core::Outcome& now) mutable {
+    std::visit(
+        [&](auto& held) {
+          if constexpr (requires { held.as_of; }) held.as_of = now.index;
+        },
+        action);
+    return core::StreamCommand{stream, now.epoch, action};
+  });
 }
 
 Session::Steps<void> Session::Dismiss(Attempts& attempts, std::uint32_t node, bool drain) {
-  auto submitted = Submit(attempts, wire::Dismiss{node, drain});
-  const Result<core::Outcome> outcome = co_await submitted;
-  co_return outcome.map([](const auto&) {});
+  return Decide(attempts, core::Barrier{}, [this, node, drain](const auto&) -> wire::Request::What {
+    if (drain) return core::Drain{node, gateway_.map_version()};
+    return core::Remove{node, gateway_.map_version()};
+  });
+}
+
+Session::Steps<void> Session::Decide(Attempts& attempts, wire::Request::What look,
+                                     Decision decision) {
+  for (;;) {
+    auto looked = Submit(attempts, look);
+    Result<core::Outcome> outcome = co_await looked;
+    if (!outcome) co_return Fail(outcome.error());
+    auto submitted = Submit(attempts, decision(*outcome));
+    outcome = co_await submitted;
+    if (outcome) co_return Status();
+    if (outcome.error().code != Code::kUnavailable) co_return Fail(outcome.error());
+    const bool again = co_await attempts.Retry(outcome.error());
+    if (!again) co_return Fail(outcome.error());
+  }
 }
 
 Session::Steps<ClusterStatus> Session::GetStatus(Attempts& attempts) {
@@ -118,7 +137,7 @@ Session::Steps<core::Outcome> Session::Submit(Attempts& attempts, wire::Request:
 }
 
 Session::Steps<core::Outcome> Session::Sync(Attempts& attempts, const std::string& stream) {
-  return Submit(attempts, core::StreamCommand{stream, 0, core::Sync{}});
+  return Submit(attempts, SyncOf(stream));
 }
 
 void Session::OnMap(const ClusterMap& map) {

@@ -163,6 +163,10 @@ class Session {
   // Waits for the gateway to catch up with the ledger.
   Steps<core::Outcome> Sync(Attempts& attempts, const std::string& stream);
 
+  // Submits `look`, and then the command made from its outcome. Starts again if that is outdated.
+  using Decision = std::function<wire::Request::What(const core::Outcome& now)>;
+  Steps<void> Decide(Attempts& attempts, wire::Request::What look, Decision decision);
+
   Steps<wire::Grant> Begin(Attempts& attempts, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
   Steps<void> Store(Attempts& attempts, WriterState& writer, PutCall& call);

@@ -160,7 +160,7 @@ void RecordPut(State& state, Buffer& buffer, Put put, std::shared_ptr<const Layo
 }
 
 void ApplyRetirements(const Stream& stream, Buffer& buffer) {
-  for (const Retire& retired : stream.retired) {
+  for (const Retiree& retired : stream.retired) {
     const std::optional<std::size_t> group = FindGroup(buffer.declaration(), retired.group);
     if (!group) continue;
     RankSet& released = buffer.groups[*group].released;

@@ -2,7 +2,8 @@
 //
 // Any command may be applied twice, or long after it was sent, by a gateway that was paused. So
 // each one either says the same thing however often it is applied, or names the state that it
-// expects (an epoch, a generation, an incarnation, a token) and does nothing in any other.
+// expects (an epoch, a generation, an incarnation, a token) and does nothing in any other. That
+// goes for refusals too: what a caller was told had failed must not take effect later.
 #pragma once
 
 #include <limits>
@@ -19,6 +20,9 @@ namespace sluice::core {
 
 // How many times a stream has been rewound.
 using Epoch = std::uint32_t;
+
+// The last entry that a command's sender knew of. The command spares whatever began after it.
+inline constexpr LogIndex kWhenApplied = std::numeric_limits<LogIndex>::max();
 
 // A repeated value goes by its digest. The body comes along until the ledger is known to have it.
 template <class T>
@@ -75,6 +79,7 @@ struct Pin {
   Token token{};
   std::uint32_t attempt = 0;
   SessionId session{};
+  LogIndex as_of = kWhenApplied;  // Does nothing if the consumer has unpinned the step since.
 };
 struct Unpin {
   Pin pin;
@@ -84,23 +89,26 @@ struct Release {
   Step step = 0;
   Consumer consumer;
   bool saw_incomplete = false;  // Gives the step up even if it has begun to fill again since.
-  // A step declared after this is spared, so a release that was refused stays refused.
-  LogIndex as_of = std::numeric_limits<LogIndex>::max();
+  LogIndex as_of = kWhenApplied;
 };
 
-// These two spare what has begun after `as_of`, when their caller was about to send them.
 struct CloseStream {
-  LogIndex as_of = 0;
+  LogIndex as_of = kWhenApplied;
 };
 struct Abort {
   Step step = 0;
-  LogIndex as_of = 0;
+  LogIndex as_of = kWhenApplied;
 };
 
-struct Retire {
+// One consumer, or with no rank its whole group.
+struct Retiree {
   std::string group;
   std::optional<Rank> rank;
-  auto operator<=>(const Retire&) const = default;
+  auto operator<=>(const Retiree&) const = default;
+};
+struct Retire {
+  Retiree who;
+  LogIndex as_of = kWhenApplied;  // A step declared by then must name the retiree.
 };
 struct Rewind {
   Step first = 0;
@@ -149,11 +157,14 @@ struct Recovered {
 struct DeclareDead {
   Receipt node;
 };
+// These two are judged by the other nodes' states as well, so they name the whole map.
 struct Drain {
-  Receipt node;
+  std::uint32_t node = 0;
+  std::uint64_t map_version = 0;
 };
 struct Remove {
-  Receipt node;
+  std::uint32_t node = 0;
+  std::uint64_t map_version = 0;
 };
 
 // ---- From nodes and the leader, about one buffer.

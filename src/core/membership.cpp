@@ -52,6 +52,17 @@ Status Unknown(const Receipt& receipt) {
   return Fail(Code::kUnavailable, "node {} has restarted; look at its state again", receipt.node);
 }
 
+// The node that an operator names, unless the map has changed since they looked.
+Result<Node*> NodeToDismiss(State& state, std::uint32_t id, std::uint64_t map_version) {
+  if (map_version != state.map_version) {
+    return Fail(Code::kUnavailable, "the cluster has changed; look at its state again");
+  }
+  if (id >= state.nodes.size() || state.nodes[id].info.id == kNoNode) {
+    return Fail(Code::kInvalidArgument, "there is no node {}", id);
+  }
+  return &state.nodes[id];
+}
+
 }  // namespace
 
 State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders) {
@@ -100,8 +111,9 @@ Status Apply(State& state, const DeclareDead& death) {
 }
 
 Status Apply(State& state, const Drain& drain) {
-  Node* leaving = state.FindNode(drain.node);
-  if (leaving == nullptr) return Unknown(drain.node);
+  const Result<Node*> named = NodeToDismiss(state, drain.node, drain.map_version);
+  if (!named) return Fail(named.error());
+  Node* leaving = *named;
   if (leaving->draining || leaving->removed) return {};
   std::size_t staying = 0;
   std::set<NodeId> domains;
@@ -114,7 +126,7 @@ Status Apply(State& state, const Drain& drain) {
     return Fail(Code::kInvalidArgument,
                 "draining node {} would leave {} nodes in {} failure domains, and protection "
                 "needs {}; add a node first",
-                drain.node.node, staying, domains.size(), kMinNodes);
+                drain.node, staying, domains.size(), kMinNodes);
   }
   leaving->draining = true;
   MapChanged(state);
@@ -122,12 +134,13 @@ Status Apply(State& state, const Drain& drain) {
 }
 
 Status Apply(State& state, const Remove& remove) {
-  Node* node = state.FindNode(remove.node);
-  if (node == nullptr) return Unknown(remove.node);
+  const Result<Node*> named = NodeToDismiss(state, remove.node, remove.map_version);
+  if (!named) return Fail(named.error());
+  Node* node = *named;
   if (node->removed) return {};
   if (!node->dead && !(node->draining && node->stored_bytes == 0)) {
-    return Fail(Code::kInvalidArgument, "node {} is {}, not dead; drain it instead",
-                remove.node.node, StateName(node->state()));
+    return Fail(Code::kInvalidArgument, "node {} is {}, not dead; drain it instead", remove.node,
+                StateName(node->state()));
   }
   node->removed = true;
   MapChanged(state);

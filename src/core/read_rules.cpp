@@ -31,6 +31,8 @@ Status Apply(StreamContext& context, const Pin& pin) {
       BufferToRead(context.state, context.name, context.stream, pin.step, pin.consumer);
   if (!readable) return Fail(readable.error());
   Buffer& buffer = *context.state.FindLive(context.stream, pin.step);
+  const auto unpinned = buffer.unpinned_at.find(pin.consumer);
+  if (unpinned != buffer.unpinned_at.end() && unpinned->second > pin.as_of) return {};
   if (buffer.state() == BufferState::kReady) context.state.Touch(buffer);
   PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
   holder = {pin.session, std::max(holder.attempt, pin.attempt)};
@@ -39,7 +41,8 @@ Status Apply(StreamContext& context, const Pin& pin) {
 
 Status Apply(StreamContext& context, const Unpin& unpin) {
   Buffer* buffer = context.state.FindLive(context.stream, unpin.pin.step);
-  if (buffer == nullptr) return {};
+  if (buffer == nullptr || !GroupOf(*buffer, unpin.pin.consumer)) return {};
+  buffer->unpinned_at[unpin.pin.consumer] = context.state.index;
   const auto found = buffer->pins.find({unpin.pin.consumer, unpin.pin.token});
   if (found == buffer->pins.end() || found->second.attempt > unpin.pin.attempt) return {};
   buffer->pins.erase(found);
@@ -82,19 +85,29 @@ Status Apply(StreamContext& context, const Release& release) {
 Status Apply(StreamContext& context, const Retire& retire) {
   State& state = context.state;
   Stream& stream = context.stream;
+  const Retiree& who = retire.who;
   std::vector<Buffer*> live;
   Status known = Fail(Code::kInvalidArgument, "stream {} has no steps, and so no consumers",
                       Quoted(context.name));
+  bool named_since = false;
   const auto look_in = [&](const Buffer& buffer) {
-    if (!known) known = GroupOf(buffer, {retire.group, retire.rank.value_or(0)}).map([](auto) {});
+    const Status named = GroupOf(buffer, {who.group, who.rank.value_or(0)}).map([](auto) {});
+    if (buffer.declared_at > retire.as_of) {
+      named_since = named_since || named;
+    } else if (!known) {
+      known = named;
+    }
   };
   for (const auto& [step, generation] : stream.remembered) look_in(state.remembered.at(generation));
   for (const auto& [step, generation] : stream.live) {
     look_in(*live.emplace_back(&state.buffers.at(generation)));
   }
-  if (!known && !stream.retired.contains(retire)) return known;
+  if (!known && !stream.retired.contains(who)) {
+    if (!named_since) return known;
+    return Fail(Code::kUnavailable, "stream {} has new steps; try again", Quoted(context.name));
+  }
 
-  stream.retired.insert(retire);
+  stream.retired.insert(who);
   state.changes->streams.insert(context.name);
   for (Buffer* buffer : live) {
     ApplyRetirements(stream, *buffer);

@@ -73,6 +73,7 @@ struct Buffer {
   RankSet sealed;
   std::vector<GroupProgress> groups;  // As in the declaration.
   std::map<std::pair<Consumer, Token>, PinHolder> pins;
+  std::map<Consumer, LogIndex> unpinned_at;
 
   Unsaved<Lookups> lookups;
 
@@ -113,7 +114,7 @@ struct Stream {
   std::uint32_t attached_writers = 0;
   std::uint32_t closed_writers = 0;
   std::set<std::string> groups;  // That any step has named, until there are kMaxGroupsNoted.
-  std::set<Retire> retired;
+  std::set<Retiree> retired;
   std::vector<Rewind> rewinds;
 
   // Of the newest declaration.

@@ -69,7 +69,7 @@ wire::Opened OpenedOf(const core::State& state, const core::Buffer& buffer, cons
 Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer)
     : self_(self), state_(state), proposer_(proposer), courier_(self, state, proposer) {}
 
-Gateway::Answer Gateway::Serve(core::StreamCommand command, Instant /*deadline*/) {
+Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
   auto applied = Submit(std::move(command));
   co_return co_await applied;
 }
@@ -121,6 +121,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       const core::Buffer& buffer = **found;
       open.pin.step = buffer.step;
       if (!Holds(buffer, open.pin)) {
+        open.pin.as_of = state_.index;
         auto pinned = Submit(pin.Take(open));
         co_await pinned;
         current = true;
@@ -153,8 +154,9 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
     co_await synced;
   }
   Result<const core::Buffer*> found = BufferFor(locate);
-  if (found && !Holds(**found, locate.pin)) {
+  while (found && !Holds(**found, locate.pin)) {
     // The lease lapsed, perhaps while the client was paused. It is reading again.
+    locate.pin.as_of = state_.index;
     auto pinned = Submit(core::StreamCommand{locate.stream, locate.epoch, locate.pin});
     co_await pinned;
     found = BufferFor(locate);
@@ -164,18 +166,6 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
     co_return Error{Code::kInvalidArgument, (*found)->Name() + ": the get does not match it"};
   }
   co_return core::PlanFor(**found, locate.wanted);
-}
-
-Gateway::Answer Gateway::Serve(wire::Dismiss dismiss, Instant /*deadline*/) {
-  auto synced = Submit(core::Barrier{});
-  co_await synced;
-  if (dismiss.node >= state_.nodes.size() || state_.nodes[dismiss.node].info.id == kNoNode) {
-    co_return Error{Code::kInvalidArgument, fmt::format("there is no node {}", dismiss.node)};
-  }
-  const core::NodeInfo& info = state_.nodes[dismiss.node].info;
-  const Receipt node{info.id, info.incarnation};
-  auto applied = Submit(dismiss.drain ? core::Command(core::Drain{node}) : core::Remove{node});
-  co_return co_await applied;
 }
 
 Gateway::Answer Gateway::Serve(wire::Disown disown, Instant /*deadline*/) {

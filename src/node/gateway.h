@@ -17,11 +17,10 @@ class Gateway {
 
   Gateway(const Self& self, const core::State& state, Proposer& proposer);
 
-  Answer Serve(core::StreamCommand command, Instant deadline);
+  Answer Serve(core::Command command, Instant deadline);
   Answer Serve(wire::Begin begin, Instant deadline);
   Answer Serve(wire::Open open, Instant deadline);
   Answer Serve(wire::Locate locate, Instant deadline);
-  Answer Serve(wire::Dismiss dismiss, Instant deadline);
   Answer Serve(wire::Disown disown, Instant deadline);
 
   void Wake(const std::string& stream);

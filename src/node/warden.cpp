@@ -104,7 +104,7 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
     }
     if (node.draining && node.stored_bytes == 0 &&
         std::ranges::count(voters, receipt.node, &consensus::Seat::node) == 0) {
-      commands.emplace_back(core::Remove{receipt});
+      commands.emplace_back(core::Remove{receipt.node, state_.map_version});
     }
   }
 }

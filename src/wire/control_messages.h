@@ -87,12 +87,6 @@ struct Locate {
 // Answered by a ClusterStatus.
 struct Survey {};
 
-// Drains a node, or removes a dead one. Answered by a core::Outcome, as a StreamCommand is.
-struct Dismiss {
-  std::uint32_t node = 0;
-  bool drain = true;
-};
-
 // An attempt will never be committed. Left to linger, its fragments would take the room that was
 // reserved for the next attempt. Answered by a core::Outcome.
 struct Disown {
@@ -101,8 +95,9 @@ struct Disown {
 };
 
 struct Request {
-  using What =
-      std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey, Dismiss, Disown>;
+  // The ledger's own commands are answered by a core::Outcome.
+  using What = std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey,
+                            core::Barrier, core::Drain, core::Remove, Disown>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;

@@ -179,7 +179,7 @@ Script GiveUpAndRewind() {
           RestoreReplica{},
           On(Declaring(1)),
           On(Declaring(2)),
-          On(Retire{"g", 1}),
+          On(Retire{{"g", 1}}),
           On(Abort{1, kNow}),
           On(Rewind{2, Token{2}}),
           On(Declaring(2), 1)};
@@ -200,8 +200,8 @@ Script SpillAndRepair() {
           Command(Join{InfoOf(kFounders)}),
           Command(Recovered{ReceiptOf(kFounders)}),
           RestoreReplica{},
-          Command(Drain{ReceiptOf(1)}),
-          Command(Remove{ReceiptOf(0)}),
+          Command(Drain{1, kFounders + 3}),
+          Command(Remove{0, kFounders + 4}),
           OnFirstBuffer(EndPins{})};
 }
 

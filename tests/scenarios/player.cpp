@@ -149,7 +149,7 @@ std::string Player::Release(Line& line) {
 
 std::string Player::Retire(Line& line) {
   const core::Consumer consumer = ConsumerOf(line);
-  return Tell(line, core::Retire{consumer.group, consumer.rank});
+  return Tell(line, core::Retire{{consumer.group, consumer.rank}});
 }
 
 std::string Player::Close(Line& line) { return Tell(line, core::CloseStream{rig_->state().index}); }

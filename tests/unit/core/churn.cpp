@@ -89,7 +89,7 @@ core::StreamCommand::Action Churn::InventForOperator(Step step) {
   const LogIndex now = rig_.state().index;
   return rng_.OneOf<core::StreamCommand::Action>({core::Abort{step, now}, core::CloseStream{now},
                                                   core::Rewind{step, Token{now}},
-                                                  core::Retire{"analysis", 1}});
+                                                  core::Retire{{"analysis", 1}}});
 }
 
 core::Command Churn::InventForNodes() {

@@ -1,0 +1,63 @@
+// A paused gateway may send a command again long after its caller has had an answer.
+#include <gtest/gtest.h>
+
+#include "scenarios/rig.h"
+
+namespace sluice::test {
+namespace {
+
+TEST(LateRepeats, ARefusedRetirementStaysRefused) {
+  Rig rig;
+  const core::Retire retire{{"analysis"}, rig.state().index};
+  ASSERT_TRUE(rig.Apply("sst", retire).error);
+  rig.Apply("sst", DeclareOf(0, StepOf(100)));
+  rig.Apply("sst", rig.Store("sst", {0, 0, 0, 100}));
+
+  EXPECT_EQ(rig.Apply("sst", retire).error.value().code, Code::kUnavailable);
+  EXPECT_NE(rig.Find("sst", 0), nullptr);
+  EXPECT_FALSE(rig.Apply("sst", core::Retire{{"analysis"}, rig.state().index}).error);
+  EXPECT_EQ(rig.Find("sst", 0), nullptr);
+}
+
+TEST(LateRepeats, ARefusedRemovalSparesALaterDeath) {
+  Rig rig;
+  const core::Remove remove{2, rig.state().map_version};
+  ASSERT_TRUE(rig.Apply(remove).error);
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(2)});
+
+  rig.Apply(remove);
+  EXPECT_EQ(rig.state().nodes[2].state(), NodeState::kDead);
+  rig.Apply(core::Remove{2, rig.state().map_version});
+  EXPECT_TRUE(rig.state().nodes[2].removed);
+}
+
+TEST(LateRepeats, ARefusedDrainSparesALargerCluster) {
+  Rig rig({.nodes = 4});
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(0)});
+  const core::Drain drain{2, rig.state().map_version};
+  ASSERT_TRUE(rig.Apply(drain).error);
+  rig.Apply(rig.Restart(0));
+
+  rig.Apply(drain);
+  EXPECT_FALSE(rig.state().nodes[2].draining);
+  rig.Apply(core::Drain{2, rig.state().map_version});
+  EXPECT_TRUE(rig.state().nodes[2].draining);
+}
+
+TEST(LateRepeats, AnEndedPinStaysEnded) {
+  Rig rig;
+  rig.Apply("sst", DeclareOf(0, StepOf(100)));
+  rig.Apply("sst", rig.Store("sst", {0, 0, 0, 100}));
+  core::Pin pin{0, {"analysis", 0}, Token{1}, 0, SessionId{1}, rig.state().index};
+  rig.Apply("sst", pin);
+  rig.Apply("sst", core::Unpin{pin});
+
+  rig.Apply("sst", pin);
+  EXPECT_EQ(rig.Find("sst", 0)->state(), BufferState::kReady);
+  pin.as_of = rig.state().index;
+  rig.Apply("sst", pin);
+  EXPECT_EQ(rig.Find("sst", 0)->state(), BufferState::kReading);
+}
+
+}  // namespace
+}  // namespace sluice::test
