@@ -33,9 +33,10 @@ raft_time Millis(Instant instant) { return instant.time_since_epoch() / 1ms; }
 raft_configuration ToLibrary(const Membership& membership) {
   raft_configuration configuration;
   raft_configuration_init(&configuration);
-  for (const auto& [seat, voter] : membership) {
-    const int error = raft_configuration_add(&configuration, seat, std::to_string(seat).c_str(),
-                                             voter ? RAFT_VOTER : RAFT_STANDBY);
+  for (const Server& server : membership) {
+    const int error =
+        raft_configuration_add(&configuration, server.seat, std::to_string(server.seat).c_str(),
+                               server.votes() ? RAFT_VOTER : RAFT_STANDBY);
     Check(error == 0, "libraft accepts a valid membership");
   }
   return configuration;

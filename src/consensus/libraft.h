@@ -42,7 +42,7 @@ class Libraft {
   [[nodiscard]] Effects Installed(const Log& log);
   void Compacted(Position base);
 
-  // On the leader. A change adds, promotes or removes one other server, and keeps the order.
+  // On the leader. A change concerns one server, never takes its own vote, and keeps the order.
   [[nodiscard]] Effects Submit();
   [[nodiscard]] Effects SubmitChange(const Membership& membership);
   // On a follower, whenever the newest membership in its log changes.

@@ -48,6 +48,7 @@ class RaftMember final : public Member {
     auto& [head, entries] = *parsed;
     if (auto* raft = std::get_if<RaftMessage>(&head)) {
       replica_.Receive(std::move(*raft), std::move(entries));
+      if (Leading()) steering_.FollowThrough();
     } else if (auto* founding = std::get_if<Founding>(&head)) {
       refounding_.OnFounding(std::move(*founding), std::move(entries));
     } else if (const auto* renounce = std::get_if<Renounce>(&head)) {

@@ -23,6 +23,22 @@ bool AnyLed(const std::vector<Standing>& standings) {
   return std::ranges::any_of(standings, &Standing::led);
 }
 
+NodeId NodeOfStanding(const Standing& standing) { return NodeOf(standing.seat); }
+
+const Standing* Find(const std::vector<Standing>& standings, SeatId seat) {
+  const auto found = std::ranges::find(standings, NodeOf(seat), NodeOfStanding);
+  return found == standings.end() ? nullptr : &*found;
+}
+
+std::string Named(std::vector<NodeId> nodes) {
+  std::ranges::sort(nodes);
+  return fmt::format("node{} {}", nodes.size() == 1 ? "" : "s", fmt::join(nodes, ", "));
+}
+
+bool Votes(const Membership& membership, SeatId seat) {
+  return std::ranges::count(VotersOf(membership), seat) != 0;
+}
+
 bool CanYieldTo(Position last, const Standing& standing) {
   return standing.last <= last && standing.committed <= last.index;
 }
@@ -40,7 +56,7 @@ Refounding::Refounding(Replica& replica, LogFile& file, Host& host, const Instan
 void Refounding::Found(const std::vector<Seat>& voters, ByteView genesis) {
   if (!log_.empty()) return;
   Snapshot snapshot{{1, kGenesisIndex}, {}, {genesis.begin(), genesis.end()}};
-  for (const Seat& voter : voters) snapshot.membership.push_back({voter.id, true});
+  for (const Seat& voter : voters) snapshot.membership.push_back({voter.id, Role::kVoter});
   // The seats were reported by peers.
   if (!ValidImage(snapshot, {}, 1)) return;
   const std::vector<SeatId> seats = VotersOf(snapshot.membership);
@@ -59,22 +75,11 @@ Standing Refounding::OwnStanding() const {
           promised ? promise_.coordinator : kNoNode};
 }
 
-// Two or four voters and a standby may have become three or five voters, of which a majority
-// includes only half of the former. So there the standby is asked too.
-std::vector<SeatId> Refounding::Electorate() const {
-  std::vector<SeatId> seats = VotersOf(log_.membership());
-  if (seats.size() != 2 && seats.size() != 4) return seats;
-  for (const Server& server : log_.membership()) {
-    if (!server.voter) seats.push_back(server.seat);
-  }
-  return seats;
-}
-
 Refounding::Standings Refounding::Survey() const {
   Standings standings;
-  for (const SeatId voter : Electorate()) {
-    const auto heard = heard_.find(NodeOf(voter));
-    if (NodeOf(voter) == self()) {
+  for (const Server& server : log_.membership()) {
+    const auto heard = heard_.find(NodeOf(server.seat));
+    if (NodeOf(server.seat) == self()) {
       standings.push_back(OwnStanding());
     } else if (heard != heard_.end() && now_ - heard->second.at < kStandingLifetime) {
       standings.push_back(heard->second.standing);
@@ -83,29 +88,26 @@ Refounding::Standings Refounding::Survey() const {
   return standings;
 }
 
-// Once every voter's node has answered, an empty one is a known loss and not a possible one, so a
-// majority of logs will do. So will any, if the first founding was cut short.
-bool Refounding::Quorate(const Standings& standings) const {
-  if (VotersOf(log_.membership()).size() == 4) return QuorateOfFour(standings);
-  const std::size_t voters = Electorate().size();
-  const auto logs = static_cast<std::size_t>(std::ranges::count_if(standings, HasLog));
-  if (standings.size() < voters) return logs >= RecoveryQuorum(voters);
-  return logs >= Majority(voters) || log_.Unused();
+Refounding::Roll Refounding::RollOf(const Standings& standings) const {
+  const std::vector<SeatId> electorate = ElectorateOf(log_.membership());
+  Roll roll{.majority = Majority(electorate.size())};
+  for (const SeatId seat : electorate) {
+    const Standing* const standing = Find(standings, seat);
+    if (standing == nullptr) {
+      roll.silent.push_back(NodeOf(seat));
+    } else if (!HasLog(*standing)) {
+      roll.empty.push_back(NodeOf(seat));
+    }
+  }
+  return roll;
 }
 
-// Three hosts cannot move a vote without one of them holding two of four for a moment. A commit
-// takes three, so the other two logs hold every one between them. That is not so if five voters may
-// still be in force, of which those two and the one that was to leave are a majority.
-bool Refounding::QuorateOfFour(const Standings& standings) const {
-  const std::vector<SeatId> voters = VotersOf(log_.membership());
-  const auto logs = std::ranges::count_if(standings, [&](const Standing& standing) {
-    return HasLog(standing) && std::ranges::count(voters, NodeOf(standing.seat), NodeOf) != 0;
-  });
-  const std::size_t silent = Electorate().size() - standings.size();
-  if (logs >= 3) return silent <= 1;
-  // A change is made only once the one before it is committed.
-  const LogIndex settled = std::max(log_.committed(), log_.LastChange() - 1);
-  return logs == 2 && silent == 0 && VotersOf(log_.MembershipAt(settled)).size() <= 4;
+// Every majority must include two logs, or one if there is nobody left to hear from. A founding
+// that was cut short may have reached no majority, and has nothing to lose.
+bool Refounding::Quorate(const Standings& standings) const {
+  const Roll roll = RollOf(standings);
+  if (roll.silent.empty()) return roll.empty.size() < roll.majority || log_.Unused();
+  return roll.silent.size() + roll.empty.size() + 2 <= roll.majority;
 }
 
 bool Refounding::ShouldCoordinate(const Standings& standings) const {
@@ -119,7 +121,7 @@ bool Refounding::ShouldCoordinate(const Standings& standings) const {
 }
 
 bool Refounding::Seated(const Standing& standing) const {
-  return std::ranges::count(log_.membership(), Server{standing.seat, true}) != 0;
+  return Votes(log_.membership(), standing.seat);
 }
 
 bool Refounding::Coordinating() const { return OwnStanding().promised_to == self(); }
@@ -180,8 +182,8 @@ void Refounding::Poll() {
   const Inquire inquire{now_.time_since_epoch()};
   Message question = inquire;
   if (Coordinating()) question = Renounce{promise_.ballot, log_.last(), inquire};
-  for (const SeatId voter : Electorate()) {
-    if (NodeOf(voter) != self()) Send(host_, NodeOf(voter), question);
+  for (const Server& server : log_.membership()) {
+    if (NodeOf(server.seat) != self()) Send(host_, NodeOf(server.seat), question);
   }
 }
 
@@ -236,20 +238,19 @@ void Refounding::OnStanding(NodeId from, const Standing& standing) {
   if (!Coordinating()) return;
   // With fewer than all, the rest get until the next poll.
   const Standings grants = Grants();
-  if (grants.size() == Electorate().size() && Quorate(grants)) Complete(grants);
+  if (grants.size() == log_.membership().size() && Quorate(grants)) Complete(grants);
 }
 
-// A node that did not answer keeps its place, under a seat that nobody holds. Were it left out, a
-// series of interrupted refoundings could shrink into two groups that have no node in common.
+// Only the seats change. A node that did not answer keeps its place, under a seat that nobody
+// holds. Were it left out, a series of interrupted refoundings could shrink into two groups that
+// have no node in common.
 void Refounding::Complete(const Standings& grants) {
-  Entry founding{promise_.ballot};
+  Entry founding{promise_.ballot, log_.membership()};
   std::vector<SeatId> seats;
-  for (const SeatId voter : Electorate()) {
-    const auto grant = std::ranges::find(grants, NodeOf(voter),
-                                         [](const Standing& one) { return NodeOf(one.seat); });
-    if (grant != grants.end()) seats.push_back(grant->seat);
-    founding.membership.push_back(
-        {grant != grants.end() ? grant->seat : replica_.DrawSeat(NodeOf(voter)), true});
+  for (Server& server : founding.membership) {
+    const Standing* const grant = Find(grants, server.seat);
+    server.seat = grant != nullptr ? grant->seat : replica_.DrawSeat(NodeOf(server.seat));
+    if (grant != nullptr && server.votes()) seats.push_back(server.seat);
   }
   promise_ = {};
   const Entries tail = log_.After(log_.base().index);
@@ -284,34 +285,26 @@ void Refounding::OnFounding(Founding founding, std::vector<Entry> entries) {
     if (!entry.membership.empty()) membership = &entry.membership;
     last = {entry.term, last.index + 1};
   }
-  if (replica_.live() || last < log_.last() ||
-      std::ranges::count(*membership, Server{replica_.seat(), true}) == 0) {
-    return;
-  }
+  if (replica_.live() || last < log_.last() || !Votes(*membership, replica_.seat())) return;
   file_.RaiseTerm(founding.term);
   if (!replica_.Start(std::move(founding.snapshot), std::move(entries))) return replica_.Vacate();
   Forget();
   offer_due_ = now_ + DeliveryAllowance(file_.state_bytes());
 }
 
+// Only the most advanced logs speak, since the others may know of former voters.
 std::string Refounding::Awaiting() const {
   const Standings standings = Survey();
-  if (!Leaderless() || AnyLed(standings)) return {};
-  const std::vector<SeatId> voters = Electorate();
-  std::vector<NodeId> missing;
-  for (const SeatId voter : voters) {
-    const auto has_its_log = [&](const Standing& standing) {
-      return NodeOf(standing.seat) == NodeOf(voter) && HasLog(standing);
-    };
-    if (std::ranges::none_of(standings, has_its_log)) missing.push_back(NodeOf(voter));
-  }
+  const auto ahead = [&](const Standing& standing) { return standing.last > log_.last(); };
+  if (!Leaderless() || AnyLed(standings) || std::ranges::any_of(standings, ahead)) return {};
   if (Quorate(standings)) return "the ledger's voters are choosing a leader";
-  std::ranges::sort(missing);
-  return fmt::format(
-      "the ledger has no leader; it needs {} of its {} voters still running, or {} back with their "
-      "logs; nothing from node{} {}",
-      Majority(voters.size()), voters.size(), RecoveryQuorum(voters.size()),
-      missing.size() == 1 ? "" : "s", fmt::join(missing, ", "));
+  const Roll roll = RollOf(standings);
+  if (roll.empty.size() >= roll.majority) {
+    return fmt::format("the ledger is lost: a majority of its voters, {}, came back empty",
+                       Named(roll.empty));
+  }
+  return fmt::format("the ledger has no leader; start {} again, with or without data",
+                     Named(roll.silent));
 }
 
 }  // namespace sluice::consensus

@@ -1,16 +1,16 @@
 // Founding a group, and founding it anew when restarts have left it without a quorum.
 //
-// 1. A member with a log and no leader keeps asking its newest membership's voters how they stand.
+// 1. A member with a log and no leader keeps asking its newest membership's nodes how they stand.
 // 2. If a recovery quorum has logs and no leader, and cannot elect one, the most advanced of them
 //    coordinates: it asks each to renounce, at a ballot above all their terms.
 // 3. Each that is no further along saves the ballot, vacates its seat and answers with a new one.
 // 4. With a recovery quorum of those, the coordinator adds a membership of the new seats to its
 //    log, with the ballot as its term, and sends them the whole log. Ordinary Raft takes over.
 //
-// A recovery quorum meets every majority in two nodes where it can, so the old group can commit
-// nothing more, and the coordinator has all it did commit even if one node came back with old data.
-// It is the logs of all but one voter (of all, up to three), or an answer from every voter and the
-// logs of a majority (of half, with four).
+// A recovery quorum meets every majority of the electorate (log.h) in two logs, so the old group can
+// commit nothing more, and the coordinator has all it did commit even if one node came back with old
+// data. Once the whole electorate has answered, one log in every majority will do.
+// journal/ledger-replication.md has the argument.
 #pragma once
 
 #include <map>
@@ -21,10 +21,6 @@
 #include "consensus/replica.h"
 
 namespace sluice::consensus {
-
-constexpr std::size_t RecoveryQuorum(std::size_t voters) {
-  return voters <= 3 ? voters : voters - 1;
-}
 
 class Refounding {
  public:
@@ -49,17 +45,22 @@ class Refounding {
     NodeId coordinator = kNoNode;
     SeatId seat = 0;
   };
+  // The nodes of the electorate that bring no log.
+  struct Roll {
+    std::size_t majority = 0;
+    std::vector<NodeId> silent;
+    std::vector<NodeId> empty;
+  };
   using Standings = std::vector<Standing>;
 
   [[nodiscard]] NodeId self() const { return NodeOf(replica_.seat()); }
   [[nodiscard]] bool Leaderless() const { return !log_.empty() && !replica_.Led(); }
   [[nodiscard]] Standing OwnStanding() const;
-  [[nodiscard]] std::vector<SeatId> Electorate() const;
-  // Of the electorate's nodes, this one included, as far as they have been heard lately.
+  // Of the membership's nodes, this one included, as far as they have been heard lately.
   [[nodiscard]] Standings Survey() const;
 
+  [[nodiscard]] Roll RollOf(const Standings& standings) const;
   [[nodiscard]] bool Quorate(const Standings& standings) const;
-  [[nodiscard]] bool QuorateOfFour(const Standings& standings) const;
   [[nodiscard]] bool ShouldCoordinate(const Standings& standings) const;
   [[nodiscard]] bool Seated(const Standing& standing) const;
   [[nodiscard]] bool Coordinating() const;

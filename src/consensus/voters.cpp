@@ -63,7 +63,7 @@ Candidate Find(SeatId seat, const std::vector<Candidate>& nodes) {
 }
 
 // Whether `seat` is the only voter of its domain, and without it another domain would have two of
-// three votes. That one could commit alone, unknown to the logs that would refound after its loss.
+// three votes. That one could commit alone, and its loss would be the ledger's.
 bool KeepsBalance(SeatId seat, const std::vector<SeatId>& voters,
                   const std::vector<Candidate>& nodes) {
   if (voters.size() != 4 || FitByDomain(nodes).size() < kSmallSet) return false;
@@ -83,13 +83,27 @@ std::vector<Seat> ChooseVoters(const std::vector<Candidate>& candidates) {
 }
 
 void Steering::Step(const std::vector<Candidate>& nodes) {
-  if (log_.LastChange() > log_.committed()) return;
-  if (HandOverIfUnfit(nodes) || RemoveSuperseded(nodes)) return;
-  const auto standby = std::ranges::find(log_.membership(), false, &Server::voter);
+  FollowThrough();
+  if (log_.LastChange() > log_.committed() || HandOverIfUnfit(nodes)) return;
+  const auto standby = std::ranges::find(log_.membership(), Role::kStandby, &Server::role);
   if (standby != log_.membership().end()) {
     Tend(standby->seat, nodes);
-  } else {
+  } else if (!DismissSuperseded(nodes)) {
     Rebalance(nodes);
+  }
+}
+
+void Steering::FollowThrough() {
+  const auto server = std::ranges::find_if(log_.membership(), &Server::in_transit);
+  if (server == log_.membership().end() || log_.LastChange() > log_.committed()) return;
+  if (server->role == Role::kReady) {
+    Assign(server->seat, CanAdd(server->seat) ? Role::kPromoted : Role::kStandby);
+  } else if (server->role == Role::kPromoted) {
+    Assign(server->seat, Role::kVoter);
+  } else if (server->role == Role::kLeaving) {
+    Assign(server->seat, CanSpare(server->seat) ? Role::kDemoted : Role::kVoter);
+  } else if (server->role == Role::kDemoted) {
+    Remove(server->seat);
   }
 }
 
@@ -115,10 +129,9 @@ bool Steering::HandOverIfUnfit(const std::vector<Candidate>& nodes) {
   return true;
 }
 
-bool Steering::RemoveSuperseded(const std::vector<Candidate>& nodes) {
-  const Membership membership = log_.membership();
-  return std::ranges::any_of(membership, [&](const Server& server) {
-    return server.voter && Superseded(server.seat, nodes) && RemoveVoter(server.seat, nodes);
+bool Steering::DismissSuperseded(const std::vector<Candidate>& nodes) {
+  return std::ranges::any_of(VotersOf(log_.membership()), [&](SeatId voter) {
+    return Superseded(voter, nodes) && Dismiss(voter, nodes);
   });
 }
 
@@ -130,14 +143,13 @@ void Steering::Tend(SeatId standby, const std::vector<Candidate>& nodes) {
   const bool stalled =
       now_ - catch_up_.at > kStandbyPatience + DeliveryAllowance(file_.state_bytes());
   if (stalled || !Find(standby, nodes).fit || Superseded(standby, nodes)) {
-    if (!Remove(standby)) return;
+    Remove(standby);
     passed_over_until_[NodeOf(standby)] = now_ + kPassOverTime;
     catch_up_ = {};
   } else if (Answering(standby) && matched >= log_.LastChange() &&
              matched + Libraft::kMaxEntriesInFlight >= log_.committed()) {
-    Membership membership = log_.membership();
-    std::ranges::find(membership, standby, &Server::seat)->voter = true;
-    if (Change(std::move(membership))) catch_up_ = {};
+    Assign(standby, Role::kReady);
+    catch_up_ = {};
   }
 }
 
@@ -178,41 +190,54 @@ void Steering::Rebalance(const std::vector<Candidate>& nodes) {
       return !node.fit && node.domain == domain;
     });
     if (voters.size() == kFullSet && predecessor != voters.end()) {
-      RemoveVoter(*predecessor, nodes);
+      Dismiss(*predecessor, nodes);
       return;
     }
     Membership membership = log_.membership();
-    membership.push_back({newcomer->id, false});
-    Change(std::move(membership));
-    return;
+    membership.push_back({newcomer->id, Role::kStandby});
+    return replica_.Change(std::move(membership));
   }
   for (auto voter = voters.rbegin(); voter != voters.rend(); ++voter) {
     const bool leaving = Leaving(Find(*voter, nodes));
     const bool unwanted = std::ranges::count(wanted, NodeOf(*voter), &Seat::node) == 0;
-    if (unwanted && voters.size() > (leaving ? kSmallSet : seats) && RemoveVoter(*voter, nodes))
+    if (unwanted && voters.size() > (leaving ? kSmallSet : seats) && Dismiss(*voter, nodes))
       return;
   }
 }
 
-bool Steering::RemoveVoter(SeatId seat, const std::vector<Candidate>& nodes) {
-  return !KeepsBalance(seat, VotersOf(log_.membership()), nodes) && Remove(seat);
-}
-
-bool Steering::Remove(SeatId seat) {
-  Membership membership = log_.membership();
-  std::erase_if(membership, [&](const Server& server) { return server.seat == seat; });
-  return seat != replica_.seat() && Change(std::move(membership));
-}
-
-// Refuses a membership that could not commit just now.
-bool Steering::Change(Membership membership) {
-  const std::vector<SeatId> voters = VotersOf(membership);
-  const auto answering = std::ranges::count_if(voters, [&](SeatId s) { return Answering(s); });
-  if (voters.size() < kFewestVoters || std::cmp_less(answering, Majority(voters.size()))) {
-    return false;
-  }
-  replica_.Change(std::move(membership));
+bool Steering::Dismiss(SeatId voter, const std::vector<Candidate>& nodes) {
+  if (KeepsBalance(voter, VotersOf(log_.membership()), nodes) || !CanSpare(voter)) return false;
+  Assign(voter, Role::kLeaving);
   return true;
+}
+
+bool Steering::CanAdd(SeatId standby) const {
+  std::vector<SeatId> voters = VotersOf(log_.membership());
+  voters.push_back(standby);
+  return CouldCommit(voters);
+}
+
+bool Steering::CanSpare(SeatId voter) const {
+  std::vector<SeatId> others = VotersOf(log_.membership());
+  std::erase(others, voter);
+  return voter != replica_.seat() && others.size() >= kFewestVoters && CouldCommit(others);
+}
+
+bool Steering::CouldCommit(const std::vector<SeatId>& voters) const {
+  const auto answering = std::ranges::count_if(voters, [&](SeatId s) { return Answering(s); });
+  return std::cmp_greater_equal(answering, Majority(voters.size()));
+}
+
+void Steering::Assign(SeatId seat, Role role) {
+  Membership membership = log_.membership();
+  std::ranges::find(membership, seat, &Server::seat)->role = role;
+  replica_.Change(std::move(membership));
+}
+
+void Steering::Remove(SeatId standby) {
+  Membership membership = log_.membership();
+  std::erase_if(membership, [&](const Server& server) { return server.seat == standby; });
+  replica_.Change(std::move(membership));
 }
 
 }  // namespace sluice::consensus

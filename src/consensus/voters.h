@@ -14,8 +14,10 @@ class Steering {
   Steering(Replica& replica, const LogFile& file, const Instant& now)
       : replica_(replica), file_(file), log_(file.log()), now_(now) {}
 
-  // Needs Replica::Leading().
+  // Both need Replica::Leading().
   void Step(const std::vector<Candidate>& nodes);
+  // Moves on a server whose coming or going is decided, as soon as its last step is committed.
+  void FollowThrough();
 
  private:
   // The standby's progress, as last seen.
@@ -28,13 +30,16 @@ class Steering {
 
   [[nodiscard]] bool Answering(SeatId seat) const;
   [[nodiscard]] bool Superseded(SeatId seat, const std::vector<Candidate>& nodes) const;
+  [[nodiscard]] bool CanAdd(SeatId standby) const;
+  [[nodiscard]] bool CanSpare(SeatId voter) const;
+  [[nodiscard]] bool CouldCommit(const std::vector<SeatId>& voters) const;
   // Each returns whether it acted.
   bool HandOverIfUnfit(const std::vector<Candidate>& nodes);
-  bool RemoveSuperseded(const std::vector<Candidate>& nodes);
-  bool RemoveVoter(SeatId seat, const std::vector<Candidate>& nodes);
-  bool Remove(SeatId seat);
-  bool Change(Membership membership);
+  bool DismissSuperseded(const std::vector<Candidate>& nodes);
+  bool Dismiss(SeatId voter, const std::vector<Candidate>& nodes);
 
+  void Assign(SeatId seat, Role role);
+  void Remove(SeatId standby);
   void Tend(SeatId standby, const std::vector<Candidate>& nodes);
   void Rebalance(const std::vector<Candidate>& nodes);
 

@@ -18,7 +18,7 @@ class LogFileTest : public testing::Test, public Host {
   void Restore(ByteView snapshot) override { state.assign(snapshot.begin(), snapshot.end()); }
 
   void SetUp() override {
-    ASSERT_TRUE(file.Replace({kBase, {{0x10000, true}}, Bytes(5, std::byte{7})}, {}));
+    ASSERT_TRUE(file.Replace({kBase, {{0x10000, Role::kVoter}}, Bytes(5, std::byte{7})}, {}));
     ASSERT_TRUE(Add(file, 2));
     ASSERT_TRUE(Add(file, 2));
   }
@@ -81,7 +81,7 @@ TEST_F(LogFileTest, AnyDamagedByteMeansNoLog) {
 TEST_F(LogFileTest, CatchesUpAfterAFailedWrite) {
   disk.faults().write_failure_percent = 100;
   EXPECT_FALSE(Add(file, 2));
-  EXPECT_FALSE(file.Replace({{5, 50}, {{0x10000, true}}, {}}, {}));
+  EXPECT_FALSE(file.Replace({{5, 50}, {{0x10000, Role::kVoter}}, {}}, {}));
   disk.faults() = {};
   ASSERT_TRUE(file.Save());
   EXPECT_EQ(Reopen().log().last(), (Position{2, 13}));

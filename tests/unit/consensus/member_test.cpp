@@ -124,7 +124,7 @@ TEST_P(MemberTest, RefoundingAwaitsFourLogsOfFive) {
   group[4].disk = sim::FakeDirectory();
   group.Restart(4);
   EXPECT_FALSE(group.RunUntilCommit(20s));
-  EXPECT_THAT(group[0].member->Awaiting(), HasSubstr("nothing from nodes 3, 4"));
+  EXPECT_THAT(group[0].member->Awaiting(), HasSubstr("start node 3 again"));
   group.Restart(3);
   ASSERT_TRUE(group.Settle(5, 1s));
   EXPECT_EQ(group[0].member->Awaiting(), "");
@@ -247,38 +247,6 @@ TEST_P(MemberTest, SurvivesTheLossOfADomainAndSpreadsOutAgain) {
   EXPECT_THAT(by_domain, testing::UnorderedElementsAre(1, 2, 2));
 }
 
-TEST_P(MemberTest, SurvivesADomainLosingItsLogsAtAnyMomentOfAMoveWithinIt) {
-  for (Duration moment = 0ms; moment < 500ms; moment += 7ms) {
-    Group& group = Start(4, 3);
-    ASSERT_THAT(group.Voters(), ElementsAre(0, 1, 2));
-    group[0].draining = true;
-    group.Run(moment);
-    for (const NodeId node : {0, 3}) {
-      group.Kill(node);
-      group[node].disk = sim::FakeDirectory();
-      group.Restart(node);
-    }
-    ASSERT_TRUE(group.Settle(3)) << "after " << moment / 1ms << " ms";
-    ASSERT_EQ(group.violation(), "");
-  }
-}
-
-TEST_P(MemberTest, FiveVotersSurviveTwoDomainsLosingTheirLogsDuringAMoveWithinOne) {
-  for (Duration moment = 0ms; moment < 500ms; moment += 7ms) {
-    Group& group = Start(6, 5);
-    ASSERT_THAT(group.Voters(), ElementsAre(0, 1, 2, 3, 4));
-    group[0].draining = true;
-    group.Run(moment);
-    for (const NodeId node : {0, 5, 3}) {
-      group.Kill(node);
-      group[node].disk = sim::FakeDirectory();
-      group.Restart(node);
-    }
-    EXPECT_TRUE(group.Settle(5)) << "after " << moment / 1ms << " ms";
-    ASSERT_EQ(group.violation(), "");
-  }
-}
-
 TEST_P(MemberTest, ARestartDuringAMoveGivesNoDomainAMajority) {
   Group& group = Start(4, 3);
   group[0].draining = true;
@@ -294,19 +262,16 @@ TEST_P(MemberTest, ARestartDuringAMoveGivesNoDomainAMajority) {
   EXPECT_THAT(group.Voters(), ElementsAre(1, 2, 3));
 }
 
-TEST_P(MemberTest, FourVotersDoNotRefoundWithoutTheStandbyThatMayHaveJoinedThem) {
+TEST_P(MemberTest, SaysThatTheLedgerIsLostWithAMajorityOfItsLogs) {
   Group& group = Start(5);
-  group.load.feed = false;
-  group.Restart(4);
-  ASSERT_TRUE(group.RunUntil([&] { return group.Voters().size() == 4; }, 2s));
-  group.Run(120ms);  // Node 4 is a standby now.
-  ASSERT_EQ(group.Voters().size(), 4U);
-  group.Kill(3);
-  group.Kill(4);
-  for (const NodeId node : {0, 1, 2}) group.Restart(node);
-  EXPECT_FALSE(group.RunUntilCommit(10s));
-  group.Restart(4);
-  EXPECT_TRUE(group.RunUntilCommit(2s));
+  for (const NodeId node : {0, 2, 3}) {
+    group[node].disk = sim::FakeDirectory();
+    group.Restart(node);
+  }
+  group.Run(1s);
+  EXPECT_FALSE(group.RunUntilCommit(20s));
+  EXPECT_THAT(group[1].member->Awaiting() + group[4].member->Awaiting(),
+              HasSubstr("lost: a majority of its voters, nodes 0, 2, 3, came back empty"));
 }
 
 TEST_P(MemberTest, CompactionBoundsTheFileAndSnapshotsAreNotRepeated) {

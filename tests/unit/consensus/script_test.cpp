@@ -22,8 +22,8 @@ class ScriptTest : public testing::Test, public Host {
 
   // This member and the first peers.
   [[nodiscard]] Membership Voters(NodeId count) const {
-    Membership membership{{member->seat().id, true}};
-    for (NodeId node = 1; node < count; ++node) membership.push_back({Peer(node), true});
+    Membership membership{{member->seat().id, Role::kVoter}};
+    for (NodeId node = 1; node < count; ++node) membership.push_back({Peer(node), Role::kVoter});
     return membership;
   }
 
@@ -79,7 +79,7 @@ TEST_F(ScriptTest, AnEmptySeatNeverVotes) {
 
 TEST_F(ScriptTest, AStandbyThatMissedItsPromotionVotes) {
   Membership membership = Voters(4);
-  membership[0].voter = false;
+  membership[0].role = Role::kStandby;
   Install(membership);
   Wait(300ms);
   Hear(2, 2, VoteRequest{{1, 11}});
