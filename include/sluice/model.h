@@ -12,6 +12,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "sluice/dims.h"
 #include "sluice/error.h"
 
 namespace sluice {
@@ -70,8 +71,8 @@ constexpr DType DTypeOf() {
 
 // The indices [start, start + count) along each axis. A scalar's box has no axes.
 struct Box {
-  std::vector<std::uint64_t> start;
-  std::vector<std::uint64_t> count;
+  Dims start;
+  Dims count;
   bool operator==(const Box&) const = default;
 };
 

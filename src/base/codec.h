@@ -18,6 +18,7 @@
 #include <boost/pfr/core.hpp>
 
 #include "base/basics.h"
+#include "sluice/dims.h"
 
 namespace sluice {
 
@@ -117,6 +118,9 @@ class Reader {
       value.resize(Length());
       std::copy_n(in_.begin(), value.size(), std::as_writable_bytes(std::span(value)).begin());
       in_ = in_.subspan(value.size());
+    } else if constexpr (std::is_same_v<T, Dims>) {
+      value.resize(Length());
+      for (std::uint64_t& item : value) item = Varint();
     } else if constexpr (Collection<T>) {
       ReadCollection(value);
     } else if constexpr (FixedArray<T>) {
@@ -154,6 +158,8 @@ class Reader {
     for (; left > 0 && ok_; --left) {
       if constexpr (requires { typename T::mapped_type; }) {
         items.insert(Next<std::pair<typename T::key_type, typename T::mapped_type>>());
+      } else if constexpr (requires { Read(items.emplace_back()); }) {
+        Read(items.emplace_back());
       } else {
         items.insert(items.end(), Next<typename T::value_type>());
       }

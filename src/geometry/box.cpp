@@ -48,7 +48,7 @@ bool Inside(const Box& box, std::span<const std::uint64_t> shape) {
 }
 
 Box Whole(std::span<const std::uint64_t> shape) {
-  return {std::vector<std::uint64_t>(shape.size()), {shape.begin(), shape.end()}};
+  return {Dims(shape.size()), {shape.begin(), shape.end()}};
 }
 
 std::optional<Box> Intersect(const Box& a, const Box& b) {
