@@ -101,12 +101,12 @@ std::string Health(const ClusterStatus& status) {
     }
   }
   std::string text = fmt::format(
-      "{} of {} nodes are up, {} against the loss of one more. Stripes are {}+{}, across {}.\n"
+      "{} of {} nodes are up, {} against the loss of {} more. Stripes are {}+{}, across {}.\n"
       "Memory in use: {}. Flash: {}.\n",
       std::ranges::count(status.nodes, true, &NodeStatus::up), status.nodes.size(),
-      status.is_protected ? "protected" : "NOT protected", status.data_fragments,
-      status.parity_fragments, status.domains_are_hosts ? "hosts" : "nodes",
-      Share(total.memory_used, total.memory_capacity),
+      status.is_protected ? "protected" : "NOT protected",
+      status.losses_covered > 1 ? "two" : "one", status.data_fragments, status.parity_fragments,
+      status.domains_are_hosts ? "hosts" : "nodes", Share(total.memory_used, total.memory_capacity),
       Share(total.flash_used, total.flash_capacity));
   if (!status.has_quorum) {
     text +=

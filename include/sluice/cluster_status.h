@@ -88,8 +88,10 @@ struct StreamStatus {
 };
 
 struct ClusterStatus {
-  // Every acknowledged byte, and the ledger, would survive one more node's loss.
+  // Every acknowledged byte, and the ledger, would survive `losses_covered` more losses at once.
   bool is_protected = false;
+  // Of failure domains. It is the parity, except that two take a cluster of five domains.
+  std::uint32_t losses_covered = 0;
   // The ledger is taking commands. If not, `awaiting` says why, and the rest may be stale.
   bool has_quorum = false;
   std::string awaiting;

@@ -147,6 +147,16 @@ Status Apply(State& state, const Remove& remove) {
   return {};
 }
 
+std::uint32_t LossesCovered(const State& state) {
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (!node.removed) domains.insert(node.domain);
+  }
+  // A majority of the ledger's voters must outlast them.
+  const std::uint32_t parity = state.policy.parity;
+  return domains.size() > 2 * parity ? parity : std::min(parity, 1U);
+}
+
 ClusterMap MapOf(const State& state) {
   ClusterMap map{.version = state.map_version, .policy = state.policy};
   for (const Node& node : state.nodes) {

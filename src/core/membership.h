@@ -16,6 +16,10 @@ inline constexpr std::size_t kMinNodes = 3;
 [[nodiscard]] Status Apply(State& state, const Drain& drain);
 [[nodiscard]] Status Apply(State& state, const Remove& remove);
 
+// How many failure domains the cluster is meant to be able to lose at once. A dead node still
+// counts: only an operator, by removing it, settles for less.
+[[nodiscard]] std::uint32_t LossesCovered(const State& state);
+
 [[nodiscard]] ClusterMap MapOf(const State& state);
 
 // Whether a fragment should move: its node takes no puts, or shares a failure domain with an

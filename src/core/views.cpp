@@ -1,6 +1,7 @@
 #include "core/views.h"
 
 #include "core/admission.h"
+#include "core/membership.h"
 #include "core/room.h"
 #include "core/verdicts.h"
 
@@ -51,7 +52,8 @@ Plan PlanFor(const Buffer& buffer, const Layout& wanted) {
 }
 
 ClusterStatus StatusOf(const State& state) {
-  ClusterStatus status{.domains_are_hosts = state.domains_are_hosts,
+  ClusterStatus status{.losses_covered = LossesCovered(state),
+                       .domains_are_hosts = state.domains_are_hosts,
                        .data_fragments = DataFragmentsFor(state.policy, LiveDomains(state)),
                        .parity_fragments = state.policy.parity};
   for (const Node& node : state.nodes) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/room.h"
+#include "core/membership.h"
 #include "core/views.h"
 
 namespace sluice::node {
@@ -10,11 +10,6 @@ namespace {
 
 constexpr Duration kPatience = 1s;
 constexpr Duration kPollPeriod = 2ms;
-
-// As many domains as the stripes can lose, if there are enough for a majority to outlast that.
-std::size_t LossesToSurvive(const core::State& state) {
-  return core::LiveDomains(state) > 2 * state.policy.parity ? state.policy.parity : 1;
-}
 
 std::size_t VotersAfterLosses(std::map<NodeId, std::size_t> by_domain, std::size_t losses) {
   for (; losses > 0 && !by_domain.empty(); --losses) {
@@ -94,7 +89,7 @@ bool Surveyor::Protected(const Reports& reports) const {
     if (report == reports.end() || report->second.seat != seat) continue;
     if (node < state_.nodes.size()) ++seated[state_.nodes[node].domain];
   }
-  return VotersAfterLosses(std::move(seated), LossesToSurvive(state_)) > voters.size() / 2;
+  return VotersAfterLosses(std::move(seated), core::LossesCovered(state_)) > voters.size() / 2;
 }
 
 ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const {
@@ -114,9 +109,10 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
   if (has_quorum) return status;
   const auto explains = [](const auto& report) { return !report.second.awaiting.empty(); };
   const auto explained = std::ranges::find_if(reports, explains);
-  status.awaiting = explained != reports.end()
-                        ? explained->second.awaiting
-                        : fmt::format("node {} cannot reach a leader", self_.id());
+  status.awaiting =
+      explained != reports.end()
+          ? explained->second.awaiting
+          : fmt::format("node {} reaches no leader, and no voter that has its log", self_.id());
   return status;
 }
 

@@ -73,6 +73,7 @@ Json BufferJson(const BufferStatus& buffer) {
 
 std::string StatusJson(const ClusterStatus& status) {
   const Json document{{"protected", status.is_protected},
+                      {"losses_covered", status.losses_covered},
                       {"quorum", status.has_quorum},
                       {"awaiting", status.awaiting},
                       {"failure_domain", status.domains_are_hosts ? "host" : "node"},

@@ -90,6 +90,7 @@ class ClusterStatus:
     """The whole cluster. Without a quorum, `awaiting` says why, and the rest may be stale."""
 
     is_protected: bool
+    losses_covered: int
     has_quorum: bool
     awaiting: str
     domains_are_hosts: bool
