@@ -80,6 +80,8 @@ Script Nemesis::Inject(Fault fault) {
       return Destroy(CorruptFlash());
     case Fault::kLoseNode:
       return WithStepsHeld(Destroy(LoseNode()));
+    case Fault::kLoseDuringMove:
+      return Destroy(LoseDuringMove());
     case Fault::kLosePastParity:
       return Destroy(LosePastParity());
     case Fault::kJoin:
@@ -247,12 +249,21 @@ Script Nemesis::Join() {
 // As in a rolling upgrade: the replacement comes first, so that every step still fits.
 Script Nemesis::Drain() {
   if (draining_ || destroying_ || !MayAddMachine()) co_return {};
-  draining_ = true;
   Machine& leaving = AnyMachine();
-  Machine& replacement = cluster_.Add(leaving.host);
+  co_await AddReplacement(leaving, leaving.host);
+  co_return co_await FinishDrain(leaving);
+}
+
+Script Nemesis::AddReplacement(const Machine& leaving, const std::string& host) {
+  draining_ = true;
+  Machine& replacement = cluster_.Add(host);
   cluster_.Start(replacement);
   co_await operator_.AwaitUp(replacement.id);
   cluster_.ListInstead(leaving, replacement);
+  co_return {};
+}
+
+Script Nemesis::FinishDrain(const Machine& leaving) {
   report_.Count("fault: drain", leaving.address);
   while (!leaving.gone) {
     co_await operator_.Drain(leaving.id);

@@ -25,6 +25,7 @@ class Nemesis {
 
  private:
   using Victims = std::vector<Machine*>;
+  enum class DiskLoss : std::uint8_t { kOlder, kWhole, kMemory, kTorn };
 
   Script Storm();
   Script AwaitBusyMoment();
@@ -44,13 +45,18 @@ class Nemesis {
   Script Rewind();
   Script Join();
   Script Drain();
+  Script AddReplacement(const Machine& leaving, const std::string& host);
+  Script FinishDrain(const Machine& leaving);
 
   Script WithStepsHeld(Script fault);
   Script Destroy(Script loss);
   Script LoseDisk();
   Script CorruptFlash();
   Script LoseNode();
+  Script LoseDuringMove();
   Script LosePastParity();
+  // Stops the machine first. `older` is a copy of its disk from before.
+  void Spoil(Machine& machine, DiskLoss loss, Disk older);
 
   [[nodiscard]] bool MayAddMachine() const;
   Machine& AnyMachine();

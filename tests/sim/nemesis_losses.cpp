@@ -43,37 +43,79 @@ Script Nemesis::LoseDisk() {
   const Victims victims = OnHosts(rng_.Between(1, plan_.policy.parity));
   std::vector<Disk> older;
   for (const Machine* machine : victims) older.push_back(machine->disk);
-  const std::uint64_t kind = rng_.Below(4);
-  if (kind == 0) {
+  const DiskLoss loss =
+      rng_.OneOf({DiskLoss::kOlder, DiskLoss::kWhole, DiskLoss::kMemory, DiskLoss::kTorn});
+  if (loss == DiskLoss::kOlder) {
     co_await AWhile();
     co_await operator_.AwaitProtection();
   }
   for (std::size_t index = 0; index < victims.size(); ++index) {
-    Machine& machine = *victims[index];
-    if (machine.gone) continue;
-    Stop(machine, rng_.Percent(50));
-    ++machine.data_losses;
-    Disk blank = cluster_.BlankDisk();
-    if (kind == 0) {
-      report_.Count("fault: older disk", machine.address);
-      machine.disk = std::move(older[index]);
-      machine.disk.flash.faults() = {};
-    } else if (kind == 1) {
-      report_.Count("fault: no disk", machine.address);
-      machine.disk = std::move(blank);
-    } else if (kind == 2) {
-      report_.Count("fault: power loss, only flash left", machine.address);
-      machine.disk.arena = std::move(blank.arena);
-      machine.disk.log = std::move(blank.log);
-    } else {
-      report_.Count("fault: torn log, damaged arena", machine.address);
-      machine.disk.log.TearAppends();
-      for (int flips = 0; flips < 20; ++flips) rng_.Pick(machine.disk.arena) ^= std::byte{4};
-    }
+    Spoil(*victims[index], loss, std::move(older[index]));
   }
   co_await AWhile();
   for (Machine* machine : victims) cluster_.Start(*machine);
   co_return {};
+}
+
+void Nemesis::Spoil(Machine& machine, DiskLoss loss, Disk older) {
+  if (machine.gone) return;
+  Stop(machine, rng_.Percent(50));
+  ++machine.data_losses;
+  Disk blank = cluster_.BlankDisk();
+  switch (loss) {
+    case DiskLoss::kOlder:
+      report_.Count("fault: older disk", machine.address);
+      machine.disk = std::move(older);
+      machine.disk.flash.faults() = {};
+      return;
+    case DiskLoss::kWhole:
+      report_.Count("fault: no disk", machine.address);
+      machine.disk = std::move(blank);
+      return;
+    case DiskLoss::kMemory:
+      report_.Count("fault: power loss, only flash left", machine.address);
+      machine.disk.arena = std::move(blank.arena);
+      machine.disk.log = std::move(blank.log);
+      return;
+    case DiskLoss::kTorn:
+      report_.Count("fault: torn log, damaged arena", machine.address);
+      machine.disk.log.TearAppends();
+      for (int flips = 0; flips < 20; ++flips) rng_.Pick(machine.disk.arena) ^= std::byte{4};
+      return;
+  }
+}
+
+// A vote moves in a few round trips, so the links are slowed for the loss to fall among them.
+Script Nemesis::LoseDuringMove() {
+  if (draining_ || !MayAddMachine()) co_return {};
+  Machine& leaving = AnyMachine();
+  const std::string host =
+      rng_.Percent(70) ? leaving.host : fmt::format("host{}", cluster_.machines().size());
+  co_await AddReplacement(leaving, host);
+  co_await operator_.AwaitProtection();
+  const bool older = rng_.Percent(25);
+  const Victims victims = older ? Victims{&AnyMachine()} : OnHosts(plan_.policy.parity);
+  const Disk before = victims.front()->disk;
+
+  Link slow = plan_.link;
+  slow.latency = rng_.Between(2ms, 15ms);
+  for (Machine& machine : cluster_.machines()) world_.network().SetLink(machine.address, slow);
+  co_await operator_.Drain(leaving.id);
+  co_await io::Sleep(loop_, rng_.Between(0ms, 150ms + 16 * slow.latency));
+
+  report_.Count("fault: loss while a vote moves");
+  for (Machine* machine : victims)
+    Spoil(*machine, older ? DiskLoss::kOlder : DiskLoss::kMemory, before);
+  const bool kill_all = rng_.Percent(40);
+  for (Machine& machine : cluster_.machines()) {
+    world_.network().SetLink(machine.address, plan_.link);
+    if (kill_all) Stop(machine, false);
+  }
+  for (std::size_t id = 0; id < cluster_.machines().size(); ++id) {
+    co_await io::Sleep(loop_, rng_.Between(0ms, rng_.Percent(80) ? 20ms : 1s));
+    cluster_.Start(cluster_.machines()[id]);
+  }
+  co_return co_await FinishDrain(leaving);
 }
 
 Script Nemesis::CorruptFlash() {

@@ -38,6 +38,7 @@ enum class Fault : std::uint8_t {
   kLoseDisk,
   kCorruptFlash,
   kLoseNode,
+  kLoseDuringMove,
   kLosePastParity,
   kJoin,
   kDrain,
