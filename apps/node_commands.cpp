@@ -90,14 +90,14 @@ class Wait {
   Status Run() {
     if (!folder_.empty()) return launch::Meeting(folder_, run_).AwaitReady(wait_);
     const std::string path = FindClusterFile(cluster_file_);
-    const auto founders = [&] {
+    const auto listed = [&] {
       return wire::ReadClusterFile(path).map([](const wire::ClusterFile& file) {
         launch::Awaited awaited;
-        while (awaited.size() < file.founders.size()) awaited.try_emplace(awaited.size());
+        for (const auto& [node, address] : file.Contacts()) awaited.try_emplace(node);
         return awaited;
       });
     };
-    return launch::AwaitCluster(path, founders, wait_);
+    return launch::AwaitCluster(path, listed, wait_);
   }
 
  private:
@@ -160,7 +160,19 @@ class Init {
   StripePolicy policy_;
 };
 
-// Asks for a node's departure, and waits until the cluster no longer lists it.
+Result<wire::NodeAddresses> AddressesIn(const ClusterStatus& status) {
+  if (!status.has_quorum) return Fail(Code::kUnavailable, "{}", status.awaiting);
+  wire::NodeAddresses nodes;
+  for (const NodeStatus& node : status.nodes) {
+    auto address = wire::ParseAddress(node.address);
+    if (!address) return Fail(address.error());
+    nodes.emplace(node.id, std::move(*address));
+  }
+  return nodes;
+}
+
+// Asks for a node's departure, and waits until the cluster no longer lists it. The cluster file is
+// brought up to date before, in case this is interrupted, and after.
 template <Status (Client::*kRequest)(std::uint32_t, Timeout) const>
 class Dismiss {
  public:
@@ -172,26 +184,22 @@ class Dismiss {
   Status Run() {
     const auto client = connection_.Connect();
     if (!client) return Fail(client.error());
-    return CheckAFounderStays(*client)
+    return UpdateClusterFile(*client)
         .and_then([&] { return ((*client).*kRequest)(node_, connection_.Remaining()); })
         .and_then([&] {
           return launch::Retry(connection_.Remaining(), [&] { return CheckGone(*client); });
-        });
+        })
+        .and_then([&] { return UpdateClusterFile(*client); });
   }
 
  private:
-  [[nodiscard]] Status CheckAFounderStays(const Client& client) const {
-    const auto file = wire::ReadClusterFile(connection_.cluster_file());
-    if (!file) return Fail(file.error());
-    const auto stays = [&](const NodeStatus& node) {
-      return node.id != node_ && node.id < file->founders.size();
-    };
-    return client.GetStatus(connection_.Remaining()).and_then([&](const auto& status) -> Status {
-      if (std::ranges::any_of(status.nodes, stays)) return {};
-      return Fail(Code::kConflict,
-                  "node {} is the last that the cluster file lists, so nobody could find the "
-                  "cluster without it: first start another founder again",
-                  node_);
+  [[nodiscard]] Status UpdateClusterFile(const Client& client) const {
+    return launch::Retry(connection_.Remaining(), [&] {
+      return client.GetStatus(connection_.Remaining())
+          .and_then(AddressesIn)
+          .and_then([&](const auto& nodes) {
+            return wire::ListNodes(connection_.cluster_file(), nodes);
+          });
     });
   }
 

@@ -133,9 +133,11 @@ Address GatewayLink::Choose() {
       choices.push_back(&node.control);
     }
   }
+  wire::NodeAddresses contacts;
   if (choices.empty() || failures_ >= kFailuresBeforeRereading) {
-    for (const Address& founder : cluster_.founders) {
-      if (founder != address_) choices.push_back(&founder);
+    contacts = cluster_.Contacts();
+    for (const auto& [id, contact] : contacts) {
+      if (contact != address_) choices.push_back(&contact);
     }
   }
   return choices.empty() ? address_ : *choices[loop_.Random() % choices.size()];

@@ -300,8 +300,10 @@ std::string Refounding::Awaiting() const {
   if (Quorate(standings)) return "the ledger's voters are choosing a leader";
   const Roll roll = RollOf(standings);
   if (roll.empty.size() >= roll.majority) {
-    return fmt::format("the ledger is lost: a majority of its voters, {}, came back empty",
-                       Named(roll.empty));
+    return fmt::format(
+        "the ledger is lost: a majority of its voters, {}, came back empty; "
+        "`sluice down` discards the rest, for a new start",
+        Named(roll.empty));
   }
   return fmt::format("the ledger has no leader; start {} again, with or without data",
                      Named(roll.silent));

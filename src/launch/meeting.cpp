@@ -30,16 +30,16 @@ Result<wire::ClusterFile> Meeting::Attend(NodeId node, std::uint32_t founders,
 }
 
 Status Meeting::AwaitReady(Timeout timeout) const {
-  const auto founders = [&]() -> Result<Awaited> {
+  const auto listed = [&]() -> Result<Awaited> {
     const auto cluster = Founded();
     if (!cluster) return Fail(WhyNotFounded(cluster.error()));
     Awaited awaited;
-    for (std::size_t node = 0; node < cluster->founders.size(); ++node) {
+    for (const auto& [node, address] : cluster->Contacts()) {
       if (!NodeFolder::In(folder_, node).WasRemoved()) awaited[node] = std::nullopt;
     }
     return awaited;
   };
-  return AwaitCluster(folder_ / kClusterFileName, founders, timeout);
+  return AwaitCluster(folder_ / kClusterFileName, listed, timeout);
 }
 
 std::string Meeting::IdPrefix() const {

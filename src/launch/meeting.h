@@ -26,7 +26,8 @@ class Meeting {
                                                  const StripePolicy& policy, Timeout timeout) const;
   // The run's cluster, or a retryable error if the folder does not hold it.
   [[nodiscard]] Result<wire::ClusterFile> Founded() const;
-  // For a job script. Waits until the founders that have not been removed take puts.
+  // For a job script. Waits until the nodes in the cluster file take puts, unless they were
+  // removed.
   [[nodiscard]] Status AwaitReady(Timeout timeout) const;
 
  private:

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "core/ledger.h"
 #include "core/membership.h"
 
@@ -25,14 +28,17 @@ Enrolment::Enrolment(const Self& self, const core::State& state, Peers& peers, F
       member_(member),
       proposer_(proposer),
       keeper_(keeper),
-      holds_fragments_(holds_fragments) {}
+      holds_fragments_(holds_fragments) {
+  for (const auto& [node, address] : self.cluster.Contacts()) contacts_.push_back(node);
+  for (const auto& [node, address] : self.cluster.nodes) peers.Learn(node, address);
+}
 
 void Enrolment::Receive(NodeId from, wire::Seek seek) {
   feed_.Greet(from);
-  if (self_.id() != kFirstFounder || !Blank() || from >= self_.cluster.founders.size()) return;
+  if (self_.id() != kFirstFounder || !Blank()) return;
   seek.node.id = from;
-  founders_[from] = {std::move(seek), self_.loop.Now()};
-  if (founders_.size() == self_.cluster.founders.size() && AbsentFounders().empty()) Found();
+  seekers_[from] = {std::move(seek), self_.loop.Now()};
+  if (seekers_.size() >= self_.cluster.founders.size() && MayFound()) Found();
 }
 
 void Enrolment::Tick() {
@@ -59,49 +65,62 @@ bool Enrolment::Dismissed() const {
 }
 
 std::string Enrolment::Awaiting() const {
-  if (self_.id() != kFirstFounder || !Blank()) return "";
-  return fmt::format(
-      "the cluster starts once all its nodes are running and empty; waiting for node {}",
-      fmt::join(AbsentFounders(), ", "));
+  if (self_.id() != kFirstFounder || !Blank() || FoundedBefore()) return "";
+  return fmt::format("the cluster starts once all its nodes are running; waiting for node {}",
+                     fmt::join(Absent(), ", "));
 }
 
 bool Enrolment::Blank() const {
   return state_.index == 0 && !member_.HasLog() && !holds_fragments_;
 }
 
-// A second founding would forget acknowledged data, so it takes every founder's word that it has
-// never seen a first.
-std::vector<NodeId> Enrolment::AbsentFounders() const {
-  std::vector<NodeId> absent;
-  for (NodeId node = 0; node < self_.cluster.founders.size(); ++node) {
-    const auto heard = founders_.find(node);
-    if (heard == founders_.end() || !heard->second.first.blank ||
-        self_.loop.Now() - heard->second.second > kSeekLasts) {
-      absent.push_back(node);
-    }
+bool Enrolment::Fresh(const Seeker& seeker) const {
+  return self_.loop.Now() - seeker.heard_at <= kSeekLasts;
+}
+
+bool Enrolment::FoundedBefore() const {
+  return feed_.InTouch() ||
+         std::ranges::any_of(std::views::values(seekers_), [&](const Seeker& seeker) {
+           return Fresh(seeker) && !seeker.seek.blank;
+         });
+}
+
+std::set<NodeId> Enrolment::Absent() const {
+  std::set<NodeId> absent(contacts_.begin(), contacts_.end());
+  for (NodeId node = 0; node < self_.cluster.founders.size(); ++node) absent.insert(node);
+  for (const auto& [node, seeker] : seekers_) {
+    if (Fresh(seeker)) absent.erase(node);
   }
   return absent;
 }
+
+// A second founding would forget acknowledged data, so it takes the word of every node in the
+// cluster file that it has never seen a first.
+bool Enrolment::MayFound() const { return !FoundedBefore() && Absent().empty(); }
 
 void Enrolment::Seek() {
   const wire::Seek seek{self_.info, member_.seat().id, Blank()};
   if (seek.blank) peers_.Send(kFirstFounder, seek);
   // Asking everyone in turn finds a leader at last, but must not connect all nodes to all while a
   // large cluster starts.
-  const std::size_t founders = self_.cluster.founders.size();
-  const bool starting = seek.blank && self_.id() < founders;
-  const std::size_t choices = starting ? std::min(founders, kNeighboursAsked) : founders;
-  peers_.Send((self_.id() + 1 + next_to_ask_++ % choices) % founders, seek);
+  const bool starting = seek.blank && self_.id() < self_.cluster.founders.size();
+  const std::size_t choices =
+      starting ? std::min(contacts_.size(), kNeighboursAsked) : contacts_.size();
+  peers_.Send(contacts_[(self_.id() + 1 + next_to_ask_++ % choices) % contacts_.size()], seek);
 }
 
 void Enrolment::Found() {
+  const auto founders = std::exchange(seekers_, {});
   std::vector<core::NodeInfo> nodes;
-  for (const auto& [id, heard] : founders_) nodes.push_back(heard.first.node);
+  for (NodeId id = 0; id < self_.cluster.founders.size(); ++id) {
+    nodes.push_back(founders.at(id).seek.node);
+  }
   core::State genesis = core::Genesis(self_.cluster.policy, nodes);
   genesis.index = consensus::kGenesisIndex;
   std::vector<consensus::Candidate> candidates;
-  for (const auto& [id, heard] : std::exchange(founders_, {})) {
-    candidates.push_back({{id, heard.first.seat}, genesis.nodes[id].domain, true, true});
+  for (const core::Node& node : genesis.nodes) {
+    const NodeId id = node.info.id;
+    candidates.push_back({{id, founders.at(id).seek.seat}, node.domain, true, true});
   }
   spdlog::info("founding a cluster of {} nodes", nodes.size());
   member_.Found(consensus::ChooseVoters(candidates), core::Ledger(std::move(genesis)).Snapshot(),

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "node/keeper.h"
 
@@ -24,8 +25,17 @@ class Enrolment {
   [[nodiscard]] std::string Awaiting() const;
 
  private:
+  struct Seeker {
+    wire::Seek seek;
+    Instant heard_at;
+  };
+
   [[nodiscard]] bool Blank() const;
-  [[nodiscard]] std::vector<NodeId> AbsentFounders() const;
+  [[nodiscard]] bool Fresh(const Seeker& seeker) const;
+  // These three are for node 0, while it is blank.
+  [[nodiscard]] bool FoundedBefore() const;
+  [[nodiscard]] std::set<NodeId> Absent() const;
+  [[nodiscard]] bool MayFound() const;
   void Seek();
   void Found();
   void Propose(core::Command command);
@@ -39,7 +49,8 @@ class Enrolment {
   const Keeper& keeper_;
   bool holds_fragments_;
 
-  std::map<NodeId, std::pair<wire::Seek, Instant>> founders_;  // On node 0.
+  std::map<NodeId, Seeker> seekers_;  // On node 0.
+  std::vector<NodeId> contacts_;
   std::size_t next_to_ask_ = 0;
   bool proposing_ = false;
   bool was_enrolled_ = false;

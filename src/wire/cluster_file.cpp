@@ -54,6 +54,32 @@ Result<std::vector<Address>> FoundersFrom(const json& list) {
   return founders;
 }
 
+Result<NodeAddresses> NodesFrom(const json& list) {
+  NodeAddresses nodes;
+  for (const json& node : list.get<json::array_t>()) {
+    const json& id = node.at("id");
+    if (!id.is_number_unsigned() || id.get<std::uint64_t>() >= kMaxNodes) {
+      return Fail(Code::kInvalidArgument, "a node's id must be from 0 to {}", kMaxNodes - 1);
+    }
+    auto address = ParseAddress(node.at("address").get<std::string>());
+    if (!address) return Fail(address.error());
+    nodes[id.get<NodeId>()] = std::move(*address);
+  }
+  return nodes;
+}
+
+void AddNodes(const NodeAddresses& nodes, json& document) {
+  for (const auto& [id, address] : nodes) {
+    document["nodes"].push_back({{"id", id}, {"address", FormatAddress(address)}});
+  }
+}
+
+std::filesystem::path FileIn(const std::filesystem::path& file_or_folder) {
+  std::error_code unreadable;  // Opening then says why.
+  return is_directory(file_or_folder, unreadable) ? file_or_folder / kClusterFileName
+                                                  : file_or_folder;
+}
+
 Status Validate(const ClusterFile& file) {
   if (!IsWord(file.credentials.cluster_id, kMaxIdBytes, "-_")) {
     return Fail(Code::kInvalidArgument, "cluster_id must be 1 to {} letters, digits or dashes",
@@ -86,6 +112,13 @@ Status ReadKey(const std::filesystem::path& path, Credentials& credentials) {
 }
 
 }  // namespace
+
+NodeAddresses ClusterFile::Contacts() const {
+  if (!nodes.empty()) return nodes;
+  NodeAddresses contacts;
+  for (const Address& founder : founders) contacts.emplace(contacts.size(), founder);
+  return contacts;
+}
 
 Result<Address> ParseAddress(std::string_view text) {
   const std::string trimmed = boost::trim_copy(std::string(text), std::locale::classic());
@@ -144,9 +177,7 @@ std::filesystem::path KeyFileFor(const std::filesystem::path& path) {
 }
 
 Result<ClusterFile> ReadClusterFile(const std::filesystem::path& file_or_folder) {
-  std::error_code unreadable;  // Opening then says why.
-  const bool is_folder = is_directory(file_or_folder, unreadable);
-  const auto path = is_folder ? file_or_folder / kClusterFileName : file_or_folder;
+  const std::filesystem::path path = FileIn(file_or_folder);
   return ReadJson(path, [&](const json& document) -> Result<ClusterFile> {
     if (document.at("format") != kFormat) {
       return Fail(Code::kInvalidArgument, "Sluice {} reads only cluster files with \"format\": {}",
@@ -156,8 +187,12 @@ Result<ClusterFile> ReadClusterFile(const std::filesystem::path& file_or_folder)
     if (!policy) return Fail(policy.error());
     auto founders = FoundersFrom(document.at("founders"));
     if (!founders) return Fail(founders.error());
-    ClusterFile file{.policy = *policy, .founders = std::move(*founders)};
+    auto nodes = NodesFrom(document.value("nodes", json::array()));
+    if (!nodes) return Fail(nodes.error());
+    ClusterFile file{
+        .policy = *policy, .founders = std::move(*founders), .nodes = std::move(*nodes)};
     document.at("cluster_id").get_to(file.credentials.cluster_id);
+    std::error_code unreadable;  // Opening the key then says why.
     const auto folder = std::filesystem::canonical(path, unreadable).parent_path();
     const auto key_file = folder / document.at("key_file").get<std::string>();
     return Validate(file).and_then([&] { return ReadKey(key_file, file.credentials); }).map([&] {
@@ -178,8 +213,24 @@ Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& fi
                   {"min_fragment_bytes", file.policy.min_fragment_bytes},
                   {"max_fragment_bytes", file.policy.max_fragment_bytes}}}};
   for (const Address& founder : file.founders) document["founders"] += FormatAddress(founder);
+  AddNodes(file.nodes, document);
   return Validate(file).and_then([&] { return WriteJson(key_file, key); }).and_then([&] {
     return WriteJson(path, document);
+  });
+}
+
+Status ListNodes(const std::filesystem::path& file_or_folder, const NodeAddresses& nodes) {
+  std::error_code error;
+  const std::filesystem::path path = canonical(FileIn(file_or_folder), error);
+  if (error) return Fail(FileError("read", file_or_folder, error.value()));
+  return ReadJson(path, [&](json document) -> Status {
+    const std::filesystem::perms allowed = status(path, error).permissions();
+    document.erase("nodes");
+    AddNodes(nodes, document);
+    if (Status written = WriteJson(path, document); !written) return written;
+    permissions(path, allowed, error);
+    if (error) return Fail(FileError("write", path, error.value()));
+    return {};
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,11 +12,18 @@
 
 namespace sluice::wire {
 
+using NodeAddresses = std::map<NodeId, Address>;
+
 struct ClusterFile {
   Credentials credentials;  // The key is kept in its own file, which cluster.json names.
   StripePolicy policy;
-  // The control addresses of the founding nodes, by NodeId. Later ones are found through these.
+  // The control addresses of the founding nodes, by NodeId.
   std::vector<Address> founders;
+  // Those of all nodes, as of the last time that one left. Empty until then.
+  NodeAddresses nodes;
+
+  // The nodes through which the others are found.
+  [[nodiscard]] NodeAddresses Contacts() const;
 };
 
 inline constexpr const char* kClusterFileName = "cluster.json";
@@ -36,5 +44,9 @@ inline constexpr std::size_t kMinNodes = 3;
 [[nodiscard]] Result<ClusterFile> ReadClusterFile(const std::filesystem::path& file_or_folder);
 // Replaces the file and its key file atomically.
 [[nodiscard]] Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& file);
+// Replaces the file's `nodes` atomically, and keeps the rest of it, its permissions and its key
+// file.
+[[nodiscard]] Status ListNodes(const std::filesystem::path& file_or_folder,
+                               const NodeAddresses& nodes);
 
 }  // namespace sluice::wire

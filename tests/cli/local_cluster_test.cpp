@@ -148,14 +148,21 @@ TEST(Membership, EveryNodeCanBeReplacedInTurn) {
   EXPECT_TRUE(cluster.Holds(data));
 }
 
-TEST(Membership, TheLastFounderStays) {
+TEST(Membership, AClusterMovesOffAllItsFounders) {
   const Deployment cluster;
   Output(cluster.InFolder("up --nodes 3 --memory 96MiB"));
-  Output(cluster.InFolder("up --nodes 6"));
-  Output(cluster.Run("drain 0"));
-  Output(cluster.Run("drain 1"));
-  EXPECT_TRUE(Exits(cluster.Run("drain 2"), 1, {"last that the cluster file lists"}));
+  const std::string data = Noise(kMiB);
+  cluster.Put(data);
+  Output(cluster.InFolder("up --nodes 7"));
+  const std::vector<pid_t> pids = Pids(cluster);
+  for (const int node : {0, 1, 2}) Drain(cluster, node, pids[node]);
+  EXPECT_TRUE(cluster.Holds(data));
+
+  Kill(Pids(cluster));
+  Output(cluster.InFolder("up"));
+  Output(cluster.Run("wait --wait 90s"));
   EXPECT_EQ(Pids(cluster).size(), 4U);
+  EXPECT_TRUE(cluster.Holds(data));
 }
 
 TEST(Membership, OnlyADeadNodeCanBeRemovedOutright) {

@@ -132,6 +132,30 @@ TEST_F(Nodes, FormAClusterFromAListWhichAnotherJoins) {
   EXPECT_TRUE(Eventually([&] { return cluster.Status().at("nodes").size() == 4; }));
 }
 
+TEST_F(Nodes, JoinAClusterWhoseFoundersHaveAllLeft) {
+  StartJob("100");
+  cluster.Put("hello");
+  const auto has_nodes = [&](std::size_t count) {
+    return Eventually([&] { return cluster.Status().at("nodes").size() == count; });
+  };
+  for (const int founder : {0, 1, 2}) {
+    StartTask(founder + 3, "100");
+    ASSERT_TRUE(has_nodes(4));
+    Output(cluster.Run(fmt::format("drain {} --wait 90s", founder)));
+  }
+  StartTask(6, "100");
+  EXPECT_TRUE(has_nodes(4));
+
+  // Back and empty, the founders must not start a second cluster while the first is down.
+  processes.clear();
+  for (const int founder : {0, 1, 2}) StartTask(founder, "100");
+  EXPECT_TRUE(Exits(Process(InJob("100", "wait --wait 1s")).Wait(), 75));
+  for (const int node : {3, 4, 5, 6}) StartTask(node, "100");
+  Output(Process(InJob("100", "wait --wait 90s")).Wait());
+  EXPECT_TRUE(has_nodes(7));
+  EXPECT_TRUE(cluster.Holds("hello"));
+}
+
 TEST_F(Nodes, RefuseTheFolderOfAnotherCluster) {
   Init();
   Process first(ListedNode(0));

@@ -33,9 +33,9 @@ Machine& Cluster::Add(std::string host) {
 }
 
 void Cluster::ListInstead(const Machine& leaving, const Machine& replacement) {
-  for (Address& listed : file_.founders) {
-    if (listed.host == leaving.address) listed.host = replacement.address;
-  }
+  file_.nodes = file_.Contacts();
+  file_.nodes.erase(leaving.id);
+  file_.nodes[replacement.id] = {replacement.address, kControlPort};
 }
 
 Disk Cluster::BlankDisk() {

@@ -47,7 +47,7 @@ class Cluster {
   // These two do nothing if it is so already.
   void Start(Machine& machine);
   void Kill(Machine& machine);
-  // Edits the cluster file, as an operator does before its last founder goes.
+  // Edits the cluster file, as `sluice drain` and `sluice remove` do.
   void ListInstead(const Machine& leaving, const Machine& replacement);
   [[nodiscard]] Disk BlankDisk();
 

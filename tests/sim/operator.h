@@ -11,6 +11,7 @@ class Operator {
 
   Script AwaitProtection();
   Script AwaitUp(NodeId node);
+  Script AwaitStatus(std::string what, std::function<bool(const ClusterStatus&)> good);
   // One try, which may be refused.
   Script Drain(NodeId node);
   // Until the node has been declared dead, and so can be removed.
@@ -21,7 +22,6 @@ class Operator {
   [[nodiscard]] const std::string& awaiting() const { return awaiting_; }
 
  private:
-  Script AwaitStatus(std::string what, std::function<bool(const ClusterStatus&)> good);
   io::Coroutine<Status> Dismiss(NodeId node, bool drain);
 
   Caller caller_;

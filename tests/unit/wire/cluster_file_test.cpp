@@ -44,6 +44,23 @@ TEST_F(ClusterFileTest, IsFoundThroughItsFolderOrALink) {
   EXPECT_TRUE(Ok(wire::ReadClusterFile(elsewhere / "link.json")));
 }
 
+TEST_F(ClusterFileTest, ListsLaterNodesInTheFoundersPlace) {
+  EXPECT_EQ(written.Contacts().at(2), written.founders[2]);
+  const auto shared = fs::perms::owner_read | fs::perms::group_read;
+  fs::permissions(path, shared);
+  const ScratchFolder elsewhere;
+  fs::create_symlink(path, elsewhere / "link.json");
+  const wire::NodeAddresses nodes{{1, {"10.0.0.2", 7001}}, {9, {"fd00::9", 7009}}};
+  Must(wire::ListNodes(elsewhere / "link.json", {{4, {"delta", 7004}}}));
+  Must(wire::ListNodes(elsewhere / "link.json", nodes));
+
+  const wire::ClusterFile read = Must(wire::ReadClusterFile(path));
+  EXPECT_EQ(read.Contacts(), nodes);
+  EXPECT_EQ(read.founders, written.founders);
+  EXPECT_EQ(fs::status(path).permissions(), shared);
+  EXPECT_TRUE(FailsWith(ReadWith(R"("id": 9)", R"("id": -9)"), Code::kInvalidArgument, "id"));
+}
+
 TEST_F(ClusterFileTest, SurvivesAWindowsEditor) {
   folder.Write("cluster.json", "\xEF\xBB\xBF" + folder.Read("cluster.json"));
   EXPECT_EQ(Must(ReadWith("\n", "\r\n")).founders, written.founders);

@@ -1,0 +1,78 @@
+// What the status says about protection, and about a ledger that has no leader.
+#include <gmock/gmock.h>
+
+#include "sim/operator.h"
+#include "sim/staged/rig.h"
+
+namespace sluice::sim {
+namespace {
+
+using testing::HasSubstr;
+
+Plan TwoParitiesOnFiveNodes() {
+  Plan plan = PlanFor(5, 1);
+  plan.policy.parity = 2;
+  return plan;
+}
+
+class StatusTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(rig_.Await([&] { return rig_.workload.Finished(); }, 10s));
+    ASSERT_TRUE(rig_.Run(1s));
+  }
+
+  void Do(Script script) {
+    bool done = false;
+    script.Start([&](Ended) { done = true; });
+    ASSERT_TRUE(rig_.Await([&] { return done; }, 30s));
+  }
+  ClusterStatus Ask() {
+    ClusterStatus answer;
+    Do(operator_.AwaitStatus("an answer", [&](const ClusterStatus& status) {
+      answer = status;
+      return true;
+    }));
+    return answer;
+  }
+
+  Machine& machine(NodeId node) { return rig_.cluster.machines()[node]; }
+  void Wipe(NodeId node) {
+    rig_.cluster.Kill(machine(node));
+    machine(node).disk = rig_.cluster.BlankDisk();
+  }
+
+  Rig rig_{TwoParitiesOnFiveNodes(), 1};
+  Operator operator_{rig_.stage, rig_.world.Spawn("operator").loop()};
+};
+
+TEST_F(StatusTest, ProtectedMeansTwoLossesUntilTheOperatorSettlesForOne) {
+  EXPECT_TRUE(Ask().is_protected);
+  Wipe(0);
+  ASSERT_TRUE(rig_.Run(10s));
+  EXPECT_EQ(Ask().nodes[0].state, NodeState::kDead);
+  EXPECT_FALSE(Ask().is_protected);
+  EXPECT_EQ(Ask().losses_covered, 2);
+
+  Do(operator_.Remove(0));
+  Do(operator_.AwaitProtection());
+  EXPECT_EQ(Ask().losses_covered, 1);
+}
+
+TEST_F(StatusTest, NamesTheVotersThatAreAwaitedAlsoWhenTheFirstNodeIsEmpty) {
+  Wipe(0);
+  for (const NodeId node : {3, 4}) rig_.cluster.Kill(machine(node));
+  rig_.cluster.Start(machine(0));
+  ASSERT_TRUE(rig_.Run(3s));
+  EXPECT_THAT(Ask().awaiting, HasSubstr("no leader; start nodes 3, 4 again"));
+}
+
+TEST_F(StatusTest, SaysThatTheLedgerIsLostWithAMajorityOfItsVoters) {
+  for (const NodeId node : {0, 1, 3}) Wipe(node);
+  for (const NodeId node : {0, 1, 3}) rig_.cluster.Start(machine(node));
+  ASSERT_TRUE(rig_.Run(3s));
+  EXPECT_THAT(Ask().awaiting, HasSubstr("the ledger is lost"));
+}
+
+}  // namespace
+}  // namespace sluice::sim
