@@ -1,14 +1,15 @@
 // declare, put, get, release and next.
 
 #include <algorithm>
-#include <array>
 #include <csignal>
-#include <numeric>
+#include <deque>
 #include <optional>
 
 #include "base/text.h"
 #include "connection.h"
 #include "data_files.h"
+#include "extracts.h"
+#include "geometry/box.h"
 
 namespace sluice::cli {
 namespace {
@@ -58,7 +59,9 @@ class Put {
   void Define(CLI::App& app) {
     AddStream(app, stream_);
     AddStep(app, step_);
-    app.add_option("FILE", file_, "The bytes to put, or - for standard input")->required();
+    app.add_option("FILE", files_,
+                   "The bytes to put, or - for standard input. Several go end to end")
+        ->required();
     app.add_option("--participant", participant_, "This producer's rank")
         ->required()
         ->transform(Number(0, kMaxRanks - 1));
@@ -70,17 +73,24 @@ class Put {
   }
 
   Status Run() {
-    const auto input = InputFile::Open(file_);
-    if (!input) return Fail(input.error());
+    std::vector<InputFile> inputs;
+    std::vector<Source> pieces;
+    std::uint64_t bytes = 0;
+    for (const std::string& file : files_) {
+      const auto input = InputFile::Open(file);
+      if (!input) return Fail(input.error());
+      inputs.push_back(*input);
+      pieces.push_back({.array = kPlainArray,
+                        .box = {{offset_ + bytes}, {input->bytes}},
+                        .data = input->data.get()});
+      bytes += input->bytes;
+    }
     const auto writer = connection_.Connect().and_then([&](const Client& client) {
       return client.OpenWriter(stream_, participant_, connection_.Remaining());
     });
     if (!writer) return Fail(writer.error());
-    const Source piece{
-        .array = kPlainArray, .box = {{offset_}, {input->bytes}}, .data = input->data.get()};
-    Status put =
-        writer->Put(step_, {&piece, 1},
-                    {.seal = !more_to_come_, .timeout = connection_.Remaining(input->bytes)});
+    Status put = writer->Put(step_, pieces,
+                             {.seal = !more_to_come_, .timeout = connection_.Remaining(bytes)});
     std::ignore = writer->Detach(kGoodbyeTimeout);
     return put;
   }
@@ -91,125 +101,117 @@ class Put {
   Step step_ = 0;
   Rank participant_ = 0;
   std::uint64_t offset_ = 0;
-  std::string file_;
+  std::vector<std::string> files_;
   bool more_to_come_ = false;
 };
-
-std::uint64_t Elements(std::span<const std::uint64_t> shape) {
-  return std::reduce(shape.begin(), shape.end(), std::uint64_t{1}, std::multiplies());
-}
-
-// The largest box that starts at element `first` and is a run of at most `limit`, in C order.
-Box RunFrom(std::uint64_t first, std::uint64_t limit, std::span<const std::uint64_t> shape) {
-  Box box{.start = std::vector<std::uint64_t>(shape.size()),
-          .count = std::vector<std::uint64_t>(shape.size(), 1)};
-  bool whole_so_far = true;
-  for (std::size_t axis = shape.size(); axis-- > 0;) {
-    box.start[axis] = first % shape[axis];
-    if (whole_so_far) box.count[axis] = std::clamp(limit, 1UL, shape[axis] - box.start[axis]);
-    whole_so_far = box.count[axis] == shape[axis];
-    first /= shape[axis];
-    limit /= shape[axis];
-  }
-  return box;
-}
-
-// The pieces that bring the array's bytes, from `offset` on, into `memory`.
-std::vector<Target> PiecesFor(const ArraySpec& array, std::uint64_t offset, ByteSpan memory) {
-  const std::size_t element = SizeOf(array.dtype);
-  std::vector<Target> pieces;
-  for (std::size_t done = 0; done < memory.size();) {
-    Box box = RunFrom((offset + done) / element, (memory.size() - done) / element, array.shape);
-    const std::size_t bytes = Elements(box.count) * element;
-    pieces.push_back({array.name, std::move(box), array.dtype, &memory[done]});
-    done += bytes;
-  }
-  return pieces;
-}
 
 class Get {
  public:
   void Define(CLI::App& app) {
     consumer_.Define(app);
     AddStep(app, step_);
-    app.add_option("-o,--output", file_, "Where to write, or - for standard output")
+    app.add_option("-o,--output", files_,
+                   "Where to write, or - for standard output. May be repeated")
+        ->allow_extra_args(false)
         ->required()
         ->check(NotEmpty());
-    app.add_option("--array", array_, "The array, whose bytes come in C order")
-        ->capture_default_str();
-    app.add_option("--offset", offset_, "The first byte to get")->transform(Size());
-    app.add_option("--length", length_, "How many bytes [default: the rest]")->transform(Size());
+    app.add_option("--array", arrays_, "The array, whose bytes come in C order")
+        ->allow_extra_args(false)
+        ->default_str(kPlainArray);
+    app.add_option("--offset", offsets_, "The first byte to get")
+        ->allow_extra_args(false)
+        ->transform(Size());
+    app.add_option("--length", lengths_, "How many bytes [default: the rest]")
+        ->allow_extra_args(false)
+        ->transform(Size());
     connection_.Define(app);
   }
 
   Status Run() {
+    RequireUsage(CheckCounts());
     // No signal may leave a draft or a pin behind.
     CatchInterrupts();
     std::signal(SIGPIPE, SIG_IGN);
-    if (Status opened = output_.Open(file_); !opened) return opened;
+    for (const std::string& file : files_) {
+      if (Status opened = outputs_.emplace_back().Open(file); !opened) return opened;
+    }
     const auto step = consumer_.Open(connection_).and_then([&](const Reader& reader) {
       return reader.Open(step_, connection_.Remaining());
     });
     if (!step) return Fail(step.error());
-    const Status copied = FindArray(step->declaration()).and_then([&](const ArraySpec& array) {
-      return LengthIn(array).and_then(
-          [&](std::uint64_t bytes) { return Copy(*step, array, bytes); });
+    Status done = ExtractsOf(step->declaration()).and_then([&](const auto& extracts) {
+      return CopyOut(*step, extracts, connection_.Patience());
     });
     std::ignore = step->Unpin(kGoodbyeTimeout);
-    return copied.and_then([&] { return output_.Finish(); });
+    for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Finish(); });
+    return done;
   }
 
  private:
-  [[nodiscard]] Result<ArraySpec> FindArray(const Declaration& declaration) const {
-    const auto found = std::ranges::find(declaration.arrays, array_, &ArraySpec::name);
-    if (found != declaration.arrays.end()) return *found;
+  [[nodiscard]] Status CheckCounts() const {
+    for (const std::size_t count : {arrays_.size(), offsets_.size(), lengths_.size()}) {
+      if (count <= 1 || count == files_.size()) continue;
+      return Fail(Code::kInvalidArgument,
+                  "give --array, --offset and --length once, or once for each --output");
+    }
+    return {};
+  }
+
+  // An option's value for one output.
+  template <class T>
+  static std::optional<T> For(std::size_t output, const std::vector<T>& values) {
+    if (values.empty()) return std::nullopt;
+    return values[values.size() == 1 ? 0 : output];
+  }
+
+  [[nodiscard]] Result<std::vector<Extract>> ExtractsOf(const Declaration& declaration) {
+    std::vector<Extract> extracts;
+    for (std::size_t i = 0; i < outputs_.size(); ++i) {
+      const auto array = FindArray(declaration, For(i, arrays_).value_or(kPlainArray));
+      if (!array) return Fail(array.error());
+      const std::uint64_t offset = For(i, offsets_).value_or(0);
+      const auto length = LengthIn(**array, offset, For(i, lengths_));
+      if (!length) return Fail(length.error());
+      extracts.push_back({*array, offset, *length, &outputs_[i]});
+    }
+    return extracts;
+  }
+
+  [[nodiscard]] Result<const ArraySpec*> FindArray(const Declaration& declaration,
+                                                   const std::string& name) const {
+    const auto found = std::ranges::find(declaration.arrays, name, &ArraySpec::name);
+    if (found != declaration.arrays.end()) return &*found;
     std::vector<std::string> names;
     for (const ArraySpec& array : declaration.arrays) {
       if (names.size() < kMaxListedRanks) names.push_back(Quoted(array.name));
     }
     return Fail(Code::kNoSuchArray, "stream {} step {} has no array {}: give --array one of {}{}",
-                Quoted(consumer_.stream), step_, Quoted(array_), fmt::join(names, ", "),
+                Quoted(consumer_.stream), step_, Quoted(name), fmt::join(names, ", "),
                 names.size() < declaration.arrays.size() ? ", ..." : "");
   }
 
-  [[nodiscard]] Result<std::uint64_t> LengthIn(const ArraySpec& array) const {
+  [[nodiscard]] Result<std::uint64_t> LengthIn(const ArraySpec& array, std::uint64_t offset,
+                                               std::optional<std::uint64_t> given) const {
     const std::size_t element = SizeOf(array.dtype);
-    const std::uint64_t total = Elements(array.shape) * element;
-    const std::uint64_t length = length_.value_or(total - std::min(offset_, total));
-    if (offset_ + length <= total && offset_ % element == 0 && length % element == 0) return length;
+    const std::uint64_t total = geometry::Elements(array.shape) * element;
+    const std::uint64_t length = given.value_or(total - std::min(offset, total));
+    if (offset + length <= total && offset % element == 0 && length % element == 0) return length;
     return Fail(
         Code::kInvalidArgument,
         "stream {} step {}: offset {} and length {} are {} array {}, which is {} bytes of {}",
-        Quoted(consumer_.stream), step_, offset_, length,
-        offset_ + length > total ? "out of the bounds of" : "not whole elements of", Quoted(array_),
-        total, DTypeName(array.dtype));
-  }
-
-  // Fetches each chunk while the one before it is written.
-  Status Copy(const OpenStep& step, const ArraySpec& array, std::uint64_t length) {
-    const std::uint64_t chunk_bytes = std::min(length, 8 * kMiB);
-    std::array<Bytes, 2> buffers{Bytes(chunk_bytes), Bytes(chunk_bytes)};
-    ByteView fetched;
-    for (std::uint64_t done = 0; done < length; done += fetched.size()) {
-      const ByteSpan chunk = ByteSpan(buffers[0]).first(std::min(chunk_bytes, length - done));
-      auto fetch = step.StartGet(PiecesFor(array, offset_ + done, chunk), connection_.Patience());
-      Status status = output_.Write(fetched).and_then([&] { return fetch.Wait(); });
-      if (!status) return status;
-      if (Interrupted()) return Fail(Code::kCancelled, "interrupted");
-      fetched = chunk;
-      std::swap(buffers[0], buffers[1]);
-    }
-    return output_.Write(fetched);
+        Quoted(consumer_.stream), step_, offset, length,
+        offset + length > total ? "out of the bounds of" : "not whole elements of",
+        Quoted(array.name), total, DTypeName(array.dtype));
   }
 
   Connection connection_;
   Consumer consumer_;
   Step step_ = 0;
-  std::string array_ = kPlainArray;
-  std::uint64_t offset_ = 0;
-  std::optional<std::uint64_t> length_;
-  std::string file_;
-  OutputFile output_;
+  std::vector<std::string> files_;
+  std::vector<std::string> arrays_;
+  std::vector<std::uint64_t> offsets_;
+  std::vector<std::uint64_t> lengths_;
+  std::deque<OutputFile> outputs_;  // as files_
 };
 
 class Release {

@@ -70,6 +70,7 @@ Status OutputFile::Open(const fs::path& path) {
     if (file_) draft_ = draft;
   }
   if (!file_) return Fail(FileError("create", path, errno));
+  std::setbuf(file_.get(), nullptr);  // Several may share a pipe, and must reach it in order.
   return {};
 }
 

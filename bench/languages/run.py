@@ -17,6 +17,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import astuple, dataclass
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from time import perf_counter
 
@@ -59,7 +60,7 @@ def time_driver(command: list[object], case: Case) -> Times:
 
 
 def time_command_line(case: Case) -> Times:
-    """One process for each array, each way, through files in memory. Files have no halos."""
+    """A file in memory for each array, and one command each way. Files have no halos."""
     if case.halo:
         return []
     step, size = (uuid.uuid4().hex, 0), case.array_bytes
@@ -69,14 +70,13 @@ def time_command_line(case: Case) -> Times:
             np.arange(n * size // 8, (n + 1) * size // 8, dtype=np.float64).tofile(source)
 
         started = perf_counter()
-        ranks = ("--participants", case.arrays, "--consumers", 1)
+        ranks = ("--participants", 1, "--consumers", 1)
         run("sluice", "declare", *step, "--bytes", size * case.arrays, *ranks)
-        for n, (source, _) in enumerate(files):
-            run("sluice", "put", *step, "--participant", n, "--offset", n * size, source)
+        sources = [source for source, _ in files]
+        run("sluice", "put", *step, "--participant", 0, "--offset", 0, *sources)
         put_done = perf_counter()
-        for n, (_, copy) in enumerate(files):
-            part = ("--offset", n * size, "--length", size)
-            run("sluice", "get", *step, "--consumer", 0, *part, "-o", copy)
+        parts = (("--offset", n * size, "-o", copy) for n, (_, copy) in enumerate(files))
+        run("sluice", "get", *step, "--consumer", 0, "--length", size, *chain(*parts))
         run("sluice", "release", *step, "--consumer", 0)
         times = [(put_done - started, perf_counter() - put_done)]
 

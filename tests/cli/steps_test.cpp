@@ -53,6 +53,32 @@ TEST_F(Steps, GoFromProducersToConsumersWhoCutThemAnotherWay) {
   EXPECT_TRUE(Exits(Run("get sst 7 --consumer 1 -o -"), 1, {"sst", "7"}));
 }
 
+TEST_F(Steps, OneCommandMovesManyFiles) {
+  const std::string data = Noise(9 * kMiB);
+  Do(fmt::format("declare sst 0 --bytes {} --participants 1 --consumers 1", data.size()));
+  const std::vector<std::size_t> cuts{0, 5, 5, 4000, 9 * kMiB - 1, 9 * kMiB};
+  Words put = Line("put sst 0 --participant 0 --offset 0");
+  Words get = Line("get --consumer 0");
+  for (std::size_t i = 0; i + 1 < cuts.size(); ++i) {
+    const std::size_t length = cuts[i + 1] - cuts[i];
+    put.push_back(scratch().Write(std::to_string(i), data.substr(cuts[i], length)));
+    const Words part = Line(fmt::format("--offset {} --length {} -o", cuts[i], length),
+                            {outputs / std::to_string(i)});
+    get.insert(get.end(), part.begin(), part.end());
+  }
+  get.insert(get.end(), {"sst", "0"});
+  Output(Sluice(put));
+  Output(Sluice(get));
+  for (std::size_t i = 0; i + 1 < cuts.size(); ++i) {
+    EXPECT_TRUE(outputs.Read(std::to_string(i)) == data.substr(cuts[i], cuts[i + 1] - cuts[i]))
+        << i;
+  }
+
+  const std::string twice = "get sst 0 --consumer 0 -o - -o - --length 3 --offset 9 --offset 1";
+  EXPECT_EQ(Output(Run(twice)), data.substr(9, 3) + data.substr(1, 3));
+  EXPECT_TRUE(Exits(Run(twice + " -o -"), 2, {"once for each --output"}));
+}
+
 TEST_F(Steps, GetFetchesAnyRunOfATypedArray) {
   std::vector<std::int32_t> values(3 * 5 * 7);
   std::iota(values.begin(), values.end(), 0);
