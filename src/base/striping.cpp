@@ -27,10 +27,13 @@ bool Striping::Valid() const {
          fragment_bytes % kBlockBytes == 0 && bytes <= kMaxPutBytes;
 }
 
-std::uint32_t Striping::Length(std::uint64_t fragment) const {
+std::uint64_t Striping::OffsetOf(std::uint64_t fragment) const {
   const std::uint64_t column = fragment % width();
-  const std::uint64_t offset =
-      (fragment / width() * data + (column < data ? column : 0)) * fragment_bytes;
+  return (fragment / width() * data + (column < data ? column : 0)) * fragment_bytes;
+}
+
+std::uint32_t Striping::Length(std::uint64_t fragment) const {
+  const std::uint64_t offset = OffsetOf(fragment);
   return offset >= bytes ? 0 : std::min<std::uint64_t>(fragment_bytes, bytes - offset);
 }
 

@@ -46,6 +46,8 @@ struct Striping {
     return DivideUp(bytes, std::uint64_t{fragment_bytes} * data);
   }
   [[nodiscard]] std::uint64_t fragments() const { return stripes() * width(); }
+  // Where a data fragment starts in the put. For parity, where its stripe does.
+  [[nodiscard]] std::uint64_t OffsetOf(std::uint64_t fragment) const;
   // The last stripe's data may end early: the rest counts as zeros, and a fragment of length 0 is
   // stored nowhere. Parity is as long as its stripe's first fragment.
   [[nodiscard]] std::uint32_t Length(std::uint64_t fragment) const;

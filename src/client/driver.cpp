@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdlib>
 
+#include "client/parallel_path.h"
 #include "io/threads.h"
 
 namespace sluice::client {
@@ -53,7 +54,10 @@ Driver::Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options)
     : loop_(std::move(loop)),
       session_(std::make_unique<Session>(
           *loop_, [file = std::move(options.cluster_file)] { return wire::ReadClusterFile(file); },
-          HostName())),
+          HostName(),
+          [](io::Loop& on, const wire::Credentials& credentials) {
+            return CreateParallelPath(on, credentials, Parallelism::OfThisProcess());
+          })),
       interrupted_(std::move(options.interrupted)),
       pid_(getpid()) {}
 
@@ -146,6 +150,9 @@ void Driver::Drive(Lock& lock, Duration limit) {
 }
 
 void Driver::RunInBackground() {
+  // Or starting a call would cost its caller the core, and a wait behind every other rank's
+  // sending.
+  io::NeverPreemptOnWaking();
   Lock lock(mutex_);
   while (!stopping_) {
     if (!driving_ && (background_calls_ > 0 || told_ || awaiting_pong_)) {

@@ -53,10 +53,11 @@ Error Attempts::Explain(Error error) const {
   return error;
 }
 
-Session::Session(io::Loop& loop, ClusterSource source, std::string host)
+Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePath make_path)
     : loop_(loop),
       host_(std::move(host)),
       id_(Draw<SessionId>()),
+      make_path_(std::move(make_path)),
       gateway_(loop, std::move(source),
                {.on_map = [this](const ClusterMap& map) { OnMap(map); },
                 .on_tick = [this] { OnTick(); },
@@ -141,7 +142,7 @@ Session::Steps<core::Outcome> Session::Sync(Attempts& attempts, const std::strin
 }
 
 void Session::OnMap(const ClusterMap& map) {
-  if (!data_) data_ = transfer::DataPath::Create(loop_, gateway_.credentials());
+  if (!data_) data_ = make_path_(loop_, gateway_.credentials());
   data_->SetMap(map);
   max_parcel_bytes_ = std::min<std::uint64_t>(map.policy.min_fragment_bytes / 8, kMaxParcelBytes);
 }

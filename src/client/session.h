@@ -98,7 +98,10 @@ class Session {
   using StepPtr = std::shared_ptr<StepState>;
 
   // `host` is how this process's machine is named to operators.
-  Session(io::Loop& loop, ClusterSource source, std::string host);
+  using MakePath = std::function<std::unique_ptr<transfer::DataPath>(io::Loop&, wire::Credentials)>;
+
+  Session(io::Loop& loop, ClusterSource source, std::string host,
+          MakePath make_path = transfer::DataPath::Create);
 
   // Runs one of the calls below, for example
   //   session.Run<void>(10s, [&](Attempts& a) { return session.Put(a, writer, call); }, done);
@@ -188,6 +191,7 @@ class Session {
   SessionId id_;
   std::list<Timed*> running_;
   std::map<Token, Step> putting_;
+  MakePath make_path_;
   std::unique_ptr<transfer::DataPath> data_;
   std::uint64_t max_parcel_bytes_ = 0;
   GatewayLink gateway_;

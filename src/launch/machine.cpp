@@ -3,7 +3,6 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netdb.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,6 +16,7 @@
 #include <boost/asio/ip/network_v6.hpp>
 
 #include "base/text.h"
+#include "io/threads.h"
 #include "node/node.h"
 
 namespace sluice::launch {
@@ -125,9 +125,7 @@ std::uint64_t DefaultMemory(const MemoryLimit& limit, std::size_t nodes_here) {
 std::size_t DefaultThreads(std::uint64_t memory, std::size_t nodes_here) {
   constexpr std::size_t kEnoughForAnyLink = 8;
   constexpr std::uint64_t kMemoryPerThread = 128 * kMiB;
-  cpu_set_t allowed;
-  const bool known = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
-  const std::size_t cores = known ? CPU_COUNT(&allowed) : CPU_SETSIZE;
+  const std::size_t cores = io::UsableCores();
   const std::size_t wanted = std::min(DivideUp(cores, 2 * nodes_here), memory / kMemoryPerThread);
   return std::clamp<std::size_t>(wanted, 1, kEnoughForAnyLink);
 }

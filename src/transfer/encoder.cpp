@@ -1,6 +1,8 @@
 #include "transfer/encoder.h"
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 
 namespace sluice::transfer {
 namespace {
@@ -8,14 +10,7 @@ namespace {
 SharedFragment CutData(const PutBytes& put, const Striping& striping, std::uint64_t fragment) {
   const std::uint32_t length = striping.Length(fragment);
   if (length == 0) return nullptr;
-  const std::uint64_t before =
-      fragment / striping.width() * striping.data + fragment % striping.width();
-  return put.Cut(before * striping.fragment_bytes, length);
-}
-
-template <class T>
-void Append(Bytes& bytes, const T& value) {
-  std::ranges::copy(std::as_bytes(std::span(&value, 1)), std::back_inserter(bytes));
+  return put.Cut(striping.OffsetOf(fragment), length);
 }
 
 }  // namespace
@@ -25,6 +20,16 @@ Fragment::Fragment(ByteView contents, std::shared_ptr<const void> holder)
       scratch(std::move(holder)),
       sums(ChecksumBytes(contents.size()), boost::container::default_init) {
   WriteChecksums(bytes, {sums.data(), sums.size()});
+}
+
+Digest Fragment::DigestAt(std::uint64_t offset) const {
+  Digest digest;
+  for (std::size_t at = 0; at < sums.size(); at += sizeof(Checksum), offset += kBlockBytes) {
+    std::array<std::uint64_t, 2> placed_sum{offset};
+    std::memcpy(&placed_sum[1], &sums[at], sizeof(Checksum));
+    digest = Combine(digest, DigestOf(std::as_bytes(std::span(placed_sum))));
+  }
+  return digest;
 }
 
 PutBytes::PutBytes(std::span<const PutJob::Part> parts, ScratchPool& pool)
@@ -82,26 +87,6 @@ SharedFragment EncodeFragment(const PutBytes& put, const Striping& striping, std
   StripeEncoder encoder(put, striping, fragment / striping.width(), pool);
   for (std::uint32_t skipped = 0; skipped < column; ++skipped) std::ignore = encoder.Next();
   return encoder.Next();
-}
-
-void Digester::Add(ByteView checksums) {
-  constexpr std::size_t kChainBytes = 4 * kKiB;
-  while (!checksums.empty()) {
-    const ByteView taken =
-        checksums.first(std::min(checksums.size(), kChainBytes - pending_.size()));
-    pending_.insert(pending_.end(), taken.begin(), taken.end());
-    checksums = checksums.subspan(taken.size());
-    if (pending_.size() == kChainBytes) {
-      const Digest so_far = DigestOf(pending_);
-      pending_.clear();
-      Append(pending_, so_far);
-    }
-  }
-}
-
-Digest Digester::Finish(std::uint64_t put_bytes) && {
-  Append(pending_, put_bytes);
-  return DigestOf(pending_);
 }
 
 }  // namespace sluice::transfer

@@ -20,6 +20,8 @@ struct Fragment {
   // Without a holder, the contents are in the caller's memory.
   explicit Fragment(ByteView contents, std::shared_ptr<const void> holder = {});
   [[nodiscard]] ByteView checksums() const { return {sums.data(), sums.size()}; }
+  // Its share of the digest of a put in which it starts at `offset`, a whole number of blocks.
+  [[nodiscard]] Digest DigestAt(std::uint64_t offset) const;
 
   ByteView bytes;
   std::shared_ptr<const void> scratch;
@@ -71,14 +73,10 @@ class StripeEncoder {
 [[nodiscard]] SharedFragment EncodeFragment(const PutBytes& put, const Striping& striping,
                                             std::uint64_t fragment, ScratchPool& pool);
 
-// A put's digest: a hash of its blocks' checksums and its length, however they are grouped.
-class Digester {
- public:
-  void Add(ByteView checksums);
-  [[nodiscard]] Digest Finish(std::uint64_t put_bytes) &&;
-
- private:
-  Bytes pending_;  // The digest of what came before, if anything did, then checksums.
-};
+// A put's digest combines those of its fragments, in any order, and so does not depend on how it
+// was striped, or on which thread cut what.
+[[nodiscard]] constexpr Digest Combine(const Digest& a, const Digest& b) {
+  return {a.low + b.low, a.high + b.high};
+}
 
 }  // namespace sluice::transfer

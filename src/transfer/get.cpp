@@ -49,9 +49,7 @@ class GetTransfer final : public Job {
     if (!plan_) {
       if (Status status = CheckJob(job_); !status) return Finish(std::move(status));
       plan_.emplace(job_, random_);
-      std::uint64_t bytes = 0;
-      for (const GetJob::Part& part : job_.parts) bytes += part.source.bytes();
-      Demand(bytes);
+      Demand(job_.bytes());
     }
     if (!to_rebuild_.empty()) {
       reads_.splice(reads_.begin(), to_rebuild_, to_rebuild_.begin());

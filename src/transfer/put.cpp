@@ -46,26 +46,27 @@ class PutTransfer final : public Job {
   struct Attempt {
     Placement placement;
     std::uint32_t next_fragment = 0;
+    std::uint32_t end_fragment = 0;
     Placer::Route route{};                   // of the stripe being sent
     std::optional<StripeEncoder> encoder{};  // likewise
-    Digester digester{};
+    Digest digest{};
     std::map<std::uint32_t, Store> stores{};  // By fragment.
     std::map<NodeId, Incarnation> receipts{};
   };
 
   void Step() override {
     if (!attempt_) return Begin();
-    if (attempt_->next_fragment < attempt_->placement.nodes.size()) return SendNext();
+    if (attempt_->next_fragment < attempt_->end_fragment) return SendNext();
     Sleep();
     if (attempt_->stores.empty()) Succeed();
   }
 
   void Begin() {
+    if (job_.section) return BeginAttempt(*job_.section);
     const Result<Striping> striping = context_.placer.Plan(bytes_.size());
     if (striping) {
       roll_call_.reset();
-      attempt_.emplace(Attempt{{PutId{context_.loop.Random()}, *striping,
-                                std::vector<NodeId>(striping->fragments(), kNoNode)}});
+      BeginAttempt({PutId{context_.loop.Random()}, *striping, 0, striping->stripes()});
     } else if (striping.error().code == Code::kUnavailable && !roll_call_) {
       AwaitSuspects();
     } else if (roll_call_ && !roll_call_->finished()) {
@@ -74,6 +75,13 @@ class PutTransfer final : public Job {
       roll_call_.reset();
       Report(std::move(done_), Fail(striping.error()));
     }
+  }
+
+  void BeginAttempt(const PutJob::Section& section) {
+    const auto& [put, striping, first, end] = section;
+    attempt_.emplace(Attempt{{put, striping, std::vector<NodeId>(striping.fragments(), kNoNode)},
+                             static_cast<std::uint32_t>(first * striping.width()),
+                             static_cast<std::uint32_t>(end * striping.width())});
   }
 
   // With too few nodes left there is no way around the suspects, so they get time to answer.
@@ -94,7 +102,9 @@ class PutTransfer final : public Job {
     SharedFragment fragment = attempt.encoder->Next();
     if (column + 1 == striping.width()) attempt.encoder.reset();
     if (!fragment) return;
-    if (column < striping.data) attempt.digester.Add(fragment->checksums());
+    if (column < striping.data) {
+      attempt.digest = Combine(attempt.digest, fragment->DigestAt(striping.OffsetOf(index)));
+    }
 
     Store& store = attempt.stores.try_emplace(index, *this, index).first->second;
     store.route = attempt.route;
@@ -140,7 +150,7 @@ class PutTransfer final : public Job {
       return Restart();  // The node has restarted, and may have lost what it took before.
     }
     attempt_->stores.erase(std::uint32_t{store.index});
-    if (attempt_->stores.empty() && attempt_->next_fragment == attempt_->placement.nodes.size()) {
+    if (attempt_->stores.empty() && attempt_->next_fragment == attempt_->end_fragment) {
       Succeed();
     }
   }
@@ -159,14 +169,13 @@ class PutTransfer final : public Job {
 
   void Restart() {
     Abandon();
-    if (++failed_attempts_ < kMaxAttempts) return Wake();
+    if (++failed_attempts_ < kMaxAttempts && !job_.section) return Wake();
     Report(std::move(done_), Fail(last_trouble_, "a put failed {} times, on {}", failed_attempts_,
                                   DescribeAll(context_.links, troubled_)));
   }
 
   void Succeed() {
-    StoredPut stored{
-        std::move(attempt_->placement), {}, std::move(attempt_->digester).Finish(bytes_.size())};
+    StoredPut stored{std::move(attempt_->placement), {}, attempt_->digest};
     for (const auto& [node, incarnation] : attempt_->receipts) {
       stored.receipts.push_back({node, incarnation});
     }
@@ -198,9 +207,9 @@ class DigestTransfer final : public Job {
   void Step() override {
     constexpr std::uint64_t kStepBytes = 64 * kBlockBytes;
     const std::uint64_t length = std::min(kStepBytes, bytes_.size() - offset_);
-    if (length == 0) return Report(std::move(done_), std::move(digester_).Finish(offset_));
+    if (length == 0) return Report(std::move(done_), digest_);
     window_.Spend(length);
-    digester_.Add(bytes_.Cut(offset_, length)->checksums());
+    digest_ = Combine(digest_, bytes_.Cut(offset_, length)->DigestAt(offset_));
     offset_ += length;
   }
 
@@ -208,7 +217,7 @@ class DigestTransfer final : public Job {
   PutJob job_;
   PutBytes bytes_;
   DataPath::Done<Digest> done_;
-  Digester digester_;
+  Digest digest_;
   std::uint64_t offset_ = 0;
 };
 

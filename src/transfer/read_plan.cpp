@@ -19,12 +19,15 @@ ByteSpan TargetRun(const Slice& slice) {
   return {part.base + part.target.OffsetOf(slice.from), slice.to - slice.from};
 }
 
-void CopySlice(const Slice& slice, ByteView hull, const geometry::Strided& source) {
+// `origin` is where the hull starts in the put.
+void CopySlice(const Slice& slice, ByteView hull, std::int64_t origin) {
   const GetJob::Part& part = *slice.part;
-  if (source.InOneRun(slice.from, slice.to)) {
-    const ByteView run = hull.subspan(source.OffsetOf(slice.from), slice.to - slice.from);
+  if (part.source.InOneRun(slice.from, slice.to)) {
+    const ByteView run =
+        hull.subspan(part.source.OffsetOf(slice.from) - origin, slice.to - slice.from);
     return geometry::Scatter(run, part.base, part.target, slice.from);
   }
+  const geometry::Strided source = Rebased(part.source, origin);
   if (const ByteSpan run = TargetRun(slice); !run.empty()) {
     return geometry::Gather(hull.data(), source, slice.from, run);
   }
@@ -62,9 +65,7 @@ ByteSpan FragmentRead::HullTarget() const {
 }
 
 void FragmentRead::CopyFromHull(ByteView hull) const {
-  for (const Slice& slice : slices) {
-    CopySlice(slice, hull, Rebased(slice.part->source, start + hull_offset));
-  }
+  for (const Slice& slice : slices) CopySlice(slice, hull, start + hull_offset);
 }
 
 void FragmentRead::CopyFromSelection(ByteView selection) const {
@@ -86,8 +87,9 @@ ReadPlan::ReadPlan(const GetJob& job, std::uint64_t random) : job_(job) {
     const std::uint64_t bytes = part.source.bytes();
     std::uint64_t before = part.put < first.put ? bytes : 0;
     if (part.put == first.put) before = part.source.PositionsBefore(first_offset);
-    Push(true, {&part, 0, before});
-    Push(false, {&part, before, bytes});
+    before = std::clamp(before, part.from, part.end());
+    Push(true, {&part, part.from, before});
+    Push(false, {&part, before, part.end()});
   }
 }
 
@@ -105,7 +107,8 @@ FragmentRead ReadPlan::Next() {
   while (!cursors_.empty() && cursors_.top().place == place) {
     const auto [part, from, end] = cursors_.top().rest;
     cursors_.pop();
-    const std::uint64_t to = part->source.PositionsBefore(read.start + striping.fragment_bytes);
+    const std::uint64_t to =
+        std::min(end, part->source.PositionsBefore(read.start + striping.fragment_bytes));
     read.slices.push_back({part, from, to});
     read.selected_bytes += to - from;
     lowest = std::min<std::uint64_t>(lowest, part->source.OffsetOf(from) - read.start);

@@ -22,6 +22,10 @@ class StripedDataPath final : public DataPath {
     return context_.links.StandingOf(node) == Standing::kSuspect;
   }
 
+  [[nodiscard]] Result<Striping> StripingFor(std::uint64_t bytes) const override {
+    return context_.placer.Plan(bytes);
+  }
+
   std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) override {
     return StartPut(context_, std::move(job), std::move(done));
   }
@@ -45,15 +49,25 @@ class StripedDataPath final : public DataPath {
 
 }  // namespace
 
+std::uint64_t PutJob::bytes() const {
+  std::uint64_t total = 0;
+  for (const Part& part : parts) total += part.pattern.bytes();
+  return total;
+}
+
+std::uint64_t GetJob::bytes() const {
+  std::uint64_t total = 0;
+  for (const Part& part : parts) total += part.end() - part.from;
+  return total;
+}
+
 std::pair<Bytes, Digest> Pack(std::span<const PutJob::Part> parts) {
   Bytes packed;
   for (const auto& [base, pattern] : parts) {
     packed.resize(packed.size() + pattern.bytes());
     geometry::Gather(base, pattern, 0, ByteSpan(packed).last(pattern.bytes()));
   }
-  Digester digester;
-  digester.Add(Fragment(packed).checksums());
-  const Digest digest = std::move(digester).Finish(packed.size());
+  const Digest digest = Fragment(packed).DigestAt(0);
   return {std::move(packed), digest};
 }
 

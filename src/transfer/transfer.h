@@ -3,7 +3,9 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/checksum.h"
@@ -27,6 +29,13 @@ struct PutJob {
     const std::byte* base = nullptr;
     geometry::Strided pattern;
   };
+  // Stripes [first, end) of an attempt whose others are stored elsewhere: see sections.h.
+  struct Section {
+    PutId put{};
+    Striping striping;
+    std::uint64_t first = 0;
+    std::uint64_t end = 0;
+  };
   Generation generation{};
   std::vector<Part> parts;  // The put is their bytes, in order. There may be none.
   // Where in the cluster this rank sticks, as a fraction of the way through the participants.
@@ -34,6 +43,10 @@ struct PutJob {
   double home = 0;
   // Told of each attempt that is given up, or cancelled, after nodes have taken some of it.
   std::function<void(PutId)> on_abandoned{};
+  // If set, only this is stored, in one attempt.
+  std::optional<Section> section{};
+
+  [[nodiscard]] std::uint64_t bytes() const;
 };
 
 constexpr double HomeOf(Rank participant, std::uint32_t participants) {
@@ -45,21 +58,28 @@ constexpr double HomeOf(Rank participant, std::uint32_t participants) {
 
 struct StoredPut {
   Placement placement;
-  std::vector<Receipt> receipts;  // One for each node in the placement.
+  std::vector<Receipt> receipts;  // One for each node in the placement, in order.
   Digest digest;                  // Of the bytes alone, however they were striped.
 };
 
 struct GetJob {
-  // Position p of `source`, in the put, goes to position p of `target`.
+  // Position p of `source`, in the put, goes to position p of `target`, for p in [from, end()).
   struct Part {
     std::uint32_t put = 0;  // index into `puts`
     geometry::Strided source;
     std::byte* base = nullptr;
     geometry::Strided target;
+    std::uint64_t from = 0;
+    std::uint64_t limit = std::numeric_limits<std::uint64_t>::max();
+
+    [[nodiscard]] std::uint64_t end() const { return std::min(limit, source.bytes()); }
   };
   Generation generation{};
   std::vector<Placement> puts;
   std::vector<Part> parts;
+  bool on_flash = false;  // Some of the step has left memory.
+
+  [[nodiscard]] std::uint64_t bytes() const;
 };
 
 // Connections to nodes' data ports, and what is known of their health. Used on one loop, and
@@ -82,6 +102,8 @@ class DataPath {
   virtual void Suspect(NodeId node) = 0;
   [[nodiscard]] virtual bool Suspected(NodeId node) const = 0;
 
+  // How a put of this size would be striped now.
+  [[nodiscard]] virtual Result<Striping> StripingFor(std::uint64_t bytes) const = 0;
   // Stores every fragment, parity too, under a fresh PutId. kBackpressure if nodes are full.
   [[nodiscard]] virtual std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) = 0;
   // The digest that Put would give, with nothing sent.

@@ -1,0 +1,91 @@
+#include "client/lane.h"
+
+#include <future>
+
+#include "io/threads.h"
+
+namespace sluice::client {
+
+using transfer::Transfer;
+
+// Stands in, on the home loop, for a transfer on the lane's.
+template <class T>
+class Lane::Errand final : public Transfer {
+ public:
+  // `start(done)` runs on the lane, and returns the transfer.
+  template <class Start>
+  Errand(Lane& lane, Start start, Done<T> done) : lane_(lane), done_(std::move(done)) {
+    auto report = lifetime_.Guard(
+        [this](Result<T> result) { std::exchange(done_, nullptr)(std::move(result)); });
+    lane.loop_->Post([this, start = std::move(start), report]() mutable {
+      running_ = start([this, report](Result<T> result) {
+        running_.reset();
+        lane_.home_.Post(
+            [report, result = std::move(result)]() mutable { report(std::move(result)); });
+      });
+    });
+  }
+  Errand(const Errand&) = delete;
+  Errand& operator=(const Errand&) = delete;
+
+  ~Errand() override {
+    if (!done_) return;
+    const auto stopped = std::make_shared<std::promise<void>>();
+    const std::future<void> seen = stopped->get_future();
+    lane_.loop_->Post([this, stopped] {
+      running_.reset();
+      stopped->set_value();
+    });
+    seen.wait();
+  }
+
+ private:
+  Lane& lane_;
+  Done<T> done_;                       // Until the result has come home.
+  std::unique_ptr<Transfer> running_;  // on the lane
+  io::Lifetime lifetime_;
+};
+
+Result<std::unique_ptr<Lane>> Lane::Create(io::Loop& home, wire::Credentials credentials) {
+  auto loop = io::EventLoop::Create();
+  if (!loop) return Fail(loop.error());
+  auto lane = std::make_unique<Lane>(home, std::move(*loop), std::move(credentials));
+  auto thread = io::StartThread([loop = lane->loop_.get()] { loop->Run(); });
+  if (!thread) return Fail(thread.error());
+  lane->thread_ = std::move(*thread);
+  return lane;
+}
+
+Lane::Lane(io::Loop& home, std::unique_ptr<io::EventLoop> loop, wire::Credentials credentials)
+    : home_(home),
+      loop_(std::move(loop)),
+      path_(transfer::DataPath::Create(*loop_, std::move(credentials))) {}
+
+Lane::~Lane() {
+  loop_->Stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Lane::SetMap(const ClusterMap& map) {
+  loop_->Post([this, map] { path_->SetMap(map); });
+}
+
+void Lane::Suspect(NodeId node) {
+  loop_->Post([this, node] { path_->Suspect(node); });
+}
+
+std::unique_ptr<Transfer> Lane::Put(transfer::PutJob job, Done<transfer::StoredPut> done) {
+  auto start = [this, job = std::move(job)](Done<transfer::StoredPut> ended) mutable {
+    return path_->Put(std::move(job), std::move(ended));
+  };
+  return std::make_unique<Errand<transfer::StoredPut>>(*this, std::move(start), std::move(done));
+}
+
+std::unique_ptr<Transfer> Lane::Get(transfer::GetJob job, Done<void> done) {
+  auto start = [this, job = std::move(job)](Done<void> ended) mutable {
+    return path_->Get(std::move(job), std::move(ended));
+  };
+  return std::make_unique<Errand<void>>(*this, std::move(start), std::move(done));
+}
+
+}  // namespace sluice::client

@@ -1,0 +1,214 @@
+#include "client/parallel_path.h"
+
+#include <algorithm>
+
+#include "client/lane.h"
+#include "io/threads.h"
+#include "transfer/sections.h"
+
+namespace sluice::client {
+namespace {
+
+using transfer::DataPath;
+using transfer::GetJob;
+using transfer::PutJob;
+using transfer::StoredPut;
+using transfer::Transfer;
+
+constexpr std::size_t kMostThreads = 4;
+// A thread that runs for more of a transfer than this is what limits it. One that runs for less
+// than half of this waits for the network or for a core, and so would any other.
+constexpr double kBusyShare = 0.6;
+
+// The transfers under way for one call. Each section is `Ended` once, with success.
+struct Sections : Transfer {
+  [[nodiscard]] bool EndOne() { return ++ended == running.size(); }
+
+  std::vector<std::unique_ptr<Transfer>> running;
+  std::size_t ended = 0;
+};
+
+// One attempt in sections. If any of them fails, the put starts again in one piece, on the path
+// that knows how to narrow its stripes and when to give up.
+class DividedPut final : public Sections {
+ public:
+  DividedPut(DataPath& path, PutJob job, PutId put, DataPath::Done<StoredPut> done)
+      : path_(path), job_(std::move(job)), put_(put), done_(std::move(done)) {}
+  ~DividedPut() override { Abandon(); }
+
+  [[nodiscard]] const PutJob& job() const { return job_; }
+
+  void OnSection(Result<StoredPut> section) {
+    if (!section || (stored_ && !Join(*stored_, *section))) {
+      Abandon();
+      running.push_back(path_.Put(job_, std::move(done_)));
+      return;
+    }
+    if (!stored_) stored_ = std::move(*section);
+    if (!EndOne()) return;
+    put_.reset();  // The attempt is now the caller's to commit or abandon.
+    std::exchange(done_, nullptr)(std::move(*stored_));
+  }
+
+ private:
+  void Abandon() {
+    running.clear();
+    if (put_ && job_.on_abandoned) job_.on_abandoned(*put_);
+    put_.reset();
+  }
+
+  DataPath& path_;
+  PutJob job_;
+  std::optional<PutId> put_;
+  DataPath::Done<StoredPut> done_;
+  std::optional<StoredPut> stored_;
+};
+
+class DividedGet final : public Sections {
+ public:
+  explicit DividedGet(DataPath::Done<void> done) : done_(std::move(done)) {}
+
+  void OnSection(Status section) {
+    if (section && !EndOne()) return;
+    running.clear();
+    std::exchange(done_, nullptr)(std::move(section));
+  }
+
+ private:
+  DataPath::Done<void> done_;
+};
+
+class ParallelPath final : public DataPath {
+ public:
+  ParallelPath(io::Loop& loop, const wire::Credentials& credentials, Parallelism parallelism)
+      : loop_(loop),
+        credentials_(credentials),
+        parallelism_(std::move(parallelism)),
+        own_(DataPath::Create(loop, credentials)) {}
+
+  void SetMap(const ClusterMap& map) override {
+    map_ = map;
+    own_->SetMap(map);
+    for (const auto& lane : lanes_) lane->SetMap(map);
+  }
+
+  void Suspect(NodeId node) override {
+    own_->Suspect(node);
+    for (const auto& lane : lanes_) lane->Suspect(node);
+  }
+  [[nodiscard]] bool Suspected(NodeId node) const override { return own_->Suspected(node); }
+
+  [[nodiscard]] Result<Striping> StripingFor(std::uint64_t bytes) const override {
+    return own_->StripingFor(bytes);
+  }
+
+  std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) override {
+    const std::uint64_t bytes = job.bytes();
+    if (!Large(bytes)) return own_->Put(std::move(job), std::move(done));
+    const std::size_t threads = Muster(put_threads_, bytes);
+    const Result<Striping> striping = StripingFor(bytes);
+    if (threads == 1 || !striping) {
+      return own_->Put(std::move(job), Watched(put_threads_, 1, std::move(done)));
+    }
+    const PutId id{loop_.Random()};
+    std::vector<PutJob> sections = Divide(job, id, *striping, threads);
+    return Deal<StoredPut>(std::make_unique<DividedPut>(*own_, std::move(job), id, std::move(done)),
+                           std::move(sections), put_threads_, [](auto& path, auto&&... arguments) {
+                             return path.Put(std::move(arguments)...);
+                           });
+  }
+
+  std::unique_ptr<Transfer> Get(GetJob job, Done<void> done) override {
+    const std::uint64_t bytes = job.bytes();
+    if (!Large(bytes) || job.on_flash) return own_->Get(std::move(job), std::move(done));
+    const std::size_t threads = Muster(get_threads_, bytes);
+    if (threads == 1) return own_->Get(std::move(job), Watched(get_threads_, 1, std::move(done)));
+    return Deal<void>(
+        std::make_unique<DividedGet>(std::move(done)), Divide(job, threads), get_threads_,
+        [](auto& path, auto&&... arguments) { return path.Get(std::move(arguments)...); });
+  }
+
+  std::unique_ptr<Transfer> DigestOnly(PutJob job, Done<Digest> done) override {
+    return own_->DigestOnly(std::move(job), std::move(done));
+  }
+
+  std::unique_ptr<Transfer> Recover(Generation generation, const Placement& placement,
+                                    std::uint32_t fragment, Done<ByteView> done) override {
+    return own_->Recover(generation, placement, fragment, std::move(done));
+  }
+
+ private:
+  [[nodiscard]] bool Large(std::uint64_t bytes) const {
+    return bytes >= 2 * parallelism_.least_section_bytes;
+  }
+
+  // Starts the lanes that are lacking, and returns how many threads the transfer has.
+  std::size_t Muster(std::size_t wanted, std::uint64_t bytes) {
+    wanted = std::min(wanted, bytes / parallelism_.least_section_bytes);
+    while (lanes_.size() + 1 < wanted) {
+      auto lane = Lane::Create(loop_, credentials_);
+      if (!lane) return lanes_.size() + 1;
+      lanes_.emplace_back(std::move(*lane))->SetMap(map_);
+    }
+    return wanted;
+  }
+
+  // Sets `next_threads` by how busy this thread has been when `done` is called.
+  template <class T>
+  Done<T> Watched(std::size_t& next_threads, std::size_t threads, Done<T> done) {
+    return [this, &next_threads, threads, watch = parallelism_.start_watch(),
+            done = std::move(done)](Result<T> result) {
+      if (const std::optional<double> busy = watch(); busy && *busy > kBusyShare) {
+        next_threads = std::min(2 * threads, parallelism_.most_threads);
+      } else if (busy && *busy < kBusyShare / 2) {
+        next_threads = DivideUp(threads, 2);
+      }
+      done(std::move(result));
+    };
+  }
+
+  // The first section stays on this thread.
+  template <class T, class Divided, class Job, class Start>
+  std::unique_ptr<Transfer> Deal(std::unique_ptr<Divided> whole, std::vector<Job> sections,
+                                 std::size_t& next_threads, Start start) {
+    const Done<T> done = std::bind_front(&Divided::OnSection, whole.get());
+    for (std::size_t i = 1; i < sections.size(); ++i) {
+      whole->running.push_back(start(*lanes_[i - 1], sections[i], done));
+    }
+    whole->running.push_back(
+        start(*own_, sections.front(), Watched(next_threads, sections.size(), done)));
+    return whole;
+  }
+
+  io::Loop& loop_;
+  wire::Credentials credentials_;
+  Parallelism parallelism_;
+  ClusterMap map_;
+  std::unique_ptr<DataPath> own_;
+  std::vector<std::unique_ptr<Lane>> lanes_;
+  std::size_t put_threads_ = 1;
+  std::size_t get_threads_ = 1;
+};
+
+Parallelism::Watch WatchThisThread() {
+  return [thread = std::this_thread::get_id(), began = std::chrono::steady_clock::now(),
+          ran = io::ThreadCpuTime()]() -> std::optional<double> {
+    if (thread != std::this_thread::get_id()) return std::nullopt;
+    return std::chrono::duration<double>(io::ThreadCpuTime() - ran) /
+           (std::chrono::steady_clock::now() - began);
+  };
+}
+
+}  // namespace
+
+Parallelism Parallelism::OfThisProcess() {
+  return {.most_threads = std::min(io::UsableCores(), kMostThreads),
+          .start_watch = WatchThisThread};
+}
+
+std::unique_ptr<DataPath> CreateParallelPath(io::Loop& loop, const wire::Credentials& credentials,
+                                             Parallelism parallelism) {
+  return std::make_unique<ParallelPath>(loop, credentials, std::move(parallelism));
+}
+
+}  // namespace sluice::client

@@ -1,0 +1,195 @@
+#include "client/parallel_path.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <filesystem>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "io/event_loop.h"
+#include "store/data_server.h"
+
+namespace sluice::client {
+namespace {
+
+using geometry::Strided;
+using transfer::DataPath;
+using transfer::GetJob;
+using transfer::PutJob;
+using transfer::StoredPut;
+
+constexpr Generation kGeneration{7};
+constexpr NodeId kNodes = 5;
+constexpr std::uint64_t kSectionBytes = 100 * kKiB;
+const wire::Credentials kCredentials{"test", {std::byte{1}}};
+
+// A store and its server, on a real port.
+class Node {
+ public:
+  Node(io::EventLoop& loop, NodeId id)
+      : store_(store::Store::Open({.arena = arena_, .owner = id + 1U}).value()),
+        server_(store::DataServer::Create(loop, *store_, {id, Incarnation{1}})),
+        listener_(io::Listener::Bind({&loop}, {"127.0.0.1", 0}).value()) {
+    listener_->Start([this, &loop](std::size_t /*index*/, std::unique_ptr<io::Channel> channel) {
+      if (server_) server_->Serve(wire::Admit(loop, std::move(channel), kCredentials));
+    });
+  }
+
+  [[nodiscard]] Address address() const { return {"127.0.0.1", listener_->port()}; }
+  // Closes its connections and refuses new ones, keeping the port from other tests.
+  void Crash() { server_.reset(); }
+
+ private:
+  Bytes arena_ = Bytes(16 * kMiB);
+  std::unique_ptr<store::Store> store_;
+  std::unique_ptr<store::DataServer> server_;
+  std::unique_ptr<io::Listener> listener_;
+};
+
+std::ptrdiff_t Threads() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+}
+
+// The nodes share the test's loop, so that only the lanes are threads.
+class ParallelPathTest : public testing::Test {
+ protected:
+  ParallelPathTest() {
+    ClusterMap map{.policy = {.min_fragment_bytes = 8 * kKiB, .max_fragment_bytes = 16 * kKiB}};
+    for (NodeId id = 0; id < kNodes; ++id) {
+      map.nodes.push_back(
+          {.data = nodes.emplace_back(*loop, id).address(), .domain = id, .state = NodeState::kUp});
+    }
+    path->SetMap(map);
+    std::mt19937 random;  // NOLINT: the same bytes each time
+    for (std::byte& byte : bytes) byte = static_cast<std::byte>(random());
+  }
+
+  template <class T, class Start>
+  Result<T> Await(Start start) {
+    std::optional<Result<T>> result;
+    std::unique_ptr<transfer::Transfer> transfer = start([&](Result<T> outcome) {
+      result = std::move(outcome);
+      transfer.reset();
+    });
+    while (!result) loop->RunOnce(1s);
+    return *result;
+  }
+
+  PutJob JobFor(const Bytes& source) {
+    return {kGeneration, {{source.data(), {.run_bytes = source.size()}}}, 0, [this](PutId put) {
+              abandoned.insert(put);
+            }};
+  }
+  Result<StoredPut> Put() {
+    return Await<StoredPut>([&](auto done) { return path->Put(JobFor(bytes), done); });
+  }
+  static GetJob JobFor(const Placement& placement, Bytes& into) {
+    const Strided all{.run_bytes = into.size()};
+    return {kGeneration, {placement}, {{0, all, into.data(), all}}};
+  }
+  Result<Bytes> Get(const Placement& placement) {
+    Bytes got(bytes.size());
+    return Await<void>([&](auto done) { return path->Get(JobFor(placement, got), done); }).map([&] {
+      return got;
+    });
+  }
+  // After this, puts and gets have four threads each.
+  Placement WarmUp() {
+    const Placement placement = Put().and_then([&](const auto&) { return Put(); })->placement;
+    for (int i = 0; i < 2; ++i) EXPECT_TRUE(Get(placement) == bytes);
+    return placement;
+  }
+
+  std::unique_ptr<io::EventLoop> loop = io::EventLoop::Create().value();
+  std::deque<Node> nodes;
+  double busy = 1;
+  std::unique_ptr<DataPath> path = CreateParallelPath(
+      *loop, kCredentials, {4, kSectionBytes, [this] { return [this] { return busy; }; }});
+  Bytes bytes = Bytes(kMiB + 123);
+  std::set<PutId> abandoned;
+};
+
+TEST_F(ParallelPathTest, StartsThreadsOnlyWhileItsOwnIsBusy) {
+  std::thread([] {}).join();  // A sanitizer starts a thread of its own with the first.
+  const std::ptrdiff_t before = Threads();
+  busy = 0.1;
+  WarmUp();
+  EXPECT_LE(Threads(), before);
+  busy = 1;
+  WarmUp();
+  EXPECT_GT(Threads(), before);
+}
+
+TEST_F(ParallelPathTest, APutHasTheSameBytesAndDigestOnAnyNumberOfThreads) {
+  const Digest digest =
+      Await<Digest>([&](auto done) { return path->DigestOnly(JobFor(bytes), done); }).value();
+  for (int round = 0; round < 3; ++round) {
+    const StoredPut stored = Put().value();
+    EXPECT_EQ(stored.digest, digest);
+    EXPECT_EQ(stored.receipts.size(), kNodes);
+    EXPECT_TRUE(Get(stored.placement) == bytes);
+  }
+  EXPECT_TRUE(abandoned.empty());
+}
+
+TEST_F(ParallelPathTest, DividesStridedPartsOfSeveralPuts) {
+  const std::vector puts{WarmUp(), Put()->placement};
+  const Strided rows{.offset = 5, .run_bytes = 700, .axes = {{300, 1000}}};
+  const Strided packed{.run_bytes = rows.bytes()};
+  Bytes expected(rows.bytes());
+  geometry::Gather(bytes.data(), rows, 0, expected);
+  std::vector got(3, Bytes(rows.bytes()));
+  GetJob job{kGeneration, puts};
+  for (std::uint32_t i = 0; i < got.size(); ++i)
+    job.parts.push_back({i % 2, rows, got[i].data(), packed});
+  ASSERT_TRUE(Await<void>([&](auto done) { return path->Get(job, done); }));
+  EXPECT_TRUE(got == std::vector(3, expected));
+}
+
+TEST_F(ParallelPathTest, GoesAroundOneLostNodeAndReportsMore) {
+  WarmUp();
+  nodes[0].Crash();
+  const Placement around = Put()->placement;
+  EXPECT_EQ(std::ranges::count(around.nodes, 0), 0);
+  nodes[1].Crash();
+  EXPECT_TRUE(Get(around) == bytes);
+  nodes[2].Crash();
+  EXPECT_FALSE(Get(around));
+}
+
+TEST_F(ParallelPathTest, StartsAgainNarrowerIfItsStripesNoLongerFit) {
+  WarmUp();
+  nodes[0].Crash();
+  nodes[1].Crash();
+  const StoredPut stored = Put().value();
+  EXPECT_EQ(stored.placement.striping.width(), 3U);
+  EXPECT_FALSE(abandoned.empty());
+  EXPECT_FALSE(abandoned.contains(stored.placement.put));
+  EXPECT_TRUE(Get(stored.placement) == bytes);
+}
+
+// A sanitizer also sees any use of the memory that is freed here.
+TEST_F(ParallelPathTest, CancellingLetsGoOfTheCallersMemory) {
+  const Placement placement = WarmUp();
+  for (int turns = 0; turns < 8; ++turns) {
+    const Bytes source = bytes;
+    Bytes target(bytes.size());
+    bool cancelled = false;
+    const auto done = [&](const auto& /*result*/) { EXPECT_FALSE(cancelled); };
+    auto put = path->Put(JobFor(source), done);
+    auto get = path->Get(JobFor(placement, target), done);
+    for (int turn = 0; turn < turns; ++turn) loop->RunOnce(1ms);
+    put.reset();
+    get.reset();
+    cancelled = true;
+    std::ranges::fill(target, std::byte{0});
+    EXPECT_TRUE(Get(placement) == bytes);
+    EXPECT_TRUE(target == Bytes(bytes.size()));
+  }
+  EXPECT_FALSE(abandoned.empty());
+}
+
+}  // namespace
+}  // namespace sluice::client
