@@ -91,8 +91,8 @@ bool Sensible(const core::Plan::Match& match, const core::Plan& plan, const core
 
 // Adds the reads for one wanted patch, whose pieces are `targets`, and fills its holes.
 Status PreparePatch(const Schema& schema, const core::Patch& wanted,
-                    std::span<const Target* const> targets,
-                    std::span<const core::Plan::Match> matches, transfer::GetJob& job) {
+                    std::span<const Target* const> targets, Matches matches,
+                    transfer::GetJob& job) {
   std::vector<std::uint64_t> covered_bytes(wanted.arrays);
   std::vector<std::vector<const Box*>> covers(wanted.arrays);
   for (const core::Plan::Match& match : matches) {
@@ -187,28 +187,29 @@ std::vector<transfer::PutJob::Part> PartsOf(const Arranged<Source>& sources) {
   return parts;
 }
 
-Status CheckPlan(const Schema& schema, const core::Layout& wanted, const core::Plan& plan) {
+Status CheckPlan(const Schema& schema, const core::Layout& wanted, const core::Plan& plan,
+                 Matches matches) {
   const auto sensible = [&](const core::Plan::Match& match) {
     return Sensible(match, plan, wanted, schema.declaration());
   };
-  if (!std::ranges::all_of(plan.matches, sensible) ||
-      !std::ranges::is_sorted(plan.matches, {}, &core::Plan::Match::wanted)) {
+  if (!std::ranges::all_of(matches, sensible) ||
+      !std::ranges::is_sorted(matches, {}, &core::Plan::Match::wanted)) {
     return Fail(Code::kSystem, "a node sent a plan that makes no sense");
   }
   return {};
 }
 
 Result<transfer::GetJob> PrepareGet(const Schema& schema, const Arranged<Target>& targets,
-                                    const core::Plan& plan) {
-  if (Status sound = CheckPlan(schema, targets.layout, plan); !sound) return Fail(sound.error());
+                                    const core::Plan& plan, Matches matches) {
+  if (Status sound = CheckPlan(schema, targets.layout, plan, matches); !sound)
+    return Fail(sound.error());
   transfer::GetJob job{.generation = plan.generation, .puts = plan.puts};
-  job.parts.reserve(plan.matches.size());
+  job.parts.reserve(matches.size());
   std::span<const Target* const> pieces = targets.pieces;
   for (std::uint32_t index = 0; index < targets.layout.size(); ++index) {
     const core::Patch& wanted = targets.layout[index];
-    const auto matches =
-        std::ranges::equal_range(plan.matches, index, {}, &core::Plan::Match::wanted);
-    Status prepared = PreparePatch(schema, wanted, pieces.first(wanted.arrays), matches, job);
+    const Matches own = std::ranges::equal_range(matches, index, {}, &core::Plan::Match::wanted);
+    Status prepared = PreparePatch(schema, wanted, pieces.first(wanted.arrays), own, job);
     if (!prepared) return Fail(std::move(prepared.error()));
     pieces = pieces.subspan(wanted.arrays);
   }

@@ -41,13 +41,16 @@ template <class P>
 
 [[nodiscard]] std::vector<transfer::PutJob::Part> PartsOf(const Arranged<Source>& sources);
 
+// A plan's own, or those of the earlier one that it repeats.
+using Matches = std::span<const core::Plan::Match>;
+
 // A node's plan decides where this process reads and writes, so it is checked. Safe on any plan.
 [[nodiscard]] Status CheckPlan(const Schema& schema, const core::Layout& wanted,
-                               const core::Plan& plan);
+                               const core::Plan& plan, Matches matches);
 
 // Writes the fill value into the targets' holes, and returns the job that reads the rest.
 [[nodiscard]] Result<transfer::GetJob> PrepareGet(const Schema& schema,
                                                   const Arranged<Target>& targets,
-                                                  const core::Plan& plan);
+                                                  const core::Plan& plan, Matches matches);
 
 }  // namespace sluice::client

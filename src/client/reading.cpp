@@ -71,10 +71,11 @@ Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr rea
 }
 
 Session::Steps<core::Plan> Session::Locate(Attempts& attempts, StepState& step,
-                                           const core::Layout& wanted) {
+                                           const core::Layout& wanted,
+                                           std::vector<Digest> past_layouts) {
   step.pinned = true;  // The gateway restores a pin that has ended.
-  return Insist<core::Plan>(
-      attempts, wire::Locate{step.reader->stream, step.epoch, step.pin, step.index, wanted});
+  return Insist<core::Plan>(attempts, wire::Locate{step.reader->stream, step.epoch, step.pin,
+                                                   step.index, wanted, std::move(past_layouts)});
 }
 
 Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces) {
@@ -88,14 +89,19 @@ Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<
   // afterwards, still places them where they were sought.
   std::optional<std::pair<Bytes, std::uint64_t>> sought;
   for (;;) {
-    const Result<core::Plan> plan = co_await Locate(attempts, *step, targets->layout);
+    PastPlans& past_plans = step->reader->past_plans;
+    const auto past = past_plans.Find(*step->schema, targets->layout);
+    auto located = Locate(attempts, *step, targets->layout, past->layouts);
+    const Result<core::Plan> plan = co_await located;
     if (!plan) co_return Fail(plan.error());
     const std::uint64_t map_version = gateway_.map_version();
     if (sought && *sought == std::pair(Encode(plan->puts), map_version)) co_return outcome;
     sought.reset();
 
-    Result<transfer::GetJob> job = PrepareGet(*step->schema, *targets, *plan);
+    Result<transfer::GetJob> job =
+        PrepareGet(*step->schema, *targets, *plan, plan->as_before ? past->matches : plan->matches);
     if (!job) co_return Fail(job.error());
+    past_plans.Keep(*step->schema, targets->layout, *plan, job->bytes());
     io::Signal<Status> done;
     const auto transfer = data_->Get(std::move(*job), done.Setter());
     outcome = co_await done;
@@ -122,9 +128,11 @@ Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step
   if (geometry::Elements(spec.shape) == 0) co_return std::vector<Box>();
   core::Layout wanted;
   core::Append(wanted, *index, SizeOf(spec.dtype), whole);
-  Result<core::Plan> plan = co_await Locate(attempts, *step, wanted);
+  auto located = Locate(attempts, *step, wanted);
+  Result<core::Plan> plan = co_await located;
   if (!plan) co_return Fail(plan.error());
-  if (Status sound = CheckPlan(*step->schema, wanted, *plan); !sound) co_return Fail(sound.error());
+  if (Status sound = CheckPlan(*step->schema, wanted, *plan, plan->matches); !sound)
+    co_return Fail(sound.error());
   std::vector<Box> covered;
   for (core::Plan::Match& match : plan->matches) covered.push_back(std::move(match.stored.box));
   co_return geometry::Uncovered(whole, std::move(covered));

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/gateway_link.h"
+#include "client/past_plans.h"
 #include "client/pieces.h"
 #include "io/coroutine.h"
 #include "transfer/transfer.h"
@@ -69,6 +70,7 @@ struct ReaderState {
   std::set<Step> opened{};      // And not released.
   std::set<Step> incomplete{};  // Reported as such, and not opened or released since.
   std::shared_ptr<const Schema> schema{};
+  PastPlans past_plans{};
 };
 
 struct StepState {
@@ -178,7 +180,8 @@ class Session {
                      const core::Layout& layout);
 
   Steps<core::Epoch> EpochOf(Attempts& attempts, ReaderState& reader);
-  Steps<core::Plan> Locate(Attempts& attempts, StepState& step, const core::Layout& wanted);
+  Steps<core::Plan> Locate(Attempts& attempts, StepState& step, const core::Layout& wanted,
+                           std::vector<Digest> past_layouts = {});
   Steps<void> ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch, Step step,
                         LogIndex as_of);
 

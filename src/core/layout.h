@@ -24,6 +24,7 @@ struct Patch {
 
   [[nodiscard]] std::uint64_t array_bytes() const;
   [[nodiscard]] std::uint64_t end() const { return offset + arrays * array_bytes(); }
+  bool operator==(const Patch&) const = default;
 };
 
 using Layout = std::vector<Patch>;

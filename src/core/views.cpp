@@ -33,10 +33,26 @@ BufferStatus StatusOf(const State& state, const Stream& stream, const Buffer& bu
   return status;
 }
 
+// Empty unless the buffer has a put of each layout.
+std::vector<Placement> PlacementsOf(const Buffer& buffer, std::span<const Digest> layouts) {
+  if (layouts.size() > buffer.puts.size()) return {};
+  std::vector<Placement> placements;
+  for (const Digest& layout : layouts) {
+    const auto put = buffer.lookups->by_layout.find(layout);
+    if (put == buffer.lookups->by_layout.end()) return {};
+    placements.push_back(buffer.puts[put->second].placement);
+  }
+  return placements;
+}
+
 }  // namespace
 
-Plan PlanFor(const Buffer& buffer, const Layout& wanted) {
+Plan PlanFor(const Buffer& buffer, const Layout& wanted, std::span<const Digest> past_layouts) {
   Plan plan{buffer.generation};
+  plan.puts = PlacementsOf(buffer, past_layouts);
+  plan.as_before = !plan.puts.empty();
+  if (plan.as_before) return plan;
+
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> listed;
   for (std::uint32_t index = 0; index < wanted.size(); ++index) {
     buffer.lookups->tiling->ForEachOverlap(
@@ -44,10 +60,16 @@ Plan PlanFor(const Buffer& buffer, const Layout& wanted) {
           const auto put = buffer.lookups->by_layout.find(layout);
           if (put == buffer.lookups->by_layout.end()) return;  // Another step's.
           const auto [place, added] = listed.try_emplace(put->second, plan.puts.size());
-          if (added) plan.puts.push_back(buffer.puts[put->second].placement);
+          if (added) {
+            plan.puts.push_back(buffer.puts[put->second].placement);
+            plan.layouts.push_back(layout);
+          }
           plan.matches.push_back({index, place->second, stored});
         });
   }
+  // Below this, the puts' names would cost about as much as their boxes.
+  constexpr std::size_t kLeastMatchesPerPut = 4;
+  if (plan.matches.size() < kLeastMatchesPerPut * plan.puts.size()) plan.layouts.clear();
   return plan;
 }
 

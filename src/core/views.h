@@ -15,10 +15,15 @@ struct Plan {
   Generation generation{};
   std::vector<Placement> puts;
   std::vector<Match> matches;  // In order of `wanted`.
+  // Of each put, if they have so many boxes that the reader should keep `matches` for next time.
+  std::vector<Digest> layouts{};
+  bool as_before = false;  // The puts have the layouts that the reader named. No matches are sent.
 };
 
-// `wanted` Matches the buffer's declaration.
-[[nodiscard]] Plan PlanFor(const Buffer& buffer, const Layout& wanted);
+// `wanted` Matches the buffer's declaration. If the buffer has all of `past_layouts`, which the
+// reader knows to cover what it wants, nothing is searched.
+[[nodiscard]] Plan PlanFor(const Buffer& buffer, const Layout& wanted,
+                           std::span<const Digest> past_layouts = {});
 
 // Everything in a ClusterStatus that the ledger alone knows.
 [[nodiscard]] ClusterStatus StatusOf(const State& state);

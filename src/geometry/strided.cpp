@@ -136,6 +136,9 @@ std::size_t MoveSome(Spread* base, const Strided& pattern, std::uint64_t positio
 template <class Spread, class Packed>
 void MoveAll(Spread* base, const Strided& pattern, std::uint64_t from, std::span<Packed> packed) {
   Check(from + packed.size() <= pattern.bytes(), "a copy stays inside its pattern");
+  if (pattern.axes.empty() && !packed.empty()) {
+    return Move(base + pattern.OffsetOf(from), packed.data(), packed.size());
+  }
   for (std::size_t done = 0; done < packed.size();) {
     done += MoveSome(base, pattern, from + done, &packed[done], packed.size() - done);
   }
@@ -186,7 +189,7 @@ std::uint64_t Strided::bytes() const {
 }
 
 bool Strided::Within(std::uint64_t from, std::uint64_t to, std::uint64_t limit) const {
-  if (!Ascends(*this) || from > to || to > bytes()) return false;
+  if (axes.size() > kMaxAxes || !Ascends(*this) || from > to || to > bytes()) return false;
   return from == to || (OffsetOf(from) >= 0 && std::cmp_less(OffsetOf(to - 1), limit));
 }
 

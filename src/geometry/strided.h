@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "base/basics.h"
 #include "sluice/model.h"
@@ -20,7 +20,8 @@ struct Strided {
   };
   std::int64_t offset = 0;
   std::uint64_t run_bytes = 0;
-  boost::container::static_vector<Axis, kMaxAxes> axes{};  // Outermost first.
+  // Outermost first. Two are enough for a haloed tile, and a get may hold a million patterns.
+  boost::container::small_vector<Axis, 2> axes{};
 
   // `count` elements along each axis, `strides` apart (empty: packed), in the fewest, longest runs.
   static Strided Of(std::span<const std::uint64_t> count, std::span<const std::int64_t> strides,
@@ -33,7 +34,7 @@ struct Strided {
   [[nodiscard]] std::int64_t OffsetOf(std::uint64_t position) const;
   // Whether positions [from, to), of which there is at least one, are all in the same run.
   [[nodiscard]] bool InOneRun(std::uint64_t from, std::uint64_t to) const {
-    return from / run_bytes == (to - 1) / run_bytes;
+    return to <= run_bytes || from / run_bytes == (to - 1) / run_bytes;
   }
   // How many positions lie before `limit`. Offsets must ascend.
   [[nodiscard]] std::uint64_t PositionsBefore(std::int64_t limit) const;

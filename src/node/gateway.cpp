@@ -165,7 +165,7 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
   if (!(*found)->complete() || !core::Matches(locate.wanted, (*found)->declaration())) {
     co_return Error{Code::kInvalidArgument, (*found)->Name() + ": the get does not match it"};
   }
-  co_return core::PlanFor(**found, locate.wanted);
+  co_return core::PlanFor(**found, locate.wanted, locate.past_layouts);
 }
 
 Gateway::Answer Gateway::Serve(wire::Disown disown, Instant /*deadline*/) {

@@ -91,6 +91,36 @@ TEST_F(Arrays, AreReadInBoxesThatCutAcrossTheTiles) {
   }
 }
 
+TEST_F(Arrays, OfScatteredRunsAreRightWhetherOrNotTheirCutRepeats) {
+  constexpr std::uint64_t kLength = 960;
+  struct Cut {
+    std::uint64_t run = 0;
+    Rank first = 0;  // The rank that has the first run.
+    bool hole = false;
+  };
+  Declaration declaration = StepOf({Doubles("t", {kLength})}, 2);
+  declaration.arrays[0].fill = FillValue(-7.0);
+  const std::vector<Cut> cuts{{10}, {10}, {10, 1}, {8}, {8}, {8, 0, true}, {8, 0, true}, {8}, {10}};
+  for (Step step = 0; step < cuts.size(); ++step) {
+    const auto [run, first, hole] = cuts[step];
+    Values values(kLength);
+    std::iota(values.begin(), values.end(), static_cast<double>(step * kLength));
+    std::array<std::vector<Source>, 2> pieces;
+    for (std::uint64_t at = 0; at < kLength; at += run) {
+      pieces[(at / run + first) % 2].push_back({"t", {{at}, {run}}, DType::kFloat64, &values[at]});
+    }
+    // One rank's runs are missing, and the other's are as in the steps before and after.
+    for (const Source& piece : hole ? std::exchange(pieces[1], {}) : std::vector<Source>()) {
+      std::fill_n(&values[piece.box.start[0]], run, -7.0);
+    }
+    for (const Rank rank : {step % 2, 1 - step % 2}) Put(declaration, rank, pieces[rank], step);
+
+    const OpenStep open = Open(step);
+    EXPECT_EQ(Must(Fetch(open, "t", {{0}, {kLength}})), values) << step;
+    EXPECT_EQ(Must(Fetch(open, "t", {{485}, {400}})), Values(&values[485], &values[885])) << step;
+  }
+}
+
 TEST_F(Arrays, GiveAnyBoxOfALargeField) {
   const std::vector<std::uint64_t> shape{20, 192, 256};
   const Declaration declaration = StepOf({Doubles("t", shape)}, 6);
