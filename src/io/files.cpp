@@ -175,12 +175,15 @@ Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching c
 }
 
 Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::uint64_t bytes) {
-  Descriptor file = OpenFile(path, O_RDWR | O_CREAT);
+  const Descriptor file = OpenFile(path, O_RDWR | O_CREAT);
   if (!file) return Cannot("open", path);
-  // A killed process's mapping, and with it the lock, outlives the process for as long as anything
-  // still looks at its memory, as `ps` does.
+  // The lock has a descriptor of its own. A mapping would hold on to it, and the kernel may keep a
+  // killed process's mappings after the process is gone.
+  Descriptor locked = OpenFile(path, O_RDWR);
+  if (!locked) return Cannot("open", path);
+  // A process that has just been sent SIGKILL may still be freeing its memory.
   const Instant deadline = std::chrono::steady_clock::now() + 3s;
-  while (flock(file.get(), LOCK_EX | LOCK_NB) < 0) {
+  while (flock(locked.get(), LOCK_EX | LOCK_NB) < 0) {
     if (errno != EWOULDBLOCK) return Cannot("lock", path);
     if (std::chrono::steady_clock::now() > deadline) {
       return Fail(Code::kSystem, "{} is in use by another process", path.string());
@@ -199,7 +202,7 @@ Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::
   void* base =
       mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
   if (base == MAP_FAILED) return Cannot("map", path);
-  return std::make_unique<RealMapping>(std::move(file),
+  return std::make_unique<RealMapping>(std::move(locked),
                                        ByteSpan(static_cast<std::byte*>(base), bytes));
 }
 
