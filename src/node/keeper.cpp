@@ -153,7 +153,14 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
   work.sound = !work.lacking;
   work.to_rebuild.clear();
   if (!work.lacking && !work.check_placements) return;
+  // Reading this node's own flash costs a fraction of rebuilding from the others'.
+  if (buffer.ShareOf(self_.id()).evicted > 0 && store_.Scanning(buffer.generation)) {
+    work.sound = false;
+    return;
+  }
 
+  work.from_flash = std::ranges::any_of(buffer.shares,
+                                        [](const auto& share) { return share.second.evicted > 0; });
   const Instant now = self_.loop.Now();
   std::erase_if(work.retry_at, [&](const auto& entry) { return entry.second <= now; });
   const std::set<FragmentId> have(held.placed_here.begin(), held.placed_here.end());
@@ -201,18 +208,25 @@ void Keeper::Evict(const core::Buffer& buffer) {
   if (share.evicted > 0) store_.Trim(buffer.generation, share.resident());
 }
 
+// Oldest first, which is the order of generations. But what can be rebuilt from memory takes a
+// moment, and must not wait for what has to come from flash.
 void Keeper::StartRepairs() {
-  // Oldest first, which is the order of generations.
-  for (auto& [generation, work] : work_) {
-    const core::Buffer* buffer = state_.FindBuffer(generation);
-    for (; buffer != nullptr && !work.to_rebuild.empty(); work.to_rebuild.pop_front()) {
+  for (const bool from_flash : {false, true}) {
+    for (auto& [generation, work] : work_) {
       if (transfers_ >= kMaxRebuilding) return;
-      const FragmentId id = work.to_rebuild.front();
-      if (!rebuilding_.insert(id).second) continue;
-      ++transfers_;
-      repairer_.Rebuild(id, buffer->FindPut(id.put)->placement,
-                        [this, id](const Status& rebuilt) { OnRebuilt(id, rebuilt); });
+      const core::Buffer* buffer = state_.FindBuffer(generation);
+      if (buffer != nullptr && work.from_flash == from_flash) StartRepairs(*buffer, work);
     }
+  }
+}
+
+void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
+  for (; transfers_ < kMaxRebuilding && !work.to_rebuild.empty(); work.to_rebuild.pop_front()) {
+    const FragmentId id = work.to_rebuild.front();
+    if (!rebuilding_.insert(id).second) continue;
+    ++transfers_;
+    repairer_.Rebuild(id, buffer.FindPut(id.put)->placement,
+                      [this, id](const Status& rebuilt) { OnRebuilt(id, rebuilt); });
   }
 }
 

@@ -40,6 +40,7 @@ class Keeper {
     bool check_placements = false;
     bool lacking = false;
     bool sound = true;
+    bool from_flash = false;  // Some node has evicted its share.
     bool reporting_spill = false;
     std::size_t misplaced = 0;
     Instant moved_at;  // When that count last changed.
@@ -66,6 +67,7 @@ class Keeper {
   void Spill(const core::Buffer& buffer, const Holdings& held, Work& work);
   void Evict(const core::Buffer& buffer);
   void StartRepairs();
+  void StartRepairs(const core::Buffer& buffer, Work& work);
   void OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, const Error& error);
   void OnRebuilt(const FragmentId& id, const Status& rebuilt);
 

@@ -104,6 +104,11 @@ bool FragmentIndex::ProvablyAbsent(const FragmentId& id) const {
   return !Get(id).held() && (!unread_through_ || id.generation > *unread_through_);
 }
 
+bool FragmentIndex::Scanning(Generation generation) const {
+  const std::scoped_lock lock(mutex_);
+  return scan_progressing_ && unread_through_ >= generation;
+}
+
 void FragmentIndex::DiscardFromMemory(const FragmentId& id, const Pin& copy) {
   const Change change(*this);
   const Copies copies = Get(id);
@@ -301,9 +306,10 @@ std::vector<SegmentNumber> FragmentIndex::TakeDeadSegments() {
   return std::exchange(dead_segments_, {});
 }
 
-void FragmentIndex::SetUnreadThrough(std::optional<Generation> newest) {
+void FragmentIndex::SetUnreadThrough(std::optional<Generation> newest, bool progressing) {
   const std::scoped_lock lock(mutex_);
   unread_through_ = newest;
+  scan_progressing_ = progressing;
 }
 
 void FragmentIndex::Unpin(Slot slot) {

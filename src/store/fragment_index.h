@@ -114,8 +114,9 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   void AddSegment(SegmentNumber segment, std::span<const SegmentRecord> records, Origin origin);
   // Those whose last record has gone.
   [[nodiscard]] std::vector<SegmentNumber> TakeDeadSegments();
-  // Segments that could not be read may hold generations up to this one.
-  void SetUnreadThrough(std::optional<Generation> newest);
+  // Segments that have not been read may hold generations up to this one.
+  void SetUnreadThrough(std::optional<Generation> newest, bool progressing);
+  [[nodiscard]] bool Scanning(Generation generation) const;
 
  private:
   friend class Pin;
@@ -156,6 +157,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   GenerationSet spilling_;  // The same generations.
   bool flash_has_work_ = false;
   std::optional<Generation> unread_through_;
+  bool scan_progressing_ = false;
   GenerationSet written_, spilled_, damaged_;
   std::uint64_t refusals_ = 0;
   std::uint64_t reported_refusals_ = 0;

@@ -22,14 +22,9 @@ SegmentFiles::SegmentFiles(const StoreOptions& options, FragmentIndex& index)
       capacity_(options.flash_bytes) {}
 
 Status SegmentFiles::Recover() {
-  if (List()) {
-    for (const SegmentName& name : std::exchange(unread_, {})) {
-      const Result<bool> loaded = Load(name);
-      if (!loaded) return Fail(loaded.error());
-      if (!*loaded) unread_.push_back(name);
-    }
-  }
-  PublishUnread();
+  const Result<bool> progressed = List() && !unread_.empty() ? LoadNext() : Result<bool>(listed_);
+  if (!progressed) return Fail(progressed.error());
+  PublishUnread(*progressed);
   while (HasGarbage() && RemoveGarbage()) {
   }
   transferred_ = 0;
@@ -37,17 +32,17 @@ Status SegmentFiles::Recover() {
 }
 
 bool SegmentFiles::RecoverMore() {
-  bool progressed = false;
-  if (listed_) {
-    const SegmentName name = unread_.front();
-    unread_.pop_front();
-    progressed = Load(name).value_or(false);
-    if (!progressed) unread_.push_back(name);
-  } else {
-    progressed = List();
-  }
-  if (progressed) PublishUnread();
+  const bool progressed = listed_ ? LoadNext().value_or(false) : List();
+  PublishUnread(progressed);
   return progressed;
+}
+
+Result<bool> SegmentFiles::LoadNext() {
+  const SegmentName name = unread_.front();
+  unread_.pop_front();
+  Result<bool> loaded = Load(name);
+  if (!loaded.value_or(false)) unread_.push_back(name);
+  return loaded;
 }
 
 bool SegmentFiles::List() {
@@ -64,7 +59,8 @@ bool SegmentFiles::List() {
       garbage_.push_back(file);
     }
   }
-  std::ranges::sort(unread_, {}, &SegmentName::number);
+  // The last written is the one that would show a later release's format.
+  std::ranges::sort(unread_, std::greater(), &SegmentName::number);
   listed_ = true;
   return true;
 }
@@ -80,11 +76,11 @@ Result<bool> SegmentFiles::Load(const SegmentName& name) {
   return true;
 }
 
-void SegmentFiles::PublishUnread() {
+void SegmentFiles::PublishUnread(bool progressing) {
   std::optional<Generation> newest;
   if (!listed_) newest = Generation{std::numeric_limits<std::uint64_t>::max()};
   for (const SegmentName& name : unread_) newest = std::max(newest, std::optional(name.newest));
-  index_.SetUnreadThrough(newest);
+  index_.SetUnreadThrough(newest, progressing);
 }
 
 std::optional<SegmentBuilder> SegmentFiles::NewSegment() {

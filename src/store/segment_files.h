@@ -20,8 +20,8 @@ class SegmentFiles {
 
   SegmentFiles(const StoreOptions& options, FragmentIndex& index);
 
-  // Takes back what an earlier process wrote. What the device fails to deliver is left for
-  // RecoverMore. Fails only on a later release's format.
+  // Takes back the last segment that an earlier process wrote, and leaves the rest for RecoverMore.
+  // Fails only on a later release's format.
   [[nodiscard]] Status Recover();
   [[nodiscard]] bool Recovered() const { return listed_ && unread_.empty(); }
   // One more try. Returns whether it got anywhere.
@@ -50,7 +50,8 @@ class SegmentFiles {
   [[nodiscard]] bool List();
   // Whether the device delivered it.
   [[nodiscard]] Result<bool> Load(const SegmentName& name);
-  void PublishUnread();
+  [[nodiscard]] Result<bool> LoadNext();
+  void PublishUnread(bool progressing);
   // These two fill in the record at its place in the buffer, and verify it.
   [[nodiscard]] bool Recall(const Copies& copies, BlockRange range);
   [[nodiscard]] bool Fetch(const FragmentId& id, const Copies& copies, BlockRange range);

@@ -33,6 +33,7 @@ class TieredStore final : public Store {
   std::vector<HeldFragment> Inventory(Generation generation) const override {
     return index_->Inventory(generation);
   }
+  bool Scanning(Generation generation) const override { return index_->Scanning(generation); }
   StoreNews TakeNews() override { return index_->TakeNews(); }
 
   NodeUsage Usage() const override {

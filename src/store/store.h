@@ -49,12 +49,13 @@ struct StoreNews {
   bool refused = false;             // The arena had no room for a fragment.
 };
 
-// Thread-safe. Nothing here waits for flash, except Open. Destroy it after its loops have stopped
-// and its data servers are gone.
+// Thread-safe. Nothing here waits for flash, except Open, for one segment. Destroy it after its
+// loops have stopped and its data servers are gone.
 class Store {
  public:
-  // Takes back every record that verifies. That may include dropped ones, whose segment on flash
-  // was still in use. Fails only on a format from a later release.
+  // Takes back every record that verifies, those on flash mostly in the background. That may
+  // include dropped ones, whose segment was still in use. Fails only on a format from a later
+  // release.
   [[nodiscard]] static Result<std::unique_ptr<Store>> Open(const StoreOptions& options);
   virtual ~Store() = default;
 
@@ -66,6 +67,8 @@ class Store {
 
   [[nodiscard]] virtual std::vector<Generation> Generations() const = 0;
   [[nodiscard]] virtual std::vector<HeldFragment> Inventory(Generation generation) const = 0;
+  // Whether flash that may hold more of it is still being taken back, with no error just now.
+  [[nodiscard]] virtual bool Scanning(Generation generation) const = 0;
   virtual StoreNews TakeNews() = 0;
   // All but peak_rss_bytes and repaired_bytes.
   [[nodiscard]] virtual NodeUsage Usage() const = 0;

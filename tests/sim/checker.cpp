@@ -149,9 +149,10 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
   }
   const bool same_disk =
       std::exchange(seen.data_losses, machine.data_losses) == machine.data_losses;
-  if (!machine.started_on_bad_flash || !same_disk) return;
+  if (!same_disk) return;
   for (const auto& [id, in_memory] : before) {
-    if (!in_memory) seen.in_memory.emplace(id, false);
+    const bool unread = machine.flash_has_failed || store.Scanning(id.generation);
+    if (!in_memory && unread) seen.in_memory.emplace(id, false);
   }
 }
 

@@ -65,7 +65,7 @@ void Cluster::Start(Machine& machine) {
   machine.process = &process;
   machine.loops = {&control, &data, &repair, &flash};
   ++machine.starts;
-  machine.started_on_bad_flash = machine.disk.flash.faults().read_failure_percent > 0;
+  machine.flash_has_failed = machine.disk.flash.faults().read_failure_percent > 0;
   spdlog::info("* start {}", machine.address);
 
   const auto on_removed = [this, &machine] {

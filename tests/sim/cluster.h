@@ -25,7 +25,8 @@ struct Machine {
   Disk disk;
   std::uint32_t starts = 0;
   std::uint32_t data_losses = 0;
-  bool started_on_bad_flash = false;  // Its store may not know yet of all that it holds.
+  // To read, since it started. Its store may then not know yet of all that it holds.
+  bool flash_has_failed = false;
   bool gone = false;                  // Never to be started again.
 
   Process* process = nullptr;

@@ -177,6 +177,7 @@ Script Nemesis::BadFlash() {
   Machine& machine = AnyMachine();
   report_.Count("fault: failing flash", machine.address);
   machine.disk.flash.faults().read_failure_percent = rng_.OneOf({0U, 30U, 100U});
+  machine.flash_has_failed |= machine.disk.flash.faults().read_failure_percent > 0;
   machine.disk.flash.faults().write_failure_percent = rng_.OneOf({0U, 30U, 100U});
   co_await AWhile();
   machine.disk.flash.faults() = {};

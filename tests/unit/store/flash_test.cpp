@@ -250,6 +250,9 @@ TEST_F(FlashTest, ARestartWithoutTheArenaKeepsWhatVerifiesAndRemovesLeftovers) {
   disk().files()["notes"] = Bytes(10);
   arena_.assign(arena_.size(), {});
   Start();
+  EXPECT_TRUE(store_->Scanning(Generation{1}));
+  world_.RunFor(1s);
+  EXPECT_FALSE(store_->Scanning(Generation{1}));
   EXPECT_THAT(disk().files(), ElementsAre(testing::Key("notes"), testing::Key("segment-1-1")));
   EXPECT_EQ(Count(1, &HeldFragment::on_flash), 6);
   Fill(2, 8);

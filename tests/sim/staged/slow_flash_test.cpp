@@ -1,0 +1,76 @@
+// A backlog on slow flash must not hold up the protection of steps that are in memory.
+#include <ranges>
+
+#include "sim/staged/rig.h"
+#include "store/store.h"
+
+namespace sluice::sim {
+namespace {
+
+constexpr Step kSteps = 60;
+
+Plan WithBacklog() {
+  Plan plan = PlanFor(4, kSteps);
+  plan.streams[0].declaration.queue_limit = 0;
+  plan.streams[0].producer_pace = 1ms;
+  plan.arena_bytes = 256 * kKiB;
+  plan.flash_bytes = 16 * kMiB;
+  plan.flash_bytes_per_s = 64 * kKiB;
+  return plan;
+}
+
+class SlowFlash : public testing::Test {
+ protected:
+  void SetUp() override {
+    rig_.history.holding = true;
+    ASSERT_TRUE(
+        rig_.Await([&] { return Buffers().size() == kSteps && Newest().complete(); }, 120s));
+    ASSERT_TRUE(rig_.Run(10s));
+    ASSERT_GT(victim().node->Usage().flash_used, 15 * rig_.plan.flash_bytes_per_s);
+    ASSERT_EQ(Newest().ShareOf(victim().id).evicted, 0);
+  }
+
+  Machine& victim() { return rig_.cluster.machines()[3]; }
+  const decltype(core::State::buffers)& Buffers() {
+    static const decltype(core::State::buffers) kNone;
+    const Machine& witness = rig_.cluster.machines()[0];
+    return witness.node ? witness.node->ledger().state().buffers : kNone;
+  }
+  const core::Buffer& Newest() { return Buffers().rbegin()->second; }
+  bool VictimHolds(const core::Buffer& buffer) {
+    std::uint64_t bytes = 0;
+    for (const auto& fragment : victim().node->store().Inventory(buffer.generation)) {
+      bytes += StoredBytes(fragment.length);
+    }
+    return bytes == buffer.ShareOf(victim().id).bytes;
+  }
+  bool VictimHoldsAll() {
+    return std::ranges::all_of(std::views::values(Buffers()),
+                               [&](const core::Buffer& buffer) { return VictimHolds(buffer); });
+  }
+
+  Rig rig_{WithBacklog(), 1};
+};
+
+TEST_F(SlowFlash, AWipedNodeRebuildsFromMemoryFirst) {
+  rig_.cluster.Kill(victim());
+  ++victim().data_losses;
+  victim().disk = rig_.cluster.BlankDisk();
+  rig_.cluster.Start(victim());
+  EXPECT_TRUE(rig_.Await([&] { return VictimHolds(Newest()); }, 3s));
+  EXPECT_TRUE(rig_.Await([&] { return VictimHoldsAll(); }, 300s));
+}
+
+TEST_F(SlowFlash, ARestartedNodeJoinsBeforeItHasReadItsFlashAndRebuildsNothing) {
+  rig_.cluster.Kill(victim());
+  rig_.cluster.Start(victim());
+  ASSERT_TRUE(rig_.Run(1s));
+  EXPECT_EQ(victim().node->ledger().state().nodes[3].state(), NodeState::kRecovering);
+  EXPECT_TRUE(VictimHolds(Newest()));
+  EXPECT_FALSE(VictimHoldsAll());
+  EXPECT_TRUE(rig_.Await([&] { return VictimHoldsAll(); }, 60s));
+  EXPECT_EQ(victim().node->Usage().repaired_bytes, 0);
+}
+
+}  // namespace
+}  // namespace sluice::sim
