@@ -1,6 +1,7 @@
 // Checksums of payload blocks, and the hashes that name declarations, layouts and puts.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 
@@ -13,6 +14,13 @@ inline constexpr std::uint64_t kBlockBytes = 4096;
 using Checksum = std::uint64_t;
 
 [[nodiscard]] Checksum ChecksumOf(ByteView bytes);
+
+// Scatters a few numbers or ids, in the same way on every node.
+template <class... Words>
+[[nodiscard]] std::uint64_t HashOf(Words... words) {
+  const std::array key{static_cast<std::uint64_t>(words)...};
+  return ChecksumOf(std::as_bytes(std::span(key)));
+}
 
 // Bytes of checksums that go with `data_bytes` of payload: 8 a block, little-endian.
 constexpr std::uint64_t ChecksumBytes(std::uint64_t data_bytes) {

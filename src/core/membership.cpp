@@ -185,9 +185,7 @@ NodeId AdopterOf(const State& state, const Placement& placement, std::size_t fra
   const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
   std::uint64_t place = 0;
   for (std::uint64_t tries = 0; tries < kGuesses + state.nodes.size(); ++tries) {
-    const std::array<std::uint64_t, 4> key{static_cast<std::uint64_t>(placement.put), fragment,
-                                           round, tries};
-    place = tries < kGuesses ? ChecksumOf(std::as_bytes(std::span(key))) : place + 1;
+    place = tries < kGuesses ? HashOf(placement.put, fragment, round, tries) : place + 1;
     place %= state.nodes.size();
     const Node& node = state.nodes[place];
     if (node.resident_bytes + bytes <= node.info.memory_bytes &&

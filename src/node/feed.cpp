@@ -3,32 +3,22 @@
 namespace sluice::node {
 namespace {
 
-// Up to this many nodes all take the feed from the leader. 1,000 are at most four hops from it.
-constexpr std::size_t kFlatNodes = 16;
-constexpr std::size_t kFanOut = 6;
 // Queued for one subscriber. The rest waits in the list of recent entries, which all of them share.
 constexpr std::size_t kWindowBytes = 256 * kKiB;
 
-constexpr Duration kInTouchFor = 1s;  // Longer than an election.
-constexpr Duration kUpstreamPatience = 250ms;
 constexpr Duration kDetourLasts = 10s;
 constexpr Duration kRenewalPeriod = 500ms;
-constexpr Duration kSubscriptionLasts = 3s;
 constexpr Duration kComplaintPeriod = 50ms;
 constexpr Duration kSnapshotPeriod = 1s;
 
 }  // namespace
 
 Feed::Feed(const Self& self, const core::State& state, Peers& peers, consensus::Host& replica)
-    : self_(self), state_(state), peers_(peers), replica_(replica) {}
-
-bool Feed::InTouch() const {
-  return heard_at_ > self_.loop.Now() - kInTouchFor - 2 * SlackFor(state_);
-}
-
-bool Feed::Current() const {
-  return current_at_ > self_.loop.Now() - kInTouchFor - 2 * SlackFor(state_);
-}
+    : self_(self),
+      state_(state),
+      peers_(peers),
+      replica_(replica),
+      tree_(state, self.cluster.founders.size(), self.tree) {}
 
 void Feed::Publish(LogIndex index, ByteView entry) {
   recent_.push_back(Peers::Prepare(wire::Entry{index, {entry.begin(), entry.end()}}));
@@ -53,7 +43,20 @@ void Feed::Pulse(std::uint64_t term) {
 }
 
 void Feed::Greet(NodeId node) {
-  if (InTouch() && node != self_.id()) peers_.Send(node, pulse_);
+  if (!InTouch() || node == self_.id()) return;
+  wire::Pulse greeting = pulse_;
+  greeting.sent = 0;
+  greeting.route = route();
+  peers_.Send(node, greeting);
+}
+
+void Feed::SendToSubscribers(const wire::PeerMessage& message) {
+  for (const auto& [node, subscriber] : subscribers_) peers_.Send(node, message);
+}
+
+void Feed::Detour() {
+  ++detours_;
+  detour_at_ = upstream_heard_at_ = self_.loop.Now();
 }
 
 void Feed::Receive(NodeId from, const wire::Pulse& pulse) {
@@ -61,14 +64,13 @@ void Feed::Receive(NodeId from, const wire::Pulse& pulse) {
   const std::pair age(pulse.term, pulse.serial);
   // Word of this node's own leadership from elsewhere is about an earlier process.
   if (pulse.term < pulse_.term || (pulse.leader == self_.id() && from != self_.id())) return;
-  if (age > std::pair(pulse_.term, pulse_.serial)) {
+  if (age > newest_pulse()) {
     if (pulse.term != pulse_.term) {
       peers_.Learn(pulse.leader, pulse.address);
       upstream_heard_at_ = now;
       detours_ = 0;
     }
     pulse_ = pulse;
-    pulse_.sent = 0;
     heard_at_ = now;
     catching_up_to_ = catching_up_to_.value_or(pulse.index);
     NoteProgress(replica_.Applied());
@@ -76,12 +78,14 @@ void Feed::Receive(NodeId from, const wire::Pulse& pulse) {
   }
   if (from == upstream_) {
     upstream_heard_at_ = now;
+    upstream_route_ = pulse.route;
     if (replica_.Applied() < pulse.sent && complaints_.Due(now, kComplaintPeriod)) Subscribe(true);
   }
   // Only an upstream's pulses are passed on, so that a subscriber of a starved node moves away.
   if (age <= forwarded_ || (from != upstream_ && from != self_.id())) return;
   forwarded_ = age;
   wire::Pulse onward = pulse;
+  onward.route = route();
   for (const auto& [node, subscriber] : subscribers_) {
     onward.sent = subscriber.next - 1;
     peers_.Send(node, onward);
@@ -121,14 +125,14 @@ void Feed::Receive(NodeId /*from*/, const wire::Snapshot& snapshot) {
 
 void Feed::Tick() {
   const Instant now = self_.loop.Now();
-  const Duration slack = SlackFor(state_);
+  const Timeouts timeouts(state_);
   std::erase_if(subscribers_, [&](const auto& entry) {
-    return now - entry.second.renewed_at > kSubscriptionLasts + slack;
+    return now - entry.second.renewed_at > timeouts.subscription;
   });
   for (auto& [node, subscriber] : subscribers_) CatchUp(node, subscriber, replica_.Applied());
-  if (now - upstream_heard_at_ > kUpstreamPatience + slack) {
-    ++detours_;
-    detour_at_ = upstream_heard_at_ = now;
+  if (tree_version_ != state_.map_version) Replant();
+  if (now - upstream_heard_at_ > timeouts.upstream || peers_.FailedSince(upstream_, now)) {
+    Detour();
   } else if (now - detour_at_ > kDetourLasts) {
     detours_ = 0;
   }
@@ -136,26 +140,19 @@ void Feed::Tick() {
   if (moved || renewals_.Due(now, kRenewalPeriod)) Subscribe(moved);
 }
 
-// The tree grows down from the highest ids, since the lowest start as voters. An upstream always
-// has a higher id, so there is no cycle. A detour goes to any of those, and not to the leader: when
-// the leader hiccups every node takes one, and a thousand subscribers would bring it down for good.
+bool Feed::Lately(std::optional<Instant> moment) const {
+  return moment > self_.loop.Now() - Timeouts(state_).in_touch;
+}
+
 NodeId Feed::BestUpstream() const {
-  const std::size_t nodes = std::max(state_.nodes.size(), self_.cluster.founders.size());
-  if (nodes <= kFlatNodes || self_.id() + kFanOut >= nodes || leader() == self_.id() ||
-      leader() == kNoNode) {
-    return leader();
-  }
-  const std::size_t place = nodes - 1 - self_.id();
-  for (std::uint64_t choice = detours_;; ++choice) {
-    const std::array<std::uint64_t, 2> key{place, choice};
-    const std::size_t above =
-        choice == 0 ? place / kFanOut : ChecksumOf(std::as_bytes(std::span(key))) % (place + 1);
-    if (above == 0) return leader();
-    const std::size_t node = nodes - above;
-    if (node >= state_.nodes.size() || !(state_.nodes[node].dead || state_.nodes[node].removed)) {
-      return node;
-    }
-  }
+  if (leader() == kNoNode || (leader() == self_.id() && InTouch())) return leader();
+  const NodeId above = tree_.Above(self_.id(), detours_);
+  return above != kNoNode ? above : leader();
+}
+
+void Feed::Replant() {
+  tree_ = Tree(state_, self_.cluster.founders.size(), self_.tree);
+  tree_version_ = state_.map_version;
 }
 
 void Feed::Subscribe(bool missed_some) {
@@ -188,7 +185,7 @@ void Feed::CatchUp(NodeId node, Subscriber& subscriber, LogIndex applied) {
   // One snapshot at a time, for the sake of memory.
   if (applied != replica_.Applied() || peers_.UnsentBytes(node) >= kWindowBytes ||
       peers_.UnsentBytes(snapshot_to_) >= kWindowBytes ||
-      !subscriber.snapshots.Due(self_.loop.Now(), kSnapshotPeriod + SlackFor(state_))) {
+      !subscriber.snapshots.Due(self_.loop.Now(), kSnapshotPeriod + Timeouts(state_).slack)) {
     return;
   }
   snapshot_to_ = node;

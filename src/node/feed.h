@@ -18,11 +18,19 @@ class Feed {
   // kNoNode until one is heard of.
   [[nodiscard]] NodeId leader() const { return pulse_.leader; }
   [[nodiscard]] std::uint64_t term() const { return pulse_.term; }
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> newest_pulse() const {
+    return {pulse_.term, pulse_.serial};
+  }
+  [[nodiscard]] const Tree& tree() const { return tree_; }
+  // The next node on the way to the leader. On the leader, itself.
+  [[nodiscard]] NodeId upstream() const { return upstream_; }
+  // Changes with the term, and with any hop of that way. What was on the old way may be lost.
+  [[nodiscard]] std::uint64_t route() const { return HashOf(term(), upstream_, upstream_route_); }
   [[nodiscard]] std::size_t subscribers() const { return subscribers_.size(); }
   // Whether the leader has been heard from lately,
-  [[nodiscard]] bool InTouch() const;
+  [[nodiscard]] bool InTouch() const { return Lately(heard_at_); }
   // and whether this replica had caught up with it then.
-  [[nodiscard]] bool Current() const;
+  [[nodiscard]] bool Current() const { return Lately(current_at_); }
 
   // To be called for every entry that the replica applies, wherever it came from.
   void Publish(LogIndex index, ByteView entry);
@@ -32,6 +40,9 @@ class Feed {
   void Pulse(std::uint64_t term);
   // Tells a node who leads, if that is known.
   void Greet(NodeId node);
+  void SendToSubscribers(const wire::PeerMessage& message);
+  // Looks for another way to the leader, from the next Tick on.
+  void Detour();
 
   void Receive(NodeId from, const wire::Pulse& pulse);
   void Receive(NodeId from, const wire::Subscribe& subscription);
@@ -46,7 +57,9 @@ class Feed {
     Pace snapshots;
   };
 
+  [[nodiscard]] bool Lately(std::optional<Instant> moment) const;
   [[nodiscard]] NodeId BestUpstream() const;
+  void Replant();
   void Subscribe(bool missed_some);
   void NoteProgress(LogIndex applied);
   void CatchUp(NodeId node, Subscriber& subscriber, LogIndex applied);
@@ -62,9 +75,12 @@ class Feed {
   std::optional<LogIndex> catching_up_to_;
   std::pair<std::uint64_t, std::uint64_t> forwarded_;  // term, serial
 
+  Tree tree_;
+  std::uint64_t tree_version_ = 0;  // of the ledger's map
   NodeId upstream_ = kNoNode;
+  std::uint64_t upstream_route_ = 0;
   Instant upstream_heard_at_;
-  // Upstreams that have fallen silent since the last return to the tree.
+  // Upstreams that have failed since the last return to the tree.
   std::uint64_t detours_ = 0;
   Instant detour_at_;
   Pace renewals_;

@@ -17,54 +17,49 @@ constexpr Duration kReviewPeriod = 50ms;
 
 }  // namespace
 
-Duration HeartbeatPeriod(const core::State& state) {
-  return std::max<Duration>(100ms, 250us * state.nodes.size());
-}
-
-Leader::Leader(const Self& self, const core::State& state, consensus::Member& member, Feed& feed,
-               Proposer& proposer)
+Leader::Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
+               Feed& feed, Proposer& proposer)
     : self_(self),
       state_(state),
       member_(member),
+      peers_(peers),
       feed_(feed),
       proposer_(proposer),
       term_(member.term()),
       warden_(state),
+      flusher_(self.loop, [this] { Flush(); }),
       ticked_at_(self.loop.Now()) {
   spdlog::info("node {} leads in term {}", self.id(), term_);
 }
 
-void Leader::Receive(NodeId from, wire::Propose proposal) {
-  // Logging a batch twice is harmless, except that it adds load just when the feed is lagging.
-  auto& taken = taken_.try_emplace(from, kRememberedBatches).first->second;
-  if (std::ranges::find(taken, proposal.token) != taken.end()) return;
-  taken.push_back(proposal.token);
-  batches_.push_back(std::move(proposal.batch));
+void Leader::Receive(wire::Upward upward) {
+  for (wire::Propose& proposal : upward.batches) Take(std::move(proposal));
+  for (const wire::Heartbeat& heartbeat : upward.heartbeats) warden_.Hear(heartbeat);
+  for (const wire::Report& report : upward.reports) peers_.Send(report.probe.asker, report);
   FlushSoon();
 }
 
-void Leader::Receive(NodeId from, const wire::Heartbeat& heartbeat) {
-  warden_.Hear(from, heartbeat);
+void Leader::Take(wire::Propose proposal) {
+  // Logging a batch twice is harmless, except that it adds load just when the feed is lagging.
+  auto& taken = taken_.try_emplace(proposal.node, kRememberedBatches).first->second;
+  if (std::ranges::find(taken, proposal.token) != taken.end()) return;
+  taken.push_back(proposal.token);
+  batches_.push_back(std::move(proposal.batch));
 }
 
 void Leader::FlushSoon() {
-  if (batches_.empty() || std::exchange(flush_posted_, true)) return;
-  io::Task flush = lifetime_.Guard([this] { Flush(); });
-  // Timers are coarse, so a short gap is not worth waiting out.
-  const Duration gap = next_entry_at_ - self_.loop.Now();
-  gap > 500us ? self_.loop.After(gap, std::move(flush)) : self_.loop.Post(std::move(flush));
+  if (!batches_.empty()) flusher_.Soon();
 }
 
 void Leader::Flush() {
-  flush_posted_ = false;
   if (member_.Uncommitted() >= kMaxUncommittedEntries || !member_.Leading()) return;
   std::vector<Bytes> entry;
   for (std::size_t bytes = 0; !batches_.empty() && bytes < kMaxEntryBytes; batches_.pop_front()) {
     bytes += entry.emplace_back(std::move(batches_.front())).size();
   }
-  const Instant now = self_.loop.Now();
-  next_entry_at_ = now + kEntryGapPerNode * state_.nodes.size();
-  member_.Propose(Encode(entry), now);  // If it is lost, its nodes send their batches again.
+  if (batches_.empty()) flusher_.HoldFor(kEntryGapPerNode * state_.nodes.size());
+  member_.Propose(Encode(entry),
+                  self_.loop.Now());  // If it is lost, its nodes send their batches again.
   FlushSoon();
 }
 
@@ -72,16 +67,25 @@ void Leader::Tick() {
   const Instant now = self_.loop.Now();
   warden_.Advance(now - std::exchange(ticked_at_, now));
   if (pulses_.Due(now, kPulsePeriod)) feed_.Pulse(term_);
-  if (greetings_.Due(now, kGreetingPeriod)) {
-    for (const core::Node& node : state_.nodes) {
-      if (!node.removed &&
-          !warden_.HeardWithin(node.info.id, 3 * HeartbeatPeriod(state_) + SlackFor(state_))) {
-        feed_.Greet(node.info.id);
-      }
-    }
-  }
+  if (greetings_.Due(now, kGreetingPeriod)) CallOnTheSilent();
   if (reviews_.Due(now, kReviewPeriod)) Review();
   FlushSoon();
+}
+
+// The top of the tree must be told who leads, and so must the voters, as the last leader is one of
+// them. Any other node may be silent only because a relay has failed, so it is reached directly,
+// long before it would be declared dead.
+void Leader::CallOnTheSilent() {
+  const Timeouts timeouts(state_);
+  const std::vector<consensus::Seat> voters = member_.Voters();
+  for (const core::Node& node : state_.nodes) {
+    const NodeId id = node.info.id;
+    if (node.removed || warden_.HeardWithin(id, timeouts.resend)) continue;
+    const bool suspect = warden_.SilenceOf(id) > timeouts.suspect;
+    const bool votes = std::ranges::count(voters, id, &consensus::Seat::node) > 0;
+    if (suspect || votes || feed_.tree().Above(id) == kNoNode) feed_.Greet(id);
+    if (suspect) peers_.Send(id, wire::Summons{});
+  }
 }
 
 void Leader::Review() {

@@ -11,38 +11,36 @@
 
 namespace sluice::node {
 
-// Between a node's heartbeats. It grows with the cluster, so that the leader's load does not.
-[[nodiscard]] Duration HeartbeatPeriod(const core::State& state);
-
 class Leader {
  public:
-  Leader(const Self& self, const core::State& state, consensus::Member& member, Feed& feed,
-         Proposer& proposer);
+  Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
+         Feed& feed, Proposer& proposer);
 
   [[nodiscard]] std::uint64_t term() const { return term_; }
 
-  void Receive(NodeId from, wire::Propose proposal);
-  void Receive(NodeId from, const wire::Heartbeat& heartbeat);
+  void Receive(wire::Upward upward);
   // An entry was committed, so there may be room for another.
   void FlushSoon();
   void Tick();
 
  private:
+  void Take(wire::Propose proposal);
   void Flush();
+  void CallOnTheSilent();
   void Review();
 
   const Self& self_;
   const core::State& state_;
   consensus::Member& member_;
+  Peers& peers_;
   Feed& feed_;
   Proposer& proposer_;
   std::uint64_t term_;
   Warden warden_;
   std::deque<Bytes> batches_;
   std::map<NodeId, boost::circular_buffer<Token>> taken_;  // Each node's last few batches.
-  bool flush_posted_ = false;
+  Flusher flusher_;
   bool review_in_flight_ = false;
-  Instant next_entry_at_;
   Instant ticked_at_;
   Pace pulses_;
   Pace greetings_;

@@ -29,7 +29,8 @@ Self SelfOf(NodeConfig config, const NodeIo& io) {
                    .flash_bytes = io.flash != nullptr ? config.flash_bytes : 0,
                    .ledger_bytes = config.ledger_bytes},
           .cluster = std::move(config.cluster),
-          .loop = *io.control};
+          .loop = *io.control,
+          .tree = config.tree};
 }
 
 class StagingNode final : public Node, private consensus::Host {
@@ -40,7 +41,8 @@ class StagingNode final : public Node, private consensus::Host {
         store_(std::move(store)),
         peers_(self_, state(), [this](auto message) { Deliver(self_.id(), std::move(message)); }),
         feed_(self_, state(), peers_, *this),
-        proposer_(self_, state(), peers_, feed_),
+        uplink_(self_, state(), peers_, feed_),
+        proposer_(self_, state(), uplink_, feed_),
         repairer_(self_, state(), *io_.repair, *store_),
         keeper_(self_, state(), *store_, feed_, proposer_, repairer_),
         gateway_(self_, state(), proposer_),
@@ -133,22 +135,31 @@ class StagingNode final : public Node, private consensus::Host {
     } else if constexpr (std::is_same_v<Message, wire::Seek>) {
       enrolment_->Receive(from, std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Probe>) {
-      peers_.Send(from, ReportFor(message));
+      Answer(from, message);
     } else if constexpr (std::is_same_v<Message, wire::Report>) {
-      surveyor_.Receive(from, std::move(message));
-    } else if constexpr (requires { leader_->Receive(from, std::move(message)); }) {
-      if (leader_) leader_->Receive(from, std::move(message));
+      surveyor_.Receive(std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::Upward>) {
+      leader_ ? leader_->Receive(std::move(message)) : uplink_.Relay(from, std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::Summons>) {
+      if (feed_.InTouch()) peers_.Send(from, wire::Upward{.heartbeats = {TakeHeartbeat()}});
+      feed_.Detour();
     } else {
-      const std::uint64_t term = feed_.term();
       feed_.Receive(from, message);
-      if (feed_.term() != term) OnNewLeader();
+      FollowRoute();
     }
+  }
+
+  void Answer(NodeId from, const wire::Probe& probe) {
+    if (!probe.relayed) return peers_.Send(from, ReportFor(probe));
+    if (leader_ ? from != probe.asker : from != feed_.upstream()) return;
+    feed_.SendToSubscribers(probe);
+    uplink_.Send(ReportFor(probe));
   }
 
   wire::Report ReportFor(const wire::Probe& probe) {
     keeper_.Audit();
-    wire::Report report{probe.survey, self_.info.incarnation, member_->seat().id, keeper_.Sound(),
-                        Usage(),      member_->Awaiting()};
+    wire::Report report{probe,           self_.id(), self_.info.incarnation, member_->seat().id,
+                        keeper_.Sound(), Usage(),    member_->Awaiting()};
     if (report.awaiting.empty()) report.awaiting = enrolment_->Awaiting();
     if (!leader_) return report;
     for (const consensus::Seat& seat : member_->Voters()) {
@@ -160,37 +171,48 @@ class StagingNode final : public Node, private consensus::Host {
   void FollowLeadership() {
     if (leader_ && (!member_->Leading() || leader_->term() != member_->term())) leader_.reset();
     if (leader_ || !member_->Leading()) return;
-    leader_.emplace(self_, state(), *member_, feed_, proposer_).Tick();
-    OnNewLeader();
+    leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_).Tick();
+    FollowRoute();
   }
 
-  void OnNewLeader() {
+  void FollowRoute() {
+    if (std::exchange(route_, feed_.route()) == feed_.route()) return;
     heartbeats_.Reset();
     proposer_.Tick();
   }
 
-  void SendHeartbeat() {
+  wire::Heartbeat TakeHeartbeat() {
     wire::Heartbeat heartbeat = port_.TakeLeases();
+    heartbeat.node = self_.id();
     heartbeat.incarnation = self_.info.incarnation;
     heartbeat.seat = member_->seat().id;
+    heartbeat.pulse = feed_.newest_pulse();
     heartbeat.receiving = keeper_.TakeReceiving();
+    return heartbeat;
+  }
+
+  void SendHeartbeat() {
+    wire::Heartbeat heartbeat = TakeHeartbeat();
     // A node that can talk but not hear is of no use, and should be declared dead.
-    if (feed_.InTouch()) peers_.Send(feed_.leader(), std::move(heartbeat));
+    if (feed_.InTouch()) uplink_.Send(std::move(heartbeat));
   }
 
   void Tick() {
     const Instant now = self_.loop.Now();
-    member_->ExpectDelay(SlackFor(state()));
+    const Timeouts timeouts(state());
+    member_->ExpectDelay(timeouts.slack);
     member_->Tick(now);
     FollowLeadership();
     if (leader_) leader_->Tick();
     peers_.Tick();
     feed_.Tick();
+    FollowRoute();
     proposer_.Tick();
     gateway_.Tick();
     if (audits_.Due(now, kAuditPeriod)) keeper_.Audit();
     enrolment_->Tick();
-    if (heartbeats_.Due(now, HeartbeatPeriod(state()))) SendHeartbeat();
+    if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
+    uplink_.Tick();
     self_.loop.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));
     if (enrolment_->Dismissed() && io_.on_removed) std::exchange(io_.on_removed, nullptr)();
   }
@@ -203,6 +225,7 @@ class StagingNode final : public Node, private consensus::Host {
   std::vector<std::unique_ptr<store::DataServer>> data_servers_;
   Peers peers_;
   Feed feed_;
+  Uplink uplink_;
   Proposer proposer_;
   Repairer repairer_;
   Keeper keeper_;
@@ -212,6 +235,7 @@ class StagingNode final : public Node, private consensus::Host {
   std::optional<Enrolment> enrolment_;
   std::optional<Leader> leader_;
   ControlPort port_;
+  std::uint64_t route_ = 0;
   Pace audits_;
   Pace heartbeats_;
   io::Lifetime lifetime_;

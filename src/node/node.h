@@ -9,6 +9,7 @@
 
 #include "io/directory.h"
 #include "io/loop.h"
+#include "node/tree.h"
 #include "sluice/cluster_status.h"
 #include "wire/cluster_file.h"
 
@@ -43,6 +44,7 @@ struct NodeConfig {
   std::uint64_t ledger_bytes = 0;
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
+  TreeShape tree{};  // The same on every node.
 };
 
 // All of it outlives the node, and the loops have stopped before the node is destroyed.

@@ -6,7 +6,8 @@ namespace {
 constexpr Duration kRedialPause = 30ms;
 constexpr Duration kCheckPeriod = 1s;
 constexpr int kMaxQuietChecks = 3;
-constexpr int kMaxIdleChecks = 30;
+// A node that has once talked to all others must not go on checking a thousand links for long.
+constexpr int kMaxIdleChecks = 5;
 
 }  // namespace
 

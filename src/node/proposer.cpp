@@ -8,13 +8,17 @@ namespace {
 constexpr std::size_t kBatchesInFlight = 72;
 constexpr std::size_t kLeastBatchesPerNode = 2;
 constexpr std::size_t kMaxBatchCommands = 1024;
-constexpr Duration kResendAfter = 300ms;
-constexpr Duration kStuckAfter = 3s;
 
 }  // namespace
 
-Proposer::Proposer(const Self& self, const core::State& state, Peers& peers, const Feed& feed)
-    : self_(self), state_(state), peers_(peers), feed_(feed) {}
+Proposer::Proposer(const Self& self, const core::State& state, Uplink& uplink, const Feed& feed)
+    : self_(self),
+      state_(state),
+      uplink_(uplink),
+      feed_(feed),
+      most_in_flight_(
+          std::max(kBatchesInFlight / self.cluster.founders.size(), kLeastBatchesPerNode)),
+      flusher_(self.loop, [this] { Flush(); }) {}
 
 void Proposer::Propose(core::Command command, Done done) {
   queue_.emplace_back(std::move(command), std::move(done));
@@ -38,32 +42,27 @@ void Proposer::OnSkipped() {
 void Proposer::Tick() {
   if (!feed_.InTouch()) return;
   for (auto& [serial, flight] : in_flight_) {
-    if (flight.term != feed_.term() || self_.loop.Now() >= flight.resend_at) Send(flight);
+    if (flight.route != feed_.route() || self_.loop.Now() >= flight.resend_at) Send(flight);
   }
 }
 
 bool Proposer::Stuck() const {
-  return !in_flight_.empty() && self_.loop.Now() - in_flight_.begin()->second.first_sent_at >
-                                    kStuckAfter + 4 * SlackFor(state_);
+  return !in_flight_.empty() &&
+         self_.loop.Now() - in_flight_.begin()->second.first_sent_at > Timeouts(state_).stuck;
 }
 
 void Proposer::FlushSoon() {
-  const std::size_t share =
-      std::max(kBatchesInFlight / self_.cluster.founders.size(), kLeastBatchesPerNode);
-  if (flush_posted_ || queue_.empty() || in_flight_.size() >= share) return;
-  flush_posted_ = true;
-  self_.loop.Post(lifetime_.Guard([this] { Flush(); }));
+  if (!queue_.empty() && in_flight_.size() < most_in_flight_) flusher_.Soon();
 }
 
 void Proposer::Flush() {
-  flush_posted_ = false;
   core::Batch batch{.origin = self_.info.incarnation, .serial = ++serial_};
   InFlight& flight = in_flight_[batch.serial];
   for (; !queue_.empty() && batch.commands.size() < kMaxBatchCommands; queue_.pop_front()) {
     batch.commands.push_back(std::move(queue_.front().first));
     flight.callbacks.push_back(std::move(queue_.front().second));
   }
-  flight.proposal = {Token{self_.loop.Random()}, Encode(batch)};
+  flight.proposal = {self_.id(), Token{self_.loop.Random()}, Encode(batch)};
   flight.first_sent_at = self_.loop.Now();
   Send(flight);
   FlushSoon();
@@ -72,10 +71,10 @@ void Proposer::Flush() {
 void Proposer::Send(InFlight& flight) {
   // A slow leader is not helped by more copies: wait as long again as has passed already.
   const Instant now = self_.loop.Now();
-  flight.resend_at =
-      now + std::clamp(now - flight.first_sent_at, kResendAfter, kStuckAfter) + SlackFor(state_);
-  flight.term = feed_.term();
-  peers_.Send(feed_.leader(), flight.proposal);
+  const Timeouts timeouts(state_);
+  flight.resend_at = now + std::clamp(now - flight.first_sent_at, timeouts.resend, timeouts.stuck);
+  flight.route = feed_.route();
+  uplink_.Send(flight.proposal);
 }
 
 }  // namespace sluice::node

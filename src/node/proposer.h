@@ -1,5 +1,5 @@
-// Combines the commands of a node and of its clients into batches, and sends each batch to the
-// leader until this node sees it applied.
+// Combines the commands of a node and of its clients into batches, and sends each batch up to
+// the leader until this node sees it applied.
 #pragma once
 
 #include <deque>
@@ -7,7 +7,7 @@
 #include <map>
 
 #include "core/ledger.h"
-#include "node/feed.h"
+#include "node/uplink.h"
 
 namespace sluice::node {
 
@@ -15,7 +15,7 @@ class Proposer {
  public:
   using Done = std::function<void(core::Outcome)>;
 
-  Proposer(const Self& self, const core::State& state, Peers& peers, const Feed& feed);
+  Proposer(const Self& self, const core::State& state, Uplink& uplink, const Feed& feed);
 
   // `done` is called once the local replica has applied the command, and never inside this call.
   void Propose(core::Command command, Done done = nullptr);
@@ -33,7 +33,7 @@ class Proposer {
     std::vector<Done> callbacks;
     Instant first_sent_at;
     Instant resend_at;
-    std::uint64_t term = 0;
+    std::uint64_t route = 0;
   };
 
   void FlushSoon();
@@ -42,13 +42,13 @@ class Proposer {
 
   const Self& self_;
   const core::State& state_;
-  Peers& peers_;
+  Uplink& uplink_;
   const Feed& feed_;
+  std::size_t most_in_flight_;
   std::deque<std::pair<core::Command, Done>> queue_;
   std::map<std::uint64_t, InFlight> in_flight_;
   std::uint64_t serial_ = 0;
-  bool flush_posted_ = false;
-  io::Lifetime lifetime_;
+  Flusher flusher_;
 };
 
 }  // namespace sluice::node

@@ -8,7 +8,6 @@
 namespace sluice::node {
 namespace {
 
-constexpr Duration kPatience = 1s;
 constexpr Duration kPollPeriod = 2ms;
 
 std::size_t VotersAfterLosses(std::map<NodeId, std::size_t> by_domain, std::size_t losses) {
@@ -28,35 +27,51 @@ Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, con
     : self_(self), state_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
 
 io::Coroutine<wire::Reply::What> Surveyor::Serve() {
-  const Duration patience = kPatience + SlackFor(state_);
+  const Timeouts timeouts(state_);
   io::Signal<bool> synced;
   if (feed_.InTouch()) {
     proposer_.Propose(core::Barrier{}, [set = synced.Setter()](const auto&) { set(true); });
   }
-  self_.loop.After(feed_.InTouch() ? 2 * patience : 0s, [set = synced.Setter()] { set(false); });
+  self_.loop.After(feed_.InTouch() ? 2 * timeouts.survey : 0s,
+                   [set = synced.Setter()] { set(false); });
   const bool has_quorum = co_await synced;
 
   const auto reports = std::make_shared<Reports>();
   std::erase_if(surveys_, [](const auto& survey) { return survey.second.expired(); });
-  surveys_[++serial_] = reports;
-  const Instant asked_at = self_.loop.Now();
-  for (NodeId node = 0; node < std::max(state_.nodes.size(), self_.cluster.founders.size());
-       ++node) {
-    if (node >= state_.nodes.size() || !state_.nodes[node].removed) {
-      peers_.Send(node, wire::Probe{serial_});
-    }
+  const std::uint64_t survey = ++serial_;
+  surveys_[survey] = reports;
+  if (has_quorum && !feed_.tree().flat()) {
+    peers_.Send(feed_.leader(), wire::Probe{self_.id(), survey, true});
+    co_await Await(*reports, timeouts.relayed_survey);
   }
-  while (!AllIn(*reports, asked_at) && self_.loop.Now() - asked_at < patience) {
-    auto woken = io::Sleep(self_.loop, kPollPeriod);
-    co_await woken;
-  }
+  AskTheRest(*reports, survey);
+  co_await Await(*reports, timeouts.survey);
   co_return Summarise(*reports, has_quorum);
 }
 
-void Surveyor::Receive(NodeId from, wire::Report report) {
-  const auto survey = surveys_.find(report.survey);
+void Surveyor::Receive(wire::Report report) {
+  const auto survey = surveys_.find(report.probe.survey);
   if (survey == surveys_.end()) return;
-  if (const auto reports = survey->second.lock()) (*reports)[from] = std::move(report);
+  if (const auto reports = survey->second.lock())
+    (*reports)[NodeId{report.node}] = std::move(report);
+}
+
+void Surveyor::AskTheRest(const Reports& reports, std::uint64_t survey) {
+  const std::size_t nodes = std::max(state_.nodes.size(), self_.cluster.founders.size());
+  for (NodeId node = 0; node < nodes; ++node) {
+    const bool removed = node < state_.nodes.size() && state_.nodes[node].removed;
+    if (!removed && !reports.contains(node)) peers_.Send(node, wire::Probe{self_.id(), survey});
+  }
+}
+
+io::Coroutine<bool> Surveyor::Await(const Reports& reports, Duration patience) {
+  const Instant asked_at = self_.loop.Now();
+  while (!AllIn(reports, asked_at)) {
+    if (self_.loop.Now() - asked_at >= patience) co_return false;
+    auto woken = io::Sleep(self_.loop, kPollPeriod);
+    co_await woken;
+  }
+  co_return true;
 }
 
 bool Surveyor::AllIn(const Reports& reports, Instant asked_at) const {

@@ -1,5 +1,5 @@
 // Answers a request for the cluster's status. The ledger alone would call a node up for seconds
-// after its death, so every node is asked.
+// after its death, so every node is asked: through the tree first, if there is one.
 #pragma once
 
 #include <map>
@@ -15,11 +15,14 @@ class Surveyor {
            Proposer& proposer);
 
   io::Coroutine<wire::Reply::What> Serve();
-  void Receive(NodeId from, wire::Report report);
+  void Receive(wire::Report report);
 
  private:
   using Reports = std::map<NodeId, wire::Report>;
 
+  void AskTheRest(const Reports& reports, std::uint64_t survey);
+  // Until all are in, or `patience` has passed.
+  io::Coroutine<bool> Await(const Reports& reports, Duration patience);
   [[nodiscard]] bool AllIn(const Reports& reports, Instant asked_at) const;
   [[nodiscard]] bool Protected(const Reports& reports) const;
   [[nodiscard]] ClusterStatus Summarise(const Reports& reports, bool has_quorum) const;

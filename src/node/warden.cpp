@@ -2,21 +2,13 @@
 
 #include <algorithm>
 
-#include "node/self.h"
+#include "node/timeouts.h"
 
 namespace sluice::node {
 namespace {
 
-// Clients route around a silent node by themselves, so this only decides when repair starts, and
-// can be long enough that no load reaches it.
-constexpr Duration kDeadAfter = 5s;
-constexpr Duration kResponsiveWithin = 1s;
 constexpr Duration kLongestStep = 250ms;
 
-// Clients renew every 500 ms, and may need a second to find another gateway.
-constexpr Duration kShortestLease = 2s;
-constexpr Duration kShortestExcuse = 750ms;
-constexpr Duration kPinLease = 3s;
 constexpr Duration kLeaseReviewPeriod = 250ms;
 // So that a pass over very many writers takes only a small part of the leader's time.
 constexpr Duration kLeaseReviewPeriodPerWriter = 8us;
@@ -27,11 +19,14 @@ constexpr Duration kLullWithLostRank = 500ms;
 
 }  // namespace
 
-void Warden::Hear(NodeId node, const wire::Heartbeat& heartbeat) {
-  NodeWatch& watch = nodes_[node];
-  watch.seat = heartbeat.seat;
+void Warden::Hear(const wire::Heartbeat& heartbeat) {
+  NodeWatch& watch = nodes_[heartbeat.node];
+  if (heartbeat.pulse >= watch.pulse) {
+    watch.pulse = heartbeat.pulse;
+    watch.seat = heartbeat.seat;
+  }
   watch.heard_at = now_;
-  if (state_.FindNode({node, heartbeat.incarnation}) != nullptr) watch.since = now_;
+  if (state_.FindNode({heartbeat.node, heartbeat.incarnation}) != nullptr) watch.since = now_;
   for (const SessionId session : heartbeat.sessions) {
     Lease& lease = leases_[session];
     lease.since = now_;
@@ -58,7 +53,7 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   erase_if(leases_, [this](auto& entry) {
     return !std::exchange(entry.second.needed, false) && now_ - entry.second.since > kForgetAfter;
   });
-  Duration longest = kShortestExcuse;
+  Duration longest = Timeouts(state_).suspect;
   Duration period{};
   for (const auto& [name, stream] : state_.streams) {
     longest = std::max<Duration>(longest, stream.fill_timeout);
@@ -78,7 +73,7 @@ std::vector<consensus::Candidate> Warden::Candidates() const {
     candidates.push_back({.seat = {id, watch != nodes_.end() ? watch->second.seat : 0},
                           .domain = node.domain,
                           .fit = TakesPuts(node.state()),
-                          .responsive = !node.dead && HeardWithin(id, kResponsiveWithin),
+                          .responsive = !node.dead && HeardWithin(id, Timeouts(state_).in_touch),
                           .removed = node.removed});
   }
   return candidates;
@@ -87,6 +82,11 @@ std::vector<consensus::Candidate> Warden::Candidates() const {
 bool Warden::HeardWithin(NodeId node, Duration period) const {
   const auto watch = nodes_.find(node);
   return watch != nodes_.end() && watch->second.heard_at >= now_ - period;
+}
+
+Duration Warden::SilenceOf(NodeId node) const {
+  const auto watch = nodes_.find(node);
+  return watch != nodes_.end() ? now_ - watch->second.heard_at.value_or(Duration()) : now_;
 }
 
 void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands) {
@@ -99,7 +99,7 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
       watch.dead = node.dead;
       watch.since = now_;
     }
-    if (!node.dead && now_ - watch.since > kDeadAfter + 2 * SlackFor(state_)) {
+    if (!node.dead && now_ - watch.since > Timeouts(state_).dead) {
       commands.emplace_back(core::DeclareDead{receipt});
     }
     if (node.draining && node.stored_bytes == 0 &&
@@ -134,7 +134,8 @@ bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
 
   // A rank that is held in a put, of this step or an earlier one, is not late. But it is no excuse
   // for another rank that is.
-  const auto excused_for = std::max<Duration>(buffer.declaration().fill_timeout, kShortestExcuse);
+  const auto excused_for =
+      std::max<Duration>(buffer.declaration().fill_timeout, Timeouts(state_).suspect);
   const auto is_putting = [&](const auto& writer) {
     const auto heard = putting_.find(writer.second.token);
     return missing(writer.first) && heard != putting_.end() && heard->second.step <= buffer.step &&
@@ -144,14 +145,14 @@ bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
 }
 
 void Warden::ReviewWriters(Commands& commands) {
+  const Timeouts timeouts(state_);
   for (const auto& [name, stream] : state_.streams) {
-    const Duration limit =
-        std::max<Duration>(stream.fill_timeout, kShortestLease + 2 * SlackFor(state_));
+    const Duration limit = std::max<Duration>(stream.fill_timeout, timeouts.writer_lease);
     for (const auto& [rank, writer] : stream.writers) {
       if (writer.state != core::WriterState::kAttached) continue;
       const Lease& lease = LeaseOf(writer.session);
       const bool was_lost = stream.lost.contains(rank);
-      const bool lost = was_lost ? !lease.heard || now_ - lease.since > kResponsiveWithin
+      const bool lost = was_lost ? !lease.heard || now_ - lease.since > timeouts.in_touch
                                  : now_ - lease.since > limit;
       if (lost == was_lost) continue;
       commands.emplace_back(
@@ -161,9 +162,10 @@ void Warden::ReviewWriters(Commands& commands) {
 }
 
 void Warden::ReviewPins(Commands& commands) {
+  const Duration pin_lease = Timeouts(state_).pin_lease;
   for (const auto& [generation, buffer] : state_.buffers) {
     for (const auto& [key, holder] : buffer.pins) {
-      if (now_ - LeaseOf(holder.session).since <= kPinLease + 2 * SlackFor(state_)) continue;
+      if (now_ - LeaseOf(holder.session).since <= pin_lease) continue;
       commands.emplace_back(core::BufferCommand{generation, core::EndPins{holder.session}});
     }
   }

@@ -18,7 +18,7 @@ class Warden {
  public:
   explicit Warden(const core::State& state) : state_(state) {}
 
-  void Hear(NodeId node, const wire::Heartbeat& heartbeat);
+  void Hear(const wire::Heartbeat& heartbeat);
   // Time in which the leader itself did not run is not held against anyone.
   void Advance(Duration elapsed);
 
@@ -26,6 +26,8 @@ class Warden {
   [[nodiscard]] std::vector<core::Command> Review(const std::vector<consensus::Seat>& voters);
   [[nodiscard]] std::vector<consensus::Candidate> Candidates() const;
   [[nodiscard]] bool HeardWithin(NodeId node, Duration period) const;
+  // Counted from the start of the term, for a node that has not been heard.
+  [[nodiscard]] Duration SilenceOf(NodeId node) const;
 
  private:
   using Commands = std::vector<core::Command>;
@@ -36,6 +38,7 @@ class Warden {
     Duration since{};
     std::optional<Duration> heard_at;
     std::uint64_t seat = 0;
+    std::pair<std::uint64_t, std::uint64_t> pulse;  // Of the heartbeat that named `seat`.
   };
   struct Lease {
     Duration since{};

@@ -133,8 +133,9 @@ struct Pulse {
   std::uint64_t serial = 0;
   NodeId leader = kNoNode;
   Address address;
-  LogIndex index = 0;  // The leader's.
-  LogIndex sent = 0;   // The last entry that went ahead of this to the same subscriber.
+  LogIndex index = 0;       // The leader's.
+  LogIndex sent = 0;        // The last entry that went ahead of this to the same subscriber.
+  std::uint64_t route = 0;  // Changes with the way from its sender to the leader.
 };
 // From a node that knows of no leader. Answered by a Pulse, if there is one.
 struct Seek {
@@ -157,26 +158,36 @@ struct Snapshot {
   Bytes snapshot;
 };
 
-// To the leader.
 struct Propose {
+  NodeId node = kNoNode;
   Token token{};  // The same when a batch is sent again, so that one leader logs it once.
   Bytes batch;
 };
 struct Heartbeat {
+  NodeId node = kNoNode;
   Incarnation incarnation{};
   std::uint64_t seat = 0;
+  // The term and serial of the newest Pulse heard, since heartbeats may overtake each other.
+  std::pair<std::uint64_t, std::uint64_t> pulse;
   // Since the last one:
   std::vector<SessionId> sessions;
   std::vector<std::pair<Token, Step>> putting;
   std::vector<Generation> receiving;
 };
 
+// From the leader, to a node whose heartbeats have stopped. It sends one straight back.
+struct Summons {};
+
 // A gateway's survey of the cluster.
 struct Probe {
+  NodeId asker = kNoNode;
   std::uint64_t survey = 0;
+  bool relayed =
+      false;  // It goes by way of the leader and down the tree, and Reports the other way.
 };
 struct Report {
-  std::uint64_t survey = 0;
+  Probe probe;
+  NodeId node = kNoNode;
   Incarnation incarnation{};
   std::uint64_t seat = 0;
   bool sound = false;  // It holds all that it should, and knows of nothing that should move.
@@ -185,8 +196,15 @@ struct Report {
   std::vector<std::pair<NodeId, std::uint64_t>> voters;  // With their seats. From the leader only.
 };
 
-using PeerMessage = std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Propose,
-                                 Heartbeat, Probe, Report>;
+// For the leader, from any number of nodes. Each relay on the way merges these.
+struct Upward {
+  std::vector<Propose> batches{};
+  std::vector<Heartbeat> heartbeats{};
+  std::vector<Report> reports{};
+};
+
+using PeerMessage = std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Upward,
+                                 Summons, Probe, Report>;
 
 using ControlMessage = std::variant<Request, Introduce, LinkCheck, PeerMessage>;
 

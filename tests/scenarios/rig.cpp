@@ -110,8 +110,9 @@ void Rig::Advance(Duration time) {
   for (; time > Duration::zero(); time -= kTick) {
     warden_.Advance(std::min(time, kTick));
     for (const core::Node& node : state().nodes) {
+      clients.node = node.info.id;
       clients.incarnation = node.info.incarnation;
-      if (!silent.contains(node.info.id)) warden_.Hear(node.info.id, clients);
+      if (!silent.contains(node.info.id)) warden_.Hear(clients);
     }
     if (auto overdue = warden_.Review({}); !overdue.empty()) Apply(std::move(overdue));
     CopyToFlash();

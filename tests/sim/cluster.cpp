@@ -52,7 +52,8 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
           .data = {machine.address, kDataPort},
           .ledger_bytes = plan_.ledger_bytes,
           .flash_bytes = plan_.flash_bytes,
-          .flash_bytes_per_s = plan_.flash_bytes_per_s};
+          .flash_bytes_per_s = plan_.flash_bytes_per_s,
+          .tree = plan_.tree};
 }
 
 void Cluster::Start(Machine& machine) {

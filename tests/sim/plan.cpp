@@ -112,17 +112,20 @@ Plan Plan::Draw(Rng& rng) {
   plan.ledger_bytes = rng.OneOf({64 * kKiB, 6 * kMiB, 6 * kMiB});
   plan.flash_bytes = plan.arena_bytes * rng.OneOf({0U, 1U, 20U, 20U});
   plan.flash_bytes_per_s = plan.arena_bytes * rng.OneOf({0U, 0U, 2U, 50U});
+  // Even a few nodes then relay for each other, some of them in one long chain.
+  if (rng.Percent(40)) plan.tree = {.flat_nodes = 0, .fan_out = rng.Between(1, 2)};
   return plan;
 }
 
 std::string Plan::Describe() const {
   using std::chrono::duration_cast;
   std::string text = fmt::format(
-      "{} nodes, {} a host; stripes {}+{}; arena {}, ledger {}, flash {} at {}/s; latency {}; "
+      "{} nodes, {} a host, fan-out {}; stripes {}+{}; arena {}, ledger {}, flash {} at {}/s; "
+      "latency {}; "
       "storm {}; "
       "call timeout {}",
-      nodes, nodes_per_host, policy.data, policy.parity, arena_bytes, ledger_bytes, flash_bytes,
-      flash_bytes_per_s, duration_cast<std::chrono::microseconds>(link.latency),
+      nodes, nodes_per_host, tree.fan_out, policy.data, policy.parity, arena_bytes, ledger_bytes,
+      flash_bytes, flash_bytes_per_s, duration_cast<std::chrono::microseconds>(link.latency),
       duration_cast<Timeout>(storm), call_timeout);
   for (const StreamPlan& stream : streams) {
     text += fmt::format(

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/striping.h"
+#include "node/tree.h"
 #include "sim/fakes/network.h"
 #include "sluice/model.h"
 
@@ -51,6 +52,7 @@ inline constexpr std::size_t kFaultKinds = static_cast<std::size_t>(Fault::kPaus
 struct Plan {
   std::uint32_t nodes = 0;
   std::uint32_t nodes_per_host = 1;
+  node::TreeShape tree{};
   StripePolicy policy;
   std::uint64_t arena_bytes = 0;
   std::uint64_t ledger_bytes = 0;

@@ -132,6 +132,7 @@ void Connection::Launch(End& from, Packet packet) {
   scheduler_.Trace(packet.kind == Packet::Kind::kHead ? ChecksumOf(packet.bytes)
                                                       : packet.bytes.size());
   End& to = PeerOf(from);
+  if (packet.kind == Packet::Kind::kHead) ++host.messages_to[to.site.host->name];
   to.inbound_bytes += packet.bytes.size();
   to.inbound.push_back(std::move(packet));
   ScheduleDelivery(to);

@@ -27,6 +27,7 @@ struct Host {
   Instant sending_until{};
   bool powered = true;
   bool isolated = false;
+  std::map<std::string, std::uint64_t> messages_to{};
 };
 
 // Where a channel lives.
@@ -60,6 +61,9 @@ class Network {
 
   // Heads and bodies that have left the host so far.
   [[nodiscard]] std::uint64_t SentBytes(const std::string& host) { return sent_bytes_[host]; }
+  [[nodiscard]] std::uint64_t Messages(const std::string& from, const std::string& to) {
+    return HostNamed(from).messages_to[to];
+  }
   // Connections whose end on this host is open.
   [[nodiscard]] std::size_t OpenConnections(const std::string& host);
 

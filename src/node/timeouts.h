@@ -1,0 +1,45 @@
+// How long the nodes wait for each other. Each wait must outlast the ones that it is built from.
+#pragma once
+
+#include <algorithm>
+
+#include "core/state.h"
+
+namespace sluice::node {
+
+struct Timeouts {
+  explicit Timeouts(const core::State& state)
+      : slack(1ms * state.nodes.size() + 10ms * (state.metadata_bytes / kMiB)),
+        heartbeat_period(std::max<Duration>(100ms, 250us * state.nodes.size())) {}
+
+  // How late a healthy node may be. A large ledger holds its control thread up, and a large
+  // cluster's bursts queue on the links.
+  Duration slack;
+  Duration heartbeat_period;
+
+  // Until a node goes around an upstream that is silent,
+  Duration upstream = 250ms + slack;
+  // sends a batch again,
+  Duration resend = upstream + 50ms;
+  // or asks everyone itself for a survey that it had sent down the tree.
+  Duration relayed_survey = upstream;
+  Duration survey = relayed_survey + 750ms;
+  // Until a node stops feeding one that has not renewed its subscription.
+  Duration subscription = 3s + slack;
+
+  // The longest gap in a healthy node's heartbeats when a relay fails. Then the leader summons it.
+  Duration suspect = upstream + 500ms;
+  // The longest gap in the news of anything healthy, even if a summons or an election is needed.
+  Duration in_touch = suspect + 250ms + slack;
+
+  // Clients renew every 500 ms, and may need as long again to find another gateway.
+  Duration writer_lease = in_touch + 1s;
+  Duration pin_lease = in_touch + 2s;
+  // A batch has waited so long that clients would do better elsewhere.
+  Duration stuck = 2 * in_touch + 1s;
+  // Clients route around a silent node by themselves, so this only decides when repair starts, and
+  // can be long enough that no load reaches it.
+  Duration dead = in_touch + 4s;
+};
+
+}  // namespace sluice::node
