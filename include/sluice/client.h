@@ -31,7 +31,7 @@ struct StepHandle;
 }  // namespace client
 
 // A call that runs in the background. Its pieces' memory belongs to the client until Wait returns
-// or this object is destroyed, which cancels the call. T is void or OpenStep.
+// or this object is destroyed, which cancels the call. T is void, OpenStep or Writer.
 template <class T>
 class SLUICE_API Pending {
  public:
@@ -79,6 +79,7 @@ class SLUICE_API Writer {
   // This participant has no more steps. The stream ends once all have closed. Does not wait for
   // readers.
   [[nodiscard]] Status Close(Timeout timeout = kDefaultTimeout) const;
+  [[nodiscard]] Pending<void> StartClose(Timeout timeout = kDefaultTimeout) const;
   // Gives up the lease without ending the stream: another process will carry on.
   [[nodiscard]] Status Detach(Timeout timeout = kDefaultTimeout) const;
 
@@ -154,6 +155,9 @@ class SLUICE_API Client {
 
   [[nodiscard]] Result<Writer> OpenWriter(std::string_view stream, Rank participant,
                                           Timeout timeout = kDefaultTimeout) const;
+  // For a process that stands for many participants: opens that overlap share their round trips.
+  [[nodiscard]] Pending<Writer> StartOpenWriter(std::string_view stream, Rank participant,
+                                                Timeout timeout = kDefaultTimeout) const;
   // Sends nothing: the consumer is checked against each step's declaration.
   [[nodiscard]] Result<Reader> OpenReader(std::string_view stream, std::string_view group,
                                           Rank rank) const;

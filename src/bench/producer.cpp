@@ -39,11 +39,7 @@ class Producer {
     }
     if (Status drained = Drain(); !drained) return drained;
     if (!board_.AwaitLevel(kConsumed, workload_.steps)) return RunStopped();
-    for (std::size_t i = 0; i < ranks_.size(); ++i) {
-      const Status closed = Persist(job_, [&] { return writers_[i].Close(); });
-      if (!closed) return Blame(job_, life_.crew, ranks_[i], closed.error());
-    }
-    return {};
+    return CloseWriters();
   }
 
  private:
@@ -52,14 +48,36 @@ class Producer {
     const Result<Client> client = Connect(job_);
     if (!client) return Blame(job_, life_.crew, ranks_.front(), client.error());
     for (const Rank rank : ranks_) {
-      if (Status added = AddRank(*client, rank); !added) {
+      if (Status added = AddRank(rank); !added) {
         return Blame(job_, life_.crew, rank, added.error());
       }
+    }
+    return OpenWriters(*client);
+  }
+
+  Status OpenWriters(const Client& client) {
+    std::vector<Result<Writer>> opened = CallForEach(
+        job_, ranks_.size(),
+        [&](std::size_t i) { return client.StartOpenWriter(job_.stream, ranks_[i]); },
+        [&](std::size_t i) { return client.OpenWriter(job_.stream, ranks_[i]); });
+    for (std::size_t i = 0; i < ranks_.size(); ++i) {
+      if (!opened[i]) return Blame(job_, life_.crew, ranks_[i], opened[i].error());
+      writers_.push_back(*std::move(opened[i]));
     }
     return {};
   }
 
-  Status AddRank(const Client& client, Rank rank) {
+  [[nodiscard]] Status CloseWriters() const {
+    const std::vector<Status> closed = CallForEach(
+        job_, ranks_.size(), [&](std::size_t i) { return writers_[i].StartClose(); },
+        [&](std::size_t i) { return writers_[i].Close(); });
+    for (std::size_t i = 0; i < ranks_.size(); ++i) {
+      if (!closed[i]) return Blame(job_, life_.crew, ranks_[i], closed[i].error());
+    }
+    return {};
+  }
+
+  Status AddRank(Rank rank) {
     std::vector<Tile> tiles;
     for (std::size_t array = 0; array < workload_.arrays.size(); ++array) {
       for (Box& box : job_.decomposition.Written(rank, array)) {
@@ -71,8 +89,7 @@ class Producer {
       if (!memory) return Fail(memory.error());
       turn.slots.push_back({.memory = *std::move(memory)});
     }
-    return Persist(job_, [&] { return client.OpenWriter(job_.stream, rank); })
-        .map([&](Writer writer) { writers_.push_back(std::move(writer)); });
+    return {};
   }
 
   Status RunStep(Step step) {

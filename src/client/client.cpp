@@ -45,16 +45,41 @@ struct WriterHandle : Handle<WriterState> {
   std::shared_ptr<const Schema> last_schema;
 };
 
+// What the session returns for a call's T, the handle that then owns it, and what must be undone if
+// the caller never takes it.
+template <class T>
+struct Yield {
+  using Raw = void;
+  using Handle = void;
+};
+template <>
+struct Yield<OpenStep> {
+  using Raw = Session::StepPtr;
+  using Handle = StepHandle;
+  static void Undo(Session& session, StepState& step) { session.UndoOpen(step); }
+};
+template <>
+struct Yield<Writer> {
+  using Raw = Session::WriterPtr;
+  using Handle = WriterHandle;
+  static void Undo(Session& session, WriterState& writer) { session.Abandon(writer); }
+};
+
 template <class T>
 class Call {
  public:
-  using Raw = std::conditional_t<std::is_void_v<T>, void, Session::StepPtr>;
+  using Raw = typename Yield<T>::Raw;
 
   template <class Owner, class Make>
   static Pending<T> Start(const std::shared_ptr<Owner>& owner, Mode mode, Timeout timeout,
                           Make make) {
-    auto slot = owner->driver->template Start<Raw>(mode, timeout, std::move(make));
-    return Pending<T>(std::make_unique<Call>(owner, owner->driver, std::move(slot)));
+    return Start(owner, owner->driver, mode, timeout, std::move(make));
+  }
+  template <class Make>
+  static Pending<T> Start(std::shared_ptr<const void> owner, const std::shared_ptr<Driver>& driver,
+                          Mode mode, Timeout timeout, Make make) {
+    auto slot = driver->Start<Raw>(mode, timeout, std::move(make));
+    return Pending<T>(std::make_unique<Call>(std::move(owner), driver, std::move(slot)));
   }
 
   Call(std::shared_ptr<const void> owner, std::shared_ptr<Driver> driver,
@@ -65,8 +90,8 @@ class Call {
   ~Call() {
     driver_->Cancel(slot_);
     if constexpr (!std::is_void_v<T>) {
-      if (step_ || !slot_->result) return;
-      driver_->Tell([step = *slot_->result](Session& session) { session.UndoOpen(*step); });
+      if (handle_ || !slot_->result) return;
+      driver_->Tell([raw = *slot_->result](Session& session) { Yield<T>::Undo(session, *raw); });
     }
   }
 
@@ -77,13 +102,15 @@ class Call {
   }
 
  private:
+  using Handle = typename Yield<T>::Handle;
+
   Result<T> Publish() {
     if constexpr (std::is_void_v<T>) {
       return slot_->result;
     } else {
-      return slot_->result.map([this](const Session::StepPtr& step) {
-        std::call_once(published_, [&] { step_ = std::make_shared<StepHandle>(driver_, step); });
-        return OpenStep(step_);
+      return slot_->result.map([this](const Raw& raw) {
+        std::call_once(published_, [&] { handle_ = std::make_shared<Handle>(driver_, raw); });
+        return T(handle_);
       });
     }
   }
@@ -92,12 +119,15 @@ class Call {
   std::shared_ptr<Driver> driver_;
   std::shared_ptr<Driver::Outcome<Raw>> slot_;
   std::once_flag published_;
-  std::shared_ptr<StepHandle> step_;
+  std::shared_ptr<Handle> handle_;
 };
 
 namespace {
 
-Session::Steps<void> Refuse(Error error) { co_return Fail(std::move(error)); }
+template <class T = void>
+Session::Steps<T> Refuse(Error error) {
+  co_return Fail(std::move(error));
+}
 
 Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, Step step,
                        const Declaration* declaration, std::span<const Source> pieces,
@@ -116,10 +146,23 @@ Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, S
                            });
 }
 
-Status EndWriter(WriterHandle& writer, core::WriterState how, Timeout timeout) {
-  return writer.driver->Run<void>(timeout, [&](Session& session, Attempts& attempts) {
-    return session.EndWriter(attempts, writer.state, how);
-  });
+Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode,
+                                std::string_view stream, Rank participant, Timeout timeout) {
+  return Call<Writer>::Start(
+      nullptr, driver, mode, timeout,
+      [named = core::CheckName("stream", stream), stream = std::string(stream), participant](
+          Session& session, Attempts& attempts) {
+        return named ? session.OpenWriter(attempts, stream, participant)
+                     : Refuse<Session::WriterPtr>(named.error());
+      });
+}
+
+Pending<void> StartEndWriter(const std::shared_ptr<WriterHandle>& writer, Mode mode,
+                             core::WriterState how, Timeout timeout) {
+  return Call<void>::Start(writer, mode, timeout,
+                           [state = writer->state, how](Session& session, Attempts& attempts) {
+                             return session.EndWriter(attempts, state, how);
+                           });
 }
 
 Pending<OpenStep> StartOpen(const std::shared_ptr<ReaderHandle>& reader, Mode mode,
@@ -184,6 +227,7 @@ Result<T> Pending<T>::Wait() {
 }
 template class Pending<void>;
 template class Pending<OpenStep>;
+template class Pending<Writer>;
 
 Status Writer::Put(Step step, const Declaration& declaration, std::span<const Source> pieces,
                    PutOptions options) const {
@@ -201,10 +245,15 @@ Pending<void> Writer::StartPut(Step step, std::span<const Source> pieces,
   return client::StartPut(handle_, Mode::kBackground, step, nullptr, pieces, options);
 }
 Status Writer::Close(Timeout timeout) const {
-  return client::EndWriter(*handle_, core::WriterState::kClosed, timeout);
+  return client::StartEndWriter(handle_, Mode::kBlocking, core::WriterState::kClosed, timeout)
+      .Wait();
+}
+Pending<void> Writer::StartClose(Timeout timeout) const {
+  return client::StartEndWriter(handle_, Mode::kBackground, core::WriterState::kClosed, timeout);
 }
 Status Writer::Detach(Timeout timeout) const {
-  return client::EndWriter(*handle_, core::WriterState::kDetached, timeout);
+  return client::StartEndWriter(handle_, Mode::kBlocking, core::WriterState::kDetached, timeout)
+      .Wait();
 }
 
 Step OpenStep::step() const { return handle_->state->pin.step; }
@@ -260,13 +309,11 @@ Result<Client> Client::Connect(ClientOptions options) {
 
 Result<Writer> Client::OpenWriter(std::string_view stream, Rank participant,
                                   Timeout timeout) const {
-  if (Status named = core::CheckName("stream", stream); !named) return Fail(named.error());
-  const auto open = [&](Session& session, Attempts& attempts) {
-    return session.OpenWriter(attempts, std::string(stream), participant);
-  };
-  return driver_->Run<Session::WriterPtr>(timeout, open).map([this](Session::WriterPtr state) {
-    return Writer(std::make_shared<client::WriterHandle>(driver_, std::move(state)));
-  });
+  return client::StartOpenWriter(driver_, Mode::kBlocking, stream, participant, timeout).Wait();
+}
+Pending<Writer> Client::StartOpenWriter(std::string_view stream, Rank participant,
+                                        Timeout timeout) const {
+  return client::StartOpenWriter(driver_, Mode::kBackground, stream, participant, timeout);
 }
 
 Result<Reader> Client::OpenReader(std::string_view stream, std::string_view group,

@@ -106,6 +106,39 @@ TEST_F(BackgroundCalls, FinishWithNobodyWaitingForThem) {
   EXPECT_TRUE(Ok(release.Wait()));
 }
 
+TEST_F(BackgroundCalls, OpenAndCloseManyWritersAtOnce) {
+  constexpr Rank kWriters = 100;
+  Start();
+  Flow flow = NewFlow();
+  std::vector<Pending<Writer>> opens;
+  for (Rank rank = 0; rank < kWriters; ++rank) {
+    opens.push_back(flow.client().StartOpenWriter(flow.stream(), rank, kPatience));
+  }
+  std::vector<Writer> writers;
+  for (Pending<Writer>& open : opens) writers.push_back(Must(open.Wait()));
+
+  std::vector<Pending<void>> closes;
+  for (const Writer& writer : std::span(writers).subspan(1)) closes.push_back(writer.StartClose());
+  for (Pending<void>& close : closes) EXPECT_TRUE(Ok(close.Wait()));
+  const auto next = [&](Timeout timeout) { return flow.reader().Next(timeout); };
+  EXPECT_TRUE(FailsWith(Impatiently(next), Code::kNotYet));
+  EXPECT_TRUE(Ok(writers.front().StartClose().Wait()));
+  EXPECT_TRUE(FailsWith(next(kPatience), Code::kEndOfStream));
+  EXPECT_TRUE(FailsWith(flow.client().StartOpenWriter("", 0).Wait(), Code::kInvalidArgument));
+}
+
+TEST_F(BackgroundCalls, ThatOpenAWriterWhichNobodyTakesLoseIt) {
+  Start();
+  Flow flow = NewFlow({.fill_timeout = 1s});
+  Must(flow.Produce(0));
+  Must(flow.writer().Detach());
+  {
+    const Pending<Writer> open = flow.client().StartOpenWriter(flow.stream(), 0, kPatience);
+    ASSERT_TRUE(Eventually([&] { return open.Done(); }));
+  }
+  EXPECT_TRUE(FailsWith(flow.reader().Open(1, kPatience), Code::kProducerLost));
+}
+
 TEST_F(BackgroundCalls, OfOneWriterTakeEffectInOrder) {
   constexpr Step kSteps = 20;
   Start();
