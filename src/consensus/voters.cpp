@@ -31,12 +31,13 @@ std::size_t DomainLimit(std::size_t seats, const DomainCounts& domains) {
   return domains.size() < kSmallSet ? seats : seats - Majority(seats);
 }
 
+// Four voters keep going through no more losses than three, but can be refounded after two.
 std::size_t SeatsFor(const DomainCounts& domains) {
   std::size_t usable = 0;
   for (const auto& [domain, nodes] : domains) {
     usable += std::min(nodes, DomainLimit(kFullSet, domains));
   }
-  return usable >= kFullSet ? kFullSet : kSmallSet;
+  return usable >= kFullSet ? kFullSet : std::max(domains.size(), kSmallSet);
 }
 
 // Takes from the least used domain each time, and otherwise in the order given.

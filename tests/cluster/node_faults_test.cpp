@@ -253,15 +253,15 @@ TEST_F(Membership, ARollingUpgradeReplacesEveryNode) {
   AwaitProtected();
 }
 
-// Data that two of five nodes held is out of reach.
+// Data that two voters held is out of reach.
 class PastTheParity : public FlowTest {
  protected:
-  void SetUp() override {
-    Start({.nodes = 5});
+  void LoseTwoOf(std::uint32_t count) {
+    Start({.nodes = count});
     AwaitProtected();
     flow_.emplace(Connect(), FlowSpec{.bytes = 8 * kMiB, .producers = 4});
     Must(flow().Produce(0));
-    AwaitStatus("five voters", [](const ClusterStatus& now) { return Voters(now).size() == 5; });
+    AwaitStatus("all to vote", [&](const auto& now) { return Voters(now).size() == count; });
     for (const NodeId node : {1, 3}) Must(cluster().Kill(node));
   }
   Flow& flow() { return *flow_; }
@@ -282,6 +282,7 @@ class PastTheParity : public FlowTest {
 };
 
 TEST_F(PastTheParity, UnreachableIsRetryableAndNotLost) {
+  LoseTwoOf(5);
   EXPECT_TRUE(FailsWith(GetBriefly(), Code::kUnavailable));
   for (const NodeId node : {1, 3}) AwaitNode(node, NodeState::kDead);
   EXPECT_TRUE(FailsWith(GetBriefly(), Code::kUnavailable));
@@ -290,12 +291,21 @@ TEST_F(PastTheParity, UnreachableIsRetryableAndNotLost) {
 }
 
 TEST_F(PastTheParity, WipedNodesProveTheLossAndNewStepsGoOn) {
+  LoseTwoOf(5);
+  for (const NodeId node : {1, 3}) Must(cluster().Wipe(node));
+  Must(cluster().Up());
+  ExpectLossAndThenNewSteps();
+}
+
+TEST_F(PastTheParity, TheLedgerOutlivesHalfOfFourNodes) {
+  LoseTwoOf(4);
   for (const NodeId node : {1, 3}) Must(cluster().Wipe(node));
   Must(cluster().Up());
   ExpectLossAndThenNewSteps();
 }
 
 TEST_F(PastTheParity, RemovedNodesProveTheLossAndNewStepsGoOn) {
+  LoseTwoOf(5);
   for (const NodeId node : {1, 3}) {
     AwaitNode(node, NodeState::kDead);
     Must(flow().client().RemoveNode(node, kPatience));

@@ -11,12 +11,14 @@ namespace {
 
 constexpr Duration kRecoveryLimit = 30s;
 
+std::size_t Domains(std::uint64_t seed) { return seed % 3 == 0 ? 3 : kMaxNodes; }
+
 class Storm {
  public:
   explicit Storm(std::uint64_t seed)
-      : group_(kSizes[seed % kSizes.size()], seed, seed % 3 == 0 ? 3 : kMaxNodes),
+      : group_(kSizes[seed % kSizes.size()], seed, Domains(seed)),
         rng_(group_.rng),
-        voters_(group_.size() < 5 ? 3 : 5) {
+        voters_(group_.size() < 5 ? std::min<std::size_t>(group_.size(), Domains(seed)) : 5) {
     group_.load.feed = rng_.Percent(70);
     group_.load.propose_percent = rng_.Percent(20) ? 1 : 10;
     group_.load.entry_bytes = rng_.Percent(30) ? 8 * kKiB : 16;

@@ -22,7 +22,7 @@ class MemberTest : public testing::TestWithParam<int> {
   Group& Start(std::size_t nodes, std::size_t domains = kMaxNodes) {
     Group& group = Create(nodes, domains);
     group.Found();
-    EXPECT_TRUE(group.Settle(nodes < 5 ? 3 : 5));
+    EXPECT_TRUE(group.Settle(nodes < 5 ? std::min(nodes, domains) : 5));
     group.Run(200ms);
     return group;
   }
@@ -148,10 +148,24 @@ TEST_P(MemberTest, RefoundsWithOneDiskOfThreeKnownToBeLost) {
   EXPECT_TRUE(group.Settle(3, 1s));
 }
 
-TEST_P(MemberTest, ALogOnceSeenToBeBehindNeverRefounds) {
+TEST_P(MemberTest, RefoundsWithTwoDisksOfFourKnownToBeLost) {
   Group& group = Start(4);
+  const std::vector<NodeId> lost{group.Leader(), Follower()};
+  for (const NodeId node : lost) {
+    group.Kill(node);
+    group[node].disk = sim::FakeDirectory();
+  }
+  group.Restart(lost[0]);
+  EXPECT_FALSE(group.RunUntilCommit(10s));
+  group.Restart(lost[1]);
+  EXPECT_TRUE(group.Settle(4, 1s));
+}
+
+TEST_P(MemberTest, ALogOnceSeenToBeBehindNeverRefounds) {
+  Group& group = Start(4, 3);
   ASSERT_THAT(group.Voters(), ElementsAre(0, 1, 2));
   const std::vector older{group[0].disk, group[1].disk};
+  group[3].domain = 2;
   group[2].draining = true;
   group.Run(3s);
   ASSERT_THAT(group.Voters(), ElementsAre(0, 1, 3));
@@ -207,7 +221,7 @@ TEST_P(MemberTest, ADrainingLeaderHandsOverAndLeaves) {
   for (const Instant end = group.now() + 1s; group.now() < end;) {
     ASSERT_TRUE(group.RunUntilCommit(200ms));
   }
-  ASSERT_TRUE(group.Settle(3));
+  ASSERT_TRUE(group.Settle(4));
   EXPECT_THAT(group.Voters(), Not(Contains(drained)));
 }
 

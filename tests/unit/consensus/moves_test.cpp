@@ -13,14 +13,17 @@ using Nodes = std::vector<NodeId>;
 struct Move {
   std::size_t nodes = 0;
   std::size_t domains = 0;
-  NodeId voters = 0;
   NodeId drained = 0;
+
+  [[nodiscard]] std::size_t VotersOn(std::size_t running) const {
+    return std::min<std::size_t>({running, domains, 5});
+  }
 
   [[nodiscard]] std::unique_ptr<Group> Begin() const {
     auto group = std::make_unique<Group>(nodes, 0, domains);
     group->load.feed = false;
     group->Found();
-    EXPECT_TRUE(group->Settle(voters));
+    EXPECT_TRUE(group->Settle(VotersOn(nodes)));
     EXPECT_EQ(group->Leader(), 0);
     (*group)[drained].draining = true;
     return group;
@@ -49,7 +52,7 @@ struct Move {
       const auto group = Begin();
       group->Run(moment);
       fault(*group);
-      ASSERT_TRUE(group->Settle(voters)) << "after " << moment / 1ms << " ms";
+      ASSERT_TRUE(group->Settle(VotersOn(nodes - 1))) << "after " << moment / 1ms << " ms";
       ASSERT_EQ(group->violation(), "") << "after " << moment / 1ms << " ms";
     }
   }
@@ -80,8 +83,8 @@ void HideCommits(Group& group, const Nodes& side, NodeId old, const Nodes& absen
   for (const NodeId node : absent) group.Restart(node);
 }
 
-TEST(Moves, AmongThreeVotersSurviveAnyDomainLosingItsLogs) {
-  for (const Move& move : {Move{4, 3, 3, 0}, Move{4, 4, 3, 2}}) {
+TEST(Moves, AmongFewVotersSurviveAnyDomainLosingItsLogs) {
+  for (const Move& move : {Move{4, 3, 0}, Move{4, 4, 2}}) {
     for (NodeId domain = 0; domain < move.domains; ++domain) {
       SCOPED_TRACE(fmt::format("domain {} of {}", domain, move.domains));
       move.AtEveryMoment([&](Group& group) { Wipe(group, {domain}); });
@@ -90,7 +93,7 @@ TEST(Moves, AmongThreeVotersSurviveAnyDomainLosingItsLogs) {
 }
 
 TEST(Moves, AmongFiveVotersSurviveAnyTwoDomainsLosingTheirLogs) {
-  for (const Move& move : {Move{6, 5, 5, 0}, Move{6, 6, 5, 4}}) {
+  for (const Move& move : {Move{6, 5, 0}, Move{6, 6, 4}, Move{5, 5, 4}}) {
     for (NodeId first = 0; first < move.domains; ++first) {
       for (NodeId second = 0; second < first; ++second) {
         SCOPED_TRACE(fmt::format("domains {} and {} of {}", first, second, move.domains));
@@ -101,16 +104,16 @@ TEST(Moves, AmongFiveVotersSurviveAnyTwoDomainsLosingTheirLogs) {
 }
 
 TEST(Moves, FromFourVotersToThreeSurviveAnOldDiskAndAnAbsentNode) {
-  Move{4, 4, 3, 2}.AtEveryMoment([](Group& group) { HideCommits(group, {0, 1}, 1, {0}); });
+  Move{4, 4, 2}.AtEveryMoment([](Group& group) { HideCommits(group, {0, 1}, 1, {0}); });
 }
 
 TEST(Moves, FromFiveVotersToFourSurviveAnOldDiskAndAnAbsentNode) {
   // Node 0 hands the lead to node 1, and may still count as a voter for nodes 3 and 4.
-  Move{6, 5, 5, 0}.AtEveryMoment([](Group& group) { HideCommits(group, {0, 3, 4}, 3, {4}); });
+  Move{6, 5, 0}.AtEveryMoment([](Group& group) { HideCommits(group, {0, 3, 4}, 3, {4}); });
 }
 
 TEST(Moves, FromFourVotersToFiveSurviveAnOldDiskAndTwoAbsentNodes) {
-  Move{6, 5, 5, 0}.AtEveryMoment([](Group& group) { HideCommits(group, {1, 2, 5}, 2, {1, 5}); });
+  Move{6, 5, 0}.AtEveryMoment([](Group& group) { HideCommits(group, {1, 2, 5}, 2, {1, 5}); });
 }
 
 }  // namespace

@@ -23,8 +23,9 @@ std::vector<NodeId> Chosen(const std::vector<Candidate>& nodes) {
   return chosen;
 }
 
-TEST(ChooseVoters, TakesFiveOrElseThree) {
-  EXPECT_THAT(Chosen(InDomains({0, 1, 2, 3})), UnorderedElementsAre(0, 1, 2));
+TEST(ChooseVoters, TakesFiveOrElseOneForEachDomain) {
+  EXPECT_THAT(Chosen(InDomains({0, 1, 2, 2})), UnorderedElementsAre(0, 1, 2));
+  EXPECT_THAT(Chosen(InDomains({0, 1, 2, 3})), UnorderedElementsAre(0, 1, 2, 3));
   EXPECT_THAT(Chosen(InDomains({0, 1, 2, 3, 4, 5})), UnorderedElementsAre(0, 1, 2, 3, 4));
 }
 
