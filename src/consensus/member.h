@@ -50,7 +50,8 @@ class Host {
 // The index at which a new cluster's first snapshot stands.
 inline constexpr LogIndex kGenesisIndex = 1;
 
-// Five voters, or three or four in a small cluster, spread so that no domain's loss takes the quorum.
+// Five voters, or three or four in a small cluster, spread so that no domain's loss takes the
+// quorum.
 [[nodiscard]] std::vector<Seat> ChooseVoters(const std::vector<Candidate>& candidates);
 
 // Every node has one, voter or not. Single-threaded, with no clock or randomness of its own.

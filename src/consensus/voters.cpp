@@ -1,6 +1,7 @@
 #include "consensus/voters.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace sluice::consensus {
 namespace {
@@ -54,6 +55,10 @@ std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats, std
   return chosen;
 }
 
+bool Among(const std::vector<SeatId>& seats, NodeId node) {
+  return std::ranges::count(seats, node, NodeOf) != 0;
+}
+
 bool Available(const Candidate& node) { return node.fit && node.responsive && node.seat.id != 0; }
 
 // A node that is not listed is unfit and silent.
@@ -87,11 +92,15 @@ void Steering::Step(const std::vector<Candidate>& nodes) {
   FollowThrough();
   if (log_.LastChange() > log_.committed() || HandOverIfUnfit(nodes)) return;
   const auto standby = std::ranges::find(log_.membership(), Role::kStandby, &Server::role);
-  if (standby != log_.membership().end()) {
-    Tend(standby->seat, nodes);
-  } else if (!DismissSuperseded(nodes)) {
-    Rebalance(nodes);
-  }
+  if (standby != log_.membership().end()) return Tend(standby->seat, nodes);
+
+  // It grows before it shrinks where it can. A restarted voter's old seat is of no use, but giving
+  // up two at once would leave the log with too few nodes to lose two of them.
+  const Goal goal = GoalFor(nodes);
+  if (goal.voters.size() < goal.seats && Grow(goal, nodes)) return;
+  if (DismissSuperseded(nodes)) return;
+  if (goal.voters.size() == goal.seats && Grow(goal, nodes)) return;
+  Shrink(goal, nodes);
 }
 
 void Steering::FollowThrough() {
@@ -154,14 +163,11 @@ void Steering::Tend(SeatId standby, const std::vector<Candidate>& nodes) {
   }
 }
 
-// Grows before it shrinks where it can, so that a voter is replaced and not just lost.
-void Steering::Rebalance(const std::vector<Candidate>& nodes) {
+Steering::Goal Steering::GoalFor(const std::vector<Candidate>& nodes) {
   std::vector<SeatId> voters = VotersOf(log_.membership());
-  // From the most worth keeping to the least.
   std::ranges::stable_sort(voters, {}, [&](SeatId seat) {
     return std::tuple(!Find(seat, nodes).fit, seat != replica_.seat(), !Answering(seat));
   });
-  const auto is_voter = [&](NodeId node) { return std::ranges::count(voters, node, NodeOf) != 0; };
 
   std::vector<Candidate> eligible;
   bool any_dead = false;
@@ -173,36 +179,42 @@ void Steering::Rebalance(const std::vector<Candidate>& nodes) {
   std::erase_if(passed_over_until_, [&](const auto& node) { return node.second <= now_; });
   std::ranges::copy_if(nodes, std::back_inserter(eligible), [&](const Candidate& node) {
     return Available(node) && ValidSeat(node.seat.id) && NodeOf(node.seat.id) == node.seat.node &&
-           !is_voter(node.seat.node) && !passed_over_until_.contains(node.seat.node);
+           !Among(voters, node.seat.node) && !passed_over_until_.contains(node.seat.node);
   });
 
   // A dead voter may come back, so its place is kept until another node can take it.
   const DomainCounts domains = FitByDomain(nodes);
   const std::size_t seats = any_dead && voters.size() >= kFullSet ? kFullSet : SeatsFor(domains);
-  const std::vector<Seat> wanted = Spread(std::move(eligible), seats, DomainLimit(seats, domains));
+  return {std::move(voters), seats,
+          Spread(std::move(eligible), seats, DomainLimit(seats, domains))};
+}
 
-  const auto newcomer = std::ranges::find_if_not(wanted, is_voter, &Seat::node);
-  if (newcomer != wanted.end() && voters.size() <= seats) {
-    // A vote that stays in its domain is given up first. In passing, the domain would otherwise
-    // hold one more of six votes than the loss of it allows, whereas four votes can be refounded.
-    const NodeId domain = Find(newcomer->id, nodes).domain;
-    const auto predecessor = std::ranges::find_if(voters, [&](SeatId voter) {
-      const Candidate node = Find(voter, nodes);
-      return !node.fit && node.domain == domain;
-    });
-    if (voters.size() == kFullSet && predecessor != voters.end()) {
-      Dismiss(*predecessor, nodes);
-      return;
-    }
+bool Steering::Grow(const Goal& goal, const std::vector<Candidate>& nodes) {
+  const auto newcomer = std::ranges::find_if(
+      goal.wanted, [&](const Seat& seat) { return !Among(goal.voters, seat.node); });
+  if (newcomer == goal.wanted.end()) return false;
+  // A vote that stays in its domain is given up first. In passing, the domain would otherwise
+  // hold one more of six votes than the loss of it allows, whereas four votes can be refounded.
+  const NodeId domain = Find(newcomer->id, nodes).domain;
+  const auto predecessor = std::ranges::find_if(goal.voters, [&](SeatId voter) {
+    const Candidate node = Find(voter, nodes);
+    return !node.fit && node.domain == domain;
+  });
+  if (goal.voters.size() == kFullSet && predecessor != goal.voters.end()) {
+    Dismiss(*predecessor, nodes);
+  } else {
     Membership membership = log_.membership();
     membership.push_back({newcomer->id, Role::kStandby});
-    return replica_.Change(std::move(membership));
+    replica_.Change(std::move(membership));
   }
-  for (auto voter = voters.rbegin(); voter != voters.rend(); ++voter) {
-    const bool leaving = Leaving(Find(*voter, nodes));
-    const bool unwanted = std::ranges::count(wanted, NodeOf(*voter), &Seat::node) == 0;
-    if (unwanted && voters.size() > (leaving ? kSmallSet : seats) && Dismiss(*voter, nodes))
-      return;
+  return true;
+}
+
+void Steering::Shrink(const Goal& goal, const std::vector<Candidate>& nodes) {
+  for (const SeatId voter : std::views::reverse(goal.voters)) {
+    const std::size_t fewest = Leaving(Find(voter, nodes)) ? kSmallSet : goal.seats;
+    const bool wanted = std::ranges::count(goal.wanted, NodeOf(voter), &Seat::node) != 0;
+    if (!wanted && goal.voters.size() > fewest && Dismiss(voter, nodes)) return;
   }
 }
 

@@ -27,6 +27,11 @@ class Steering {
     LogIndex matched = 0;
     Instant at;
   };
+  struct Goal {
+    std::vector<SeatId> voters;  // As they are, from the most worth keeping to the least.
+    std::size_t seats = 0;       // As many as there should be.
+    std::vector<Seat> wanted;    // For those seats, as far as nodes are available.
+  };
 
   [[nodiscard]] bool Answering(SeatId seat) const;
   [[nodiscard]] bool Superseded(SeatId seat, const std::vector<Candidate>& nodes) const;
@@ -36,12 +41,14 @@ class Steering {
   // Each returns whether it acted.
   bool HandOverIfUnfit(const std::vector<Candidate>& nodes);
   bool DismissSuperseded(const std::vector<Candidate>& nodes);
+  bool Grow(const Goal& goal, const std::vector<Candidate>& nodes);
   bool Dismiss(SeatId voter, const std::vector<Candidate>& nodes);
 
   void Assign(SeatId seat, Role role);
   void Remove(SeatId standby);
   void Tend(SeatId standby, const std::vector<Candidate>& nodes);
-  void Rebalance(const std::vector<Candidate>& nodes);
+  [[nodiscard]] Goal GoalFor(const std::vector<Candidate>& nodes);
+  void Shrink(const Goal& goal, const std::vector<Candidate>& nodes);
 
   Replica& replica_;
   const LogFile& file_;

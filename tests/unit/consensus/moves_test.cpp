@@ -103,6 +103,19 @@ TEST(Moves, AmongFiveVotersSurviveAnyTwoDomainsLosingTheirLogs) {
   }
 }
 
+TEST(Moves, OfTwoRestartedVotersToNewSeatsSurviveTwoOthersLosingTheirLogs) {
+  for (Duration moment = 0ms; moment < 900ms; moment += 20ms) {
+    Group group(5, 0);
+    group.Found();
+    ASSERT_TRUE(group.Settle(5));
+    for (const NodeId node : {3, 4}) group.Restart(node);
+    group.Run(moment);
+    Wipe(group, {0, 1});
+    ASSERT_TRUE(group.Settle(5)) << "after " << moment / 1ms << " ms";
+    ASSERT_EQ(group.violation(), "") << "after " << moment / 1ms << " ms";
+  }
+}
+
 TEST(Moves, FromFourVotersToThreeSurviveAnOldDiskAndAnAbsentNode) {
   Move{4, 4, 2}.AtEveryMoment([](Group& group) { HideCommits(group, {0, 1}, 1, {0}); });
 }
