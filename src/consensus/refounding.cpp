@@ -111,6 +111,7 @@ bool Refounding::Quorate(const Standings& standings) const {
 }
 
 bool Refounding::ShouldCoordinate(const Standings& standings) const {
+  if (now_ < outranked_until_) return false;
   bool among_them = false;
   for (const Standing& standing : standings) {
     if (standing.led || !CanYieldTo(log_.last(), standing)) return false;
@@ -219,6 +220,8 @@ void Refounding::OnInquire(NodeId from, Inquire inquire) {
 }
 
 void Refounding::OnRenounce(NodeId from, const Renounce& renounce) {
+  // It may be a node that this member's shorter log does not name, and so never asks.
+  if (renounce.last > log_.last()) outranked_until_ = now_ + kStandingLifetime;
   Grant(from, renounce);
   OnInquire(from, renounce.inquire);
 }

@@ -88,6 +88,7 @@ class Refounding {
   Promise promise_;
   Instant poll_due_;
   Instant offer_due_;
+  Instant outranked_until_;
   std::optional<Instant> electing_since_;
   Duration patience_;
 };

@@ -29,8 +29,10 @@ class Storm {
     constexpr int kRounds = 4;
     group_.Found();
     for (int round = 0; round < kRounds; ++round) {
-      if (round > 0 && rng_.Percent(50)) SpoilOneDisk();
-      for (std::uint64_t left = rng_.Between(1, 12); left > 0; --left) {
+      const std::uint64_t strikes = rng_.Between(1, 12);
+      const std::uint64_t spoil_at = rng_.Below(strikes);
+      for (std::uint64_t strike = 0; strike < strikes; ++strike) {
+        if (round > 0 && strike == spoil_at) SpoilOneDisk();
         Strike();
         group_.Run(rng_.Between(0ms, rng_.OneOf({10ms, 150ms, 150ms, 1500ms, 1500ms})));
       }
@@ -53,10 +55,8 @@ class Storm {
     return group_.Leader() != kNoNode && rng_.Percent(40) ? group_.Leader() : Any();
   }
 
-  // One disk at a time is all that is tolerated. Three voters cannot refound without it, so they
-  // get time to replace it.
+  // One disk at a time is tolerated, whatever else goes on.
   void SpoilOneDisk() {
-    if (!group_.Settle(voters_, kRecoveryLimit)) return;
     const NodeId node = Victim();
     sim::FakeDirectory& disk = group_[node].disk;
     const std::uint64_t kind = rng_.Below(4);
@@ -65,7 +65,6 @@ class Storm {
     if (kind == 2) disk.Corrupt();
     if (kind == 3) disk.TearAppends();
     group_.Restart(node);
-    if (voters_ == 3) std::ignore = group_.Settle(voters_, kRecoveryLimit);
   }
 
   void Strike() {

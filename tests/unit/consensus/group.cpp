@@ -92,7 +92,8 @@ std::optional<Duration> Group::RunUntilCommit(Duration limit) {
 
 bool Group::Settle(std::size_t voters, Duration limit) {
   const auto running = [&](const Seat& seat) {
-    return nodes_[seat.node].member && nodes_[seat.node].member->seat() == seat;
+    const auto& member = nodes_[seat.node].member;
+    return member && member->seat() == seat && member->HasLog();
   };
   const auto settled = [&, before = proposed_] {
     if (newest_committed_ <= before || Leader() == kNoNode) return false;

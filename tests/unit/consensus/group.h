@@ -70,7 +70,7 @@ class Group {
   std::optional<Duration> RunUntil(const std::function<bool()>& done, Duration limit);
   // Until an entry proposed from now on is committed.
   std::optional<Duration> RunUntilCommit(Duration limit);
-  // Until a leader has that many voters, all running, and commits.
+  // Until a leader has that many voters, all running with a log, and commits.
   [[nodiscard]] bool Settle(std::size_t voters, Duration limit = 10s);
 
   Node& operator[](NodeId node) { return nodes_.at(node); }

@@ -134,6 +134,21 @@ TEST_F(ScriptTest, ALateRejectionOfAMatchedEntryIsHarmless) {
   }
 }
 
+TEST_F(ScriptTest, ACoordinatorStandsBackForALongerLogOnANodeThatItDoesNotKnow) {
+  Install(Voters(3));
+  Restart();
+  Wait(20ms);
+  const Inquire asked = std::get<Inquire>(sent().back().head);
+  for (NodeId node = 1; node < 3; ++node) {
+    Hear(node, Standing{0x20000U | node, false, false, 1, kBase, 10, kNoNode, asked});
+  }
+  Wait(60ms);
+  const Term ballot = std::get<Renounce>(sent().back().head).ballot;
+  Hear(3, Renounce{ballot, {1, 20}});
+  Wait(60ms);
+  EXPECT_TRUE(std::holds_alternative<Inquire>(sent().back().head));
+}
+
 TEST_F(ScriptTest, ARefoundingKeepsAPlaceForTheNodeThatDidNotAnswer) {
   Install(Voters(5));
   Restart();
