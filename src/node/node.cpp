@@ -158,12 +158,14 @@ class StagingNode final : public Node, private consensus::Host {
 
   wire::Report ReportFor(const wire::Probe& probe) {
     keeper_.Audit();
-    wire::Report report{probe,           self_.id(), self_.info.incarnation, member_->seat().id,
+    // A voter that has yet to get its first log protects nothing.
+    const std::uint64_t seat = member_->HasLog() ? member_->seat().id : 0;
+    wire::Report report{probe,           self_.id(), self_.info.incarnation, seat,
                         keeper_.Sound(), Usage(),    member_->Awaiting()};
     if (report.awaiting.empty()) report.awaiting = enrolment_->Awaiting();
     if (!leader_) return report;
-    for (const consensus::Seat& seat : member_->Voters()) {
-      report.voters.emplace_back(seat.node, seat.id);
+    for (const consensus::Seat& voter : member_->Voters()) {
+      report.voters.emplace_back(voter.node, voter.id);
     }
     return report;
   }
