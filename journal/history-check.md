@@ -67,3 +67,13 @@ hung, or left memory or flash in use.
 In the second run on machines, the cluster was never unprotected for more than 6.2 s, which a 6-second partition
 explains. In the first it was once unprotected for 82 s, while every disk was capped at 4 MiB/s, flash was nearly
 full and faults kept coming. A loss in that time would have been a second one.
+
+That run was not repeated, but two things were found afterwards that made steps in memory wait for flash:
+
+- **A restarted node read and verified all of its flash before it served or voted.** At 4 MiB/s, 256 MiB take 64 s, and
+  after 5 s of that the others declare it dead and rebuild its flash from theirs. It now reads one segment, to check the
+  format, and the rest in the background. It rebuilds nothing that the scan may yet find.
+- **Repair went oldest step first,** four fragments at a time, so evicted steps came before the newest. In
+  `slow_flash_test.cpp` a wiped node had the newest step back after 24.2 s, and with memory first it takes 0.12 s.
+
+Evicted steps still take as long as the device needs, and the status says not protected until they are done.

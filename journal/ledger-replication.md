@@ -63,42 +63,81 @@ What went wrong on the way:
 4. **One old disk could lose commits**, in 1 of 32,000 seeds. A former voter's log ended while the group had two
    voters and a standby. The other voter came back with an old file, and the two refounded beside the real group.
    We had assumed that a recovery quorum meets the next membership's majority twice; for two voters it does so
-   once. There the standby now counts as a voter. A member that learns of a commit beyond its log also saves that
-   fact, and no log so short can refound with it.
+   once. [The electorate](#why-it-is-safe) now takes care of that. A member that learns of a commit beyond its log
+   also saves that fact, and no log so short can refound with it.
 5. **Backing off after failed elections was not enough** on slow links. The echoed time also gives the round
    trip, which now sets a floor under the election timeout. With round trips of 500 to 700 ms, recovery from a
    restart of all went from 8.3 s (at most 33) to 3.8 s (at most 4.5).
 
-## Four voters
+## Refounding while the voters change
 
-Raft changes one voter at a time, so three become three others by way of four. The simulator lost a ledger there: the
-replacement was on the leaving voter's host, that host lost its memory, and refounding asked for three logs of four.
+Raft changes one voter at a time, and a log does not show whether its last change was committed, or whether another
+followed. So the logs that refound have to guess which voters may have committed something that they lack.
+
+We first guessed case by case: a rule for two voters and a standby, another for four, a guard against four becoming
+three on two hosts, and a way around six. Each came from a simulator seed ([30820 and 97367](simulator.md)), and each
+left a neighbouring case open. Three were known on paper, and `moves_test.cpp`, which strikes around every change of
+membership, then showed them:
+
+| Fault | Result with the special cases |
+|---|---|
+| Two of four voters are wiped just after a change from five | The ledger stays down, for 6 of 10 pairs of domains |
+| Four become three; an old disk, an absent node and two stale logs | Committed entries are lost |
+| The same while five become four | Committed entries are lost |
 
 | Option | Verdict |
 |---|---|
-| Remove the leaving voter first | Not built. Of two voters neither can be lost, so two hosts are at risk instead of one |
-| Pass the vote by way of another domain | Not built. With three hosts, that domain then holds the two of four |
-| Joint consensus | libraft has none |
-| Refound from two logs of four, once every node has answered | Chosen. A commit takes three, so those two hold every one |
+| Also ask the voter that left | Not built. Nothing says when to stop asking, since the commit index is not saved, and it does not help with the change that may have followed |
+| Joint consensus | Not built. It would avoid even numbers of voters in a move, but libraft counts votes and commits itself |
+| Name the server concerned on both sides of a change | Chosen. A change takes three entries in place of one. The leader sends each as soon as the last commits |
 
-The worry had been that one of the two logs is an older copy. That takes bad disks in two domains, as it does with three
-voters. The real danger, found on paper, was a neighbouring membership in which the lost host commits without either log:
+A server now comes by way of *ready* and *promoted*, and goes by way of *leaving* and *demoted*. In those roles it is
+*in transit*. One rule replaced all the special cases in refounding.
 
-- **The four have become five.** The two logs do know of the standby, so it must answer too, and if it is ahead it
-  coordinates. The same answer is now asked for beside three logs, since three may meet a majority of five only once.
-- **The four have become three,** two of them on that host. While three domains are fit, the leader no longer removes
-  a domain's only voter if that would be the result. A restart during the move used to cause just that.
-- **The four were five, and the change never committed.** Two logs are not accepted unless they show that it did. The
-  ledger then stays down, and `docs/guarantees.md` says so. Asking the leaving voter too should close this; it was not tried.
+### Why it is safe
 
-Each of the three new tests in `member_test.cpp` fails without the change. The first wipes the host at every 7 ms of a move.
+The **electorate** of a membership is its plain voters, and the server in transit if that makes their number odd. The
+coordinator has the most advanced log L among those who grant its ballot. It goes ahead if every majority of the
+electorate of L's newest membership N includes **two granters with logs**, or one if the whole electorate has granted.
 
-Six voters had the same fault, and are now avoided within a domain: seed 97367 in [the simulator's journal](simulator.md).
+1. A leader changes the membership only after the last change, and an entry of its own term, are committed. So the
+   first commit of anything that L lacks is made under N, the membership before N, or one that directly follows N.
+2. Those differ only in whether N's server in transit votes. Of the two sets of voters one is odd in number, and each
+   majority of the other includes a majority of it. So that commit is acknowledged by a majority Q of the electorate.
+3. Q includes a granter with a log. It gave up its seat before it answered, so the commit came before that, and its log
+   has the entry unless its disk went back in time. It yields only to a log that is at least as advanced, and by
+   Raft's usual induction over terms such a log has the entry. So there is no such commit, before or after.
+4. Two coordinators with one ballot would need a common granter with a log, which saves the ballot and grants it once.
+5. The founding entry changes seats and no roles. For the next refounding it is an ordinary entry of a new term.
 
-Part of an older weakness is left too. Three logs of four may meet a majority of the next *three* voters only once, and
-three logs of an uncommitted four may meet a majority of the five before them only once. Losing a commit that way takes
-an old disk, an absent node, and two logs that both missed the commit and never heard of it. Asking for all four would
-stall whenever one more node is down during a replacement.
+So a commit is lost only if, in some majority, *every* log that answers is older than what its node had acknowledged.
+With a node silent that takes two such disks. With none silent it takes a whole majority of old or empty disks. A majority
+that is simply empty is seen, and refused. The one exception is a log that no leader ever added to, which is
+taken for a founding that was cut short, and refounds once everybody has answered.
+
+A plain standby is not in the electorate. A first version counted it, and an empty newcomer then made two wiped voters
+of four look like three of five.
+
+### What the stricter tests found next
+
+- **Two restarts took five voters down to three,** because both old seats were given up before either node was seated
+  again. Two wiped disks then took the ledger. The leader now grows first.
+- **Two coordinators outbid each other for ever,** in 1 of 30,000 seeds once a disk could be spoiled in the midst of
+  other faults. One was a standby whose addition had reached nobody else, so the other never asked it. A member now
+  stands back when a longer log asks it to renounce.
+- **A voter that had not yet received its first log counted as protection,** in 5 of those seeds.
+
+## When a majority of the logs is gone
+
+Every node holds a replica, so it is tempting to go on from the most advanced one. That cannot be made safe. The wiped
+voters were a majority, so they may have elected a leader, committed, and answered clients through their own gateways
+with no other node hearing of it. To the survivors that is the same as if nothing had happened. Going on would then
+skip an acknowledged step without an error, or serve a step that had been rewound. Failing every stream until it is
+rewound would still miss the streams that only the wiped nodes knew, and is no better for a job than a new cluster.
+
+So the cluster stays down and its status says that the ledger is lost. What can be done is to make that rarer: a cluster
+of four domains now has four voters, not three. It needs three to commit, but two wiped nodes no longer take the ledger,
+which with three voters they did for half of all pairs.
 
 ## Figures
 
@@ -112,8 +151,9 @@ Simulated time, with 5 nodes and 1 to 2 ms each way unless stated; 1,000 seeds e
 | One follower restarts (until it votes again) | 404 | 454 | 455 |
 | The leader is killed, with round trips of 500 to 700 ms | 6,006 | 12,481 | 16,235 |
 
-`SLUICE_SEEDS=0:100000 consensus_test --gtest_filter='Faults*'` passed, as did 3,200 other seeds under ASan and
-UBSan. After the change for four voters, the first 56,000 were run again and pass.
+Those times are from before a change took three entries.
+
+`SLUICE_SEEDS=0:100000 consensus_test --gtest_filter='Faults*'` passes.
 A seed has 3, 4, 5, 7 or 12 nodes and four rounds of kills, restarts, pauses, one-way cuts, lost and
-repeated messages, failing writes, drains, and at most one bad disk. As a check on the checker, letting a log
+repeated messages, failing writes, drains, and one bad disk a round. As a check on the checker, letting a log
 refound without comparing it to the others makes hosts disagree in 1,109 of 3,000 seeds.

@@ -48,7 +48,7 @@ to release a step. About 1 seed in 5,000 gets there.
 | cb588cc | 1 to 100,000 | 3.2 billion | 567 h | 64 min | 1, the checker's own mistake about a destroyed disk (below) |
 | 5a7a464 | 1 to 100,000 | 3.2 billion | 567 h | 65 min | 1, seed 30820, which was real (below) |
 | 1511a17 | 1 to 100,000 | 3.1 billion | 567 h | 68 min | 1, seed 97367, which was real (below) |
-| cfb621f | 1 to 100,000 | 3.1 billion | 566 h | | 1, seed 81480, **which still fails** (below) |
+| cfb621f | 1 to 100,000 | 3.1 billion | 566 h | | 1, seed 81480, which was real (below) |
 | 27d4a02, with ASan and UBSan | 200,001 to 201,000 | | | | 0 |
 
 The first of these killed 216,884 nodes, all of a cluster at once 33,327 times. It made 107,184 partitions and
@@ -57,7 +57,7 @@ isolations, destroyed or damaged 27,236 disks, and evicted 84,765 buffers. Each 
 **Seed 30820.** Three hosts; a node is drained, and its replacement is on the same host. Raft changes one voter at a
 time, so for a moment there are four, two of them on that host. The host lost its memory just then, right after the
 status said protected. Two logs of four are left and refounding asks for three, so the ledger stays down. Refounding now
-accepts two logs of four once every node has answered: see [Four voters](ledger-replication.md#four-voters). With that
+[accepts two logs of four](ledger-replication.md#refounding-while-the-voters-change) once every node has answered. With that
 change alone applied, this seed passes at 5a7a464, and so does its twin, seed 3912 at 3fbd297.
 
 **Seed 97367** is the same fault with five voters, which the fix overlooked. Five hosts and two parities; node 0 is
@@ -71,10 +71,15 @@ The fix that was kept avoids the sixth voter: among five, a vote that stays in i
 passes through four, which can be refounded. A test that wipes two domains at every 7 ms of a move failed at 14 of 72
 moments before, and at none after.
 
-**Seed 81480** passed before that change and fails since. Five domains and two parities. Node 0 is dead and has lost its
-disk; it holds nothing, so the status says protected, which with four domains up means against one loss. Before node 0
-has rejoined, two more lose their memory. From the trace, that is past what is promised, and the fault script should ask
-for five live domains before it takes two. The script has not been changed, and nobody else has checked that reading.
+**Seed 81480.** Five domains and two parities. Node 0 is dead and has lost its disk. It holds nothing, so the status
+said protected, meaning against one loss since only four domains were up. Two more then lost their memory. Our first
+reading was that the fault script asked too much. But it had only believed the status, as an operator would, and nothing
+there said that the cover had dropped. A dead node now counts until it is removed, so the status says not protected,
+and it gives the number of losses that it speaks for. With that change and the script as it was, the seed passed.
+
+**One seed in 100,000 was too few** for a fault that any drain could meet. A vote moves in a few round trips, and the
+script seldom struck then. A new fault slows the links, drains a node and strikes within the move. With the refounding
+rules of cfb621f it leaves the ledger down in 3 of 5,000 seeds.
 
 ## Sixty nodes
 

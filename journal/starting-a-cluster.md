@@ -39,10 +39,30 @@ The first version refused to start a removed node again, and a rolling upgrade w
 first run of `Membership.EveryNodeCanBeReplacedInTurn` drained the third founder and left a healthy cluster, with its
 data, that nobody could find: `cluster.json` lists only founders.
 
-Rewriting that file cannot reach the copies that clients hold when no folder is shared. So a drained node now returns
-under its old id and address, which the ledger already allowed, and `drain` and `remove` refuse the last founder. That
-check is in the command, not the ledger, which does not know what the file lists. A cluster can therefore not yet move
-entirely to other hosts.
+Rewriting that file cannot reach the copies that clients hold when no folder is shared. So a drained node was made to
+return under its old id and address, and `drain` and `remove` refused the last founder. That served upgrades in place,
+but a cluster could never move to other hosts.
+
+Now those two commands do rewrite the file, with a list of the present nodes beside the founders. Where no folder is
+shared the operator copies it, as at the start; only new processes need it. Founding asks every node on that list too,
+since founders that had all left and came back empty would otherwise start a second cluster under the first one's name.
+
+## A lock that outlived its process
+
+Once, under ThreadSanitizer, a node restarted after `kill -9` found its arena locked, although the old process had been
+reaped. We guessed that something was reading its `/proc` files, and made the new one wait. A small program that locks
+and maps a file, is killed and is waited for showed otherwise, on Linux 7.3:
+
+| The victim | Still locked after `waitpid` |
+|---|---|
+| Has started 0, 1 or 3 threads | 0 of 120 |
+| Has just started 5 threads | 300 of 300, for up to 179 ms, and much the same with a reader of `/proc` |
+| Started 5 threads 0.6 s ago | 0 of 12 |
+| Has just started 5 threads, and locks through a descriptor that it does not map | 0 of 940 |
+
+A mapping holds the open file, and with it the `flock`. The kernel grows a process's private futex table as threads are
+added, and holds the address space for RCU grace periods while it does (`futex_ref_drop`), which fits these figures.
+The test kills nodes moments after they start. The lock now has a descriptor of its own.
 
 ## The default memory
 
