@@ -203,7 +203,7 @@ Result<transfer::GetJob> PrepareGet(const Schema& schema, const Arranged<Target>
                                     const core::Plan& plan, Matches matches) {
   if (Status sound = CheckPlan(schema, targets.layout, plan, matches); !sound)
     return Fail(sound.error());
-  transfer::GetJob job{.generation = plan.generation, .puts = plan.puts};
+  transfer::GetJob job{.generation = plan.generation, .puts = plan.puts, .on_flash = plan.on_flash};
   job.parts.reserve(matches.size());
   std::span<const Target* const> pieces = targets.pieces;
   for (std::uint32_t index = 0; index < targets.layout.size(); ++index) {

@@ -16,6 +16,10 @@ const typename Map::mapped_type* Find(const Map& map, const Key& key) {
 
 }  // namespace
 
+bool Buffer::evicted() const {
+  return std::ranges::any_of(shares, [](const auto& share) { return share.second.evicted > 0; });
+}
+
 BufferState Buffer::state() const {
   if (complete()) return pins.empty() ? BufferState::kReady : BufferState::kReading;
   if (expired) return BufferState::kIncomplete;

@@ -79,6 +79,7 @@ struct Buffer {
 
   [[nodiscard]] const Declaration& declaration() const { return *lookups->declaration; }
   [[nodiscard]] bool complete() const { return sealed.full(); }
+  [[nodiscard]] bool evicted() const;  // From any node's memory.
   [[nodiscard]] BufferState state() const;
   // The eviction rule: a buffer that is being filled or read never leaves memory.
   [[nodiscard]] bool MayLeaveMemory() const;

@@ -48,7 +48,7 @@ std::vector<Placement> PlacementsOf(const Buffer& buffer, std::span<const Digest
 }  // namespace
 
 Plan PlanFor(const Buffer& buffer, const Layout& wanted, std::span<const Digest> past_layouts) {
-  Plan plan{buffer.generation};
+  Plan plan{.generation = buffer.generation, .on_flash = buffer.evicted()};
   plan.puts = PlacementsOf(buffer, past_layouts);
   plan.as_before = !plan.puts.empty();
   if (plan.as_before) return plan;

@@ -18,6 +18,7 @@ struct Plan {
   // Of each put, if they have so many boxes that the reader should keep `matches` for next time.
   std::vector<Digest> layouts{};
   bool as_before = false;  // The puts have the layouts that the reader named. No matches are sent.
+  bool on_flash = false;   // Some of the buffer has left memory.
 };
 
 // `wanted` Matches the buffer's declaration. If the buffer has all of `past_layouts`, which the

@@ -41,9 +41,7 @@ Pressure PressureOf(const core::State& state) {
 // Readers who are taking a step back from flash need the device more than the next spill does.
 bool CatchingUp(const core::State& state, const core::Stream& stream) {
   const core::Buffer& oldest = state.buffers.at(stream.live.begin()->second);
-  const auto evicted = [](const core::Share& share) { return share.evicted > 0; };
-  return oldest.state() == BufferState::kReading &&
-         std::ranges::any_of(std::views::values(oldest.shares), evicted);
+  return oldest.state() == BufferState::kReading && oldest.evicted();
 }
 
 }  // namespace

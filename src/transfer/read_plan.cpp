@@ -39,6 +39,15 @@ void CopySlice(const Slice& slice, ByteView hull, std::int64_t origin) {
   }
 }
 
+// How far through its put a data fragment is, on a scale that is the same for all puts. The put's
+// random id staggers them, which also orders puts of one fragment alike for all readers.
+std::uint64_t SweepAt(const Placement& placement, std::uint64_t fragment) {
+  constexpr std::uint64_t kScale = std::uint64_t{1} << 32U;
+  const Striping& striping = placement.striping;
+  return (fragment * kScale + static_cast<std::uint64_t>(placement.put) % kScale) /
+         DivideUp(striping.bytes, std::uint64_t{striping.fragment_bytes});
+}
+
 }  // namespace
 
 bool FragmentRead::Thin() const {
@@ -76,7 +85,10 @@ void FragmentRead::CopyFromSelection(ByteView selection) const {
 }
 
 ReadPlan::ReadPlan(const GetJob& job, std::uint64_t random) : job_(job) {
-  if (job.parts.empty()) return;
+  if (job.on_flash || job.parts.empty()) {
+    for (const GetJob::Part& part : job.parts) Push(0, {&part, part.from, part.end()});
+    return;
+  }
   const GetJob::Part& first = job.parts[random % job.parts.size()];
   std::int64_t first_offset = 0;
   if (const std::uint64_t bytes = first.source.bytes(); bytes > 0) {
@@ -88,14 +100,14 @@ ReadPlan::ReadPlan(const GetJob& job, std::uint64_t random) : job_(job) {
     std::uint64_t before = part.put < first.put ? bytes : 0;
     if (part.put == first.put) before = part.source.PositionsBefore(first_offset);
     before = std::clamp(before, part.from, part.end());
-    Push(true, {&part, part.from, before});
-    Push(false, {&part, before, part.end()});
+    Push(1, {&part, part.from, before});
+    Push(0, {&part, before, part.end()});
   }
 }
 
 FragmentRead ReadPlan::Next() {
   const Place place = cursors_.top().place;
-  const auto [second_lap, put, preceding] = place;
+  const auto [lap, put, preceding] = place;
   const Striping& striping = job_.puts[put].striping;
   FragmentRead read{.placement = &job_.puts[put],
                     .fragment = static_cast<std::uint32_t>(
@@ -113,7 +125,7 @@ FragmentRead ReadPlan::Next() {
     read.selected_bytes += to - from;
     lowest = std::min<std::uint64_t>(lowest, part->source.OffsetOf(from) - read.start);
     highest = std::max<std::uint64_t>(highest, part->source.OffsetOf(to - 1) - read.start);
-    Push(second_lap, {part, to, end});
+    Push(lap, {part, to, end});
   }
   read.hull_offset = lowest - lowest % kBlockBytes;
   read.hull_bytes = std::min(length, RoundUp(highest + 1, kBlockBytes)) - read.hull_offset;
@@ -124,9 +136,11 @@ std::uint64_t ReadPlan::FragmentAt(const GetJob::Part& part, std::uint64_t posit
   return part.source.OffsetOf(position) / job_.puts[part.put].striping.fragment_bytes;
 }
 
-void ReadPlan::Push(bool second_lap, const Slice& rest) {
+void ReadPlan::Push(std::uint64_t lap, const Slice& rest) {
   if (rest.from == rest.to) return;
-  cursors_.push({{second_lap, rest.part->put, FragmentAt(*rest.part, rest.from)}, rest});
+  const std::uint64_t fragment = FragmentAt(*rest.part, rest.from);
+  if (job_.on_flash) lap = SweepAt(job_.puts[rest.part->put], fragment);
+  cursors_.push({{lap, rest.part->put, fragment}, rest});
 }
 
 }  // namespace sluice::transfer

@@ -44,15 +44,17 @@ struct FragmentRead {
 class ReadPlan {
  public:
   // The job's sources lie within their puts, and it outlives the plan. `random` picks where to
-  // start, so that readers of the same data do not all ask the same node at once.
+  // start, so that readers of the same data do not all ask the same node at once. From flash
+  // they should: all readers then sweep their puts side by side, from start to end, so that those
+  // who share a fragment want it at about the same time, and the node reads it once.
   ReadPlan(const GetJob& job, std::uint64_t random);
 
   [[nodiscard]] bool empty() const { return cursors_.empty(); }
   [[nodiscard]] FragmentRead Next();
 
  private:
-  // Whether it comes before the starting place, the put, and how many data fragments precede it.
-  using Place = std::tuple<bool, std::uint32_t, std::uint64_t>;
+  // The lap in which it is read, the put, and how many data fragments precede it.
+  using Place = std::tuple<std::uint64_t, std::uint32_t, std::uint64_t>;
   struct Cursor {
     Place place;
     FragmentRead::Slice rest;
@@ -62,7 +64,7 @@ class ReadPlan {
   };
 
   [[nodiscard]] std::uint64_t FragmentAt(const GetJob::Part& part, std::uint64_t position) const;
-  void Push(bool second_lap, const FragmentRead::Slice& rest);
+  void Push(std::uint64_t lap, const FragmentRead::Slice& rest);
 
   const GetJob& job_;
   std::priority_queue<Cursor> cursors_;
