@@ -46,12 +46,15 @@ void SetReservation(State& state, Buffer& buffer, std::optional<std::uint64_t> b
   state.Touch(buffer);
 }
 
+bool IsUnused(const Buffer& buffer) {
+  return buffer.reservation && buffer.puts.empty() && !buffer.complete();
+}
+
 // Takes back the newest reservation that holds nothing yet. A stream's oldest step gives way only
 // once it has expired, and only to one that has not, or the two would take turns for ever.
 bool RevokeOneFor(State& state, const Buffer& claimant) {
   for (auto& [generation, buffer] : std::views::reverse(state.buffers)) {
-    if (buffer.reservation && buffer.puts.empty() && !buffer.complete() &&
-        ((buffer.expired && !claimant.expired) || !IsOldest(state, buffer))) {
+    if (IsUnused(buffer) && ((buffer.expired && !claimant.expired) || !IsOldest(state, buffer))) {
       SetReservation(state, buffer, std::nullopt);
       return true;
     }
@@ -59,30 +62,74 @@ bool RevokeOneFor(State& state, const Buffer& claimant) {
   return false;
 }
 
-// Whether a step older than this one could still turn up. Streams count from 0 or from 1.
-bool HasGapBefore(const Stream& stream, Step step) {
-  std::optional<Step> previous;
-  for (const Step live : std::views::keys(stream.live)) {
-    if (live > step) break;
-    if (live > 1 && previous != live - 1 && !stream.freed.Has(live - 1)) return true;
-    previous = live;
-  }
-  return false;
+// Whether the step just before this one could still turn up.
+bool FollowsGap(const Stream& stream, Step step) {
+  return step > 0 && !stream.live.contains(step - 1) && !stream.freed.Has(step - 1);
 }
 
-// What the stream's next step needs, beyond the memory that its live steps will give back.
-std::int64_t OwedTo(const State& state, const Stream& stream, std::size_t domains) {
-  if (stream.closed || !stream.lost.empty()) return 0;
-  std::int64_t owed =
+// Whether a reader that goes in order may need a step that is not yet declared, before this one.
+bool HasGapBefore(const Stream& stream, Step step) {
+  return std::any_of(stream.live.begin(), stream.live.upper_bound(step),
+                     [&](const auto& live) { return FollowsGap(stream, live.first); });
+}
+
+// Whether the buffer may take the last of the room, which is kept for the step that is read next.
+// After a gap, only a reader can tell which that is; but a stream that holds nothing must start.
+bool IsDue(const State& state, const Buffer& buffer) {
+  if (!IsOldest(state, buffer)) return false;
+  const Stream& stream = state.streams.at(buffer.stream);
+  const auto released = [](const GroupProgress& group) { return group.released.count > 0; };
+  const auto empty = [&](Generation other) { return state.buffers.at(other).puts.empty(); };
+  return !FollowsGap(stream, buffer.step) || !buffer.pins.empty() ||
+         std::ranges::any_of(buffer.groups, released) ||
+         std::ranges::all_of(std::views::values(stream.live), empty);
+}
+
+// The room that other streams' backlogs must leave to a stream.
+struct Claim {
+  std::int64_t step = 0;     // What one of its steps needs.
+  std::int64_t for_one = 0;  // For the step that is read next, beyond what will be freed before.
+  std::int64_t for_two = 0;  // For a later step too, which may be written first.
+};
+
+Claim ClaimOf(const State& state, const Stream& stream, std::size_t domains) {
+  if (stream.closed || !stream.lost.empty()) return {};
+  const std::int64_t need =
       ReservationFor(state.policy, domains, stream.expected_bytes, stream.participants);
-  for (const Generation generation : std::views::values(stream.live)) {
+  std::int64_t before_gap = 0;
+  std::int64_t after_gap = 0;
+  bool gap = false;
+  for (const auto& [step, generation] : stream.live) {
+    if (before_gap >= 2 * need || after_gap >= need) break;
     const Buffer& buffer = state.buffers.at(generation);
     std::uint64_t held = buffer.promised_bytes;
     for (const Share& share : std::views::values(buffer.shares)) held += share.resident();
-    owed -= static_cast<std::int64_t>(held);
-    if (owed <= 0) return 0;
+    gap = gap || FollowsGap(stream, step);
+    (gap ? after_gap : before_gap) += static_cast<std::int64_t>(held);
   }
-  return owed;
+  return {need, std::max<std::int64_t>(need - before_gap, 0),
+          std::max<std::int64_t>(2 * need - before_gap - std::min(need, after_gap), 0)};
+}
+
+struct Claims {
+  Claim sum;
+  bool two_fit = false;       // Memory holds two steps of every stream.
+  bool some_unknown = false;  // Writers have opened a stream, and declared nothing yet.
+};
+
+Claims ClaimsOf(const State& state) {
+  Claims claims;
+  const std::size_t domains = LiveDomains(state);
+  for (const Stream& stream : std::views::values(state.streams)) {
+    const Claim claim = ClaimOf(state, stream, domains);
+    claims.sum.step += claim.step;
+    claims.sum.for_one += claim.for_one;
+    claims.sum.for_two += claim.for_two;
+    claims.some_unknown |=
+        stream.participants == 0 && !stream.closed && stream.attached_writers > stream.lost.size();
+  }
+  claims.two_fit = 2 * claims.sum.step <= TotalRoom(state);
+  return claims;
 }
 
 // Offers room to the waiting buffers in turn. What it learns from a search of the whole ledger
@@ -91,10 +138,18 @@ class Round {
  public:
   explicit Round(State& state) : state_(state) {}
 
-  bool AdmitOldest(Buffer& buffer) {
+  bool AdmitDue(Buffer& buffer) {
     const std::int64_t need = ReservationFor(state_, buffer);
     while (FreeRoom(state_).all < need) {
       if (!Evict() && !RevokeFor(buffer)) return false;
+    }
+    // Newer steps that were only declared must not fill the room of one that may come before.
+    const Stream& own = state_.streams.at(buffer.stream);
+    if (FollowsGap(own, buffer.step)) {
+      for (const Generation generation : std::views::values(own.live)) {
+        Buffer& newer = state_.buffers.at(generation);
+        if (IsUnused(newer)) SetReservation(state_, newer, std::nullopt);
+      }
     }
     SetReservation(state_, buffer, need);
     return true;
@@ -110,14 +165,14 @@ class Round {
       if (!Evict()) return false;
     }
     SetReservation(state_, buffer, need);
-    owed_to_all_.reset();
+    claims_.reset();
     return true;
   }
 
  private:
   bool Evict() {
     may_evict_ = may_evict_ && EvictOne(state_);
-    if (may_evict_) owed_to_all_.reset();
+    if (may_evict_) claims_.reset();
     return may_evict_;
   }
 
@@ -129,25 +184,19 @@ class Round {
 
   // The room that a backlog must leave for steps that would come before it.
   std::int64_t Headroom(const Buffer& buffer) {
-    const std::size_t domains = LiveDomains(state_);
-    if (!owed_to_all_) {
-      owed_to_all_ = 0;
-      for (const auto& [name, stream] : state_.streams) {
-        *owed_to_all_ += OwedTo(state_, stream, domains);
-      }
-    }
-    const Stream& own = state_.streams.at(buffer.stream);
-    const std::int64_t for_gap = HasGapBefore(own, buffer.step)
-                                     ? ReservationFor(state_, own.expected_bytes, own.participants)
-                                     : 0;
-    return *owed_to_all_ - OwedTo(state_, own, domains) + for_gap;
+    if (!claims_) claims_ = ClaimsOf(state_);
+    const Stream& stream = state_.streams.at(buffer.stream);
+    const Claim own = ClaimOf(state_, stream, LiveDomains(state_));
+    const auto owed = claims_->two_fit ? &Claim::for_two : &Claim::for_one;
+    return claims_->sum.*owed - own.*owed + (HasGapBefore(stream, buffer.step) ? own.step : 0) +
+           (claims_->some_unknown ? own.step : 0);
   }
 
   State& state_;
   bool may_evict_ = true;
   bool may_revoke_ = true;
   bool may_revoke_for_expired_ = true;
-  std::optional<std::int64_t> owed_to_all_;
+  std::optional<Claims> claims_;
 };
 
 // Each stream's first waiting buffer, the longest-waiting first, but expired ones last.
@@ -175,13 +224,13 @@ void Admit(State& state) {
     admitted = false;
     const std::vector<Buffer*> line = NextInLine(state);
     Round round(state);
-    bool oldest_waits = false;
+    bool due_waits = false;
     for (Buffer* buffer : line) {
       // An expired step would only lose the room again to the one that waits, without end.
-      if (!IsOldest(state, *buffer) || (oldest_waits && buffer->expired)) continue;
-      (round.AdmitOldest(*buffer) ? admitted : oldest_waits) = true;
+      if (!IsDue(state, *buffer) || (due_waits && buffer->expired)) continue;
+      (round.AdmitDue(*buffer) ? admitted : due_waits) = true;
     }
-    if (admitted || oldest_waits) continue;
+    if (admitted || due_waits) continue;
     for (Buffer* buffer : line) admitted = round.AdmitBacklog(*buffer) || admitted;
   }
 }
@@ -200,6 +249,9 @@ std::string WhyWaiting(const State& state, const Buffer& buffer) {
   }
   if (oldest != buffer.step && state.metadata_bytes > MetadataBudget(state)) {
     return fmt::format("the ledger is full; step {} must be released first", oldest);
+  }
+  if (oldest == buffer.step && !IsDue(state, buffer)) {
+    return "later steps fill memory, and the rest is kept for the step that a reader opens";
   }
   const std::string holder = oldest == buffer.step
                                  ? "other streams hold the rest, or nodes are down"

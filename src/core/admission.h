@@ -5,8 +5,8 @@
 
 namespace sluice::core {
 
-// Admits whole buffers, each stream's in step order. A stream's oldest step comes before any
-// stream's backlog, and a backlog leaves room for one step of every other stream.
+// Admits whole buffers, each stream's in step order. The step that a stream's readers need next
+// comes before any backlog, and a backlog leaves room for it, also before it is declared.
 void Admit(State& state);
 
 // Whether a waiting buffer is held by its queue limit, so that more room would not help it.
