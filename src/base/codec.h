@@ -32,6 +32,9 @@ struct Unsaved {
 
 namespace codec {
 
+// A claimed length reserves only so much: memory grows with what really follows.
+inline constexpr std::size_t kTrustedLength = 4096;
+
 template <class T, template <class...> class Template>
 inline constexpr bool kIs = false;
 template <template <class...> class Template, class... Args>
@@ -152,8 +155,6 @@ class Reader {
   void ReadCollection(T& items) {
     std::size_t left = Length();
     if (left > items.max_size()) ok_ = false;
-    // A claimed length reserves only so much: memory grows with what really follows.
-    constexpr std::size_t kTrustedLength = 4096;
     if constexpr (kIs<T, std::vector>) items.reserve(std::min(left, kTrustedLength));
     for (; left > 0 && ok_; --left) {
       if constexpr (requires { typename T::mapped_type; }) {

@@ -4,15 +4,12 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/buffers.h"
+#include "core/metadata_room.h"
+#include "core/order.h"
 #include "core/room.h"
 
 namespace sluice::core {
 namespace {
-
-bool IsOldest(const State& state, const Buffer& buffer) {
-  return state.streams.at(buffer.stream).live.begin()->first == buffer.step;
-}
 
 // Takes the buffer that will be read last out of memory, on the nodes that have it on flash.
 bool EvictOne(State& state) {
@@ -60,29 +57,6 @@ bool RevokeOneFor(State& state, const Buffer& claimant) {
     }
   }
   return false;
-}
-
-// Whether the step just before this one could still turn up.
-bool FollowsGap(const Stream& stream, Step step) {
-  return step > 0 && !stream.live.contains(step - 1) && !stream.freed.Has(step - 1);
-}
-
-// Whether a reader that goes in order may need a step that is not yet declared, before this one.
-bool HasGapBefore(const Stream& stream, Step step) {
-  return std::any_of(stream.live.begin(), stream.live.upper_bound(step),
-                     [&](const auto& live) { return FollowsGap(stream, live.first); });
-}
-
-// Whether the buffer may take the last of the room, which is kept for the step that is read next.
-// After a gap, only a reader can tell which that is; but a stream that holds nothing must start.
-bool IsDue(const State& state, const Buffer& buffer) {
-  if (!IsOldest(state, buffer)) return false;
-  const Stream& stream = state.streams.at(buffer.stream);
-  const auto released = [](const GroupProgress& group) { return group.released.count > 0; };
-  const auto empty = [&](Generation other) { return state.buffers.at(other).puts.empty(); };
-  return !FollowsGap(stream, buffer.step) || !buffer.pins.empty() ||
-         std::ranges::any_of(buffer.groups, released) ||
-         std::ranges::all_of(std::views::values(stream.live), empty);
 }
 
 // The room that other streams' backlogs must leave to a stream.
@@ -156,9 +130,7 @@ class Round {
   }
 
   bool AdmitBacklog(Buffer& buffer) {
-    if (OverQueueLimit(state_, buffer) || state_.metadata_bytes > MetadataBudget(state_)) {
-      return false;
-    }
+    if (OverQueueLimit(state_, buffer) || !HasMetadataRoomToFill(state_, buffer)) return false;
     const std::int64_t need = ReservationFor(state_, buffer);
     for (Room room = FreeRoom(state_); room.safe < need || room.all < need + Headroom(buffer);
          room = FreeRoom(state_)) {
@@ -247,7 +219,7 @@ std::string WhyWaiting(const State& state, const Buffer& buffer) {
     return fmt::format("the queue limit of {} is reached; step {} must be released first",
                        buffer.declaration().queue_limit, oldest);
   }
-  if (oldest != buffer.step && state.metadata_bytes > MetadataBudget(state)) {
+  if (oldest != buffer.step && !HasMetadataRoomToFill(state, buffer)) {
     return fmt::format("the ledger is full; step {} must be released first", oldest);
   }
   if (oldest == buffer.step && !IsDue(state, buffer)) {

@@ -1,10 +1,10 @@
 #include "core/buffers.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "core/declaration.h"
-#include "core/streams.h"
+#include "core/metadata.h"
+#include "core/pools.h"
 
 namespace sluice::core {
 namespace {
@@ -12,74 +12,29 @@ namespace {
 // A producer's retry can lag by only as many steps as can be freed without it.
 constexpr std::size_t kRememberedSteps = 3;
 
-// Heap use, lookups and allocator overhead included.
-constexpr std::uint64_t kBufferMetadata = 1024;
-constexpr std::uint64_t kShareMetadata = 80;
-constexpr std::uint64_t kPutMetadata = 224;
-constexpr std::uint64_t kPatchMetadata = 320;
-constexpr std::uint64_t kArrayMetadata = 256;
-
-std::uint64_t MetadataOf(const Buffer& buffer) {
-  std::uint64_t ranks = buffer.sealed.members.size();
-  for (const GroupProgress& group : buffer.groups) ranks += group.released.members.size();
-  return kBufferMetadata + ranks / 8;
-}
-
-std::uint64_t MetadataOf(const Put& put) {
-  return kPutMetadata + put.placement.striping.fragments() * sizeof(NodeId) +
-         (put.placement.striping.width() * kShareMetadata) / 8;
-}
-
-template <class T>
-Interned<T>& Hold(State& state, std::map<Digest, Interned<T>>& pool, const Digest& digest,
-                  std::shared_ptr<const T> value, std::uint64_t metadata_bytes) {
-  Interned<T>& interned = pool[digest];
-  if (interned.references++ == 0) {
-    interned.value = std::move(value);
-    interned.metadata_bytes = metadata_bytes;
-    state.metadata_bytes += metadata_bytes;
-  }
-  return interned;
-}
-
-template <class T>
-void LetGo(State& state, std::map<Digest, Interned<T>>& pool, const Digest& digest) {
-  const auto found = pool.find(digest);
-  if (--found->second.references > 0) return;
-  state.metadata_bytes -= found->second.metadata_bytes;
-  pool.erase(found);
-}
-
 void LetGoOfMetadata(State& state, const Buffer& buffer) {
-  for (const Put& put : buffer.puts) {
-    LetGo(state, state.layouts, put.layout);
-    state.metadata_bytes -= MetadataOf(put);
-  }
-  LetGo(state, state.declarations, buffer.declared);
-  state.metadata_bytes -= MetadataOf(buffer);
+  for (const Put& put : buffer.puts) LetGoOfLayout(state, put.layout);
+  LetGoOfDeclaration(state, buffer.declared);
+  state.metadata_bytes -= buffer.metadata_bytes + buffer.puts_metadata;
 }
 
 Buffer TakeOut(State& state, Buffer& buffer) {
   state.Touch(buffer);
   buffer.reservation = 0;
-  state.Reckon(buffer);
   while (!buffer.shares.empty()) state.SetShare(buffer, buffer.shares.begin()->first, {});
+  state.Reckon(buffer);
+  LeaveTiling(state, buffer);
   Stream& stream = state.streams.at(buffer.stream);
   stream.live.erase(buffer.step);
+  stream.unfinished.erase(buffer.step);
   stream.freed.Add(buffer.step);
   ++stream.freed_steps;
   return std::move(state.buffers.extract(buffer.generation).mapped());
 }
 
 void Remember(State& state, Buffer buffer) {
-  // A decomposition that wanders would grow the shared tiling without end.
-  std::shared_ptr<Tiling>& shared = state.declarations.at(buffer.declared).tiling.value;
-  if (shared && shared->size() > 2 * std::max(buffer.puts.size(), buffer.sealed.members.size())) {
-    shared.reset();
-  }
-  buffer.lookups->tiling.reset();
-  buffer.lookups->by_id = {};
-  for (Put& put : buffer.puts) put.placement.nodes = {};
+  buffer.lookups->by_id = decltype(Buffer::Lookups::by_id)();
+  for (Put& put : buffer.puts) put.placement.nodes = std::vector<NodeId>();
 
   Stream& stream = state.streams.at(buffer.stream);
   stream.remembered[buffer.step] = buffer.generation;
@@ -104,9 +59,7 @@ void IndexPut(Buffer& buffer, std::uint32_t index) {
 
 Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
                      const Digest& declared, std::shared_ptr<const Declaration> declaration) {
-  const std::uint64_t metadata_bytes = declaration->arrays.size() * kArrayMetadata;
-  Interned<Declaration>& interned =
-      Hold(state, state.declarations, declared, std::move(declaration), metadata_bytes);
+  const Interned<Declaration>& interned = HoldDeclaration(state, declared, std::move(declaration));
   Stream& stream = state.streams[stream_name];
   state.last_generation = Generation{static_cast<std::uint64_t>(state.last_generation) + 1};
 
@@ -118,8 +71,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   buffer.declared_at = state.index;
   buffer.declared = declared;
   buffer.lookups->declaration = interned.value;
-  buffer.lookups->tiling = interned.tiling.value;
-  if (!buffer.lookups->tiling) Retile(state, buffer);
+  UseNewestTiling(state, buffer);
   buffer.expected_bytes = ExpectedBytes(buffer.declaration());
   buffer.sealed.members.resize(buffer.declaration().participants);
   for (const ConsumerGroup& group : buffer.declaration().consumers) {
@@ -127,24 +79,24 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
     if (stream.groups.size() < kMaxGroupsNoted) stream.groups.insert(group.name);
   }
   ApplyRetirements(stream, buffer);
-  state.metadata_bytes += MetadataOf(buffer);
 
   stream.live[step] = buffer.generation;
+  stream.unfinished.insert(step);
   stream.participants = buffer.declaration().participants;
   stream.expected_bytes = buffer.expected_bytes;
   stream.fill_timeout = buffer.declaration().fill_timeout;
   stream.Reopen(state.index);
   state.Reckon(buffer);
   state.Touch(buffer);
+  buffer.whole_metadata = interned.metadata_bytes + buffer.metadata_bytes + EmptyTilingMetadata();
   return buffer;
 }
 
 void RecordPut(State& state, Buffer& buffer, Put put, std::shared_ptr<const Layout> layout) {
-  const std::uint64_t metadata_bytes = layout->size() * kPatchMetadata;
-  buffer.patches += layout->size();
-  Hold(state, state.layouts, put.layout, std::move(layout), metadata_bytes);
-  state.metadata_bytes += MetadataOf(put);
+  HoldLayout(state, put.layout, std::move(layout));
   const Placement& placement = put.placement;
+  buffer.puts_metadata += MetadataOf(placement);
+  state.metadata_bytes += MetadataOf(placement);
   for (std::size_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
     const NodeId node = placement.nodes[fragment];
     if (node == kNoNode) continue;
@@ -201,13 +153,6 @@ void Note(std::set<Step>& steps, Step step) {
   if (steps.size() > kNotedSteps) steps.erase(steps.begin());
 }
 
-void Retile(State& state, Buffer& buffer) {
-  auto tiling = std::make_shared<Tiling>(buffer.declaration());
-  for (const Put& put : buffer.puts) tiling->Add(put.layout, state.layouts.at(put.layout).value);
-  buffer.lookups->tiling = tiling;
-  state.declarations.at(buffer.declared).tiling.value = std::move(tiling);
-}
-
 void RebuildLookups(State& state) {
   for (auto* buffers : {&state.buffers, &state.remembered}) {
     for (auto& [generation, buffer] : *buffers) {
@@ -215,33 +160,7 @@ void RebuildLookups(State& state) {
       for (std::uint32_t put = 0; put < buffer.puts.size(); ++put) IndexPut(buffer, put);
     }
   }
-  for (auto& [generation, buffer] : state.buffers) {
-    const std::shared_ptr<Tiling>& shared = state.declarations.at(buffer.declared).tiling.value;
-    const auto known = [&](const Put& put) { return shared->Contains(put.layout); };
-    if (shared && std::ranges::all_of(buffer.puts, known)) {
-      buffer.lookups->tiling = shared;
-    } else {
-      Retile(state, buffer);
-    }
-  }
-}
-
-std::uint64_t LeastMetadata(const Declaration& declaration) {
-  return declaration.participants * (kPutMetadata + kPatchMetadata + kWriterMetadata) +
-         declaration.arrays.size() * kArrayMetadata;
-}
-
-std::uint64_t MetadataWith(const Buffer& buffer, const Layout& layout) {
-  return (buffer.puts.size() + 1) * kPutMetadata +
-         (buffer.patches + layout.size()) * kPatchMetadata;
-}
-
-std::uint64_t MetadataBudget(const State& state) {
-  std::uint64_t smallest = std::numeric_limits<std::uint64_t>::max();
-  for (const Node& node : state.nodes) {
-    if (!node.removed) smallest = std::min(smallest, node.info.ledger_bytes);
-  }
-  return smallest / 2;  // The rest is for the log, the feed and snapshots.
+  RebuildTilings(state);
 }
 
 }  // namespace sluice::core

@@ -23,16 +23,7 @@ void ForgetRemembered(State& state, Generation generation);
 // Adds to a stream's bounded list of steps that ended in an unusual way.
 void Note(std::set<Step>& steps, Step step);
 
-// Gives the buffer a tiling with only its own layouts, which later buffers will share.
-void Retile(State& state, Buffer& buffer);
 // Works out the lookups that a snapshot leaves out.
 void RebuildLookups(State& state);
-
-// The least metadata that one step brings: a put, a box and a lease for each participant.
-[[nodiscard]] std::uint64_t LeastMetadata(const Declaration& declaration);
-// The metadata of the buffer's puts, with one more.
-[[nodiscard]] std::uint64_t MetadataWith(const Buffer& buffer, const Layout& layout);
-// The most metadata that every node has room for.
-[[nodiscard]] std::uint64_t MetadataBudget(const State& state);
 
 }  // namespace sluice::core

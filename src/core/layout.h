@@ -48,7 +48,7 @@ class Tiling {
 
   explicit Tiling(const Declaration& declaration);
 
-  [[nodiscard]] std::size_t size() const { return layouts_.size(); }
+  [[nodiscard]] std::size_t axes() const { return axes_; }
   [[nodiscard]] bool Contains(const Digest& layout) const { return digests_.contains(layout); }
   void Add(const Digest& digest, std::shared_ptr<const Layout> layout);
   void ForEachOverlap(const Patch& patch, const Visit& visit) const;

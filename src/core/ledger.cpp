@@ -122,10 +122,12 @@ Result<bool> Ledger::Restore(ByteView snapshot) {
   LogIndex index = 0;
   codec::Reader(snapshot.subspan(1)).Read(index);
   if (index <= state_.index) return false;
+  // There is no room for two states, so the old one waits encoded, in case the new one is bad.
+  const Bytes old = Encode(std::exchange(state_, {}));
   Result<State> state = Decode<State>(snapshot.subspan(1));
-  if (!state) return Fail(state.error());
-  state_ = std::move(*state);
+  state_ = state ? std::move(*state) : Decode<State>(old).value();
   RebuildLookups(state_);
+  if (!state) return Fail(state.error());
   return true;
 }
 

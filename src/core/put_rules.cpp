@@ -5,6 +5,9 @@
 #include "core/buffers.h"
 #include "core/declaration.h"
 #include "core/membership.h"
+#include "core/metadata.h"
+#include "core/metadata_room.h"
+#include "core/pools.h"
 #include "core/room.h"
 #include "core/rules.h"
 #include "core/verdicts.h"
@@ -29,7 +32,7 @@ void Wake(State& state, Buffer& buffer) {
   if (std::exchange(buffer.expired, false)) state.Touch(buffer);
 }
 
-Status CheckRoom(StreamContext& context, Step step, const Declaration& declaration) {
+Status CheckEverFits(StreamContext& context, Step step, const Declaration& declaration) {
   const State& state = context.state;
   const std::uint64_t bytes = ExpectedBytes(declaration);
   const std::int64_t need = ReservationFor(state, bytes, declaration.participants);
@@ -44,24 +47,13 @@ Status CheckRoom(StreamContext& context, Step step, const Declaration& declarati
                 NameOf(context.name, step), FormatSize(bytes), FormatSize(need), need,
                 FormatSize(total), total);
   }
-  const auto& live = context.stream.live;
-  const std::uint64_t budget = MetadataBudget(state);
+  const std::uint64_t budget = StepMetadataLimit(state);
   if (LeastMetadata(declaration) > budget) {
     return Fail(Code::kTooLarge,
                 "{} can never fit: tracking its {} participants and {} arrays takes {} on every "
                 "node, and they have {} for that; raise their --memory or --ledger-memory",
                 NameOf(context.name, step), declaration.participants, declaration.arrays.size(),
                 FormatSize(LeastMetadata(declaration)), FormatSize(budget));
-  }
-  if (state.metadata_bytes > budget + budget / 4 && !live.empty() && live.begin()->first < step) {
-    return Fail(Code::kBackpressure, "{} must wait: the ledger is full until step {} is released",
-                NameOf(context.name, step), live.begin()->first);
-  }
-  // A higher mark, which one stream's declarations never reach.
-  if (state.metadata_bytes > budget + budget / 2 && live.empty() &&
-      context.stream.freed_steps == 0) {
-    return Fail(Code::kBackpressure, "{} must wait: the ledger is full of other streams' steps",
-                NameOf(context.name, step));
   }
   return {};
 }
@@ -73,9 +65,18 @@ Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) 
   if (!context.state.declarations.contains(named.digest)) {
     if (Status valid = CheckDeclaration(*declaration); !valid) return valid;
   }
-  if (Status fits = CheckRoom(context, step, *declaration); !fits) return fits;
-  CreateBuffer(context.state, context.name, step, named.digest, declaration);
-  return {};
+  if (Status fits = CheckEverFits(context, step, *declaration); !fits) return fits;
+  const std::uint64_t own = EmptyBufferMetadata(*declaration) + EmptyTilingMetadata();
+  Status room;
+  do {
+    const auto held = context.state.declarations.find(named.digest);
+    const bool is_new = held == context.state.declarations.end();
+    const std::uint64_t whole = own + (is_new ? MetadataOf(*declaration) : held->second.metadata_bytes);
+    room = CheckMetadataRoom(context.state, context.name, context.stream, step,
+                             {is_new ? whole : own, whole});
+  } while (!room && ShedMetadata(context.state, context.stream, step));
+  if (room) CreateBuffer(context.state, context.name, step, named.digest, declaration);
+  return room;
 }
 
 Status Conflict(const Buffer& buffer, Rank participant, std::string_view what) {
@@ -130,16 +131,20 @@ struct Clash {
   const Patch* patch = nullptr;
 };
 
-// Adds a layout to the buffer's tiling, unless it overlaps a put of this buffer.
-Status Tile(State& state, Buffer& buffer, Rank participant, const Digest& digest,
-            const std::shared_ptr<const Layout>& layout) {
-  if (Status disjoint = CheckDisjoint(buffer, participant, layout); !disjoint) return disjoint;
-  bool decomposition_changed = false;
+// How a put's layout stands to the buffer's tiling.
+enum class Fit : std::uint8_t { kThere, kNew, kDisplacesOthers };
+
+// An error if it overlaps a put of this buffer.
+Result<Fit> FitOf(const Buffer& buffer, Rank participant, const Digest& digest,
+                  const std::shared_ptr<const Layout>& layout) {
+  if (buffer.lookups->tiling->Contains(digest)) return Fit::kThere;
+  if (Status disjoint = CheckDisjoint(buffer, participant, layout); !disjoint) return Fail(disjoint.error());
+  Fit fit = Fit::kNew;
   for (const Patch& patch : *layout) {
-    // The earliest, since the order of the search differs on a replica restored from a snapshot.
+    // The earliest, so that the message does not depend on the order of the search.
     std::optional<Clash> clash;
     buffer.lookups->tiling->ForEachOverlap(patch, [&](const Digest& other, const Patch& theirs) {
-      decomposition_changed = true;
+      fit = Fit::kDisplacesOthers;
       const auto put = buffer.lookups->by_layout.find(other);
       if (put == buffer.lookups->by_layout.end()) return;
       const std::tuple place(put->second, theirs.offset);
@@ -150,46 +155,74 @@ Status Tile(State& state, Buffer& buffer, Rank participant, const Digest& digest
     if (!clash) continue;
     const std::string where = DescribeOverlap(patch, *clash->patch, buffer.declaration());
     const Rank owner = buffer.puts[clash->put].participant;
-    if (owner == participant) return Conflict(buffer, participant, "has already put " + where);
+    if (owner == participant) return Fail(Conflict(buffer, participant, "has already put " + where).error());
     return Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}", buffer.Name(), participant,
                 owner, where);
   }
-  if (decomposition_changed) Retile(state, buffer);
-  buffer.lookups->tiling->Add(digest, layout);
-  return {};
+  return fit;
+}
+
+Growth GrowthBy(const State& state, const Buffer& buffer, const Commit& commit,
+                          const Layout& layout, Fit fit) {
+  const auto held = state.layouts.find(commit.layout->digest);
+  const bool is_new = held == state.layouts.end();
+  const std::uint64_t boxes = is_new ? MetadataOf(layout) : held->second.metadata_bytes;
+  const std::uint64_t tiled = TiledMetadata(layout, *buffer.lookups->tiling);
+  const std::uint64_t own = MetadataOf(*commit.placement);
+  Growth cost{own + (is_new ? boxes : 0) + (fit == Fit::kThere ? 0 : tiled),
+                   own + boxes + tiled};
+  if (fit == Fit::kDisplacesOthers) cost.added += RetileMetadata(state, buffer);
+  return cost;
+}
+
+// Finds the put room in the ledger, and a place in the buffer's tiling.
+Status Tile(StreamContext& context, Buffer& buffer, const Commit& commit,
+            const std::shared_ptr<const Layout>& layout) {
+  State& state = context.state;
+  for (;;) {
+    const Result<Fit> fit = FitOf(buffer, commit.participant, commit.layout->digest, layout);
+    if (!fit) return Fail(fit.error());
+    const Growth cost = GrowthBy(state, buffer, commit, *layout, *fit);
+    const std::uint64_t limit = StepMetadataLimit(state);
+    if (context.stream.metadata_bytes + buffer.whole_metadata + cost.whole > limit) {
+      return Fail(Code::kTooLarge,
+                  "{} is cut into more pieces than nodes can track in {}; put fewer and larger "
+                  "boxes, or raise their --memory or --ledger-memory",
+                  buffer.Name(), FormatSize(limit));
+    }
+    Status room = CheckMetadataRoom(state, context.name, context.stream, buffer.step, cost);
+    if (!room && ShedMetadata(state, context.stream, buffer.step)) continue;
+    if (!room) return room;
+    if (*fit == Fit::kDisplacesOthers) Retile(state, buffer);
+    if (*fit != Fit::kThere) AddToTiling(state, buffer, commit.layout->digest, layout);
+    buffer.whole_metadata += cost.whole;
+    return {};
+  }
 }
 
 Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Named<Layout>& named) {
   State& state = context.state;
   const std::shared_ptr<const Layout> layout = Resolve(state.layouts, named);
   if (!layout) return AskForBody(context);
-  const bool checked = buffer.lookups->tiling->Contains(named.digest);
-  // The tiling goes by digests, and how many it remembers differs between replicas.
   const bool genuine =
       state.layouts.contains(named.digest) || DigestOf(Encode(*layout)) == named.digest;
   if (!commit.placement || layout->empty() || !genuine ||
-      (!checked && !Matches(*layout, buffer.declaration()))) {
+      (!buffer.lookups->tiling->Contains(named.digest) &&
+       !Matches(*layout, buffer.declaration()))) {
     return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", buffer.Name());
-  }
-  if (MetadataWith(buffer, *layout) > MetadataBudget(state)) {
-    return Fail(Code::kTooLarge,
-                "{} is cut into more pieces than nodes can track in {}; put fewer and larger "
-                "boxes, or raise their --memory or --ledger-memory",
-                buffer.Name(), FormatSize(MetadataBudget(state)));
-  }
-  if (!checked) {
-    if (Status tiled = Tile(state, buffer, commit.participant, named.digest, layout); !tiled) {
-      return tiled;
-    }
   }
   const std::uint64_t bytes = BytesOf(*layout);
   if (bytes > buffer.expected_bytes - buffer.written_bytes) {
+    // An overlap is the likelier cause, and says more.
+    const Result<Fit> fit = FitOf(buffer, commit.participant, named.digest, layout);
+    if (!fit) return Fail(fit.error());
     return Fail(Code::kInvalidArgument, "{}: rank {} takes it past the {} bytes declared",
                 buffer.Name(), commit.participant, buffer.expected_bytes);
   }
-  if (Status placed = CheckPlacement(state, buffer, commit, *commit.placement, bytes); !placed) {
-    return placed;
-  }
+  Status added = CheckPlacement(state, buffer, commit, *commit.placement, bytes).and_then([&] {
+    return Tile(context, buffer, commit, layout);
+  });
+  if (!added) return added;
   RecordPut(state, buffer,
             {commit.participant, named.digest, commit.contents, std::move(*commit.placement)},
             layout);

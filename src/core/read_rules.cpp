@@ -37,6 +37,7 @@ Status Apply(StreamContext& context, const Pin& pin) {
   if (!buffer.reservation) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
   holder = {pin.session, std::max(holder.attempt, pin.attempt)};
+  context.state.Reckon(buffer);
   return {};
 }
 

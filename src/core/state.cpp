@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/declaration.h"
+#include "core/metadata.h"
 
 namespace sluice::core {
 namespace {
@@ -88,6 +89,9 @@ void State::Reckon(Buffer& buffer) {
   promised_bytes -= buffer.promised_bytes;
   buffer.promised_bytes = reserved - std::min(reserved, buffer.stored_bytes);
   promised_bytes += buffer.promised_bytes;
+  const std::uint64_t before = std::exchange(buffer.metadata_bytes, MetadataOf(buffer));
+  metadata_bytes += buffer.metadata_bytes - before;
+  if (buffer.complete()) streams.at(buffer.stream).unfinished.erase(buffer.step);
   if (buffer.reservation) {
     waiting.erase(buffer.generation);
   } else {

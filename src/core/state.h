@@ -41,10 +41,13 @@ struct PinHolder {
   std::uint32_t attempt = 0;
 };
 
+using TilingId = std::uint64_t;
+inline constexpr TilingId kNoTiling = 0;
+
 struct Buffer {
   struct Lookups {
     std::shared_ptr<const Declaration> declaration;
-    std::shared_ptr<Tiling> tiling;  // Has every layout of this buffer, and perhaps others.
+    std::shared_ptr<const Tiling> tiling;
     boost::unordered_flat_map<Digest, std::uint32_t> by_layout;  // indices into `puts`
     boost::unordered_flat_map<PutId, std::uint32_t> by_id;
   };
@@ -66,7 +69,7 @@ struct Buffer {
   std::vector<Put> puts;
   std::uint64_t written_bytes = 0;
   std::uint64_t stored_bytes = 0;
-  std::uint64_t patches = 0;  // In all its puts' layouts.
+  TilingId tiling = kNoTiling;  // Has every layout of a live buffer, and perhaps others.
   std::map<NodeId, Share> shares;
   std::set<PutId> fenced;
 
@@ -74,6 +77,10 @@ struct Buffer {
   std::vector<GroupProgress> groups;  // As in the declaration.
   std::map<std::pair<Consumer, Token>, PinHolder> pins;
   std::map<Consumer, LogIndex> unpinned_at;
+
+  std::uint64_t metadata_bytes = 0;  // Its own record's, without its puts.
+  std::uint64_t puts_metadata = 0;   // Its puts' own records.
+  std::uint64_t whole_metadata = 0;  // With all that it refers to, shared or not.
 
   Unsaved<Lookups> lookups;
 
@@ -100,6 +107,7 @@ constexpr std::size_t kMaxGroupsNoted = 256;
 
 struct Stream {
   std::map<Step, Generation> live;
+  std::set<Step> unfinished;  // The live steps that are not complete.
   std::map<Step, Generation> remembered;  // The last few that were freed.
   StepSet freed;                          // For whatever reason.
   std::set<Step> given_up;                // The newest of those freed before they were complete,
@@ -124,6 +132,7 @@ struct Stream {
   Timeout fill_timeout = Declaration{}.fill_timeout;
 
   std::uint64_t metadata_bytes = 0;  // Without its buffers'.
+  std::uint64_t writers_metadata = 0;  // Its writers' part of that.
   LogIndex finished_at = 0;          // 0 while it is in use.
 
   [[nodiscard]] Epoch epoch() const { return rewinds.size(); }
@@ -152,7 +161,15 @@ struct Interned {
   std::shared_ptr<const T> value;
   std::uint64_t references = 0;
   std::uint64_t metadata_bytes = 0;
-  Unsaved<std::shared_ptr<Tiling>> tiling;  // A declaration's newest, for its next buffer.
+  TilingId tiling = kNoTiling;  // A declaration's newest, for its next buffer.
+};
+
+struct SharedTiling {
+  Digest declared;
+  std::vector<Digest> layouts;  // It holds a reference to each.
+  std::uint64_t references = 0;
+  std::uint64_t metadata_bytes = 0;
+  Unsaved<std::shared_ptr<Tiling>> index;
 };
 
 // What an entry changed that someone may be waiting for. A put that is not the last is no change.
@@ -176,9 +193,11 @@ struct State {
   std::map<Generation, Buffer> remembered;  // Freed, but kept to judge late retries by.
   std::map<Digest, Interned<Declaration>> declarations;
   std::map<Digest, Interned<Layout>> layouts;
+  std::map<TilingId, SharedTiling> tilings;
+  TilingId last_tiling = kNoTiling;
   Generation last_generation{};
   std::uint64_t last_spill_order = 0;
-  std::uint64_t metadata_bytes = 0;         // An estimate of the memory that all this takes.
+  std::uint64_t metadata_bytes = 0;         // A bound on the memory that all this takes.
   std::uint64_t stream_metadata_bytes = 0;  // The streams' own part of that.
 
   // Kept in step with the above, so that an entry costs no pass over all buffers or streams.
@@ -198,7 +217,7 @@ struct State {
   [[nodiscard]] Node* FindNode(const Receipt& receipt);
 
   void Touch(const Buffer& buffer);
-  // After any change to the buffer's reservation, stored bytes or completeness.
+  // After any change to the buffer's reservation, stored bytes, completeness or pins.
   void Reckon(Buffer& buffer);
   // Keeps the node's sums in step.
   void SetShare(Buffer& buffer, NodeId node, const Share& share);

@@ -3,6 +3,8 @@
 
 #include "core/buffers.h"
 #include "core/declaration.h"
+#include "core/metadata.h"
+#include "core/metadata_room.h"
 #include "core/rules.h"
 
 namespace sluice::core {
@@ -23,10 +25,9 @@ Status Apply(StreamContext& context, const SetWriter& change) {
                 kMaxRanks - 1);
   }
   const auto found = stream.writers.find(change.participant);
-  if (found == stream.writers.end() && stream.metadata_bytes > MetadataBudget(context.state) / 2) {
-    return Fail(Code::kTooLarge,
-                "nodes cannot track more than {} writers; raise their --memory or --ledger-memory",
-                stream.writers.size());
+  const WriterLease next{change.token, change.session, change.state, change.host, change.opened_at};
+  if (found == stream.writers.end()) {
+    if (Status room = MakeRoomForWriter(context.state, stream, next); !room) return room;
   }
   const bool own = found != stream.writers.end() && found->second.token == change.token;
   const bool attaching = change.state == WriterState::kAttached;
@@ -38,10 +39,11 @@ Status Apply(StreamContext& context, const SetWriter& change) {
     --stream.attached_writers;
   }
   stream.attached_writers += attaching ? 1 : 0;
+  stream.writers_metadata += MetadataOf(next) - (found != stream.writers.end() ? MetadataOf(found->second) : 0);
   WriterLease& lease = stream.writers[change.participant];
   stream.closed_writers -= lease.state == WriterState::kClosed ? 1 : 0;
   stream.closed_writers += change.state == WriterState::kClosed ? 1 : 0;
-  lease = {change.token, change.session, change.state, change.host, change.opened_at};
+  lease = next;
   stream.lost.erase(change.participant);
   if (attaching) stream.Reopen(context.state.index);
 
@@ -111,6 +113,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     noted->erase(noted->lower_bound(rewind.first), noted->end());
   }
   stream.writers.clear();
+  stream.writers_metadata = 0;
   stream.lost.clear();
   stream.retired.clear();
   stream.closed = false;

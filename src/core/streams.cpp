@@ -1,23 +1,15 @@
 #include "core/streams.h"
 
+#include <algorithm>
+
 #include "core/buffers.h"
+#include "core/metadata.h"
 
 namespace sluice::core {
 namespace {
 
-// Heap use, allocator overhead included.
-constexpr std::uint64_t kStreamMetadata = 1024;
-constexpr std::uint64_t kNoteMetadata = 64;
-
 // However large they are, since their readers may have yet to hear of the end.
 constexpr std::size_t kFinishedStreamsKept = 16;
-
-std::uint64_t MetadataOf(const Stream& stream) {
-  const std::size_t notes = stream.freed.intervals.size() + stream.given_up.size() +
-                            stream.aborted.size() + stream.giving_up.size() + stream.groups.size() +
-                            stream.retired.size() + stream.rewinds.size();
-  return kStreamMetadata + stream.writers.size() * kWriterMetadata + notes * kNoteMetadata;
-}
 
 // A rewound stream is never finished: only its epoch keeps an earlier attempt's writers out.
 bool Finished(const Stream& stream) {
@@ -25,9 +17,8 @@ bool Finished(const Stream& stream) {
   return stream.live.empty() && stream.rewinds.empty() && (stream.closed || deserted);
 }
 
-void ForgetOldest(State& state) {
-  const auto oldest = state.finished_streams.extract(state.finished_streams.begin());
-  const auto entry = state.streams.find(oldest.value().second);
+void Forget(State& state, decltype(State::finished_streams)::const_iterator finished) {
+  const auto entry = state.streams.find(state.finished_streams.extract(finished).value().second);
   const Stream& stream = entry->second;
   while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
   state.metadata_bytes -= stream.metadata_bytes;
@@ -39,7 +30,7 @@ void ForgetOldest(State& state) {
 }  // namespace
 
 void ReckonStream(State& state, const std::string& name, Stream& stream) {
-  const std::uint64_t before = std::exchange(stream.metadata_bytes, MetadataOf(stream));
+  const std::uint64_t before = std::exchange(stream.metadata_bytes, MetadataOf(stream, name) + stream.writers_metadata);
   state.metadata_bytes += stream.metadata_bytes - before;
   state.stream_metadata_bytes += stream.metadata_bytes - before;
   if (Finished(stream) == (stream.finished_at != 0)) return;
@@ -57,13 +48,25 @@ Status MakeRoomForNewStream(State& state) {
   };
   const std::uint64_t budget = MetadataBudget(state);
   while (past(budget / 4) && state.finished_streams.size() > kFinishedStreamsKept) {
-    ForgetOldest(state);
+    Forget(state, state.finished_streams.begin());
   }
-  if (!past(budget)) return {};
+  if (!past(budget - budget / 8)) {
+    if (state.metadata_bytes <= budget) return {};
+    return Fail(Code::kBackpressure, "a new stream must wait: the ledger is full");
+  }
   return Fail(Code::kTooLarge,
               "the ledger has no room for more than its {} streams; close some, or raise the "
               "nodes' --ledger-memory (the limit is {} streams)",
               state.streams.size() - 1, kMaxStreams);
+}
+
+bool ForgetFinishedStream(State& state, const Stream& spared) {
+  const auto oldest = std::ranges::find_if(state.finished_streams, [&](const auto& finished) {
+    return state.FindStream(finished.second) != &spared;
+  });
+  if (oldest == state.finished_streams.end()) return false;
+  Forget(state, oldest);
+  return true;
 }
 
 }  // namespace sluice::core

@@ -6,7 +6,6 @@
 namespace sluice::core {
 
 inline constexpr std::size_t kMaxStreams = 16'384;
-inline constexpr std::uint64_t kWriterMetadata = 128;
 
 // After any change to the stream: counts its metadata, and notes whether it is finished.
 void ReckonStream(State& state, const std::string& name, Stream& stream);
@@ -14,5 +13,7 @@ void ReckonStream(State& state, const std::string& name, Stream& stream);
 // For a stream that has just been added. Forgets the streams that finished longest ago, if they
 // take too much memory; to the ledger, their names are then new again.
 [[nodiscard]] Status MakeRoomForNewStream(State& state);
+// Forgets the stream that finished longest ago, other than `spared`. False if there is none.
+bool ForgetFinishedStream(State& state, const Stream& spared);
 
 }  // namespace sluice::core

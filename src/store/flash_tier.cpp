@@ -24,10 +24,10 @@ Status FlashTier::Recover() {
   return {};
 }
 
-void FlashTier::Enqueue(Reader reader) {
+void FlashTier::Enqueue(const FragmentId& id, Reader reader) {
   {
     const std::scoped_lock lock(mutex_);
-    readers_.push_back(std::move(reader));
+    readers_.Push(id, loop_.Now(), std::move(reader));
   }
   Wake();
 }
@@ -69,15 +69,12 @@ bool FlashTier::RecoverMore() {
 }
 
 bool FlashTier::ServeRead() {
-  Reader reader;
-  {
-    const std::scoped_lock lock(mutex_);
-    if (readers_.empty()) return false;
-    reader = std::move(readers_.front());
-    readers_.pop_front();
-  }
   const Instant started = loop_.Now();
-  reader(files_);
+  std::unique_lock lock(mutex_);
+  const std::optional<Reader> reader = readers_.Pop(started);
+  lock.unlock();
+  if (!reader) return false;
+  (*reader)(files_);
   // Reads from a cache count a little, or enough of them could hold up spilling for ever.
   read_since_spill_ += std::max(Charge(started), PageCache::kPageBytes);
   anticipation_.NoteRead(loop_.Now());

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <functional>
 #include <mutex>
 
+#include "store/read_queue.h"
 #include "store/spiller.h"
 
 namespace sluice::store {
@@ -21,7 +21,7 @@ class FlashTier {
   [[nodiscard]] Status Recover();
 
   // Calls `reader` on the flash loop when its turn comes. The caller bounds how many are waiting.
-  void Enqueue(Reader reader);
+  void Enqueue(const FragmentId& id, Reader reader);
   // There may be something new to spill or remove.
   void Wake();
   void AddUsage(NodeUsage& usage) const { files_.AddUsage(usage); }
@@ -51,7 +51,7 @@ class FlashTier {
 
   std::atomic<bool> awake_ = true;  // A step is posted, or recovery is still going on.
   std::mutex mutex_;
-  std::deque<Reader> readers_;
+  ReadQueue<Reader> readers_;
   io::Lifetime lifetime_;
 };
 

@@ -61,7 +61,7 @@ DeferredRead::DeferredRead(ByteView head, const FragmentId& id, const ReadPlan& 
 wire::DataRequest DeferredRead::Request() const { return Decode<wire::DataRequest>(head_).value(); }
 
 std::uint64_t DeferredRead::HeapBytes() const {
-  constexpr std::uint64_t kQueueEntryBytes = 128;
+  constexpr std::uint64_t kQueueEntryBytes = 384;
   return sizeof(*this) + head_.size() + kQueueEntryBytes;
 }
 
@@ -99,7 +99,7 @@ void ReadService::Resume(Deferred read, Caller caller) {
   } else if (pin) {
     ResumeFromMemory(std::move(read), std::move(caller), std::move(*pin));
   } else {
-    ResumeFromFlash(std::move(read), std::move(caller));
+    ResumeFromFlash(read, std::move(caller), nullptr);
   }
 }
 
@@ -140,17 +140,20 @@ void ReadService::ResumeFromMemory(Deferred read, Caller caller, Pin pin) {
       });
 }
 
-void ReadService::ResumeFromFlash(Deferred read, Caller caller) {
-  const std::uint64_t bytes = read->plan().reply_bytes();
-  flash_scratch_.Take(bytes, [this, read = std::move(read),
-                              caller = std::move(caller)](ScratchPool::Lease scratch) {
-    flash_->Enqueue([this, read, caller, scratch = std::move(scratch)](SegmentFiles& files) {
-      if (caller.alive.expired()) return;
-      const ReadPlan& plan = read->plan();
-      const std::optional<ByteView> body = files.Read(read->id(), plan);
-      CompleteWith(caller,
-                   body ? InScratch(read->Request(), plan, *body, scratch) : NoCopy(read->id()));
-    });
+// Scratch is taken only when the read's turn comes, or the order would be that of the pool's queue.
+void ReadService::ResumeFromFlash(const Deferred& read, Caller caller, ScratchPool::Lease scratch) {
+  flash_->Enqueue(read->id(), [this, read, caller = std::move(caller),
+                               scratch = std::move(scratch)](SegmentFiles& files) {
+    if (caller.alive.expired()) return;
+    const ReadPlan& plan = read->plan();
+    const ScratchPool::Lease reply = scratch ? scratch : flash_scratch_.TryTake(plan.reply_bytes());
+    if (!reply) {
+      return flash_scratch_.Take(plan.reply_bytes(), [=, this](ScratchPool::Lease granted) {
+        ResumeFromFlash(read, caller, std::move(granted));
+      });
+    }
+    const std::optional<ByteView> body = files.Read(read->id(), plan);
+    CompleteWith(caller, body ? InScratch(read->Request(), plan, *body, reply) : NoCopy(read->id()));
   });
 }
 

@@ -68,7 +68,7 @@ class ReadService {
   [[nodiscard]] ReadAnswer FromMemory(const wire::DataRequest& request, const ReadPlan& plan,
                                       const Pin& pin, ScratchPool::Lease scratch);
   void ResumeFromMemory(Deferred read, Caller caller, Pin pin);
-  void ResumeFromFlash(Deferred read, Caller caller);
+  void ResumeFromFlash(const Deferred& read, Caller caller, ScratchPool::Lease scratch);
 
   FragmentIndex& index_;
   FlashTier* flash_;

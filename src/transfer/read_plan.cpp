@@ -39,15 +39,6 @@ void CopySlice(const Slice& slice, ByteView hull, std::int64_t origin) {
   }
 }
 
-// How far through its put a data fragment is, on a scale that is the same for all puts. The put's
-// random id staggers them, which also orders puts of one fragment alike for all readers.
-std::uint64_t SweepAt(const Placement& placement, std::uint64_t fragment) {
-  constexpr std::uint64_t kScale = std::uint64_t{1} << 32U;
-  const Striping& striping = placement.striping;
-  return (fragment * kScale + static_cast<std::uint64_t>(placement.put) % kScale) /
-         DivideUp(striping.bytes, std::uint64_t{striping.fragment_bytes});
-}
-
 }  // namespace
 
 bool FragmentRead::Thin() const {
@@ -139,7 +130,7 @@ std::uint64_t ReadPlan::FragmentAt(const GetJob::Part& part, std::uint64_t posit
 void ReadPlan::Push(std::uint64_t lap, const Slice& rest) {
   if (rest.from == rest.to) return;
   const std::uint64_t fragment = FragmentAt(*rest.part, rest.from);
-  if (job_.on_flash) lap = SweepAt(job_.puts[rest.part->put], fragment);
+  if (job_.on_flash) lap = fragment;
   cursors_.push({{lap, rest.part->put, fragment}, rest});
 }
 

@@ -45,7 +45,7 @@ class ReadPlan {
  public:
   // The job's sources lie within their puts, and it outlives the plan. `random` picks where to
   // start, so that readers of the same data do not all ask the same node at once. From flash
-  // they should: all readers then sweep their puts side by side, from start to end, so that those
+  // they should: readers take the first fragment of each put, then the second, so that those
   // who share a fragment want it at about the same time, and the node reads it once.
   ReadPlan(const GetJob& job, std::uint64_t random);
 

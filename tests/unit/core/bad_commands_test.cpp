@@ -1,7 +1,7 @@
 // Commands that no correct client sends.
 #include <gtest/gtest.h>
 
-#include "core/buffers.h"
+#include "core/metadata.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {
@@ -11,8 +11,16 @@ bool Refused(const core::Outcome& outcome, Code code) {
   return outcome.error && outcome.error->code == code;
 }
 
-// A replica that still has the digest in a tiling would skip checks that a restored one makes.
+// A later put that names the digest would be given the wrong boxes.
 TEST(BadCommands, ALayoutMustMatchItsDigest) {
+  Rig rig;
+  rig.Apply("sst", DeclareOf(0, StepOf(100)));
+  core::Commit forged = rig.Store("sst", {0, 0, 0, 50});
+  forged.layout.value().digest = rig.Store("sst", {0, 0, 50, 100}).layout.value().digest;
+  EXPECT_TRUE(Refused(rig.Apply("sst", forged), Code::kInvalidArgument));
+}
+
+TEST(BadCommands, AKnownDigestLetsNoOtherLayoutIn) {
   Rig rig;
   for (const Step step : {0, 1}) rig.Apply("sst", DeclareOf(step, StepOf(100)));
   const core::Commit honest = rig.Store("sst", {0, 0, 0, 100});
@@ -21,7 +29,9 @@ TEST(BadCommands, ALayoutMustMatchItsDigest) {
 
   core::Commit outside = rig.Store("sst", {1, 0, 500, 600});
   outside.layout.value().digest = honest.layout.value().digest;
-  EXPECT_TRUE(Refused(rig.Apply("sst", outside), Code::kInvalidArgument));
+  rig.Apply("sst", outside);
+  EXPECT_EQ(Encode(*rig.state().layouts.at(honest.layout.value().digest).value),
+            Encode(honest.layout.value().body.value()));
 }
 
 TEST(BadCommands, APutMustBeProtected) {

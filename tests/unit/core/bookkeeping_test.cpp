@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "core/buffers.h"
+#include "core/metadata.h"
 #include "core/streams.h"
 #include "unit/core/churn.h"
 
@@ -54,6 +54,7 @@ TEST(Bookkeeping, AgreesWithARecountAndReturnsToZero) {
     churn.Run(500);
     for (const char* stream : {"ocean", "ice"}) rig.Apply(stream, core::Rewind{0, Token{~seed}});
     EXPECT_TRUE(rig.state().layouts.empty() && rig.state().declarations.empty());
+    EXPECT_TRUE(rig.state().tilings.empty());
     EXPECT_EQ(rig.state().metadata_bytes, rig.state().stream_metadata_bytes);
   }
 }

@@ -1,0 +1,36 @@
+// What the ledger's records cost a node in memory. Each figure is an upper bound, on the heap and
+// on the encoded copies that a voter holds, and is the same on every replica.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// At worst, a voter holds a log as long as a snapshot, one snapshot on its way to a peer, and three
+// copies of another that it is encoding, saving or installing.
+inline constexpr std::uint64_t kSnapshotCopies = 5;
+
+// The most that the records may cost, for the node with the least room.
+[[nodiscard]] std::uint64_t MetadataBudget(const State& state);
+
+[[nodiscard]] std::uint64_t MetadataOf(const Declaration& declaration);
+[[nodiscard]] std::uint64_t MetadataOf(const Layout& layout);
+[[nodiscard]] std::uint64_t MetadataOf(const Placement& put);
+[[nodiscard]] std::uint64_t MetadataOf(const WriterLease& writer);
+// Without its puts.
+[[nodiscard]] std::uint64_t MetadataOf(const Buffer& buffer);
+// Without its buffers and writers.
+[[nodiscard]] std::uint64_t MetadataOf(const Stream& stream, const std::string& name);
+
+// A buffer of this declaration, before anything is put or pinned.
+[[nodiscard]] std::uint64_t EmptyBufferMetadata(const Declaration& declaration);
+[[nodiscard]] std::uint64_t EmptyTilingMetadata();
+// A layout's place in a tiling.
+[[nodiscard]] std::uint64_t TiledMetadata(const Layout& layout, const Tiling& tiling);
+
+// The least that each step adds, if all participants put something.
+[[nodiscard]] std::uint64_t LeastPutsMetadata(const Declaration& declaration);
+// The least that a stream's first step takes: a put, a box and a lease for each participant.
+[[nodiscard]] std::uint64_t LeastMetadata(const Declaration& declaration);
+
+}  // namespace sluice::core

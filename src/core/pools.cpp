@@ -1,0 +1,159 @@
+#include "core/pools.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/metadata.h"
+
+namespace sluice::core {
+namespace {
+
+template <class T>
+const Interned<T>& Hold(State& state, std::map<Digest, Interned<T>>& pool, const Digest& digest,
+                        std::shared_ptr<const T> value) {
+  Interned<T>& interned = pool[digest];
+  if (interned.references++ == 0) {
+    interned.metadata_bytes = MetadataOf(*value);
+    interned.value = std::move(value);
+    state.metadata_bytes += interned.metadata_bytes;
+  }
+  return interned;
+}
+
+// The entry, if that was its last reference.
+template <class Pool>
+typename Pool::node_type LetGo(State& state, Pool& pool, const typename Pool::key_type& key) {
+  const auto found = pool.find(key);
+  if (--found->second.references > 0) return {};
+  state.metadata_bytes -= found->second.metadata_bytes;
+  return pool.extract(found);
+}
+
+// Moves a reference from one tiling to another. Either may be none.
+void Refer(State& state, TilingId& reference, TilingId tiling) {
+  if (tiling != kNoTiling) ++state.tilings.at(tiling).references;
+  const TilingId before = std::exchange(reference, tiling);
+  if (before == kNoTiling) return;
+  if (const auto unused = LetGo(state, state.tilings, before)) {
+    for (const Digest& layout : unused.mapped().layouts) LetGoOfLayout(state, layout);
+  }
+}
+
+void Use(State& state, Buffer& buffer, TilingId tiling) {
+  Refer(state, buffer.tiling, tiling);
+  buffer.lookups->tiling = tiling == kNoTiling ? nullptr : state.tilings.at(tiling).index.value;
+}
+
+// What the ledger would save, if nothing referred to the tiling.
+std::uint64_t HeldOnlyBy(const State& state, const SharedTiling& tiling) {
+  std::uint64_t bytes = tiling.metadata_bytes;
+  for (const Digest& digest : tiling.layouts) {
+    const Interned<Layout>& layout = state.layouts.at(digest);
+    if (layout.references == 1) bytes += layout.metadata_bytes;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+const Interned<Declaration>& HoldDeclaration(State& state, const Digest& digest,
+                                             std::shared_ptr<const Declaration> declaration) {
+  return Hold(state, state.declarations, digest, std::move(declaration));
+}
+
+void LetGoOfDeclaration(State& state, const Digest& digest) {
+  if (auto unused = LetGo(state, state.declarations, digest)) {
+    Refer(state, unused.mapped().tiling, kNoTiling);
+  }
+}
+
+const Interned<Layout>& HoldLayout(State& state, const Digest& digest,
+                                   std::shared_ptr<const Layout> layout) {
+  return Hold(state, state.layouts, digest, std::move(layout));
+}
+
+void LetGoOfLayout(State& state, const Digest& digest) { LetGo(state, state.layouts, digest); }
+
+void UseNewestTiling(State& state, Buffer& buffer) {
+  const TilingId newest = state.declarations.at(buffer.declared).tiling;
+  newest == kNoTiling ? Retile(state, buffer) : Use(state, buffer, newest);
+}
+
+void Retile(State& state, Buffer& buffer) {
+  const TilingId id = ++state.last_tiling;
+  SharedTiling& tiling = state.tilings[id];
+  tiling.declared = buffer.declared;
+  tiling.index.value = std::make_shared<Tiling>(buffer.declaration());
+  tiling.metadata_bytes = EmptyTilingMetadata();
+  state.metadata_bytes += tiling.metadata_bytes;
+  Refer(state, state.declarations.at(buffer.declared).tiling, id);
+  Use(state, buffer, id);
+  for (const Put& put : buffer.puts) {
+    AddToTiling(state, buffer, put.layout, state.layouts.at(put.layout).value);
+  }
+}
+
+std::uint64_t RetileMetadata(const State& state, const Buffer& buffer) {
+  std::uint64_t bytes = EmptyTilingMetadata();
+  for (const Put& put : buffer.puts) {
+    bytes += TiledMetadata(*state.layouts.at(put.layout).value, *buffer.lookups->tiling);
+  }
+  return bytes;
+}
+
+void AddToTiling(State& state, Buffer& buffer, const Digest& digest,
+                 std::shared_ptr<const Layout> layout) {
+  SharedTiling& tiling = state.tilings.at(buffer.tiling);
+  Tiling& index = *tiling.index.value;
+  const std::uint64_t bytes = TiledMetadata(*layout, index);
+  tiling.metadata_bytes += bytes;
+  state.metadata_bytes += bytes;
+  tiling.layouts.push_back(digest);
+  index.Add(digest, HoldLayout(state, digest, std::move(layout)).value);
+}
+
+void LeaveTiling(State& state, Buffer& buffer) {
+  Use(state, buffer, kNoTiling);
+  // A decomposition that wanders would grow the shared tiling without end.
+  TilingId& newest = state.declarations.at(buffer.declared).tiling;
+  const std::size_t usual = std::max(buffer.puts.size(), buffer.sealed.members.size());
+  if (newest != kNoTiling && state.tilings.at(newest).layouts.size() > 2 * usual) {
+    Refer(state, newest, kNoTiling);
+  }
+}
+
+bool PruneTilings(State& state, const Stream& stream) {
+  std::map<TilingId, std::vector<Buffer*>> users;
+  for (const Generation generation : std::views::values(stream.live)) {
+    Buffer& buffer = state.buffers.at(generation);
+    users[buffer.tiling].push_back(&buffer);
+    users.try_emplace(state.declarations.at(buffer.declared).tiling);
+  }
+  users.erase(kNoTiling);
+  for (const auto& [id, buffers] : users) {
+    const SharedTiling& tiling = state.tilings.at(id);
+    TilingId& newest = state.declarations.at(tiling.declared).tiling;
+    if (tiling.references > buffers.size() + (newest == id ? 1 : 0)) continue;
+    std::uint64_t apart = 0;
+    for (const Buffer* buffer : buffers) apart += RetileMetadata(state, *buffer);
+    if (apart >= HeldOnlyBy(state, tiling)) continue;
+    if (newest == id) Refer(state, newest, kNoTiling);
+    for (Buffer* buffer : buffers) Retile(state, *buffer);
+    return true;
+  }
+  return false;
+}
+
+void RebuildTilings(State& state) {
+  for (SharedTiling& tiling : std::views::values(state.tilings)) {
+    tiling.index.value = std::make_shared<Tiling>(*state.declarations.at(tiling.declared).value);
+    for (const Digest& layout : tiling.layouts) {
+      tiling.index.value->Add(layout, state.layouts.at(layout).value);
+    }
+  }
+  for (Buffer& buffer : std::views::values(state.buffers)) {
+    buffer.lookups->tiling = state.tilings.at(buffer.tiling).index.value;
+  }
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,32 @@
+// Declarations, layouts and tilings: kept once for all the buffers that use them, and counted.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// Each Hold is matched by one LetGo.
+const Interned<Declaration>& HoldDeclaration(State& state, const Digest& digest,
+                                             std::shared_ptr<const Declaration> declaration);
+void LetGoOfDeclaration(State& state, const Digest& digest);
+const Interned<Layout>& HoldLayout(State& state, const Digest& digest,
+                                   std::shared_ptr<const Layout> layout);
+void LetGoOfLayout(State& state, const Digest& digest);
+
+// The tiling of its declaration's latest buffer, if there is one. For a buffer with no puts.
+void UseNewestTiling(State& state, Buffer& buffer);
+// Gives the buffer a tiling with only its own layouts, which later buffers will share.
+void Retile(State& state, Buffer& buffer);
+// The most that Retile adds to the ledger.
+[[nodiscard]] std::uint64_t RetileMetadata(const State& state, const Buffer& buffer);
+// The layout overlaps none that is there.
+void AddToTiling(State& state, Buffer& buffer, const Digest& digest,
+                 std::shared_ptr<const Layout> layout);
+void LeaveTiling(State& state, Buffer& buffer);
+// Drops layouts that the stream's buffers inherited and do not use. Whether that made room.
+bool PruneTilings(State& state, const Stream& stream);
+
+// Works out the tilings' indexes, which a snapshot leaves out.
+void RebuildTilings(State& state);
+
+}  // namespace sluice::core

@@ -1,0 +1,190 @@
+// The ledger's count of its own memory is a true bound, and it stays within its budget.
+#include "core/metadata.h"
+
+#include <gtest/gtest.h>
+#include <malloc.h>
+
+#include <algorithm>
+
+#include "scenarios/rig.h"
+#include "sim/fakes/rng.h"
+#include "support/results.h"
+
+namespace sluice::test {
+namespace {
+
+// A way of using the ledger. Each rank owns one row of the first array.
+struct Habit {
+  const char* name = "";
+  std::size_t streams = 1;
+  Step steps = 3;
+  Rank ranks = 1;
+  std::uint64_t boxes = 1;  // In each put.
+  std::size_t axes = 2;
+  std::size_t arrays = 1;
+  Rank consumers = 1;
+  std::size_t name_bytes = 8;
+  bool wanders = false;  // Every other step moves the boxes of one rank, and the rest those of all.
+  std::uint64_t box_bytes = 1;
+};
+
+void PrintTo(const Habit& habit, std::ostream* out) { *out << habit.name; }
+
+std::string NameFor(const Habit& habit, std::size_t number) {
+  return fmt::format("{:0{}}", number, habit.name_bytes);
+}
+
+Declaration DeclarationFor(const Habit& habit) {
+  std::vector<std::uint64_t> shape(habit.axes, 1);
+  shape[0] = habit.ranks;
+  shape[1] = 3 * habit.boxes * habit.box_bytes;
+  Declaration declaration{.participants = habit.ranks,
+                          .consumers = {{NameFor(habit, 0), habit.consumers}}};
+  for (std::size_t array = 0; array < habit.arrays; ++array) {
+    declaration.arrays.push_back({NameFor(habit, array), DType::kUint8, shape});
+    declaration.arrays.back().dims.assign(habit.axes, NameFor(habit, array));
+  }
+  return declaration;
+}
+
+core::Outcome Put(Rig& rig, const Habit& habit, const std::string& stream, Step step, Rank rank) {
+  const std::uint64_t shift = habit.wanders ? (rank == 0 ? step : step / 2) % 3 : 0;
+  core::Layout layout;
+  for (std::uint64_t index = 0; index < habit.boxes; ++index) {
+    Box box{std::vector<std::uint64_t>(habit.axes), std::vector<std::uint64_t>(habit.axes, 1)};
+    box.start[0] = rank;
+    box.start[1] = 3 * index * habit.box_bytes + shift;
+    box.count[1] = habit.box_bytes;
+    core::Append(layout, 0, 1, box);
+  }
+  core::Commit commit = rig.Store(stream, {step, rank, 0, core::BytesOf(layout)});
+  commit.layout = {DigestOf(Encode(layout)), layout};
+  commit.placement.value().put = PutId{~static_cast<std::uint64_t>(commit.placement.value().put)};
+  return rig.Apply(stream, commit);
+}
+
+void Play(Rig& rig, const Habit& habit, const std::string& stream) {
+  constexpr std::uint64_t kLongId = ~std::uint64_t{0};
+  const core::Declare declare = DeclareOf(0, DeclarationFor(habit));
+  for (Rank rank = 0; rank < habit.ranks; ++rank) {
+    rig.Apply(stream, core::SetWriter{rank, Token{kLongId}, SessionId{kLongId},
+                                      core::WriterState::kAttached, NameFor(habit, rank)});
+  }
+  for (Step step = 0; step < habit.steps; ++step) {
+    ASSERT_FALSE(rig.Apply(stream, core::Declare{step, declare.declaration}).error);
+    for (Rank rank = 0; rank < habit.ranks; ++rank) {
+      ASSERT_FALSE(Put(rig, habit, stream, step, rank).error);
+    }
+    for (Rank rank = 0; rank < habit.consumers; ++rank) {
+      const core::Consumer consumer{NameFor(habit, 0), rank};
+      rig.Apply(stream, core::Pin{step, consumer, Token{kLongId}, 0, SessionId{kLongId}});
+      if (step == 0) rig.Apply(stream, core::Release{step, consumer});
+    }
+  }
+}
+
+std::uint64_t HeapInUse() {
+  const struct mallinfo2 info = ::mallinfo2();
+  return info.uordblks + info.hblkhd;
+}
+
+using MetadataCount = testing::TestWithParam<Habit>;
+
+TEST_P(MetadataCount, CoversTheHeapAndTheSnapshots) {
+  Rig rig({.nodes = 9, .memory_bytes = kGiB << 10U, .ledger_bytes = 4 * kGiB});
+  const std::uint64_t heap_at_start = HeapInUse();
+  if (heap_at_start == 0) GTEST_SKIP() << "a sanitizer has replaced the allocator";
+  for (std::size_t stream = 0; stream < GetParam().streams; ++stream) {
+    ASSERT_NO_FATAL_FAILURE(Play(rig, GetParam(), NameFor(GetParam(), stream)));
+  }
+  const std::uint64_t grown = HeapInUse() - heap_at_start;
+
+  const Bytes snapshot = rig.ledger().Snapshot();
+  const std::uint64_t heap_before_restore = HeapInUse();
+  core::Ledger replica;
+  ASSERT_TRUE(Must(replica.Restore(snapshot)));
+  const std::uint64_t heap = std::max(grown, HeapInUse() - heap_before_restore);
+
+  const std::uint64_t real = heap + core::kSnapshotCopies * snapshot.size();
+  EXPECT_GE(rig.state().metadata_bytes, real);
+  EXPECT_LE(rig.state().metadata_bytes, 3 * real);
+}
+
+// Sizes just past a power of two leave containers at their emptiest.
+INSTANTIATE_TEST_SUITE_P(
+    Habits, MetadataCount,
+    testing::Values(Habit{.name = "many_ranks", .ranks = 4100, .axes = 3},
+                    Habit{.name = "long_backlog", .steps = 1030, .ranks = 3},
+                    Habit{.name = "fine_cuts", .ranks = 2, .boxes = 4100},
+                    Habit{.name = "eight_axes", .ranks = 65, .boxes = 65, .axes = 8},
+                    Habit{.name = "wandering", .steps = 8, .ranks = 520, .wanders = true, .box_bytes = 4},
+                    Habit{.name = "huge_puts", .ranks = 4, .box_bytes = kGiB},
+                    Habit{.name = "many_arrays", .arrays = 4100, .name_bytes = 16},
+                    Habit{.name = "many_readers", .consumers = 4100, .name_bytes = 255},
+                    Habit{.name = "many_streams", .streams = 500},
+                    Habit{.name = "long_names", .streams = 200, .ranks = 3, .name_bytes = 255}),
+    testing::PrintToStringParamName());
+
+// Ranks of very different speeds write finely cut steps, and one reader takes them in order.
+class Race {
+ public:
+  explicit Race(std::uint64_t seed) : rng_(seed) {
+    habit_.boxes = rng_.Between(1, habit_.boxes);
+    for (Rank rank = 0; rank < habit_.ranks; ++rank) speeds_.push_back(rng_.OneOf({3, 100, 100}));
+  }
+
+  testing::AssertionResult Finishes() {
+    for (int idle = 0; read_ < habit_.steps; idle = Turn() ? 0 : idle + 1) {
+      if (idle == 3000) return testing::AssertionFailure() << "stuck at step " << read_;
+      if (rig_.state().metadata_bytes > core::MetadataBudget(rig_.state()) + kKiB) {
+        return testing::AssertionFailure() << "past the budget at step " << read_;
+      }
+    }
+    return testing::AssertionSuccess();
+  }
+  [[nodiscard]] bool held_back() const { return held_back_; }
+
+ private:
+  bool Turn() {
+    if (rng_.Percent(2)) return Read();
+    const auto rank = static_cast<Rank>(rng_.Below(habit_.ranks));
+    Step& step = next_[rank];
+    if (step == habit_.steps || !rng_.Percent(speeds_[rank])) return false;
+    core::Outcome outcome = rig_.Apply("sst", DeclareOf(step, DeclarationFor(habit_)));
+    if (!outcome.error) outcome = Put(rig_, habit_, "sst", step, rank);
+    if (!outcome.error) return ++step > 0;
+    EXPECT_EQ(outcome.error->code, Code::kBackpressure) << outcome.error->message;
+    held_back_ = true;
+    return false;
+  }
+
+  bool Read() {
+    const core::Buffer* buffer = rig_.Find("sst", read_);
+    if (buffer == nullptr || !buffer->complete()) return false;
+    rig_.Apply("sst", core::Release{read_++, {NameFor(habit_, 0), 0}});
+    return true;
+  }
+
+  sim::Rng rng_;
+  Rig rig_{{.ledger_bytes = 128 * kKiB}};
+  // With the most boxes, one step takes nearly all that a step may.
+  Habit habit_{
+      .steps = 12, .ranks = 4, .boxes = 48, .wanders = rng_.Percent(70), .box_bytes = 4};
+  std::vector<std::uint64_t> speeds_;
+  std::map<Rank, Step> next_;
+  Step read_ = 0;
+  bool held_back_ = false;
+};
+
+TEST(MetadataBudget, HoldsFastRanksBackAndNeverALateOneForGood) {
+  int held_back = 0;
+  for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    Race race(seed);
+    EXPECT_TRUE(race.Finishes()) << "seed " << seed;
+    held_back += race.held_back() ? 1 : 0;
+  }
+  EXPECT_GT(held_back, 50);
+}
+
+}  // namespace
+}  // namespace sluice::test
