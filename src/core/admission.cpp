@@ -190,6 +190,7 @@ std::vector<Buffer*> NextInLine(State& state) {
 }  // namespace
 
 void Admit(State& state) {
+  RelieveShortages(state);
   while (RepairIsCramped(state) && EvictOne(state)) {
   }
   for (bool admitted = true; admitted;) {
@@ -215,11 +216,14 @@ bool OverQueueLimit(const State& state, const Buffer& buffer) {
 
 std::string WhyWaiting(const State& state, const Buffer& buffer) {
   const Step oldest = state.streams.at(buffer.stream).live.begin()->first;
+  if (buffer.short_of && oldest == buffer.step) {
+    return "the ledger is full; release other steps, or raise the nodes' --ledger-memory";
+  }
   if (OverQueueLimit(state, buffer)) {
     return fmt::format("the queue limit of {} is reached; step {} must be released first",
                        buffer.declaration().queue_limit, oldest);
   }
-  if (oldest != buffer.step && !HasMetadataRoomToFill(state, buffer)) {
+  if (buffer.short_of || (oldest != buffer.step && !HasMetadataRoomToFill(state, buffer))) {
     return fmt::format("the ledger is full; step {} must be released first", oldest);
   }
   if (oldest == buffer.step && !IsDue(state, buffer)) {

@@ -21,6 +21,7 @@ void LetGoOfMetadata(State& state, const Buffer& buffer) {
 Buffer TakeOut(State& state, Buffer& buffer) {
   state.Touch(buffer);
   buffer.reservation = 0;
+  buffer.short_of.reset();
   while (!buffer.shares.empty()) state.SetShare(buffer, buffer.shares.begin()->first, {});
   state.Reckon(buffer);
   LeaveTiling(state, buffer);

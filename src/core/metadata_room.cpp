@@ -99,4 +99,21 @@ bool ShedMetadata(State& state, const Stream& stream, Step step) {
          ForgetFinishedStream(state, stream);
 }
 
+void RelieveShortages(State& state) {
+  for (const Generation generation : std::set(state.short_of_metadata)) {
+    Buffer& buffer = state.buffers.at(generation);
+    const Stream& stream = state.streams.at(buffer.stream);
+    const auto fits = [&] {
+      return CheckMetadataRoom(state, buffer.stream, stream, buffer.step, buffer.short_of.value());
+    };
+    while (!fits() && ShedMetadata(state, stream, buffer.step)) {
+    }
+    if (!fits()) continue;
+    buffer.short_of.reset();
+    ++buffer.progress;
+    state.Reckon(buffer);
+    state.Touch(buffer);
+  }
+}
+
 }  // namespace sluice::core

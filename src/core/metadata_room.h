@@ -5,11 +5,6 @@
 
 namespace sluice::core {
 
-struct Growth {
-  std::uint64_t added = 0;  // To the ledger.
-  std::uint64_t whole = 0;  // If the step shared nothing with others.
-};
-
 // The most that one step may cost, with all that it refers to and its stream's writers.
 [[nodiscard]] std::uint64_t StepMetadataLimit(const State& state);
 
@@ -23,5 +18,7 @@ struct Growth {
 // Gives up something that the ledger can do without, for the sake of this step. False if it has
 // nothing more. No live buffer is freed, and `stream` stays.
 bool ShedMetadata(State& state, const Stream& stream, Step step);
+// Lets the puts go on of every buffer that was short of metadata, and would not be now.
+void RelieveShortages(State& state);
 
 }  // namespace sluice::core

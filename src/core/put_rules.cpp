@@ -192,7 +192,11 @@ Status Tile(StreamContext& context, Buffer& buffer, const Commit& commit,
     }
     Status room = CheckMetadataRoom(state, context.name, context.stream, buffer.step, cost);
     if (!room && ShedMetadata(state, context.stream, buffer.step)) continue;
-    if (!room) return room;
+    if (!room) {
+      buffer.short_of = cost;
+      state.Reckon(buffer);
+      return room;
+    }
     if (*fit == Fit::kDisplacesOthers) Retile(state, buffer);
     if (*fit != Fit::kThere) AddToTiling(state, buffer, commit.layout->digest, layout);
     buffer.whole_metadata += cost.whole;

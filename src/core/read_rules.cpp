@@ -34,7 +34,7 @@ Status Apply(StreamContext& context, const Pin& pin) {
   const auto unpinned = buffer.unpinned_at.find(pin.consumer);
   if (unpinned != buffer.unpinned_at.end() && unpinned->second > pin.as_of) return {};
   if (buffer.state() == BufferState::kReady) context.state.Touch(buffer);
-  if (!buffer.reservation) context.state.changes->room = true;  // It may be due now.
+  if (!buffer.has_room()) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
   holder = {pin.session, std::max(holder.attempt, pin.attempt)};
   context.state.Reckon(buffer);

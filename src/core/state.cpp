@@ -15,6 +15,14 @@ const typename Map::mapped_type* Find(const Map& map, const Key& key) {
   return found == map.end() ? nullptr : &found->second;
 }
 
+void ListIf(bool listed, std::set<Generation>& list, Generation generation) {
+  if (listed) {
+    list.insert(generation);
+  } else {
+    list.erase(generation);
+  }
+}
+
 }  // namespace
 
 bool Buffer::evicted() const {
@@ -91,12 +99,12 @@ void State::Reckon(Buffer& buffer) {
   promised_bytes += buffer.promised_bytes;
   const std::uint64_t before = std::exchange(buffer.metadata_bytes, MetadataOf(buffer));
   metadata_bytes += buffer.metadata_bytes - before;
-  if (buffer.complete()) streams.at(buffer.stream).unfinished.erase(buffer.step);
-  if (buffer.reservation) {
-    waiting.erase(buffer.generation);
-  } else {
-    waiting.insert(buffer.generation);
+  if (buffer.complete()) {
+    streams.at(buffer.stream).unfinished.erase(buffer.step);
+    buffer.short_of.reset();
   }
+  ListIf(!buffer.reservation, waiting, buffer.generation);
+  ListIf(buffer.short_of.has_value(), short_of_metadata, buffer.generation);
 }
 
 void State::SetShare(Buffer& buffer, NodeId node, const Share& share) {

@@ -41,6 +41,12 @@ struct PinHolder {
   std::uint32_t attempt = 0;
 };
 
+// In the ledger's own memory.
+struct Growth {
+  std::uint64_t added = 0;
+  std::uint64_t whole = 0;  // If the step shared nothing with others.
+};
+
 using TilingId = std::uint64_t;
 inline constexpr TilingId kNoTiling = 0;
 
@@ -81,11 +87,14 @@ struct Buffer {
   std::uint64_t metadata_bytes = 0;  // Its own record's, without its puts.
   std::uint64_t puts_metadata = 0;   // Its puts' own records.
   std::uint64_t whole_metadata = 0;  // With all that it refers to, shared or not.
+  // The ledger refused a put that needed this. Others wait too, and so store nothing in vain.
+  std::optional<Growth> short_of;
 
   Unsaved<Lookups> lookups;
 
   [[nodiscard]] const Declaration& declaration() const { return *lookups->declaration; }
   [[nodiscard]] bool complete() const { return sealed.full(); }
+  [[nodiscard]] bool has_room() const { return reservation && !short_of; }
   [[nodiscard]] bool evicted() const;  // From any node's memory.
   [[nodiscard]] BufferState state() const;
   // The eviction rule: a buffer that is being filled or read never leaves memory.
@@ -202,6 +211,7 @@ struct State {
 
   // Kept in step with the above, so that an entry costs no pass over all buffers or streams.
   std::set<Generation> waiting;
+  std::set<Generation> short_of_metadata;
   std::uint64_t promised_bytes = 0;
   std::set<std::pair<LogIndex, std::string>> finished_streams;
 

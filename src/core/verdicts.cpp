@@ -182,7 +182,7 @@ Error WhyUnfinished(const State& state, const Buffer& buffer) {
                         buffer.Name(), missing, buffer.declaration().fill_timeout.count()),
             buffer.step};
   }
-  if (!buffer.reservation) {
+  if (!buffer.has_room()) {
     return {Code::kNotYet,
             fmt::format("{} is waiting for room: {}", buffer.Name(), WhyWaiting(state, buffer))};
   }

@@ -48,7 +48,7 @@ std::optional<wire::Reply::What> GrantFor(const core::Buffer& buffer, const wire
   wire::Grant grant{
       .repeat_only = buffer.sealed.Has(begin.participant) || buffer.epoch != begin.epoch,
       .generation = buffer.generation};
-  if (!grant.repeat_only && buffer.state() != BufferState::kFilling) return std::nullopt;
+  if (!grant.repeat_only && (buffer.expired || !buffer.has_room())) return std::nullopt;
   if (!begin.declare.declaration) grant.declaration = buffer.declaration();
   return grant;
 }
@@ -94,7 +94,7 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
     if (auto answer = agreed ? GrantFor(**found, begin) : std::nullopt)
       co_return std::move(*answer);
 
-    const bool waits = agreed ? !(*found)->reservation
+    const bool waits = agreed ? !(*found)->has_room()
                               : !declaration && asked_ledger && found.error().code == Code::kNotYet;
     if (waits) {
       if (self_.loop.Now() >= deadline) co_return agreed ? NoRoom(state_, **found) : found.error();

@@ -151,6 +151,11 @@ class Race {
     Step& step = next_[rank];
     if (step == habit_.steps || !rng_.Percent(speeds_[rank])) return false;
     core::Outcome outcome = rig_.Apply("sst", DeclareOf(step, DeclarationFor(habit_)));
+    // As a gateway does, it offers no put to a step that has no room.
+    if (!outcome.error && !rig_.Find("sst", step)->has_room()) {
+      held_back_ = true;
+      return false;
+    }
     if (!outcome.error) outcome = Put(rig_, habit_, "sst", step, rank);
     if (!outcome.error) return ++step > 0;
     EXPECT_EQ(outcome.error->code, Code::kBackpressure) << outcome.error->message;
