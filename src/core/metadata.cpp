@@ -42,11 +42,12 @@ std::uint64_t HeapOf(const Dims& dims) {
 
 // An entry of the pool, and the block that shares the value.
 template <class T>
-constexpr std::uint64_t kInterned =
-    Cost(kTreeNode<std::map<Digest, Interned<T>>> + Block(16 + sizeof(T)), 28);
+constexpr std::uint64_t kInterned = Cost(kTreeNode<std::map<Digest, Interned<T>>> +
+                                             Block(16 + sizeof(T)),
+                                         28);
 
-constexpr std::uint64_t kPut = Cost(
-    kInVector<Put> + kInTable<Digest, std::uint32_t> + kInTable<PutId, std::uint32_t>, 64);
+constexpr std::uint64_t kPut =
+    Cost(kInVector<Put> + kInTable<Digest, std::uint32_t> + kInTable<PutId, std::uint32_t>, 64);
 constexpr std::uint64_t kShare = Cost(kTreeNode<decltype(Buffer::shares)>, 20);
 // A step's number, an attempt's id, or the like, in a tree.
 constexpr std::uint64_t kNote = Cost(64, 16);

@@ -13,7 +13,8 @@ namespace sluice::core {
                                        const Stream& stream, Step step, const Growth& growth);
 // Whether a backlog may take on this buffer, whose puts should then seldom have to wait.
 [[nodiscard]] bool HasMetadataRoomToFill(const State& state, const Buffer& buffer);
-[[nodiscard]] Status MakeRoomForWriter(State& state, const Stream& stream, const WriterLease& lease);
+[[nodiscard]] Status MakeRoomForWriter(State& state, const Stream& stream,
+                                       const WriterLease& lease);
 
 // Gives up something that the ledger can do without, for the sake of this step. False if it has
 // nothing more. No live buffer is freed, and `stream` stays.

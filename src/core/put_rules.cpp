@@ -71,7 +71,8 @@ Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) 
   do {
     const auto held = context.state.declarations.find(named.digest);
     const bool is_new = held == context.state.declarations.end();
-    const std::uint64_t whole = own + (is_new ? MetadataOf(*declaration) : held->second.metadata_bytes);
+    const std::uint64_t whole =
+        own + (is_new ? MetadataOf(*declaration) : held->second.metadata_bytes);
     room = CheckMetadataRoom(context.state, context.name, context.stream, step,
                              {is_new ? whole : own, whole});
   } while (!room && ShedMetadata(context.state, context.stream, step));
@@ -138,7 +139,8 @@ enum class Fit : std::uint8_t { kThere, kNew, kDisplacesOthers };
 Result<Fit> FitOf(const Buffer& buffer, Rank participant, const Digest& digest,
                   const std::shared_ptr<const Layout>& layout) {
   if (buffer.lookups->tiling->Contains(digest)) return Fit::kThere;
-  if (Status disjoint = CheckDisjoint(buffer, participant, layout); !disjoint) return Fail(disjoint.error());
+  if (Status disjoint = CheckDisjoint(buffer, participant, layout); !disjoint)
+    return Fail(disjoint.error());
   Fit fit = Fit::kNew;
   for (const Patch& patch : *layout) {
     // The earliest, so that the message does not depend on the order of the search.
@@ -155,7 +157,8 @@ Result<Fit> FitOf(const Buffer& buffer, Rank participant, const Digest& digest,
     if (!clash) continue;
     const std::string where = DescribeOverlap(patch, *clash->patch, buffer.declaration());
     const Rank owner = buffer.puts[clash->put].participant;
-    if (owner == participant) return Fail(Conflict(buffer, participant, "has already put " + where).error());
+    if (owner == participant)
+      return Fail(Conflict(buffer, participant, "has already put " + where).error());
     return Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}", buffer.Name(), participant,
                 owner, where);
   }
@@ -163,14 +166,13 @@ Result<Fit> FitOf(const Buffer& buffer, Rank participant, const Digest& digest,
 }
 
 Growth GrowthBy(const State& state, const Buffer& buffer, const Commit& commit,
-                          const Layout& layout, Fit fit) {
+                const Layout& layout, Fit fit) {
   const auto held = state.layouts.find(commit.layout->digest);
   const bool is_new = held == state.layouts.end();
   const std::uint64_t boxes = is_new ? MetadataOf(layout) : held->second.metadata_bytes;
   const std::uint64_t tiled = TiledMetadata(layout, *buffer.lookups->tiling);
   const std::uint64_t own = MetadataOf(*commit.placement);
-  Growth cost{own + (is_new ? boxes : 0) + (fit == Fit::kThere ? 0 : tiled),
-                   own + boxes + tiled};
+  Growth cost{own + (is_new ? boxes : 0) + (fit == Fit::kThere ? 0 : tiled), own + boxes + tiled};
   if (fit == Fit::kDisplacesOthers) cost.added += RetileMetadata(state, buffer);
   return cost;
 }

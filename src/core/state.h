@@ -116,7 +116,7 @@ constexpr std::size_t kMaxGroupsNoted = 256;
 
 struct Stream {
   std::map<Step, Generation> live;
-  std::set<Step> unfinished;  // The live steps that are not complete.
+  std::set<Step> unfinished;              // The live steps that are not complete.
   std::map<Step, Generation> remembered;  // The last few that were freed.
   StepSet freed;                          // For whatever reason.
   std::set<Step> given_up;                // The newest of those freed before they were complete,
@@ -140,9 +140,9 @@ struct Stream {
   std::uint64_t expected_bytes = 0;
   Timeout fill_timeout = Declaration{}.fill_timeout;
 
-  std::uint64_t metadata_bytes = 0;  // Without its buffers'.
+  std::uint64_t metadata_bytes = 0;    // Without its buffers'.
   std::uint64_t writers_metadata = 0;  // Its writers' part of that.
-  LogIndex finished_at = 0;          // 0 while it is in use.
+  LogIndex finished_at = 0;            // 0 while it is in use.
 
   [[nodiscard]] Epoch epoch() const { return rewinds.size(); }
   void Reopen(LogIndex now) {

@@ -39,7 +39,8 @@ Status Apply(StreamContext& context, const SetWriter& change) {
     --stream.attached_writers;
   }
   stream.attached_writers += attaching ? 1 : 0;
-  stream.writers_metadata += MetadataOf(next) - (found != stream.writers.end() ? MetadataOf(found->second) : 0);
+  stream.writers_metadata +=
+      MetadataOf(next) - (found != stream.writers.end() ? MetadataOf(found->second) : 0);
   WriterLease& lease = stream.writers[change.participant];
   stream.closed_writers -= lease.state == WriterState::kClosed ? 1 : 0;
   stream.closed_writers += change.state == WriterState::kClosed ? 1 : 0;

@@ -30,7 +30,8 @@ void Forget(State& state, decltype(State::finished_streams)::const_iterator fini
 }  // namespace
 
 void ReckonStream(State& state, const std::string& name, Stream& stream) {
-  const std::uint64_t before = std::exchange(stream.metadata_bytes, MetadataOf(stream, name) + stream.writers_metadata);
+  const std::uint64_t before =
+      std::exchange(stream.metadata_bytes, MetadataOf(stream, name) + stream.writers_metadata);
   state.metadata_bytes += stream.metadata_bytes - before;
   state.stream_metadata_bytes += stream.metadata_bytes - before;
   if (Finished(stream) == (stream.finished_at != 0)) return;

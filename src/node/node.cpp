@@ -245,11 +245,15 @@ class StagingNode final : public Node, private consensus::Host {
 
 }  // namespace
 
-Result<MemoryShares> ShareMemory(std::uint64_t memory, std::optional<std::uint64_t> ledger_bytes) {
+Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders, std::optional<std::uint64_t> ledger_bytes) {
   // Code, connections, queued reads and repair.
   constexpr std::uint64_t kFixedBytes = 16 * kMiB + store::kScratchBytes;
   constexpr std::uint64_t kLeastLedgerBytes = 6 * kMiB;
-  const std::uint64_t ledger = ledger_bytes.value_or(kLeastLedgerBytes + memory / 40);
+  constexpr std::size_t kFewNodes = 16;
+  constexpr std::uint64_t kLedgerBytesPerNode = 384 * kKiB;
+  const std::uint64_t for_nodes =
+      std::min((std::max(founders, kFewNodes) - kFewNodes) * kLedgerBytesPerNode, memory / 8);
+  const std::uint64_t ledger = ledger_bytes.value_or(kLeastLedgerBytes + memory / 40 + for_nodes);
   const std::uint64_t rest = memory - std::min(memory, kFixedBytes + ledger);
   if (ledger < kLeastLedgerBytes || rest < kMinMemoryBytes / 4) {
     return Fail(

@@ -29,8 +29,9 @@ struct MemoryShares {
   std::uint64_t ledger_bytes = 0;
   std::uint64_t arena_bytes = 0;
 };
-// With no `ledger_bytes`, the ledger's share is enough for thousands of ranks.
-[[nodiscard]] Result<MemoryShares> ShareMemory(std::uint64_t memory,
+// With no `ledger_bytes`, the ledger's share is enough for thousands of ranks, and grows with the
+// cluster, as their number does.
+[[nodiscard]] Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
                                                std::optional<std::uint64_t> ledger_bytes);
 
 struct NodeConfig {

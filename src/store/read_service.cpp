@@ -153,7 +153,8 @@ void ReadService::ResumeFromFlash(const Deferred& read, Caller caller, ScratchPo
       });
     }
     const std::optional<ByteView> body = files.Read(read->id(), plan);
-    CompleteWith(caller, body ? InScratch(read->Request(), plan, *body, reply) : NoCopy(read->id()));
+    CompleteWith(caller,
+                 body ? InScratch(read->Request(), plan, *body, reply) : NoCopy(read->id()));
   });
 }
 

@@ -23,6 +23,17 @@ std::uint64_t GrowthSince(std::uint64_t rss) {
   return std::max(launch::PeakRssBytes(::getpid()), rss) - rss;
 }
 
+// Puts every other element from `first` on, each as a piece of its own, and does not seal.
+Status PutSpecks(Flow& flow, Step step, std::uint64_t first, std::uint64_t count, Timeout timeout) {
+  const std::uint64_t value = 0;
+  std::vector<Source> pieces;
+  for (std::uint64_t at = first; at < first + count; ++at) {
+    pieces.push_back({kArray, {{2 * at}, {1}}, DType::kUint64, &value});
+  }
+  return flow.writer().Put(step, flow.spec().declaration(), pieces,
+                           {.seal = false, .timeout = timeout});
+}
+
 class Memory : public FlowTest {
  protected:
   void SetUp() override {
@@ -107,17 +118,43 @@ TEST_F(Memory, TheSmallestNodesRefuseAStepCutIntoMorePiecesThanTheyCanTrack) {
   constexpr std::uint64_t kPieces = 1'000;
   Start({.memory = kSmallestNode});
   Flow flow = NewFlow({.bytes = 8 * kMiB});
-  const std::uint64_t value = 0;
   Status put;
   for (std::uint64_t first = 0; put && first < 200 * kPieces; first += kPieces) {
-    std::vector<Source> pieces;
-    for (std::uint64_t at = first; at < first + kPieces; ++at) {
-      pieces.push_back({kArray, {{2 * at}, {1}}, DType::kUint64, &value});
-    }
-    put = flow.writer().Put(0, flow.spec().declaration(), pieces,
-                            {.seal = false, .timeout = kPatience});
+    put = PutSpecks(flow, 0, first, kPieces, kPatience);
   }
   EXPECT_TRUE(FailsWith(put, Code::kTooLarge, "--ledger-memory"));
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(Memory, FinelyCutStepsThatFillAtOnceWaitForTheOldest) {
+  constexpr std::uint64_t kPieces = 500;
+  constexpr Step kSteps = 8;
+  Start({.memory = kSmallestNode});
+  Flow flow = NewFlow({.bytes = kMiB});
+  Status put;
+  std::uint64_t puts = 0;
+  for (; put; ++puts) {
+    put = Impatiently([&](Timeout timeout) {
+      return PutSpecks(flow, 1 + puts % kSteps, puts * kPieces, kPieces, timeout);
+    });
+    if (puts == 0) Must(PutSpecks(flow, 0, 0, 1, kPatience));
+  }
+  EXPECT_TRUE(FailsWith(put, Code::kBackpressure, "the ledger is full"));
+  EXPECT_TRUE(Ok(PutSpecks(flow, 0, 1, 20 * kPieces, kPatience)));
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(Memory, NodesStayInBudgetWhileAFullLedgerIsSentAsSnapshots) {
+  constexpr Rank kRanks = 1'024;
+  Start({.nodes = 4, .memory = 72 * kMiB, .ledger_memory = 32 * kMiB});
+  Flow flow = NewFlow({.bytes = kRanks * sizeof(std::uint64_t), .producers = kRanks});
+  const Step waiting = FillUp(flow);
+  for (NodeId node = 0; node < nodes(); ++node) {
+    ExpectNodesWithinBudget();
+    Must(node % 2 == 0 ? cluster().Wipe(node) : cluster().Kill(node));
+    Revive(node);
+  }
+  EXPECT_TRUE(Ok(flow.Consume(0, waiting)));
   ExpectNodesWithinBudget();
 }
 

@@ -113,16 +113,17 @@ TEST_P(MetadataCount, CoversTheHeapAndTheSnapshots) {
 // Sizes just past a power of two leave containers at their emptiest.
 INSTANTIATE_TEST_SUITE_P(
     Habits, MetadataCount,
-    testing::Values(Habit{.name = "many_ranks", .ranks = 4100, .axes = 3},
-                    Habit{.name = "long_backlog", .steps = 1030, .ranks = 3},
-                    Habit{.name = "fine_cuts", .ranks = 2, .boxes = 4100},
-                    Habit{.name = "eight_axes", .ranks = 65, .boxes = 65, .axes = 8},
-                    Habit{.name = "wandering", .steps = 8, .ranks = 520, .wanders = true, .box_bytes = 4},
-                    Habit{.name = "huge_puts", .ranks = 4, .box_bytes = kGiB},
-                    Habit{.name = "many_arrays", .arrays = 4100, .name_bytes = 16},
-                    Habit{.name = "many_readers", .consumers = 4100, .name_bytes = 255},
-                    Habit{.name = "many_streams", .streams = 500},
-                    Habit{.name = "long_names", .streams = 200, .ranks = 3, .name_bytes = 255}),
+    testing::Values(
+        Habit{.name = "many_ranks", .ranks = 4100, .axes = 3},
+        Habit{.name = "long_backlog", .steps = 1030, .ranks = 3},
+        Habit{.name = "fine_cuts", .ranks = 2, .boxes = 4100},
+        Habit{.name = "eight_axes", .ranks = 65, .boxes = 65, .axes = 8},
+        Habit{.name = "wandering", .steps = 8, .ranks = 520, .wanders = true, .box_bytes = 4},
+        Habit{.name = "huge_puts", .ranks = 4, .box_bytes = kGiB},
+        Habit{.name = "many_arrays", .arrays = 4100, .name_bytes = 16},
+        Habit{.name = "many_readers", .consumers = 4100, .name_bytes = 255},
+        Habit{.name = "many_streams", .streams = 500},
+        Habit{.name = "long_names", .streams = 200, .ranks = 3, .name_bytes = 255}),
     testing::PrintToStringParamName());
 
 // Ranks of very different speeds write finely cut steps, and one reader takes them in order.
@@ -173,8 +174,7 @@ class Race {
   sim::Rng rng_;
   Rig rig_{{.ledger_bytes = 128 * kKiB}};
   // With the most boxes, one step takes nearly all that a step may.
-  Habit habit_{
-      .steps = 12, .ranks = 4, .boxes = 48, .wanders = rng_.Percent(70), .box_bytes = 4};
+  Habit habit_{.steps = 12, .ranks = 4, .boxes = 48, .wanders = rng_.Percent(70), .box_bytes = 4};
   std::vector<std::uint64_t> speeds_;
   std::map<Rank, Step> next_;
   Step read_ = 0;
