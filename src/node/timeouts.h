@@ -9,7 +9,7 @@ namespace sluice::node {
 
 struct Timeouts {
   explicit Timeouts(const core::State& state)
-      : slack(1ms * state.nodes.size() + 10ms * (state.metadata_bytes / kMiB)),
+      : slack(1ms * state.nodes.size() + 5ms * (state.metadata_bytes / kMiB)),
         heartbeat_period(std::max<Duration>(100ms, 250us * state.nodes.size())) {}
 
   // How late a healthy node may be. A large ledger holds its control thread up, and a large
