@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr mode_t kOwnerFile = 0600;
 constexpr mode_t kOwnerFolder = 0700;
+constexpr std::size_t kHugePageBytes = 2 * kMiB;
 // A file has this in front of its name until it is whole.
 constexpr std::string_view kDraftPrefix = ".draft-";
 
@@ -136,27 +137,60 @@ class RealDirectory final : public Directory {
   std::atomic<std::uint64_t> drafts_ = 0;
 };
 
+// Sits on a boundary of huge pages, or none of its pages could be one.
 class RealMapping final : public MappedFile {
  public:
-  RealMapping(Descriptor locked, ByteSpan bytes) : locked_(std::move(locked)), bytes_(bytes) {}
-  ~RealMapping() override { munmap(bytes_.data(), bytes_.size()); }
+  RealMapping(Descriptor file, Descriptor locked, std::size_t bytes)
+      : file_(std::move(file)),
+        locked_(std::move(locked)),
+        size_(bytes),
+        range_(
+            mmap(nullptr, bytes + kHugePageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {}
+  ~RealMapping() override {
+    if (range_ != MAP_FAILED) munmap(range_, size_ + kHugePageBytes);
+  }
 
-  [[nodiscard]] ByteSpan bytes() const override { return bytes_; }
-  [[nodiscard]] int descriptor() const override { return locked_.get(); }
+  [[nodiscard]] ByteSpan bytes() const override {
+    const auto address = reinterpret_cast<std::uintptr_t>(range_);
+    return {static_cast<std::byte*>(range_) + (RoundUp(address, kHugePageBytes) - address), size_};
+  }
+  [[nodiscard]] int descriptor() const override { return file_.get(); }
+
+  // These return an errno value, or 0.
+  [[nodiscard]] int Map(int flags) const {
+    const bool mapped =
+        range_ != MAP_FAILED && mmap(bytes().data(), size_, PROT_READ | PROT_WRITE,
+                                     MAP_SHARED | MAP_FIXED | flags, descriptor(), 0) != MAP_FAILED;
+    return mapped ? 0 : errno;
+  }
+
+  // The size is set first and at once, so a process that dies here leaves a file that can be
+  // reopened.
+  [[nodiscard]] int Allocate(bool is_new) const {
+    if (ftruncate(descriptor(), static_cast<off_t>(size_)) < 0) return errno;
+    if (is_new) AskForHugePages();
+    int error = EINTR;
+    while (error == EINTR) error = posix_fallocate(descriptor(), 0, static_cast<off_t>(size_));
+    return error;
+  }
 
  private:
-  Descriptor locked_;
-  ByteSpan bytes_;
-};
+  // Huge pages are quicker to allocate, to copy into, to lend and to unmap. A memory file system
+  // gives them for this advice even where it otherwise never does, to each stretch that has a page
+  // already. Asking while the rest is still holes spares it a copy. It is only advice.
+  void AskForHugePages() const {
+    constexpr int kCollapse = 25;  // MADV_COLLAPSE, from Linux 6.1, which glibc 2.36 lacks.
+    for (std::size_t at = 0; at < size_; at += kHugePageBytes) {
+      posix_fallocate(descriptor(), static_cast<off_t>(at), 1);
+    }
+    if (Map(0) == 0) madvise(bytes().data(), size_, kCollapse);
+  }
 
-// The size is set first and at once, so a process that dies here leaves a file that can be
-// reopened.
-int Allocate(const Descriptor& file, off_t bytes) {
-  if (ftruncate(file.get(), bytes) < 0) return errno;
-  int error = EINTR;
-  while (error == EINTR) error = posix_fallocate(file.get(), 0, bytes);
-  return error;
-}
+  Descriptor file_;
+  Descriptor locked_;
+  std::size_t size_;
+  void* range_;
+};
 
 }  // namespace
 
@@ -175,7 +209,7 @@ Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching c
 }
 
 Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::uint64_t bytes) {
-  const Descriptor file = OpenFile(path, O_RDWR | O_CREAT);
+  Descriptor file = OpenFile(path, O_RDWR | O_CREAT);
   if (!file) return Cannot("open", path);
   // The lock has a descriptor of its own. A mapping would hold on to it, and the kernel may keep a
   // killed process's mappings after the process is gone.
@@ -195,15 +229,13 @@ Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::
     return Fail(Code::kInvalidArgument, "{} has {} bytes, but {} were asked for", path.string(),
                 found, bytes);
   }
-  if (const int error = Allocate(file, static_cast<off_t>(bytes)); error != 0) {
+  auto mapping = std::make_unique<RealMapping>(std::move(file), std::move(locked), bytes);
+  if (const int error = mapping->Allocate(found == 0); error != 0) {
     if (found == 0) unlink(path.c_str());
     return Cannot(fmt::format("allocate {} bytes for", bytes), path, error);
   }
-  void* base =
-      mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
-  if (base == MAP_FAILED) return Cannot("map", path);
-  return std::make_unique<RealMapping>(std::move(locked),
-                                       ByteSpan(static_cast<std::byte*>(base), bytes));
+  if (const int error = mapping->Map(MAP_POPULATE); error != 0) return Cannot("map", path, error);
+  return mapping;
 }
 
 }  // namespace sluice::io
