@@ -2,12 +2,12 @@
 #pragma once
 
 #include <optional>
-#include <queue>
 #include <tuple>
 #include <vector>
 
 #include <boost/container/small_vector.hpp>
 
+#include "transfer/preloaded_queue.h"
 #include "transfer/transfer.h"
 #include "wire/data_messages.h"
 
@@ -67,7 +67,7 @@ class ReadPlan {
   void Push(std::uint64_t lap, const FragmentRead::Slice& rest);
 
   const GetJob& job_;
-  std::priority_queue<Cursor> cursors_;
+  PreloadedQueue<Cursor> cursors_;
 };
 
 }  // namespace sluice::transfer
