@@ -42,22 +42,18 @@ GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what,
   }
   const bool needs_leader =
       !std::holds_alternative<wire::Survey>(what) && !std::holds_alternative<wire::Ping>(what);
-  Bytes head = Encode(wire::ControlMessage(wire::Request{++serial_, patience, std::move(what)}));
-  if (head.size() > wire::kMaxRequestBytes) {
-    on_reply(Error{Code::kTooLarge,
-                   fmt::format("its arrays or boxes take {} to describe; the limit is {}",
-                               FormatSize(head.size()), FormatSize(wire::kMaxRequestBytes))});
+  if (Status sent = Send(++serial_, patience, std::move(what)); !sent) {
+    on_reply(std::move(sent.error()));
     return {*this, kUnasked};
   }
   asked_[serial_] = {std::move(on_reply), needs_leader};
-  channel_->Send({std::move(head)});
   active_at_ = loop_.Now();
   if (tick_at_ - active_at_ > kShortestTick) Arm(kShortestTick);
   return {*this, serial_};
 }
 
 void GatewayLink::Tell(wire::Request::What what) {
-  if (Dial()) Send(++serial_, {}, std::move(what));
+  if (Dial()) (void)Send(++serial_, {}, std::move(what));
 }
 
 void GatewayLink::MoveOn(std::string_view why) {
@@ -149,19 +145,25 @@ void GatewayLink::Identify() {
   if (node != map_.nodes.end()) node_ = node - map_.nodes.begin();
 }
 
-void GatewayLink::Send(std::uint64_t id, Timeout patience, wire::Request::What what) {
-  channel_->Send({Encode(wire::ControlMessage(wire::Request{id, patience, std::move(what)}))});
+Status GatewayLink::Send(std::uint64_t id, Timeout patience, wire::Request::What what) {
+  Bytes head = Encode(wire::ControlMessage(wire::Request{id, patience, std::move(what)}));
+  if (head.size() > wire::kMaxRequestBytes) {
+    return Fail(Code::kTooLarge, "its arrays or boxes take {} to describe; the limit is {}",
+                FormatSize(head.size()), FormatSize(wire::kMaxRequestBytes));
+  }
+  channel_->Send({std::move(head)});
+  return {};
 }
 
 void GatewayLink::SendPing() {
-  Send(kUnasked, {}, hooks_.ping());
+  (void)Send(kUnasked, {}, hooks_.ping());
   pinged_at_ = loop_.Now();
   awaiting_pong_ = true;
   silence_ = {};
 }
 
 void GatewayLink::Withdraw(std::uint64_t id) {
-  if (asked_.erase(id) > 0) Send(id, {}, wire::Cancel{});
+  if (asked_.erase(id) > 0) (void)Send(id, {}, wire::Cancel{});
 }
 
 void GatewayLink::Arm(Duration period) {

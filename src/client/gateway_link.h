@@ -66,7 +66,7 @@ class GatewayLink final : private io::Receiver {
   Status Dial();
   Address Choose();
   void Identify();
-  void Send(std::uint64_t id, Timeout patience, wire::Request::What what);
+  Status Send(std::uint64_t id, Timeout patience, wire::Request::What what);
   void SendPing();
   void Withdraw(std::uint64_t id);
   void Arm(Duration period);

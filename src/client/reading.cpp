@@ -8,6 +8,17 @@
 namespace sluice::client {
 namespace {
 
+// Past this many pieces, or after this long, one more round trip is nothing.
+constexpr std::size_t kMaxForeseenPieces = 256;
+constexpr Duration kForeseenLasts = 20ms;
+
+void NoteGet(StepState& step, const core::Layout& wanted, const core::Plan& plan) {
+  if (std::exchange(step.read, true)) return;
+  const bool small =
+      !plan.as_before && std::max(wanted.size(), plan.matches.size()) <= kMaxForeseenPieces;
+  step.reader->usual = small ? wanted : core::Layout();
+}
+
 core::StreamCommand UnpinOf(const StepState& step) {
   core::Unpin unpin{step.pin};
   unpin.pin.attempt = std::numeric_limits<std::uint32_t>::max();
@@ -48,6 +59,7 @@ Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr rea
     if (!step) open.next_after = reader->opened;
     open.known_incomplete = reader->incomplete;
     open.known_declaration = opened->schema ? opened->schema->digest() : Digest{};
+    open.expected = reader->usual;
     auto asked = Ask<wire::Opened>(attempts.Left(), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
@@ -58,6 +70,7 @@ Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr rea
     }
     opened->pin.step = answer->step;
     opened->index = answer->index;
+    if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan), loop_.Now()};
     if (answer->declaration.digest != open.known_declaration) {
       auto schema = Schema::Of(std::move(answer->declaration.body).value_or(Declaration{}));
       if (!schema) co_return Fail(schema.error());
@@ -73,9 +86,18 @@ Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr rea
 Session::Steps<core::Plan> Session::Locate(Attempts& attempts, StepState& step,
                                            const core::Layout& wanted,
                                            std::vector<Digest> past_layouts) {
+  std::optional<Foreseen> foreseen = std::exchange(step.foreseen, std::nullopt);
+  // Whatever this client has done to the step since, the get must reflect.
+  if (foreseen && foreseen->wanted == wanted && step.pinned &&
+      step.reader->opened.contains(step.pin.step) &&
+      foreseen->at > std::max(loop_.Now() - kForeseenLasts, decided_at_)) {
+    co_return std::move(foreseen->plan);
+  }
   step.pinned = true;  // The gateway restores a pin that has ended.
-  return Insist<core::Plan>(attempts, wire::Locate{step.reader->stream, step.epoch, step.pin,
-                                                   step.index, wanted, std::move(past_layouts)});
+  auto asked =
+      Insist<core::Plan>(attempts, wire::Locate{step.reader->stream, step.epoch, step.pin,
+                                                step.index, wanted, std::move(past_layouts)});
+  co_return co_await asked;
 }
 
 Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces) {
@@ -94,6 +116,7 @@ Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<
     auto located = Locate(attempts, *step, targets->layout, past->layouts);
     const Result<core::Plan> plan = co_await located;
     if (!plan) co_return Fail(plan.error());
+    NoteGet(*step, targets->layout, *plan);
     const std::uint64_t map_version = gateway_.map_version();
     if (sought && *sought == std::pair(Encode(plan->puts), map_version)) co_return outcome;
     sought.reset();

@@ -69,10 +69,15 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePat
                 .suspected = [this](NodeId node) { return data_->Suspected(node); }}) {}
 
 Session::Steps<void> Session::Connect(Attempts& attempts) {
+  bool moved = false;
   for (std::optional<Instant> refused_at;;) {
     auto asked = Ask<wire::Pong>(attempts.Left(), wire::Ping{id_});
     Result<wire::Pong> pong = co_await asked;
-    if (pong) co_return Status();
+    if (pong && (!pong->busy || std::exchange(moved, true))) co_return Status();
+    if (pong) {
+      gateway_.MoveOn("is busy");
+      continue;
+    }
     if (pong.error().code == Code::kDenied) {
       refused_at = refused_at.value_or(loop_.Now());
       if (loop_.Now() - *refused_at > kRefusalPatience) co_return Fail(pong.error());
@@ -111,6 +116,7 @@ Session::Steps<void> Session::Decide(Attempts& attempts, wire::Request::What loo
     if (!outcome) co_return Fail(outcome.error());
     auto submitted = Submit(attempts, decision(*outcome));
     outcome = co_await submitted;
+    decided_at_ = loop_.Now();
     if (outcome) co_return Status();
     if (outcome.error().code != Code::kUnavailable) co_return Fail(outcome.error());
     const bool again = co_await attempts.Retry(outcome.error());

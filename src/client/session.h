@@ -71,6 +71,14 @@ struct ReaderState {
   std::set<Step> incomplete{};  // Reported as such, and not opened or released since.
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
+  core::Layout usual{};  // The last step's first get, if it was small.
+};
+
+// A plan that came with the opening of a step, so that the usual get need not ask for it.
+struct Foreseen {
+  core::Layout wanted;
+  core::Plan plan;
+  Instant at;
 };
 
 struct StepState {
@@ -81,6 +89,8 @@ struct StepState {
   std::shared_ptr<const Schema> schema;
   bool pinned = true;
   bool first_open = false;  // Its reader had not opened the step before.
+  bool read = false;
+  std::optional<Foreseen> foreseen{};
 };
 
 struct PutCall {
@@ -197,6 +207,7 @@ class Session {
   MakePath make_path_;
   std::unique_ptr<transfer::DataPath> data_;
   std::uint64_t max_parcel_bytes_ = 0;
+  Instant decided_at_;  // When Decide last had an answer.
   GatewayLink gateway_;
 };
 

@@ -1,6 +1,6 @@
 #include "io/epoll_loop.h"
 
-#include <sys/epoll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -14,6 +14,8 @@ constexpr int kEventsPerTurn = 256;
 // Keep "for ever" clear of overflow.
 constexpr Duration kLongestSleep = 1h;
 constexpr Duration kLongestTimer = 24h * 365 * 100;
+// Waking a sleeping core costs the sender about as much as the message does, and the receiver more.
+constexpr Duration kShortWait = 400us;
 
 }  // namespace
 
@@ -84,12 +86,12 @@ void EpollLoop::Stop() {
 }
 
 void EpollLoop::RunOnce(Duration limit) {
-  FlushSockets();
+  SendNow();
   Poll(limit);
   ServeSockets();
   RunTimers();
   RunTasks();
-  FlushSockets();
+  SendNow();
 }
 
 bool EpollLoop::Watch(const Descriptor& socket, Watcher& watcher) {
@@ -114,19 +116,35 @@ void EpollLoop::FlushSoon(Watcher& watcher) {
 void EpollLoop::Poll(Duration limit) {
   if (!timers_.empty()) limit = std::min(limit, timers_.begin()->first - Now());
   const bool sleep = limit > 0s && to_serve_.empty() && mailbox_->AllowSleep();
-  const auto timeout =
-      std::chrono::ceil<std::chrono::milliseconds>(sleep ? std::min(limit, kLongestSleep) : 0s);
-
   std::array<epoll_event, kEventsPerTurn> events;  // NOLINT(*-member-init): the kernel fills it
-  const int count =
-      epoll_wait(epoll_.get(), events.data(), kEventsPerTurn, static_cast<int>(timeout.count()));
-  Check(count >= 0 || errno == EINTR, "the loop's descriptor stays open");
-  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+  const int count = sleep ? Await(events, std::min(limit, kLongestSleep)) : Collect(events, 0s);
+  for (const epoll_event& event : std::span(events).first(count)) {
     if (auto* watcher = static_cast<Watcher*>(event.data.ptr)) {
       watcher->events_ |= event.events;
       ServeAgain(*watcher);
     }
   }
+}
+
+int EpollLoop::Await(std::span<epoll_event> events, Duration limit) {
+  if (!stays_awake_) return Collect(events, limit);
+  const Instant began = Now();
+  int count = 0;
+  while (count == 0 && last_wait_ < kShortWait && Now() - began < kShortWait) {
+    sched_yield();
+    count = Collect(events, 0s);
+  }
+  if (count == 0) count = Collect(events, limit);
+  last_wait_ = Now() - began;
+  return count;
+}
+
+int EpollLoop::Collect(std::span<epoll_event> events, Duration limit) {
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(limit);
+  const int count = epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()),
+                               static_cast<int>(timeout.count()));
+  Check(count >= 0 || errno == EINTR, "the loop's descriptor stays open");
+  return std::max(count, 0);
 }
 
 void EpollLoop::ServeSockets() {
@@ -153,7 +171,7 @@ void EpollLoop::RunTasks() {
   running_.clear();
 }
 
-void EpollLoop::FlushSockets() {
+void EpollLoop::SendNow() {
   while (!to_flush_.empty()) {
     Watcher& watcher = to_flush_.front();
     to_flush_.pop_front();

@@ -4,6 +4,8 @@
 // or written. A message thus costs one read or write, and a share of one epoll_wait.
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <array>
 #include <map>
 #include <mutex>
@@ -62,10 +64,12 @@ class EpollLoop final : public EventLoop {
   void Post(Task task) override { mailbox_->Post(std::move(task)); }
   void After(Duration delay, Task task) override;
   std::unique_ptr<Channel> Connect(const Address& address) override;
+  void SendNow() override;
   void Run() override;
   void Stop() override;
   void RunOnce(Duration limit) override;
   void LendFrom(const MappedFile& file) override { lender_ = &file; }
+  void StayAwakeWhenBusy() override { stays_awake_ = true; }
 
   // False, with errno set, if the kernel refuses. From any thread.
   [[nodiscard]] bool Watch(const Descriptor& socket, Watcher& watcher);
@@ -88,10 +92,12 @@ class EpollLoop final : public EventLoop {
                              boost::intrusive::constant_time_size<false>>;
 
   void Poll(Duration limit);
+  // Both return how many events have come.
+  int Await(std::span<epoll_event> events, Duration limit);
+  int Collect(std::span<epoll_event> events, Duration limit);
   void ServeSockets();
   void RunTimers();
   void RunTasks();
-  void FlushSockets();
 
   Descriptor epoll_;
   std::shared_ptr<Mailbox> mailbox_;
@@ -101,6 +107,8 @@ class EpollLoop final : public EventLoop {
   std::multimap<Instant, Task> timers_;
   std::vector<Task> running_;
   bool stopped_ = false;
+  bool stays_awake_ = false;
+  Duration last_wait_ = Duration::max();
   Bytes scratch_ = Bytes(64 * kKiB);
   std::array<std::uint64_t, 32> entropy_{};
   std::size_t entropy_left_ = 0;

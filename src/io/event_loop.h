@@ -25,6 +25,9 @@ class EventLoop : public Loop {
   // bytes can still change after their frame's owner is let go, so the receiver must check them
   // against a short span, which is always copied. The process must ignore SIGPIPE.
   virtual void LendFrom(const MappedFile& file) = 0;
+  // While events come close together, the loop polls for the next one instead of sleeping. It gives
+  // way to any other thread that wants the core.
+  virtual void StayAwakeWhenBusy() = 0;
 };
 
 // Accepts connections for as long as it lives, and deals them out to loops in turn.

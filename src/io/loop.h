@@ -66,6 +66,8 @@ class Loop {
   virtual void After(Duration delay, Task task) = 0;
   // Frames may be sent at once. Failure to connect arrives as OnClosed, naming the address.
   virtual std::unique_ptr<Channel> Connect(const Address& address) = 0;
+  // Starts sending the small frames that would otherwise wait for the end of the turn.
+  virtual void SendNow() = 0;
 };
 
 // Ties tasks to their owner: once this is destroyed, on the tasks' loop, they do nothing.

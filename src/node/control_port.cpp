@@ -63,8 +63,7 @@ class ControlPort::Connection final : public io::Receiver {
     wire::Heartbeat& leases = port_.leases_;
     leases.sessions.push_back(ping.session);
     leases.putting.insert(leases.putting.end(), ping.putting.begin(), ping.putting.end());
-    Reply(id,
-          wire::Pong{parts_.healthy(), std::chrono::floor<Timeout>(Timeouts(parts_.state).slack)});
+    Reply(id, parts_.pong());
   }
 
   void Serve(std::uint64_t id, wire::Cancel /*cancel*/, Instant /*deadline*/) { open_.erase(id); }

@@ -18,7 +18,7 @@ class ControlPort {
     Peers& peers;
     Gateway& gateway;
     Surveyor& surveyor;
-    std::function<bool()> healthy;
+    std::function<wire::Pong()> pong;
     std::function<void(NodeId, wire::PeerMessage)> deliver;
   };
 

@@ -58,9 +58,14 @@ Error NoRoom(const core::State& state, const core::Buffer& buffer) {
                                            core::WhyWaiting(state, buffer))};
 }
 
-wire::Opened OpenedOf(const core::State& state, const core::Buffer& buffer, const Digest& known) {
+wire::Opened OpenedOf(const core::State& state, const core::Buffer& buffer,
+                      const wire::Open& open) {
   wire::Opened opened{buffer.step, state.index, {buffer.declared}};
-  if (buffer.declared != known) opened.declaration.body = buffer.declaration();
+  if (buffer.declared != open.known_declaration) {
+    opened.declaration.body = buffer.declaration();
+  } else if (!open.expected.empty() && core::Matches(open.expected, buffer.declaration())) {
+    opened.plan = core::PlanFor(buffer, open.expected);
+  }
   return opened;
 }
 
@@ -129,7 +134,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       }
       if (buffer.complete()) {
         pin.Keep();
-        co_return OpenedOf(state_, buffer, open.known_declaration);
+        co_return OpenedOf(state_, buffer, open);
       }
       if (buffer.expired) {
         const bool again = open.known_incomplete.contains(buffer.step);

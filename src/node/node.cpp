@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kTickPeriod = 20ms;
 constexpr Duration kAuditPeriod = 50ms;
+// Every call waits on the leader's thread, so where others can take its clients, they do.
+constexpr std::size_t kNodesToSpareTheLeader = 6;
 
 Self SelfOf(NodeConfig config, const NodeIo& io) {
   return {.info = {.id = config.id,
@@ -47,8 +49,7 @@ class StagingNode final : public Node, private consensus::Host {
         keeper_(self_, state(), *store_, feed_, proposer_, repairer_),
         gateway_(self_, state(), proposer_),
         surveyor_(self_, state(), peers_, feed_, proposer_),
-        port_({self_, state(), peers_, gateway_, surveyor_,
-               [this] { return feed_.Current() && !proposer_.Stuck(); },
+        port_({self_, state(), peers_, gateway_, surveyor_, [this] { return Pong(); },
                [this](NodeId from, auto message) { Deliver(from, std::move(message)); }}) {
     for (io::Loop* loop : io_.data) {
       data_servers_.push_back(store::DataServer::Create(*loop, *store_, self_.receipt()));
@@ -103,6 +104,8 @@ class StagingNode final : public Node, private consensus::Host {
   void Apply(LogIndex index, ByteView entry) override {
     Check(index == state().index + 1, "entries are applied in order");
     feed_.Publish(index, entry);
+    // Subscribers then apply it while this node does, not afterwards.
+    if (feed_.subscribers() > 0) self_.loop.SendNow();
     core::Applied applied = ledger_.ApplyEntry(entry, self_.info.incarnation);
     // Room is given back before anyone hears that there is room.
     keeper_.OnChanges(applied.changes);
@@ -154,6 +157,12 @@ class StagingNode final : public Node, private consensus::Host {
     if (leader_ ? from != probe.asker : from != feed_.upstream()) return;
     feed_.SendToSubscribers(probe);
     uplink_.Send(ReportFor(probe));
+  }
+
+  [[nodiscard]] wire::Pong Pong() const {
+    return {.healthy = feed_.Current() && !proposer_.Stuck(),
+            .slack = std::chrono::floor<Timeout>(Timeouts(state()).slack),
+            .busy = leader_ && state().nodes.size() >= kNodesToSpareTheLeader};
   }
 
   wire::Report ReportFor(const wire::Probe& probe) {

@@ -28,6 +28,7 @@ struct Ping {
 struct Pong {
   bool healthy = false;  // In touch with the leader.
   Timeout slack{};       // How much longer than usual a healthy node may be silent.
+  bool busy = false;     // A new client would be served better by another node.
 };
 
 // Has the id of the request that the client no longer wants. No reply.
@@ -68,11 +69,13 @@ struct Open {
   // Already reported: each is worth another fill timeout's wait, unless it has been given up.
   std::set<Step> known_incomplete;
   Digest known_declaration;
+  core::Layout expected{};  // What the consumer will probably get, under that declaration.
 };
 struct Opened {
   Step step = 0;
   LogIndex index = 0;
   core::Named<Declaration> declaration;
+  std::optional<core::Plan> plan{};  // For the expected boxes.
 };
 
 // Asks where boxes of an open step are. Answered by a core::Plan.

@@ -26,6 +26,7 @@ class FakeLoop final : public io::Loop {
   void Post(io::Task task) override;
   void After(Duration delay, io::Task task) override;
   std::unique_ptr<io::Channel> Connect(const Address& address) override;
+  void SendNow() override {}  // Nothing is held back.
 
   // As if its thread were starved or blocked. The clock goes on.
   void Pause() { strand_.paused = true; }

@@ -33,6 +33,27 @@ class RealLoopTest : public testing::Test {
   Recorder client_;
 };
 
+TEST_F(RealLoopTest, ALoopThatStaysAwakeSleepsOnceItIsIdle) {
+  loop_->StayAwakeWhenBusy();
+  std::thread runner([&] { loop_->Run(); });
+  const auto sleeps = [&] {
+    auto counted = std::make_shared<std::promise<std::int64_t>>();
+    auto count = counted->get_future();
+    loop_->Post([counted] {
+      rusage usage{};
+      getrusage(RUSAGE_THREAD, &usage);
+      counted->set_value(usage.ru_nvcsw);  // NOLINT(*-union-access)
+    });
+    return count.get();
+  };
+  std::int64_t busy = 0;
+  for (int round = 0; round < 1000; ++round) busy = sleeps();
+  std::this_thread::sleep_for(200ms);
+  EXPECT_GT(sleeps(), busy);
+  loop_->Stop();
+  runner.join();
+}
+
 TEST_F(RealLoopTest, PostAndStopWakeASleepingLoop) {
   std::thread runner([&] { loop_->Run(); });
   for (int round = 0; round < 1000; ++round) {
