@@ -96,7 +96,8 @@ void BindReader(const py::module_& module) {
              py::list holes;
              for (const Box& box :
                   Await(&OpenStep::Holes, self, ToText(array, "an array"), ToTimeout(timeout))) {
-               holes.append(py::make_tuple(box.start, box.count));
+               holes.append(py::make_tuple(std::vector<std::uint64_t>(box.start),
+                                           std::vector<std::uint64_t>(box.count)));
              }
              return holes;
            })
