@@ -69,7 +69,8 @@ bool Accepts(const File& file) {
 }
 
 Corpus<File> Files() {
-  const Membership voters{{0x10000, Role::kVoter}, {0x10001, Role::kVoter}, {0x10002, Role::kStandby}};
+  const Membership voters{
+      {0x10000, Role::kVoter}, {0x10001, Role::kVoter}, {0x10002, Role::kStandby}};
   File whole;
   whole.records.resize(2);
   whole.records[0].head = {1, 0, 1};

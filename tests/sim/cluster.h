@@ -27,7 +27,7 @@ struct Machine {
   std::uint32_t data_losses = 0;
   // To read, since it started. Its store may then not know yet of all that it holds.
   bool flash_has_failed = false;
-  bool gone = false;                  // Never to be started again.
+  bool gone = false;  // Never to be started again.
 
   Process* process = nullptr;
   std::vector<FakeLoop*> loops{};

@@ -29,7 +29,7 @@ struct Move {
     return group;
   }
 
-  // From just before each change of membership is sent until its commit is known, and a while later.
+  // From just before each change of membership is sent until its commit is known.
   [[nodiscard]] std::set<Duration> Moments() const {
     const auto group = Begin();
     std::set<Duration> moments;
