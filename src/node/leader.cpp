@@ -13,7 +13,6 @@ constexpr Duration kEntryGapPerNode = 10us;
 
 constexpr Duration kPulsePeriod = 50ms;
 constexpr Duration kGreetingPeriod = 250ms;
-constexpr Duration kReviewPeriod = 50ms;
 
 }  // namespace
 
@@ -68,7 +67,7 @@ void Leader::Tick() {
   warden_.Advance(now - std::exchange(ticked_at_, now));
   if (pulses_.Due(now, kPulsePeriod)) feed_.Pulse(term_);
   if (greetings_.Due(now, kGreetingPeriod)) CallOnTheSilent();
-  if (reviews_.Due(now, kReviewPeriod)) Review();
+  if (reviews_.Due(now, Timeouts(state_).heartbeat_period / 2)) Review();
   FlushSoon();
 }
 

@@ -64,7 +64,7 @@ class Warden {
   const core::State& state_;
   Duration now_{};
   Duration next_lease_review_{};
-  std::map<NodeId, NodeWatch> nodes_;
+  boost::unordered_flat_map<NodeId, NodeWatch> nodes_;
   std::map<Generation, Fill> fills_;
   boost::unordered_flat_map<SessionId, Lease> leases_;
   boost::unordered_flat_map<Token, Putting> putting_;
