@@ -1,6 +1,7 @@
 #include "core/membership.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace sluice::core {
 namespace {
@@ -23,6 +24,11 @@ NodeId DomainFor(const State& state, const NodeInfo& joining) {
 
 void MapChanged(State& state) {
   ++state.map_version;
+  state.least_ledger_bytes = std::numeric_limits<std::uint64_t>::max();
+  for (const Node& node : state.nodes) {
+    if (node.removed) continue;
+    state.least_ledger_bytes = std::min(state.least_ledger_bytes, node.info.ledger_bytes);
+  }
   state.changes->nodes = true;
   state.changes->room = true;
 }

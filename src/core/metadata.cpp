@@ -1,7 +1,6 @@
 #include "core/metadata.h"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 
 namespace sluice::core {
@@ -76,11 +75,8 @@ std::uint64_t TiledCost(std::uint64_t patches, std::uint64_t axes) {
 }  // namespace
 
 std::uint64_t MetadataBudget(const State& state) {
-  std::uint64_t smallest = std::numeric_limits<std::uint64_t>::max();
-  for (const Node& node : state.nodes) {
-    if (!node.removed) smallest = std::min(smallest, node.info.ledger_bytes);
-  }
-  return smallest / 4 * 3;  // The rest is for the feed's recent entries, and queues to peers.
+  // The rest is for the feed's recent entries, and queues to peers.
+  return state.least_ledger_bytes / 4 * 3;
 }
 
 std::uint64_t MetadataOf(const Declaration& declaration) {

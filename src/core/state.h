@@ -195,7 +195,8 @@ struct State {
   StripePolicy policy;
   bool domains_are_hosts = false;
   std::uint64_t map_version = 0;
-  std::vector<Node> nodes;  // By NodeId.
+  std::vector<Node> nodes;               // By NodeId.
+  std::uint64_t least_ledger_bytes = 0;  // Of those that are not removed.
 
   std::map<std::string, Stream, std::less<>> streams;
   std::map<Generation, Buffer> buffers;
