@@ -6,6 +6,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -104,6 +105,8 @@ struct ClusterMap {
   std::uint64_t version = 0;  // Grows with every change.
   StripePolicy policy;
   std::vector<Node> nodes;  // By NodeId.
+  // The most boxes or arrays that a node has room to unpack from one request.
+  std::uint64_t max_request_items = std::numeric_limits<std::uint64_t>::max();
 };
 
 }  // namespace sluice

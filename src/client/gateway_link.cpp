@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/text.h"
+#include "client/request_size.h"
 
 namespace sluice::client {
 namespace {
@@ -36,8 +37,8 @@ GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what,
       loop_.Now() - dialled_at_ > kLeastStay) {
     MoveOn("does not answer");
   }
-  if (Status dialled = Dial(); !dialled) {
-    on_reply(std::move(dialled.error()));
+  if (Status ready = CheckItems(what, map_).and_then([this] { return Dial(); }); !ready) {
+    on_reply(std::move(ready.error()));
     return {*this, kUnasked};
   }
   const bool needs_leader =

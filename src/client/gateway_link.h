@@ -51,6 +51,7 @@ class GatewayLink final : private io::Receiver {
   // Fixed once a node has answered.
   [[nodiscard]] const wire::Credentials& credentials() const { return cluster_.credentials; }
   [[nodiscard]] std::uint64_t map_version() const { return map_.version; }
+  [[nodiscard]] std::uint64_t max_request_items() const { return map_.max_request_items; }
   [[nodiscard]] bool awaiting_pong() const { return awaiting_pong_; }
 
  private:

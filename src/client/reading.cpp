@@ -105,6 +105,9 @@ Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<
   const Result<Arranged<Target>> targets = Arrange(*step->schema, pieces);
   if (!targets) co_return Fail(targets.error());
   if (targets->layout.empty()) co_return Status();
+  if (targets->layout.size() > gateway_.max_request_items()) {
+    co_return co_await GetInParts(attempts, step, pieces);
+  }
 
   Status outcome;
   // Fragments also go missing because they have moved. They are lost only if the ledger, asked
@@ -139,6 +142,18 @@ Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<
       if (!again) co_return outcome;
     }
   }
+}
+
+Session::Steps<void> Session::GetInParts(Attempts& attempts, const StepPtr& step,
+                                         std::span<const Target> pieces) {
+  Status got;
+  while (got && !pieces.empty()) {
+    const auto part = pieces.first(std::min(pieces.size(), gateway_.max_request_items()));
+    pieces = pieces.subspan(part.size());
+    auto getting = Get(attempts, step, {part.begin(), part.end()});
+    got = co_await getting;
+  }
+  co_return got;
 }
 
 Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step,

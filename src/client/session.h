@@ -185,6 +185,8 @@ class Session {
   Steps<wire::Grant> Begin(Attempts& attempts, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
   Steps<void> Store(Attempts& attempts, WriterState& writer, PutCall& call);
+  // For more boxes than a node has room to look up at once.
+  Steps<void> GetInParts(Attempts& attempts, const StepPtr& step, std::span<const Target> pieces);
   Steps<void> Send(transfer::PutJob& job, bool digest_only, core::Commit& commit);
   Steps<void> Commit(Attempts& attempts, WriterState& writer, core::Commit& commit,
                      const core::Layout& layout);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/metadata.h"
+
 namespace sluice::core {
 namespace {
 
@@ -164,7 +166,9 @@ std::uint32_t LossesCovered(const State& state) {
 }
 
 ClusterMap MapOf(const State& state) {
-  ClusterMap map{.version = state.map_version, .policy = state.policy};
+  ClusterMap map{.version = state.map_version,
+                 .policy = state.policy,
+                 .max_request_items = MaxRequestItems(state)};
   for (const Node& node : state.nodes) {
     map.nodes.push_back({node.info.control, node.info.data, node.domain, node.state()});
   }

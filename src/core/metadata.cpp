@@ -79,6 +79,13 @@ std::uint64_t MetadataBudget(const State& state) {
   return state.least_ledger_bytes / 4 * 3;
 }
 
+std::uint64_t MaxRequestItems(const State& state) {
+  constexpr std::uint64_t kLeastRoom = 8 * kMiB;  // Of every node's fixed share of memory.
+  // A gateway holds the request, and unpacks it again from the log to check it.
+  constexpr std::uint64_t kItemBytes = 640;
+  return (kLeastRoom + MetadataBudget(state) / 6) / kItemBytes;
+}
+
 std::uint64_t MetadataOf(const Declaration& declaration) {
   std::uint64_t heap = HeapOf(declaration.arrays) + HeapOf(declaration.consumers);
   for (const ArraySpec& array : declaration.arrays) {

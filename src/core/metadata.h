@@ -12,6 +12,8 @@ inline constexpr std::uint64_t kSnapshotCopies = 5;
 
 // The most that the records may cost, for the node with the least room.
 [[nodiscard]] std::uint64_t MetadataBudget(const State& state);
+// The most boxes or arrays that one request may name. It is unpacked outside that budget.
+[[nodiscard]] std::uint64_t MaxRequestItems(const State& state);
 
 [[nodiscard]] std::uint64_t MetadataOf(const Declaration& declaration);
 [[nodiscard]] std::uint64_t MetadataOf(const Layout& layout);

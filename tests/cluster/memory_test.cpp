@@ -126,6 +126,39 @@ TEST_F(Memory, TheSmallestNodesRefuseAStepCutIntoMorePiecesThanTheyCanTrack) {
   ExpectNodesWithinBudget();
 }
 
+TEST_F(Memory, TheSmallestNodesRefuseCallsThatTheyHaveNoRoomToUnpack) {
+  Start({.memory = kSmallestNode});
+  Flow flow = NewFlow({.bytes = 8 * kMiB});
+  EXPECT_TRUE(
+      FailsWith(PutSpecks(flow, 0, 0, kMaxPieces, kPatience), Code::kTooLarge, "--ledger-memory"));
+  Declaration declaration{.consumers = {{kGroup, 1}}};
+  while (declaration.arrays.size() < kMaxArrays) {
+    declaration.arrays.push_back({std::to_string(declaration.arrays.size()), DType::kInt8, {1}});
+  }
+  EXPECT_TRUE(FailsWith(Connect().Declare("ice", 0, declaration, kPatience), Code::kTooLarge,
+                        "--ledger-memory"));
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(Memory, TheSmallestNodesServeTheGetWithTheMostPieces) {
+  Start({.memory = kSmallestNode});
+  Flow flow = NewFlow({.bytes = 2 * kMaxPieces * sizeof(std::uint64_t)});
+  std::vector<std::uint64_t> words(2 * kMaxPieces);
+  std::iota(words.begin(), words.end(), 0);
+  Must(flow.writer().Put(0, flow.spec().declaration(),
+                         {{Source{kArray, {{0}, {words.size()}}, DType::kUint64, words.data()}}},
+                         {.timeout = kPatience}));
+  std::vector<std::uint64_t> got(kMaxPieces);
+  std::vector<Target> pieces;
+  for (std::uint64_t at = 0; at < got.size(); ++at) {
+    pieces.push_back({kArray, {{2 * at}, {1}}, DType::kUint64, &got[at]});
+  }
+  Must(Must(flow.reader().Open(0, kPatience)).Get(pieces, kPatience));
+  std::erase_if(words, [](std::uint64_t word) { return word % 2 == 1; });
+  EXPECT_TRUE(got == words);
+  ExpectNodesWithinBudget();
+}
+
 TEST_F(Memory, FinelyCutStepsThatFillAtOnceWaitForTheOldest) {
   constexpr std::uint64_t kPieces = 500;
   constexpr Step kSteps = 8;
