@@ -56,9 +56,10 @@ std::uint64_t LedgerMemory(const Workload& workload, const Decomposition& decomp
   if (workload.cluster.ledger_memory != 0 || workload.producers.scatter == 0) {
     return workload.cluster.ledger_memory;
   }
-  std::uint64_t bytes = node::ShareMemory(workload.cluster.memory, workload.cluster.nodes, std::nullopt)
-                            .value_or(node::MemoryShares{})
-                            .ledger_bytes;
+  std::uint64_t bytes =
+      node::ShareMemory(workload.cluster.memory, workload.cluster.nodes, std::nullopt)
+          .value_or(node::MemoryShares{})
+          .ledger_bytes;
   for (Rank rank = 0; rank < workload.producers.Ranks(); ++rank) {
     for (std::size_t array = 0; array < workload.arrays.size(); ++array) {
       bytes += decomposition.Written(rank, array).size() * kBytesPerBox;

@@ -37,8 +37,8 @@ GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what,
       loop_.Now() - dialled_at_ > kLeastStay) {
     MoveOn("does not answer");
   }
-  if (Status ready = CheckItems(what, map_).and_then([this] { return Dial(); }); !ready) {
-    on_reply(std::move(ready.error()));
+  if (Status dialled = Dial(); !dialled) {
+    on_reply(std::move(dialled.error()));
     return {*this, kUnasked};
   }
   const bool needs_leader =
@@ -147,11 +147,9 @@ void GatewayLink::Identify() {
 }
 
 Status GatewayLink::Send(std::uint64_t id, Timeout patience, wire::Request::What what) {
+  const std::size_t items = ItemsOf(what);
   Bytes head = Encode(wire::ControlMessage(wire::Request{id, patience, std::move(what)}));
-  if (head.size() > wire::kMaxRequestBytes) {
-    return Fail(Code::kTooLarge, "its arrays or boxes take {} to describe; the limit is {}",
-                FormatSize(head.size()), FormatSize(wire::kMaxRequestBytes));
-  }
+  if (Status fits = CheckSize(items, head.size(), map_); !fits) return fits;
   channel_->Send({std::move(head)});
   return {};
 }

@@ -1,5 +1,9 @@
 #include "client/request_size.h"
 
+#include <algorithm>
+
+#include "base/text.h"
+
 namespace sluice::client {
 namespace {
 
@@ -7,6 +11,8 @@ std::size_t ItemsOf(const core::Declare& declare) {
   const auto& named = declare.declaration;
   return named && named->body ? named->body->arrays.size() : 0;
 }
+
+}  // namespace
 
 std::size_t ItemsOf(const wire::Request::What& request) {
   if (const auto* begin = std::get_if<wire::Begin>(&request)) return ItemsOf(begin->declare);
@@ -18,15 +24,20 @@ std::size_t ItemsOf(const wire::Request::What& request) {
                                                                      : 0;
 }
 
-}  // namespace
-
-Status CheckItems(const wire::Request::What& request, const ClusterMap& map) {
-  const std::size_t items = ItemsOf(request);
-  if (items <= map.max_request_items) return {};
+Status CheckSize(std::size_t items, std::size_t encoded_bytes, const ClusterMap& map) {
+  if (encoded_bytes > wire::kMaxRequestBytes) {
+    return Fail(Code::kTooLarge, "its arrays or boxes take {} to describe; the limit is {}",
+                FormatSize(encoded_bytes), FormatSize(wire::kMaxRequestBytes));
+  }
+  // Long names are copied about eight times on their way through the log.
+  constexpr std::size_t kBytesLikeAnItem = 80;
+  if (items == 0 || std::max(items, encoded_bytes / kBytesLikeAnItem) <= map.max_request_items) {
+    return {};
+  }
   return Fail(Code::kTooLarge,
-              "it names {} boxes or arrays, and the nodes have room for {} in one call; name "
-              "fewer at a time, or raise their --memory or --ledger-memory",
-              items, map.max_request_items);
+              "the nodes have no room to unpack its {} boxes or arrays; name fewer in one call, or "
+              "raise the nodes' --memory or --ledger-memory",
+              items);
 }
 
 }  // namespace sluice::client

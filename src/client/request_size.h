@@ -6,6 +6,8 @@
 
 namespace sluice::client {
 
-[[nodiscard]] Status CheckItems(const wire::Request::What& request, const ClusterMap& map);
+// The boxes or arrays that it brings to the ledger.
+[[nodiscard]] std::size_t ItemsOf(const wire::Request::What& request);
+[[nodiscard]] Status CheckSize(std::size_t items, std::size_t encoded_bytes, const ClusterMap& map);
 
 }  // namespace sluice::client

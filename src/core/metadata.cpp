@@ -25,8 +25,13 @@ constexpr std::uint64_t kInTable = (RoundUp((sizeof(Parts) + ...), 8) + 1) * 7 /
 
 // Decoding gives only short vectors their exact size.
 template <class T>
+std::uint64_t HeapOfVector(std::uint64_t items) {
+  return Block(items * (items > codec::kTrustedLength ? kInVector<T> : sizeof(T)));
+}
+
+template <class T>
 std::uint64_t HeapOf(const std::vector<T>& items) {
-  return Block(items.size() * (items.size() > codec::kTrustedLength ? kInVector<T> : sizeof(T)));
+  return HeapOfVector<T>(items.size());
 }
 
 std::uint64_t HeapOf(const std::string& text) {
@@ -61,6 +66,10 @@ std::uint64_t NameCost(const std::string& name) { return Cost(HeapOf(name), name
 
 std::uint64_t RanksCost(std::uint64_t ranks) {
   return Cost(sizeof(GroupProgress) * 2 + Block(ranks / 4 + 8), ranks + 8);
+}
+
+std::uint64_t PutCost(const Striping& striping, std::uint64_t fragments) {
+  return kPut + Cost(HeapOfVector<NodeId>(fragments), 2 * fragments + striping.width());
 }
 
 std::uint64_t TiledCost(std::uint64_t patches, std::uint64_t axes) {
@@ -103,9 +112,7 @@ std::uint64_t MetadataOf(const Layout& layout) {
   return kInterned<Layout> + Cost(heap, Encode(layout).size());
 }
 
-std::uint64_t MetadataOf(const Placement& put) {
-  return kPut + Cost(HeapOf(put.nodes), 2 * put.nodes.size() + put.striping.width());
-}
+std::uint64_t MetadataOf(const Placement& put) { return PutCost(put.striping, put.nodes.size()); }
 
 std::uint64_t MetadataOf(const WriterLease& writer) {
   return Cost(kTreeNode<decltype(Stream::writers)> + kWatched, 28) + NameCost(writer.host);
@@ -149,15 +156,18 @@ std::uint64_t TiledMetadata(const Layout& layout, const Tiling& tiling) {
   return TiledCost(layout.size(), tiling.axes());
 }
 
-std::uint64_t LeastPutsMetadata(const Declaration& declaration) {
-  return declaration.participants * kPut;
+std::uint64_t FillingMetadata(const State& state, const Buffer& buffer) {
+  const std::uint64_t puts = buffer.declaration().participants;
+  const Striping striping = Striping::For(std::max<std::uint64_t>(buffer.expected_bytes / puts, 1),
+                                          state.policy.data, state.policy);
+  return puts * PutCost(striping, striping.fragments()) + state.nodes.size() * kShare;
 }
 
 std::uint64_t LeastMetadata(const Declaration& declaration) {
   const std::uint64_t participant =
       MetadataOf(Layout{{.box = {{0}, {1}}}}) + TiledCost(1, 2) + MetadataOf(WriterLease{});
   return MetadataOf(declaration) + EmptyBufferMetadata(declaration) +
-         LeastPutsMetadata(declaration) + declaration.participants * participant;
+         declaration.participants * (participant + kPut);
 }
 
 }  // namespace sluice::core

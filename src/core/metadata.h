@@ -30,8 +30,8 @@ inline constexpr std::uint64_t kSnapshotCopies = 5;
 // A layout's place in a tiling.
 [[nodiscard]] std::uint64_t TiledMetadata(const Layout& layout, const Tiling& tiling);
 
-// The least that each step adds, if all participants put something.
-[[nodiscard]] std::uint64_t LeastPutsMetadata(const Declaration& declaration);
+// What one put from each participant adds, if they are of equal size and their layouts known.
+[[nodiscard]] std::uint64_t FillingMetadata(const State& state, const Buffer& buffer);
 // The least that a stream's first step takes: a put, a box and a lease for each participant.
 [[nodiscard]] std::uint64_t LeastMetadata(const Declaration& declaration);
 

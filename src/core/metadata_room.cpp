@@ -72,7 +72,8 @@ Status CheckMetadataRoom(const State& state, const std::string& name, const Stre
 }
 
 bool HasMetadataRoomToFill(const State& state, const Buffer& buffer) {
-  const std::uint64_t puts = LeastPutsMetadata(buffer.declaration());
+  // An eighth more, for uneven puts and for the readers that pin it meanwhile.
+  const std::uint64_t puts = FillingMetadata(state, buffer) / 8 * 9;
   return BacklogMayAdd(state, state.streams.at(buffer.stream), buffer.step, {puts, puts});
 }
 

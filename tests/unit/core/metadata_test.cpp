@@ -181,6 +181,20 @@ class Race {
   bool held_back_ = false;
 };
 
+TEST(MetadataBudget, ABacklogIsAdmittedOnlyIfItsUsualPutsWillFit) {
+  const Habit habit{.ranks = 64};
+  for (std::uint64_t ledger_bytes = 512 * kKiB; ledger_bytes < 640 * kKiB; ledger_bytes += kKiB) {
+    Rig rig({.ledger_bytes = ledger_bytes});
+    for (Step step = 0; !rig.Apply("sst", DeclareOf(step, DeclarationFor(habit))).error &&
+                        rig.Find("sst", step)->has_room();
+         ++step) {
+      for (Rank rank = 0; rank < habit.ranks; ++rank) {
+        ASSERT_FALSE(Put(rig, habit, "sst", step, rank).error) << ledger_bytes;
+      }
+    }
+  }
+}
+
 TEST(MetadataBudget, HoldsFastRanksBackAndNeverALateOneForGood) {
   int held_back = 0;
   for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
