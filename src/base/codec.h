@@ -46,6 +46,10 @@ concept Collection = requires(T items) {
   items.clear();
 };
 template <class T>
+concept Hashed = requires {
+  typename T::hasher;
+};
+template <class T>
 concept ByteString = std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>;
 template <class T>
 concept FixedArray = requires(T items) {
@@ -70,6 +74,8 @@ class Writer {
       Varint(value.size());
       const ByteView bytes = std::as_bytes(std::span(value));
       out_.insert(out_.end(), bytes.begin(), bytes.end());
+    } else if constexpr (Hashed<T>) {
+      WriteByKey(value);
     } else if constexpr (Collection<T> || FixedArray<T>) {
       if constexpr (Collection<T>) Varint(value.size());
       for (const typename T::value_type& item : value) Write(item);
@@ -90,6 +96,20 @@ class Writer {
   }
 
  private:
+  // So that equal maps have equal encodings.
+  template <class Map>
+  void WriteByKey(const Map& map) {
+    std::vector<std::pair<typename Map::key_type, const typename Map::mapped_type*>> entries;
+    entries.reserve(map.size());
+    for (const auto& [key, mapped] : map) entries.emplace_back(key, &mapped);
+    std::ranges::sort(entries);
+    Varint(entries.size());
+    for (const auto& [key, mapped] : entries) {
+      Write(key);
+      Write(*mapped);
+    }
+  }
+
   void Varint(std::uint64_t value) {
     for (; value >= 0x80; value >>= 7U) out_.push_back(static_cast<std::byte>(value | 0x80U));
     out_.push_back(static_cast<std::byte>(value));

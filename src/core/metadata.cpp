@@ -46,8 +46,8 @@ std::uint64_t HeapOf(const Dims& dims) {
 
 // An entry of the pool, and the block that shares the value.
 template <class T>
-constexpr std::uint64_t kInterned = Cost(kTreeNode<std::map<Digest, Interned<T>>> +
-                                             Block(16 + sizeof(T)),
+constexpr std::uint64_t kInterned = Cost(Block(8 + sizeof(typename Pool<T>::value_type)) +
+                                             9 * kMostBucketsPerEntry + Block(16 + sizeof(T)),
                                          28);
 
 constexpr std::uint64_t kPut =

@@ -9,6 +9,8 @@ namespace sluice::core {
 // At worst, a voter holds a log as long as a snapshot, one snapshot on its way to a peer, and three
 // copies of another that it is encoding, saving or installing.
 inline constexpr std::uint64_t kSnapshotCopies = 5;
+// A pool that empties gives its table back.
+inline constexpr std::uint64_t kMostBucketsPerEntry = 4;
 
 // The most that the records may cost, for the node with the least room.
 [[nodiscard]] std::uint64_t MetadataBudget(const State& state);

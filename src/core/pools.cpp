@@ -9,7 +9,7 @@ namespace sluice::core {
 namespace {
 
 template <class T>
-const Interned<T>& Hold(State& state, std::map<Digest, Interned<T>>& pool, const Digest& digest,
+const Interned<T>& Hold(State& state, Pool<T>& pool, const Digest& digest,
                         std::shared_ptr<const T> value) {
   Interned<T>& interned = pool[digest];
   if (interned.references++ == 0) {
@@ -21,12 +21,16 @@ const Interned<T>& Hold(State& state, std::map<Digest, Interned<T>>& pool, const
 }
 
 // The entry, if that was its last reference.
-template <class Pool>
-typename Pool::node_type LetGo(State& state, Pool& pool, const typename Pool::key_type& key) {
+template <class Map>
+typename Map::node_type LetGo(State& state, Map& pool, const typename Map::key_type& key) {
   const auto found = pool.find(key);
   if (--found->second.references > 0) return {};
   state.metadata_bytes -= found->second.metadata_bytes;
-  return pool.extract(found);
+  auto unused = pool.extract(found);
+  if constexpr (codec::Hashed<Map>) {
+    if (pool.size() * kMostBucketsPerEntry < pool.bucket_count()) pool.rehash(0);
+  }
+  return unused;
 }
 
 // Moves a reference from one tiling to another. Either may be none.

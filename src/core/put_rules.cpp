@@ -17,7 +17,7 @@ namespace {
 
 // The value behind a digest; null if the ledger lacks it and it did not come along.
 template <class T>
-std::shared_ptr<const T> Resolve(const std::map<Digest, Interned<T>>& pool, Named<T>& named) {
+std::shared_ptr<const T> Resolve(const Pool<T>& pool, Named<T>& named) {
   if (const auto found = pool.find(named.digest); found != pool.end()) return found->second.value;
   return named.body ? std::make_shared<const T>(std::move(*named.body)) : nullptr;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_map.hpp>
 
 #include "base/codec.h"
 #include "core/commands.h"
@@ -172,6 +173,9 @@ struct Interned {
   std::uint64_t metadata_bytes = 0;
   TilingId tiling = kNoTiling;  // A declaration's newest, for its next buffer.
 };
+// Its order differs between replicas, so no rule may walk it.
+template <class T>
+using Pool = boost::unordered_map<Digest, Interned<T>>;
 
 struct SharedTiling {
   Digest declared;
@@ -201,8 +205,8 @@ struct State {
   std::map<std::string, Stream, std::less<>> streams;
   std::map<Generation, Buffer> buffers;
   std::map<Generation, Buffer> remembered;  // Freed, but kept to judge late retries by.
-  std::map<Digest, Interned<Declaration>> declarations;
-  std::map<Digest, Interned<Layout>> layouts;
+  Pool<Declaration> declarations;
+  Pool<Layout> layouts;
   std::map<TilingId, SharedTiling> tilings;
   TilingId last_tiling = kNoTiling;
   Generation last_generation{};
