@@ -10,8 +10,9 @@ constexpr std::uint64_t Cost(std::uint64_t heap_bytes, std::uint64_t encoded_byt
   return heap_bytes + kSnapshotCopies * encoded_bytes;
 }
 
-// What the allocator takes for a request.
+// What the allocator takes for a request. A large one may get pages of its own.
 constexpr std::uint64_t Block(std::uint64_t bytes) {
+  if (bytes >= 128 * kKiB) return bytes + 8 * kKiB;
   return bytes == 0 ? 0 : std::max<std::uint64_t>(RoundUp(bytes + 8, 16), 32);
 }
 
