@@ -74,8 +74,7 @@ average one. It was taken for the bottleneck, but taking its clients away gained
 Polling gained about 7%, for a spinning core on every node. The best explanation left is the chain: a
 reader's step is two rounds of the log, a locate and a read, about 16 hops in a row, each of which
 wakes a thread or queues behind other replies. It is not proven: removing a round gained only 15%.
-Not built: a plan that comes with the open, a release that rides with the next open, and clients
-served by more than one thread a node.
+[A trace](small-steps.md) later settled it, and reversed two of these verdicts.
 
 ## Uneven shapes
 

@@ -1,0 +1,75 @@
+# Small steps: where five milliseconds go
+
+`tiny` is 256 puts of 4 KiB and 32 gets a step. [The first round](speed.md#tiny-puts-half-a-success)
+left it at about 200 steps a second, level with Valkey and half the target, with a guess at the cause.
+This time I traced it first. The trace and every variant are in
+[variants.patch](alternatives/latency/variants.patch), as written.
+
+## The timeline
+
+Every process wrote timestamps into one shared file. These are medians over 430 steps, in ms from the
+step's admission, when a step took 6.4 ms:
+
+| | First rank | Median | Last rank |
+|---|--:|--:|--:|
+| Fragments stored | 0.8 | 1.3 | 2.2 |
+| Put committed | 2.0 | 3.3 | 4.8 |
+| Open called | 0.9 | 1.9 | 7.2 |
+| Open returns | 5.1 | 5.6 | 9.7 |
+| Get returns | 5.6 | 6.3 | 11.0 |
+| Release returns | 7.0 | 8.2 | 13.3 |
+
+Two chains are each as long as the step. The last reader arrives after the seal and pays for a round
+of the log to pin, a get, and a round to release: 6.1 ms. The last producer gets its answer at the end
+of a burst of replies, misses its gateway's batch, and needs a store and a round of its own.
+
+A round was 2 ms, not the half that its six hops suggest. The leader's thread was 97% busy and the
+others 64%, in stretches of 0.3 ms, so each hop queued. About 60% of that time is the kernel's:
+a step is some 140 sends for the leader, and on a virtual machine a send that wakes a halted core costs
+about twice one that does not.
+
+## What was tried
+
+Steps a second, two runs each, on a fresh 32-core virtual machine. Machines differ by 15%, so compare
+only within a column. Kept changes are bold, and each row includes the bold ones above it.
+
+| | Machine A | Machine B |
+|---|--:|--:|
+| Before | 151, 176 | |
+| **The plan for a reader's usual get comes with its open** | 183, 179 | 191, 209 |
+| **New clients leave the leader** | 184, 182 | |
+| **An entry is passed on before it is applied** | 194, 200 | 228, 231 |
+| A control thread polls for 200 µs, yielding, before it sleeps | 231, 227 | |
+| **It polls only if its last wait was that short** | 225, 243 | |
+| Polling for up to 500 µs, with 4 entries uncommitted instead of 2 | 245, 249 | |
+| 4 entries uncommitted | 234, 236 | |
+| That, with mimalloc | 230, 237 | |
+| That, with bursts of replies sent by a second thread | 255, 255 | |
+| That, with no pin at all (a bound, not a design) | 260, 272 | 299, 297 |
+| No pin, mimalloc and the second thread together | | 348, 327 |
+
+Machine B's runs also gave each gateway an equal number of clients. That changed nothing (258 and 255,
+against 246 and 268), although I had blamed the fullest gateway.
+
+- **Polling** was rejected the first time, as a core on every node for 7%. Unconditional polling does cost
+  `many` 5% (20.3, 19.8 against 21.2, 21.7). Polling only after a short wait costs it nothing
+  (21.4, 21.4), nor Tidewater on one machine, and gains `lockstep` 6%. An idle node sleeps.
+- **Leaving the leader** shows only once the reader's chain is shorter: with no pin it gave 257 against
+  224. It also keeps a leader's failure away from clients' connections.
+- **The second thread** gains 9% with polling, and nothing without. It needs a lock around every
+  socket's queue and a second way to send, for a cost that a real network card does not put on the
+  sender. Not kept.
+- **Pinning the next step along with the release** would gain at most 13%. The pin's round is also what
+  makes an open current: without it, a gateway that lags could open a step whose abort or rewind had
+  already been acknowledged. Closing that needs a lease, and so a clock, which no other answer depends
+  on. Not built. A reader can overlap the two rounds itself, with `StartRelease`.
+- **A cheaper apply.** Applying takes about 1 ms a step on each node, and I expected to halve it. Replayed
+  in a loop the same entries cost 0.15 ms, so the rest is cold caches, and no code of ours. The exercise
+  did show that at 131,072 puts a third of the cost was a tree of layouts, which is now a hash table.
+
+## What is left
+
+With every trick at once, unsafe ones included, `tiny` reached 1.7 times its starting rate, and the
+target needs 2.2. Valkey's put is one hop to a primary and one to its replica, and nothing orders its
+shards. Ours is stored twice and then ordered, with every other put, by a quorum: that is what makes
+admission exact and a step's end unambiguous. For steps of a millisecond or two, it is the bottleneck.
