@@ -45,9 +45,42 @@ It relieved nothing, and every call that waits for the log paid for it. A proces
 one after another makes 584 such rounds, which is most likely why the large runs did not finish. The
 machine was 88% busy even with hardly any load, so much of the cost must be heartbeats and link checks.
 
-## What I would do next
+## Up the tree
 
-Send batches and heartbeats *up* the feed's tree, merging them on the way, so that the leader hears from
-six nodes and not a thousand. Then have one command attach or close many writers: at this size that takes
-35 s at each end of a run. Past that, each replica's 7 µs a put is the floor, about a second a step, and
-only sharding a step's puts over groups of nodes would lower it.
+So nothing goes straight to the leader any more. Each node sends its batches and heartbeats to the node
+that feeds it, which merges them with its own. A relay keeps nothing and answers nothing: the outcome
+comes down with the feed as before, and the node that made a batch sends it again if it does not.
+
+| Question | Choice | Why |
+|---|---|---|
+| When does a relay send? | A batch at once, then not for 5 µs a node. Heartbeats go along, or at the next 20 ms tick | Without a pause there is nothing to merge. Unlike the gap above, this one is 5 ms, half of what the leader waits between entries anyway |
+| Which tree? | One of machines, each with its other nodes under its highest | By ids alone, an entry crossed the network once a node and not once a machine, and with consecutive ids five of the six top relays would share a machine |
+| How does a node two levels down learn that its batch died in a relay? | Pulses carry a hash of the way to the leader, and any change sends all batches again | Its own upstream is well, so it would otherwise wait out a timer of over a second at 1,000 nodes |
+| A relay that feeds its nodes but cannot be heard? | After 750 ms the leader summons each silent node, which answers directly and takes a detour | Nobody below can tell. Their subscriptions would lapse only after 3 s, when writers' leases had already gone |
+| Can a message circle while nodes disagree about who leads? | A node relays only for lower ids | It needs no hop count, which merging would muddle |
+| `status` asks every node | Down the tree and back; whoever is missing after 250 ms is asked directly | One survey opened 2,000 connections to one node, each then checked every second for 30 s |
+
+With 16 nodes or fewer every upstream is the leader, so no hop was added. Ten alternating runs of `tiny`
+on a busy machine gave 107 to 119 steps a second before and 106 to 124 after, with means of 113 and 112.
+
+Two in five simulator seeds now use a fan-out of 1 or 2, so that even three nodes relay. The first 1,500
+found one bug. A leader that was being drained handed over, and was removed before it heard who had taken
+over. Until then the new leader had greeted everyone; now it greeted only the top of the tree, and the old
+one went on taking itself for its own upstream. Voters are now greeted too, and a node that no longer
+hears its own pulses goes back to the tree.
+
+I first had a test bound the leader's messages at 1,000 a second among 120 nodes, a guess. It got 1,570,
+from ten senders. Four of those are voters, who acknowledge every entry, so the count follows the rate of
+entries and not the number of nodes. The tests now bound the senders, and the messages of an idle relay.
+
+Profiling 1,000 nodes on one machine then showed two passes over all nodes. Every replica looked for the
+smallest `--ledger-memory` on every put, which was 19% of its control thread. The leader reviewed every
+node each 50 ms, which was about a sixth of its own.
+
+## Opening 292 writers
+
+Each open is two rounds of the log and each close one, and a process that made them one after another
+took 35 s at each end of a run. Attaching with the first put would have saved a round, but a rank that
+dies before its first put would then never be reported lost. A close that returns early could not tell
+its caller that the stream will end. `StartOpenWriter` and `StartClose` change no meaning: calls that
+overlap simply share their batches.
