@@ -100,6 +100,17 @@ bool ShedMetadata(State& state, const Stream& stream, Step step) {
          ForgetFinishedStream(state, stream);
 }
 
+bool TryOverdraw(State& state, const Buffer& buffer, const Growth& growth) {
+  const std::uint64_t budget = MetadataBudget(state);
+  const Buffer* last = state.FindBuffer(state.overdrawn_by);
+  const bool taken = last != nullptr && last != &buffer && !last->complete() && !last->expired;
+  if (taken || !IsDue(state, buffer) || state.metadata_bytes + growth.added > budget + budget / 3) {
+    return false;
+  }
+  state.overdrawn_by = buffer.generation;
+  return true;
+}
+
 void RelieveShortages(State& state) {
   for (const Generation generation : std::set(state.short_of_metadata)) {
     Buffer& buffer = state.buffers.at(generation);
@@ -109,7 +120,7 @@ void RelieveShortages(State& state) {
     };
     while (!fits() && ShedMetadata(state, stream, buffer.step)) {
     }
-    if (!fits()) continue;
+    if (!fits() && !TryOverdraw(state, buffer, buffer.short_of.value())) continue;
     buffer.short_of.reset();
     ++buffer.progress;
     state.Reckon(buffer);

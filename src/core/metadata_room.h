@@ -19,6 +19,9 @@ namespace sluice::core {
 // Gives up something that the ledger can do without, for the sake of this step. False if it has
 // nothing more. No live buffer is freed, and `stream` stays.
 bool ShedMetadata(State& state, const Stream& stream, Step step);
+// The last resort for a put. Steps of several streams can fill the budget between them, with none
+// finished. So one at a time may go on into the part of the ledger's memory that queues share.
+[[nodiscard]] bool TryOverdraw(State& state, const Buffer& buffer, const Growth& growth);
 // Lets the puts go on of every buffer that was short of metadata, and would not be now.
 void RelieveShortages(State& state);
 

@@ -194,7 +194,7 @@ Status Tile(StreamContext& context, Buffer& buffer, const Commit& commit,
     }
     Status room = CheckMetadataRoom(state, context.name, context.stream, buffer.step, cost);
     if (!room && ShedMetadata(state, context.stream, buffer.step)) continue;
-    if (!room) {
+    if (!room && !TryOverdraw(state, buffer, cost)) {
       buffer.short_of = cost;
       state.Reckon(buffer);
       return room;

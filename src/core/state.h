@@ -210,6 +210,7 @@ struct State {
   std::map<TilingId, SharedTiling> tilings;
   TilingId last_tiling = kNoTiling;
   Generation last_generation{};
+  Generation overdrawn_by{};  // The last buffer that was let past the metadata budget.
   std::uint64_t last_spill_order = 0;
   std::uint64_t metadata_bytes = 0;         // A bound on the memory that all this takes.
   std::uint64_t stream_metadata_bytes = 0;  // The streams' own part of that.
