@@ -2,7 +2,7 @@
 //
 // Every class here is thread-safe. Every call retries by itself until its timeout, and may be
 // repeated after any error, also from a restarted process. The client installs no signal handler
-// and blocks all signals in its one background thread. Handles keep the connection alive, so they
+// and blocks all signals in the threads that it starts. Handles keep the connection alive, so they
 // may be destroyed in any order. None may be used across fork().
 #pragma once
 
@@ -147,8 +147,8 @@ struct ClientOptions {
   std::function<bool()> interrupted{};
 };
 
-// A connection to a cluster. One client does its copying and checksums on one thread at a time,
-// so threads that each move much data should each have their own.
+// A connection to a cluster. It copies and checksums on one thread at a time, except for puts and
+// gets of 32 MiB or more, so threads that each make many smaller ones should each have their own.
 class SLUICE_API Client {
  public:
   [[nodiscard]] static Result<Client> Connect(ClientOptions options = {});
