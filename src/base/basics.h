@@ -25,6 +25,7 @@ using ByteSpan = std::span<std::byte>;
 inline constexpr std::uint64_t kKiB = 1024;
 inline constexpr std::uint64_t kMiB = 1024 * kKiB;
 inline constexpr std::uint64_t kGiB = 1024 * kMiB;
+inline constexpr std::size_t kCacheLineBytes = 64;
 
 // Only ever monotonic time, and only from an io::Loop, so that the simulator can supply it.
 using Instant = std::chrono::steady_clock::time_point;

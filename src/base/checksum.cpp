@@ -17,6 +17,11 @@ static_assert(std::endian::native == std::endian::little, "the formats are littl
 
 Checksum BlockChecksum(ByteView data, std::size_t block) {
   const ByteView rest = data.subspan(block * kBlockBytes);
+  // Payload is usually cold, and the hash alone keeps too few loads in flight to fill the bus.
+  const std::size_t next_end = std::min(rest.size(), 2 * kBlockBytes);
+  for (std::size_t at = kBlockBytes; at < next_end; at += kCacheLineBytes) {
+    __builtin_prefetch(&rest[at]);
+  }
   return ChecksumOf(rest.first(std::min(rest.size(), kBlockBytes)));
 }
 

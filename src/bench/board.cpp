@@ -7,7 +7,6 @@
 namespace sluice::bench {
 namespace {
 
-constexpr std::size_t kCacheLine = 64;
 constexpr std::size_t kMaxReasonBytes = 2048;
 
 // Replaces `field` if it is unset or `value` comes before it in `order`.
@@ -36,7 +35,7 @@ struct Board::Shared {
   std::array<char, kMaxReasonBytes> reason{};
 };
 
-struct alignas(kCacheLine) Board::Tally {
+struct alignas(kCacheLineBytes) Board::Tally {
   StepRecord record;
   std::array<Word, 2> finished;  // ranks, by Side
 };

@@ -10,7 +10,6 @@ namespace {
 
 using Axis = Strided::Axis;
 
-constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::size_t kPrefetchBytes = 8 * kKiB;
 
 template <std::size_t kBytes>

@@ -12,7 +12,6 @@ namespace {
 
 constexpr std::size_t kMaxIdleBytes = 8 * kMiB;
 constexpr Duration kTrimAfter = 2s;
-constexpr std::size_t kCacheLineBytes = 64;
 
 using Allocator = boost::alignment::aligned_allocator<std::byte, kCacheLineBytes>;
 using Buffer = std::vector<std::byte, boost::noinit_adaptor<Allocator>>;
