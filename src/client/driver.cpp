@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration kInterruptPeriod = 100ms;
 constexpr Duration kIdlePeriod = 250ms;
+// A rank that is starting its put would otherwise queue for a core behind every other rank's
+// sending. This leaves the thread a tenth of a core that the program wants too.
+constexpr int kBackgroundNiceness = 10;
 
 std::string HostName() {
   std::array<char, kMaxNameBytes + 1> name{};
@@ -121,6 +124,7 @@ bool Driver::Await(const Slot& slot, bool interruptible) {
   Instant poll_at = loop_->Now() + limit;
   Lock lock(mutex_);
   bool interrupted = false;
+  ++blocked_callers_;
   while (!slot.done && !interrupted) {
     if (driving_) {
       progress_.wait_for(lock, limit);
@@ -133,6 +137,7 @@ bool Driver::Await(const Slot& slot, bool interruptible) {
     interrupted = interrupted_();
     lock.lock();
   }
+  --blocked_callers_;
   if (background_calls_ > 0 || told_) background_work_.notify_one();
   return !interrupted;
 }
@@ -150,12 +155,11 @@ void Driver::Drive(Lock& lock, Duration limit) {
 }
 
 void Driver::RunInBackground() {
-  // Or starting a call would cost its caller the core, and a wait behind every other rank's
-  // sending.
-  io::NeverPreemptOnWaking();
+  io::MakeThreadNicer(kBackgroundNiceness);
   Lock lock(mutex_);
   while (!stopping_) {
-    if (!driving_ && (background_calls_ > 0 || told_ || awaiting_pong_)) {
+    const bool work = background_calls_ > 0 || told_ || awaiting_pong_;
+    if (work && !driving_ && blocked_callers_ == 0) {
       Drive(lock, kIdlePeriod);
     } else if (background_work_.wait_for(lock, kIdlePeriod) == std::cv_status::timeout &&
                !driving_) {

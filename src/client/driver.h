@@ -2,6 +2,7 @@
 //
 // A blocked caller runs the loop itself, which saves two thread switches a call and keeps its data
 // in its own cache. The background thread runs it only for non-blocking calls, and to renew leases.
+// That thread has a low priority, so it gives the loop up to any caller that waits.
 #pragma once
 
 #include <condition_variable>
@@ -91,6 +92,7 @@ class Driver {
   bool awaiting_pong_ = false;
   bool stopping_ = false;
   std::size_t background_calls_ = 0;
+  std::size_t blocked_callers_ = 0;
   std::thread background_;
 };
 

@@ -1,6 +1,7 @@
 #include "client/parallel_path.h"
 
 #include <algorithm>
+#include <map>
 
 #include "client/lane.h"
 #include "io/threads.h"
@@ -20,8 +21,9 @@ constexpr std::size_t kMostThreads = 4;
 // than half of this waits for the network or for a core, and so would any other.
 constexpr double kBusyShare = 0.6;
 
-// The transfers under way for one call. Each section is `Ended` once, with success.
+// The transfers under way for one call.
 struct Sections : Transfer {
+  // Notes that one has succeeded, and returns whether it was the last.
   [[nodiscard]] bool EndOne() { return ++ended == running.size(); }
 
   std::vector<std::unique_ptr<Transfer>> running;
@@ -35,8 +37,6 @@ class DividedPut final : public Sections {
   DividedPut(DataPath& path, PutJob job, PutId put, DataPath::Done<StoredPut> done)
       : path_(path), job_(std::move(job)), put_(put), done_(std::move(done)) {}
   ~DividedPut() override { Abandon(); }
-
-  [[nodiscard]] const PutJob& job() const { return job_; }
 
   void OnSection(Result<StoredPut> section) {
     if (!section || (stored_ && !Join(*stored_, *section))) {
@@ -78,6 +78,13 @@ class DividedGet final : public Sections {
   DataPath::Done<void> done_;
 };
 
+// The lanes that serve threads of one priority, and how many threads their next transfers get.
+struct Team {
+  std::vector<std::unique_ptr<Lane>> lanes;
+  std::size_t put_threads = 1;
+  std::size_t get_threads = 1;
+};
+
 class ParallelPath final : public DataPath {
  public:
   ParallelPath(io::Loop& loop, const wire::Credentials& credentials, Parallelism parallelism)
@@ -89,12 +96,12 @@ class ParallelPath final : public DataPath {
   void SetMap(const ClusterMap& map) override {
     map_ = map;
     own_->SetMap(map);
-    for (const auto& lane : lanes_) lane->SetMap(map);
+    ForEachLane([&](Lane& lane) { lane.SetMap(map); });
   }
 
   void Suspect(NodeId node) override {
     own_->Suspect(node);
-    for (const auto& lane : lanes_) lane->Suspect(node);
+    ForEachLane([&](Lane& lane) { lane.Suspect(node); });
   }
   [[nodiscard]] bool Suspected(NodeId node) const override { return own_->Suspected(node); }
 
@@ -105,26 +112,27 @@ class ParallelPath final : public DataPath {
   std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) override {
     const std::uint64_t bytes = job.bytes();
     if (!Large(bytes)) return own_->Put(std::move(job), std::move(done));
-    const std::size_t threads = Muster(put_threads_, bytes);
+    const std::size_t threads = Muster(OwnTeam().put_threads, bytes);
     const Result<Striping> striping = StripingFor(bytes);
     if (threads == 1 || !striping) {
-      return own_->Put(std::move(job), Watched(put_threads_, 1, std::move(done)));
+      return own_->Put(std::move(job), Watched(OwnTeam().put_threads, 1, std::move(done)));
     }
     const PutId id{loop_.Random()};
     std::vector<PutJob> sections = Divide(job, id, *striping, threads);
-    return Deal<StoredPut>(std::make_unique<DividedPut>(*own_, std::move(job), id, std::move(done)),
-                           std::move(sections), put_threads_, [](auto& path, auto&&... arguments) {
-                             return path.Put(std::move(arguments)...);
-                           });
+    return Deal<StoredPut>(
+        std::make_unique<DividedPut>(*own_, std::move(job), id, std::move(done)),
+        std::move(sections), OwnTeam().put_threads,
+        [](auto& path, auto&&... arguments) { return path.Put(std::move(arguments)...); });
   }
 
   std::unique_ptr<Transfer> Get(GetJob job, Done<void> done) override {
     const std::uint64_t bytes = job.bytes();
     if (!Large(bytes) || job.on_flash) return own_->Get(std::move(job), std::move(done));
-    const std::size_t threads = Muster(get_threads_, bytes);
-    if (threads == 1) return own_->Get(std::move(job), Watched(get_threads_, 1, std::move(done)));
+    const std::size_t threads = Muster(OwnTeam().get_threads, bytes);
+    if (threads == 1)
+      return own_->Get(std::move(job), Watched(OwnTeam().get_threads, 1, std::move(done)));
     return Deal<void>(
-        std::make_unique<DividedGet>(std::move(done)), Divide(job, threads), get_threads_,
+        std::make_unique<DividedGet>(std::move(done)), Divide(job, threads), OwnTeam().get_threads,
         [](auto& path, auto&&... arguments) { return path.Get(std::move(arguments)...); });
   }
 
@@ -142,13 +150,24 @@ class ParallelPath final : public DataPath {
     return bytes >= 2 * parallelism_.least_section_bytes;
   }
 
+  // Lanes inherit their priority, and a caller must not wait for those of the background thread.
+  Team& OwnTeam() { return teams_[io::ThreadNiceness()]; }
+
+  template <class Visit>
+  void ForEachLane(Visit visit) {
+    for (const auto& [niceness, team] : teams_) {
+      for (const auto& lane : team.lanes) visit(*lane);
+    }
+  }
+
   // Starts the lanes that are lacking, and returns how many threads the transfer has.
   std::size_t Muster(std::size_t wanted, std::uint64_t bytes) {
     wanted = std::min(wanted, bytes / parallelism_.least_section_bytes);
-    while (lanes_.size() + 1 < wanted) {
+    auto& lanes = OwnTeam().lanes;
+    while (lanes.size() + 1 < wanted) {
       auto lane = Lane::Create(loop_, credentials_);
-      if (!lane) return lanes_.size() + 1;
-      lanes_.emplace_back(std::move(*lane))->SetMap(map_);
+      if (!lane) return lanes.size() + 1;
+      lanes.emplace_back(std::move(*lane))->SetMap(map_);
     }
     return wanted;
   }
@@ -173,7 +192,7 @@ class ParallelPath final : public DataPath {
                                  std::size_t& next_threads, Start start) {
     const Done<T> done = std::bind_front(&Divided::OnSection, whole.get());
     for (std::size_t i = 1; i < sections.size(); ++i) {
-      whole->running.push_back(start(*lanes_[i - 1], sections[i], done));
+      whole->running.push_back(start(*OwnTeam().lanes[i - 1], sections[i], done));
     }
     whole->running.push_back(
         start(*own_, sections.front(), Watched(next_threads, sections.size(), done)));
@@ -185,9 +204,7 @@ class ParallelPath final : public DataPath {
   Parallelism parallelism_;
   ClusterMap map_;
   std::unique_ptr<DataPath> own_;
-  std::vector<std::unique_ptr<Lane>> lanes_;
-  std::size_t put_threads_ = 1;
-  std::size_t get_threads_ = 1;
+  std::map<int, Team> teams_;  // By niceness.
 };
 
 Parallelism::Watch WatchThisThread() {

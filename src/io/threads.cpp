@@ -1,6 +1,7 @@
 #include "io/threads.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <ctime>
@@ -23,10 +24,9 @@ Result<std::thread> StartThread(std::function<void()> body) {
   return thread;
 }
 
-void NeverPreemptOnWaking() {
-  const sched_param no_priority{};
-  if (sched_getscheduler(0) == SCHED_OTHER) sched_setscheduler(0, SCHED_BATCH, &no_priority);
-}
+int ThreadNiceness() { return getpriority(PRIO_PROCESS, 0); }
+
+void MakeThreadNicer(int by) { setpriority(PRIO_PROCESS, 0, ThreadNiceness() + by); }
 
 Duration ThreadCpuTime() {
   timespec time{};

@@ -11,9 +11,9 @@ namespace sluice::io {
 // Starts a thread with every signal blocked, so the program's signals stay with its own threads.
 [[nodiscard]] Result<std::thread> StartThread(std::function<void()> body);
 
-// Keeps the calling thread's share of the cores, but makes it wait for a free one or for its turn
-// when it wakes, instead of displacing a running thread. Threads that it starts inherit this.
-void NeverPreemptOnWaking();
+// On Linux, niceness is a thread's own. Threads that it starts inherit it, and none can go back.
+[[nodiscard]] int ThreadNiceness();
+void MakeThreadNicer(int by);
 
 [[nodiscard]] Duration ThreadCpuTime();
 // How many the calling thread may run on.
