@@ -57,15 +57,25 @@ std::pair<Descriptor, sluice::io::Endpoint> SocketFor(const std::string& host, s
   Check(bind(listener.get(), endpoint.get(), endpoint.length) == 0 &&
             listen(listener.get(), SOMAXCONN) == 0,
         "the port is free");
-  for (;;) Pump(Descriptor(accept(listener.get(), nullptr, nullptr)));
+  for (;;) {
+    std::thread([connection = Descriptor(accept(listener.get(), nullptr, nullptr))]() mutable {
+      char first = 0;  // The loader sends it when the load is to begin.
+      if (recv(connection.get(), &first, 1, 0) == 1) Pump(std::move(connection));
+    }).detach();
+  }
 }
 
 void Load(std::uint16_t port, int seconds, std::span<const std::string> hosts) {
+  std::vector<Descriptor> connections;
   for (const std::string& host : hosts) {
     auto [connection, endpoint] = SocketFor(host, port);
     Check(connect(connection.get(), endpoint.get(), endpoint.length) == 0, "the host is serving");
-    Pump(std::move(connection));
+    connections.push_back(std::move(connection));
   }
+  // Connecting over full links takes seconds, and loaders that measure at different times would
+  // each see more than their share.
+  std::this_thread::sleep_for(kWarmUp);
+  for (Descriptor& connection : connections) Pump(std::move(connection));
   std::this_thread::sleep_for(kWarmUp);
   sent_bytes = received_bytes = 0;
   std::this_thread::sleep_for(std::chrono::seconds(seconds));
