@@ -35,12 +35,6 @@ Endpoints LookUp(const Address& address, int flags) {
   return endpoints;
 }
 
-bool IsLoopback(const Endpoint& endpoint) {
-  if (endpoint.storage.ss_family != AF_INET) return false;
-  const in_addr_t address = reinterpret_cast<const sockaddr_in*>(endpoint.get())->sin_addr.s_addr;
-  return ntohl(address) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-}
-
 Address AddressFrom(decltype(&getsockname) query, const Descriptor& socket) {
   Endpoint endpoint;
   std::array<char, NI_MAXHOST> host{};
@@ -78,8 +72,9 @@ Descriptor OpenSocket(const Endpoint& endpoint) {
   SetOption(opened, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   SetOption(opened, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   SetOption(opened, IPPROTO_TCP, TCP_USER_TIMEOUT, kGiveUpMilliseconds);
-  // Loopback has no congestion, and a default such as BBR would spend CPU on pacing it.
-  if (IsLoopback(endpoint)) SetOption(opened, IPPROTO_TCP, TCP_CONGESTION, std::to_array("reno"));
+  // Windows and turns bound the queues. A default such as BBR would only spend CPU on pacing, from
+  // rates that bursts of one fragment cannot measure. Any process may choose Reno.
+  SetOption(opened, IPPROTO_TCP, TCP_CONGESTION, std::to_array("reno"));
   return opened;
 }
 
