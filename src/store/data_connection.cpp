@@ -44,6 +44,10 @@ class DataConnection::UnsentRead {
   std::uint32_t body_bytes_;
 };
 
+DataConnection::~DataConnection() {
+  if (turns_awaited_ > 0) server_.turnstile.Forget(key_);
+}
+
 void DataConnection::Start() {
   channel_->Limit(wire::kMaxDataHeadBytes, wire::kMaxDataBodyBytes);
   channel_->Start(*this);
@@ -68,9 +72,12 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
     Close();
   } else if (store != nullptr) {
     return BeginStore(request->id, *store);
+  } else if (const auto* turn = std::get_if<wire::AwaitTurn>(&request->what)) {
+    AwaitTurn(request->id, turn->length);
   } else if (FragmentToRead(*request) != nullptr) {
     BeginRead(*request, head);
   } else {
+    if (std::holds_alternative<wire::WaiveTurn>(request->what)) server_.turnstile.Waive(key_);
     Reply(request->id, DataOutcome::kDone);
   }
   return {};
@@ -79,6 +86,7 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
 void DataConnection::OnBody() {
   const std::unique_ptr<Arrival> arrival = std::move(arrival_);
   server_.path.received_bytes.fetch_add(arrival->what.length, std::memory_order_relaxed);
+  server_.turnstile.Arrived(key_);
   Reply(arrival->request, FinishStore(*arrival));
 }
 
@@ -101,6 +109,15 @@ DataOutcome DataConnection::FinishStore(Arrival& arrival) {
   }
   if (state == Storing::kHeld) return DataOutcome::kDone;
   return state == Storing::kFull ? DataOutcome::kFull : DataOutcome::kInvalid;
+}
+
+void DataConnection::AwaitTurn(std::uint64_t request, std::uint32_t length) {
+  if (!IsFragmentLength(length) || turns_awaited_ == wire::kMaxReadsInFlight) return Close();
+  ++turns_awaited_;
+  server_.turnstile.Await(key_, length, [this, request] {
+    --turns_awaited_;
+    Reply(request, DataOutcome::kDone);
+  });
 }
 
 void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) {
@@ -163,7 +180,8 @@ void DataConnection::EndRead(std::uint32_t share, std::uint32_t body_bytes) {
 }
 
 void DataConnection::Reply(std::uint64_t request, DataOutcome outcome, io::Frame frame) {
-  frame.head = Encode(wire::DataReply{request, outcome, server_.self});
+  frame.head =
+      Encode(wire::DataReply{request, outcome, server_.self, wire::Stamp(server_.loop.Now())});
   NoteSendProgress();
   channel_->Send(std::move(frame));
   last_unsent_ = channel_->UnsentBytes();

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "store/data_path.h"
+#include "store/turnstile.h"
 
 namespace sluice::store {
 
@@ -16,6 +17,7 @@ class DataConnection final : public io::Receiver,
   struct Server {
     io::Loop& loop;
     DataPath& path;
+    Turnstile& turnstile;
     Receipt self;
     std::function<void()> on_transfer;             // One has begun to hold the store's memory.
     std::function<void(std::uint64_t key)> close;  // Destroys one.
@@ -23,6 +25,7 @@ class DataConnection final : public io::Receiver,
 
   DataConnection(const Server& server, std::uint64_t key, std::unique_ptr<io::Channel> channel)
       : server_(server), key_(key), channel_(std::move(channel)) {}
+  ~DataConnection();
 
   void Start();
 
@@ -51,6 +54,7 @@ class DataConnection final : public io::Receiver,
 
   [[nodiscard]] io::Landing BeginStore(std::uint64_t request, const wire::StoreFragment& what);
   [[nodiscard]] wire::DataOutcome FinishStore(Arrival& arrival);
+  void AwaitTurn(std::uint64_t request, std::uint32_t length);
   void BeginRead(const wire::DataRequest& request, ByteView head);
   void ResumeReads();
   void SendAnswer(std::uint64_t request, ReadAnswer answer, std::uint32_t share);
@@ -66,6 +70,7 @@ class DataConnection final : public io::Receiver,
   std::unique_ptr<Arrival> arrival_;
   std::list<WaitingRead> waiting_;  // For this connection's share of scratch.
   std::uint32_t reads_ = 0;         // Asked for, and not yet sent.
+  std::uint32_t turns_awaited_ = 0;
   std::uint32_t scratch_share_ = 0;
   std::uint32_t unsent_body_bytes_ = 0;
   std::uint32_t stalls_ = 0;

@@ -84,19 +84,21 @@ class GetTransfer final : public Job {
     if (wanted.Thin()) {
       read->share = context_.window.Take(wanted.selected_bytes);
       read->direct.emplace(context_, node, wire::ReadSelection{id, wanted.Selection()},
-                           [this, read](const Answer& answer, ByteView selection) {
+                           [this, read, node](const Answer& answer, ByteView selection) {
                              if (!Succeeded(answer)) return QueueRebuild(read, answer);
+                             read->share.Met(context_.links.ReturnDelay(node));
                              read->wanted.CopyFromSelection(selection);
                              Retire(read);
                            });
     } else {
       read->share = context_.window.Take(wanted.hull_bytes);
-      read->direct.emplace(context_, node,
-                           wire::ReadBlocks{id, wanted.hull_offset, wanted.hull_bytes},
-                           wanted.HullTarget(), [this, read](const Answer& answer, ByteView hull) {
-                             if (!Succeeded(answer)) return QueueRebuild(read, answer);
-                             OnHull(read, hull);
-                           });
+      read->direct.emplace(
+          context_, node, wire::ReadBlocks{id, wanted.hull_offset, wanted.hull_bytes},
+          wanted.HullTarget(), [this, read, node](const Answer& answer, ByteView hull) {
+            if (!Succeeded(answer)) return QueueRebuild(read, answer);
+            read->share.Met(context_.links.ReturnDelay(node));
+            OnHull(read, hull);
+          });
     }
   }
 

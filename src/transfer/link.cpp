@@ -1,5 +1,7 @@
 #include "transfer/link.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 
 namespace sluice::transfer {
@@ -7,6 +9,8 @@ namespace {
 
 // Leaves room under the node's limit for what is only told.
 constexpr std::size_t kMaxSent = wire::kMaxReadsInFlight / 2;
+// Two clocks drift apart by a microsecond in this time, at most.
+constexpr Duration kDriftPeriod = 5ms;
 
 }  // namespace
 
@@ -56,6 +60,12 @@ void Link::GiveUp(const std::string& why) {
     call.link_ = nullptr;
     call.OnAnswer(std::nullopt);
   }
+}
+
+bool Link::Unhurried() const {
+  return waiting_.empty() && std::ranges::all_of(sent_, [](const auto& entry) {
+           return entry.second.call != nullptr && entry.second.call->Unhurried();
+         });
 }
 
 bool Link::Progressed() {
@@ -118,6 +128,7 @@ void Link::SendWaiting() {
 
 void Link::Deliver(const wire::DataReply& reply) {
   const Entry entry = sent_.extract(reply.id).mapped();
+  TimeReturn(reply.sent_at);
   if (!entry.unsent_body.expired()) Disconnect();
   observer_.OnReply(node_);
   if (entry.call != nullptr) {
@@ -125,6 +136,19 @@ void Link::Deliver(const wire::DataReply& reply) {
     entry.call->OnAnswer(reply);
   }
   SendWaiting();
+}
+
+// The clocks' offset is unknown, but the quickest reply has it too, and stood in no queue.
+void Link::TimeReturn(std::uint32_t sent_at) {
+  const Instant now = loop_.Now();
+  const std::uint32_t lag = wire::Stamp(now) - sent_at;
+  const auto drift = static_cast<std::uint32_t>(now.time_since_epoch() / kDriftPeriod -
+                                                last_reply_at_.time_since_epoch() / kDriftPeriod);
+  const std::int32_t excess =
+      least_lag_ ? std::max(static_cast<std::int32_t>(lag - *least_lag_ - drift), 0) : 0;
+  least_lag_ = lag - excess;
+  last_reply_at_ = now;
+  return_delay_ = excess * 1us;
 }
 
 void Link::Cancel(std::uint64_t id) {
@@ -140,6 +164,7 @@ void Link::Cancel(std::uint64_t id) {
 void Link::DropConnection() {
   channel_.reset();
   landing_.reset();
+  least_lag_.reset();
   seen_received_bytes_ = 0;
   seen_unsent_bytes_ = 0;
   std::erase_if(sent_, [](const auto& entry) { return entry.second.call == nullptr; });

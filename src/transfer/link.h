@@ -33,6 +33,8 @@ class Call {
 
   // Asked for again whenever the connection is replaced, so a body need not be kept once sent.
   virtual io::Frame MakeFrame(std::uint64_t id) = 0;
+  // Whether the answer is expected to take long, and nothing depends on this node giving it.
+  [[nodiscard]] virtual bool Unhurried() const { return false; }
   virtual io::Landing Land(std::size_t /*body_bytes*/) { return {}; }
   // May destroy this call and others, and make new ones. Never called from inside Ask.
   virtual void OnAnswer(const Answer& answer) = 0;
@@ -68,6 +70,9 @@ class Link final : io::Receiver {
   void GiveUp(const std::string& why);
 
   [[nodiscard]] bool busy() const { return !sent_.empty() || !waiting_.empty(); }
+  [[nodiscard]] bool Unhurried() const;
+  // How long the last reply stood in queues on its way here.
+  [[nodiscard]] Duration return_delay() const { return return_delay_; }
   // Whether the peer has sent anything, or drained a backlog, since this was last asked.
   [[nodiscard]] bool Progressed();
 
@@ -88,6 +93,7 @@ class Link final : io::Receiver {
   io::Channel& Connection();
   void SendWaiting();
   void Deliver(const wire::DataReply& reply);
+  void TimeReturn(std::uint32_t sent_at);
   void Cancel(std::uint64_t id);
   void DropConnection();
 
@@ -105,6 +111,9 @@ class Link final : io::Receiver {
   Answer landing_;  // Its body is arriving.
   std::uint64_t seen_received_bytes_ = 0;
   std::size_t seen_unsent_bytes_ = 0;
+  std::optional<std::uint32_t> least_lag_;  // Of our stamps behind the node's, on this connection.
+  Instant last_reply_at_;
+  Duration return_delay_{};
   io::Lifetime lifetime_;
 };
 

@@ -11,6 +11,8 @@ constexpr std::size_t kMaxOpenLinks = 128;
 
 constexpr Duration kTick = 20ms;
 constexpr Duration kPingAfter = 40ms;
+// A crowded node has hundreds of clients waiting for a turn, whose pings would only slow it.
+constexpr Duration kUnhurriedWait = 800ms;
 constexpr Duration kPatience = 150ms;
 // When several domains fall silent together, the cause is more likely load than failure.
 constexpr Duration kCrowdPatience = 1s;
@@ -47,6 +49,7 @@ struct Links::Peer {
   NodeId node;
   Link link;
   std::uint64_t last_use = 0;  // 0: not among the open.
+  Duration unhurried{};        // What passed before the silence began to count.
   Duration silence{};
   bool pinged = false;  // in this silence
   RecentPeak lull{};    // Silences that ended well.
@@ -99,6 +102,8 @@ std::string Links::Describe(NodeId node) const {
   if (standing == Standing::kSuspect) text += fmt::format(" ({})", *peers_[node]->suspected_for);
   return text;
 }
+
+Duration Links::ReturnDelay(NodeId node) const { return peers_[node]->link.return_delay(); }
 
 void Links::Suspect(NodeId node) {
   if (StandingOf(node) != Standing::kGood || Use(node).busy()) return;
@@ -171,8 +176,12 @@ void Links::Listen(Peer& peer, Duration elapsed) {
   if (progressed || !peer.link.busy()) {
     // A suspect's long silence says nothing about the load on the rest.
     if (progressed && !peer.probing) peer.lull.Note(peer.silence, loop_.Now());
-    peer.silence = {};
+    peer.unhurried = peer.silence = {};
     peer.pinged = false;
+    return;
+  }
+  if (peer.unhurried < kUnhurriedWait && peer.link.Unhurried()) {
+    peer.unhurried += elapsed;
     return;
   }
   peer.silence += elapsed;

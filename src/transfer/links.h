@@ -32,6 +32,8 @@ class Links final : Link::Observer {
   [[nodiscard]] NodeId DomainOf(NodeId node) const;
   // For messages: its number and address, and why it is suspect.
   [[nodiscard]] std::string Describe(NodeId node) const;
+  // How long its last reply stood in queues on the way back. It must have been asked.
+  [[nodiscard]] Duration ReturnDelay(NodeId node) const;
 
   // On somebody else's evidence. Calls in progress go on.
   void Suspect(NodeId node);

@@ -18,6 +18,9 @@ constexpr std::size_t kSmallRing = 16;
 constexpr std::uint64_t kHugeBytesPerNode = 4 * kMiB;
 // A client's arc moves on by one node for each so many bytes, so even a lone rank loads all nodes.
 constexpr std::uint64_t kDriftBytes = 32 * kMiB;
+// A client's arc starts up to this far from its home. So a machine's ranks, which are neighbours,
+// do not all crowd the same few nodes, and yet a reader of neighbours has a bounded number to ask.
+constexpr std::size_t kMostScatter = 64;
 constexpr std::uint64_t kTinyDriftBytes = 256 * kKiB;
 
 using Domains = boost::container::small_vector<NodeId, kMaxDataFragments + kMaxParityFragments>;
@@ -56,7 +59,10 @@ std::size_t PlaceOf(double turns, std::size_t size) {
 }  // namespace
 
 Placer::Placer(io::Loop& loop, const Links& links)
-    : loop_(loop), links_(links), rotation_(loop.Random() % kMaxNodes) {}
+    : loop_(loop),
+      links_(links),
+      scatter_(loop.Random() % kMaxNodes),
+      rotation_(loop.Random() % kMaxNodes) {}
 
 void Placer::OnNewMap() {
   const ClusterMap& map = links_.map();
@@ -121,7 +127,8 @@ Placer::Route Placer::NextRoute(const PutJob& job, const Striping& striping) {
   rotation_ += step;
   if (arc_size == ring_.size()) return {home, arc_size, rotation_};
   striped_bytes_ += std::uint64_t{striping.fragment_bytes} * striping.data;
-  return {home + striped_bytes_ / kDriftBytes, arc_size, rotation_};
+  const std::size_t scatter = scatter_ % std::min(kMostScatter, ring_.size());
+  return {home + scatter + striped_bytes_ / kDriftBytes, arc_size, rotation_};
 }
 
 // Neighbours must agree without talking, so this depends only on what they have in common.
@@ -134,16 +141,18 @@ Placer::Route Placer::TinyRoute(Generation generation, std::size_t home, std::ui
   return {home, ring_.size(), start};
 }
 
+bool Placer::CanJoin(NodeId node, std::span<const NodeId> stripe) const {
+  const auto domain_of = [this](NodeId member) { return links_.DomainOf(member); };
+  return std::ranges::find(stripe, domain_of(node), domain_of) == stripe.end() &&
+         TakesPuts(links_.map().nodes[node].state) && Reachable(node) && !Full(node);
+}
+
 std::optional<NodeId> Placer::Pick(const Route& route, std::span<const NodeId> stripe) const {
-  Domains used;
-  for (const NodeId node : stripe) {
-    if (node != kNoNode) used.push_back(links_.DomainOf(node));
-  }
   const std::size_t arc_size = std::min(route.arc_size, ring_.size());
   for (std::size_t i = 0; i < ring_.size(); ++i) {
     const std::size_t along = i < arc_size ? (route.start + i) % arc_size : i;
     const NodeId node = ring_[(route.arc_first + along) % ring_.size()];
-    if (!Has(used, links_.DomainOf(node)) && Reachable(node) && !Full(node)) return node;
+    if (CanJoin(node, stripe)) return node;
   }
   return std::nullopt;
 }

@@ -31,7 +31,9 @@ class Placer {
   [[nodiscard]] Result<Striping> Plan(std::uint64_t bytes) const;
   // Call it once for each stripe, in order. It moves on each time, to even out the load.
   [[nodiscard]] Route NextRoute(const PutJob& job, const Striping& striping);
-  // The first usable node in a domain that `stripe` does not use.
+  // Whether it is usable, and in a domain that `stripe` does not use.
+  [[nodiscard]] bool CanJoin(NodeId node, std::span<const NodeId> stripe) const;
+  // The first node that can.
   [[nodiscard]] std::optional<NodeId> Pick(const Route& route,
                                            std::span<const NodeId> stripe) const;
 
@@ -51,6 +53,7 @@ class Placer {
   std::uint32_t max_data_ = 0;
   std::vector<Instant> full_until_;  // By NodeId.
 
+  std::size_t scatter_;
   std::size_t rotation_;
   std::uint64_t striped_bytes_ = 0;
   Generation tiny_generation_{};

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "transfer/encoder.h"
 #include "transfer/roll_call.h"
+#include "transfer/turns.h"
 
 namespace sluice::transfer {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 // Each one that fails leaves fragments behind, until the ledger has them dropped.
 constexpr int kMaxAttempts = 8;
 constexpr int kMaxNodesPerFragment = 32;
+// Small puts do not await turns: asking would cost a node nearly as much as their fragments do.
+constexpr std::uint32_t kLeastPacedBytes = 128 * kKiB;
 
 class PutTransfer final : public Job {
  public:
@@ -21,9 +24,7 @@ class PutTransfer final : public Job {
         context_(context),
         job_(std::move(job)),
         bytes_(job_.parts, context.scratch),
-        done_(std::move(done)) {
-    Demand(bytes_.size());
-  }
+        done_(std::move(done)) {}
   ~PutTransfer() override { Abandon(); }
 
  private:
@@ -50,6 +51,7 @@ class PutTransfer final : public Job {
     Placer::Route route{};                   // of the stripe being sent
     std::optional<StripeEncoder> encoder{};  // likewise
     Digest digest{};
+    std::unique_ptr<Turns> turns{};           // once nodes are crowded
     std::map<std::uint32_t, Store> stores{};  // By fragment.
     std::map<NodeId, Incarnation> receipts{};
   };
@@ -90,15 +92,35 @@ class PutTransfer final : public Job {
                        [this] { Wake(); });
   }
 
+  void BeginStripe() {
+    Attempt& attempt = *attempt_;
+    const Striping& striping = attempt.placement.striping;
+    attempt.route = context_.placer.NextRoute(job_, striping);
+    attempt.encoder.emplace(bytes_, striping, attempt.next_fragment / striping.width(),
+                            context_.scratch);
+    const std::uint32_t least =
+        std::min(kLeastPacedBytes, context_.links.map().policy.max_fragment_bytes / 2);
+    if (!context_.window.crowded() || striping.fragment_bytes < least) return attempt.turns.reset();
+    if (!attempt.turns) {
+      attempt.turns =
+          std::make_unique<Turns>(context_, striping.fragment_bytes, [this] { Wake(); });
+    }
+    attempt.turns->Queue(attempt.route, striping.width());
+  }
+
   void SendNext() {
     Attempt& attempt = *attempt_;
     const Striping& striping = attempt.placement.striping;
-    const std::uint32_t index = attempt.next_fragment++;
-    const std::uint32_t column = index % striping.width();
-    if (column == 0) {
-      attempt.route = context_.placer.NextRoute(job_, striping);
-      attempt.encoder.emplace(bytes_, striping, index / striping.width(), context_.scratch);
+    if (!attempt.encoder) BeginStripe();
+    const std::uint32_t index = attempt.next_fragment;
+    std::optional<NodeId> caller;
+    if (attempt.turns && striping.Length(index) > 0) {
+      caller = attempt.turns->Take(StripeOf(index));
+      if (!caller && !attempt.turns->empty()) return Sleep();
     }
+    if (++attempt.next_fragment == attempt.end_fragment) attempt.turns.reset();
+
+    const std::uint32_t column = index % striping.width();
     SharedFragment fragment = attempt.encoder->Next();
     if (column + 1 == striping.width()) attempt.encoder.reset();
     if (!fragment) return;
@@ -108,20 +130,27 @@ class PutTransfer final : public Job {
 
     Store& store = attempt.stores.try_emplace(index, *this, index).first->second;
     store.route = attempt.route;
-    store.share = context_.window.Take(fragment->bytes.size());
+    const std::size_t length = fragment->bytes.size();
+    store.share = caller ? context_.window.TakePaced(length) : context_.window.Take(length);
     store.unsent = std::move(fragment);
-    Place(store);
+    caller ? SendTo(*caller, store) : Place(store);
+  }
+
+  [[nodiscard]] std::span<const NodeId> StripeOf(std::uint32_t fragment) const {
+    const std::uint32_t width = attempt_->placement.striping.width();
+    return std::span(attempt_->placement.nodes).subspan(fragment - fragment % width, width);
   }
 
   void Place(Store& store) {
-    std::vector<NodeId>& nodes = attempt_->placement.nodes;
-    const std::uint32_t width = attempt_->placement.striping.width();
-    nodes[store.index] = kNoNode;
-    const std::optional<NodeId> node = context_.placer.Pick(
-        store.route, std::span(nodes).subspan(store.index - store.index % width, width));
+    attempt_->placement.nodes[store.index] = kNoNode;
+    const std::optional<NodeId> node = context_.placer.Pick(store.route, StripeOf(store.index));
     if (!node || ++store.nodes_tried > kMaxNodesPerFragment) return Restart();
-    nodes[store.index] = *node;
-    context_.links.Ask(*node, store);
+    SendTo(*node, store);
+  }
+
+  void SendTo(NodeId node, Store& store) {
+    attempt_->placement.nodes[store.index] = node;
+    context_.links.Ask(node, store);
   }
 
   io::Frame FrameFor(Store& store, std::uint64_t id) {

@@ -13,42 +13,54 @@ constexpr std::uint64_t kMostWindowBytes = 8 * kMiB;
 constexpr Duration kQueueingDelay = 20ms;
 // This much longer, and even one request at a time is too many.
 constexpr Duration kOverflowDelay = 40ms;
-constexpr std::uint64_t kMostRoundTrips = 32;
+constexpr std::uint64_t kMostRoundTrips = 128;
+constexpr std::uint32_t kCrowdedForStripes = 32;
 // Small requests count as this much, which bounds their number, and so the busy connections.
 constexpr std::uint64_t kLeastShareBytes = 32 * kKiB;
-// After this much work the loop gets a turn, for replies and control messages.
-constexpr std::uint64_t kTurnBytes = 2 * kMiB;
+// After this much work the loop gets to see to replies and control messages.
+constexpr std::uint64_t kSpellBytes = 2 * kMiB;
 
 }  // namespace
 
 Window::Share& Window::Share::operator=(Share&& other) noexcept {
   std::swap(window_, other.window_);
   std::swap(bytes_, other.bytes_);
+  std::swap(paced_, other.paced_);
   std::swap(taken_at_, other.taken_at_);
+  std::swap(queued_, other.queued_);
   return *this;
 }
 
 Window::Share::~Share() {
-  if (window_ != nullptr) window_->Return(bytes_, window_->loop_.Now() - taken_at_);
+  if (window_ != nullptr) window_->Return(*this);
 }
 
 Window::Window(io::Loop& loop) : loop_(loop), limit_bytes_(kFirstWindowBytes) {}
 
-void Window::Return(std::uint64_t bytes, Duration held_for) {
-  in_flight_bytes_ -= bytes;
-  quickest_ = std::min(held_for, quickest_.value_or(held_for));
-  Adapt(bytes, held_for - *quickest_);
-  // A window of less than one request is a pause between requests.
-  const std::uint64_t request = std::min(bytes, kSmallWindowBytes);
-  if (request > limit_bytes_ && !std::exchange(resting_, true)) {
-    const Duration rest =
-        std::min(held_for, kOverflowDelay) * (request - limit_bytes_) / limit_bytes_;
-    loop_.After(rest, lifetime_.Guard([this] {
-      resting_ = false;
-      Schedule();
-    }));
+void Window::NoteTurnAwaited(Duration waited) {
+  if (Queued(waited) > kQueueingDelay) crowded_for_stripes_ = kCrowdedForStripes;
+}
+
+Window::Share Window::Admit(std::uint64_t bytes, bool paced) {
+  bytes = std::max(bytes, kLeastShareBytes);
+  (paced ? paced_bytes_ : in_flight_bytes_) += bytes;
+  Spend(bytes);
+  return {*this, bytes, paced};
+}
+
+void Window::Return(const Share& share) {
+  (share.paced_ ? paced_bytes_ : in_flight_bytes_) -= share.bytes_;
+  if (!share.paced_) {
+    const Duration held_for = loop_.Now() - share.taken_at_;
+    Adapt(share.bytes_, share.queued_ ? *share.queued_ : Queued(held_for));
+    Rest(share.bytes_, held_for);
   }
   Schedule();
+}
+
+Duration Window::Queued(Duration round_trip) {
+  quickest_ = std::min(round_trip, quickest_.value_or(round_trip));
+  return round_trip - *quickest_;
 }
 
 // Over one round trip, a large limit halves or grows by a quarter.
@@ -58,35 +70,42 @@ void Window::Adapt(std::uint64_t bytes, Duration queued) {
     limit_bytes_ = std::max(limit_bytes_ - weight / 2, kSmallWindowBytes);
   } else if (queued > kOverflowDelay) {
     limit_bytes_ -= weight / 4;
+    crowded_for_stripes_ = kCrowdedForStripes;
   } else if (!awake_.empty()) {
     limit_bytes_ += std::max(weight / 4, bytes / 8);
   }
-  // A few large readers must not starve behind the queues of many small writers.
+  // A large reader must not starve where the delay is not of its making, as on a busy machine.
   const std::uint64_t fair =
       std::clamp(demand_bytes_ / kMostRoundTrips, kLeastWindowBytes, kMostWindowBytes / 4);
   limit_bytes_ = std::clamp(limit_bytes_, fair, kMostWindowBytes);
 }
 
-Window::Share Window::Take(std::uint64_t bytes) {
-  bytes = std::max(bytes, kLeastShareBytes);
-  in_flight_bytes_ += bytes;
-  turn_bytes_ += bytes;
-  return {*this, bytes};
+// A window of less than one request is a pause between requests.
+void Window::Rest(std::uint64_t bytes, Duration held_for) {
+  const std::uint64_t request = std::min(bytes, kSmallWindowBytes);
+  if (request <= limit_bytes_ || std::exchange(resting_, true)) return;
+  const Duration rest =
+      std::min(held_for, kOverflowDelay) * (request - limit_bytes_) / limit_bytes_;
+  loop_.After(rest, lifetime_.Guard([this] {
+    resting_ = false;
+    Schedule();
+  }));
 }
 
 bool Window::HasWork() const {
-  return !awake_.empty() && in_flight_bytes_ < limit_bytes_ && !resting_;
+  return !awake_.empty() && !resting_ && in_flight_bytes_ < limit_bytes_ &&
+         in_flight_bytes_ + paced_bytes_ < kMostWindowBytes;
 }
 
 void Window::Schedule() {
   if (scheduled_ || !HasWork()) return;
   scheduled_ = true;
-  loop_.Post(lifetime_.Guard([this] { Turn(); }));
+  loop_.Post(lifetime_.Guard([this] { Work(); }));
 }
 
-void Window::Turn() {
-  turn_bytes_ = 0;
-  while (HasWork() && turn_bytes_ < kTurnBytes) awake_.begin()->second->Step();
+void Window::Work() {
+  spent_bytes_ = 0;
+  while (HasWork() && spent_bytes_ < kSpellBytes) awake_.begin()->second->Step();
   scheduled_ = false;
   Schedule();
 }
