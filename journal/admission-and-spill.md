@@ -17,6 +17,26 @@ was what "room" means.
   another stream is idle. A stream that numbers its steps 10, 20, 30 always has a gap, and so gives up
   one step of backlog. I accepted that.
 
+### Steps in any order
+
+Those rules left step 0 out, so that a stream that counts from 1 would lose nothing, and the property test only had
+ranks that write in order. A second test offers every put of every step at all times, and holds back the one that the
+reader wants. Of 500 seeds, 40 deadlocked with no flash and 11 with a small one. Holding that put back mattered: without
+it only 11 and 0 did. Reading the rules gave three causes, and with all three mended none does:
+
+- Step 0 is now a gap like any other. The cost ends at the stream's first release, and a stream that counts from 0 never
+  pays it: the fill is still 66.7%.
+- Steps written in falling order each became the oldest, and took the room kept for the gap. The ledger cannot know where
+  a stream starts, but a reader does, and it pins the step that it waits for. After a gap, the last room goes only to a
+  pinned step.
+- Steps behind a gap counted as memory that the stream would get back, so another stream's backlog took the gap's room.
+
+A stream that holds nothing must be let in without a reader, or a program that writes and then reads would stop. That
+step may be the wrong one, so other backlogs leave an idle stream two steps and not one. On paper I tried making it wait
+for a pin, which deadlocks coupled programs that count in tens, and learning the stride, which fails the first time.
+A stream that nobody has opened cannot be provided for: its step may need all of memory, and only refusing every backlog
+would keep that.
+
 ## When to spill
 
 The design says to copy as soon as readers lag. Taken as "two complete steps exist", that fires
@@ -67,3 +87,22 @@ The cure is in the store: a record fetched from flash stays in the arena's free 
 Copying early needs the device to deliver its rate. Two earlier runs of the same code, while six
 other benchmarks and the tests shared the disk, had worst stalls of 965 and 178 ms, against 128 and 122
 without the lag.
+
+## Reading a backlog once, on slow flash
+
+With flash five times slower, the backlog was still read 1.5 times. I guessed that readers who share a fragment reached it
+at different times because each starts at a random place, and gave them a common order. It changed almost nothing.
+
+A trace of every read from flash showed why. The first spilled step cost 468 MiB for 411, and the tenth 815. The median
+time between a fragment's first and last reader grew from 1.4 s to 17 s. Ranks with little to read were running whole
+steps ahead of the others, and no cache of 26 MiB a node spans that. The device served them first come, first served,
+so they also took bandwidth from the readers whom the producers were waiting for.
+
+| `slow-flash` | Seconds | Written, MiB | Read, MiB |
+|---|---|---|---|
+| Before | 157 | 6,513 | 8,593 |
+| A common order in the clients | 156, 155 | 6,513 | 8,395, 8,427 |
+| **And each node serves the oldest step and lowest fragment first** | 100, 102, 112, 107 | 5,302 to 5,958 | 4,313 to 4,787 |
+
+Less is written too, because the oldest step is freed sooner. A read that has waited a second gets one turn in eight, so
+that another stream is not starved. I did not measure the nodes' order without the clients'.

@@ -19,6 +19,9 @@ constexpr Duration kAuditPeriod = 50ms;
 // Every call waits on the leader's thread, so where others can take its clients, they do.
 constexpr std::size_t kNodesToSpareTheLeader = 6;
 
+// Admission does not count fragments, so the index must hold as many tiny puts as the ledger can.
+std::uint64_t LeastIndexBytes(std::uint64_t ledger_bytes) { return ledger_bytes / 16; }
+
 Self SelfOf(NodeConfig config, const NodeIo& io) {
   return {.info = {.id = config.id,
                    .incarnation = Incarnation{io.control->Random()},
@@ -254,7 +257,8 @@ class StagingNode final : public Node, private consensus::Host {
 
 }  // namespace
 
-Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders, std::optional<std::uint64_t> ledger_bytes) {
+Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
+                                 std::optional<std::uint64_t> ledger_bytes) {
   // Code, connections, queued reads and repair.
   constexpr std::uint64_t kFixedBytes = 16 * kMiB + store::kScratchBytes;
   constexpr std::uint64_t kLeastLedgerBytes = 6 * kMiB;
@@ -264,14 +268,16 @@ Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders, std
       std::min((std::max(founders, kFewNodes) - kFewNodes) * kLedgerBytesPerNode, memory / 8);
   const std::uint64_t ledger = ledger_bytes.value_or(kLeastLedgerBytes + memory / 40 + for_nodes);
   const std::uint64_t rest = memory - std::min(memory, kFixedBytes + ledger);
-  if (ledger < kLeastLedgerBytes || rest < kMinMemoryBytes / 4) {
+  const std::uint64_t least_rest = std::max(kMinMemoryBytes / 4, 2 * LeastIndexBytes(ledger));
+  if (ledger < kLeastLedgerBytes || rest < least_rest) {
     return Fail(
         Code::kInvalidArgument,
         "a ledger of {} does not suit a node of {}: it needs at least {}, and must leave {}",
         FormatSize(ledger), FormatSize(memory), FormatSize(kLeastLedgerBytes),
-        FormatSize(kFixedBytes + kMinMemoryBytes / 4));
+        FormatSize(kFixedBytes + least_rest));
   }
-  return MemoryShares{ledger, (rest - store::IndexBytesFor(rest)) / kMiB * kMiB};
+  const std::uint64_t index = std::max(store::IndexBytesFor(rest), LeastIndexBytes(ledger));
+  return MemoryShares{ledger, (rest - index) / kMiB * kMiB};
 }
 
 Result<std::unique_ptr<Node>> Node::Start(NodeConfig config, NodeIo io) {
@@ -286,7 +292,8 @@ Result<std::unique_ptr<Node>> Node::Start(NodeConfig config, NodeIo io) {
                                    .flash = io.flash,
                                    .flash_loop = io.flash_loop,
                                    .flash_bytes = config.flash_bytes,
-                                   .flash_bytes_per_s = config.flash_bytes_per_s});
+                                   .flash_bytes_per_s = config.flash_bytes_per_s,
+                                   .least_index_bytes = LeastIndexBytes(config.ledger_bytes)});
   if (!store) return Fail(store.error());
   auto node = std::make_unique<StagingNode>(std::move(config), std::move(io), std::move(*store));
   if (Status opened = node->Open(); !opened) return Fail(opened.error());

@@ -46,10 +46,11 @@ Pin::~Pin() {
   if (index_) index_->Unpin(slot_);
 }
 
-FragmentIndex::FragmentIndex(ByteSpan arena, std::uint64_t owner)
+FragmentIndex::FragmentIndex(ByteSpan arena, std::uint64_t owner, std::uint64_t least_heap_bytes)
     : owner_(owner),
       arena_(arena, owner),
-      max_heap_bytes_(IndexBytesFor(arena.size()) - cache_.MaxHeapBytes()) {}
+      max_heap_bytes_(std::max(IndexBytesFor(arena.size()), least_heap_bytes) -
+                      cache_.MaxHeapBytes()) {}
 
 Status FragmentIndex::Recover() {
   const std::scoped_lock lock(mutex_);

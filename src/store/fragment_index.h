@@ -61,7 +61,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
     std::optional<Pin> room{};
   };
 
-  FragmentIndex(ByteSpan arena, std::uint64_t owner);
+  FragmentIndex(ByteSpan arena, std::uint64_t owner, std::uint64_t least_heap_bytes);
 
   // These two come before any other call. `wake` is called, without the lock, when there is
   // something to spill or a segment to remove.

@@ -8,7 +8,8 @@ namespace {
 class TieredStore final : public Store {
  public:
   explicit TieredStore(const StoreOptions& options)
-      : index_(std::make_shared<FragmentIndex>(options.arena, options.owner)),
+      : index_(std::make_shared<FragmentIndex>(options.arena, options.owner,
+                                               options.least_index_bytes)),
         flash_(options.flash != nullptr ? std::make_unique<FlashTier>(options, *index_) : nullptr),
         data_path_{*index_, ReadService(*index_, flash_.get())} {
     if (flash_) index_->OnFlashWork([this] { flash_->Wake(); });

@@ -29,6 +29,7 @@ struct StoreOptions {
   io::Loop* flash_loop = nullptr;  // Does all flash I/O, and may block in it.
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;  // Reads and writes together. 0: the device's own pace.
+  std::uint64_t least_index_bytes = 0;  // If more than IndexBytesFor gives.
 };
 
 struct HeldFragment {
