@@ -11,7 +11,8 @@ namespace sluice::test {
 namespace {
 
 constexpr Step kSteps = 10;
-const core::Consumer kReader{"analysis", 0};
+
+core::Consumer Analyst() { return {"analysis", 0}; }
 
 struct Flow {
   std::string stream;
@@ -122,7 +123,7 @@ class Workflow : public Programs {
       return buffer != nullptr && buffer->complete();
     };
     if (!std::ranges::all_of(flows_, ready)) return false;
-    for (const Flow& flow : flows_) rig_.Apply(flow.stream, core::Release{read_, kReader});
+    for (const Flow& flow : flows_) rig_.Apply(flow.stream, core::Release{read_, Analyst()});
     ++read_;
     return true;
   }
@@ -177,12 +178,12 @@ class Jumble : public Programs {
   // As a gateway does, it pins a step as soon as that is declared.
   bool Read() {
     for (const Numbered& flow : flows_) {
-      rig_.Apply(flow.stream, core::Pin{flow.At(read_), kReader, Token{1}});
+      rig_.Apply(flow.stream, core::Pin{flow.At(read_), Analyst(), Token{1}});
       const core::Buffer* buffer = rig_.Find(flow.stream, flow.At(read_));
       if (buffer == nullptr || !buffer->complete()) return false;
     }
     for (const Numbered& flow : flows_) {
-      rig_.Apply(flow.stream, core::Release{flow.At(read_), kReader});
+      rig_.Apply(flow.stream, core::Release{flow.At(read_), Analyst()});
     }
     ++read_;
     return true;
