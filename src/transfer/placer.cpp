@@ -18,10 +18,11 @@ constexpr std::size_t kSmallRing = 16;
 constexpr std::uint64_t kHugeBytesPerNode = 4 * kMiB;
 // A client's arc moves on by one node for each so many bytes, so even a lone rank loads all nodes.
 constexpr std::uint64_t kDriftBytes = 32 * kMiB;
-// A client's arc starts up to this far from its home. So a machine's ranks, which are neighbours,
-// do not all crowd the same few nodes, and yet a reader of neighbours has a bounded number to ask.
-constexpr std::size_t kMostScatter = 64;
 constexpr std::uint64_t kTinyDriftBytes = 256 * kKiB;
+constexpr std::uint32_t kHeavyFragmentBytes = 128 * kKiB;
+// A heavy put's arc starts up to this far from its home. So a machine's ranks, being neighbours, do
+// not all crowd the same few nodes, and yet a reader of neighbours has a bounded number to ask.
+constexpr std::size_t kMostScatter = 64;
 
 using Domains = boost::container::small_vector<NodeId, kMaxDataFragments + kMaxParityFragments>;
 
@@ -113,6 +114,11 @@ Result<Striping> Placer::Plan(std::uint64_t bytes) const {
   return striping;
 }
 
+bool Placer::Heavy(const Striping& striping) const {
+  return striping.fragment_bytes >=
+         std::min(kHeavyFragmentBytes, links_.map().policy.max_fragment_bytes / 2);
+}
+
 Placer::Route Placer::NextRoute(const PutJob& job, const Striping& striping) {
   if (ring_.empty()) return {};
   const std::size_t home = PlaceOf(job.home, ring_.size());
@@ -127,7 +133,7 @@ Placer::Route Placer::NextRoute(const PutJob& job, const Striping& striping) {
   rotation_ += step;
   if (arc_size == ring_.size()) return {home, arc_size, rotation_};
   striped_bytes_ += std::uint64_t{striping.fragment_bytes} * striping.data;
-  const std::size_t scatter = scatter_ % std::min(kMostScatter, ring_.size());
+  const std::size_t scatter = Heavy(striping) ? scatter_ % std::min(kMostScatter, ring_.size()) : 0;
   return {home + scatter + striped_bytes_ / kDriftBytes, arc_size, rotation_};
 }
 

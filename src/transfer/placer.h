@@ -29,6 +29,9 @@ class Placer {
   // The widest stripes that the usable nodes allow. kBackpressure if only full nodes stand in the
   // way: they narrow a stripe by one fragment at most, since the ledger has reserved no more.
   [[nodiscard]] Result<Striping> Plan(std::uint64_t bytes) const;
+  // Whether its fragments cost the network more by their bytes than by their number. Only then is
+  // it worth more messages and connections to spread them out.
+  [[nodiscard]] bool Heavy(const Striping& striping) const;
   // Call it once for each stripe, in order. It moves on each time, to even out the load.
   [[nodiscard]] Route NextRoute(const PutJob& job, const Striping& striping);
   // Whether it is usable, and in a domain that `stripe` does not use.

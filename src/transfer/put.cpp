@@ -14,8 +14,6 @@ namespace {
 // Each one that fails leaves fragments behind, until the ledger has them dropped.
 constexpr int kMaxAttempts = 8;
 constexpr int kMaxNodesPerFragment = 32;
-// Small puts do not await turns: asking would cost a node nearly as much as their fragments do.
-constexpr std::uint32_t kLeastPacedBytes = 128 * kKiB;
 
 class PutTransfer final : public Job {
  public:
@@ -98,9 +96,9 @@ class PutTransfer final : public Job {
     attempt.route = context_.placer.NextRoute(job_, striping);
     attempt.encoder.emplace(bytes_, striping, attempt.next_fragment / striping.width(),
                             context_.scratch);
-    const std::uint32_t least =
-        std::min(kLeastPacedBytes, context_.links.map().policy.max_fragment_bytes / 2);
-    if (!context_.window.crowded() || striping.fragment_bytes < least) return attempt.turns.reset();
+    if (!context_.window.crowded() || !context_.placer.Heavy(striping)) {
+      return attempt.turns.reset();
+    }
     if (!attempt.turns) {
       attempt.turns =
           std::make_unique<Turns>(context_, striping.fragment_bytes, [this] { Wake(); });

@@ -96,6 +96,18 @@ TEST(Placement, TinyPutsOfNeighboursShareNodes) {
   EXPECT_NE(rig.MustPut(contents, 0.1).nodes, first.nodes);
 }
 
+TEST(Placement, HeavyPutsOfNeighboursAreScatteredAndLightOnesAreNot) {
+  std::set<NodeId> heavy;
+  std::set<NodeId> light;
+  for (std::uint64_t client = 1; client <= 8; ++client) {
+    Rig rig({.nodes = 40, .arena_bytes = kMiB, .seed = client});
+    heavy.merge(NodesOf(rig.MustPut(rig.RandomBytes(256 * kKiB))));
+    light.merge(NodesOf(rig.MustPut(rig.RandomBytes(64 * kKiB))));
+  }
+  EXPECT_GT(heavy.size(), 20);
+  EXPECT_EQ(light.size(), 10);
+}
+
 TEST(Placement, OpenConnectionsAreCapped) {
   constexpr int kNodes = 200;
   Rig rig({.nodes = kNodes, .arena_bytes = 256 * kKiB});
