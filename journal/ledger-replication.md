@@ -125,6 +125,9 @@ of four look like three of five.
 - **Two coordinators outbid each other for ever,** in 1 of 30,000 seeds once a disk could be spoiled in the midst of
   other faults. One was a standby whose addition had reached nobody else, so the other never asked it. A member now
   stands back when a longer log asks it to renounce.
+- **Two members founded in turn for ever** (simulator seed 17880 at e9a9a8d). Each completed with grants that the other
+  had just superseded, and so had the longer log for the next round. A coordinator that sees a longer log now gives way,
+  even with enough grants.
 - **A voter that had not yet received its first log counted as protection,** in 5 of those seeds.
 
 ## When a majority of the logs is gone

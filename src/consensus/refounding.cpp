@@ -189,16 +189,21 @@ void Refounding::Poll() {
 }
 
 void Refounding::Consider(const Standings& standings) {
+  // Even with enough grants it gives way to a longer log. Two members could otherwise found in
+  // turn for ever, each with seats that had just been promised to the other.
+  if (!ShouldCoordinate(standings)) {
+    if (Coordinating()) promise_ = {};
+    return electing_since_.reset();
+  }
   if (Coordinating()) {
     if (const Standings grants = Grants(); Quorate(grants)) return Complete(grants);
     Standings willing = standings;
     std::erase_if(willing, [&](const Standing& standing) {
       return standing.term >= promise_.ballot && !Granted(standing);
     });
-    if (ShouldCoordinate(standings) && Quorate(willing)) return;
+    if (Quorate(willing)) return;
     promise_ = {};
   }
-  if (!ShouldCoordinate(standings)) return electing_since_.reset();
 
   const auto seated = std::ranges::count_if(standings, [&](auto& one) { return Seated(one); });
   if (std::cmp_greater_equal(seated, Majority(VotersOf(log_.membership()).size()))) {
