@@ -27,7 +27,7 @@ one restored from its snapshot. Their lists of layouts are now part of the state
 once; the old one now waits encoded.
 
 The true cost of 4,096 ranks, about 8 MiB, no longer fitted the default share of a node of 320 MiB. The default now grows
-with the number of nodes.
+with the number of nodes, and 2 MiB moved to it from the fixed share, so that nodes of 256 MiB still take 4,096 ranks.
 
 ## Refusing without deadlock
 
@@ -59,4 +59,4 @@ With a large ledger and a small arena, a step of 131,072 tiny puts stopped at 12
 full, which admission knows nothing of. The index now has at least a sixteenth of the ledger's memory, which covers the
 tiny puts that the ledger can hold.
 
-`scattered` still needs a larger `--ledger-memory`. Its 262,000 boxes cost about 80 MiB, against a default share of 17.
+`scattered` still needs a larger `--ledger-memory`. Its 262,000 boxes cost about 80 MiB, against a default share of 19.

@@ -260,13 +260,13 @@ class StagingNode final : public Node, private consensus::Host {
 Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
                                  std::optional<std::uint64_t> ledger_bytes) {
   // Code, connections, queued reads and repair.
-  constexpr std::uint64_t kFixedBytes = 16 * kMiB + store::kScratchBytes;
+  constexpr std::uint64_t kFixedBytes = 14 * kMiB + store::kScratchBytes;
   constexpr std::uint64_t kLeastLedgerBytes = 6 * kMiB;
   constexpr std::size_t kFewNodes = 16;
   constexpr std::uint64_t kLedgerBytesPerNode = 384 * kKiB;
   const std::uint64_t for_nodes =
       std::min((std::max(founders, kFewNodes) - kFewNodes) * kLedgerBytesPerNode, memory / 8);
-  const std::uint64_t ledger = ledger_bytes.value_or(kLeastLedgerBytes + memory / 40 + for_nodes);
+  const std::uint64_t ledger = ledger_bytes.value_or(8 * kMiB + memory / 40 + for_nodes);
   const std::uint64_t rest = memory - std::min(memory, kFixedBytes + ledger);
   const std::uint64_t least_rest = std::max(kMinMemoryBytes / 4, 2 * LeastIndexBytes(ledger));
   if (ledger < kLeastLedgerBytes || rest < least_rest) {
