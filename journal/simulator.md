@@ -49,6 +49,8 @@ to release a step. About 1 seed in 5,000 gets there.
 | 5a7a464 | 1 to 100,000 | 3.2 billion | 567 h | 65 min | 1, seed 30820, which was real (below) |
 | 1511a17 | 1 to 100,000 | 3.1 billion | 567 h | 68 min | 1, seed 97367, which was real (below) |
 | cfb621f | 1 to 100,000 | 3.1 billion | 566 h | | 1, seed 81480, which was real (below) |
+| df8f8b8 | 400,001 to 420,000 | 650 million | 113 h | | 0 |
+| e9a9a8d | 1 to 100,000 | 3.3 billion | 565 h | | 2, seeds 17880 and 68810 (below) |
 | 27d4a02, with ASan and UBSan | 200,001 to 201,000 | | | | 0 |
 
 The first of these killed 216,884 nodes, all of a cluster at once 33,327 times. It made 107,184 partitions and
@@ -80,6 +82,11 @@ and it gives the number of losses that it speaks for. With that change and the s
 **One seed in 100,000 was too few** for a fault that any drain could meet. A vote moves in a few round trips, and the
 script seldom struck then. A new fault slows the links, drains a node and strikes within the move. With the refounding
 rules of cfb621f it leaves the ledger down in 3 of 5,000 seeds.
+
+**Seed 17880** was two members [refounding in turn](ledger-replication.md#what-the-stricter-tests-found-next), and is
+fixed. **Seed 68810** has two streams and a ledger of 64 KiB. The oldest step of each is half filled, and both wait for
+room in the ledger. About 1 seed in 1,500 did so before one step at a time was allowed to overdraw; this one still did.
+It passes at later commits, but nothing was changed to cure it.
 
 ## Sixty nodes
 
