@@ -16,6 +16,8 @@ constexpr Duration kLongestSleep = 1h;
 constexpr Duration kLongestTimer = 24h * 365 * 100;
 // Waking a sleeping core costs the sender about as much as the message does, and the receiver more.
 constexpr Duration kShortWait = 400us;
+// Longer than the lulls between the steps of a stream that fills the cores.
+constexpr Duration kPayloadMemory = 50ms;
 
 }  // namespace
 
@@ -94,6 +96,11 @@ void EpollLoop::RunOnce(Duration limit) {
   SendNow();
 }
 
+void EpollLoop::StayAwakeWhenBusy(std::vector<EventLoop*> data_loops) {
+  stays_awake_ = true;
+  data_loops_ = std::move(data_loops);
+}
+
 bool EpollLoop::Watch(const Descriptor& socket, Watcher& watcher) {
   epoll_event wanted{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                      .data = {.ptr = &watcher}};
@@ -129,8 +136,12 @@ void EpollLoop::Poll(Duration limit) {
 int EpollLoop::Await(std::span<epoll_event> events, Duration limit) {
   if (!stays_awake_) return Collect(events, limit);
   const Instant began = Now();
+  const auto loaded = [&](const EventLoop* loop) {
+    return loop->LastLargeBody() > began - kPayloadMemory;
+  };
+  const bool poll = last_wait_ < kShortWait && std::ranges::none_of(data_loops_, loaded);
   int count = 0;
-  while (count == 0 && last_wait_ < kShortWait && Now() - began < kShortWait) {
+  while (count == 0 && poll && Now() - began < kShortWait) {
     sched_yield();
     count = Collect(events, 0s);
   }

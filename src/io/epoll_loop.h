@@ -7,6 +7,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -69,7 +70,8 @@ class EpollLoop final : public EventLoop {
   void Stop() override;
   void RunOnce(Duration limit) override;
   void LendFrom(const MappedFile& file) override { lender_ = &file; }
-  void StayAwakeWhenBusy() override { stays_awake_ = true; }
+  void StayAwakeWhenBusy(std::vector<EventLoop*> data_loops) override;
+  [[nodiscard]] Instant LastLargeBody() const override { return last_large_body_; }
 
   // False, with errno set, if the kernel refuses. From any thread.
   [[nodiscard]] bool Watch(const Descriptor& socket, Watcher& watcher);
@@ -79,6 +81,7 @@ class EpollLoop final : public EventLoop {
   void ServeAgain(Watcher& watcher);
   // Before the loop next sleeps or returns.
   void FlushSoon(Watcher& watcher);
+  void NoteLargeBody() { last_large_body_ = Now(); }
 
   [[nodiscard]] const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
   [[nodiscard]] const MappedFile* lender() const { return lender_; }
@@ -108,6 +111,8 @@ class EpollLoop final : public EventLoop {
   std::vector<Task> running_;
   bool stopped_ = false;
   bool stays_awake_ = false;
+  std::vector<EventLoop*> data_loops_;
+  std::atomic<Instant> last_large_body_ = Instant::min();
   Duration last_wait_ = Duration::max();
   Bytes scratch_ = Bytes(64 * kKiB);
   std::array<std::uint64_t, 32> entropy_{};

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "io/loop.h"
 
@@ -25,9 +26,12 @@ class EventLoop : public Loop {
   // bytes can still change after their frame's owner is let go, so the receiver must check them
   // against a short span, which is always copied. The process must ignore SIGPIPE.
   virtual void LendFrom(const MappedFile& file) = 0;
-  // While events come close together, the loop polls for the next one instead of sleeping. It gives
-  // way to any other thread that wants the core.
-  virtual void StayAwakeWhenBusy() = 0;
+  // While events come close together, the loop polls for the next one instead of sleeping. It
+  // yields, but that gives way only within its scheduling group. So it does not poll while any of
+  // `data_loops`, which must outlive its running, receives large bodies: cores are then scarce.
+  virtual void StayAwakeWhenBusy(std::vector<EventLoop*> data_loops) = 0;
+  // When a large body last began to arrive. From any thread.
+  [[nodiscard]] virtual Instant LastLargeBody() const = 0;
 };
 
 // Accepts connections for as long as it lives, and deals them out to loops in turn.

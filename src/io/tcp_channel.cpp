@@ -247,6 +247,7 @@ bool TcpChannel::TakeHead(ByteView& bytes, const Alive& alive) {
   Check(landing.empty() || room == prefix.body_bytes, "a landing is as long as its body");
   body_left_ = prefix.body_bytes;
   large_body_ = room >= kLargeBodyBytes;
+  if (large_body_) loop_.NoteLargeBody();
   return true;
 }
 

@@ -145,7 +145,7 @@ Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   }
   // A reply's checksums are copied, so a slot that is reused too soon fails the reader's check.
   for (io::EventLoop* loop : data_loops) loop->LendFrom(*arena_);
-  loops_[kControl]->StayAwakeWhenBusy();
+  loops_[kControl]->StayAwakeWhenBusy(data_loops);
   const auto data_listener = io::Listener::Bind(data_loops, options.data_bind);
   if (!data_listener) return Fail(data_listener.error());
   config.data.port = (*data_listener)->port();

@@ -34,7 +34,7 @@ class RealLoopTest : public testing::Test {
 };
 
 TEST_F(RealLoopTest, ALoopThatStaysAwakeSleepsOnceItIsIdle) {
-  loop_->StayAwakeWhenBusy();
+  loop_->StayAwakeWhenBusy({loop_.get()});
   std::thread runner([&] { loop_->Run(); });
   const auto sleeps = [&] {
     auto counted = std::make_shared<std::promise<std::int64_t>>();
