@@ -149,11 +149,14 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
   }
   const bool same_disk =
       std::exchange(seen.data_losses, machine.data_losses) == machine.data_losses;
-  if (!same_disk) return;
   for (const auto& [id, in_memory] : before) {
-    const bool unread = machine.flash_has_failed || store.Scanning(id.generation);
-    if (!in_memory && unread) seen.in_memory.emplace(id, false);
+    if (restarted && !in_memory) seen.unread.insert(id);
   }
+  std::erase_if(seen.unread, [&](const FragmentId& id) {
+    const bool may_be_unread = machine.flash_has_failed || store.Scanning(id.generation);
+    return !same_disk || !may_be_unread || seen.in_memory.contains(id);
+  });
+  for (const FragmentId& id : seen.unread) seen.in_memory.emplace(id, false);
 }
 
 void Checker::CheckFragments() {

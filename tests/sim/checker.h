@@ -31,6 +31,7 @@ class Checker {
     LogIndex index = 0;
     std::array<std::uint64_t, 3> usage{};
     std::map<FragmentId, bool> in_memory;  // All its fragments.
+    std::set<FragmentId> unread;  // Those on flash that this process has yet to find there.
   };
 
   void LookAtLedger(const Machine& machine, const core::Ledger& ledger);

@@ -261,6 +261,26 @@ TEST_P(MemberTest, SurvivesTheLossOfADomainAndSpreadsOutAgain) {
   EXPECT_THAT(by_domain, testing::UnorderedElementsAre(1, 2, 2));
 }
 
+// Unlike moves_test.cpp, this strikes between the changes of membership too, with hosts fed.
+TEST_P(MemberTest, SurvivesCoveredDomainsLosingTheirLogsThroughoutAMoveWithinOne) {
+  const std::map<std::size_t, std::vector<NodeId>> wiped{{3, {0, 3}}, {5, {0, 5, 3}}};
+  for (const auto& [voters, nodes] : wiped) {
+    for (Duration moment = 0ms; moment < 500ms; moment += 7ms) {
+      Group& group = Start(voters + 1, voters);
+      ASSERT_THAT(group.Voters(), Not(Contains(voters)));
+      group[0].draining = true;
+      group.Run(moment);
+      for (const NodeId node : nodes) {
+        group.Kill(node);
+        group[node].disk = sim::FakeDirectory();
+        group.Restart(node);
+      }
+      ASSERT_TRUE(group.Settle(voters)) << "after " << moment / 1ms << " ms";
+      ASSERT_EQ(group.violation(), "");
+    }
+  }
+}
+
 TEST_P(MemberTest, ARestartDuringAMoveGivesNoDomainAMajority) {
   Group& group = Start(4, 3);
   group[0].draining = true;

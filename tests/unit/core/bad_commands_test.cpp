@@ -20,6 +20,7 @@ TEST(BadCommands, ALayoutMustMatchItsDigest) {
   EXPECT_TRUE(Refused(rig.Apply("sst", forged), Code::kInvalidArgument));
 }
 
+// Nor may a replica that has the digest in a tiling decide otherwise than a restored one.
 TEST(BadCommands, AKnownDigestLetsNoOtherLayoutIn) {
   Rig rig;
   for (const Step step : {0, 1}) rig.Apply("sst", DeclareOf(step, StepOf(100)));
@@ -29,7 +30,13 @@ TEST(BadCommands, AKnownDigestLetsNoOtherLayoutIn) {
 
   core::Commit outside = rig.Store("sst", {1, 0, 500, 600});
   outside.layout.value().digest = honest.layout.value().digest;
+  core::Ledger restored;
+  ASSERT_TRUE(restored.Restore(rig.ledger().Snapshot()).value_or(false));
+  rig.on_applied = [&](const auto&, ByteView entry, const core::Applied& applied) {
+    EXPECT_EQ(Encode(restored.ApplyEntry(entry, Rig::kOrigin)), Encode(applied));
+  };
   rig.Apply("sst", outside);
+  EXPECT_EQ(restored.Snapshot(), rig.ledger().Snapshot());
   EXPECT_EQ(Encode(*rig.state().layouts.at(honest.layout.value().digest).value),
             Encode(honest.layout.value().body.value()));
 }
