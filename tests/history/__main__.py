@@ -11,7 +11,16 @@ from .check import report
 from .faults import ClusterError, Faults, LocalCluster
 from .machine import MachineLog
 from .record import Record
-from .workload import Settings, Workload
+from .workload import STREAMS, Settings, Workload
+
+CLUSTER_OPTIONS = {
+    "nodes": "5",
+    "memory": "64MiB",
+    "flash": "128MiB",
+    "parity": "1",
+    "ledger-memory": None,
+    "hosts": None,
+}
 
 
 def parse_address(text: str) -> tuple[str, int]:
@@ -27,14 +36,15 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--seconds", type=float, default=25, help="how long the producers go on")
     load.add_argument("--patience", type=float, default=90, help="seconds until a wait is a hang")
     load.add_argument("--pace-ms", type=int, default=20, help="a producer's sleep between steps")
+    names = [stream.name for stream in STREAMS]
+    usual = [name for name in names if name != "huge"]
+    load.add_argument("--streams", nargs="+", choices=names, default=usual)
 
     parser = argparse.ArgumentParser(prog="python3 -m history")
     commands = parser.add_subparsers(required=True)
     local = commands.add_parser("local", parents=[load], help="start a cluster, fail it, and check")
-    local.add_argument("--nodes", default="5")
-    local.add_argument("--memory", default="64MiB")
-    local.add_argument("--flash", default="128MiB")
-    local.add_argument("--parity", default="1")
+    for name, default in CLUSTER_OPTIONS.items():
+        local.add_argument(f"--{name}", dest=name, default=default, help="as for `sluice up`")
     local.set_defaults(run=run_local)
 
     record = commands.add_parser("record", parents=[load], help="load a running cluster")
@@ -61,6 +71,7 @@ def settings_from(
         args.seconds,
         args.patience,
         args.pace_ms,
+        args.streams,
         peers,
     )
 
@@ -76,7 +87,7 @@ def run_local(args: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"sluice-history-{args.seed}-"))
     log = MachineLog(folder, 0)
     cluster = LocalCluster(args.sluice, folder / "cluster", args.patience)
-    cluster.up(*(f"--{name}={vars(args)[name]}" for name in ("nodes", "memory", "flash", "parity")))
+    cluster.up(*(f"--{name}={vars(args)[name]}" for name in CLUSTER_OPTIONS if vars(args)[name]))
     try:
         with ThreadPoolExecutor() as pool:
             load = pool.submit(Workload(settings_from(args, cluster.file, []), log).run)

@@ -2,20 +2,24 @@
 
 from collections import Counter
 
-from . import liveness, safety
+from . import discards, eviction, liveness, safety
 from .record import Record
 
 CHECKS = (
     safety.answers_are_allowed,
     safety.opens_follow_all_seals,
     safety.gets_return_what_was_put,
+    safety.gets_keep_to_their_memory,
     safety.retries_agree,
     safety.freed_only_after_all_release,
     safety.each_step_is_delivered_once,
     safety.whole_group_hears_of_a_give_up,
     safety.errors_have_a_cause,
     safety.retries_are_counted_once,
-    safety.filling_steps_stay_in_memory,
+    safety.cover_is_as_promised,
+    eviction.filling_steps_stay_in_memory,
+    eviction.open_steps_stay_in_memory,
+    discards.discards_never_mix_attempts,
     liveness.calls_keep_their_timeouts,
     liveness.readers_hear_of_missing_producers,
     liveness.everything_finishes,
@@ -32,7 +36,7 @@ def violations(record: Record) -> dict[str, list[str]]:
 
 
 def summary(record: Record) -> list[str]:
-    answers = Counter((call.op, call.code) for call in record.calls)
+    answers = Counter((call.op, call.code) for call in record.every_call)
     faults = Counter(event["name"] for _, event in record.events("fault"))
     read = {(call.rank.stream, call.step) for call in record.calls if call.op == "get" and call.ok}
     put_bytes = sum(call.details["bytes"] for call in record.calls if call.op == "put" and call.ok)
@@ -42,10 +46,15 @@ def summary(record: Record) -> list[str]:
         for buffer in status["buffers"]
         if buffer["flash_bytes"]
     }
+    moved = [call for call in record.calls if call.op in {"put", "get"} and call.ok]
+    huge = Counter(call.op for call in moved if call.details["bytes"] >= 64 << 20)
+    fine = sum(call.details.get("boxes", 0) >= 2000 for call in moved)
     return [
-        f"{len(record.calls)} calls by {len(record.processes)} processes, "
+        f"{len(record.every_call)} calls by {len(record.processes)} processes, "
         f"{put_bytes / 1e9:.2f} GB acknowledged, {len(read)} steps read, "
         f"{len(spilled)} seen on flash",
+        f"{huge['put']} puts and {huge['get']} gets of 64 MiB or more, "
+        f"{fine} gets of 2,000 boxes or more",
         "answers: " + ", ".join(f"{op} {code} {n}" for (op, code), n in sorted(answers.items())),
         f"{faults.total()} faults recorded: {dict(faults)}",
     ]

@@ -39,13 +39,13 @@ def _longest_gap(window: Interval, excused: list[Interval]) -> float:
 
 
 def calls_keep_their_timeouts(record: Record) -> Iterator[str]:
-    for call in record.calls:
+    for call in record.every_call:
         took = _longest_gap(_span(call), call.process.pauses)
         if took > call.details["timeout_ms"] / 1000 + SLACK_SECONDS:
             yield f"{call}, after {took:.1f} s, with a timeout of {call.details['timeout_ms']} ms"
 
 
-def _troubled_times(record: Record, machine: int) -> list[Interval]:
+def troubled_times(record: Record, machine: int) -> list[Interval]:
     """All times but those between samples that show a healthy cluster under one leader."""
 
     def steady_leader(sample: Event) -> list[int] | None:
@@ -63,17 +63,22 @@ def _troubled_times(record: Record, machine: int) -> list[Interval]:
 
 
 def _waits(record: Record) -> Iterator[tuple[Call, int]]:
-    """Each open, and the step it waited for. Steps count up from 0 and are released in order."""
+    """Each open, and the step it waited for. Steps count up from 0."""
     oldest: dict[Rank, int] = defaultdict(int)
+    released: set[tuple[Rank, int | None]] = set()
     for call in record.calls:
         if call.op in RELEASES:
-            oldest[call.rank] = call.details["step"] + 1
+            released.add((call.rank, call.step))
+            if not record.streams[call.rank.stream].swapped:
+                oldest[call.rank] = call.details["step"]
+            while (call.rank, oldest[call.rank]) in released:
+                oldest[call.rank] += 1
         elif call.op in OPENS:
             yield call, oldest[call.rank] if call.step is None else call.step
 
 
 def readers_hear_of_missing_producers(record: Record) -> Iterator[str]:
-    troubled = {machine: _troubled_times(record, machine) for machine in record.machines}
+    troubled = {machine: troubled_times(record, machine) for machine in record.machines}
     for call, step in _waits(record):
         stream, machine = call.rank.stream, call.process.machine
         limit = record.streams[stream].fill_timeout_ms / 1000 + SLACK_SECONDS
@@ -105,9 +110,7 @@ def everything_finishes(record: Record) -> Iterator[str]:
             yield f"{process.name} ended with {process.exit_code}"
     finished = {process.rank for process in record.processes.values() if process.exit_code == 0}
     for stream in record.streams.values():
-        for group, size in {"": stream.participants, **stream.groups}.items():
-            ranks = (Rank(stream.name, group, number) for number in range(size))
-            yield from (f"{rank} never finished" for rank in ranks if rank not in finished)
+        yield from (f"{rank} never finished" for rank in stream.ranks() if rank not in finished)
     for machine, events in record.machines.items():
         last = next((each for each in reversed(events) if each["type"] == "status"), None)
         if last is None or not (is_healthy(last) and is_empty(last)):

@@ -14,8 +14,8 @@ from .record import Event
 
 BEACON = struct.Struct("<iq")  # the sender's number and its clock
 BEACON_SECONDS = 0.005
-NODE_FIELDS = ("id", "pid", "up", "state", "leader", "memory_used", "flash_used")
-BUFFER_FIELDS = ("stream", "step", "state", "written_bytes", "flash_bytes")
+NODE_FIELDS = ("id", "host", "pid", "up", "state", "leader", "memory_used", "flash_used")
+BUFFER_FIELDS = ("stream", "step", "state", "written_bytes", "memory_bytes", "flash_bytes")
 
 
 class MachineLog:
@@ -50,6 +50,9 @@ def log_status(log: MachineLog, status: Event | None) -> None:
         quorum=status["quorum"],
         awaiting=status["awaiting"],
         protected=status["protected"],
+        losses_covered=status["losses_covered"],
+        parity_fragments=status["parity_fragments"],
+        failure_domain=status["failure_domain"],
         nodes=[{name: node[name] for name in NODE_FIELDS} for node in status["nodes"]],
         buffers=[{name: each[name] for name in BUFFER_FIELDS} for each in status["buffers"]],
     )

@@ -16,21 +16,31 @@ RETRYABLE = frozenset({"backpressure", "unavailable", "not_yet"})
 NO_ANSWER = "no_answer"  # The process ended during the call.
 
 
-@dataclass(frozen=True)
-class Stream:
-    name: str
-    seed: int
-    participants: int
-    groups: dict[str, int]
-    array_bytes: int
-    queue_limit: int
-    fill_timeout_ms: int = 1000
-
-
 class Rank(NamedTuple):
     stream: str
     group: str  # empty for a producer
     number: int
+
+
+@dataclass(frozen=True)
+class Stream:
+    name: str
+    participants: int
+    groups: dict[str, int]
+    array_bytes: int
+    queue_limit: int = 0
+    seed: int = 0
+    fill_timeout_ms: int = 1000
+    most_arrays: int = 5
+    steady_steps: int = 1  # how long shapes last, and each reader's first get
+    fine: bool = False  # Every row is cut into boxes of its own.
+    swapped: bool = False  # Half the pairs of steps are written in reverse.
+    directed: bool = False  # One process plays every rank, and discards steps under its reader.
+    slowdown: int = 1  # times the workload's pace
+
+    def ranks(self) -> list[Rank]:
+        sizes = {"director": 1} if self.directed else {"": self.participants, **self.groups}
+        return [Rank(self.name, group, n) for group, size in sizes.items() for n in range(size)]
 
 
 @dataclass
@@ -80,6 +90,10 @@ def read_events(path: Path) -> list[Event]:
     return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
 
 
+def domain_of(node: Event, status: Event) -> object:
+    return node["host" if status["failure_domain"] == "host" else "id"]
+
+
 def moment_of(event: Event, machine: int) -> Moment:
     return Moment(machine, event["ns"] / 1e9)
 
@@ -105,8 +119,12 @@ class Record:
             (Moment(event["sender"], event["sent_ns"] / 1e9), heard)
             for heard, event in self.events("beacon")
         )
-        self.calls = [
+        self.every_call = [
             call for name, each in self.processes.items() for call in pair_calls(each, logs[name])
+        ]
+        # A director uses step numbers again, so its calls have checks of their own.
+        self.calls = [
+            call for call in self.every_call if not self.streams[call.rank.stream].directed
         ]
         self._by_step: dict[tuple[str, int | None], list[Call]] = defaultdict(list)
         for call in self.calls:

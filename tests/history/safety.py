@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from .order import Moment
-from .record import NO_ANSWER, RETRYABLE, Call, Event, Rank, Record
+from .record import NO_ANSWER, RETRYABLE, Call, Event, Rank, Record, domain_of
 
 OPENS = ("next", "open")
 RELEASES = ("release", "give_up")
@@ -14,6 +14,7 @@ STEP_IS_GONE = frozenset({"already_freed", "aborted"})
 FINAL_ANSWERS = {
     "put": {"conflict", *STEP_IS_GONE},
     "next": {"incomplete", "producer_lost", "end_of_stream"},
+    "open": {"incomplete", "producer_lost", "end_of_stream", *STEP_IS_GONE},
 }
 
 
@@ -80,6 +81,12 @@ def _agree(put: Call, get: Call) -> bool:
     return all(got.get(cell, sent) == sent for cell, sent in put.details["cells"].items())
 
 
+def gets_keep_to_their_memory(record: Record) -> Iterator[str]:
+    for call in record.calls:
+        if call.details.get("strayed"):
+            yield f"{call}, writing {'beside its boxes' if call.ok else 'after it had ended'}"
+
+
 def retries_agree(record: Record) -> Iterator[str]:
     for stream in record.streams:
         for step in record.steps(stream):
@@ -107,6 +114,10 @@ def freed_only_after_all_release(record: Record) -> Iterator[str]:
         releases = [
             each for each in record.beside(call, *RELEASES) if record.may_explain(each, call)
         ]
+        if call.op == "open":
+            if not any(each.rank == call.rank for each in releases):
+                yield f"{call}, before this consumer released it"
+            continue
         for group, size in record.streams[call.rank.stream].groups.items():
             own = [each for each in releases if each.rank.group == group]
             given_up = any(each.op == "give_up" for each in own)
@@ -148,10 +159,22 @@ def _steps_passed_over(record: Record) -> Iterator[tuple[Call, int]]:
     for rank, calls in nexts.items():
         owed = record.steps(rank.stream)[::-1]
         for call in calls:
+            undeclared = []
             while owed and (call.step is None or owed[-1] < call.step):
                 step = owed.pop()
-                if _passes_over(record, call, step):
+                if _may_be_declared_later(record, call, step):
+                    undeclared.append(step)
+                elif _passes_over(record, call, step):
                     yield call, step
+            owed += reversed(undeclared)
+
+
+def _may_be_declared_later(record: Record, call: Call, step: int) -> bool:
+    if call.step is None or not record.streams[call.rank.stream].swapped:
+        return False
+    return not any(
+        record.done_before(put, call) for put in record.on_step(call.rank.stream, step, "put")
+    )
 
 
 def _releases(record: Record, rank: Rank, step: int | None) -> list[Call]:
@@ -176,43 +199,27 @@ def errors_have_a_cause(record: Record) -> Iterator[str]:
             closed = {close.rank for close in closes if record.may_explain(close, call)}
             if len(closed) < record.streams[stream].participants:
                 yield f"{call}, before every participant closed"
+            if any(put.ok for put in record.beside(call, "put")):
+                yield f"{call}, though the step has an acknowledged put"
 
 
-def _sightings(record: Record) -> Iterator[tuple[Moment, Event, list[Call]]]:
+def sightings(record: Record) -> Iterator[tuple[Moment, Event, list[Call]]]:
     """Each buffer of each status, with all the puts that were ever made to it."""
     for moment, status in record.events("status"):
         for buffer in status["buffers"]:
-            yield moment, buffer, record.on_step(buffer["stream"], buffer["step"], "put")
+            if not record.streams[buffer["stream"]].directed:
+                yield moment, buffer, record.on_step(buffer["stream"], buffer["step"], "put")
 
 
 def retries_are_counted_once(record: Record) -> Iterator[str]:
-    for moment, buffer, puts in _sightings(record):
+    for moment, buffer, puts in sightings(record):
         if buffer["written_bytes"] > sum(part[0].details["bytes"] for part in parts_of(puts)):
             yield f"{moment}: {buffer} holds more than was put"
 
 
-def filling_steps_stay_in_memory(record: Record) -> Iterator[str]:
-    """A step that has turned incomplete may be spilled, and may then resume filling."""
-    for moment, buffer, puts in _sightings(record):
-        spilled = buffer["state"] == "filling" and buffer["flash_bytes"]
-        if spilled and not (puts and _may_have_been_incomplete(record, puts, moment)):
-            yield f"{moment}: {buffer} was spilled while it was being filled"
-
-
-def _may_have_been_incomplete(record: Record, puts: list[Call], now: Moment) -> bool:
-    """That takes a fill timeout since the step began, or since some participant's last word."""
-    stream = record.streams[puts[0].rank.stream]
-    timeout = stream.fill_timeout_ms / 1000
-    begun = min(record.order.earliest(put.invoked, now.machine) for put in puts)
-    if now.seconds - begun >= timeout:
-        return True
-    heard_lately = {
-        call.rank
-        for call in record.calls
-        if call.ok
-        and call.rank.stream == stream.name
-        and not call.rank.group
-        and record.order.earliest(call.invoked, now.machine) > now.seconds - timeout
-        and record.order.latest(call.invoked, now.machine) <= begun
-    }
-    return len(heard_lately) < stream.participants
+def cover_is_as_promised(record: Record) -> Iterator[str]:
+    for moment, status in record.events("status"):
+        domains = len({domain_of(node, status) for node in status["nodes"]})
+        promised = min(status["parity_fragments"], 2 if domains >= 5 else 1)
+        if status["protected"] and status["losses_covered"] != promised:
+            yield f"{moment}: protected against {status['losses_covered']} losses, not {promised}"

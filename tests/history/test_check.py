@@ -1,13 +1,13 @@
 """The checker accepts an honest record, and rejects it once it is doctored in any of these ways."""
 
 import unittest
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from typing import Any
 
 from .check import violations
 from .record import Event, Record, Stream
 
-STREAM = Stream("s", 0, participants=2, groups={"g": 2}, array_bytes=8, queue_limit=0)
+STREAM = Stream("s", participants=2, groups={"g": 2}, array_bytes=8)
 # Producers run on machine 0, consumers on machine 1, and the clocks are far apart.
 PRODUCERS = ("p0", "p1")
 CONSUMERS = ("c0", "c1")
@@ -23,6 +23,8 @@ class History:
     """A record under construction. Times are true seconds, which the checker never sees."""
 
     def __init__(self) -> None:
+        self.stream = STREAM
+        self.cover: Event = {"losses_covered": 1, "parity_fragments": 1, "failure_domain": "node"}
         self.calls: dict[str, Event] = {}
         self.exit_codes = dict.fromkeys(PRODUCERS + CONSUMERS, 0)
         self.node = {"id": 0, "up": True, "state": "up", "leader": True}
@@ -42,7 +44,7 @@ class History:
 
     def show_buffer(self, second: int, **fields: Any) -> None:
         buffer = {"stream": "s", "step": 0, "state": "ready", "written_bytes": 8, "flash_bytes": 0}
-        self.buffers[second] = [buffer | fields]
+        self.buffers[second] = [buffer | {"memory_bytes": 16} | fields]
 
     def record(self) -> Record:
         machines = {machine: self._machine_log(machine) for machine in (0, 1)}
@@ -58,14 +60,14 @@ class History:
     def _machine_log(self, machine: int) -> list[Event]:
         log: list[Event] = []
         for rank, name in enumerate((PRODUCERS, CONSUMERS)[machine]):
-            log.append({"type": "started", "process": name, "stream": asdict(STREAM)})
+            log.append({"type": "started", "process": name, "stream": asdict(self.stream)})
             log[-1] |= {"group": "g" * machine, "rank": rank}
             log.append({"type": "ended", "process": name, "exit_code": self.exit_codes[name]})
             log[-1] |= {"ns": ns(machine, LAST_SECOND)}
         for second in range(LAST_SECOND + 1):
             log.append({"type": "status", "ns": ns(machine, second + 0.5), "quorum": True})
             log[-1] |= {"protected": second not in self.unprotected, "nodes": [self.node]}
-            log[-1] |= {"buffers": self.buffers.get(second, [])}
+            log[-1] |= {"buffers": self.buffers.get(second, []), **self.cover}
         for tick in range(LAST_SECOND * 20 if self.beacons else 0):
             log.append({"type": "beacon", "ns": ns(machine, tick / 20 + 0.01)})
             log[-1] |= {"sender": 1 - machine, "sent_ns": ns(1 - machine, tick / 20)}
@@ -208,6 +210,38 @@ class CheckTest(unittest.TestCase):
         for who in PRODUCERS:
             self.history.call(f"{who} attach", who, "attach", 0.8)
         self.assert_violates("filling_steps_stay_in_memory")
+
+    def test_evicted_while_open(self) -> None:
+        self.calls["c0 release"]["at"] = 9.8
+        for second, size in enumerate((16, 16, 8), 5):
+            self.history.show_buffer(second, state="reading", memory_bytes=size)
+        self.assert_violates("open_steps_stay_in_memory")
+        self.history.unprotected = {6}
+        self.assert_violates()
+
+    def test_get_that_writes_astray(self) -> None:
+        self.calls["c0 get"]["strayed"] = True
+        self.assert_violates("gets_keep_to_their_memory")
+
+    def test_cover_that_is_overstated(self) -> None:
+        self.history.cover |= {"losses_covered": 2, "parity_fragments": 2}
+        self.assert_violates("cover_is_as_promised")
+
+    def test_open_by_number_of_a_step_that_is_gone(self) -> None:
+        self.history.call("again", "c0", "open", 9, "already_freed", step=0)
+        self.assert_violates()
+        self.calls["again"]["at"] = 7.5
+        self.assert_violates("freed_only_after_all_release")
+        self.calls["again"] |= {"at": 45, "code": "end_of_stream"}
+        self.assert_violates("errors_have_a_cause")
+
+    def test_later_step_may_come_first_only_if_it_was_written_first(self) -> None:
+        self.history.stream = replace(STREAM, swapped=True)
+        self.calls["lonely"]["at"] = 0.1
+        self.calls["c1 told"] |= {"at": 0.5, "took": 0.1}
+        self.assert_violates()
+        self.calls["c1 told"]["at"] = 2
+        self.assert_violates("each_step_is_delivered_once")
 
     def test_give_up_that_a_rank_never_hears_of(self) -> None:
         del self.calls["c1 told"]

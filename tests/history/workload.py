@@ -8,7 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from itertools import count
 from pathlib import Path
 from random import Random
@@ -31,15 +31,32 @@ class Settings:
     seconds: float
     patience: float  # for finishing, once `seconds` are over
     pace_ms: int
+    streams: list[str]
     peers: list[tuple[str, int]]  # every client machine, this one too; empty if it is alone
 
 
-def streams(seed: int) -> list[Stream]:
-    """Large steps with no queue limit, which fill memory and flash; middling ones; tiny ones."""
+ONE_GROUP = {"maps": 2}
+TWO_GROUPS = {"maps": 1, "archive": 1}
+_DIRECTED = Stream("directed", 3, {"maps": 1}, 1 << 20, steady_steps=24, directed=True)
+_FINE = Stream("fine", 3, ONE_GROUP, 512 << 10, most_arrays=1, fine=True, slowdown=3)
+STREAMS = (
+    Stream("large", 3, {"maps": 2, "archive": 1}, 4 << 20),
+    Stream("steady", 4, ONE_GROUP, 1 << 20, queue_limit=8, steady_steps=24),
+    Stream("tiny", 2, TWO_GROUPS, 8 << 10, queue_limit=3),
+    Stream("swapped", 2, TWO_GROUPS, 2 << 20, swapped=True, slowdown=2),
+    replace(_FINE, most_arrays=2, queue_limit=4, steady_steps=24),
+    replace(_FINE, name="fine-swapped", groups=TWO_GROUPS, swapped=True, slowdown=2),
+    _DIRECTED,
+    replace(_DIRECTED, name="directed-fine", array_bytes=512 << 10, most_arrays=1, fine=True),
+    Stream("huge", 1, {"maps": 1}, 192 << 20, 2, most_arrays=1, steady_steps=6, slowdown=25),
+)
+
+
+def streams(seed: int, names: list[str]) -> list[Stream]:
     return [
-        Stream(f"large-{seed}", 3 * seed, 3, {"maps": 2, "archive": 1}, 4 << 20, queue_limit=0),
-        Stream(f"middling-{seed}", 3 * seed + 1, 4, {"maps": 2}, 1 << 20, queue_limit=8),
-        Stream(f"tiny-{seed}", 3 * seed + 2, 2, {"maps": 1, "archive": 1}, 8 << 10, queue_limit=3),
+        replace(each, name=f"{each.name}-{seed}", seed=len(STREAMS) * seed + index)
+        for index, each in enumerate(STREAMS)
+        if each.name in names
     ]
 
 
@@ -53,10 +70,9 @@ class Workload:
     def run(self) -> None:
         """Returns when the ranks are done and the cluster is empty, or patience has run out."""
         ranks = [
-            (stream, group, number)
-            for stream in streams(self._settings.seed)
-            for group, size in {"": stream.participants, **stream.groups}.items()
-            for number in range(size)
+            (stream, rank.group, rank.number)
+            for stream in streams(self._settings.seed, self._settings.streams)
+            for rank in stream.ranks()
         ]
         own = ranks[self._log.machine :: len(self._settings.peers) or 1]
         stop = threading.Event()
@@ -93,7 +109,7 @@ class Workload:
                 "rank": number,
                 "first_step": max(0, reached - random.randrange(3)),
                 "luck": random.getrandbits(32),
-                "pace_ms": self._settings.pace_ms,
+                "pace_ms": self._settings.pace_ms * stream.slowdown,
                 "wind_down_ns": int(self._wind_down * 1e9),
             }
             path = self._log.folder / f"{name}.jsonl"

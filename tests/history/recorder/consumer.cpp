@@ -38,8 +38,11 @@ class Consumer {
   Consumer(Process& process, Reader reader) : process_(process), reader_(std::move(reader)) {}
 
   Status Run() {
+    if (stream().swapped && process_.options().group == "archive") {
+      if (Status read = ReadByNumber(); !read) return read;
+    }
     for (;;) {
-      if (process_.Unlucky(120)) process_.Sleep(500, 4000);
+      MaybeLag();
       Result<OpenStep> next = Persist([&] { return Opened(reader_.StartNext(Invoke("next"))); });
       if (Failed(next, Code::kEndOfStream)) return {};
       Status handled = next ? Read(std::move(*next)) : Cope(next.error());
@@ -48,14 +51,38 @@ class Consumer {
   }
 
  private:
+  [[nodiscard]] const StreamPlan& stream() const { return process_.options().stream; }
+
+  void MaybeLag() {
+    if (process_.Unlucky(120)) process_.Sleep(500, 4000);
+  }
+
+  // Insists on each number in turn, up to the first that the closed stream lacks.
+  Status ReadByNumber() {
+    for (Step step = process_.options().first_step;;) {
+      MaybeLag();
+      Result<OpenStep> open = Open(step);
+      if (Failed(open, Code::kEndOfStream)) return {};
+      const bool gone = Failed(open, Code::kAlreadyFreed) || Failed(open, Code::kAborted);
+      if (!gone) {
+        Status handled = open ? Read(std::move(*open)) : Cope(open.error());
+        if (!handled) return handled;
+      }
+      if (gone || last_released_ == step) ++step;
+    }
+  }
+
+  Result<OpenStep> Open(Step step) {
+    return Persist([&] { return Opened(reader_.StartOpen(step, Invoke("open", step))); });
+  }
+
   Timeout Invoke(std::string_view op) { return process_.Invoke(op); }
   Timeout Invoke(std::string_view op, Step step) { return process_.Invoke(op, {{"step", step}}); }
 
   Result<OpenStep> Opened(Pending<OpenStep> pending) {
     Result<OpenStep> open = process_.Await(std::move(pending));
     if (!open) return process_.Return(std::move(open));
-    const bool as_declared =
-        open->declaration() == PlanStep(process_.options().stream, open->step()).declaration;
+    const bool as_declared = open->declaration() == PlanStep(stream(), open->step()).declaration;
     return process_.Return(open, {{"step", open->step()}, {"as_declared", as_declared}});
   }
 
@@ -72,13 +99,15 @@ class Consumer {
 
   Status Read(OpenStep open) {
     const Step step = open.step();
-    const StepPlan plan = PlanStep(process_.options().stream, step);
+    const StepPlan plan = PlanStep(stream(), step);
     // The first rank of a group reads everything, so that no acknowledged byte goes unchecked.
-    if (Status got = Get(open, plan, process_.options().rank == 0); !got) return got;
+    const Rank rank = process_.options().rank;
+    Dice habit{rank, step / stream().steady_steps, stream().seed};
+    if (Status got = Get(open, BlocksToGet(plan, rank == 0, habit)); !got) return got;
     if (process_.Unlucky(8)) AskForHoles(open, plan.arrays.back());
     if (process_.Unlucky(150)) process_.Sleep(500, 2500);
     if (process_.Unlucky(5)) {
-      if (Status got = Get(open, plan, /*whole=*/false); !got) return got;
+      if (Status got = GetAnything(open, plan); !got) return got;
     }
     if (process_.Unlucky(10)) {
       if (Status got = ReopenAndGet(std::move(open), plan); !got) return got;
@@ -91,28 +120,31 @@ class Consumer {
   Status ReopenAndGet(OpenStep open, const StepPlan& plan) {
     const Step step = open.step();
     return Persist([&] { return process_.Return(open.Unpin(Invoke("unpin", step))); })
-        .and_then([&] {
-          return Persist([&] { return Opened(reader_.StartOpen(step, Invoke("open", step))); });
-        })
-        .and_then([&](const OpenStep& again) { return Get(again, plan, /*whole=*/false); });
+        .and_then([&] { return Open(step); })
+        .and_then([&](const OpenStep& again) { return GetAnything(again, plan); });
   }
 
-  Span AnySpan() {
-    const std::size_t first = process_.dice().Between(0, kCellsPerAxis - 1);
-    return {first, process_.dice().Between(first + 1, kCellsPerAxis)};
+  Status GetAnything(const OpenStep& open, const StepPlan& plan) {
+    return Get(open, BlocksToGet(plan, /*whole=*/false, process_.dice()));
   }
 
-  Status Get(const OpenStep& open, const StepPlan& plan, bool whole) {
-    std::vector<Block> blocks;
-    for (const ArrayPlan& array : plan.arrays) {
-      blocks.emplace_back(array, whole ? Rectangle{} : Rectangle{AnySpan(), AnySpan()},
-                          process_.dice().Between(0, 2));
-    }
+  Status Get(const OpenStep& open, std::vector<Block> blocks) {
+    const std::vector<Target> pieces = TargetsOf(blocks, stream());
     return Persist([&] {
-      const Status got =
-          process_.Await(open.StartGet(PiecesOf<Target>(blocks), Invoke("get", open.step())));
-      return process_.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}}});
+      const Status got = process_.AwaitOrCancel(open.StartGet(pieces, Invoke("get", open.step())));
+      const bool strayed =
+          got ? !std::ranges::all_of(blocks, &Block::HaloIsClear) : IsStillWrittenTo(blocks);
+      return process_.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}},
+                                   {"bytes", PayloadOf(blocks)},
+                                   {"boxes", pieces.size()},
+                                   {"strayed", strayed}});
     });
+  }
+
+  bool IsStillWrittenTo(std::vector<Block>& blocks) {
+    for (Block& block : blocks) block.Clear();
+    process_.Hesitate();
+    return !std::ranges::all_of(blocks, &Block::IsClear);
   }
 
   void AskForHoles(const OpenStep& open, const ArrayPlan& array) {
@@ -122,11 +154,13 @@ class Consumer {
   }
 
   Status Release(std::string_view op, Step step) {
+    last_released_ = step;
     return Persist([&] { return process_.Return(reader_.Release(step, Invoke(op, step))); });
   }
 
   Process& process_;
   Reader reader_;
+  std::optional<Step> last_released_;
 };
 
 }  // namespace

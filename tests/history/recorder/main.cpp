@@ -16,7 +16,11 @@ RankOptions ParseOptions(const Json& json) {
                      .groups = groups,
                      .array_bytes = stream.at("array_bytes"),
                      .queue_limit = stream.at("queue_limit"),
-                     .fill_timeout = Timeout(stream.at("fill_timeout_ms").get<int>())},
+                     .fill_timeout = Timeout(stream.at("fill_timeout_ms").get<int>()),
+                     .most_arrays = stream.at("most_arrays"),
+                     .steady_steps = stream.at("steady_steps"),
+                     .fine = stream.at("fine"),
+                     .swapped = stream.at("swapped")},
           .group = json.at("group"),
           .rank = json.at("rank"),
           .first_step = json.at("first_step"),
@@ -26,11 +30,9 @@ RankOptions ParseOptions(const Json& json) {
 }
 
 Status Run(Process& process) {
-  const auto play = process.options().group.empty() ? Produce : Consume;
-  return Persist([&] {
-           return process.Return(Client::Connect({.connect_timeout = process.Invoke("connect")}));
-         })
-      .and_then([&](const Client& client) { return play(process, client); });
+  const std::string& group = process.options().group;
+  const auto play = group.empty() ? Produce : group == "director" ? Direct : Consume;
+  return Connect(process).and_then([&](const Client& client) { return play(process, client); });
 }
 
 }  // namespace

@@ -26,9 +26,27 @@ std::vector<Span> CutAxis(Dice& dice) {
   return spans;
 }
 
+// A changed tile moves to another rank, becomes a hole or stops being one.
+std::vector<Tile> PlanTiles(const StreamPlan& stream, Step step, std::uint64_t array) {
+  Dice usual{stream.seed, DecompositionOf(stream, step), array};
+  Dice today{stream.seed, step, array, 0};
+  const bool changes = today.OneIn(6);
+  std::vector<Tile> tiles;
+  for (const Span& rows : CutAxis(usual)) {
+    for (const Span& columns : CutAxis(usual)) {
+      Dice dice{usual.Bits(), changes && today.OneIn(5) ? today.Bits() : 0};
+      if (dice.OneIn(4)) continue;
+      const auto owner = static_cast<Rank>(dice.Bits() % stream.participants);
+      tiles.push_back({{rows, columns}, owner, dice.Bits()});
+    }
+  }
+  return tiles;
+}
+
 ArrayPlan PlanArray(Dice& dice, const StreamPlan& stream, char name) {
   const DType dtype = kTypes[dice.Bits() % kTypes.size()];
-  const std::uint64_t bytes = stream.array_bytes >> (dice.OneIn(2) ? 0 : dice.Between(1, 12));
+  const bool large = name == 'a' || dice.OneIn(2);
+  const std::uint64_t bytes = stream.array_bytes >> (large ? 0 : dice.Between(1, 12));
   const auto side = static_cast<std::uint64_t>(std::sqrt(bytes / SizeOf(dtype)));
   ArrayPlan array;
   array.row_edges = UnevenEdges(dice, side);
@@ -37,13 +55,6 @@ ArrayPlan PlanArray(Dice& dice, const StreamPlan& stream, char name) {
                 .dtype = dtype,
                 .shape = {array.row_edges.back(), array.column_edges.back()},
                 .fill = std::vector(SizeOf(dtype), static_cast<std::byte>(name))};
-  for (const Span& rows : CutAxis(dice)) {
-    for (const Span& columns : CutAxis(dice)) {
-      if (dice.OneIn(4)) continue;
-      array.tiles.push_back(
-          {{rows, columns}, static_cast<Rank>(dice.Bits() % stream.participants)});
-    }
-  }
   return array;
 }
 
@@ -63,17 +74,22 @@ std::string ArrayPlan::CellName(std::size_t row, std::size_t column) const {
   return fmt::format("{}{}{}", spec.name, row, column);
 }
 
+std::uint64_t DecompositionOf(const StreamPlan& stream, Step step) {
+  return step / std::max<std::uint64_t>(1, stream.steady_steps / 3);
+}
+
 StepPlan PlanStep(const StreamPlan& stream, Step step) {
-  Dice dice{stream.seed, step};
+  Dice dice{stream.seed, step / stream.steady_steps};
   StepPlan plan;
   plan.declaration = {.arrays = {},
                       .participants = stream.participants,
                       .consumers = stream.groups,
                       .fill_timeout = stream.fill_timeout,
                       .queue_limit = stream.queue_limit};
-  const auto last = static_cast<char>(dice.Between('a', 'e'));
-  for (char name = 'a'; name <= last; ++name) {
-    plan.arrays.push_back(PlanArray(dice, stream, name));
+  const std::uint64_t arrays = dice.Between(1, stream.most_arrays);
+  for (std::uint64_t i = 0; i < arrays; ++i) {
+    plan.arrays.push_back(PlanArray(dice, stream, static_cast<char>('a' + i)));
+    plan.arrays.back().tiles = PlanTiles(stream, step, i);
     plan.declaration.arrays.push_back(plan.arrays.back().spec);
   }
   return plan;

@@ -38,6 +38,10 @@ struct StreamPlan {
   std::uint64_t array_bytes = 0;  // about the largest
   std::uint32_t queue_limit = 0;
   Timeout fill_timeout{};
+  std::uint64_t most_arrays = 1;
+  std::uint64_t steady_steps = 1;  // Shapes and each reader's first get last this many steps.
+  bool fine = false;               // Every row is cut into boxes of its own.
+  bool swapped = false;            // Half the pairs of steps are written in reverse.
 };
 
 // The cells [first, last) along one axis.
@@ -54,6 +58,7 @@ struct Rectangle {
 struct Tile {
   Rectangle cells;
   Rank owner = 0;
+  std::uint64_t lot = 0;  // Decides which of its owner's puts holds it.
 };
 
 struct ArrayPlan {
@@ -74,5 +79,8 @@ struct StepPlan {
 };
 
 StepPlan PlanStep(const StreamPlan& stream, Step step);
+
+// The same number for consecutive steps that producers cut alike, but for a tile here and there.
+std::uint64_t DecompositionOf(const StreamPlan& stream, Step step);
 
 }  // namespace sluice::history

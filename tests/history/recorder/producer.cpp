@@ -23,26 +23,34 @@ class Producer {
   Producer(Process& process, Writer writer) : process_(process), writer_(std::move(writer)) {}
 
   Status Run() {
-    for (Step step = options().first_step; !process_.WindingDown(); ++step) {
+    const Step first = options().first_step & ~Step{options().stream.swapped};
+    for (Step turn = first; !process_.WindingDown(); ++turn) {
       if (process_.Unlucky(150)) process_.Sleep(200, 2500);
       std::this_thread::sleep_for(options().pace);
-      const Status put = PutStep(step);
+      const Status put = PutStep(StepAt(turn));
       if (!put && !Failed(put, Code::kAlreadyFreed) && !Failed(put, Code::kAborted)) return put;
     }
-    return Persist([&] { return process_.Return(writer_.Close(process_.Invoke("close"))); });
+    return Persist([&] {
+      return process_.Return(process_.Await(writer_.StartClose(process_.Invoke("close"))));
+    });
   }
 
  private:
   [[nodiscard]] const RankOptions& options() const { return process_.options(); }
 
+  [[nodiscard]] Step StepAt(Step turn) const {
+    const bool swapped = options().stream.swapped && Dice{options().stream.seed, turn / 2}.OneIn(2);
+    return swapped ? turn ^ 1U : turn;
+  }
+
   // The same in every process of this rank, so that a restarted one repeats the same puts.
   [[nodiscard]] std::vector<Part> Split(const StepPlan& plan, Step step) const {
-    Dice dice{options().stream.seed, step, options().rank};
+    Dice dice{options().rank, options().stream.seed, DecompositionOf(options().stream, step)};
     std::vector<Part> parts(dice.Between(1, 3));
     for (const ArrayPlan& array : plan.arrays) {
       for (const Tile& tile : array.tiles) {
         if (tile.owner != options().rank) continue;
-        Part& part = parts[dice.Bits() % parts.size()];
+        Part& part = parts[tile.lot % parts.size()];
         part.blocks.emplace_back(array, tile.cells, dice.Between(0, 2));
       }
     }
@@ -85,22 +93,21 @@ class Producer {
 
   Status Put(Part& part, bool second_version, Mode mode) {
     Dice noise{options().stream.seed, part.step, options().rank, part.index, second_version};
-    std::uint64_t bytes = 0;
-    for (Block& block : part.blocks) {
-      block.FillWithNoise(noise.Bits());
-      bytes += block.PayloadBytes();
-    }
+    for (Block& block : part.blocks) block.FillWithNoise(noise.Bits());
+    const std::vector<Source> pieces = SourcesOf(part.blocks, options().stream);
     const Timeout timeout = process_.Invoke("put", {{"step", part.step},
                                                     {"part", part.index},
                                                     {"seal", part.seal},
-                                                    {"bytes", bytes},
+                                                    {"bytes", PayloadOf(part.blocks)},
                                                     {"cells", HashesOf(part.blocks)}});
-    const std::vector<Source> pieces = PiecesOf<Source>(part.blocks);
     const PutOptions how{.seal = part.seal, .timeout = timeout};
-    return process_.Return(
+    Status put =
         mode == Mode::kBlocking
             ? writer_.Put(part.step, *part.declaration, pieces, how)
-            : process_.Await(writer_.StartPut(part.step, *part.declaration, pieces, how)));
+            : process_.AwaitOrCancel(writer_.StartPut(part.step, *part.declaration, pieces, how));
+    // The memory is ours again, so whatever the client still sent from it would be wrong.
+    for (Block& block : part.blocks) block.Clear();
+    return process_.Return(std::move(put));
   }
 
   Process& process_;
@@ -112,8 +119,8 @@ class Producer {
 Status Produce(Process& process, const Client& client) {
   const RankOptions& options = process.options();
   const Result<Writer> writer = Persist([&] {
-    return process.Return(
-        client.OpenWriter(options.stream.name, options.rank, process.Invoke("attach")));
+    return process.Return(process.Await(
+        client.StartOpenWriter(options.stream.name, options.rank, process.Invoke("attach"))));
   });
   return writer.and_then([&](const Writer& opened) { return Producer(process, opened).Run(); });
 }

@@ -6,8 +6,6 @@
 namespace sluice::history {
 namespace {
 
-constexpr Timeout kPatientTimeout = std::chrono::seconds(8);
-
 std::int64_t MonotonicNs() {
   return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
@@ -22,10 +20,14 @@ void Process::Sleep(std::uint64_t least_ms, std::uint64_t most_ms) {
 
 Timeout Process::Invoke(std::string_view op, Json details) {
   const Timeout timeout = Unlucky(8) ? Timeout(1U << dice_.Between(0, 8)) : kPatientTimeout;
+  RecordInvocation(op, timeout, std::move(details));
+  return timeout;
+}
+
+void Process::RecordInvocation(std::string_view op, Timeout timeout, Json details) {
   details["op"] = op;
   details["timeout_ms"] = timeout.count();
   Record("invoke", std::move(details));
-  return timeout;
 }
 
 void Process::Record(std::string_view type, Json event) {
@@ -34,10 +36,20 @@ void Process::Record(std::string_view type, Json event) {
   std::cout << event << '\n' << std::flush;
 }
 
-void Process::MaybeDie() {
-  if (!Unlucky(400)) return;
+void Process::Hesitate() {
   std::this_thread::sleep_for(std::chrono::microseconds(1U << dice_.Between(4, 13)));
-  std::raise(SIGKILL);
+}
+
+Status Process::AwaitOrCancel(Pending<void> pending) {
+  if (!Unlucky(30)) return Await(std::move(pending));
+  Hesitate();
+  return tl::unexpected(Error{Code::kUnavailable, "cancelled by the recorder"});
+}
+
+Result<Client> Connect(Process& process) {
+  return Persist([&] {
+    return process.Return(Client::Connect({.connect_timeout = process.Invoke("connect")}));
+  });
 }
 
 }  // namespace sluice::history

@@ -1,4 +1,4 @@
-// What a producer and a consumer share: their settings, their record, and their bad luck.
+// What every role has: their settings, their record, and their bad luck.
 #pragma once
 
 #include <chrono>
@@ -15,9 +15,11 @@ namespace sluice::history {
 
 using Json = nlohmann::json;
 
+inline constexpr Timeout kPatientTimeout = std::chrono::seconds(8);
+
 struct RankOptions {
   StreamPlan stream;
-  std::string group;  // Empty for a producer.
+  std::string group;  // Empty for a producer, and "director" for a director.
   Rank rank = 0;
   Step first_step = 0;
   std::uint64_t luck = 0;         // Seeds this process's own choices.
@@ -38,10 +40,13 @@ class Process {
   [[nodiscard]] bool WindingDown() const;
   bool Unlucky(std::uint64_t one_in) { return dice_.OneIn(one_in) && !WindingDown(); }
   void Sleep(std::uint64_t least_ms, std::uint64_t most_ms);
+  // Sleeps for about as long as a call takes, or a part of one.
+  void Hesitate();
 
   // Records an invocation, and returns the timeout to use: now and then a very short one, which
   // leaves the call's outcome unknown.
   Timeout Invoke(std::string_view op, Json details = Json::object());
+  static void RecordInvocation(std::string_view op, Timeout timeout, Json details);
 
   template <class T>
   Result<T> Return(Result<T> result, Json details = Json::object()) {
@@ -57,13 +62,18 @@ class Process {
   // Waits for a call, unless the process is killed in the middle of it.
   template <class T>
   Result<T> Await(Pending<T> pending) {
-    MaybeDie();
+    if (Unlucky(400)) {
+      Hesitate();
+      std::raise(SIGKILL);
+    }
     return pending.Wait();
   }
 
+  // The same, but it may also be cancelled, which counts as running out of time.
+  Status AwaitOrCancel(Pending<void> pending);
+
  private:
   static void Record(std::string_view type, Json event);
-  void MaybeDie();
 
   RankOptions options_;
   Dice dice_;
@@ -86,5 +96,8 @@ auto Persist(Call call) {
 // Each runs until the stream ends, or until an error that leaves no way to go on.
 Status Produce(Process& process, const Client& client);
 Status Consume(Process& process, const Client& client);
+Status Direct(Process& process, const Client& client);
+
+Result<Client> Connect(Process& process);
 
 }  // namespace sluice::history

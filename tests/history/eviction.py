@@ -1,0 +1,66 @@
+"""Checks the eviction rule, as far as samples of the status show it."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from .liveness import troubled_times
+from .order import Moment
+from .record import Call, Record
+from .safety import OPENS, RELEASES, sightings
+
+
+def filling_steps_stay_in_memory(record: Record) -> Iterator[str]:
+    """A step that has turned incomplete may be spilled, and may then resume filling."""
+    for moment, buffer, puts in sightings(record):
+        spilled = buffer["state"] == "filling" and buffer["flash_bytes"]
+        if spilled and not (puts and _may_have_been_incomplete(record, puts, moment)):
+            yield f"{moment}: {buffer} was spilled while it was being filled"
+
+
+def _may_have_been_incomplete(record: Record, puts: list[Call], now: Moment) -> bool:
+    """That takes a fill timeout since the step began, or since some participant's last word."""
+    stream = record.streams[puts[0].rank.stream]
+    timeout = stream.fill_timeout_ms / 1000
+    begun = min(record.order.earliest(put.invoked, now.machine) for put in puts)
+    if now.seconds - begun >= timeout:
+        return True
+    heard_lately = {
+        call.rank
+        for call in record.calls
+        if call.ok
+        and call.rank.stream == stream.name
+        and not call.rank.group
+        and record.order.earliest(call.invoked, now.machine) > now.seconds - timeout
+        and record.order.latest(call.invoked, now.machine) <= begun
+    }
+    return len(heard_lately) < stream.participants
+
+
+def open_steps_stay_in_memory(record: Record) -> Iterator[str]:
+    """A step may be evicted before it is opened, but must not shrink while one pin lasts."""
+    seen: dict[tuple[int, str, int | None], list[tuple[float, int]]] = defaultdict(list)
+    for moment, buffer, _ in sightings(record):
+        if buffer["state"] == "reading":
+            key = moment.machine, buffer["stream"], buffer["step"]
+            seen[key].append((moment.seconds, buffer["memory_bytes"]))
+    troubled = {machine: troubled_times(record, machine) for machine in record.machines}
+    for call, end in _pins(record):
+        start, machine = call.returned.seconds, call.process.machine
+        samples = seen[machine, call.rank.stream, call.step]
+        # A sample is logged after it is taken, so the first may be older than the pin.
+        sizes = [size for at, size in samples if start < at < end][1:]
+        lapses = [*troubled[machine], *call.process.pauses]
+        shrank = any(later < earlier for earlier, later in pairwise(sizes))
+        if shrank and not any(low < end and start < high for low, high in lapses):
+            yield f"{call}, and its bytes in memory then went {sizes}"
+
+
+def _pins(record: Record) -> Iterator[tuple[Call, float]]:
+    """Each open, and when its process began to let go."""
+    held: dict[str, Call] = {}
+    for call in record.calls:
+        if call.op in OPENS and call.ok:
+            held[call.process.name] = call
+        elif call.op in {"unpin", *RELEASES} and call.process.name in held:
+            yield held.pop(call.process.name), call.invoked.seconds
