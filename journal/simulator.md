@@ -86,7 +86,10 @@ rules of cfb621f it leaves the ledger down in 3 of 5,000 seeds.
 **Seed 17880** was two members [refounding in turn](ledger-replication.md#what-the-stricter-tests-found-next), and is
 fixed. **Seed 68810** has two streams and a ledger of 64 KiB. The oldest step of each is half filled, and both wait for
 room in the ledger. About 1 seed in 1,500 did so before one step at a time was allowed to overdraw; this one still did.
-It passes at later commits, but nothing was changed to cure it.
+I guessed that the smaller step had taken the overdraft, and giving it to the larger changed nothing. A dump showed the
+two steps at 28 KiB between them, and 217 fenced attempts at 31 KiB: a rank that cancels and retries adds one each time,
+and they stayed until the step was complete. The list now has a bound. When it is full, all attempts so far are fenced
+at once, by the log's index, and it starts again. With that alone, the seed passes at the commit where it failed.
 
 ## Sixty nodes
 

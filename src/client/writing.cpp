@@ -133,6 +133,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   if (!sources) co_return Fail(sources.error());
 
   core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
+  commit.as_of = grant->index;
   const auto disown = [this, generation = grant->generation](PutId put) {
     gateway_.Tell(wire::Disown{generation, put});
   };

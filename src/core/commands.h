@@ -69,6 +69,7 @@ struct Commit {
   Digest contents;
   std::optional<Placement> placement;  // None if it only repeats an earlier put.
   std::vector<Receipt> receipts;
+  LogIndex as_of = kWhenApplied;  // From before the attempt began.
 };
 
 // A call that moves between gateways pins again under a higher `attempt`, so that the gateway it

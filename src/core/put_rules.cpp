@@ -94,7 +94,8 @@ Status CheckPlacement(const State& state, const Buffer& buffer, const Commit& co
       placement.nodes.size() != striping.fragments() || buffer.FindPut(placement.put) != nullptr) {
     return Fail(Code::kInvalidArgument, "{}: the put is striped wrongly", buffer.Name());
   }
-  if (commit.generation != buffer.generation || buffer.fenced.contains(placement.put)) {
+  if (commit.generation != buffer.generation || buffer.fenced.contains(placement.put) ||
+      commit.as_of < buffer.all_fenced_at) {
     return Fail(Code::kUnavailable, "{}: the put took too long to be committed", buffer.Name());
   }
   for (std::size_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {

@@ -79,6 +79,7 @@ struct Buffer {
   TilingId tiling = kNoTiling;  // Has every layout of a live buffer, and perhaps others.
   std::map<NodeId, Share> shares;
   std::set<PutId> fenced;
+  LogIndex all_fenced_at = 0;  // So is every attempt that began before this.
 
   RankSet sealed;
   std::vector<GroupProgress> groups;  // As in the declaration.

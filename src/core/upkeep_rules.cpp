@@ -9,6 +9,8 @@
 namespace sluice::core {
 namespace {
 
+constexpr std::size_t kSpareFences = 8;
+
 bool HasFlashFor(const State& state, NodeId node, std::uint64_t bytes) {
   for (const auto& [generation, buffer] : state.buffers) {
     if (buffer.spill_order != 0) bytes += buffer.ShareOf(node).bytes;
@@ -72,7 +74,14 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
 
 void Apply(State& state, Buffer& buffer, const Fence& fence) {
   if (buffer.complete() || buffer.FindPut(fence.put) != nullptr) return;
+  // Ranks may retry without end. Fencing all at once costs each of them one more attempt at most,
+  // which leaves room in the list for them to succeed.
+  if (buffer.fenced.size() >= kSpareFences + 3 * buffer.sealed.members.size()) {
+    buffer.fenced.clear();
+    buffer.all_fenced_at = state.index;
+  }
   buffer.fenced.insert(fence.put);
+  state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
 }
 

@@ -25,6 +25,7 @@ Courier::Room Courier::MakeRoom(const wire::Parcel& parcel) {
 io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffer& buffer) {
   const wire::Parcel& parcel = *begin.parcel;
   core::Commit commit{buffer.step, begin.participant, parcel.seal, buffer.generation};
+  commit.as_of = state_.index;
   const auto fence = [this, generation = buffer.generation](PutId put) {
     proposer_.Propose(core::BufferCommand{generation, core::Fence{put}});
   };

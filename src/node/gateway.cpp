@@ -41,13 +41,15 @@ bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
 }
 
 // The answer to a Begin, if the buffer allows one now.
-std::optional<wire::Reply::What> GrantFor(const core::Buffer& buffer, const wire::Begin& begin) {
+std::optional<wire::Reply::What> GrantFor(const core::State& state, const core::Buffer& buffer,
+                                          const wire::Begin& begin) {
   if (Status known = core::CheckParticipant(buffer, begin.participant); !known) {
     return std::move(known.error());
   }
   wire::Grant grant{
       .repeat_only = buffer.sealed.Has(begin.participant) || buffer.epoch != begin.epoch,
-      .generation = buffer.generation};
+      .generation = buffer.generation,
+      .index = state.index};
   if (!grant.repeat_only && (buffer.expired || !buffer.has_room())) return std::nullopt;
   if (!begin.declare.declaration) grant.declaration = buffer.declaration();
   return grant;
@@ -96,7 +98,7 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
     // A stale grant is harmless, because the commit goes through the log.
     const Result<const core::Buffer*> found = BufferFor(begin);
     const bool agreed = found && (!declaration || declaration->digest == (*found)->declared);
-    if (auto answer = agreed ? GrantFor(**found, begin) : std::nullopt)
+    if (auto answer = agreed ? GrantFor(state_, **found, begin) : std::nullopt)
       co_return std::move(*answer);
 
     const bool waits = agreed ? !(*found)->has_room()

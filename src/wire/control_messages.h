@@ -55,6 +55,7 @@ struct Grant {
   // The participant can add nothing. Only a repeat can succeed, so no bytes need be sent.
   bool repeat_only = false;
   Generation generation{};
+  LogIndex index = 0;
   std::optional<Declaration> declaration{};  // If the request had none.
   bool committed = false;                    // The parcel is: this is the put's acknowledgement.
 };

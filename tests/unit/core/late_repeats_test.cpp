@@ -44,6 +44,25 @@ TEST(LateRepeats, ARefusedDrainSparesALargerCluster) {
   EXPECT_TRUE(rig.state().nodes[2].draining);
 }
 
+TEST(LateRepeats, FencesTakeBoundedRoomAndStillHold) {
+  Rig rig;
+  rig.Apply("sst", DeclareOf(0, StepOf(100)));
+  core::Commit fenced = rig.Store("sst", {0, 0, 0, 100});
+  fenced.as_of = rig.state().index;
+  const auto fence = [&](PutId put) {
+    rig.Apply(core::BufferCommand{fenced.generation, core::Fence{put}});
+  };
+  fence(fenced.placement.value().put);
+  const std::uint64_t metadata_bytes = rig.state().metadata_bytes;
+  for (std::uint64_t attempt = 1; attempt <= 1000; ++attempt) fence(PutId{attempt});
+  EXPECT_LT(rig.state().metadata_bytes, metadata_bytes + 4 * kKiB);
+
+  EXPECT_EQ(rig.Apply("sst", fenced).error.value().code, Code::kUnavailable);
+  core::Commit fresh = rig.Store("sst", {0, 0, 0, 100});
+  fresh.as_of = rig.state().index;
+  EXPECT_FALSE(rig.Apply("sst", fresh).error);
+}
+
 TEST(LateRepeats, AnEndedPinStaysEnded) {
   Rig rig;
   rig.Apply("sst", DeclareOf(0, StepOf(100)));
