@@ -70,7 +70,8 @@ Status OutputFile::Open(const fs::path& path) {
     if (file_) draft_ = draft;
   }
   if (!file_) return Fail(FileError("create", path, errno));
-  std::setbuf(file_.get(), nullptr);  // Several may share a pipe, and must reach it in order.
+  // Several may share a pipe, and must reach it in order.
+  std::setvbuf(file_.get(), nullptr, _IONBF, 0);
   return {};
 }
 

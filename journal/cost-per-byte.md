@@ -90,6 +90,9 @@ alone. That is sound only when the old plan had no hole, which a new put could h
 holes still pays for the search. Writers still check and encode every box each step. That is a
 fifth of their time, and was left.
 
+Against the start of this round, alternately and with a barrier, `scattered` went from 16.4, 16.7 and
+11.2 steps a second to 24.2, 24.5 and 17.1. That is from 56% of `many` to 78%.
+
 ## The command line
 
 400 arrays of 8 KiB took a process and a connection each, at 1 MB/s. `put` now takes many files and

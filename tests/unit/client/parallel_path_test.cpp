@@ -23,7 +23,8 @@ using transfer::StoredPut;
 constexpr Generation kGeneration{7};
 constexpr NodeId kNodes = 5;
 constexpr std::uint64_t kSectionBytes = 100 * kKiB;
-const wire::Credentials kCredentials{"test", {std::byte{1}}};
+
+wire::Credentials Credentials() { return {"test", {std::byte{1}}}; }
 
 // A store and its server, on a real port.
 class Node {
@@ -33,7 +34,7 @@ class Node {
         server_(store::DataServer::Create(loop, *store_, {id, Incarnation{1}})),
         listener_(io::Listener::Bind({&loop}, {"127.0.0.1", 0}).value()) {
     listener_->Start([this, &loop](std::size_t /*index*/, std::unique_ptr<io::Channel> channel) {
-      if (server_) server_->Serve(wire::Admit(loop, std::move(channel), kCredentials));
+      if (server_) server_->Serve(wire::Admit(loop, std::move(channel), Credentials()));
     });
   }
 
@@ -106,7 +107,7 @@ class ParallelPathTest : public testing::Test {
   std::deque<Node> nodes;
   double busy = 1;
   std::unique_ptr<DataPath> path = CreateParallelPath(
-      *loop, kCredentials, {4, kSectionBytes, [this] { return [this] { return busy; }; }});
+      *loop, Credentials(), {4, kSectionBytes, [this] { return [this] { return busy; }; }});
   Bytes bytes = Bytes(kMiB + 123);
   std::set<PutId> abandoned;
 };
