@@ -59,4 +59,8 @@ With a large ledger and a small arena, a step of 131,072 tiny puts stopped at 12
 full, which admission knows nothing of. The index now has at least a sixteenth of the ledger's memory, which covers the
 tiny puts that the ledger can hold.
 
+Calls in progress were limited for each client, to 16,384, and not for the node. Nine clients with 6,000 waiting opens
+each took nodes of 64 MiB to 88. One limit for the node would deadlock, with waiting readers holding every place that
+their producers need. So only half of the places may wait, and a call that finds those taken is answered at once.
+
 `scattered` still needs a larger `--ledger-memory`. Its 262,000 boxes cost about 80 MiB, against a default share of 19.

@@ -8,6 +8,11 @@ namespace {
 // A client that asks without reading the answers must not cost the node its memory.
 constexpr std::size_t kMaxUnreadReplyBytes = 64 * kMiB;
 
+// A call takes about 2 KiB. The first ones are part of a node's fixed share.
+std::size_t MostCalls(std::uint64_t arena_bytes) {
+  return 2048 + arena_bytes / kArenaBytesPerCallByte / (2 * kKiB);
+}
+
 }  // namespace
 
 class ControlPort::Connection final : public io::Receiver {
@@ -17,6 +22,7 @@ class ControlPort::Connection final : public io::Receiver {
     channel_->Limit(wire::kMaxRequestBytes, 0);
     channel_->Start(*this);
   }
+  ~Connection() { port_.calls_ -= open_.size(); }
 
   io::Landing OnHead(ByteView head, std::size_t /*body_bytes*/) override {
     Result<wire::ControlMessage> message = Decode<wire::ControlMessage>(head);
@@ -54,7 +60,9 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   bool Handle(wire::Request request) {
-    const Instant deadline = io::DeadlineAfter(parts_.self.loop.Now(), request.patience);
+    // Calls that wait must leave room for those that they wait for. The rest ask again later.
+    const Timeout patience = port_.calls_ < port_.most_calls_ / 2 ? request.patience : Timeout();
+    const Instant deadline = io::DeadlineAfter(parts_.self.loop.Now(), patience);
     std::visit([&](auto& what) { Serve(request.id, std::move(what), deadline); }, request.what);
     return true;
   }
@@ -66,7 +74,7 @@ class ControlPort::Connection final : public io::Receiver {
     Reply(id, parts_.pong());
   }
 
-  void Serve(std::uint64_t id, wire::Cancel /*cancel*/, Instant /*deadline*/) { open_.erase(id); }
+  void Serve(std::uint64_t id, wire::Cancel /*cancel*/, Instant /*deadline*/) { End(id); }
 
   void Serve(std::uint64_t id, wire::Survey /*survey*/, Instant /*deadline*/) {
     Start(id, parts_.surveyor.Serve());
@@ -78,18 +86,21 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   void Start(std::uint64_t id, Gateway::Answer answer) {
-    if (open_.size() >= wire::kMaxRequestsInFlight) {
+    if (port_.calls_ >= port_.most_calls_) {
       return Reply(id, Error{Code::kBackpressure,
-                             fmt::format("a client may have at most {} calls in progress",
-                                         wire::kMaxRequestsInFlight)});
+                             fmt::format("node {} has its limit of {} calls in progress",
+                                         parts_.self.id(), port_.most_calls_)});
     }
     const auto [entry, added] = open_.try_emplace(id, std::move(answer));
     if (!added) return;
+    ++port_.calls_;
     entry->second.Start([this, id](wire::Reply::What what) {
       Reply(id, std::move(what));
-      open_.erase(id);
+      End(id);
     });
   }
+
+  void End(std::uint64_t id) { port_.calls_ -= open_.erase(id); }
 
   void Reply(std::uint64_t id, wire::Reply::What what) {
     if (std::exchange(map_version_, parts_.state.map_version) != parts_.state.map_version) {
@@ -107,7 +118,8 @@ class ControlPort::Connection final : public io::Receiver {
   std::map<std::uint64_t, Gateway::Answer> open_;
 };
 
-ControlPort::ControlPort(Parts parts) : parts_(std::move(parts)) {}
+ControlPort::ControlPort(Parts parts)
+    : parts_(std::move(parts)), most_calls_(MostCalls(parts_.self.info.memory_bytes)) {}
 
 ControlPort::~ControlPort() = default;
 

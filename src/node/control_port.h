@@ -10,6 +10,9 @@
 
 namespace sluice::node {
 
+// A node sets this share of its memory aside for more calls in progress.
+inline constexpr std::uint64_t kArenaBytesPerCallByte = 512;
+
 class ControlPort {
  public:
   struct Parts {
@@ -35,6 +38,8 @@ class ControlPort {
   const Bytes& MapReply();
 
   Parts parts_;
+  std::size_t most_calls_;
+  std::size_t calls_ = 0;  // In progress, on all connections.
   wire::Heartbeat leases_;
   std::pair<std::uint64_t, Bytes> map_reply_;  // version, encoding
   std::uint64_t serial_ = 0;

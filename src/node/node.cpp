@@ -277,7 +277,7 @@ Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
         FormatSize(kFixedBytes + least_rest));
   }
   const std::uint64_t index = std::max(store::IndexBytesFor(rest), LeastIndexBytes(ledger));
-  return MemoryShares{ledger, (rest - index) / kMiB * kMiB};
+  return MemoryShares{ledger, (rest - index - rest / kArenaBytesPerCallByte) / kMiB * kMiB};
 }
 
 Result<std::unique_ptr<Node>> Node::Start(NodeConfig config, NodeIo io) {

@@ -15,7 +15,6 @@ namespace sluice::wire {
 
 inline constexpr std::size_t kMaxRequestBytes = 32 * kMiB;
 inline constexpr std::size_t kMaxReplyBytes = 2 * kGiB;  // and between nodes: snapshots
-inline constexpr std::size_t kMaxRequestsInFlight = 16'384;
 
 // ---- Between a client and its gateway, which may be any node.
 

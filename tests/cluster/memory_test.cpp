@@ -5,6 +5,7 @@
 #include <deque>
 #include <fstream>
 #include <numeric>
+#include <thread>
 
 #include "cluster/harness/flow_test.h"
 #include "launch/machine.h"
@@ -68,6 +69,22 @@ TEST_F(Memory, TheSmallestNodesStayInBudgetWhileSpillingAndRebuilding) {
   Start({.nodes = 4, .memory = kSmallestNode, .flash = 256 * kMiB});
   Flow flow = NewFlow({.bytes = 16 * kMiB, .producers = 16, .consumers = 3});
   SpillAndRebuild(flow, 12);
+  ExpectNodesWithinBudget();
+}
+
+TEST_F(Memory, TheSmallestNodesStayInBudgetWhileTensOfThousandsOfCallsWait) {
+  constexpr int kClients = 9;
+  constexpr int kCallsEach = 6'000;
+  Start({.memory = kSmallestNode});
+  Flow flow = NewFlow({.bytes = 4 * kKiB});
+  std::vector<Pending<OpenStep>> opens;
+  for (int client = 0; client < kClients; ++client) {
+    const Reader reader = Must(Connect().OpenReader(flow.stream(), kGroup, 0));
+    for (int call = 0; call < kCallsEach; ++call) opens.push_back(reader.StartOpen(0, kPatience));
+  }
+  std::this_thread::sleep_for(kMoment);
+  Must(flow.Produce(0));
+  for (Pending<OpenStep>& open : opens) Must(open.Wait());
   ExpectNodesWithinBudget();
 }
 
