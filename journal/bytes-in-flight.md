@@ -12,7 +12,7 @@ each of those start with ten packets, so its congestion control sees nothing unt
 overflowed, and a loss at the tail of a short burst is only found by a timeout. The step waits for the
 unluckiest rank.
 
-## What was tried
+## First: a window that follows delay
 
 Single runs of `tidewater.json` on those machines:
 
@@ -37,15 +37,71 @@ and 80 readers backed off as far as 640 producers did. The window's floor is the
 transfer's size. A twelfth brought the timeouts back (7,428) and did not finish in time; a thirty-second
 gave 2,118 and 0.63 GB/s, of 0.89 that the cap allows.
 
-## What is left
+That reached 6.9 GB/s, 41% of bare TCP, and capped links ran at 54% of their cap.
 
-Under the cap, 8+1 gets 1.59 times a mirror's rate, of 1.78 on paper; the first trial got 1.4. I saw
-three things take the difference, and did not separate their shares. Each step ends with a tail of
-timeouts during which the links idle, and that tail is no shorter for the smaller step. A short run
-pays to fill and drain the pipeline once, at the same cost for both. And a client sticks to ten
-neighbouring nodes, so uneven tiles load the busiest node more than the mean (12% more, measured at
-16+2). 16+2 spreads over nineteen, and reached 1.83 times the mirror.
+## Where the time went
 
-Uncapped, every rank machine has an equal part of each step, so the slowest sets the pace, where bare
-streams let the fast ones make up for it. Having receivers grant credit would bound the queues exactly;
-it is the next thing to build.
+The second round used 20 two-core nodes and 20 four-core rank machines, with Tidewater's ranks and bytes
+for each node, and sampled every machine's CPU, traffic and TCP counters ten times a second. Bare TCP
+would carry 8.2 to 8.4 GB/s of steps there (once 6.4: the hosts are shared). Runs of one setting differ
+by 10%, and now and then by far more, when one machine is slow.
+
+- **Nodes were busy 47 to 56% of the time**, against 92% under bare TCP. Each step ended with 0.4 s in
+  which one or two machines worked.
+- **Equal shares meet unequal nodes.** Bare TCP moved 640 to 1,170 MB/s through each. With equal shares,
+  nearly every request in flight ends up in the slowest node's queue.
+- **A machine's ranks are neighbours**, so all 64 stuck to the same eleven nodes. Nine in ten real losses
+  went away once their arcs were scattered.
+- **Under the cap a link queues about 5 MB**, and one fragment from each of 64 ranks is 15.
+- **The tunnel charges by the packet.** Bare streams averaged 45 kB a packet, counting acknowledgements,
+  and requests of one fragment 20 to 26.
+
+## Then: nodes call writers in turn
+
+| Variant, each on top of scattered arcs but the first | GB/s | Capped: median stall in s (2.74 is the least) |
+|---|---|---|
+| The window alone | 2.8, 3.3, 3.6 | |
+| Scattered arcs | 3.6, 3.5 | 3.8, with a fixed window |
+| A client shuns the nodes that were slow for it | 4.9, 4.9, 4.2, 4.4, 4.5 | 3.9, 4.3 |
+| That, and each fragment asks its node for a turn | 3.8, 4.1, 4.0 | 4.3, 5.0 |
+| A stripe queues at two spare nodes, and goes to those that call first | 4.6 | 3.1, 2.9, but readers fell behind |
+| That, and readers heed only the queues on the way back | 4.4, 4.7, 4.6 | 3.2, 3.1 |
+| **That, with Reno in place of BBR** | 5.2, 5.1, 5.2, 4.9 | 3.2, 3.2 |
+
+I expected plain credit to be the answer, and it made things worse. It did end the losses on the way in.
+But a fragment was still bound to its node before it asked, so the overflow became a queue of over a
+second at one node while the others idled. Shunning could not correct that: a client visits a node twice
+a step, so its news is always old.
+
+Choosing the node *after* the call needs no news at all. Capped links ran at 2.00 of 2.00 GB/s, and
+timeouts on the rank machines fell from 10,321 a run to under 50. Uncapped, it is no faster than shunning,
+since asking adds about a quarter to the packets. It won on the capped links, which are the more like a
+real cluster's, and one mechanism does both jobs.
+
+Asking costs a round trip and two messages, so a client asks only after the window has found one request
+at a time too many, only for fragments of 128 KiB or more, and stops after 32 stripes that did not wait.
+The price is that a run's first step meets the old overflow. A node lets at least 4 MiB be on its way, and
+more while turns take under 30 ms. 8 MiB was no better uncapped (4.3, 4.9).
+
+Full inbound links then starved readers, whose small requests stand in the same queue. A reply now carries
+the node's clock. The offset is unknown, but the quickest reply has it too, so the excess is the queue on
+the way back. A reader keeps a floor of 1/128 of its get. On 64 capped nodes, floors of none, 1/64 and
+1/32 gave 3.89, 3.76 and 3.22 GB/s; but uncapped, readers on a slow machine fell steps behind, backing off
+from a delay that its writers made.
+
+Reno had made no difference in the first round, when losses hid everything else.
+
+## What did not help
+
+| Tried | GB/s |
+|---|---|
+| Four spare nodes | 4.4 against 4.6; on 64 nodes 10.4 against 10.6 |
+| Scattering over 16 nodes in place of 64, on 64 nodes | 9.4 against 10.6 |
+| `TCP_CORK` around a reply, and no quick acknowledgements | 6 to 12% fewer packets; 4.1, 4.3 against 4.7, 4.6; on 64 nodes 12.3 against 12.3 |
+| A fixed receive buffer of 512 KiB | 4.8 against 5.0 |
+| Not counting a grant's time in the outbound queue against its turn | 1.33, 1.36, 1.35 against 1.34, 1.34, 1.32, on capped links between network namespaces |
+
+The variants that were more than a constant are in [alternatives/network](alternatives/network), as written.
+
+`bare_tcp` itself was wrong on capped links: its loaders took seconds to connect, measured at different
+times, and together reported 3.4 GB/s on links of 2.
