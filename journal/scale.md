@@ -84,3 +84,39 @@ took 35 s at each end of a run. Attaching with the first put would have saved a 
 dies before its first put would then never be reported lost. A close that returns early could not tell
 its caller that the stream will end. `StartOpenWriter` and `StartClose` change no meaning: calls that
 overlap simply share their batches.
+
+## What it gave
+
+The first run on 256 machines was a let-down: 5.9 s a step, against 5.6 before, although the leader's
+machine had fallen from 97% busy to 79%. Samples taken each second showed the payload of a step arriving
+only once the step before had been freed, and `status` said why: "the ledger is full". The ledger's count
+of its memory had meanwhile become a true bound, and 768 MiB did not hold two steps. With 1 GiB they overlap.
+
+| 131,072 producers | A step | The leader's machine, and the median one, by `/proc` | Worst seal to reader |
+|---|---|---|---|
+| `--ledger-memory 768MiB` | 5.9 s | 65%, 48% | 0.2 s |
+| The same for 5 steps, with `status` called in a loop | 7.8 s | 55%, 38% | 0.2 s |
+| 1 GiB | 4.1 s | 79%, 62% | 1.3 s |
+| 1 GiB, eight commits later | 5.0 s | 67%, 53% | 0.3 s |
+| 1 GiB, 980 nodes, each voter alone on its machine | 3.7 s | 37%, 70% | 1.2 s |
+
+The last row is the test of whether the leader sets the pace. Halving its machine's load gained 11%, which
+is less than the two runs above it differ. I do not know why they differ; two machines were much busier
+than the rest in the slower one. At 1,000 nodes and 32,768 producers a step fell from 2.3 s to 1.1, and with
+4,096 from 392 ms to 246.
+
+With 4,096 producers on fewer nodes, steps were slower than in the earlier plot: 848 ms against 321 on 9
+nodes, 177 against 126 on 64, and 197 against 158 on 256. Nine nodes have no tree, and their leader's thread
+was 15% busy. The machines were other ones and the data path had changed too, and I did not run the old code
+beside the new, so the cause is open.
+
+## What is left
+
+- One step in each of two runs took over a second from its last seal to its last reader. I guessed that a
+  reader's pin had queued behind the freeing of the step before, and made the bench print the delay for each
+  step. In the next run no step was slow, not even one whose seal fell 0.1 s after such a release. The
+  other suspects are a replica on a slow machine that lags, and a voter that is writing its snapshot.
+- Every replica spends about 5 µs on every put. Only sharding a step's puts over groups of nodes would
+  lower that floor.
+- A destroyed machine sends no reset, so its subtree waits out 250 ms and the slack, which is over 3 s at
+  this size. That is probably most of the 4 to 5 s that its loss added to two steps.

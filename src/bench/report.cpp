@@ -108,6 +108,7 @@ class Reporter {
       columns["began_ms"].push_back(MillisBetween(origin_, step.began));
       columns["put_ms"].push_back(MillisBetween(origin_, step.put_ended));
       columns["opened_ms"].push_back(MillisBetween(origin_, step.get_began));
+      columns["known_ms"].push_back(MillisBetween(origin_, step.known));
       columns["ended_ms"].push_back(MillisBetween(origin_, step.ended));
     }
     return columns;
