@@ -18,7 +18,7 @@ Box RunFrom(std::uint64_t first, std::uint64_t limit, std::span<const std::uint6
   for (std::size_t axis = shape.size(); axis-- > 0;) {
     box.start[axis] = first % shape[axis];
     if (whole_so_far) box.count[axis] = std::clamp(limit, 1UL, shape[axis] - box.start[axis]);
-    whole_so_far = box.count[axis] == shape[axis];
+    whole_so_far = whole_so_far && box.count[axis] == shape[axis];
     first /= shape[axis];
     limit /= shape[axis];
   }

@@ -99,6 +99,16 @@ TEST_F(Steps, GetFetchesAnyRunOfATypedArray) {
   EXPECT_TRUE(Exits(Run(get + " --array temp --offset 424"), 1, {"bounds"}));
 }
 
+TEST_F(Steps, GetKeepsTheOrderOfAnArrayWithAnAxisOfOne) {
+  const std::string bytes = Noise(40);
+  const Source piece{"mask", {{0, 0, 0}, {4, 1, 10}}, DType::kUint8, bytes.data()};
+  const Writer writer = Must(Connect().OpenWriter("sst", 0));
+  Must(writer.Put(0, {.arrays = {{"mask", DType::kUint8, {4, 1, 10}}}, .consumers = {{"maps"}}},
+                  {&piece, 1}));
+  EXPECT_EQ(Output(Run("get sst 0 --group maps --consumer 0 --array mask --offset 3 -o -")),
+            bytes.substr(3));
+}
+
 TEST_F(Steps, AFailedGetSaysWhetherToRetryAndLeavesNoFile) {
   Do("declare sst 1 --bytes 2 --participants 2 --consumers 1 --fill-timeout 1h");
   Do("declare sst 2 --bytes 2 --participants 2 --consumers 1 --fill-timeout 500ms");
