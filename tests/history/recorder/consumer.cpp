@@ -131,7 +131,10 @@ class Consumer {
   Status Get(const OpenStep& open, std::vector<Block> blocks) {
     const std::vector<Target> pieces = TargetsOf(blocks, stream());
     return Persist([&] {
-      const Status got = process_.AwaitOrCancel(open.StartGet(pieces, Invoke("get", open.step())));
+      const Timeout timeout = Invoke("get", open.step());
+      const Status got = process_.dice().OneIn(2)
+                             ? open.Get(pieces, timeout)
+                             : process_.AwaitOrCancel(open.StartGet(pieces, timeout));
       const bool strayed =
           got ? !std::ranges::all_of(blocks, &Block::HaloIsClear) : IsStillWrittenTo(blocks);
       return process_.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}},

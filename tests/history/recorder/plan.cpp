@@ -31,11 +31,14 @@ std::vector<Tile> PlanTiles(const StreamPlan& stream, Step step, std::uint64_t a
   Dice usual{stream.seed, DecompositionOf(stream, step), array};
   Dice today{stream.seed, step, array, 0};
   const bool changes = today.OneIn(6);
+  // A get that meets a hole has to be planned afresh, so steady streams mostly have none.
+  const bool has_land = stream.steady_steps == 1 || usual.OneIn(4);
   std::vector<Tile> tiles;
   for (const Span& rows : CutAxis(usual)) {
     for (const Span& columns : CutAxis(usual)) {
-      Dice dice{usual.Bits(), changes && today.OneIn(5) ? today.Bits() : 0};
-      if (dice.OneIn(4)) continue;
+      const bool changed = changes && today.OneIn(5);
+      Dice dice{usual.Bits(), changed ? today.Bits() : 0};
+      if (dice.OneIn(4) && (has_land || changed)) continue;
       const auto owner = static_cast<Rank>(dice.Bits() % stream.participants);
       tiles.push_back({{rows, columns}, owner, dice.Bits()});
     }

@@ -78,8 +78,9 @@ class Producer {
   // Sometimes changes version after an unknown outcome, so that the two versions race.
   Status PutEitherVersion(Part& part) {
     bool second_version = process_.Unlucky(8);
+    const Mode mode = process_.dice().OneIn(2) ? Mode::kBlocking : Mode::kBackground;
     for (;;) {
-      Status put = Put(part, second_version, Mode::kBackground);
+      Status put = Put(part, second_version, mode);
       if (Failed(put, Code::kConflict)) {
         second_version = !second_version;
         process_.Sleep(1, 20);

@@ -41,7 +41,7 @@ void Process::Hesitate() {
 }
 
 Status Process::AwaitOrCancel(Pending<void> pending) {
-  if (!Unlucky(30)) return Await(std::move(pending));
+  if (!Unlucky(15)) return Await(std::move(pending));
   Hesitate();
   return tl::unexpected(Error{Code::kUnavailable, "cancelled by the recorder"});
 }

@@ -62,7 +62,7 @@ class Process {
   // Waits for a call, unless the process is killed in the middle of it.
   template <class T>
   Result<T> Await(Pending<T> pending) {
-    if (Unlucky(400)) {
+    if (Unlucky(250)) {
       Hesitate();
       std::raise(SIGKILL);
     }
