@@ -35,6 +35,9 @@ Enrolment::Enrolment(const Self& self, const core::State& state, Peers& peers, F
 
 void Enrolment::Receive(NodeId from, wire::Seek seek) {
   feed_.Greet(from);
+  for (const NodeId node : seek.unreached) {
+    if (auto address = peers_.Learned(node)) peers_.Send(from, wire::Whereabouts{node, *address});
+  }
   if (self_.id() != kFirstFounder || !Blank()) return;
   seek.node.id = from;
   seekers_[from] = {std::move(seek), self_.loop.Now()};
@@ -99,7 +102,7 @@ std::set<NodeId> Enrolment::Absent() const {
 bool Enrolment::MayFound() const { return !FoundedBefore() && Absent().empty(); }
 
 void Enrolment::Seek() {
-  const wire::Seek seek{self_.info, member_.seat().id, Blank()};
+  const wire::Seek seek{self_.info, member_.seat().id, Blank(), peers_.TakeUnreached()};
   if (seek.blank) peers_.Send(kFirstFounder, seek);
   // Asking everyone in turn finds a leader at last, but must not connect all nodes to all while a
   // large cluster starts.

@@ -140,6 +140,8 @@ class StagingNode final : public Node, private consensus::Host {
       FollowLeadership();
     } else if constexpr (std::is_same_v<Message, wire::Seek>) {
       enrolment_->Receive(from, std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::Whereabouts>) {
+      peers_.Overhear(message.node, message.control);
     } else if constexpr (std::is_same_v<Message, wire::Probe>) {
       Answer(from, message);
     } else if constexpr (std::is_same_v<Message, wire::Report>) {

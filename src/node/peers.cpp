@@ -37,6 +37,7 @@ class Peers::Link final : public io::Receiver {
 
   std::unique_ptr<io::Channel> channel;
   std::optional<Address> learned;
+  std::optional<Address> overheard;
   std::optional<Instant> failed_at;
   std::size_t failures = 0;
   int quiet_checks = 0;
@@ -70,6 +71,7 @@ void Peers::SendPrepared(NodeId to, Bytes head) {
   if (!link.channel) {
     if (link.failed_at && self_.loop.Now() - *link.failed_at < kRedialPause) return;
     const std::optional<Address> address = AddressOf(to, link);
+    if ((!address || link.failed_at) && to >= self_.cluster.founders.size()) unreached_.insert(to);
     if (!address) return;
     link.channel = wire::Dial(self_.loop, *address, self_.cluster.credentials);
     link.channel->Limit(kKiB, 0);
@@ -89,6 +91,15 @@ void Peers::Learn(NodeId node, const Address& address) {
   Link& link = LinkTo(node);
   link.learned = address;
   link.failures = 0;
+}
+
+std::optional<Address> Peers::Learned(NodeId node) const {
+  const auto found = links_.find(node);
+  return found != links_.end() ? found->second->learned : std::nullopt;
+}
+
+void Peers::Overhear(NodeId node, const Address& address) {
+  if (node < kMaxNodes) LinkTo(node).overheard = address;
 }
 
 std::size_t Peers::UnsentBytes(NodeId to) const {
@@ -123,6 +134,7 @@ std::optional<Address> Peers::AddressOf(NodeId node, const Link& link) const {
     known.push_back(state_.nodes[node].info.control);
   }
   if (node < self_.cluster.founders.size()) known.push_back(self_.cluster.founders[node]);
+  if (link.overheard) known.push_back(*link.overheard);
   if (known.empty()) return std::nullopt;
   return known[link.failures % known.size()];
 }

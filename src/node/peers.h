@@ -4,6 +4,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
+#include <utility>
 
 #include "core/state.h"
 #include "node/self.h"
@@ -26,6 +28,12 @@ class Peers {
 
   // A node says where it is. That outranks the ledger and the cluster file, which may be older.
   void Learn(NodeId node, const Address& address);
+  [[nodiscard]] std::optional<Address> Learned(NodeId node) const;
+  // Another node says where it is. That is tried last.
+  void Overhear(NodeId node, const Address& address);
+  // Since the last call: those that a message could not be sent to, and that may have moved.
+  [[nodiscard]] std::set<NodeId> TakeUnreached() { return std::exchange(unreached_, {}); }
+
   [[nodiscard]] std::size_t UnsentBytes(NodeId to) const;
   // Whether the connection to the node failed, and no new one has worked, at `since` or later.
   [[nodiscard]] bool FailedSince(NodeId node, Instant since) const;
@@ -44,6 +52,7 @@ class Peers {
   const core::State& state_;
   std::function<void(wire::PeerMessage)> deliver_to_self_;
   std::map<NodeId, std::unique_ptr<Link>> links_;
+  std::set<NodeId> unreached_;
   Pace checks_;
   io::Lifetime lifetime_;
 };

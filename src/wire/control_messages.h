@@ -144,7 +144,14 @@ struct Pulse {
 struct Seek {
   core::NodeInfo node;
   std::uint64_t seat = 0;
-  bool blank = false;  // It has nothing of any earlier cluster.
+  bool blank = false;            // It has nothing of any earlier cluster.
+  std::set<NodeId> unreached{};  // Answered by Whereabouts.
+};
+// A node that has restarted knows only the addresses in its last snapshot, and needs the others to
+// refound the ledger. The nodes that the cluster file lists have them, since all seek them out.
+struct Whereabouts {
+  NodeId node = 0;
+  Address control;
 };
 
 // Starts or renews a feed of committed entries.
@@ -207,7 +214,7 @@ struct Upward {
 };
 
 using PeerMessage = std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Upward,
-                                 Summons, Probe, Report>;
+                                 Summons, Probe, Report, Whereabouts>;
 
 using ControlMessage = std::variant<Request, Introduce, LinkCheck, PeerMessage>;
 
