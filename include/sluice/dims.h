@@ -34,7 +34,7 @@ class Dims {
   operator std::vector<value_type>() const { return {begin(), end()}; }
 
   Dims(const Dims& other) : size_(other.size_), few_(other.few_) {
-    if (other.many_) MoveTo(size_, other.data());
+    if (other.many_) MoveTo(std::max(size_, few_.size()), other.data());
   }
   Dims(Dims&& other) noexcept
       : size_(std::exchange(other.size_, 0)), few_(other.few_), many_(std::move(other.many_)) {}
@@ -96,7 +96,7 @@ class Dims {
 
   std::size_t size_ = 0;
   std::array<value_type, 4> few_{};
-  std::unique_ptr<value_type[]> many_;  // If set, it has the values.
+  std::unique_ptr<value_type[]> many_;  // If set, it has the values, and no less room than few_.
   // NOLINTEND(readability-identifier-naming, *-explicit-*, *-avoid-c-arrays)
 };
 

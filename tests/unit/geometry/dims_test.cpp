@@ -1,8 +1,8 @@
 #include "sluice/dims.h"
 
-#include <numeric>
-
 #include <gtest/gtest.h>
+
+#include <numeric>
 
 #include "base/codec.h"
 #include "sluice/model.h"
@@ -39,6 +39,14 @@ TEST_P(DimsOfLength, GrowsAndShrinksLikeAVector) {
     dims.resize(axes, axes);
     numbers.resize(axes, axes);
   }
+}
+
+TEST_P(DimsOfLength, ACopyOfOneThatHasShrunkCanGrow) {
+  Dims shrunk = numbers;
+  shrunk.clear();
+  Dims copy = shrunk;
+  for (const std::uint64_t number : numbers) copy.push_back(number);
+  EXPECT_EQ(Numbers(copy), numbers);
 }
 
 TEST_P(DimsOfLength, IsEncodedLikeAVector) {
