@@ -112,27 +112,30 @@ class ParallelPath final : public DataPath {
   std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) override {
     const std::uint64_t bytes = job.bytes();
     if (!Large(bytes)) return own_->Put(std::move(job), std::move(done));
-    const std::size_t threads = Muster(OwnTeam().put_threads, bytes);
+    Team& team = OwnTeam();
+    const std::size_t threads = Muster(team, team.put_threads, bytes);
     const Result<Striping> striping = StripingFor(bytes);
     if (threads == 1 || !striping) {
-      return own_->Put(std::move(job), Watched(OwnTeam().put_threads, 1, std::move(done)));
+      return own_->Put(std::move(job), Watched(team.put_threads, 1, std::move(done)));
     }
     const PutId id{loop_.Random()};
     std::vector<PutJob> sections = Divide(job, id, *striping, threads);
     return Deal<StoredPut>(
         std::make_unique<DividedPut>(*own_, std::move(job), id, std::move(done)),
-        std::move(sections), OwnTeam().put_threads,
+        std::move(sections), team, team.put_threads,
         [](auto& path, auto&&... arguments) { return path.Put(std::move(arguments)...); });
   }
 
   std::unique_ptr<Transfer> Get(GetJob job, Done<void> done) override {
     const std::uint64_t bytes = job.bytes();
     if (!Large(bytes) || job.on_flash) return own_->Get(std::move(job), std::move(done));
-    const std::size_t threads = Muster(OwnTeam().get_threads, bytes);
-    if (threads == 1)
-      return own_->Get(std::move(job), Watched(OwnTeam().get_threads, 1, std::move(done)));
+    Team& team = OwnTeam();
+    const std::size_t threads = Muster(team, team.get_threads, bytes);
+    if (threads == 1) {
+      return own_->Get(std::move(job), Watched(team.get_threads, 1, std::move(done)));
+    }
     return Deal<void>(
-        std::make_unique<DividedGet>(std::move(done)), Divide(job, threads), OwnTeam().get_threads,
+        std::make_unique<DividedGet>(std::move(done)), Divide(job, threads), team, team.get_threads,
         [](auto& path, auto&&... arguments) { return path.Get(std::move(arguments)...); });
   }
 
@@ -161,9 +164,9 @@ class ParallelPath final : public DataPath {
   }
 
   // Starts the lanes that are lacking, and returns how many threads the transfer has.
-  std::size_t Muster(std::size_t wanted, std::uint64_t bytes) {
+  std::size_t Muster(Team& team, std::size_t wanted, std::uint64_t bytes) {
     wanted = std::min(wanted, bytes / parallelism_.least_section_bytes);
-    auto& lanes = OwnTeam().lanes;
+    auto& lanes = team.lanes;
     while (lanes.size() + 1 < wanted) {
       auto lane = Lane::Create(loop_, credentials_);
       if (!lane) return lanes.size() + 1;
@@ -189,10 +192,10 @@ class ParallelPath final : public DataPath {
   // The first section stays on this thread.
   template <class T, class Divided, class Job, class Start>
   std::unique_ptr<Transfer> Deal(std::unique_ptr<Divided> whole, std::vector<Job> sections,
-                                 std::size_t& next_threads, Start start) {
+                                 Team& team, std::size_t& next_threads, Start start) {
     const Done<T> done = std::bind_front(&Divided::OnSection, whole.get());
     for (std::size_t i = 1; i < sections.size(); ++i) {
-      whole->running.push_back(start(*OwnTeam().lanes[i - 1], sections[i], done));
+      whole->running.push_back(start(*team.lanes[i - 1], sections[i], done));
     }
     whole->running.push_back(
         start(*own_, sections.front(), Watched(next_threads, sections.size(), done)));
