@@ -158,10 +158,10 @@ class RealMapping final : public MappedFile {
 
   // These return an errno value, or 0.
   [[nodiscard]] int Map(int flags) const {
-    const bool mapped =
-        range_ != MAP_FAILED && mmap(bytes().data(), size_, PROT_READ | PROT_WRITE,
-                                     MAP_SHARED | MAP_FIXED | flags, descriptor(), 0) != MAP_FAILED;
-    return mapped ? 0 : errno;
+    if (range_ == MAP_FAILED) return ENOMEM;
+    const void* mapped = mmap(bytes().data(), size_, PROT_READ | PROT_WRITE,
+                              MAP_SHARED | MAP_FIXED | flags, descriptor(), 0);
+    return mapped == MAP_FAILED ? errno : 0;
   }
 
   // The size is set first and at once, so a process that dies here leaves a file that can be
