@@ -57,8 +57,8 @@ void Leader::Flush() {
     bytes += entry.emplace_back(std::move(batches_.front())).size();
   }
   if (batches_.empty()) flusher_.HoldFor(kEntryGapPerNode * state_.nodes.size());
-  member_.Propose(Encode(entry),
-                  self_.loop.Now());  // If it is lost, its nodes send their batches again.
+  // If it is lost, its nodes send their batches again.
+  member_.Propose(Encode(entry), self_.loop.Now());
   FlushSoon();
 }
 

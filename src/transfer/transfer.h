@@ -104,7 +104,8 @@ class DataPath {
 
   // How a put of this size would be striped now.
   [[nodiscard]] virtual Result<Striping> StripingFor(std::uint64_t bytes) const = 0;
-  // Stores every fragment, parity too, under a fresh PutId. kBackpressure if nodes are full.
+  // Stores every fragment, parity too, under a fresh PutId or the section's. kBackpressure if nodes
+  // are full.
   [[nodiscard]] virtual std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) = 0;
   // The digest that Put would give, with nothing sent.
   [[nodiscard]] virtual std::unique_ptr<Transfer> DigestOnly(PutJob job, Done<Digest> done) = 0;

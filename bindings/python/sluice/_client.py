@@ -22,8 +22,8 @@ def connect(
 class Client:
     """A connection to a cluster, made by `connect`.
 
-    It is thread-safe, but copies on one thread at a time, so threads that each move much data
-    should each have their own.
+    It is thread-safe. But it copies on one thread at a time, except for puts and gets of 32 MiB
+    or more, so threads that each make many smaller ones should each have their own.
     """
 
     def __init__(self, native: _native.Client) -> None:
