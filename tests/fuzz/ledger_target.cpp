@@ -216,18 +216,26 @@ Script JoinWithEndlessMemory() {
           On(Declaring(0))};
 }
 
-// After the abort, only the first replica's tiling still knows the digest.
-Script PutUnderAnotherLayoutsDigest() {
+Commit PutUnderAnotherLayoutsDigest() {
   Commit put = Putting(1, 0);
   put.layout->digest = DigestOf(Encode(TileOf(0)));
   put.layout->body->front().first_array = 99;
+  return put;
+}
+
+// The stream's tiling outlives the abort, so both replicas know the digest and ignore the body.
+Script PutUnderAKnownDigest() {
   return {On(Declaring(0)),   On(Declaring(1)), On(Putting(0, 0)),
-          On(Abort{0, kNow}), RestoreReplica{}, On(put)};
+          On(Abort{0, kNow}), RestoreReplica{}, On(PutUnderAnotherLayoutsDigest())};
+}
+
+Script PutUnderAnUnknownDigest() {
+  return {On(Declaring(0)), On(Declaring(1)), On(PutUnderAnotherLayoutsDigest())};
 }
 
 Corpus<Script> Scripts() {
-  return {{HandOff(), GiveUpAndRewind(), SpillAndRepair()},
-          {JoinWithEndlessMemory(), PutUnderAnotherLayoutsDigest()}};
+  return {{HandOff(), GiveUpAndRewind(), SpillAndRepair(), PutUnderAKnownDigest()},
+          {JoinWithEndlessMemory(), PutUnderAnUnknownDigest()}};
 }
 
 }  // namespace
