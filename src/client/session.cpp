@@ -17,8 +17,6 @@ constexpr Duration kRefusalPatience = 1s;
 constexpr std::uint64_t kMaxParcelBytes = 8 * kKiB;
 constexpr int kSurveysWithoutQuorum = 3;
 
-core::StreamCommand SyncOf(const std::string& stream) { return {stream, 0, core::Sync{}}; }
-
 }  // namespace
 
 Attempts::Attempts(io::Loop& loop, Timeout timeout)
@@ -118,7 +116,7 @@ Session::Steps<void> Session::Decide(Attempts& attempts, wire::Request::What loo
     outcome = co_await submitted;
     decided_at_ = loop_.Now();
     if (outcome) co_return Status();
-    if (outcome.error().code != Code::kUnavailable) co_return Fail(outcome.error());
+    if (!IsRetryable(outcome.error().code)) co_return Fail(outcome.error());
     const bool again = co_await attempts.Retry(outcome.error());
     if (!again) co_return Fail(outcome.error());
   }

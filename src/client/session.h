@@ -175,10 +175,12 @@ class Session {
   Steps<Answer> Insist(Attempts& attempts, wire::Request::What what);
   // Tries until the ledger has applied it. An outcome with an error is returned as that error.
   Steps<core::Outcome> Submit(Attempts& attempts, wire::Request::What what);
+  static core::StreamCommand SyncOf(const std::string& stream) { return {stream, 0, core::Sync{}}; }
   // Waits for the gateway to catch up with the ledger.
   Steps<core::Outcome> Sync(Attempts& attempts, const std::string& stream);
 
-  // Submits `look`, and then the command made from its outcome. Starts again if that is outdated.
+  // Submits `look`, and then the command made from its outcome. Starts again if that is outdated,
+  // or the ledger has no room for it.
   using Decision = std::function<wire::Request::What(const core::Outcome& now)>;
   Steps<void> Decide(Attempts& attempts, wire::Request::What look, Decision decision);
 

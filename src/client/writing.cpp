@@ -73,16 +73,15 @@ class Session::Turn {
 Session::Steps<Session::WriterPtr> Session::OpenWriter(Attempts& attempts, std::string stream,
                                                        Rank participant) {
   attempts.Concern(stream);
-  Result<core::Outcome> outcome = co_await Sync(attempts, stream);
-  if (!outcome) co_return Fail(outcome.error());
-  auto writer = std::make_shared<WriterState>(WriterState{.stream = stream,
-                                                          .participant = participant,
-                                                          .epoch = outcome->epoch,
-                                                          .token = Draw<Token>(),
-                                                          .opened_at = outcome->index});
-  auto attached = Submit(attempts, SetWriter(*writer, core::WriterState::kAttached, id_, host_));
-  outcome = co_await attached;
-  co_return outcome.map([&](const auto&) { return writer; });
+  auto writer = std::make_shared<WriterState>(
+      WriterState{.stream = stream, .participant = participant, .token = Draw<Token>()});
+  auto attaching = Decide(attempts, SyncOf(stream), [&](const core::Outcome& now) {
+    writer->epoch = now.epoch;
+    writer->opened_at = now.index;
+    return SetWriter(*writer, core::WriterState::kAttached, id_, host_);
+  });
+  const Status attached = co_await attaching;
+  co_return attached.map([&] { return writer; });
 }
 
 Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall call) {

@@ -131,6 +131,32 @@ TEST_F(Memory, TheSmallestNodesStayInBudgetUnderEndlessStreams) {
   ExpectNodesWithinBudget();
 }
 
+TEST_F(Memory, WritersAndDeclarationsWaitForRoomInAFullLedger) {
+  Start({.memory = kSmallestNode});
+  const Client client = Connect();
+  const Declaration declaration = FlowSpec{.bytes = 0}.declaration();
+  const auto declare = [&](int stream, Timeout timeout) {
+    return client.Declare(fmt::format("{:0200}", stream), 0, declaration, timeout);
+  };
+  int streams = 0;
+  while (Impatiently([&](Timeout timeout) { return declare(streams, timeout); })) ++streams;
+  std::vector<Writer> writers;
+  const std::string stream = fmt::format("{:0200}", 0);
+  const auto open = [&](Timeout timeout) {
+    return client.OpenWriter(stream, static_cast<Rank>(writers.size()), timeout);
+  };
+  while (Result<Writer> writer = Impatiently(open)) writers.push_back(*writer);
+
+  auto declaring = InBackground([&] { return declare(streams, kPatience); });
+  auto opening = InBackground([&] { return open(kPatience); });
+  EXPECT_TRUE(FailsWith(Impatiently(open), Code::kBackpressure, "the ledger is full"));
+  for (int full = 1; full < streams; ++full) {
+    Must(client.Abort(fmt::format("{:0200}", full), 0, kPatience));
+  }
+  EXPECT_TRUE(Ok(declaring.get()));
+  EXPECT_TRUE(Ok(opening.get()));
+}
+
 TEST_F(Memory, TheSmallestNodesRefuseAStepCutIntoMorePiecesThanTheyCanTrack) {
   constexpr std::uint64_t kPieces = 1'000;
   Start({.memory = kSmallestNode});
