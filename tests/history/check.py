@@ -7,6 +7,7 @@ from .record import Record
 
 CHECKS = (
     safety.answers_are_allowed,
+    safety.retryable_errors_come_at_the_timeout,
     safety.opens_follow_all_seals,
     safety.gets_return_what_was_put,
     safety.gets_keep_to_their_memory,

@@ -9,6 +9,7 @@ from .record import NO_ANSWER, RETRYABLE, Call, Event, Rank, Record, domain_of
 OPENS = ("next", "open")
 RELEASES = ("release", "give_up")
 STEP_IS_GONE = frozenset({"already_freed", "aborted"})
+CANCELLED = "cancelled by the recorder"
 
 # What each call may answer besides success and a retryable error. Other checks ask for the cause.
 FINAL_ANSWERS = {
@@ -22,6 +23,16 @@ def answers_are_allowed(record: Record) -> Iterator[str]:
     for call in record.calls:
         if call.code not in {"ok", NO_ANSWER, *RETRYABLE, *FINAL_ANSWERS.get(call.op, ())}:
             yield str(call)
+
+
+def retryable_errors_come_at_the_timeout(record: Record) -> Iterator[str]:
+    for call in record.every_call:
+        took = call.returned.seconds - call.invoked.seconds
+        early = took < call.details["timeout_ms"] / 1000 / 2
+        # The recorder's own cancellations, and gets that are recorded from their middle.
+        excused = call.details.get("message") == CANCELLED or call.op == "racing_get"
+        if call.code in RETRYABLE and early and not excused:
+            yield f"{call}, after {took:.3f} s of a timeout of {call.details['timeout_ms']} ms"
 
 
 def opens_follow_all_seals(record: Record) -> Iterator[str]:

@@ -36,7 +36,7 @@ class History:
 
     def call(self, name: str, who: str, op: str, at: float, code: str = "ok", **more: Any) -> None:
         self.calls[name] = {"who": who, "op": op, "at": at, "took": 0.1, "code": code}
-        self.calls[name] |= {"timeout_ms": 8000, "as_declared": True, **more}
+        self.calls[name] |= {"timeout_ms": 100, "as_declared": True, **more}
 
     def put(self, name: str, who: str, at: float, step: int, value: str, code: str = "ok") -> None:
         cells = {f"cell of {who}": value}
@@ -170,6 +170,10 @@ class CheckTest(unittest.TestCase):
         self.calls["identical"]["code"] = "too_large"
         self.assert_violates("answers_are_allowed")
 
+    def test_retryable_error_that_was_not_retried(self) -> None:
+        self.calls["identical"] |= {"code": "backpressure", "timeout_ms": 8000}
+        self.assert_violates("retryable_errors_come_at_the_timeout")
+
     def test_acknowledged_seal_forgotten(self) -> None:
         self.history.call("forgot", "c0", "next", 4.5, "incomplete", step=0)
         self.assert_violates("errors_have_a_cause")
@@ -252,13 +256,13 @@ class CheckTest(unittest.TestCase):
         self.assert_violates("errors_have_a_cause")
 
     def test_late_word_of_a_missing_producer(self) -> None:
-        self.calls["c0 told"]["took"] = 6
+        self.calls["c0 told"] |= {"took": 6, "timeout_ms": 8000}
         self.assert_violates("readers_hear_of_missing_producers")
         self.history.unprotected = {13}
         self.assert_violates()
 
     def test_no_word_of_a_missing_producer(self) -> None:
-        self.history.call("silence", "c0", "next", 12, "not_yet", took=8)
+        self.history.call("silence", "c0", "next", 12, "not_yet", took=8, timeout_ms=8000)
         self.assert_violates("readers_hear_of_missing_producers")
 
     def test_call_that_outlasts_its_timeout(self) -> None:

@@ -106,9 +106,10 @@ class Producer {
         mode == Mode::kBlocking
             ? writer_.Put(part.step, *part.declaration, pieces, how)
             : process_.AwaitOrCancel(writer_.StartPut(part.step, *part.declaration, pieces, how));
+    std::ignore = process_.Return(put);
     // The memory is ours again, so whatever the client still sent from it would be wrong.
     for (Block& block : part.blocks) block.Clear();
-    return process_.Return(std::move(put));
+    return put;
   }
 
   Process& process_;
