@@ -120,3 +120,21 @@ beside the new, so the cause is open.
   lower that floor.
 - A destroyed machine sends no reset, so its subtree waits out 250 ms and the slack, which is over 3 s at
   this size. That is probably most of the 4 to 5 s that its loss added to two steps.
+
+## Tidewater on one machine
+
+4,608 ranks and 64 nodes leave 9% of 32 cores idle. Ranks take 43%, data threads 22% and control threads 26%, with no
+function above 6%. Since every entry wakes 64 replicas, I tried [fewer and larger ones](alternatives/latency/gaps.patch),
+in three rounds on a fresh machine:
+
+| GB/s written | | Of `ocean`, by medians |
+|---|---|--:|
+| `ocean` | 5.02, 4.68, 5.23 | |
+| As it is | 3.26, 2.93, 3.31 | 65% |
+| No polling | 3.36, 3.02, 3.21 | 64% |
+| Entries 4 times as far apart | 3.22, 3.27, 3.31 | 65% |
+| Entries and relayed batches 8 times as far apart | 3.29, 3.41, 3.28 | 66% |
+| That, with no polling and a fifth of the audits | 3.30, 3.42, 3.46 | 68% |
+
+None reaches 70%, and the gaps would add 5 ms to every round of the log at this size, so nothing was kept. A rank here
+puts half a MiB, in fragments of 64 KiB, and each of those wakes two threads.

@@ -53,7 +53,9 @@ against 246 and 268), although I had blamed the fullest gateway.
 
 - **Polling** was rejected the first time, as a core on every node for 7%. Unconditional polling does cost
   `many` 5% (20.3, 19.8 against 21.2, 21.7). Polling only after a short wait costs it nothing
-  (21.4, 21.4), nor Tidewater on one machine, and gains `lockstep` 6%. An idle node sleeps.
+  (21.4, 21.4), nor Tidewater on one machine, and gains `lockstep` 6%. An idle node sleeps. I settled on 400 µs
+  without timing `many` again, and at that it [cost 13%](cost-per-byte.md#polling-among-scheduling-groups). Polling now also
+  stops while large bodies arrive.
   On another machine it did cost `many` 13%, so it now also stops while payload arrives: see
   [the cost per byte](cost-per-byte.md#polling-among-scheduling-groups).
 - **Leaving the leader** shows only once the reader's chain is shorter: with no pin it gave 257 against
