@@ -72,7 +72,9 @@ That run was not repeated, but two things were found afterwards that made steps 
 
 - **A restarted node read and verified all of its flash before it served or voted.** At 4 MiB/s, 256 MiB take 64 s, and
   after 5 s of that the others declare it dead and rebuild its flash from theirs. It now reads one segment, to check the
-  format, and the rest in the background. It rebuilds nothing that the scan may yet find.
+  format, and the rest in the background. It rebuilds nothing that the scan may yet find. At first the scan came
+  before all reads, so a get of a fragment that it had found waited for the rest of it, and did not turn to parity,
+  since the node answered pings. They now share the device equally.
 - **Repair went oldest step first,** four fragments at a time, so evicted steps came before the newest. In
   `slow_flash_test.cpp` a wiped node had the newest step back after 24.2 s, and with memory first it takes 0.12 s.
 

@@ -8,6 +8,8 @@ namespace {
 // Reads go first, but after this many bytes of them a segment is written: when both are
 // backlogged, reads get three quarters of the device.
 constexpr std::uint64_t kReadBytesPerSpill = 3 * kMaxSegmentBytes;
+// Likewise for the scan after a restart, which gets half.
+constexpr std::uint64_t kReadBytesPerScan = kMaxSegmentBytes;
 
 }  // namespace
 
@@ -55,12 +57,14 @@ bool FlashTier::RemoveGarbage() {
 bool FlashTier::Transfer() {
   if (!Reached(pacer_.ready_at())) return false;
   const bool spill_first = read_since_spill_ >= kReadBytesPerSpill;
-  return RecoverMore() || (spill_first && Spill()) || ServeRead() ||
-         (Reached(anticipation_.Pause(loop_.Now())) && Spill());
+  const bool scan_first = read_since_scan_ >= kReadBytesPerScan;
+  return (scan_first && RecoverMore()) || (spill_first && Spill()) || ServeRead() ||
+         RecoverMore() || (Reached(anticipation_.Pause(loop_.Now())) && Spill());
 }
 
 bool FlashTier::RecoverMore() {
   if (files_.Recovered() || !Reached(recovery_backoff_.ready_at())) return false;
+  read_since_scan_ = 0;
   const Instant started = loop_.Now();
   const bool progressed = files_.RecoverMore();
   Charge(started);
@@ -75,8 +79,10 @@ bool FlashTier::ServeRead() {
   lock.unlock();
   if (!reader) return false;
   (*reader)(files_);
-  // Reads from a cache count a little, or enough of them could hold up spilling for ever.
-  read_since_spill_ += std::max(Charge(started), PageCache::kPageBytes);
+  // Reads from a cache count a little, or enough of them could hold up the rest for ever.
+  const std::uint64_t bytes = std::max(Charge(started), PageCache::kPageBytes);
+  read_since_spill_ += bytes;
+  read_since_scan_ += bytes;
   anticipation_.NoteRead(loop_.Now());
   return true;
 }

@@ -47,6 +47,7 @@ class FlashTier {
   Backoff removal_backoff_;
   Backoff recovery_backoff_;
   std::uint64_t read_since_spill_ = 0;
+  std::uint64_t read_since_scan_ = 0;
   std::optional<Instant> alarm_;
 
   std::atomic<bool> awake_ = true;  // A step is posted, or recovery is still going on.

@@ -261,6 +261,30 @@ TEST_F(FlashTest, ARestartWithoutTheArenaKeepsWhatVerifiesAndRemovesLeftovers) {
   ExpectReadable(2, 8);
 }
 
+TEST_F(FlashTest, ReadsAndTheScanAfterARestartBothGoOn) {
+  constexpr std::uint64_t kNewest = 6;
+  for (std::uint64_t generation = 1; generation <= kNewest; ++generation) {
+    Fill(generation, 40);
+    Evict(generation);
+  }
+  flash_rate_ = 4 * kMiB;
+  Start();
+  const FragmentId found_first = Id(kNewest, 39);
+  ASSERT_TRUE(peer_->ReadsBack(found_first, kUsualBytes));
+  EXPECT_TRUE(store_->Scanning(kFirst));
+
+  // A read is always waiting, and a full arena caches none of them.
+  for (std::uint32_t index = 0; Insert(*store_, Id(9, index), kUsualBytes);) ++index;
+  std::uint32_t sent = 0;
+  const auto send = [&] {
+    return peer_->Send(wire::ReadBlocks{Id(kNewest, 39 - sent++ % 40), 0, kUsualBytes});
+  };
+  constexpr std::uint32_t kWaiting = 32;
+  while (sent < kWaiting) send();
+  while (sent < 1000 && store_->Scanning(kFirst)) peer_->Await(send() - kWaiting);
+  EXPECT_FALSE(store_->Scanning(kFirst));
+}
+
 TEST_F(FlashTest, ADeviceThatFailsDuringARestartProvesNoLossAndIsTriedAgain) {
   StartWithEvicted(20);
   flash_.unreachable = true;
