@@ -108,10 +108,9 @@ class Session {
   using WriterPtr = std::shared_ptr<WriterState>;
   using ReaderPtr = std::shared_ptr<ReaderState>;
   using StepPtr = std::shared_ptr<StepState>;
-
-  // `host` is how this process's machine is named to operators.
   using MakePath = std::function<std::unique_ptr<transfer::DataPath>(io::Loop&, wire::Credentials)>;
 
+  // `host` is how this process's machine is named to operators.
   Session(io::Loop& loop, ClusterSource source, std::string host,
           MakePath make_path = transfer::DataPath::Create);
 

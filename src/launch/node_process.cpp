@@ -154,7 +154,8 @@ class NodeProcess {
     }
     record_.memory = options_.memory.value_or(record_.memory);
     if (Status fits = CheckMemory(record_.memory, 1, limit); !fits) return fits;
-    const auto shares = node::ShareMemory(record_.memory, cluster_.founders.size(), options_.ledger_memory);
+    const auto shares =
+        node::ShareMemory(record_.memory, cluster_.founders.size(), options_.ledger_memory);
     if (!shares) return Fail(shares.error());
     shares_ = *shares;
     if (kept) return OpenMemoryIn(fs::path(record_.memory_folder).parent_path());
