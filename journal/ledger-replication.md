@@ -112,7 +112,7 @@ electorate of L's newest membership N includes **two granters with logs**, or on
 
 So a commit is lost only if, in some majority, *every* log that answers is older than what its node had acknowledged.
 With a node silent that takes two such disks. With none silent it takes a whole majority of old or empty disks. A majority
-that is simply empty is seen, and refused. The one exception is a log that no leader ever added to, which is
+that is simply empty is seen, and [salvaged](salvage.md). The one exception is a log that no leader ever added to, which is
 taken for a founding that was cut short, and refounds once everybody has answered.
 
 A plain standby is not in the electorate. A first version counted it, and an empty newcomer then made two wiped voters
@@ -132,13 +132,13 @@ of four look like three of five.
 
 ## When a majority of the logs is gone
 
-Every node holds a replica, so it is tempting to go on from the most advanced one. That cannot be made safe. The wiped
+Every node holds a replica, so it is tempting to go on from the most advanced one. That alone is not safe. The wiped
 voters were a majority, so they may have elected a leader, committed, and answered clients through their own gateways
-with no other node hearing of it. To the survivors that is the same as if nothing had happened. Going on would then
-skip an acknowledged step without an error, or serve a step that had been rewound. Failing every stream until it is
-rewound would still miss the streams that only the wiped nodes knew, and is no better for a job than a new cluster.
+with no other node hearing of it. To the survivors that is the same as if nothing had happened. Going on as if nothing had would
+skip an acknowledged step without an error, or serve a step that had been rewound.
 
-So the cluster stays down and its status says that the ledger is lost. What can be done is to make that rarer: a cluster
+At first the cluster therefore stayed down. It now goes on and says what is lost: see [salvage](salvage.md). We also made
+the case rarer: a cluster
 of four domains now has four voters, not three. It needs three to commit, but two wiped nodes no longer take the ledger,
 which with three voters they did for half of all pairs.
 

@@ -26,7 +26,7 @@ enum class Code : std::uint8_t {
   kAlreadyFreed = 13,  // The step was released, and its bytes are gone.
   kAborted = 14,       // The step was aborted or given up, or this consumer was retired.
   kRewound = 15,       // The stream was rewound. A writer must stop; a reader may call again.
-  kDataLost = 16,      // More fragments are proven gone than the parity covers.
+  kDataLost = 16,      // More is proven gone than the parity, or the ledger's voters, cover.
 
   // Fix the call.
   kInvalidArgument = 20,
@@ -43,8 +43,10 @@ enum class Code : std::uint8_t {
 
 struct Error {
   Code code = Code::kSystem;
-  std::string message;                  // Names the stream, the step and the ranks concerned.
-  std::optional<std::uint64_t> step{};  // Set with kIncomplete, and with kRewound (its first step).
+  std::string message;  // Names the stream, the step and the ranks concerned.
+  // Set with kIncomplete, with kRewound (its first step), and with kDataLost if the ledger was
+  // salvaged (the first step in doubt).
+  std::optional<std::uint64_t> step{};
 };
 
 template <class T>

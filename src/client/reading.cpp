@@ -2,6 +2,7 @@
 #include <limits>
 
 #include "base/codec.h"
+#include "base/era.h"
 #include "client/session.h"
 #include "geometry/box.h"
 
@@ -46,6 +47,18 @@ Session::Steps<core::Epoch> Session::EpochOf(Attempts& attempts, ReaderState& re
   co_return *reader.epoch;
 }
 
+Session::Steps<void> Session::EnterEra(Attempts& attempts, ReaderState& reader) {
+  const Result<core::Outcome> now = co_await Sync(attempts, reader.stream);
+  if (!now) co_return Fail(now.error());
+  reader.knows_of_loss = true;
+  if (reader.epoch >= EraOf(now->epoch)) co_return Status();
+  // From its start, so that the caller hears of each rewind since.
+  reader.epoch = EraOf(now->epoch);
+  reader.opened.clear();
+  reader.incomplete.clear();
+  co_return Status();
+}
+
 Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr reader,
                                                std::optional<Step> step) {
   attempts.Concern(reader->stream, step);
@@ -60,11 +73,16 @@ Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr rea
     open.known_incomplete = reader->incomplete;
     open.known_declaration = opened->schema ? opened->schema->digest() : Digest{};
     open.expected = reader->usual;
+    open.knows_of_loss = reader->knows_of_loss;
     auto asked = Ask<wire::Opened>(attempts.Left(), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
       const bool again = co_await attempts.Retry(answer.error());
       if (again) continue;
+      if (answer.error().code == Code::kDataLost) {
+        const Status entered = co_await EnterEra(attempts, *reader);
+        if (!entered) co_return Fail(entered.error());
+      }
       LearnFrom(*reader, *epoch, answer.error());
       co_return Fail(answer.error());
     }

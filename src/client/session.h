@@ -69,6 +69,7 @@ struct ReaderState {
   std::optional<core::Epoch> epoch{};
   std::set<Step> opened{};      // And not released.
   std::set<Step> incomplete{};  // Reported as such, and not opened or released since.
+  bool knows_of_loss = false;
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
   core::Layout usual{};  // The last step's first get, if it was small.
@@ -193,6 +194,8 @@ class Session {
                      const core::Layout& layout);
 
   Steps<core::Epoch> EpochOf(Attempts& attempts, ReaderState& reader);
+  // For a reader that is about to be told of lost steps, so that it can go on afterwards.
+  Steps<void> EnterEra(Attempts& attempts, ReaderState& reader);
   Steps<core::Plan> Locate(Attempts& attempts, StepState& step, const core::Layout& wanted,
                            std::vector<Digest> past_layouts = {});
   Steps<void> ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch, Step step,

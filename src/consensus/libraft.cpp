@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstdio>
+#include <span>
 #include <string>
+#include <utility>
 
 // The header's ABI checks are not valid C++.
 #pragma push_macro("static_assert")
@@ -116,9 +118,23 @@ Libraft::Libraft(SeatId seat, Term term, const Log& log, unsigned seed, const In
 
   raft_snapshot_metadata metadata = MetadataOf(log);
   std::vector<raft_entry> terms = TermsOf(log.After(log.base().index));
+  // Starting prints two positions into 64 bytes, which a later era's terms would overrun. So the
+  // library starts on stand-ins that change where the terms do, and gets the terms afterwards.
+  metadata.term = 1;
+  Term real = 0;
+  Term stand_in = 0;
+  for (raft_entry& entry : terms) {
+    stand_in += std::exchange(real, entry.term) != entry.term ? 1 : 0;
+    entry.term = stand_in;
+  }
   Step({.type = RAFT_START,
         .start = {term, 0, log.empty() ? nullptr : &metadata, log.base().index + 1, terms.data(),
                   static_cast<unsigned>(terms.size())}});
+  raft_trail& trail = raft_->trail;
+  trail.snapshot.term = log.base().term;
+  for (auto& record : std::span(trail.records, stand_in)) {
+    record.term = log.PositionOf(record.index).term;
+  }
 }
 
 Libraft::~Libraft() { raft_close(raft_.get(), nullptr); }

@@ -30,6 +30,7 @@ class RaftMember final : public Member {
  public:
   RaftMember(NodeId self, LogFile file, Host& host, std::uint64_t seed, Instant now)
       : self_(self),
+        host_(host),
         clock_(now),
         file_(std::move(file)),
         replica_(self, file_, host, seed, clock_.now()),
@@ -55,6 +56,10 @@ class RaftMember final : public Member {
       refounding_.OnRenounce(from, *renounce);
     } else if (const auto* standing = std::get_if<Standing>(&head)) {
       refounding_.OnStanding(from, *standing);
+    } else if (std::holds_alternative<Fetch>(head)) {
+      Send(host_, from, Fetched{host_.Snapshot()});
+    } else if (const auto* fetched = std::get_if<Fetched>(&head)) {
+      host_.Restore(fetched->state);
     } else {
       refounding_.OnInquire(from, std::get<Inquire>(head));
     }
@@ -100,6 +105,7 @@ class RaftMember final : public Member {
   [[nodiscard]] const Log& log() const { return file_.log(); }
 
   const NodeId self_;
+  Host& host_;
   WakingClock clock_;
   LogFile file_;
   Replica replica_;

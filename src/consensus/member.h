@@ -4,6 +4,8 @@
 
 #include <memory>
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -42,6 +44,15 @@ class Host {
   [[nodiscard]] virtual Bytes Snapshot() const = 0;
   // Does nothing if the host is already as far along.
   virtual void Restore(ByteView snapshot) = 0;
+
+  // Whether those other nodes have lately brought word of a leader.
+  [[nodiscard]] virtual bool InTouch() const = 0;
+  // These two work on a copy of the state, with `unapplied` applied to it.
+  // The nodes that may hold a later log or state: the `members` that have not left, and others.
+  [[nodiscard]] virtual std::set<NodeId> Roster(const std::set<NodeId>& members,
+                                                std::span<const ByteView> unapplied) = 0;
+  // A snapshot at index `era` that is safe to go on from, whatever entries are missing.
+  [[nodiscard]] virtual Bytes Salvage(std::span<const ByteView> unapplied, LogIndex era) = 0;
 
  protected:
   ~Host() = default;

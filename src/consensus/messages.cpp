@@ -17,8 +17,11 @@ bool Valid(const RaftMessage& message, NodeId from, Entries entries) {
 }
 
 bool Valid(const Inquire& /*inquire*/, NodeId /*from*/, Entries /*entries*/) { return true; }
+bool Valid(const Fetch& /*fetch*/, NodeId /*from*/, Entries /*entries*/) { return true; }
+bool Valid(const Fetched& /*fetched*/, NodeId /*from*/, Entries /*entries*/) { return true; }
 
 bool Valid(const Renounce& renounce, NodeId /*from*/, Entries /*entries*/) {
+  if (renounce.last == Position{}) return ValidTerm(renounce.ballot);  // A salvage with no log.
   return ValidRun(renounce.last, {}, renounce.ballot);
 }
 

@@ -55,14 +55,21 @@ struct Standing {
   LogIndex committed = 0;        // As far as it knows. No shorter log may refound the group.
   NodeId promised_to = kNoNode;  // The coordinator for whose ballot, `term`, the seat was drawn.
   Inquire answers;
+  LogIndex applied = 0;
+  bool followed = false;  // Its state has followed a leader, and is not just an old file's.
 };
 // With its entries, a whole log for a voter that has none yet.
 struct Founding {
   Term term = 0;
   Snapshot snapshot;
 };
+// Asks for the host's state, for a salvage.
+struct Fetch {};
+struct Fetched {
+  Bytes state;
+};
 
-using Message = std::variant<RaftMessage, Inquire, Renounce, Standing, Founding>;
+using Message = std::variant<RaftMessage, Inquire, Renounce, Standing, Founding, Fetch, Fetched>;
 
 void Send(Host& host, NodeId to, const Message& message, Entries entries = {});
 // Nothing unless it is well formed, in shape and in meaning.

@@ -30,11 +30,6 @@ const Standing* Find(const std::vector<Standing>& standings, SeatId seat) {
   return found == standings.end() ? nullptr : &*found;
 }
 
-std::string Named(std::vector<NodeId> nodes) {
-  std::ranges::sort(nodes);
-  return fmt::format("node{} {}", nodes.size() == 1 ? "" : "s", fmt::join(nodes, ", "));
-}
-
 bool Votes(const Membership& membership, SeatId seat) {
   return std::ranges::count(VotersOf(membership), seat) != 0;
 }
@@ -72,14 +67,28 @@ Standing Refounding::OwnStanding() const {
           file_.term(),
           log_.last(),
           std::max(host_.Applied(), file_.witnessed()),
-          promised ? promise_.coordinator : kNoNode};
+          promised ? promise_.coordinator : kNoNode,
+          {},
+          host_.Applied(),
+          followed_};
 }
 
-Refounding::Standings Refounding::Survey() const {
+std::string Refounding::Named(std::vector<NodeId> nodes) {
+  std::ranges::sort(nodes);
+  return fmt::format("node{} {}", nodes.size() == 1 ? "" : "s", fmt::join(nodes, ", "));
+}
+
+std::set<NodeId> Refounding::Members() const {
+  std::set<NodeId> nodes;
+  for (const Server& server : log_.membership()) nodes.insert(NodeOf(server.seat));
+  return nodes;
+}
+
+Refounding::Standings Refounding::Survey(const std::set<NodeId>& nodes) const {
   Standings standings;
-  for (const Server& server : log_.membership()) {
-    const auto heard = heard_.find(NodeOf(server.seat));
-    if (NodeOf(server.seat) == self()) {
+  for (const NodeId node : nodes) {
+    const auto heard = heard_.find(node);
+    if (node == self()) {
       standings.push_back(OwnStanding());
     } else if (heard != heard_.end() && now_ - heard->second.at < kStandingLifetime) {
       standings.push_back(heard->second.standing);
@@ -111,14 +120,9 @@ bool Refounding::Quorate(const Standings& standings) const {
 }
 
 bool Refounding::ShouldCoordinate(const Standings& standings) const {
-  if (now_ < outranked_until_) return false;
-  bool among_them = false;
-  for (const Standing& standing : standings) {
-    if (standing.led || !CanYieldTo(log_.last(), standing)) return false;
-    if (standing.last == log_.last() && NodeOf(standing.seat) < self()) return false;
-    among_them |= NodeOf(standing.seat) == self();
-  }
-  return among_them && Quorate(standings);
+  const auto yields = [&](const Standing& standing) { return CanYieldTo(log_.last(), standing); };
+  return now_ >= outranked_until_ && Members().contains(self()) && Foremost(standings) &&
+         std::ranges::all_of(standings, yields) && Quorate(standings);
 }
 
 bool Refounding::Seated(const Standing& standing) const {
@@ -132,12 +136,16 @@ bool Refounding::Granted(const Standing& standing) const {
 }
 
 Refounding::Standings Refounding::Grants() const {
-  Standings grants = Survey();
+  Standings grants = Survey(Members());
   std::erase_if(grants, [&](const Standing& standing) { return !Granted(standing); });
   return grants;
 }
 
 void Refounding::Tick() {
+  if (host_.InTouch()) {
+    StandBack();
+    followed_ = followed_ || host_.Applied() > file_.witnessed();
+  }
   if (!Leaderless()) {
     Forget();
     patience_ = kLeastPatience;
@@ -150,6 +158,7 @@ void Refounding::Tick() {
 // Standings from before a founding would make its seats look lost, and start another.
 void Refounding::Forget() {
   heard_.clear();
+  witnesses_.clear();
   forgotten_at_ = now_;
   electing_since_.reset();
 }
@@ -167,7 +176,7 @@ void Refounding::MeasureRoundTrip() {
 
 void Refounding::Poll() {
   MeasureRoundTrip();
-  const Standings standings = Survey();
+  const Standings standings = Survey(Members());
   const bool left_out = AnyLed(standings) && now_ - forgotten_at_ > kLeastPatience;
   poll_due_ = now_ + (left_out ? kSlowPollInterval : kPollInterval);
   for (const Standing& standing : standings) file_.Witness(standing.committed);
@@ -179,12 +188,18 @@ void Refounding::Poll() {
   }
   if (!unfounded.empty() && now_ >= offer_due_) Offer(unfounded);
 
-  Consider(standings);
+  if (Lost(standings) && Foremost(standings)) {
+    ConsiderSalvage();
+  } else {
+    witnesses_.clear();
+    if (Salvaging()) promise_ = {};
+    Consider(standings);
+  }
   const Inquire inquire{now_.time_since_epoch()};
   Message question = inquire;
   if (Coordinating()) question = Renounce{promise_.ballot, log_.last(), inquire};
-  for (const Server& server : log_.membership()) {
-    if (NodeOf(server.seat) != self()) Send(host_, NodeOf(server.seat), question);
+  for (const NodeId node : witnesses_.empty() ? Members() : witnesses_) {
+    if (node != self()) Send(host_, node, question);
   }
 }
 
@@ -218,6 +233,7 @@ void Refounding::Consider(const Standings& standings) {
 
 // A member that cannot write stays silent, so that nobody waits for it to coordinate.
 void Refounding::OnInquire(NodeId from, Inquire inquire) {
+  if (from < self()) StandBack();
   if (!file_.Save()) return;
   Standing standing = OwnStanding();
   standing.answers = inquire;
@@ -233,7 +249,9 @@ void Refounding::OnRenounce(NodeId from, const Renounce& renounce) {
 
 void Refounding::Grant(NodeId coordinator, const Renounce& renounce) {
   const Standing own = OwnStanding();
-  if (own.led || renounce.ballot <= own.term || !CanYieldTo(renounce.last, own)) return;
+  const bool yields =
+      StartsEra(renounce.ballot) ? own.last <= renounce.last : CanYieldTo(renounce.last, own);
+  if (own.led || renounce.ballot <= own.term || !yields) return;
   file_.RaiseTerm(renounce.ballot);
   replica_.Vacate();
   if (file_.Save()) promise_ = {renounce.ballot, coordinator, replica_.seat()};
@@ -243,7 +261,7 @@ void Refounding::OnStanding(NodeId from, const Standing& standing) {
   const Instant asked(standing.answers.sent);
   if (!Leaderless() || asked < forgotten_at_ || asked > now_) return;
   heard_[from] = {standing, now_, now_ - asked};
-  if (!Coordinating()) return;
+  if (!Coordinating() || Salvaging()) return;
   // With fewer than all, the rest get until the next poll.
   const Standings grants = Grants();
   if (grants.size() == log_.membership().size() && Quorate(grants)) Complete(grants);
@@ -302,19 +320,15 @@ void Refounding::OnFounding(Founding founding, std::vector<Entry> entries) {
 
 // Only the most advanced logs speak, since the others may know of former voters.
 std::string Refounding::Awaiting() const {
-  const Standings standings = Survey();
+  const Standings standings = Survey(Members());
   const auto ahead = [&](const Standing& standing) { return standing.last > log_.last(); };
   if (!Leaderless() || AnyLed(standings) || std::ranges::any_of(standings, ahead)) return {};
+  if (!witnesses_.empty()) return AwaitingSalvage();
+  if (Lost(standings)) return {};
   if (Quorate(standings)) return "the ledger's voters are choosing a leader";
-  const Roll roll = RollOf(standings);
-  if (roll.empty.size() >= roll.majority) {
-    return fmt::format(
-        "the ledger is lost: a majority of its voters, {}, came back empty; "
-        "`sluice down` discards the rest, for a new start",
-        Named(roll.empty));
-  }
+  if (RollOf(standings).silent.empty()) return "a majority of the ledger's voters came back empty";
   return fmt::format("the ledger has no leader; start {} again, with or without data",
-                     Named(roll.silent));
+                     Named(RollOf(standings).silent));
 }
 
 }  // namespace sluice::consensus

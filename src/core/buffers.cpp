@@ -5,6 +5,7 @@
 #include "core/declaration.h"
 #include "core/metadata.h"
 #include "core/pools.h"
+#include "core/salvage.h"
 
 namespace sluice::core {
 namespace {
@@ -38,6 +39,7 @@ void Remember(State& state, Buffer buffer) {
   for (Put& put : buffer.puts) put.placement.nodes = std::vector<NodeId>();
 
   Stream& stream = state.streams.at(buffer.stream);
+  NoteReadPastLoss(stream, buffer.declaration());
   stream.remembered[buffer.step] = buffer.generation;
   state.remembered.emplace(buffer.generation, std::move(buffer));
   if (stream.remembered.size() > kRememberedSteps) {

@@ -18,8 +18,8 @@
 
 namespace sluice::core {
 
-// How many times a stream has been rewound.
-using Epoch = std::uint32_t;
+// The start of the ledger's era, plus the times that a stream has been rewound in it.
+using Epoch = std::uint64_t;
 
 // The last entry that a command's sender knew of. The command spares whatever began after it.
 inline constexpr LogIndex kWhenApplied = std::numeric_limits<LogIndex>::max();

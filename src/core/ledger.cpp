@@ -7,6 +7,7 @@
 #include "core/declaration.h"
 #include "core/membership.h"
 #include "core/rules.h"
+#include "core/salvage.h"
 #include "core/streams.h"
 #include "core/verdicts.h"
 
@@ -31,7 +32,13 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           } else if constexpr (std::is_same_v<Action, Rewind>) {
             if (std::ranges::count(context.stream.rewinds, action.token, &Rewind::token)) return {};
           }
+          if constexpr (std::is_same_v<Action, Release>) {
+            if (epoch < context.stream.era) return {};  // Its step went with the salvage.
+          }
           Status current = CheckEpoch(context.name, context.stream, epoch, step);
+          if (current && !step && !std::is_same_v<Action, Rewind>) {
+            current = CheckResumed(context.name, context.stream);
+          }
           return current ? Apply(context, action) : current;
         }
       },
@@ -40,7 +47,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
 
 bool Unused(const Stream& stream) {
   return stream.live.empty() && stream.freed_steps == 0 && stream.writers.empty() &&
-         stream.rewinds.empty() && !stream.closed;
+         stream.rewinds.empty() && !stream.closed && !stream.loss;
 }
 
 Outcome OutcomeOf(Status status) {
@@ -95,8 +102,12 @@ Outcome Ledger::Execute(StreamCommand& command) {
   if (Status named = CheckName("stream", command.stream); !named) return OutcomeOf(named);
   const auto [entry, added] = state_.streams.try_emplace(command.stream);
   StreamContext context{state_, entry->first, entry->second};
-  const bool needs_room = added && !std::holds_alternative<Sync>(command.action);
-  const Status room = needs_room ? MakeRoomForNewStream(state_) : Status();
+  context.stream.era = state_.era();
+  const bool acts = !std::holds_alternative<Sync>(command.action);
+  const Status room = added && acts ? MakeRoomForNewStream(state_) : Status();
+  if (room && acts && command.epoch < state_.era()) {
+    NoteEarlierEpoch(context.stream, command.epoch, added);
+  }
   Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
   outcome.needs_body = context.needs_body;
   outcome.epoch = entry->second.epoch();
@@ -107,6 +118,8 @@ Outcome Ledger::Execute(StreamCommand& command) {
   }
   return outcome;
 }
+
+void Ledger::Salvage(std::uint64_t era) { core::Salvage(state_, era); }
 
 Bytes Ledger::Snapshot() const {
   Bytes snapshot{kLedgerFormat};

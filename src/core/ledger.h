@@ -33,6 +33,8 @@ class Ledger {
   [[nodiscard]] Bytes Snapshot() const;
   // Whether it took the snapshot, which it does only if that is ahead.
   [[nodiscard]] Result<bool> Restore(ByteView snapshot);
+  // See salvage.h.
+  void Salvage(std::uint64_t era);
 
  private:
   Outcome Execute(Command& command);

@@ -135,7 +135,8 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes = kStream + 3 * NameCost(name) + notes * kNote +
                         (stream.retired.size() + stream.giving_up.size()) * kNamedNote;
-  for (const std::string& group : stream.groups) bytes += kNote + NameCost(group);
+  const std::uint64_t lists = stream.loss ? 2 : 1;  // It comes to name the same groups.
+  for (const std::string& group : stream.groups) bytes += lists * (kNote + NameCost(group));
   for (const RankSet& told : std::views::values(stream.giving_up)) {
     bytes += RanksCost(told.members.size());
   }

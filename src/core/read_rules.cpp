@@ -58,7 +58,7 @@ Status Apply(StreamContext& context, const Release& release) {
   AcknowledgeGiveUp(context.stream, release);
   Buffer* buffer = state.FindLive(context.stream, release.step);
   if (buffer == nullptr || buffer->declared_at > release.as_of) {
-    if (context.stream.freed.Has(release.step)) return {};
+    if (context.stream.freed.Has(release.step) || WasLost(context.stream, release.step)) return {};
     return Fail(Code::kInvalidArgument, "{} is not declared, so it cannot be released",
                 NameOf(context.name, release.step));
   }

@@ -58,6 +58,15 @@ NodeState Node::state() const {
   return recovering ? NodeState::kRecovering : NodeState::kUp;
 }
 
+void Stream::ForgetWriters() {
+  writers.clear();
+  writers_metadata = 0;
+  lost.clear();
+  attached_writers = 0;
+  closed_writers = 0;
+  participants = 0;
+}
+
 const Stream* State::FindStream(std::string_view name) const { return Find(streams, name); }
 
 const Buffer* State::FindBuffer(Generation generation) const { return Find(buffers, generation); }

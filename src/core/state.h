@@ -12,6 +12,7 @@
 #include <boost/unordered/unordered_map.hpp>
 
 #include "base/codec.h"
+#include "base/era.h"
 #include "core/commands.h"
 #include "core/sets.h"
 
@@ -116,6 +117,16 @@ struct WriterLease {
 
 constexpr std::size_t kMaxGroupsNoted = 256;
 
+// What a stream lost when the ledger was salvaged: every step that had not been freed.
+struct Loss {
+  Step first = 0;                     // The first in doubt.
+  Epoch last_epoch = 0;               // That is known from before.
+  std::optional<Step> resumed_at{};   // The lowest step that it has been rewound to since.
+  std::set<std::string> read_past{};  // Groups that have finished a new step, and need no telling.
+
+  [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
+};
+
 struct Stream {
   std::map<Step, Generation> live;
   std::set<Step> unfinished;              // The live steps that are not complete.
@@ -135,7 +146,9 @@ struct Stream {
   std::uint32_t closed_writers = 0;
   std::set<std::string> groups;  // That any step has named, until there are kMaxGroupsNoted.
   std::set<Retiree> retired;
-  std::vector<Rewind> rewinds;
+  Epoch era = 0;
+  std::vector<Rewind> rewinds;  // In this era.
+  std::optional<Loss> loss;
 
   // Of the newest declaration.
   std::uint32_t participants = 0;
@@ -146,7 +159,8 @@ struct Stream {
   std::uint64_t writers_metadata = 0;  // Its writers' part of that.
   LogIndex finished_at = 0;            // 0 while it is in use.
 
-  [[nodiscard]] Epoch epoch() const { return rewinds.size(); }
+  [[nodiscard]] Epoch epoch() const { return era + rewinds.size(); }
+  void ForgetWriters();
   void Reopen(LogIndex now) {
     if (std::exchange(closed, false)) reopened_at = now;
   }
@@ -224,6 +238,7 @@ struct State {
 
   Unsaved<Changes> changes;
 
+  [[nodiscard]] std::uint64_t era() const { return EraOf(map_version); }
   [[nodiscard]] const Stream* FindStream(std::string_view name) const;
   [[nodiscard]] const Buffer* FindBuffer(Generation generation) const;
   [[nodiscard]] const Buffer* FindLive(const Stream& stream, Step step) const;

@@ -113,14 +113,10 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   for (std::set<Step>* noted : {&stream.given_up, &stream.aborted}) {
     noted->erase(noted->lower_bound(rewind.first), noted->end());
   }
-  stream.writers.clear();
-  stream.writers_metadata = 0;
-  stream.lost.clear();
+  stream.ForgetWriters();
   stream.retired.clear();
   stream.closed = false;
-  stream.attached_writers = 0;
-  stream.closed_writers = 0;
-  stream.participants = 0;
+  if (stream.loss && stream.loss->Covers(rewind.first)) stream.loss->resumed_at = rewind.first;
   stream.rewinds.push_back(rewind);
   Changed(context);
   return {};

@@ -12,8 +12,10 @@ namespace {
 constexpr std::size_t kFinishedStreamsKept = 16;
 
 // A rewound stream is never finished: only its epoch keeps an earlier attempt's writers out.
+// Nor is one that has lost steps to tell of.
 bool Finished(const Stream& stream) {
-  const bool deserted = stream.attached_writers == stream.lost.size() && stream.retired.empty();
+  const bool deserted =
+      stream.attached_writers == stream.lost.size() && stream.retired.empty() && !stream.loss;
   return stream.live.empty() && stream.rewinds.empty() && (stream.closed || deserted);
 }
 

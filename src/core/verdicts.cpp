@@ -35,6 +35,22 @@ tl::unexpected<Error> Gone(const std::string& name, const Stream& stream, Step s
               NameOf(name, step));
 }
 
+// About one `step`, or all that are in doubt.
+tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
+                           std::optional<Step> step = std::nullopt) {
+  const Step first = stream.loss ? stream.loss->first : 0;
+  const std::string what =
+      step ? NameOf(name, *step)
+           : fmt::format("whatever stream {} held from step {} on", Quoted(name), first);
+  const std::string next =
+      stream.loss && stream.loss->resumed_at
+          ? fmt::format("the stream goes on at step {}", *stream.loss->resumed_at)
+          : "to go on, rewind the stream and open its writers again";
+  return Fail({Code::kDataLost,
+               fmt::format("{} was lost with a majority of the ledger's voters; {}", what, next),
+               step.value_or(first)});
+}
+
 // Why a step that a reader wants is not there. `wanted` names it.
 tl::unexpected<Error> NothingToRead(const std::string& wanted, const Stream& stream) {
   if (stream.closed) return Fail(Code::kEndOfStream, "{}: the stream was closed", wanted);
@@ -87,13 +103,30 @@ Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
     return Fail(Code::kUnavailable, "this node has not yet heard that stream {} was rewound",
                 Quoted(name));
   }
-  const Step first =
-      std::ranges::min(std::span(stream.rewinds).subspan(epoch), {}, &Rewind::first).first;
+  if (epoch < stream.era) return Lost(name, stream, step);
+  const auto since = std::span(stream.rewinds).subspan(epoch - stream.era);
+  const Step first = std::ranges::min(since, {}, &Rewind::first).first;
   if (step && *step < first) return {};
   return Fail({Code::kRewound,
                fmt::format("stream {} was rewound to step {}, and a new attempt has begun",
                            Quoted(name), first),
                first});
+}
+
+Status CheckResumed(const std::string& name, const Stream& stream) {
+  if (stream.loss && !stream.loss->resumed_at) return Lost(name, stream);
+  return {};
+}
+
+bool WasLost(const Stream& stream, Step step) {
+  return stream.loss && stream.loss->Covers(step) && !stream.live.contains(step) &&
+         !stream.freed.Has(step);
+}
+
+Status CheckNoGap(const std::string& name, const Stream& stream, const Consumer& consumer) {
+  const std::optional<Loss>& loss = stream.loss;
+  if (!loss || !loss->Covers(loss->first) || loss->read_past.contains(consumer.group)) return {};
+  return Lost(name, stream);
 }
 
 Result<const Buffer*> BufferToWrite(const State& state, const std::string& name,
@@ -135,6 +168,7 @@ Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
       stream.given_up.contains(step)) {
     return GivenUp(name, step);
   }
+  if (WasLost(stream, step)) return Lost(name, stream, step);
   if (buffer == nullptr) {
     return stream.freed.Has(step) ? Gone(name, stream, step)
                                   : NothingToRead(NameOf(name, step), stream);

@@ -6,9 +6,17 @@
 
 namespace sluice::core {
 
-// Refuses a caller from before a rewind, unless it only concerns a `step` that the rewind kept.
+// Refuses a caller from before a rewind, unless it only concerns a `step` that the rewind kept,
+// and one from before a salvage.
 [[nodiscard]] Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
                                 std::optional<Step> step = std::nullopt);
+// Refuses a stream that has not been rewound since the ledger was salvaged.
+[[nodiscard]] Status CheckResumed(const std::string& name, const Stream& stream);
+// Whether the step went with a salvaged ledger, if there was such a step.
+[[nodiscard]] bool WasLost(const Stream& stream, Step step);
+// Refuses a consumer that would pass over lost steps.
+[[nodiscard]] Status CheckNoGap(const std::string& name, const Stream& stream,
+                                const Consumer& consumer);
 
 // The buffer that a put belongs to: live, or recently freed. kNotYet if it is undeclared.
 [[nodiscard]] Result<const Buffer*> BufferToWrite(const State& state, const std::string& name,

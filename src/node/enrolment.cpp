@@ -51,7 +51,7 @@ void Enrolment::Tick() {
     return;
   }
   const core::Node* node = state_.FindNode(self_.receipt());
-  was_enrolled_ = was_enrolled_ || node != nullptr;
+  if (node != nullptr) enrolled_in_ = state_.era();
   if (proposing_ || !feed_.Current() || Dismissed()) return;
   if (node == nullptr || node->dead) {
     const bool known = self_.id() < state_.nodes.size();
@@ -64,7 +64,7 @@ void Enrolment::Tick() {
 
 bool Enrolment::Dismissed() const {
   const core::Node* node = state_.FindNode(self_.receipt());
-  return node != nullptr ? node->removed : was_enrolled_;
+  return node != nullptr ? node->removed : enrolled_in_ == state_.era();
 }
 
 std::string Enrolment::Awaiting() const {

@@ -53,7 +53,7 @@ class Enrolment {
   std::vector<NodeId> contacts_;
   std::size_t next_to_ask_ = 0;
   bool proposing_ = false;
-  bool was_enrolled_ = false;
+  std::optional<std::uint64_t> enrolled_in_;  // An era. A salvage may forget that it joined.
   Pace seeks_;
 };
 

@@ -238,9 +238,9 @@ io::Signal<bool> Gateway::Changed(const std::string& stream, Instant deadline) {
 }
 
 const core::Stream& Gateway::StreamOf(const std::string& name) const {
-  static const core::Stream kUnknown;
+  unknown_.era = state_.era();
   const core::Stream* stream = state_.FindStream(name);
-  return stream != nullptr ? *stream : kUnknown;
+  return stream != nullptr ? *stream : unknown_;
 }
 
 Result<const core::Buffer*> Gateway::BufferFor(const wire::Begin& begin) const {
@@ -253,7 +253,11 @@ Result<const core::Buffer*> Gateway::BufferFor(const wire::Begin& begin) const {
 Result<const core::Buffer*> Gateway::BufferFor(const wire::Open& open) const {
   const core::Stream& stream = StreamOf(open.stream);
   const core::Consumer& consumer = open.pin.consumer;
-  return core::CheckEpoch(open.stream, stream, open.epoch).and_then([&] {
+  Status current = core::CheckEpoch(open.stream, stream, open.epoch);
+  if (current && open.next_after && !open.knows_of_loss) {
+    current = core::CheckNoGap(open.stream, stream, consumer);
+  }
+  return current.and_then([&] {
     return open.next_after
                ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
                                   open.known_incomplete)

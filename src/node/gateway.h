@@ -50,6 +50,7 @@ class Gateway {
   const core::State& state_;
   Proposer& proposer_;
   Courier courier_;
+  mutable core::Stream unknown_;  // Stands for any stream that the ledger lacks.
   std::map<std::string, std::vector<Sleeper>> sleepers_;
   std::map<DeclareKey, std::vector<Proposer::Done>> declaring_;
 };

@@ -129,6 +129,40 @@ class StagingNode final : public Node, private consensus::Host {
     gateway_.WakeAll();
   }
 
+  [[nodiscard]] bool InTouch() const override { return feed_.InTouch(); }
+
+  [[nodiscard]] core::Ledger CopyWith(std::span<const ByteView> entries) const {
+    core::Ledger copy;
+    Check(copy.Restore(Snapshot()).has_value(), "a ledger's own snapshot can be read");
+    for (const ByteView entry : entries) std::ignore = copy.ApplyEntry(entry, {});
+    return copy;
+  }
+
+  // A node that was declared dead may never return, so it is waited for only if it had a vote.
+  [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
+                                        std::span<const ByteView> unapplied) override {
+    std::set<NodeId> roster = members;
+    for (const auto& [node, address] : self_.cluster.Contacts()) roster.insert(node);
+    for (const core::Node& node :
+         unapplied.empty() ? state().nodes : std::vector(CopyWith(unapplied).state().nodes)) {
+      if (node.removed || (node.dead && !members.contains(node.info.id))) {
+        roster.erase(node.info.id);
+      } else {
+        roster.insert(node.info.id);
+        if (node.info.id >= state().nodes.size()) peers_.Learn(node.info.id, node.info.control);
+      }
+    }
+    return roster;
+  }
+
+  [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, LogIndex era) override {
+    core::Ledger copy = CopyWith(unapplied);
+    spdlog::error("the ledger's last entries are lost; it goes on without its {} steps",
+                  copy.state().buffers.size());
+    copy.Salvage(era);
+    return copy.Snapshot();
+  }
+
   void Deliver(NodeId from, wire::PeerMessage message) {
     std::visit([&](auto& held) { Receive(from, std::move(held)); }, message);
   }

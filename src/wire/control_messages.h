@@ -69,7 +69,8 @@ struct Open {
   // Already reported: each is worth another fill timeout's wait, unless it has been given up.
   std::set<Step> known_incomplete;
   Digest known_declaration;
-  core::Layout expected{};  // What the consumer will probably get, under that declaration.
+  core::Layout expected{};     // What the consumer will probably get, under that declaration.
+  bool knows_of_loss = false;  // It has been told of the steps that a salvage lost.
 };
 struct Opened {
   Step step = 0;

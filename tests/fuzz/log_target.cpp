@@ -3,6 +3,7 @@
 #include "consensus/log_file.h"
 #include "fuzz/target.h"
 #include "sim/fakes/fake_directory.h"
+#include "sim/fakes/lone_host.h"
 
 namespace sluice::fuzz {
 namespace {
@@ -43,7 +44,7 @@ Bytes ContentsOf(const File& file) {
   return out;
 }
 
-class IdleHost final : public Host {
+class IdleHost final : public sim::LoneHost {
   void Send(NodeId /*to*/, Bytes /*message*/) override {}
   [[nodiscard]] LogIndex Applied() const override { return 0; }
   void Apply(LogIndex /*index*/, ByteView /*entry*/) override {}

@@ -16,8 +16,6 @@ namespace {
 // Replicas that differ go on differing, so comparing them at some indices is enough.
 constexpr LogIndex kCompareEvery = 3;
 
-StepName NameOf(const core::Buffer& buffer) { return {buffer.stream, buffer.step, buffer.epoch}; }
-
 std::uint64_t EvictedBytes(const core::Buffer& buffer) {
   std::uint64_t bytes = 0;
   for (const auto& [node, share] : buffer.shares) bytes += share.evicted;
@@ -65,12 +63,21 @@ void Checker::LookAtLedger(const Machine& machine, const core::Ledger& ledger) {
   if (index > index_) Advance(ledger.state());
 }
 
+StepName Checker::NameOf(const core::Buffer& buffer) const {
+  return {buffer.stream, buffer.step, history_.Count(buffer.stream, buffer.epoch)};
+}
+
 void Checker::Advance(const core::State& state) {
+  if (state.era() != EraOf(index_)) {
+    report_.Require(salvage_allowed_, "the ledger was salvaged, though it had not been lost");
+    report_.Count("reached: ledger salvaged");
+    for (const StreamPlan& stream : plan_.streams)
+      history_.Begin(stream.name, state.era(), kMaxStep);
+  }
   for (const auto& [name, stream] : state.streams) {
     CheckWriters(name, stream);
-    std::vector<Step>& firsts = history_.rewinds[name];
-    while (firsts.size() < stream.rewinds.size())
-      firsts.push_back(stream.rewinds[firsts.size()].first);
+    core::Epoch epoch = stream.era;
+    for (const core::Rewind& rewind : stream.rewinds) history_.Begin(name, ++epoch, rewind.first);
   }
   const auto earlier = std::exchange(buffers_, {});
   for (const auto& [generation, buffer] : state.buffers) {
@@ -186,7 +193,7 @@ void Checker::CheckStripes(const core::Buffer& buffer, const Placement& placemen
 
 void Checker::CheckHistory() {
   for (const auto& [name, step] : history_.steps) {
-    if (step.reported_lost && !lost_.contains(name)) {
+    if (step.reported_lost && !lost_.contains(name) && !history_.LostInSalvage(name)) {
       report_.Require(false, "{} was reported lost, but its parity covers what is gone",
                       core::NameOf(name.stream, name.step));
     }

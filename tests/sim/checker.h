@@ -16,6 +16,8 @@ class Checker {
   void Look();
   // From now on, stripes may lack more than their parity covers.
   void AllowLoss() { loss_allowed_ = true; }
+  void AllowSalvage(bool allowed) { salvage_allowed_ = allowed; }
+  [[nodiscard]] std::uint64_t era() const { return EraOf(index_); }
 
   // What the nodes still hold or disagree on, in words. Empty once all is clean.
   [[nodiscard]] std::string Leftovers() const;
@@ -34,6 +36,7 @@ class Checker {
     std::set<FragmentId> unread;  // Those on flash that this process has yet to find there.
   };
 
+  [[nodiscard]] StepName NameOf(const core::Buffer& buffer) const;
   void LookAtLedger(const Machine& machine, const core::Ledger& ledger);
   void Advance(const core::State& state);
   void CheckWriters(const std::string& name, const core::Stream& stream);
@@ -52,6 +55,7 @@ class Checker {
   History& history_;
   Report& report_;
   bool loss_allowed_ = false;
+  bool salvage_allowed_ = false;
 
   std::vector<Sighting> sightings_;
   std::map<LogIndex, Digest> digests_;

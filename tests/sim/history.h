@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/era.h"
 #include "core/commands.h"
 #include "sim/plan.h"
 
@@ -45,6 +46,7 @@ struct StepHistory {
   bool reported_lost = false;  // A get returned kDataLost.
 };
 
+// Epochs here are counted without gaps: one for each rewind, and one for each salvage.
 // After a rewind a step is put again, with other numbers.
 struct StepName {
   std::string stream;
@@ -64,6 +66,25 @@ struct History {
     return steps.try_emplace(NameOf(stream.name, step, epoch), stream).first->second;
   }
 
+  // The stream has reached the ledger's `epoch`, and from step `first` on it will be put again.
+  void Begin(const std::string& stream, core::Epoch epoch, Step first) {
+    if (!epochs[stream].insert(epoch).second) return;
+    rewinds[stream].push_back(first);
+    if (epoch == EraOf(epoch)) salvaged_in[stream] = EpochOf(stream);
+  }
+  // From the ledger's numbering.
+  [[nodiscard]] core::Epoch Count(const std::string& stream, core::Epoch epoch) const {
+    if (!epochs.contains(stream)) return 0;
+    return std::distance(epochs.at(stream).begin(), epochs.at(stream).upper_bound(epoch));
+  }
+  [[nodiscard]] bool BeforeSalvage(const std::string& stream, core::Epoch epoch) const {
+    return salvaged_in.contains(stream) && epoch < salvaged_in.at(stream);
+  }
+  // Whether the step went with a salvaged ledger, or cannot be put yet because of one.
+  [[nodiscard]] bool LostInSalvage(const StepName& name) const {
+    return BeforeSalvage(name.stream, name.epoch);
+  }
+
   [[nodiscard]] core::Epoch EpochOf(const std::string& stream) const {
     return rewinds.contains(stream) ? rewinds.at(stream).size() : 0;
   }
@@ -73,7 +94,7 @@ struct History {
     return std::ranges::min(std::span(rewinds.at(stream)).subspan(epoch));
   }
   [[nodiscard]] bool MayBeGone(const StepName& name) const {
-    return name.step >= RewoundTo(name.stream, name.epoch) ||
+    return name.step >= RewoundTo(name.stream, name.epoch) || LostInSalvage(name) ||
            (steps.contains(name) && steps.at(name).MayBeFreed());
   }
 
@@ -82,7 +103,9 @@ struct History {
   std::map<std::pair<std::string, Rank>, Token> writers;
   // Each rewind's first step. This is the ledger's word, since a cancelled call may yet count.
   std::map<std::string, std::vector<Step>> rewinds;
-  bool holding = false;       // Consumers put off their releases.
+  std::map<std::string, std::set<core::Epoch>> epochs;  // The ledger's, one for each of those.
+  std::map<std::string, core::Epoch> salvaged_in;       // The last time.
+  bool holding = false;                                 // Consumers put off their releases.
   std::uint64_t version = 0;  // Grows whenever something may have changed.
 };
 

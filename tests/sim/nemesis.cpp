@@ -84,6 +84,8 @@ Script Nemesis::Inject(Fault fault) {
       return Destroy(LoseDuringMove());
     case Fault::kLosePastParity:
       return Destroy(LosePastParity());
+    case Fault::kLoseLedger:
+      return Destroy(LoseLedger());
     case Fault::kJoin:
       return Join();
     case Fault::kDrain:
@@ -224,7 +226,12 @@ Script Nemesis::KillRank() {
 // The old producers run on until they are told, as those of a hung job might.
 Script Nemesis::Rewind() {
   if (std::exchange(rewinding_, true)) co_return {};
-  const StreamPlan& stream = rng_.Pick(plan_.streams);
+  co_await RestartFromCheckpoint(rng_.Pick(plan_.streams));
+  rewinding_ = false;
+  co_return {};
+}
+
+Script Nemesis::RestartFromCheckpoint(const StreamPlan& stream) {
   const std::vector<RankProcess*> producers = workload_.RanksOf<Producer>(stream);
   const Step checkpoint = std::ranges::min(producers, {}, &RankProcess::Progress)->Progress();
   const Step first = checkpoint - rng_.Between(0, std::min<Step>(checkpoint, 2));
@@ -235,7 +242,6 @@ Script Nemesis::Rewind() {
     rank->Kill();
     rank->Start();
   }
-  rewinding_ = false;
   co_return {};
 }
 

@@ -43,6 +43,7 @@ class Nemesis {
   Script Restart(Victims victims);
   Script KillRank();
   Script Rewind();
+  Script RestartFromCheckpoint(const StreamPlan& stream);
   Script Join();
   Script Drain();
   Script AddReplacement(const Machine& leaving, const std::string& host);
@@ -55,6 +56,8 @@ class Nemesis {
   Script LoseNode();
   Script LoseDuringMove();
   Script LosePastParity();
+  Script LoseLedger();
+  Script WipeVoters(Victims victims);
   // Stops the machine first. `older` is a copy of its disk from before.
   void Spoil(Machine& machine, DiskLoss loss, Disk older);
 

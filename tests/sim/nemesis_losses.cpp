@@ -1,4 +1,5 @@
 // The faults that destroy data.
+#include "core/ledger.h"
 #include "sim/nemesis.h"
 
 namespace sluice::sim {
@@ -168,6 +169,72 @@ Script Nemesis::LosePastParity() {
   }
   co_await AWhile();
   for (Machine* machine : victims) cluster_.Start(*machine);
+  co_return {};
+}
+
+// A majority of the voters lose their logs, often after committing for a while on their own.
+Script Nemesis::LoseLedger() {
+  if (draining_ || std::exchange(rewinding_, true)) co_return {};
+  Victims victims;
+  const auto note_voters = [&](const ClusterStatus& status) {
+    victims.clear();
+    for (const NodeStatus& node : status.nodes) {
+      if (node.voter) victims.push_back(&cluster_.machines()[node.id]);
+    }
+    return status.is_protected;
+  };
+  co_await operator_.AwaitStatus("the voters", note_voters);
+  const std::size_t count = rng_.Between(victims.size() / 2 + 1, victims.size());
+  while (victims.size() > count) {
+    std::swap(rng_.Pick(victims), victims.back());
+    victims.pop_back();
+  }
+  // A stream that only the victims had heard of could not be told from a new one.
+  const auto known = [&](const StreamPlan& stream) {
+    return std::ranges::all_of(cluster_.machines(), [&](const Machine& machine) {
+      return !machine.node || machine.node->ledger().state().FindStream(stream.name) != nullptr;
+    });
+  };
+  // If every node in the cluster file came back empty, they would found a new cluster. And a
+  // survivor that has missed a node's removal would wait for an operator to start that node.
+  std::uint64_t map_version = 0;
+  for (const Machine* machine : victims) {
+    if (!machine->node) continue;
+    map_version = std::max(map_version, machine->node->ledger().state().map_version);
+  }
+  const auto survives = [&](const auto& contact) {
+    const Machine& machine = cluster_.machines()[contact.first];
+    return machine.node && std::ranges::count(victims, &machine) == 0 &&
+           machine.node->ledger().state().map_version >= map_version;
+  };
+  const bool listed = std::ranges::any_of(cluster_.file().Contacts(), survives);
+  if (listed && std::ranges::all_of(plan_.streams, known)) co_await WipeVoters(victims);
+  rewinding_ = false;
+  co_return {};
+}
+
+Script Nemesis::WipeVoters(Victims victims) {
+  if (rng_.Percent(60)) {
+    for (Machine& other : cluster_.machines()) {
+      if (std::ranges::count(victims, &other) == 0) world_.network().Isolate(other.address);
+    }
+    co_await io::Sleep(loop_, rng_.Between(0s, 2s));
+  }
+  report_.Count("fault: a majority of the ledger's logs is lost");
+  checker_.AllowLoss();
+  checker_.AllowSalvage(true);
+  const std::uint64_t era = checker_.era();
+  for (Machine* machine : victims) {
+    Spoil(*machine, rng_.OneOf({DiskLoss::kWhole, DiskLoss::kMemory}), cluster_.BlankDisk());
+  }
+  world_.network().Heal();
+  co_await AWhile();
+  for (Machine* machine : victims) cluster_.Start(*machine);
+  co_await operator_.AwaitStatus("a salvage", &ClusterStatus::has_quorum);
+  if (checker_.era() == era) report_.Count("reached: the votes had moved away in time");
+  co_await operator_.AwaitProtection();
+  checker_.AllowSalvage(false);
+  for (const StreamPlan& stream : plan_.streams) co_await RestartFromCheckpoint(stream);
   co_return {};
 }
 

@@ -83,7 +83,8 @@ std::vector<Fault> DrawFaults(Rng& rng) {
   const std::uint64_t percent = rng.OneOf({0U, 20U, 20U, 40U, 40U, 40U, 80U, 80U});
   for (std::size_t kind = 0; kind < kFaultKinds; ++kind) {
     const auto fault = static_cast<Fault>(kind);
-    if (rng.Percent(fault == Fault::kLosePastParity ? percent / 4 : percent)) {
+    const bool rare = fault == Fault::kLosePastParity || fault == Fault::kLoseLedger;
+    if (rng.Percent(rare ? percent / 4 : percent)) {
       faults.insert(faults.end(), rng.Between(1, 3), fault);
     }
   }

@@ -41,6 +41,7 @@ enum class Fault : std::uint8_t {
   kLoseNode,
   kLoseDuringMove,
   kLosePastParity,
+  kLoseLedger,
   kJoin,
   kDrain,
   kRewind,

@@ -25,6 +25,7 @@ void RankProcess::Kill() {
 }
 
 bool RankProcess::Enter(core::Epoch epoch) {
+  epoch = stage_.history.Count(stream_.name, epoch);
   if (epoch <= epoch_) return false;
   for (; epoch_ < epoch; ++epoch_) {
     resume_at_ = std::min(resume_at_, stage_.history.rewinds.at(stream_.name).at(epoch_));
@@ -34,7 +35,9 @@ bool RankProcess::Enter(core::Epoch epoch) {
 
 bool RankProcess::Expect(const Status& status) {
   const bool rewound = !status && status.error().code == Code::kRewound && Outdated();
-  return !rewound && caller_->Expect(status);
+  const bool lost = !status && status.error().code == Code::kDataLost &&
+                    stage_.history.LostInSalvage(NameOf(resume_at_));
+  return !rewound && !lost && caller_->Expect(status);
 }
 
 Script Producer::Run() {
@@ -113,6 +116,7 @@ Script Consumer::Run() {
     caller().SetStep(resume_at());
     const Result<StepPtr> opened =
         co_await caller().Try<StepPtr>("open", open, stage().plan.call_timeout);
+    if (!opened && opened.error().code == Code::kDataLost) OnLost(opened.error());
     if (Enter(reader->epoch.value_or(0))) {
       ended_ = false;
       if (opened) session().Abandon(**opened);
@@ -157,6 +161,11 @@ Script Consumer::OnRefused(ReaderPtr reader, Error error) {
     co_await caller().Sleep(100ms);
     co_return {};
   }
+  if (error.code == Code::kDataLost) {
+    co_await caller().Sleep(100ms);
+    if (!uses_next_ && step < stream().steps) co_await Release(reader, step, nullptr);
+    co_return {};
+  }
   ended_ = error.code == Code::kEndOfStream && resume_at() == stream().steps;
   if (ended_) co_return {};
   const bool excused = error.code == Code::kAlreadyFreed || error.code == Code::kEndOfStream;
@@ -198,7 +207,14 @@ Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
   co_return {};
 }
 
+void Consumer::OnLost(const Error& error) {
+  stage().report.Require(stage().history.salvaged_in.contains(stream().name) && error.step,
+                         "unexpected error: {}", Doing());
+  told_lost_from_ = std::min(told_lost_from_, error.step.value_or(kMaxStep));
+}
+
 bool Consumer::MayHaveReleased(Step step) {
+  if (step >= told_lost_from_ && stage().history.LostInSalvage(NameOf(step))) return true;
   const StepHistory::Group& group = HistoryOf(step).groups[group_];
   return group.giving_up || group.releasing.contains(rank());
 }

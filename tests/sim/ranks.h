@@ -46,7 +46,7 @@ class RankProcess {
   bool Enter(core::Epoch epoch);
   void ResumeAt(Step step) { resume_at_ = step; }
   [[nodiscard]] bool Outdated() const { return epoch_ < stage_.history.EpochOf(stream_.name); }
-  // Fails the run on an error, unless it is due news of a rewind.
+  // Fails the run on an error, unless it is due news of a rewind or a salvage.
   bool Expect(const Status& status);
 
  private:
@@ -86,11 +86,14 @@ class Consumer final : public RankProcess {
   Script Read(StepPtr open);
   // With no `open`, the step is released unread.
   Script Release(ReaderPtr reader, Step step, StepPtr open);
-  // Whether this consumer, or an earlier process of it, may have done with the step.
+  void OnLost(const Error& error);
+  // Whether this consumer, or an earlier process of it, may have done with the step, or was told
+  // that it is lost.
   bool MayHaveReleased(Step step);
 
   std::size_t group_;
   bool uses_next_;
+  Step told_lost_from_ = kMaxStep;
   bool ended_ = false;  // It has been told that the stream has.
 };
 

@@ -67,11 +67,16 @@ TEST_F(StatusTest, NamesTheVotersThatAreAwaitedAlsoWhenTheFirstNodeIsEmpty) {
   EXPECT_THAT(Ask().awaiting, HasSubstr("no leader; start nodes 3, 4 again"));
 }
 
-TEST_F(StatusTest, SaysThatTheLedgerIsLostWithAMajorityOfItsVoters) {
-  for (const NodeId node : {0, 1, 3}) Wipe(node);
+TEST_F(StatusTest, NamesTheNodeThatASalvageAwaits) {
+  for (const NodeId node : {0, 1, 3, 4}) Wipe(node);
   for (const NodeId node : {0, 1, 3}) rig_.cluster.Start(machine(node));
   ASSERT_TRUE(rig_.Run(3s));
-  EXPECT_THAT(Ask().awaiting, HasSubstr("the ledger is lost"));
+  EXPECT_THAT(Ask().awaiting, HasSubstr("to be whole; start node 4 again"));
+
+  rig_.checker.AllowSalvage(true);
+  rig_.cluster.Start(machine(4));
+  Do(operator_.AwaitProtection());
+  EXPECT_GT(rig_.checker.era(), 0);
 }
 
 }  // namespace

@@ -34,6 +34,18 @@ Bytes Group::Node::Snapshot() const {
   return Encode(State{applied_, hash_, Bytes(group_.load.state_bytes)});
 }
 
+std::set<NodeId> Group::Node::Roster(const std::set<NodeId>& /*members*/,
+                                     std::span<const ByteView> /*unapplied*/) {
+  std::set<NodeId> nodes;
+  for (NodeId node = 0; node < group_.size(); ++node) nodes.insert(node);
+  return nodes;
+}
+
+Bytes Group::Node::Salvage(std::span<const ByteView> /*unapplied*/, LogIndex /*era*/) {
+  group_.violation_ = "the log was salvaged";
+  return Snapshot();
+}
+
 void Group::Node::Restore(ByteView snapshot) {
   const Result<State> state = Decode<State>(snapshot);
   if (!state || state->applied <= applied_) return;

@@ -40,6 +40,10 @@ class Group {
     void Apply(LogIndex index, ByteView entry) override;
     [[nodiscard]] Bytes Snapshot() const override;
     void Restore(ByteView snapshot) override;
+    [[nodiscard]] bool InTouch() const override { return false; }
+    [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
+                                          std::span<const ByteView> unapplied) override;
+    [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, LogIndex era) override;
 
     std::unique_ptr<Member> member;  // Null while it is down.
     sim::FakeDirectory disk;
@@ -81,7 +85,7 @@ class Group {
   [[nodiscard]] NodeId Leader() const;
   // The leader's, ascending.
   [[nodiscard]] std::vector<NodeId> Voters() const;
-  // Empty unless hosts have disagreed, or two members have led in one term.
+  // Empty unless hosts have disagreed, two members have led in one term, or one has salvaged.
   [[nodiscard]] const std::string& violation() const { return violation_; }
 
   Conditions network;

@@ -5,11 +5,12 @@
 
 #include "base/checksum.h"
 #include "sim/fakes/fake_directory.h"
+#include "sim/fakes/lone_host.h"
 
 namespace sluice::consensus {
 namespace {
 
-class LogFileTest : public testing::Test, public Host {
+class LogFileTest : public testing::Test, public sim::LoneHost {
  protected:
   void Send(NodeId /*to*/, Bytes /*message*/) override {}
   [[nodiscard]] LogIndex Applied() const override { return kBase.index; }

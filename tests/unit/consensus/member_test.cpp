@@ -296,8 +296,10 @@ TEST_P(MemberTest, ARestartDuringAMoveGivesNoDomainAMajority) {
   EXPECT_THAT(group.Voters(), ElementsAre(1, 2, 3));
 }
 
-TEST_P(MemberTest, SaysThatTheLedgerIsLostWithAMajorityOfItsLogs) {
-  Group& group = Start(5);
+TEST_P(MemberTest, CommitsNothingWithoutAMajorityOfItsLogsWhileANodeIsSilent) {
+  Group& group = Start(7);
+  ASSERT_THAT(group.Voters(), ElementsAre(0, 1, 2, 3, 4));
+  group.Kill(6);
   for (const NodeId node : {0, 2, 3}) {
     group[node].disk = sim::FakeDirectory();
     group.Restart(node);
@@ -305,7 +307,7 @@ TEST_P(MemberTest, SaysThatTheLedgerIsLostWithAMajorityOfItsLogs) {
   group.Run(1s);
   EXPECT_FALSE(group.RunUntilCommit(20s));
   EXPECT_THAT(group[1].member->Awaiting() + group[4].member->Awaiting(),
-              HasSubstr("lost: a majority of its voters, nodes 0, 2, 3, came back empty"));
+              HasSubstr("to be whole; start node 6 again"));
 }
 
 TEST_P(MemberTest, CompactionBoundsTheFileAndSnapshotsAreNotRepeated) {

@@ -6,13 +6,14 @@
 
 #include "consensus/messages.h"
 #include "sim/fakes/fake_directory.h"
+#include "sim/fakes/lone_host.h"
 
 namespace sluice::consensus {
 namespace {
 
 constexpr SeatId Peer(NodeId node) { return 0x10000U | node; }
 
-class ScriptTest : public testing::Test, public Host {
+class ScriptTest : public testing::Test, public sim::LoneHost {
  protected:
   void Send(NodeId /*to*/, Bytes message) override { sent_.push_back(Parse(0, message).value()); }
   [[nodiscard]] LogIndex Applied() const override { return applied_; }

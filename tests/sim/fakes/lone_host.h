@@ -1,0 +1,23 @@
+// For tests of a single member or log file, which never come to a salvage.
+#pragma once
+
+#include "consensus/member.h"
+
+namespace sluice::sim {
+
+class LoneHost : public consensus::Host {
+ public:
+  [[nodiscard]] bool InTouch() const override { return false; }
+  [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
+                                        std::span<const ByteView> /*unapplied*/) override {
+    return members;
+  }
+  [[nodiscard]] Bytes Salvage(std::span<const ByteView> /*unapplied*/, LogIndex /*era*/) override {
+    Panic("nothing is salvaged");
+  }
+
+ protected:
+  ~LoneHost() = default;
+};
+
+}  // namespace sluice::sim

@@ -1,0 +1,72 @@
+// What a salvaged ledger makes of streams that changed in the entries that it lacks.
+#include <gtest/gtest.h>
+
+#include "core/ledger.h"
+#include "core/membership.h"
+#include "core/verdicts.h"
+
+namespace sluice::core {
+namespace {
+
+class SalvageTest : public testing::Test {
+ protected:
+  static State Founded() {
+    std::vector<NodeInfo> founders;
+    for (NodeId id = 0; id < 3; ++id) {
+      founders.push_back({.id = id, .memory_bytes = 4 * kMiB, .ledger_bytes = kMiB});
+    }
+    return Genesis({}, founders);
+  }
+  static Declare Declaring(Step step) {
+    const Declaration declaration{
+        .arrays = {{"a", DType::kUint32, {4}}}, .participants = 1, .consumers = {{"g", 1}}};
+    return {step, Named<Declaration>{DigestOf(Encode(declaration)), declaration}};
+  }
+
+  std::optional<Error> Do(Epoch epoch, StreamCommand::Action action) {
+    const Batch batch{Incarnation{1}, 1, {StreamCommand{"s", epoch, std::move(action)}}};
+    const Bytes entry = Encode(std::vector<Bytes>{Encode(batch)});
+    return ledger_.ApplyEntry(entry, batch.origin).answered.at(0).outcomes.at(0).error;
+  }
+  // The first step in doubt, if a new reader would be told of one.
+  [[nodiscard]] std::optional<Step> Gap() const {
+    const Status whole = CheckNoGap("s", ledger_.state().streams.at("s"), {"g", 0});
+    return whole ? std::nullopt : whole.error().step;
+  }
+
+  Ledger ledger_{Founded()};
+};
+
+TEST_F(SalvageTest, AWriterFromBeforeRevealsAStreamThatWasUnknown) {
+  ledger_.Salvage(kEraSpan);
+  EXPECT_EQ(Do(0, Declaring(5)).value().code, Code::kDataLost);
+  EXPECT_EQ(Do(kEraSpan, Declaring(5)).value().code, Code::kDataLost);
+  EXPECT_FALSE(Do(kEraSpan, Rewind{5, Token{1}}));
+  EXPECT_FALSE(Do(kEraSpan + 1, Declaring(5)));
+  EXPECT_EQ(Gap(), 0);
+}
+
+TEST_F(SalvageTest, AWriterFromBeforeRevealsARewindThatWasLost) {
+  EXPECT_FALSE(Do(0, Declaring(7)));
+  ledger_.Salvage(kEraSpan);
+  EXPECT_EQ(Do(0, Declaring(8)).value().step, 7);
+  EXPECT_FALSE(Do(kEraSpan, Rewind{6, Token{1}}));
+  EXPECT_EQ(Gap(), std::nullopt);
+
+  // Its epoch is the first rewind's too, but of another era.
+  EXPECT_EQ(Do(1, Declaring(6)).value().code, Code::kDataLost);
+  EXPECT_EQ(Gap(), 0);
+}
+
+TEST_F(SalvageTest, AReleaseFromBeforeSparesTheStepThatTookItsNumber) {
+  EXPECT_FALSE(Do(0, Declaring(0)));
+  ledger_.Salvage(kEraSpan);
+  EXPECT_TRUE(ledger_.state().buffers.empty());
+  EXPECT_FALSE(Do(kEraSpan, Rewind{0, Token{1}}));
+  EXPECT_FALSE(Do(kEraSpan + 1, Declaring(0)));
+  EXPECT_FALSE(Do(0, Release{0, {"g", 0}}));
+  EXPECT_EQ(ledger_.state().buffers.at(Generation{kEraSpan + 1}).groups[0].released.count, 0);
+}
+
+}  // namespace
+}  // namespace sluice::core
