@@ -53,3 +53,6 @@ having been told.
 The fault also leaves out two cases that the [guarantees](../docs/guarantees.md#salvage) list as limits: a stream that no
 survivor knows, and the wiping of every node in the cluster file. One seed met the second, and founded a new cluster.
 It also makes no rewind while the survivors are cut off; `salvage_test.cpp` covers a lost rewind and an unknown stream.
+
+With the fault added to every plan, 12,000 seeds pass, with 10,642 salvages among them. As a check on the checker, not
+telling new readers of the gap fails 6 of 1,000 such seeds with "a step was skipped".
