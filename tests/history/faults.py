@@ -106,7 +106,7 @@ class Faults:
         while time.monotonic() < end:
             if not deck:
                 deck = [self.crash, self.pause, self.lose_disk, self.older_disk]
-                deck += [self.lose_in_turn, self.kill_all]
+                deck += [self.lose_in_turn, self.kill_all, self.kill_all_and_lose_disk]
                 self._random.shuffle(deck)
             time.sleep(self._random.choice((0, 0.3, 1, 1, 2, 6)))
             nodes = self._victims(self._cluster.await_health())
@@ -163,6 +163,11 @@ class Faults:
 
     def kill_all(self, _nodes: list[Event]) -> None:
         kill(self._cluster.await_health()["nodes"])
+        self._restart()
+
+    def kill_all_and_lose_disk(self, nodes: list[Event]) -> None:
+        kill(self._cluster.await_health()["nodes"])
+        wipe(nodes)
         self._restart()
 
     def _victims(self, status: Event) -> list[Event]:
