@@ -36,6 +36,51 @@ Two of the checker's own first rules were wrong:
   `incomplete` first. The rule now excuses a step that can have been incomplete, which makes it weak: most steps
   under pressure are older than the one-second fill timeout.
 
+## Widening the load
+
+The first load cut every step afresh, into few boxes, wrote steps in order and never discarded one. Its faults took one
+node. So it missed most of what the client later gained. The additions were again written from the manual alone.
+
+- **Discards.** A rewind makes a step number mean two things, and producers that are separate processes would have to
+  agree on which attempt they are in. One process that plays a whole stream needs no such agreement, and its record is
+  checked against a sequential model. The price is that its ranks never die.
+- **A load can pass without reaching the code it was written for.** The first steady streams passed at once. Reading the
+  client afterwards showed that a plan is reused only for a get without holes, and a quarter of the tiles were holes.
+  With most holes gone, counters in a throwaway build showed 498 reused plans and 1,119 that came with the open, in 40 s.
+  The huge stream had 22 puts and 12 gets divided among threads. A planted bug, which reuses a plan across a hole, fails
+  the 25-second run 8 times.
+- **Believing the status.** Faults now take as many domains as `losses_covered` says, and one kind takes more the moment
+  `protected` returns.
+
+| Finding | Outcome |
+|---|---|
+| With a full ledger, `OpenWriter` returned `backpressure` after 1 ms of an 8 s timeout. `Declare` shared the fault | Fixed. No check saw it: the count of answers did. There is now a check |
+| A get can succeed after another client's abort, retirement or rewind, with the bytes of the attempt that it opened | Harmless, and now in the manual |
+
+Under ThreadSanitizer the usual streams ran for 60 s with no report. The huge stream was too slow there to be of use: one
+step was read in 100 s, and two puts were flagged as overdue, with the recorder's own clearing of their memory inside the
+timed call. That is now done outside it.
+
+## Checking changed tests
+
+Every change to a fault test between 8528940 and 44f910b was read by someone who had not written it.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| Seed 81480 | No. The status was, and it was the status that changed | Yes: the script still takes two domains whenever it says protected |
+| The simulator's checker excuses flash that is still being scanned | Yes, once the scan ran in the background | **No.** It also excused a fragment that a running node dropped after any failed read. It now excuses only what a restarted process has yet to find |
+| Two sweeps that wipe domains every 7 ms of a vote's move gave way to `moves_test.cpp` | No, they still passed | **No.** The new one strikes only around changes of membership, with hosts unfed. The sweeps are back |
+| Four voters may now refound without a plain standby | Yes: a standby must now be named ready before it can vote | Yes. Leaving a ready server out of the electorate fails `Moves.FromFourVotersToFive...` |
+| A forged layout under a known digest is ignored, not refused | Yes: tilings now keep their layouts | **No.** Its point was that a restored replica decides alike, which it asserts again. The fuzz corpus still expected the refusal, and failed |
+| The storm spoils a disk in every round, amid other faults | No | Stricter |
+| The ledger is salvaged where it stayed down | The behaviour changed | Yes: a salvage fails any run that did not wipe a majority, and the new excuses apply only after one |
+| The ledger's size in `rank_sets_count_against_the_ledger`, a second's wait in `flash_test.cpp`, four voters on four nodes, draining the last founder | The behaviour changed | Yes |
+
+Running 20,000 seeds with the stricter checker failed one, 6047 at bb12ecc, for another reason. After a restart of all,
+the voter that has to refound knew only the addresses in its snapshot and in the cluster file, and of nodes that called
+it. An empty voter that had joined since calls only on listed nodes, and the coordinator had just been taken off the
+list. A node that seeks a leader now names those that it cannot reach, and the listed nodes say where they are.
+
 ## Runs
 
 On loopback, several at once on a 32-core machine with a load average of about 100 when sampled. Nodes had 64 MiB, and
