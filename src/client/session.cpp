@@ -85,7 +85,7 @@ Session::Steps<void> Session::Connect(Attempts& attempts) {
   }
 }
 
-Session::Steps<void> Session::Administer(Attempts& attempts, std::string stream,
+Session::Steps<void> Session::Administer(Attempts& attempts, const std::string& stream,
                                          core::StreamCommand::Action action) {
   attempts.Concern(stream);
   if (auto* rewind = std::get_if<core::Rewind>(&action)) rewind->token = Draw<Token>();

@@ -148,7 +148,7 @@ class Session {
 
   // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind; its token or
   // `as_of` is filled in here.
-  Steps<void> Administer(Attempts& attempts, std::string stream,
+  Steps<void> Administer(Attempts& attempts, const std::string& stream,
                          core::StreamCommand::Action action);
   Steps<void> Dismiss(Attempts& attempts, std::uint32_t node, bool drain);
   Steps<ClusterStatus> GetStatus(Attempts& attempts);
