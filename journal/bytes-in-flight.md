@@ -105,3 +105,16 @@ The variants that were more than a constant are in [alternatives/network](altern
 
 `bare_tcp` itself was wrong on capped links: its loaders took seconds to connect, measured at different
 times, and together reported 3.4 GB/s on links of 2.
+
+## What is left
+
+At full size, capped links went from 3.06 to 4.2 GB/s. But a mirror gained more, from 1.92 to 2.78, so the
+ratio *fell*, from 1.59 to 1.51. The old ratio had flattered parity, since a mirror lost more to timeouts. 16+2
+lost its lead too (3.86), so 8+1 stays the default. [The figures](../docs/performance.md#tidewater) give the
+shares: most of the gap is reads, which fill the outbound links that calls and commits must cross. Turns for
+replies, so that a node keeps that queue short, are the next thing to build.
+
+Uncapped, Sluice went from 41% of bare TCP to 46%, with twice the rank machines; on 20 nodes, from 40% to 62%.
+With 64 nodes there is always a slow rank machine, whose readers fall steps behind. And a fragment costs
+over a dozen packets, of which four carry its bytes. Only much longer runs of bytes on one connection would
+close that gap, and a put of 3.8 MB, cut nine ways, does not have them.
