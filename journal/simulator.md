@@ -91,6 +91,10 @@ two steps at 28 KiB between them, and 217 fenced attempts at 31 KiB: a rank that
 and they stayed until the step was complete. The list now has a bound. When it is full, all attempts so far are fenced
 at once, by the log's index, and it starts again. With that alone, the seed passes at the commit where it failed.
 
+**Seed 66151** left a fragment unrepaired until a release, on nodes that were all full by the ledger's count. One had
+room, since a store evicts whole fragments and the ledger counts bytes. When the ledger finds no adopter, each node that
+may take the fragment now looks at its own arena.
+
 ## Sixty nodes
 
 Only 1 seed in 100 has a feed tree at all, so `staged/feed_test.cpp` sets one up. It pauses the leader for 350 ms and

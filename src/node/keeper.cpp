@@ -173,7 +173,7 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
       bool mine = placement.nodes[index] == self_.id() && !have.contains(id);
       if (core::Misplaced(state_, placement, index)) {
         ++misplaced;
-        mine = mine || core::AdopterOf(state_, placement, index, round) == self_.id();
+        mine = mine || Adopts(placement, index, round);
       }
       if (mine && !work.retry_at.contains(id)) work.to_rebuild.push_back(id);
     }
@@ -181,6 +181,16 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
   if (std::exchange(work.misplaced, misplaced) != misplaced) work.moved_at = now;
   work.check_placements = misplaced > 0;
   work.sound = !work.lacking && !work.check_placements;
+}
+
+bool Keeper::Adopts(const Placement& placement, std::uint32_t fragment, std::uint64_t round) const {
+  const NodeId adopter = core::AdopterOf(state_, placement, fragment, round);
+  if (adopter != kNoNode) return adopter == self_.id();
+  // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
+  const NodeUsage usage = store_.Usage();
+  return core::CanAdopt(state_, placement, fragment, self_.id()) &&
+         usage.memory_used + StoredBytes(placement.striping.Length(fragment)) <=
+             usage.memory_capacity;
 }
 
 void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, Work& work) {

@@ -64,6 +64,8 @@ class Keeper {
   Holdings Sift(const core::Buffer& buffer);
   void FenceStrays(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work);
+  [[nodiscard]] bool Adopts(const Placement& placement, std::uint32_t fragment,
+                            std::uint64_t round) const;
   void Spill(const core::Buffer& buffer, const Holdings& held, Work& work);
   void Evict(const core::Buffer& buffer);
   void StartRepairs();
