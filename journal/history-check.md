@@ -57,6 +57,9 @@ node. So it missed most of what the client later gained. The additions were agai
 | With a full ledger, `OpenWriter` returned `backpressure` after 1 ms of an 8 s timeout. `Declare` shared the fault | Fixed. No check saw it: the count of answers did. There is now a check |
 | A get can succeed after another client's abort, retirement or rewind, with the bytes of the attempt that it opened | Harmless, and now in the manual |
 
+One more of the checker's own rules was wrong. It let a reader hear of a rewind once, but a rewind that timed out had
+taken effect, and so had its repeat. The reader was rightly told twice.
+
 Under ThreadSanitizer the usual streams ran for 60 s with no report. The huge stream was too slow there to be of use: one
 step was read in 100 s, and two puts were flagged as overdue, with the recorder's own clearing of their memory inside the
 timed call. That is now done outside it.

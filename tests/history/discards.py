@@ -22,15 +22,17 @@ class Model:
         self._opened: dict[str, str] = {}  # as put in the attempt that the reader opened
         self._excuses: set[str] = set()  # for the gets of that open step
         self._writers_are_stale = False
-        self._reader_may_hear = False  # of a rewind
+        self._untold_rewinds = 0  # at most: one that timed out and its repeat may both count
         self._reader_must_hear = False
 
     def follow(self, call: Call) -> Iterator[str]:
+        if call.op == "rewind" and call.may_take_effect:
+            self._untold_rewinds += 1
         if call.code not in self._answers(call):
             yield str(call)
         elif call.code == "rewound" and call.op != "put":
             self._reader_must_hear = False
-            self._reader_may_hear &= call.op != "next"
+            self._untold_rewinds -= call.op == "next"
         elif call.ok:
             yield from self._succeed(call)
 
@@ -41,7 +43,7 @@ class Model:
                 return {"rewound", *unknown}
             case "next" if self._reader_must_hear:
                 return {"rewound", *unknown}
-            case "next" if self._reader_may_hear:
+            case "next" if self._untold_rewinds:
                 return {"ok", "rewound", *unknown}
             case "get" if "already_freed" in self._excuses:
                 return {"already_freed", *unknown}
@@ -57,7 +59,7 @@ class Model:
                 self._cells |= call.details["cells"]
             case "next":
                 self._opened, self._excuses = self._cells, set()
-                self._reader_may_hear = False
+                self._untold_rewinds = 0
                 if call.step != self._step:
                     yield f"{call}, in place of step {self._step}"
             case "get" | "racing_get":
@@ -67,7 +69,7 @@ class Model:
             case "abort" | "release":
                 self._step += 1
             case "rewind":
-                self._writers_are_stale = self._reader_may_hear = self._reader_must_hear = True
+                self._writers_are_stale = self._reader_must_hear = True
         if call.op in DISCARDS:
             self._cells = {}
             self._excuses.add(DISCARDS[call.op])

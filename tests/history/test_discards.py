@@ -43,6 +43,13 @@ class DiscardsTest(unittest.TestCase):
     def test_honest_record(self) -> None:
         assert not self.violations()
 
+    def test_reader_is_told_once_for_each_rewind_that_may_have_counted(self) -> None:
+        self.events["next again"]["code"] = "rewound"
+        self.events["get"] = event("next")
+        assert self.violations()
+        self.events["racing get"] = event("rewind", "unavailable")
+        assert not self.violations()
+
     def test_wrong_answers(self) -> None:
         changes: list[tuple[str, dict[str, Any]]] = [
             ("stale put", {"code": "ok"}),
