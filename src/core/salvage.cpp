@@ -8,10 +8,18 @@
 namespace sluice::core {
 namespace {
 
-Step FirstInDoubt(const Stream& stream) {
+// In a stream that is numbered consecutively, the first live step may have overtaken others.
+Step FirstUnfreed(const Stream& stream) {
   const auto& freed = stream.freed.intervals;
-  Step first = freed.empty() ? 0 : freed.rbegin()->second;
-  if (!stream.live.empty()) first = stream.live.begin()->first;
+  const Step start = freed.empty() ? 0 : freed.rbegin()->first;
+  const Step end = freed.empty() ? 0 : freed.rbegin()->second;
+  if (stream.live.empty()) return end;
+  const Step live = stream.live.begin()->first;
+  return end - start > 1 ? std::min(end, live) : live;
+}
+
+Step FirstInDoubt(const Stream& stream) {
+  const Step first = FirstUnfreed(stream);
   const std::optional<Loss>& earlier = stream.loss;
   const bool news = earlier && earlier->Covers(earlier->first) &&
                     (earlier->read_past.empty() || earlier->read_past != stream.groups);

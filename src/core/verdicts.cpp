@@ -35,10 +35,10 @@ tl::unexpected<Error> Gone(const std::string& name, const Stream& stream, Step s
               NameOf(name, step));
 }
 
-// About one `step`, or all that are in doubt.
+// About one `step`, or all that are in doubt. A caller's `epoch` may show that a rewind was lost.
 tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
-                           std::optional<Step> step = std::nullopt) {
-  const Step first = stream.loss ? stream.loss->first : 0;
+                           std::optional<Step> step = std::nullopt, Epoch epoch = 0) {
+  const Step first = stream.loss && epoch <= stream.loss->last_epoch ? stream.loss->first : 0;
   const std::string what =
       step ? NameOf(name, *step)
            : fmt::format("whatever stream {} held from step {} on", Quoted(name), first);
@@ -103,7 +103,7 @@ Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
     return Fail(Code::kUnavailable, "this node has not yet heard that stream {} was rewound",
                 Quoted(name));
   }
-  if (epoch < stream.era) return Lost(name, stream, step);
+  if (epoch < stream.era) return Lost(name, stream, step, epoch);
   const auto since = std::span(stream.rewinds).subspan(epoch - stream.era);
   const Step first = std::ranges::min(since, {}, &Rewind::first).first;
   if (step && *step < first) return {};

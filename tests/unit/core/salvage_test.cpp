@@ -28,9 +28,16 @@ class SalvageTest : public testing::Test {
     const Bytes entry = Encode(std::vector<Bytes>{Encode(batch)});
     return ledger_.ApplyEntry(entry, batch.origin).answered.at(0).outcomes.at(0).error;
   }
+  void Free(std::initializer_list<Step> steps) {
+    for (const Step step : steps) {
+      EXPECT_FALSE(Do(0, Declaring(step)));
+      EXPECT_FALSE(Do(0, Abort{step}));
+    }
+  }
+  [[nodiscard]] const Stream& stream() const { return ledger_.state().streams.at("s"); }
   // The first step in doubt, if a new reader would be told of one.
   [[nodiscard]] std::optional<Step> Gap() const {
-    const Status whole = CheckNoGap("s", ledger_.state().streams.at("s"), {"g", 0});
+    const Status whole = CheckNoGap("s", stream(), {"g", 0});
     return whole ? std::nullopt : whole.error().step;
   }
 
@@ -56,6 +63,29 @@ TEST_F(SalvageTest, AWriterFromBeforeRevealsARewindThatWasLost) {
   // Its epoch is the first rewind's too, but of another era.
   EXPECT_EQ(Do(1, Declaring(6)).value().code, Code::kDataLost);
   EXPECT_EQ(Gap(), 0);
+}
+
+TEST_F(SalvageTest, AReaderThatKnowsOfALostRewindIsToldThatEveryStepIsInDoubt) {
+  EXPECT_FALSE(Do(0, Declaring(7)));
+  ledger_.Salvage(kEraSpan);
+  EXPECT_EQ(CheckEpoch("s", stream(), 0).error().step, 7);
+  EXPECT_EQ(CheckEpoch("s", stream(), 1).error().step, 0);
+}
+
+TEST_F(SalvageTest, AStepThatWasOvertakenIsInDoubt) {
+  Free({3, 4});
+  EXPECT_FALSE(Do(0, Declaring(6)));
+  ledger_.Salvage(kEraSpan);
+  EXPECT_FALSE(Do(kEraSpan, Rewind{6, Token{1}}));
+  EXPECT_EQ(Gap(), 5);
+}
+
+TEST_F(SalvageTest, NumbersThatAStreamStridesOverAreNotInDoubt) {
+  Free({10, 20});
+  EXPECT_FALSE(Do(0, Declaring(30)));
+  ledger_.Salvage(kEraSpan);
+  EXPECT_FALSE(Do(kEraSpan, Rewind{30, Token{1}}));
+  EXPECT_EQ(Gap(), std::nullopt);
 }
 
 TEST_F(SalvageTest, AReleaseFromBeforeSparesTheStepThatTookItsNumber) {
