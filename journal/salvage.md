@@ -56,3 +56,14 @@ It also makes no rewind while the survivors are cut off; `salvage_test.cpp` cove
 
 With the fault added to every plan, 12,000 seeds pass, with 10,642 salvages among them. As a check on the checker, not
 telling new readers of the gap fails 6 of 1,000 such seeds with "a step was skipped".
+
+## What a second reading found
+
+| Finding | Fix |
+|---|---|
+| With steps 3 and 4 freed and step 6 live, the first in doubt was 6. After a rewind to 6, `Next` passed over a lost step 5 in silence | After consecutive freed steps, the next number is in doubt. Taking the lowest unfreed number would be always right, but says 0 or 1 for every stream that starts late or strides, so the rest is a stated limit |
+| A reader that had heard of a lost rewind was told the first step in doubt as of before that rewind | Its epoch shows the rewind, and it is told step 0 |
+| **A salvage with no uncovered loss.** A voter goes down, new nodes join and take the votes, and the other old voters are wiped one at a time. After a restart of all, the three founders start first. That looked exactly like two of three wiped while the third restarts | A node with no log saves one index that it has followed, so it no longer passes for freshly wiped. The index counts for nothing but holding a salvage back, since it may be from an earlier cluster. A delay for late starters was not built: it would prove nothing |
+
+The simulator makes neither out-of-order steps nor lost rewinds, so `salvage_test.cpp` covers the first two.
+`staged/salvage_test.cpp` plays the third, and shows that the checker fails a salvage that it was not told to allow.

@@ -73,6 +73,8 @@ std::size_t MemoryOf(const Entry& entry) { return sizeof(Entry) + entry.data.siz
 }  // namespace
 
 Status LogFile::Load() {
+  const std::optional<Header> seen = LoadHeader(ReadFile(directory_, kSeenName));
+  seen_ = seen && seen->first == kMagic ? seen->second : 0;
   const Bytes contents = ReadFile(directory_, kName);
   const std::optional<Header> header = LoadHeader(contents);
   if (!header || header->first != kMagic) return {};
@@ -160,6 +162,13 @@ bool LogFile::Save() {
   torn_ = !directory_.Append(kName, bytes);
   if (!torn_) MarkSaved();
   return !torn_;
+}
+
+void LogFile::SaveSeen() {
+  if (seen_saved_ || !log_.empty() || host_.Applied() == 0) return;
+  Bytes bytes(kHeaderBytes);
+  StoreHeader({kMagic, host_.Applied()}, bytes);
+  seen_saved_ = directory_.Write(kSeenName, bytes).has_value();
 }
 
 bool LogFile::Replace(Snapshot snapshot, std::vector<Entry> entries) {

@@ -3,6 +3,8 @@
 // The file is "SLUICLOG", a version and a checksum of those two, then records. A record is its
 // payload's length, the payload's checksum, a checksum of those two, and the payload. Each of the
 // numbers is 8 bytes, little-endian. Only the first record has a snapshot.
+//
+// A member with no log keeps a second file: the same magic, an index and a checksum of those two.
 #pragma once
 
 #include <optional>
@@ -16,6 +18,7 @@ namespace sluice::consensus {
 class LogFile {
  public:
   static constexpr const char* kName = "ledger.log";
+  static constexpr const char* kSeenName = "ledger.seen";
 
   LogFile(io::Directory& directory, Host& host) : directory_(directory), host_(host) {}
 
@@ -28,6 +31,8 @@ class LogFile {
   [[nodiscard]] Term term() const { return term_; }
   // An index that was committed elsewhere when this log did not reach it, or 0.
   [[nodiscard]] LogIndex witnessed() const { return witnessed_; }
+  // An index that an earlier process had applied without a log, if there is still none, or 0.
+  [[nodiscard]] LogIndex seen() const { return log_.empty() ? seen_ : 0; }
   [[nodiscard]] std::size_t state_bytes() const { return state_bytes_; }
   // With the host's present state.
   [[nodiscard]] Snapshot SnapshotAt(LogIndex index) const;
@@ -41,6 +46,8 @@ class LogFile {
 
   // Whether the file now holds everything.
   [[nodiscard]] bool Save();
+  // For the next process's seen(). It writes once, and only if the host has a state but no log.
+  void SaveSeen();
   // Swaps in another log, all or nothing, and restores the host from it.
   [[nodiscard]] bool Replace(Snapshot snapshot, std::vector<Entry> entries);
   // Moves the base up, once enough has been appended to pay for a snapshot. Returns whether it did.
@@ -65,7 +72,9 @@ class LogFile {
   Log log_;
   Term term_ = 0;
   LogIndex witnessed_ = 0;
+  LogIndex seen_ = 0;
 
+  bool seen_saved_ = false;
   bool head_saved_ = true;  // term_ and witnessed_.
   LogIndex saved_through_ = 0;
   bool torn_ = false;  // The file may end in part of a record, so nothing can be appended.

@@ -57,6 +57,7 @@ struct Standing {
   Inquire answers;
   LogIndex applied = 0;
   bool followed = false;  // Its state has followed a leader, and is not just an old file's.
+  LogIndex seen = 0;      // See LogFile::seen(). It can only hold a salvage back.
 };
 // With its entries, a whole log for a voter that has none yet.
 struct Founding {

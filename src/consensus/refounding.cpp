@@ -70,7 +70,8 @@ Standing Refounding::OwnStanding() const {
           promised ? promise_.coordinator : kNoNode,
           {},
           host_.Applied(),
-          followed_};
+          followed_,
+          file_.seen()};
 }
 
 std::string Refounding::Named(std::vector<NodeId> nodes) {
@@ -144,6 +145,7 @@ Refounding::Standings Refounding::Grants() const {
 void Refounding::Tick() {
   if (host_.InTouch()) {
     StandBack();
+    file_.SaveSeen();
     followed_ = followed_ || host_.Applied() > file_.witnessed();
   }
   if (!Leaderless()) {

@@ -46,7 +46,8 @@ bool Refounding::Foremost(const Standings& standings) const {
 bool Refounding::AccountsFor(const Standings& standings) const {
   if (std::ranges::any_of(standings, &Standing::followed)) return true;
   return std::ranges::all_of(standings, [&](const Standing& standing) {
-    return standing.committed <= std::max(host_.Applied(), log_.last().index);
+    return std::max(standing.committed, standing.seen) <=
+           std::max(host_.Applied(), log_.last().index);
   });
 }
 
@@ -112,9 +113,8 @@ std::string Refounding::AwaitingSalvage() const {
   for (const Standing& standing : standings) silent.erase(NodeOf(standing.seat));
   if (!silent.empty()) {
     return fmt::format(
-        "the ledger has no leader, and no log in reach is known to be whole; start {} again, with "
-        "or "
-        "without data",
+        "the ledger has no leader, and no log in reach is known to be whole; start {} again, "
+        "with or without data",
         Named({silent.begin(), silent.end()}));
   }
   if (AccountsFor(standings)) return "the ledger's last entries are lost, and it is being salvaged";
