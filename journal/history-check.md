@@ -66,7 +66,7 @@ timed call. That is now done outside it.
 
 ## Checking changed tests
 
-Every change to a fault test between 8528940 and 44f910b was read by someone who had not written it.
+Every change to a fault test between 8528940 and 12b0675 was read by someone who had not written it.
 
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
@@ -95,6 +95,17 @@ On loopback, several at once on a 32-core machine with a load average of about 1
 | 57194db | 5 of 420 s, seeds 21 to 25 | 3 to 12 | 683 | 812,132 | 48,188 | The skipped step |
 | cb588cc | 4 of 70 s, seeds 31 to 34 | 3 to 7 | 85 | 104,840 | 6,195 | None |
 | 75e75f4 | 3 of 420 s, seeds 41 to 43 | 3 to 9 | 388 | 489,116 | 29,105 | None |
+
+With the wider load and faults, a few at once:
+
+| Commit | Runs | Nodes | Faults | Calls | Violations |
+|---|---|---|---|---|---|
+| fbd4e56 | 2 of 200 s; one with a ledger of 6 MiB, one with the huge stream | 5, and 18 on 6 hosts with two parities | 103 | 328,705 | None |
+| 44f910b | 4 of 240 s; one without flash, two with two parities | 3 to 5, and 24 on 8 hosts | 229 | 622,492 | None but the wrong rule about rewinds |
+| 12b0675 | 2 of 170 s; one with a ledger of 6 MiB | 3 and 6 | 81 | 309,490 | None |
+
+A fifth run at 44f910b did not finish: two paused consumers died of SIGHUP in the second that the shell which had started
+the run ended. Its record broke no other check. The run without flash repeats its seed.
 
 On nine virtual machines: seven one-core nodes with 64 MiB of memory and 256 MiB of flash, and two two-core clients.
 Faults came about 7 s apart, without waiting for `protected`. They were partitions (one node, one way in each
@@ -127,3 +138,20 @@ That run was not repeated, but two things were found afterwards that made steps 
   `slow_flash_test.cpp` a wiped node had the newest step back after 24.2 s, and with memory first it takes 0.12 s.
 
 Evicted steps still take as long as the device needs, and the status says not protected until they are done.
+
+### With the wider load
+
+Seven two-core servers and two four-core clients. Each run had a fixed list of faults about 12 s apart: partitions (both
+ways, one way in each direction, the cluster in halves, a client machine), power cuts that empty RAM, pauses of a machine
+and of the leader's, a capped disk, two jumps of every clock, a kill of the leader and of every node, and a machine
+destroyed and replaced. With two parities, power cuts took two machines at once, and one came with the destroyed machine.
+
+| Commit | Nodes | Load | Calls | Steps read | Longest unprotected | Violations |
+|---|---|---|---|---|---|---|
+| 9ca9006 | 7, one parity | 310 s | 161,595 | 8,263 | 6.2 s | None |
+| 12b0675 | 21, three to a machine, two parities, with the huge stream | 300 s | 135,914 | 6,963 | 8.6 s | One put that took effect was answered `already_freed` |
+
+In that put's half second a machine was paused. The seal counted, both readers opened and released the step, the one
+whose get touched its cells got its bytes, and the put then failed. No byte was wrong or lost, but the producer was told
+that it had come too late. The short run in the test suite had shown the same answer minutes before: the client repeats
+the put through another gateway, and a ledger that is short of memory has by then forgotten the freed step.
