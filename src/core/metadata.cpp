@@ -53,6 +53,7 @@ constexpr std::uint64_t kInterned = Cost(Block(8 + sizeof(typename Pool<T>::valu
 
 constexpr std::uint64_t kPut =
     Cost(kInVector<Put> + kInTable<Digest, std::uint32_t> + kInTable<PutId, std::uint32_t>, 64);
+constexpr std::uint64_t kSealMark = Cost(kInVector<SealMark>, 10);
 constexpr std::uint64_t kShare = Cost(kTreeNode<decltype(Buffer::shares)>, 20);
 // A step's number, an attempt's id, or the like, in a tree.
 constexpr std::uint64_t kNote = Cost(64, 16);
@@ -135,6 +136,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes = kStream + 3 * NameCost(name) + notes * kNote +
                         (stream.retired.size() + stream.giving_up.size()) * kNamedNote;
+  bytes += stream.last_seals.size() * kSealMark;
   const std::uint64_t lists = stream.loss ? 2 : 1;  // It comes to name the same groups.
   for (const std::string& group : stream.groups) bytes += lists * (kNote + NameCost(group));
   for (const RankSet& told : std::views::values(stream.giving_up)) {
@@ -169,7 +171,7 @@ std::uint64_t LeastMetadata(const Declaration& declaration) {
   const std::uint64_t participant =
       MetadataOf(Layout{{.box = {{0}, {1}}}}) + TiledCost(1, 2) + MetadataOf(WriterLease{});
   return MetadataOf(declaration) + EmptyBufferMetadata(declaration) +
-         declaration.participants * (participant + kPut);
+         declaration.participants * (participant + kPut + kSealMark);
 }
 
 }  // namespace sluice::core

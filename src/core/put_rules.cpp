@@ -281,7 +281,13 @@ Status Apply(StreamContext& context, Commit& commit) {
   State& state = context.state;
   const Result<const Buffer*> found =
       BufferToWrite(state, context.name, context.stream, commit.step);
-  if (!found) return Fail(found.error());
+  const SealMark mark =
+      MarkOf(commit.step, commit.layout ? commit.layout->digest : Digest{}, commit.contents);
+  if (!found) {
+    const bool repeated = found.error().code == Code::kAlreadyFreed && commit.seal &&
+                          context.stream.LastSealed(commit.participant, mark);
+    return repeated ? Status() : Fail(found.error());
+  }
   if (Status known = CheckParticipant(**found, commit.participant); !known) return known;
   const Result<bool> repeat = IsRepeat(state, **found, commit);
   if (!repeat) return Fail(repeat.error());
@@ -304,7 +310,12 @@ Status Apply(StreamContext& context, Commit& commit) {
     if (!added || context.needs_body) return added;
   }
   Wake(state, buffer);
-  if (commit.seal) buffer.sealed.Add(commit.participant);
+  if (commit.seal) {
+    buffer.sealed.Add(commit.participant);
+    std::vector<SealMark>& marks = context.stream.last_seals;
+    marks.resize(std::max<std::size_t>(marks.size(), commit.participant + 1));
+    marks[commit.participant] = mark;
+  }
   state.Reckon(buffer);
   if (!buffer.complete()) return {};
   buffer.fenced.clear();

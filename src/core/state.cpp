@@ -61,6 +61,7 @@ NodeState Node::state() const {
 void Stream::ForgetWriters() {
   writers.clear();
   writers_metadata = 0;
+  last_seals = std::vector<SealMark>();
   lost.clear();
   attached_writers = 0;
   closed_writers = 0;

@@ -127,6 +127,12 @@ struct Loss {
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
 };
 
+// Tells a participant's sealing puts apart. An empty put has zero digests.
+using SealMark = std::uint64_t;
+[[nodiscard]] inline SealMark MarkOf(Step step, const Digest& layout, const Digest& contents) {
+  return HashOf(step, layout.low, layout.high, contents.low, contents.high);
+}
+
 struct Stream {
   std::map<Step, Generation> live;
   std::set<Step> unfinished;              // The live steps that are not complete.
@@ -139,6 +145,8 @@ struct Stream {
   std::map<std::pair<Step, std::string>, RankSet> giving_up;
 
   std::map<Rank, WriterLease> writers;
+  // By participant. One whose acknowledgement was lost may ask again when its step is forgotten.
+  std::vector<SealMark> last_seals;
   std::set<Rank> lost;  // Attached writers whose lease has lapsed.
   bool closed = false;  // By CloseStream, or by all its writers.
   LogIndex reopened_at = 0;
@@ -160,6 +168,9 @@ struct Stream {
   LogIndex finished_at = 0;            // 0 while it is in use.
 
   [[nodiscard]] Epoch epoch() const { return era + rewinds.size(); }
+  [[nodiscard]] bool LastSealed(Rank participant, SealMark mark) const {
+    return participant < last_seals.size() && last_seals[participant] == mark;
+  }
   void ForgetWriters();
   void Reopen(LogIndex now) {
     if (std::exchange(closed, false)) reopened_at = now;

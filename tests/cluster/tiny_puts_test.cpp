@@ -32,6 +32,19 @@ TEST_F(TinyPuts, MayBeRepeatedButNotChanged) {
   AwaitEmpty();
 }
 
+TEST_F(TinyPuts, ARanksLastMayBeRepeatedAfterItsStepIsForgotten) {
+  Start();
+  Flow both = NewFlow({.bytes = 4 * kKiB, .producers = 2});
+  ASSERT_TRUE(Ok(both.Produce(0, 2)));
+  ASSERT_TRUE(Ok(both.Consume(0, 2)));
+  Flow alone = NewFlow({.bytes = 4 * kKiB});
+  ASSERT_TRUE(Ok(alone.Produce(2, 6)));
+  ASSERT_TRUE(Ok(alone.Consume(2, 6)));
+
+  EXPECT_TRUE(Ok(both.Put(1, 1)));
+  EXPECT_TRUE(FailsWith(both.Put(0, 1), Code::kAlreadyFreed));
+}
+
 TEST_F(TinyPuts, LeaveNothingBehindWhenRefused) {
   Start();
   Flow flow = NewFlow({.bytes = 4 * kKiB, .queue_limit = 1});

@@ -63,6 +63,26 @@ TEST(LateRepeats, FencesTakeBoundedRoomAndStillHold) {
   EXPECT_FALSE(rig.Apply("sst", fresh).error);
 }
 
+TEST(LateRepeats, ASealWhoseAnswerWasLostSucceedsAfterItsStepIsForgotten) {
+  Rig rig;
+  rig.Apply("sst", DeclareOf(0, StepOf(100, 2)));
+  rig.Apply("sst", rig.Store("sst", {0, 0, 0, 50}));
+  const core::Commit unanswered = rig.Store("sst", {0, 1, 50, 100});
+  core::Commit other = unanswered;
+  ++other.contents.low;
+  rig.Apply("sst", unanswered);
+  rig.Apply("sst", core::Release{0, {"analysis", 0}});
+  for (Step step = 1; step <= 4; ++step) {
+    rig.Apply("sst", DeclareOf(step, StepOf(100)));
+    rig.Apply("sst", rig.Store("sst", {step, 0, 0, 100}));
+    rig.Apply("sst", core::Release{step, {"analysis", 0}});
+  }
+  ASSERT_FALSE(rig.StreamOf("sst").remembered.contains(0));
+
+  EXPECT_FALSE(rig.Apply("sst", unanswered).error);
+  EXPECT_EQ(rig.Apply("sst", other).error.value().code, Code::kAlreadyFreed);
+}
+
 TEST(LateRepeats, AnEndedPinStaysEnded) {
   Rig rig;
   rig.Apply("sst", DeclareOf(0, StepOf(100)));
