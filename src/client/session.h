@@ -99,7 +99,8 @@ struct PutCall {
   std::shared_ptr<const Schema> schema;  // Null if somebody else declares the step.
   std::vector<Source> pieces;
   bool seal = true;
-  bool watched = true;  // The caller sees the result before making its next call.
+  bool watched = true;                    // The caller sees the result before making its next call.
+  std::optional<core::Commit> offered{};  // What a try may have committed, without its placement.
 };
 
 class Session {

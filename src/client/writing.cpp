@@ -123,9 +123,16 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   const bool known = call.schema != nullptr;
   if (known) sources = Arrange(*call.schema, call.pieces);
   if (!sources) co_return Fail(sources.error());
-  auto begun =
-      Begin(attempts, writer, call, ParcelOf(writer, *sources, call.seal, max_parcel_bytes_));
+  std::optional<wire::Parcel> parcel = ParcelOf(writer, *sources, call.seal, max_parcel_bytes_);
+  if (parcel)
+    call.offered = {call.step, writer.participant, call.seal,
+                    {},        {{parcel->layout}}, parcel->contents};
+  auto begun = Begin(attempts, writer, call, std::move(parcel));
   const Result<wire::Grant> grant = co_await begun;
+  if (!grant && grant.error().code == Code::kAlreadyFreed && call.offered) {
+    // It may be this very put that completed the step, through a gateway that never said so.
+    co_return co_await Commit(attempts, writer, *call.offered, sources->layout);
+  }
   if (!grant) co_return Fail(grant.error());
   if (grant->committed) co_return Status();
   if (!known) sources = Arrange(*call.schema, call.pieces);
@@ -144,6 +151,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
     const Status sent = co_await Send(job, grant->repeat_only, commit);
     if (!sent) co_return sent;
   }
+  call.offered = {call.step, writer.participant, call.seal, {}, commit.layout, commit.contents};
   const Status committed = co_await Commit(attempts, writer, commit, sources->layout);
   if (!committed && commit.placement) disown(commit.placement->put);
   co_return committed;

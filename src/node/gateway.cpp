@@ -83,17 +83,8 @@ Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
 
 Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline) {
   const Courier::Room parcel_room = begin.parcel ? courier_.MakeRoom(*begin.parcel) : nullptr;
-  std::optional<core::SealMark> mark;
-  if (begin.parcel && begin.parcel->seal) {
-    mark = core::MarkOf(begin.declare.step, begin.parcel->layout, begin.parcel->contents);
-  }
   if (!parcel_room) begin.parcel.reset();
   wire::Reply::What answer = co_await AwaitRoom(begin, deadline);
-  if (const auto* error = std::get_if<Error>(&answer);
-      error != nullptr && error->code == Code::kAlreadyFreed && mark &&
-      StreamOf(begin.stream).LastSealed(begin.participant, *mark)) {
-    co_return wire::Grant{.committed = true};  // By a gateway that did not live to say so.
-  }
   auto* grant = std::get_if<wire::Grant>(&answer);
   if (begin.parcel && grant != nullptr && !grant->needs_body && !grant->repeat_only) {
     grant->committed = co_await courier_.Deliver(begin, state_.buffers.at(grant->generation));

@@ -196,8 +196,8 @@ TEST(MetadataBudget, ABacklogIsAdmittedOnlyIfItsUsualPutsWillFit) {
 }
 
 TEST(MetadataBudget, TwoStepsThatFillItBetweenThemFinishInTurn) {
-  const Habit first{.ranks = 60};
-  const Habit second{.ranks = 60, .box_bytes = 2};
+  const Habit first{.ranks = 57};
+  const Habit second{.ranks = 57, .box_bytes = 2};
   Rig rig({.ledger_bytes = 192 * kKiB});
   rig.Apply("a", DeclareOf(0, DeclarationFor(first)));
   rig.Apply("b", DeclareOf(0, DeclarationFor(second)));
