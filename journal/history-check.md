@@ -66,7 +66,7 @@ timed call. That is now done outside it.
 
 ## Checking changed tests
 
-Every change to a fault test between 8528940 and 12b0675 was read by someone who had not written it.
+Every change to a fault test between 8528940 and 12b0675 was checked independently.
 
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
