@@ -95,7 +95,8 @@ class Reporter {
     auto fault = measured_.faults.begin();
     for (const Event& event : workload_.events) {
       Report entry = {{"step", event.step}, {"do", ActionName(event.action)}};
-      entry.update(event.HitsNode() ? NodeEvent(*fault++) : RankEvent(event));
+      entry.update(event.HitsNode() ? NodeEvent(*fault++, NextFaultAfter(event.step))
+                                    : RankEvent(event));
       events.push_back(std::move(entry));
     }
     return events;
@@ -126,19 +127,27 @@ class Reporter {
   }
 
   // Among the steps that were being put at any time from `from` to `to`, and the one after them.
-  [[nodiscard]] double WorstStall(Nanos from, Nanos to) const {
+  [[nodiscard]] double WorstStall(Nanos from, Nanos to, Step end = kMaxStep) const {
     Nanos worst = 0;
-    for (const StepRecord& step : steps_) {
+    for (const StepRecord& step : std::span(steps_).first(std::min(end, steps_.size()))) {
       if (step.put_ended >= from) worst = std::max(worst, step.stall);
       if (to != 0 && step.began > to) break;
     }
     return Millis(worst);
   }
 
-  [[nodiscard]] Report NodeEvent(const FaultRecord& fault) const {
+  // That step waits until the cluster has recovered, so its stall is the next fault's.
+  [[nodiscard]] Step NextFaultAfter(Step step) const {
+    const auto next = std::ranges::find_if(workload_.events, [&](const Event& event) {
+      return event.HitsNode() && event.step > step;
+    });
+    return next == workload_.events.end() ? kMaxStep : next->step;
+  }
+
+  [[nodiscard]] Report NodeEvent(const FaultRecord& fault, Step next_fault) const {
     return {{"node", fault.node},
             {"at_ms", MillisBetween(origin_, fault.struck)},
-            {"stall_ms", WorstStall(fault.struck, fault.protected_again)},
+            {"stall_ms", WorstStall(fault.struck, fault.protected_again, next_fault)},
             {"declared_dead_after_ms", MillisBetween(fault.struck, fault.declared_dead)},
             {"protected_after_ms", MillisBetween(fault.struck, fault.protected_again)},
             {"repair_ms",

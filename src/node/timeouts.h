@@ -32,7 +32,7 @@ struct Timeouts {
   // The longest gap in the news of anything healthy, even if a summons or an election is needed.
   Duration in_touch = suspect + 250ms + slack;
 
-  // Clients renew every 500 ms, and may need as long again to find another gateway.
+  // Clients renew within 500 ms, and may need as long again to find another gateway.
   Duration writer_lease = in_touch + 1s;
   Duration pin_lease = in_touch + 2s;
   // A batch has waited so long that clients would do better elsewhere.

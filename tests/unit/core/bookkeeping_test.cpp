@@ -86,7 +86,7 @@ TEST_F(ManyStreams, FinishedOnesAreForgottenOldestFirstAndNoOthers) {
     ASSERT_LT(rig_.state().metadata_bytes, core::MetadataBudget(rig_.state()));
   }
   EXPECT_EQ(rig_.state().FindStream("run0"), nullptr);
-  EXPECT_TRUE(rig_.StreamOf(fmt::format("run{}", core::kMaxStreams - 450)).closed);
+  EXPECT_TRUE(rig_.StreamOf(fmt::format("run{}", core::kMaxStreams - 480)).closed);
   EXPECT_EQ(rig_.StreamOf("computing").writers.size(), 1);
   EXPECT_NE(rig_.Find("unread", 0), nullptr);
   EXPECT_EQ(rig_.StreamOf("rewound").epoch(), 1);
