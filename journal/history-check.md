@@ -150,8 +150,17 @@ destroyed and replaced. With two parities, power cuts took two machines at once,
 |---|---|---|---|---|---|---|
 | 9ca9006 | 7, one parity | 310 s | 161,595 | 8,263 | 6.2 s | None |
 | 12b0675 | 21, three to a machine, two parities, with the huge stream | 300 s | 135,914 | 6,963 | 8.6 s | One put that took effect was answered `already_freed` |
+| 0fdc578 | 21, as above, with the same load and faults | 300 s | 152,054 | 8,033 | 7.2 s | None |
+| 0fdc578 | 7, one parity | 300 s | 158,487 | 7,953 | 12.2 s | None |
 
 In that put's half second a machine was paused. The seal counted, both readers opened and released the step, the one
 whose get touched its cells got its bytes, and the put then failed. No byte was wrong or lost, but the producer was told
 that it had come too late. The short run in the test suite had shown the same answer minutes before: the client repeats
 the put through another gateway, and a ledger that is short of memory has by then forgotten the freed step.
+
+The manual allowed that answer for a forgotten step, so the checker could have been relaxed. But a model would stop on it,
+over a fault that should cost only time. A rank's calls are in order, and a step is freed only after its seal, so only
+its last seal can be in doubt. The ledger now keeps a 64-bit mark of each participant's last seal, for 66 bytes, and a
+client that finds its step forgotten asks whether the mark is its own. I first put that question in the gateway, for
+tiny puts; asked by the client, one piece of code covers every size. The mark leaves out the declaration, and its list
+grows without a check for room, by at most 4% of what a step may take.

@@ -107,8 +107,9 @@ than the rest in the slower one. At 1,000 nodes and 32,768 producers a step fell
 
 With 4,096 producers on fewer nodes, steps were slower than in the earlier plot: 848 ms against 321 on 9
 nodes, 177 against 126 on 64, and 197 against 158 on 256. Nine nodes have no tree, and their leader's thread
-was 15% busy. The machines were other ones and the data path had changed too, and I did not run the old code
-beside the new, so the cause is open.
+was 15% busy. The machines were other ones, and the data path had changed too. Run alternately on one set of 9 nodes
+and 16 rank machines, the old code made 1.16, 1.33 and 1.51 steps a second, and the new 1.63, 1.35 and 1.30. So on 9
+nodes it is not the code. The larger two were not compared.
 
 ## What is left
 

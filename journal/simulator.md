@@ -51,6 +51,9 @@ to release a step. About 1 seed in 5,000 gets there.
 | cfb621f | 1 to 100,000 | 3.1 billion | 566 h | | 1, seed 81480, which was real (below) |
 | df8f8b8 | 400,001 to 420,000 | 650 million | 113 h | | 0 |
 | e9a9a8d | 1 to 100,000 | 3.3 billion | 565 h | | 2, seeds 17880 and 68810 (below) |
+| 44f910b | 1 to 100,000 | 3.3 billion | 568 h | | 1, seed 66151 (below) |
+| 12b0675 | 1 to 100,000 | 3.3 billion | 568 h | | 0 |
+| 0fdc578 | 1 to 100,000 | 3.3 billion | 568 h | | 0 |
 | 27d4a02, with ASan and UBSan | 200,001 to 201,000 | | | | 0 |
 
 The first of these killed 216,884 nodes, all of a cluster at once 33,327 times. It made 107,184 partitions and
