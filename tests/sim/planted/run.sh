@@ -21,7 +21,7 @@ cp build/bin/sluice_sim sound_sim
 
 missed=0
 for bug in "$planted"/*.patch; do
-  patch --quiet -p1 <"$bug"
+  patch --quiet --fuzz=0 -p1 <"$bug"
   build
   failure=$(build/bin/sluice_sim --count "$seeds" --jobs "$jobs" --max-failures 1 |
     sed -n '/^seed /p' | sort -n -k2 | sed -n 1p || true)
