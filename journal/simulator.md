@@ -121,12 +121,12 @@ reader waited for the dead nodes. A queue limit of 4 steps brought it to about 3
 
 | Bug | Seed | Caught as |
 |---|---|---|
-| Acknowledge before parity | 5 | A node lacks a fragment of a committed put |
+| Acknowledge before parity | 1 | A node lacks a fragment of a committed put |
 | Count a retry twice | 1 | A step is complete before every participant has sealed |
 | Free early | 1 | A step was freed before all its consumers released it |
-| Evict a pinned buffer | 3 | A step was evicted while it was being read |
-| A restarted voter votes at once | 580 | The ledger never regains a leader |
+| Evict a pinned buffer | 9 | A step was evicted while it was being read |
+| A restarted voter votes at once | 2 | The cluster is never protected again |
 
 The first version of the first patch dropped the wait for all parity. The ledger refused every such put for want of a
 receipt, so it tested the ledger and not the checker. The patch now skips only parity bound for a node that has already
-given one. Seed numbers are those of 1511a17, and hold for one commit, since any change to the messages changes every run.
+given one. Seed numbers are those of 0fdc578, and hold for one commit, since any change to the messages changes every run.
