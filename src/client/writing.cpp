@@ -124,9 +124,10 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   if (known) sources = Arrange(*call.schema, call.pieces);
   if (!sources) co_return Fail(sources.error());
   std::optional<wire::Parcel> parcel = ParcelOf(writer, *sources, call.seal, max_parcel_bytes_);
-  if (parcel)
-    call.offered = {call.step, writer.participant, call.seal,
-                    {},        {{parcel->layout}}, parcel->contents};
+  const auto offer = [&](std::optional<core::Named<core::Layout>> layout, const Digest& contents) {
+    call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
+  };
+  if (parcel) offer({{parcel->layout}}, parcel->contents);
   auto begun = Begin(attempts, writer, call, std::move(parcel));
   const Result<wire::Grant> grant = co_await begun;
   if (!grant && grant.error().code == Code::kAlreadyFreed && call.offered) {
@@ -151,7 +152,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
     const Status sent = co_await Send(job, grant->repeat_only, commit);
     if (!sent) co_return sent;
   }
-  call.offered = {call.step, writer.participant, call.seal, {}, commit.layout, commit.contents};
+  offer(commit.layout, commit.contents);
   const Status committed = co_await Commit(attempts, writer, commit, sources->layout);
   if (!committed && commit.placement) disown(commit.placement->put);
   co_return committed;

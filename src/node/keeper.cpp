@@ -159,8 +159,7 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
     return;
   }
 
-  work.from_flash = std::ranges::any_of(buffer.shares,
-                                        [](const auto& share) { return share.second.evicted > 0; });
+  work.from_flash = buffer.evicted();
   const Instant now = self_.loop.Now();
   std::erase_if(work.retry_at, [&](const auto& entry) { return entry.second <= now; });
   const std::set<FragmentId> have(held.placed_here.begin(), held.placed_here.end());
@@ -187,10 +186,10 @@ bool Keeper::Adopts(const Placement& placement, std::uint32_t fragment, std::uin
   const NodeId adopter = core::AdopterOf(state_, placement, fragment, round);
   if (adopter != kNoNode) return adopter == self_.id();
   // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
+  if (!core::CanAdopt(state_, placement, fragment, self_.id())) return false;
   const NodeUsage usage = store_.Usage();
-  return core::CanAdopt(state_, placement, fragment, self_.id()) &&
-         usage.memory_used + StoredBytes(placement.striping.Length(fragment)) <=
-             usage.memory_capacity;
+  const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
+  return usage.memory_used + bytes <= usage.memory_capacity;
 }
 
 void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, Work& work) {
