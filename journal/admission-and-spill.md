@@ -106,3 +106,11 @@ so they also took bandwidth from the readers whom the producers were waiting for
 
 Less is written too, because the oldest step is freed sooner. A read that has waited a second gets one turn in eight, so
 that another stream is not starved. I did not measure the nodes' order without the clients'.
+
+## A long stall when a consumer is killed
+
+Two runs of `node-faults` on overloaded machines stalled for 1.3 s and 0.9 s at `kill_consumer`, where the usual stall is
+about 0.13 s. With that event alone, and the consumer away for 0.5, 1 and 2 s, the worst stalls were 152, 653 and 833 ms
+(one run each). Nothing was spilled in the first run, and 0.4 and 1.3 GiB in the others. That workload has no compute time,
+so memory fills within a second, and producers wait for the spill. A slow restart would do the same. That fits both runs,
+but I did not time the restart in either.
