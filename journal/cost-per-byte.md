@@ -52,6 +52,7 @@ loaded machine: 9.6 and 9.4 GB/s, against Sluice's 10.6 and 11.9. What is left i
 copies and its wake-ups. Producers could lend their pages and save one copy, but I found no safe form.
 A socket that was routed around still points into the caller's array. The node could check checksums
 as bytes arrive, at the cost of much of the gain, but would still be sent whatever the model wrote there next.
+(That cost was a guess, and wrong: see [lending the producer's pages](lending.md).)
 
 ## Polling among scheduling groups
 

@@ -41,6 +41,7 @@ struct Striping {
   // Cuts `bytes` evenly into stripes of at most `max_data` data fragments.
   static Striping For(std::uint64_t bytes, std::uint32_t max_data, const StripePolicy& policy);
 
+  bool operator==(const Striping&) const = default;
   [[nodiscard]] bool Valid() const;
   [[nodiscard]] std::uint32_t width() const { return data + parity; }
   [[nodiscard]] std::uint64_t stripes() const {

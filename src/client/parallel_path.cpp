@@ -109,6 +109,11 @@ class ParallelPath final : public DataPath {
     return own_->StripingFor(bytes);
   }
 
+  std::shared_ptr<const transfer::EncodedPut> EncodeAhead(
+      std::span<const PutJob::Part> parts) override {
+    return own_->EncodeAhead(parts);
+  }
+
   std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) override {
     const std::uint64_t bytes = job.bytes();
     if (!Large(bytes)) return own_->Put(std::move(job), std::move(done));

@@ -128,6 +128,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
   };
   if (parcel) offer({{parcel->layout}}, parcel->contents);
+  auto encoded = parcel ? nullptr : data_->EncodeAhead(PartsOf(*sources));
   auto begun = Begin(attempts, writer, call, std::move(parcel));
   const Result<wire::Grant> grant = co_await begun;
   if (!grant && grant.error().code == Code::kAlreadyFreed && call.offered) {
@@ -149,6 +150,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
     const double home =
         transfer::HomeOf(writer.participant, call.schema->declaration().participants);
     transfer::PutJob job{grant->generation, PartsOf(*sources), home, disown};
+    job.encoded = std::move(encoded);
     const Status sent = co_await Send(job, grant->repeat_only, commit);
     if (!sent) co_return sent;
   }

@@ -17,6 +17,10 @@ struct Frame {
   Bytes head;
   boost::container::small_vector<ByteView, 2> body{};
   std::shared_ptr<const void> owner{};  // Held until the body is sent or the channel is destroyed.
+  // The socket may be lent the pages of the body's long spans, and read them at any time until the
+  // peer has them, even after the channel is destroyed. So the peer must check them against a short
+  // span, which is always copied.
+  bool lendable = false;
 };
 
 // Where a frame's body is to be received. Empty: the body is skipped.

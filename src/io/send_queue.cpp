@@ -39,21 +39,22 @@ std::size_t SendQueue::Push(Frame frame) {
     Append(last.head, frame.head);
     last.body = std::move(frame.body);
     last.owner = std::move(frame.owner);
+    last.lendable = frame.lendable;
   }
   return body_bytes;
 }
 
 void SendQueue::Peek(Segments& segments, std::size_t enough_bytes) const {
   std::size_t to_skip = front_sent_;
-  const auto add = [&](ByteView part) {
+  const auto add = [&](ByteView part, bool lendable) {
     const std::size_t skipped = std::min(to_skip, part.size());
     to_skip -= skipped;
-    return segments.Add(part.subspan(skipped));
+    return segments.Add(part.subspan(skipped), lendable);
   };
   for (const Frame& chunk : chunks_) {
-    if (segments.bytes() >= enough_bytes || !add(chunk.head)) return;
+    if (segments.bytes() >= enough_bytes || !add(chunk.head, false)) return;
     for (const ByteView part : chunk.body) {
-      if (!add(part)) return;
+      if (!add(part, chunk.lendable)) return;
     }
   }
 }

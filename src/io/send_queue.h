@@ -3,6 +3,7 @@
 
 #include <sys/uio.h>
 
+#include <bitset>
 #include <list>
 
 #include <boost/container/static_vector.hpp>
@@ -21,9 +22,10 @@ struct FramePrefix {
 class Segments {
  public:
   // False if there is no room for another.
-  bool Add(ByteView memory) {
+  bool Add(ByteView memory, bool lendable = false) {
     if (memory.empty()) return true;
     if (parts_.size() == parts_.capacity()) return false;
+    lendable_[parts_.size()] = lendable;
     parts_.push_back({const_cast<std::byte*>(memory.data()), memory.size()});  // NOLINT: iovec
     bytes_ += memory.size();
     return true;
@@ -31,9 +33,13 @@ class Segments {
 
   [[nodiscard]] std::span<iovec> parts() { return {parts_.data(), parts_.size()}; }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  [[nodiscard]] bool lendable(std::size_t index) const { return lendable_[index]; }
 
  private:
-  boost::container::static_vector<iovec, 128> parts_;
+  static constexpr std::size_t kMostParts = 128;
+
+  boost::container::static_vector<iovec, kMostParts> parts_;
+  std::bitset<kMostParts> lendable_;
   std::size_t bytes_ = 0;
 };
 

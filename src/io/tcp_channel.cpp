@@ -1,12 +1,11 @@
 #include "io/tcp_channel.h"
 
 #include <sys/epoll.h>
-#include <sys/sendfile.h>
 
 #include <algorithm>
 #include <cstring>
 
-#include "io/files.h"
+#include "io/lending.h"
 
 namespace sluice::io {
 namespace {
@@ -18,44 +17,6 @@ constexpr std::size_t kLookaheadAfterLargeBody = 256;
 constexpr std::size_t kFirstLookahead = 8 * kKiB;
 // A busy connection then waits for the others.
 constexpr std::size_t kBytesPerTurn = kMiB;
-// A shorter span is cheaper to copy than to give a system call of its own.
-constexpr std::size_t kLeastLentBytes = 32 * kKiB;
-
-msghdr MessageOf(std::span<iovec> parts) {
-  return {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-}
-
-// Where `part` is in the lender's file, if it is to be lent.
-std::optional<off_t> LentFrom(const MappedFile* lender, const iovec& part) {
-  if (lender == nullptr || part.iov_len < kLeastLentBytes) return std::nullopt;
-  const std::uintptr_t offset = reinterpret_cast<std::uintptr_t>(part.iov_base) -
-                                reinterpret_cast<std::uintptr_t>(lender->bytes().data());
-  if (offset >= lender->bytes().size()) return std::nullopt;
-  return static_cast<off_t>(offset);
-}
-
-// Returns how many bytes the socket took before it filled up or failed.
-std::size_t SendSome(const Descriptor& socket, std::span<iovec> parts, const MappedFile* lender) {
-  const auto lent = [lender](const iovec& part) { return LentFrom(lender, part).has_value(); };
-  std::size_t total = 0;
-  while (!parts.empty()) {
-    std::optional<off_t> offset = LentFrom(lender, parts.front());
-    const std::span<iovec> some =
-        parts.first(offset ? 1 : std::ranges::find_if(parts, lent) - parts.begin());
-    parts = parts.subspan(some.size());
-    const msghdr message = MessageOf(some);
-    const ssize_t sent = Uninterrupted([&] {
-      return offset
-                 ? sendfile(socket.get(), lender->descriptor(), &*offset, some.front().iov_len)
-                 : sendmsg(socket.get(), &message, MSG_NOSIGNAL | (parts.empty() ? 0 : MSG_MORE));
-    });
-    std::size_t offered = 0;
-    for (const iovec& part : some) offered += part.iov_len;
-    total += std::max<ssize_t>(sent, 0);
-    if (std::cmp_not_equal(sent, offered)) break;
-  }
-  return total;
-}
 
 }  // namespace
 
@@ -146,7 +107,7 @@ void TcpChannel::Flush() {
   if (state_ != State::kOpen || !writable_ || unsent_.bytes() == 0) return;
   Segments segments;
   unsent_.Peek(segments, kBytesPerTurn);
-  const std::size_t sent = SendSome(socket_, segments.parts(), loop_.lender());
+  const std::size_t sent = SendSome(socket_, segments, loop_.lender());
   // A failure is left for the reading side to find, after the peer's last words.
   writable_ = sent == segments.bytes();
   const SendQueue::Chunks done = unsent_.Pop(sent);
@@ -171,7 +132,7 @@ bool TcpChannel::ReadOnce(std::size_t lookahead_bytes, const Alive& alive) {
   const std::size_t landing_bytes = segments.bytes();
   if (whole_landing) segments.Add(loop_.scratch().first(lookahead_bytes));
 
-  msghdr message = MessageOf(segments.parts());
+  msghdr message{.msg_iov = segments.parts().data(), .msg_iovlen = segments.parts().size()};
   const ssize_t result = Uninterrupted([&] { return recvmsg(socket_.get(), &message, 0); });
   if (result <= 0) {
     readable_ = false;

@@ -1,6 +1,7 @@
 #include "store/arena.h"
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <cstring>
 #include <limits>
@@ -45,6 +46,19 @@ void CopyIn(ByteView from, const Spans& to) {
     std::memcpy(span.data(), from.data(), span.size());
     from = from.subspan(span.size());
   }
+}
+
+bool BodyMatches(const Spans& body, std::uint32_t length) {
+  if (body.size() == 1) return BlocksMatch(body.front(), length, {0, length});
+  std::array<std::byte, kBlockBytes> joined{};
+  std::array<std::byte, sizeof(Checksum)> sum{};
+  for (std::uint64_t at = 0; at < length; at += kBlockBytes) {
+    const ByteSpan block = ByteSpan(joined).first(std::min(kBlockBytes, length - at));
+    CopyOut(Slice(body, at, block.size()), block);
+    CopyOut(Slice(body, length + ChecksumBytes(at), sum.size()), sum);
+    if (!ChecksumsMatch(block, sum)) return false;
+  }
+  return true;
 }
 
 std::uint32_t Arena::GranulesIn(std::uint64_t arena_bytes) {
@@ -142,14 +156,6 @@ bool Arena::Claim(const std::vector<Extent>& extents) {
   return false;
 }
 
-bool Arena::Verifies(Slot slot) const {
-  const Spans record = Record(slot);
-  if (record.size() == 1) return ParseRecord(record.front()).has_value();
-  Bytes joined(StoredBytes(slot.length));
-  CopyOut(record, joined);
-  return ParseRecord(joined).has_value();
-}
-
 bool Arena::RecoverRecord(std::uint32_t granule, const Found& found) {
   const std::optional<RecordHeader> header = ParseHeader(BytesOf({granule, 1}));
   if (!header || header->owner != owner_) return false;
@@ -159,7 +165,8 @@ bool Arena::RecoverRecord(std::uint32_t granule, const Found& found) {
                                     : std::vector<Extent>{{granule, GranulesFor(slot.length)}};
   if (extents.empty() || !Claim(extents)) return false;
   if (extents.size() > 1) scattered_.emplace(granule, std::move(extents));
-  if (Verifies(slot) && found(header->id, slot)) return true;
+  const Spans body = Slice(Record(slot), kRecordHeaderBytes, BodyBytes(slot.length));
+  if (BodyMatches(body, slot.length) && found(header->id, slot)) return true;
   Free(slot);
   return false;
 }

@@ -19,6 +19,8 @@ using Spans = boost::container::small_vector<ByteSpan, 2>;
 [[nodiscard]] Spans Slice(const Spans& spans, std::uint64_t offset, std::uint64_t bytes);
 void CopyOut(const Spans& from, ByteSpan to);
 void CopyIn(ByteView from, const Spans& to);
+// Whether the body of a record of `length` bytes agrees with its own checksums.
+[[nodiscard]] bool BodyMatches(const Spans& body, std::uint32_t length);
 
 // Where a record is: its first granule, and its fragment's length.
 struct Slot {
@@ -60,7 +62,6 @@ class Arena {
   void WriteLinks(const std::vector<Extent>& extents);
   [[nodiscard]] std::vector<Extent> FollowLinks(Slot slot) const;
   [[nodiscard]] bool Claim(const std::vector<Extent>& extents);
-  [[nodiscard]] bool Verifies(Slot slot) const;
   [[nodiscard]] bool RecoverRecord(std::uint32_t granule, const Found& found);
 
   ByteSpan memory_;

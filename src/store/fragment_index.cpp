@@ -79,6 +79,7 @@ FragmentIndex::Reservation FragmentIndex::Reserve(const FragmentId& id, std::uin
 
 Storing FragmentIndex::Commit(const FragmentId& id, Pin room) {
   const Slot slot = room.slot_;
+  if (!BodyMatches(room.Body(), slot.length)) return Storing::kDamaged;
   WriteHeader({owner_, id, slot.length, room.scattered()}, room.record_.front());
 
   const Change change(*this);

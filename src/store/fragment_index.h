@@ -47,6 +47,7 @@ enum class Storing : std::uint8_t {
   kReserved,     // Fill the room's body, then Commit it. Destroying it gives the room back.
   kFull,         // The arena or the index has no room.
   kOtherLength,  // A fragment of this name and another length is held.
+  kDamaged,      // The body does not match its checksums, so it was not kept.
 };
 
 // Thread-safe. Its lock is never held over payload or I/O.

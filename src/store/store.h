@@ -63,7 +63,7 @@ class Store {
   // The StoredBytes that an arena of this size can hold, however its free space is scattered.
   [[nodiscard]] static std::uint64_t Capacity(std::uint64_t arena_bytes);
 
-  // Copies in a fragment followed by its checksums. False if the arena is full.
+  // Copies in a fragment followed by its checksums. False if they differ, or the arena is full.
   [[nodiscard]] virtual bool Insert(const FragmentId& id, std::uint32_t length, ByteView body) = 0;
 
   [[nodiscard]] virtual std::vector<Generation> Generations() const = 0;

@@ -55,9 +55,10 @@ SharedFragment PutBytes::Cut(std::uint64_t offset, std::size_t length) const {
 }
 
 StripeEncoder::StripeEncoder(const PutBytes& put, const Striping& striping, std::uint64_t stripe,
-                             ScratchPool& pool)
+                             ScratchPool& pool, std::shared_ptr<const EncodedPut> ready)
     : put_(put), striping_(striping), stripe_(stripe) {
-  if (striping.data == 1) return;
+  if (ready && ready->striping == striping) ready_ = std::move(ready);
+  if (ready_ || striping.data == 1) return;
   for (std::uint32_t row = 0; row < striping.parity; ++row) {
     const Scratch scratch = pool.Take(striping.Length(stripe * striping.width()));
     parity_.push_back({scratch, WeightedSum(scratch.bytes)});
@@ -66,6 +67,7 @@ StripeEncoder::StripeEncoder(const PutBytes& put, const Striping& striping, std:
 
 SharedFragment StripeEncoder::Next() {
   const std::uint32_t column = column_++;
+  if (ready_) return ready_->fragments[column];
   if (mirrored_) return mirrored_;
   if (column >= striping_.data) {
     Scratch& scratch = parity_[column - striping_.data].scratch;
@@ -78,6 +80,17 @@ SharedFragment StripeEncoder::Next() {
     parity_[row].sum.Add(WeightIn(striping_.data + row, column, striping_.data), data->bytes);
   }
   return data;
+}
+
+std::shared_ptr<const EncodedPut> EncodeWhole(const PutJob::Part& whole, const Striping& striping,
+                                              ScratchPool& pool) {
+  if (striping.stripes() != 1 || !whole.pattern.InOneRun(0, striping.bytes)) return nullptr;
+  const PutBytes put(std::span(&whole, 1), pool);
+  StripeEncoder encoder(put, striping, 0, pool);
+  auto encoded = std::make_shared<EncodedPut>(striping);
+  encoded->fragments.resize(striping.width());
+  std::ranges::generate(encoded->fragments, [&] { return encoder.Next(); });
+  return encoded;
 }
 
 SharedFragment EncodeFragment(const PutBytes& put, const Striping& striping, std::uint64_t fragment,

@@ -45,12 +45,19 @@ class PutBytes {
   ScratchPool& pool_;
 };
 
+// All the fragments of a put that has one stripe.
+struct EncodedPut {
+  Striping striping;
+  std::vector<SharedFragment> fragments;
+};
+
 // Makes one stripe's fragments, in order of column. Each data fragment goes into the parity as it
 // is cut, while it is in cache.
 class StripeEncoder {
  public:
+  // It hands out the fragments of `ready` instead, if that has the same striping.
   StripeEncoder(const PutBytes& put, const Striping& striping, std::uint64_t stripe,
-                ScratchPool& pool);
+                ScratchPool& pool, std::shared_ptr<const EncodedPut> ready = {});
 
   // Null for a fragment of length 0.
   [[nodiscard]] SharedFragment Next();
@@ -67,7 +74,13 @@ class StripeEncoder {
   std::uint32_t column_ = 0;
   boost::container::static_vector<Parity, kMaxParityFragments> parity_;
   SharedFragment mirrored_;
+  std::shared_ptr<const EncodedPut> ready_;
 };
+
+// Null unless that takes no more memory than one stripe's parity: one stripe, in one run.
+[[nodiscard]] std::shared_ptr<const EncodedPut> EncodeWhole(const PutJob::Part& whole,
+                                                            const Striping& striping,
+                                                            ScratchPool& pool);
 
 // Any one fragment, made afresh.
 [[nodiscard]] SharedFragment EncodeFragment(const PutBytes& put, const Striping& striping,

@@ -95,7 +95,7 @@ class PutTransfer final : public Job {
     const Striping& striping = attempt.placement.striping;
     attempt.route = context_.placer.NextRoute(job_, striping);
     attempt.encoder.emplace(bytes_, striping, attempt.next_fragment / striping.width(),
-                            context_.scratch);
+                            context_.scratch, std::move(job_.encoded));
     if (!context_.window.crowded() || !context_.placer.Heavy(striping)) {
       return attempt.turns.reset();
     }
@@ -159,8 +159,12 @@ class PutTransfer final : public Job {
     }
     const wire::StoreFragment request{{job_.generation, placement.put, store.index},
                                       placement.striping.Length(store.index)};
-    return {
-        Encode(wire::DataRequest{id, request}), {fragment->bytes, fragment->checksums()}, fragment};
+    // Scratch is reused as soon as it is sent. The caller's memory stays until the node answers,
+    // unless the put goes around the node, which then refuses whatever has changed since.
+    return {.head = Encode(wire::DataRequest{id, request}),
+            .body = {fragment->bytes, fragment->checksums()},
+            .owner = fragment,
+            .lendable = !fragment->scratch};
   }
 
   void OnAnswer(Store& store, const Answer& answer) {

@@ -26,6 +26,14 @@ class StripedDataPath final : public DataPath {
     return context_.placer.Plan(bytes);
   }
 
+  std::shared_ptr<const EncodedPut> EncodeAhead(std::span<const PutJob::Part> parts) override {
+    if (parts.size() != 1 || !encoded_ahead_.expired()) return nullptr;
+    const Result<Striping> striping = StripingFor(parts.front().pattern.bytes());
+    auto encoded = striping ? EncodeWhole(parts.front(), *striping, context_.scratch) : nullptr;
+    encoded_ahead_ = encoded;
+    return encoded;
+  }
+
   std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) override {
     return StartPut(context_, std::move(job), std::move(done));
   }
@@ -45,6 +53,7 @@ class StripedDataPath final : public DataPath {
 
  private:
   Context context_;
+  std::weak_ptr<const EncodedPut> encoded_ahead_;
 };
 
 }  // namespace

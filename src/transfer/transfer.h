@@ -18,11 +18,14 @@ namespace sluice::transfer {
 
 // Work in progress. Destroying it cancels it: the caller's memory is not touched again and the
 // callback is not called. The callback runs once, never inside the call that starts the work, and
-// may destroy this object. By then, too, the caller's memory is its own again.
+// may destroy this object. By then, too, the caller's memory is its own again: the kernel may still
+// read pages that a put lent it, but no node keeps what has changed in them.
 class Transfer {
  public:
   virtual ~Transfer() = default;
 };
+
+struct EncodedPut;
 
 struct PutJob {
   struct Part {
@@ -45,6 +48,8 @@ struct PutJob {
   std::function<void(PutId)> on_abandoned{};
   // If set, only this is stored, in one attempt.
   std::optional<Section> section{};
+  // What DataPath::EncodeAhead made of these parts.
+  std::shared_ptr<const EncodedPut> encoded{};
 
   [[nodiscard]] std::uint64_t bytes() const;
 };
@@ -104,6 +109,11 @@ class DataPath {
 
   // How a put of this size would be striped now.
   [[nodiscard]] virtual Result<Striping> StripingFor(std::uint64_t bytes) const = 0;
+  // For a put that is about to wait for room. One that fits in cache has usually just been written,
+  // and its checksums and parity cost a third now of what they would after the wait. Null for any
+  // other, and while the last one's result is still held.
+  [[nodiscard]] virtual std::shared_ptr<const EncodedPut> EncodeAhead(
+      std::span<const PutJob::Part> parts) = 0;
   // Stores every fragment, parity too, under a fresh PutId or the section's. kBackpressure if nodes
   // are full.
   [[nodiscard]] virtual std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done) = 0;

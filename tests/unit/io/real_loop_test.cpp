@@ -111,13 +111,14 @@ TEST_F(RealLoopTest, LentAndCopiedSpansArriveInOrderThroughAFullSocket) {
   Serve();
   client_.Adopt(loop_->Connect(address_));
 
-  const Bytes elsewhere = Pattern(100'000);
-  const Frame frame{BytesOf("mixed"),
-                    {file->bytes().subspan(77), elsewhere, file->bytes().first(8),
-                     file->bytes().subspan(5, kMiB)}};
+  const Bytes elsewhere = Pattern(9'000'001);
+  Frame frame{BytesOf("mixed"),
+              {file->bytes().subspan(77), ByteView(elsewhere).subspan(3), file->bytes().first(8),
+               file->bytes().subspan(5, kMiB)}};
   Bytes expected;
   for (const ByteView part : frame.body) expected.insert(expected.end(), part.begin(), part.end());
   client_.channel->Send(frame);
+  frame.lendable = true;
   client_.channel->Send(frame);
   RunUntil([&] { return server_.bodies.size() == 2; });
   EXPECT_TRUE(server_.bodies[0] == expected && server_.bodies[1] == expected);

@@ -61,6 +61,24 @@ TEST_F(ArenaTest, TheWorstFragmentationRefusesNothingThatFitsAndSurvivesARestart
   ExpectReadable(2, count, length);
 }
 
+TEST_F(ArenaTest, ABodyThatChangedOnTheWayIsRefusedInOnePieceOrScattered) {
+  const std::uint32_t length = 10'000;
+  for (const bool scattered : {false, true}) {
+    if (scattered) Riddle(2);
+    const std::uint64_t used = usage().memory_used;
+    for (const std::uint64_t at : {0U, 4096U, length - 1, length + 23}) {
+      Bytes body = BodyOf(Id(1), length);
+      body[at] ^= std::byte{1};
+      EXPECT_EQ(peer_->Ask(wire::StoreFragment{Id(1), length}, body).reply.outcome,
+                DataOutcome::kInvalid);
+      EXPECT_EQ(peer_->OutcomeOf(wire::CheckFragment{Id(1)}), DataOutcome::kAbsent);
+      EXPECT_EQ(usage().memory_used, used);
+    }
+  }
+  ASSERT_EQ(peer_->Put(Id(1), length), DataOutcome::kDone);
+  ExpectReadable(1, 1, length);
+}
+
 TEST_F(ArenaTest, TheIndexHoldsAnArenaOfSmallFragmentsButRefusesOneOfTinyOnes) {
   arena_.assign(64 * kMiB, {});
   Start();
