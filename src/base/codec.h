@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <limits>
 #include <memory>
@@ -14,6 +15,7 @@
 #include <type_traits>
 #include <variant>
 
+#include <boost/endian/conversion.hpp>
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 
@@ -56,66 +58,145 @@ concept FixedArray = requires(T items) {
   items.fill(items[0]);
 };
 
+inline constexpr std::size_t kMaxVarintBytes = 10;
+inline constexpr std::uint64_t kTopBits = 0x8080808080808080;
+
+// The low seven bits of each byte, side by side.
+constexpr std::uint64_t PackSeptets(std::uint64_t word) {
+  word = (word & 0x007F007F007F007F) | (word & 0x7F007F007F007F00) >> 1U;
+  word = (word & 0x00003FFF00003FFF) | (word & 0x3FFF00003FFF0000) >> 2U;
+  return (word & 0x000000000FFFFFFF) | (word & 0x0FFFFFFF00000000) >> 4U;
+}
+
+// The inverse, for the low 56 bits.
+constexpr std::uint64_t SpreadSeptets(std::uint64_t bits) {
+  bits = (bits & 0x000000000FFFFFFF) | (bits << 4U & 0x0FFFFFFF00000000);
+  bits = (bits & 0x00003FFF00003FFF) | (bits << 2U & 0x3FFF00003FFF0000);
+  return (bits & 0x007F007F007F007F) | (bits << 1U & 0x7F007F007F007F00);
+}
+
+// Starts to load what lies behind `Pointers` pointers from `value`. What is nearer should be
+// loaded.
+template <int Pointers, class T>
+void Prefetch(const T& value) {
+  if constexpr (Pointers == 0) {
+    __builtin_prefetch(&value);
+  } else if constexpr (kIs<T, std::shared_ptr>) {
+    Prefetch<Pointers - 1>(*value);
+  } else if constexpr (kIs<T, std::vector> && !std::is_same_v<T, std::vector<bool>>) {
+    if (!value.empty()) Prefetch<Pointers - 1>(value.front());
+  } else if constexpr (std::is_aggregate_v<T> && !FixedArray<T> && !kIs<T, Unsaved>) {
+    boost::pfr::for_each_field(value, [](const auto& field) { Prefetch<Pointers>(field); });
+  }
+}
+
+// Appends to `out`, which is whole after each Write.
 class Writer {
  public:
   explicit Writer(Bytes& out) : out_(out) {}
 
   template <class T>
   void Write(const T& value) {
-    if constexpr (std::is_same_v<T, std::byte>) {
-      out_.push_back(value);
-    } else if constexpr (std::is_enum_v<T>) {
-      Write(static_cast<std::underlying_type_t<T>>(value));
-    } else if constexpr (std::is_integral_v<T>) {
-      Varint(static_cast<std::uint64_t>(value));
-    } else if constexpr (kIs<T, std::chrono::duration>) {
-      Write(value.count());
-    } else if constexpr (ByteString<T>) {
-      Varint(value.size());
-      const ByteView bytes = std::as_bytes(std::span(value));
-      out_.insert(out_.end(), bytes.begin(), bytes.end());
-    } else if constexpr (Hashed<T>) {
-      WriteByKey(value);
-    } else if constexpr (Collection<T> || FixedArray<T>) {
-      if constexpr (Collection<T>) Varint(value.size());
-      for (const typename T::value_type& item : value) Write(item);
-    } else if constexpr (kIs<T, std::pair>) {
-      Write(value.first);
-      Write(value.second);
-    } else if constexpr (kIs<T, std::optional>) {
-      Write(value.has_value());
-      if (value) Write(*value);
-    } else if constexpr (kIs<T, std::shared_ptr>) {
-      Write(*value);
-    } else if constexpr (kIs<T, std::variant>) {
-      Varint(value.index());
-      std::visit([this](const auto& held) { this->Write(held); }, value);
-    } else if constexpr (!std::is_empty_v<T> && !kIs<T, Unsaved>) {
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->Write(field); });
-    }
+    used_ = out_.size();
+    Put(value);
+    out_.resize(used_);
   }
 
  private:
+  template <class T>
+  void Put(const T& value) {
+    if constexpr (std::is_same_v<T, std::byte>) {
+      if (out_.size() == used_) MakeSpace();
+      out_[used_++] = value;
+    } else if constexpr (std::is_enum_v<T>) {
+      Put(static_cast<std::underlying_type_t<T>>(value));
+    } else if constexpr (std::is_integral_v<T>) {
+      Varint(static_cast<std::uint64_t>(value));
+    } else if constexpr (kIs<T, std::chrono::duration>) {
+      Put(value.count());
+    } else if constexpr (ByteString<T>) {
+      Varint(value.size());
+      Append(std::as_bytes(std::span(value)));
+    } else if constexpr (Hashed<T>) {
+      PutByKey(value);
+    } else if constexpr (Collection<T> || FixedArray<T>) {
+      if constexpr (Collection<T>) Varint(value.size());
+      for (const typename T::value_type& item : value) Put(item);
+    } else if constexpr (kIs<T, std::pair>) {
+      Put(value.first);
+      Put(value.second);
+    } else if constexpr (kIs<T, std::optional>) {
+      Put(value.has_value());
+      if (value) Put(*value);
+    } else if constexpr (kIs<T, std::shared_ptr>) {
+      Put(*value);
+    } else if constexpr (kIs<T, std::variant>) {
+      Varint(value.index());
+      std::visit([this](const auto& held) { this->Put(held); }, value);
+    } else if constexpr (!std::is_empty_v<T> && !kIs<T, Unsaved>) {
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->Put(field); });
+    }
+  }
+
   // So that equal maps have equal encodings.
   template <class Map>
-  void WriteByKey(const Map& map) {
+  void PutByKey(const Map& map) {
     std::vector<std::pair<typename Map::key_type, const typename Map::mapped_type*>> entries;
     entries.reserve(map.size());
     for (const auto& [key, mapped] : map) entries.emplace_back(key, &mapped);
     std::ranges::sort(entries);
     Varint(entries.size());
-    for (const auto& [key, mapped] : entries) {
-      Write(key);
-      Write(*mapped);
+    // This order is random in memory, and a large map would wait for it most of the time.
+    const auto ahead = [&](std::size_t index) -> const auto& {
+      return *entries[std::min(index, entries.size() - 1)].second;
+    };
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      Prefetch<0>(ahead(index + 24));
+      Prefetch<1>(ahead(index + 16));
+      Prefetch<2>(ahead(index + 8));
+      Put(entries[index].first);
+      Put(*entries[index].second);
     }
   }
 
+  void Append(ByteView bytes) {
+    if (bytes.size() <= out_.size() - used_) {
+      std::ranges::copy(bytes, out_.begin() + static_cast<std::ptrdiff_t>(used_));
+    } else {
+      Extend(bytes);
+    }
+    used_ += bytes.size();
+  }
+
+  [[gnu::noinline]] void Extend(ByteView bytes) {
+    out_.resize(used_);
+    out_.insert(out_.end(), bytes.begin(), bytes.end());
+  }
+
   void Varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7U) out_.push_back(static_cast<std::byte>(value | 0x80U));
-    out_.push_back(static_cast<std::byte>(value));
+    if (out_.size() - used_ < kMaxVarintBytes) MakeSpace();
+    auto* bytes = reinterpret_cast<unsigned char*>(out_.data()) + used_;
+    if (value < 0x80) {
+      *bytes = value;
+      ++used_;
+      return;
+    }
+    const std::size_t length = (std::bit_width(value) + 6) / 7;
+    const std::uint64_t more = length > 8 ? kTopBits : kTopBits >> (72 - 8 * length);
+    boost::endian::store_little_u64(bytes, SpreadSeptets(value) | more);
+    bytes[8] = value >> 56U;  // Its top bit is the one that needs a tenth byte.
+    bytes[9] = 1;
+    used_ += length;
+  }
+
+  // A little at a time, and within the capacity if it can, so that spare memory stays untouched.
+  void MakeSpace() {
+    constexpr std::size_t kMostBytes = 256;
+    out_.resize(used_ + std::clamp(out_.capacity() - used_, kMaxVarintBytes, kMostBytes));
   }
 
   Bytes& out_;
+  std::size_t used_ = 0;  // During a Write, `out_` has scratch space after this.
 };
 
 class Reader {
@@ -123,6 +204,27 @@ class Reader {
   explicit Reader(ByteView in) : in_(in) {}
 
   [[nodiscard]] bool Finished() const { return ok_ && in_.empty(); }
+  [[nodiscard]] bool ok() const { return ok_; }
+
+  template <class T>
+  T Next() {
+    T value{};
+    Read(value);
+    return value;
+  }
+  // The length of a list, whose items follow.
+  std::size_t Length() {
+    const std::uint64_t length = Varint();
+    ok_ = ok_ && length <= in_.size();
+    return ok_ ? length : 0;
+  }
+  // A byte string, borrowed from the input.
+  ByteView View() {
+    const std::size_t length = Length();
+    const ByteView bytes = in_.first(length);
+    in_ = in_.subspan(length);
+    return bytes;
+  }
 
   // Overwrites a default-constructed `value`. After a failure it reads zeros.
   template <class T>
@@ -138,9 +240,9 @@ class Reader {
     } else if constexpr (kIs<T, std::chrono::duration>) {
       value = T(Next<typename T::rep>());
     } else if constexpr (ByteString<T>) {
-      value.resize(Length());
-      std::copy_n(in_.begin(), value.size(), std::as_writable_bytes(std::span(value)).begin());
-      in_ = in_.subspan(value.size());
+      const ByteView bytes = View();
+      const auto* first = reinterpret_cast<const typename T::value_type*>(bytes.data());
+      value.assign(first, first + bytes.size());
     } else if constexpr (std::is_same_v<T, Dims>) {
       value.resize(Length());
       for (std::uint64_t& item : value) item = Varint();
@@ -152,7 +254,7 @@ class Reader {
       Read(value.first);
       Read(value.second);
     } else if constexpr (kIs<T, std::optional>) {
-      if (Next<bool>()) value = Next<typename T::value_type>();
+      if (Next<bool>()) Read(value.emplace());
     } else if constexpr (kIs<T, std::shared_ptr>) {
       using Held = std::remove_const_t<typename T::element_type>;
       value = std::make_shared<Held>(Next<Held>());
@@ -164,13 +266,6 @@ class Reader {
   }
 
  private:
-  template <class T>
-  T Next() {
-    T value{};
-    Read(value);
-    return value;
-  }
-
   template <class T>
   void ReadCollection(T& items) {
     std::size_t left = Length();
@@ -194,9 +289,8 @@ class Reader {
       ok_ = false;
       return;
     }
-    boost::mp11::mp_with_index<sizeof...(Kinds)>(kind, [&](auto index) {
-      value = Next<std::variant_alternative_t<index, std::variant<Kinds...>>>();
-    });
+    boost::mp11::mp_with_index<sizeof...(Kinds)>(
+        kind, [&](auto index) { this->Read(value.template emplace<index>()); });
   }
 
   std::byte Byte() {
@@ -210,20 +304,34 @@ class Reader {
   }
 
   std::uint64_t Varint() {
+    if (in_.empty() || in_.front() >= std::byte{0x80}) return LongVarint();
+    return std::to_integer<std::uint64_t>(Byte());
+  }
+
+  // Ids and digests take nine or ten bytes at random, so a loop would mispredict on each.
+  std::uint64_t LongVarint() {
+    if (in_.size() < kMaxVarintBytes) return VarintNearEnd();
+    const auto* bytes = reinterpret_cast<const unsigned char*>(in_.data());
+    const std::uint64_t word = boost::endian::load_little_u64(bytes);
+    if (const std::uint64_t ends = ~word & kTopBits; ends != 0) {
+      in_ = in_.subspan(std::countr_zero(ends) / 8 + 1);
+      return PackSeptets(word & (ends ^ (ends - 1)));
+    }
+    const std::uint64_t ninth = bytes[8];
+    const std::uint64_t has_tenth = ninth >> 7U;
+    const std::uint64_t tenth = bytes[9] * has_tenth;
+    ok_ = ok_ && tenth < 0x80;
+    in_ = in_.subspan(9 + has_tenth);
+    return PackSeptets(word) | (ninth & 0x7FU) << 56U | tenth << 63U;
+  }
+
+  std::uint64_t VarintNearEnd() {
     std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64; shift += 7) {
+    for (unsigned shift = 0;; shift += 7) {
       const auto next = std::to_integer<std::uint64_t>(Byte());
       value |= (next & 0x7FU) << shift;
       if (next < 0x80) return value;
     }
-    ok_ = false;
-    return 0;
-  }
-
-  std::size_t Length() {
-    const std::uint64_t length = Varint();
-    ok_ = ok_ && length <= in_.size();
-    return ok_ ? length : 0;
   }
 
   ByteView in_;

@@ -48,6 +48,24 @@ Bytes BytesOf(std::initializer_list<int> values) {
   return bytes;
 }
 
+TEST(Codec, VarintsOfEveryLengthAreSevenBitsAByteWhateverFollows) {
+  for (unsigned bits = 0; bits <= 64; ++bits) {
+    const std::uint64_t ones = bits == 0 ? 0 : ~std::uint64_t{0} >> (64 - bits);
+    for (const std::uint64_t value : {ones, ones + 1, ones & 0x9E3779B97F4A7C15}) {
+      Bytes expected;
+      std::uint64_t rest = value;
+      for (; rest >= 0x80; rest >>= 7U) expected.push_back(static_cast<std::byte>(rest | 0x80U));
+      expected.push_back(static_cast<std::byte>(rest));
+      EXPECT_EQ(Encode(value), expected);
+      EXPECT_EQ(Decode<std::uint64_t>(expected).value(), value);
+      const std::pair followed(value, ~std::uint64_t{0});
+      EXPECT_EQ(Decode<std::remove_const_t<decltype(followed)>>(Encode(followed)).value(),
+                followed);
+    }
+  }
+  EXPECT_FALSE(Decode<std::uint64_t>(Bytes(10, std::byte{0x80})));
+}
+
 TEST(Codec, RoundTripsEveryKindOfField) {
   EXPECT_EQ(Must(Decode<Everything>(Encode(Example()))), Example());
   EXPECT_EQ(Must(Decode<Everything>(Encode(Everything{}))), Everything{});
