@@ -126,6 +126,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   std::optional<wire::Parcel> parcel = ParcelOf(writer, *sources, call.seal, max_parcel_bytes_);
   const auto offer = [&](std::optional<core::Named<core::Layout>> layout, const Digest& contents) {
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
+    call.offered->declared = call.schema->digest().low;
   };
   if (parcel) offer({{parcel->layout}}, parcel->contents);
   auto encoded = parcel ? nullptr : data_->EncodeAhead(PartsOf(*sources));
@@ -142,6 +143,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
 
   core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
   commit.as_of = grant->index;
+  commit.declared = call.schema->digest().low;
   const auto disown = [this, generation = grant->generation](PutId put) {
     gateway_.Tell(wire::Disown{generation, put});
   };

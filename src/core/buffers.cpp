@@ -13,8 +13,8 @@ namespace {
 // A producer's retry can lag by only as many steps as can be freed without it.
 constexpr std::size_t kRememberedSteps = 3;
 
-void LetGoOfMetadata(State& state, const Buffer& buffer) {
-  for (const Put& put : buffer.puts) LetGoOfLayout(state, put.layout);
+void LetGoOfMetadata(State& state, Buffer& buffer) {
+  LeaveTiling(state, buffer);
   LetGoOfDeclaration(state, buffer.declared);
   state.metadata_bytes -= buffer.metadata_bytes + buffer.puts_metadata;
 }
@@ -23,9 +23,9 @@ Buffer TakeOut(State& state, Buffer& buffer) {
   state.Touch(buffer);
   buffer.reservation = 0;
   buffer.short_of.reset();
-  while (!buffer.shares.empty()) state.SetShare(buffer, buffer.shares.begin()->first, {});
+  state.DropShares(buffer);
   state.Reckon(buffer);
-  LeaveTiling(state, buffer);
+  AbandonOvergrownTiling(state, buffer);
   Stream& stream = state.streams.at(buffer.stream);
   stream.live.erase(buffer.step);
   stream.unfinished.erase(buffer.step);
@@ -35,8 +35,9 @@ Buffer TakeOut(State& state, Buffer& buffer) {
 }
 
 void Remember(State& state, Buffer buffer) {
-  buffer.lookups->by_id = decltype(Buffer::Lookups::by_id)();
-  for (Put& put : buffer.puts) put.placement.nodes = std::vector<NodeId>();
+  buffer.placements = {};
+  const std::uint64_t before = std::exchange(buffer.puts_metadata, RememberedPutsMetadata(buffer));
+  state.metadata_bytes -= before - buffer.puts_metadata;
 
   Stream& stream = state.streams.at(buffer.stream);
   NoteReadPastLoss(stream, buffer.declaration());
@@ -51,11 +52,6 @@ void Remember(State& state, Buffer buffer) {
          (state.remembered.size() > stream.remembered.size() || state.metadata_bytes > budget)) {
     ForgetRemembered(state, state.remembered.begin()->first);
   }
-}
-
-void IndexPut(Buffer& buffer, std::uint32_t index) {
-  buffer.lookups->by_layout.emplace(buffer.puts[index].layout, index);
-  buffer.lookups->by_id.emplace(buffer.puts[index].placement.put, index);
 }
 
 }  // namespace
@@ -86,6 +82,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   stream.live[step] = buffer.generation;
   stream.unfinished.insert(step);
   stream.participants = buffer.declaration().participants;
+  stream.last_seals.resize(std::max<std::size_t>(stream.last_seals.size(), stream.participants));
   stream.expected_bytes = buffer.expected_bytes;
   stream.fill_timeout = buffer.declaration().fill_timeout;
   stream.Reopen(state.index);
@@ -95,23 +92,22 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   return buffer;
 }
 
-void RecordPut(State& state, Buffer& buffer, Put put, std::shared_ptr<const Layout> layout) {
-  HoldLayout(state, put.layout, std::move(layout));
-  const Placement& placement = put.placement;
-  buffer.puts_metadata += MetadataOf(placement);
-  state.metadata_bytes += MetadataOf(placement);
-  for (std::size_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
-    const NodeId node = placement.nodes[fragment];
-    if (node == kNoNode) continue;
-    const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
-    Share share = buffer.ShareOf(node);
-    share.bytes += bytes;
-    state.SetShare(buffer, node, share);
-    buffer.stored_bytes += bytes;
-  }
+void RecordPut(State& state, Buffer& buffer, const Put& put, const Placement& placement) {
+  const std::uint64_t metadata_bytes = MetadataOf(placement);
+  buffer.puts_metadata += metadata_bytes;
+  state.metadata_bytes += metadata_bytes;
+  buffer.lookups->by_slot.emplace(put.slot, buffer.puts.size());
+  buffer.puts.push_back(put);
+  buffer.placements.Add(placement);
   buffer.written_bytes += placement.striping.bytes;
-  buffer.puts.push_back(std::move(put));
-  IndexPut(buffer, buffer.puts.size() - 1);
+
+  const std::size_t shares = buffer.shares.size();
+  ForEachFragment(placement, [&](NodeId node, std::uint64_t length) {
+    if (node == kNoNode) return;
+    state.GrowShare(buffer, node, StoredBytes(length));
+    buffer.stored_bytes += StoredBytes(length);
+  });
+  buffer.shares.size() > shares ? state.Reckon(buffer) : state.ReckonPromise(buffer);
 }
 
 void ApplyRetirements(const Stream& stream, Buffer& buffer) {
@@ -141,10 +137,13 @@ void FreeIfReleased(State& state, Buffer& buffer) {
   Discard(state, buffer);
 }
 
-void Discard(State& state, Buffer& buffer) { LetGoOfMetadata(state, TakeOut(state, buffer)); }
+void Discard(State& state, Buffer& buffer) {
+  Buffer taken = TakeOut(state, buffer);
+  LetGoOfMetadata(state, taken);
+}
 
 void ForgetRemembered(State& state, Generation generation) {
-  const Buffer& buffer = state.remembered.at(generation);
+  Buffer& buffer = state.remembered.at(generation);
   state.streams.at(buffer.stream).remembered.erase(buffer.step);
   LetGoOfMetadata(state, buffer);
   state.remembered.erase(generation);
@@ -157,13 +156,17 @@ void Note(std::set<Step>& steps, Step step) {
 }
 
 void RebuildLookups(State& state) {
+  RebuildTilings(state);
   for (auto* buffers : {&state.buffers, &state.remembered}) {
     for (auto& [generation, buffer] : *buffers) {
       buffer.lookups->declaration = state.declarations.at(buffer.declared).value;
-      for (std::uint32_t put = 0; put < buffer.puts.size(); ++put) IndexPut(buffer, put);
+      buffer.lookups->tiling = state.tilings.at(buffer.tiling).index.value;
+      for (std::uint32_t put = 0; put < buffer.puts.size(); ++put) {
+        buffer.lookups->by_slot.emplace(buffer.puts[put].slot, put);
+      }
+      buffer.placements.RebuildLookup();
     }
   }
-  RebuildTilings(state);
 }
 
 }  // namespace sluice::core

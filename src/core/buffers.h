@@ -9,8 +9,8 @@ namespace sluice::core {
 Buffer& CreateBuffer(State& state, const std::string& stream, Step step, const Digest& declared,
                      std::shared_ptr<const Declaration> declaration);
 
-// The put is valid, and its layout is in the buffer's tiling.
-void RecordPut(State& state, Buffer& buffer, Put put, std::shared_ptr<const Layout> layout);
+// The put is valid, and no other of the buffer has its slot.
+void RecordPut(State& state, Buffer& buffer, const Put& put, const Placement& placement);
 
 // Counts the retired consumers as having released the buffer.
 void ApplyRetirements(const Stream& stream, Buffer& buffer);

@@ -70,6 +70,8 @@ struct Commit {
   std::optional<Placement> placement;  // None if it only repeats an earlier put.
   std::vector<Receipt> receipts;
   LogIndex as_of = kWhenApplied;  // From before the attempt began.
+  // The low half of its declaration's digest, for when the step is no longer there to compare with.
+  std::uint64_t declared = 0;
 };
 
 // A call that moves between gateways pins again under a higher `attempt`, so that the gateway it

@@ -72,21 +72,24 @@ std::string DescribeOverlap(const Patch& a, const Patch& b, const Declaration& d
 
 Tiling::Tiling(const Declaration& declaration) : axes_(MostAxes(declaration) + 1), index_(axes_) {}
 
-void Tiling::Add(const Digest& digest, std::shared_ptr<const Layout> layout) {
+Tiling::Slot Tiling::Add(const Digest& digest, std::shared_ptr<const Layout> layout,
+                         std::uint64_t metadata_bytes) {
+  const auto slot = static_cast<Slot>(layouts_.size());
   for (std::uint32_t patch = 0; patch < layout->size(); ++patch) {
     const Ranges ranges = RangesOf((*layout)[patch], axes_);
     index_.Add({ranges.data(), ranges.size()});
-    entries_.push_back({static_cast<std::uint32_t>(layouts_.size()), patch});
+    entries_.push_back({slot, patch});
   }
+  tiles_.emplace(digest, Tile{slot, BytesOf(*layout), metadata_bytes});
   layouts_.emplace_back(digest, std::move(layout));
-  digests_.insert(digest);
+  return slot;
 }
 
 void Tiling::ForEachOverlap(const Patch& patch, const Visit& visit) const {
   const Ranges ranges = RangesOf(patch, axes_);
   index_.ForEachMeeting({ranges.data(), ranges.size()}, [&](std::size_t found) {
-    const auto& [digest, layout] = layouts_[entries_[found].layout];
-    visit(digest, (*layout)[entries_[found].patch]);
+    const Entry& entry = entries_[found];
+    visit(entry.slot, (*LayoutAt(entry.slot))[entry.patch]);
   });
 }
 

@@ -3,9 +3,10 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/checksum.h"
 #include "geometry/box_index.h"
@@ -44,18 +45,34 @@ void Append(Layout& layout, std::uint32_t array, std::uint32_t element_bytes, co
 // decomposition repeats, so a layout is checked for overlap once, not once a step.
 class Tiling {
  public:
-  using Visit = std::function<void(const Digest& layout, const Patch& patch)>;
+  // Layouts are numbered from 0, in the order added.
+  using Slot = std::uint32_t;
+  // All that a put of a known layout needs, so that it takes one look-up and leaves the boxes cold.
+  struct Tile {
+    Slot slot = 0;
+    std::uint64_t bytes = 0;
+    std::uint64_t metadata_bytes = 0;  // The layout's, and its place's here.
+  };
+  using Visit = std::function<void(Slot slot, const Patch& patch)>;
 
   explicit Tiling(const Declaration& declaration);
 
   [[nodiscard]] std::size_t axes() const { return axes_; }
-  [[nodiscard]] bool Contains(const Digest& layout) const { return digests_.contains(layout); }
-  void Add(const Digest& digest, std::shared_ptr<const Layout> layout);
+  [[nodiscard]] std::optional<Tile> Find(const Digest& layout) const {
+    const auto found = tiles_.find(layout);
+    return found != tiles_.end() ? std::optional(found->second) : std::nullopt;
+  }
+  [[nodiscard]] const Digest& DigestAt(Slot slot) const { return layouts_[slot].first; }
+  [[nodiscard]] const std::shared_ptr<const Layout>& LayoutAt(Slot slot) const {
+    return layouts_[slot].second;
+  }
+  Slot Add(const Digest& digest, std::shared_ptr<const Layout> layout,
+           std::uint64_t metadata_bytes = 0);
   void ForEachOverlap(const Patch& patch, const Visit& visit) const;
 
  private:
   struct Entry {
-    std::uint32_t layout = 0;
+    Slot slot = 0;
     std::uint32_t patch = 0;
   };
 
@@ -63,7 +80,7 @@ class Tiling {
   geometry::BoxIndex index_;
   std::vector<Entry> entries_;
   std::vector<std::pair<Digest, std::shared_ptr<const Layout>>> layouts_;
-  boost::unordered_flat_set<Digest> digests_;
+  boost::unordered_flat_map<Digest, Tile> tiles_;
 };
 
 }  // namespace sluice::core

@@ -6,6 +6,7 @@
 #include "core/buffers.h"
 #include "core/declaration.h"
 #include "core/membership.h"
+#include "core/metadata.h"
 #include "core/rules.h"
 #include "core/salvage.h"
 #include "core/streams.h"
@@ -59,21 +60,28 @@ Outcome OutcomeOf(Status status) {
 Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
   ++state_.index;
   std::vector<Answered> answered;
-  // Raft's own entries are empty. Anything malformed is skipped by every replica alike.
-  const auto batches = entry.empty() ? std::vector<Bytes>() : Decode<std::vector<Bytes>>(entry);
-  for (const Bytes& encoded : batches ? std::span(*batches) : std::span<const Bytes>()) {
-    Result<Batch> batch = Decode<Batch>(encoded);
-    if (!batch) continue;
-    std::vector<Outcome> outcomes;
-    for (Command& command : batch->commands) {
-      Outcome outcome = Execute(command);
-      outcome.index = state_.index;
-      if (batch->origin == origin) outcomes.push_back(std::move(outcome));
-    }
-    if (batch->origin == origin) answered.push_back({batch->serial, std::move(outcomes)});
+  // Raft's own entries are empty. What is malformed ends early, at one place on every replica.
+  codec::Reader reader(entry);
+  for (std::size_t batches = reader.Length(); batches > 0; --batches) {
+    ApplyBatch(reader.View(), origin, answered);
   }
   if (state_.changes->room) Admit(state_);
   return {std::exchange(state_.changes.value, {}), std::move(answered)};
+}
+
+// Reads a Batch one command at a time, so that each is applied while it is in cache.
+void Ledger::ApplyBatch(ByteView batch, Incarnation origin, std::vector<Answered>& answered) {
+  codec::Reader reader(batch);
+  const bool own = reader.Next<decltype(Batch::origin)>() == origin;
+  Answered answer{reader.Next<decltype(Batch::serial)>()};
+  for (std::size_t commands = reader.Length(); commands > 0; --commands) {
+    auto command = reader.Next<Command>();
+    if (!reader.ok()) return;
+    Outcome outcome = Execute(command);
+    outcome.index = state_.index;
+    if (own) answer.outcomes.push_back(std::move(outcome));
+  }
+  if (own && reader.Finished()) answered.push_back(std::move(answer));
 }
 
 Outcome Ledger::Execute(Command& command) {
@@ -99,8 +107,12 @@ Outcome Ledger::Execute(Command& command) {
 }
 
 Outcome Ledger::Execute(StreamCommand& command) {
-  if (Status named = CheckName("stream", command.stream); !named) return OutcomeOf(named);
-  const auto [entry, added] = state_.streams.try_emplace(command.stream);
+  auto entry = state_.streams.find(command.stream);
+  const bool added = entry == state_.streams.end();
+  if (added) {
+    if (Status named = CheckName("stream", command.stream); !named) return OutcomeOf(named);
+    entry = state_.streams.try_emplace(command.stream).first;
+  }
   StreamContext context{state_, entry->first, entry->second};
   context.stream.era = state_.era();
   const bool acts = !std::holds_alternative<Sync>(command.action);
@@ -123,6 +135,8 @@ void Ledger::Salvage(std::uint64_t era) { core::Salvage(state_, era); }
 
 Bytes Ledger::Snapshot() const {
   Bytes snapshot{kLedgerFormat};
+  // Growing would copy it, and touch twice the memory.
+  snapshot.reserve(state_.metadata_bytes / kSnapshotCopies);
   codec::Writer(snapshot).Write(state_);
   return snapshot;
 }

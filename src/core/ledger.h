@@ -37,6 +37,7 @@ class Ledger {
   void Salvage(std::uint64_t era);
 
  private:
+  void ApplyBatch(ByteView batch, Incarnation origin, std::vector<Answered>& answered);
   Outcome Execute(Command& command);
   Outcome Execute(StreamCommand& command);
 

@@ -47,7 +47,7 @@ void Enrol(State& state, const NodeInfo& info) {
 }
 
 // Whether a fragment of the stripe, among those numbered below `end`, is soundly in `domain`.
-bool StripeUses(const State& state, const Placement& placement, std::size_t fragment,
+bool StripeUses(const State& state, const PlacementView& placement, std::size_t fragment,
                 std::size_t end, NodeId domain) {
   for (std::size_t other = fragment - fragment % placement.striping.width(); other < end; ++other) {
     const NodeId node = placement.nodes[other];
@@ -175,20 +175,21 @@ ClusterMap MapOf(const State& state) {
   return map;
 }
 
-bool Misplaced(const State& state, const Placement& placement, std::size_t fragment) {
+bool Misplaced(const State& state, const PlacementView& placement, std::size_t fragment) {
   if (placement.nodes[fragment] == kNoNode) return false;
   const Node& node = state.nodes[placement.nodes[fragment]];
   return !TakesPuts(node.state()) || StripeUses(state, placement, fragment, fragment, node.domain);
 }
 
-bool CanAdopt(const State& state, const Placement& placement, std::size_t fragment, NodeId node) {
+bool CanAdopt(const State& state, const PlacementView& placement, std::size_t fragment,
+              NodeId node) {
   const std::size_t width = placement.striping.width();
   return TakesPuts(state.nodes[node].state()) &&
          !StripeUses(state, placement, fragment, RoundUp(fragment + 1, width),
                      state.nodes[node].domain);
 }
 
-NodeId AdopterOf(const State& state, const Placement& placement, std::size_t fragment,
+NodeId AdopterOf(const State& state, const PlacementView& placement, std::size_t fragment,
                  std::uint64_t round) {
   // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
   constexpr std::uint64_t kGuesses = 32;

@@ -24,13 +24,14 @@ inline constexpr std::size_t kMinNodes = 3;
 
 // Whether a fragment should move: its node takes no puts, or shares a failure domain with an
 // earlier fragment of the stripe.
-[[nodiscard]] bool Misplaced(const State& state, const Placement& placement, std::size_t fragment);
+[[nodiscard]] bool Misplaced(const State& state, const PlacementView& placement,
+                             std::size_t fragment);
 // Whether `node` could take a misplaced fragment without doubling up in a domain.
-[[nodiscard]] bool CanAdopt(const State& state, const Placement& placement, std::size_t fragment,
-                            NodeId node);
+[[nodiscard]] bool CanAdopt(const State& state, const PlacementView& placement,
+                            std::size_t fragment, NodeId node);
 // The one node that should take it, the same on every replica; kNoNode if none that can has
 // room. Each round draws afresh.
-[[nodiscard]] NodeId AdopterOf(const State& state, const Placement& placement, std::size_t fragment,
-                               std::uint64_t round);
+[[nodiscard]] NodeId AdopterOf(const State& state, const PlacementView& placement,
+                               std::size_t fragment, std::uint64_t round);
 
 }  // namespace sluice::core

@@ -26,13 +26,8 @@ constexpr std::uint64_t kInTable = (RoundUp((sizeof(Parts) + ...), 8) + 1) * 7 /
 
 // Decoding gives only short vectors their exact size.
 template <class T>
-std::uint64_t HeapOfVector(std::uint64_t items) {
-  return Block(items * (items > codec::kTrustedLength ? kInVector<T> : sizeof(T)));
-}
-
-template <class T>
 std::uint64_t HeapOf(const std::vector<T>& items) {
-  return HeapOfVector<T>(items.size());
+  return Block(items.size() * (items.size() > codec::kTrustedLength ? kInVector<T> : sizeof(T)));
 }
 
 std::uint64_t HeapOf(const std::string& text) {
@@ -51,10 +46,11 @@ constexpr std::uint64_t kInterned = Cost(Block(8 + sizeof(typename Pool<T>::valu
                                              9 * kMostBucketsPerEntry + Block(16 + sizeof(T)),
                                          28);
 
-constexpr std::uint64_t kPut =
-    Cost(kInVector<Put> + kInTable<Digest, std::uint32_t> + kInTable<PutId, std::uint32_t>, 64);
+constexpr std::uint64_t kPut = Cost(kInVector<Put> + kInTable<Tiling::Slot, std::uint32_t>, 28);
+constexpr std::uint64_t kPlacement =
+    Cost(kInVector<Placements::Entry> + kInTable<PutId, std::uint32_t>, 28);
 constexpr std::uint64_t kSealMark = Cost(kInVector<SealMark>, 10);
-constexpr std::uint64_t kShare = Cost(kTreeNode<decltype(Buffer::shares)>, 20);
+constexpr std::uint64_t kShare = Cost(kInVector<decltype(Buffer::shares)::value_type>, 20);
 // A step's number, an attempt's id, or the like, in a tree.
 constexpr std::uint64_t kNote = Cost(64, 16);
 // The leader's warden also watches each lease.
@@ -71,13 +67,14 @@ std::uint64_t RanksCost(std::uint64_t ranks) {
 }
 
 std::uint64_t PutCost(const Striping& striping, std::uint64_t fragments) {
-  return kPut + Cost(HeapOfVector<NodeId>(fragments), 2 * fragments + striping.width());
+  return kPut + kPlacement + Cost(fragments * kInVector<NodeId>, 2 * fragments + striping.width());
 }
 
 std::uint64_t TiledCost(std::uint64_t patches, std::uint64_t axes) {
-  constexpr std::uint64_t kLayout = Cost(
-      kInVector<Digest> + kInVector<std::pair<Digest, std::shared_ptr<Layout>>> + kInTable<Digest>,
-      20);
+  constexpr std::uint64_t kLayout =
+      Cost(kInVector<Digest> + kInVector<std::pair<Digest, std::shared_ptr<Layout>>> +
+               kInTable<Digest, Tiling::Tile>,
+           20);
   // A patch's ranges, their share of the tree's bounds, and three indices.
   constexpr std::uint64_t kAxis = sizeof(geometry::BoxIndex::Range) * 9 / 4;
   return kLayout + patches * (axes * kAxis + 3 * kInVector<std::uint32_t>);
@@ -145,6 +142,14 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   return bytes;
 }
 
+std::uint64_t RememberedPutsMetadata(const Buffer& buffer) { return buffer.puts.size() * kPut; }
+
+std::uint64_t SealMarksMetadata(const Stream& stream, const Declaration& declaration) {
+  const std::uint64_t marks =
+      std::max<std::uint64_t>(stream.last_seals.size(), declaration.participants);
+  return (marks - stream.last_seals.size()) * kSealMark;
+}
+
 std::uint64_t EmptyBufferMetadata(const Declaration& declaration) {
   std::uint64_t bytes = kBuffer + RanksCost(declaration.participants);
   for (const ConsumerGroup& group : declaration.consumers) bytes += RanksCost(group.ranks);
@@ -171,7 +176,7 @@ std::uint64_t LeastMetadata(const Declaration& declaration) {
   const std::uint64_t participant =
       MetadataOf(Layout{{.box = {{0}, {1}}}}) + TiledCost(1, 2) + MetadataOf(WriterLease{});
   return MetadataOf(declaration) + EmptyBufferMetadata(declaration) +
-         declaration.participants * (participant + kPut + kSealMark);
+         declaration.participants * (participant + kPut + kPlacement + kSealMark);
 }
 
 }  // namespace sluice::core

@@ -19,6 +19,7 @@ inline constexpr std::uint64_t kMostBucketsPerEntry = 4;
 
 [[nodiscard]] std::uint64_t MetadataOf(const Declaration& declaration);
 [[nodiscard]] std::uint64_t MetadataOf(const Layout& layout);
+// A put of a live buffer, with this placement.
 [[nodiscard]] std::uint64_t MetadataOf(const Placement& put);
 [[nodiscard]] std::uint64_t MetadataOf(const WriterLease& writer);
 // Without its puts.
@@ -26,6 +27,10 @@ inline constexpr std::uint64_t kMostBucketsPerEntry = 4;
 // Without its buffers and writers.
 [[nodiscard]] std::uint64_t MetadataOf(const Stream& stream, const std::string& name);
 
+// The puts of a buffer that has been freed.
+[[nodiscard]] std::uint64_t RememberedPutsMetadata(const Buffer& buffer);
+// What a step of this declaration adds to its stream's record.
+[[nodiscard]] std::uint64_t SealMarksMetadata(const Stream& stream, const Declaration& declaration);
 // A buffer of this declaration, before anything is put or pinned.
 [[nodiscard]] std::uint64_t EmptyBufferMetadata(const Declaration& declaration);
 [[nodiscard]] std::uint64_t EmptyTilingMetadata();

@@ -39,7 +39,7 @@ void Refer(State& state, TilingId& reference, TilingId tiling) {
   const TilingId before = std::exchange(reference, tiling);
   if (before == kNoTiling) return;
   if (const auto unused = LetGo(state, state.tilings, before)) {
-    for (const Digest& layout : unused.mapped().layouts) LetGoOfLayout(state, layout);
+    for (const Digest& layout : unused.mapped().layouts) LetGo(state, state.layouts, layout);
   }
 }
 
@@ -48,12 +48,22 @@ void Use(State& state, Buffer& buffer, TilingId tiling) {
   buffer.lookups->tiling = tiling == kNoTiling ? nullptr : state.tilings.at(tiling).index.value;
 }
 
-// What the ledger would save, if nothing referred to the tiling.
-std::uint64_t HeldOnlyBy(const State& state, const SharedTiling& tiling) {
+Tiling::Slot Index(Tiling& index, const Digest& digest, const Interned<Layout>& layout) {
+  return index.Add(digest, layout.value,
+                   layout.metadata_bytes + TiledMetadata(*layout.value, index));
+}
+
+// What the ledger would save, if the tiling went and its `users` kept only their own layouts.
+std::uint64_t HeldOnlyBy(const State& state, const SharedTiling& tiling,
+                         const std::vector<Buffer*>& users) {
+  std::vector<bool> used(tiling.layouts.size());
+  for (const Buffer* buffer : users) {
+    for (const Put& put : buffer->puts) used[put.slot] = true;
+  }
   std::uint64_t bytes = tiling.metadata_bytes;
-  for (const Digest& digest : tiling.layouts) {
-    const Interned<Layout>& layout = state.layouts.at(digest);
-    if (layout.references == 1) bytes += layout.metadata_bytes;
+  for (Tiling::Slot slot = 0; slot < used.size(); ++slot) {
+    const Interned<Layout>& layout = state.layouts.at(tiling.layouts[slot]);
+    if (!used[slot] && layout.references == 1) bytes += layout.metadata_bytes;
   }
   return bytes;
 }
@@ -71,13 +81,6 @@ void LetGoOfDeclaration(State& state, const Digest& digest) {
   }
 }
 
-const Interned<Layout>& HoldLayout(State& state, const Digest& digest,
-                                   std::shared_ptr<const Layout> layout) {
-  return Hold(state, state.layouts, digest, std::move(layout));
-}
-
-void LetGoOfLayout(State& state, const Digest& digest) { LetGo(state, state.layouts, digest); }
-
 void UseNewestTiling(State& state, Buffer& buffer) {
   const TilingId newest = state.declarations.at(buffer.declared).tiling;
   newest == kNoTiling ? Retile(state, buffer) : Use(state, buffer, newest);
@@ -91,34 +94,42 @@ void Retile(State& state, Buffer& buffer) {
   tiling.metadata_bytes = EmptyTilingMetadata();
   state.metadata_bytes += tiling.metadata_bytes;
   Refer(state, state.declarations.at(buffer.declared).tiling, id);
+
+  // The old tiling holds the layouts until the new one does.
+  TilingId old = kNoTiling;
+  Refer(state, old, buffer.tiling);
+  const std::shared_ptr<const Tiling> tiles = buffer.lookups->tiling;
   Use(state, buffer, id);
-  for (const Put& put : buffer.puts) {
-    AddToTiling(state, buffer, put.layout, state.layouts.at(put.layout).value);
+  buffer.lookups->by_slot.clear();
+  for (Put& put : buffer.puts) {
+    put.slot = AddToTiling(state, buffer, tiles->DigestAt(put.slot), tiles->LayoutAt(put.slot));
+    buffer.lookups->by_slot.emplace(put.slot, put.slot);
   }
+  Refer(state, old, kNoTiling);
 }
 
-std::uint64_t RetileMetadata(const State& state, const Buffer& buffer) {
+std::uint64_t RetileMetadata(const Buffer& buffer) {
   std::uint64_t bytes = EmptyTilingMetadata();
   for (const Put& put : buffer.puts) {
-    bytes += TiledMetadata(*state.layouts.at(put.layout).value, *buffer.lookups->tiling);
+    bytes += TiledMetadata(*buffer.tiles().LayoutAt(put.slot), buffer.tiles());
   }
   return bytes;
 }
 
-void AddToTiling(State& state, Buffer& buffer, const Digest& digest,
-                 std::shared_ptr<const Layout> layout) {
+Tiling::Slot AddToTiling(State& state, Buffer& buffer, const Digest& digest,
+                         std::shared_ptr<const Layout> layout) {
   SharedTiling& tiling = state.tilings.at(buffer.tiling);
   Tiling& index = *tiling.index.value;
   const std::uint64_t bytes = TiledMetadata(*layout, index);
   tiling.metadata_bytes += bytes;
   state.metadata_bytes += bytes;
   tiling.layouts.push_back(digest);
-  index.Add(digest, HoldLayout(state, digest, std::move(layout)).value);
+  return Index(index, digest, Hold(state, state.layouts, digest, std::move(layout)));
 }
 
-void LeaveTiling(State& state, Buffer& buffer) {
-  Use(state, buffer, kNoTiling);
-  // A decomposition that wanders would grow the shared tiling without end.
+void LeaveTiling(State& state, Buffer& buffer) { Use(state, buffer, kNoTiling); }
+
+void AbandonOvergrownTiling(State& state, const Buffer& buffer) {
   TilingId& newest = state.declarations.at(buffer.declared).tiling;
   const std::size_t usual = std::max(buffer.puts.size(), buffer.sealed.members.size());
   if (newest != kNoTiling && state.tilings.at(newest).layouts.size() > 2 * usual) {
@@ -139,8 +150,8 @@ bool PruneTilings(State& state, const Stream& stream) {
     TilingId& newest = state.declarations.at(tiling.declared).tiling;
     if (tiling.references > buffers.size() + (newest == id ? 1 : 0)) continue;
     std::uint64_t apart = 0;
-    for (const Buffer* buffer : buffers) apart += RetileMetadata(state, *buffer);
-    if (apart >= HeldOnlyBy(state, tiling)) continue;
+    for (const Buffer* buffer : buffers) apart += RetileMetadata(*buffer);
+    if (apart >= HeldOnlyBy(state, tiling, buffers)) continue;
     if (newest == id) Refer(state, newest, kNoTiling);
     for (Buffer* buffer : buffers) Retile(state, *buffer);
     return true;
@@ -152,11 +163,8 @@ void RebuildTilings(State& state) {
   for (SharedTiling& tiling : std::views::values(state.tilings)) {
     tiling.index.value = std::make_shared<Tiling>(*state.declarations.at(tiling.declared).value);
     for (const Digest& layout : tiling.layouts) {
-      tiling.index.value->Add(layout, state.layouts.at(layout).value);
+      Index(*tiling.index.value, layout, state.layouts.at(layout));
     }
-  }
-  for (Buffer& buffer : std::views::values(state.buffers)) {
-    buffer.lookups->tiling = state.tilings.at(buffer.tiling).index.value;
   }
 }
 

@@ -5,24 +5,24 @@
 
 namespace sluice::core {
 
-// Each Hold is matched by one LetGo.
+// Each Hold is matched by one LetGo. Layouts are held by tilings, and tilings by buffers.
 const Interned<Declaration>& HoldDeclaration(State& state, const Digest& digest,
                                              std::shared_ptr<const Declaration> declaration);
 void LetGoOfDeclaration(State& state, const Digest& digest);
-const Interned<Layout>& HoldLayout(State& state, const Digest& digest,
-                                   std::shared_ptr<const Layout> layout);
-void LetGoOfLayout(State& state, const Digest& digest);
 
 // The tiling of its declaration's latest buffer, if there is one. For a buffer with no puts.
 void UseNewestTiling(State& state, Buffer& buffer);
 // Gives the buffer a tiling with only its own layouts, which later buffers will share.
 void Retile(State& state, Buffer& buffer);
 // The most that Retile adds to the ledger.
-[[nodiscard]] std::uint64_t RetileMetadata(const State& state, const Buffer& buffer);
+[[nodiscard]] std::uint64_t RetileMetadata(const Buffer& buffer);
 // The layout overlaps none that is there.
-void AddToTiling(State& state, Buffer& buffer, const Digest& digest,
-                 std::shared_ptr<const Layout> layout);
+Tiling::Slot AddToTiling(State& state, Buffer& buffer, const Digest& digest,
+                         std::shared_ptr<const Layout> layout);
 void LeaveTiling(State& state, Buffer& buffer);
+// A decomposition that wanders would grow the shared tiling without end. Later buffers start a new
+// one, if it has far more layouts than this finished buffer needed.
+void AbandonOvergrownTiling(State& state, const Buffer& buffer);
 // Drops layouts that the stream's buffers inherited and do not use. Whether that made room.
 bool PruneTilings(State& state, const Stream& stream);
 

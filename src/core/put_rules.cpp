@@ -1,10 +1,11 @@
 // Declaring a step, and committing puts to it.
 #include <algorithm>
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/text.h"
 #include "core/buffers.h"
 #include "core/declaration.h"
-#include "core/membership.h"
 #include "core/metadata.h"
 #include "core/metadata_room.h"
 #include "core/pools.h"
@@ -67,6 +68,7 @@ Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) 
   }
   if (Status fits = CheckEverFits(context, step, *declaration); !fits) return fits;
   const std::uint64_t own = EmptyBufferMetadata(*declaration) + EmptyTilingMetadata();
+  const std::uint64_t marks = SealMarksMetadata(context.stream, *declaration);
   Status room;
   do {
     const auto held = context.state.declarations.find(named.digest);
@@ -74,7 +76,7 @@ Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) 
     const std::uint64_t whole =
         own + (is_new ? MetadataOf(*declaration) : held->second.metadata_bytes);
     room = CheckMetadataRoom(context.state, context.name, context.stream, step,
-                             {is_new ? whole : own, whole});
+                             {marks + (is_new ? whole : own), whole});
   } while (!room && ShedMetadata(context.state, context.stream, step));
   if (room) CreateBuffer(context.state, context.name, step, named.digest, declaration);
   return room;
@@ -91,24 +93,34 @@ Status CheckPlacement(const State& state, const Buffer& buffer, const Commit& co
                       const Placement& placement, std::uint64_t bytes) {
   const Striping& striping = placement.striping;
   if (!striping.Valid() || striping.bytes != bytes || striping.parity != state.policy.parity ||
-      placement.nodes.size() != striping.fragments() || buffer.FindPut(placement.put) != nullptr) {
+      placement.nodes.size() != striping.fragments() || buffer.placements.Has(placement.put)) {
     return Fail(Code::kInvalidArgument, "{}: the put is striped wrongly", buffer.Name());
   }
   if (commit.generation != buffer.generation || buffer.fenced.contains(placement.put) ||
       commit.as_of < buffer.all_fenced_at) {
     return Fail(Code::kUnavailable, "{}: the put took too long to be committed", buffer.Name());
   }
-  for (std::size_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
-    const NodeId node = placement.nodes[fragment];
-    if (node == kNoNode && striping.Length(fragment) == 0) continue;
-    const auto receipt = std::ranges::find(commit.receipts, node, &Receipt::node);
-    if (receipt == commit.receipts.end() || state.FindNode(*receipt) == nullptr ||
-        striping.Length(fragment) == 0 || Misplaced(state, placement, fragment)) {
-      return Fail(Code::kUnavailable, "{}: node {} restarted or left during the put", buffer.Name(),
-                  node);
+  std::optional<NodeId> unsound;
+  boost::container::static_vector<NodeId, kMaxDataFragments + kMaxParityFragments> domains;
+  std::uint32_t column = 0;
+  ForEachFragment(placement, [&](NodeId id, std::uint64_t length) {
+    if (column++ == striping.width()) {
+      domains.clear();
+      column = 1;
     }
-  }
-  return {};
+    if (unsound || (id == kNoNode && length == 0)) return;
+    const auto receipt = std::ranges::find(commit.receipts, id, &Receipt::node);
+    const Node* node = receipt != commit.receipts.end() ? state.FindNode(*receipt) : nullptr;
+    if (node == nullptr || length == 0 || !TakesPuts(node->state()) ||
+        std::ranges::find(domains, node->domain) != domains.end()) {
+      unsound = id;
+    } else {
+      domains.push_back(node->domain);
+    }
+  });
+  if (!unsound) return {};
+  return Fail(Code::kUnavailable, "{}: node {} restarted or left during the put", buffer.Name(),
+              *unsound);
 }
 
 Status CheckDisjoint(const Buffer& buffer, Rank participant,
@@ -118,7 +130,7 @@ Status CheckDisjoint(const Buffer& buffer, Rank participant,
   own.Add({}, layout);
   for (const Patch& patch : *layout) {
     const Patch* clash = nullptr;
-    own.ForEachOverlap(patch, [&](const Digest&, const Patch& other) {
+    own.ForEachOverlap(patch, [&](Tiling::Slot, const Patch& other) {
       if (&other != &patch) clash = &other;
     });
     if (clash == nullptr) continue;
@@ -136,23 +148,29 @@ struct Clash {
 // How a put's layout stands to the buffer's tiling.
 enum class Fit : std::uint8_t { kThere, kNew, kDisplacesOthers };
 
+// A put's layout: as a tile if the buffer's tiling has it, and otherwise in full.
+struct Boxes {
+  std::optional<Tiling::Tile> tile;
+  std::shared_ptr<const Layout> layout{};
+};
+
 // An error if it overlaps a put of this buffer.
-Result<Fit> FitOf(const Buffer& buffer, Rank participant, const Digest& digest,
-                  const std::shared_ptr<const Layout>& layout) {
-  if (buffer.lookups->tiling->Contains(digest)) return Fit::kThere;
+Result<Fit> FitOf(const Buffer& buffer, Rank participant, const Boxes& boxes) {
+  if (boxes.tile) return Fit::kThere;
+  const std::shared_ptr<const Layout>& layout = boxes.layout;
   if (Status disjoint = CheckDisjoint(buffer, participant, layout); !disjoint)
     return Fail(disjoint.error());
   Fit fit = Fit::kNew;
   for (const Patch& patch : *layout) {
     // The earliest, so that the message does not depend on the order of the search.
     std::optional<Clash> clash;
-    buffer.lookups->tiling->ForEachOverlap(patch, [&](const Digest& other, const Patch& theirs) {
+    buffer.tiles().ForEachOverlap(patch, [&](Tiling::Slot slot, const Patch& theirs) {
       fit = Fit::kDisplacesOthers;
-      const auto put = buffer.lookups->by_layout.find(other);
-      if (put == buffer.lookups->by_layout.end()) return;
-      const std::tuple place(put->second, theirs.offset);
-      if (!clash || place < std::tuple(clash->put, clash->patch->offset)) {
-        clash = {put->second, &theirs};
+      const std::optional<std::uint32_t> put = buffer.PutAt(slot);
+      if (!put) return;
+      if (!clash ||
+          std::tuple(*put, theirs.offset) < std::tuple(clash->put, clash->patch->offset)) {
+        clash = {*put, &theirs};
       }
     });
     if (!clash) continue;
@@ -166,26 +184,28 @@ Result<Fit> FitOf(const Buffer& buffer, Rank participant, const Digest& digest,
   return fit;
 }
 
-Growth GrowthBy(const State& state, const Buffer& buffer, const Commit& commit,
-                const Layout& layout, Fit fit) {
+Growth GrowthBy(const State& state, const Buffer& buffer, const Commit& commit, const Boxes& boxes,
+                Fit fit) {
+  const std::uint64_t own = MetadataOf(*commit.placement);
+  if (boxes.tile) return {own, own + boxes.tile->metadata_bytes};
   const auto held = state.layouts.find(commit.layout->digest);
   const bool is_new = held == state.layouts.end();
-  const std::uint64_t boxes = is_new ? MetadataOf(layout) : held->second.metadata_bytes;
-  const std::uint64_t tiled = TiledMetadata(layout, *buffer.lookups->tiling);
-  const std::uint64_t own = MetadataOf(*commit.placement);
-  Growth cost{own + (is_new ? boxes : 0) + (fit == Fit::kThere ? 0 : tiled), own + boxes + tiled};
-  if (fit == Fit::kDisplacesOthers) cost.added += RetileMetadata(state, buffer);
+  const std::uint64_t body = is_new ? MetadataOf(*boxes.layout) : held->second.metadata_bytes;
+  const std::uint64_t tiled = TiledMetadata(*boxes.layout, buffer.tiles());
+  Growth cost{own + (is_new ? body : 0) + tiled, own + body + tiled};
+  if (fit == Fit::kDisplacesOthers) cost.added += RetileMetadata(buffer);
   return cost;
 }
 
 // Finds the put room in the ledger, and a place in the buffer's tiling.
-Status Tile(StreamContext& context, Buffer& buffer, const Commit& commit,
-            const std::shared_ptr<const Layout>& layout) {
+Result<Tiling::Slot> MakeRoom(StreamContext& context, Buffer& buffer, const Commit& commit,
+                              Boxes boxes) {
   State& state = context.state;
+  const Digest& digest = commit.layout->digest;
   for (;;) {
-    const Result<Fit> fit = FitOf(buffer, commit.participant, commit.layout->digest, layout);
+    const Result<Fit> fit = FitOf(buffer, commit.participant, boxes);
     if (!fit) return Fail(fit.error());
-    const Growth cost = GrowthBy(state, buffer, commit, *layout, *fit);
+    const Growth cost = GrowthBy(state, buffer, commit, boxes, *fit);
     const std::uint64_t limit = StepMetadataLimit(state);
     if (context.stream.metadata_bytes + buffer.whole_metadata + cost.whole > limit) {
       return Fail(Code::kTooLarge,
@@ -194,65 +214,81 @@ Status Tile(StreamContext& context, Buffer& buffer, const Commit& commit,
                   buffer.Name(), FormatSize(limit));
     }
     Status room = CheckMetadataRoom(state, context.name, context.stream, buffer.step, cost);
-    if (!room && ShedMetadata(state, context.stream, buffer.step)) continue;
+    // Shedding may prune the layout from the tiling.
+    if (!room && boxes.tile) boxes.layout = buffer.tiles().LayoutAt(boxes.tile->slot);
+    if (!room && ShedMetadata(state, context.stream, buffer.step)) {
+      boxes.tile = buffer.tiles().Find(digest);
+      continue;
+    }
     if (!room && !TryOverdraw(state, buffer, cost)) {
       buffer.short_of = cost;
       state.Reckon(buffer);
-      return room;
+      return Fail(std::move(room.error()));
     }
-    if (*fit == Fit::kDisplacesOthers) Retile(state, buffer);
-    if (*fit != Fit::kThere) AddToTiling(state, buffer, commit.layout->digest, layout);
     buffer.whole_metadata += cost.whole;
-    return {};
+    if (boxes.tile) return boxes.tile->slot;
+    if (*fit == Fit::kDisplacesOthers) Retile(state, buffer);
+    return AddToTiling(state, buffer, digest, std::move(boxes.layout));
   }
 }
 
-Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Named<Layout>& named) {
+// Whether a layout that is new to the buffer's tiling is the one named, and suits its arrays.
+bool Suits(const State& state, const Buffer& buffer, const Digest& digest, const Layout& layout) {
+  return !layout.empty() &&
+         (state.layouts.contains(digest) || DigestOf(Encode(layout)) == digest) &&
+         Matches(layout, buffer.declaration());
+}
+
+Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Boxes boxes) {
   State& state = context.state;
-  const std::shared_ptr<const Layout> layout = Resolve(state.layouts, named);
-  if (!layout) return AskForBody(context);
-  const bool genuine =
-      state.layouts.contains(named.digest) || DigestOf(Encode(*layout)) == named.digest;
-  if (!commit.placement || layout->empty() || !genuine ||
-      (!buffer.lookups->tiling->Contains(named.digest) &&
-       !Matches(*layout, buffer.declaration()))) {
+  if (!boxes.tile) {
+    boxes.layout = Resolve(state.layouts, *commit.layout);
+    if (!boxes.layout) return AskForBody(context);
+  }
+  if (!commit.placement ||
+      (!boxes.tile && !Suits(state, buffer, commit.layout->digest, *boxes.layout))) {
     return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", buffer.Name());
   }
-  const std::uint64_t bytes = BytesOf(*layout);
+  const std::uint64_t bytes = boxes.tile ? boxes.tile->bytes : BytesOf(*boxes.layout);
   if (bytes > buffer.expected_bytes - buffer.written_bytes) {
     // An overlap is the likelier cause, and says more.
-    const Result<Fit> fit = FitOf(buffer, commit.participant, named.digest, layout);
+    const Result<Fit> fit = FitOf(buffer, commit.participant, boxes);
     if (!fit) return Fail(fit.error());
     return Fail(Code::kInvalidArgument, "{}: rank {} takes it past the {} bytes declared",
                 buffer.Name(), commit.participant, buffer.expected_bytes);
   }
-  Status added = CheckPlacement(state, buffer, commit, *commit.placement, bytes).and_then([&] {
-    return Tile(context, buffer, commit, layout);
+  if (Status sound = CheckPlacement(state, buffer, commit, *commit.placement, bytes); !sound) {
+    return sound;
+  }
+  return MakeRoom(context, buffer, commit, std::move(boxes)).map([&](Tiling::Slot slot) {
+    RecordPut(state, buffer, {commit.participant, slot, commit.contents}, *commit.placement);
   });
-  if (!added) return added;
-  RecordPut(state, buffer,
-            {commit.participant, named.digest, commit.contents, std::move(*commit.placement)},
-            layout);
-  return {};
 }
 
 // Whether the buffer already holds this very put. An error if it holds another in its place.
-Result<bool> IsRepeat(const State& state, const Buffer& buffer, const Commit& commit) {
+Result<bool> IsRepeat(const Buffer& buffer, const Commit& commit,
+                      const std::optional<Tiling::Tile>& tile) {
   if (!commit.layout) return true;
-  const auto found = buffer.lookups->by_layout.find(commit.layout->digest);
-  if (found == buffer.lookups->by_layout.end()) {
+  const std::optional<std::uint32_t> found = tile ? buffer.PutAt(tile->slot) : std::nullopt;
+  if (!found) {
     if (!buffer.sealed.Has(commit.participant)) return false;
     return Fail(Conflict(buffer, commit.participant, "has sealed, with other boxes").error());
   }
-  const Put& earlier = buffer.puts[found->second];
+  const Put& earlier = buffer.puts[*found];
   if (earlier.participant == commit.participant && earlier.contents == commit.contents) return true;
-  const Patch& patch = state.layouts.at(earlier.layout).value->front();
+  const Patch& patch = buffer.tiles().LayoutAt(earlier.slot)->front();
   const std::string where = DescribeOverlap(patch, patch, buffer.declaration());
   if (earlier.participant == commit.participant) {
     return Fail(Conflict(buffer, commit.participant, "put other bytes in " + where).error());
   }
   return Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}", buffer.Name(),
               commit.participant, earlier.participant, where);
+}
+
+SealMark MarkOf(const Commit& commit, std::uint64_t declared) {
+  const Digest layout = commit.layout ? commit.layout->digest : Digest{};
+  return HashOf(commit.step, declared, layout.low, layout.high, commit.contents.low,
+                commit.contents.high);
 }
 
 }  // namespace
@@ -281,15 +317,16 @@ Status Apply(StreamContext& context, Commit& commit) {
   State& state = context.state;
   const Result<const Buffer*> found =
       BufferToWrite(state, context.name, context.stream, commit.step);
-  const SealMark mark =
-      MarkOf(commit.step, commit.layout ? commit.layout->digest : Digest{}, commit.contents);
   if (!found) {
-    const bool repeated = found.error().code == Code::kAlreadyFreed && commit.seal &&
-                          context.stream.LastSealed(commit.participant, mark);
+    const bool repeated =
+        found.error().code == Code::kAlreadyFreed && commit.seal &&
+        context.stream.LastSealed(commit.participant, MarkOf(commit, commit.declared));
     return repeated ? Status() : Fail(found.error());
   }
   if (Status known = CheckParticipant(**found, commit.participant); !known) return known;
-  const Result<bool> repeat = IsRepeat(state, **found, commit);
+  const std::optional<Tiling::Tile> tile =
+      commit.layout ? (*found)->tiles().Find(commit.layout->digest) : std::nullopt;
+  const Result<bool> repeat = IsRepeat(**found, commit, tile);
   if (!repeat) return Fail(repeat.error());
   Buffer* live = state.FindLive(context.stream, commit.step);
   if (*repeat && commit.placement && live != nullptr) {
@@ -306,19 +343,17 @@ Status Apply(StreamContext& context, Commit& commit) {
     return Fail(Code::kBackpressure, "{} gave its room to an older step", buffer.Name());
   }
   if (!*repeat) {
-    Status added = AddPut(context, buffer, commit, *commit.layout);
+    Status added = AddPut(context, buffer, commit, {tile});
     if (!added || context.needs_body) return added;
   }
   Wake(state, buffer);
   if (commit.seal) {
     buffer.sealed.Add(commit.participant);
-    std::vector<SealMark>& marks = context.stream.last_seals;
-    marks.resize(std::max<std::size_t>(marks.size(), commit.participant + 1));
-    marks[commit.participant] = mark;
+    context.stream.last_seals.at(commit.participant) = MarkOf(commit, buffer.declared.low);
   }
-  state.Reckon(buffer);
   if (!buffer.complete()) return {};
   buffer.fenced.clear();
+  state.Reckon(buffer);
   state.Touch(buffer);
   FreeIfReleased(state, buffer);
   return {};

@@ -46,9 +46,11 @@ Status Apply(StreamContext& context, const Unpin& unpin) {
   if (buffer == nullptr || !GroupOf(*buffer, unpin.pin.consumer)) return {};
   buffer->unpinned_at[unpin.pin.consumer] = context.state.index;
   const auto found = buffer->pins.find({unpin.pin.consumer, unpin.pin.token});
-  if (found == buffer->pins.end() || found->second.attempt > unpin.pin.attempt) return {};
-  buffer->pins.erase(found);
-  if (buffer->pins.empty()) context.state.Touch(*buffer);
+  if (found != buffer->pins.end() && found->second.attempt <= unpin.pin.attempt) {
+    buffer->pins.erase(found);
+    if (buffer->pins.empty()) context.state.Touch(*buffer);
+  }
+  context.state.Reckon(*buffer);
   return {};
 }
 

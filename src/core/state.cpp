@@ -15,6 +15,23 @@ const typename Map::mapped_type* Find(const Map& map, const Key& key) {
   return found == map.end() ? nullptr : &found->second;
 }
 
+// The place of the first share from `node` on. Only a node with no share can move it down from
+// `node` itself, so a step that is spread over the whole cluster takes no search.
+std::size_t PlaceOf(const decltype(Buffer::shares)& shares, NodeId node) {
+  if (shares.empty() || shares.rbegin()->first < node) return shares.size();
+  const std::size_t gaps = shares.rbegin()->first + std::size_t{1} - shares.size();
+  const auto first = shares.nth(node - std::min<std::size_t>(node, gaps));
+  const auto last = shares.nth(std::min<std::size_t>(node, shares.size()));
+  return shares.index_of(
+      std::partition_point(first, last, [&](const auto& share) { return share.first < node; }));
+}
+
+Share& ShareFor(Buffer& buffer, NodeId node) {
+  const auto place = buffer.shares.nth(PlaceOf(buffer.shares, node));
+  if (place != buffer.shares.end() && place->first == node) return place->second;
+  return buffer.shares.emplace_hint(place, node, Share{})->second;
+}
+
 void ListIf(bool listed, std::set<Generation>& list, Generation generation) {
   if (listed) {
     list.insert(generation);
@@ -39,9 +56,9 @@ bool Buffer::MayLeaveMemory() const {
   return state() == BufferState::kReady || state() == BufferState::kIncomplete;
 }
 
-const Put* Buffer::FindPut(PutId id) const {
-  const std::uint32_t* index = Find(lookups->by_id, id);
-  return index != nullptr ? &puts[*index] : nullptr;
+std::optional<std::uint32_t> Buffer::PutAt(Tiling::Slot slot) const {
+  const std::uint32_t* index = Find(lookups->by_slot, slot);
+  return index != nullptr ? std::optional(*index) : std::nullopt;
 }
 
 Share Buffer::ShareOf(NodeId node) const {
@@ -50,13 +67,6 @@ Share Buffer::ShareOf(NodeId node) const {
 }
 
 std::string Buffer::Name() const { return NameOf(stream, step); }
-
-NodeState Node::state() const {
-  if (removed) return NodeState::kRemoved;
-  if (dead) return NodeState::kDead;
-  if (draining) return NodeState::kDraining;
-  return recovering ? NodeState::kRecovering : NodeState::kUp;
-}
 
 void Stream::ForgetWriters() {
   writers.clear();
@@ -102,11 +112,15 @@ void State::Touch(const Buffer& buffer) {
   changes->room = true;
 }
 
-void State::Reckon(Buffer& buffer) {
+void State::ReckonPromise(Buffer& buffer) {
   const std::uint64_t reserved = buffer.complete() ? 0 : buffer.reservation.value_or(0);
   promised_bytes -= buffer.promised_bytes;
   buffer.promised_bytes = reserved - std::min(reserved, buffer.stored_bytes);
   promised_bytes += buffer.promised_bytes;
+}
+
+void State::Reckon(Buffer& buffer) {
+  ReckonPromise(buffer);
   const std::uint64_t before = std::exchange(buffer.metadata_bytes, MetadataOf(buffer));
   metadata_bytes += buffer.metadata_bytes - before;
   if (buffer.complete()) {
@@ -117,12 +131,28 @@ void State::Reckon(Buffer& buffer) {
   ListIf(buffer.short_of.has_value(), short_of_metadata, buffer.generation);
 }
 
+void State::GrowShare(Buffer& buffer, NodeId node, std::uint64_t bytes) {
+  ShareFor(buffer, node).bytes += bytes;
+  nodes[node].stored_bytes += bytes;
+  nodes[node].resident_bytes += bytes;
+}
+
 void State::SetShare(Buffer& buffer, NodeId node, const Share& share) {
-  Share& held = buffer.shares[node];
+  const Share held = buffer.ShareOf(node);
   nodes[node].stored_bytes += share.bytes - held.bytes;
   nodes[node].resident_bytes += share.resident() - held.resident();
-  held = share;
-  if (share.bytes == 0) buffer.shares.erase(node);
+  if (share.bytes > 0) {
+    ShareFor(buffer, node) = share;
+  } else if (buffer.shares.erase(node) > 0) {
+    buffer.shares.shrink_to_fit();
+  }
+}
+
+void State::DropShares(Buffer& buffer) {
+  for (const auto& [node, share] : std::exchange(buffer.shares, {})) {
+    nodes[node].stored_bytes -= share.bytes;
+    nodes[node].resident_bytes -= share.resident();
+  }
 }
 
 }  // namespace sluice::core

@@ -8,21 +8,23 @@
 #include <utility>
 #include <vector>
 
+#include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_map.hpp>
 
 #include "base/codec.h"
 #include "base/era.h"
 #include "core/commands.h"
+#include "core/placements.h"
 #include "core/sets.h"
 
 namespace sluice::core {
 
+// What tells a repeat of a put from a conflict with it.
 struct Put {
   Rank participant = 0;
-  Digest layout;
+  Tiling::Slot slot = 0;  // Its layout's, in the buffer's tiling.
   Digest contents;
-  Placement placement;
 };
 
 // One node's part of one buffer, in StoredBytes: evicted <= spilled <= bytes.
@@ -56,8 +58,7 @@ struct Buffer {
   struct Lookups {
     std::shared_ptr<const Declaration> declaration;
     std::shared_ptr<const Tiling> tiling;
-    boost::unordered_flat_map<Digest, std::uint32_t> by_layout;  // indices into `puts`
-    boost::unordered_flat_map<PutId, std::uint32_t> by_id;
+    boost::unordered_flat_map<Tiling::Slot, std::uint32_t> by_slot;  // indices into `puts`
   };
 
   Generation generation{};
@@ -75,10 +76,11 @@ struct Buffer {
   std::uint64_t spill_order = 0;  // Nodes copy buffers to flash in this order. 0: not at all.
 
   std::vector<Put> puts;
+  Placements placements;  // None once it is freed.
   std::uint64_t written_bytes = 0;
   std::uint64_t stored_bytes = 0;
-  TilingId tiling = kNoTiling;  // Has every layout of a live buffer, and perhaps others.
-  std::map<NodeId, Share> shares;
+  TilingId tiling = kNoTiling;  // Has the layout of each put, and perhaps others.
+  boost::container::flat_map<NodeId, Share> shares;
   std::set<PutId> fenced;
   LogIndex all_fenced_at = 0;  // So is every attempt that began before this.
 
@@ -96,13 +98,15 @@ struct Buffer {
   Unsaved<Lookups> lookups;
 
   [[nodiscard]] const Declaration& declaration() const { return *lookups->declaration; }
+  [[nodiscard]] const Tiling& tiles() const { return *lookups->tiling; }
   [[nodiscard]] bool complete() const { return sealed.full(); }
   [[nodiscard]] bool has_room() const { return reservation && !short_of; }
   [[nodiscard]] bool evicted() const;  // From any node's memory.
   [[nodiscard]] BufferState state() const;
   // The eviction rule: a buffer that is being filled or read never leaves memory.
   [[nodiscard]] bool MayLeaveMemory() const;
-  [[nodiscard]] const Put* FindPut(PutId id) const;
+  // An index into `puts`.
+  [[nodiscard]] std::optional<std::uint32_t> PutAt(Tiling::Slot slot) const;
   [[nodiscard]] Share ShareOf(NodeId node) const;
   [[nodiscard]] std::string Name() const;
 };
@@ -127,11 +131,8 @@ struct Loss {
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
 };
 
-// Tells a participant's sealing puts apart. An empty put has zero digests.
+// A hash that tells a participant's sealing puts apart.
 using SealMark = std::uint64_t;
-[[nodiscard]] inline SealMark MarkOf(Step step, const Digest& layout, const Digest& contents) {
-  return HashOf(step, layout.low, layout.high, contents.low, contents.high);
-}
 
 struct Stream {
   std::map<Step, Generation> live;
@@ -145,7 +146,8 @@ struct Stream {
   std::map<std::pair<Step, std::string>, RankSet> giving_up;
 
   std::map<Rank, WriterLease> writers;
-  // By participant. One whose acknowledgement was lost may ask again when its step is forgotten.
+  // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
+  // again when its step is forgotten.
   std::vector<SealMark> last_seals;
   std::set<Rank> lost;  // Attached writers whose lease has lapsed.
   bool closed = false;  // By CloseStream, or by all its writers.
@@ -177,8 +179,8 @@ struct Stream {
   }
 };
 
+// What a commit reads comes first, and so shares a cache line.
 struct Node {
-  NodeInfo info;
   NodeId domain = kNoNode;
   bool recovering = false;
   bool draining = false;
@@ -187,11 +189,17 @@ struct Node {
   std::uint32_t times_declared_dead = 0;
   std::uint64_t stored_bytes = 0;  // Sums over the buffers' shares.
   std::uint64_t resident_bytes = 0;
+  NodeInfo info;
 
-  [[nodiscard]] NodeState state() const;
+  [[nodiscard]] NodeState state() const {
+    if (removed) return NodeState::kRemoved;
+    if (dead) return NodeState::kDead;
+    if (draining) return NodeState::kDraining;
+    return recovering ? NodeState::kRecovering : NodeState::kUp;
+  }
 };
 
-// A declaration or a layout, kept once for all the buffers that use it.
+// A declaration or a layout, kept once for all the buffers or tilings that use it.
 template <class T>
 struct Interned {
   std::shared_ptr<const T> value;
@@ -205,7 +213,7 @@ using Pool = boost::unordered_map<Digest, Interned<T>>;
 
 struct SharedTiling {
   Digest declared;
-  std::vector<Digest> layouts;  // It holds a reference to each.
+  std::vector<Digest> layouts;  // By slot. It holds a reference to each.
   std::uint64_t references = 0;
   std::uint64_t metadata_bytes = 0;
   Unsaved<std::shared_ptr<Tiling>> index;
@@ -260,10 +268,14 @@ struct State {
   [[nodiscard]] Node* FindNode(const Receipt& receipt);
 
   void Touch(const Buffer& buffer);
-  // After any change to the buffer's reservation, stored bytes, completeness or pins.
+  // After any change to the buffer's reservation, completeness, pins or lists.
   void Reckon(Buffer& buffer);
-  // Keeps the node's sums in step.
+  // Enough after a change to its stored bytes alone.
+  void ReckonPromise(Buffer& buffer);
+  // These keep the node's sums in step.
+  void GrowShare(Buffer& buffer, NodeId node, std::uint64_t bytes);
   void SetShare(Buffer& buffer, NodeId node, const Share& share);
+  void DropShares(Buffer& buffer);
 };
 
 }  // namespace sluice::core

@@ -29,6 +29,7 @@ void Apply(State& state, Buffer& buffer, const Expire& expire) {
 
 void Apply(State& state, Buffer& buffer, const EndPins& end) {
   std::erase_if(buffer.pins, [&](const auto& pin) { return pin.second.session == end.session; });
+  state.Reckon(buffer);
   state.Touch(buffer);
 }
 
@@ -46,17 +47,17 @@ void Apply(State& state, Buffer& buffer, const Spilled& spilled) {
 }
 
 void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
-  const auto found = buffer.lookups->by_id.find(adopt.put);
-  if (found == buffer.lookups->by_id.end() || state.FindNode(adopt.node) == nullptr ||
-      adopt.map_version != state.map_version) {
+  const std::optional<PlacementView> found = buffer.placements.Find(adopt.put);
+  if (!found || state.FindNode(adopt.node) == nullptr || adopt.map_version != state.map_version) {
     return;
   }
-  Placement& placement = buffer.puts[found->second].placement;
+  const PlacementView& placement = *found;
   if (adopt.fragment >= placement.nodes.size() || !Misplaced(state, placement, adopt.fragment) ||
       !CanAdopt(state, placement, adopt.fragment, adopt.node.node)) {
     return;
   }
-  const NodeId from = std::exchange(placement.nodes[adopt.fragment], adopt.node.node);
+  const NodeId from = placement.nodes[adopt.fragment];
+  buffer.placements.Move(adopt.put, adopt.fragment, adopt.node.node);
   const std::uint64_t bytes = StoredBytes(placement.striping.Length(adopt.fragment));
 
   const Share left = buffer.ShareOf(from);
@@ -68,12 +69,13 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
   const Share taken = buffer.ShareOf(adopt.node.node);
   state.SetShare(buffer, adopt.node.node,
                  {taken.bytes + bytes, taken.spilled + evicted, taken.evicted + evicted});
+  state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
   state.changes->room = true;
 }
 
 void Apply(State& state, Buffer& buffer, const Fence& fence) {
-  if (buffer.complete() || buffer.FindPut(fence.put) != nullptr) return;
+  if (buffer.complete() || buffer.placements.Has(fence.put)) return;
   // Ranks may retry without end. Fencing all at once costs each of them one more attempt at most,
   // which leaves room in the list for them to succeed.
   if (buffer.fenced.size() >= kSpareFences + 3 * buffer.sealed.members.size()) {

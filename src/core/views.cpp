@@ -38,9 +38,10 @@ std::vector<Placement> PlacementsOf(const Buffer& buffer, std::span<const Digest
   if (layouts.size() > buffer.puts.size()) return {};
   std::vector<Placement> placements;
   for (const Digest& layout : layouts) {
-    const auto put = buffer.lookups->by_layout.find(layout);
-    if (put == buffer.lookups->by_layout.end()) return {};
-    placements.push_back(buffer.puts[put->second].placement);
+    const std::optional<Tiling::Tile> tile = buffer.tiles().Find(layout);
+    const std::optional<std::uint32_t> put = tile ? buffer.PutAt(tile->slot) : std::nullopt;
+    if (!put) return {};
+    placements.push_back(buffer.placements[*put].Copy());
   }
   return placements;
 }
@@ -55,17 +56,16 @@ Plan PlanFor(const Buffer& buffer, const Layout& wanted, std::span<const Digest>
 
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> listed;
   for (std::uint32_t index = 0; index < wanted.size(); ++index) {
-    buffer.lookups->tiling->ForEachOverlap(
-        wanted[index], [&](const Digest& layout, const Patch& stored) {
-          const auto put = buffer.lookups->by_layout.find(layout);
-          if (put == buffer.lookups->by_layout.end()) return;  // Another step's.
-          const auto [place, added] = listed.try_emplace(put->second, plan.puts.size());
-          if (added) {
-            plan.puts.push_back(buffer.puts[put->second].placement);
-            plan.layouts.push_back(layout);
-          }
-          plan.matches.push_back({index, place->second, stored});
-        });
+    buffer.tiles().ForEachOverlap(wanted[index], [&](Tiling::Slot slot, const Patch& stored) {
+      const std::optional<std::uint32_t> put = buffer.PutAt(slot);
+      if (!put) return;  // Another step's.
+      const auto [place, added] = listed.try_emplace(*put, plan.puts.size());
+      if (added) {
+        plan.puts.push_back(buffer.placements[*put].Copy());
+        plan.layouts.push_back(buffer.tiles().DigestAt(slot));
+      }
+      plan.matches.push_back({index, place->second, stored});
+    });
   }
   // Below this, the puts' names would cost about as much as their boxes.
   constexpr std::size_t kLeastMatchesPerPut = 4;

@@ -21,6 +21,10 @@ constexpr Duration kAdoptionRound = 5s;
 constexpr Duration kStrayPatience = 60s;
 constexpr Duration kStrayPatienceWhenFull = 5s;
 
+// An audit walks all that a node holds of a step, so a filling step is audited the less often, the
+// more of it there is. This gives audits about 1% of the thread.
+constexpr Duration kRestPerFragment = 25us;
+
 constexpr Duration kWarningPeriod = 60s;
 
 }  // namespace
@@ -41,7 +45,7 @@ void Keeper::OnChanges(const core::Changes& changes) {
     if (state_.FindBuffer(generation) == nullptr) {
       Forget(generation);
     } else {
-      work_.try_emplace(generation);
+      Recheck(generation);
     }
   }
   for (const Generation generation : changes.evicted) Evict(state_.buffers.at(generation));
@@ -49,16 +53,25 @@ void Keeper::OnChanges(const core::Changes& changes) {
 
 void Keeper::RecheckAll() {
   audited_ = false;
-  for (const Generation generation : store_.Generations()) work_.try_emplace(generation);
-  for (const auto& [generation, buffer] : state_.buffers) work_[generation].check_placements = true;
+  for (const Generation generation : store_.Generations()) Recheck(generation);
+  for (const Generation generation : std::views::keys(state_.buffers)) {
+    Recheck(generation).check_placements = true;
+  }
+}
+
+Keeper::Work& Keeper::Recheck(Generation generation) {
+  Work& work = work_[generation];
+  work.rests_until = {};
+  return work;
 }
 
 void Keeper::Audit() {
   if (!Enrolled()) return;
   const Instant now = self_.loop.Now();
   const store::StoreNews news = store_.TakeNews();
-  for (const auto* list : {&news.written, &news.spilled, &news.damaged}) {
-    for (const Generation generation : *list) work_.try_emplace(generation);
+  for (const Generation generation : news.written) work_.try_emplace(generation);
+  for (const auto* list : {&news.spilled, &news.damaged}) {
+    for (const Generation generation : *list) Recheck(generation);
   }
   receiving_.insert(news.written.begin(), news.written.end());
   if (news.refused) refused_at_ = now;
@@ -69,7 +82,8 @@ void Keeper::Audit() {
   for (auto entry = work_.begin(); entry != work_.end();) {
     const auto current = entry++;
     if (const core::Buffer* buffer = state_.FindBuffer(current->first)) {
-      if (!Audit(*buffer, current->second)) work_.erase(current);
+      Work& work = current->second;
+      if (now >= work.rests_until && !Audit(*buffer, work)) work_.erase(current);
     } else if (current->first <= state_.last_generation) {
       Forget(current->first);
     }
@@ -109,18 +123,19 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   FenceStrays(buffer, held, work);
   PlanRepairs(buffer, held, work);
   Spill(buffer, held, work);
-  return !work.sound || work.reporting_spill || !work.strays.empty();
+  if (!work.sound || work.reporting_spill) return true;
+  work.rests_until = self_.loop.Now() + kRestPerFragment * held.placed_here.size();
+  return !work.strays.empty();
 }
 
 Keeper::Holdings Keeper::Sift(const core::Buffer& buffer) {
   Holdings held;
   for (const store::HeldFragment& fragment : store_.Inventory(buffer.generation)) {
     const FragmentId& id = fragment.id;
-    const core::Put* put = buffer.FindPut(id.put);
-    if (put == nullptr && !buffer.complete() && !buffer.fenced.contains(id.put)) {
+    const std::optional<core::PlacementView> put = buffer.placements.Find(id.put);
+    if (!put && !buffer.complete() && !buffer.fenced.contains(id.put)) {
       ++held.uncommitted[id.put];
-    } else if (put != nullptr && id.index < put->placement.nodes.size() &&
-               put->placement.nodes[id.index] == self_.id()) {
+    } else if (put && id.index < put->nodes.size() && put->nodes[id.index] == self_.id()) {
       if (fragment.unreadable) continue;  // Rebuilt like a missing one.
       held.placed_here.push_back(id);
       held.bytes += StoredBytes(fragment.length);
@@ -165,8 +180,7 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
   const std::set<FragmentId> have(held.placed_here.begin(), held.placed_here.end());
   const std::uint64_t round = work.misplaced > 0 ? (now - work.moved_at) / kAdoptionRound : 0;
   std::size_t misplaced = 0;
-  for (const core::Put& put : buffer.puts) {
-    const Placement& placement = put.placement;
+  for (const core::PlacementView placement : buffer.placements) {
     for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
       const FragmentId id{buffer.generation, placement.put, index};
       bool mine = placement.nodes[index] == self_.id() && !have.contains(id);
@@ -182,7 +196,8 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
   work.sound = !work.lacking && !work.check_placements;
 }
 
-bool Keeper::Adopts(const Placement& placement, std::uint32_t fragment, std::uint64_t round) const {
+bool Keeper::Adopts(const core::PlacementView& placement, std::uint32_t fragment,
+                    std::uint64_t round) const {
   const NodeId adopter = core::AdopterOf(state_, placement, fragment, round);
   if (adopter != kNoNode) return adopter == self_.id();
   // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
@@ -234,7 +249,7 @@ void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
     const FragmentId id = work.to_rebuild.front();
     if (!rebuilding_.insert(id).second) continue;
     ++transfers_;
-    repairer_.Rebuild(id, buffer.FindPut(id.put)->placement,
+    repairer_.Rebuild(id, buffer.placements.Find(id.put).value().Copy(),
                       [this, id](const Status& rebuilt) { OnRebuilt(id, rebuilt); });
   }
 }
@@ -255,12 +270,12 @@ void Keeper::OnRebuilt(const FragmentId& id, const Status& rebuilt) {
   --transfers_;
   const auto finish = [this, id](const core::Outcome& /*outcome*/ = {}) {
     rebuilding_.erase(id);
-    work_.try_emplace(id.generation);
+    Recheck(id.generation);
   };
   const core::Buffer* buffer = state_.FindBuffer(id.generation);
   if (buffer != nullptr && !rebuilt) OnNotRebuilt(*buffer, id, rebuilt.error());
   if (buffer != nullptr && rebuilt &&
-      buffer->FindPut(id.put)->placement.nodes[id.index] != self_.id()) {
+      buffer->placements.Find(id.put).value().nodes[id.index] != self_.id()) {
     const core::Adopt adopt{self_.receipt(), id.put, id.index, state_.map_version};
     proposer_.Propose(core::BufferCommand{id.generation, adopt}, finish);
   } else {

@@ -45,6 +45,7 @@ class Keeper {
     std::size_t misplaced = 0;
     Instant moved_at;  // When that count last changed.
     std::map<PutId, Stray> strays;
+    Instant rests_until;  // Only strays are left to watch, and new fragments can only add to those.
     std::deque<FragmentId> to_rebuild;
     std::map<FragmentId, Instant> retry_at;
     std::set<FragmentId> seemed_lost;
@@ -58,13 +59,14 @@ class Keeper {
 
   // Until the replica has this process's own Join, it may be too old to drop anything by.
   [[nodiscard]] bool Enrolled() const;
+  Work& Recheck(Generation generation);
   void Forget(Generation generation);
   // Returns whether the buffer needs looking at again.
   bool Audit(const core::Buffer& buffer, Work& work);
   Holdings Sift(const core::Buffer& buffer);
   void FenceStrays(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work);
-  [[nodiscard]] bool Adopts(const Placement& placement, std::uint32_t fragment,
+  [[nodiscard]] bool Adopts(const core::PlacementView& placement, std::uint32_t fragment,
                             std::uint64_t round) const;
   void Spill(const core::Buffer& buffer, const Holdings& held, Work& work);
   void Evict(const core::Buffer& buffer);

@@ -76,7 +76,10 @@ core::Command Rig::About(const std::string& stream, core::StreamCommand::Action 
 
 core::Commit Rig::Store(const std::string& stream, const Slice& slice) {
   core::Commit commit{slice.step, slice.rank, slice.seal};
-  if (const core::Buffer* buffer = Find(stream, slice.step)) commit.generation = buffer->generation;
+  if (const core::Buffer* buffer = Find(stream, slice.step)) {
+    commit.generation = buffer->generation;
+    commit.declared = buffer->declared.low;
+  }
   if (slice.first == slice.end) return commit;
   core::Layout layout;
   core::Append(layout, 0, 1, {{slice.first}, {slice.end - slice.first}});

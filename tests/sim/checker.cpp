@@ -83,7 +83,7 @@ void Checker::Advance(const core::State& state) {
   for (const auto& [generation, buffer] : state.buffers) {
     const StepName name = NameOf(buffer);
     buffers_.emplace(name, buffer);
-    for (const core::Put& put : buffer.puts) CheckStriping(buffer, put.placement);
+    for (const core::PlacementView placement : buffer.placements) CheckStriping(buffer, placement);
     if (const auto before = earlier.find(name); before != earlier.end()) {
       CheckEviction(before->second, buffer, state.index == index_ + 1);
     }
@@ -122,7 +122,7 @@ void Checker::CheckEviction(const core::Buffer& before, const core::Buffer& afte
                   after.Name(), read ? "read" : "filled");
 }
 
-void Checker::CheckStriping(const core::Buffer& buffer, const Placement& placement) {
+void Checker::CheckStriping(const core::Buffer& buffer, const core::PlacementView& placement) {
   const Striping& striping = placement.striping;
   bool sound = striping.parity == plan_.policy.parity;
   for (std::size_t fragment = 0; sound && fragment < striping.fragments(); ++fragment) {
@@ -168,11 +168,11 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
 
 void Checker::CheckFragments() {
   for (const auto& [name, buffer] : buffers_) {
-    for (const core::Put& put : buffer.puts) CheckStripes(buffer, put.placement);
+    for (const core::PlacementView placement : buffer.placements) CheckStripes(buffer, placement);
   }
 }
 
-void Checker::CheckStripes(const core::Buffer& buffer, const Placement& placement) {
+void Checker::CheckStripes(const core::Buffer& buffer, const core::PlacementView& placement) {
   std::uint32_t missing = 0;
   for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
     if (fragment % placement.striping.width() == 0) missing = 0;
@@ -213,8 +213,9 @@ void Checker::CheckStep(const StepHistory& step, const core::Buffer& buffer) {
   report_.Require(!buffer.complete() || step.MayBeComplete(),
                   "promise 1: {} is complete before every participant has sealed", name);
   std::vector<std::uint64_t> recorded(step.producers.size());
-  for (const core::Put& put : buffer.puts)
-    recorded[put.participant] += put.placement.striping.bytes;
+  for (std::size_t put = 0; put < buffer.puts.size(); ++put) {
+    recorded[buffer.puts[put].participant] += buffer.placements[put].striping.bytes;
+  }
   for (Rank rank = 0; rank < recorded.size(); ++rank) {
     const auto [attempted, acknowledged] = step.producers[rank];
     report_.Require(recorded[rank] >= BytesPut(stream, rank, acknowledged) &&
@@ -231,13 +232,14 @@ void Checker::CheckRepairIsStarved() {
     if (!machine.node || !machine.node->Leading()) continue;
     const core::State& state = machine.node->ledger().state();
     for (const auto& [generation, buffer] : state.buffers) {
-      for (const core::Put& put : buffer.puts) CheckStarved(state, buffer, put.placement);
+      for (const core::PlacementView placement : buffer.placements)
+        CheckStarved(state, buffer, placement);
     }
   }
 }
 
 void Checker::CheckStarved(const core::State& state, const core::Buffer& buffer,
-                           const Placement& placement) {
+                           const core::PlacementView& placement) {
   for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
     const bool misplaced = core::Misplaced(state, placement, fragment);
     for (const Machine& machine : cluster_.machines()) {

@@ -41,12 +41,12 @@ class Checker {
   void Advance(const core::State& state);
   void CheckWriters(const std::string& name, const core::Stream& stream);
   void CheckEviction(const core::Buffer& before, const core::Buffer& after, bool next_entry);
-  void CheckStriping(const core::Buffer& buffer, const Placement& placement);
+  void CheckStriping(const core::Buffer& buffer, const core::PlacementView& placement);
   void TakeInventory(const Machine& machine, Sighting& seen, bool restarted);
   void CheckFragments();
-  void CheckStripes(const core::Buffer& buffer, const Placement& placement);
+  void CheckStripes(const core::Buffer& buffer, const core::PlacementView& placement);
   void CheckStarved(const core::State& state, const core::Buffer& buffer,
-                    const Placement& placement);
+                    const core::PlacementView& placement);
   void CheckHistory();
   void CheckStep(const StepHistory& step, const core::Buffer& buffer);
 

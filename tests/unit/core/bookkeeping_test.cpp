@@ -16,14 +16,15 @@ void ExpectSumsAgree(const core::State& state) {
   std::map<NodeId, std::uint64_t> placed;
   std::map<NodeId, std::uint64_t> resident;
   for (const auto& [generation, buffer] : state.buffers) {
+    EXPECT_GE(buffer.metadata_bytes, core::MetadataOf(buffer));
     if (!buffer.reservation) waiting.insert(generation);
     if (!buffer.complete() && buffer.reservation > buffer.stored_bytes) {
       promised += buffer.reservation.value_or(0) - buffer.stored_bytes;
     }
     for (const auto& [node, share] : buffer.shares) resident[node] += share.resident();
-    for (const core::Put& put : buffer.puts) {
-      for (std::size_t index = 0; index < put.placement.nodes.size(); ++index) {
-        placed[put.placement.nodes[index]] += StoredBytes(put.placement.striping.Length(index));
+    for (const core::PlacementView placement : buffer.placements) {
+      for (std::size_t index = 0; index < placement.nodes.size(); ++index) {
+        placed[placement.nodes[index]] += StoredBytes(placement.striping.Length(index));
       }
     }
   }
@@ -57,6 +58,27 @@ TEST(Bookkeeping, AgreesWithARecountAndReturnsToZero) {
     EXPECT_TRUE(rig.state().tilings.empty());
     EXPECT_EQ(rig.state().metadata_bytes, rig.state().stream_metadata_bytes);
   }
+}
+
+TEST(Bookkeeping, AnUnpinIsCountedAtOnce) {
+  Rig rig;
+  rig.Apply("sst", DeclareOf(0, StepOf(100)));
+  const std::uint64_t before = rig.state().metadata_bytes;
+  rig.Apply("sst", core::Unpin{{0, {"analysis", 0}, Token{1}}});
+  EXPECT_GT(rig.state().metadata_bytes, before);
+}
+
+TEST(Bookkeeping, SealsTakeOnlyRoomThatTheirDeclarationWasGiven) {
+  constexpr Rank kRanks = 1000;
+  Rig rig({.ledger_bytes = 4 * kMiB});
+  std::size_t streams = 0;
+  while (!rig.Apply(std::to_string(streams), DeclareOf(0, StepOf(100, kRanks))).error) ++streams;
+  ASSERT_GT(streams, 1);
+  for (std::size_t stream = 0; stream < streams; ++stream) {
+    const std::string name = std::to_string(stream);
+    ASSERT_FALSE(rig.Apply(name, rig.Store(name, {0, kRanks - 1})).error);
+  }
+  EXPECT_LE(rig.state().metadata_bytes, core::MetadataBudget(rig.state()));
 }
 
 class ManyStreams : public testing::Test {

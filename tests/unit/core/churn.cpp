@@ -97,14 +97,13 @@ core::Command Churn::InventForNodes() {
   if (rng_.Percent(25)) return rig_.Restart(0);
   if (rng_.Percent(25)) return core::Recovered{rig_.ReceiptOf(0)};
   for (const auto& [generation, buffer] : state.buffers) {
-    for (const core::Put& put : buffer.puts) {
-      for (std::uint32_t fragment = 0; fragment < put.placement.nodes.size(); ++fragment) {
-        if (!core::Misplaced(state, put.placement, fragment)) continue;
-        const NodeId adopter = core::AdopterOf(state, put.placement, fragment, 0);
+    for (const core::PlacementView placement : buffer.placements) {
+      for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
+        if (!core::Misplaced(state, placement, fragment)) continue;
+        const NodeId adopter = core::AdopterOf(state, placement, fragment, 0);
         if (adopter == kNoNode) continue;
-        return core::BufferCommand{
-            generation,
-            core::Adopt{rig_.ReceiptOf(adopter), put.placement.put, fragment, state.map_version}};
+        return core::BufferCommand{generation, core::Adopt{rig_.ReceiptOf(adopter), placement.put,
+                                                           fragment, state.map_version}};
       }
     }
   }

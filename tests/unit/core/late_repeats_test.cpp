@@ -70,6 +70,8 @@ TEST(LateRepeats, ASealWhoseAnswerWasLostSucceedsAfterItsStepIsForgotten) {
   const core::Commit unanswered = rig.Store("sst", {0, 1, 50, 100});
   core::Commit other = unanswered;
   ++other.contents.low;
+  core::Commit redeclared = unanswered;
+  redeclared.declared = DigestOf(Encode(StepOf(200, 2))).low;
   rig.Apply("sst", unanswered);
   rig.Apply("sst", core::Release{0, {"analysis", 0}});
   for (Step step = 1; step <= 4; ++step) {
@@ -81,6 +83,7 @@ TEST(LateRepeats, ASealWhoseAnswerWasLostSucceedsAfterItsStepIsForgotten) {
 
   EXPECT_FALSE(rig.Apply("sst", unanswered).error);
   EXPECT_EQ(rig.Apply("sst", other).error.value().code, Code::kAlreadyFreed);
+  EXPECT_EQ(rig.Apply("sst", redeclared).error.value().code, Code::kAlreadyFreed);
 }
 
 TEST(LateRepeats, AnEndedPinStaysEnded) {
