@@ -1,48 +1,14 @@
 #include "consensus/log.h"
 
 #include <algorithm>
-#include <set>
 
 namespace sluice::consensus {
 namespace {
 
 // Far beyond any real term or index, and far from overflow.
 constexpr std::uint64_t kMaxCount = std::uint64_t{1} << 62U;
-constexpr std::size_t kMaxServers = 16;
-
-bool ValidMembership(const Membership& membership) {
-  if (membership.size() > kMaxServers) return false;
-  std::set<NodeId> nodes;
-  for (const Server& server : membership) {
-    if (server.role > Role::kDemoted) return false;
-    if (!ValidSeat(server.seat) || !nodes.insert(NodeOf(server.seat)).second) return false;
-  }
-  return !VotersOf(membership).empty() &&
-         std::ranges::count_if(membership, &Server::in_transit) <= 1;
-}
 
 }  // namespace
-
-bool ValidSeat(SeatId seat) { return seat != 0 && NodeOf(seat) < kMaxNodes; }
-
-std::vector<SeatId> VotersOf(const Membership& membership) {
-  std::vector<SeatId> voters;
-  for (const Server& server : membership) {
-    if (server.votes()) voters.push_back(server.seat);
-  }
-  return voters;
-}
-
-// Those three differ only in whether the server in transit votes. Of the two sets of voters, one is
-// odd in number, and every majority of the other includes a majority of it.
-std::vector<SeatId> ElectorateOf(const Membership& membership) {
-  const bool even = std::ranges::count(membership, Role::kVoter, &Server::role) % 2 == 0;
-  std::vector<SeatId> seats;
-  for (const Server& server : membership) {
-    if (server.role == Role::kVoter || (server.in_transit() && even)) seats.push_back(server.seat);
-  }
-  return seats;
-}
 
 bool ValidTerm(Term term) { return term > 0 && term < kMaxCount; }
 
@@ -66,11 +32,6 @@ Log::Log(Position base, Membership membership)
 
 Position Log::PositionOf(LogIndex index) const {
   return index == base_.index ? base_ : Position{After(index - 1).front().term, index};
-}
-
-bool Log::Holds(Position position) const {
-  return position.index >= base_.index && position.index <= last().index &&
-         PositionOf(position.index) == position;
 }
 
 Entries Log::After(LogIndex index) const {

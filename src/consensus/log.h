@@ -6,16 +6,12 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "consensus/member.h"
+#include "consensus/host.h"
+#include "consensus/membership.h"
 
 namespace sluice::consensus {
 
 using Term = std::uint64_t;
-
-// Seat::id. Its low bits are the node and the rest are random, so it says where to send.
-using SeatId = std::uint64_t;
-constexpr NodeId NodeOf(SeatId seat) { return static_cast<NodeId>(seat); }
-[[nodiscard]] bool ValidSeat(SeatId seat);
 
 // Of two logs, the one whose last position is greater is the more advanced.
 struct Position {
@@ -23,29 +19,6 @@ struct Position {
   LogIndex index = 0;
   auto operator<=>(const Position&) const = default;
 };
-
-// A vote changes hands only between two roles in transit, so the memberships on both sides of the
-// change name the server that it concerns:
-//   kStandby -> kReady -> kPromoted -> kVoter -> kLeaving -> kDemoted -> gone
-enum class Role : std::uint8_t { kStandby, kVoter, kReady, kPromoted, kLeaving, kDemoted };
-
-struct Server {
-  SeatId seat = 0;
-  Role role = Role::kStandby;
-
-  [[nodiscard]] bool votes() const {
-    return role == Role::kVoter || role == Role::kPromoted || role == Role::kLeaving;
-  }
-  [[nodiscard]] bool in_transit() const { return role != Role::kStandby && role != Role::kVoter; }
-  bool operator==(const Server&) const = default;
-};
-// Raft's configuration. A node has at most one seat in it, and at most one server is in transit.
-using Membership = std::vector<Server>;
-[[nodiscard]] std::vector<SeatId> VotersOf(const Membership& membership);
-// The seats of which a majority holds whatever is committed under this membership, the one before
-// it or the one after it.
-[[nodiscard]] std::vector<SeatId> ElectorateOf(const Membership& membership);
-constexpr std::size_t Majority(std::size_t voters) { return voters / 2 + 1; }
 
 struct Entry {
   Term term = 0;
@@ -73,12 +46,13 @@ struct WithEntries {
   std::vector<Entry> entries;
 };
 
-// Adds the encoding of a WithEntries<Head> to `out`, straight from borrowed entries.
+// Adds the encoding of a WithEntries<Head> to `out`, straight from borrowed entries. If the head
+// has a snapshot, the size of its state saves copying that again.
 template <class Head>
-void EncodeWithEntries(const Head& head, Entries entries, Bytes& out) {
-  constexpr std::size_t kTypicalHeadBytes = 96;
-  constexpr std::size_t kTypicalFramingBytes = 8;
-  std::size_t bytes = out.size() + kTypicalHeadBytes;
+void EncodeWithEntries(const Head& head, Entries entries, Bytes& out, std::size_t state_bytes = 0) {
+  constexpr std::size_t kTypicalHeadBytes = 192;
+  constexpr std::size_t kTypicalFramingBytes = 16;
+  std::size_t bytes = out.size() + kTypicalHeadBytes + state_bytes;
   for (const Entry& entry : entries) bytes += kTypicalFramingBytes + entry.data.size();
   out.reserve(bytes);
   codec::Writer writer(out);
@@ -87,7 +61,7 @@ void EncodeWithEntries(const Head& head, Entries entries, Bytes& out) {
   for (const Entry& entry : entries) writer.Write(entry);
 }
 
-// The entries after a base. Indices passed in are from base() to last(), unless noted.
+// The entries after a base. Indices passed in are from base() to last().
 class Log {
  public:
   Log() = default;
@@ -98,8 +72,6 @@ class Log {
   [[nodiscard]] Position last() const { return PositionOf(base_.index + entries_.size()); }
   [[nodiscard]] LogIndex committed() const { return committed_; }
   [[nodiscard]] Position PositionOf(LogIndex index) const;
-  // For any position.
-  [[nodiscard]] bool Holds(Position position) const;
   [[nodiscard]] Entries After(LogIndex index) const;
 
   [[nodiscard]] const Membership& MembershipAt(LogIndex index) const;

@@ -52,7 +52,7 @@ template <class Record>
 void AddRecord(const Record& record, Entries entries, Bytes& out) {
   const std::size_t start = out.size();
   out.resize(start + kHeaderBytes);
-  EncodeWithEntries(record, entries, out);
+  EncodeWithEntries(record, entries, out, record.snapshot ? record.snapshot->state.size() : 0);
   const ByteView payload = ByteView(out).subspan(start + kHeaderBytes);
   StoreHeader({payload.size(), ChecksumOf(payload)}, ByteSpan(out).subspan(start));
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "consensus/refounding.h"
-#include "consensus/voters.h"
+#include "consensus/steering.h"
 
 namespace sluice::consensus {
 namespace {

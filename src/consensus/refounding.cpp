@@ -61,17 +61,16 @@ void Refounding::Found(const std::vector<Seat>& voters, ByteView genesis) {
 Standing Refounding::OwnStanding() const {
   const bool promised =
       promise_.seat == replica_.seat() && promise_.ballot == file_.term() && !replica_.live();
-  return {replica_.seat(),
-          replica_.live(),
-          replica_.Led(),
-          file_.term(),
-          log_.last(),
-          std::max(host_.Applied(), file_.witnessed()),
-          promised ? promise_.coordinator : kNoNode,
-          {},
-          host_.Applied(),
-          followed_,
-          file_.seen()};
+  return {.seat = replica_.seat(),
+          .live = replica_.live(),
+          .led = replica_.Led(),
+          .term = file_.term(),
+          .last = log_.last(),
+          .committed = std::max(host_.Applied(), file_.witnessed()),
+          .promised_to = promised ? promise_.coordinator : kNoNode,
+          .applied = host_.Applied(),
+          .followed = followed_,
+          .seen = file_.seen()};
 }
 
 std::string Refounding::Named(std::vector<NodeId> nodes) {

@@ -7,9 +7,9 @@
 // 4. With a recovery quorum of those, the coordinator adds a membership of the new seats to its
 //    log, with the ballot as its term, and sends them the whole log. Ordinary Raft takes over.
 //
-// A recovery quorum meets every majority of the electorate (log.h) in two logs, so the old group
-// can commit nothing more, and the coordinator has all it did commit even if one node came back
-// with old data. Once the whole electorate has answered, one log in every majority will do.
+// A recovery quorum meets every majority of the electorate (membership.h) in two logs, so the old
+// group can commit nothing more, and the coordinator has all it did commit even if one node came
+// back with old data. Once the whole electorate has answered, one log in every majority will do.
 //
 // If a majority of the logs is gone, the most advanced one that is left salvages instead. Its
 // ballot starts an era, every node of the cluster must grant it, and the new log is a single

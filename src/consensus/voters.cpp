@@ -1,23 +1,16 @@
 #include "consensus/voters.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace sluice::consensus {
 namespace {
 
-constexpr std::size_t kFullSet = 5;
-constexpr std::size_t kSmallSet = 3;
-// A lone voter would commit to one node's memory.
-constexpr std::size_t kFewestVoters = 2;
-// A few heartbeats.
-constexpr Duration kAnswerTime = 150ms;
-constexpr Duration kStandbyPatience = 2s;
-constexpr Duration kPassOverTime = 1s;
+// As many as can be lost. With under three domains no spread survives one's loss, so none is asked.
+std::size_t DomainLimit(std::size_t seats, const DomainCounts& domains) {
+  return domains.size() < kSmallSet ? seats : seats - Majority(seats);
+}
 
-using DomainCounts = std::map<NodeId, std::size_t>;
-
-bool Leaving(const Candidate& node) { return node.removed || (!node.fit && node.responsive); }
+}  // namespace
 
 DomainCounts FitByDomain(const std::vector<Candidate>& nodes) {
   DomainCounts counts;
@@ -25,11 +18,6 @@ DomainCounts FitByDomain(const std::vector<Candidate>& nodes) {
     if (node.fit) ++counts[node.domain];
   }
   return counts;
-}
-
-// As many as can be lost. With under three domains no spread survives one's loss, so none is asked.
-std::size_t DomainLimit(std::size_t seats, const DomainCounts& domains) {
-  return domains.size() < kSmallSet ? seats : seats - Majority(seats);
 }
 
 // Four voters keep going through no more losses than three, but can be refounded after two.
@@ -41,8 +29,9 @@ std::size_t SeatsFor(const DomainCounts& domains) {
   return usable >= kFullSet ? kFullSet : std::max(domains.size(), kSmallSet);
 }
 
-// Takes from the least used domain each time, and otherwise in the order given.
-std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats, std::size_t limit) {
+std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats,
+                         const DomainCounts& domains) {
+  const std::size_t limit = DomainLimit(seats, domains);
   std::vector<Seat> chosen;
   DomainCounts used;
   while (chosen.size() < seats && !eligible.empty()) {
@@ -55,202 +44,11 @@ std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats, std
   return chosen;
 }
 
-bool Among(const std::vector<SeatId>& seats, NodeId node) {
-  return std::ranges::count(seats, node, NodeOf) != 0;
-}
-
-bool Available(const Candidate& node) { return node.fit && node.responsive && node.seat.id != 0; }
-
-// A node that is not listed is unfit and silent.
-Candidate Find(SeatId seat, const std::vector<Candidate>& nodes) {
-  const auto found =
-      std::ranges::find(nodes, NodeOf(seat), [](const Candidate& node) { return node.seat.node; });
-  return found == nodes.end() ? Candidate{} : *found;
-}
-
-// Whether `seat` is the only voter of its domain, and without it another domain would have two of
-// three votes. That one could commit alone, and its loss would be the ledger's.
-bool KeepsBalance(SeatId seat, const std::vector<SeatId>& voters,
-                  const std::vector<Candidate>& nodes) {
-  if (voters.size() != 4 || FitByDomain(nodes).size() < kSmallSet) return false;
-  DomainCounts votes;
-  for (const SeatId voter : voters) ++votes[Find(voter, nodes).domain];
-  return votes.size() == kSmallSet && votes[Find(seat, nodes).domain] == 1;
-}
-
-}  // namespace
-
 std::vector<Seat> ChooseVoters(const std::vector<Candidate>& candidates) {
   std::vector<Candidate> eligible;
-  std::ranges::copy_if(candidates, std::back_inserter(eligible), Available);
+  std::ranges::copy_if(candidates, std::back_inserter(eligible), &Candidate::available);
   const DomainCounts domains = FitByDomain(eligible);
-  const std::size_t seats = SeatsFor(domains);
-  return Spread(std::move(eligible), seats, DomainLimit(seats, domains));
-}
-
-void Steering::Step(const std::vector<Candidate>& nodes) {
-  FollowThrough();
-  if (log_.LastChange() > log_.committed() || HandOverIfUnfit(nodes)) return;
-  const auto standby = std::ranges::find(log_.membership(), Role::kStandby, &Server::role);
-  if (standby != log_.membership().end()) return Tend(standby->seat, nodes);
-
-  // It grows before it shrinks where it can. A restarted voter's old seat is of no use, but giving
-  // up two at once would leave the log with too few nodes to lose two of them.
-  const Goal goal = GoalFor(nodes);
-  if (goal.voters.size() < goal.seats && Grow(goal, nodes)) return;
-  if (DismissSuperseded(nodes)) return;
-  if (goal.voters.size() == goal.seats && Grow(goal, nodes)) return;
-  Shrink(goal, nodes);
-}
-
-void Steering::FollowThrough() {
-  const auto server = std::ranges::find_if(log_.membership(), &Server::in_transit);
-  if (server == log_.membership().end() || log_.LastChange() > log_.committed()) return;
-  if (server->role == Role::kReady) {
-    Assign(server->seat, CanAdd(server->seat) ? Role::kPromoted : Role::kStandby);
-  } else if (server->role == Role::kPromoted) {
-    Assign(server->seat, Role::kVoter);
-  } else if (server->role == Role::kLeaving) {
-    Assign(server->seat, CanSpare(server->seat) ? Role::kDemoted : Role::kVoter);
-  } else if (server->role == Role::kDemoted) {
-    Remove(server->seat);
-  }
-}
-
-bool Steering::Answering(SeatId seat) const {
-  return replica_.Matched(seat) != 0 && replica_.Silence(seat) < kAnswerTime;
-}
-
-// A node's report can be older than its seat, so the seat must have fallen silent too.
-bool Steering::Superseded(SeatId seat, const std::vector<Candidate>& nodes) const {
-  const SeatId reported = Find(seat, nodes).seat.id;
-  return reported != 0 && reported != seat && replica_.Silence(seat) >= kAnswerTime;
-}
-
-bool Steering::HandOverIfUnfit(const std::vector<Candidate>& nodes) {
-  if (Find(replica_.seat(), nodes).fit) return false;
-  std::vector<SeatId> heirs = VotersOf(log_.membership());
-  std::erase_if(heirs, [&](SeatId seat) {
-    return !Available(Find(seat, nodes)) || !Answering(seat) ||
-           replica_.Matched(seat) < log_.committed();
-  });
-  if (heirs.empty()) return false;
-  replica_.HandOver(heirs.front());
-  return true;
-}
-
-bool Steering::DismissSuperseded(const std::vector<Candidate>& nodes) {
-  return std::ranges::any_of(VotersOf(log_.membership()), [&](SeatId voter) {
-    return Superseded(voter, nodes) && Dismiss(voter, nodes);
-  });
-}
-
-void Steering::Tend(SeatId standby, const std::vector<Candidate>& nodes) {
-  const LogIndex matched = replica_.Matched(standby);
-  if (catch_up_.seat != standby || catch_up_.term != file_.term() || catch_up_.matched != matched) {
-    catch_up_ = {standby, file_.term(), matched, now_};
-  }
-  const bool stalled =
-      now_ - catch_up_.at > kStandbyPatience + DeliveryAllowance(file_.state_bytes());
-  if (stalled || !Find(standby, nodes).fit || Superseded(standby, nodes)) {
-    Remove(standby);
-    passed_over_until_[NodeOf(standby)] = now_ + kPassOverTime;
-    catch_up_ = {};
-  } else if (Answering(standby) && matched >= log_.LastChange() &&
-             matched + Libraft::kMaxEntriesInFlight >= log_.committed()) {
-    Assign(standby, Role::kReady);
-    catch_up_ = {};
-  }
-}
-
-Steering::Goal Steering::GoalFor(const std::vector<Candidate>& nodes) {
-  std::vector<SeatId> voters = VotersOf(log_.membership());
-  std::ranges::stable_sort(voters, {}, [&](SeatId seat) {
-    return std::tuple(!Find(seat, nodes).fit, seat != replica_.seat(), !Answering(seat));
-  });
-
-  std::vector<Candidate> eligible;
-  bool any_dead = false;
-  for (const SeatId voter : voters) {
-    const Candidate node = Find(voter, nodes);
-    if (node.fit) eligible.push_back(node);
-    any_dead |= !node.fit && !Leaving(node);
-  }
-  std::erase_if(passed_over_until_, [&](const auto& node) { return node.second <= now_; });
-  std::ranges::copy_if(nodes, std::back_inserter(eligible), [&](const Candidate& node) {
-    return Available(node) && ValidSeat(node.seat.id) && NodeOf(node.seat.id) == node.seat.node &&
-           !Among(voters, node.seat.node) && !passed_over_until_.contains(node.seat.node);
-  });
-
-  // A dead voter may come back, so its place is kept until another node can take it.
-  const DomainCounts domains = FitByDomain(nodes);
-  const std::size_t seats = any_dead && voters.size() >= kFullSet ? kFullSet : SeatsFor(domains);
-  return {std::move(voters), seats,
-          Spread(std::move(eligible), seats, DomainLimit(seats, domains))};
-}
-
-bool Steering::Grow(const Goal& goal, const std::vector<Candidate>& nodes) {
-  const auto newcomer = std::ranges::find_if(
-      goal.wanted, [&](const Seat& seat) { return !Among(goal.voters, seat.node); });
-  if (newcomer == goal.wanted.end()) return false;
-  // A vote that stays in its domain is given up first. In passing, the domain would otherwise
-  // hold one more of six votes than the loss of it allows, whereas four votes can be refounded.
-  const NodeId domain = Find(newcomer->id, nodes).domain;
-  const auto predecessor = std::ranges::find_if(goal.voters, [&](SeatId voter) {
-    const Candidate node = Find(voter, nodes);
-    return !node.fit && node.domain == domain;
-  });
-  if (goal.voters.size() == kFullSet && predecessor != goal.voters.end()) {
-    Dismiss(*predecessor, nodes);
-  } else {
-    Membership membership = log_.membership();
-    membership.push_back({newcomer->id, Role::kStandby});
-    replica_.Change(std::move(membership));
-  }
-  return true;
-}
-
-void Steering::Shrink(const Goal& goal, const std::vector<Candidate>& nodes) {
-  for (const SeatId voter : std::views::reverse(goal.voters)) {
-    const std::size_t fewest = Leaving(Find(voter, nodes)) ? kSmallSet : goal.seats;
-    const bool wanted = std::ranges::count(goal.wanted, NodeOf(voter), &Seat::node) != 0;
-    if (!wanted && goal.voters.size() > fewest && Dismiss(voter, nodes)) return;
-  }
-}
-
-bool Steering::Dismiss(SeatId voter, const std::vector<Candidate>& nodes) {
-  if (KeepsBalance(voter, VotersOf(log_.membership()), nodes) || !CanSpare(voter)) return false;
-  Assign(voter, Role::kLeaving);
-  return true;
-}
-
-bool Steering::CanAdd(SeatId standby) const {
-  std::vector<SeatId> voters = VotersOf(log_.membership());
-  voters.push_back(standby);
-  return CouldCommit(voters);
-}
-
-bool Steering::CanSpare(SeatId voter) const {
-  std::vector<SeatId> others = VotersOf(log_.membership());
-  std::erase(others, voter);
-  return voter != replica_.seat() && others.size() >= kFewestVoters && CouldCommit(others);
-}
-
-bool Steering::CouldCommit(const std::vector<SeatId>& voters) const {
-  const auto answering = std::ranges::count_if(voters, [&](SeatId s) { return Answering(s); });
-  return std::cmp_greater_equal(answering, Majority(voters.size()));
-}
-
-void Steering::Assign(SeatId seat, Role role) {
-  Membership membership = log_.membership();
-  std::ranges::find(membership, seat, &Server::seat)->role = role;
-  replica_.Change(std::move(membership));
-}
-
-void Steering::Remove(SeatId standby) {
-  Membership membership = log_.membership();
-  std::erase_if(membership, [&](const Server& server) { return server.seat == standby; });
-  replica_.Change(std::move(membership));
+  return Spread(std::move(eligible), SeatsFor(domains), domains);
 }
 
 }  // namespace sluice::consensus

@@ -1,61 +1,39 @@
-// Which nodes should vote, and the leader's steps towards that, one server at a time.
+// Which nodes should vote.
 #pragma once
 
 #include <map>
-#include <optional>
 #include <vector>
 
-#include "consensus/replica.h"
+#include "consensus/membership.h"
 
 namespace sluice::consensus {
 
-class Steering {
- public:
-  Steering(Replica& replica, const LogFile& file, const Instant& now)
-      : replica_(replica), file_(file), log_(file.log()), now_(now) {}
+inline constexpr std::size_t kFullSet = 5;
+inline constexpr std::size_t kSmallSet = 3;
 
-  // Both need Replica::Leading().
-  void Step(const std::vector<Candidate>& nodes);
-  // Moves on a server whose coming or going is decided, as soon as its last step is committed.
-  void FollowThrough();
+// A node, as the leader sees it when choosing voters.
+struct Candidate {
+  Seat seat;  // The one it last reported; id 0 if it has not been heard by this leader.
+  NodeId domain = kNoNode;
+  bool fit = false;         // False once it is dead, draining or removed.
+  bool responsive = false;  // Heard just now. Only these are given a new vote. An unfit voter
+  // that is responsive is draining, and goes even with no replacement.
+  bool removed = false;  // It will not return, so it also goes with no replacement.
 
- private:
-  // The standby's progress, as last seen.
-  struct CatchUp {
-    SeatId seat = 0;
-    Term term = 0;
-    LogIndex matched = 0;
-    Instant at;
-  };
-  struct Goal {
-    std::vector<SeatId> voters;  // As they are, from the most worth keeping to the least.
-    std::size_t seats = 0;       // As many as there should be.
-    std::vector<Seat> wanted;    // For those seats, as far as nodes are available.
-  };
-
-  [[nodiscard]] bool Answering(SeatId seat) const;
-  [[nodiscard]] bool Superseded(SeatId seat, const std::vector<Candidate>& nodes) const;
-  [[nodiscard]] bool CanAdd(SeatId standby) const;
-  [[nodiscard]] bool CanSpare(SeatId voter) const;
-  [[nodiscard]] bool CouldCommit(const std::vector<SeatId>& voters) const;
-  // Each returns whether it acted.
-  bool HandOverIfUnfit(const std::vector<Candidate>& nodes);
-  bool DismissSuperseded(const std::vector<Candidate>& nodes);
-  bool Grow(const Goal& goal, const std::vector<Candidate>& nodes);
-  bool Dismiss(SeatId voter, const std::vector<Candidate>& nodes);
-
-  void Assign(SeatId seat, Role role);
-  void Remove(SeatId standby);
-  void Tend(SeatId standby, const std::vector<Candidate>& nodes);
-  [[nodiscard]] Goal GoalFor(const std::vector<Candidate>& nodes);
-  void Shrink(const Goal& goal, const std::vector<Candidate>& nodes);
-
-  Replica& replica_;
-  const LogFile& file_;
-  const Log& log_;
-  const Instant& now_;
-  CatchUp catch_up_;
-  std::map<NodeId, Instant> passed_over_until_;  // Nodes that failed as a standby.
+  [[nodiscard]] bool available() const { return fit && responsive && seat.id != 0; }
+  [[nodiscard]] bool leaving() const { return removed || (!fit && responsive); }
 };
+
+using DomainCounts = std::map<NodeId, std::size_t>;
+[[nodiscard]] DomainCounts FitByDomain(const std::vector<Candidate>& nodes);
+// How many voters a cluster with these fit nodes should have.
+[[nodiscard]] std::size_t SeatsFor(const DomainCounts& domains);
+// Fills up to `seats`, from the least used domain each time, and otherwise in the order given.
+[[nodiscard]] std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats,
+                                       const DomainCounts& domains);
+
+// Five voters, or three or four in a small cluster, spread so that no domain's loss takes the
+// quorum.
+[[nodiscard]] std::vector<Seat> ChooseVoters(const std::vector<Candidate>& candidates);
 
 }  // namespace sluice::consensus

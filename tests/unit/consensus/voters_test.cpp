@@ -1,7 +1,7 @@
+#include "consensus/voters.h"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-
-#include "consensus/member.h"
 
 namespace sluice::consensus {
 namespace {

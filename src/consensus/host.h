@@ -1,0 +1,41 @@
+// What a member needs of the node that it runs in.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "base/basics.h"
+
+namespace sluice::consensus {
+
+// The index at which a new cluster's first snapshot stands.
+inline constexpr LogIndex kGenesisIndex = 1;
+
+// What the log drives. Every node has one, and other nodes also feed it committed entries, so it
+// may be ahead of this member's log. No call here calls back into the member.
+class Host {
+ public:
+  // May drop, delay or repeat the message.
+  virtual void Send(NodeId to, Bytes message) = 0;
+  [[nodiscard]] virtual LogIndex Applied() const = 0;
+  // Only for index Applied() + 1. Raft's own entries arrive empty.
+  virtual void Apply(LogIndex index, ByteView entry) = 0;
+  // The state as of Applied(). It carries that index.
+  [[nodiscard]] virtual Bytes Snapshot() const = 0;
+  // Does nothing if the host is already as far along.
+  virtual void Restore(ByteView snapshot) = 0;
+
+  // Whether those other nodes have lately brought word of a leader.
+  [[nodiscard]] virtual bool InTouch() const = 0;
+  // These two work on a copy of the state, with `unapplied` applied to it.
+  // The nodes that may hold a later log or state: the `members` that have not left, and others.
+  [[nodiscard]] virtual std::set<NodeId> Roster(const std::set<NodeId>& members,
+                                                std::span<const ByteView> unapplied) = 0;
+  // A snapshot at index `era` that is safe to go on from, whatever entries are missing.
+  [[nodiscard]] virtual Bytes Salvage(std::span<const ByteView> unapplied, LogIndex era) = 0;
+
+ protected:
+  ~Host() = default;
+};
+
+}  // namespace sluice::consensus
