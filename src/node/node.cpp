@@ -18,6 +18,9 @@ constexpr Duration kTickPeriod = 20ms;
 constexpr Duration kAuditPeriod = 50ms;
 // Every call waits on the leader's thread, so where others can take its clients, they do.
 constexpr std::size_t kNodesToSpareTheLeader = 6;
+// A voter's thread stops while it saves a snapshot, and readers that wait there would be woken
+// late.
+constexpr std::size_t kNodesToSpareTheVoters = 30;
 
 // Admission does not count fragments, so the index must hold as many tiny puts as the ledger can.
 std::uint64_t LeastIndexBytes(std::uint64_t ledger_bytes) { return ledger_bytes / 16; }
@@ -201,7 +204,14 @@ class StagingNode final : public Node, private consensus::Host {
   [[nodiscard]] wire::Pong Pong() const {
     return {.healthy = feed_.Current() && !proposer_.Stuck(),
             .slack = std::chrono::floor<Timeout>(Timeouts(state()).slack),
-            .busy = leader_ && state().nodes.size() >= kNodesToSpareTheLeader};
+            .busy = Spared()};
+  }
+
+  [[nodiscard]] bool Spared() const {
+    const std::size_t nodes = state().nodes.size();
+    if (leader_) return nodes >= kNodesToSpareTheLeader;
+    return nodes >= kNodesToSpareTheVoters &&
+           std::ranges::count(member_->Voters(), member_->seat()) > 0;
   }
 
   wire::Report ReportFor(const wire::Probe& probe) {
