@@ -5,29 +5,58 @@
 namespace sluice::client {
 namespace {
 
-// A reader may make several gets of each step.
-constexpr std::size_t kMostPlans = 8;
+// Past this many pieces, one more round trip is nothing.
+constexpr std::size_t kMostUsualPieces = 256;
+
+std::uint64_t BytesToKeep(const core::Layout& wanted, const core::Plan& plan) {
+  // A box of many axes has them on the heap.
+  constexpr std::uint64_t kBoxHeapBytes = 2 * (kMaxAxes + 2) * sizeof(Dims::value_type);
+  return plan.layouts.size() * sizeof(Digest) +
+         wanted.size() * (sizeof(core::Patch) + kBoxHeapBytes) +
+         plan.matches.size() * (sizeof(core::Plan::Match) + kBoxHeapBytes);
+}
 
 }  // namespace
 
-std::shared_ptr<const PastPlan> PastPlans::Find(const Schema& schema,
-                                                const core::Layout& wanted) const {
-  const auto found = std::ranges::find_if(plans_, [&](const auto& plan) {
-    return plan->declaration == schema.digest() && plan->wanted == wanted;
-  });
-  return found == plans_.end() ? std::make_shared<const PastPlan>() : *found;
+void PastPlans::NoteFirstGet(const core::Layout& wanted, const core::Plan& plan) {
+  const bool small =
+      !plan.as_before && std::max(wanted.size(), plan.matches.size()) <= kMostUsualPieces;
+  usual_ = small ? wanted : core::Layout();
+}
+
+std::shared_ptr<const PastPlan> PastPlans::Find(const Schema& schema, const core::Layout& wanted) {
+  const auto place = PlaceOf(schema, wanted);
+  if (place == kept_.end()) return std::make_shared<const PastPlan>();
+  kept_.splice(kept_.begin(), kept_, place);
+  return place->plan;
 }
 
 void PastPlans::Keep(const Schema& schema, const core::Layout& wanted, const core::Plan& plan,
                      std::uint64_t covered_bytes) {
   if (plan.layouts.empty() || covered_bytes != core::BytesOf(wanted)) return;
-  plans_.remove(Find(schema, wanted));
+  if (const auto place = PlaceOf(schema, wanted); place != kept_.end()) Forget(place);
+  const std::uint64_t bytes = BytesToKeep(wanted, plan);
+  if (bytes > kMostBytes) return;
+  while (kept_.size() == kMostPlans || bytes_ + bytes > kMostBytes) Forget(std::prev(kept_.end()));
+
   PastPlan past{schema.digest(), wanted, plan.layouts, plan.matches};
   std::ranges::sort(past.matches, {}, [](const core::Plan::Match& match) {
     return std::tuple(match.wanted, match.put, match.stored.offset);
   });
-  plans_.push_front(std::make_shared<const PastPlan>(std::move(past)));
-  if (plans_.size() > kMostPlans) plans_.pop_back();
+  kept_.push_front({std::make_shared<const PastPlan>(std::move(past)), bytes});
+  bytes_ += bytes;
+}
+
+std::list<PastPlans::Kept>::iterator PastPlans::PlaceOf(const Schema& schema,
+                                                        const core::Layout& wanted) {
+  return std::ranges::find_if(kept_, [&](const Kept& kept) {
+    return kept.plan->declaration == schema.digest() && kept.plan->wanted == wanted;
+  });
+}
+
+void PastPlans::Forget(std::list<Kept>::iterator place) {
+  bytes_ -= place->bytes;
+  kept_.erase(place);
 }
 
 }  // namespace sluice::client

@@ -9,16 +9,8 @@
 namespace sluice::client {
 namespace {
 
-// Past this many pieces, or after this long, one more round trip is nothing.
-constexpr std::size_t kMaxForeseenPieces = 256;
+// After this long, one more round trip is nothing.
 constexpr Duration kForeseenLasts = 20ms;
-
-void NoteGet(StepState& step, const core::Layout& wanted, const core::Plan& plan) {
-  if (std::exchange(step.read, true)) return;
-  const bool small =
-      !plan.as_before && std::max(wanted.size(), plan.matches.size()) <= kMaxForeseenPieces;
-  step.reader->usual = small ? wanted : core::Layout();
-}
 
 core::StreamCommand UnpinOf(const StepState& step) {
   core::Unpin unpin{step.pin};
@@ -72,7 +64,7 @@ Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr rea
     if (!step) open.next_after = reader->opened;
     open.known_incomplete = reader->incomplete;
     open.known_declaration = opened->schema ? opened->schema->digest() : Digest{};
-    open.expected = reader->usual;
+    open.expected = reader->past_plans.usual();
     open.knows_of_loss = reader->knows_of_loss;
     auto asked = Ask<wire::Opened>(attempts.Left(), open);
     Result<wire::Opened> answer = co_await asked;
@@ -137,7 +129,7 @@ Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<
     auto located = Locate(attempts, *step, targets->layout, past->layouts);
     const Result<core::Plan> plan = co_await located;
     if (!plan) co_return Fail(plan.error());
-    NoteGet(*step, targets->layout, *plan);
+    if (!std::exchange(step->read, true)) past_plans.NoteFirstGet(targets->layout, *plan);
     const std::uint64_t map_version = gateway_.map_version();
     if (sought && *sought == std::pair(Encode(plan->puts), map_version)) co_return outcome;
     sought.reset();

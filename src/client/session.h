@@ -72,7 +72,6 @@ struct ReaderState {
   bool knows_of_loss = false;
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
-  core::Layout usual{};  // The last step's first get, if it was small.
 };
 
 // A plan that came with the opening of a step, so that the usual get need not ask for it.

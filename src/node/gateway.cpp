@@ -40,6 +40,21 @@ bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
   return found != buffer.pins.end() && found->second.attempt >= pin.attempt;
 }
 
+// Searches a stream on behalf of a caller in `epoch`; `step` is as for CheckEpoch. The ledger keeps
+// no record of a stream to which nothing has happened, so such a one is searched as it would begin.
+template <class Search>
+Result<const core::Buffer*> SearchStream(const core::State& state, const std::string& name,
+                                         core::Epoch epoch, std::optional<Step> step,
+                                         Search search) {
+  const auto search_in = [&](const core::Stream& stream) {
+    return core::CheckEpoch(name, stream, epoch, step).and_then([&] { return search(stream); });
+  };
+  if (const core::Stream* stream = state.FindStream(name)) return search_in(*stream);
+  core::Stream unused;
+  unused.era = state.era();
+  return search_in(unused);
+}
+
 // The answer to a Begin, if the buffer allows one now.
 std::optional<wire::Reply::What> GrantFor(const core::State& state, const core::Buffer& buffer,
                                           const wire::Begin& begin) {
@@ -237,38 +252,30 @@ io::Signal<bool> Gateway::Changed(const std::string& stream, Instant deadline) {
   return changed;
 }
 
-const core::Stream& Gateway::StreamOf(const std::string& name) const {
-  unknown_.era = state_.era();
-  const core::Stream* stream = state_.FindStream(name);
-  return stream != nullptr ? *stream : unknown_;
-}
-
 Result<const core::Buffer*> Gateway::BufferFor(const wire::Begin& begin) const {
-  const core::Stream& stream = StreamOf(begin.stream);
-  return core::CheckEpoch(begin.stream, stream, begin.epoch).and_then([&] {
+  return SearchStream(state_, begin.stream, begin.epoch, {}, [&](const core::Stream& stream) {
     return core::BufferToWrite(state_, begin.stream, stream, begin.declare.step);
   });
 }
 
 Result<const core::Buffer*> Gateway::BufferFor(const wire::Open& open) const {
-  const core::Stream& stream = StreamOf(open.stream);
-  const core::Consumer& consumer = open.pin.consumer;
-  Status current = core::CheckEpoch(open.stream, stream, open.epoch);
-  if (current && open.next_after && !open.knows_of_loss) {
-    current = core::CheckNoGap(open.stream, stream, consumer);
-  }
-  return current.and_then([&] {
-    return open.next_after
-               ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
-                                  open.known_incomplete)
-               : core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
+  return SearchStream(state_, open.stream, open.epoch, {}, [&](const core::Stream& stream) {
+    const core::Consumer& consumer = open.pin.consumer;
+    if (!open.next_after) {
+      return core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
+    }
+    const Status told =
+        open.knows_of_loss ? Status() : core::CheckNoGap(open.stream, stream, consumer);
+    return told.and_then([&] {
+      return core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
+                              open.known_incomplete);
+    });
   });
 }
 
 Result<const core::Buffer*> Gateway::BufferFor(const wire::Locate& locate) const {
-  const core::Stream& stream = StreamOf(locate.stream);
   const core::Pin& pin = locate.pin;
-  return core::CheckEpoch(locate.stream, stream, locate.epoch, pin.step).and_then([&] {
+  return SearchStream(state_, locate.stream, locate.epoch, pin.step, [&](const auto& stream) {
     return core::BufferToRead(state_, locate.stream, stream, pin.step, pin.consumer);
   });
 }

@@ -41,7 +41,6 @@ class Gateway {
   io::Signal<core::Outcome> Declare(const wire::Begin& begin);
   io::Signal<bool> Changed(const std::string& stream, Instant deadline);
 
-  [[nodiscard]] const core::Stream& StreamOf(const std::string& name) const;
   [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Begin& begin) const;
   [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Open& open) const;
   [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Locate& locate) const;
@@ -50,7 +49,6 @@ class Gateway {
   const core::State& state_;
   Proposer& proposer_;
   Courier courier_;
-  mutable core::Stream unknown_;  // Stands for any stream that the ledger lacks.
   std::map<std::string, std::vector<Sleeper>> sleepers_;
   std::map<DeclareKey, std::vector<Proposer::Done>> declaring_;
 };
