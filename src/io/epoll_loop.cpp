@@ -183,11 +183,19 @@ void EpollLoop::RunTasks() {
 }
 
 void EpollLoop::SendNow() {
+  std::vector<std::shared_ptr<Errand>> errands;
   while (!to_flush_.empty()) {
     Watcher& watcher = to_flush_.front();
     to_flush_.pop_front();
-    watcher.Flush();
+    std::shared_ptr<Errand> errand = helper_ != nullptr ? watcher.Delegate() : nullptr;
+    errand ? errands.push_back(std::move(errand)) : watcher.Flush();
   }
+  // Waking the helper costs as much as one reply.
+  if (errands.size() == 1) errands.front()->Run();
+  if (errands.size() <= 1) return;
+  helper_->Post([errands = std::move(errands)] {
+    for (const std::shared_ptr<Errand>& errand : errands) errand->TryRun();
+  });
 }
 
 }  // namespace sluice::io

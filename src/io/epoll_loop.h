@@ -14,6 +14,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "io/descriptor.h"
+#include "io/errand.h"
 #include "io/event_loop.h"
 
 namespace sluice::io {
@@ -24,6 +25,8 @@ class Watcher {
   // `events` are epoll's, or none after EpollLoop::ServeAgain.
   virtual void Serve(std::uint32_t events) = 0;
   virtual void Flush() {}
+  // In place of Flush: all that it has to send, if that is a short reply. Otherwise null.
+  virtual std::shared_ptr<Errand> Delegate() { return nullptr; }
 
  protected:
   ~Watcher() = default;
@@ -71,6 +74,7 @@ class EpollLoop final : public EventLoop {
   void RunOnce(Duration limit) override;
   void LendFrom(const MappedFile& file) override { lender_ = &file; }
   void StayAwakeWhenBusy(std::vector<EventLoop*> data_loops) override;
+  void LeaveRepliesTo(Loop& helper) override { helper_ = &helper; }
   [[nodiscard]] Instant LastLargeBody() const override { return last_large_body_; }
 
   // False, with errno set, if the kernel refuses. From any thread.
@@ -112,6 +116,7 @@ class EpollLoop final : public EventLoop {
   bool stopped_ = false;
   bool stays_awake_ = false;
   std::vector<EventLoop*> data_loops_;
+  Loop* helper_ = nullptr;
   std::atomic<Instant> last_large_body_ = Instant::min();
   Duration last_wait_ = Duration::max();
   Bytes scratch_ = Bytes(64 * kKiB);

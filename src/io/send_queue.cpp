@@ -19,6 +19,15 @@ void Append(Bytes& to, ByteView more) { to.insert(to.end(), more.begin(), more.e
 
 }  // namespace
 
+Bytes Segments::Join() const {
+  Bytes joined;
+  joined.reserve(bytes_);
+  for (const iovec& part : parts_) {
+    Append(joined, {static_cast<const std::byte*>(part.iov_base), part.iov_len});
+  }
+  return joined;
+}
+
 std::size_t SendQueue::Push(Frame frame) {
   const std::size_t body_bytes = BodyBytes(frame);
   Check(std::max(frame.head.size(), body_bytes) <= std::numeric_limits<std::uint32_t>::max(),
@@ -70,6 +79,13 @@ SendQueue::Chunks SendQueue::Pop(std::size_t sent_bytes) {
     sent.splice(sent.end(), chunks_, chunks_.begin());
   }
   return sent;
+}
+
+void SendQueue::PutBack(ByteView bytes) {
+  if (bytes.empty()) return;
+  Check(front_sent_ == 0, "bytes are put back between whole frames");
+  chunks_.push_front({Bytes(bytes.begin(), bytes.end())});
+  bytes_ += bytes.size();
 }
 
 }  // namespace sluice::io

@@ -34,6 +34,8 @@ class Segments {
   [[nodiscard]] std::span<iovec> parts() { return {parts_.data(), parts_.size()}; }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
   [[nodiscard]] bool lendable(std::size_t index) const { return lendable_[index]; }
+  // A copy of all the parts.
+  [[nodiscard]] Bytes Join() const;
 
  private:
   static constexpr std::size_t kMostParts = 128;
@@ -55,6 +57,8 @@ class SendQueue {
   void Peek(Segments& segments, std::size_t enough_bytes) const;
   // Returns what is done with, because letting go of an owner may call back into the channel.
   [[nodiscard]] Chunks Pop(std::size_t sent_bytes);
+  // Puts bytes back that were popped but not sent. Nothing may have been popped since.
+  void PutBack(ByteView bytes);
 
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
 

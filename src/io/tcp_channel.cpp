@@ -17,6 +17,8 @@ constexpr std::size_t kLookaheadAfterLargeBody = 256;
 constexpr std::size_t kFirstLookahead = 8 * kKiB;
 // A busy connection then waits for the others.
 constexpr std::size_t kBytesPerTurn = kMiB;
+// An errand has a copy of its bytes, which must cost far less than sending them.
+constexpr std::size_t kMostErrandBytes = 16 * kKiB;
 
 }  // namespace
 
@@ -33,6 +35,7 @@ TcpChannel::TcpChannel(EpollLoop& loop, Descriptor accepted)
       peer_(PeerAddress(accepted)),
       socket_(std::move(accepted)),
       state_(State::kOpen),
+      accepted_(true),
       writable_(true) {
   if (!loop_.Watch(socket_, *this)) Abandon(ErrnoText());
 }
@@ -60,7 +63,7 @@ void TcpChannel::Serve(std::uint32_t events) {
   peer_done_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   readable_ |= (events & EPOLLIN) != 0 || peer_done_;
   writable_ |= (events & EPOLLOUT) != 0;
-  if (unsent_.bytes() > 0) loop_.FlushSoon(*this);
+  if (unsent_.bytes() > 0 || errand_) loop_.FlushSoon(*this);
   if (readable_ && receiver_ != nullptr) Receive();
 }
 
@@ -103,7 +106,28 @@ void TcpChannel::Send(Frame frame) {
   loop_.FlushSoon(*this);
 }
 
+bool TcpChannel::SettleErrand() {
+  if (!errand_) return true;
+  const std::optional<ByteView> rest = errand_->TryRun();
+  if (!rest) return false;
+  unsent_.PutBack(*rest);
+  errand_.reset();
+  return true;
+}
+
+std::shared_ptr<Errand> TcpChannel::Delegate() {
+  if (!accepted_ || state_ != State::kOpen || !writable_ || !SettleErrand()) return nullptr;
+  if (unsent_.bytes() == 0 || unsent_.bytes() > kMostErrandBytes) return nullptr;
+  Segments segments;
+  unsent_.Peek(segments, kMostErrandBytes);
+  if (segments.bytes() < unsent_.bytes()) return nullptr;
+  errand_ = std::make_shared<Errand>(socket_, segments.Join());
+  const SendQueue::Chunks done = unsent_.Pop(segments.bytes());
+  return errand_;
+}
+
 void TcpChannel::Flush() {
+  if (!SettleErrand()) return loop_.ServeAgain(*this);
   if (state_ != State::kOpen || !writable_ || unsent_.bytes() == 0) return;
   Segments segments;
   unsent_.Peek(segments, kBytesPerTurn);
@@ -225,6 +249,7 @@ bool TcpChannel::AdvanceBody(std::size_t length, const Alive& alive) {
 
 void TcpChannel::CloseSocket() {
   if (!socket_) return;
+  if (errand_) unsent_.PutBack(std::exchange(errand_, nullptr)->Run());
   // The peer is owed half a frame. A reset tells it now, not after all that is queued.
   if (unsent_.bytes() > 0) SetOption(socket_, SOL_SOCKET, SO_LINGER, linger{1, 0});
   loop_.Unwatch(socket_);

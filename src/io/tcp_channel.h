@@ -29,6 +29,9 @@ class TcpChannel final : public Channel, private Watcher {
 
   void Serve(std::uint32_t events) override;
   void Flush() override;
+  std::shared_ptr<Errand> Delegate() override;
+  // Takes back what the errand, if any, could not send. False while another thread is sending it.
+  bool SettleErrand();
 
   void OnResolved(Endpoints endpoints);
   void ConnectToNext(int last_error);
@@ -51,12 +54,14 @@ class TcpChannel final : public Channel, private Watcher {
   Address peer_;
   Descriptor socket_;
   State state_ = State::kResolving;
+  bool accepted_ = false;
   bool readable_ = false;
   bool writable_ = false;
   bool peer_done_ = false;  // The end of the stream is queued, and will raise no new edge.
   std::vector<Endpoint> untried_;
   std::string failure_;
 
+  std::shared_ptr<Errand> errand_;  // Its bytes come before the queue's.
   SendQueue unsent_;
 
   Receiver* receiver_ = nullptr;

@@ -21,7 +21,7 @@
 namespace sluice::node {
 namespace {
 
-enum LoopIndex : std::size_t { kControl, kRepair, kFlash, kFirstData };
+enum LoopIndex : std::size_t { kControl, kRepair, kFlash, kReplies, kFirstData };
 
 void RaiseDescriptorLimit() {
   constexpr rlim_t kEnough = 4096;
@@ -36,10 +36,10 @@ void RaiseDescriptorLimit() {
   }
 }
 
-// By default glibc gives each thread a heap, and raises its thresholds after any large free. Freed
-// memory would then stay resident, outside every budget.
+// By default glibc raises its thresholds after any large free. Freed memory would then stay
+// resident, outside every budget. Each thread keeps a heap of its own, though: the control thread
+// would otherwise wait for the others' allocations.
 void BoundAllocator() {
-  ::mallopt(M_ARENA_MAX, 2);
   ::mallopt(M_MMAP_THRESHOLD, kMiB);
   ::mallopt(M_TRIM_THRESHOLD, 2 * kMiB);
 }
@@ -79,7 +79,7 @@ Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed
 class LoopThreads {
  public:
   explicit LoopThreads(std::span<const std::unique_ptr<io::EventLoop>> loops) : loops_(loops) {
-    constexpr std::array kNames = {"control", "repair", "flash", "data"};
+    constexpr std::array kNames = {"control", "repair", "flash", "replies", "data"};
     for (std::size_t index = 0; index < loops.size(); ++index) {
       threads_.emplace_back(&io::EventLoop::Run, loops[index].get());
       ::pthread_setname_np(threads_.back().native_handle(),
@@ -146,6 +146,7 @@ Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   // A reply's checksums are copied, so a slot that is reused too soon fails the reader's check.
   for (io::EventLoop* loop : data_loops) loop->LendFrom(*arena_);
   loops_[kControl]->StayAwakeWhenBusy(data_loops);
+  loops_[kControl]->LeaveRepliesTo(*loops_[kReplies]);
   const auto data_listener = io::Listener::Bind(data_loops, options.data_bind);
   if (!data_listener) return Fail(data_listener.error());
   config.data.port = (*data_listener)->port();

@@ -50,7 +50,7 @@ class Daemon {
   std::unique_ptr<io::MappedFile> arena_;
   std::unique_ptr<io::Directory> log_;
   std::unique_ptr<io::Directory> flash_;
-  std::vector<std::unique_ptr<io::EventLoop>> loops_;  // control, repair, flash, then data
+  std::vector<std::unique_ptr<io::EventLoop>> loops_;  // control, repair, flash, replies, then data
   std::unique_ptr<io::Listener> control_listener_;
 };
 

@@ -124,6 +124,65 @@ TEST_F(RealLoopTest, LentAndCopiedSpansArriveInOrderThroughAFullSocket) {
   EXPECT_TRUE(server_.bodies[0] == expected && server_.bodies[1] == expected);
 }
 
+// Two clients, so that the server's replies come in bursts.
+class HelpedLoopTest : public RealLoopTest {
+ protected:
+  HelpedLoopTest() {
+    loop_->LeaveRepliesTo(*helper_);
+    std::size_t accepted = 0;
+    listener_->Start(
+        [&](std::size_t, auto channel) { servers_.at(accepted++).Adopt(std::move(channel)); });
+    for (Recorder& client : clients_) client.channel = loop_->Connect(address_);
+    RunUntil([&] { return accepted == servers_.size(); });
+    loop_->RunOnce({});
+  }
+
+  void Reply(const std::string& head) {
+    for (Recorder& server : servers_) server.channel->Send({BytesOf(head)});
+    loop_->SendNow();
+    sent_.push_back(head);
+  }
+  void ExpectAllToArrive() {
+    for (Recorder& client : clients_) {
+      client.channel->Start(client);
+      RunUntil([&] { return client.heads.size() >= sent_.size() || client.closed; });
+      EXPECT_TRUE(client.heads == sent_);
+    }
+  }
+
+  std::unique_ptr<EventLoop> helper_ = EventLoop::Create().value();
+  std::array<Recorder, 2> servers_;
+  std::array<Recorder, 2> clients_;
+  std::vector<std::string> sent_;
+};
+
+TEST_F(HelpedLoopTest, TheHelperSendsABurst) {
+  Reply("one");
+  clients_[0].channel->Start(clients_[0]);
+  loop_->RunOnce({});
+  EXPECT_TRUE(clients_[0].heads.empty());
+  helper_->RunOnce({});
+  ExpectAllToArrive();
+}
+
+TEST_F(HelpedLoopTest, AClosingChannelDoesNotWaitForTheHelper) {
+  Reply("one");
+  Reply("two");
+  for (Recorder& server : servers_) server.channel.reset();
+  ExpectAllToArrive();
+  helper_->RunOnce({});
+}
+
+TEST_F(HelpedLoopTest, RepliesArriveInOrderThroughAFullSocket) {
+  std::thread helping([&] { helper_->Run(); });
+  for (int count = 0; servers_[0].channel->UnsentBytes() < kMiB; ++count) {
+    Reply(std::to_string(count) + std::string(count % 100 == 99 ? 40'000 : 9'000, '.'));
+  }
+  ExpectAllToArrive();
+  helper_->Stop();
+  helping.join();
+}
+
 TEST_F(RealLoopTest, AListenerWithNoDescriptorsWaitsAndRecovers) {
   Serve();
   client_.Adopt(loop_->Connect(address_));
