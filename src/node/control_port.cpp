@@ -1,6 +1,7 @@
 #include "node/control_port.h"
 
 #include "core/membership.h"
+#include "node/memory_shares.h"
 
 namespace sluice::node {
 namespace {

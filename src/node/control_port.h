@@ -10,9 +10,6 @@
 
 namespace sluice::node {
 
-// A node sets this share of its memory aside for more calls in progress.
-inline constexpr std::uint64_t kArenaBytesPerCallByte = 512;
-
 class ControlPort {
  public:
   struct Parts {

@@ -1,14 +1,12 @@
 // Wires a node's parts together, and hands each message and each applied entry to the right ones.
 #include "node/node.h"
 
-#include <spdlog/spdlog.h>
-
-#include "base/text.h"
 #include "core/ledger.h"
 #include "core/membership.h"
 #include "node/control_port.h"
 #include "node/enrolment.h"
 #include "node/leader.h"
+#include "node/replica.h"
 #include "store/data_server.h"
 
 namespace sluice::node {
@@ -21,9 +19,6 @@ constexpr std::size_t kNodesToSpareTheLeader = 6;
 // A voter's thread stops while it saves a snapshot, and readers that wait there would be woken
 // late.
 constexpr std::size_t kNodesToSpareTheVoters = 30;
-
-// Admission does not count fragments, so the index must hold as many tiny puts as the ledger can.
-std::uint64_t LeastIndexBytes(std::uint64_t ledger_bytes) { return ledger_bytes / 16; }
 
 Self SelfOf(NodeConfig config, const NodeIo& io) {
   return {.info = {.id = config.id,
@@ -41,14 +36,16 @@ Self SelfOf(NodeConfig config, const NodeIo& io) {
           .tree = config.tree};
 }
 
-class StagingNode final : public Node, private consensus::Host {
+class StagingNode final : public Node {
  public:
   StagingNode(NodeConfig config, NodeIo io, std::unique_ptr<store::Store> store)
       : io_(std::move(io)),
         self_(SelfOf(std::move(config), io_)),
         store_(std::move(store)),
         peers_(self_, state(), [this](auto message) { Deliver(self_.id(), std::move(message)); }),
-        feed_(self_, state(), peers_, *this),
+        replica_(self_, ledger_, peers_, feed_,
+                 {std::bind_front(&StagingNode::OnApplied, this), [this] { OnRestored(); }}),
+        feed_(self_, state(), peers_, replica_),
         uplink_(self_, state(), peers_, feed_),
         proposer_(self_, state(), uplink_, feed_),
         repairer_(self_, state(), *io_.repair, *store_),
@@ -63,10 +60,10 @@ class StagingNode final : public Node, private consensus::Host {
   }
 
   Status Open() {
-    auto member =
-        consensus::Member::Open(self_.id(), *io_.log, *this, self_.loop.Random(), self_.loop.Now());
+    auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
+                                          self_.loop.Now());
     if (!member) return Fail(member.error());
-    if (unreadable_) return Fail(*unreadable_);
+    if (replica_.unreadable()) return Fail(*replica_.unreadable());
     member_ = std::move(*member);
     enrolment_.emplace(self_, state(), peers_, feed_, *member_, proposer_, keeper_,
                        !store_->Generations().empty());
@@ -101,18 +98,7 @@ class StagingNode final : public Node, private consensus::Host {
  private:
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }
 
-  void Send(NodeId to, Bytes message) override {
-    peers_.Send(to, wire::Consensus{std::move(message)});
-  }
-  [[nodiscard]] LogIndex Applied() const override { return state().index; }
-  [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
-
-  void Apply(LogIndex index, ByteView entry) override {
-    Check(index == state().index + 1, "entries are applied in order");
-    feed_.Publish(index, entry);
-    // Subscribers then apply it while this node does, not afterwards.
-    if (feed_.subscribers() > 0) self_.loop.SendNow();
-    core::Applied applied = ledger_.ApplyEntry(entry, self_.info.incarnation);
+  void OnApplied(core::Applied applied) {
     // Room is given back before anyone hears that there is room.
     keeper_.OnChanges(applied.changes);
     for (core::Answered& batch : applied.answered) proposer_.OnApplied(std::move(batch));
@@ -120,50 +106,10 @@ class StagingNode final : public Node, private consensus::Host {
     if (leader_) leader_->FlushSoon();
   }
 
-  void Restore(ByteView snapshot) override {
-    const Result<bool> restored = ledger_.Restore(snapshot);
-    if (!restored && !std::exchange(unreadable_, restored.error())) {
-      spdlog::error("cannot read the ledger: {}", restored.error().message);
-    }
-    if (!restored.value_or(false)) return;
-    feed_.Restart();
+  void OnRestored() {
     proposer_.OnSkipped();
     keeper_.RecheckAll();
     gateway_.WakeAll();
-  }
-
-  [[nodiscard]] bool InTouch() const override { return feed_.InTouch(); }
-
-  [[nodiscard]] core::Ledger CopyWith(std::span<const ByteView> entries) const {
-    core::Ledger copy;
-    Check(copy.Restore(Snapshot()).has_value(), "a ledger's own snapshot can be read");
-    for (const ByteView entry : entries) std::ignore = copy.ApplyEntry(entry, {});
-    return copy;
-  }
-
-  // A node that was declared dead may never return, so it is waited for only if it had a vote.
-  [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
-                                        std::span<const ByteView> unapplied) override {
-    std::set<NodeId> roster = members;
-    for (const auto& [node, address] : self_.cluster.Contacts()) roster.insert(node);
-    for (const core::Node& node :
-         unapplied.empty() ? state().nodes : std::vector(CopyWith(unapplied).state().nodes)) {
-      if (node.removed || (node.dead && !members.contains(node.info.id))) {
-        roster.erase(node.info.id);
-      } else {
-        roster.insert(node.info.id);
-        if (node.info.id >= state().nodes.size()) peers_.Learn(node.info.id, node.info.control);
-      }
-    }
-    return roster;
-  }
-
-  [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, LogIndex era) override {
-    core::Ledger copy = CopyWith(unapplied);
-    spdlog::error("the ledger's last entries are lost; it goes on without its {} steps",
-                  copy.state().buffers.size());
-    copy.Salvage(era);
-    return copy.Snapshot();
   }
 
   void Deliver(NodeId from, wire::PeerMessage message) {
@@ -280,10 +226,10 @@ class StagingNode final : public Node, private consensus::Host {
   NodeIo io_;
   Self self_;
   core::Ledger ledger_;
-  std::optional<Error> unreadable_;
   std::unique_ptr<store::Store> store_;
   std::vector<std::unique_ptr<store::DataServer>> data_servers_;
   Peers peers_;
+  Replica replica_;
   Feed feed_;
   Uplink uplink_;
   Proposer proposer_;
@@ -302,29 +248,6 @@ class StagingNode final : public Node, private consensus::Host {
 };
 
 }  // namespace
-
-Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
-                                 std::optional<std::uint64_t> ledger_bytes) {
-  // Code, connections, queued reads and repair.
-  constexpr std::uint64_t kFixedBytes = 14 * kMiB + store::kScratchBytes;
-  constexpr std::uint64_t kLeastLedgerBytes = 6 * kMiB;
-  constexpr std::size_t kFewNodes = 16;
-  constexpr std::uint64_t kLedgerBytesPerNode = 384 * kKiB;
-  const std::uint64_t for_nodes =
-      std::min((std::max(founders, kFewNodes) - kFewNodes) * kLedgerBytesPerNode, memory / 8);
-  const std::uint64_t ledger = ledger_bytes.value_or(8 * kMiB + memory / 40 + for_nodes);
-  const std::uint64_t rest = memory - std::min(memory, kFixedBytes + ledger);
-  const std::uint64_t least_rest = std::max(kMinMemoryBytes / 4, 2 * LeastIndexBytes(ledger));
-  if (ledger < kLeastLedgerBytes || rest < least_rest) {
-    return Fail(
-        Code::kInvalidArgument,
-        "a ledger of {} does not suit a node of {}: it needs at least {}, and must leave {}",
-        FormatSize(ledger), FormatSize(memory), FormatSize(kLeastLedgerBytes),
-        FormatSize(kFixedBytes + least_rest));
-  }
-  const std::uint64_t index = std::max(store::IndexBytesFor(rest), LeastIndexBytes(ledger));
-  return MemoryShares{ledger, (rest - index - rest / kArenaBytesPerCallByte) / kMiB * kMiB};
-}
 
 Result<std::unique_ptr<Node>> Node::Start(NodeConfig config, NodeIo io) {
   const std::size_t founders = config.cluster.founders.size();

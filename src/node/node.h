@@ -3,12 +3,12 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "io/directory.h"
 #include "io/loop.h"
+#include "node/memory_shares.h"
 #include "node/tree.h"
 #include "sluice/cluster_status.h"
 #include "wire/cluster_file.h"
@@ -21,18 +21,6 @@ class Store;
 }
 
 namespace sluice::node {
-
-inline constexpr std::uint64_t kMinMemoryBytes = 64 * kMiB;
-
-// How `--memory` is shared out.
-struct MemoryShares {
-  std::uint64_t ledger_bytes = 0;
-  std::uint64_t arena_bytes = 0;
-};
-// With no `ledger_bytes`, the ledger's share is enough for thousands of ranks, and grows with the
-// cluster, as their number does.
-[[nodiscard]] Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
-                                               std::optional<std::uint64_t> ledger_bytes);
 
 struct NodeConfig {
   NodeId id = 0;  // Any id past the founders' joins the running cluster.

@@ -1,0 +1,28 @@
+// How a node's `--memory` is shared out.
+#pragma once
+
+#include <optional>
+
+#include "base/basics.h"
+
+namespace sluice::node {
+
+inline constexpr std::uint64_t kMinMemoryBytes = 64 * kMiB;
+// A node sets this share of its memory aside for more calls in progress.
+inline constexpr std::uint64_t kArenaBytesPerCallByte = 512;
+
+struct MemoryShares {
+  std::uint64_t ledger_bytes = 0;
+  std::uint64_t arena_bytes = 0;
+};
+// With no `ledger_bytes`, the ledger's share is enough for thousands of ranks, and grows with the
+// cluster, as their number does.
+[[nodiscard]] Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
+                                               std::optional<std::uint64_t> ledger_bytes);
+
+// Admission does not count fragments, so the index must hold as many tiny puts as the ledger can.
+[[nodiscard]] constexpr std::uint64_t LeastIndexBytes(std::uint64_t ledger_bytes) {
+  return ledger_bytes / 16;
+}
+
+}  // namespace sluice::node
