@@ -117,8 +117,9 @@ nodes it is not the code. The larger two were not compared.
   reader's pin had queued behind the freeing of the step before, and made the bench print the delay for each
   step. In the next run no step was slow, not even one whose seal fell 0.1 s after such a release. The
   other suspects are a replica on a slow machine that lags, and a voter that is writing its snapshot.
-- Every replica spends about 5 µs on every put. Only sharding a step's puts over groups of nodes would
-  lower that floor.
+  [The cost of a put](cost-of-a-put.md) later reproduced it on one machine, and points to the snapshot.
+- Every replica spent about 5 µs on every put, which has since fallen to about a third. Only sharding a step's
+  puts over groups of nodes would remove that floor.
 - A destroyed machine sends no reset, so its subtree waits out 250 ms and the slack, which is over 3 s at
   this size. That is probably most of the 4 to 5 s that its loss added to two steps.
 
