@@ -180,7 +180,7 @@ class Consumer {
                     Quoted(array.name));
       }
       if (hole) {
-        *view.data = ~*view.data;  // The next step has the same fill value, and must write it too.
+        Spoil(view, array.shape, pattern);  // The next step must write the same fill value again.
       } else {
         bytes += Product(view.box.count) * view.element_bytes;
       }

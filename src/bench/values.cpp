@@ -149,6 +149,11 @@ void Generate(const View& view, const Extents& shape, Pattern pattern) {
   });
 }
 
+void Spoil(const View& view, const Extents& shape, Pattern pattern) {
+  // ~(a + i * b) is ~a - i * b, so every bit differs at any width.
+  Generate(view, shape, {.offset = ~pattern.offset, .slope = -pattern.slope});
+}
+
 std::optional<Extents> FindWrongValue(const View& view, const Extents& shape, Pattern pattern) {
   const auto is_right = [&](const View& part) {
     return AllPlanes(part, shape, pattern, [](const Plane& plane) { return Matches(plane); });

@@ -38,6 +38,8 @@ struct View {
 
 // `shape` is the whole array's.
 void Generate(const View& view, const Extents& shape, Pattern pattern);
+// Leaves no element as Generate would make it.
+void Spoil(const View& view, const Extents& shape, Pattern pattern);
 // The index in the array of the first element that is not as Generate would make it.
 [[nodiscard]] std::optional<Extents> FindWrongValue(const View& view, const Extents& shape,
                                                     Pattern pattern);

@@ -49,6 +49,17 @@ TEST_P(Values, DependOnSeedStepArrayAndPosition) {
   }
 }
 
+TEST_P(Values, SpoilingLeavesNoElementRight) {
+  for (const Pattern pattern : {pattern_, Pattern::OfHoles(7, 0)}) {
+    Generate(view_, shape_, pattern);
+    Spoil(view_, shape_, pattern);
+    for (std::uint64_t column = 5; column < 136; ++column) {
+      const View element = view_.Part({{2, 3, 5, column}, {1, 1, 1, 1}});
+      EXPECT_TRUE(FindWrongValue(element, shape_, pattern)) << column;
+    }
+  }
+}
+
 TEST_P(Values, LeaveTheHaloPoisoned) {
   const auto element = static_cast<std::int64_t>(view_.element_bytes);
   EXPECT_EQ(view_.strides[2], (131 + 4) * element);
