@@ -63,7 +63,8 @@ void StepRecord::Merge(const StepRecord& other) {
                            &StepRecord::known, &StepRecord::ended}) {
     KeepFirst(this->*field, other.*field, std::greater());
   }
-  for (const auto field : {&StepRecord::read_bytes, &StepRecord::given_up}) {
+  for (const auto field :
+       {&StepRecord::read_bytes, &StepRecord::given_up, &StepRecord::ran_ahead}) {
     if (other.*field != 0) std::atomic_ref(this->*field) += other.*field;
   }
 }

@@ -45,6 +45,8 @@ struct StepRecord {
   Nanos ended = 0;       // The last consumer had released and verified.
   std::int64_t read_bytes = 0;
   std::int64_t given_up = 0;  // by how many consumers
+  std::int64_t ran_ahead =
+      0;  // Producers that came to it through a barrier that an event had lifted.
 
   // Each field is updated atomically, so several processes may do this at once.
   void Merge(const StepRecord& other);

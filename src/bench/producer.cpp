@@ -114,7 +114,8 @@ class Producer {
 
   Status HandOff(Step step) {
     if (!AwaitRecovery(job_, step)) return RunStopped();
-    board_.Record(step, {.began = board_.Now()});
+    const bool ahead = workload_.producers.barrier && board_.Get(kProduced) < step;
+    board_.Record(step, {.began = board_.Now(), .ran_ahead = ahead ? 1 : 0});
     if (!board_.Sleep(workload_.producers.compute)) return RunStopped();
 
     Turn& turn = turns_[step % turns_.size()];

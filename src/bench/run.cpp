@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/codec.h"
+#include "bench/completeness.h"
 #include "bench/interrupt.h"
 #include "bench/progress.h"
 #include "bench/supervisor.h"
@@ -94,18 +95,6 @@ Result<Board> MakeBoard(const Workload& workload, const std::vector<Process>& pr
     }
   }
   return Board::Create(setup);
-}
-
-// Only a producer's absence excuses an incomplete step.
-Status CheckCompleteness(const Workload& workload, const std::vector<StepRecord>& steps) {
-  const auto first_excuse = std::ranges::find_if(workload.events, &Event::HitsProducer);
-  const Step end = first_excuse == workload.events.end() ? steps.size() : first_excuse->step;
-  for (Step step = 0; step < end; ++step) {
-    if (steps[step].given_up == 0) continue;
-    return Fail(Code::kSystem, "step {} was incomplete, though no event kept a producer away",
-                step);
-  }
-  return {};
 }
 
 // A process with many ranks has many sockets.

@@ -105,6 +105,9 @@ struct Event {
     return action == Action::kDelayProducer || action == Action::kKillProducer ||
            action == Action::kPlantWrongValue;
   }
+  [[nodiscard]] bool KeepsProducerAway() const {
+    return action == Action::kDelayProducer || action == Action::kKillProducer;
+  }
   [[nodiscard]] bool KillsRank() const {
     return action == Action::kKillProducer || action == Action::kKillConsumer;
   }

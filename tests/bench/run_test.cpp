@@ -125,6 +125,12 @@ TEST_F(OwnCluster, StepsOfADeadProducerAreGivenUp) {
   EXPECT_EQ(report["steps_incomplete"], 2);
 }
 
+TEST_F(OwnCluster, StepsThatALateProducerMissesAreGivenUp) {
+  const json report = Verified(Bench(R"({"fill_timeout_ms": 2000,
+    "events": [{"step": 4, "do": "delay_producer", "rank": 2, "ms": 7000}]})"));
+  EXPECT_GT(report["steps_incomplete"], 1);
+}
+
 TEST_F(OwnCluster, RidesThroughNodeFaults) {
   const json report = Verified(Bench(R"({"cluster": {"nodes": 5}, "events": [
     {"step": 2, "do": "kill_node", "node": "leader", "restart_after_ms": 100, "wipe": true, "during": "put"},
