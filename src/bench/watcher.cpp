@@ -6,7 +6,7 @@
 
 namespace sluice::bench {
 
-void StatusHistory::Add(Nanos when, const ClusterStatus& status) {
+void StatusHistory::Add(Nanos asked, Nanos answered, const ClusterStatus& status) {
   const bool baseline = figures_.nodes == 0;
   figures_.nodes = std::max<std::uint32_t>(figures_.nodes, status.nodes.size());
   if (baseline) {
@@ -36,19 +36,21 @@ void StatusHistory::Add(Nanos when, const ClusterStatus& status) {
 
   std::vector<Spell>& spells = figures_.unprotected;
   const bool was_protected = spells.empty() || spells.back().ended != 0;
-  if (was_protected && !status.is_protected) spells.push_back({.began = when});
-  if (!was_protected && status.is_protected) spells.back().ended = when;
+  if (was_protected && !status.is_protected) spells.push_back({.began = asked});
+  if (!was_protected && status.is_protected) spells.back().ended = answered;
 }
 
 void StatusHistory::AddNode(const NodeStatus& node, bool baseline) {
-  if (baseline) deaths_before_[node.id] = node.times_declared_dead;
-  if (node.times_declared_dead > deaths_before_[node.id]) {
-    figures_.declared_dead[node.id] = node.times_declared_dead - deaths_before_[node.id];
+  if (baseline) at_baseline_[node.id] = node;
+  const NodeStatus& before = at_baseline_[node.id];
+  if (node.times_declared_dead > before.times_declared_dead) {
+    figures_.declared_dead[node.id] = node.times_declared_dead - before.times_declared_dead;
   }
   if (!node.up) return;
   figures_.node_peak_rss_bytes = std::max(figures_.node_peak_rss_bytes, node.usage.peak_rss_bytes);
   const NodeStatus last = std::exchange(last_answers_[node.id], node);
-  if (baseline) return;
+  // A process that is older than the run counts from its first answer, however late that comes.
+  if (!last.up && node.pid == before.pid) return;
   for (const auto counter :
        {&NodeUsage::received_bytes, &NodeUsage::sent_bytes, &NodeUsage::spilled_bytes,
         &NodeUsage::flash_read_bytes, &NodeUsage::flash_errors, &NodeUsage::repaired_bytes}) {
@@ -59,10 +61,11 @@ void StatusHistory::AddNode(const NodeStatus& node, bool baseline) {
 
 Result<ClusterStatus> Watcher::Look() {
   const std::scoped_lock one_at_a_time(looking_);
+  const Nanos asked = board_.Now();
   Result<ClusterStatus> status = client_.GetStatus(10s);
   if (status) {
     const std::scoped_lock lock(mutex_);
-    history_.Add(board_.Now(), *status);
+    history_.Add(asked, board_.Now(), *status);
   }
   return status;
 }

@@ -33,7 +33,8 @@ struct ClusterFigures {
 // Folds a series of statuses into figures. The first is the baseline for counters.
 class StatusHistory {
  public:
-  void Add(Nanos when, const ClusterStatus& status);
+  // A fault can hold the answer up, so a spell runs from a look's asking to a later one's answer.
+  void Add(Nanos asked, Nanos answered, const ClusterStatus& status);
   [[nodiscard]] const ClusterFigures& figures() const { return figures_; }
 
  private:
@@ -41,7 +42,7 @@ class StatusHistory {
 
   ClusterFigures figures_;
   std::map<std::uint32_t, NodeStatus> last_answers_;
-  std::map<std::uint32_t, std::uint32_t> deaths_before_;
+  std::map<std::uint32_t, NodeStatus> at_baseline_;
 };
 
 // Thread-safe.

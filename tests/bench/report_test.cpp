@@ -45,16 +45,26 @@ ClusterStatus OneNode(std::int64_t pid, std::uint64_t spilled, bool is_protected
 
 TEST(StatusHistory, CountsFromTheBaselineAndAcrossRestarts) {
   StatusHistory history;
-  history.Add(1, OneNode(100, 1000, true));
-  history.Add(2, OneNode(100, 1030, true));
-  history.Add(3, OneNode(0, 0, false));
-  history.Add(4, OneNode(101, 2000, false));
-  history.Add(5, OneNode(101, 2005, true));
+  history.Add(10, 15, OneNode(100, 1000, true));
+  history.Add(20, 25, OneNode(100, 1030, true));
+  history.Add(30, 35, OneNode(0, 0, false));
+  history.Add(40, 45, OneNode(101, 2000, false));
+  history.Add(50, 55, OneNode(101, 2005, true));
   const ClusterFigures& figures = history.figures();
   EXPECT_EQ(figures.totals.spilled_bytes, 2035);
   ASSERT_EQ(figures.unprotected.size(), 1);
-  EXPECT_EQ(figures.unprotected[0].began, 3);
-  EXPECT_EQ(figures.unprotected[0].ended, 5);
+  EXPECT_EQ(figures.unprotected[0].began, 30);
+  EXPECT_EQ(figures.unprotected[0].ended, 55);
+}
+
+TEST(StatusHistory, LeavesOutThePastOfANodeThatWasSilentAtFirst) {
+  ClusterStatus silent = OneNode(100, 0, false);
+  silent.nodes.front().up = false;
+  StatusHistory history;
+  history.Add(10, 15, silent);
+  history.Add(20, 25, OneNode(100, 1000, true));
+  history.Add(30, 35, OneNode(100, 1030, true));
+  EXPECT_EQ(history.figures().totals.spilled_bytes, 30);
 }
 
 }  // namespace
