@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include "base/codec.h"
 #include "bench/completeness.h"
 #include "bench/interrupt.h"
 #include "bench/progress.h"
@@ -15,25 +14,7 @@
 namespace sluice::bench {
 namespace {
 
-// Enough of the workload to catch a host that was given another file or other overrides.
-Digest Fingerprint(const Workload& workload, const Decomposition& decomposition) {
-  struct Essentials {
-    std::uint64_t seed;
-    std::uint32_t steps;
-    Declaration declaration;
-    Timeout compute;
-    bool async;
-    bool barrier;
-    std::vector<Event> events;
-  };
-  return DigestOf(Encode(Essentials{workload.seed, workload.steps, decomposition.Declare(0),
-                                    workload.producers.compute, workload.producers.async,
-                                    workload.producers.barrier, workload.events}));
-}
-
-Result<std::unique_ptr<Hosts>> MeetHosts(const Workload& workload,
-                                         const Decomposition& decomposition,
-                                         const RunOptions& options) {
+Result<std::unique_ptr<Hosts>> MeetHosts(const Workload& workload, const RunOptions& options) {
   // A cluster remembers the steps that a stream has freed, so each run needs a new one.
   std::random_device random;
   std::string stream = fmt::format("bench-{:08x}{:08x}", random(), random());
@@ -43,7 +24,7 @@ Result<std::unique_ptr<Hosts>> MeetHosts(const Workload& workload,
   if (options.spread.hosts == 1) return std::make_unique<Hosts>(std::move(stream));
   const Meeting meeting{.coordinator = options.coordinator,
                         .credentials = cluster->credentials,
-                        .workload = Fingerprint(workload, decomposition),
+                        .workload = Fingerprint(workload),
                         .hosts = options.spread.hosts,
                         .host_index = options.spread.host_index,
                         .steps = workload.steps,
@@ -132,7 +113,7 @@ RunResult Run(const Workload& workload, const Decomposition& decomposition,
   const auto testbed = StartTestbed(workload, decomposition, options);
   if (!testbed) return {.outcome = Fail(testbed.error())};
   Result<Board> board = RunStopped();  // Outlives the hosts, which need to meet before it is made.
-  const auto hosts = MeetHosts(workload, decomposition, options);
+  const auto hosts = MeetHosts(workload, options);
   if (!hosts) return {.outcome = Fail(hosts.error())};
   const std::vector<Process> processes = DealRanks(workload, options.spread);
   board = MakeBoard(workload, processes, options.spread, (*hosts)->clock_offset());

@@ -1,12 +1,14 @@
 #include "bench/workload.h"
 
 #include <array>
+#include <bit>
 #include <cmath>
 #include <map>
 #include <numeric>
 
 #include <nlohmann/json.hpp>
 
+#include "base/codec.h"
 #include "base/text.h"
 #include "bench/fields.h"
 
@@ -301,6 +303,19 @@ std::uint32_t Workload::ConsumerRanks() const {
 
 std::string_view ActionName(Action action) {
   return kActionNames.at(static_cast<std::size_t>(action));
+}
+
+Digest Fingerprint(const Workload& workload) {
+  // A field that is added to either struct stops these from compiling.
+  const auto& [name, seed, steps, cluster, arrays, producers, groups, queue_limit, fill_timeout,
+               events] = workload;
+  const auto& [grid, skew, halo, masked, scatter, compute, put_timeout, barrier, lockstep, async] =
+      producers;
+  const auto encode = [](const auto&... fields) { return std::vector{Encode(fields)...}; };
+  return DigestOf(
+      Encode(encode(seed, steps, arrays, groups, queue_limit, fill_timeout, events, grid,
+                    std::bit_cast<std::uint64_t>(skew), halo, std::bit_cast<std::uint64_t>(masked),
+                    scatter, compute, put_timeout, barrier, lockstep, async)));
 }
 
 Result<Workload> ParseWorkload(std::string_view text) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/basics.h"
+#include "base/checksum.h"
 #include "sluice/model.h"
 
 namespace sluice::bench {
@@ -129,6 +130,9 @@ struct Workload {
   [[nodiscard]] std::uint32_t WarmUpSteps() const { return std::min(2U, steps - 1); }
   [[nodiscard]] std::uint32_t ConsumerRanks() const;
 };
+
+// Of all that decides what the ranks do, which leaves out the name and the cluster.
+[[nodiscard]] Digest Fingerprint(const Workload& workload);
 
 // Takes any bytes, and does no I/O. An error is kInvalidArgument and names the field.
 [[nodiscard]] Result<Workload> ParseWorkload(std::string_view text);

@@ -61,6 +61,21 @@ TEST(Workload, SortsEventsIntoTheOrderInWhichTheyFire) {
   EXPECT_TRUE(events[2].wipe && !events[2].node && !events[2].length);
 }
 
+TEST(Workload, TheFingerprintCoversWhatRanksDo) {
+  const auto differs = [](std::string_view changes) {
+    return Fingerprint(Must(ParseWorkload(Sample(changes)))) !=
+           Fingerprint(Must(ParseWorkload(Sample())));
+  };
+  EXPECT_FALSE(differs(R"({"name": "other", "cluster": {"nodes": 9}})"));
+  for (const char* changes :
+       {R"({"producers": {"grid": [4, 1]}})", R"({"producers": {"skew": 0.5}})",
+        R"({"producers": {"lockstep": true}})",
+        R"({"consumers": [{"name": "stats", "grid": [1, 3]}]})",
+        R"({"consumers": [{"name": "stats", "grid": [3, 1], "arrays": ["temp"]}]})"}) {
+    EXPECT_TRUE(differs(changes)) << changes;
+  }
+}
+
 TEST(Workload, NamesTheFieldThatIsWrong) {
   const std::vector<std::pair<std::string_view, std::string_view>> cases = {
       {R"({"stesp": 3})", "the workload: unknown field 'stesp'"},
