@@ -226,6 +226,7 @@ class Parser {
       ReadConsumerEvent(field, event);
     }
     if (auto during = field.OptionalMember("during")) {
+      during->Require(event.HitsNode() || event.KillsRank(), "is only for a kill or a pause");
       constexpr std::array<std::string_view, 2> kPhases = {"put", "get"};
       event.during = during->OneOf(kPhases) == 0 ? Moment::kPut : Moment::kGet;
       const Moment own_phase = event.HitsProducer() ? Moment::kPut : Moment::kGet;

@@ -106,6 +106,8 @@ TEST(Workload, NamesTheFieldThatIsWrong) {
       {R"({"events": [{"step": 1, "do": "kill_producer", "rank": 4}]})", "events[0].rank"},
       {R"({"events": [{"step": 1, "do": "kill_producer", "rank": 0, "during": "get"}]})",
        "a producer has no get"},
+      {R"({"events": [{"step": 1, "do": "delay_producer", "rank": 0, "ms": 1, "during": "put"}]})",
+       "only for a kill or a pause"},
       {R"({"queue_limit": 2,
            "events": [{"step": 1, "do": "hold_consumers", "group": "stats", "steps": 2}]})",
        "that far ahead"},
