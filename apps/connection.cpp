@@ -1,15 +1,10 @@
 #include "connection.h"
 
-#include <atomic>
-#include <csignal>
 #include <cstdlib>
 
+#include "launch/interrupt.h"
+
 namespace sluice::cli {
-namespace {
-
-std::atomic<bool> interrupted = false;
-
-}  // namespace
 
 void Connection::Define(CLI::App& app) {
   app.add_option("--cluster", cluster_file_, "The cluster's file [default: $SLUICE_CLUSTER]");
@@ -19,10 +14,11 @@ void Connection::Define(CLI::App& app) {
 std::string Connection::cluster_file() const { return FindClusterFile(cluster_file_); }
 
 Result<Client> Connection::Connect() {
-  CatchInterrupts();
+  launch::CatchInterrupts();
   start_ = std::chrono::steady_clock::now();
-  return Client::Connect(
-      {.cluster_file = cluster_file(), .connect_timeout = Patience(), .interrupted = Interrupted});
+  return Client::Connect({.cluster_file = cluster_file(),
+                          .connect_timeout = Patience(),
+                          .interrupted = launch::Interrupted});
 }
 
 Timeout Connection::Remaining(std::uint64_t bytes) const {
@@ -32,15 +28,6 @@ Timeout Connection::Remaining(std::uint64_t bytes) const {
 }
 
 Timeout Connection::Patience() const { return std::max<Timeout>(wait_, 2s); }
-
-void CatchInterrupts() {
-  struct sigaction action {};
-  action.sa_handler = [](int /*signal*/) { interrupted = true; };
-  action.sa_flags = SA_RESETHAND;
-  for (const int signal : {SIGINT, SIGTERM}) ::sigaction(signal, &action, nullptr);
-}
-
-bool Interrupted() { return interrupted; }
 
 std::string FindClusterFile(const std::string& given) {
   const char* const inherited = std::getenv("SLUICE_CLUSTER");

@@ -28,10 +28,6 @@ class Connection {
   Instant start_;
 };
 
-// The first SIGINT or SIGTERM then only makes Interrupted true. A second ends the process.
-void CatchInterrupts();
-[[nodiscard]] bool Interrupted();
-
 // `given`, else $SLUICE_CLUSTER.
 [[nodiscard]] std::string FindClusterFile(const std::string& given);
 

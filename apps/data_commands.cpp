@@ -10,6 +10,7 @@
 #include "data_files.h"
 #include "extracts.h"
 #include "geometry/box.h"
+#include "launch/interrupt.h"
 
 namespace sluice::cli {
 namespace {
@@ -130,7 +131,7 @@ class Get {
   Status Run() {
     RequireUsage(CheckCounts());
     // No signal may leave a draft or a pin behind.
-    CatchInterrupts();
+    launch::CatchInterrupts();
     std::signal(SIGPIPE, SIG_IGN);
     for (const std::string& file : files_) {
       if (Status opened = outputs_.emplace_back().Open(file); !opened) return opened;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
-#include "connection.h"
 #include "geometry/box.h"
+#include "launch/interrupt.h"
 
 namespace sluice::cli {
 namespace {
@@ -75,7 +75,7 @@ Status CopyOut(const OpenStep& step, std::span<const Extract> extracts, Timeout 
     auto fetch = step.StartGet(next.pieces, patience);
     Status status = fetched.Write().and_then([&] { return fetch.Wait(); });
     if (!status) return status;
-    if (Interrupted()) return Fail(Code::kCancelled, "interrupted");
+    if (launch::Interrupted()) return Fail(Code::kCancelled, "interrupted");
     fetched = std::move(next);
   }
   return fetched.Write();

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "connection.h"
 #include "launch/host_list.h"
+#include "launch/interrupt.h"
 #include "launch/meeting.h"
 #include "launch/node_folder.h"
 #include "launch/node_process.h"
@@ -204,7 +205,7 @@ class Dismiss {
   }
 
   [[nodiscard]] Status CheckGone(const Client& client) const {
-    if (Interrupted())
+    if (launch::Interrupted())
       return Fail(Code::kCancelled, "interrupted; node {} is still leaving", node_);
     return client.GetStatus(connection_.Remaining()).and_then([&](const auto& status) -> Status {
       const auto node = std::ranges::find(status.nodes, node_, &NodeStatus::id);

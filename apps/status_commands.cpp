@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "connection.h"
+#include "launch/interrupt.h"
 #include "status_text.h"
 #include "wire/status_json.h"
 
@@ -70,7 +71,7 @@ class Top {
     for (std::uint64_t frame = 0; frame < frames_; ++frame) {
       if (frame > 0) Sleep();
       auto status = client->GetStatus(connection_.Patience());
-      if (Interrupted()) break;
+      if (launch::Interrupted()) break;
       if (!status) return Fail(status.error());
       const Instant now = Clock::now();
       earlier.age = now - std::exchange(taken, now);
@@ -83,7 +84,7 @@ class Top {
  private:
   void Sleep() const {
     const Instant end = Clock::now() + interval_;
-    while (Clock::now() < end && !Interrupted()) std::this_thread::sleep_for(20ms);
+    while (Clock::now() < end && !launch::Interrupted()) std::this_thread::sleep_for(20ms);
   }
 
   Connection connection_{10s};

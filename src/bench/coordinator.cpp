@@ -3,8 +3,8 @@
 
 #include "base/text.h"
 #include "bench/host_link.h"
-#include "bench/interrupt.h"
 #include "io/event_loop.h"
+#include "launch/interrupt.h"
 
 namespace sluice::bench {
 namespace {
@@ -136,7 +136,7 @@ class Coordinator final : public Hosts {
       const auto laggard = std::ranges::min_element(stages_);
       if (*laggard >= stage) return {};
       const std::string awaited = fmt::format("host {} {}", laggard - stages_.begin(), purpose);
-      if (Status waiting = KeepWaiting(deadline, awaited); !waiting) return waiting;
+      if (Status waiting = launch::KeepWaiting(deadline, awaited); !waiting) return waiting;
       Poll(50ms);
     }
     return Fail(Code::kSystem, "{}", *failure_);

@@ -1,8 +1,8 @@
 // A host other than the first.
 #include "base/text.h"
 #include "bench/host_link.h"
-#include "bench/interrupt.h"
 #include "io/event_loop.h"
+#include "launch/interrupt.h"
 #include "wire/cluster_file.h"
 
 namespace sluice::bench {
@@ -97,7 +97,7 @@ class Follower final : public Hosts {
     const std::string awaited = "the coordinator at " + FormatAddress(meeting_.coordinator);
     while (!verdict_ && !done()) {
       Poll(50ms);
-      if (Status waiting = KeepWaiting(deadline, awaited); !waiting) return waiting;
+      if (Status waiting = launch::KeepWaiting(deadline, awaited); !waiting) return waiting;
     }
     return {};
   }

@@ -7,7 +7,7 @@
 #include <csignal>
 #include <thread>
 
-#include "bench/interrupt.h"
+#include "launch/interrupt.h"
 
 namespace sluice::bench {
 namespace {
@@ -20,7 +20,7 @@ Result<pid_t> Fork(const Body& body) {
   if (child < 0) return Fail(Code::kSystem, "cannot start a process: {}", std::strerror(errno));
   if (child > 0) return child;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  UncatchInterrupts();
+  launch::UncatchInterrupts();
   if (getppid() == parent) body();
   _exit(0);
 }

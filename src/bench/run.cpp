@@ -5,9 +5,9 @@
 #include <random>
 
 #include "bench/completeness.h"
-#include "bench/interrupt.h"
 #include "bench/progress.h"
 #include "bench/supervisor.h"
+#include "launch/interrupt.h"
 #include "node/node.h"
 #include "wire/cluster_file.h"
 
@@ -108,7 +108,7 @@ Status CheckOptions(const Workload& workload, const RunOptions& options) {
 
 RunResult Run(const Workload& workload, const Decomposition& decomposition,
               const RunOptions& options) {
-  CatchInterrupts();
+  launch::CatchInterrupts();
   AllowAllFiles();
   const auto testbed = StartTestbed(workload, decomposition, options);
   if (!testbed) return {.outcome = Fail(testbed.error())};

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <thread>
 
-#include "bench/interrupt.h"
 #include "bench/progress.h"
 #include "bench/rank_processes.h"
+#include "launch/interrupt.h"
 
 namespace sluice::bench {
 namespace {
@@ -72,8 +72,9 @@ class Supervisor {
   Status StartWatching() {
     if (!supervision_.watches_cluster) return {};
     Result<Client> client =
-        Client::Connect({.cluster_file = job_.cluster_file,
-                         .interrupted = [this] { return Interrupted() || board_.Stopped(); }});
+        Client::Connect({.cluster_file = job_.cluster_file, .interrupted = [this] {
+                           return launch::Interrupted() || board_.Stopped();
+                         }});
     if (client) watcher_.emplace(*client, board_);
     const Result<ClusterStatus> baseline = client ? watcher_->Look() : Fail(client.error());
     if (!baseline)
@@ -108,8 +109,8 @@ class Supervisor {
 
       const std::uint64_t now = board_.Get(kReady) + board_.Get(kProduced) + board_.Get(kConsumed);
       if (std::exchange(position, now) != now) deadline = Clock::now() + limit;
-      if (Status waiting = KeepWaiting(deadline, "progress"); !waiting) {
-        return Interrupted() ? waiting : Fail(DescribeStandstill(limit));
+      if (Status waiting = launch::KeepWaiting(deadline, "progress"); !waiting) {
+        return launch::Interrupted() ? waiting : Fail(DescribeStandstill(limit));
       }
       progress.Show(board_);
     }
@@ -135,7 +136,8 @@ class Supervisor {
           status ? Leftover(*status, job_.stream, supervision_.testbed != nullptr)
                  : status.error().message;
       if (!leftover) return {};
-      Status waiting = KeepWaiting(deadline, "the cluster to free everything: " + *leftover);
+      Status waiting =
+          launch::KeepWaiting(deadline, "the cluster to free everything: " + *leftover);
       if (!waiting) return waiting;
       std::this_thread::sleep_for(kTick);
     }

@@ -154,6 +154,15 @@ TEST_F(OwnCluster, CleansUpWhenInterrupted) {
   EXPECT_THAT(outcome.err, HasSubstr("interrupted"));
 }
 
+TEST_F(OwnCluster, OutlivesAHangUpUnderNohup) {
+  std::vector<std::string> command = Command(R"({"producers": {"compute_ms": 100}})");
+  command.insert(command.begin(), "/usr/bin/nohup");
+  test::Process bench(command);
+  ASSERT_TRUE(test::Eventually([&] { return HasFiles(); }));
+  bench.Signal(SIGHUP);
+  Verified(bench.Wait());
+}
+
 TEST_F(OwnCluster, AStepThatCanNeverFitFailsTheRun) {
   const Outcome outcome = Bench(R"({"cluster": {"nodes": 3},
     "arrays": [{"name": "a", "dtype": "uint8", "shape": [16000, 16000]}],

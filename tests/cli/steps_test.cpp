@@ -124,11 +124,13 @@ TEST_F(Steps, AFailedGetSaysWhetherToRetryAndLeavesNoFile) {
 }
 
 TEST_F(Steps, AnInterruptedGetLeavesNoFile) {
-  Process get(SluiceCommand(GetInto("get sst 0 --consumer 0 --wait 1h")));
-  ASSERT_TRUE(Eventually([&] { return !is_empty(outputs.path()); }));
-  get.Signal(SIGINT);
-  EXPECT_TRUE(Exits(get.Wait(), 1));
-  EXPECT_TRUE(is_empty(outputs.path()));
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    Process get(SluiceCommand(GetInto("get sst 0 --consumer 0 --wait 1h")));
+    ASSERT_TRUE(Eventually([&] { return !is_empty(outputs.path()); }));
+    get.Signal(signal);
+    EXPECT_TRUE(Exits(get.Wait(), 1));
+    EXPECT_TRUE(is_empty(outputs.path()));
+  }
 }
 
 TEST_F(Steps, BadPutsAreRefusedAndLoseNothing) {

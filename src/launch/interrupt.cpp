@@ -1,15 +1,21 @@
-#include "bench/interrupt.h"
+#include "launch/interrupt.h"
 
 #include <atomic>
 #include <csignal>
 
-namespace sluice::bench {
+namespace sluice::launch {
 namespace {
 
 std::atomic<bool> interrupted;
 
 void Handle(void (*handler)(int)) {
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, handler);
+  struct sigaction action {};
+  ::sigaction(SIGHUP, nullptr, &action);
+  const bool under_nohup = action.sa_handler == SIG_IGN;
+  action = {};
+  action.sa_handler = handler;
+  for (const int signal : {SIGINT, SIGTERM}) ::sigaction(signal, &action, nullptr);
+  if (!under_nohup) ::sigaction(SIGHUP, &action, nullptr);
 }
 
 }  // namespace
@@ -28,4 +34,4 @@ Status KeepWaiting(Instant deadline, std::string_view awaited) {
   return Fail(Code::kSystem, "gave up waiting for {}", awaited);
 }
 
-}  // namespace sluice::bench
+}  // namespace sluice::launch

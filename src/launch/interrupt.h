@@ -1,10 +1,12 @@
-// Turns Ctrl-C and its kin into a flag, so that a run can clean up after itself.
+// Turns Ctrl-C and its kin into a flag, so that a command can clean up after itself.
 #pragma once
 
 #include "base/basics.h"
 
-namespace sluice::bench {
+namespace sluice::launch {
 
+// From now on SIGINT, SIGTERM and SIGHUP only make Interrupted true, and break off a blocked system
+// call. Under nohup, SIGHUP stays ignored.
 void CatchInterrupts();
 // Gives a forked child the usual behaviour back.
 void UncatchInterrupts();
@@ -13,4 +15,4 @@ void UncatchInterrupts();
 // An error once Interrupted, or once `deadline` has passed while waiting for `awaited`.
 [[nodiscard]] Status KeepWaiting(Instant deadline, std::string_view awaited);
 
-}  // namespace sluice::bench
+}  // namespace sluice::launch
