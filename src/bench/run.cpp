@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/text.h"
 #include "bench/completeness.h"
 #include "bench/progress.h"
 #include "bench/supervisor.h"
@@ -78,6 +79,17 @@ Result<Board> MakeBoard(const Workload& workload, const std::vector<Process>& pr
   return Board::Create(setup);
 }
 
+// A run that failed would otherwise keep its steps in somebody's cluster for good.
+void DiscardSteps(const Job& job) {
+  constexpr Timeout kLimit = 5s;
+  Client::Connect({.cluster_file = job.cluster_file, .connect_timeout = kLimit})
+      .and_then([&](const Client& client) { return client.Rewind(job.stream, 0, kLimit); })
+      .or_else([&](const Error& error) {
+        fmt::print(stderr, "warning: steps may be left; `sluice rewind {} 0` discards them: {}\n",
+                   job.stream, Escaped(error.message));
+      });
+}
+
 // A process with many ranks has many sockets.
 void AllowAllFiles() {
   rlimit files{};
@@ -131,6 +143,7 @@ RunResult Run(const Workload& workload, const Decomposition& decomposition,
                                         .testbed = testbed->get()});
   if (outcome && measured) outcome = CheckCompleteness(workload, measured->steps);
   RunResult result{.outcome = (*hosts)->Conclude(outcome)};
+  if (!result.outcome && !*testbed && options.spread.host_index == 0) DiscardSteps(job);
   if (measured) result.report = MakeReport(workload, decomposition, *measured);
   return result;
 }

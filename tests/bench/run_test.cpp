@@ -228,6 +228,8 @@ TEST_F(RunningCluster, AWrongValueOnOneHostFailsAll) {
     EXPECT_EQ(outcome.exit_code, 1);
     EXPECT_THAT(outcome.err, HasSubstr("wrong value in step 3"));
   }
+  AwaitStatus("no step is left",
+              [](const ClusterStatus& status) { return status.buffers.empty(); });
 }
 
 TEST_F(RunningCluster, RefusesAHostWithAnotherWorkload) {
