@@ -1,6 +1,4 @@
-#include "bench_command.h"
-
-#include <memory>
+// bench.
 
 #include "base/text.h"
 #include "bench/run.h"
@@ -45,7 +43,12 @@ void AddRunningClusterOptions(CLI::App& app, bench::RunOptions& run) {
   app.option_defaults()->group("A running cluster");
   CLI::Option* cluster =
       app.add_option("--cluster", run.cluster_file, "Its file; $SLUICE_CLUSTER is not consulted")
-          ->type_name("FILE");
+          ->type_name("FILE")
+          ->take_last();
+  // The program's own --cluster, given before the command's name, is under the same rules.
+  app.preparse_callback([&app, cluster](std::size_t /*words*/) {
+    cluster->add_result(app.get_parent()->get_option("--cluster")->results());
+  });
   const auto set_coordinator = [&run](const std::string& text) {
     RequireUsage(
         wire::ParseAddress(text).map([&](Address at) { run.coordinator = std::move(at); }));
@@ -67,8 +70,7 @@ void AddOwnClusterOptions(CLI::App& app, Arguments& arguments) {
   bench::RunOptions& run = arguments.run;
   const std::size_t options_before = app.get_options().size();
   app.option_defaults()->group("The cluster that bench starts, in place of the workload's");
-  app.add_option("--nodes", arguments.nodes, "How many")
-      ->transform(Number(wire::kMinNodes, kMaxNodes));
+  AddNodeCount(app, arguments.nodes, "How many");
   app.add_option("--memory", arguments.memory, "Of each")->transform(Size(node::kMinMemoryBytes));
   app.add_option("--flash", arguments.flash, "Of each")->transform(Size());
   app.add_option("--flash-rate", arguments.flash_rate, "Of each")->transform(Rate());
@@ -133,34 +135,39 @@ Status RunBench(const Arguments& arguments, const bench::Workload& workload) {
   return result.outcome;
 }
 
-ExitCode Execute(const Arguments& arguments) {
-  const Result<bench::Workload> workload = LoadWorkload(arguments);
-  const Status usable = workload.and_then(
-      [&](const bench::Workload& loaded) { return bench::CheckOptions(loaded, arguments.run); });
-  if (Report(usable) != kDone) return kWrongUsage;
-  return Report(RunBench(arguments, *workload)) == kDone ? kDone : kFailed;
-}
+class Bench {
+ public:
+  void Define(CLI::App& app) {
+    bench::RunOptions& run = arguments_.run;
+    app.add_option("WORKLOAD", arguments_.workload_file, "A workload's JSON file")->required();
+    app.add_flag("--json", arguments_.json, "Print the figures as one line of JSON");
+    AddDuration(app, "--patience", run.patience, "Fail when nothing moves for this long");
+    AddDuration(app, "--watch", run.watch_interval,
+                "The least time between looks at the cluster's status; 0 for none");
+    AddRankOptions(app, arguments_);
+    AddRunningClusterOptions(app, run);
+    AddOwnClusterOptions(app, arguments_);
+  }
+
+  Status Run() {
+    const Result<bench::Workload> workload = LoadWorkload(arguments_);
+    RequireUsage(workload.and_then([&](const bench::Workload& loaded) {
+      return bench::CheckOptions(loaded, arguments_.run);
+    }));
+    // A run has done its own retrying, so every failure is final.
+    return RunBench(arguments_, *workload).map_error([](const Error& error) {
+      return Error{Code::kSystem, error.message};
+    });
+  }
+
+ private:
+  Arguments arguments_;
+};
 
 }  // namespace
-}  // namespace sluice::cli
 
-void sluice::AddBenchCommand(CLI::App& app, int& exit_code) {
-  const auto arguments = std::make_shared<cli::Arguments>();
-  bench::RunOptions& run = arguments->run;
-  CLI::App& command =
-      *app.add_subcommand("bench", "Run a workload, verify every value, and time it");
-  command.add_option("WORKLOAD", arguments->workload_file, "A workload's JSON file")->required();
-  command.add_flag("--json", arguments->json, "Print the figures as one line of JSON");
-  cli::AddDuration(command, "--patience", run.patience, "Fail when nothing moves for this long");
-  cli::AddDuration(command, "--watch", run.watch_interval,
-                   "The least time between looks at the cluster's status; 0 for none");
-  cli::AddRankOptions(command, *arguments);
-  cli::AddRunningClusterOptions(command, run);
-  cli::AddOwnClusterOptions(command, *arguments);
-  command.callback([arguments, &app, &exit_code] {
-    // The program's own --cluster, given before the command's name.
-    const CLI::Option* cluster = app.get_option_no_throw("--cluster");
-    if (cluster != nullptr && *cluster) arguments->run.cluster_file = cluster->as<std::string>();
-    exit_code = cli::Execute(*arguments);
-  });
+void AddBenchCommand(const CommandGroup& group) {
+  group.Add<Bench>("bench", "Run a workload, verify every value, and time it");
 }
+
+}  // namespace sluice::cli

@@ -52,6 +52,7 @@ void AddNodeCommands(const CommandGroup& group);
 void AddDataCommands(const CommandGroup& group);
 void AddStreamCommands(const CommandGroup& group);
 void AddStatusCommands(const CommandGroup& group);
+void AddBenchCommand(const CommandGroup& group);
 
 // Each is an option's transform: it checks what was typed and leaves a plain decimal number.
 // Number reads 010 as ten, where CLI11 alone would read eight.

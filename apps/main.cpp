@@ -1,5 +1,4 @@
 #include "base/text.h"
-#include "bench_command.h"
 #include "command.h"
 
 namespace sluice::cli {
@@ -48,9 +47,9 @@ int Main(int count, char** arguments) {
   AddNodeCommands({program, "A cluster on many", exit_code});
   AddDataCommands({program, "Steps", exit_code});
   AddStreamCommands({program, "Ends of streams, and ways out of a backlog", exit_code});
-  AddStatusCommands({program, "Watching and measuring", exit_code});
-  AddBenchCommand(program, exit_code);
-  program.get_subcommand("bench")->group("Watching and measuring");
+  const CommandGroup watching(program, "Watching and measuring", exit_code);
+  AddStatusCommands(watching);
+  AddBenchCommand(watching);
   program.get_formatter()->column_width(32);
 
   try {

@@ -42,7 +42,8 @@ class Node {
     app.add_option("--owner", options_.owner, "Remove its data and exit if this parent dies")
         ->transform(Number(1, INT32_MAX));
     AddResourceFlags(app, options_);
-    AddStripeFlags(app, options_.policy);
+    // With a cluster file, that says how to stripe.
+    for (CLI::Option* flag : AddStripeFlags(app, options_.policy)) flag->needs("--dir");
   }
 
   Status Run() {

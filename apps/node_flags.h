@@ -8,7 +8,8 @@
 
 namespace sluice::cli {
 
-inline CLI::Option* AddNodeCount(CLI::App& app, std::uint32_t& nodes, const std::string& help) {
+template <class Count>
+CLI::Option* AddNodeCount(CLI::App& app, Count& nodes, const std::string& help) {
   return app.add_option("--nodes", nodes, help)->transform(Number(wire::kMinNodes, kMaxNodes));
 }
 
@@ -17,19 +18,21 @@ inline void AddPort(CLI::App& app, const std::string& flag, std::uint16_t& port,
   app.add_option(flag, port, help)->transform(Number(0, UINT16_MAX));
 }
 
-inline void AddStripeFlags(CLI::App& app, StripePolicy& policy) {
+inline std::vector<CLI::Option*> AddStripeFlags(CLI::App& app, StripePolicy& policy) {
   const auto add = [&](const char* flag, std::uint32_t& value, const CLI::Validator& type,
                        const char* help) {
-    app.add_option(flag, value, help)
+    return app.add_option(flag, value, help)
         ->transform(type)
         ->capture_default_str()
         ->group("Stripes, fixed when the cluster is founded");
   };
   const CLI::Validator fragment = Size(kBlockBytes, kMaxFragmentBytes);
-  add("--parity", policy.parity, Number(0, kMaxParityFragments), "Node losses to survive");
-  add("--data-fragments", policy.data, Number(1, kMaxDataFragments), "The most in one stripe");
-  add("--min-fragment", policy.min_fragment_bytes, fragment, "Smaller puts use fewer fragments");
-  add("--max-fragment", policy.max_fragment_bytes, fragment, "Larger puts use more stripes");
+  return {
+      add("--parity", policy.parity, Number(0, kMaxParityFragments), "Node losses to survive"),
+      add("--data-fragments", policy.data, Number(1, kMaxDataFragments), "The most in one stripe"),
+      add("--min-fragment", policy.min_fragment_bytes, fragment,
+          "Smaller puts use fewer fragments"),
+      add("--max-fragment", policy.max_fragment_bytes, fragment, "Larger puts use more stripes")};
 }
 
 // For launch::LocalOptions and launch::NodeOptions.

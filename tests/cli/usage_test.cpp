@@ -36,6 +36,7 @@ TEST(Usage, NamesWhatIsWrongAndExitsWith2) {
            {"release s 9223372036854775808 --consumer 0", "STEP"},
            {"get s 0 --consumer 0", "--output"},
            {"retire s", "--consumer or --group"},
+           {"node --id 0 --state-dir unused --parity 2", "--parity requires --dir"},
            {"node --id 0", "--dir or --state-dir"}}) {
     EXPECT_TRUE(Exits(unused.Run(line), 2, {cause})) << line;
   }
@@ -51,6 +52,13 @@ TEST(Usage, NamesWhatIsWrongAndExitsWith2) {
     EXPECT_TRUE(Exits(unused.InFolder(line), 2, {cause})) << line;
   }
   EXPECT_THAT(unused.folder(), Not(Exists()));
+}
+
+TEST(Usage, BenchRefusesToShapeARunningClusterWhereverThatIsNamed) {
+  for (const char* line :
+       {"bench w.json --cluster c --parity 0", "--cluster c bench w.json --parity 0"}) {
+    EXPECT_TRUE(Exits(RunSluice(Line(line)), 2, {"excludes", "--parity"})) << line;
+  }
 }
 
 TEST(Usage, FindsTheClusterInTheEnvironment) {
