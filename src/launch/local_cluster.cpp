@@ -71,10 +71,11 @@ Result<LocalCluster> LocalCluster::Create(const fs::path& program, const fs::pat
     return CheckMemory(options.memory, options.nodes, FindMemoryLimit());
   });
   if (!possible) return Fail(possible.error());
-  if (std::ranges::any_of(NodeFolder::FindAll(folder),
-                          [](const NodeFolder& node) { return node.Pid().has_value(); })) {
-    return Fail(Code::kConflict, "a cluster is running in {}: stop it with `sluice down`",
-                Quoted(folder.native()));
+  for (const NodeFolder& node : NodeFolder::FindAll(folder)) {
+    if (node.IsHere() && !node.Pid()) continue;
+    return Fail(Code::kConflict, "{} holds a cluster that {}: stop it with `sluice down`",
+                Quoted(folder.native()),
+                node.IsHere() ? "is running" : "has nodes on other machines");
   }
   LocalCluster cluster(program, folder);
   cluster.options_ = options;

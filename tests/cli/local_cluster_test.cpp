@@ -95,6 +95,17 @@ TEST(Up, NamesTheNodeThatCannotStartAndLeavesNothing) {
   EXPECT_TRUE(fs::is_empty(cluster.folder()));
 }
 
+TEST(Up, LeavesTheFolderOfAClusterOnOtherMachinesAlone) {
+  const Deployment cluster;
+  Output(cluster.InFolder("init a:1 b:1 c:1"));
+  const auto node = launch::NodeFolder::In(cluster.folder(), 0);
+  Must(node.Create());
+  Must(node.Write({.machine = "another machine"}));
+  const std::string before = cluster.scratch().Read(cluster.cluster_file());
+  EXPECT_TRUE(Exits(cluster.InFolder(kUp), 1, {"other machines"}));
+  EXPECT_EQ(cluster.scratch().Read(cluster.cluster_file()), before);
+}
+
 TEST(Up, TwoClustersOnOneMachineKeepApart) {
   const Deployment first;
   const Deployment second;
