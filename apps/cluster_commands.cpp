@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "launch/local_cluster.h"
 #include "launch/machine.h"
+#include "launch/process.h"
 #include "node_flags.h"
 
 namespace sluice::cli {
@@ -11,8 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 using launch::LocalCluster;
 using launch::LocalOptions;
-
-fs::path ThisProgram() { return fs::read_symlink("/proc/self/exe"); }
+using launch::ThisProgram;
 
 void AddFolder(CLI::App& app, std::string& folder) {
   app.add_option("--dir", folder, "The cluster's folder")->required()->check(NotEmpty());

@@ -132,4 +132,9 @@ class Board {
   Mapping tallies_;
 };
 
+// For whoever finds the board stopped.
+[[nodiscard]] inline tl::unexpected<Error> RunStopped() {
+  return Fail(Code::kCancelled, "the run was stopped");
+}
+
 }  // namespace sluice::bench

@@ -31,10 +31,6 @@ struct Life {
 [[nodiscard]] Status Produce(const Job& job, const Life& life);
 [[nodiscard]] Status Consume(const Job& job, const Life& life);
 
-[[nodiscard]] inline tl::unexpected<Error> RunStopped() {
-  return Fail(Code::kCancelled, "the run was stopped");
-}
-
 // Puts the rank's name in front of the message.
 [[nodiscard]] tl::unexpected<Error> Blame(const Job& job, const Crew& crew, Rank rank, Error error);
 

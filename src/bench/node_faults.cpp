@@ -1,7 +1,5 @@
 #include "bench/node_faults.h"
 
-#include "bench/job.h"
-
 namespace sluice::bench {
 namespace {
 

@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <cstdlib>
 
+#include "launch/process.h"
 #include "wire/settings_file.h"
 
 namespace sluice::bench {
@@ -11,17 +12,17 @@ namespace fs = std::filesystem;
 
 Result<std::unique_ptr<Testbed>> Testbed::Start(const fs::path& scratch, fs::path logs,
                                                 launch::LocalOptions options) {
-  std::error_code error;
-  if (!logs.empty()) fs::create_directories(logs, error);
-  if (error) return Fail(wire::FileError("create", logs, error.value()));
+  const Status created = logs.empty() ? Status() : launch::CreateFolders(logs);
+  if (!created) return Fail(created.error());
   std::string folder = scratch / "sluice-bench-XXXXXX";
   if (mkdtemp(folder.data()) == nullptr) {
     return Fail(wire::FileError("create a folder in", scratch, errno));
   }
   options.temporary = true;
-  auto cluster = launch::LocalCluster::Create(fs::read_symlink("/proc/self/exe"), folder, options);
+  auto cluster = launch::LocalCluster::Create(launch::ThisProgram(), folder, options);
   if (cluster) return std::make_unique<Testbed>(*std::move(cluster), std::move(logs));
-  fs::remove_all(folder, error);
+  std::error_code ignored;
+  fs::remove_all(folder, ignored);
   return Fail(cluster.error());
 }
 

@@ -45,6 +45,8 @@ bool SignalAndWait(std::span<const pid_t> pids, int signal, Duration patience) {
 
 }  // namespace
 
+std::filesystem::path ThisProgram() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
 Result<pid_t> Spawn(std::vector<std::string> command, const Redirects& redirects) {
   std::vector<char*> arguments(command.size() + 1, nullptr);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });

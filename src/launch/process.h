@@ -18,6 +18,9 @@ struct Redirects {
   std::filesystem::path errors = "/dev/null";
 };
 
+// The path of the program that this process runs.
+[[nodiscard]] std::filesystem::path ThisProgram();
+
 // Runs `command` in a session of its own, with default signals and no other descriptor of ours.
 [[nodiscard]] Result<pid_t> Spawn(std::vector<std::string> command, const Redirects& redirects);
 
