@@ -37,3 +37,18 @@ over 2 ms a step, which alone would have held `tiny` under 500 steps a second. F
 On one futex, a wake-up can be spent on a rank that already waits at the next barrier. A bitset prevents
 that, but our guess, not profiled, is that each late wake-up then scans all the new waiters under the
 kernel's lock. The barrier is still a cost that the peers do not pay in the capacity test.
+
+## What a review of the runner found
+
+Reading the runner for ways to pass wrongly turned up three. None had hidden a fault that we know of:
+`ocean` and `late-producer` passed the stricter checks at the first try.
+
+| Gap | Options | Chosen |
+|---|---|---|
+| Between steps a reader spoiled one byte of each masked patch, so after step 0 a get that filled only part of a hole passed | A fill value for each step, which would send a new declaration each step; spoiling all of it in the warm-up only, which is free but partial; spoiling all of it always | Always. `ocean --steps 30`, alternately, in GB/s: 8.35, 7.68, 8.27, 8.33 before, and 8.74, 7.84, 8.31, 8.84 after. The cost is lost in the noise |
+| Any producer event excused every later incomplete step | Working out the absence from times, which fails for steps that the returning rank skips; having producers note when they pass a lifted barrier | The note |
+| Hosts compared only part of their workloads | | They compare all but the name and the cluster |
+
+One figure was wrong too. An `unprotected` spell was dated from the status's answer, which a dead leader
+holds up. In the manual's example the spell began 412 ms after the kill and showed a stall of 4 ms, where
+the event's was 413 ms. Dated from the asking, it shows the event's stall.
