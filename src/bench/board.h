@@ -44,9 +44,8 @@ struct StepRecord {
   Nanos get_began = 0;   // the first
   Nanos ended = 0;       // The last consumer had released and verified.
   std::int64_t read_bytes = 0;
-  std::int64_t given_up = 0;  // by how many consumers
-  std::int64_t ran_ahead =
-      0;  // Producers that came to it through a barrier that an event had lifted.
+  std::int64_t given_up = 0;   // by how many consumers
+  std::int64_t ran_ahead = 0;  // Producers that began it while an absent one was behind.
 
   // Each field is updated atomically, so several processes may do this at once.
   void Merge(const StepRecord& other);
