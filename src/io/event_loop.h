@@ -30,10 +30,10 @@ class EventLoop : public Loop {
   // yields, but that gives way only within its scheduling group. So it does not poll while any of
   // `data_loops`, which must outlive its running, receives large bodies: cores are then scarce.
   virtual void StayAwakeWhenBusy(std::vector<EventLoop*> data_loops) = 0;
-  // When short replies are due on several accepted channels at once, `helper` sends them. Each may
+  // When short replies are due on several accepted channels at once, `helpers` send them. Each may
   // wake a process, which costs its sender far more than the bytes do. A channel counts them as
-  // sent, and never waits for the helper to begin. `helper` must outlive this loop's running.
-  virtual void LeaveRepliesTo(Loop& helper) = 0;
+  // sent, and never waits for a helper to begin. They must outlive this loop's running.
+  virtual void LeaveRepliesTo(std::vector<Loop*> helpers) = 0;
   // When a large body last began to arrive. From any thread.
   [[nodiscard]] virtual Instant LastLargeBody() const = 0;
 };

@@ -26,6 +26,11 @@ struct MemoryLimit {
 [[nodiscard]] std::uint64_t DefaultMemory(const MemoryLimit& limit, std::size_t nodes_here);
 [[nodiscard]] std::size_t DefaultThreads(std::uint64_t memory, std::size_t nodes_here);
 
+// Whether `nodes_here` nodes can each keep a core polling, and leave as many for the work.
+[[nodiscard]] constexpr bool HasCoresToPoll(std::size_t cores, std::size_t nodes_here) {
+  return nodes_here <= DivideUp(cores, 2);
+}
+
 // Whether `nodes_here` nodes of `memory` each can run under `limit`.
 [[nodiscard]] Status CheckMemory(std::uint64_t memory, std::size_t nodes_here,
                                  const MemoryLimit& limit);

@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "io/threads.h"
 #include "launch/machine.h"
 #include "launch/meeting.h"
 #include "launch/node_folder.h"
@@ -216,6 +217,7 @@ class NodeProcess {
         options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, NodesHere());
     return daemon_->Run(std::move(config),
                         {.data_threads = threads,
+                         .may_poll = HasCoresToPoll(io::UsableCores(), NodesHere()),
                          .data_bind = {bind_host_, options_.data_port},
                          .metrics_bind = {bind_host_, options_.metrics_port},
                          .owner = options_.owner,

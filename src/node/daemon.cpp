@@ -21,7 +21,7 @@
 namespace sluice::node {
 namespace {
 
-enum LoopIndex : std::size_t { kControl, kRepair, kFlash, kReplies, kFirstData };
+enum LoopIndex : std::size_t { kControl, kRepair, kFlash, kReplies, kMoreReplies, kFirstData };
 
 void RaiseDescriptorLimit() {
   constexpr rlim_t kEnough = 4096;
@@ -79,7 +79,7 @@ Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed
 class LoopThreads {
  public:
   explicit LoopThreads(std::span<const std::unique_ptr<io::EventLoop>> loops) : loops_(loops) {
-    constexpr std::array kNames = {"control", "repair", "flash", "replies", "data"};
+    constexpr std::array kNames = {"control", "repair", "flash", "replies", "replies", "data"};
     for (std::size_t index = 0; index < loops.size(); ++index) {
       threads_.emplace_back(&io::EventLoop::Run, loops[index].get());
       ::pthread_setname_np(threads_.back().native_handle(),
@@ -145,8 +145,8 @@ Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   }
   // A reply's checksums are copied, so a slot that is reused too soon fails the reader's check.
   for (io::EventLoop* loop : data_loops) loop->LendFrom(*arena_);
-  loops_[kControl]->StayAwakeWhenBusy(data_loops);
-  loops_[kControl]->LeaveRepliesTo(*loops_[kReplies]);
+  if (options.may_poll) loops_[kControl]->StayAwakeWhenBusy(data_loops);
+  loops_[kControl]->LeaveRepliesTo({loops_[kReplies].get(), loops_[kMoreReplies].get()});
   const auto data_listener = io::Listener::Bind(data_loops, options.data_bind);
   if (!data_listener) return Fail(data_listener.error());
   config.data.port = (*data_listener)->port();

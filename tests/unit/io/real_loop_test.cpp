@@ -124,11 +124,11 @@ TEST_F(RealLoopTest, LentAndCopiedSpansArriveInOrderThroughAFullSocket) {
   EXPECT_TRUE(server_.bodies[0] == expected && server_.bodies[1] == expected);
 }
 
-// Two clients, so that the server's replies come in bursts.
+// Several clients, so that the server's replies come in bursts.
 class HelpedLoopTest : public RealLoopTest {
  protected:
   HelpedLoopTest() {
-    loop_->LeaveRepliesTo(*helper_);
+    loop_->LeaveRepliesTo({helpers_[0].get(), helpers_[1].get()});
     std::size_t accepted = 0;
     listener_->Start(
         [&](std::size_t, auto channel) { servers_.at(accepted++).Adopt(std::move(channel)); });
@@ -150,18 +150,19 @@ class HelpedLoopTest : public RealLoopTest {
     }
   }
 
-  std::unique_ptr<EventLoop> helper_ = EventLoop::Create().value();
-  std::array<Recorder, 2> servers_;
-  std::array<Recorder, 2> clients_;
+  std::array<std::unique_ptr<EventLoop>, 2> helpers_{EventLoop::Create().value(),
+                                                     EventLoop::Create().value()};
+  std::array<Recorder, 8> servers_;
+  std::array<Recorder, 8> clients_;
   std::vector<std::string> sent_;
 };
 
-TEST_F(HelpedLoopTest, TheHelperSendsABurst) {
+TEST_F(HelpedLoopTest, EitherHelperSendsAWholeBurst) {
   Reply("one");
   clients_[0].channel->Start(clients_[0]);
   loop_->RunOnce({});
   EXPECT_TRUE(clients_[0].heads.empty());
-  helper_->RunOnce({});
+  helpers_[1]->RunOnce({});
   ExpectAllToArrive();
 }
 
@@ -170,17 +171,17 @@ TEST_F(HelpedLoopTest, AClosingChannelDoesNotWaitForTheHelper) {
   Reply("two");
   for (Recorder& server : servers_) server.channel.reset();
   ExpectAllToArrive();
-  helper_->RunOnce({});
+  helpers_[0]->RunOnce({});
 }
 
 TEST_F(HelpedLoopTest, RepliesArriveInOrderThroughAFullSocket) {
-  std::thread helping([&] { helper_->Run(); });
+  const std::jthread first([&] { helpers_[0]->Run(); });
+  const std::jthread second([&] { helpers_[1]->Run(); });
   for (int count = 0; servers_[0].channel->UnsentBytes() < kMiB; ++count) {
     Reply(std::to_string(count) + std::string(count % 100 == 99 ? 40'000 : 9'000, '.'));
   }
   ExpectAllToArrive();
-  helper_->Stop();
-  helping.join();
+  for (const auto& helper : helpers_) helper->Stop();
 }
 
 TEST_F(RealLoopTest, AListenerWithNoDescriptorsWaitsAndRecovers) {

@@ -48,6 +48,12 @@ TEST(MemoryLimit, IsSharedByDefaultWithRoomToSpare) {
   EXPECT_FALSE(launch::CheckMemory(node::kMinMemoryBytes - 1, 1, limit));
 }
 
+TEST(Polling, IsLeftToNodesThatDoNotCrowdTheirMachine) {
+  EXPECT_TRUE(launch::HasCoresToPoll(1, 1));
+  EXPECT_TRUE(launch::HasCoresToPoll(32, 16));
+  EXPECT_FALSE(launch::HasCoresToPoll(32, 17));
+}
+
 TEST(Interface, IsChosenByNameSubnetOrAddress) {
   EXPECT_EQ(Must(InterfaceAddress("lo")), "127.0.0.1");
   EXPECT_EQ(Must(InterfaceAddress("127.9.0.0/8")), "127.0.0.1");
