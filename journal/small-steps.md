@@ -62,7 +62,7 @@ against 246 and 268), although I had blamed the fullest gateway.
   224. It also keeps a leader's failure away from clients' connections.
 - **The second thread** gains 9% with polling, and nothing without. It needs a lock around every
   socket's queue and a second way to send, for a cost that a real network card does not put on the
-  sender. Not kept.
+  sender. Not kept then: see [the second round](#second-round-a-thread-for-replies-after-all).
 - **Pinning the next step along with the release** would gain at most 13%. The pin's round is also what
   makes an open current: without it, a gateway that lags could open a step whose abort or rewind had
   already been acknowledged. Closing that needs a lease, and so a clock, which no other answer depends
@@ -71,9 +71,83 @@ against 246 and 268), although I had blamed the fullest gateway.
   in a loop the same entries cost 0.15 ms, so the rest is cold caches, and no code of ours. The exercise
   did show that at 131,072 puts a third of the cost was a tree of layouts, which is now a hash table.
 
+With every trick at once, unsafe ones included, `tiny` reached 1.7 times its starting rate, and the
+target needed 2.2.
+
+## Second round: a thread for replies after all
+
+The machine was half idle, so I profiled the control threads. Each spent 1.15 ms of a 3.9 ms step in
+`sendmsg`, a third of its time, mostly on answers that wake a client.
+
+This virtual machine's speed drifted by a quarter within minutes: one binary gave 224 to 406 steps a
+second. So variants were run in turn, and only figures in one cell can be compared. They are medians, of
+three runs unless a number is given. Kept changes are bold. The variants are in
+[porter.patch](alternatives/latency/porter.patch), against 6a7151e, and
+[second-round.patch](alternatives/latency/second-round.patch), against a33247d.
+
+| Change | Without, with |
+|---|--:|
+| **A heap for each thread**, not two for the process | 273, 299 |
+| **Then a thread for bursts of replies** | 299, 388 |
+| **A second one, for bursts of 8 or more** (11 runs; ahead in 10) | 413, 428 |
+| They also send the parcels to their nodes (11 runs; ahead in 8, and by 2% over all) | 428, 453 |
+| They also send the messages between nodes | 368, 321 |
+| Parcels are stored by a thread of their own | 388, 395 |
+| No pin at all, as a bound (11 runs) | 453, 455 |
+| The gateway declares the next step early (2 runs) | 311, 301 |
+| A parcel's home is its gateway, so that one copy is local | 364, 334 |
+| Three homes, not nine, so that parcels share more messages | 364, 378; 457, 434 |
+| The same number of clients on each gateway | 469, 457 |
+| Half as many on the voters | 469, 457 |
+| None on the voters | 469, 349 |
+| 1 entry uncommitted, not 2; 4 entries | 364, 364; 457, 430 |
+| At least 200 µs between entries | 457, 421 |
+| Data threads poll too | 388, 342 |
+| Polling without yielding; with `pause` (5 runs) | 457, 414; 364, 365 |
+| Link-time optimisation (5 runs) | 364, 363 |
+| A queue limit of 4, as a bound on storing parcels before their room is granted (4 runs) | 431, 416 |
+| That limit, no pin, fewer clients on voters and parcels sent by helpers, together (4 runs) | 483, 508 |
+
+From the start of the round to its end, with the cheaper ledger that came meanwhile:
+
+| | Runs | Median |
+|---|---|--:|
+| Before | 229, 303, 256, 331, 271, 311 | 287 |
+| Heaps and one thread | 338, 363, 368, 387, 366, 434 | 367 |
+| Two threads | 373, 420, 437, 389, 399, 447 | 410 |
+
+- **No lock around the queue.** That was my objection the first time. Now the channel hands over a copy
+  of its few bytes, as an errand, and whichever thread reaches the errand first sends it. A channel with
+  more to send, or about to close, runs it itself. So order needs no thought, a descriptor is never used
+  after it is closed, and the control thread never waits for a helper to be scheduled. It all lies under
+  the `Channel` port, so the node's logic is the same in the simulator.
+- **Messages between nodes stay on the control thread.** Their receivers are polling, so they are cheap
+  to send, and a helper's own wake-up would be added to each of a round's hops.
+- **The pin was the wrong suspect.** I had a design ready: answer from a replica that was current 10 ms
+  ago, and hold back the acknowledgement of an abort or a rewind for longer than that. The bound says
+  that it is worth 2 or 3%, because the producers' chain is as long as the readers'. Opens stay free of clocks.
+- **The fullest gateway was the wrong suspect, again.** In a trace, the stragglers were always on the two
+  voters with 40 clients or more. Evening them out gained nothing.
+
+### Polling on a crowded machine
+
+In `tidewater-one-machine`, 64 nodes share 32 cores. About 40% of the control threads' samples were polling,
+although that stops while payload arrives.
+
+| | GB/s, two runs each |
+|---|--:|
+| As it was | 5.47 |
+| Not while payload leaves either | 5.52 |
+| Nor for 50 ms after a yield that lost the core | 5.77 |
+| **Never** | 6.03 |
+
+Without polling `tiny` loses a fifth (364, 288), so it cannot simply go. A node already counts the
+nodes on its machine, to share out memory and threads. It now polls only if they are at most half as
+many as the cores. Built that way, with the second thread for replies, it gave 6.17 against 5.91.
+
 ## What is left
 
-With every trick at once, unsafe ones included, `tiny` reached 1.7 times its starting rate, and the
-target needs 2.2. Valkey's put is one hop to a primary and one to its replica, and nothing orders its
-shards. Ours is stored twice and then ordered, with every other put, by a quorum: that is what makes
+The profile is flat: no function of ours has 2% of a control thread, and a client spends about 70 µs on a
+call, half of it in the kernel. Valkey's put is one hop to a primary and one to its replica, and nothing orders its
+shards. Ours is stored twice and then ordered, with every other put, by a quorum, and then applied by every node: that is what makes
 admission exact and a step's end unambiguous. For steps of a millisecond or two, it is the bottleneck.
