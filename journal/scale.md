@@ -140,3 +140,24 @@ in three rounds on a fresh machine:
 
 None reaches 70%, and the gaps would add 5 ms to every round of the log at this size, so nothing was kept. A rank here
 puts half a MiB, in fragments of 64 KiB, and each of those wakes two threads.
+
+I took that last sentence for the cause, and it is not. Fewer and larger fragments changed nothing, and nor did
+[anything else](alternatives/latency/one-machine-switches.patch) that a rank or a node does on a timer. The second
+column is after [the cheaper ledger](cost-of-a-put.md), on another machine of the same kind.
+
+| GB/s written | First | Second |
+|---|---|---|
+| `ocean` | 4.73, 4.79, 4.71 | 4.92, 5.11, 5.08 |
+| As it is | 2.74, 3.10, 2.78 | 3.37, 3.48, 3.45 |
+| Fragments of at least 128 KiB | 2.76, 2.91, 2.67 | |
+| Of at least 192 KiB, so a third as many | 2.73, 3.02, 2.81 | |
+| No polling for 1 s after a large body | | 3.51, 3.57, 3.43 |
+| Clients tick and ping a fifth as often | | 3.52, 3.41, 3.51 |
+| Entries and batches 4 times as far apart | | 3.68, 3.32, 3.42 |
+| mimalloc | | 3.24, 3.11, 3.16 |
+| Those four together | | 3.56, 3.30, 3.55 |
+| Replies under 96 KiB copied, not lent | | 3.39, 3.09, 3.27 |
+
+Nothing spills. The profile is flat: waking threads and switching between them is 17% of the machine, against 6% in
+`ocean`, and control threads are 20%, against 5%. The rest is the same code as in `ocean`, run from cold caches by 144
+ranks a core.
