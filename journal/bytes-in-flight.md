@@ -112,7 +112,8 @@ At full size, capped links went from 3.06 to 4.2 GB/s. But a mirror gained more,
 ratio *fell*, from 1.59 to 1.51. The old ratio had flattered parity, since a mirror lost more to timeouts. 16+2
 lost its lead too (3.86), so 8+1 stays the default. [The figures](../docs/performance.md#tidewater) give the
 shares: most of the gap is reads, which fill the outbound links that calls and commits must cross. Turns for
-replies, so that a node keeps that queue short, are the next thing to build.
+replies, so that a node keeps that queue short, came next: see [pacing replies](pacing-replies.md),
+which also shortened the turns, and found that packets matter less than the next paragraph supposes.
 
 Uncapped, Sluice went from 41% of bare TCP to 46%, with twice the rank machines; on 20 nodes, from 40% to 62%.
 With 64 nodes there is always a slow rank machine, whose readers fall steps behind. And a fragment costs

@@ -52,6 +52,9 @@ class Channel {
   // A larger head or body from the peer closes the channel, before anything is allocated for it.
   virtual void Limit(std::size_t head_bytes, std::size_t body_bytes) = 0;
   [[nodiscard]] virtual std::size_t UnsentBytes() const = 0;
+  // How many of the last bytes sent are on the network, or about to be. It leaves out those that
+  // wait for the peer to read. This asks the system, and is good to about a packet.
+  [[nodiscard]] virtual std::size_t BytesInTransit() const = 0;
   // Grows whenever bytes arrive, so that a slow link can be told from a silent peer.
   [[nodiscard]] virtual std::uint64_t ReceivedBytes() const = 0;
 };

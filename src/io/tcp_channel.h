@@ -20,6 +20,7 @@ class TcpChannel final : public Channel, private Watcher {
   void Send(Frame frame) override;
   void Limit(std::size_t head_bytes, std::size_t body_bytes) override;
   [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
+  [[nodiscard]] std::size_t BytesInTransit() const override { return InTransit(socket_); }
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return received_bytes_; }
 
  private:

@@ -37,6 +37,9 @@ class DataConnection::UnsentRead {
     if (const auto connection = connection_.lock()) connection->EndRead(share_, body_bytes_);
   }
 
+  [[nodiscard]] const Spans& body() const { return answer_.body; }
+  [[nodiscard]] std::uint32_t body_bytes() const { return body_bytes_; }
+
  private:
   std::weak_ptr<DataConnection> connection_;
   ReadAnswer answer_;
@@ -46,6 +49,7 @@ class DataConnection::UnsentRead {
 
 DataConnection::~DataConnection() {
   if (turns_awaited_ > 0) server_.turnstile.Forget(key_);
+  server_.pacer.Forget(*channel_);
 }
 
 void DataConnection::Start() {
@@ -130,7 +134,7 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
   if (auto* answer = std::get_if<ReadAnswer>(&begun)) {
     const std::uint32_t share = answer->scratch ? ShareFor(answer->scratch->size()) : 0;
     scratch_share_ += share;
-    SendAnswer(request.id, std::move(*answer), share);
+    OfferAnswer(request.id, std::move(*answer), share);
     return;
   }
   waiting_.push_back({request.id, std::get<ReadService::Deferred>(std::move(begun))});
@@ -145,29 +149,33 @@ void DataConnection::ResumeReads() {
     server_.path.reads.Resume(
         std::move(next.read),
         {&server_.loop, weak_from_this(), [this, request = next.request, share](ReadAnswer answer) {
-           SendAnswer(request, std::move(answer), share);
+           OfferAnswer(request, std::move(answer), share);
          }});
   }
 }
 
-void DataConnection::SendAnswer(std::uint64_t request, ReadAnswer answer, std::uint32_t share) {
-  const DataOutcome outcome = answer.outcome;
-  io::Frame frame;
+void DataConnection::OfferAnswer(std::uint64_t request, ReadAnswer answer, std::uint32_t share) {
   std::uint32_t body_bytes = 0;
-  for (const ByteSpan span : answer.body) {
-    frame.body.emplace_back(span);
-    body_bytes += static_cast<std::uint32_t>(span.size());
-  }
+  for (const ByteSpan span : answer.body) body_bytes += static_cast<std::uint32_t>(span.size());
   if (body_bytes == 0) {
     EndRead(share, 0);
-  } else {
-    unsent_body_bytes_ += body_bytes;
-    server_.path.sent_bytes.fetch_add(body_bytes, std::memory_order_relaxed);
-    server_.on_transfer();
-    frame.owner =
-        std::make_shared<const UnsentRead>(weak_from_this(), std::move(answer), share, body_bytes);
+    return Reply(request, answer.outcome);
   }
-  Reply(request, outcome, std::move(frame));
+  auto read =
+      std::make_shared<const UnsentRead>(weak_from_this(), std::move(answer), share, body_bytes);
+  server_.pacer.Offer(*channel_, body_bytes, [this, request, read = std::move(read)]() mutable {
+    SendAnswer(request, std::move(read));
+  });
+}
+
+void DataConnection::SendAnswer(std::uint64_t request, std::shared_ptr<const UnsentRead> read) {
+  unsent_body_bytes_ += read->body_bytes();
+  server_.path.sent_bytes.fetch_add(read->body_bytes(), std::memory_order_relaxed);
+  server_.on_transfer();
+  io::Frame frame;
+  frame.body.assign(read->body().begin(), read->body().end());
+  frame.owner = std::move(read);
+  Reply(request, DataOutcome::kDone, std::move(frame));
 }
 
 // May be called from inside the channel, which ResumeReads never calls.

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "store/data_path.h"
+#include "store/reply_pacer.h"
 #include "store/turnstile.h"
 
 namespace sluice::store {
@@ -18,6 +19,7 @@ class DataConnection final : public io::Receiver,
     io::Loop& loop;
     DataPath& path;
     Turnstile& turnstile;
+    ReplyPacer& pacer;
     Receipt self;
     std::function<void()> on_transfer;             // One has begun to hold the store's memory.
     std::function<void(std::uint64_t key)> close;  // Destroys one.
@@ -57,7 +59,8 @@ class DataConnection final : public io::Receiver,
   void AwaitTurn(std::uint64_t request, std::uint32_t length);
   void BeginRead(const wire::DataRequest& request, ByteView head);
   void ResumeReads();
-  void SendAnswer(std::uint64_t request, ReadAnswer answer, std::uint32_t share);
+  void OfferAnswer(std::uint64_t request, ReadAnswer answer, std::uint32_t share);
+  void SendAnswer(std::uint64_t request, std::shared_ptr<const UnsentRead> read);
   void EndRead(std::uint32_t share, std::uint32_t body_bytes);
   void Reply(std::uint64_t request, wire::DataOutcome outcome, io::Frame frame = {});
   void NoteSendProgress();

@@ -16,12 +16,15 @@ constexpr std::uint32_t kSweepsAtMost = 30s / kSweepInterval;
 class SweepingServer final : public DataServer {
  public:
   SweepingServer(io::Loop& loop, Store& store, Receipt self)
-      : turnstile_(loop), shared_{loop,
-                                  store.data_path(),
-                                  turnstile_,
-                                  self,
-                                  [this] { ScheduleSweep(); },
-                                  [this](std::uint64_t key) { connections_.erase(key); }} {}
+      : turnstile_(loop),
+        pacer_(loop, turnstile_),
+        shared_{loop,
+                store.data_path(),
+                turnstile_,
+                pacer_,
+                self,
+                [this] { ScheduleSweep(); },
+                [this](std::uint64_t key) { connections_.erase(key); }} {}
 
   void Serve(std::unique_ptr<io::Channel> channel) override {
     const auto connection =
@@ -52,6 +55,7 @@ class SweepingServer final : public DataServer {
   }
 
   Turnstile turnstile_;
+  ReplyPacer pacer_;
   const DataConnection::Server shared_;
   std::map<std::uint64_t, std::shared_ptr<DataConnection>> connections_;
   std::uint64_t last_key_ = 0;

@@ -5,10 +5,10 @@
 namespace sluice::store {
 namespace {
 
-constexpr std::uint64_t kLeastLimitBytes = 4 * kMiB;
+constexpr std::uint64_t kLeastLimitBytes = 2 * kMiB;
 constexpr std::uint64_t kMostLimitBytes = 64 * kMiB;
 // A turn that takes longer has stood in queues.
-constexpr Duration kPromptTurn = 30ms;
+constexpr Duration kPromptTurn = 14ms;
 // A writer that is paused or gone holds the others up for this long at most.
 constexpr Duration kTurnLapse = 100ms;
 
@@ -47,6 +47,15 @@ void Turnstile::Waive(Writer writer) {
 
 void Turnstile::Forget(Writer writer) {
   std::erase_if(waiting_, [&](const Waiting& waiting) { return waiting.writer == writer; });
+}
+
+std::uint64_t Turnstile::granted_bytes() const {
+  std::uint64_t bytes = granted_bytes_;
+  for (const Turn& turn : turns_) {
+    if (loop_.Now() - turn.began < kTurnLapse) break;
+    bytes -= turn.bytes;
+  }
+  return bytes;
 }
 
 void Turnstile::End(const Turns::iterator& turn) {

@@ -25,6 +25,9 @@ class Turnstile {
   // None of its grants is called any more.
   void Forget(Writer writer);
 
+  // Of the turns that have begun, and neither ended nor lapsed.
+  [[nodiscard]] std::uint64_t granted_bytes() const;
+
  private:
   struct Waiting {
     Writer writer = 0;

@@ -42,7 +42,11 @@ void CopySlice(const Slice& slice, ByteView hull, std::int64_t origin) {
 }  // namespace
 
 bool FragmentRead::Thin() const {
-  if (2 * selected_bytes >= hull_bytes || hull_bytes <= kBlockBytes) return false;
+  // Gathering costs the node a copy. That pays if it spares the link half of the hull, or a tenth
+  // that is more than the ragged ends of one run.
+  const std::uint64_t hull = hull_bytes;
+  const std::uint64_t spared = std::min(hull / 2, std::max(hull / 10, 2 * kBlockBytes));
+  if (selected_bytes + spared >= hull || hull <= kBlockBytes) return false;
   constexpr std::size_t kMaxNumberBytes = 10;
   constexpr std::size_t kFixedNumbers = 6;  // Of the request, and again of each part.
   std::size_t numbers = kFixedNumbers;

@@ -39,6 +39,9 @@ class Connection::Handle final : public io::Channel {
     end_.max_body_bytes = body_bytes;
   }
   [[nodiscard]] std::size_t UnsentBytes() const override { return end_.unsent_bytes; }
+  [[nodiscard]] std::size_t BytesInTransit() const override {
+    return connection_->BytesInTransit(end_);
+  }
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return end_.received_bytes; }
 
  private:
@@ -62,6 +65,17 @@ Link Connection::link() const {
   const Link& b = ends_[1].site.host->link;
   return {std::max(a.latency, b.latency), std::max(a.jitter, b.jitter),
           std::min(a.bytes_per_s, b.bytes_per_s), std::min(a.window_bytes, b.window_bytes)};
+}
+
+std::size_t Connection::BytesInTransit(const End& from) {
+  const End& to = PeerOf(from);
+  std::size_t unread = 0;
+  for (const Packet& packet : to.inbound) {
+    if (packet.arrives + link().latency > scheduler_.Now() || to.held_up_since) break;
+    unread += packet.bytes.size();
+  }
+  const std::size_t room = link().window_bytes - std::min(link().window_bytes, unread);
+  return std::min(to.inbound_bytes - unread + from.unsent_bytes, room);
 }
 
 void Connection::Send(End& from, io::Frame frame) {

@@ -58,6 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   End& PeerOf(const End& end) { return ends_[&end == ends_.data() ? 1 : 0]; }
   [[nodiscard]] Link link() const;
+  [[nodiscard]] std::size_t BytesInTransit(const End& from);
 
   void Send(End& from, io::Frame frame);
   void ScheduleTransmit(End& from, Instant when);

@@ -129,6 +129,13 @@ TYPED_TEST(ChannelTest, TheOwnerIsHeldUntilTheBodyHasLeft) {
   EXPECT_EQ(body.use_count(), 1);
 }
 
+TYPED_TEST(ChannelTest, BytesThatHaveArrivedAreNotInTransit) {
+  const Bytes body(kMiB);
+  this->client_.channel->Send({BytesOf("skip"), {body}});
+  ASSERT_TRUE(this->io_.RunUntil([&] { return !this->server_.bodies.empty(); }));
+  EXPECT_TRUE(this->io_.RunUntil([&] { return this->client_.channel->BytesInTransit() == 0; }));
+}
+
 TYPED_TEST(ChannelTest, DestroyingTheSenderLetsGoOfTheBodyAndEndsTheFrame) {
   auto body = std::make_shared<Bytes>(64 * kMiB);
   this->client_.channel->Send({BytesOf("skip"), {*body}, body});

@@ -26,8 +26,8 @@ class Peer final : public io::Receiver {
     Bytes body;
   };
 
-  Peer(sim::World& world, const Address& address)
-      : process(world.Spawn("rank")), world_(world), channel_(process.loop().Connect(address)) {
+  Peer(sim::World& world, const Address& address, const std::string& host = "rank")
+      : process(world.Spawn(host)), world_(world), channel_(process.loop().Connect(address)) {
     channel_->Start(*this);
   }
 

@@ -201,6 +201,21 @@ TEST(RoundTrip, AThinSelectionIsGatheredOnTheNodes) {
   EXPECT_EQ(column.back(), bytes[1023 * 4096 + 23]);
 }
 
+TEST(RoundTrip, GapsOfAQuarterStayOffTheNetwork) {
+  Rig rig({.policy = {}});
+  const Bytes bytes = rig.RandomBytes(4 * kMiB);
+  const Placement placement = rig.MustPut(bytes);
+  Bytes rows(3 * kMiB);
+  const std::uint64_t sent_before = rig.BytesSentByNodes();
+  ASSERT_TRUE(rig.Get({kGeneration,
+                       {placement},
+                       {{0, {0, 768, {{4096, 1024}}}, rows.data(), {.run_bytes = 3 * kMiB}}}}));
+  EXPECT_LT(rig.BytesSentByNodes() - sent_before, rows.size() * 102 / 100);
+  for (std::size_t at = 0; at < rows.size(); ++at) {
+    ASSERT_EQ(rows[at], bytes[at / 768 * 1024 + at % 768]) << at;
+  }
+}
+
 TEST(RoundTrip, ManyTinyPartsShareFewRequests) {
   Rig rig({.policy = {}});
   const Bytes bytes = rig.RandomBytes(2 * kMiB);
