@@ -17,7 +17,7 @@
 
 #include "base/text.h"
 #include "io/threads.h"
-#include "node/node.h"
+#include "node/memory_shares.h"
 
 namespace sluice::launch {
 namespace {
@@ -124,10 +124,8 @@ std::uint64_t DefaultMemory(const MemoryLimit& limit, std::size_t nodes_here) {
 
 std::size_t DefaultThreads(std::uint64_t memory, std::size_t nodes_here) {
   constexpr std::size_t kEnoughForAnyLink = 8;
-  constexpr std::uint64_t kMemoryPerThread = 128 * kMiB;
-  const std::size_t cores = io::UsableCores();
-  const std::size_t wanted = std::min(DivideUp(cores, 2 * nodes_here), memory / kMemoryPerThread);
-  return std::clamp<std::size_t>(wanted, 1, kEnoughForAnyLink);
+  const std::size_t share = DivideUp(io::UsableCores(), 2 * nodes_here);
+  return std::min({share, node::DataHeapsFor(memory), kEnoughForAnyLink});
 }
 
 Status CheckMemory(std::uint64_t memory, std::size_t nodes_here, const MemoryLimit& limit) {

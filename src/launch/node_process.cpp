@@ -217,6 +217,7 @@ class NodeProcess {
         options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, NodesHere());
     return daemon_->Run(std::move(config),
                         {.data_threads = threads,
+                         .data_heaps = node::DataHeapsFor(record_.memory),
                          .may_poll = HasCoresToPoll(io::UsableCores(), NodesHere()),
                          .data_bind = {bind_host_, options_.data_port},
                          .metrics_bind = {bind_host_, options_.metrics_port},

@@ -37,11 +37,17 @@ void RaiseDescriptorLimit() {
 }
 
 // By default glibc raises its thresholds after any large free. Freed memory would then stay
-// resident, outside every budget. Each thread keeps a heap of its own, though: the control thread
-// would otherwise wait for the others' allocations.
+// resident, outside every budget.
 void BoundAllocator() {
   ::mallopt(M_MMAP_THRESHOLD, kMiB);
   ::mallopt(M_TRIM_THRESHOLD, 2 * kMiB);
+}
+
+// With a heap for each thread, the control thread never waits for the others' allocations. But each
+// heap keeps some of what was freed in it, so threads past those that the memory allows for share.
+void LimitHeaps(std::size_t data_heaps) {
+  constexpr std::size_t kMainHeaps = 1;
+  ::mallopt(M_ARENA_MAX, static_cast<int>(kMainHeaps + kFirstData + data_heaps));
 }
 
 // A memory file system may refuse O_DIRECT, but then has no second copy to avoid.
@@ -137,6 +143,7 @@ Status Daemon::OpenFlash(const std::filesystem::path& folder) {
 
 Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   const sigset_t signals = BlockStopSignals();
+  LimitHeaps(options.data_heaps);
   std::vector<io::EventLoop*> data_loops;
   while (data_loops.size() < options.data_threads) {
     const auto loop = AddLoop();

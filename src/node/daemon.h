@@ -23,10 +23,11 @@ class Daemon {
 
   struct RunOptions {
     std::size_t data_threads = 1;
-    bool may_poll = false;  // The control thread may keep a core while small steps go by.
-    Address data_bind;      // Port 0 takes a free one, which then replaces NodeConfig::data's.
-    Address metrics_bind;   // Port 0: no metrics.
-    pid_t owner = 0;        // If not 0, the node exits once this process is no longer its parent.
+    std::size_t data_heaps = 1;  // For them to allocate from.
+    bool may_poll = false;       // The control thread may keep a core while small steps go by.
+    Address data_bind;           // Port 0 takes a free one, which then replaces NodeConfig::data's.
+    Address metrics_bind;        // Port 0: no metrics.
+    pid_t owner = 0;  // If not 0, the node exits once this process is no longer its parent.
     std::function<std::uint64_t()> peak_rss_bytes;
   };
 
@@ -51,8 +52,7 @@ class Daemon {
   std::unique_ptr<io::MappedFile> arena_;
   std::unique_ptr<io::Directory> log_;
   std::unique_ptr<io::Directory> flash_;
-  std::vector<std::unique_ptr<io::EventLoop>>
-      loops_;  // control, repair, flash, two for replies, then data
+  std::vector<std::unique_ptr<io::EventLoop>> loops_;  // By LoopIndex.
   std::unique_ptr<io::Listener> control_listener_;
 };
 

@@ -1,6 +1,7 @@
 // How a node's `--memory` is shared out.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/basics.h"
@@ -19,6 +20,11 @@ struct MemoryShares {
 // cluster, as their number does.
 [[nodiscard]] Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
                                                std::optional<std::uint64_t> ledger_bytes);
+
+// How many data threads may have a heap of their own, since each heap keeps some of what it freed.
+[[nodiscard]] constexpr std::size_t DataHeapsFor(std::uint64_t memory) {
+  return std::max<std::size_t>(memory / (128 * kMiB), 1);
+}
 
 // Admission does not count fragments, so the index must hold as many tiny puts as the ledger can.
 [[nodiscard]] constexpr std::uint64_t LeastIndexBytes(std::uint64_t ledger_bytes) {

@@ -100,6 +100,20 @@ TEST_F(Memory, TheSmallestNodesStayInBudgetUnderABacklogOfTinyPuts) {
   ExpectNodesWithinBudget();
 }
 
+// Each new client is served by the next thread, which then indexes a whole node's fragments.
+TEST_F(Memory, NodesStayInBudgetWhenTheMostThreadsTakeTurns) {
+  constexpr std::uint32_t kThreads = 64;
+  Start({.memory = 96 * kMiB,
+         .policy = {.min_fragment_bytes = kBlockBytes, .max_fragment_bytes = kBlockBytes},
+         .threads = kThreads});
+  for (Step step = 0; step < kThreads; ++step) {
+    Flow flow = NewFlow({.bytes = 52 * kMiB});
+    Must(flow.Produce(step));
+    Must(flow.Consume(step));
+  }
+  ExpectNodesWithinBudget();
+}
+
 TEST_F(Memory, TheSmallestNodesStayInBudgetUnderEndlessDeclarations) {
   Start({.memory = kSmallestNode});
   const Client client = Connect();
