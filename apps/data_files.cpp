@@ -4,8 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <random>
 
+#include "launch/interrupt.h"
 #include "wire/settings_file.h"
 
 namespace sluice::cli {
@@ -70,14 +72,18 @@ Status OutputFile::Open(const fs::path& path) {
     if (file_) draft_ = draft;
   }
   if (!file_) return Fail(FileError("create", path, errno));
-  // Several may share a pipe, and must reach it in order.
-  std::setvbuf(file_.get(), nullptr, _IONBF, 0);
   return {};
 }
 
 Status OutputFile::Write(ByteView bytes) {
-  if (bytes.empty() || std::fwrite(bytes.data(), bytes.size(), 1, file_.get()) == 1) return {};
-  return Fail(FileError("write", path_, errno));
+  // Not fwrite, which would go back to waiting for a full pipe after a signal.
+  while (!bytes.empty()) {
+    if (launch::Interrupted()) return Fail(Code::kCancelled, "interrupted");
+    const ssize_t written = ::write(::fileno(file_.get()), bytes.data(), bytes.size());
+    if (written < 0 && errno != EINTR) return Fail(FileError("write", path_, errno));
+    bytes = bytes.subspan(std::max<ssize_t>(written, 0));
+  }
+  return {};
 }
 
 Status OutputFile::Finish() {

@@ -26,6 +26,7 @@ class OutputFile {
   ~OutputFile();
 
   [[nodiscard]] Status Open(const std::filesystem::path& path);
+  // Unbuffered, since several may share a pipe and must reach it in order. An interrupt ends it.
   [[nodiscard]] Status Write(ByteView bytes);
   [[nodiscard]] Status Finish();
 

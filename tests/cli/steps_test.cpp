@@ -1,9 +1,14 @@
 // The commands that move and manage steps.
 
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
+
 #include <csignal>
 #include <numeric>
 
 #include "cli/command_line.h"
+#include "io/descriptor.h"
 
 namespace sluice::test {
 namespace {
@@ -131,6 +136,21 @@ TEST_F(Steps, AnInterruptedGetLeavesNoFile) {
     EXPECT_TRUE(Exits(get.Wait(), 1));
     EXPECT_TRUE(is_empty(outputs.path()));
   }
+}
+
+TEST_F(Steps, OneSignalEndsAGetWhosePipeIsNotBeingRead) {
+  PutWhole(0, Noise(4 * kMiB));
+  ASSERT_EQ(::mkfifo((outputs / "out").c_str(), 0600), 0);
+  const io::Descriptor pipe(::open((outputs / "out").c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  Process get(SluiceCommand(GetInto("get sst 0 --consumer 0")));
+  const auto pipe_shows = [&](int event) {
+    pollfd watched{.fd = pipe.get(), .events = POLLIN};
+    return ::poll(&watched, 1, 0) == 1 && (watched.revents & event) != 0;
+  };
+  ASSERT_TRUE(Eventually([&] { return pipe_shows(POLLIN); }));
+  get.Signal(SIGTERM);
+  ASSERT_TRUE(Eventually([&] { return pipe_shows(POLLHUP); }));
+  EXPECT_TRUE(Exits(get.Wait(), 1, {"interrupted"}));
 }
 
 TEST_F(Steps, BadPutsAreRefusedAndLoseNothing) {
