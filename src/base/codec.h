@@ -75,8 +75,8 @@ constexpr std::uint64_t SpreadSeptets(std::uint64_t bits) {
   return (bits & 0x007F007F007F007F) | (bits << 1U & 0x7F007F007F007F00);
 }
 
-// Starts to load what lies behind `Pointers` pointers from `value`. What is nearer should be
-// loaded.
+// Starts to load what lies behind `Pointers` pointers from `value`. It reads those pointers, so
+// they should have been prefetched earlier.
 template <int Pointers, class T>
 void Prefetch(const T& value) {
   if constexpr (Pointers == 0) {
@@ -226,7 +226,7 @@ class Reader {
     return bytes;
   }
 
-  // Overwrites a default-constructed `value`. After a failure it reads zeros.
+  // Overwrites a default-constructed `value`. After a failure, what it reads means nothing.
   template <class T>
   void Read(T& value) {
     if constexpr (std::is_same_v<T, std::byte>) {
@@ -320,7 +320,7 @@ class Reader {
     const std::uint64_t ninth = bytes[8];
     const std::uint64_t has_tenth = ninth >> 7U;
     const std::uint64_t tenth = bytes[9] * has_tenth;
-    ok_ = ok_ && tenth < 0x80;
+    ok_ = ok_ && tenth <= 1;
     in_ = in_.subspan(9 + has_tenth);
     return PackSeptets(word) | (ninth & 0x7FU) << 56U | tenth << 63U;
   }

@@ -106,6 +106,9 @@ TEST(Codec, RefusesValuesThatDoNotFit) {
   EXPECT_FALSE(Decode<bool>(BytesOf({2})));
   EXPECT_FALSE((Decode<std::variant<Nothing, int>>(BytesOf({2}))));
   EXPECT_FALSE(Decode<std::uint64_t>(Bytes(11, std::byte{0x80})));
+  Bytes two_to_the_64 = Encode(std::uint64_t{1} << 63U);
+  two_to_the_64.back() = std::byte{2};
+  EXPECT_FALSE(Decode<std::uint64_t>(two_to_the_64));
   EXPECT_FALSE(Decode<std::string>(Encode(std::uint64_t{1} << 60U)));
   EXPECT_FALSE(Decode<std::vector<Everything>>(Encode(std::uint64_t{1} << 60U)));
 }
