@@ -78,5 +78,29 @@ TEST(BadCommands, AMalformedEntryOnlyTakesItsIndex) {
   EXPECT_EQ(ledger.state().index, 2);
 }
 
+TEST(BadCommands, ABatchThatIsCutShortKeepsItsWholeCommandsAndIsNotAnswered) {
+  const Rig rig;
+  const auto batch_of = [&](std::initializer_list<Step> steps) {
+    core::Batch batch{.origin = Rig::kOrigin, .serial = *steps.begin()};
+    for (const Step step : steps) {
+      batch.commands.push_back(rig.About("sst", DeclareOf(step, StepOf(100))));
+    }
+    return Encode(batch);
+  };
+  const Bytes both = batch_of({0, 1});
+  for (Bytes cut(both.begin(), both.end() - 1); !cut.empty(); cut.pop_back()) {
+    core::Ledger ledger;
+    ASSERT_TRUE(ledger.Restore(rig.ledger().Snapshot()).value_or(false));
+    const core::Applied applied =
+        ledger.ApplyEntry(Encode(std::vector{cut, batch_of({2})}), Rig::kOrigin);
+    ASSERT_EQ(applied.answered.size(), 1);
+    EXPECT_EQ(applied.answered.front().serial, 2);
+    const auto& live = ledger.state().streams.at("sst").live;
+    EXPECT_EQ(live.contains(0), cut.size() >= batch_of({0}).size());
+    EXPECT_FALSE(live.contains(1));
+    EXPECT_TRUE(live.contains(2));
+  }
+}
+
 }  // namespace
 }  // namespace sluice::test

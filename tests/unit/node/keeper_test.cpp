@@ -1,0 +1,146 @@
+// When the keeper walks what a node holds of a filling step, and when it rests.
+#include "node/keeper.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "node/replica.h"
+#include "scenarios/rig.h"
+#include "sim/fakes/world.h"
+
+namespace sluice::node {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Lists the fragments of one generation, and holds no bytes.
+class ListedStore final : public store::Store {
+ public:
+  std::vector<store::HeldFragment> Inventory(Generation /*generation*/) const override {
+    ++walks;
+    return held;
+  }
+  store::StoreNews TakeNews() override { return std::exchange(news, {}); }
+  void Drop(const FragmentId& id) override {
+    std::erase_if(held, [&](const store::HeldFragment& fragment) { return fragment.id == id; });
+    dropped.push_back(id.put);
+  }
+
+  bool Insert(const FragmentId& /*id*/, std::uint32_t /*length*/, ByteView /*body*/) override {
+    return false;
+  }
+  std::vector<Generation> Generations() const override { return {}; }
+  bool Scanning(Generation /*generation*/) const override { return false; }
+  NodeUsage Usage() const override { return {}; }
+  void Drop(Generation /*generation*/) override { held.clear(); }
+  void SetSpillOrder(std::vector<Generation> /*generations*/) override {}
+  void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
+  store::DataPath& data_path() override { std::abort(); }
+
+  std::vector<store::HeldFragment> held;
+  store::StoreNews news;
+  std::vector<PutId> dropped;
+  mutable int walks = 0;
+};
+
+// Node 0 has just audited a step of which it holds 8,000 fragments and one uncommitted attempt.
+class RestingKeeper : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kFragments = 8'000;
+  static constexpr Duration kRest = 200ms;
+  static constexpr PutId kStray{1};
+
+  RestingKeeper() {
+    rig_.on_applied = [this](const auto&, ByteView, const core::Applied& applied) {
+      keeper_.OnChanges(applied.changes);
+    };
+    rig_.Apply("sst", test::DeclareOf(0, test::StepOf(kMiB)));
+    generation_ = rig_.Find("sst", 0)->generation;
+    for (std::uint64_t at = 0; store_.held.size() < kFragments; ++at) Put(at);
+    Receive(kStray);
+    keeper_.Audit();
+    store_.walks = 0;
+  }
+
+  void Put(std::uint64_t at) {
+    const core::Commit commit = rig_.Store("sst", {0, 0, at, at + 1, false});
+    const Placement& placement = commit.placement.value();
+    for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
+      if (placement.nodes[index] == self_.id()) Receive(placement.put, index);
+    }
+    Check(!rig_.Apply("sst", commit).error, "the put is committed");
+  }
+  void Receive(PutId put, std::uint32_t index = 0) {
+    store_.held.push_back({.id = {generation_, put, index}, .length = 1, .in_memory = true});
+    store_.news.written = {generation_};
+  }
+  void AuditAfter(Duration delay) {
+    world_.RunFor(delay);
+    keeper_.Audit();
+  }
+
+  test::Rig rig_{{.nodes = 3}};
+  const core::State& state_ = rig_.state();
+  Generation generation_{};
+  sim::World world_{1};
+  const Self self_{.info = state_.nodes[0].info,
+                   .cluster = {.founders = {3, Address{}}},
+                   .loop = world_.Spawn("host0").loop()};
+  ListedStore store_;
+  core::Ledger unused_;
+  Peers peers_{self_, state_, [](const auto& /*message*/) {}};
+  Replica replica_{self_, unused_, peers_, feed_, {}};
+  Feed feed_{self_, state_, peers_, replica_};
+  Uplink uplink_{self_, state_, peers_, feed_};
+  Proposer proposer_{self_, state_, uplink_, feed_};
+  Repairer repairer_{self_, state_, self_.loop, store_};
+  Keeper keeper_{self_, state_, store_, feed_, proposer_, repairer_};
+};
+
+TEST_F(RestingKeeper, LeavesNewFragmentsUntilItsRestIsOver) {
+  Receive(PutId{2});
+  AuditAfter(kRest - 1ms);
+  EXPECT_EQ(store_.walks, 0);
+  EXPECT_TRUE(keeper_.Sound());
+  EXPECT_THAT(keeper_.TakeReceiving(), ElementsAre(generation_)) << "the fill timeout needs this";
+  AuditAfter(1ms);
+  EXPECT_EQ(store_.walks, 1);
+}
+
+TEST_F(RestingKeeper, WakesForDamageAndThenTakesNoRest) {
+  store_.held.erase(store_.held.begin());
+  store_.news.damaged = {generation_};
+  keeper_.Audit();
+  EXPECT_FALSE(keeper_.Whole());
+  keeper_.Audit();
+  EXPECT_EQ(store_.walks, 2);
+}
+
+TEST_F(RestingKeeper, WakesForFragmentsThatHaveReachedFlash) {
+  store_.news.spilled = {generation_};
+  keeper_.Audit();
+  EXPECT_EQ(store_.walks, 1);
+}
+
+TEST_F(RestingKeeper, WakesForAFence) {
+  rig_.Apply(core::BufferCommand{generation_, core::Fence{kStray}});
+  EXPECT_THAT(store_.dropped, IsEmpty());
+  keeper_.Audit();
+  EXPECT_THAT(store_.dropped, ElementsAre(kStray));
+}
+
+TEST_F(RestingKeeper, WakesForTheLastSeal) {
+  rig_.Apply("sst", rig_.Store("sst", {}));
+  keeper_.Audit();
+  EXPECT_THAT(store_.dropped, ElementsAre(kStray));
+}
+
+TEST_F(RestingKeeper, WakesWhenAnotherNodeRestarts) {
+  rig_.Apply(rig_.Restart(1));
+  keeper_.Audit();
+  EXPECT_EQ(store_.walks, 1);
+}
+
+}  // namespace
+}  // namespace sluice::node
