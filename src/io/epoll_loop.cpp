@@ -18,7 +18,7 @@ constexpr Duration kLongestTimer = 24h * 365 * 100;
 constexpr Duration kShortWait = 400us;
 // Longer than the lulls between the steps of a stream that fills the cores.
 constexpr Duration kPayloadMemory = 50ms;
-// Fewer replies than this are not worth waking one more helper for.
+// Fewer replies than this are not worth waking one more sender for.
 constexpr std::size_t kLeastShare = 4;
 
 }  // namespace
@@ -189,21 +189,21 @@ void EpollLoop::SendNow() {
   while (!to_flush_.empty()) {
     Watcher& watcher = to_flush_.front();
     to_flush_.pop_front();
-    std::shared_ptr<Errand> errand = helpers_.empty() ? nullptr : watcher.Delegate();
+    std::shared_ptr<Errand> errand = senders_.empty() ? nullptr : watcher.Delegate();
     errand ? errands.push_back(std::move(errand)) : watcher.Flush();
   }
-  // Waking a helper costs as much as one reply.
+  // Waking a sender costs as much as one reply.
   if (errands.size() == 1) errands.front()->Run();
   if (errands.size() > 1) ShareOut(std::move(errands));
 }
 
-// Each helper goes round them all, from a different one, so none waits for a helper that is slow.
+// Each sender goes round them all, from a different one, so none waits for a sender that is slow.
 void EpollLoop::ShareOut(std::vector<std::shared_ptr<Errand>> errands) {
   const std::size_t count = errands.size();
-  const std::size_t shares = std::clamp<std::size_t>(count / kLeastShare, 1, helpers_.size());
+  const std::size_t shares = std::clamp<std::size_t>(count / kLeastShare, 1, senders_.size());
   const auto all = std::make_shared<const decltype(errands)>(std::move(errands));
   for (std::size_t share = 0; share < shares; ++share) {
-    helpers_[share]->Post([all, first = share * count / shares] {
+    senders_[share]->Post([all, first = share * count / shares] {
       for (std::size_t i = 0; i < all->size(); ++i) (*all)[(first + i) % all->size()]->TryRun();
     });
   }

@@ -74,7 +74,7 @@ class EpollLoop final : public EventLoop {
   void RunOnce(Duration limit) override;
   void LendFrom(const MappedFile& file) override { lender_ = &file; }
   void StayAwakeWhenBusy(std::vector<EventLoop*> data_loops) override;
-  void LeaveRepliesTo(std::vector<Loop*> helpers) override { helpers_ = std::move(helpers); }
+  void LeaveRepliesTo(std::vector<Loop*> senders) override { senders_ = std::move(senders); }
   [[nodiscard]] Instant LastLargeBody() const override { return last_large_body_; }
 
   // False, with errno set, if the kernel refuses. From any thread.
@@ -117,7 +117,7 @@ class EpollLoop final : public EventLoop {
   bool stopped_ = false;
   bool stays_awake_ = false;
   std::vector<EventLoop*> data_loops_;
-  std::vector<Loop*> helpers_;
+  std::vector<Loop*> senders_;
   std::atomic<Instant> last_large_body_ = Instant::min();
   Duration last_wait_ = Duration::max();
   Bytes scratch_ = Bytes(64 * kKiB);

@@ -9,7 +9,7 @@
 
 namespace sluice::io {
 
-// It is made once, by whichever thread gets to it first. So the channel never waits for a helper
+// It is made once, by whichever thread gets to it first. So the channel never waits for a sender
 // that has yet to start, and its later bytes cannot overtake these.
 class Errand {
  public:

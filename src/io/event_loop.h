@@ -30,10 +30,10 @@ class EventLoop : public Loop {
   // yields, but that gives way only within its scheduling group. So it does not poll while any of
   // `data_loops`, which must outlive its running, receives large bodies: cores are then scarce.
   virtual void StayAwakeWhenBusy(std::vector<EventLoop*> data_loops) = 0;
-  // When short replies are due on several accepted channels at once, `helpers` send them. Each may
-  // wake a process, which costs its sender far more than the bytes do. A channel counts them as
-  // sent, and never waits for a helper to begin. They must outlive this loop's running.
-  virtual void LeaveRepliesTo(std::vector<Loop*> helpers) = 0;
+  // When short replies are due on several accepted channels at once, other loops send them. Each
+  // reply may wake a process, which costs far more than its bytes do. A channel counts them as
+  // sent, and never waits for a sender to begin. The senders must outlive this loop's running.
+  virtual void LeaveRepliesTo(std::vector<Loop*> senders) = 0;
   // When a large body last began to arrive. From any thread.
   [[nodiscard]] virtual Instant LastLargeBody() const = 0;
 };

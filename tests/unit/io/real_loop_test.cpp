@@ -125,10 +125,10 @@ TEST_F(RealLoopTest, LentAndCopiedSpansArriveInOrderThroughAFullSocket) {
 }
 
 // Several clients, so that the server's replies come in bursts.
-class HelpedLoopTest : public RealLoopTest {
+class ErrandTest : public RealLoopTest {
  protected:
-  HelpedLoopTest() {
-    loop_->LeaveRepliesTo({helpers_[0].get(), helpers_[1].get()});
+  ErrandTest() {
+    loop_->LeaveRepliesTo({senders_[0].get(), senders_[1].get()});
     std::size_t accepted = 0;
     listener_->Start(
         [&](std::size_t, auto channel) { servers_.at(accepted++).Adopt(std::move(channel)); });
@@ -150,38 +150,38 @@ class HelpedLoopTest : public RealLoopTest {
     }
   }
 
-  std::array<std::unique_ptr<EventLoop>, 2> helpers_{EventLoop::Create().value(),
+  std::array<std::unique_ptr<EventLoop>, 2> senders_{EventLoop::Create().value(),
                                                      EventLoop::Create().value()};
   std::array<Recorder, 8> servers_;
   std::array<Recorder, 8> clients_;
   std::vector<std::string> sent_;
 };
 
-TEST_F(HelpedLoopTest, EitherHelperSendsAWholeBurst) {
+TEST_F(ErrandTest, EitherSenderSendsAWholeBurst) {
   Reply("one");
   clients_[0].channel->Start(clients_[0]);
   loop_->RunOnce({});
   EXPECT_TRUE(clients_[0].heads.empty());
-  helpers_[1]->RunOnce({});
+  senders_[1]->RunOnce({});
   ExpectAllToArrive();
 }
 
-TEST_F(HelpedLoopTest, AClosingChannelDoesNotWaitForTheHelper) {
+TEST_F(ErrandTest, AClosingChannelDoesNotWaitForTheSender) {
   Reply("one");
   Reply("two");
   for (Recorder& server : servers_) server.channel.reset();
   ExpectAllToArrive();
-  helpers_[0]->RunOnce({});
+  senders_[0]->RunOnce({});
 }
 
-TEST_F(HelpedLoopTest, RepliesArriveInOrderThroughAFullSocket) {
-  const std::jthread first([&] { helpers_[0]->Run(); });
-  const std::jthread second([&] { helpers_[1]->Run(); });
+TEST_F(ErrandTest, RepliesArriveInOrderThroughAFullSocket) {
+  const std::jthread first([&] { senders_[0]->Run(); });
+  const std::jthread second([&] { senders_[1]->Run(); });
   for (int count = 0; servers_[0].channel->UnsentBytes() < kMiB; ++count) {
     Reply(std::to_string(count) + std::string(count % 100 == 99 ? 40'000 : 9'000, '.'));
   }
   ExpectAllToArrive();
-  for (const auto& helper : helpers_) helper->Stop();
+  for (const auto& sender : senders_) sender->Stop();
 }
 
 TEST_F(RealLoopTest, AListenerWithNoDescriptorsWaitsAndRecovers) {
