@@ -31,6 +31,10 @@ std::vector<SeatId> VotersOf(const Membership& membership) {
   return voters;
 }
 
+bool Votes(const Membership& membership, SeatId seat) {
+  return std::ranges::count(VotersOf(membership), seat) != 0;
+}
+
 // Those three differ only in whether the server in transit votes. Of the two sets of voters, one is
 // odd in number, and every majority of the other includes a majority of it.
 std::vector<SeatId> ElectorateOf(const Membership& membership) {

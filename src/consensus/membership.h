@@ -38,6 +38,7 @@ struct Server {
 using Membership = std::vector<Server>;
 [[nodiscard]] bool ValidMembership(const Membership& membership);
 [[nodiscard]] std::vector<SeatId> VotersOf(const Membership& membership);
+[[nodiscard]] bool Votes(const Membership& membership, SeatId seat);
 // The seats of which a majority holds whatever is committed under this membership, the one before
 // it or the one after it.
 [[nodiscard]] std::vector<SeatId> ElectorateOf(const Membership& membership);

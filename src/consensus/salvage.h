@@ -1,0 +1,58 @@
+// Going on when the logs that are left may lack committed entries.
+//
+// If a majority of the logs is gone, the most advanced one that is left coordinates. Its ballot
+// starts an era, every node of the cluster must grant it, and the new log is a single snapshot that
+// the host makes from the most advanced of their states. With no log left, the first node that has
+// a state does so.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "consensus/canvass.h"
+
+namespace sluice::consensus {
+
+class Salvage {
+ public:
+  Salvage(Canvass& canvass, const LogFile& file, Host& host, const Instant& now)
+      : canvass_(canvass), file_(file), log_(file.log()), host_(host), now_(now) {}
+
+  // It has no log, but a state that may be all that is left, and nobody else is looking into it.
+  [[nodiscard]] bool Stranded() const;
+  // Somebody else is.
+  void StandBack();
+  // Whether this log may lack committed entries that no recovery quorum can vouch for.
+  [[nodiscard]] bool Lost(const Standings& standings) const;
+
+  // One more step, for the foremost member of a lost group. In the end it gives the new log.
+  [[nodiscard]] std::optional<Snapshot> Pursue();
+  // All who must grant it. Empty unless it is being pursued.
+  [[nodiscard]] const std::set<NodeId>& witnesses() const { return witnesses_; }
+  void DismissWitnesses() { witnesses_.clear(); }
+  // Whether this member has put a salvage's ballot to them.
+  [[nodiscard]] bool Proposed() const;
+  // For the operator, while there are witnesses.
+  [[nodiscard]] std::string Awaiting() const;
+
+ private:
+  // Whether one has followed a leader, or this copy reaches every commit that they know of.
+  [[nodiscard]] bool AccountsFor(const Standings& standings) const;
+  [[nodiscard]] std::vector<ByteView> Unapplied() const;
+  void CallWitnesses();
+  [[nodiscard]] Snapshot Complete(const Standings& grants);
+
+  Canvass& canvass_;
+  const LogFile& file_;
+  const Log& log_;
+  Host& host_;
+  const Instant& now_;
+
+  std::set<NodeId> witnesses_;
+  std::pair<LogIndex, Position> witnesses_as_of_;
+  Instant fetch_due_;
+  Instant stranded_at_;
+};
+
+}  // namespace sluice::consensus
