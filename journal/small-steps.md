@@ -129,6 +129,23 @@ From the start of the round to its end, with the cheaper ledger that came meanwh
 - **The fullest gateway was the wrong suspect, again.** In a trace, the stragglers were always on the two
   voters with 40 clients or more. Evening them out gained nothing.
 
+### A heap for each thread broke the bound on memory
+
+A heap keeps up to 2 MiB of what was freed in it, and a step's index of fragments is allocated by whichever
+data thread receives them. Ordinary workloads hid that: on nodes of 64 MiB they peaked at most 1 MiB higher
+than with two heaps, or 4 MiB with 64 threads. It showed when one client after another, each served by
+the next thread, filled three nodes with fragments of 4 KiB.
+
+| Node | Data threads | Peak, MiB | With the limit |
+|---|--:|--:|--:|
+| 64 MiB | 64 | 62.3 | |
+| 96 MiB | 64 | **110.0** | 82.3 |
+| 1 GiB | 8, the most by default | 971 after one client, 984 after nine | Unchanged |
+
+Data threads now have one heap for every 128 MiB, which is also the most threads that a node takes by default.
+Counting threads in the shares of memory would have made the arena's size depend on the machine, and a node
+must keep its size. Calling `malloc_trim` would lock the control thread's heap. Neither was built.
+
 ### Polling on a crowded machine
 
 In `tidewater-one-machine`, 64 nodes share 32 cores. About 40% of the control threads' samples were polling,
