@@ -126,8 +126,8 @@ TEST_F(OwnCluster, StepsOfADeadProducerAreGivenUp) {
 }
 
 TEST_F(OwnCluster, StepsThatALateProducerMissesAreGivenUp) {
-  const json report = Verified(Bench(R"({"fill_timeout_ms": 4000,
-    "events": [{"step": 4, "do": "delay_producer", "rank": 2, "ms": 10000}]})"));
+  const json report = Verified(Bench(R"({"fill_timeout_ms": 2000,
+    "events": [{"step": 4, "do": "delay_producer", "rank": 2, "ms": 7000}]})"));
   EXPECT_GT(report["steps_incomplete"], 1);
 }
 
