@@ -26,6 +26,7 @@ CHECKS = (
     liveness.everything_finishes,
 )
 MOST_SHOWN = 5
+LENT_PUT_BYTES = 8 * (96 << 10)  # Even eight fragments are then long enough to be lent.
 
 
 def violations(record: Record) -> dict[str, list[str]]:
@@ -50,12 +51,20 @@ def summary(record: Record) -> list[str]:
     moved = [call for call in record.calls if call.op in {"put", "get"} and call.ok]
     huge = Counter(call.op for call in moved if call.details["bytes"] >= 64 << 20)
     fine = sum(call.details.get("boxes", 0) >= 2000 for call in moved)
+    lent = Counter(
+        call.ok
+        for call in record.calls
+        if call.op == "put"
+        and record.streams[call.rank.stream].contiguous
+        and call.details["bytes"] >= LENT_PUT_BYTES
+    )
     return [
         f"{len(record.every_call)} calls by {len(record.processes)} processes, "
         f"{put_bytes / 1e9:.2f} GB acknowledged, {len(read)} steps read, "
         f"{len(spilled)} seen on flash",
         f"{huge['put']} puts and {huge['get']} gets of 64 MiB or more, "
         f"{fine} gets of 2,000 boxes or more",
+        f"{lent.total()} contiguous puts of 768 KiB or more, {lent[False]} of them unacknowledged",
         "answers: " + ", ".join(f"{op} {code} {n}" for (op, code), n in sorted(answers.items())),
         f"{faults.total()} faults recorded: {dict(faults)}",
     ]

@@ -35,6 +35,7 @@ class Stream:
     steady_steps: int = 1  # how long shapes last, and each reader's first get
     fine: bool = False  # Every row is cut into boxes of its own.
     swapped: bool = False  # Half the pairs of steps are written in reverse.
+    contiguous: bool = False  # Each tile is a put of its own, from one run of memory.
     directed: bool = False  # One process plays every rank, and discards steps under its reader.
     slowdown: int = 1  # times the workload's pace
 

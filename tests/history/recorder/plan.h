@@ -42,6 +42,7 @@ struct StreamPlan {
   std::uint64_t steady_steps = 1;  // Shapes and each reader's first get last this many steps.
   bool fine = false;               // Every row is cut into boxes of its own.
   bool swapped = false;            // Half the pairs of steps are written in reverse.
+  bool contiguous = false;         // Each tile is a put of its own, from one run of memory.
 };
 
 // The cells [first, last) along one axis.

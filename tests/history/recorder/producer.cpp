@@ -46,12 +46,14 @@ class Producer {
   // The same in every process of this rank, so that a restarted one repeats the same puts.
   [[nodiscard]] std::vector<Part> Split(const StepPlan& plan, Step step) const {
     Dice dice{options().rank, options().stream.seed, DecompositionOf(options().stream, step)};
-    std::vector<Part> parts(dice.Between(1, 3));
+    const bool contiguous = options().stream.contiguous;
+    std::vector<Part> parts(contiguous ? 1 : dice.Between(1, 3));
     for (const ArrayPlan& array : plan.arrays) {
       for (const Tile& tile : array.tiles) {
         if (tile.owner != options().rank) continue;
-        Part& part = parts[tile.lot % parts.size()];
-        part.blocks.emplace_back(array, tile.cells, dice.Between(0, 2));
+        if (contiguous && !parts.back().blocks.empty()) parts.emplace_back();
+        Part& part = contiguous ? parts.back() : parts[tile.lot % parts.size()];
+        part.blocks.emplace_back(array, tile.cells, contiguous ? 0 : dice.Between(0, 2));
       }
     }
     for (std::size_t i = 0; i < parts.size(); ++i) {
