@@ -18,6 +18,7 @@ from .machine import MachineLog, fetch_status
 from .record import Event, domain_of
 
 OUTAGE_SECONDS = (0, 0, 0.2, 1, 3)
+STUTTERS = 6
 REPAIR_SECONDS = 12  # Repair need never end, if no domain or no room is left for it.
 
 
@@ -74,6 +75,16 @@ def kill(nodes: list[Event]) -> None:
         os.close(handle)
 
 
+def freeze(nodes: list[Event], seconds: float) -> None:
+    try:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        time.sleep(seconds)
+    finally:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+
+
 def wipe(nodes: list[Event]) -> None:
     for folder in folders_of(nodes):
         with suppress(FileNotFoundError):
@@ -105,7 +116,7 @@ class Faults:
         deck: list[Callable[[list[Event]], None]] = []
         while time.monotonic() < end:
             if not deck:
-                deck = [self.crash, self.pause, self.lose_disk, self.older_disk]
+                deck = [self.crash, self.pause, self.stutter, self.lose_disk, self.older_disk]
                 deck += [self.lose_in_turn, self.kill_all, self.kill_all_and_lose_disk]
                 self._random.shuffle(deck)
             time.sleep(self._random.choice((0, 0.3, 1, 1, 2, 6)))
@@ -120,13 +131,13 @@ class Faults:
         self._restart()
 
     def pause(self, nodes: list[Event]) -> None:
-        try:
-            for node in nodes:
-                os.kill(node["pid"], signal.SIGSTOP)
-            time.sleep(self._random.choice(OUTAGE_SECONDS) + 0.1)
-        finally:
-            for node in nodes:
-                os.kill(node["pid"], signal.SIGCONT)
+        freeze(nodes, self._random.choice(OUTAGE_SECONDS) + 0.1)
+
+    def stutter(self, nodes: list[Event]) -> None:
+        """Puts go around the nodes, which then wake to lent pages that have been overwritten."""
+        for _ in range(STUTTERS):
+            freeze(nodes, self._random.uniform(0.2, 0.6))
+            time.sleep(0.4)
 
     def lose_disk(self, nodes: list[Event]) -> None:
         kill(nodes)
