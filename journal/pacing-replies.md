@@ -121,10 +121,27 @@ Nothing changed beyond the noise. These are steps a second, from alternate runs.
 | `scattered`, 15 steps | 38.9, 35.0, 29.3 | 35.6, 31.6, 29.4 |
 | `scattered`, 40 steps | 30.3, 31.2, 31.7, 31.6, 31.4, 31.7 | 33.0, 31.5, 30.6, 33.3, 30.9, 32.2 |
 
-## A limit
+## What gathering costs on loopback
 
-A reply that waits for its own connection's window counts as in flight, and as late. In the simulator,
-with a round trip of 40 ms and windows of 512 KiB, that left a fifth of the link idle. With windows of
-4 MiB it is full.
+A quieter machine showed what the table above could not. Over six alternating runs, `ocean` went from a median of 4.61
+GB/s (4.48 to 4.69) to 4.40 (4.14 to 4.46), and `small-arrays` from 4.78 to 4.62. Loopback carries the spare bytes for
+less than a node's copy costs. Links are the limit on a real cluster, so gathering stays.
+
+## Long links
+
+In the simulator, with a round trip of 20 ms and windows of 512 KiB, 320 ms of replies took 440 ms paced and 360 unpaced.
+The test allows 380. It was first given larger windows, which hid a real fault: a reply that only waited for its own
+connection's window counted as late, and kept the bound down.
+
+| Variant | ms |
+|---|--:|
+| Only a connection's first reply can count as late | 408 |
+| Idle connections are served first | 411 |
+| A reply may be late by one round trip; that and the first row; that and the second | 385; 382; 388 |
+| **A reply may be late by two round trips, if that is more than 8 ms** | 377; 361 to 383 in later passes |
+
+The last changes nothing where the quickest reply takes 4 ms or less. What remains is that the bound is released in one
+burst, whose replies all arrive together. Counting bytes in transit in place of whole replies should mend that, but
+would move every constant above.
 
 The variants are in [one patch](alternatives/network/pacing-and-packet-switches.patch).

@@ -81,7 +81,11 @@ void ReplyPacer::NoteArrivals(Route& route) {
   route.flights.erase(route.flights.begin(), flying);
 }
 
-bool ReplyPacer::Prompt(Duration flown) const { return flown <= quickest_ + kQueueingDelay; }
+// A full link may cost a reply two more round trips: one behind the replies that left with it, and
+// one for its connection's window. On a long link those, and not a queue, would set the limit.
+bool ReplyPacer::Prompt(Duration flown) const {
+  return flown <= quickest_ + std::max(kQueueingDelay, 2 * quickest_);
+}
 
 void ReplyPacer::ReleaseSoon() {
   if (held_.empty() || std::exchange(release_due_, true)) return;

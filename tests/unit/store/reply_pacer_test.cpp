@@ -52,9 +52,9 @@ class ReplyPacerTest : public Rig {
     return world_.Now() - began;
   }
 
-  Duration TimeToAsk(Request request) {
+  Duration TimeToAsk(const Request& request) {
     const Instant began = world_.Now();
-    EXPECT_EQ(peer_->OutcomeOf(std::move(request)), DataOutcome::kDone);
+    EXPECT_EQ(peer_->OutcomeOf(request), DataOutcome::kDone);
     return world_.Now() - began;
   }
 };
@@ -72,7 +72,7 @@ TEST_F(ReplyPacerTest, TheLinkStaysFull) {
 }
 
 TEST_F(ReplyPacerTest, ALongLinkFillsToo) {
-  const sim::Link link{.latency = 20ms, .bytes_per_s = kBytesPerSecond, .window_bytes = 4 * kMiB};
+  const sim::Link link{.latency = 20ms, .bytes_per_s = kBytesPerSecond};
   world_.network().SetLink(address_.host, link);
   world_.network().SetLink("analysis", link);
   const Readers readers = ConnectReaders();
