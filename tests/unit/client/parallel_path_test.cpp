@@ -59,8 +59,8 @@ class ParallelPathTest : public testing::Test {
   ParallelPathTest() {
     ClusterMap map{.policy = {.min_fragment_bytes = 8 * kKiB, .max_fragment_bytes = 16 * kKiB}};
     for (NodeId id = 0; id < kNodes; ++id) {
-      map.nodes.push_back(
-          {.data = nodes.emplace_back(*loop, id).address(), .domain = id, .state = NodeState::kUp});
+      const Address data = nodes.emplace_back(*loop, id).address();
+      map.nodes.push_back({.control = data, .data = data, .domain = id, .state = NodeState::kUp});
     }
     path->SetMap(map);
     std::mt19937 random;  // NOLINT: the same bytes each time

@@ -48,7 +48,7 @@ class Peer final : public io::Receiver {
   Answer Ask(Request request, Bytes body = {}) {
     return Await(Send(std::move(request), std::move(body)));
   }
-  DataOutcome OutcomeOf(Request request) { return Ask(std::move(request)).reply.outcome; }
+  DataOutcome OutcomeOf(const Request& request) { return Ask(request).reply.outcome; }
   DataOutcome Put(const FragmentId& id, std::uint32_t length) {
     return Ask(wire::StoreFragment{id, length}, BodyOf(id, length)).reply.outcome;
   }
