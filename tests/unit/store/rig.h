@@ -35,8 +35,8 @@ class Peer final : public io::Receiver {
     const auto owner = std::make_shared<const Bytes>(std::move(body));
     channel_->Send({std::move(head), {*owner}, owner});
   }
-  std::uint64_t Send(Request request, Bytes body = {}) {
-    SendRaw(Encode(wire::DataRequest{++last_id_, std::move(request)}), std::move(body));
+  std::uint64_t Send(const Request& request, Bytes body = {}) {
+    SendRaw(Encode(wire::DataRequest{++last_id_, request}), std::move(body));
     return last_id_;
   }
   Answer Await(std::uint64_t id) {
@@ -45,8 +45,8 @@ class Peer final : public io::Receiver {
     EXPECT_FALSE(answer.empty());
     return answer.empty() ? Answer{{.outcome = DataOutcome::kFailed}, {}} : answer.mapped();
   }
-  Answer Ask(Request request, Bytes body = {}) {
-    return Await(Send(std::move(request), std::move(body)));
+  Answer Ask(const Request& request, Bytes body = {}) {
+    return Await(Send(request, std::move(body)));
   }
   DataOutcome OutcomeOf(const Request& request) { return Ask(request).reply.outcome; }
   DataOutcome Put(const FragmentId& id, std::uint32_t length) {
