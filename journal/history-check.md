@@ -164,3 +164,39 @@ its last seal can be in doubt. The ledger now keeps a 64-bit mark of each partic
 client that finds its step forgotten asks whether the mark is its own. I first put that question in the gateway, for
 tiny puts; asked by the client, one piece of code covers every size. The mark leaves out the declaration, and its list
 grows without a check for room, by at most 4% of what a step may take.
+
+### With lent pages
+
+Puts now lend long runs of the caller's memory to the kernel, and encode a contiguous put before it has room. The
+`contiguous` stream puts each tile by itself, from one run. Under `strace`, one of its producers made 3,127 calls of
+`vmsplice` in 8 s, and one of `large` made 1,107.
+
+That was not enough. The case to fear is a node that is sent lent pages after the caller has overwritten them. A
+throwaway build counted fragments that failed their checksums on arrival, and found none in 120 s with 37 faults, of
+which four were pauses. With 65 short pauses in 60 s it found 51. So a new fault pauses its victims six times in a row,
+and a usual run of 240 s now has 61 such fragments. These three runs broke no promise either.
+
+On loopback, beside other runs and at times the simulator:
+
+| Commit | Runs | Nodes | Faults | Calls | Contiguous puts of 768 KiB or more; unacknowledged | Violations |
+|---|---|---|---|---|---|---|
+| 2eb9cb3 | 7 of 240 s, seeds 101 to 107, with each variant in the README | 3 to 32 | 432 | 1,035,351 | 20,657; 2,450 | None |
+| 8ead0b5, with the new fault | 4 of 240 s, seeds 111 to 114; one with the huge stream | 3 to 9, and 35 on 7 hosts with two parities | 190 | 775,217 | 17,147; 2,171 | None |
+| 50509ed | 2 of 150 s, seeds 131 and 132 | 9, and 35 as above | 73 | 285,099 | 4,639; 583 | None |
+
+On seven three-core servers and two five-core clients, at 8ead0b5. Each run had four partitions (two of them one way),
+a slow link, a lossy one, 42 s with every server's link capped, single and repeated pauses, a pause and a wipe of the
+leader's machine, a kill of every node, and a machine destroyed and replaced. Power cuts emptied RAM. Each loss waited
+for `protected`. With two parities, four of the losses hit two machines at once, one of them by a pause.
+
+| Seed | Nodes | Load | Faults; power cuts among them | Calls | Steps read | Longest unprotected | Violations |
+|---|---|---|---|---|---|---|---|
+| 121 | 7, one parity | 350 s | 17; 3 | 257,624 | 13,066 | 9.7 s | None |
+| 122 | 35, five to a machine, two parities, with the huge stream | 390 s | 22; 7 | 262,629 | 13,905 | 29.8 s | None |
+
+The 29.8 s followed the loss of two machines, one for good, with about 500 steps live and the fullest node's flash at
+about 200 of 256 MiB. The one later change to the product, 471c1f0 in the reply pacer, ran only on loopback.
+
+`ALongLinkFillsToo` had been given windows of 4 MiB after it failed with 512 KiB. The test was right: it allows 380 ms,
+and took 440 with the pacer and 360 with the pacer bypassed. The pacer was [changed](pacing-replies.md#long-links) and
+the test restored. With the larger windows, one of seven later passes had also gone over, at 382 ms.

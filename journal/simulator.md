@@ -54,10 +54,16 @@ to release a step. About 1 seed in 5,000 gets there.
 | 44f910b | 1 to 100,000 | 3.3 billion | 568 h | | 1, seed 66151 (below) |
 | 12b0675 | 1 to 100,000 | 3.3 billion | 568 h | | 0 |
 | 0fdc578 | 1 to 100,000 | 3.3 billion | 568 h | | 0 |
+| 68a81ef | 1 to 100,000 | 3.3 billion | 567 h | 72 min | 0 |
+| 50509ed | 1 to 100,000 | 3.3 billion | 567 h | 63 min | 0 |
 | 27d4a02, with ASan and UBSan | 200,001 to 201,000 | | | | 0 |
 
 The first of these killed 216,884 nodes, all of a cluster at once 33,327 times. It made 107,184 partitions and
 isolations, destroyed or damaged 27,236 disks, and evicted 84,765 buffers. Each long run replayed about 5,000 seeds.
+
+The runs at 68a81ef and 50509ed had the very same count of events, though the reply pacer changed between them. Seeds
+draw fragments of 4 to 16 KiB, and only replies of 32 KiB or more are paced. So the pacer is left to its own tests and
+the history checker.
 
 **Seed 30820.** Three hosts; a node is drained, and its replacement is on the same host. Raft changes one voter at a
 time, so for a moment there are four, two of them on that host. The host lost its memory just then, right after the
@@ -122,11 +128,11 @@ reader waited for the dead nodes. A queue limit of 4 steps brought it to about 3
 | Bug | Seed | Caught as |
 |---|---|---|
 | Acknowledge before parity | 1 | A node lacks a fragment of a committed put |
-| Count a retry twice | 1 | A step is complete before every participant has sealed |
+| Count a retry twice | 1 | A node lacks a fragment of a committed put. At seed 2, a step is complete before every participant has sealed |
 | Free early | 1 | A step was freed before all its consumers released it |
-| Evict a pinned buffer | 9 | A step was evicted while it was being read |
+| Evict a pinned buffer | 6 | A step was evicted while it was being read |
 | A restarted voter votes at once | 2 | The cluster is never protected again |
 
 The first version of the first patch dropped the wait for all parity. The ledger refused every such put for want of a
 receipt, so it tested the ledger and not the checker. The patch now skips only parity bound for a node that has already
-given one. Seed numbers are those of 0fdc578, and hold for one commit, since any change to the messages changes every run.
+given one. Seed numbers are those of 50509ed, and hold for one commit, since any change to the messages changes every run.
