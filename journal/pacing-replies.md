@@ -129,7 +129,7 @@ less than a node's copy costs. Links are the limit on a real cluster, so gatheri
 
 ## Long links
 
-In the simulator, with a round trip of 20 ms and windows of 512 KiB, 320 ms of replies took 440 ms paced and 360 unpaced.
+In the simulator, with 20 ms of latency each way and windows of 512 KiB, 320 ms of replies took 440 ms paced and 360 unpaced.
 The test allows 380. It was first given larger windows, which hid a real fault: a reply that only waited for its own
 connection's window counted as late, and kept the bound down.
 
