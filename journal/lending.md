@@ -60,6 +60,18 @@ by the time that room is granted, the work is done again.
 
 `bulk` gains 11%. For `many`, encoding ahead only pays for the check.
 
+## On a slower machine
+
+`thin-section` came out 5% below the baseline, and I blamed the check on arrival. Switching the two changes off showed
+that neither is the cause, and that on this machine, with a barrier, lending does pay on `many`. GB/s, as the median and
+range of six alternating runs:
+
+| | As it is | Copying | Copying, unchecked |
+|---|---|---|---|
+| `thin-section` | 9.03 (8.52 to 9.40) | 9.08 (8.70 to 9.30) | 9.00 (8.72 to 9.34) |
+| `many` | 6.90 (6.68 to 7.06) | 6.16 (5.43 to 6.43) | 6.18 (5.50 to 6.41) |
+| `ocean`, which gathers and so lends nothing | 4.40 (4.20 to 4.52) | 4.40 (4.23 to 4.49) | 4.49 (4.34 to 4.53) |
+
 ## What else was tried on `many`
 
 A trace of the scheduler showed 16% of the machine idle while tasks queued on other cores, and 3% idle for
