@@ -195,8 +195,59 @@ for `protected`. With two parities, four of the losses hit two machines at once,
 | 122 | 35, five to a machine, two parities, with the huge stream | 390 s | 22; 7 | 262,629 | 13,905 | 29.8 s | None |
 
 The 29.8 s followed the loss of two machines, one for good, with about 500 steps live and the fullest node's flash at
-about 200 of 256 MiB. The one later change to the product, 471c1f0 in the reply pacer, ran only on loopback.
+about 200 of 256 MiB. [Below](#the-two-long-unprotected-spells) is what its record shows.
 
 `ALongLinkFillsToo` had been given windows of 4 MiB after it failed with 512 KiB. The test was right: it allows 380 ms,
 and took 440 with the pacer and 360 with the pacer bypassed. The pacer was [changed](pacing-replies.md#long-links) and
 the test restored. With the larger windows, one of seven later passes had also gone over, at 382 ms.
+
+### On long links, with the changed pacer
+
+One run on the same kinds of machine, at d723707, which has the pacer's change (471c1f0). Every link to a server had a
+round trip of 20 ms from second 19 to 222, and each server was also capped at 200 Mbit/s from second 91 to 150. Each
+loss hit one machine and waited for `protected`. Traffic went through tunnels that use the machines' own cores.
+
+| Seed | Nodes | Load | Faults; power cuts among them | Calls | Steps read | Longest unprotected | Violations |
+|---|---|---|---|---|---|---|---|
+| 141 | 7, one parity | 240 s | 9, apart from the links; 4 | 76,586 | 4,119 | 35.3 s | None |
+
+| Second | Fault | Links | Unprotected, as the first client machine saw it |
+|---|---|---|---|
+| 8 | Power cut, RAM emptied | Plain | 2.4 s |
+| 32 | Eight pauses of 0.5 s | 20 ms | Not seen |
+| 53 | Power cut, RAM emptied | 20 ms | 5.8 s |
+| 72 | One machine cut off for 7 s | 20 ms | 7.0 s |
+| 109 | Power cut, RAM emptied | 20 ms, capped | 10.9 s |
+| 127 | Pause of 4 s | 20 ms, capped | 1.7 s |
+| 152 | One machine unheard for 6 s | 20 ms | 5.8 s |
+| 177 | The leader killed, its RAM and disk wiped | 20 ms | 35.3 s |
+| 226 | Power cut, RAM emptied | Plain | 2.4 s |
+
+### The two long unprotected spells
+
+Both followed the loss of a disk while most live bytes were on flash. Neither broke a promise: the manual says that
+evicted steps take as long as flash needs. But a further loss in that time might not have been covered.
+
+The status samples show:
+
+| | Seed 122, 29.8 s | Seed 141, 35.3 s |
+|---|---|---|
+| Lost | One machine of five nodes for good, and another's RAM | One node's RAM and disk |
+| Who rebuilt | The other nodes, from about 6 s after the loss, when the five were declared dead | The node itself, restarted after 1 s |
+| Steps live at the loss | 487, with 1,945 MiB in memory and 3,233 on flash | 225, with 256 MiB in memory and 1,357 on flash |
+| Their bytes in memory | 304 MiB about 6 s later, and 2 MiB after 18 s | None after 20 s |
+| Still live when protection returned | 98 steps, all on flash | 115 steps, all on flash |
+| Links | No sign of a delay or a cap | 20 ms, no cap |
+
+- With seed 122, the list of link conditions was not kept with the record. The median tiny put took 9 to 13 ms during
+  the spell, as in quiet times, against 35 to 79 ms in the minute that looks capped. The replacement machine started
+  about 16 s after protection had returned. Later in that run, two machines lost power but kept their disks, with
+  2,858 MiB on flash, and the spell was 9.5 s.
+- With seed 141, the wiped node went from empty to about 245 MiB in those 35 s, or 7 MiB/s.
+- In both, consumers freed many of the steps meanwhile. With slower consumers there would have been more to rebuild.
+
+What limited the rate is a guess, since neither the record nor the nodes' logs count rebuilt fragments. A node rebuilds
+four fragments at a time, each from a read of its stripe. At 20 ms that is at most 200 fragments a second, whatever the
+link carries, which probably set the pace with seed 141. With seed 122, five nodes shared three cores and one disk with
+a load that kept spilling, and any of those may have set it. The test to make is the same wipe with more fragments in
+flight, watching `repaired_bytes_total`.
