@@ -104,8 +104,15 @@ changes of which none gains alone, and its runs are no better than the best with
 Slow runs had more retransmission timeouts, so I guessed that each cost a step 200 ms. Shortening them
 only made more.
 
-The constants that were kept, 2 MiB with 14 ms and a share of seven eighths, have not run uncapped. The
-nearest that did is the 3.27 above, so they may give back what gathering and the pacer gain there.
+The constants that were kept, 2 MiB with 14 ms and a share of seven eighths, give back what gathering and the
+pacer gain there. On 10 nodes and 10 rank machines, alternately, over 12 steps:
+
+| | GB/s | Of bare TCP just before | Seal, worst ms |
+|---|---|---|---|
+| Before this work | 2.75, 2.64, 2.55 | 59, 60, 55% | 19, 85, 70 |
+| As kept | 2.75, 2.46, 2.63 | 59, 56, 56% | 23, 45, 34 |
+
+They stay, since only they bring a seal to its readers within 100 ms on capped links.
 
 ## Loopback
 
