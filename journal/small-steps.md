@@ -106,7 +106,7 @@ three runs unless a number is given. Kept changes are bold. The variants are in
 | Polling without yielding; with `pause` (5 runs) | 457, 414; 364, 365 |
 | Link-time optimisation (5 runs) | 364, 363 |
 | A queue limit of 4, as a bound on storing parcels before their room is granted (4 runs) | 431, 416 |
-| That limit, no pin, fewer clients on voters and parcels sent by helpers, together (4 runs) | 483, 508 |
+| That limit, no pin, fewer clients on voters and parcels sent by senders, together (4 runs) | 483, 508 |
 
 From the start of the round to its end, with the cheaper ledger that came meanwhile:
 
@@ -119,10 +119,10 @@ From the start of the round to its end, with the cheaper ledger that came meanwh
 - **No lock around the queue.** That was my objection the first time. Now the channel hands over a copy
   of its few bytes, as an errand, and whichever thread reaches the errand first sends it. A channel with
   more to send, or about to close, runs it itself. So order needs no thought, a descriptor is never used
-  after it is closed, and the control thread never waits for a helper to be scheduled. It all lies under
+  after it is closed, and the control thread never waits for a sender to be scheduled. It all lies under
   the `Channel` port, so the node's logic is the same in the simulator.
 - **Messages between nodes stay on the control thread.** Their receivers are polling, so they are cheap
-  to send, and a helper's own wake-up would be added to each of a round's hops.
+  to send, and a sender's own wake-up would be added to each of a round's hops.
 - **The pin was the wrong suspect.** I had a design ready: answer from a replica that was current 10 ms
   ago, and hold back the acknowledgement of an abort or a rewind for longer than that. The bound says
   that it is worth 2 or 3%, because the producers' chain is as long as the readers'. Opens stay free of clocks.
