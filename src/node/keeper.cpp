@@ -10,10 +10,15 @@
 namespace sluice::node {
 namespace {
 
-// Few enough that repair leaves the links to the model.
-constexpr std::size_t kMaxRebuilding = 4;
+// These bound memory, and how much an urgent rebuild can find ahead of it. It is the repairer's
+// window that leaves the links to the model.
+constexpr std::size_t kMaxRebuilding = 64;
+constexpr std::uint64_t kMaxRebuildingBytes = 4 * kMiB;
 constexpr Duration kRepairRetry = 200ms;
 constexpr Duration kLostRetry = 2s;
+// It takes a refusal to free the room that strays and stalled peers hold, so a full store is still
+// offered a fragment this often.
+constexpr Duration kRefusalPeriod = 1s;
 // An adopter can be fuller than the ledger knows. If nothing moves for this long, others are drawn.
 constexpr Duration kAdoptionRound = 5s;
 
@@ -188,7 +193,9 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
         ++misplaced;
         mine = mine || Adopts(placement, index, round);
       }
-      if (mine && !work.retry_at.contains(id)) work.to_rebuild.push_back(id);
+      if (mine && !work.retry_at.contains(id) && !rebuilding_.contains(id)) {
+        work.to_rebuild.push_back(id);
+      }
     }
   }
   if (std::exchange(work.misplaced, misplaced) != misplaced) work.moved_at = now;
@@ -202,9 +209,16 @@ bool Keeper::Adopts(const core::PlacementView& placement, std::uint32_t fragment
   if (adopter != kNoNode) return adopter == self_.id();
   // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
   if (!core::CanAdopt(state_, placement, fragment, self_.id())) return false;
+  return StoredBytes(placement.striping.Length(fragment)) <= FreeBytes();
+}
+
+std::uint64_t Keeper::FreeBytes() const {
   const NodeUsage usage = store_.Usage();
-  const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
-  return usage.memory_used + bytes <= usage.memory_capacity;
+  return usage.memory_capacity - usage.memory_used;
+}
+
+bool Keeper::MayStartRepair() const {
+  return transfers_ < kMaxRebuilding && transfer_bytes_ < kMaxRebuildingBytes;
 }
 
 void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, Work& work) {
@@ -237,7 +251,7 @@ void Keeper::Evict(const core::Buffer& buffer) {
 void Keeper::StartRepairs() {
   for (const bool from_flash : {false, true}) {
     for (auto& [generation, work] : work_) {
-      if (transfers_ >= kMaxRebuilding) return;
+      if (!MayStartRepair()) return;
       const core::Buffer* buffer = state_.FindBuffer(generation);
       if (buffer != nullptr && work.from_flash == from_flash) StartRepairs(*buffer, work);
     }
@@ -245,12 +259,24 @@ void Keeper::StartRepairs() {
 }
 
 void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
-  for (; transfers_ < kMaxRebuilding && !work.to_rebuild.empty(); work.to_rebuild.pop_front()) {
+  if (work.to_rebuild.empty()) return;
+  const std::uint64_t free_bytes = FreeBytes();
+  const bool refusal_due = refused_at_ < self_.loop.Now() - kRefusalPeriod;
+  for (; MayStartRepair() && !work.to_rebuild.empty(); work.to_rebuild.pop_front()) {
     const FragmentId id = work.to_rebuild.front();
-    if (!rebuilding_.insert(id).second) continue;
+    const core::PlacementView placement = buffer.placements.Find(id.put).value();
+    const std::uint64_t bytes = StoredBytes(placement.striping.Length(id.index));
+    // What would be read only to be refused is left for the next audit.
+    const bool probe = transfers_ == 0 && refusal_due;
+    if (transfer_bytes_ + bytes > free_bytes && !probe) continue;
+    rebuilding_.insert(id);
     ++transfers_;
-    repairer_.Rebuild(id, buffer.placements.Find(id.put).value().Copy(),
-                      [this, id](const Status& rebuilt) { OnRebuilt(id, rebuilt); });
+    transfer_bytes_ += bytes;
+    repairer_.Rebuild(id, placement.Copy(), [this, id, bytes](const Status& rebuilt) {
+      --transfers_;
+      transfer_bytes_ -= bytes;
+      OnRebuilt(id, rebuilt);
+    });
   }
 }
 
@@ -267,7 +293,6 @@ void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, cons
 }
 
 void Keeper::OnRebuilt(const FragmentId& id, const Status& rebuilt) {
-  --transfers_;
   const auto finish = [this, id](const core::Outcome& /*outcome*/ = {}) {
     rebuilding_.erase(id);
     Recheck(id.generation);

@@ -68,6 +68,8 @@ class Keeper {
   void PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work);
   [[nodiscard]] bool Adopts(const core::PlacementView& placement, std::uint32_t fragment,
                             std::uint64_t round) const;
+  [[nodiscard]] std::uint64_t FreeBytes() const;
+  [[nodiscard]] bool MayStartRepair() const;
   void Spill(const core::Buffer& buffer, const Holdings& held, Work& work);
   void Evict(const core::Buffer& buffer);
   void StartRepairs();
@@ -85,6 +87,7 @@ class Keeper {
   std::map<Generation, Work> work_;
   std::set<FragmentId> rebuilding_;  // Until the ledger has had its say on them.
   std::size_t transfers_ = 0;
+  std::uint64_t transfer_bytes_ = 0;  // The room that they will take.
   std::map<Generation, std::uint64_t> to_spill_;
   std::set<Generation> spill_reports_;
   std::vector<Generation> spill_order_;

@@ -122,7 +122,9 @@ class GetTransfer final : public Job {
     read->share = context_.window.Take(read->rebuild->cost());
     if (read->failure) read->rebuild->NoteFailure(*read->failure);
     read->rebuild->Start([this, read, hull](Status status) {
-      status ? OnHull(read, hull) : Finish(std::move(status));
+      if (!status) return Finish(std::move(status));
+      read->share.Met(read->rebuild->return_delay());
+      OnHull(read, hull);
     });
   }
 
@@ -176,6 +178,7 @@ class RecoverTransfer final : public Job {
     rebuild_.emplace(context_, generation_, placement_, fragment_, 0, body.bytes.first(length));
     share_ = context_.window.Take(rebuild_->cost());
     rebuild_->Start([this, body, length](const Status& status) {
+      share_.Met(rebuild_->return_delay());
       share_ = {};
       if (!status) return Report(std::move(done_), Fail(status.error()));
       WriteChecksums(body.bytes.first(length), body.bytes.subspan(length));

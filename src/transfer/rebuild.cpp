@@ -93,7 +93,10 @@ void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool suf
                                                               ByteView bytes) {
       Note(column, answer);
       sum_is_good_ = sum_is_good_ && Succeeded(answer);
-      if (sum_is_good_) sum_.Add(weight, bytes);
+      if (sum_is_good_) {
+        sum_.Add(weight, bytes);
+        return_delay_ = std::max(return_delay_, context_.links.ReturnDelay(column.node));
+      }
       if (--awaited_ > 0) return;
       sum_is_good_ ? Finish({}) : Advance();
     };

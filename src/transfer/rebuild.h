@@ -28,6 +28,9 @@ class Rebuild {
 
   // The bytes that it may have in flight.
   [[nodiscard]] std::uint64_t cost() const { return out_.size() * placement_.striping.data; }
+  // The longest that one of its replies stood in queues on the way back. Unlike the time that it
+  // took, this says something of the links, and nothing of the nodes' flash.
+  [[nodiscard]] Duration return_delay() const { return return_delay_; }
 
   // Takes account of a failed read of the fragment itself, which the caller tried first.
   void NoteFailure(const Answer& answer) { Note(columns_[target_], answer); }
@@ -74,6 +77,7 @@ class Rebuild {
   std::size_t awaited_ = 0;
   WeightedSum sum_;
   bool sum_is_good_ = false;
+  Duration return_delay_{};
 };
 
 }  // namespace sluice::transfer

@@ -1,0 +1,98 @@
+// How long a node takes to rebuild a lost disk, and what it reads for that. Times are the
+// simulator's, and so exact.
+#include <ranges>
+
+#include "sim/staged/rig.h"
+#include "store/store.h"
+
+namespace sluice::sim {
+namespace {
+
+constexpr std::uint32_t kNodes = 7;
+
+// Its readers hold every step, and then the last node restarts with no disk.
+class WipedNode {
+ public:
+  explicit WipedNode(Plan plan) : rig_(WithoutQueueLimit(std::move(plan)), 1) {
+    rig_.history.holding = true;
+    const auto written = [&] {
+      if (!witness().node) return false;
+      const auto& buffers = witness().node->ledger().state().buffers;
+      return buffers.size() == rig_.plan.streams[0].steps &&
+             std::ranges::all_of(std::views::values(buffers), &core::Buffer::complete);
+    };
+    EXPECT_TRUE(rig_.Await(written, 120s));
+    EXPECT_TRUE(rig_.Run(10s));
+    rig_.cluster.Kill(victim());
+    ++victim().data_losses;
+    victim().disk = rig_.cluster.BlankDisk();
+    sent_before_ = SentBytes();
+    rig_.cluster.Start(victim());
+  }
+
+  // From the first fragment until the ledger counts on the node again.
+  Duration TimeToRepair() {
+    EXPECT_TRUE(rig_.Await([&] { return RepairedFragments() > 0; }, 10s));
+    const Instant began = rig_.world.Now();
+    const core::State& state = victim().node->ledger().state();
+    EXPECT_TRUE(rig_.Await([&] { return state.nodes.back().state() == NodeState::kUp; }, 120s));
+    return rig_.world.Now() - began;
+  }
+
+  std::uint64_t RepairedFragments() { return victim().node->Usage().repaired_bytes / kBlockBytes; }
+  std::uint64_t HeldFragments() {
+    const auto& store = victim().node->store();
+    std::uint64_t fragments = 0;
+    for (const Generation step : store.Generations()) fragments += store.Inventory(step).size();
+    return fragments;
+  }
+  std::uint64_t FragmentsRead() { return (SentBytes() - sent_before_) / kBlockBytes; }
+
+ private:
+  static Plan WithoutQueueLimit(Plan plan) {
+    plan.streams[0].declaration.queue_limit = 0;
+    plan.streams[0].producer_pace = 1ms;
+    return plan;
+  }
+
+  Machine& witness() { return rig_.cluster.machines().front(); }
+  Machine& victim() { return rig_.cluster.machines().back(); }
+  std::uint64_t SentBytes() {
+    std::uint64_t bytes = 0;
+    for (const Machine& machine : rig_.cluster.machines()) {
+      if (machine.node) bytes += machine.node->Usage().sent_bytes;
+    }
+    return bytes;
+  }
+
+  Rig rig_;
+  std::uint64_t sent_before_ = 0;
+};
+
+TEST(RepairPace, ManyFragmentsShareARoundTripOfALongLink) {
+  Plan plan = PlanFor(kNodes, 120);
+  plan.arena_bytes = 4 * kMiB;
+  plan.link.latency = 10ms;
+  WipedNode wiped(plan);
+  const std::uint64_t round_trips = wiped.TimeToRepair() / (2 * plan.link.latency);
+  EXPECT_GT(wiped.HeldFragments(), 8 * round_trips);
+  EXPECT_EQ(wiped.RepairedFragments(), wiped.HeldFragments()) << "each is rebuilt once";
+}
+
+// Six devices supply what one has to write, so the node's arena stays full.
+TEST(RepairPace, LittleIsReadThatThereIsNoRoomFor) {
+  Plan plan = PlanFor(kNodes, 60);
+  plan.policy.data = 1;
+  plan.arena_bytes = 256 * kKiB;
+  plan.flash_bytes = 16 * kMiB;
+  plan.flash_bytes_per_s = 128 * kKiB;
+  WipedNode wiped(plan);
+  const Duration took = wiped.TimeToRepair();
+  const std::uint64_t repaired = wiped.HeldFragments();
+  ASSERT_GT(repaired * kBlockBytes, 3 * plan.arena_bytes);
+  EXPECT_LT(wiped.FragmentsRead(), repaired * 11 / 10);
+  EXPECT_LT(took, Duration(1s) * repaired * kBlockBytes / plan.flash_bytes_per_s);
+}
+
+}  // namespace
+}  // namespace sluice::sim
