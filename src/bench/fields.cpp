@@ -92,7 +92,8 @@ std::size_t Field::OneOf(std::span<const std::string_view> choices) const {
   const std::string text = Text();
   const auto found = std::ranges::find(choices, text);
   if (found != choices.end()) return found - choices.begin();
-  Require(false, fmt::format("{} is not one of {}", Quoted(text), fmt::join(choices, ", ")));
+  const std::string listed = fmt::to_string(fmt::join(choices, ", "));
+  Require(false, fmt::format("{} is not one of {}", Quoted(text), Escaped(listed)));
   return 0;
 }
 

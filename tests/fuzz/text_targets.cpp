@@ -26,6 +26,12 @@ Corpus<std::string> Workloads() {
   for (const auto& file : std::filesystem::directory_iterator(SLUICE_WORKLOADS)) {
     corpus.sound.push_back(wire::ReadText(file).value());
   }
+  // The refusal lists the groups, whose names may hold anything.
+  corpus.refused.emplace_back(R"({"name": "w", "steps": 2,
+    "cluster": {"nodes": 3, "memory": "64MiB"},
+    "arrays": [{"name": "a", "dtype": "float32", "shape": [8]}], "producers": {"grid": [1]},
+    "consumers": [{"name": "\u001b[2J", "grid": [1]}],
+    "events": [{"step": 1, "do": "kill_consumer", "group": "other", "rank": 0}]})");
   return corpus;
 }
 
