@@ -6,7 +6,22 @@
 namespace sluice::launch {
 namespace {
 
+// Wrappers such as timeout pass on a signal that this process has had already.
+constexpr Duration kEchoesEndAfter = 500ms;
+
 std::atomic<bool> interrupted;
+std::atomic<Instant> forced_from = Instant::max();
+static_assert(std::atomic<Instant>::is_always_lock_free);
+
+void OnSignal(int signal) {
+  interrupted = true;
+  if (signal != SIGINT) return;
+  const Instant now = std::chrono::steady_clock::now();
+  Instant from = Instant::max();
+  if (forced_from.compare_exchange_strong(from, now + kEchoesEndAfter) || now < from) return;
+  std::signal(SIGINT, SIG_DFL);
+  std::raise(SIGINT);
+}
 
 void Handle(void (*handler)(int)) {
   struct sigaction action {};
@@ -20,9 +35,7 @@ void Handle(void (*handler)(int)) {
 
 }  // namespace
 
-void CatchInterrupts() {
-  Handle([](int /*signal*/) { interrupted = true; });
-}
+void CatchInterrupts() { Handle(OnSignal); }
 
 void UncatchInterrupts() { Handle(SIG_DFL); }
 
