@@ -28,13 +28,11 @@ bool Striping::Valid() const {
 }
 
 std::uint64_t Striping::OffsetOf(std::uint64_t fragment) const {
-  const std::uint64_t column = fragment % width();
-  return (fragment / width() * data + (column < data ? column : 0)) * fragment_bytes;
+  return OffsetOf(fragment / width(), fragment % width());
 }
 
 std::uint32_t Striping::Length(std::uint64_t fragment) const {
-  const std::uint64_t offset = OffsetOf(fragment);
-  return offset >= bytes ? 0 : std::min<std::uint64_t>(fragment_bytes, bytes - offset);
+  return Length(fragment / width(), fragment % width());
 }
 
 std::string FormatAddress(const Address& address) {

@@ -4,6 +4,7 @@
 // s * width() to (s + 1) * width() - 1, data first, then parity.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <limits>
@@ -53,6 +54,15 @@ struct Striping {
   // The last stripe's data may end early: the rest counts as zeros, and a fragment of length 0 is
   // stored nowhere. Parity is as long as its stripe's first fragment.
   [[nodiscard]] std::uint32_t Length(std::uint64_t fragment) const;
+
+  // The same by stripe and column, which takes no division.
+  [[nodiscard]] std::uint64_t OffsetOf(std::uint64_t stripe, std::uint64_t column) const {
+    return (stripe * data + (column < data ? column : 0)) * fragment_bytes;
+  }
+  [[nodiscard]] std::uint32_t Length(std::uint64_t stripe, std::uint64_t column) const {
+    const std::uint64_t left = bytes - std::min(bytes, OffsetOf(stripe, column));
+    return static_cast<std::uint32_t>(std::min<std::uint64_t>(left, fragment_bytes));
+  }
 };
 
 struct FragmentId {

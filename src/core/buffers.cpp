@@ -102,7 +102,7 @@ void RecordPut(State& state, Buffer& buffer, const Put& put, const Placement& pl
   buffer.written_bytes += placement.striping.bytes;
 
   const std::size_t shares = buffer.shares.size();
-  ForEachFragment(placement, [&](NodeId node, std::uint64_t length) {
+  ForEachFragment(placement, [&](NodeId node, std::uint64_t length, auto /*earlier*/) {
     if (node == kNoNode) return;
     state.GrowShare(buffer, node, StoredBytes(length));
     buffer.stored_bytes += StoredBytes(length);

@@ -46,14 +46,13 @@ void Enrol(State& state, const NodeInfo& info) {
   MapChanged(state);
 }
 
-// Whether a fragment of the stripe, among those numbered below `end`, is soundly in `domain`.
-bool StripeUses(const State& state, const PlacementView& placement, std::size_t fragment,
-                std::size_t end, NodeId domain) {
-  for (std::size_t other = fragment - fragment % placement.striping.width(); other < end; ++other) {
-    const NodeId node = placement.nodes[other];
-    if (other != fragment && node != kNoNode && state.nodes[node].domain == domain) return true;
-  }
-  return false;
+// The nodes of the fragments that come before and after this one in its stripe.
+std::span<const NodeId> Earlier(const PlacementView& placement, std::size_t fragment) {
+  return placement.nodes.first(fragment).last(fragment % placement.striping.width());
+}
+std::span<const NodeId> Later(const PlacementView& placement, std::size_t fragment) {
+  const std::size_t end = RoundUp(fragment + 1, placement.striping.width());
+  return placement.nodes.first(end).subspan(fragment + 1);
 }
 
 Status Unknown(const Receipt& receipt) {
@@ -177,16 +176,13 @@ ClusterMap MapOf(const State& state) {
 
 bool Misplaced(const State& state, const PlacementView& placement, std::size_t fragment) {
   if (placement.nodes[fragment] == kNoNode) return false;
-  const Node& node = state.nodes[placement.nodes[fragment]];
-  return !TakesPuts(node.state()) || StripeUses(state, placement, fragment, fragment, node.domain);
+  return !MayHold(state, state.nodes[placement.nodes[fragment]], Earlier(placement, fragment));
 }
 
 bool CanAdopt(const State& state, const PlacementView& placement, std::size_t fragment,
               NodeId node) {
-  const std::size_t width = placement.striping.width();
-  return TakesPuts(state.nodes[node].state()) &&
-         !StripeUses(state, placement, fragment, RoundUp(fragment + 1, width),
-                     state.nodes[node].domain);
+  return MayHold(state, state.nodes[node], Earlier(placement, fragment)) &&
+         MayHold(state, state.nodes[node], Later(placement, fragment));
 }
 
 NodeId AdopterOf(const State& state, const PlacementView& placement, std::size_t fragment,

@@ -22,6 +22,15 @@ inline constexpr std::size_t kMinNodes = 3;
 
 [[nodiscard]] ClusterMap MapOf(const State& state);
 
+// Whether a node may hold a fragment of a stripe that `others` hold too: it takes puts, and shares
+// a failure domain with none of them. They are nodes of the ledger, or kNoNode.
+[[nodiscard]] inline bool MayHold(const State& state, const Node& node,
+                                  std::span<const NodeId> others) {
+  return TakesPuts(node.state()) && std::ranges::none_of(others, [&](NodeId other) {
+           return other != kNoNode && state.nodes[other].domain == node.domain;
+         });
+}
+
 // Whether a fragment should move: its node takes no puts, or shares a failure domain with an
 // earlier fragment of the stripe.
 [[nodiscard]] bool Misplaced(const State& state, const PlacementView& placement,

@@ -2,7 +2,6 @@
 // step is freed at once, however many puts it has.
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -58,18 +57,14 @@ struct Placements {
   void RebuildLookup();
 };
 
-// Calls `visit(node, length)` for each fragment, without the divisions of Striping::Length.
-// The placement has a node for each fragment of a valid striping.
+// Calls `visit(node, length, earlier)` for each fragment, where `earlier` are the nodes before it
+// in its stripe. The placement has a node for each fragment of a valid striping.
 void ForEachFragment(const Placement& placement, const auto& visit) {
-  const Striping& striping = placement.striping;
-  const std::uint64_t stripe_bytes = std::uint64_t{striping.fragment_bytes} * striping.data;
-  auto node = placement.nodes.begin();
-  for (std::uint64_t start = 0; start < striping.bytes; start += stripe_bytes) {
-    for (std::uint64_t column = 0; column < striping.width(); ++column) {
-      const std::uint64_t offset =
-          start + (column < striping.data ? column : 0) * striping.fragment_bytes;
-      const std::uint64_t left = striping.bytes - std::min(striping.bytes, offset);
-      visit(*node++, std::min<std::uint64_t>(left, striping.fragment_bytes));
+  const Striping striping = placement.striping;
+  std::span<const NodeId> rest = placement.nodes;
+  for (std::uint64_t stripe = 0; !rest.empty(); ++stripe, rest = rest.subspan(striping.width())) {
+    for (std::uint32_t column = 0; column < striping.width(); ++column) {
+      visit(rest[column], striping.Length(stripe, column), rest.first(column));
     }
   }
 }

@@ -1,11 +1,10 @@
 // Declaring a step, and committing puts to it.
 #include <algorithm>
 
-#include <boost/container/static_vector.hpp>
-
 #include "base/text.h"
 #include "core/buffers.h"
 #include "core/declaration.h"
+#include "core/membership.h"
 #include "core/metadata.h"
 #include "core/metadata_room.h"
 #include "core/pools.h"
@@ -101,22 +100,11 @@ Status CheckPlacement(const State& state, const Buffer& buffer, const Commit& co
     return Fail(Code::kUnavailable, "{}: the put took too long to be committed", buffer.Name());
   }
   std::optional<NodeId> unsound;
-  boost::container::static_vector<NodeId, kMaxDataFragments + kMaxParityFragments> domains;
-  std::uint32_t column = 0;
-  ForEachFragment(placement, [&](NodeId id, std::uint64_t length) {
-    if (column++ == striping.width()) {
-      domains.clear();
-      column = 1;
-    }
+  ForEachFragment(placement, [&](NodeId id, std::uint64_t length, std::span<const NodeId> earlier) {
     if (unsound || (id == kNoNode && length == 0)) return;
     const auto receipt = std::ranges::find(commit.receipts, id, &Receipt::node);
     const Node* node = receipt != commit.receipts.end() ? state.FindNode(*receipt) : nullptr;
-    if (node == nullptr || length == 0 || !TakesPuts(node->state()) ||
-        std::ranges::find(domains, node->domain) != domains.end()) {
-      unsound = id;
-    } else {
-      domains.push_back(node->domain);
-    }
+    if (node == nullptr || length == 0 || !MayHold(state, *node, earlier)) unsound = id;
   });
   if (!unsound) return {};
   return Fail(Code::kUnavailable, "{}: node {} restarted or left during the put", buffer.Name(),

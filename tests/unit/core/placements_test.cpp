@@ -27,8 +27,10 @@ TEST(Placements, AWalkOfTheFragmentsAgreesWithTheStriping) {
   for (int trial = 0; trial < 1000; ++trial) {
     const Placement placement = AnyPlacement(rng);
     std::size_t fragment = 0;
-    core::ForEachFragment(placement, [&](NodeId node, std::uint64_t length) {
+    core::ForEachFragment(placement, [&](NodeId node, std::uint64_t length, auto earlier) {
       EXPECT_EQ(node, placement.nodes.at(fragment));
+      EXPECT_EQ(earlier.size(), fragment % placement.striping.width());
+      EXPECT_EQ(earlier.data() + earlier.size(), &placement.nodes[fragment]);
       EXPECT_EQ(length, placement.striping.Length(fragment++));
     });
     ASSERT_EQ(fragment, placement.nodes.size());
