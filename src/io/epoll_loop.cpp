@@ -36,9 +36,13 @@ bool Mailbox::AllowSleep() {
   return asleep_;
 }
 
-void Mailbox::TakeInto(std::vector<Task>& empty) {
+void Mailbox::NoteAwake() {
   const std::scoped_lock lock(mutex_);
   asleep_ = false;
+}
+
+void Mailbox::TakeInto(std::vector<Task>& empty) {
+  const std::scoped_lock lock(mutex_);
   tasks_.swap(empty);
 }
 
@@ -127,6 +131,7 @@ void EpollLoop::Poll(Duration limit) {
   const bool sleep = limit > 0s && to_serve_.empty() && mailbox_->AllowSleep();
   std::array<epoll_event, kEventsPerTurn> events;  // NOLINT(*-member-init): the kernel fills it
   const int count = sleep ? Await(events, std::min(limit, kLongestSleep)) : Collect(events, 0s);
+  if (sleep) mailbox_->NoteAwake();
   for (const epoll_event& event : std::span(events).first(count)) {
     if (auto* watcher = static_cast<Watcher*>(event.data.ptr)) {
       watcher->events_ |= event.events;

@@ -47,8 +47,9 @@ class Mailbox {
   explicit Mailbox(Descriptor bell) : bell_(std::move(bell)) {}
 
   void Post(Task task);
-  // False if tasks are waiting. Otherwise the next Post rings the bell.
+  // False if tasks are waiting. Otherwise the next Post rings the bell, until NoteAwake.
   [[nodiscard]] bool AllowSleep();
+  void NoteAwake();
   void TakeInto(std::vector<Task>& empty);
 
  private:
