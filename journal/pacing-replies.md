@@ -114,6 +114,33 @@ pacer gain there. On 10 nodes and 10 rank machines, alternately, over 12 steps:
 
 They stay, since only they bring a seal to its readers within 100 ms on capped links.
 
+## At full size
+
+64 nodes and 32 four-core rank machines, with the constants that were kept. One run each.
+
+| | GB/s | Stall, s | Seal, ms | Nodes' and ranks' CPU | Retransmission timeouts |
+|---|---|---|---|---|---|
+| Capped, 8+1, 14 steps | 4.77 | 3.04 | 27, 96 | 42%, 38% | 7,236 |
+| Capped, a mirror | 2.84 | 5.23 | 30, 37 | 36%, 31% | 14,497 |
+| Uncapped, 20 steps | 6.25 | 2.08 | 31, 158 | 49%, 38% | 2,436 |
+| `bare_tcp`, as steps | 18.65 | | | About 80%, 56% while it sends | 83 |
+
+The capped result carried over from 32 nodes: 1.68 times a mirror, against 1.51 before, and the worst seal fell from 645 ms.
+
+The uncapped one does not fit the account above, since these nodes were half idle. My claim that their CPU is the limit holds
+for 12 nodes and not for 64. Two things stand out, and one run cannot separate them:
+
+- Each rank machine handled about 35,000 packets a second under Sluice, and 28,000 under `bare_tcp`. They averaged
+  11 kB and 44. So the rank machines' tunnels may have been full, with twice the ranks on each.
+- Some readers fell behind late in the run: a step's last read ended 2.1 s after its last put at first, and up to 7.6 s after. The
+  seal of 158 ms came while they were catching up. One slow machine would do that.
+
+Even with nothing else moving, at a model's pace, a step's puts took 1.3 to 2.7 s where bare streams need 0.8. The next run should
+record each machine's finishing time and packet rate, with 64 rank machines.
+
+In the first step of both capped runs, `status` said "not protected" for 2.6 and 4.2 s, with no fault. Writers do not yet ask for turns
+then, so the likely cause is that some node's report came too late for the survey, which counts a silent node against it.
+
 ## Loopback
 
 Nothing changed beyond the noise. These are steps a second, from alternate runs.

@@ -111,17 +111,34 @@ was 15% busy. The machines were other ones, and the data path had changed too. R
 and 16 rank machines, the old code made 1.16, 1.33 and 1.51 steps a second, and the new 1.63, 1.35 and 1.30. So on 9
 nodes it is not the code. The larger two were not compared.
 
+One step in each of two runs took over a second from its last seal to its last reader. I guessed that a
+reader's pin had queued behind the freeing of the step before, and made the bench print the delay for each
+step. In the next run no step was slow, not even one whose seal fell 0.1 s after such a release. The
+other suspects are a replica on a slow machine that lags, and a voter that is writing its snapshot.
+[The cost of a put](cost-of-a-put.md) later reproduced it on one machine, and points to the snapshot.
+
+## After the cheaper ledger
+
+With [flat steps, and clients kept off the voters](cost-of-a-put.md), the same sizes ran again on 256 other machines.
+
+| 131,072 producers | Before, two runs | After |
+|---|---|---|
+| A step, s | 4.1, 5.0 | 1.7 |
+| Worst seal to reader in the timed steps, ms | 1,300, 300 | 34; 66 in the run that lost a machine |
+| The leader's machine from outside, and the median one | 90 and 73%; 75 and 59% | At most 85, and 69% |
+| The largest node, MiB | 765, 701 | 555 |
+| Worst stall when a machine is destroyed, and the median, s | 9.1, 3.8 | 5.1, 1.7 |
+
+A step fell about as a put's cost to a replica did, which supports the claim that it set the pace. Machines differ by up to 1.7 times,
+so not all of that need be the code. None of 30 timed steps had a slow seal, where two of the five runs above had one. That agrees with blaming the
+voters' snapshots, but is too few to prove it. The first step took 817 ms.
+
 ## What is left
 
-- One step in each of two runs took over a second from its last seal to its last reader. I guessed that a
-  reader's pin had queued behind the freeing of the step before, and made the bench print the delay for each
-  step. In the next run no step was slow, not even one whose seal fell 0.1 s after such a release. The
-  other suspects are a replica on a slow machine that lags, and a voter that is writing its snapshot.
-  [The cost of a put](cost-of-a-put.md) later reproduced it on one machine, and points to the snapshot.
 - Every replica spent about 5 µs on every put, which has since fallen to about a third. Only sharding a step's
   puts over groups of nodes would remove that floor.
 - A destroyed machine sends no reset, so its subtree waits out 250 ms and the slack, which is over 3 s at
-  this size. That is probably most of the 4 to 5 s that its loss added to two steps.
+  this size. That is probably most of the 3.3 s that its loss adds to a step.
 
 ## Tidewater on one machine
 

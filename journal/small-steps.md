@@ -162,6 +162,41 @@ Without polling `tiny` loses a fifth (364, 288), so it cannot simply go. A node 
 nodes on its machine, to share out memory and threads. It now polls only if they are at most half as
 many as the cores. Built that way, with the second thread for replies, it gave 6.17 against 5.91.
 
+## Third round: three chains, and the scheduler
+
+Each trick above had been tried while some other chain was as long, so I traced again, and combined them. These are means
+in µs over 700 steps of 2.4 ms. The switches and the trace points are in [three-chains.patch](alternatives/latency/three-chains.patch).
+
+| A put | Mean | The step's last | A read | Mean | The step's last |
+|---|--:|--:|---|--:|--:|
+| To the gateway | 117 | 289 | Open, to the gateway | 94 | 197 |
+| Waiting for room | 894 | 410 | The pin's round | 514 | 679 |
+| Storing | 411 | 665 | Waiting for the seal | 485 | 32 |
+| The commit's round | 607 | 725 | Back to the caller | 309 | 500 |
+| Back to the caller | 389 | 421 | The get | 225 | 292 |
+| | | | The release, there and back | 801 | 849 |
+
+The last reader's release grants the next room, so its own next pin meets the burst of puts that it has just set off, and it
+is last again. An answer's way back is as long as a store. Clients ran on 8.6 cores, and waited in run queues for 26 cores' worth, 143 µs
+at each wake-up, while a third of the machine was idle. Control threads spent almost half of their time polling.
+
+| Steps a second, medians | 4 runs | 3 runs | 6 runs |
+|---|--:|--:|--:|
+| As it is | 514 | 497 | 417 |
+| The same number of clients on each gateway | | 498 | 421 |
+| That, and neighbours share a gateway, so their parcels share messages | 529 | 540 | 435 |
+| Neighbours move together by themselves, at their first parcel ([patch](alternatives/latency/join-neighbours.patch)) | | | 428 |
+| Readers' answers are sent first, by the control thread | | 487 | |
+| No pin, as a bound | 552 | | |
+| No pin, and neighbours share | 620 | | |
+| That, and readers first | | 589 | |
+| That, with the next step declared early and parcels stored before their room is granted | | 562 | |
+| **A loop no longer rings its own bell** | | | 421 |
+
+The gains do multiply, so "the pin was the wrong suspect" was half wrong: it is worth 7% alone, and 20% with shared gateways. But that is
+the most that any combination gave, and twice Valkey needs 38%. Removing the pin's round would make every open depend on a clock.
+Moving clients together gave 2%, within the noise. Neither is kept. The bell's change saves a system call and gains nothing measurable.
+
 ## What is left
 
 The profile is flat: no function of ours has 2% of a control thread, and a client spends about 70 µs on a
