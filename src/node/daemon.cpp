@@ -162,7 +162,7 @@ Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   NodeIo node_io = Io();
   node_io.peak_rss_bytes = options.peak_rss_bytes;
   node_io.on_removed = [&removed] { removed = true; };
-  const auto started = Node::Start(std::move(config), std::move(node_io));
+  const auto started = Node::Start(config, std::move(node_io));
   if (!started) return Fail(started.error());
   Node& node = **started;
 

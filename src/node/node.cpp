@@ -20,27 +20,27 @@ constexpr std::size_t kNodesToSpareTheLeader = 6;
 // late.
 constexpr std::size_t kNodesToSpareTheVoters = 30;
 
-Self SelfOf(NodeConfig config, const NodeIo& io) {
+Self SelfOf(const NodeConfig& config, const NodeIo& io) {
   return {.info = {.id = config.id,
                    .incarnation = Incarnation{io.control->Random()},
-                   .host = std::move(config.host),
-                   .control = std::move(config.control),
-                   .data = std::move(config.data),
+                   .host = config.host,
+                   .control = config.control,
+                   .data = config.data,
                    .pid = config.pid,
-                   .data_dirs = std::move(config.data_dirs),
+                   .data_dirs = config.data_dirs,
                    .memory_bytes = store::Store::Capacity(io.arena.size()),
                    .flash_bytes = io.flash != nullptr ? config.flash_bytes : 0,
                    .ledger_bytes = config.ledger_bytes},
-          .cluster = std::move(config.cluster),
+          .cluster = config.cluster,
           .loop = *io.control,
           .tree = config.tree};
 }
 
 class StagingNode final : public Node {
  public:
-  StagingNode(NodeConfig config, NodeIo io, std::unique_ptr<store::Store> store)
+  StagingNode(const NodeConfig& config, NodeIo io, std::unique_ptr<store::Store> store)
       : io_(std::move(io)),
-        self_(SelfOf(std::move(config), io_)),
+        self_(SelfOf(config, io_)),
         store_(std::move(store)),
         peers_(self_, state(), [this](auto message) { Deliver(self_.id(), std::move(message)); }),
         replica_(self_, ledger_, peers_, feed_,
@@ -55,7 +55,8 @@ class StagingNode final : public Node {
         port_({self_, state(), peers_, gateway_, surveyor_, [this] { return Pong(); },
                [this](NodeId from, auto message) { Deliver(from, std::move(message)); }}) {
     for (io::Loop* loop : io_.data) {
-      data_servers_.push_back(store::DataServer::Create(*loop, *store_, self_.receipt()));
+      data_servers_.push_back(
+          store::DataServer::Create(*loop, *store_, self_.receipt(), config.pacing));
     }
   }
 
@@ -89,6 +90,11 @@ class StagingNode final : public Node {
   [[nodiscard]] const core::Ledger& ledger() const override { return ledger_; }
   [[nodiscard]] bool Leading() const override { return member_->Leading(); }
   [[nodiscard]] std::size_t Subscribers() const override { return feed_.subscribers(); }
+  [[nodiscard]] std::uint64_t HeldReplies() const override {
+    std::uint64_t held = 0;
+    for (const auto& server : data_servers_) held += server->HeldReplies();
+    return held;
+  }
   [[nodiscard]] ClusterStatus View() const override {
     ClusterStatus status = core::StatusOf(state());
     status.has_quorum = feed_.Current();
@@ -249,7 +255,7 @@ class StagingNode final : public Node {
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> Node::Start(NodeConfig config, NodeIo io) {
+Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, NodeIo io) {
   const std::size_t founders = config.cluster.founders.size();
   if (founders < core::kMinNodes || founders > kMaxNodes || config.id >= kMaxNodes ||
       founders <= config.cluster.policy.parity) {
@@ -264,7 +270,7 @@ Result<std::unique_ptr<Node>> Node::Start(NodeConfig config, NodeIo io) {
                                    .flash_bytes_per_s = config.flash_bytes_per_s,
                                    .least_index_bytes = LeastIndexBytes(config.ledger_bytes)});
   if (!store) return Fail(store.error());
-  auto node = std::make_unique<StagingNode>(std::move(config), std::move(io), std::move(*store));
+  auto node = std::make_unique<StagingNode>(config, std::move(io), std::move(*store));
   if (Status opened = node->Open(); !opened) return Fail(opened.error());
   return node;
 }

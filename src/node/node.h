@@ -11,6 +11,7 @@
 #include "node/memory_shares.h"
 #include "node/tree.h"
 #include "sluice/cluster_status.h"
+#include "store/reply_pacing.h"
 #include "wire/cluster_file.h"
 
 namespace sluice::core {
@@ -34,6 +35,7 @@ struct NodeConfig {
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
   TreeShape tree{};  // The same on every node.
+  store::ReplyPacing pacing{};
 };
 
 // All of it outlives the node, and the loops have stopped before the node is destroyed.
@@ -53,7 +55,7 @@ struct NodeIo {
 class Node {
  public:
   // Takes back what an earlier process stored. Call it before the loops run.
-  [[nodiscard]] static Result<std::unique_ptr<Node>> Start(NodeConfig config, NodeIo io);
+  [[nodiscard]] static Result<std::unique_ptr<Node>> Start(const NodeConfig& config, NodeIo io);
   virtual ~Node() = default;
 
   // Each takes a freshly accepted connection, on the loop that it belongs to.
@@ -67,6 +69,8 @@ class Node {
   [[nodiscard]] virtual bool Leading() const = 0;
   // The nodes that take committed entries from this one.
   [[nodiscard]] virtual std::size_t Subscribers() const = 0;
+  // How many replies to reads have been held back so far.
+  [[nodiscard]] virtual std::uint64_t HeldReplies() const = 0;
   // This node's view of streams and buffers. Nodes' `up` and `usage`, and is_protected, are unset.
   [[nodiscard]] virtual ClusterStatus View() const = 0;
 };

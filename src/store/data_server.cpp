@@ -15,9 +15,9 @@ constexpr std::uint32_t kSweepsAtMost = 30s / kSweepInterval;
 
 class SweepingServer final : public DataServer {
  public:
-  SweepingServer(io::Loop& loop, Store& store, Receipt self)
+  SweepingServer(io::Loop& loop, Store& store, Receipt self, const ReplyPacing& pacing)
       : turnstile_(loop),
-        pacer_(loop, turnstile_),
+        pacer_(loop, turnstile_, pacing),
         shared_{loop,
                 store.data_path(),
                 turnstile_,
@@ -32,6 +32,7 @@ class SweepingServer final : public DataServer {
     connections_.emplace(last_key_, connection);
     connection->Start();
   }
+  [[nodiscard]] std::uint64_t HeldReplies() const override { return pacer_.held_replies(); }
 
  private:
   void ScheduleSweep() {
@@ -66,8 +67,9 @@ class SweepingServer final : public DataServer {
 
 }  // namespace
 
-std::unique_ptr<DataServer> DataServer::Create(io::Loop& loop, Store& store, Receipt self) {
-  return std::make_unique<SweepingServer>(loop, store, self);
+std::unique_ptr<DataServer> DataServer::Create(io::Loop& loop, Store& store, Receipt self,
+                                               const ReplyPacing& pacing) {
+  return std::make_unique<SweepingServer>(loop, store, self, pacing);
 }
 
 }  // namespace sluice::store

@@ -5,10 +5,6 @@
 namespace sluice::store {
 namespace {
 
-// Smaller replies cost the network more by their number than by their bytes.
-constexpr std::uint32_t kLeastPacedBytes = 32 * kKiB;
-constexpr std::uint64_t kLeastLimitBytes = kMiB;
-constexpr std::uint64_t kMostLimitBytes = 64 * kMiB;
 // A flight that takes this much longer than the quickest has stood in queues.
 constexpr Duration kQueueingDelay = 8ms;
 // A reply to a machine that is gone holds the others up for this long at most.
@@ -18,17 +14,22 @@ constexpr Duration kLookInterval = 1ms;
 
 }  // namespace
 
-ReplyPacer::ReplyPacer(io::Loop& loop, const Turnstile& turnstile)
-    : loop_(loop), turnstile_(turnstile), limit_bytes_(kLeastLimitBytes), quickest_(kFlightLapse) {}
+ReplyPacer::ReplyPacer(io::Loop& loop, const Turnstile& turnstile, const ReplyPacing& pacing)
+    : loop_(loop),
+      turnstile_(turnstile),
+      pacing_(pacing),
+      limit_bytes_(pacing.least_limit_bytes),
+      quickest_(kFlightLapse) {}
 
 void ReplyPacer::Offer(const io::Channel& channel, std::uint32_t bytes, io::Task send) {
-  if (bytes < kLeastPacedBytes) return send();
+  if (bytes < pacing_.least_paced_bytes) return send();
   Reply reply{&channel, bytes, std::move(send)};
   if (held_.empty()) {
     if (!HasRoom()) NoteArrivals();
     if (HasRoom()) return Launch(reply);
   }
   held_.push_back(std::move(reply));
+  ++held_replies_;
   ReleaseSoon();
 }
 
@@ -57,7 +58,7 @@ void ReplyPacer::Launch(const Reply& reply) {
 void ReplyPacer::NoteArrivals() {
   for (Route& route : routes_) NoteArrivals(route);
   std::erase_if(routes_, [](const Route& route) { return route.flights.empty(); });
-  limit_bytes_ = std::clamp(limit_bytes_, kLeastLimitBytes, kMostLimitBytes);
+  limit_bytes_ = std::clamp(limit_bytes_, pacing_.least_limit_bytes, pacing_.most_limit_bytes);
 }
 
 // Looks may be far apart, so a flight counts as late or prompt only if it was seen to be.

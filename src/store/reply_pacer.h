@@ -5,10 +5,12 @@
 // flights take, so it grows with the link. See journal/pacing-replies.md.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <vector>
 
 #include "io/loop.h"
+#include "store/reply_pacing.h"
 #include "store/turnstile.h"
 
 namespace sluice::store {
@@ -16,12 +18,14 @@ namespace sluice::store {
 class ReplyPacer {
  public:
   // `turnstile` is that of the same link.
-  ReplyPacer(io::Loop& loop, const Turnstile& turnstile);
+  ReplyPacer(io::Loop& loop, const Turnstile& turnstile, const ReplyPacing& pacing);
 
   // Calls `send`, which puts `bytes` on `channel`: at once, or later from a task of the loop.
   void Offer(const io::Channel& channel, std::uint32_t bytes, io::Task send);
   // Call it before the channel goes. Its replies are dropped.
   void Forget(const io::Channel& channel);
+  // How many have had to wait so far. From any thread.
+  [[nodiscard]] std::uint64_t held_replies() const { return held_replies_; }
 
  private:
   struct Reply {
@@ -49,7 +53,9 @@ class ReplyPacer {
 
   io::Loop& loop_;
   const Turnstile& turnstile_;
+  const ReplyPacing pacing_;
   std::deque<Reply> held_;
+  std::atomic<std::uint64_t> held_replies_ = 0;
   std::vector<Route> routes_;  // Those that have flights.
   std::uint64_t flying_bytes_ = 0;
   std::uint64_t limit_bytes_;
