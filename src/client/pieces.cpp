@@ -50,7 +50,8 @@ geometry::Strided Select(const Box& part, const Box& whole, std::span<const std:
   return pattern;
 }
 
-Status FillHoles(const Target& target, const ArraySpec& array, std::vector<Box> covered) {
+Status FillHoles(const Target& target, const ArraySpec& array, std::vector<Box> covered,
+                 const geometry::Scatterer& out) {
   constexpr std::size_t kChunkBytes = 16 * kKiB;
   Bytes chunk;
   for (const Box& hole : geometry::Uncovered(target.box, std::move(covered))) {
@@ -66,8 +67,8 @@ Status FillHoles(const Target& target, const ArraySpec& array, std::vector<Box> 
       std::copy_n(chunk.begin(), chunk.size() / 2, chunk.begin() + std::ssize(chunk) / 2);
     }
     for (std::uint64_t done = 0; done < bytes; done += chunk.size()) {
-      geometry::Scatter(ByteView(chunk).first(std::min(chunk.size(), bytes - done)),
-                        static_cast<std::byte*>(target.data), pattern, done);
+      out.Scatter(ByteView(chunk).first(std::min(chunk.size(), bytes - done)),
+                  static_cast<std::byte*>(target.data), pattern, done);
     }
   }
   return {};
@@ -92,7 +93,7 @@ bool Sensible(const core::Plan::Match& match, const core::Plan& plan, const core
 // Adds the reads for one wanted patch, whose pieces are `targets`, and fills its holes.
 Status PreparePatch(const Schema& schema, const core::Patch& wanted,
                     std::span<const Target* const> targets, Matches matches,
-                    transfer::GetJob& job) {
+                    const geometry::Scatterer& holes, transfer::GetJob& job) {
   std::vector<std::uint64_t> covered_bytes(wanted.arrays);
   std::vector<std::vector<const Box*>> covers(wanted.arrays);
   for (const core::Plan::Match& match : matches) {
@@ -119,7 +120,7 @@ Status PreparePatch(const Schema& schema, const core::Patch& wanted,
     std::vector<Box> covered;
     for (const Box* cover : covers[index]) covered.push_back(*cover);
     const ArraySpec& array = schema.declaration().arrays[wanted.first_array + index];
-    if (Status filled = FillHoles(*targets[index], array, std::move(covered)); !filled)
+    if (Status filled = FillHoles(*targets[index], array, std::move(covered), holes); !filled)
       return filled;
   }
   return {};
@@ -205,11 +206,15 @@ Result<transfer::GetJob> PrepareGet(const Schema& schema, const Arranged<Target>
     return Fail(sound.error());
   transfer::GetJob job{.generation = plan.generation, .puts = plan.puts, .on_flash = plan.on_flash};
   job.parts.reserve(matches.size());
+  std::uint64_t wanted_bytes = 0;
+  for (const core::Patch& wanted : targets.layout)
+    wanted_bytes += wanted.arrays * wanted.array_bytes();
+  const geometry::Scatterer holes(wanted_bytes);
   std::span<const Target* const> pieces = targets.pieces;
   for (std::uint32_t index = 0; index < targets.layout.size(); ++index) {
     const core::Patch& wanted = targets.layout[index];
     const Matches own = std::ranges::equal_range(matches, index, {}, &core::Plan::Match::wanted);
-    Status prepared = PreparePatch(schema, wanted, pieces.first(wanted.arrays), own, job);
+    Status prepared = PreparePatch(schema, wanted, pieces.first(wanted.arrays), own, holes, job);
     if (!prepared) return Fail(std::move(prepared.error()));
     pieces = pieces.subspan(wanted.arrays);
   }

@@ -5,31 +5,81 @@
 #include <cstring>
 #include <utility>
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 namespace sluice::geometry {
 namespace {
 
 using Axis = Strided::Axis;
 
 constexpr std::size_t kPrefetchBytes = 8 * kKiB;
+// More than a busy core's share of the caches.
+constexpr std::uint64_t kLeastStreamedBytes = 4 * kMiB;
 
 template <std::size_t kBytes>
 constexpr std::integral_constant<std::size_t, kBytes> kFixed;
 
-// Which side is const gives the direction, so one walk serves Gather and Scatter.
-void Move(const std::byte* strided, std::byte* packed, std::size_t bytes) {
-  std::memcpy(packed, strided, bytes);
-}
-void Move(std::byte* strided, const std::byte* packed, std::size_t bytes) {
-  std::memcpy(strided, packed, bytes);
-}
+// One walk serves three ways of moving bytes.
+struct Cached {
+  static void Prefetch(const std::byte* run, std::size_t bytes) {
+    for (std::size_t at = 0; at < bytes; at += kCacheLineBytes) __builtin_prefetch(run + at);
+  }
+};
+
+struct Gathering : Cached {
+  using Spread = const std::byte;
+  using Packed = std::byte;
+
+  static void Move(Spread* strided, Packed* packed, std::size_t bytes) {
+    std::memcpy(packed, strided, bytes);
+  }
+};
+
+struct Scattering : Cached {
+  using Spread = std::byte;
+  using Packed = const std::byte;
+
+  static void Move(Spread* strided, Packed* packed, std::size_t bytes) {
+    std::memcpy(strided, packed, bytes);
+  }
+};
+
+#ifdef __SSE2__
+// Whole cache lines go straight to memory. Only those at a run's ends are read first.
+struct Streaming : Scattering {
+  static void Move(Spread* strided, Packed* packed, std::size_t bytes) {
+    if (bytes < 2 * kCacheLineBytes) return Scattering::Move(strided, packed, bytes);
+    const std::size_t head = -reinterpret_cast<std::uintptr_t>(strided) % kCacheLineBytes;
+    const std::size_t end = bytes - (bytes - head) % kCacheLineBytes;
+    std::memcpy(strided, packed, head);
+    for (std::size_t at = head; at < end; at += sizeof(__m128i)) {
+      _mm_stream_si128(reinterpret_cast<__m128i*>(strided + at),
+                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(packed + at)));
+    }
+    std::memcpy(strided + end, packed + end, bytes - end);
+  }
+  static void Prefetch(Spread* run, std::size_t bytes) {
+    __builtin_prefetch(run);
+    __builtin_prefetch(run + bytes - 1);
+  }
+  static void Finish() { _mm_sfence(); }
+};
+#else
+struct Streaming : Scattering {
+  static void Finish() {}
+};
+#endif
 
 std::int64_t Along(const Axis& axis, std::uint64_t index) {
   return static_cast<std::int64_t>(index) * axis.stride;
 }
 
 // Whole runs along two axes. A `Run` that is a constant turns each memcpy into one instruction.
-template <class Run, class Spread, class Packed>
-void MoveRuns(Run run, Spread* strided, Axis rows, Axis columns, Packed* packed) {
+template <class Way, class Run>
+void MoveRuns(Run run, typename Way::Spread* strided, Axis rows, Axis columns,
+              typename Way::Packed* packed) {
   // In a transposed view, neighbouring rows share cache lines: use each line while it is there.
   constexpr std::uint64_t kTile = 16;
   const bool transposed = rows.count > 1 && std::abs(rows.stride) < std::abs(columns.stride);
@@ -40,10 +90,10 @@ void MoveRuns(Run run, Spread* strided, Axis rows, Axis columns, Packed* packed)
     for (std::uint64_t left = 0; left < columns.count; left += tile_columns) {
       const std::uint64_t right = std::min(columns.count, left + tile_columns);
       for (std::uint64_t row = top; row < bottom; ++row) {
-        Spread* strided_row = strided + Along(rows, row);
-        Packed* packed_row = packed + row * columns.count * run;
+        auto* strided_row = strided + Along(rows, row);
+        auto* packed_row = packed + row * columns.count * run;
         for (std::uint64_t column = left; column < right; ++column) {
-          Move(strided_row + Along(columns, column), packed_row + column * run, run);
+          Way::Move(strided_row + Along(columns, column), packed_row + column * run, run);
         }
       }
     }
@@ -69,27 +119,26 @@ struct RunWalk {
 
 // Runs of a few cache lines, such as a tile's rows between their halos, end before the processor
 // sees a stream in them. So each is fetched well before it is moved.
-template <class Spread, class Packed>
-void MoveShortRuns(std::size_t run, Spread* strided, Axis rows, Axis columns, Packed* packed) {
+template <class Way>
+void MoveShortRuns(std::size_t run, typename Way::Spread* strided, Axis rows, Axis columns,
+                   typename Way::Packed* packed) {
   const std::uint64_t lead = kPrefetchBytes / run;
   const std::uint64_t runs = rows.count * columns.count;
   RunWalk to_fetch{rows, columns};
   RunWalk to_move{rows, columns};
   for (std::uint64_t i = 0; i < runs + lead; ++i) {
-    if (i < runs) {
-      Spread* ahead = strided + to_fetch.Next();
-      for (std::size_t at = 0; at < run; at += kCacheLineBytes) __builtin_prefetch(ahead + at);
-    }
-    if (i >= lead) Move(strided + to_move.Next(), packed + (i - lead) * run, run);
+    if (i < runs) Way::Prefetch(strided + to_fetch.Next(), run);
+    if (i >= lead) Way::Move(strided + to_move.Next(), packed + (i - lead) * run, run);
   }
 }
 
-template <class Spread, class Packed>
-void MovePlane(std::size_t run, Spread* strided, Axis rows, Axis columns, Packed* packed) {
+template <class Way>
+void MovePlane(std::size_t run, typename Way::Spread* strided, Axis rows, Axis columns,
+               typename Way::Packed* packed) {
   if (run >= kCacheLineBytes && run <= kPrefetchBytes / 4) {
-    return MoveShortRuns(run, strided, rows, columns, packed);
+    return MoveShortRuns<Way>(run, strided, rows, columns, packed);
   }
-  const auto move = [&](auto bytes) { MoveRuns(bytes, strided, rows, columns, packed); };
+  const auto move = [&](auto bytes) { MoveRuns<Way>(bytes, strided, rows, columns, packed); };
   switch (run) {
     case 1:
       return move(kFixed<1>);
@@ -108,14 +157,14 @@ void MovePlane(std::size_t run, Spread* strided, Axis rows, Axis columns, Packed
 
 // Moves the largest regular shape that starts at `position` and fits in `bytes`: part of a run,
 // part of a row, or whole rows. Returns its size.
-template <class Spread, class Packed>
-std::size_t MoveSome(Spread* base, const Strided& pattern, std::uint64_t position, Packed* packed,
-                     std::size_t bytes) {
-  Spread* strided = base + pattern.OffsetOf(position);
+template <class Way>
+std::size_t MoveSome(typename Way::Spread* base, const Strided& pattern, std::uint64_t position,
+                     typename Way::Packed* packed, std::size_t bytes) {
+  auto* strided = base + pattern.OffsetOf(position);
   const std::uint64_t run = pattern.run_bytes;
   if (pattern.axes.empty() || position % run != 0 || bytes < run) {
     const std::size_t part = std::min(bytes, run - position % run);
-    Move(strided, packed, part);
+    Way::Move(strided, packed, part);
     return part;
   }
   Axis columns = pattern.axes.back();
@@ -128,18 +177,19 @@ std::size_t MoveSome(Spread* base, const Strided& pattern, std::uint64_t positio
     rows = pattern.axes[pattern.axes.size() - 2];
     rows.count = std::min(rows.count - position / row_bytes % rows.count, bytes / row_bytes);
   }
-  MovePlane(run, strided, rows, columns, packed);
+  MovePlane<Way>(run, strided, rows, columns, packed);
   return rows.count * columns.count * run;
 }
 
-template <class Spread, class Packed>
-void MoveAll(Spread* base, const Strided& pattern, std::uint64_t from, std::span<Packed> packed) {
+template <class Way>
+void MoveAll(typename Way::Spread* base, const Strided& pattern, std::uint64_t from,
+             std::span<typename Way::Packed> packed) {
   Check(from + packed.size() <= pattern.bytes(), "a copy stays inside its pattern");
   if (pattern.axes.empty() && !packed.empty()) {
-    return Move(base + pattern.OffsetOf(from), packed.data(), packed.size());
+    return Way::Move(base + pattern.OffsetOf(from), packed.data(), packed.size());
   }
   for (std::size_t done = 0; done < packed.size();) {
-    done += MoveSome(base, pattern, from + done, &packed[done], packed.size() - done);
+    done += MoveSome<Way>(base, pattern, from + done, &packed[done], packed.size() - done);
   }
 }
 
@@ -221,11 +271,23 @@ std::uint64_t Strided::PositionsBefore(std::int64_t limit) const {
 }
 
 void Gather(const std::byte* base, const Strided& pattern, std::uint64_t from, ByteSpan out) {
-  MoveAll(base, pattern, from, out);
+  MoveAll<Gathering>(base, pattern, from, out);
 }
 
 void Scatter(ByteView in, std::byte* base, const Strided& pattern, std::uint64_t from) {
-  MoveAll(base, pattern, from, in);
+  MoveAll<Scattering>(base, pattern, from, in);
+}
+
+Scatterer::Scatterer(std::uint64_t total_bytes) : streams_(total_bytes >= kLeastStreamedBytes) {}
+
+Scatterer::~Scatterer() {
+  if (streams_) Streaming::Finish();
+}
+
+void Scatterer::Scatter(ByteView in, std::byte* base, const Strided& pattern,
+                        std::uint64_t from) const {
+  if (streams_) return MoveAll<Streaming>(base, pattern, from, in);
+  geometry::Scatter(in, base, pattern, from);
 }
 
 }  // namespace sluice::geometry

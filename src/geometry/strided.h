@@ -44,4 +44,20 @@ struct Strided {
 void Gather(const std::byte* base, const Strided& pattern, std::uint64_t from, ByteSpan out);
 void Scatter(ByteView in, std::byte* base, const Strided& pattern, std::uint64_t from);
 
+// Scatters some of an output of `total_bytes`. If that is too much to stay in cache, it writes past
+// the cache, which spares reading the memory that it overwrites. Other threads may see the bytes
+// only once this is destroyed.
+class Scatterer {
+ public:
+  explicit Scatterer(std::uint64_t total_bytes);
+  Scatterer(const Scatterer&) = delete;
+  Scatterer& operator=(const Scatterer&) = delete;
+  ~Scatterer();
+
+  void Scatter(ByteView in, std::byte* base, const Strided& pattern, std::uint64_t from) const;
+
+ private:
+  bool streams_;
+};
+
 }  // namespace sluice::geometry

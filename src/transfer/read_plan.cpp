@@ -8,6 +8,10 @@ namespace {
 
 using Slice = FragmentRead::Slice;
 
+// The kernel reads the memory that it receives into. For a get that no cache holds, that costs
+// more than receiving into warm scratch and streaming from there.
+constexpr std::uint64_t kMostDirectBytes = 16 * kMiB;
+
 geometry::Strided Rebased(geometry::Strided pattern, std::int64_t origin) {
   pattern.offset -= origin;
   return pattern;
@@ -20,12 +24,13 @@ ByteSpan TargetRun(const Slice& slice) {
 }
 
 // `origin` is where the hull starts in the put.
-void CopySlice(const Slice& slice, ByteView hull, std::int64_t origin) {
+void CopySlice(const Slice& slice, ByteView hull, std::int64_t origin,
+               const geometry::Scatterer& out) {
   const GetJob::Part& part = *slice.part;
   if (part.source.InOneRun(slice.from, slice.to)) {
     const ByteView run =
         hull.subspan(part.source.OffsetOf(slice.from) - origin, slice.to - slice.from);
-    return geometry::Scatter(run, part.base, part.target, slice.from);
+    return out.Scatter(run, part.base, part.target, slice.from);
   }
   const geometry::Strided source = Rebased(part.source, origin);
   if (const ByteSpan run = TargetRun(slice); !run.empty()) {
@@ -35,7 +40,7 @@ void CopySlice(const Slice& slice, ByteView hull, std::int64_t origin) {
   for (std::uint64_t from = slice.from; from < slice.to; from += packed.size()) {
     const ByteSpan some = ByteSpan(packed).first(std::min(packed.size(), slice.to - from));
     geometry::Gather(hull.data(), source, from, some);
-    geometry::Scatter(some, part.base, part.target, from);
+    out.Scatter(some, part.base, part.target, from);
   }
 }
 
@@ -64,22 +69,25 @@ std::vector<wire::ReadSelection::Part> FragmentRead::Selection() const {
 }
 
 ByteSpan FragmentRead::HullTarget() const {
+  if (get_bytes > kMostDirectBytes) return {};
   // Offsets ascend, so a lone slice as large as its hull is that hull.
   return slices.size() == 1 && selected_bytes == hull_bytes ? TargetRun(slices[0]) : ByteSpan();
 }
 
 void FragmentRead::CopyFromHull(ByteView hull) const {
-  for (const Slice& slice : slices) CopySlice(slice, hull, start + hull_offset);
+  const geometry::Scatterer out(get_bytes);
+  for (const Slice& slice : slices) CopySlice(slice, hull, start + hull_offset, out);
 }
 
 void FragmentRead::CopyFromSelection(ByteView selection) const {
+  const geometry::Scatterer out(get_bytes);
   for (const auto& [part, from, to] : slices) {
-    geometry::Scatter(selection.first(to - from), part->base, part->target, from);
+    out.Scatter(selection.first(to - from), part->base, part->target, from);
     selection = selection.subspan(to - from);
   }
 }
 
-ReadPlan::ReadPlan(const GetJob& job, std::uint64_t random) : job_(job) {
+ReadPlan::ReadPlan(const GetJob& job, std::uint64_t random) : job_(job), bytes_(job.bytes()) {
   if (job.on_flash || job.parts.empty()) {
     for (const GetJob::Part& part : job.parts) Push(0, {&part, part.from, part.end()});
     return;
@@ -107,7 +115,8 @@ FragmentRead ReadPlan::Next() {
   FragmentRead read{.placement = &job_.puts[put],
                     .fragment = static_cast<std::uint32_t>(
                         preceding / striping.data * striping.width() + preceding % striping.data),
-                    .start = static_cast<std::int64_t>(preceding * striping.fragment_bytes)};
+                    .start = static_cast<std::int64_t>(preceding * striping.fragment_bytes),
+                    .get_bytes = bytes_};
   const std::uint64_t length = striping.Length(read.fragment);
   std::uint64_t lowest = length;
   std::uint64_t highest = 0;

@@ -23,7 +23,8 @@ struct FragmentRead {
 
   const Placement* placement = nullptr;
   std::uint32_t fragment = 0;
-  std::int64_t start = 0;  // of the fragment, in the put
+  std::int64_t start = 0;       // of the fragment, in the put
+  std::uint64_t get_bytes = 0;  // of the whole get
   boost::container::small_vector<Slice, 1> slices{};
   std::uint64_t selected_bytes = 0;
   // The blocks from the first byte wanted to the last, counted from the fragment's start.
@@ -33,7 +34,8 @@ struct FragmentRead {
   // Whether to have the node gather the selection, instead of sending the hull.
   [[nodiscard]] bool Thin() const;
   [[nodiscard]] std::vector<wire::ReadSelection::Part> Selection() const;
-  // Where the hull belongs, if it is wanted whole and in one run of memory. Else empty.
+  // Where the hull belongs, if it is best received there: it is wanted whole, in one run of memory,
+  // by a get that is not huge. Else empty.
   [[nodiscard]] ByteSpan HullTarget() const;
 
   void CopyFromHull(ByteView hull) const;
@@ -67,6 +69,7 @@ class ReadPlan {
   void Push(std::uint64_t lap, const FragmentRead::Slice& rest);
 
   const GetJob& job_;
+  std::uint64_t bytes_;
   PreloadedQueue<Cursor> cursors_;
 };
 

@@ -90,7 +90,24 @@ TEST(Strided, GatherAndScatterMoveExactlyTheirPositions) {
     Bytes scattered(memory.size());
     Scatter(packed, scattered.data(), view.pattern, from);
     RC_ASSERT(std::ranges::equal(scattered, expected_memory));
+    Bytes streamed(memory.size());
+    Scatterer(kGiB).Scatter(packed, streamed.data(), view.pattern, from);
+    RC_ASSERT(std::ranges::equal(streamed, expected_memory));
   }));
+}
+
+TEST(Strided, AHugeOutputGetsRunsOfAnyLengthAtAnyAlignment) {
+  for (std::int64_t offset = 0; std::cmp_less(offset, kCacheLineBytes); ++offset) {
+    for (std::uint64_t run = 1; run < 3000; run += run < 330 ? 1 : 421) {
+      const Strided pattern{offset, run, {{3, static_cast<std::int64_t>(run) + 5}}};
+      const Bytes packed = Numbered(pattern.bytes());
+      Bytes expected(packed.size() + 3 * kCacheLineBytes);
+      Bytes streamed = expected;
+      Scatter(packed, expected.data(), pattern, 0);
+      Scatterer(kGiB).Scatter(packed, streamed.data(), pattern, 0);
+      ASSERT_EQ(streamed, expected) << run << " bytes at " << offset;
+    }
+  }
 }
 
 TEST(Strided, PositionsBeforeAndWithinAgreeWithTheOffsets) {

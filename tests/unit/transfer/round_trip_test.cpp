@@ -251,6 +251,15 @@ TEST(RoundTrip, HundredsOfTransfersRunAtOnce) {
   EXPECT_TRUE(found == contents);
 }
 
+TEST(RoundTrip, AGetLargerThanTheCachesIsRightWithAndWithoutANode) {
+  Rig rig({.policy = {}, .arena_bytes = 8 * kMiB});
+  const Bytes contents = rig.RandomBytes(17 * kMiB + 5);
+  const Placement placement = rig.MustPut(contents);
+  EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
+  rig.Crash(placement.nodes.front());
+  EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
+}
+
 TEST(RoundTrip, AGetThatDoesNotFitItsPutIsRefused) {
   Rig rig;
   Placement placement = rig.MustPut(rig.RandomBytes(1000));
