@@ -100,6 +100,7 @@ void EpollLoop::RunOnce(Duration limit) {
   RunTimers();
   RunTasks();
   SendNow();
+  pipe_.Close();
 }
 
 void EpollLoop::StayAwakeWhenBusy(std::vector<EventLoop*> data_loops) {

@@ -16,6 +16,7 @@
 #include "io/descriptor.h"
 #include "io/errand.h"
 #include "io/event_loop.h"
+#include "io/lending.h"
 
 namespace sluice::io {
 
@@ -90,6 +91,8 @@ class EpollLoop final : public EventLoop {
 
   [[nodiscard]] const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
   [[nodiscard]] const MappedFile* lender() const { return lender_; }
+  // Closed at the end of each turn.
+  [[nodiscard]] Pipe& pipe() { return pipe_; }
   // For the watcher being served, until it returns.
   [[nodiscard]] ByteSpan scratch() { return scratch_; }
 
@@ -111,6 +114,7 @@ class EpollLoop final : public EventLoop {
   Descriptor epoll_;
   std::shared_ptr<Mailbox> mailbox_;
   const MappedFile* lender_ = nullptr;
+  Pipe pipe_;
   Queue<&Watcher::to_serve_> to_serve_;
   Queue<&Watcher::to_flush_> to_flush_;
   std::multimap<Instant, Task> timers_;

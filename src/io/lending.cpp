@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kLeastFileBytes = 32 * kKiB;
 // or a pipe.
 constexpr std::size_t kLeastMemoryBytes = 96 * kKiB;
+// Takes a fragment of the usual size in one call.
+constexpr int kPipeBytes = 256 * kKiB;
 
 // splice has no MSG_NOSIGNAL, and this may be somebody else's program.
 class HeldSigpipe {
@@ -63,33 +65,41 @@ std::optional<off_t> OffsetIn(const MappedFile* lender, const iovec& part) {
   return static_cast<off_t>(offset);
 }
 
-// The pipe lasts for one call. Closing it takes back what the socket had no room for, and a
-// machine's hundred ranks do not use up their user's allowance of pipe buffers.
-std::size_t LendMemory(const Descriptor& socket, iovec part, bool more) {
+}  // namespace
+
+bool Pipe::Open() {
+  if (inlet_) return true;
   std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) return 0;
-  const Descriptor outlet(ends[0]);
-  const Descriptor inlet(ends[1]);
+  if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) return false;
+  outlet_ = Descriptor(ends[0]);
+  inlet_ = Descriptor(ends[1]);
+  // A refusal leaves it smaller, which also works.
+  fcntl(inlet_.get(), F_SETPIPE_SZ, kPipeBytes);
+  return true;
+}
+
+std::size_t Pipe::Lend(const Descriptor& socket, iovec part, bool more) {
+  if (!Open()) return 0;
   const HeldSigpipe sigpipe;
   const std::size_t length = part.iov_len;
   while (part.iov_len > 0) {
-    const std::size_t piped = Moved([&] { return vmsplice(inlet.get(), &part, 1, 0); });
+    const std::size_t piped = Moved([&] { return vmsplice(inlet_.get(), &part, 1, 0); });
     if (piped == 0) break;
     const unsigned flags = more || piped < part.iov_len ? SPLICE_F_MORE : 0;
     const std::size_t sent =
-        Moved([&] { return splice(outlet.get(), nullptr, socket.get(), nullptr, piped, flags); });
+        Moved([&] { return splice(outlet_.get(), nullptr, socket.get(), nullptr, piped, flags); });
     Skip(part, sent);
     if (sent < piped) {
       sigpipe.Discard();
+      Close();  // That takes back what the socket had no room for.
       break;
     }
   }
   return length - part.iov_len;
 }
 
-}  // namespace
-
-std::size_t SendSome(const Descriptor& socket, Segments& segments, const MappedFile* lender) {
+std::size_t SendSome(const Descriptor& socket, Segments& segments, const MappedFile* lender,
+                     Pipe& pipe) {
   const std::span<iovec> parts = segments.parts();
   const auto from_memory = [&](std::size_t index) {
     return segments.lendable(index) && parts[index].iov_len >= kLeastMemoryBytes;
@@ -103,7 +113,7 @@ std::size_t SendSome(const Descriptor& socket, Segments& segments, const MappedF
       lent = Moved(
           [&] { return sendfile(socket.get(), lender->descriptor(), &*offset, part.iov_len); });
     } else if (from_memory(first)) {
-      lent = LendMemory(socket, part, end < parts.size());
+      lent = pipe.Lend(socket, part, end < parts.size());
     }
     total += lent;
     Skip(part, lent);

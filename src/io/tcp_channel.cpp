@@ -1,5 +1,7 @@
 #include "io/tcp_channel.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -64,7 +66,15 @@ void TcpChannel::Serve(std::uint32_t events) {
   readable_ |= (events & EPOLLIN) != 0 || peer_done_;
   writable_ |= (events & EPOLLOUT) != 0;
   if (unsent_.bytes() > 0 || errand_) loop_.FlushSoon(*this);
-  if (readable_ && receiver_ != nullptr) Receive();
+  if (!readable_ || receiver_ == nullptr) return;
+  const Alive alive = self_;
+  receiving_ = true;
+  Receive(alive);
+  if (alive.expired()) return;
+  receiving_ = false;
+  // Many small replies, which are still in cache.
+  if (loop_.lender() != nullptr && unsent_.bytes() >= kLargeBodyBytes) Flush();
+  Cork(false);
 }
 
 void TcpChannel::OnResolved(Endpoints endpoints) {
@@ -131,15 +141,23 @@ void TcpChannel::Flush() {
   if (state_ != State::kOpen || !writable_ || unsent_.bytes() == 0) return;
   Segments segments;
   unsent_.Peek(segments, kBytesPerTurn);
-  const std::size_t sent = SendSome(socket_, segments, loop_.lender());
+  if (loop_.lender() != nullptr && segments.bytes() >= kLargeBodyBytes) Cork(true);
+  const std::size_t sent = SendSome(socket_, segments, loop_.lender(), loop_.pipe());
+  if (!receiving_) Cork(false);
   // A failure is left for the reading side to find, after the peer's last words.
   writable_ = sent == segments.bytes();
   const SendQueue::Chunks done = unsent_.Pop(sent);
   if (writable_ && unsent_.bytes() > 0) loop_.ServeAgain(*this);
 }
 
-void TcpChannel::Receive() {
-  const Alive alive = self_;
+// sendfile cannot say that more follows, so a lent body and its checksums would each end a packet.
+// Large replies to requests that arrived together share packets too.
+void TcpChannel::Cork(bool corked) {
+  if (std::exchange(corked_, corked) != corked && socket_)
+    SetOption(socket_, IPPROTO_TCP, TCP_CORK, int{corked});
+}
+
+void TcpChannel::Receive(const Alive& alive) {
   const std::uint64_t start = received_bytes_;
   while (readable_) {
     if (received_bytes_ - start >= kBytesPerTurn) return loop_.ServeAgain(*this);

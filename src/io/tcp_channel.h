@@ -33,12 +33,14 @@ class TcpChannel final : public Channel, private Watcher {
   std::shared_ptr<Errand> Delegate() override;
   // Takes back what the errand, if any, could not send. False while another thread is sending it.
   bool SettleErrand();
+  // While corked, the socket sends only full packets.
+  void Cork(bool corked);
 
   void OnResolved(Endpoints endpoints);
   void ConnectToNext(int last_error);
   void FinishConnecting();
 
-  void Receive();
+  void Receive(const Alive& alive);
   // These return false once nothing more is to be received; the channel may then be gone.
   bool ReadOnce(std::size_t lookahead_bytes, const Alive& alive);
   bool Parse(ByteView bytes, const Alive& alive);
@@ -58,6 +60,8 @@ class TcpChannel final : public Channel, private Watcher {
   bool accepted_ = false;
   bool readable_ = false;
   bool writable_ = false;
+  bool receiving_ = false;
+  bool corked_ = false;
   bool peer_done_ = false;  // The end of the stream is queued, and will raise no new edge.
   std::vector<Endpoint> untried_;
   std::string failure_;

@@ -25,7 +25,7 @@ class LendingTest : public testing::Test {
   std::size_t Lend(ByteView memory) {
     Segments segments;
     segments.Add(memory, true);
-    return SendSome(near_, segments, nullptr);
+    return SendSome(near_, segments, nullptr, pipe_);
   }
   Bytes Received() {
     Bytes received(memory_.size());
@@ -42,6 +42,7 @@ class LendingTest : public testing::Test {
 
   Descriptor near_;
   Descriptor far_;
+  Pipe pipe_;
   Bytes memory_ = Pattern(128 * kKiB);
 };
 
@@ -53,9 +54,21 @@ TEST_F(LendingTest, OnlyWhatIsLendableIsReadLate) {
   const Bytes sent = memory_;
   Segments copied;
   copied.Add(memory_);
-  ASSERT_EQ(SendSome(near_, copied, nullptr), memory_.size());
+  ASSERT_EQ(SendSome(near_, copied, nullptr, pipe_), memory_.size());
   memory_[100'000] ^= std::byte{1};
   EXPECT_EQ(Received(), sent);
+}
+
+TEST_F(LendingTest, WhatAFullSocketRefusedDoesNotGoWithTheNextLoan) {
+  const Bytes too_much(16 * kMiB, std::byte{1});
+  const std::size_t sent = Lend(too_much);
+  ASSERT_LT(sent, too_much.size());
+  std::size_t received = 0;
+  while (const std::size_t more = Received().size()) received += more;
+  EXPECT_EQ(received, sent);
+
+  ASSERT_EQ(Lend(memory_), memory_.size());
+  EXPECT_EQ(Received(), memory_);
 }
 
 TEST_F(LendingTest, WithNoDescriptorLeftForAPipeItCopies) {
