@@ -130,7 +130,7 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
     return;
   }
   const bool may_take_scratch = waiting_.empty() && scratch_share_ < kScratchShareBytes;
-  auto begun = server_.path.reads.Begin(request, head, may_take_scratch);
+  auto begun = server_.path.reads.Begin(request, head, may_take_scratch, server_.scratch.get());
   if (auto* answer = std::get_if<ReadAnswer>(&begun)) {
     const std::uint32_t share = answer->scratch ? ShareFor(answer->scratch->size()) : 0;
     scratch_share_ += share;

@@ -23,6 +23,7 @@ class DataConnection final : public io::Receiver,
     Receipt self;
     std::function<void()> on_transfer;             // One has begun to hold the store's memory.
     std::function<void(std::uint64_t key)> close;  // Destroys one.
+    std::unique_ptr<LocalScratch> scratch = path.reads.NewLocalScratch();
   };
 
   DataConnection(const Server& server, std::uint64_t key, std::unique_ptr<io::Channel> channel)

@@ -13,7 +13,11 @@ namespace sluice::store {
 class PoliteMutex {
  public:
   void lock() {
-    if (mutex_.try_lock()) return;
+    // Most holders are done in less time than it takes to put a thread to sleep and wake it.
+    for (int tries = 0; tries < kTries; ++tries) {
+      if (mutex_.try_lock()) return;
+      Pause();
+    }
     ++arrived_;
     mutex_.lock();
     ++admitted_;
@@ -26,6 +30,14 @@ class PoliteMutex {
   }
 
  private:
+  static constexpr int kTries = 40;
+
+  static void Pause() {
+#ifdef __x86_64__
+    for (int i = 0; i < 4; ++i) __builtin_ia32_pause();
+#endif
+  }
+
   std::mutex mutex_;
   std::atomic<std::uint64_t> arrived_ = 0;
   std::atomic<std::uint64_t> admitted_ = 0;

@@ -71,9 +71,15 @@ ReadService::ReadService(FragmentIndex& index, FlashTier* flash)
       memory_scratch_(kMemoryScratchBytes),
       flash_scratch_(kFlashScratchBytes) {}
 
+std::unique_ptr<LocalScratch> ReadService::NewLocalScratch() {
+  constexpr std::uint64_t kMost = 8;  // No node has more data threads by default.
+  return local_scratches_++ < kMost ? std::make_unique<LocalScratch>() : nullptr;
+}
+
 std::variant<ReadAnswer, ReadService::Deferred> ReadService::Begin(const wire::DataRequest& request,
                                                                    ByteView head,
-                                                                   bool may_take_scratch) {
+                                                                   bool may_take_scratch,
+                                                                   LocalScratch* local) {
   const FragmentId& id = *FragmentToRead(request);
   auto [copies, pin] = index_.Find(id);
   if (!copies.held()) return NoCopy(id);
@@ -84,9 +90,10 @@ std::variant<ReadAnswer, ReadService::Deferred> ReadService::Begin(const wire::D
     return InPlace(*plan, std::move(*pin));
   }
   if (pin && may_take_scratch) {
-    if (ScratchPool::Lease scratch = memory_scratch_.TryTake(ScratchBytes(*plan, *pin))) {
-      return FromMemory(request, *plan, *pin, std::move(scratch));
-    }
+    const std::uint64_t bytes = ScratchBytes(*plan, *pin);
+    ScratchPool::Lease scratch = local != nullptr ? local->TryTake(bytes) : nullptr;
+    if (!scratch) scratch = memory_scratch_.TryTake(bytes);
+    if (scratch) return FromMemory(request, *plan, *pin, std::move(scratch));
   }
   if (*deferred_bytes_ > kMaxDeferredBytes) return ReadAnswer{DataOutcome::kFailed};
   return std::make_shared<const DeferredRead>(head, id, *plan, deferred_bytes_);

@@ -1,0 +1,40 @@
+// Memory for the replies that one data thread gathers.
+//
+// Most are in a socket moments later, so the same bytes serve again while they are in that core's
+// cache. A pool that threads share costs a lock, and pulls its bytes from one core to another.
+#pragma once
+
+#include <memory>
+
+#include "store/aligned_buffer.h"
+#include "store/record.h"
+#include "store/scratch_pool.h"
+
+namespace sluice::store {
+
+// It and its leases stay on one thread. The leases may outlive it.
+class LocalScratch {
+ public:
+  // Any reply from a fragment of the usual size.
+  static constexpr std::uint64_t kBytes = RoundUp(BodyBytes(256 * kKiB), kCacheLineBytes);
+
+  // Null if there is no room. Room comes back only once every lease has ended.
+  [[nodiscard]] ScratchPool::Lease TryTake(std::uint64_t bytes) {
+    if (memory_.use_count() == 1) used_ = 0;
+    if (bytes > kBytes - used_) return nullptr;
+    const auto loan = std::make_shared<Loan>(Loan{memory_, memory_->bytes().subspan(used_, bytes)});
+    used_ += RoundUp(bytes, kCacheLineBytes);
+    return {loan, &loan->bytes};
+  }
+
+ private:
+  struct Loan {
+    std::shared_ptr<const AlignedBuffer> memory;
+    ByteSpan bytes;
+  };
+
+  std::shared_ptr<const AlignedBuffer> memory_ = std::make_shared<AlignedBuffer>(kBytes);
+  std::uint64_t used_ = 0;
+};
+
+}  // namespace sluice::store
