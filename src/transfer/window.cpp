@@ -44,6 +44,7 @@ void Window::NoteTurnAwaited(Duration waited) {
 Window::Share Window::Admit(std::uint64_t bytes, bool paced) {
   bytes = std::max(bytes, kLeastShareBytes);
   (paced ? paced_bytes_ : in_flight_bytes_) += bytes;
+  if (!paced && bytes == kLeastShareBytes) ++small_requests_;
   Spend(bytes);
   return {*this, bytes, paced};
 }
@@ -54,6 +55,10 @@ void Window::Return(const Share& share) {
     const Duration held_for = loop_.Now() - share.taken_at_;
     Adapt(share.bytes_, share.queued_ ? *share.queued_ : Queued(held_for));
     Rest(share.bytes_, held_for);
+    // Small requests that were replaced one by one would each take a packet, and so would their
+    // replies. Those still in flight bring the window back here.
+    if (share.bytes_ == kLeastShareBytes && --small_requests_ * kLeastShareBytes > limit_bytes_ / 2)
+      return;
   }
   Schedule();
 }

@@ -75,6 +75,7 @@ class Window {
   std::optional<Duration> quickest_;
   bool resting_ = false;
   std::uint64_t in_flight_bytes_ = 0;
+  std::uint64_t small_requests_ = 0;  // among those bytes
   std::uint64_t paced_bytes_ = 0;
   std::uint32_t crowded_for_stripes_ = 0;
   std::uint64_t spent_bytes_ = 0;
