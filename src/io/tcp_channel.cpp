@@ -153,8 +153,8 @@ void TcpChannel::Flush() {
 // sendfile cannot say that more follows, so a lent body and its checksums would each end a packet.
 // Large replies to requests that arrived together share packets too.
 void TcpChannel::Cork(bool corked) {
-  if (std::exchange(corked_, corked) != corked && socket_)
-    SetOption(socket_, IPPROTO_TCP, TCP_CORK, int{corked});
+  if (std::exchange(corked_, corked) == corked || !socket_) return;
+  SetOption(socket_, IPPROTO_TCP, TCP_CORK, corked ? 1 : 0);
 }
 
 void TcpChannel::Receive(const Alive& alive) {

@@ -57,8 +57,10 @@ void Window::Return(const Share& share) {
     Rest(share.bytes_, held_for);
     // Small requests that were replaced one by one would each take a packet, and so would their
     // replies. Those still in flight bring the window back here.
-    if (share.bytes_ == kLeastShareBytes && --small_requests_ * kLeastShareBytes > limit_bytes_ / 2)
-      return;
+    if (share.bytes_ == kLeastShareBytes) {
+      --small_requests_;
+      if (small_requests_ * kLeastShareBytes > limit_bytes_ / 2) return;
+    }
   }
   Schedule();
 }
