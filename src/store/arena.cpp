@@ -6,6 +6,8 @@
 #include <cstring>
 #include <limits>
 
+#include "geometry/strided.h"
+
 namespace sluice::store {
 namespace {
 
@@ -42,8 +44,9 @@ void CopyOut(const Spans& from, ByteSpan to) {
 }
 
 void CopyIn(ByteView from, const Spans& to) {
+  const geometry::Scatterer out(std::numeric_limits<std::uint64_t>::max());
   for (const ByteSpan span : to) {
-    std::memcpy(span.data(), from.data(), span.size());
+    out.Scatter(from.first(span.size()), span.data(), {.run_bytes = span.size()}, 0);
     from = from.subspan(span.size());
   }
 }

@@ -18,6 +18,7 @@ using Spans = boost::container::small_vector<ByteSpan, 2>;
 
 [[nodiscard]] Spans Slice(const Spans& spans, std::uint64_t offset, std::uint64_t bytes);
 void CopyOut(const Spans& from, ByteSpan to);
+// Writes past the cache, which no arena fits.
 void CopyIn(ByteView from, const Spans& to);
 // Whether the body of a record of `length` bytes agrees with its own checksums.
 [[nodiscard]] bool BodyMatches(const Spans& body, std::uint32_t length);

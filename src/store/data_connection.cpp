@@ -13,6 +13,8 @@ using wire::DataOutcome;
 constexpr std::uint32_t kScratchShareBytes = 512 * kKiB;
 // A peer that lets this much pile up in replies without bodies is not reading them.
 constexpr std::uint64_t kMaxUnsentHeadBytes = 512 * kKiB;
+// Smaller fragments are worth keeping in cache for their readers.
+constexpr std::uint32_t kLeastStagedBytes = 32 * kKiB;
 
 // Even an empty reply counts, so that one connection cannot fill the flash queue.
 std::uint32_t ShareFor(std::uint64_t reply_bytes) {
@@ -99,7 +101,12 @@ io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreF
       Arrival{request, what, server_.path.index.Reserve(what.fragment, what.length)});
   server_.on_transfer();
   const std::optional<Pin>& room = arrival_->reservation.room;
-  return room ? room->Body() : io::Landing{};
+  if (!room) return {};
+  // The kernel reads the memory that it receives into, and the arena's is cold.
+  if (server_.for_arrivals && what.length >= kLeastStagedBytes) {
+    arrival_->staged = server_.for_arrivals->TryTake(BodyBytes(what.length));
+  }
+  return arrival_->staged ? io::Landing{*arrival_->staged} : room->Body();
 }
 
 DataOutcome DataConnection::FinishStore(Arrival& arrival) {
@@ -107,7 +114,8 @@ DataOutcome DataConnection::FinishStore(Arrival& arrival) {
   const auto& [id, length] = arrival.what;
   auto& [state, room] = arrival.reservation;
   if (room) {
-    state = index.Commit(id, std::move(*room));
+    state = arrival.staged ? index.Commit(id, std::move(*room), *arrival.staged)
+                           : index.Commit(id, std::move(*room));
   } else if (state == Storing::kHeld && index.Find(id).copies.length != length) {
     return DataOutcome::kFailed;  // The copy that made this one needless has gone since.
   }
@@ -130,7 +138,7 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
     return;
   }
   const bool may_take_scratch = waiting_.empty() && scratch_share_ < kScratchShareBytes;
-  auto begun = server_.path.reads.Begin(request, head, may_take_scratch, server_.scratch.get());
+  auto begun = server_.path.reads.Begin(request, head, may_take_scratch, server_.for_replies.get());
   if (auto* answer = std::get_if<ReadAnswer>(&begun)) {
     const std::uint32_t share = answer->scratch ? ShareFor(answer->scratch->size()) : 0;
     scratch_share_ += share;

@@ -23,7 +23,8 @@ class DataConnection final : public io::Receiver,
     Receipt self;
     std::function<void()> on_transfer;             // One has begun to hold the store's memory.
     std::function<void(std::uint64_t key)> close;  // Destroys one.
-    std::unique_ptr<LocalScratch> scratch = path.reads.NewLocalScratch();
+    std::unique_ptr<LocalScratch> for_replies = path.reads.NewLocalScratch();
+    std::unique_ptr<LocalScratch> for_arrivals = path.reads.NewLocalScratch();
   };
 
   DataConnection(const Server& server, std::uint64_t key, std::unique_ptr<io::Channel> channel)
@@ -44,6 +45,7 @@ class DataConnection final : public io::Receiver,
     std::uint64_t request = 0;
     wire::StoreFragment what;
     FragmentIndex::Reservation reservation;
+    ScratchPool::Lease staged{};  // Where the body lands, if not in the reservation.
   };
   struct WaitingRead {
     std::uint64_t request = 0;

@@ -78,8 +78,19 @@ FragmentIndex::Reservation FragmentIndex::Reserve(const FragmentId& id, std::uin
 }
 
 Storing FragmentIndex::Commit(const FragmentId& id, Pin room) {
+  if (!BodyMatches(room.Body(), room.slot_.length)) return Storing::kDamaged;
+  return Publish(id, std::move(room));
+}
+
+Storing FragmentIndex::Commit(const FragmentId& id, Pin room, ByteView body) {
+  const std::uint32_t length = room.slot_.length;
+  if (!BlocksMatch(body, length, {0, length})) return Storing::kDamaged;
+  CopyIn(body, room.Body());
+  return Publish(id, std::move(room));
+}
+
+Storing FragmentIndex::Publish(const FragmentId& id, Pin room) {
   const Slot slot = room.slot_;
-  if (!BodyMatches(room.Body(), slot.length)) return Storing::kDamaged;
   WriteHeader({owner_, id, slot.length, room.scattered()}, room.record_.front());
 
   const Change change(*this);

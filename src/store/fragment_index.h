@@ -70,7 +70,9 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] Status Recover();
 
   [[nodiscard]] Reservation Reserve(const FragmentId& id, std::uint32_t length);
+  // Both check the body: the first where it lies in the room, the second before copying it there.
   [[nodiscard]] Storing Commit(const FragmentId& id, Pin room);
+  [[nodiscard]] Storing Commit(const FragmentId& id, Pin room, ByteView body);
   [[nodiscard]] Found Find(const FragmentId& id);
   // No copy is held, and none can be in a segment that has yet to be read.
   [[nodiscard]] bool ProvablyAbsent(const FragmentId& id) const;
@@ -135,6 +137,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   // Every change to one fragment: gives up the copies that `after` lacks.
   void Set(const FragmentId& id, const Copies& before, const Copies& after);
   [[nodiscard]] bool IndexHasRoom(Generation generation) const;
+  [[nodiscard]] Storing Publish(const FragmentId& id, Pin room);
   [[nodiscard]] Pin PinSlot(Slot slot);
   void Retire(Slot slot);
   void ReleaseSegment(SegmentNumber segment);

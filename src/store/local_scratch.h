@@ -1,6 +1,6 @@
-// Memory for the replies that one data thread gathers.
+// Memory for payload that passes through one data thread: gathered replies, or arriving fragments.
 //
-// Most are in a socket moments later, so the same bytes serve again while they are in that core's
+// Most has moved on moments later, so the same bytes serve again while they are in that core's
 // cache. A pool that threads share costs a lock, and pulls its bytes from one core to another.
 #pragma once
 

@@ -72,7 +72,7 @@ ReadService::ReadService(FragmentIndex& index, FlashTier* flash)
       flash_scratch_(kFlashScratchBytes) {}
 
 std::unique_ptr<LocalScratch> ReadService::NewLocalScratch() {
-  constexpr std::uint64_t kMost = 8;  // No node has more data threads by default.
+  constexpr std::uint64_t kMost = 16;  // Two for each of the most data threads by default.
   return local_scratches_++ < kMost ? std::make_unique<LocalScratch>() : nullptr;
 }
 

@@ -23,10 +23,7 @@ class TieredStore final : public Store {
   bool Insert(const FragmentId& id, std::uint32_t length, ByteView body) override {
     Check(IsFragmentLength(length) && body.size() == BodyBytes(length), "a whole fragment");
     auto [state, room] = index_->Reserve(id, length);
-    if (room) {
-      CopyIn(body, room->Body());
-      state = index_->Commit(id, std::move(*room));
-    }
+    if (room) state = index_->Commit(id, std::move(*room), body);
     return state == Storing::kHeld;
   }
 

@@ -49,7 +49,7 @@ void WeightedSum::Add(Weight weight, ByteView term) {
   term = term.first(std::min(term.size(), out_.size()));
   if (std::exchange(empty_, false)) {
     const ByteView copied = weight == 1 ? term : ByteView();
-    std::ranges::copy(copied, out_.begin());
+    std::copy_n(copied.data(), copied.size(), out_.data());  // With pointers, this is memmove.
     std::ranges::fill(out_.subspan(copied.size()), std::byte{0});
     if (weight == 1) return;
   }

@@ -92,6 +92,21 @@ TEST_F(DataServerTest, AMalformedFrameClosesOnlyItsConnection) {
   EXPECT_EQ(peer_->Put(Id(1), 100), DataOutcome::kDone);
 }
 
+TEST_F(DataServerTest, AFragmentIsCheckedWhetherItLandsInScratchOrInTheArena) {
+  std::uint32_t index = 0;
+  for (const std::uint32_t length : {1000U, 100'001U, kMaxFragmentBytes}) {
+    FragmentId id = Id(1);
+    id.index = ++index;
+    Bytes damaged = BodyOf(id, length);
+    damaged[length - 1] ^= std::byte{1};
+    EXPECT_EQ(peer_->Await(peer_->Send(wire::StoreFragment{id, length}, damaged)).reply.outcome,
+              DataOutcome::kInvalid);
+    EXPECT_EQ(peer_->OutcomeOf(wire::ReadBlocks{id, 0, length}), DataOutcome::kAbsent);
+    EXPECT_EQ(peer_->Put(id, length), DataOutcome::kDone);
+    EXPECT_EQ(peer_->Ask(wire::ReadBlocks{id, 0, length}).body, BodyOf(id, length));
+  }
+}
+
 TEST_F(DataServerTest, ADuplicateChangesNothing) {
   ASSERT_EQ(peer_->Put(Id(1), 100), DataOutcome::kDone);
   EXPECT_EQ(peer_->Ask(wire::StoreFragment{Id(1), 100}, BodyOf(Id(2), 100)).reply.outcome,
