@@ -36,6 +36,14 @@ contains
     integer(c_int) :: code
 
     call self%free()
+    if (present(expected_bytes)) then
+      if (to_int64(expected_bytes) < 0) &
+        call refuse(status, "expected_bytes must be an integer that is not negative")
+    end if
+    if (present(queue_limit)) then
+      if (queue_limit < 0) call refuse(status, "queue_limit is negative; 0 is no limit")
+    end if
+    if (status%failed()) return
     code = c_declaration_new(int(participants, c_int32_t), self%handle)
     if (code == sluice_ok .and. present(fill_timeout)) &
       code = c_set_fill_timeout(self%handle, to_milliseconds(fill_timeout))

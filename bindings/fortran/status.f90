@@ -16,7 +16,7 @@ module sluice_statuses
   type, public :: sluice_status
     integer :: code = sluice_ok
     character(:), allocatable :: message  ! Empty after a success.
-    integer(c_int64_t) :: step = -1       ! Set with sluice_incomplete and sluice_rewound.
+    integer(c_int64_t) :: step = -1       ! The step that the failure names, if any.
   contains
     procedure :: failed, retryable
   end type

@@ -32,6 +32,10 @@ program mistakes
   padded = "t"
   call layout%set_array(padded, sluice_float32, status, [4, 3]); call ok()
 
+  call never_created%create(1, status, expected_bytes=1e6)
+  call refused(sluice_invalid_argument, "expected_bytes")
+  call never_created%create(1, status, queue_limit=-1)
+  call refused(sluice_invalid_argument, "queue_limit")
   call writer%put(0, "t", t, status, declaration=never_created)
   call refused(sluice_invalid_argument, "not been created")
   call writer%put(0, never_set, status, layout)
@@ -60,6 +64,9 @@ program mistakes
   t = 0
   call step%get(padded, t, status); call ok()
   call expect(all(t == 1), "padded and trimmed names match")
+
+  call client%retire("ocean", "analysis", status, rank=-1)  ! In C, that is the whole group.
+  call refused(sluice_invalid_argument, "negative")
 
   call client%rewind("ocean", 0, status); call ok()
   call writer%put(1, "t", t, status, declaration=layout)
