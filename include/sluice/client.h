@@ -142,8 +142,8 @@ class SLUICE_API Reader {
 struct ClientOptions {
   std::string cluster_file{};  // Empty: $SLUICE_CLUSTER. It need not exist yet.
   Timeout connect_timeout = kDefaultTimeout;
-  // Polled about every 100 ms on a thread that is blocked in a call, with no lock held. True ends
-  // that call with kCancelled, and the client stays usable.
+  // Polled about every 100 ms on a thread that is blocked in a call, and as an open or a Next ends,
+  // with no lock held. True ends that call with kCancelled, and the client stays usable.
   std::function<bool()> interrupted{};
 };
 

@@ -49,7 +49,8 @@ enum {
 
 // The message of this thread's last failed call. Valid until its next failed call.
 const char* sluice_error_message(void);
-// The step that this thread's last failure names (SLUICE_INCOMPLETE, SLUICE_REWOUND), or -1.
+// The step that this thread's last failure names, or -1. SLUICE_INCOMPLETE and SLUICE_REWOUND name
+// one, and so does SLUICE_DATA_LOST if the ledger was salvaged.
 int64_t sluice_error_step(void);
 // A stable lower-case name, such as "end_of_stream".
 const char* sluice_code_name(sluice_code code);
@@ -132,8 +133,8 @@ sluice_code sluice_declaration_set_queue_limit(sluice_declaration* declaration, 
 
 typedef struct sluice_client sluice_client;
 
-// Polled about every 100 ms on a thread that is blocked in a call. True ends that call with
-// SLUICE_CANCELLED, and the client stays usable.
+// Polled about every 100 ms on a thread that is blocked in a call, and as an open or a next ends.
+// True ends that call with SLUICE_CANCELLED, and the client stays usable.
 typedef bool (*sluice_interrupt_hook)(void* context);
 
 // `cluster_file` NULL or empty: $SLUICE_CLUSTER. The file need not exist yet.

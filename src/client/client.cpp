@@ -8,7 +8,7 @@ namespace sluice {
 namespace client {
 namespace {
 
-template <class T = void>
+template <class T>
 Session::Steps<T> Refuse(Error error) {
   co_return Fail(std::move(error));
 }
@@ -22,11 +22,11 @@ Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, S
                {pieces.begin(), pieces.end()},
                options.seal,
                mode == Mode::kBlocking};
+  if (!schema) call.valid = Fail(schema.error());
   return Call<void>::Start(writer, mode, options.timeout,
-                           [state = writer->state, schema, call = std::move(call)](
+                           [state = writer->state, call = std::move(call)](
                                Session& session, Attempts& attempts) mutable {
-                             return schema ? session.Put(attempts, state, std::move(call))
-                                           : Refuse(schema.error());
+                             return session.Put(attempts, state, std::move(call));
                            });
 }
 
@@ -38,6 +38,9 @@ Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode
           Session& session, Attempts& attempts) {
         return named ? session.OpenWriter(attempts, stream, participant)
                      : Refuse<Session::WriterPtr>(named.error());
+      },
+      [](Session& session, const Result<Session::WriterPtr>& unseen) {
+        if (unseen) session.Abandon(**unseen);
       });
 }
 
@@ -51,10 +54,14 @@ Pending<void> StartEndWriter(const std::shared_ptr<WriterHandle>& writer, Mode m
 
 Pending<OpenStep> StartOpen(const std::shared_ptr<ReaderHandle>& reader, Mode mode,
                             std::optional<Step> step, Timeout timeout) {
-  return Call<OpenStep>::Start(reader, mode, timeout,
-                               [state = reader->state, step](Session& session, Attempts& attempts) {
-                                 return session.Open(attempts, state, step);
-                               });
+  return Call<OpenStep>::Start(
+      reader, mode, timeout,
+      [state = reader->state, step](Session& session, Attempts& attempts) {
+        return session.Open(attempts, state, step);
+      },
+      [state = reader->state](Session& session, const Result<Session::StepPtr>& unseen) {
+        session.UndoOpen(*state, unseen);
+      });
 }
 
 Pending<void> StartGet(const std::shared_ptr<StepHandle>& step, Mode mode,

@@ -82,8 +82,10 @@ bool Driver::Done(const Slot& slot) {
   return slot.done;
 }
 
-void Driver::Wait(const std::shared_ptr<Slot>& slot) {
-  if (!Await(*slot, static_cast<bool>(interrupted_))) Cancel(slot);
+bool Driver::Wait(const std::shared_ptr<Slot>& slot) {
+  const bool ended = Await(*slot, static_cast<bool>(interrupted_));
+  if (!ended) Cancel(slot);
+  return ended;
 }
 
 void Driver::Cancel(const std::shared_ptr<Slot>& slot) {

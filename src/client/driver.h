@@ -20,6 +20,8 @@ enum class Mode : std::uint8_t { kBlocking, kBackground };
 
 class Driver {
  public:
+  static tl::unexpected<Error> Cancelled() { return Fail(Code::kCancelled, "cancelled"); }
+
   // What a caller and the loop share about one call.
   struct Slot {
     Mode mode = Mode::kBlocking;
@@ -29,7 +31,7 @@ class Driver {
   };
   template <class T>
   struct Outcome : Slot {
-    Result<T> result = Fail(Code::kCancelled, "cancelled");  // Read it once the call is done.
+    Result<T> result = Cancelled();  // Read it once the call is done.
   };
 
   [[nodiscard]] static Result<std::shared_ptr<Driver>> Create(ClientOptions options);
@@ -61,8 +63,9 @@ class Driver {
   }
 
   [[nodiscard]] bool Done(const Slot& slot);
-  // Cancels the call if the program interrupts the wait.
-  void Wait(const std::shared_ptr<Slot>& slot);
+  // If the program interrupts the wait, it cancels the call and returns false.
+  bool Wait(const std::shared_ptr<Slot>& slot);
+  [[nodiscard]] bool Interrupted() const { return interrupted_ && interrupted_(); }
   void Cancel(const std::shared_ptr<Slot>& slot);
   // Runs `task` on the loop soon, without waiting.
   void Tell(std::function<void(Session&)> task);

@@ -47,81 +47,91 @@ struct WriterHandle : Handle<WriterState> {
   std::shared_ptr<const Schema> last_schema;
 };
 
-// What the session returns for a call's T, the handle that then owns it, and what must be undone if
-// the caller never takes it.
+// What the session returns for a call's T, and the handle that then owns it.
 template <class T>
 struct Yield {
   using Raw = void;
-  using Handle = void;
 };
 template <>
 struct Yield<OpenStep> {
   using Raw = Session::StepPtr;
   using Handle = StepHandle;
-  static void Undo(Session& session, StepState& step) { session.UndoOpen(step); }
 };
 template <>
 struct Yield<Writer> {
   using Raw = Session::WriterPtr;
   using Handle = WriterHandle;
-  static void Undo(Session& session, WriterState& writer) { session.Abandon(writer); }
 };
 
 template <class T>
 class Call {
  public:
   using Raw = typename Yield<T>::Raw;
+  // For a call that opens something. Runs on the loop if the caller never sees the result.
+  using Undo = std::function<void(Session&, const Result<Raw>&)>;
 
   template <class Owner, class Make>
   static Pending<T> Start(const std::shared_ptr<Owner>& owner, Mode mode, Timeout timeout,
-                          Make make) {
-    return Start(owner, owner->driver, mode, timeout, std::move(make));
+                          Make make, Undo undo = nullptr) {
+    return Start(owner, owner->driver, mode, timeout, std::move(make), std::move(undo));
   }
   template <class Make>
   static Pending<T> Start(std::shared_ptr<const void> owner, const std::shared_ptr<Driver>& driver,
-                          Mode mode, Timeout timeout, Make make) {
+                          Mode mode, Timeout timeout, Make make, Undo undo) {
     auto slot = driver->Start<Raw>(mode, timeout, std::move(make));
-    return Pending<T>(std::make_unique<Call>(std::move(owner), driver, std::move(slot)));
+    return Pending<T>(
+        std::make_unique<Call>(std::move(owner), driver, std::move(slot), std::move(undo)));
   }
 
   Call(std::shared_ptr<const void> owner, std::shared_ptr<Driver> driver,
-       std::shared_ptr<Driver::Outcome<Raw>> slot)
-      : owner_(std::move(owner)), driver_(std::move(driver)), slot_(std::move(slot)) {}
+       std::shared_ptr<Driver::Outcome<Raw>> slot, Undo undo)
+      : owner_(std::move(owner)),
+        driver_(std::move(driver)),
+        slot_(std::move(slot)),
+        undo_(std::move(undo)) {}
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
   ~Call() {
     driver_->Cancel(slot_);
-    if constexpr (!std::is_void_v<T>) {
-      if (handle_ || !slot_->result) return;
-      driver_->Tell([raw = *slot_->result](Session& session) { Yield<T>::Undo(session, *raw); });
-    }
+    if (undo_ && !published_) Retract();
   }
 
   bool Done() { return driver_->Done(*slot_); }
   Result<T> Wait() {
-    driver_->Wait(slot_);
-    return Publish();
-  }
-
- private:
-  using Handle = typename Yield<T>::Handle;
-
-  Result<T> Publish() {
+    const bool interrupted = !driver_->Wait(slot_);
     if constexpr (std::is_void_v<T>) {
       return slot_->result;
     } else {
-      return slot_->result.map([this](const Raw& raw) {
-        std::call_once(published_, [&] { handle_ = std::make_shared<Handle>(driver_, raw); });
-        return T(handle_);
-      });
+      // A program that is interrupted may never look at the result, as when a Python exception is
+      // on its way. So an interrupt wins even over a result that has just come.
+      std::call_once(publishing_,
+                     [&] { published_ = Publish(interrupted || driver_->Interrupted()); });
+      return *published_;
     }
+  }
+
+ private:
+  Result<T> Publish(bool interrupted) requires(!std::is_void_v<T>) {
+    if (interrupted) {
+      Retract();
+      return Driver::Cancelled();
+    }
+    return slot_->result.map([this](const Raw& raw) {
+      return T(std::make_shared<typename Yield<T>::Handle>(driver_, raw));
+    });
+  }
+
+  void Retract() {
+    driver_->Tell(
+        [undo = undo_, unseen = slot_->result](Session& session) { undo(session, unseen); });
   }
 
   std::shared_ptr<const void> owner_;
   std::shared_ptr<Driver> driver_;
   std::shared_ptr<Driver::Outcome<Raw>> slot_;
-  std::once_flag published_;
-  std::shared_ptr<Handle> handle_;
+  Undo undo_;
+  std::once_flag publishing_;
+  std::optional<Result<T>> published_;
 };
 
 }  // namespace sluice::client

@@ -54,6 +54,7 @@ Session::Steps<void> Session::EnterEra(Attempts& attempts, ReaderState& reader) 
 Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr reader,
                                                std::optional<Step> step) {
   attempts.Concern(reader->stream, step);
+  if (auto rewound = std::exchange(reader->untold_rewind, std::nullopt)) co_return Fail(*rewound);
   const Result<core::Epoch> epoch = co_await EpochOf(attempts, *reader);
   if (!epoch) co_return Fail(epoch.error());
   wire::Open open{
@@ -221,12 +222,19 @@ Session::Steps<void> Session::Unpin(Attempts& attempts, StepPtr step) {
 }
 
 void Session::Abandon(StepState& step) {
-  if (std::exchange(step.pinned, false)) gateway_.Tell(UnpinOf(step));
+  if (std::exchange(step.pinned, false)) SayGoodbye(UnpinOf(step));
 }
 
-void Session::UndoOpen(StepState& step) {
-  if (step.first_open) step.reader->opened.erase(step.pin.step);
-  Abandon(step);
+void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
+  if (unseen) {
+    StepState& step = **unseen;
+    if (step.first_open) reader.opened.erase(step.pin.step);
+    return Abandon(step);
+  }
+  const Error& error = unseen.error();
+  if (error.code == Code::kIncomplete && error.step) reader.incomplete.erase(*error.step);
+  if (error.code == Code::kRewound) reader.untold_rewind = error;
+  if (error.code == Code::kDataLost) reader.knows_of_loss = false;
 }
 
 }  // namespace sluice::client

@@ -141,6 +141,16 @@ Session::Steps<core::Outcome> Session::Submit(Attempts& attempts, wire::Request:
   co_return outcome;
 }
 
+void Session::SayGoodbye(core::StreamCommand command) {
+  // It may end before Run returns, so its place is given up by a task of its own.
+  const auto place = goodbyes_.emplace(goodbyes_.end());
+  *place = Run<core::Outcome>(
+      kForever, [&](Attempts& attempts) { return Submit(attempts, std::move(command)); },
+      [this, place](const auto&) {
+        loop_.Post(lifetime_.Guard([this, place] { goodbyes_.erase(place); }));
+      });
+}
+
 Session::Steps<core::Outcome> Session::Sync(Attempts& attempts, const std::string& stream) {
   return Submit(attempts, SyncOf(stream));
 }

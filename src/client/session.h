@@ -70,6 +70,7 @@ struct ReaderState {
   std::set<Step> opened{};      // And not released.
   std::set<Step> incomplete{};  // Reported as such, and not opened or released since.
   bool knows_of_loss = false;
+  std::optional<Error> untold_rewind{};  // `epoch` is past it already.
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
 };
@@ -100,6 +101,7 @@ struct PutCall {
   bool seal = true;
   bool watched = true;                    // The caller sees the result before making its next call.
   std::optional<core::Commit> offered{};  // What a try may have committed, without its placement.
+  Status valid{};                         // What was found wrong before the call reached the loop.
 };
 
 class Session {
@@ -131,7 +133,7 @@ class Session {
   Steps<void> Put(Attempts& attempts, WriterPtr writer, PutCall call);
   // `state` is kClosed or kDetached.
   Steps<void> EndWriter(Attempts& attempts, WriterPtr writer, core::WriterState state);
-  // Tells the cluster, without waiting, that a writer went without being ended.
+  // Sees to it, without waiting, that the cluster hears of a writer that went without being ended.
   void Abandon(WriterState& writer);
 
   // reading.cpp. With no step, Open is Reader::Next.
@@ -143,8 +145,8 @@ class Session {
   Steps<void> Unpin(Attempts& attempts, StepPtr step);
   // Ends the pin without waiting.
   void Abandon(StepState& step);
-  // For a step that the caller never saw, which Next must therefore offer again.
-  void UndoOpen(StepState& step);
+  // For an outcome that the caller never saw. What a reader tells only once, it will tell again.
+  void UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen);
 
   // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind; its token or
   // `as_of` is filled in here.
@@ -175,6 +177,9 @@ class Session {
   Steps<Answer> Insist(Attempts& attempts, wire::Request::What what);
   // Tries until the ledger has applied it. An outcome with an error is returned as that error.
   Steps<core::Outcome> Submit(Attempts& attempts, wire::Request::What what);
+  // Submits with nobody waiting, for as long as the session lasts. While it does, it renews the
+  // lease that the command would end.
+  void SayGoodbye(core::StreamCommand command);
   static core::StreamCommand SyncOf(const std::string& stream) { return {stream, 0, core::Sync{}}; }
   // Waits for the gateway to catch up with the ledger.
   Steps<core::Outcome> Sync(Attempts& attempts, const std::string& stream);
@@ -215,6 +220,8 @@ class Session {
   std::uint64_t max_parcel_bytes_ = 0;
   Instant decided_at_;  // When Decide last had an answer.
   GatewayLink gateway_;
+  std::list<std::unique_ptr<Operation>> goodbyes_;
+  io::Lifetime lifetime_;
 };
 
 // The part of an operation that does not depend on its result's type.

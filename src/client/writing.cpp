@@ -87,6 +87,7 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Attempts& attempts, std::
 Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall call) {
   attempts.Concern(writer->stream, call.step);
   if (!call.seal && !call.watched) writer->unconfirmed[call.step].insert(BoxesOf(call.pieces));
+  if (!call.valid) co_return call.valid;
   Turn turn(*this, *writer);
   co_await turn.reached;
   putting_[writer->token] = call.step;
@@ -231,7 +232,7 @@ Session::Steps<void> Session::EndWriter(Attempts& attempts, WriterPtr writer,
 void Session::Abandon(WriterState& writer) {
   // Its lease passes to a session that will never renew it.
   if (std::exchange(writer.ended, true)) return;
-  gateway_.Tell(SetWriter(writer, core::WriterState::kAttached, Draw<SessionId>(), host_));
+  SayGoodbye(SetWriter(writer, core::WriterState::kAttached, Draw<SessionId>(), host_));
 }
 
 }  // namespace sluice::client

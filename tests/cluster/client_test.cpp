@@ -172,6 +172,18 @@ TEST_F(BackgroundCalls, ThatFailedKeepALaterSealFromLeavingAHole) {
   EXPECT_TRUE(Ok(flow.Consume(0)));
 }
 
+TEST_F(BackgroundCalls, WithABadDeclarationKeepALaterSealFromLeavingAHole) {
+  Start();
+  Flow flow = NewFlow();
+  const Slice slice = Slice::Produced(flow.spec(), 0, 0);
+  Must(flow.Declare(0));
+  Declaration wrong = flow.spec().declaration();
+  wrong.consumers.clear();
+  Pending<void> put = flow.writer().StartPut(0, wrong, slice.Sources(), {.seal = false});
+  EXPECT_TRUE(FailsWith(flow.writer().Put(0, {}), Code::kCancelled, "earlier non-blocking put"));
+  EXPECT_TRUE(FailsWith(put.Wait(), Code::kInvalidArgument, "one consumer"));
+}
+
 TEST_F(BackgroundCalls, ACancelledPutNeverReadsTheCallersMemoryAgain) {
   Start({.nodes = 4});
   Flow flow = NewFlow({.bytes = 8 * kMiB});
@@ -224,6 +236,41 @@ TEST_F(BackgroundCalls, ACancelledOpenLeavesNoPinAndSkipsNoStep) {
   EXPECT_EQ(Must(flow.reader().Next(10s)).step(), 0);
 }
 
+void DropTheNextAnswer(const Reader& reader) {
+  const Pending<OpenStep> unseen = reader.StartNext(kPatience);
+  ASSERT_TRUE(Eventually([&] { return unseen.Done(); }));
+}
+
+TEST_F(BackgroundCalls, ACancelledOpenHidesNoRewind) {
+  Start();
+  Flow flow = NewFlow();
+  Must(flow.Produce(0, 2));
+  Must(flow.Consume(0, 2));
+  Must(flow.client().Rewind(flow.stream(), 1));
+  Must(NewFlow({.attempt = 1}).Produce(1));
+  DropTheNextAnswer(flow.reader());
+  DropTheNextAnswer(flow.reader());
+
+  const Result<OpenStep> told = flow.reader().Next(kPatience);
+  ASSERT_TRUE(FailsWith(told, Code::kRewound));
+  EXPECT_EQ(told.error().step, 1);
+  EXPECT_EQ(Must(flow.reader().Next(kPatience)).step(), 1);
+}
+
+TEST_F(BackgroundCalls, ACancelledOpenHidesNoStepThatWasGivenUp) {
+  Start();
+  Flow flow = NewFlow({.consumers = 2, .fill_timeout = 100ms});
+  Must(flow.Declare(0));
+  ASSERT_TRUE(FailsWith(flow.reader(0).Next(kPatience), Code::kIncomplete));
+  Must(flow.reader(0).Release(0));
+  Must(flow.Produce(1));
+  DropTheNextAnswer(flow.reader(1));
+
+  const Result<OpenStep> told = flow.reader(1).Next(kPatience);
+  ASSERT_TRUE(FailsWith(told, Code::kIncomplete));
+  EXPECT_EQ(told.error().step, 0);
+}
+
 TEST_F(BackgroundCalls, OutliveTheHandlesThatStartedThem) {
   Start();
   const FlowSpec spec;
@@ -270,6 +317,21 @@ TEST_F(Waiting, OutlastsARestartOfEveryNode) {
   Must(flow.Consume(0));
   EXPECT_TRUE(Ok(put.get()));
   EXPECT_TRUE(Ok(got.get()));
+}
+
+TEST_F(Waiting, EndsForAWriterAndAPinThatWereDroppedWhileTheClusterWasDown) {
+  Start();
+  Flow flow = NewFlow({.fill_timeout = 1s});
+  {
+    Flow dropped(flow.client(), flow.spec());
+    Must(dropped.Produce(0));
+    const OpenStep open = Must(dropped.reader().Open(0, kPatience));
+    for (NodeId node = 0; node < nodes(); ++node) Must(cluster().Kill(node));
+  }
+  ASSERT_TRUE(FailsWith(flow.client().GetStatus(kMoment), Code::kUnavailable));
+  Must(cluster().Up());
+  EXPECT_TRUE(FailsWith(flow.reader().Open(1, kPatience), Code::kProducerLost));
+  AwaitState(flow, 0, BufferState::kReady);
 }
 
 TEST_F(Waiting, CanBeInterruptedAndTheClientGoesOn) {
