@@ -31,11 +31,19 @@ std::optional<DType> PlainDType(const Py_buffer& buffer) {
   return (at % 2 == 0 ? kSigned : kUnsigned).at(std::countr_zero<std::size_t>(buffer.itemsize));
 }
 
+// Subclasses count, such as that of numpy.ma.masked. Going by name saves importing numpy.ma.
+bool IsMasked(py::handle data) {
+  for (const PyTypeObject* type = Py_TYPE(data.ptr()); type != nullptr; type = type->tp_base) {
+    if (std::string_view(type->tp_name) == "MaskedArray") return true;
+  }
+  return false;
+}
+
 template <class P>
 py::memoryview ViewOf(py::handle data, std::string_view array) {
   const bool is_buffer = PyObject_CheckBuffer(data.ptr()) != 0;
   if constexpr (std::is_same_v<P, Source>) {
-    if (std::string_view(Py_TYPE(data.ptr())->tp_name) == "MaskedArray") {
+    if (IsMasked(data)) {
       Raise({Code::kInvalidArgument,
              fmt::format("the mask of '{}' would be lost: put its .filled(value)", array)});
     }

@@ -67,6 +67,7 @@ class Reader:
 
     def _wrap(self, native: _native.Step) -> Step:
         # Declarations repeat, and comparing two in C++ costs far less than converting one.
-        if self._catalog is None or not native.is_declared_as(compiled(self._catalog.declaration)):
-            self._catalog = Catalog(native.declaration())
-        return Step(native, self._stream, self._catalog, self.timeout)
+        catalog = self._catalog  # Another thread may replace it.
+        if catalog is None or not native.is_declared_as(compiled(catalog.declaration)):
+            catalog = self._catalog = Catalog(native.declaration())
+        return Step(native, self._stream, catalog, self.timeout)

@@ -9,6 +9,7 @@ from typing import SupportsIndex
 from . import _native
 from ._handle import Handle
 from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten
+from .errors import CancelledError, RetryableError
 
 
 class PendingPut:
@@ -86,7 +87,8 @@ class Writer:
     ) -> PendingPut:
         """As `put`, but returns at once.
 
-        If it fails and nobody waits for it, a later call of this writer raises the error.
+        If it fails and nobody waits for it, a later call of this writer raises the error. A
+        retryable one comes as the cause of a CancelledError: it is this put that must be repeated.
         """
         self._collect(block=False)
         put = PendingPut(
@@ -115,8 +117,12 @@ class Writer:
         with self._collecting:
             while self._pending and (block or self._pending[0].done()):
                 put = self._pending.pop(0)
-                if not put._reported:
-                    put.wait()
+                try:
+                    if not put._reported:
+                        put.wait()
+                except RetryableError as error:
+                    # Repeating the present call would succeed, and leave that put out.
+                    raise CancelledError(f"an earlier start_put failed: {error}") from error
 
 
 def _optional(declaration: Declaration | None) -> _native.Declaration | None:

@@ -10,7 +10,8 @@ class SluiceError(Exception):
     """The same number as in C, C++ and Fortran."""
 
     step: int | None = None
-    """Set on IncompleteError, and on RewoundError, where it is the first step discarded."""
+    """Set on IncompleteError, on RewoundError (the first step discarded), and on DataLostError if
+    the ledger was salvaged (the first step in doubt)."""
 
 
 class RetryableError(SluiceError):
@@ -72,7 +73,7 @@ class RewoundError(SluiceError):
 
 
 class DataLostError(SluiceError):
-    """More fragments are proven gone than the parity covers."""
+    """More is proven gone than the parity, or the ledger's voters, cover."""
 
     code = 16
 
@@ -123,7 +124,7 @@ class DeniedError(SluiceError):
 
 
 class CancelledError(SluiceError):
-    """The call was cancelled, or interrupted earlier."""
+    """The call was cancelled or interrupted, or it followed a `start_put` that failed."""
 
     code = 30
 

@@ -17,7 +17,17 @@ from numpy.testing import assert_array_equal
 
 import sluice
 from sluice import Client, errors
-from support import MIB, hand_over, put_steps, run_forked, run_program, running_cluster, skip_all
+from sluice._model import compiled
+from support import (
+    MIB,
+    declaration_of,
+    hand_over,
+    put_steps,
+    run_forked,
+    run_program,
+    running_cluster,
+    skip_all,
+)
 
 
 @contextlib.contextmanager
@@ -61,6 +71,23 @@ def test_threads_share_one_client(client: Client, stream: str) -> None:
         assert len(list(pool.map(round_trip, range(32)))) == 32
 
 
+def test_threads_that_share_a_reader_each_see_their_own_steps_arrays(
+    client: Client, stream: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def compiled_after_a_thread_switch(declaration: sluice.Declaration) -> object:
+        monkeypatch.undo()
+        reader.open(1)
+        return compiled(declaration)
+
+    with client.writer(stream) as writer:
+        for step, arrays in enumerate([{"t": np.arange(5)}, {"t": np.arange(2)}]):
+            writer.put(step, arrays, declaration_of(arrays))
+    reader = client.reader(stream, "analysis")
+    reader.open(0)
+    monkeypatch.setattr("sluice._reader.compiled", compiled_after_a_thread_switch)
+    assert_array_equal(reader.open(0)["t"][:], np.arange(5))
+
+
 def test_ctrl_c_ends_a_connect(tmp_path: Path) -> None:
     with interrupted():
         sluice.connect(tmp_path / "cluster.json", timeout=None)
@@ -73,6 +100,26 @@ def test_ctrl_c_ends_a_wait_for_a_step(client: Client, stream: str) -> None:
     with client.writer(stream) as writer:
         put_steps(writer, range(2))
     assert skip_all(reader) == [0, 1]
+
+
+def test_ctrl_c_just_before_a_step_arrives_does_not_skip_it(client: Client, stream: str) -> None:
+    def press_and_put(step: int) -> None:
+        time.sleep(0.02)  # The reader is waiting by now, and has yet to look for signals.
+        os.kill(os.getpid(), signal.SIGINT)
+        put_steps(writer, range(step, step + 1))
+
+    reader = client.reader(stream, "analysis")
+    previous = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with ThreadPoolExecutor() as pool, client.writer(stream) as writer:
+            for step in range(3):
+                with pytest.raises(KeyboardInterrupt):  # noqa: PT012 (it may come at any moment)
+                    pool.submit(press_and_put, step)
+                    reader.next()
+                with reader.next() as opened:
+                    assert opened.number == step
+    finally:
+        signal.signal(signal.SIGINT, previous)
 
 
 def test_ctrl_c_ends_a_get(client: Client, stream: str) -> None:

@@ -56,6 +56,12 @@ def test_a_wrong_put(
     assert [step["t"][:].sum() for step in client.reader(stream, "analysis")] == [GOOD.sum()]
 
 
+def test_a_masked_scalar_is_not_put_as_zero(client: Client, stream: str) -> None:
+    mean_over_land = np.ma.masked  # What NumPy gives for the mean of values that are all masked.
+    with client.writer(stream) as writer, pytest.raises(InvalidArgumentError, match="filled"):
+        writer.put(0, {"mean": mean_over_land}, declare(Array("mean", "float64")))
+
+
 @pytest.mark.parametrize(
     ("make", "error", "message"),
     [

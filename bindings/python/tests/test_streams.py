@@ -291,6 +291,15 @@ def test_a_failed_put_that_nobody_waited_for_is_raised(client: Client, stream: s
     assert [step["n"][()] for step in client.reader(stream, "analysis")] == [0, 1]
 
 
+def test_an_earlier_puts_timeout_is_not_raised_as_retryable(client: Client, stream: str) -> None:
+    """Repeating the call that raised it would succeed, and leave the earlier step out."""
+    with client.writer(stream) as writer:
+        wait_until(writer.start_put(7, {"n": 7}, timeout=0).done)  # Nobody declares it.
+        with pytest.raises(errors.CancelledError, match=r"earlier.*step 7") as raised:
+            put_steps(writer, range(8, 9))
+        assert isinstance(raised.value.__cause__, errors.RetryableError)
+
+
 def test_status_describes_the_nodes(client: Client) -> None:
     wait_until(lambda: client.status().is_protected)
     status = client.status()
