@@ -79,3 +79,23 @@ begins to wait just before the last seal can also have its pin fall behind the l
   checked, when a step is declared. A mark also left out the declaration, so a small put with the same boxes and bytes, for
   arrays of another name or type, was acknowledged as a repeat once its step was forgotten. A commit now carries half of
   its declaration's digest, for 9 bytes. Only a seal is hashed.
+
+## Two rules, once each
+
+The walk over a put's fragments had its own copy of the arithmetic of lengths, to avoid two divisions a fragment. The
+check of a commit had its own copy of the rule on failure domains. Both now call inline functions that take a stripe's
+column and its earlier nodes, which the walk has at hand.
+
+These are µs a put to decode, apply and free, in a ledger alone, with batches of 64 commits in random order. Each figure
+is the best of nine replays, and the two builds alternate.
+
+| Ranks, nodes, put | Before | After |
+|---|---|---|
+| 4,096, 64, 2 MiB | 0.376, 0.381, 0.391 | 0.387, 0.390, 0.386 |
+| 64, 8, 1 MiB | 0.408, 0.405, 0.406 | 0.406, 0.407, 0.416 |
+| 4,096, 64, 1 KiB | 0.288, 0.295, 0.286 | 0.301, 0.303, 0.308 |
+| The same, held to one core | 0.305, 0.302, 0.305, 0.310, 0.310, 0.314 | 0.306, 0.309, 0.307, 0.309, 0.311, 0.309 |
+| 32,768, 256, 2 MiB | 0.53, 0.73, 0.55 | 0.65, 0.68, 0.66 |
+| The same, held to one core | 0.73, 0.75, 0.77, 0.71, 0.73, 0.67 | 0.71, 0.70, 0.75, 0.77, 0.74, 0.74 |
+
+The last two cases looked 5% and 19% worse, so they were run again on one core, where the medians agree within 1%.

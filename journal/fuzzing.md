@@ -67,6 +67,16 @@ library templates and the harness.
 
 These are short runs. The ledger's one finding came late, so it deserves hours.
 
+## After the varint decoder changed
+
+Each target ran for 90 s on one core. The eight that read binary input found nothing: `control` made 4,381,000 runs,
+`plan` 2,764,000, `handshake` 1,924,000, `log` 1,580,000, `reply` 1,269,000, `recovery` 195,000, `data` 193,000 and
+`ledger` 157,000. Nor did `cluster` and `quantity`.
+
+`workload` failed after 822,000 runs, for another reason. An event that names an unknown group is refused with a list of
+the groups, and that list was not escaped. The command escapes the message again, so no terminal saw it. It is fixed,
+and such a workload is in the corpus.
+
 ## Not covered
 
 - The contents of a snapshot. `Restore` checks its shape and trusts its meaning. It comes only from

@@ -136,3 +136,12 @@ reader waited for the dead nodes. A queue limit of 4 steps brought it to about 3
 The first version of the first patch dropped the wait for all parity. The ledger refused every such put for want of a
 receipt, so it tested the ledger and not the checker. The patch now skips only parity bound for a node that has already
 given one. Seed numbers are those of 50509ed, and hold for one commit, since any change to the messages changes every run.
+
+## Reaching the reply pacer
+
+The pacer holds replies of 32 KiB or more, once 1 MiB is in flight, and no seed has a fragment above 16 KiB. Larger
+fragments would have made every seed slower. Instead the three thresholds are part of a node's configuration, and two
+seeds in five scale them down, as far as one reply at a time. The upper limit has to shrink too, since prompt replies
+raise the limit past anything that these steps can put in flight.
+
+Of seeds 1 to 10,000, 2,429 held a reply back, 154,657 times in all. None failed, and no check changed.
