@@ -246,8 +246,5 @@ The status samples show:
 - With seed 141, the wiped node went from empty to about 245 MiB in those 35 s, or 7 MiB/s.
 - In both, consumers freed many of the steps meanwhile. With slower consumers there would have been more to rebuild.
 
-What limited the rate is a guess, since neither the record nor the nodes' logs count rebuilt fragments. A node rebuilds
-four fragments at a time, each from a read of its stripe. At 20 ms that is at most 200 fragments a second, whatever the
-link carries, which probably set the pace with seed 141. With seed 122, five nodes shared three cores and one disk with
-a load that kept spilling, and any of those may have set it. The test to make is the same wipe with more fragments in
-flight, watching `repaired_bytes_total`.
+Neither the record nor the nodes' logs count rebuilt fragments. [Repair's pace](repair-pace.md) reproduces both spells, and
+gives their likely causes and the fixes.

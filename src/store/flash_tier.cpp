@@ -26,10 +26,10 @@ Status FlashTier::Recover() {
   return {};
 }
 
-void FlashTier::Enqueue(const FragmentId& id, Reader reader) {
+void FlashTier::Enqueue(const FragmentId& id, bool for_repair, Reader reader) {
   {
     const std::scoped_lock lock(mutex_);
-    readers_.Push(id, loop_.Now(), std::move(reader));
+    readers_.Push(id, loop_.Now(), std::move(reader), for_repair);
   }
   Wake();
 }

@@ -21,7 +21,7 @@ class FlashTier {
   [[nodiscard]] Status Recover();
 
   // Calls `reader` on the flash loop when its turn comes. The caller bounds how many are waiting.
-  void Enqueue(const FragmentId& id, Reader reader);
+  void Enqueue(const FragmentId& id, bool for_repair, Reader reader);
   // There may be something new to spill or remove.
   void Wake();
   void AddUsage(NodeUsage& usage) const { files_.AddUsage(usage); }

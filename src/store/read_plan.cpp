@@ -14,7 +14,7 @@ std::optional<ReadPlan> PlanBlocks(const wire::ReadBlocks& read, std::uint32_t l
   if (blocks.begin % kBlockBytes != 0 || (blocks.end % kBlockBytes != 0 && blocks.end != length)) {
     return std::nullopt;
   }
-  return ReadPlan{length, blocks, read.length};
+  return ReadPlan{length, blocks, read.length, read.for_repair};
 }
 
 std::optional<ReadPlan> PlanSelection(const wire::ReadSelection& read, std::uint32_t length) {

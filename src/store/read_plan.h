@@ -12,6 +12,7 @@ struct ReadPlan {
   std::uint32_t length = 0;      // of the fragment
   BlockRange blocks;             // Covers all that the read touches.
   std::uint32_t data_bytes = 0;  // of the reply
+  bool for_repair = false;
 
   [[nodiscard]] std::uint64_t reply_bytes() const { return BodyBytes(data_bytes); }
 };

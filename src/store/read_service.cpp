@@ -149,20 +149,22 @@ void ReadService::ResumeFromMemory(Deferred read, Caller caller, Pin pin) {
 
 // Scratch is taken only when the read's turn comes, or the order would be that of the pool's queue.
 void ReadService::ResumeFromFlash(const Deferred& read, Caller caller, ScratchPool::Lease scratch) {
-  flash_->Enqueue(read->id(), [this, read, caller = std::move(caller),
-                               scratch = std::move(scratch)](SegmentFiles& files) {
-    if (caller.alive.expired()) return;
-    const ReadPlan& plan = read->plan();
-    const ScratchPool::Lease reply = scratch ? scratch : flash_scratch_.TryTake(plan.reply_bytes());
-    if (!reply) {
-      return flash_scratch_.Take(plan.reply_bytes(), [=, this](ScratchPool::Lease granted) {
-        ResumeFromFlash(read, caller, std::move(granted));
+  flash_->Enqueue(
+      read->id(), read->plan().for_repair,
+      [this, read, caller = std::move(caller), scratch = std::move(scratch)](SegmentFiles& files) {
+        if (caller.alive.expired()) return;
+        const ReadPlan& plan = read->plan();
+        const ScratchPool::Lease reply =
+            scratch ? scratch : flash_scratch_.TryTake(plan.reply_bytes());
+        if (!reply) {
+          return flash_scratch_.Take(plan.reply_bytes(), [=, this](ScratchPool::Lease granted) {
+            ResumeFromFlash(read, caller, std::move(granted));
+          });
+        }
+        const std::optional<ByteView> body = files.Read(read->id(), plan);
+        CompleteWith(caller,
+                     body ? InScratch(read->Request(), plan, *body, reply) : NoCopy(read->id()));
       });
-    }
-    const std::optional<ByteView> body = files.Read(read->id(), plan);
-    CompleteWith(caller,
-                 body ? InScratch(read->Request(), plan, *body, reply) : NoCopy(read->id()));
-  });
 }
 
 }  // namespace sluice::store

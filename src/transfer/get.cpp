@@ -176,6 +176,7 @@ class RecoverTransfer final : public Job {
     }
     const Scratch body = context_.scratch.Take(length + ChecksumBytes(length));
     rebuild_.emplace(context_, generation_, placement_, fragment_, 0, body.bytes.first(length));
+    rebuild_->MarkAsRepair();
     share_ = context_.window.Take(rebuild_->cost());
     rebuild_->Start([this, body, length](const Status& status) {
       share_.Met(rebuild_->return_delay());

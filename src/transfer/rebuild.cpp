@@ -87,7 +87,7 @@ void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool suf
     Column& column = columns_[sources[i]];
     if (column.length == 0) continue;
     column.last_resort = StandingOf(sources[i]) != Standing::kGood;
-    wire::ReadBlocks request{stripe_start_, offset_, column.length};
+    wire::ReadBlocks request{stripe_start_, offset_, column.length, for_repair_};
     request.fragment.index += sources[i];
     const auto on_read = [this, &column, weight = weights[i]](const Answer& answer,
                                                               ByteView bytes) {

@@ -34,6 +34,7 @@ class Rebuild {
 
   // Takes account of a failed read of the fragment itself, which the caller tried first.
   void NoteFailure(const Answer& answer) { Note(columns_[target_], answer); }
+  void MarkAsRepair() { for_repair_ = true; }
   void Start(Done done);
 
  private:
@@ -69,6 +70,7 @@ class Rebuild {
   std::uint32_t target_;  // column
   std::uint32_t offset_;
   ByteSpan out_;
+  bool for_repair_ = false;
   Done done_;
 
   boost::container::static_vector<Column, kMaxWidth> columns_;

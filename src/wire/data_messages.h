@@ -28,6 +28,7 @@ struct ReadBlocks {
   FragmentId fragment;
   std::uint32_t offset = 0;
   std::uint32_t length = 0;
+  bool for_repair = false;  // It gets the flash device before other reads do.
 };
 
 // For thin selections. The node checks the blocks that it touches; the reply's body is the

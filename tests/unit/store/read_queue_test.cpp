@@ -24,6 +24,16 @@ TEST(ReadQueue, ServesWhoeverIsFurthestBehindAndThenWhoeverCameFirst) {
   EXPECT_EQ(served, "abcd");
 }
 
+TEST(ReadQueue, ServesRepairFirst) {
+  Queue queue;
+  queue.Push(IdOf(1, 0), {}, 'c');
+  queue.Push(IdOf(3, 0), {}, 'b', true);
+  queue.Push(IdOf(2, 0), {}, 'a', true);
+  std::string served;
+  while (const std::optional<char> read = queue.Pop({})) served += *read;
+  EXPECT_EQ(served, "abc");
+}
+
 TEST(ReadQueue, GivesAnOverdueReadATurnAmongEndlessOlderOnes) {
   Queue queue;
   const auto turns_of_newer = [&queue](Instant now) {

@@ -46,7 +46,8 @@ void Rig::Start(NodeId id, std::optional<NodeId> claimed) {
                                    .owner = id + 1U,
                                    .flash = &node.flash,
                                    .flash_loop = node.flash_loop,
-                                   .flash_bytes = kGiB})
+                                   .flash_bytes = kGiB,
+                                   .flash_bytes_per_s = options_.flash_bytes_per_s})
                    .value();
   node.server = store::DataServer::Create(loop, *node.store,
                                           {claimed.value_or(id), Incarnation{loop.Random()}});

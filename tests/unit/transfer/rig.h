@@ -23,6 +23,7 @@ struct RigOptions {
   std::size_t arena_bytes = 4 * kMiB;
   std::uint64_t seed = 1;
   sim::Link link{};
+  std::uint64_t flash_bytes_per_s = 0;
 };
 
 class Rig {

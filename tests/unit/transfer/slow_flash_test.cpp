@@ -1,11 +1,11 @@
-// A wait for flash says nothing of the links, so it must not shut the window on rebuilds.
+// Rebuilds whose reads have to wait for flash.
 #include "unit/transfer/rig.h"
 
 namespace sluice::transfer {
 namespace {
 
 // A put on flash, of which each stripe has lost its first fragment. The devices serve reads only
-// between spills.
+// between spills. That wait says nothing of the links, so it must not shut the window.
 class RebuildsFromBusyFlash : public testing::Test {
  protected:
   static constexpr std::uint32_t kStripes = 64;
@@ -52,6 +52,23 @@ TEST_F(RebuildsFromBusyFlash, ManyOfARepairShareEachWait) {
 TEST_F(RebuildsFromBusyFlash, ManyOfAGetShareEachWait) {
   EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
   EXPECT_LT(spills, kStripes / 3);
+}
+
+TEST(SlowFlash, ServesRepairBeforeAReaderThatIsFurtherBehind) {
+  constexpr std::uint32_t kFragmentBytes = 32 * kKiB;
+  Rig rig({.nodes = 3,
+           .policy = {2, 1, kFragmentBytes, kFragmentBytes},
+           .flash_bytes_per_s = std::uint64_t{10} * kFragmentBytes});
+  Bytes got = rig.RandomBytes(std::size_t{14} * kFragmentBytes);
+  const Placement placement = rig.MustPut(got);
+  rig.SpillAll();
+  const auto last = static_cast<std::uint32_t>(placement.nodes.size() - 1);
+  rig.node(placement.nodes[last]).store->Drop({kGeneration, placement.put, last});
+
+  const auto get = rig.path().Get(GetOf(placement, got), [](const Status& /*status*/) {});
+  rig.world().RunFor(10ms);
+  ASSERT_TRUE(rig.Recover(placement, last));
+  EXPECT_LT(rig.BytesSentByNodes(), got.size() * 2 / 3);
 }
 
 }  // namespace
