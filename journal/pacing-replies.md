@@ -178,4 +178,18 @@ The last changes nothing where the quickest reply takes 4 ms or less. What remai
 burst, whose replies all arrive together. Counting bytes in transit in place of whole replies should mend that, but
 would move every constant above.
 
-The variants are in [one patch](alternatives/network/pacing-and-packet-switches.patch).
+The burst turned out to matter less than how slowly the bound grows. It moved by an eighth of itself a round trip, so the
+timed pass began with barely enough. These are ten passes in a row, of which the test times the second:
+
+| Round trip, and the best possible, ms | Step | Passes, ms | A small read meanwhile, ms |
+|---|---|---|---|
+| 40; 360 | An eighth | 486, 378, 374, 360, 370, 360, 372, 360, 384, 360 | 50, 48, 137, 51 |
+| | A quarter | 440, 381, 378, 360, 385, 384, 379, 383, 360, 360 | 67, 53, 50, 54 |
+| | **A half** | 418, then 360 nine times | 65, 106, 60, 79 |
+| 80; 400 | An eighth | 870, 457, 441, 446, 447, 400, 400, 400, 451, 400 | 106, 138, 126, 134 |
+| | **A half** | 560, 400, 400, 400, 445, 400, 400, 400, 400, 400 | 128, 105, 102, 119 |
+
+At round trips of 10 and 20 ms a larger step gained nothing, so it is taken only where the quickest flight needs over
+20 ms. This has run only in the simulator, where a flight ends as its reader takes it, half a round trip before TCP would say so.
+
+The earlier variants are in [one patch](alternatives/network/pacing-and-packet-switches.patch).

@@ -7,6 +7,8 @@ namespace {
 
 // A flight that takes this much longer than the quickest has stood in queues.
 constexpr Duration kQueueingDelay = 8ms;
+// If even the quickest flight takes this long, the link is a long one.
+constexpr Duration kLongFlight = 20ms;
 // A reply to a machine that is gone holds the others up for this long at most.
 constexpr Duration kFlightLapse = 100ms;
 // An acknowledgement raises no event, so the pacer looks for them while it holds replies.
@@ -72,12 +74,12 @@ void ReplyPacer::NoteArrivals(Route& route) {
     Flight& flight = *--flying;
     in_transit -= std::min<std::uint64_t>(in_transit, flight.bytes);
     if (!Prompt(now - flight.began) && !std::exchange(flight.late, true)) {
-      limit_bytes_ -= std::min<std::uint64_t>(limit_bytes_, flight.bytes / 8);
+      limit_bytes_ -= std::min<std::uint64_t>(limit_bytes_, StepFor(flight));
     }
   }
   for (const Flight& ended : std::span(route.flights.begin(), flying)) {
     flying_bytes_ -= ended.bytes;
-    if (Prompt(now - ended.began)) limit_bytes_ += ended.bytes / 8;
+    if (Prompt(now - ended.began)) limit_bytes_ += StepFor(ended);
   }
   route.flights.erase(route.flights.begin(), flying);
 }
@@ -86,6 +88,12 @@ void ReplyPacer::NoteArrivals(Route& route) {
 // one for its connection's window. On a long link those, and not a queue, would set the limit.
 bool ReplyPacer::Prompt(Duration flown) const {
   return flown <= quickest_ + std::max(kQueueingDelay, 2 * quickest_);
+}
+
+// The limit moves by a share of itself each round trip. On a long link an eighth is too slow.
+std::uint32_t ReplyPacer::StepFor(const Flight& flight) const {
+  const bool long_link = quickest_ > kLongFlight && quickest_ < kFlightLapse;
+  return flight.bytes / (long_link ? 2 : 8);
 }
 
 void ReplyPacer::ReleaseSoon() {

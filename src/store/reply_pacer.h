@@ -49,6 +49,7 @@ class ReplyPacer {
   void NoteArrivals();
   void NoteArrivals(Route& route);
   [[nodiscard]] bool Prompt(Duration flown) const;
+  [[nodiscard]] std::uint32_t StepFor(const Flight& flight) const;
   void ReleaseSoon();
 
   io::Loop& loop_;
