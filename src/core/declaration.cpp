@@ -136,7 +136,11 @@ std::string Difference(const Declaration& first, const Declaration& second) {
     if (Describe(*was) != Describe(*now)) return differ("array", Describe(*was), Describe(*now));
     return fmt::format("another fill value, units or axis names for {}", Quoted(was->name));
   }
-  if (first.consumers != second.consumers) return "other consumers";
+  if (first.consumers != second.consumers) {
+    return std::ranges::is_permutation(first.consumers, second.consumers)
+               ? "the same consumers in another order"
+               : "other consumers";
+  }
   if (first.fill_timeout != second.fill_timeout) {
     return differ("fill timeout in ms:", first.fill_timeout.count(), second.fill_timeout.count());
   }

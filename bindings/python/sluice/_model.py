@@ -113,6 +113,7 @@ class Declaration:
     """The most that will be put, where holes make that less than the arrays' size."""
     queue_limit: int
     """Puts wait while this many older steps are not yet freed. 0: no limit."""
+    _groups: tuple[str, ...] = field(repr=False)  # The cluster minds their order. A dict does not.
     _compiled: _native.Declaration = field(repr=False, compare=False)
 
     def __init__(
@@ -134,13 +135,14 @@ class Declaration:
             fill_timeout=fill_timeout,
             expected_bytes=expected_bytes,
             queue_limit=queue_limit,
+            _groups=tuple(consumers),
         )
         vars(self)["_compiled"] = _native.Declaration(self)
 
     def __reduce__(self) -> tuple[Callable[[], Declaration], tuple[()]]:
         """Lets one rank make it and send it to the others."""
         arguments = vars(self) | {"consumers": dict(self.consumers)}
-        del arguments["_compiled"]
+        del arguments["_groups"], arguments["_compiled"]
         return partial(Declaration, **arguments), ()
 
 

@@ -56,6 +56,14 @@ def test_a_wrong_put(
     assert [step["t"][:].sum() for step in client.reader(stream, "analysis")] == [GOOD.sum()]
 
 
+def test_groups_in_another_order_make_another_declaration(client: Client, stream: str) -> None:
+    first, second = (declare(consumers=dict.fromkeys(groups, 1)) for groups in ("ab", "ba"))
+    assert first != second
+    client.declare(stream, 0, first)
+    with pytest.raises(sluice.errors.ConflictError, match="another order"):
+        client.declare(stream, 0, second)
+
+
 def test_a_masked_scalar_is_not_put_as_zero(client: Client, stream: str) -> None:
     mean_over_land = np.ma.masked  # What NumPy gives for the mean of values that are all masked.
     with client.writer(stream) as writer, pytest.raises(InvalidArgumentError, match="filled"):

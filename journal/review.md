@@ -1,0 +1,34 @@
+# Reading the client and the ledger whole
+
+Earlier reviews read changes. This one read the ledger, the client, the node and the bindings from end to end, and
+looked for wrong answers and silent waits. It found none in the ledger or the node. All that it found lay where the
+simulator does not go: in the handles, and in the bindings. Each had a failing test before its fix.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A dropped writer or pin was reported once | If the cluster was down just then, the live client renewed the lease for ever, and readers got `not_yet` in place of `producer_lost`. The two go together: an outage is a likely reason to drop a writer | The session retries until it is heard |
+| A `Next` was cancelled after it had failed | The reader counted a rewind, or a step given up, as told | Undoing an open covers its errors too |
+| Ctrl-C came up to 100 ms before a step | The call succeeded, Python raised, and the reader never offered the step again | The hook is polled as an open ends, and undoes it |
+| A non-blocking put had an invalid declaration | It failed before the session saw it, so the next seal left a hole | The session refuses it |
+| Python raised an earlier put's timeout as retryable | Repeating the call that raised it succeeded, without the earlier step | It is the cause of a `CancelledError` |
+| Python's check for masks went by the exact type | `numpy.ma.masked` was put as 0.0 | Subclasses count |
+| Python's reader read its cached declaration twice | With two threads, a step could get another's shapes | It reads it once |
+| Python's declarations were equal whatever their groups' order | Equal ones could conflict | The order counts, and the error says so |
+| Fortran passed negative numbers on | Retiring rank -1 retired the whole group | They are refused |
+
+## Options not taken
+
+- **Keeping an interrupted step in the Python reader,** for its next call. It would stay pinned, and go stale at a
+  release or a rewind. Undoing the open leaves no new state.
+- **Turning the reader's epoch back** after an unseen rewind. Two unseen calls would turn it back twice, so the error
+  is kept and told again instead.
+- **Sorting the groups of a declaration.** Readers would see another order than was declared, and a writer's
+  comparison with its last declaration would miss at every step.
+
+## Left as it is
+
+- An `OpenWriter` that fails or is cancelled may still have attached its rank, which then counts as alive while the
+  client lives. Reporting it lost would be wrong whenever the attachment had not taken effect. Repeating the call mends it.
+- A lost rank stays lost when later steps have fewer participants, until the stream is rewound or the rank detaches.
+  Ignoring it would hide a death from readers of a model that waits for that rank.
+- A Python list of masked arrays loses its masks in `numpy.asarray`.
