@@ -10,7 +10,7 @@ namespace sluice::cli {
 
 template <class Count>
 CLI::Option* AddNodeCount(CLI::App& app, Count& nodes, const std::string& help) {
-  return app.add_option("--nodes", nodes, help)->transform(Number(wire::kMinNodes, kMaxNodes));
+  return app.add_option("--nodes", nodes, help)->transform(Number(kMinNodes, kMaxNodes));
 }
 
 inline void AddPort(CLI::App& app, const std::string& flag, std::uint16_t& port,

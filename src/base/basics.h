@@ -34,6 +34,7 @@ using Duration = std::chrono::steady_clock::duration;
 // Small and dense, so it indexes vectors.
 using NodeId = std::uint16_t;
 inline constexpr NodeId kNoNode = 0xFFFF;
+inline constexpr std::size_t kMinNodes = 3;
 inline constexpr std::size_t kMaxNodes = 4096;
 
 // Position in the replicated log.

@@ -5,8 +5,6 @@
 
 namespace sluice::core {
 
-inline constexpr std::size_t kMinNodes = 3;
-
 // `founders` are in order of id, from 0.
 [[nodiscard]] State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders);
 

@@ -2,7 +2,6 @@
 #include "node/node.h"
 
 #include "core/ledger.h"
-#include "core/membership.h"
 #include "node/control_port.h"
 #include "node/enrolment.h"
 #include "node/leader.h"
@@ -257,9 +256,9 @@ class StagingNode final : public Node {
 
 Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, NodeIo io) {
   const std::size_t founders = config.cluster.founders.size();
-  if (founders < core::kMinNodes || founders > kMaxNodes || config.id >= kMaxNodes ||
+  if (founders < kMinNodes || founders > kMaxNodes || config.id >= kMaxNodes ||
       founders <= config.cluster.policy.parity) {
-    return Fail(Code::kInvalidArgument, "a cluster has {} to {} nodes", core::kMinNodes, kMaxNodes);
+    return Fail(Code::kInvalidArgument, "a cluster has {} to {} nodes", kMinNodes, kMaxNodes);
   }
   const Bytes identity = Encode(std::pair(config.cluster.credentials.cluster_id, config.id));
   auto store = store::Store::Open({.arena = io.arena,

@@ -27,7 +27,6 @@ struct ClusterFile {
 };
 
 inline constexpr const char* kClusterFileName = "cluster.json";
-inline constexpr std::size_t kMinNodes = 3;
 
 // "host:port" or "[IPv6]:port".
 [[nodiscard]] Result<Address> ParseAddress(std::string_view text);
