@@ -49,6 +49,8 @@ struct Scattering : Cached {
 #ifdef __SSE2__
 // Whole cache lines go straight to memory. Only those at a run's ends are read first.
 struct Streaming : Scattering {
+  static constexpr bool kAvailable = true;
+
   static void Move(Spread* strided, Packed* packed, std::size_t bytes) {
     if (bytes < 2 * kCacheLineBytes) return Scattering::Move(strided, packed, bytes);
     const std::size_t head = -reinterpret_cast<std::uintptr_t>(strided) % kCacheLineBytes;
@@ -68,6 +70,8 @@ struct Streaming : Scattering {
 };
 #else
 struct Streaming : Scattering {
+  static constexpr bool kAvailable = false;
+
   static void Finish() {}
 };
 #endif
@@ -278,7 +282,9 @@ void Scatter(ByteView in, std::byte* base, const Strided& pattern, std::uint64_t
   MoveAll<Scattering>(base, pattern, from, in);
 }
 
-Scatterer::Scatterer(std::uint64_t total_bytes) : streams_(total_bytes >= kLeastStreamedBytes) {}
+bool Scatterer::Streams(std::uint64_t total_bytes) {
+  return Streaming::kAvailable && total_bytes >= kLeastStreamedBytes;
+}
 
 Scatterer::~Scatterer() {
   if (streams_) Streaming::Finish();

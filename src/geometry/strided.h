@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <span>
 
 #include <boost/container/small_vector.hpp>
@@ -49,7 +50,12 @@ void Scatter(ByteView in, std::byte* base, const Strided& pattern, std::uint64_t
 // only once this is destroyed.
 class Scatterer {
  public:
-  explicit Scatterer(std::uint64_t total_bytes);
+  static constexpr std::uint64_t kEndless = std::numeric_limits<std::uint64_t>::max();
+
+  // Whether it writes past the cache, which not every processor can.
+  [[nodiscard]] static bool Streams(std::uint64_t total_bytes);
+
+  explicit Scatterer(std::uint64_t total_bytes) : streams_(Streams(total_bytes)) {}
   Scatterer(const Scatterer&) = delete;
   Scatterer& operator=(const Scatterer&) = delete;
   ~Scatterer();

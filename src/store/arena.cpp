@@ -44,7 +44,7 @@ void CopyOut(const Spans& from, ByteSpan to) {
 }
 
 void CopyIn(ByteView from, const Spans& to) {
-  const geometry::Scatterer out(std::numeric_limits<std::uint64_t>::max());
+  const geometry::Scatterer out(geometry::Scatterer::kEndless);
   for (const ByteSpan span : to) {
     out.Scatter(from.first(span.size()), span.data(), {.run_bytes = span.size()}, 0);
     from = from.subspan(span.size());

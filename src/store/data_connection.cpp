@@ -103,7 +103,8 @@ io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreF
   const std::optional<Pin>& room = arrival_->reservation.room;
   if (!room) return {};
   // The kernel reads the memory that it receives into, and the arena's is cold.
-  if (server_.for_arrivals && what.length >= kLeastStagedBytes) {
+  if (server_.for_arrivals && what.length >= kLeastStagedBytes &&
+      geometry::Scatterer::Streams(geometry::Scatterer::kEndless)) {
     arrival_->staged = server_.for_arrivals->TryTake(BodyBytes(what.length));
   }
   return arrival_->staged ? io::Landing{*arrival_->staged} : room->Body();

@@ -8,10 +8,6 @@ namespace {
 
 using Slice = FragmentRead::Slice;
 
-// The kernel reads the memory that it receives into. For a get that no cache holds, that costs
-// more than receiving into warm scratch and streaming from there.
-constexpr std::uint64_t kMostDirectBytes = 16 * kMiB;
-
 geometry::Strided Rebased(geometry::Strided pattern, std::int64_t origin) {
   pattern.offset -= origin;
   return pattern;
@@ -69,7 +65,9 @@ std::vector<wire::ReadSelection::Part> FragmentRead::Selection() const {
 }
 
 ByteSpan FragmentRead::HullTarget() const {
-  if (get_bytes > kMostDirectBytes) return {};
+  // The kernel reads the memory that it receives into, which costs more than receiving into warm
+  // scratch and streaming from there.
+  if (geometry::Scatterer::Streams(get_bytes)) return {};
   // Offsets ascend, so a lone slice as large as its hull is that hull.
   return slices.size() == 1 && selected_bytes == hull_bytes ? TargetRun(slices[0]) : ByteSpan();
 }

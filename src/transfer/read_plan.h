@@ -35,7 +35,7 @@ struct FragmentRead {
   [[nodiscard]] bool Thin() const;
   [[nodiscard]] std::vector<wire::ReadSelection::Part> Selection() const;
   // Where the hull belongs, if it is best received there: it is wanted whole, in one run of memory,
-  // by a get that is not huge. Else empty.
+  // by a get that fits in cache. Else empty.
   [[nodiscard]] ByteSpan HullTarget() const;
 
   void CopyFromHull(ByteView hull) const;
