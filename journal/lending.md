@@ -72,6 +72,9 @@ range of six alternating runs:
 | `many` | 6.90 (6.68 to 7.06) | 6.16 (5.43 to 6.43) | 6.18 (5.50 to 6.41) |
 | `ocean`, which gathers and so lends nothing | 4.40 (4.20 to 4.52) | 4.40 (4.23 to 4.49) | 4.49 (4.34 to 4.53) |
 
+Those runs were too few. [A finer measure](memory-traffic.md#thin-section-it-was-the-check-after-all) later showed the check's cost, and some of the
+variants below to be small gains.
+
 ## What else was tried on `many`
 
 A trace of the scheduler showed 16% of the machine idle while tasks queued on other cores, and 3% idle for
