@@ -75,4 +75,6 @@ stall is the worst from the fault until the next, in ms.
 | Node 1 crashes for good | 25, 23, 23 | 351, 23, 25 |
 
 The 351 is not repair, which starts 5 s after that crash, when the steps are over. It is the size of an election, so node 1
-had probably become the leader. That was not recorded.
+had probably become the leader. That was not recorded. With that crash as the only fault, six runs stalled for 22 to 24 ms.
+
+A history check of 80 s with all four fixes, seed 151 on 7 nodes, made 83,978 calls through 14 faults and broke no promise.
