@@ -12,6 +12,7 @@ simulator does not go: in the handles, and in the bindings. Each had a failing t
 | A non-blocking put had an invalid declaration | It failed before the session saw it, so the next seal left a hole | The session refuses it |
 | Python raised an earlier put's timeout as retryable | Repeating the call that raised it succeeded, without the earlier step | It is the cause of a `CancelledError` |
 | Python's check for masks went by the exact type | `numpy.ma.masked` was put as 0.0 | Subclasses count |
+| Nor did it look into lists | Masked rows were put bare | It does |
 | Python's reader read its cached declaration twice | With two threads, a step could get another's shapes | It reads it once |
 | Python's declarations were equal whatever their groups' order | Equal ones could conflict | The order counts, and the error says so |
 | Fortran passed negative numbers on | Retiring rank -1 retired the whole group | They are refused |
@@ -31,4 +32,3 @@ simulator does not go: in the handles, and in the bindings. Each had a failing t
   client lives. Reporting it lost would be wrong whenever the attachment had not taken effect. Repeating the call mends it.
 - A lost rank stays lost when later steps have fewer participants, until the stream is rewound or the rank detaches.
   Ignoring it would hide a death from readers of a model that waits for that rank.
-- A Python list of masked arrays loses its masks in `numpy.asarray`.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <optional>
@@ -31,23 +32,26 @@ std::optional<DType> PlainDType(const Py_buffer& buffer) {
   return (at % 2 == 0 ? kSigned : kUnsigned).at(std::countr_zero<std::size_t>(buffer.itemsize));
 }
 
-// Subclasses count, such as that of numpy.ma.masked. Going by name saves importing numpy.ma.
-bool IsMasked(py::handle data) {
+// Subclasses count, such as that of numpy.ma.masked, and so do lists that hold one. Going by name
+// saves importing numpy.ma.
+bool IsMasked(py::handle data, int axes) {
   for (const PyTypeObject* type = Py_TYPE(data.ptr()); type != nullptr; type = type->tp_base) {
     if (std::string_view(type->tp_name) == "MaskedArray") return true;
   }
-  return false;
+  const bool nests = axes > 0 && (PyList_Check(data.ptr()) || PyTuple_Check(data.ptr()));
+  return nests && std::any_of(data.begin(), data.end(), [&](py::handle item) { return IsMasked(item, axes - 1); });
 }
 
 template <class P>
 py::memoryview ViewOf(py::handle data, std::string_view array) {
   const bool is_buffer = PyObject_CheckBuffer(data.ptr()) != 0;
   if constexpr (std::is_same_v<P, Source>) {
-    if (IsMasked(data)) {
+    py::memoryview view(is_buffer ? py::reinterpret_borrow<py::object>(data) : AsNumPy(data));
+    if (IsMasked(data, PyMemoryView_GET_BUFFER(view.ptr())->ndim)) {
       Raise({Code::kInvalidArgument,
              fmt::format("the mask of '{}' would be lost: put its .filled(value)", array)});
     }
-    return {is_buffer ? py::reinterpret_borrow<py::object>(data) : AsNumPy(data)};
+    return view;
   } else {
     if (!is_buffer) RaiseWrongType(fmt::format("the memory for '{}'", array), "an array", data);
     py::memoryview view(py::reinterpret_borrow<py::object>(data));
