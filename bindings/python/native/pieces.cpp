@@ -39,7 +39,8 @@ bool IsMasked(py::handle data, int axes) {
     if (std::string_view(type->tp_name) == "MaskedArray") return true;
   }
   const bool nests = axes > 0 && (PyList_Check(data.ptr()) || PyTuple_Check(data.ptr()));
-  return nests && std::any_of(data.begin(), data.end(), [&](py::handle item) { return IsMasked(item, axes - 1); });
+  return nests && std::any_of(data.begin(), data.end(),
+                              [&](py::handle item) { return IsMasked(item, axes - 1); });
 }
 
 template <class P>
