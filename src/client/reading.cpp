@@ -54,7 +54,9 @@ Session::Steps<void> Session::EnterEra(Attempts& attempts, ReaderState& reader) 
 Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr reader,
                                                std::optional<Step> step) {
   attempts.Concern(reader->stream, step);
-  if (auto rewound = std::exchange(reader->untold_rewind, std::nullopt)) co_return Fail(*rewound);
+  // Only Next could pass over a lost step in silence.
+  if (!step && reader->untold_loss) co_return Fail(*std::exchange(reader->untold_loss, {}));
+  if (reader->untold_rewind) co_return Fail(*std::exchange(reader->untold_rewind, {}));
   const Result<core::Epoch> epoch = co_await EpochOf(attempts, *reader);
   if (!epoch) co_return Fail(epoch.error());
   wire::Open open{
@@ -233,8 +235,11 @@ void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
   }
   const Error& error = unseen.error();
   if (error.code == Code::kIncomplete && error.step) reader.incomplete.erase(*error.step);
-  if (error.code == Code::kRewound) reader.untold_rewind = error;
-  if (error.code == Code::kDataLost) reader.knows_of_loss = false;
+  if (error.code == Code::kDataLost) reader.untold_loss = error;
+  if (error.code == Code::kRewound &&
+      (!reader.untold_rewind || error.step < reader.untold_rewind->step)) {
+    reader.untold_rewind = error;
+  }
 }
 
 }  // namespace sluice::client

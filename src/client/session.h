@@ -70,7 +70,9 @@ struct ReaderState {
   std::set<Step> opened{};      // And not released.
   std::set<Step> incomplete{};  // Reported as such, and not opened or released since.
   bool knows_of_loss = false;
-  std::optional<Error> untold_rewind{};  // `epoch` is past it already.
+  // What `epoch` is past already, but only a dropped call was told. Of rewinds, the furthest back.
+  std::optional<Error> untold_loss{};
+  std::optional<Error> untold_rewind{};
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
 };

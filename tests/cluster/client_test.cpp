@@ -257,6 +257,26 @@ TEST_F(BackgroundCalls, ACancelledOpenHidesNoRewind) {
   EXPECT_EQ(Must(flow.reader().Next(kPatience)).step(), 1);
 }
 
+TEST_F(BackgroundCalls, TwoCancelledOpensHideNoRewoundStep) {
+  Start();
+  Flow flow = NewFlow();
+  Must(flow.Produce(0, 3));
+  Must(flow.Consume(0, 3));
+  Must(flow.client().Rewind(flow.stream(), 1));
+  Must(NewFlow({.attempt = 1}).Produce(1, 3));
+  Must(flow.client().Rewind(flow.stream(), 2));
+  std::optional<Pending<OpenStep>> first = flow.reader().StartNext(kPatience);
+  ASSERT_TRUE(Eventually([&] { return first->Done(); }));
+  std::optional<Pending<OpenStep>> second = flow.reader().StartNext(kPatience);
+  ASSERT_TRUE(Eventually([&] { return second->Done(); }));
+  first.reset();
+  second.reset();
+
+  const Result<OpenStep> told = flow.reader().Next(kPatience);
+  ASSERT_TRUE(FailsWith(told, Code::kRewound));
+  EXPECT_EQ(told.error().step, 1);
+}
+
 TEST_F(BackgroundCalls, ACancelledOpenHidesNoStepThatWasGivenUp) {
   Start();
   Flow flow = NewFlow({.consumers = 2, .fill_timeout = 100ms});

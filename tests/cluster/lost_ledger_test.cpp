@@ -99,6 +99,22 @@ TEST_F(LostLedger, AnOpenStepIsLostAndCanBeReleased) {
   EXPECT_TRUE(Ok(open.Release(kPatience)));
 }
 
+TEST_F(LostLedger, ACancelledOpenHidesNoLossThatTheGroupHasReadPast) {
+  StartWithBacklog({.nodes = 3});
+  WipeAndRestart(Voters(2));
+  Flow after(Connect(), {.attempt = 1});
+  Must(after.client().Rewind("ocean", 4, kPatience));
+  Must(after.Produce(4, 6));
+  Must(after.Consume(4));
+  {
+    const Pending<OpenStep> unseen = before().reader().StartNext(kPatience);
+    ASSERT_TRUE(Eventually([&] { return unseen.Done(); }));
+  }
+  EXPECT_TRUE(FailsWith(before().reader().Next(kPatience), Code::kDataLost, "ocean"));
+  EXPECT_TRUE(FailsWith(before().reader().Next(kPatience), Code::kRewound));
+  EXPECT_EQ(Must(before().reader().Next(kPatience)).step(), 5);
+}
+
 TEST_F(LostLedger, ANewReaderIsToldOfTheGapBeforeALaterCheckpoint) {
   StartWithBacklog({.nodes = 3});
   WipeAndRestart(Voters(2));
