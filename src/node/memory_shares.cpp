@@ -27,7 +27,9 @@ Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
         FormatSize(kFixedBytes + least_rest));
   }
   const std::uint64_t index = std::max(store::IndexBytesFor(rest), LeastIndexBytes(ledger));
-  return MemoryShares{ledger, (rest - index - rest / kArenaBytesPerCallByte) / kMiB * kMiB};
+  const std::uint64_t heap =
+      index + rest / kArenaBytesPerCallByte + store::LocalScratchBytesFor(rest);
+  return MemoryShares{ledger, (rest - heap) / kMiB * kMiB};
 }
 
 }  // namespace sluice::node

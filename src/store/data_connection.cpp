@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "geometry/strided.h"
 
 namespace sluice::store {
 namespace {

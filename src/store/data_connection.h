@@ -23,8 +23,8 @@ class DataConnection final : public io::Receiver,
     Receipt self;
     std::function<void()> on_transfer;             // One has begun to hold the store's memory.
     std::function<void(std::uint64_t key)> close;  // Destroys one.
-    std::unique_ptr<LocalScratch> for_replies = path.reads.NewLocalScratch();
-    std::unique_ptr<LocalScratch> for_arrivals = path.reads.NewLocalScratch();
+    std::unique_ptr<LocalScratch> for_replies = path.local_scratch.Take();
+    std::unique_ptr<LocalScratch> for_arrivals = path.local_scratch.Take();
   };
 
   DataConnection(const Server& server, std::uint64_t key, std::unique_ptr<io::Channel> channel)

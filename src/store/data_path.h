@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "store/fragment_index.h"
+#include "store/local_scratch.h"
 #include "store/read_service.h"
 
 namespace sluice::store {
@@ -11,6 +12,7 @@ namespace sluice::store {
 struct DataPath {
   FragmentIndex& index;
   ReadService reads;
+  LocalScratchQuota local_scratch;
   std::atomic<std::uint64_t> received_bytes = 0;
   std::atomic<std::uint64_t> sent_bytes = 0;
 };

@@ -4,6 +4,7 @@
 // cache. A pool that threads share costs a lock, and pulls its bytes from one core to another.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "store/aligned_buffer.h"
@@ -35,6 +36,23 @@ class LocalScratch {
 
   std::shared_ptr<const AlignedBuffer> memory_ = std::make_shared<AlignedBuffer>(kBytes);
   std::uint64_t used_ = 0;
+};
+
+// Bounds the memory of all of a store's. Thread-safe.
+class LocalScratchQuota {
+ public:
+  explicit LocalScratchQuota(std::uint64_t bytes) : most_(bytes / kHeapBytes) {}
+
+  // Null once the quota is spent. It is never given back.
+  [[nodiscard]] std::unique_ptr<LocalScratch> Take() {
+    return asked_++ < most_ ? std::make_unique<LocalScratch>() : nullptr;
+  }
+
+ private:
+  static constexpr std::uint64_t kHeapBytes = RoundUp(LocalScratch::kBytes, io::kDirectAlignment);
+
+  std::uint64_t most_;
+  std::atomic<std::uint64_t> asked_ = 0;
 };
 
 }  // namespace sluice::store

@@ -71,11 +71,6 @@ ReadService::ReadService(FragmentIndex& index, FlashTier* flash)
       memory_scratch_(kMemoryScratchBytes),
       flash_scratch_(kFlashScratchBytes) {}
 
-std::unique_ptr<LocalScratch> ReadService::NewLocalScratch() {
-  constexpr std::uint64_t kMost = 16;  // Two for each of the most data threads by default.
-  return local_scratches_++ < kMost ? std::make_unique<LocalScratch>() : nullptr;
-}
-
 std::variant<ReadAnswer, ReadService::Deferred> ReadService::Begin(const wire::DataRequest& request,
                                                                    ByteView head,
                                                                    bool may_take_scratch,

@@ -57,9 +57,6 @@ class ReadService {
 
   ReadService(FragmentIndex& index, FlashTier* flash);
 
-  // For one data thread. Null once enough have been given out, which bounds their memory.
-  [[nodiscard]] std::unique_ptr<LocalScratch> NewLocalScratch();
-
   // `request` is a read, decoded from `head`. Never waits, and takes scratch only if allowed:
   // from `local`, if there is one and it has room.
   [[nodiscard]] std::variant<ReadAnswer, Deferred> Begin(const wire::DataRequest& request,
@@ -81,7 +78,6 @@ class ReadService {
   // Two pools, so that reads queued for a slow device hold up no read from memory.
   ScratchPool memory_scratch_;
   ScratchPool flash_scratch_;
-  std::atomic<std::uint64_t> local_scratches_ = 0;
   std::shared_ptr<DeferredRead::Total> deferred_bytes_ = std::make_shared<DeferredRead::Total>(0);
 };
 

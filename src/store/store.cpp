@@ -11,7 +11,8 @@ class TieredStore final : public Store {
       : index_(std::make_shared<FragmentIndex>(options.arena, options.owner,
                                                options.least_index_bytes)),
         flash_(options.flash != nullptr ? std::make_unique<FlashTier>(options, *index_) : nullptr),
-        data_path_{*index_, ReadService(*index_, flash_.get())} {
+        data_path_{*index_, ReadService(*index_, flash_.get()),
+                   LocalScratchQuota(LocalScratchBytesFor(options.arena.size()))} {
     if (flash_) index_->OnFlashWork([this] { flash_->Wake(); });
   }
 

@@ -2,6 +2,7 @@
 // otherwise: what to keep, spill and evict is the ledger's decision.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -13,8 +14,15 @@
 
 namespace sluice::store {
 
-// Heap that a store and its data servers use for payload, at most: spill, flash reads, selections.
+// Heap that a store and its data servers share for payload, at most: spill, flash reads,
+// selections.
 inline constexpr std::uint64_t kScratchBytes = 8 * kMiB;
+
+// Heap that data servers have to themselves besides, at most. The first to be created get it: as
+// many as a node with such an arena has data threads by default.
+constexpr std::uint64_t LocalScratchBytesFor(std::uint64_t arena_bytes) {
+  return std::min<std::uint64_t>(DivideUp(arena_bytes, 128 * kMiB), 8) * 520 * kKiB;
+}
 
 // Heap that the index of fragments, in memory and on flash, may use. Past it the store is full.
 // A fragment takes 40 to 110 bytes, so an arena of 4 KiB fragments fits, and one of tiny ones not.

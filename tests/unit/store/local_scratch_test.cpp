@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/store.h"
+
 namespace sluice::store {
 namespace {
 
@@ -30,6 +32,17 @@ TEST(LocalScratch, ALeaseOutlivesIt) {
   ASSERT_TRUE(lease);
   std::ranges::fill(*lease, std::byte{7});
   EXPECT_EQ(std::ranges::count(*lease, std::byte{7}), 1000);
+}
+
+TEST(LocalScratch, AStoresQuotaIsTwoForEachThreadAndNoMoreThanItWasGiven) {
+  for (const auto& [arena_bytes, threads] :
+       {std::pair{kMiB, 1U}, {215 * kMiB, 2U}, {960 * kMiB, 8U}, {200 * kGiB, 8U}}) {
+    LocalScratchQuota quota(LocalScratchBytesFor(arena_bytes));
+    std::uint64_t taken = 0;
+    while (quota.Take()) ++taken;
+    EXPECT_EQ(taken, 2 * threads);
+    EXPECT_LE(taken * LocalScratch::kBytes, LocalScratchBytesFor(arena_bytes));
+  }
 }
 
 }  // namespace
