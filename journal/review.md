@@ -32,3 +32,15 @@ simulator does not go: in the handles, and in the bindings. Each had a failing t
   client lives. Reporting it lost would be wrong whenever the attachment had not taken effect. Repeating the call mends it.
 - A lost rank stays lost when later steps have fewer participants, until the stream is rewound or the rank detaches.
   Ignoring it would hide a death from readers of a model that waits for that rank.
+
+## After the round on memory traffic
+
+A reading of that round's changes found three faults, none of them in the streaming, the pipe or the corking.
+
+- **Two dropped opens.** Each hears of one rewind, and a reader kept only the last for its next call. So rewinds to steps
+  1 and 2 were told as one to step 2. It now keeps the one that goes furthest back, which covers the other.
+- **A dropped open that heard of a salvage.** Undoing it only made the gateway look for a gap again, and the gateway sees
+  none once any rank of the group has read past it. The reader now keeps the error itself for its next `Next`.
+- **The data threads' scratch** lay outside every share of `--memory`. The shared 8 MiB has 440 KiB to spare, less than one
+  thread needs, and charging every node for eight threads would cost the smallest an eighth of its arena. So it follows
+  the default limit on threads, one for each 128 MiB, and costs a node of 512 MiB 2 MiB of its arena.
