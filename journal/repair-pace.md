@@ -78,3 +78,21 @@ The 351 is not repair, which starts 5 s after that crash, when the steps are ove
 had probably become the leader. That was not recorded. With that crash as the only fault, six runs stalled for 22 to 24 ms.
 
 A history check of 80 s with all four fixes, seed 151 on 7 nodes, made 83,978 calls through 14 faults and broke no promise.
+
+## A repair that never ended
+
+Of 100,000 seeds, 40070 failed: a wiped node stayed one fragment short for 97 s, until readers released a step. No byte
+was lost, but the cluster was unprotected while it had room to give.
+
+The node had rebuilt its shares of two evicted steps, and its flash filled before they were all on it. The ledger counted
+those 16 KiB as evicted, saw a third of the arena free, and so evicted nothing for repair. A newer step lay both in that
+arena and on its flash. The rules involved had not changed in this round; a new random draw had changed what each seed plays.
+
+| Option | Verdict |
+|---|---|
+| The node reports what is really resident, and the ledger takes the eviction back | Not built. It would correct admission too, but the node must tell bytes that are stuck from bytes on their way to flash |
+| A flag that says the node is cramped | Not built. It is state to clear at restarts, and the ledger would evict everything while it stood |
+| **The node asks to evict one spilled step of its own, once a second, while a rebuild does not fit** | No state. The ledger still orders it against opens, and a late repeat costs only a read of flash |
+
+So admission can still overrate such a node's room. Puts then find it full and go around it, or are refused as retryable.
+The ledger's rule has a unit test. The keeper's part is covered only by the simulator, where one seed in 100,000 needed it.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/buffers.h"
 #include "core/metadata_room.h"
 #include "core/order.h"
 #include "core/room.h"
@@ -29,10 +30,7 @@ bool EvictOne(State& state) {
     if (merit >= best) std::tie(victim, best) = std::pair(&buffer, merit);
   }
   if (victim == nullptr) return false;
-  for (const auto& [node, share] : victim->shares) {
-    state.SetShare(*victim, node, {share.bytes, share.spilled, share.spilled});
-  }
-  state.changes->evicted.insert(victim->generation);
+  for (const NodeId node : std::views::keys(victim->shares)) EvictShare(state, *victim, node);
   return true;
 }
 

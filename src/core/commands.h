@@ -196,9 +196,15 @@ struct Adopt {
 struct Fence {
   PutId put{};
 };
+// The node has no room for a repair, and would give up the memory of what it has spilled. It can be
+// fuller than the ledger knows: rebuilt fragments of evicted shares stay there if its flash is
+// full.
+struct Evict {
+  Receipt node;
+};
 
 struct BufferCommand {
-  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence>;
+  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, Evict>;
   Generation generation{};
   Action action;
 };

@@ -105,6 +105,11 @@ struct Buffer {
   [[nodiscard]] BufferState state() const;
   // The eviction rule: a buffer that is being filled or read never leaves memory.
   [[nodiscard]] bool MayLeaveMemory() const;
+  // That, and the node has some of it both in memory and on flash.
+  [[nodiscard]] bool MayEvictFrom(NodeId node) const {
+    const Share share = ShareOf(node);
+    return MayLeaveMemory() && share.spilled > share.evicted;
+  }
   // An index into `puts`.
   [[nodiscard]] std::optional<std::uint32_t> PutAt(Tiling::Slot slot) const;
   [[nodiscard]] Share ShareOf(NodeId node) const;

@@ -87,4 +87,10 @@ void Apply(State& state, Buffer& buffer, const Fence& fence) {
   state.changes->buffers.insert(buffer.generation);
 }
 
+void Apply(State& state, Buffer& buffer, const Evict& evict) {
+  if (state.FindNode(evict.node) == nullptr || !buffer.MayEvictFrom(evict.node.node)) return;
+  EvictShare(state, buffer, evict.node.node);
+  state.changes->room = true;
+}
+
 }  // namespace sluice::core

@@ -268,7 +268,10 @@ void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
     const std::uint64_t bytes = StoredBytes(placement.striping.Length(id.index));
     // What would be read only to be refused is left for the next audit.
     const bool probe = transfers_ == 0 && refusal_due;
-    if (transfer_bytes_ + bytes > free_bytes && !probe) continue;
+    if (transfer_bytes_ + bytes > free_bytes) {
+      if (!probe) continue;
+      AskForRoom();
+    }
     rebuilding_.insert(id);
     ++transfers_;
     transfer_bytes_ += bytes;
@@ -277,6 +280,15 @@ void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
       transfer_bytes_ -= bytes;
       OnRebuilt(id, rebuilt);
     });
+  }
+}
+
+// One step at a time, and the one that will be read last.
+void Keeper::AskForRoom() {
+  if (!pleas_.Due(self_.loop.Now(), kRefusalPeriod)) return;
+  for (const auto& [generation, buffer] : std::views::reverse(state_.buffers)) {
+    if (!buffer.MayEvictFrom(self_.id())) continue;
+    return proposer_.Propose(core::BufferCommand{generation, core::Evict{self_.receipt()}});
   }
 }
 

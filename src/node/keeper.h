@@ -74,6 +74,7 @@ class Keeper {
   void Evict(const core::Buffer& buffer);
   void StartRepairs();
   void StartRepairs(const core::Buffer& buffer, Work& work);
+  void AskForRoom();
   void OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, const Error& error);
   void OnRebuilt(const FragmentId& id, const Status& rebuilt);
 
@@ -94,6 +95,7 @@ class Keeper {
   std::set<Generation> receiving_;
   std::optional<Instant> refused_at_;
   bool audited_ = false;
+  Pace pleas_;  // for room
   Pace warnings_;
 };
 

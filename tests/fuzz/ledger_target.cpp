@@ -194,6 +194,7 @@ Script SpillAndRepair() {
           OnFirstBuffer(StartSpill{}),
           OnFirstBuffer(Spilled{ReceiptOf(0), 2 * StoredBytes(BytesOf(TileOf(0)))}),
           On(Declaring(1, large)),
+          OnFirstBuffer(Evict{ReceiptOf(0)}),
           On(Declaring(2, large)),
           Command(DeclareDead{ReceiptOf(0)}),
           OnFirstBuffer(Adopt{ReceiptOf(2), PutId{1}, 0, kFounders + 1}),

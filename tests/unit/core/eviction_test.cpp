@@ -99,5 +99,33 @@ TEST(Eviction, NeverTakesABufferThatIsBeingFilledOrRead) {
   EXPECT_GT(tally.lapsed_pins, 100);
 }
 
+TEST(Eviction, ThatANodeAsksForTakesOnlyItsOwnSpilledShareOfAStepThatNobodyReads) {
+  Rig rig({.flash_bytes = 64 * kMiB});
+  rig.Apply("sst", DeclareOf(0, StepOf(kMiB)));
+  const core::Commit commit = rig.Store("sst", {0, 0, 0, kMiB});
+  rig.Apply("sst", commit);
+  const core::Buffer& buffer = *rig.Find("sst", 0);
+  const NodeId full = commit.placement.value().nodes[0];
+  const NodeId other = commit.placement.value().nodes[1];
+  const std::uint64_t share = buffer.ShareOf(full).bytes;
+  const auto evicted_by = [&](Receipt asker) {
+    rig.Apply(core::BufferCommand{buffer.generation, core::Evict{asker}});
+    return buffer.ShareOf(full).evicted;
+  };
+
+  EXPECT_EQ(evicted_by(rig.ReceiptOf(full)), 0) << "it is not on flash";
+  for (const NodeId node : {full, other}) {
+    const core::Spilled spilled{rig.ReceiptOf(node), buffer.ShareOf(node).bytes};
+    rig.Apply(core::BufferCommand{buffer.generation, spilled});
+  }
+  EXPECT_EQ(evicted_by({full, Incarnation{}}), 0) << "another process asked";
+  const core::Pin pin{0, {"analysis", 0}, Token{1}, 0, SessionId{1}, rig.state().index};
+  rig.Apply("sst", pin);
+  EXPECT_EQ(evicted_by(rig.ReceiptOf(full)), 0) << "it is being read";
+  rig.Apply("sst", core::Unpin{pin});
+  EXPECT_EQ(evicted_by(rig.ReceiptOf(full)), share);
+  EXPECT_EQ(buffer.ShareOf(other).evicted, 0);
+}
+
 }  // namespace
 }  // namespace sluice::test
