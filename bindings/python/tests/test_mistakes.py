@@ -71,7 +71,7 @@ def test_a_masked_scalar_is_not_put_as_zero(client: Client, stream: str) -> None
 
 
 def test_masked_rows_in_a_list_are_not_put_bare(client: Client, stream: str) -> None:
-    rows = [(np.zeros(2), np.ma.masked_less([1.0, 2.0], 2))]
+    rows = [(np.zeros(2), np.ma.masked_less([1.0, 2.0], 2))]  # type: ignore[no-untyped-call]
     with client.writer(stream) as writer, pytest.raises(InvalidArgumentError, match="filled"):
         writer.put(0, {"rows": rows}, declare(Array("rows", "float64", (1, 2, 2))))
 
