@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `280226db583a2e628b2a10b7c5bdfcfd77297fc4`: the whole system, verified,
+The baseline is commit `280226db583a2e628b2a10b7c5bdfcfd77297fc4`: the whole system, verified,
 before any tuning on a quiet machine. These are three runs of
 `sluice bench bench/workloads/NAME.json --json` on the machine of
 [docs/performance.md](../docs/performance.md), which compares them with a later build. The host was

@@ -128,3 +128,19 @@ Against the baseline, `ocean` is at 1.12, `small-arrays` at 1.15 and `lockstep` 
 
 `many` needed 17%. With no parity and one fragment a put it had gained only 9%, so no saving for each fragment can give that. A fifth of the machine is still
 idle while tasks queue, and control messages take an eighth. None of this round has run between machines.
+
+## On a quiet machine
+
+Five alternations of whole runs, on a machine that ran nothing else, with an older kernel. GB/s, as the median and range.
+
+| | Start of the round | End | |
+|---|---|---|--:|
+| `ocean` | 4.39 (4.37 to 4.66) | 4.98 (4.76 to 5.12) | +14% |
+| `many --no-barrier` | 6.96 (6.73 to 7.19) | 7.60 (7.35 to 7.92) | +9% |
+| `thin-section` | 8.83 (8.74 to 9.35) | 8.91 (8.65 to 9.36) | Level |
+| `tiny --no-barrier` | 0.310 (0.270 to 0.329) | 0.309 (0.291 to 0.323) | Level |
+| `tidewater-one-machine` | 3.39 (3.30 to 3.51) | 3.39 (3.33 to 3.54) | Level |
+
+So `thin-section`'s gain did not carry over, and there it is still 2% under the baseline. `many`'s gain does not show
+against Valkey either: 2.14 and 2.12 times, against 2.14 and 1.97 before. In the comparison's own runs on this machine it made 7.0 GB/s,
+not 7.6, and I do not know why. `tidewater-one-machine` fell from 77% of `ocean` to 68%, only because `ocean` gained.
