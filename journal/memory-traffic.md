@@ -144,3 +144,7 @@ Five alternations of whole runs, on a machine that ran nothing else, with an old
 So `thin-section`'s gain did not carry over, and there it is still 2% under the baseline. `many`'s gain does not show
 against Valkey either: 2.14 and 2.12 times, against 2.14 and 1.97 before. In the comparison's own runs on this machine it made 7.0 GB/s,
 not 7.6, and I do not know why. `tidewater-one-machine` fell from 77% of `ocean` to 68%, only because `ocean` gained.
+
+Corking and bursts were also run on links capped at 800 Mbit/s, between network namespaces on one loaded machine: 10 nodes, with Tidewater's ranks and
+bytes for each. The old build gave 0.526 and 0.539 GB/s, and the new 0.560 and 0.530, with worst seals of 22, 24, 25 and 33 ms. A mirror gave 0.407. So nothing
+changed there, but that set-up holds both builds to about 1.3 times a mirror, and says little about the 1.68 between machines.

@@ -94,5 +94,9 @@ arena and on its flash. The rules involved had not changed in this round; a new 
 | A flag that says the node is cramped | Not built. It is state to clear at restarts, and the ledger would evict everything while it stood |
 | **The node asks to evict one spilled step of its own, once a second, while a rebuild does not fit** | No state. The ledger still orders it against opens, and a late repeat costs only a read of flash |
 
+My first version evicted as the command was applied, and the seed passed. A second reading found that it could crash every node
+at once: an open or a release later in the same entry broke the keeper's assumption that an evicted step is still there, and unread.
+No seed was likely to show that. The command now only asks, and admission evicts after the entry's last command, as it does for every other cause.
+
 So admission can still overrate such a node's room. Puts then find it full and go around it, or are refused as retryable.
-The ledger's rule has a unit test. The keeper's part is covered only by the simulator, where one seed in 100,000 needed it.
+The ledger's rule has unit tests. The keeper's asking is covered only by the simulator, where one seed in 100,000 needed it.

@@ -4,13 +4,26 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/buffers.h"
 #include "core/metadata_room.h"
 #include "core/order.h"
 #include "core/room.h"
 
 namespace sluice::core {
 namespace {
+
+void EvictShare(State& state, Buffer& buffer, NodeId node) {
+  const Share share = buffer.ShareOf(node);
+  state.SetShare(buffer, node, {share.bytes, share.spilled, share.spilled});
+  state.changes->evicted.insert(buffer.generation);
+}
+
+void EvictAsAsked(State& state) {
+  for (const auto& [generation, node] : state.changes->evictions_asked) {
+    const auto found = state.buffers.find(generation);
+    if (found == state.buffers.end() || !found->second.MayEvictFrom(node)) continue;
+    EvictShare(state, found->second, node);
+  }
+}
 
 // Takes the buffer that will be read last out of memory, on the nodes that have it on flash.
 bool EvictOne(State& state) {
@@ -189,6 +202,7 @@ std::vector<Buffer*> NextInLine(State& state) {
 
 void Admit(State& state) {
   RelieveShortages(state);
+  EvictAsAsked(state);
   while (RepairIsCramped(state) && EvictOne(state)) {
   }
   for (bool admitted = true; admitted;) {

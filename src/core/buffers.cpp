@@ -169,10 +169,4 @@ void RebuildLookups(State& state) {
   }
 }
 
-void EvictShare(State& state, Buffer& buffer, NodeId node) {
-  const Share share = buffer.ShareOf(node);
-  state.SetShare(buffer, node, {share.bytes, share.spilled, share.spilled});
-  state.changes->evicted.insert(buffer.generation);
-}
-
 }  // namespace sluice::core

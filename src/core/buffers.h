@@ -26,7 +26,4 @@ void Note(std::set<Step>& steps, Step step);
 // Works out the lookups that a snapshot leaves out.
 void RebuildLookups(State& state);
 
-// Takes what the node has on flash out of its memory. The buffer must be free to leave memory.
-void EvictShare(State& state, Buffer& buffer, NodeId node);
-
 }  // namespace sluice::core

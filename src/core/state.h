@@ -228,7 +228,8 @@ struct SharedTiling {
 struct Changes {
   std::set<std::string> streams;
   std::set<Generation> buffers;  // Freed ones too.
-  std::set<Generation> evicted;
+  std::set<Generation> evicted;  // By admission, so none has been opened or freed since.
+  std::set<std::pair<Generation, NodeId>> evictions_asked;
   bool nodes = false;
   bool room = false;  // Admission is worth another look.
 };

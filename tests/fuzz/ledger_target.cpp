@@ -194,7 +194,6 @@ Script SpillAndRepair() {
           OnFirstBuffer(StartSpill{}),
           OnFirstBuffer(Spilled{ReceiptOf(0), 2 * StoredBytes(BytesOf(TileOf(0)))}),
           On(Declaring(1, large)),
-          OnFirstBuffer(Evict{ReceiptOf(0)}),
           On(Declaring(2, large)),
           Command(DeclareDead{ReceiptOf(0)}),
           OnFirstBuffer(Adopt{ReceiptOf(2), PutId{1}, 0, kFounders + 1}),
@@ -204,6 +203,15 @@ Script SpillAndRepair() {
           Command(Drain{1, kFounders + 3}),
           Command(Remove{0, kFounders + 4}),
           OnFirstBuffer(EndPins{})};
+}
+
+Script EvictForARepair() {
+  return {On(Declaring(0)),
+          On(Putting(0, 0)),
+          On(Putting(0, 1)),
+          OnFirstBuffer(StartSpill{}),
+          OnFirstBuffer(Spilled{ReceiptOf(0), 2 * StoredBytes(BytesOf(TileOf(0)))}),
+          OnFirstBuffer(Evict{ReceiptOf(0)})};
 }
 
 Script JoinWithEndlessMemory() {
@@ -235,8 +243,9 @@ Script PutUnderAnUnknownDigest() {
 }
 
 Corpus<Script> Scripts() {
-  return {{HandOff(), GiveUpAndRewind(), SpillAndRepair(), PutUnderAKnownDigest()},
-          {JoinWithEndlessMemory(), PutUnderAnUnknownDigest()}};
+  return {
+      {HandOff(), GiveUpAndRewind(), SpillAndRepair(), EvictForARepair(), PutUnderAKnownDigest()},
+      {JoinWithEndlessMemory(), PutUnderAnUnknownDigest()}};
 }
 
 }  // namespace

@@ -142,5 +142,40 @@ TEST_F(RestingKeeper, WakesWhenAnotherNodeRestarts) {
   EXPECT_EQ(store_.walks, 1);
 }
 
+// The step is ready, and node 0 has its share on flash.
+class AskedEviction : public RestingKeeper {
+ protected:
+  AskedEviction() {
+    rig_.Apply("sst", rig_.Store("sst", {}));
+    rig_.Apply(core::BufferCommand{generation_, core::StartSpill{}});
+    rig_.Apply(core::BufferCommand{generation_, core::Spilled{self_.receipt(), Share().bytes}});
+  }
+
+  [[nodiscard]] core::Share Share() const { return rig_.Find("sst", 0)->ShareOf(0); }
+  [[nodiscard]] core::Command Evict() const {
+    return core::BufferCommand{generation_, core::Evict{self_.receipt()}};
+  }
+  [[nodiscard]] core::Command Open() const {
+    return rig_.About("sst", core::Pin{0, {"analysis", 0}, Token{1}, 0, SessionId{1}});
+  }
+};
+
+TEST_F(AskedEviction, StandsAgainstAnOpenInTheNextEntry) {
+  rig_.Apply(Evict());
+  EXPECT_FALSE(rig_.Apply(Open()).error);
+  EXPECT_EQ(Share().resident(), 0);
+}
+
+TEST_F(AskedEviction, YieldsToAnOpenInTheSameEntry) {
+  EXPECT_FALSE(rig_.Apply({Evict(), Open()}).error);
+  EXPECT_EQ(Share().evicted, 0);
+}
+
+TEST_F(AskedEviction, YieldsToAReleaseInTheSameEntry) {
+  EXPECT_FALSE(rig_.Apply({Evict(), rig_.About("sst", core::Release{0, {"analysis", 0}})}).error);
+  EXPECT_EQ(rig_.Find("sst", 0), nullptr);
+  EXPECT_THAT(store_.held, IsEmpty());
+}
+
 }  // namespace
 }  // namespace sluice::node
