@@ -37,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--patience", type=float, default=90, help="seconds until a wait is a hang")
     load.add_argument("--pace-ms", type=int, default=20, help="a producer's sleep between steps")
     names = [stream.name for stream in STREAMS]
-    usual = [name for name in names if name != "huge"]
+    usual = [name for name in names if name not in {"huge", "wide"}]
     load.add_argument("--streams", nargs="+", choices=names, default=usual)
 
     parser = argparse.ArgumentParser(prog="python3 -m history")

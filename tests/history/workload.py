@@ -50,6 +50,7 @@ STREAMS = (
     replace(_DIRECTED, name="directed-fine", array_bytes=512 << 10, most_arrays=1, fine=True),
     Stream("huge", 1, {"maps": 1}, 192 << 20, 2, most_arrays=1, steady_steps=6, slowdown=25),
     Stream("contiguous", 2, ONE_GROUP, 6 << 20, 3, most_arrays=1, contiguous=True, slowdown=2),
+    Stream("wide", 2, {"maps": 3}, 32 << 20, 3, most_arrays=1, slowdown=8),
 )
 
 

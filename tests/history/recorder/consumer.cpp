@@ -80,7 +80,7 @@ class Consumer {
   Timeout Invoke(std::string_view op, Step step) { return process_.Invoke(op, {{"step", step}}); }
 
   Result<OpenStep> Opened(Pending<OpenStep> pending) {
-    Result<OpenStep> open = process_.Await(std::move(pending));
+    Result<OpenStep> open = process_.AwaitOrCancel(std::move(pending));
     if (!open) return process_.Return(std::move(open));
     const bool as_declared = open->declaration() == PlanStep(stream(), open->step()).declaration;
     return process_.Return(open, {{"step", open->step()}, {"as_declared", as_declared}});
@@ -119,9 +119,19 @@ class Consumer {
 
   Status ReopenAndGet(OpenStep open, const StepPlan& plan) {
     const Step step = open.step();
-    return Persist([&] { return process_.Return(open.Unpin(Invoke("unpin", step))); })
-        .and_then([&] { return Open(step); })
-        .and_then([&](const OpenStep& again) { return GetAnything(again, plan); });
+    const Status unpinned = Unpin(std::move(open));
+    return unpinned.and_then([&] { return Open(step); }).and_then([&](const OpenStep& again) {
+      return GetAnything(again, plan);
+    });
+  }
+
+  // Or only drops the handle, so that the pin's end races with the next open.
+  Status Unpin(OpenStep open) {  // NOLINT(performance-unnecessary-value-param): the last copy
+    const bool waits = process_.dice().OneIn(2);
+    return Persist([&] {
+      const Timeout timeout = Invoke("unpin", open.step());
+      return process_.Return(waits ? open.Unpin(timeout) : Status{});
+    });
   }
 
   Status GetAnything(const OpenStep& open, const StepPlan& plan) {

@@ -92,7 +92,9 @@ class Director {
 
   Result<OpenStep> Next() {
     for (;;) {
-      Result<OpenStep> open = reader_.Next(process_.Invoke("next"));
+      const Timeout timeout = process_.Invoke("next");
+      Result<OpenStep> open =
+          process_.Unlucky(4) ? process_.Cancel(reader_.StartNext(timeout)) : reader_.Next(timeout);
       std::ignore = process_.Return(open, open ? Json{{"step", open->step()}} : Json::object());
       if (open || !(IsRetryable(open.error().code) || Failed(open, Code::kRewound))) return open;
     }

@@ -20,23 +20,39 @@ enum class Mode : std::uint8_t { kBlocking, kBackground };
 
 class Producer {
  public:
-  Producer(Process& process, Writer writer) : process_(process), writer_(std::move(writer)) {}
+  Producer(Process& process, Client client) : process_(process), client_(std::move(client)) {}
 
   Status Run() {
+    if (Status attached = Attach(); !attached) return attached;
     const Step first = options().first_step & ~Step{options().stream.swapped};
     for (Step turn = first; !process_.WindingDown(); ++turn) {
       if (process_.Unlucky(150)) process_.Sleep(200, 2500);
       std::this_thread::sleep_for(options().pace);
       const Status put = PutStep(StepAt(turn));
       if (!put && !Failed(put, Code::kAlreadyFreed) && !Failed(put, Code::kAborted)) return put;
+      if (process_.dice().OneIn(process_.WindingDown() ? 2 : 30)) {
+        if (Status attached = Attach(); !attached) return attached;
+      }
     }
     return Persist([&] {
-      return process_.Return(process_.Await(writer_.StartClose(process_.Invoke("close"))));
+      return process_.Return(process_.Await(writer_->StartClose(process_.Invoke("close"))));
     });
   }
 
  private:
   [[nodiscard]] const RankOptions& options() const { return process_.options(); }
+
+  // Drops any earlier writer. Word of that must not undo what the new one does, such as closing.
+  Status Attach() {
+    writer_.reset();
+    return Persist([&] {
+             Pending<Writer> opening = client_.StartOpenWriter(
+                 options().stream.name, options().rank, process_.Invoke("attach"));
+             return process_.Return(process_.dice().OneIn(3) ? process_.Cancel(std::move(opening))
+                                                             : process_.Await(std::move(opening)));
+           })
+        .map([&](const Writer& opened) { writer_ = opened; });
+  }
 
   [[nodiscard]] Step StepAt(Step turn) const {
     const bool swapped = options().stream.swapped && Dice{options().stream.seed, turn / 2}.OneIn(2);
@@ -106,8 +122,8 @@ class Producer {
     const PutOptions how{.seal = part.seal, .timeout = timeout};
     Status put =
         mode == Mode::kBlocking
-            ? writer_.Put(part.step, *part.declaration, pieces, how)
-            : process_.AwaitOrCancel(writer_.StartPut(part.step, *part.declaration, pieces, how));
+            ? writer_->Put(part.step, *part.declaration, pieces, how)
+            : process_.AwaitOrCancel(writer_->StartPut(part.step, *part.declaration, pieces, how));
     std::ignore = process_.Return(put);
     // The memory is ours again, so whatever the client still sent from it would be wrong.
     for (Block& block : part.blocks) block.Clear();
@@ -115,18 +131,12 @@ class Producer {
   }
 
   Process& process_;
-  Writer writer_;
+  Client client_;
+  std::optional<Writer> writer_;
 };
 
 }  // namespace
 
-Status Produce(Process& process, const Client& client) {
-  const RankOptions& options = process.options();
-  const Result<Writer> writer = Persist([&] {
-    return process.Return(process.Await(
-        client.StartOpenWriter(options.stream.name, options.rank, process.Invoke("attach"))));
-  });
-  return writer.and_then([&](const Writer& opened) { return Producer(process, opened).Run(); });
-}
+Status Produce(Process& process, const Client& client) { return Producer(process, client).Run(); }
 
 }  // namespace sluice::history

@@ -40,15 +40,11 @@ void Process::Hesitate() {
   std::this_thread::sleep_for(std::chrono::microseconds(1U << dice_.Between(4, 13)));
 }
 
-Status Process::AwaitOrCancel(Pending<void> pending) {
-  if (!Unlucky(15)) return Await(std::move(pending));
-  Hesitate();
-  return tl::unexpected(Error{Code::kUnavailable, "cancelled by the recorder"});
-}
-
 Result<Client> Connect(Process& process) {
   return Persist([&] {
-    return process.Return(Client::Connect({.connect_timeout = process.Invoke("connect")}));
+    return process.Return(
+        Client::Connect({.connect_timeout = process.Invoke("connect"),
+                         .interrupted = [&process] { return process.interrupted(); }}));
   });
 }
 

@@ -70,13 +70,31 @@ class Process {
   }
 
   // The same, but it may also be cancelled, which counts as running out of time.
-  Status AwaitOrCancel(Pending<void> pending);
+  template <class T>
+  Result<T> AwaitOrCancel(Pending<T> pending) {
+    return Unlucky(15) ? Cancel(std::move(pending)) : Await(std::move(pending));
+  }
+
+  // Drops a call or interrupts the wait for it, whether or not it has ended by then.
+  template <class T>
+  Result<T> Cancel(Pending<T> pending) {
+    Hesitate();
+    if (dice_.OneIn(2)) {
+      interrupted_ = true;
+      Result<T> result = pending.Wait();
+      interrupted_ = false;
+      if (result || result.error().code != Code::kCancelled) return result;
+    }
+    return tl::unexpected(Error{Code::kUnavailable, "cancelled by the recorder"});
+  }
+  [[nodiscard]] bool interrupted() const { return interrupted_; }
 
  private:
   static void Record(std::string_view type, Json event);
 
   RankOptions options_;
   Dice dice_;
+  bool interrupted_ = false;
 };
 
 template <class T>
