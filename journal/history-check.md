@@ -248,3 +248,38 @@ The status samples show:
 
 Neither the record nor the nodes' logs count rebuilt fragments. [Repair's pace](repair-pace.md) reproduces both spells, and
 gives their likely causes and the fixes.
+
+### With dropped opens and writers
+
+The load now drops and interrupts opens, drops writers, and has a `wide` stream of 32 MiB arrays. This check took three attempts,
+and the first two ended before any history run did:
+
+| Commit | Finding | Outcome |
+|---|---|---|
+| de5ba19 | Simulator seed 40070 failed: a [repair was stuck](repair-pace.md#a-repair-that-never-ended) on a node that was fuller than the ledger knew | Fixed in 0bf2a7c |
+| 0bf2a7c | That fix could crash every node, if an `Evict` shared an entry with a later `Pin` or `Release`. Found by reading, and shown by a unit test | Fixed in f2e7e79 |
+
+At f2e7e79, simulator seeds 1 to 100,000 passed. Each run below was made once, with 130 s of faults, on one 32-core machine.
+The first six ran side by side, and beside the simulator. Nodes had 64 MiB and one parity unless the table says otherwise.
+
+| Seed | Nodes | Flash a node | Faults | Calls | Longest unprotected | Violations |
+|---|---|---|---|---|---|---|
+| 201 | 5 | 128 MiB | 29 | 105,270 | 12.7 s | None |
+| 202 | 7 of 256 MiB, with the wide stream | 256 MiB, filled | 28 | 121,050 | 12.5 s | None |
+| 203 | 5 in network namespaces, with links of 400 Mbit/s and partitions | 128 MiB | 23 | 52,818 | 9.1 s | None |
+| 204 | 7, two parities | 128 MiB, filled | 33 | 108,695 | 15.2 s | None |
+| 205 | 5 | None | 35 | 107,515 | 8.6 s | None |
+| 206 | 5 | 32 MiB, filled | 34 | 106,501 | 6.7 s | None |
+| 207 | 5 | 16 MiB, filled | 43 | 136,676 | 7.4 s | None |
+| 208 | 4 | 32 MiB, filled | 32 | 143,686 | 6.0 s | None |
+
+"Filled" means that some node's flash was full in some sample. A spell runs from one protected sample to the next, so it can span
+several faults. The 15.2 s overlap four.
+
+The two fixes were also read together. An asked eviction is now decided in admission, after an entry's last command, and nothing
+in admission opens, frees or resumes a step. No test lost strictness. But few tests reach the asking. Seeds 207 and 208
+used a throwaway build that logged each asked eviction that was granted, and had none. Seed 40070 has one in that build,
+so it passes through the fix. No test in `ctest` asserts that a keeper asks.
+
+Not covered: the cause and timing of `producer_lost`, that a dropped open ends its pin, gets into transposed memory, salvage,
+joins and drains, resident size, and separate machines.

@@ -28,7 +28,7 @@ class Producer {
     for (Step turn = first; !process_.WindingDown(); ++turn) {
       if (process_.Unlucky(150)) process_.Sleep(200, 2500);
       std::this_thread::sleep_for(options().pace);
-      const Status put = PutStep(StepAt(turn));
+      Status put = PutStep(StepAt(turn));
       if (!put && !Failed(put, Code::kAlreadyFreed) && !Failed(put, Code::kAborted)) return put;
       if (process_.dice().OneIn(process_.WindingDown() ? 2 : 30)) {
         if (Status attached = Attach(); !attached) return attached;
