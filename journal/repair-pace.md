@@ -99,4 +99,4 @@ at once: an open or a release later in the same entry broke the keeper's assumpt
 No seed was likely to show that. The command now only asks, and admission evicts after the entry's last command, as it does for every other cause.
 
 So admission can still overrate such a node's room. Puts then find it full and go around it, or are refused as retryable.
-The ledger's rule has unit tests. The keeper's asking is covered only by the simulator, where one seed in 100,000 needed it.
+The ledger's rule and the keeper's asking have unit tests. From end to end, only that one seed is known to reach them.

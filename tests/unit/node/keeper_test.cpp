@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "node/replica.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/world.h"
@@ -89,7 +90,8 @@ class RestingKeeper : public testing::Test {
                    .loop = world_.Spawn("host0").loop()};
   ListedStore store_;
   core::Ledger unused_;
-  Peers peers_{self_, state_, [](const auto& /*message*/) {}};
+  std::vector<wire::PeerMessage> to_self_;
+  Peers peers_{self_, state_, [this](auto message) { to_self_.push_back(std::move(message)); }};
   Replica replica_{self_, unused_, peers_, feed_, {}};
   Feed feed_{self_, state_, peers_, replica_};
   Uplink uplink_{self_, state_, peers_, feed_};
@@ -159,6 +161,20 @@ class AskedEviction : public RestingKeeper {
     return rig_.About("sst", core::Pin{0, {"analysis", 0}, Token{1}, 0, SessionId{1}});
   }
 };
+
+TEST_F(AskedEviction, ComesFromAKeeperWithNoRoomToRebuild) {
+  feed_.Pulse(1);  // It leads, so its proposals come to itself.
+  store_.held.erase(store_.held.begin());
+  store_.news.damaged = {generation_};
+  keeper_.Audit();
+  world_.RunFor(1ms);
+  for (const wire::PeerMessage& message : to_self_) {
+    for (const wire::Propose& proposal : std::get<wire::Upward>(message).batches) {
+      rig_.Apply(Decode<core::Batch>(proposal.batch).value().commands);
+    }
+  }
+  EXPECT_EQ(Share().resident(), 0);
+}
 
 TEST_F(AskedEviction, StandsAgainstAnOpenInTheNextEntry) {
   rig_.Apply(Evict());
