@@ -206,10 +206,7 @@ Result<transfer::GetJob> PrepareGet(const Schema& schema, const Arranged<Target>
     return Fail(sound.error());
   transfer::GetJob job{.generation = plan.generation, .puts = plan.puts, .on_flash = plan.on_flash};
   job.parts.reserve(matches.size());
-  std::uint64_t wanted_bytes = 0;
-  for (const core::Patch& wanted : targets.layout)
-    wanted_bytes += wanted.arrays * wanted.array_bytes();
-  const geometry::Scatterer holes(wanted_bytes);
+  const geometry::Scatterer holes(core::BytesOf(targets.layout));
   std::span<const Target* const> pieces = targets.pieces;
   for (std::uint32_t index = 0; index < targets.layout.size(); ++index) {
     const core::Patch& wanted = targets.layout[index];

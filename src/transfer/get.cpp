@@ -49,7 +49,7 @@ class GetTransfer final : public Job {
     if (!plan_) {
       if (Status status = CheckJob(job_); !status) return Finish(std::move(status));
       plan_.emplace(job_, random_);
-      Demand(job_.bytes());
+      Demand(plan_->bytes());
     }
     if (!to_rebuild_.empty()) {
       reads_.splice(reads_.begin(), to_rebuild_, to_rebuild_.begin());

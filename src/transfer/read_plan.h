@@ -51,6 +51,7 @@ class ReadPlan {
   // who share a fragment want it at about the same time, and the node reads it once.
   ReadPlan(const GetJob& job, std::uint64_t random);
 
+  [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] bool empty() const { return cursors_.empty(); }
   [[nodiscard]] FragmentRead Next();
 
