@@ -31,9 +31,8 @@ bool EvictOne(State& state) {
   std::pair<bool, bool> best;
   for (auto& [generation, buffer] : state.buffers) {
     const auto shares = std::views::values(buffer.shares);
-    const auto on_both = [](const Share& share) { return share.spilled > share.evicted; };
     if (buffer.spill_order == 0 || !buffer.MayLeaveMemory() ||
-        std::ranges::none_of(shares, on_both)) {
+        std::ranges::none_of(shares, &Share::evictable)) {
       continue;
     }
     // Stripes need room on nearly every node, so half a buffer is of little use. An incomplete

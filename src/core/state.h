@@ -33,6 +33,8 @@ struct Share {
   std::uint64_t spilled = 0;
   std::uint64_t evicted = 0;
   [[nodiscard]] std::uint64_t resident() const { return bytes - evicted; }
+  // Some of it is both in memory and on flash.
+  [[nodiscard]] bool evictable() const { return spilled > evicted; }
 };
 
 struct GroupProgress {
@@ -105,10 +107,8 @@ struct Buffer {
   [[nodiscard]] BufferState state() const;
   // The eviction rule: a buffer that is being filled or read never leaves memory.
   [[nodiscard]] bool MayLeaveMemory() const;
-  // That, and the node has some of it both in memory and on flash.
   [[nodiscard]] bool MayEvictFrom(NodeId node) const {
-    const Share share = ShareOf(node);
-    return MayLeaveMemory() && share.spilled > share.evicted;
+    return MayLeaveMemory() && ShareOf(node).evictable();
   }
   // An index into `puts`.
   [[nodiscard]] std::optional<std::uint32_t> PutAt(Tiling::Slot slot) const;
