@@ -236,11 +236,6 @@ TEST_F(BackgroundCalls, ACancelledOpenLeavesNoPinAndSkipsNoStep) {
   EXPECT_EQ(Must(flow.reader().Next(10s)).step(), 0);
 }
 
-void DropTheNextAnswer(const Reader& reader) {
-  const Pending<OpenStep> unseen = reader.StartNext(kPatience);
-  ASSERT_TRUE(Eventually([&] { return unseen.Done(); }));
-}
-
 TEST_F(BackgroundCalls, ACancelledOpenHidesNoRewind) {
   Start();
   Flow flow = NewFlow();

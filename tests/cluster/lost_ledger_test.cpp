@@ -106,10 +106,7 @@ TEST_F(LostLedger, ACancelledOpenHidesNoLossThatTheGroupHasReadPast) {
   Must(after.client().Rewind("ocean", 4, kPatience));
   Must(after.Produce(4, 6));
   Must(after.Consume(4));
-  {
-    const Pending<OpenStep> unseen = before().reader().StartNext(kPatience);
-    ASSERT_TRUE(Eventually([&] { return unseen.Done(); }));
-  }
+  ASSERT_NO_FATAL_FAILURE(DropTheNextAnswer(before().reader()));
   EXPECT_TRUE(FailsWith(before().reader().Next(kPatience), Code::kDataLost, "ocean"));
   EXPECT_TRUE(FailsWith(before().reader().Next(kPatience), Code::kRewound));
   EXPECT_EQ(Must(before().reader().Next(kPatience)).step(), 5);

@@ -20,6 +20,11 @@ testing::AssertionResult WasKilled(const Outcome& outcome) {
   return Exited(outcome, 128 + SIGKILL);
 }
 
+void DropTheNextAnswer(const Reader& reader) {
+  const Pending<OpenStep> unseen = reader.StartNext(kPatience);
+  ASSERT_TRUE(Eventually([&] { return unseen.Done(); }));
+}
+
 void Corrupt(const std::filesystem::path& file, std::uint64_t offset) {
   constexpr std::string_view kDamage = "bit rot";
   std::fstream stream(file, std::ios::in | std::ios::out | std::ios::binary);

@@ -44,6 +44,9 @@ template <class Call>
 [[nodiscard]] testing::AssertionResult Succeeded(const Outcome& outcome);
 [[nodiscard]] testing::AssertionResult WasKilled(const Outcome& outcome);
 
+// Lets a Next end, and never looks at its result.
+void DropTheNextAnswer(const Reader& reader);
+
 // Overwrites a few bytes in every 100 kB of a file, from `offset` on.
 void Corrupt(const std::filesystem::path& file, std::uint64_t offset);
 
