@@ -5,9 +5,18 @@ target_link_libraries(history_recorder
 
 find_package(Python REQUIRED COMPONENTS Interpreter)
 add_test(NAME history.checker
-         COMMAND Python::Interpreter -B -m unittest history.test_check history.test_discards)
-add_test(NAME history.faults
-         COMMAND Python::Interpreter -B -m history local --seed 1 --seconds 25
-                 --sluice $<TARGET_FILE:sluice> --recorder $<TARGET_FILE:history_recorder>)
-set_tests_properties(history.checker history.faults PROPERTIES
+         COMMAND Python::Interpreter -B -m unittest discover --start-directory history
+                 --top-level-directory .)
+
+set(local Python::Interpreter -B -m history local --seed 1 --sluice $<TARGET_FILE:sluice>
+          --recorder $<TARGET_FILE:history_recorder>)
+if(SLUICE_SANITIZER)
+  list(APPEND local --sanitized)
+endif()
+add_test(NAME history.faults COMMAND ${local} --seconds 25 --faults losses)
+add_test(NAME history.membership
+         COMMAND ${local} --salvage-seconds 8 --seconds 20 --faults membership)
+add_test(NAME history.producers
+         COMMAND ${local} --seconds 9 --faults calm --streams mortal mortal-pair)
+set_tests_properties(history.checker history.faults history.membership history.producers PROPERTIES
                      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests LABELS history TIMEOUT 600)

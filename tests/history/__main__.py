@@ -1,21 +1,24 @@
 """The command line: `local`, `record` and `check`."""
 
 import argparse
+import re
 import shutil
 import sys
 import tempfile
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 from .check import report
-from .faults import ClusterError, Faults, LocalCluster
+from .cluster import ClusterError, LocalCluster
+from .faults import KINDS, Faults
 from .machine import MachineLog
 from .record import Record
-from .workload import STREAMS, Settings, Workload
+from .workload import SALVAGED_STREAMS, STREAMS, USUAL_STREAMS, Settings, Workload
 
 CLUSTER_OPTIONS = {
     "nodes": "5",
-    "memory": "64MiB",
     "flash": "128MiB",
     "parity": "1",
     "ledger-memory": None,
@@ -28,6 +31,13 @@ def parse_address(text: str) -> tuple[str, int]:
     return host, int(port)
 
 
+def parse_size(text: str) -> int:
+    size = re.fullmatch(r"(\d+)([MG])iB", text)
+    if size is None:
+        raise argparse.ArgumentTypeError(f"{text} is not a whole number of MiB or GiB")
+    return int(size[1]) << (20 if size[2] == "M" else 30)
+
+
 def parse_arguments() -> argparse.Namespace:
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--sluice", type=Path, default="build/bin/sluice")
@@ -37,14 +47,18 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--patience", type=float, default=90, help="seconds until a wait is a hang")
     load.add_argument("--pace-ms", type=int, default=20, help="a producer's sleep between steps")
     names = [stream.name for stream in STREAMS]
-    usual = [name for name in names if name not in {"huge", "wide"}]
-    load.add_argument("--streams", nargs="+", choices=names, default=usual)
+    load.add_argument("--streams", nargs="+", choices=names, default=USUAL_STREAMS)
 
     parser = argparse.ArgumentParser(prog="python3 -m history")
     commands = parser.add_subparsers(required=True)
     local = commands.add_parser("local", parents=[load], help="start a cluster, fail it, and check")
     for name, default in CLUSTER_OPTIONS.items():
         local.add_argument(f"--{name}", dest=name, default=default, help="as for `sluice up`")
+    local.add_argument("--memory", type=parse_size, default="64MiB", help="of each node")
+    local.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS)
+    local.add_argument("--salvage-seconds", type=float, default=0, help="lose most voters first")
+    local.add_argument("--keep", action="store_true", help="keep the record of a good run too")
+    local.add_argument("--sanitized", action="store_true", help="nodes may outgrow --memory")
     local.set_defaults(run=run_local)
 
     record = commands.add_parser("record", parents=[load], help="load a running cluster")
@@ -83,26 +97,38 @@ def run_record(args: argparse.Namespace) -> bool:
     return True
 
 
+def under_load(settings: Settings, log: MachineLog, strike: Callable[[float], None]) -> None:
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(Workload(settings, log).run)
+        strike(settings.seconds)
+        load.result()
+
+
 def run_local(args: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"sluice-history-{args.seed}-"))
     log = MachineLog(folder, 0)
     cluster = LocalCluster(args.sluice, folder / "cluster", args.patience)
-    cluster.up(*(f"--{name}={vars(args)[name]}" for name in CLUSTER_OPTIONS if vars(args)[name]))
+    options = (f"--{name}={vars(args)[name]}" for name in CLUSTER_OPTIONS if vars(args)[name])
+    cluster.up(f"--memory={args.memory}", *options)
+    log.write("founded", nodes=list(range(int(args.nodes))))
+    if not args.sanitized:
+        log.write("memory", bytes=args.memory)
+    settings = settings_from(args, cluster.file, [])
     try:
-        with ThreadPoolExecutor() as pool:
-            load = pool.submit(Workload(settings_from(args, cluster.file, []), log).run)
-            try:
-                Faults(cluster, log, args.seed).run(args.seconds)
-                load.result()
-                cluster.check_for_crashes()
-            except (ClusterError, ProcessLookupError) as error:
-                log.write("cluster_failure", message=str(error))
+        faults = Faults(cluster, log, args.seed)
+        if args.salvage_seconds:
+            doomed = replace(settings, seconds=args.salvage_seconds, streams=SALVAGED_STREAMS)
+            under_load(doomed, log, faults.run_salvages)
+        under_load(settings, log, lambda seconds: faults.run(seconds, args.faults))
+        cluster.check_for_crashes()
+    except (ClusterError, ProcessLookupError) as error:
+        log.write("cluster_failure", message=str(error))
     finally:
         for path in cluster.folder.glob("node-*/*.log"):
             shutil.copy(path, folder / f"{path.parent.name}.{path.name}")
         cluster.down()
     kept = report(Record.load([folder]))
-    if kept:
+    if kept and not args.keep:
         shutil.rmtree(folder)
     else:
         print(f"The record and the nodes' logs are in {folder}")

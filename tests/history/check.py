@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from . import discards, eviction, liveness, safety
+from . import discards, eviction, liveness, membership, producers, safety, salvage
 from .record import Record
 
 CHECKS = (
@@ -13,6 +13,7 @@ CHECKS = (
     safety.gets_keep_to_their_memory,
     safety.retries_agree,
     safety.freed_only_after_all_release,
+    safety.queue_limits_hold,
     safety.each_step_is_delivered_once,
     safety.whole_group_hears_of_a_give_up,
     safety.errors_have_a_cause,
@@ -21,6 +22,14 @@ CHECKS = (
     eviction.filling_steps_stay_in_memory,
     eviction.open_steps_stay_in_memory,
     discards.discards_never_mix_attempts,
+    salvage.salvages_lose_nothing_in_silence,
+    membership.nodes_come_and_go_as_asked,
+    membership.drained_nodes_leave_nothing,
+    membership.nodes_keep_within_their_memory,
+    producers.only_silent_producers_are_lost,
+    producers.readers_hear_of_lost_producers,
+    producers.incomplete_names_the_missing,
+    producers.incomplete_waits_for_the_timeout,
     liveness.calls_keep_their_timeouts,
     liveness.readers_hear_of_missing_producers,
     liveness.everything_finishes,
@@ -32,7 +41,7 @@ LENT_PUT_BYTES = 8 * (96 << 10)  # Even eight fragments are then long enough to 
 def violations(record: Record) -> dict[str, list[str]]:
     """By the name of the check that found them."""
     found = {check.__name__: list(check(record)) for check in CHECKS}
-    if not any(call.op == "get" and call.ok for call in record.calls):
+    if not any(call.op == "get" and call.ok for call in record.every_call):
         found["something_was_read"] = ["no get succeeded, so the record proves nothing"]
     return {name: lines for name, lines in found.items() if lines}
 
@@ -58,6 +67,8 @@ def summary(record: Record) -> list[str]:
         and record.streams[call.rank.stream].contiguous
         and call.details["bytes"] >= LENT_PUT_BYTES
     )
+    strided = Counter(call.op for call in moved if call.details.get("strided"))
+    delays = sorted(producers.delays_of_the_news(record))
     return [
         f"{len(record.every_call)} calls by {len(record.processes)} processes, "
         f"{put_bytes / 1e9:.2f} GB acknowledged, {len(read)} steps read, "
@@ -65,6 +76,10 @@ def summary(record: Record) -> list[str]:
         f"{huge['put']} puts and {huge['get']} gets of 64 MiB or more, "
         f"{fine} gets of 2,000 boxes or more",
         f"{lent.total()} contiguous puts of 768 KiB or more, {lent[False]} of them unacknowledged",
+        f"{strided['put']} puts and {strided['get']} gets with transposed, spaced or reversed rows",
+        f"{len(delays)} waits ended in producer_lost while the cluster was healthy"
+        + (f", {delays[0]:+.2f} to {delays[-1]:+.2f} s from the lease's end" if delays else ""),
+        f"the largest resident size was {membership.peak_resident_bytes(record) / 2**20:.1f} MiB",
         "answers: " + ", ".join(f"{op} {code} {n}" for (op, code), n in sorted(answers.items())),
         f"{faults.total()} faults recorded: {dict(faults)}",
     ]

@@ -1,130 +1,92 @@
-"""A cluster on this machine, and the faults it must survive: as many losses as it covers."""
+"""The faults that a cluster must survive: as many losses as it covers, and changes of its nodes."""
 
-import os
-import select
 import shutil
-import signal
-import subprocess
 import time
-from collections import defaultdict
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from operator import itemgetter
-from pathlib import Path
 from random import Random
 
-from .liveness import is_healthy
-from .machine import MachineLog, fetch_status
-from .record import Event, domain_of
+from .cluster import (
+    LocalCluster,
+    domains_of,
+    folders_of,
+    freeze,
+    has_a_dead_node,
+    is_settled,
+    kill,
+    remains_of,
+    wipe,
+)
+from .machine import MachineLog
+from .record import Event
 
+KINDS = ("losses", "membership", "calm")
 OUTAGE_SECONDS = (0, 0, 0.2, 1, 3)
 STUTTERS = 6
 REPAIR_SECONDS = 12  # Repair need never end, if no domain or no room is left for it.
+CALM_SECONDS = 9  # A lease and the checker's slack fit in it.
+MOST_EXTRA_NODES = 2
 
-
-class ClusterError(Exception):
-    """The cluster did not start or did not recover, or a node died by itself."""
-
-
-class LocalCluster:
-    def __init__(self, sluice: Path, folder: Path, patience: float) -> None:
-        self.folder = folder
-        self.file = folder / "cluster.json"
-        self._sluice = sluice
-        self._patience = patience
-
-    def up(self, *options: str) -> None:
-        self._run("up", *options)
-
-    def down(self) -> None:
-        self._run("down")
-
-    def await_health(self) -> Event:
-        if status := self.await_status(is_healthy, self._patience):
-            return status
-        status = fetch_status(self._sluice, self.file)
-        raise ClusterError(f"not protected again within {self._patience} s: {status}")
-
-    def await_status(self, wanted: Callable[[Event], bool], seconds: float) -> Event | None:
-        deadline = time.monotonic() + seconds
-        while time.monotonic() < deadline:
-            if (status := fetch_status(self._sluice, self.file)) and wanted(status):
-                return status
-            time.sleep(0.05)
-        return None
-
-    def check_for_crashes(self) -> None:
-        for path in self.folder.glob("node-*/crash.log"):
-            if last_words := path.read_text():
-                raise ClusterError(f"{path}: {last_words}")
-
-    def _run(self, verb: str, *options: str) -> None:
-        command = [str(self._sluice), verb, "--dir", str(self.folder), *options]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
-        if result.returncode:
-            raise ClusterError(f"sluice {verb} failed: {result.stderr}")
-
-
-def kill(nodes: list[Event]) -> None:
-    """Returns when the processes are gone."""
-    handles = [os.pidfd_open(node["pid"]) for node in nodes]
-    for handle in handles:
-        signal.pidfd_send_signal(handle, signal.SIGKILL)
-    for handle in handles:
-        select.select([handle], [], [])
-        os.close(handle)
-
-
-def freeze(nodes: list[Event], seconds: float) -> None:
-    try:
-        for node in nodes:
-            os.kill(node["pid"], signal.SIGSTOP)
-        time.sleep(seconds)
-    finally:
-        for node in nodes:
-            os.kill(node["pid"], signal.SIGCONT)
-
-
-def wipe(nodes: list[Event]) -> None:
-    for folder in folders_of(nodes):
-        with suppress(FileNotFoundError):
-            shutil.rmtree(folder)
-
-
-def folders_of(nodes: list[Event]) -> list[str]:
-    return [folder for node in nodes for folder in node["data_dirs"]]
-
-
-def domains_of(status: Event) -> list[list[Event]]:
-    """The nodes that answer, by failure domain."""
-    domains: dict[object, list[Event]] = defaultdict(list)
-    for node in status["nodes"]:
-        if node["up"]:
-            domains[domain_of(node, status)].append(node)
-    return list(domains.values())
+Fault = Callable[[list[Event]], None]
 
 
 class Faults:
+    """Each fault is given victims, as many as the cluster covers."""
+
     def __init__(self, cluster: LocalCluster, log: MachineLog, seed: int) -> None:
         self._cluster = cluster
         self._log = log
         self._random = Random(seed)
+        self._most_nodes = len(cluster.await_health()["nodes"]) + MOST_EXTRA_NODES
 
-    def run(self, seconds: float) -> None:
+    def run(self, seconds: float, kinds: Sequence[str]) -> None:
         """Deals from a shuffled deck, so that even a short run meets most kinds of fault."""
         end = time.monotonic() + seconds
-        deck: list[Callable[[list[Event]], None]] = []
+        deck: list[Fault] = []
         while time.monotonic() < end:
             if not deck:
-                deck = [self.crash, self.pause, self.stutter, self.lose_disk, self.older_disk]
-                deck += [self.lose_in_turn, self.kill_all, self.kill_all_and_lose_disk]
+                deck = [fault for kind in kinds for fault in self._deck(kind)]
                 self._random.shuffle(deck)
             time.sleep(self._random.choice((0, 0.3, 1, 1, 2, 6)))
-            nodes = self._victims(self._cluster.await_health())
-            self._cluster.check_for_crashes()
-            fault = deck.pop()
-            self._announce(fault.__name__, nodes)
-            fault(nodes)
+            self._strike(deck.pop())
+        self._cluster.await_health(is_settled)
+
+    def run_salvages(self, seconds: float) -> None:
+        """With other faults between them, which must not make the cluster forget the loss."""
+        end = time.monotonic() + seconds
+        time.sleep(1)
+        while time.monotonic() < end:
+            self.lose_most_voters()
+            time.sleep(self._random.choice((0, 0.5, 2, 2)))
+            if self._random.randrange(2):
+                self._strike(self._random.choice((self.crash, self.lose_disk, self.kill_all)))
+
+    def _deck(self, kind: str) -> list[Fault]:
+        if kind == "calm":
+            return [self.calm]
+        if kind == "membership":
+            return [
+                self.join_and_lose,
+                self.drain,
+                self.drain_and_lose,
+                self.drain_and_lose_it,
+                self.drain_and_kill_all,
+                self.replace,
+            ]
+        deck: list[Fault] = [self.crash, self.pause, self.stutter, self.lose_disk, self.older_disk]
+        return [*deck, self.lose_in_turn, self.kill_all, self.kill_all_and_lose_disk]
+
+    def _strike(self, fault: Fault) -> None:
+        nodes = self._victims(self._cluster.await_health())
+        self._cluster.check_for_crashes()
+        self._announce(fault.__name__, nodes)
+        fault(nodes)
+
+    def calm(self, _nodes: list[Event]) -> None:
+        """The checks of timing apply only while the cluster is healthy."""
+        time.sleep(CALM_SECONDS)
 
     def crash(self, nodes: list[Event]) -> None:
         kill(nodes)
@@ -180,6 +142,104 @@ class Faults:
         kill(self._cluster.await_health()["nodes"])
         wipe(nodes)
         self._restart()
+
+    def lose_most_voters(self) -> None:
+        """Some node always keeps running, or there would be no copy to salvage."""
+        nodes = self._cluster.await_health(is_settled)["nodes"]
+        voters = [node for node in nodes if node["voter"]]
+        count = self._random.randint(len(voters) // 2 + 1, min(len(voters), len(nodes) - 1))
+        victims = self._random.sample(voters, count)
+        self._announce("lose_most_voters", victims)
+        self._log.write("voters_lost")
+        self.lose_disk(victims)
+        self._cluster.await_health()
+        self._log.write("salvaged")
+
+    def join_and_lose(self, nodes: list[Event]) -> None:
+        """The loss comes while the new node catches up, or is given a vote."""
+        if len(self._cluster.await_health()["nodes"]) >= self._most_nodes:
+            self.drain_and_lose(nodes)
+            return
+        with ThreadPoolExecutor() as pool:
+            joining = pool.submit(self._join)
+            self._hesitate()
+            self._kill_and_maybe_wipe(nodes)
+            joining.result()
+        self._restart()
+
+    def drain(self, nodes: list[Event]) -> None:
+        with self._draining(nodes[0]):
+            pass
+
+    def drain_and_lose(self, nodes: list[Event]) -> None:
+        """A drain is no loss, so it leaves the whole cover for one."""
+        ids = {node["id"] for node in nodes}
+        others = [node for node in self._cluster.await_health()["nodes"] if node["id"] not in ids]
+        with self._draining(self._random.choice(others)):
+            self._kill_and_maybe_wipe(nodes)
+            self._restart()
+
+    def drain_and_lose_it(self, nodes: list[Event]) -> None:
+        with self._draining(nodes[0]):
+            self._kill_and_maybe_wipe(nodes, leaving=nodes[0]["id"])
+            self._restart()
+
+    def drain_and_kill_all(self, nodes: list[Event]) -> None:
+        with self._draining(nodes[0]) as status:
+            kill(status["nodes"], leaving=nodes[0]["id"])
+            self._restart()
+
+    def replace(self, nodes: list[Event]) -> None:
+        """Gives a destroyed node up."""
+        self._make_room_to_leave(nodes[0])
+        self._log.write("leaving", node=nodes[0]["id"])
+        kill(nodes[:1])
+        wipe(nodes[:1])
+        self._cluster.await_health(has_a_dead_node)
+        self._cluster.dismiss("remove", nodes[0]["id"])
+        self._log.write("left", node=nodes[0]["id"], remains=[])
+        # `up` knows nothing of the removal, and starts an empty node under the same id.
+        self._log.write("joining")
+        self._restart()
+        self._log.write("joined", node=nodes[0]["id"])
+
+    def _join(self) -> None:
+        self._log.write("joining")
+        self._log.write("joined", node=self._cluster.add())
+
+    def _make_room_to_leave(self, node: Event) -> Event:
+        """Adds nodes until the cover does not need this one."""
+        while True:
+            status = self._cluster.await_health()
+            others = [each for each in status["nodes"] if each["id"] != node["id"]]
+            if len(domains_of(status | {"nodes": others})) > 2 * status["losses_covered"]:
+                return status
+            self._join()
+
+    @contextmanager
+    def _draining(self, node: Event) -> Iterator[Event]:
+        """The body runs at some moment of the drain, or just after it."""
+        status = self._make_room_to_leave(node)
+        self._log.write("leaving", node=node["id"])
+        with ThreadPoolExecutor() as pool:
+            drain = pool.submit(self._cluster.dismiss, "drain", node["id"])
+            self._hesitate()
+            yield status
+            drain.result()
+        # If it was killed as it left, then starting it again may have made it join anew.
+        for again in self._cluster.await_health()["nodes"]:
+            if again["id"] == node["id"]:
+                self._announce("drain_again", [node := again])
+                self._cluster.dismiss("drain", node["id"])
+        self._log.write("left", node=node["id"], remains=remains_of(node))
+
+    def _hesitate(self) -> None:
+        time.sleep(0.01 * 2 ** self._random.uniform(0, 6))
+
+    def _kill_and_maybe_wipe(self, nodes: list[Event], leaving: int | None = None) -> None:
+        kill(nodes, leaving)
+        if self._random.randrange(2):
+            wipe(nodes)
 
     def _victims(self, status: Event) -> list[Event]:
         """As many whole domains as the status claims to cover, most often with the leader's."""

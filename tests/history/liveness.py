@@ -24,23 +24,28 @@ def is_empty(status: Event) -> bool:
     return not used and not status["buffers"]
 
 
-def _span(call: Call) -> Interval:
+def span_of(call: Call) -> Interval:
     return call.invoked.seconds, min(call.returned.seconds, call.process.ended)
 
 
-def _longest_gap(window: Interval, excused: list[Interval]) -> float:
-    """The longest stretch of `window` that no excused interval touches."""
+def gaps(window: Interval, intervals: list[Interval]) -> list[Interval]:
+    """The stretches of `window` that none of the intervals touches."""
     start, end = window
-    longest = 0.0
-    for low, high in sorted(excused):
-        longest = max(longest, min(low, end) - start)
+    found = []
+    for low, high in [*sorted(intervals), (end, inf)]:
+        if start < min(low, end):
+            found.append((start, min(low, end)))
         start = max(start, high)
-    return max(longest, end - start)
+    return found
+
+
+def longest_gap(window: Interval, excused: list[Interval]) -> float:
+    return max((end - start for start, end in gaps(window, excused)), default=0)
 
 
 def calls_keep_their_timeouts(record: Record) -> Iterator[str]:
     for call in record.every_call:
-        took = _longest_gap(_span(call), call.process.pauses)
+        took = longest_gap(span_of(call), call.process.pauses)
         if took > call.details["timeout_ms"] / 1000 + SLACK_SECONDS:
             yield f"{call}, after {took:.1f} s, with a timeout of {call.details['timeout_ms']} ms"
 
@@ -62,7 +67,7 @@ def troubled_times(record: Record, machine: int) -> list[Interval]:
     return [*troubled, (since, inf)]
 
 
-def _waits(record: Record) -> Iterator[tuple[Call, int]]:
+def waits(record: Record) -> Iterator[tuple[Call, int]]:
     """Each open, and the step it waited for. Steps count up from 0."""
     oldest: dict[Rank, int] = defaultdict(int)
     released: set[tuple[Rank, int | None]] = set()
@@ -79,14 +84,14 @@ def _waits(record: Record) -> Iterator[tuple[Call, int]]:
 
 def readers_hear_of_missing_producers(record: Record) -> Iterator[str]:
     troubled = {machine: troubled_times(record, machine) for machine in record.machines}
-    for call, step in _waits(record):
+    for call, step in waits(record):
         stream, machine = call.rank.stream, call.process.machine
         limit = record.streams[stream].fill_timeout_ms / 1000 + SLACK_SECONDS
-        start, end = _span(call)
+        start, end = span_of(call)
         if end - start <= limit:
             continue
         excused = [*troubled[machine], *call.process.pauses, *_excuses(record, call, step)]
-        if (waited := _longest_gap((start, end), excused)) > limit:
+        if (waited := longest_gap((start, end), excused)) > limit:
             yield f"{call}, after {waited:.1f} s in which unsealed step {step} received nothing"
 
 
@@ -99,7 +104,7 @@ def _excuses(record: Record, call: Call, step: int) -> Iterator[Interval]:
     )
     yield -inf, min((order.latest(put.returned, machine) for put in puts if put.ok), default=inf)
     for count, put in enumerate(puts, 1):
-        over = order.latest(put.returned._replace(seconds=_span(put)[1]), machine)
+        over = order.latest(put.returned._replace(seconds=span_of(put)[1]), machine)
         complete = not unsealed(record, call.rank.stream, puts[:count])
         yield order.earliest(put.invoked, machine), inf if complete else over
 

@@ -14,7 +14,8 @@ from .record import Event
 
 BEACON = struct.Struct("<iq")  # the sender's number and its clock
 BEACON_SECONDS = 0.005
-NODE_FIELDS = ("id", "host", "pid", "up", "state", "leader", "memory_used", "flash_used")
+NODE_FIELDS = ("id", "host", "pid", "up", "state", "leader", "voter")
+NODE_SIZES = ("memory_used", "flash_used", "peak_rss_bytes")
 BUFFER_FIELDS = ("stream", "step", "state", "written_bytes", "memory_bytes", "flash_bytes")
 
 
@@ -41,19 +42,20 @@ def fetch_status(sluice: Path, cluster: Path) -> Event | None:
     return json.loads(result.stdout) if result.returncode == 0 else None
 
 
-def log_status(log: MachineLog, status: Event | None) -> None:
+def log_status(log: MachineLog, status: Event | None, asked_ns: int) -> None:
     if status is None:
         log.write("no_status")
         return
     log.write(
         "status",
+        asked_ns=asked_ns,
         quorum=status["quorum"],
         awaiting=status["awaiting"],
         protected=status["protected"],
         losses_covered=status["losses_covered"],
         parity_fragments=status["parity_fragments"],
         failure_domain=status["failure_domain"],
-        nodes=[{name: node[name] for name in NODE_FIELDS} for node in status["nodes"]],
+        nodes=[{name: node[name] for name in NODE_FIELDS + NODE_SIZES} for node in status["nodes"]],
         buffers=[{name: each[name] for name in BUFFER_FIELDS} for each in status["buffers"]],
     )
 

@@ -37,10 +37,17 @@ class Stream:
     swapped: bool = False  # Half the pairs of steps are written in reverse.
     contiguous: bool = False  # Each tile is a put of its own, from one run of memory.
     directed: bool = False  # One process plays every rank, and discards steps under its reader.
+    salvaged: bool = False  # One process plays every rank, and goes on after a salvage.
+    mortal: bool = False  # Producers often die between steps, and stay away for long.
     slowdown: int = 1  # times the workload's pace
 
+    @property
+    def soloist(self) -> str | None:
+        """The role of the one process that plays every rank, if there is one."""
+        return "director" if self.directed else "restarter" if self.salvaged else None
+
     def ranks(self) -> list[Rank]:
-        sizes = {"director": 1} if self.directed else {"": self.participants, **self.groups}
+        sizes = {self.soloist: 1} if self.soloist else {"": self.participants, **self.groups}
         return [Rank(self.name, group, n) for group, size in sizes.items() for n in range(size)]
 
 
@@ -123,9 +130,9 @@ class Record:
         self.every_call = [
             call for name, each in self.processes.items() for call in pair_calls(each, logs[name])
         ]
-        # A director uses step numbers again, so its calls have checks of their own.
+        # A soloist uses step numbers again, so its calls have checks of their own.
         self.calls = [
-            call for call in self.every_call if not self.streams[call.rank.stream].directed
+            call for call in self.every_call if not self.streams[call.rank.stream].soloist
         ]
         self._by_step: dict[tuple[str, int | None], list[Call]] = defaultdict(list)
         for call in self.calls:

@@ -93,9 +93,9 @@ def _agree(put: Call, get: Call) -> bool:
 
 
 def gets_keep_to_their_memory(record: Record) -> Iterator[str]:
-    for call in record.calls:
+    for call in record.every_call:
         if call.details.get("strayed"):
-            yield f"{call}, writing {'beside its boxes' if call.ok else 'after it had ended'}"
+            yield f"{call}, writing beside its boxes{'' if call.ok else ', or after it had ended'}"
 
 
 def retries_agree(record: Record) -> Iterator[str]:
@@ -122,18 +122,43 @@ def freed_only_after_all_release(record: Record) -> Iterator[str]:
     for call in record.calls:
         if call.code not in STEP_IS_GONE:
             continue
-        releases = [
-            each for each in record.beside(call, *RELEASES) if record.may_explain(each, call)
-        ]
-        if call.op == "open":
-            if not any(each.rank == call.rank for each in releases):
-                yield f"{call}, before this consumer released it"
-            continue
-        for group, size in record.streams[call.rank.stream].groups.items():
-            own = [each for each in releases if each.rank.group == group]
-            given_up = any(each.op == "give_up" for each in own)
-            if not given_up and len({each.rank for each in own}) < size:
+        if call.op != "open":
+            for group in _groups_that_hold(record, call, call.step):
                 yield f"{call}, before group {group} released it"
+        elif not any(
+            record.may_explain(each, call) for each in _releases(record, call.rank, call.step)
+        ):
+            yield f"{call}, before this consumer released it"
+
+
+def _groups_that_hold(record: Record, call: Call, step: int | None) -> Iterator[str]:
+    """Those that cannot have been done with `step` when `call` returned."""
+    releases = record.on_step(call.rank.stream, step, *RELEASES)
+    for group, size in record.streams[call.rank.stream].groups.items():
+        own = [e for e in releases if e.rank.group == group and record.may_explain(e, call)]
+        if all(each.op != "give_up" for each in own) and len({each.rank for each in own}) < size:
+            yield group
+
+
+def queue_limits_hold(record: Record) -> Iterator[str]:
+    for name, stream in record.streams.items():
+        for step in record.steps(name) if stream.queue_limit else ():
+            puts = record.on_step(name, step, "put")
+            put = next((each for each in puts if each.ok), None)
+            if put is None:
+                continue
+            # Only steps that were there before this one can have got its room.
+            queued = [
+                older
+                for older in range(max(0, step - 2 * stream.queue_limit), step)
+                if any(_groups_that_hold(record, put, older))
+                and any(
+                    all(record.done_before(earlier, each) for each in puts)
+                    for earlier in record.on_step(name, older, "put")
+                )
+            ]
+            if len(queued) >= stream.queue_limit:
+                yield f"{put}, while steps {queued} were not yet freed"
 
 
 def each_step_is_delivered_once(record: Record) -> Iterator[str]:
@@ -144,18 +169,18 @@ def each_step_is_delivered_once(record: Record) -> Iterator[str]:
         ):
             yield f"{call}, which this consumer had released"
     for call, step in _steps_passed_over(record):
-        if not _given_up(record, call, step):
+        if not given_up(record, call, step):
             yield f"{call}, passing over step {step}"
 
 
 def whole_group_hears_of_a_give_up(record: Record) -> Iterator[str]:
     told = {(call.rank, call.step) for call in record.calls if call.code == "incomplete"}
     for call, step in _steps_passed_over(record):
-        if _given_up(record, call, step) and (call.rank, step) not in told:
+        if given_up(record, call, step) and (call.rank, step) not in told:
             yield f"{call}, with no word of step {step}, which another rank gave up"
 
 
-def _given_up(record: Record, call: Call, step: int | None) -> bool:
+def given_up(record: Record, call: Call, step: int | None) -> bool:
     return any(
         each.rank.group == call.rank.group and record.may_explain(each, call)
         for each in record.on_step(call.rank.stream, step, "give_up")
@@ -203,7 +228,7 @@ def errors_have_a_cause(record: Record) -> Iterator[str]:
         stream = call.rank.stream
         if call.code == "incomplete":
             puts = [put for put in record.beside(call, "put") if record.done_before(put, call)]
-            if not _given_up(record, call, call.step) and not unsealed(record, stream, puts):
+            if not given_up(record, call, call.step) and not unsealed(record, stream, puts):
                 yield f"{call}, after every seal was acknowledged"
         elif call.code == "end_of_stream":
             closes = record.on_step(stream, None, "close")
@@ -218,7 +243,7 @@ def sightings(record: Record) -> Iterator[tuple[Moment, Event, list[Call]]]:
     """Each buffer of each status, with all the puts that were ever made to it."""
     for moment, status in record.events("status"):
         for buffer in status["buffers"]:
-            if not record.streams[buffer["stream"]].directed:
+            if not record.streams[buffer["stream"]].soloist:
                 yield moment, buffer, record.on_step(buffer["stream"], buffer["step"], "put")
 
 

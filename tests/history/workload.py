@@ -19,6 +19,7 @@ from .record import Stream, read_events
 
 # The longest outlasts the fill timeout and the checker's slack, so that silence would show.
 RESTART_DELAYS = (0, 0, 0, 0, 0.1, 0.3, 0.3, 1.5, 5.5)
+MORTAL_RESTART_DELAYS = (0, 1.5, 7.5, 7.5)
 STATUS_SECONDS = 0.2
 
 
@@ -39,6 +40,7 @@ ONE_GROUP = {"maps": 2}
 TWO_GROUPS = {"maps": 1, "archive": 1}
 _DIRECTED = Stream("directed", 3, {"maps": 1}, 1 << 20, steady_steps=24, directed=True)
 _FINE = Stream("fine", 3, ONE_GROUP, 512 << 10, most_arrays=1, fine=True, slowdown=3)
+_SALVAGED = Stream("salvaged", 2, {"maps": 1}, 512 << 10, fill_timeout_ms=60_000, salvaged=True)
 STREAMS = (
     Stream("large", 3, {"maps": 2, "archive": 1}, 4 << 20),
     Stream("steady", 4, ONE_GROUP, 1 << 20, queue_limit=8, steady_steps=24),
@@ -51,7 +53,14 @@ STREAMS = (
     Stream("huge", 1, {"maps": 1}, 192 << 20, 2, most_arrays=1, steady_steps=6, slowdown=25),
     Stream("contiguous", 2, ONE_GROUP, 6 << 20, 3, most_arrays=1, contiguous=True, slowdown=2),
     Stream("wide", 2, {"maps": 3}, 32 << 20, 3, most_arrays=1, slowdown=8),
+    Stream("mortal", 1, TWO_GROUPS, 8 << 10, fill_timeout_ms=3000, mortal=True),
+    Stream("mortal-pair", 2, ONE_GROUP, 8 << 10, queue_limit=3, mortal=True),
+    _SALVAGED,
+    replace(_SALVAGED, name="salvaged-slow", array_bytes=4 << 20, slowdown=10),
+    replace(_SALVAGED, name="salvaged-tiny", array_bytes=4 << 10),
 )
+SALVAGED_STREAMS = [stream.name for stream in STREAMS if stream.salvaged]
+USUAL_STREAMS = [s.name for s in STREAMS if s.name not in {"huge", "wide", *SALVAGED_STREAMS}]
 
 
 def streams(seed: int, names: list[str]) -> list[Stream]:
@@ -95,8 +104,9 @@ class Workload:
             task.result()
 
     def _sample_shows_rest(self) -> bool:
+        asked_ns = time.monotonic_ns()
         status = fetch_status(self._settings.sluice, self._settings.cluster)
-        log_status(self._log, status)
+        log_status(self._log, status, asked_ns)
         return status is not None and is_healthy(status) and is_empty(status)
 
     def _run_rank(self, stream: Stream, group: str, number: int) -> None:
@@ -121,7 +131,7 @@ class Workload:
             if exit_code != -signal.SIGKILL or time.monotonic() > self._deadline:
                 return
             reached = max([reached, *(event.get("step", 0) for event in read_events(path))])
-            time.sleep(random.choice(RESTART_DELAYS))
+            time.sleep(random.choice(MORTAL_RESTART_DELAYS if stream.mortal else RESTART_DELAYS))
 
     def _run_process(self, path: Path, options: str) -> int:
         random = Random(path.stem)

@@ -5,13 +5,13 @@
 
 #include <algorithm>
 #include <cstring>
-#include <span>
+#include <functional>
 
 namespace sluice::history {
 namespace {
 
-bool AllZero(std::span<const std::byte> bytes) {
-  return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{}; });
+std::size_t CountNonzero(std::span<const std::byte> bytes) {
+  return bytes.size() - static_cast<std::size_t>(std::ranges::count(bytes, std::byte{}));
 }
 
 Span AnySpan(Dice& dice) {
@@ -21,32 +21,58 @@ Span AnySpan(Dice& dice) {
 
 }  // namespace
 
-Block::Block(const ArrayPlan& array, Rectangle cells, std::size_t halo)
-    : array_(&array),
-      cells_(cells),
-      box_(array.BoxOf(cells)),
-      width_(SizeOf(array.spec.dtype)),
-      pitch_((box_.count[1] + halo) * width_),
-      memory_(box_.count[0] * pitch_) {}
+Layout AnyLayout(Dice& dice) {
+  Layout layout{.halo = dice.Between(0, 2)};
+  if (dice.OneIn(3)) {
+    // An odd spacing misaligns the elements, as in a field of packed records.
+    layout.spacing = dice.OneIn(2) ? 0 : dice.Between(1, 8);
+    layout.transposed = dice.OneIn(2);
+    layout.reversed = {dice.OneIn(3), dice.OneIn(3)};
+  }
+  return layout;
+}
+
+Block::Block(const ArrayPlan& array, Rectangle cells, const Layout& layout)
+    : array_(&array), cells_(cells), box_(array.BoxOf(cells)), width_(SizeOf(array.spec.dtype)) {
+  const std::size_t inner = layout.transposed ? 0 : 1;
+  const std::size_t outer = 1 - inner;
+  const std::size_t element = width_ + layout.spacing;
+  const std::size_t line = (box_.count[inner] + layout.halo) * element;
+  memory_.resize(box_.count[outer] * line);
+  strides_[inner] = static_cast<std::int64_t>(element);
+  strides_[outer] = static_cast<std::int64_t>(line);
+  for (const std::size_t axis : {inner, outer}) {
+    if (!layout.reversed[axis]) continue;
+    origin_ += static_cast<std::int64_t>(box_.count[axis] - 1) * strides_[axis];
+    strides_[axis] = -strides_[axis];
+  }
+}
 
 void Block::FillWithNoise(std::uint64_t seed) {
   std::mt19937_64 engine(seed);
-  for (std::size_t at = 0; at < memory_.size(); at += sizeof seed) {
-    const std::uint64_t word = engine();
-    std::memcpy(&memory_[at], &word, std::min(sizeof word, memory_.size() - at));
+  std::vector<std::uint64_t> words(box_.count[1] * width_ / sizeof seed + 1);
+  const std::span<const std::byte> noise = std::as_bytes(std::span(words));
+  const std::uint64_t run = RowsAreRuns() ? box_.count[1] : 1;
+  for (std::uint64_t row = 0; row < box_.count[0]; ++row) {
+    std::ranges::generate(words, std::ref(engine));
+    for (std::uint64_t column = 0; column < box_.count[1]; column += run) {
+      std::memcpy(&memory_[OffsetOf(box_.start[0] + row, box_.start[1] + column)],
+                  &noise[column * width_], run * width_);
+    }
   }
 }
 
 void Block::Clear() { std::ranges::fill(memory_, std::byte{}); }
 
-bool Block::IsClear() const { return AllZero(memory_); }
+bool Block::IsClear() const { return CountNonzero(memory_) == 0; }
 
-bool Block::HaloIsClear() const {
-  for (std::size_t row = 0; row < box_.count[0]; ++row) {
-    const auto line = std::span(memory_).subspan(row * pitch_, pitch_);
-    if (!AllZero(line.subspan(box_.count[1] * width_))) return false;
+bool Block::GapsAreClear() const {
+  std::vector<std::byte> scratch;
+  std::size_t in_elements = 0;
+  for (std::uint64_t row = 0; row < box_.count[0]; ++row) {
+    in_elements += CountNonzero(RowOf(box_, row, scratch));
   }
-  return true;
+  return CountNonzero(memory_) == in_elements;
 }
 
 void Block::AddHashes(CellHashes& hashes) const {
@@ -72,17 +98,32 @@ std::vector<Box> Block::Shreds(std::uint64_t per_row) const {
   return shreds;
 }
 
-std::size_t Block::OffsetOf(const Box& box) const {
-  return (box.start[0] - box_.start[0]) * pitch_ + (box.start[1] - box_.start[1]) * width_;
+std::size_t Block::OffsetOf(std::uint64_t row, std::uint64_t column) const {
+  return static_cast<std::size_t>(origin_ +
+                                  static_cast<std::int64_t>(row - box_.start[0]) * strides_[0] +
+                                  static_cast<std::int64_t>(column - box_.start[1]) * strides_[1]);
+}
+
+std::span<const std::byte> Block::RowOf(const Box& box, std::uint64_t row,
+                                        std::vector<std::byte>& scratch) const {
+  const std::byte* first = &memory_[OffsetOf(box.start[0] + row, box.start[1])];
+  const std::uint64_t columns = box.count[1];
+  if (RowsAreRuns()) return {first, columns * width_};
+  scratch.resize(columns * width_);
+  for (std::uint64_t column = 0; column < columns; ++column) {
+    std::memcpy(&scratch[column * width_], first + static_cast<std::int64_t>(column) * strides_[1],
+                width_);
+  }
+  return scratch;
 }
 
 std::string Block::HashOf(const Box& cell) const {
-  const std::size_t origin = OffsetOf(cell);
+  std::vector<std::byte> scratch;
   const auto is_fill = [fill = array_->spec.fill[0]](std::byte byte) { return byte == fill; };
   std::uint64_t hash = 0;
   bool only_fill = true;
   for (std::size_t row = 0; row < cell.count[0]; ++row) {
-    const auto bytes = std::span(memory_).subspan(origin + row * pitch_, cell.count[1] * width_);
+    const auto bytes = RowOf(cell, row, scratch);
     hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash);
     only_fill = only_fill && std::ranges::all_of(bytes, is_fill);
   }
@@ -101,11 +142,11 @@ std::vector<Target> TargetsOf(std::vector<Block>& blocks, const StreamPlan& stre
   return pieces;
 }
 
-std::vector<Block> BlocksToGet(const StepPlan& plan, bool whole, Dice& dice) {
+std::vector<Block> BlocksToGet(const StepPlan& plan, bool whole, Dice& boxes, Dice& layouts) {
   std::vector<Block> blocks;
   for (const ArrayPlan& array : plan.arrays) {
-    const Rectangle cells = whole ? Rectangle{} : Rectangle{AnySpan(dice), AnySpan(dice)};
-    blocks.emplace_back(array, cells, dice.Between(0, 2));
+    const Rectangle cells = whole ? Rectangle{} : Rectangle{AnySpan(boxes), AnySpan(boxes)};
+    blocks.emplace_back(array, cells, AnyLayout(layouts));
   }
   return blocks;
 }
@@ -114,6 +155,10 @@ std::uint64_t PayloadOf(const std::vector<Block>& blocks) {
   std::uint64_t bytes = 0;
   for (const Block& block : blocks) bytes += block.PayloadBytes();
   return bytes;
+}
+
+bool AreStrided(const std::vector<Block>& blocks) {
+  return !std::ranges::all_of(blocks, &Block::RowsAreRuns);
 }
 
 CellHashes HashesOf(const std::vector<Block>& blocks) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,15 +13,29 @@ namespace sluice::history {
 // By cell name. A cell that holds only the fill value has the hash "fill".
 using CellHashes = std::map<std::string, std::string>;
 
-// A rank's memory for a rectangle of cells, with `halo` unused elements after each row.
+// How a block's elements lie in memory. The default is packed, in C order.
+struct Layout {
+  std::size_t halo = 0;     // unused elements after each line
+  std::size_t spacing = 0;  // unused bytes after each element
+  bool transposed = false;
+  std::array<bool, 2> reversed{};  // by axis
+};
+
+// Mostly rows with a halo. One in three is drawn from all layouts.
+Layout AnyLayout(Dice& dice);
+
+// A rank's memory for a rectangle of cells. Its noise and its hashes do not depend on its layout.
 class Block {
  public:
-  Block(const ArrayPlan& array, Rectangle cells, std::size_t halo);
+  Block(const ArrayPlan& array, Rectangle cells, const Layout& layout = {});
 
   void FillWithNoise(std::uint64_t seed);
   void Clear();
   [[nodiscard]] bool IsClear() const;
-  [[nodiscard]] bool HaloIsClear() const;
+  [[nodiscard]] bool GapsAreClear() const;
+  [[nodiscard]] bool RowsAreRuns() const {
+    return strides_[1] == static_cast<std::int64_t>(width_);
+  }
   void AddHashes(CellHashes& hashes) const;
   [[nodiscard]] std::uint64_t PayloadBytes() const;
 
@@ -27,35 +43,41 @@ class Block {
   template <class SourceOrTarget>
   void AddPieces(std::uint64_t per_row, std::vector<SourceOrTarget>& pieces) {
     for (const Box& box : per_row == 0 ? std::vector{box_} : Shreds(per_row)) {
-      pieces.push_back(
-          {.array = array_->spec.name,
-           .box = box,
-           .dtype = array_->spec.dtype,
-           .data = &memory_[OffsetOf(box)],
-           .strides = {static_cast<std::int64_t>(pitch_), static_cast<std::int64_t>(width_)}});
+      pieces.push_back({.array = array_->spec.name,
+                        .box = box,
+                        .dtype = array_->spec.dtype,
+                        .data = &memory_[OffsetOf(box.start[0], box.start[1])],
+                        .strides = {strides_[0], strides_[1]}});
     }
   }
 
  private:
   [[nodiscard]] std::vector<Box> Shreds(std::uint64_t per_row) const;
-  [[nodiscard]] std::size_t OffsetOf(const Box& box) const;
+  [[nodiscard]] std::size_t OffsetOf(std::uint64_t row, std::uint64_t column) const;
+  // Row `row` of `box`, packed, in this block's memory or else in `scratch`.
+  std::span<const std::byte> RowOf(const Box& box, std::uint64_t row,
+                                   std::vector<std::byte>& scratch) const;
   [[nodiscard]] std::string HashOf(const Box& cell) const;
 
   const ArrayPlan* array_;
   Rectangle cells_;
   Box box_;
   std::size_t width_;  // bytes in an element
-  std::size_t pitch_;  // bytes between rows
+  std::array<std::int64_t, 2> strides_{};
+  std::int64_t origin_ = 0;  // where the first element is
   std::vector<std::byte> memory_;
 };
 
 std::vector<Source> SourcesOf(std::vector<Block>& blocks, const StreamPlan& stream);
 std::vector<Target> TargetsOf(std::vector<Block>& blocks, const StreamPlan& stream);
 
-// One block of each array: all of it, or some rectangle.
-std::vector<Block> BlocksToGet(const StepPlan& plan, bool whole, Dice& dice);
+// One block of each array: all of it, or some rectangle. The boxes and the layouts have dice of
+// their own, so that a get can be repeated into other memory.
+std::vector<Block> BlocksToGet(const StepPlan& plan, bool whole, Dice& boxes, Dice& layouts);
 
 std::uint64_t PayloadOf(const std::vector<Block>& blocks);
+// Whether any is transposed, has spaced elements, or runs backwards along its rows.
+bool AreStrided(const std::vector<Block>& blocks);
 CellHashes HashesOf(const std::vector<Block>& blocks);
 
 }  // namespace sluice::history

@@ -103,7 +103,9 @@ class Consumer {
     // The first rank of a group reads everything, so that no acknowledged byte goes unchecked.
     const Rank rank = process_.options().rank;
     Dice habit{rank, step / stream().steady_steps, stream().seed};
-    if (Status got = Get(open, BlocksToGet(plan, rank == 0, habit)); !got) return got;
+    Dice usual_layouts{habit.Bits()};
+    Dice& layouts = process_.dice().OneIn(4) ? process_.dice() : usual_layouts;
+    if (Status got = Get(open, BlocksToGet(plan, rank == 0, habit, layouts)); !got) return got;
     if (process_.Unlucky(8)) AskForHoles(open, plan.arrays.back());
     if (process_.Unlucky(150)) process_.Sleep(500, 2500);
     if (process_.Unlucky(5)) {
@@ -135,7 +137,7 @@ class Consumer {
   }
 
   Status GetAnything(const OpenStep& open, const StepPlan& plan) {
-    return Get(open, BlocksToGet(plan, /*whole=*/false, process_.dice()));
+    return Get(open, BlocksToGet(plan, /*whole=*/false, process_.dice(), process_.dice()));
   }
 
   Status Get(const OpenStep& open, std::vector<Block> blocks) {
@@ -146,10 +148,11 @@ class Consumer {
                              ? open.Get(pieces, timeout)
                              : process_.AwaitOrCancel(open.StartGet(pieces, timeout));
       const bool strayed =
-          got ? !std::ranges::all_of(blocks, &Block::HaloIsClear) : IsStillWrittenTo(blocks);
+          !std::ranges::all_of(blocks, &Block::GapsAreClear) || (!got && IsStillWrittenTo(blocks));
       return process_.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}},
                                    {"bytes", PayloadOf(blocks)},
                                    {"boxes", pieces.size()},
+                                   {"strided", AreStrided(blocks)},
                                    {"strayed", strayed}});
     });
   }

@@ -1,9 +1,10 @@
 // One process that plays a whole stream, and discards steps under its own reader. The reader has a
 // client to itself, and makes the same get step after step.
+#include <algorithm>
 #include <thread>
 
 #include "block.h"
-#include "rank.h"
+#include "writers.h"
 
 namespace sluice::history {
 namespace {
@@ -13,17 +14,20 @@ enum class Discard : std::uint8_t { kAbort, kRelease, kRetire, kRewind };
 class Director {
  public:
   Director(Process& process, Client client, Reader reader)
-      : process_(process), client_(std::move(client)), reader_(std::move(reader)) {}
+      : process_(process),
+        client_(std::move(client)),
+        reader_(std::move(reader)),
+        writers_(process) {}
 
   Status Run() {
-    Status status = Attach();
+    Status status = writers_.Attach(client_);
     while (status && !process_.WindingDown()) {
       std::this_thread::sleep_for(process_.options().pace);
       status = PlayStep();
     }
     // A step that was put again after a rewind is still there.
     return status.and_then([&] { return is_put_ ? PlayStep() : Status{}; }).and_then([&] {
-      return Close();
+      return writers_.Close();
     });
   }
 
@@ -31,63 +35,13 @@ class Director {
   [[nodiscard]] const StreamPlan& stream() const { return process_.options().stream; }
   [[nodiscard]] StepPlan Plan() const { return PlanStep(stream(), step_ + rewinds_); }
 
-  // Records `call(timeout)`, and repeats it until it has an answer.
   template <class Call>
-  auto Do(std::string_view op, Call call, Json details = Json::object()) {
-    details["step"] = step_;
-    return Persist([&] { return process_.Return(call(process_.Invoke(op, details))); });
-  }
-
-  Status Attach() {
-    return Do("attach", [&](Timeout timeout) -> Status {
-      std::vector<Pending<Writer>> opening;
-      opening.reserve(stream().participants);
-      for (Rank rank = 0; rank < stream().participants; ++rank) {
-        opening.push_back(client_.StartOpenWriter(stream().name, rank, timeout));
-      }
-      writers_.clear();
-      for (Pending<Writer>& pending : opening) {
-        Result<Writer> writer = pending.Wait();
-        if (!writer) return tl::unexpected(writer.error());
-        writers_.push_back(*writer);
-      }
-      return {};
-    });
-  }
-
-  Status Close() {
-    return Do("close", [&](Timeout timeout) {
-      std::vector<Pending<void>> closing;
-      closing.reserve(writers_.size());
-      for (const Writer& writer : writers_) closing.push_back(writer.StartClose(timeout));
-      Status closed;
-      for (Pending<void>& pending : closing)
-        closed = closed.and_then([&] { return pending.Wait(); });
-      return closed;
-    });
-  }
-
-  Status Put(Rank rank) {
-    const StepPlan plan = Plan();
-    std::vector<Block> blocks;
-    for (const ArrayPlan& array : plan.arrays) {
-      for (const Tile& tile : array.tiles) {
-        if (tile.owner != rank) continue;
-        blocks.emplace_back(array, tile.cells, 0).FillWithNoise(process_.dice().Bits());
-      }
-    }
-    const std::vector<Source> pieces = SourcesOf(blocks, stream());
-    const auto put = [&](Timeout timeout) {
-      return writers_[rank].Put(step_, plan.declaration, pieces, {.timeout = timeout});
-    };
-    return Do("put", put, {{"cells", HashesOf(blocks)}});
+  Status Do(std::string_view op, Call call) {
+    return process_.Do(op, {{"step", step_}}, call);
   }
 
   Status PutStep() {
-    Status put;
-    for (Rank rank = 0; put && !is_put_ && rank < stream().participants; ++rank) put = Put(rank);
-    is_put_ = true;
-    return put;
+    return std::exchange(is_put_, true) ? Status{} : writers_.PutAll(step_, Plan());
   }
 
   Result<OpenStep> Next() {
@@ -103,8 +57,8 @@ class Director {
   Status PlayStep() {
     return PutStep().and_then([&] { return Next(); }).and_then([&](const OpenStep& open) {
       const StepPlan plan = Plan();
-      Dice habit{stream().seed};
-      std::vector<Block> blocks = BlocksToGet(plan, /*whole=*/true, habit);
+      Dice habit{stream().seed, step_ / stream().steady_steps};
+      std::vector<Block> blocks = BlocksToGet(plan, /*whole=*/true, habit, habit);
       if (process_.Unlucky(4)) return DiscardUnder(open, blocks);
       return Persist([&] { return Finish(StartGet(open, blocks), open, blocks); }).and_then([&] {
         return Apply(Discard::kRelease, open);
@@ -136,7 +90,8 @@ class Director {
                 std::string_view op = "get") {
     Process::RecordInvocation(op, kPatientTimeout, {{"step", open.step()}});
     const Status got = get.Wait();
-    return process_.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}}});
+    return process_.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}},
+                                 {"strayed", !std::ranges::all_of(blocks, &Block::GapsAreClear)}});
   }
 
   Status Apply(Discard discard, const OpenStep& open) {
@@ -169,8 +124,8 @@ class Director {
     return Do("rewind",
               [&](Timeout timeout) { return client_.Rewind(stream().name, step_, timeout); })
         .and_then([&] {
-          std::ignore = Put(0);  // from a writer of the discarded attempt
-          return Attach();
+          std::ignore = writers_.Put(0, step_, Plan());  // from a writer of the discarded attempt
+          return writers_.Attach(client_);
         })
         .and_then([&] { return PutStep(); });
   }
@@ -178,7 +133,7 @@ class Director {
   Process& process_;
   Client client_;
   Reader reader_;
-  std::vector<Writer> writers_;
+  Writers writers_;
   Step step_ = 0;
   bool is_put_ = false;
   std::uint64_t rewinds_ = 0;

@@ -21,7 +21,8 @@ RankOptions ParseOptions(const Json& json) {
                      .steady_steps = stream.at("steady_steps"),
                      .fine = stream.at("fine"),
                      .swapped = stream.at("swapped"),
-                     .contiguous = stream.at("contiguous")},
+                     .contiguous = stream.at("contiguous"),
+                     .mortal = stream.at("mortal")},
           .group = json.at("group"),
           .rank = json.at("rank"),
           .first_step = json.at("first_step"),
@@ -30,10 +31,16 @@ RankOptions ParseOptions(const Json& json) {
           .wind_down_ns = json.at("wind_down_ns")};
 }
 
-Status Run(Process& process) {
+Status Play(Process& process, const Client& client) {
   const std::string& group = process.options().group;
-  const auto play = group.empty() ? Produce : group == "director" ? Direct : Consume;
-  return Connect(process).and_then([&](const Client& client) { return play(process, client); });
+  if (group.empty()) return Produce(process, client);
+  if (group == "director") return Direct(process, client);
+  if (group == "restarter") return RestartAfterSalvages(process, client);
+  return Consume(process, client);
+}
+
+Status Run(Process& process) {
+  return Connect(process).and_then([&](const Client& client) { return Play(process, client); });
 }
 
 }  // namespace

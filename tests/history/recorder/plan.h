@@ -43,6 +43,7 @@ struct StreamPlan {
   bool fine = false;               // Every row is cut into boxes of its own.
   bool swapped = false;            // Half the pairs of steps are written in reverse.
   bool contiguous = false;         // Each tile is a put of its own, from one run of memory.
+  bool mortal = false;             // Producers often die between steps.
 };
 
 // The cells [first, last) along one axis.

@@ -27,9 +27,12 @@ class Producer {
     const Step first = options().first_step & ~Step{options().stream.swapped};
     for (Step turn = first; !process_.WindingDown(); ++turn) {
       if (process_.Unlucky(150)) process_.Sleep(200, 2500);
+      // It only computes, but for longer than a lease lasts.
+      if (options().stream.mortal && process_.Unlucky(60)) process_.Sleep(4000, 5000);
       std::this_thread::sleep_for(options().pace);
       Status put = PutStep(StepAt(turn));
       if (!put && !Failed(put, Code::kAlreadyFreed) && !Failed(put, Code::kAborted)) return put;
+      if (options().stream.mortal && process_.Unlucky(20)) std::raise(SIGKILL);
       if (process_.dice().OneIn(process_.WindingDown() ? 2 : 30)) {
         if (Status attached = Attach(); !attached) return attached;
       }
@@ -59,8 +62,9 @@ class Producer {
     return swapped ? turn ^ 1U : turn;
   }
 
-  // The same in every process of this rank, so that a restarted one repeats the same puts.
-  [[nodiscard]] std::vector<Part> Split(const StepPlan& plan, Step step) const {
+  // The same in every process of this rank, so that a restarted one repeats the same puts. Only
+  // their layout in memory differs.
+  std::vector<Part> Split(const StepPlan& plan, Step step) {
     Dice dice{options().rank, options().stream.seed, DecompositionOf(options().stream, step)};
     const bool contiguous = options().stream.contiguous;
     std::vector<Part> parts(contiguous ? 1 : dice.Between(1, 3));
@@ -69,7 +73,8 @@ class Producer {
         if (tile.owner != options().rank) continue;
         if (contiguous && !parts.back().blocks.empty()) parts.emplace_back();
         Part& part = contiguous ? parts.back() : parts[tile.lot % parts.size()];
-        part.blocks.emplace_back(array, tile.cells, contiguous ? 0 : dice.Between(0, 2));
+        part.blocks.emplace_back(array, tile.cells,
+                                 contiguous ? Layout{} : AnyLayout(process_.dice()));
       }
     }
     for (std::size_t i = 0; i < parts.size(); ++i) {
@@ -118,6 +123,7 @@ class Producer {
                                                     {"part", part.index},
                                                     {"seal", part.seal},
                                                     {"bytes", PayloadOf(part.blocks)},
+                                                    {"strided", AreStrided(part.blocks)},
                                                     {"cells", HashesOf(part.blocks)}});
     const PutOptions how{.seal = part.seal, .timeout = timeout};
     Status put =

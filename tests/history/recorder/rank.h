@@ -19,13 +19,27 @@ inline constexpr Timeout kPatientTimeout = std::chrono::seconds(8);
 
 struct RankOptions {
   StreamPlan stream;
-  std::string group;  // Empty for a producer, and "director" for a director.
+  std::string group;  // Empty for a producer, or "director" or "restarter" for those roles.
   Rank rank = 0;
   Step first_step = 0;
   std::uint64_t luck = 0;         // Seeds this process's own choices.
   Timeout pace{};                 // The least time between a producer's steps.
   std::int64_t wind_down_ns = 0;  // On the monotonic clock.
 };
+
+template <class T>
+bool Failed(const Result<T>& result, Code code) {
+  return !result && result.error().code == code;
+}
+
+// Repeats `call` for as long as it fails with a retryable error.
+template <class Call>
+auto Persist(Call call) {
+  for (;;) {
+    auto result = call();
+    if (result || !IsRetryable(result.error().code)) return result;
+  }
+}
 
 // One process of a rank. It writes its record to standard output, a line of JSON an event, each
 // flushed before the next thing happens.
@@ -57,6 +71,12 @@ class Process {
     }
     Record("return", std::move(details));
     return result;
+  }
+
+  // Records `call(timeout)`, and repeats it until it has an answer.
+  template <class Call>
+  auto Do(std::string_view op, const Json& details, Call call) {
+    return Persist([&] { return Return(call(Invoke(op, details))); });
   }
 
   // Waits for a call, unless the process is killed in the middle of it.
@@ -97,24 +117,11 @@ class Process {
   bool interrupted_ = false;
 };
 
-template <class T>
-bool Failed(const Result<T>& result, Code code) {
-  return !result && result.error().code == code;
-}
-
-// Repeats `call` for as long as it fails with a retryable error.
-template <class Call>
-auto Persist(Call call) {
-  for (;;) {
-    auto result = call();
-    if (result || !IsRetryable(result.error().code)) return result;
-  }
-}
-
 // Each runs until the stream ends, or until an error that leaves no way to go on.
 Status Produce(Process& process, const Client& client);
 Status Consume(Process& process, const Client& client);
 Status Direct(Process& process, const Client& client);
+Status RestartAfterSalvages(Process& process, const Client& client);
 
 Result<Client> Connect(Process& process);
 

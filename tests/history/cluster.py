@@ -1,0 +1,145 @@
+"""A cluster on this machine, and what can be done to its nodes."""
+
+import os
+import select
+import shutil
+import signal
+import subprocess
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from .liveness import is_healthy
+from .machine import fetch_status
+from .record import Event, domain_of
+
+EXIT_SECONDS = 10  # for a drained node
+
+
+class ClusterError(Exception):
+    """The cluster did not start or did not recover, or a node died by itself."""
+
+
+class LocalCluster:
+    def __init__(self, sluice: Path, folder: Path, patience: float) -> None:
+        self.folder = folder
+        self.file = folder / "cluster.json"
+        self._sluice = sluice
+        self._patience = patience
+
+    def up(self, *options: str) -> None:
+        self._run("up", f"--dir={self.folder}", *options)
+
+    def down(self) -> None:
+        self._run("down", f"--dir={self.folder}")
+
+    def add(self) -> int:
+        return int(self._run("add", f"--dir={self.folder}", f"--wait={self._patience}"))
+
+    def dismiss(self, verb: str, node: int) -> None:
+        """`drain` or `remove`."""
+        self._run(verb, str(node), f"--cluster={self.file}", f"--wait={self._patience}")
+
+    def await_health(self, wanted: Callable[[Event], bool] = is_healthy) -> Event:
+        if status := self.await_status(wanted, self._patience):
+            return status
+        status = fetch_status(self._sluice, self.file)
+        raise ClusterError(f"no status with {wanted.__name__} within {self._patience} s: {status}")
+
+    def await_status(self, wanted: Callable[[Event], bool], seconds: float) -> Event | None:
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            if (status := fetch_status(self._sluice, self.file)) and wanted(status):
+                return status
+            time.sleep(0.05)
+        return None
+
+    def check_for_crashes(self) -> None:
+        for path in self.folder.glob("node-*/crash.log"):
+            if last_words := path.read_text():
+                raise ClusterError(f"{path}: {last_words}")
+
+    def _run(self, verb: str, *options: str) -> str:
+        command = [str(self._sluice), verb, *options]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode:
+            raise ClusterError(f"sluice {verb} failed: {result.stderr}")
+        return result.stdout
+
+
+def kill(nodes: list[Event], leaving: int | None = None) -> None:
+    """Returns when the processes are gone. Only one that is `leaving` may have gone already."""
+    handles = []
+    for node in nodes:
+        with suppress(*([ProcessLookupError] if node["id"] == leaving else [])):
+            handle = os.pidfd_open(node["pid"])
+            handles.append(handle)
+            signal.pidfd_send_signal(handle, signal.SIGKILL)
+    for handle in handles:
+        select.select([handle], [], [])
+        os.close(handle)
+
+
+def freeze(nodes: list[Event], seconds: float) -> None:
+    try:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        time.sleep(seconds)
+    finally:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+
+
+def wipe(nodes: list[Event]) -> None:
+    for folder in folders_of(nodes):
+        with suppress(FileNotFoundError):
+            shutil.rmtree(folder)
+
+
+def folders_of(nodes: list[Event]) -> list[str]:
+    return [folder for node in nodes for folder in node["data_dirs"]]
+
+
+def domains_of(status: Event) -> list[list[Event]]:
+    """The nodes that answer, by failure domain."""
+    domains: dict[object, list[Event]] = defaultdict(list)
+    for node in status["nodes"]:
+        if node["up"]:
+            domains[domain_of(node, status)].append(node)
+    return list(domains.values())
+
+
+def is_settled(status: Event) -> bool:
+    """Healthy, and with as many voters as the manual gives for its domains."""
+    domains = domains_of(status)
+    five_fit = sum(min(2, len(domain)) for domain in domains) >= 5
+    promised = 5 if five_fit else 4 if len(domains) == 4 else 3
+    return is_healthy(status) and sum(node["voter"] for node in status["nodes"]) == promised
+
+
+def has_a_dead_node(status: Event) -> bool:
+    return any(node["state"] == "dead" for node in status["nodes"])
+
+
+def remains_of(node: Event) -> list[str]:
+    """Gives a node that has left some time to clear up and exit, and lists what is still there."""
+    deadline = time.monotonic() + EXIT_SECONDS
+    while True:
+        remains = [str(path) for folder in node["data_dirs"] for path in Path(folder).glob("*")]
+        if is_running(node):
+            remains.append(f"process {node['pid']}")
+        if not remains or time.monotonic() > deadline:
+            return remains
+        time.sleep(0.05)
+
+
+def is_running(node: Event) -> bool:
+    try:
+        handle = os.pidfd_open(node["pid"])
+    except ProcessLookupError:
+        return False
+    ended, _, _ = select.select([handle], [], [], 0)
+    os.close(handle)
+    return not ended

@@ -1,0 +1,171 @@
+"""Checks what readers hear of silent producers: the truth, in time, and not before it is true."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from math import inf
+
+from .liveness import SLACK_SECONDS, Interval, gaps, longest_gap, span_of, troubled_times, waits
+from .order import Moment
+from .record import Call, Rank, Record, Stream
+from .safety import given_up, parts_of, unsealed
+
+SHORTEST_LEASE_SECONDS = 2.0
+RENEWAL_SECONDS = 1.0  # A live writer's last word may be this old.
+TICK_SECONDS = 0.3  # The leader's clock is no finer.
+
+NAMED_RANKS = re.compile(r"(?:ranks? |, )(\d+)(?= \(on |,| did not seal| went silent)")
+
+
+def lease_seconds(stream: Stream) -> float:
+    return max(stream.fill_timeout_ms / 1000, SHORTEST_LEASE_SECONDS)
+
+
+def named_ranks(call: Call) -> set[int]:
+    return {int(rank) for rank in NAMED_RANKS.findall(call.details["message"])}
+
+
+class Producer:
+    """When one rank was there, through all its processes. Times are its own machine's."""
+
+    def __init__(self, record: Record, calls: list[Call], troubled: list[Interval]) -> None:
+        self._order = record.order
+        self._machine = calls[0].process.machine
+        self._lease = lease_seconds(record.streams[calls[0].rank.stream])
+        # Certainly without a process, after it had attached and before it began to close.
+        self._deaths: list[Interval] = []
+        held: list[Interval] = [(-inf, calls[0].invoked.seconds)]
+        attached = closing = False
+        for call, following in zip(calls, [*calls[1:], None], strict=True):
+            until = following.invoked.seconds if following else inf
+            attached |= call.ok
+            closing |= call.op == "close"
+            if call.ok:
+                end = inf if call.op == "close" else min(until, call.process.ended)
+                held.append((call.returned.seconds, end))
+            if attached and not closing and call.process.ended < until:
+                self._deaths.append((call.process.ended, until))
+        pauses = {pause for call in calls for pause in call.process.pauses}
+        silent = [*gaps((-inf, inf), held), *pauses, *troubled]
+        heard = [each for each in gaps((-inf, inf), silent) if each[1] - each[0] > RENEWAL_SECONDS]
+        self._silences = gaps((-inf, inf), heard)
+
+    def may_be_lost(self, call: Call) -> bool:
+        """Whether its lease can have been lapsed at some time during `call`."""
+        invoked = self._order.earliest(call.invoked, self._machine)
+        returned = self._order.latest(call.returned, self._machine)
+        return any(
+            start + self._lease - RENEWAL_SECONDS <= min(end, returned)
+            and invoked <= end + SLACK_SECONDS
+            for start, end in self._silences
+        )
+
+    def deaths(self, machine: int) -> Iterator[Interval]:
+        """On that machine's clock."""
+        for start, end in self._deaths:
+            yield (
+                self._order.latest(Moment(self._machine, start), machine),
+                self._order.earliest(Moment(self._machine, end), machine),
+            )
+
+
+def producers_of(record: Record) -> dict[str, dict[int, Producer]]:
+    """By stream and rank. A rank that never tried to attach is left out."""
+    calls: dict[Rank, list[Call]] = defaultdict(list)
+    for call in record.calls:
+        if call.op in {"attach", "close"}:
+            calls[call.rank].append(call)
+    troubled = {machine: troubled_times(record, machine) for machine in record.machines}
+    producers: dict[str, dict[int, Producer]] = defaultdict(dict)
+    for rank, own in calls.items():
+        producers[rank.stream][rank.number] = Producer(
+            record, own, troubled[own[0].process.machine]
+        )
+    return producers
+
+
+def only_silent_producers_are_lost(record: Record) -> Iterator[str]:
+    producers = producers_of(record)
+    for call in record.calls:
+        if call.code == "producer_lost":
+            named, known = named_ranks(call), producers[call.rank.stream]
+            if not named:
+                yield f"{call}, naming no rank"
+            for rank in named:
+                if rank not in known or not known[rank].may_be_lost(call):
+                    yield f"{call}, though rank {rank} had not been silent for a lease"
+
+
+def readers_hear_of_lost_producers(record: Record) -> Iterator[str]:
+    """Only of waits for a step that nobody has begun. Others have a check in `liveness`."""
+    producers = producers_of(record)
+    troubled = {machine: troubled_times(record, machine) for machine in record.machines}
+    for call, step in waits(record):
+        start, end = span_of(call)
+        if end - start <= SLACK_SECONDS:
+            continue
+        stream, machine = record.streams[call.rank.stream], call.process.machine
+        end = min(end, _begun(record, stream, step, machine))
+        for rank, producer in producers[stream.name].items():
+            for death in producer.deaths(machine):
+                # A new leader starts the lease afresh.
+                for calm, until in gaps(death, troubled[machine]):
+                    overdue = max(start, calm + lease_seconds(stream)), min(end, until)
+                    if (late := longest_gap(overdue, call.process.pauses)) > SLACK_SECONDS:
+                        yield f"{call}, {late:.1f} s after dead rank {rank}'s lease had run out"
+
+
+def _begun(record: Record, stream: Stream, step: int, machine: int) -> float:
+    """The earliest that a reader of `step` can have had a step to wait for."""
+    steps = {step, step ^ 1} if stream.swapped else {step}
+    puts = [put for each in steps for put in record.on_step(stream.name, each, "put")]
+    return min((record.order.earliest(put.invoked, machine) for put in puts), default=inf)
+
+
+def _overdue_steps(record: Record) -> Iterator[Call]:
+    """Each `incomplete` that a give-up does not explain."""
+    for call in record.calls:
+        if call.code == "incomplete" and not given_up(record, call, call.step):
+            yield call
+
+
+def incomplete_names_the_missing(record: Record) -> Iterator[str]:
+    for call in _overdue_steps(record):
+        stream, puts = call.rank.stream, record.beside(call, "put")
+        least = unsealed(record, stream, [put for put in puts if record.may_explain(put, call)])
+        most = unsealed(record, stream, [put for put in puts if record.done_before(put, call)])
+        if not set(least) <= named_ranks(call) <= set(most):
+            yield f"{call}, when at least ranks {least} were missing, and at most {most}"
+
+
+def incomplete_waits_for_the_timeout(record: Record) -> Iterator[str]:
+    producers = producers_of(record)
+    for call in _overdue_steps(record):
+        stream, machine = record.streams[call.rank.stream], call.process.machine
+        parts = parts_of(record.beside(call, "put"))
+        starts = [record.order.earliest(part[0].invoked, machine) for part in parts]
+        received = [
+            start
+            for start, part in zip(starts, parts, strict=True)
+            if any(record.done_before(put, call) for put in part)
+        ]
+        quiet = call.returned.seconds - max(received, default=min(starts, default=inf))
+        lost = any(each.may_be_lost(call) for each in producers[stream.name].values())
+        if quiet < stream.fill_timeout_ms / 1000 - TICK_SECONDS and not lost:
+            yield f"{call}, {quiet:.2f} s after a put, and with no producer silent"
+
+
+def delays_of_the_news(record: Record) -> Iterator[float]:
+    """Seconds past the lease's end, for each wait that a death in a healthy cluster ended."""
+    producers = producers_of(record)
+    troubled = {machine: troubled_times(record, machine) for machine in record.machines}
+    for call in record.calls:
+        if call.code != "producer_lost":
+            continue
+        stream, machine = record.streams[call.rank.stream], call.process.machine
+        for rank in named_ranks(call) & producers[stream.name].keys():
+            for start, end in producers[stream.name][rank].deaths(machine):
+                wait = start, call.returned.seconds
+                waited = call.invoked.seconds < start + RENEWAL_SECONDS < wait[1] < end
+                if waited and gaps(wait, troubled[machine]) == [wait]:
+                    yield wait[1] - start - lease_seconds(stream)
