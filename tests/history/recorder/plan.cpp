@@ -9,6 +9,8 @@ namespace sluice::history {
 namespace {
 
 constexpr std::array kTypes{DType::kUint8, DType::kInt16, DType::kFloat32, DType::kFloat64};
+// So that the usual streams' largest steps still fit three of the smallest nodes.
+constexpr std::uint64_t kLargeArraysInAStep = 7;
 
 ArrayPlan::Edges UnevenEdges(Dice& dice, std::uint64_t about) {
   ArrayPlan::Edges edges{};
@@ -90,8 +92,12 @@ StepPlan PlanStep(const StreamPlan& stream, Step step) {
                       .fill_timeout = stream.fill_timeout,
                       .queue_limit = stream.queue_limit};
   const std::uint64_t arrays = dice.Between(1, stream.most_arrays);
+  std::uint64_t bytes = 0;
   for (std::uint64_t i = 0; i < arrays; ++i) {
-    plan.arrays.push_back(PlanArray(dice, stream, static_cast<char>('a' + i)));
+    ArrayPlan array = PlanArray(dice, stream, static_cast<char>('a' + i));
+    bytes += array.spec.shape[0] * array.spec.shape[1] * SizeOf(array.spec.dtype);
+    if (i > 0 && bytes > kLargeArraysInAStep * stream.array_bytes) break;
+    plan.arrays.push_back(std::move(array));
     plan.arrays.back().tiles = PlanTiles(stream, step, i);
     plan.declaration.arrays.push_back(plan.arrays.back().spec);
   }
