@@ -18,17 +18,18 @@ class Injector {
       return board_.Get(kReady) > 0 &&
              (board_.Get(kProduced) + 2 >= event.step || board_.Get(kAbsent) > 0);
     });
-    const std::optional<NodeId> node = event.node ? event.node : FindLeader();
-    if (!near || !node || !AwaitCue(event)) return RunStopped();
+    const std::optional<NodeId> leader = FindLeader();
+    if (!near || !leader || !AwaitCue(event)) return RunStopped();
 
-    FaultRecord record{.node = *node, .struck = board_.Now()};
+    const NodeId node = event.node.value_or(*leader);
+    FaultRecord record{.node = node, .led = node == *leader, .struck = board_.Now()};
     board_.Adjust(kFaulted, 1);
-    const Status struck = event.action == Action::kPauseNode ? testbed_.Pause(*node)
-                                                             : testbed_.Kill(*node, event.wipe);
+    const Status struck = event.action == Action::kPauseNode ? testbed_.Pause(node)
+                                                             : testbed_.Kill(node, event.wipe);
     if (!struck) return Fail(struck.error());
     if (event.length) {
       const bool slept = board_.Sleep(*event.length);
-      if (Status revived = testbed_.Revive(*node); !revived) return Fail(revived.error());
+      if (Status revived = testbed_.Revive(node); !revived) return Fail(revived.error());
       if (!slept) return RunStopped();
       record.revived = board_.Now();
     }

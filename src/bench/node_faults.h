@@ -11,6 +11,7 @@ namespace sluice::bench {
 
 struct FaultRecord {
   NodeId node = 0;
+  bool led = false;  // At the last look, which is at most two steps before the strike.
   Nanos struck = 0;
   Nanos revived = 0;          // 0: it was for good.
   Nanos declared_dead = 0;    // Looked for only if it was for good.

@@ -146,6 +146,7 @@ class Reporter {
 
   [[nodiscard]] Report NodeEvent(const FaultRecord& fault, Step next_fault) const {
     return {{"node", fault.node},
+            {"led", fault.led},
             {"at_ms", MillisBetween(origin_, fault.struck)},
             {"stall_ms", WorstStall(fault.struck, fault.protected_again, next_fault)},
             {"declared_dead_after_ms", MillisBetween(fault.struck, fault.declared_dead)},

@@ -27,7 +27,10 @@ std::string Count(std::uint64_t count, std::string_view noun) {
 
 std::string DescribeEvent(const Report& event) {
   std::string text = event["do"];
-  if (event.contains("node")) text += fmt::format(" {}", event["node"].get<int>());
+  if (event.contains("node")) {
+    text += fmt::format(" {} ({})", event["node"].get<int>(),
+                        event["led"] ? "the leader" : "not the leader");
+  }
   text += ": worst stall " + Time(event["stall_ms"]);
   if (event.contains("own_stall_ms")) text += ", its own " + Time(event["own_stall_ms"]);
   if (!event.contains("protected_after_ms")) return text;

@@ -1,5 +1,7 @@
 #include "bench/report.h"
 
+#include <gmock/gmock.h>
+
 #include "bench/sample.h"
 #include "support/results.h"
 
@@ -36,6 +38,7 @@ TEST(Report, LeavesOutWarmUpAndStepsGivenUp) {
   EXPECT_EQ(report["events"][0]["stall_ms"], 40);
   EXPECT_EQ(report["events"][0]["protected_after_ms"], 45);
   EXPECT_EQ(report["events"][0]["repair_ms"], 44);
+  EXPECT_THAT(Summarize(report), testing::HasSubstr("pause_node 1 (not the leader)"));
 }
 
 ClusterStatus OneNode(std::int64_t pid, std::uint64_t spilled, bool is_protected) {

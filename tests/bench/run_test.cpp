@@ -138,6 +138,7 @@ TEST_F(OwnCluster, RidesThroughNodeFaults) {
     {"step": 6, "do": "kill_node", "node": 3}]})"));
   EXPECT_EQ(report["steps_completed"], 8);
   const json& events = report["events"];
+  EXPECT_EQ(events[0]["led"], true);
   for (int i = 1; i < 3; ++i) {
     const json& before = events[i - 1];
     EXPECT_GE(events[i]["at_ms"].get<double>() + 0.002,  // Each is rounded to a microsecond.
