@@ -123,9 +123,8 @@ std::uint64_t DefaultMemory(const MemoryLimit& limit, std::size_t nodes_here) {
 }
 
 std::size_t DefaultThreads(std::uint64_t memory, std::size_t nodes_here) {
-  constexpr std::size_t kEnoughForAnyLink = 8;
   const std::size_t share = DivideUp(io::UsableCores(), 2 * nodes_here);
-  return std::min({share, node::DataHeapsFor(memory), kEnoughForAnyLink});
+  return std::min(share, node::DataThreadsFor(memory));
 }
 
 Status CheckMemory(std::uint64_t memory, std::size_t nodes_here, const MemoryLimit& limit) {

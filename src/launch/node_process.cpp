@@ -211,7 +211,8 @@ class NodeProcess {
                             .data_dirs = {record_.memory_folder},
                             .ledger_bytes = shares_.ledger_bytes,
                             .flash_bytes = options_.flash,
-                            .flash_bytes_per_s = options_.flash_bytes_per_s};
+                            .flash_bytes_per_s = options_.flash_bytes_per_s,
+                            .threads_with_scratch = node::DataThreadsFor(record_.memory)};
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
     const std::size_t threads =
         options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, NodesHere());

@@ -28,7 +28,7 @@ Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
   }
   const std::uint64_t index = std::max(store::IndexBytesFor(rest), LeastIndexBytes(ledger));
   const std::uint64_t heap =
-      index + rest / kArenaBytesPerCallByte + store::LocalScratchBytesFor(rest);
+      index + rest / kArenaBytesPerCallByte + DataThreadsFor(memory) * store::kLocalScratchBytes;
   return MemoryShares{ledger, (rest - heap) / kMiB * kMiB};
 }
 

@@ -26,6 +26,13 @@ struct MemoryShares {
   return std::max<std::size_t>(memory / (128 * kMiB), 1);
 }
 
+// How many data threads the memory provides for. Each has scratch of its own, and a node runs no
+// more unless it is told to.
+[[nodiscard]] constexpr std::size_t DataThreadsFor(std::uint64_t memory) {
+  constexpr std::size_t kEnoughForAnyLink = 8;
+  return std::min(DataHeapsFor(memory), kEnoughForAnyLink);
+}
+
 // Admission does not count fragments, so the index must hold as many tiny puts as the ledger can.
 [[nodiscard]] constexpr std::uint64_t LeastIndexBytes(std::uint64_t ledger_bytes) {
   return ledger_bytes / 16;

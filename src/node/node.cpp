@@ -267,7 +267,8 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, NodeIo io) {
                                    .flash_loop = io.flash_loop,
                                    .flash_bytes = config.flash_bytes,
                                    .flash_bytes_per_s = config.flash_bytes_per_s,
-                                   .least_index_bytes = LeastIndexBytes(config.ledger_bytes)});
+                                   .least_index_bytes = LeastIndexBytes(config.ledger_bytes),
+                                   .servers_with_scratch = config.threads_with_scratch});
   if (!store) return Fail(store.error());
   auto node = std::make_unique<StagingNode>(config, std::move(io), std::move(*store));
   if (Status opened = node->Open(); !opened) return Fail(opened.error());

@@ -34,7 +34,8 @@ struct NodeConfig {
   std::uint64_t ledger_bytes = 0;
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
-  TreeShape tree{};  // The same on every node.
+  std::size_t threads_with_scratch = 1;  // Of the data threads.
+  TreeShape tree{};                      // The same on every node.
   store::ReplyPacing pacing{};
 };
 

@@ -12,7 +12,7 @@ class TieredStore final : public Store {
                                                options.least_index_bytes)),
         flash_(options.flash != nullptr ? std::make_unique<FlashTier>(options, *index_) : nullptr),
         data_path_{*index_, ReadService(*index_, flash_.get()),
-                   LocalScratchQuota(LocalScratchBytesFor(options.arena.size()))} {
+                   LocalScratchQuota(options.servers_with_scratch * kLocalScratchBytes)} {
     if (flash_) index_->OnFlashWork([this] { flash_->Wake(); });
   }
 

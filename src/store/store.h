@@ -2,7 +2,6 @@
 // otherwise: what to keep, spill and evict is the ledger's decision.
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -18,11 +17,8 @@ namespace sluice::store {
 // selections.
 inline constexpr std::uint64_t kScratchBytes = 8 * kMiB;
 
-// Heap that data servers have to themselves besides, at most. The first to be created get it: as
-// many as a node with such an arena has data threads by default.
-constexpr std::uint64_t LocalScratchBytesFor(std::uint64_t arena_bytes) {
-  return std::min<std::uint64_t>(DivideUp(arena_bytes, 128 * kMiB), 8) * 520 * kKiB;
-}
+// Heap that a data server may have to itself besides, at most.
+inline constexpr std::uint64_t kLocalScratchBytes = 520 * kKiB;
 
 // Heap that the index of fragments, in memory and on flash, may use. Past it the store is full.
 // A fragment takes 40 to 110 bytes, so an arena of 4 KiB fragments fits, and one of tiny ones not.
@@ -36,8 +32,9 @@ struct StoreOptions {
   io::Directory* flash = nullptr;  // Direct. Null: no spilling.
   io::Loop* flash_loop = nullptr;  // Does all flash I/O, and may block in it.
   std::uint64_t flash_bytes = 0;
-  std::uint64_t flash_bytes_per_s = 0;  // Reads and writes together. 0: the device's own pace.
-  std::uint64_t least_index_bytes = 0;  // If more than IndexBytesFor gives.
+  std::uint64_t flash_bytes_per_s = 0;   // Reads and writes together. 0: the device's own pace.
+  std::uint64_t least_index_bytes = 0;   // If more than IndexBytesFor gives.
+  std::size_t servers_with_scratch = 1;  // The first so many get kLocalScratchBytes each.
 };
 
 struct HeldFragment {

@@ -35,13 +35,12 @@ TEST(LocalScratch, ALeaseOutlivesIt) {
 }
 
 TEST(LocalScratch, AStoresQuotaIsTwoForEachThreadAndNoMoreThanItWasGiven) {
-  for (const auto& [arena_bytes, threads] :
-       {std::pair{kMiB, 1U}, {215 * kMiB, 2U}, {960 * kMiB, 8U}, {200 * kGiB, 8U}}) {
-    LocalScratchQuota quota(LocalScratchBytesFor(arena_bytes));
+  for (const std::uint64_t threads : {1, 2, 8}) {
+    LocalScratchQuota quota(threads * kLocalScratchBytes);
     std::uint64_t taken = 0;
     while (quota.Take()) ++taken;
     EXPECT_EQ(taken, 2 * threads);
-    EXPECT_LE(taken * LocalScratch::kBytes, LocalScratchBytesFor(arena_bytes));
+    EXPECT_LE(taken * LocalScratch::kBytes, threads * kLocalScratchBytes);
   }
 }
 
