@@ -140,6 +140,7 @@ record each machine's finishing time and packet rate, with 64 rank machines.
 
 In the first step of both capped runs, `status` said "not protected" for 2.6 and 4.2 s, with no fault. Writers do not yet ask for turns
 then, so the likely cause is that some node's report came too late for the survey, which counts a silent node against it.
+That was [so](late-reports.md).
 
 ## Loopback
 

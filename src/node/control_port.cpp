@@ -77,8 +77,8 @@ class ControlPort::Connection final : public io::Receiver {
 
   void Serve(std::uint64_t id, wire::Cancel /*cancel*/, Instant /*deadline*/) { End(id); }
 
-  void Serve(std::uint64_t id, wire::Survey /*survey*/, Instant /*deadline*/) {
-    Start(id, parts_.surveyor.Serve());
+  void Serve(std::uint64_t id, wire::Survey /*survey*/, Instant deadline) {
+    Start(id, parts_.surveyor.Serve(deadline));
   }
 
   template <class What>

@@ -114,6 +114,10 @@ bool Peers::FailedSince(NodeId node, Instant since) const {
          found->second->failed_at >= since - kRedialPause;
 }
 
+bool Peers::BrokeSince(NodeId node, Instant since) const {
+  return FailedSince(node, since) && links_.at(node)->quiet_checks < kMaxQuietChecks;
+}
+
 void Peers::Tick() {
   if (!checks_.Due(self_.loop.Now(), kCheckPeriod)) return;
   for (const auto& [node, link] : links_) {

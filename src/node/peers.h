@@ -37,6 +37,8 @@ class Peers {
   [[nodiscard]] std::size_t UnsentBytes(NodeId to) const;
   // Whether the connection to the node failed, and no new one has worked, at `since` or later.
   [[nodiscard]] bool FailedSince(NodeId node, Instant since) const;
+  // The same, but not for one that was only replaced for going quiet.
+  [[nodiscard]] bool BrokeSince(NodeId node, Instant since) const;
 
   // Replaces connections that have gone quiet: after a partition, TCP's own retries can take
   // minutes. Closes idle ones.

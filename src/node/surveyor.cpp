@@ -26,7 +26,7 @@ Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, con
                    Proposer& proposer)
     : self_(self), state_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
 
-io::Coroutine<wire::Reply::What> Surveyor::Serve() {
+io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline) {
   const Timeouts timeouts(state_);
   io::Signal<bool> synced;
   if (feed_.InTouch()) {
@@ -44,8 +44,16 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve() {
     peers_.Send(feed_.leader(), wire::Probe{self_.id(), survey, true});
     co_await Await(*reports, timeouts.relayed_survey);
   }
-  AskTheRest(*reports, survey);
-  co_await Await(*reports, timeouts.survey);
+  // On a crowded link a healthy node's answer can take seconds, or go with a replaced connection.
+  // Without a quorum no answer would change the verdict, and the client has other nodes to try.
+  const Instant now = self_.loop.Now();
+  const Instant give_up = has_quorum ? std::min(deadline, now + timeouts.dead) : now;
+  for (Duration round = timeouts.survey; round > 0s;
+       round = std::min(timeouts.survey, give_up - self_.loop.Now())) {
+    AskTheRest(*reports, survey);
+    const bool all_in = co_await Await(*reports, round);
+    if (all_in) break;
+  }
   co_return Summarise(*reports, has_quorum);
 }
 
@@ -78,7 +86,7 @@ bool Surveyor::AllIn(const Reports& reports, Instant asked_at) const {
   const std::size_t nodes = state_.index > 0 ? state_.nodes.size() : self_.cluster.founders.size();
   for (NodeId node = 0; node < nodes; ++node) {
     const bool gone = state_.index > 0 && (state_.nodes[node].dead || state_.nodes[node].removed);
-    if (!gone && !reports.contains(node) && !peers_.FailedSince(node, asked_at)) return false;
+    if (!gone && !reports.contains(node) && !peers_.BrokeSince(node, asked_at)) return false;
   }
   return true;
 }

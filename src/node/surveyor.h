@@ -14,14 +14,16 @@ class Surveyor {
   Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
            Proposer& proposer);
 
-  io::Coroutine<wire::Reply::What> Serve();
+  // A node that is merely silent is waited for as long as the leader would wait, or until
+  // `deadline`. Every node gets one full round, however early that is.
+  io::Coroutine<wire::Reply::What> Serve(Instant deadline);
   void Receive(wire::Report report);
 
  private:
   using Reports = std::map<NodeId, wire::Report>;
 
   void AskTheRest(const Reports& reports, std::uint64_t survey);
-  // Until all are in, or `patience` has passed.
+  // Returns whether all came in before `patience` had passed.
   io::Coroutine<bool> Await(const Reports& reports, Duration patience);
   [[nodiscard]] bool AllIn(const Reports& reports, Instant asked_at) const;
   [[nodiscard]] bool Protected(const Reports& reports) const;

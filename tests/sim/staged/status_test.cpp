@@ -59,6 +59,34 @@ TEST_F(StatusTest, ProtectedMeansTwoLossesUntilTheOperatorSettlesForOne) {
   EXPECT_EQ(Ask().losses_covered, 1);
 }
 
+// As when a crowded link loses one packet several times over.
+TEST_F(StatusTest, ANodeThatIsHeldUpButNotDeclaredDeadStillProtects) {
+  ASSERT_NE(rig_.Leader().id, 4);
+  ASSERT_TRUE(Ask().is_protected);
+  rig_.world.network().Isolate(machine(4).address);
+  rig_.world.Spawn("switch").loop().After(3500ms, [this] { rig_.world.network().Heal(); });
+  const ClusterStatus status = Ask();
+  EXPECT_TRUE(status.is_protected);
+  EXPECT_TRUE(status.nodes[4].up);
+  EXPECT_EQ(status.nodes[4].times_declared_dead, 0);
+}
+
+TEST_F(StatusTest, ANodeThatStaysSilentDoesNot) {
+  ASSERT_TRUE(Ask().is_protected);
+  rig_.world.network().Isolate(machine(4).address);
+  const ClusterStatus status = Ask();
+  EXPECT_FALSE(status.is_protected);
+  EXPECT_FALSE(status.nodes[4].up);
+}
+
+TEST_F(StatusTest, ACrashedNodeIsNotWaitedFor) {
+  ASSERT_TRUE(Ask().is_protected);
+  rig_.cluster.Kill(machine(4));
+  const Instant asked_at = rig_.world.Now();
+  EXPECT_FALSE(Ask().is_protected);
+  EXPECT_LT(rig_.world.Now() - asked_at, 500ms);
+}
+
 TEST_F(StatusTest, NamesTheVotersThatAreAwaitedAlsoWhenTheFirstNodeIsEmpty) {
   Wipe(0);
   for (const NodeId node : {3, 4}) rig_.cluster.Kill(machine(node));
