@@ -11,20 +11,6 @@
 namespace sluice::core {
 namespace {
 
-void EvictShare(State& state, Buffer& buffer, NodeId node) {
-  const Share share = buffer.ShareOf(node);
-  state.SetShare(buffer, node, {share.bytes, share.spilled, share.spilled});
-  state.changes->evicted.insert(buffer.generation);
-}
-
-void EvictAsAsked(State& state) {
-  for (const auto& [generation, node] : state.changes->evictions_asked) {
-    const auto found = state.buffers.find(generation);
-    if (found == state.buffers.end() || !found->second.MayEvictFrom(node)) continue;
-    EvictShare(state, found->second, node);
-  }
-}
-
 // Takes the buffer that will be read last out of memory, on the nodes that have it on flash.
 bool EvictOne(State& state) {
   Buffer* victim = nullptr;
@@ -42,7 +28,10 @@ bool EvictOne(State& state) {
     if (merit >= best) std::tie(victim, best) = std::pair(&buffer, merit);
   }
   if (victim == nullptr) return false;
-  for (const NodeId node : std::views::keys(victim->shares)) EvictShare(state, *victim, node);
+  for (const auto& [node, share] : victim->shares) {
+    state.SetShare(*victim, node, {share.bytes, share.spilled, share.spilled});
+  }
+  state.changes->evicted.insert(victim->generation);
   return true;
 }
 
@@ -201,7 +190,6 @@ std::vector<Buffer*> NextInLine(State& state) {
 
 void Admit(State& state) {
   RelieveShortages(state);
-  EvictAsAsked(state);
   while (RepairIsCramped(state) && EvictOne(state)) {
   }
   for (bool admitted = true; admitted;) {

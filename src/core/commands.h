@@ -170,6 +170,19 @@ struct Remove {
   std::uint64_t map_version = 0;
 };
 
+// What repair asks of a node's memory, which the shares do not show.
+struct RepairLoad {
+  // Rebuilt fragments of evicted shares. They stay in the arena until flash takes them, if ever.
+  std::uint64_t unspilled_bytes = 0;
+  bool lacking = false;  // Some fragment that is placed on the node has yet to be rebuilt.
+  bool operator==(const RepairLoad&) const = default;
+};
+struct ReportRepair {
+  Receipt node;
+  RepairLoad load;
+  LogIndex as_of = kWhenApplied;  // Does nothing if another report has been applied since.
+};
+
 // ---- From nodes and the leader, about one buffer.
 
 // Does nothing if the buffer has made progress since the leader looked.
@@ -196,15 +209,9 @@ struct Adopt {
 struct Fence {
   PutId put{};
 };
-// The node has no room for a repair, and would give up the memory of what it has spilled. It can be
-// fuller than the ledger knows: rebuilt fragments of evicted shares stay there if its flash is
-// full.
-struct Evict {
-  Receipt node;
-};
 
 struct BufferCommand {
-  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, Evict>;
+  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence>;
   Generation generation{};
   Action action;
 };
@@ -213,7 +220,7 @@ struct BufferCommand {
 struct Barrier {};
 
 using Command = std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead,
-                             Drain, Remove>;
+                             Drain, Remove, ReportRepair>;
 
 // One node's commands, combined. A log entry is a list of encoded batches.
 struct Batch {

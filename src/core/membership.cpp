@@ -93,7 +93,8 @@ Status Apply(State& state, const Join& join) {
   Enrol(state, join.node);
   state.nodes[id].recovering = true;
   if (!restarted) return {};
-  // What an earlier process said of its flash no longer counts.
+  // What an earlier process said of its flash and its repairs no longer counts.
+  state.nodes[id].repair = {};
   for (auto& [generation, buffer] : state.buffers) {
     const Share share = buffer.ShareOf(id);
     state.SetShare(buffer, id, {share.bytes, share.evicted, share.evicted});
@@ -154,6 +155,17 @@ Status Apply(State& state, const Remove& remove) {
   return {};
 }
 
+Status Apply(State& state, const ReportRepair& report) {
+  Node* node = state.FindNode(report.node);
+  if (node == nullptr) return Unknown(report.node);
+  if (report.as_of < node->repair_reported_at) return {};
+  node->repair = {std::min(report.load.unspilled_bytes, node->info.memory_bytes),
+                  report.load.lacking};
+  node->repair_reported_at = state.index;
+  state.changes->room = true;
+  return {};
+}
+
 std::uint32_t LossesCovered(const State& state) {
   std::set<NodeId> domains;
   for (const Node& node : state.nodes) {
@@ -195,7 +207,7 @@ NodeId AdopterOf(const State& state, const PlacementView& placement, std::size_t
     place = tries < kGuesses ? HashOf(placement.put, fragment, round, tries) : place + 1;
     place %= state.nodes.size();
     const Node& node = state.nodes[place];
-    if (node.resident_bytes + bytes <= node.info.memory_bytes &&
+    if (node.memory_used() + bytes <= node.info.memory_bytes &&
         CanAdopt(state, placement, fragment, place)) {
       return place;
     }

@@ -13,6 +13,7 @@ namespace sluice::core {
 [[nodiscard]] Status Apply(State& state, const DeclareDead& death);
 [[nodiscard]] Status Apply(State& state, const Drain& drain);
 [[nodiscard]] Status Apply(State& state, const Remove& remove);
+[[nodiscard]] Status Apply(State& state, const ReportRepair& report);
 
 // How many failure domains the cluster is meant to be able to lose at once. A dead node still
 // counts: only an operator, by removing it, settles for less.

@@ -13,7 +13,7 @@ constexpr std::uint64_t kSlack = 80;
 
 struct Domain {
   std::int64_t free = 0;
-  std::int64_t resident = 0;
+  std::int64_t resident = 0;  // What its loss would bring into the others' memory to stay.
 };
 
 // The roomiest first.
@@ -23,11 +23,11 @@ std::vector<Domain> Domains(const State& state, Counts counts, bool empty) {
   for (const Node& node : state.nodes) {
     if (!counts(node)) continue;
     const std::uint64_t usable = node.info.memory_bytes - node.info.memory_bytes / kSlack;
-    const std::uint64_t resident = empty ? 0 : node.resident_bytes;
+    const std::uint64_t used = empty ? 0 : node.memory_used();
     if (node.domain >= by_id.size()) by_id.resize(node.domain + 1);
     Domain domain = by_id[node.domain].value_or(Domain{});
-    domain.free += static_cast<std::int64_t>(usable - std::min(usable, resident));
-    domain.resident += static_cast<std::int64_t>(resident);
+    domain.free += static_cast<std::int64_t>(usable - std::min(usable, used));
+    domain.resident += static_cast<std::int64_t>(empty ? 0 : node.resident_bytes);
     by_id[node.domain] = domain;
   }
   std::vector<Domain> domains;
@@ -118,9 +118,12 @@ bool RepairIsCramped(const State& state) {
   const auto cramped = [&](const Node& node) {
     const std::uint64_t wanted =
         node.info.memory_bytes / 16 + StoredBytes(state.policy.max_fragment_bytes);
-    return Live(node) && node.resident_bytes + wanted > node.info.memory_bytes;
+    return Live(node) && node.memory_used() + wanted > node.info.memory_bytes;
   };
-  return std::ranges::any_of(state.nodes, unsound) && std::ranges::any_of(state.nodes, cramped);
+  const bool any_unsound = std::ranges::any_of(state.nodes, unsound);
+  return std::ranges::any_of(state.nodes, [&](const Node& node) {
+    return (any_unsound || node.repair.lacking) && cramped(node);
+  });
 }
 
 std::size_t LiveDomains(const State& state) { return Domains(state, Live, true).size(); }

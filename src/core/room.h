@@ -13,7 +13,7 @@ struct Room {
   std::int64_t all = 0;
 };
 
-// What is neither resident nor reserved, on the nodes that take puts now.
+// What is neither in use nor reserved, on the nodes that take puts now.
 [[nodiscard]] Room FreeRoom(const State& state);
 // The safe room of the same cluster when it is empty and all its nodes are up.
 [[nodiscard]] std::int64_t TotalRoom(const State& state);

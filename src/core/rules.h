@@ -37,6 +37,5 @@ void Apply(State& state, Buffer& buffer, const StartSpill& start);
 void Apply(State& state, Buffer& buffer, const Spilled& spilled);
 void Apply(State& state, Buffer& buffer, const Adopt& adopt);
 void Apply(State& state, Buffer& buffer, const Fence& fence);
-void Apply(State& state, Buffer& buffer, const Evict& evict);
 
 }  // namespace sluice::core

@@ -107,9 +107,6 @@ struct Buffer {
   [[nodiscard]] BufferState state() const;
   // The eviction rule: a buffer that is being filled or read never leaves memory.
   [[nodiscard]] bool MayLeaveMemory() const;
-  [[nodiscard]] bool MayEvictFrom(NodeId node) const {
-    return MayLeaveMemory() && ShareOf(node).evictable();
-  }
   // An index into `puts`.
   [[nodiscard]] std::optional<std::uint32_t> PutAt(Tiling::Slot slot) const;
   [[nodiscard]] Share ShareOf(NodeId node) const;
@@ -195,7 +192,12 @@ struct Node {
   std::uint64_t stored_bytes = 0;  // Sums over the buffers' shares.
   std::uint64_t resident_bytes = 0;
   NodeInfo info;
+  RepairLoad repair;  // As its present process last reported.
+  LogIndex repair_reported_at = 0;
 
+  [[nodiscard]] std::uint64_t memory_used() const {
+    return resident_bytes + repair.unspilled_bytes;
+  }
   [[nodiscard]] NodeState state() const {
     if (removed) return NodeState::kRemoved;
     if (dead) return NodeState::kDead;
@@ -229,7 +231,6 @@ struct Changes {
   std::set<std::string> streams;
   std::set<Generation> buffers;  // Freed ones too.
   std::set<Generation> evicted;  // By admission, so none has been opened or freed since.
-  std::set<std::pair<Generation, NodeId>> evictions_asked;
   bool nodes = false;
   bool room = false;  // Admission is worth another look.
 };

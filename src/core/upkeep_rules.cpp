@@ -87,11 +87,4 @@ void Apply(State& state, Buffer& buffer, const Fence& fence) {
   state.changes->buffers.insert(buffer.generation);
 }
 
-// Admission decides, after the entry's last command: a later one may open or free the buffer.
-void Apply(State& state, Buffer& buffer, const Evict& evict) {
-  if (state.FindNode(evict.node) == nullptr) return;
-  state.changes->evictions_asked.emplace(buffer.generation, evict.node.node);
-  state.changes->room = true;
-}
-
 }  // namespace sluice::core

@@ -19,7 +19,9 @@ constexpr Duration kLostRetry = 2s;
 // It takes a refusal to free the room that strays and stalled peers hold, so a full store is still
 // offered a fragment this often.
 constexpr Duration kRefusalPeriod = 1s;
-// An adopter can be fuller than the ledger knows. If nothing moves for this long, others are drawn.
+// While fragments pass through to flash, the load changes at every audit.
+constexpr Duration kRepairReportPeriod = 250ms;
+// An adopter may be cut off, or full of strays. If nothing moves for this long, others are drawn.
 constexpr Duration kAdoptionRound = 5s;
 
 // Fencing a put that is only slow costs it a retry, so that is done early only when room is short.
@@ -100,6 +102,7 @@ void Keeper::Audit() {
   std::ranges::sort(order, {}, [this](Generation generation) { return to_spill_.at(generation); });
   if (order != spill_order_) store_.SetSpillOrder(spill_order_ = std::move(order));
   StartRepairs();
+  ReportRepair();
 }
 
 bool Keeper::Sound() const {
@@ -121,6 +124,7 @@ void Keeper::Forget(Generation generation) {
   store_.Drop(generation);
   work_.erase(generation);
   to_spill_.erase(generation);
+  uncounted_.erase(generation);
 }
 
 bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
@@ -144,7 +148,7 @@ Keeper::Holdings Keeper::Sift(const core::Buffer& buffer) {
       if (fragment.unreadable) continue;  // Rebuilt like a missing one.
       held.placed_here.push_back(id);
       held.bytes += StoredBytes(fragment.length);
-      held.all_on_flash = held.all_on_flash && fragment.on_flash;
+      if (!fragment.on_flash) held.unspilled_bytes += StoredBytes(fragment.length);
     } else if (!rebuilding_.contains(id)) {
       store_.Drop(id);
     }
@@ -225,13 +229,18 @@ void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, Work& work)
   if (buffer.spill_order == 0) return;
   const core::Share share = buffer.ShareOf(self_.id());
   // Rebuilt fragments of an evicted share have no memory to stay in, whoever is reading.
-  if (!held.all_on_flash && (buffer.MayLeaveMemory() || share.evicted > 0)) {
+  if (held.unspilled_bytes > 0 && (buffer.MayLeaveMemory() || share.evicted > 0)) {
     to_spill_[buffer.generation] = buffer.spill_order;
   } else {
     to_spill_.erase(buffer.generation);
   }
+  if (held.unspilled_bytes > share.resident()) {
+    uncounted_[buffer.generation] = held.unspilled_bytes - share.resident();
+  } else {
+    uncounted_.erase(buffer.generation);
+  }
   work.reporting_spill =
-      held.all_on_flash && held.bytes == share.bytes && share.spilled < share.bytes;
+      held.unspilled_bytes == 0 && held.bytes == share.bytes && share.spilled < share.bytes;
   if (work.reporting_spill && spill_reports_.insert(buffer.generation).second) {
     proposer_.Propose(
         core::BufferCommand{buffer.generation, core::Spilled{self_.receipt(), share.bytes}},
@@ -244,6 +253,7 @@ void Keeper::Evict(const core::Buffer& buffer) {
   Check(buffer.MayLeaveMemory(), "a buffer that is being filled or read is never evicted");
   const core::Share share = buffer.ShareOf(self_.id());
   if (share.evicted > 0) store_.Trim(buffer.generation, share.resident());
+  Recheck(buffer.generation);  // Flash may have lost a copy since the spill was reported.
 }
 
 // Oldest first, which is the order of generations. But what can be rebuilt from memory takes a
@@ -268,10 +278,7 @@ void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
     const std::uint64_t bytes = StoredBytes(placement.striping.Length(id.index));
     // What would be read only to be refused is left for the next audit.
     const bool probe = transfers_ == 0 && refusal_due;
-    if (transfer_bytes_ + bytes > free_bytes) {
-      if (!probe) continue;
-      AskForRoom();
-    }
+    if (transfer_bytes_ + bytes > free_bytes && !probe) continue;
     rebuilding_.insert(id);
     ++transfers_;
     transfer_bytes_ += bytes;
@@ -283,13 +290,16 @@ void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
   }
 }
 
-// One step at a time, and the one that will be read last.
-void Keeper::AskForRoom() {
-  if (!pleas_.Due(self_.loop.Now(), kRefusalPeriod)) return;
-  for (const auto& [generation, buffer] : std::views::reverse(state_.buffers)) {
-    if (!buffer.MayEvictFrom(self_.id())) continue;
-    return proposer_.Propose(core::BufferCommand{generation, core::Evict{self_.receipt()}});
+void Keeper::ReportRepair() {
+  core::RepairLoad load{.lacking = !Whole()};
+  for (const std::uint64_t bytes : std::views::values(uncounted_)) load.unspilled_bytes += bytes;
+  if (reporting_repair_ || load == state_.nodes[self_.id()].repair ||
+      !repair_reports_.Due(self_.loop.Now(), kRepairReportPeriod)) {
+    return;
   }
+  reporting_repair_ = true;
+  proposer_.Propose(core::ReportRepair{self_.receipt(), load, state_.index},
+                    [this](const auto&) { reporting_repair_ = false; });
 }
 
 void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, const Error& error) {

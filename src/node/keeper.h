@@ -53,7 +53,7 @@ class Keeper {
   struct Holdings {
     std::vector<FragmentId> placed_here;
     std::uint64_t bytes = 0;
-    bool all_on_flash = true;
+    std::uint64_t unspilled_bytes = 0;
     std::map<PutId, std::size_t> uncommitted;
   };
 
@@ -74,7 +74,7 @@ class Keeper {
   void Evict(const core::Buffer& buffer);
   void StartRepairs();
   void StartRepairs(const core::Buffer& buffer, Work& work);
-  void AskForRoom();
+  void ReportRepair();
   void OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, const Error& error);
   void OnRebuilt(const FragmentId& id, const Status& rebuilt);
 
@@ -90,12 +90,15 @@ class Keeper {
   std::size_t transfers_ = 0;
   std::uint64_t transfer_bytes_ = 0;  // The room that they will take.
   std::map<Generation, std::uint64_t> to_spill_;
+  // Bytes that only the arena holds, beyond what the ledger counts as resident.
+  std::map<Generation, std::uint64_t> uncounted_;
   std::set<Generation> spill_reports_;
   std::vector<Generation> spill_order_;
   std::set<Generation> receiving_;
   std::optional<Instant> refused_at_;
   bool audited_ = false;
-  Pace pleas_;  // for room
+  bool reporting_repair_ = false;
+  Pace repair_reports_;
   Pace warnings_;
 };
 

@@ -211,7 +211,7 @@ Script EvictForARepair() {
           On(Putting(0, 1)),
           OnFirstBuffer(StartSpill{}),
           OnFirstBuffer(Spilled{ReceiptOf(0), 2 * StoredBytes(BytesOf(TileOf(0)))}),
-          OnFirstBuffer(Evict{ReceiptOf(0)})};
+          Command(ReportRepair{ReceiptOf(0), {UINT64_MAX, true}})};
 }
 
 Script JoinWithEndlessMemory() {

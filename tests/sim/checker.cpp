@@ -74,6 +74,10 @@ void Checker::Advance(const core::State& state) {
     for (const StreamPlan& stream : plan_.streams)
       history_.Begin(stream.name, state.era(), kMaxStep);
   }
+  for (const core::Node& node : state.nodes) {
+    const bool stuck = node.repair.unspilled_bytes > 0;
+    if (stuck && node.repair_reported_at > index_) report_.Count("reached: repair awaits flash");
+  }
   for (const auto& [name, stream] : state.streams) {
     CheckWriters(name, stream);
     core::Epoch epoch = stream.era;

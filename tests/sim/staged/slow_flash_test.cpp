@@ -1,6 +1,8 @@
-// A backlog on slow flash must not hold up the protection of steps that are in memory.
+// A backlog on slow flash must not hold up the protection of steps that are in memory, nor
+// mislead admission.
 #include <ranges>
 
+#include "core/room.h"
 #include "sim/staged/rig.h"
 #include "store/store.h"
 
@@ -59,6 +61,32 @@ TEST_F(SlowFlash, AWipedNodeRebuildsFromMemoryFirst) {
   rig_.cluster.Start(victim());
   EXPECT_TRUE(rig_.Await([&] { return VictimHolds(Newest()); }, 3s));
   EXPECT_TRUE(rig_.Await([&] { return VictimHoldsAll(); }, 300s));
+}
+
+TEST_F(SlowFlash, AdmissionCountsRebuiltFragmentsForAsLongAsFlashRefusesThem) {
+  const auto room = [&] { return core::FreeRoom(rig_.Leader().node->ledger().state()).all; };
+  const auto free_memory = [&] {
+    std::int64_t bytes = 0;
+    for (const Machine& machine : rig_.cluster.machines()) {
+      const NodeUsage usage = machine.node->Usage();
+      bytes += static_cast<std::int64_t>(usage.memory_capacity - usage.memory_used);
+    }
+    return bytes;
+  };
+  rig_.cluster.Kill(victim());
+  ++victim().data_losses;
+  victim().disk = rig_.cluster.BlankDisk();
+  victim().disk.flash.faults().write_failure_percent = 100;
+  rig_.cluster.Start(victim());
+  ASSERT_TRUE(rig_.Run(60s));
+  ASSERT_FALSE(VictimHoldsAll());
+  EXPECT_LE(room(), free_memory());
+
+  victim().disk.flash.faults() = {};
+  ASSERT_TRUE(rig_.Await([&] { return VictimHoldsAll(); }, 300s));
+  ASSERT_TRUE(rig_.Run(10s));
+  EXPECT_LE(room(), free_memory());
+  EXPECT_GT(room(), free_memory() * 8 / 10);
 }
 
 TEST_F(SlowFlash, ARestartedNodeJoinsBeforeItHasReadItsFlashAndRebuildsNothing) {

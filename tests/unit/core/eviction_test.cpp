@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "core/room.h"
 #include "unit/core/churn.h"
 
 namespace sluice::test {
@@ -99,32 +100,63 @@ TEST(Eviction, NeverTakesABufferThatIsBeingFilledOrRead) {
   EXPECT_GT(tally.lapsed_pins, 100);
 }
 
-TEST(Eviction, ThatANodeAsksForTakesOnlyItsOwnSpilledShareOfAStepThatNobodyReads) {
-  Rig rig({.flash_bytes = 64 * kMiB});
-  rig.Apply("sst", DeclareOf(0, StepOf(kMiB)));
-  const core::Commit commit = rig.Store("sst", {0, 0, 0, kMiB});
-  rig.Apply("sst", commit);
-  const core::Buffer& buffer = *rig.Find("sst", 0);
-  const NodeId full = commit.placement.value().nodes[0];
-  const NodeId other = commit.placement.value().nodes[1];
-  const std::uint64_t share = buffer.ShareOf(full).bytes;
-  const auto evicted_by = [&](Receipt asker) {
-    rig.Apply(core::BufferCommand{buffer.generation, core::Evict{asker}});
-    return buffer.ShareOf(full).evicted;
-  };
-
-  EXPECT_EQ(evicted_by(rig.ReceiptOf(full)), 0) << "it is not on flash";
-  for (const NodeId node : {full, other}) {
-    const core::Spilled spilled{rig.ReceiptOf(node), buffer.ShareOf(node).bytes};
-    rig.Apply(core::BufferCommand{buffer.generation, spilled});
+// One step is ready and on flash. The node under test has a share of it.
+class ReportedRepair : public testing::Test {
+ protected:
+  ReportedRepair() {
+    rig_.Apply("sst", DeclareOf(0, StepOf(kMiB)));
+    const core::Commit commit = rig_.Store("sst", {0, 0, 0, kMiB});
+    rig_.Apply("sst", commit);
+    node_ = rig_.ReceiptOf(commit.placement.value().nodes[0]);
+    const core::Buffer& buffer = *rig_.Find("sst", 0);
+    rig_.Apply(core::BufferCommand{buffer.generation, core::StartSpill{}});
+    rig_.Apply(core::BufferCommand{buffer.generation,
+                                   core::Spilled{node_, buffer.ShareOf(node_.node).bytes}});
   }
-  EXPECT_EQ(evicted_by({full, Incarnation{}}), 0) << "another process asked";
-  const core::Pin pin{0, {"analysis", 0}, Token{1}, 0, SessionId{1}, rig.state().index};
-  rig.Apply("sst", pin);
-  EXPECT_EQ(evicted_by(rig.ReceiptOf(full)), 0) << "it is being read";
-  rig.Apply("sst", core::Unpin{pin});
-  EXPECT_EQ(evicted_by(rig.ReceiptOf(full)), share);
-  EXPECT_EQ(buffer.ShareOf(other).evicted, 0);
+
+  [[nodiscard]] core::ReportRepair Report(std::uint64_t unspilled_bytes, bool lacking) const {
+    return {node_, {unspilled_bytes, lacking}, rig_.state().index};
+  }
+  [[nodiscard]] std::int64_t Room() const { return core::FreeRoom(rig_.state()).all; }
+  [[nodiscard]] bool Evicted() const { return rig_.Find("sst", 0)->evicted(); }
+
+  static constexpr std::uint64_t kMemory = RigOptions().memory_bytes;
+  Rig rig_{{.flash_bytes = 64 * kMiB}};
+  Receipt node_;
+};
+
+TEST_F(ReportedRepair, TakesRoomUntilTheNextReportAndALateRepeatDoesNothing) {
+  const std::int64_t before = Room();
+  const core::ReportRepair stuck = Report(kMemory / 2, false);
+  rig_.Apply(stuck);
+  EXPECT_NEAR(Room(), before - kMemory / 2, kKiB);
+  rig_.Apply(Report(0, false));
+  rig_.Apply(stuck);
+  EXPECT_EQ(Room(), before);
+}
+
+TEST_F(ReportedRepair, EndsWithTheProcessThatReported) {
+  const std::int64_t before = Room();
+  rig_.Apply(Report(kMemory / 2, false));
+  rig_.Apply(rig_.Restart(node_.node));
+  EXPECT_TRUE(rig_.Apply(Report(kMemory / 2, false)).error);
+  EXPECT_EQ(Room(), before);
+}
+
+TEST_F(ReportedRepair, EvictsOnlyForANodeThatIsBothFullAndLacking) {
+  rig_.Apply(Report(kMemory / 2, true));
+  rig_.Apply(Report(kMemory, false));
+  EXPECT_FALSE(Evicted());
+  rig_.Apply(Report(kMemory, true));
+  EXPECT_TRUE(Evicted());
+}
+
+TEST_F(ReportedRepair, EvictsNothingUntilItsReaderHasGone) {
+  const core::Pin pin{0, {"analysis", 0}, Token{1}, 0, SessionId{1}, rig_.state().index};
+  rig_.Apply({Report(kMemory, true), rig_.About("sst", pin)});
+  EXPECT_FALSE(Evicted());
+  rig_.Apply("sst", core::Unpin{pin});
+  EXPECT_TRUE(Evicted());
 }
 
 }  // namespace

@@ -145,27 +145,29 @@ TEST_F(RestingKeeper, WakesWhenAnotherNodeRestarts) {
 }
 
 // The step is ready, and node 0 has its share on flash.
-class AskedEviction : public RestingKeeper {
+class RepairEviction : public RestingKeeper {
  protected:
-  AskedEviction() {
+  RepairEviction() {
     rig_.Apply("sst", rig_.Store("sst", {}));
     rig_.Apply(core::BufferCommand{generation_, core::StartSpill{}});
     rig_.Apply(core::BufferCommand{generation_, core::Spilled{self_.receipt(), Share().bytes}});
   }
 
   [[nodiscard]] core::Share Share() const { return rig_.Find("sst", 0)->ShareOf(0); }
+  // It is full and lacks a fragment, for which the ledger evicts.
   [[nodiscard]] core::Command Evict() const {
-    return core::BufferCommand{generation_, core::Evict{self_.receipt()}};
+    return core::ReportRepair{self_.receipt(), {self_.info.memory_bytes, true}};
   }
   [[nodiscard]] core::Command Open() const {
     return rig_.About("sst", core::Pin{0, {"analysis", 0}, Token{1}, 0, SessionId{1}});
   }
 };
 
-TEST_F(AskedEviction, ComesFromAKeeperWithNoRoomToRebuild) {
+TEST_F(RepairEviction, IsFollowedByReportsOfWhatIsLackingAndWhatFlashHasNotTaken) {
   feed_.Pulse(1);  // It leads, so its proposals come to itself.
+  rig_.Apply(Evict());
+  for (store::HeldFragment& fragment : std::span(store_.held).subspan(3)) fragment.on_flash = true;
   store_.held.erase(store_.held.begin());
-  store_.news.damaged = {generation_};
   keeper_.Audit();
   world_.RunFor(1ms);
   for (const wire::PeerMessage& message : to_self_) {
@@ -173,21 +175,21 @@ TEST_F(AskedEviction, ComesFromAKeeperWithNoRoomToRebuild) {
       rig_.Apply(Decode<core::Batch>(proposal.batch).value().commands);
     }
   }
-  EXPECT_EQ(Share().resident(), 0);
+  EXPECT_EQ(state_.nodes[0].repair, (core::RepairLoad{2 * StoredBytes(1), true}));
 }
 
-TEST_F(AskedEviction, StandsAgainstAnOpenInTheNextEntry) {
+TEST_F(RepairEviction, StandsAgainstAnOpenInTheNextEntry) {
   rig_.Apply(Evict());
   EXPECT_FALSE(rig_.Apply(Open()).error);
   EXPECT_EQ(Share().resident(), 0);
 }
 
-TEST_F(AskedEviction, YieldsToAnOpenInTheSameEntry) {
+TEST_F(RepairEviction, YieldsToAnOpenInTheSameEntry) {
   EXPECT_FALSE(rig_.Apply({Evict(), Open()}).error);
   EXPECT_EQ(Share().evicted, 0);
 }
 
-TEST_F(AskedEviction, YieldsToAReleaseInTheSameEntry) {
+TEST_F(RepairEviction, YieldsToAReleaseInTheSameEntry) {
   EXPECT_FALSE(rig_.Apply({Evict(), rig_.About("sst", core::Release{0, {"analysis", 0}})}).error);
   EXPECT_EQ(rig_.Find("sst", 0), nullptr);
   EXPECT_THAT(store_.held, IsEmpty());
