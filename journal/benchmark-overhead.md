@@ -52,3 +52,16 @@ Reading the runner for ways to pass wrongly turned up three. None had hidden a f
 One figure was wrong too. An `unprotected` spell was dated from the status's answer, which a dead leader
 holds up. In the manual's example the spell began 412 ms after the kill and showed a stall of 4 ms, where
 the event's was 413 ms. Dated from the asking, it shows the event's stall.
+
+## Who led when a fault struck
+
+In `node-faults`, the node that crashes for good once stalled producers for 391 ms, against a target of 100. The workload
+names node 1, and by then two leaders have been struck, so I had the report say who led. Worst stalls of six runs, in ms:
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Node 1 led | No | No | **Yes** | No | No | No |
+| Its crash for good | 20 | 33 | **342** | 21 | 22 | 21 |
+| The leader's crash, earlier in the run | 337 | 398 | 404 | 337 | 415 | 377 |
+
+The median step stalled for 17 to 20 ms. So the long stall is an election, whose target is 1,000 ms, and the system is unchanged.

@@ -98,5 +98,29 @@ My first version evicted as the command was applied, and the seed passed. A seco
 at once: an open or a release later in the same entry broke the keeper's assumption that an evicted step is still there, and unread.
 No seed was likely to show that. The command now only asks, and admission evicts after the entry's last command, as it does for every other cause.
 
-So admission can still overrate such a node's room. Puts then find it full and go around it, or are refused as retryable.
-The ledger's rule and the keeper's asking have unit tests. From end to end, only that one seed is known to reach them.
+### Making the count true
+
+Asking cured the repair, but admission still overrated such a node's room. In `slow_flash_test.cpp` a node now comes back
+wiped, with flash that refuses every write. The ledger offered 451,508 bytes where all arenas together had 259,840 free.
+
+| Option | Verdict |
+|---|---|
+| A rebuild into memory takes the share's eviction back | Not built. The share could then leave memory only when all of it is rebuilt and spilled, and nobody reads it. A wiped node with ten arenas' worth on flash could fill up with parts of shares, and stop |
+| A fourth count in each share | Not built. It ends exactly when the step is freed, but costs ledger memory for every node and step, and a command for each |
+| **One figure a node: the bytes that only its arena holds, beyond its resident shares** | Eviction is unchanged, so those bytes still leave as soon as flash takes them |
+
+I had thought that the node must tell bytes that are stuck from bytes on their way. It need not: both take room. The
+keeper compares its figure with its replica's at every audit, and reports a difference at most four times a second.
+
+With a true count, the ledger's own rule for a cramped repair fires, and the leader also starts spills for it, which asking
+never did. But that rule knew only of nodes that are recovering, draining or dead. A node that is up, full, and finds a
+damaged fragment had been served by asking alone, so the report also says whether the node lacks anything. That is not
+the flag rejected above: eviction stops when the count shows room. The `Evict` command is gone.
+
+Seed 40070 passes, but that proves little, since the first report changes what it plays. With no reports and no asking it
+fails as before. In a throwaway build that held reports back until a repair had been stuck for 30 s, the first one brought
+an eviction 7 ms later, and the repair finished. About 6% of seeds now report such bytes at some point.
+
+The count follows the arena by up to a third of a second, and it does not stop a repair from taking room that was already
+promised. A backlog is admitted only if it fits without the roomiest domain, so one such node costs it nothing. A stream's
+oldest step may have used that reserve, and its puts can then be refused as retryable, as after the loss of a node.
