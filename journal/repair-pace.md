@@ -121,6 +121,6 @@ Seed 40070 passes, but that proves little, since the first report changes what i
 fails as before. In a throwaway build that held reports back until a repair had been stuck for 30 s, the first one brought
 an eviction 7 ms later, and the repair finished. About 6% of seeds now report such bytes at some point.
 
-The count follows the arena by up to a third of a second, and it does not stop a repair from taking room that was already
+The count follows the arena by about a third of a second at most, and it does not stop a repair from taking room that was already
 promised. A backlog is admitted only if it fits without the roomiest domain, so one such node costs it nothing. A stream's
 oldest step may have used that reserve, and its puts can then be refused as retryable, as after the loss of a node.

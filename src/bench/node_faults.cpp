@@ -24,8 +24,8 @@ class Injector {
     const NodeId node = event.node.value_or(*leader);
     FaultRecord record{.node = node, .led = node == *leader, .struck = board_.Now()};
     board_.Adjust(kFaulted, 1);
-    const Status struck = event.action == Action::kPauseNode ? testbed_.Pause(node)
-                                                             : testbed_.Kill(node, event.wipe);
+    const Status struck =
+        event.action == Action::kPauseNode ? testbed_.Pause(node) : testbed_.Kill(node, event.wipe);
     if (!struck) return Fail(struck.error());
     if (event.length) {
       const bool slept = board_.Sleep(*event.length);

@@ -129,7 +129,7 @@ TEST_F(ReportedRepair, TakesRoomUntilTheNextReportAndALateRepeatDoesNothing) {
   const std::int64_t before = Room();
   const core::ReportRepair stuck = Report(kMemory / 2, false);
   rig_.Apply(stuck);
-  EXPECT_NEAR(Room(), before - kMemory / 2, kKiB);
+  EXPECT_NEAR(before - Room(), kMemory / 2.0, kKiB);
   rig_.Apply(Report(0, false));
   rig_.Apply(stuck);
   EXPECT_EQ(Room(), before);
