@@ -187,7 +187,7 @@ class Dismiss {
     const auto client = connection_.Connect();
     if (!client) return Fail(client.error());
     return UpdateClusterFile(*client)
-        .and_then([&] { return ((*client).*kRequest)(node_, connection_.Remaining()); })
+        .and_then([&] { return Request(*client); })
         .and_then([&] {
           return launch::Retry(connection_.Remaining(), [&] { return CheckGone(*client); });
         })
@@ -195,6 +195,10 @@ class Dismiss {
   }
 
  private:
+  [[nodiscard]] Status Request(const Client& client) const {
+    return (client.*kRequest)(node_, connection_.Remaining());
+  }
+
   [[nodiscard]] Status UpdateClusterFile(const Client& client) const {
     return launch::Retry(connection_.Remaining(), [&] {
       return client.GetStatus(connection_.Remaining())
@@ -211,6 +215,10 @@ class Dismiss {
     return client.GetStatus(connection_.Remaining()).and_then([&](const auto& status) -> Status {
       const auto node = std::ranges::find(status.nodes, node_, &NodeStatus::id);
       if (node == status.nodes.end()) return {};
+      // It may have left, been started again and joined anew, all since the last look.
+      if (node->state != NodeState::kDraining) {
+        if (Status asked = Request(client); !asked) return asked;
+      }
       return Fail(Code::kNotYet, "node {} is still leaving, and holds {}: run this again to wait",
                   node_, FormatSize(node->usage.memory_used + node->usage.flash_used));
     });

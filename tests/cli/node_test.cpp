@@ -132,6 +132,33 @@ TEST_F(Nodes, FormAClusterFromAListWhichAnotherJoins) {
   EXPECT_TRUE(Eventually([&] { return cluster.Status().at("nodes").size() == 4; }));
 }
 
+TEST_F(Nodes, AreDrainedAgainIfTheyReturnUnseen) {
+  StartJob("100");
+  Process& leaving = StartTask(3, "100");
+  const auto listed_as = [&](const std::string& state) {
+    return Eventually([&] {
+      const nlohmann::json nodes = cluster.Status().at("nodes");
+      return nodes.size() == 4 && nodes.back().at("state") == state;
+    });
+  };
+  ASSERT_TRUE(listed_as("up"));
+  cluster.Put(Noise(8 * kMiB));
+
+  // The drain needs every other node, so it cannot end before its command is paused.
+  processes.front().Signal(SIGSTOP);
+  Process drain(SluiceCommand(Line("drain 3 --wait 90s", {"--cluster", cluster.cluster_file()})));
+  ASSERT_TRUE(listed_as("draining"));
+  drain.Signal(SIGSTOP);
+  processes.front().Signal(SIGCONT);
+  EXPECT_TRUE(Exits(leaving.Wait(), 0));
+  StartTask(3, "100");
+  ASSERT_TRUE(listed_as("up"));
+
+  drain.Signal(SIGCONT);
+  EXPECT_TRUE(Exits(drain.Wait(), 0));
+  EXPECT_EQ(cluster.Status().at("nodes").size(), 3U);
+}
+
 TEST_F(Nodes, JoinAClusterWhoseFoundersHaveAllLeft) {
   StartJob("100");
   cluster.Put("hello");
