@@ -64,3 +64,15 @@ each took nodes of 64 MiB to 88. One limit for the node would deadlock, with wai
 their producers need. So only half of the places may wait, and a call that finds those taken is answered at once.
 
 `scattered` still needs a larger `--ledger-memory`. Its 262,000 boxes cost about 80 MiB, against a default share of 19.
+
+## Heaps that each keep their peak
+
+A history check with joins and drains took nodes of 64 MiB to 65.2, 65.5 and 67.9. Without faults they peaked at 58.7. Nothing was
+miscounted: each thread's heap keeps its own high-water mark, and two were higher than their work needed.
+
+| Heap | Held | Cause | Change |
+|---|---|---|---|
+| Repair's | 7.5 to 8.8 MiB, for a limit of 4 in flight | A fragment with its checksums is just over a power of two, which the pool of scratch rounded up. It also kept idle buffers of every size | A rebuilt fragment gets memory of its own size |
+| The main thread's | 4.5 to 5.4 MiB, against 1.1 | A restarted node read its ledger there. The control thread then replaced it piece by piece, in its own heap | The main thread is the control thread |
+
+`malloc_trim` would not have helped the second, since the ledger is live until after the peak. The run that gave 67.9 now gave 62.3.

@@ -12,6 +12,7 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "base/text.h"
@@ -46,8 +47,7 @@ void BoundAllocator() {
 // With a heap for each thread, the control thread never waits for the others' allocations. But each
 // heap keeps some of what was freed in it, so threads past those that the memory allows for share.
 void LimitHeaps(std::size_t data_heaps) {
-  constexpr std::size_t kMainHeaps = 1;
-  ::mallopt(M_ARENA_MAX, static_cast<int>(kMainHeaps + kFirstData + data_heaps));
+  ::mallopt(M_ARENA_MAX, static_cast<int>(kFirstData + data_heaps));
 }
 
 // A memory file system may refuse O_DIRECT, but then has no second copy to avoid.
@@ -81,15 +81,16 @@ Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed
   }
 }
 
-// Runs each loop on its own thread for as long as it lives.
+// Runs each loop but the control loop on a thread of its own, for as long as it lives.
 class LoopThreads {
  public:
-  explicit LoopThreads(std::span<const std::unique_ptr<io::EventLoop>> loops) : loops_(loops) {
-    constexpr std::array kNames = {"control", "repair", "flash", "replies", "replies", "data"};
-    for (std::size_t index = 0; index < loops.size(); ++index) {
-      threads_.emplace_back(&io::EventLoop::Run, loops[index].get());
+  explicit LoopThreads(std::span<const std::unique_ptr<io::EventLoop>> loops)
+      : loops_(loops.subspan(kRepair)) {
+    constexpr std::array kNames = {"repair", "flash", "replies", "replies", "data"};
+    for (std::size_t index = 0; index < loops_.size(); ++index) {
+      threads_.emplace_back(&io::EventLoop::Run, loops_[index].get());
       ::pthread_setname_np(threads_.back().native_handle(),
-                           kNames[std::min<std::size_t>(index, kFirstData)]);
+                           kNames[std::min(index, kNames.size() - 1)]);
     }
   }
   ~LoopThreads() {
@@ -173,7 +174,15 @@ Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   });
   (*data_listener)->Start(std::bind_front(&Node::AcceptData, &node));
   const LoopThreads threads(loops_);
-  return AwaitExit(signals, removed, options.owner);
+  std::future<Exit> exit = std::async(std::launch::async, [&] {
+    const Exit why = AwaitExit(signals, removed, options.owner);
+    loops_[kControl]->Stop();
+    return why;
+  });
+  // This thread has read the ledger. Another would have another heap, and the ledger would come to
+  // take its room in both.
+  loops_[kControl]->Run();
+  return exit.get();
 }
 
 Result<io::EventLoop*> Daemon::AddLoop() {

@@ -39,7 +39,8 @@ class Daemon {
   [[nodiscard]] Status OpenMemory(const std::filesystem::path& folder, std::uint64_t arena_bytes);
   [[nodiscard]] Status OpenFlash(const std::filesystem::path& folder);
 
-  // Serves until SIGTERM or SIGINT, the node's removal, or its owner's death.
+  // Serves until SIGTERM or SIGINT, the node's removal, or its owner's death. The caller's thread
+  // is the control thread.
   [[nodiscard]] Result<Exit> Run(NodeConfig config, const RunOptions& options);
 
  private:

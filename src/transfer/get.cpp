@@ -174,7 +174,10 @@ class RecoverTransfer final : public Job {
       return Report(std::move(done_),
                     Fail(Code::kInvalidArgument, "the put has no fragment {}", fragment_));
     }
-    const Scratch body = context_.scratch.Take(length + ChecksumBytes(length));
+    // Not from the pool, whose rounding and idle buffers would double what repair costs a node.
+    const std::size_t body_bytes = length + ChecksumBytes(length);
+    const auto memory = std::make_shared_for_overwrite<std::byte[]>(body_bytes);
+    const Scratch body{{memory.get(), body_bytes}, memory};
     rebuild_.emplace(context_, generation_, placement_, fragment_, 0, body.bytes.first(length));
     rebuild_->MarkAsRepair();
     share_ = context_.window.Take(rebuild_->cost());
