@@ -24,6 +24,7 @@ from .record import Event
 
 KINDS = ("losses", "membership", "calm")
 OUTAGE_SECONDS = (0, 0, 0.2, 1, 3)
+REST_SECONDS = (0, 0.3, 1, 1, 2, 6)
 STUTTERS = 6
 REPAIR_SECONDS = 12  # Repair need never end, if no domain or no room is left for it.
 CALM_SECONDS = 9  # A lease and the checker's slack fit in it.
@@ -44,12 +45,13 @@ class Faults:
     def run(self, seconds: float, kinds: Sequence[str]) -> None:
         """Deals from a shuffled deck, so that even a short run meets most kinds of fault."""
         end = time.monotonic() + seconds
+        rests = REST_SECONDS if "losses" in kinds else REST_SECONDS[:-1]  # A change takes longer.
         deck: list[Fault] = []
         while time.monotonic() < end:
             if not deck:
                 deck = [fault for kind in kinds for fault in self._deck(kind)]
                 self._random.shuffle(deck)
-            time.sleep(self._random.choice((0, 0.3, 1, 1, 2, 6)))
+            time.sleep(self._random.choice(rests))
             self._strike(deck.pop())
         self._cluster.await_health(is_settled)
 
@@ -69,7 +71,7 @@ class Faults:
         if kind == "membership":
             return [
                 self.join_and_lose,
-                self.drain,
+                self.drain_then_lose,
                 self.drain_and_lose,
                 self.drain_and_lose_it,
                 self.drain_and_kill_all,
@@ -167,9 +169,19 @@ class Faults:
             joining.result()
         self._restart()
 
-    def drain(self, nodes: list[Event]) -> None:
-        with self._draining(nodes[0]):
-            pass
+    def drain_then_lose(self, nodes: list[Event]) -> None:
+        """Takes `drain` at its word: the whole cover is back the moment that it returns."""
+        leaver = nodes[0]
+        status = self._make_room_to_leave(leaver)
+        others = [node for node in status["nodes"] if node["id"] != leaver["id"]]
+        victims = self._victims(status | {"nodes": others})
+        self._log.write("leaving", node=leaver["id"])
+        self._cluster.dismiss("drain", leaver["id"])
+        self._announce("lose_more", victims)
+        kill(victims)
+        wipe(victims)
+        self._log.write("left", node=leaver["id"], remains=remains_of(leaver))
+        self._restart()
 
     def drain_and_lose(self, nodes: list[Event]) -> None:
         """A drain is no loss, so it leaves the whole cover for one."""

@@ -34,7 +34,7 @@ class Producer:
         self._lease = lease_seconds(record.streams[calls[0].rank.stream])
         # Certainly without a process, after it had attached and before it began to close.
         self._deaths: list[Interval] = []
-        held: list[Interval] = [(-inf, calls[0].invoked.seconds)]
+        held: list[Interval] = []
         attached = closing = False
         for call, following in zip(calls, [*calls[1:], None], strict=True):
             until = following.invoked.seconds if following else inf
@@ -47,8 +47,14 @@ class Producer:
                 self._deaths.append((call.process.ended, until))
         pauses = {pause for call in calls for pause in call.process.pauses}
         silent = [*gaps((-inf, inf), held), *pauses, *troubled]
-        heard = [each for each in gaps((-inf, inf), silent) if each[1] - each[0] > RENEWAL_SECONDS]
-        self._silences = gaps((-inf, inf), heard)
+        # A lease begins with an attach. Otherwise it takes a while to be sure of a renewal.
+        attaches = {start for start, _ in held}
+        heard = [
+            (start, end)
+            for start, end in gaps((-inf, inf), silent)
+            if start in attaches or end - start > RENEWAL_SECONDS
+        ]
+        self._silences = gaps((calls[0].invoked.seconds, inf), heard)
 
     def may_be_lost(self, call: Call) -> bool:
         """Whether its lease can have been lapsed at some time during `call`."""

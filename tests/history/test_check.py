@@ -153,7 +153,7 @@ class CheckTest(DoctoredHistory):
         self.assert_violates("errors_have_a_cause")
 
     def test_later_step_may_come_first_only_if_it_was_written_first(self) -> None:
-        self.history.stream = replace(STREAM, swapped=True)
+        self.history.stream = replace(STREAM, swapped=True, fill_timeout_ms=400)
         self.calls["lonely"]["at"] = 0.1
         self.calls["c1 told"] |= {"at": 0.5, "took": 0.1}
         self.assert_violates()

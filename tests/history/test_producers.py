@@ -39,6 +39,11 @@ class LostProducerTest(DoctoredHistory):
         self.calls["told"]["took"] = 1.5
         self.assert_violates("only_silent_producers_are_lost")
 
+    def test_lost_soon_after_a_short_life(self) -> None:
+        self.calls["p1 attach"]["at"] = 31.5
+        self.calls["told"]["took"] = 1.5
+        self.assert_violates("only_silent_producers_are_lost")
+
     def test_a_long_fill_timeout_lengthens_the_lease(self) -> None:
         self.history.stream = replace(STREAM, fill_timeout_ms=4000)
         for name in ("c0 told", "c1 told"):

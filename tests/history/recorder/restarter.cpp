@@ -104,11 +104,12 @@ class Restarter {
     open_.reset();
 
     const Step first_unread = read_;
-    read_ = written_ = process_.dice().Between(read_ - std::min<Step>(read_, 1), written_);
+    if (OneIn(2)) written_ = process_.dice().Between(read_ - std::min<Step>(read_, 1), written_);
+    read_ = written_;
     return Rewind().and_then([&] { return writers_.Attach(writing_); }).map([&] {
       if (OneIn(2)) put_as_before();
       if (first_unread < read_) OpenAfresh(process_.dice().Between(first_unread, read_ - 1));
-      if (OneIn(3)) std::ignore = OpenReader();
+      if (OneIn(2)) std::ignore = OpenReader();
     });
   }
 
