@@ -30,6 +30,9 @@ replaces for being quiet does not: that happens after 2 to 3 s, and would have b
 The price is that `status` takes up to 5 s, not 1, between a node's hanging and its being declared dead. A pause that
 ends sooner is no longer reported at all.
 
+In the namespaces, three runs of five had a false spell before, of 4.0, 3.9 and 3.3 s. None of ten had one after.
+`status_test.cpp` holds one node's traffic up for 3.5 s, and failed before.
+
 ## What is left
 
 The barrier still has 2 s, and in that run one took 2,020 ms. A client that hears "no quorum" asks up to two more nodes,
