@@ -33,10 +33,10 @@ std::optional<wire::Parcel> ParcelOf(const WriterState& writer, const Arranged<S
 }
 
 core::StreamCommand SetWriter(const WriterState& writer, core::WriterState state, SessionId session,
-                              const std::string& host) {
-  return {
-      writer.stream, writer.epoch,
-      core::SetWriter{writer.participant, writer.token, session, state, host, writer.opened_at}};
+                              const std::string& host, bool dropped = false) {
+  return {writer.stream, writer.epoch,
+          core::SetWriter{writer.participant, writer.token, session, state, host, writer.opened_at,
+                          dropped}};
 }
 
 }  // namespace
@@ -232,7 +232,8 @@ Session::Steps<void> Session::EndWriter(Attempts& attempts, WriterPtr writer,
 void Session::Abandon(WriterState& writer) {
   // Its lease passes to a session that will never renew it.
   if (std::exchange(writer.ended, true)) return;
-  SayGoodbye(SetWriter(writer, core::WriterState::kAttached, Draw<SessionId>(), host_));
+  SayGoodbye(
+      SetWriter(writer, core::WriterState::kAttached, Draw<SessionId>(), host_, /*dropped=*/true));
 }
 
 }  // namespace sluice::client

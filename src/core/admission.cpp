@@ -66,7 +66,7 @@ struct Claim {
 };
 
 Claim ClaimOf(const State& state, const Stream& stream, std::size_t domains) {
-  if (stream.closed || !stream.lost.empty()) return {};
+  if (stream.closed || !stream.missed.empty()) return {};
   const std::int64_t need =
       ReservationFor(state.policy, domains, stream.expected_bytes, stream.participants);
   std::int64_t before_gap = 0;

@@ -81,11 +81,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
 
   stream.live[step] = buffer.generation;
   stream.unfinished.insert(step);
-  stream.participants = buffer.declaration().participants;
-  stream.last_seals.resize(std::max<std::size_t>(stream.last_seals.size(), stream.participants));
-  stream.expected_bytes = buffer.expected_bytes;
-  stream.fill_timeout = buffer.declaration().fill_timeout;
-  stream.Reopen(state.index);
+  stream.NoteDeclaration(buffer);
   state.Reckon(buffer);
   state.Touch(buffer);
   buffer.whole_metadata = interned.metadata_bytes + buffer.metadata_bytes + EmptyTilingMetadata();

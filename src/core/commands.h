@@ -57,6 +57,14 @@ struct SetWriter {
   WriterState state = WriterState::kAttached;
   std::string host;
   LogIndex opened_at = 0;  // When the writer began to open, which tells the newer of two.
+  bool dropped = false;    // It went without ending, and `session` is one that nobody renews.
+};
+
+// Undoes the SetWriter of an open that failed, whichever of the two is applied first.
+struct WithdrawWriter {
+  Rank participant = 0;
+  Token token{};
+  LogIndex opened_at = 0;
 };
 
 // Records a stored put. Its acknowledgement is this command's outcome, and nothing else.
@@ -86,6 +94,11 @@ struct Pin {
 };
 struct Unpin {
   Pin pin;
+};
+// Ends the pins of an open that failed. Its caller may not know which step they are on.
+struct WithdrawPins {
+  Consumer consumer;
+  Token token{};
 };
 
 struct Release {
@@ -127,7 +140,7 @@ struct SetLost {
 
 struct StreamCommand {
   using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
-                              Abort, Retire, Rewind, SetLost>;
+                              Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins>;
   std::string stream;
   Epoch epoch = 0;
   Action action;

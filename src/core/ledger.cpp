@@ -28,7 +28,8 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           std::optional<Step> step;
           if constexpr (std::is_same_v<Action, Release> || std::is_same_v<Action, Pin>) {
             step = action.step;
-          } else if constexpr (std::is_same_v<Action, Unpin>) {
+          } else if constexpr (std::is_same_v<Action, Unpin> ||
+                               std::is_same_v<Action, WithdrawPins>) {
             return Apply(context, action);
           } else if constexpr (std::is_same_v<Action, Rewind>) {
             if (std::ranges::count(context.stream.rewinds, action.token, &Rewind::token)) return {};
@@ -44,11 +45,6 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
         }
       },
       command);
-}
-
-bool Unused(const Stream& stream) {
-  return stream.live.empty() && stream.freed_steps == 0 && stream.writers.empty() &&
-         stream.rewinds.empty() && !stream.closed && !stream.loss;
 }
 
 Outcome OutcomeOf(Status status) {
@@ -115,7 +111,8 @@ Outcome Ledger::Execute(StreamCommand& command) {
   }
   StreamContext context{state_, entry->first, entry->second};
   context.stream.era = state_.era();
-  const bool acts = !std::holds_alternative<Sync>(command.action);
+  const bool acts = !std::holds_alternative<Sync>(command.action) &&
+                    !std::holds_alternative<WithdrawPins>(command.action);
   const Status room = added && acts ? MakeRoomForNewStream(state_) : Status();
   if (room && acts && command.epoch < state_.era()) {
     NoteEarlierEpoch(context.stream, command.epoch, added);
@@ -123,7 +120,8 @@ Outcome Ledger::Execute(StreamCommand& command) {
   Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
   outcome.needs_body = context.needs_body;
   outcome.epoch = entry->second.epoch();
-  if (added && Unused(entry->second)) {
+  // A stream whose only open was withdrawn is kept, to refuse that open if it comes late.
+  if (added && entry->second.Unused() && entry->second.opens_from == 0) {
     state_.streams.erase(entry);
   } else {
     ReckonStream(state_, entry->first, entry->second);

@@ -117,6 +117,10 @@ std::uint64_t MetadataOf(const WriterLease& writer) {
   return Cost(kTreeNode<decltype(Stream::writers)> + kWatched, 28) + NameCost(writer.host);
 }
 
+std::uint64_t MetadataOf(const Predecessor& writer) {
+  return Cost(kTreeNode<decltype(Stream::predecessors)>, 40) + NameCost(writer.lease.host);
+}
+
 std::uint64_t MetadataOf(const Buffer& buffer) {
   std::uint64_t pin = kPin;
   for (const ConsumerGroup& group : buffer.declaration().consumers) {
@@ -129,7 +133,8 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
 
 std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   const std::size_t notes = stream.freed.intervals.size() + stream.given_up.size() +
-                            stream.aborted.size() + stream.rewinds.size() + stream.lost.size();
+                            stream.aborted.size() + stream.rewinds.size() + stream.lost.size() +
+                            stream.missed.size() + stream.reopeners.size();
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes = kStream + 3 * NameCost(name) + notes * kNote +
                         (stream.retired.size() + stream.giving_up.size()) * kNamedNote;

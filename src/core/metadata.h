@@ -22,6 +22,7 @@ inline constexpr std::uint64_t kMostBucketsPerEntry = 4;
 // A put of a live buffer, with this placement.
 [[nodiscard]] std::uint64_t MetadataOf(const Placement& put);
 [[nodiscard]] std::uint64_t MetadataOf(const WriterLease& writer);
+[[nodiscard]] std::uint64_t MetadataOf(const Predecessor& writer);
 // Without its puts.
 [[nodiscard]] std::uint64_t MetadataOf(const Buffer& buffer);
 // Without its buffers and writers.

@@ -54,6 +54,16 @@ Status Apply(StreamContext& context, const Unpin& unpin) {
   return {};
 }
 
+Status Apply(StreamContext& context, const WithdrawPins& withdrawal) {
+  for (const Generation generation : std::views::values(context.stream.live)) {
+    Buffer& buffer = context.state.buffers.at(generation);
+    if (buffer.pins.erase({withdrawal.consumer, withdrawal.token}) == 0) continue;
+    if (buffer.pins.empty()) context.state.Touch(buffer);
+    context.state.Reckon(buffer);
+  }
+  return {};
+}
+
 Status Apply(StreamContext& context, const Release& release) {
   State& state = context.state;
   const Consumer& consumer = release.consumer;

@@ -11,6 +11,12 @@ struct StreamContext {
   const std::string& name;
   Stream& stream;
   bool needs_body = false;  // Set, with success returned, when a digest is unknown.
+
+  // Wakes whoever waits on the stream, and has admission look again.
+  void Changed() {
+    state.changes->streams.insert(name);
+    state.changes->room = true;
+  }
 };
 
 // put_rules.cpp
@@ -20,12 +26,16 @@ struct StreamContext {
 // read_rules.cpp
 [[nodiscard]] Status Apply(StreamContext& context, const Pin& pin);
 [[nodiscard]] Status Apply(StreamContext& context, const Unpin& unpin);
+[[nodiscard]] Status Apply(StreamContext& context, const WithdrawPins& withdrawal);
 [[nodiscard]] Status Apply(StreamContext& context, const Release& release);
 [[nodiscard]] Status Apply(StreamContext& context, const Retire& retire);
 
-// stream_rules.cpp
+// writer_rules.cpp
 [[nodiscard]] Status Apply(StreamContext& context, const SetWriter& change);
+[[nodiscard]] Status Apply(StreamContext& context, const WithdrawWriter& withdrawal);
 [[nodiscard]] Status Apply(StreamContext& context, const SetLost& change);
+
+// stream_rules.cpp
 [[nodiscard]] Status Apply(StreamContext& context, const CloseStream& close);
 [[nodiscard]] Status Apply(StreamContext& context, const Abort& abort);
 [[nodiscard]] Status Apply(StreamContext& context, const Rewind& rewind);

@@ -68,11 +68,31 @@ Share Buffer::ShareOf(NodeId node) const {
 
 std::string Buffer::Name() const { return NameOf(stream, step); }
 
+bool Stream::Unused() const {
+  return live.empty() && freed_steps == 0 && writers.empty() && rewinds.empty() && !closed && !loss;
+}
+
+void Stream::NoteDeclaration(const Buffer& buffer) {
+  declared_at = buffer.declared_at;
+  participants = buffer.declaration().participants;
+  expected_bytes = buffer.expected_bytes;
+  fill_timeout = buffer.declaration().fill_timeout;
+  last_seals.resize(std::max<std::size_t>(last_seals.size(), participants));
+  missed = {lost.begin(), lost.lower_bound(participants)};
+  closing = false;
+  reopeners.clear();
+  Reopen(declared_at);
+}
+
 void Stream::ForgetWriters() {
   writers.clear();
+  predecessors.clear();
   writers_metadata = 0;
   last_seals = std::vector<SealMark>();
   lost.clear();
+  missed.clear();
+  closing = false;
+  reopeners.clear();
   attached_writers = 0;
   closed_writers = 0;
   participants = 0;

@@ -121,6 +121,12 @@ struct WriterLease {
   LogIndex opened_at = 0;
 };
 
+// A lease whose rank a later open took. It comes back if that open is withdrawn.
+struct Predecessor {
+  WriterLease lease;
+  bool lost = false;
+};
+
 constexpr std::size_t kMaxGroupsNoted = 256;
 
 // What a stream lost when the ledger was salvaged: every step that had not been freed.
@@ -148,11 +154,18 @@ struct Stream {
   std::map<std::pair<Step, std::string>, RankSet> giving_up;
 
   std::map<Rank, WriterLease> writers;
+  std::map<std::pair<Rank, LogIndex>, Predecessor> predecessors;  // By rank and `opened_at`.
+  LogIndex opens_from = 0;  // An open that began earlier may have been withdrawn.
   // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
   // again when its step is forgotten.
   std::vector<SealMark> last_seals;
   std::set<Rank> lost;  // Attached writers whose lease has lapsed.
-  bool closed = false;  // By CloseStream, or by all its writers.
+  // Those of them that readers wait for: all but the ranks that the newest declaration left out.
+  // One that opened after that declaration may be in the next.
+  std::set<Rank> missed;
+  bool closing = false;       // A writer has closed since the newest declaration.
+  bool closed = false;        // By CloseStream, or by all its writers.
+  std::set<Token> reopeners;  // The opens since it was closed, if nothing else has reopened it.
   LogIndex reopened_at = 0;
   std::uint32_t attached_writers = 0;
   std::uint32_t closed_writers = 0;
@@ -163,6 +176,7 @@ struct Stream {
   std::optional<Loss> loss;
 
   // Of the newest declaration.
+  LogIndex declared_at = 0;
   std::uint32_t participants = 0;
   std::uint64_t expected_bytes = 0;
   Timeout fill_timeout = Declaration{}.fill_timeout;
@@ -175,6 +189,10 @@ struct Stream {
   [[nodiscard]] bool LastSealed(Rank participant, SealMark mark) const {
     return participant < last_seals.size() && last_seals[participant] == mark;
   }
+  // Nothing has happened to it that a user could see.
+  [[nodiscard]] bool Unused() const;
+  // For a new step.
+  void NoteDeclaration(const Buffer& buffer);
   void ForgetWriters();
   void Reopen(LogIndex now) {
     if (std::exchange(closed, false)) reopened_at = now;

@@ -54,9 +54,9 @@ tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
 // Why a step that a reader wants is not there. `wanted` names it.
 tl::unexpected<Error> NothingToRead(const std::string& wanted, const Stream& stream) {
   if (stream.closed) return Fail(Code::kEndOfStream, "{}: the stream was closed", wanted);
-  if (!stream.lost.empty()) {
+  if (!stream.missed.empty()) {
     return Fail(Code::kProducerLost, "{}: producer {} went silent without closing the stream",
-                wanted, ListRanks(stream, FirstLost(stream), stream.lost.size()));
+                wanted, ListRanks(stream, FirstMissed(stream), stream.missed.size()));
   }
   return Fail(Code::kNotYet, "{} is not declared yet; try again later", wanted);
 }
@@ -107,10 +107,14 @@ Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
   const auto since = std::span(stream.rewinds).subspan(epoch - stream.era);
   const Step first = std::ranges::min(since, {}, &Rewind::first).first;
   if (step && *step < first) return {};
-  return Fail({Code::kRewound,
-               fmt::format("stream {} was rewound to step {}, and a new attempt has begun",
-                           Quoted(name), first),
-               first});
+  return Fail(Rewound(name, first));
+}
+
+Error Rewound(const std::string& name, Step first) {
+  return {Code::kRewound,
+          fmt::format("stream {} was rewound to step {}, and a new attempt has begun", Quoted(name),
+                      first),
+          first};
 }
 
 Status CheckResumed(const std::string& name, const Stream& stream) {
@@ -233,9 +237,9 @@ std::vector<MissingRank> WithHosts(const Stream& stream, const std::vector<Rank>
   return listed;
 }
 
-std::vector<Rank> FirstLost(const Stream& stream) {
+std::vector<Rank> FirstMissed(const Stream& stream) {
   std::vector<Rank> ranks;
-  std::copy_n(stream.lost.begin(), std::min(stream.lost.size(), kMaxListedRanks),
+  std::copy_n(stream.missed.begin(), std::min(stream.missed.size(), kMaxListedRanks),
               std::back_inserter(ranks));
   return ranks;
 }

@@ -90,8 +90,9 @@ ClusterStatus StatusOf(const State& state) {
                             .times_declared_dead = node.times_declared_dead});
   }
   for (const auto& [name, stream] : state.streams) {
+    if (stream.Unused()) continue;
     status.streams.push_back(
-        {name, stream.closed, WithHosts(stream, FirstLost(stream)), stream.freed_steps});
+        {name, stream.closed, WithHosts(stream, FirstMissed(stream)), stream.freed_steps});
     bool older_waits = false;
     for (const auto& [step, generation] : stream.live) {
       const Buffer& buffer = state.buffers.at(generation);

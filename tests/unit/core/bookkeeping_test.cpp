@@ -38,7 +38,14 @@ void ExpectSumsAgree(const core::State& state) {
 
 void ExpectWritersCounted(const core::Stream& stream) {
   std::map<core::WriterState, std::uint32_t> writers;
-  for (const auto& [rank, writer] : stream.writers) ++writers[writer.state];
+  std::uint64_t bytes = 0;
+  for (const auto& [rank, writer] : stream.writers) {
+    ++writers[writer.state];
+    bytes += core::MetadataOf(writer);
+  }
+  for (const auto& [key, earlier] : stream.predecessors) bytes += core::MetadataOf(earlier);
+  EXPECT_EQ(stream.writers_metadata, bytes);
+  EXPECT_TRUE(std::ranges::includes(stream.lost, stream.missed));
   EXPECT_EQ(stream.attached_writers, writers[core::WriterState::kAttached]);
   EXPECT_EQ(stream.closed_writers, writers[core::WriterState::kClosed]);
 }
@@ -108,7 +115,13 @@ TEST_F(ManyStreams, FinishedOnesAreForgottenOldestFirstAndNoOthers) {
     ASSERT_LT(rig_.state().metadata_bytes, core::MetadataBudget(rig_.state()));
   }
   EXPECT_EQ(rig_.state().FindStream("run0"), nullptr);
-  EXPECT_TRUE(rig_.StreamOf(fmt::format("run{}", core::kMaxStreams - 480)).closed);
+  // The newest are kept, and as many as their share of the budget holds.
+  const std::size_t kept = rig_.state().finished_streams.size();
+  for (std::size_t age = 0; age < kept; ++age) {
+    ASSERT_TRUE(rig_.StreamOf(fmt::format("run{}", core::kMaxStreams - age)).closed);
+  }
+  EXPECT_GT(rig_.state().stream_metadata_bytes, core::MetadataBudget(rig_.state()) / 4 - 3 * kKiB);
+  EXPECT_LT(rig_.state().stream_metadata_bytes / kept, 2600);
   EXPECT_EQ(rig_.StreamOf("computing").writers.size(), 1);
   EXPECT_NE(rig_.Find("unread", 0), nullptr);
   EXPECT_EQ(rig_.StreamOf("rewound").epoch(), 1);

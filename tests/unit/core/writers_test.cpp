@@ -1,0 +1,124 @@
+// Who has a rank, when opens are withdrawn and commands arrive in any order.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "core/metadata.h"
+#include "scenarios/rig.h"
+
+namespace sluice::test {
+namespace {
+
+using core::WriterState;
+
+class Writers : public testing::Test {
+ protected:
+  // An open that has had its look at the ledger.
+  core::SetWriter Begin(Rank rank = 0) {
+    const LogIndex now = Apply(core::Sync{}).index;
+    return {rank, Token{now}, SessionId{now}, WriterState::kAttached, "compute", now};
+  }
+  core::SetWriter Open(Rank rank = 0) {
+    const core::SetWriter writer = Begin(rank);
+    EXPECT_FALSE(Apply(writer).error);
+    return writer;
+  }
+  void Close(core::SetWriter writer) {
+    writer.state = WriterState::kClosed;
+    EXPECT_FALSE(Apply(writer).error);
+  }
+  static core::WithdrawWriter WithdrawalOf(const core::SetWriter& writer) {
+    return {writer.participant, writer.token, writer.opened_at};
+  }
+
+  core::Outcome Apply(core::StreamCommand::Action action) {
+    return rig_.Apply("sst", std::move(action));
+  }
+  [[nodiscard]] const core::Stream& stream() const { return rig_.StreamOf("sst"); }
+
+  Rig rig_{{.ledger_bytes = 6 * kMiB}};
+};
+
+TEST_F(Writers, TwoWithdrawnOpensLeaveNoTraceInAnyOrder) {
+  const core::SetWriter dead = Open();
+  Apply(core::SetLost{0, dead.token});
+  Apply(core::CloseStream{});
+  const std::uint64_t metadata_bytes = stream().metadata_bytes;
+  std::array order{0, 0, 1, 1, 2, 3};
+  do {
+    const core::SetWriter first = Begin();
+    const core::SetWriter second = Begin();
+    const std::array<core::StreamCommand::Action, 4> commands{first, second, WithdrawalOf(first),
+                                                              WithdrawalOf(second)};
+    for (const int command : order) Apply(commands.at(command));
+
+    SCOPED_TRACE(testing::PrintToString(order));
+    ASSERT_EQ(stream().writers.at(0).token, dead.token);
+    ASSERT_TRUE(stream().missed.contains(0) && stream().closed);
+    ASSERT_EQ(stream().metadata_bytes, metadata_bytes);
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(Writers, AWithdrawalSparesTheOpensThatSucceeded) {
+  Apply(core::CloseStream{});
+  const core::SetWriter failed = Open();
+  const core::SetWriter repeated = Open();
+  Apply(WithdrawalOf(failed));
+  EXPECT_EQ(stream().writers.at(0).token, repeated.token);
+  EXPECT_FALSE(stream().closed);
+}
+
+TEST_F(Writers, AWithdrawalSparesAStepThatReopenedTheStream) {
+  Close(Open());
+  const core::SetWriter failed = Open();
+  Apply(DeclareOf(0, StepOf(100)));
+  Apply(WithdrawalOf(failed));
+  EXPECT_FALSE(stream().closed);
+}
+
+TEST_F(Writers, AnOpenThatIsFencedByAnothersWithdrawalSucceedsWhenItLooksAgain) {
+  const core::SetWriter slow = Begin(0);
+  Apply(WithdrawalOf(Begin(1)));
+  EXPECT_EQ(Apply(slow).error.value().code, Code::kUnavailable);
+  Open(0);
+  EXPECT_EQ(stream().attached_writers, 1);
+}
+
+TEST_F(Writers, ThatClosedWhileAFailedOpenHadARankCloseTheStream) {
+  const std::array writers{Open(0), Open(1)};
+  Apply(DeclareOf(0, StepOf(100, 2)));
+  const core::SetWriter failed = Open(0);
+  for (const core::SetWriter& writer : writers) Close(writer);
+  ASSERT_FALSE(stream().closed);
+  Apply(WithdrawalOf(failed));
+  EXPECT_TRUE(stream().closed);
+}
+
+TEST_F(Writers, ThatWereDroppedAreNotRevivedByALateRepeatOfTheirOpen) {
+  const core::SetWriter writer = Open();
+  rig_.clients.sessions = {writer.session};
+  core::SetWriter dropped = writer;
+  dropped.session = SessionId{};
+  dropped.dropped = true;
+  Apply(dropped);
+  Apply(writer);
+  rig_.Advance(Declaration{}.fill_timeout + 1s);
+  EXPECT_TRUE(stream().missed.contains(0));
+}
+
+TEST_F(Writers, GetTheirRankBackHoweverManyStreamsHaveFinished) {
+  for (int run = 0; run < 1000; ++run) rig_.Apply(std::to_string(run), core::CloseStream{});
+  const core::SetWriter writer = Open();
+  Apply(WithdrawalOf(Open()));
+  EXPECT_EQ(stream().writers.at(0).token, writer.token);
+}
+
+TEST_F(Writers, ThatWereReplacedTakeBoundedRoom) {
+  for (int restart = 0; restart < 10'000; ++restart) {
+    Open();
+    ASSERT_LT(stream().metadata_bytes, core::MetadataBudget(rig_.state()) / 8 + kKiB);
+  }
+}
+
+}  // namespace
+}  // namespace sluice::test
