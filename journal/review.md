@@ -26,12 +26,10 @@ simulator does not go: in the handles, and in the bindings. Each had a failing t
 - **Sorting the groups of a declaration.** Readers would see another order than was declared, and a writer's
   comparison with its last declaration would miss at every step.
 
-## Left as it is
+## Left as it was
 
-- An `OpenWriter` that fails or is cancelled may still have attached its rank, which then counts as alive while the
-  client lives. Reporting it lost would be wrong whenever the attachment had not taken effect. Repeating the call mends it.
-- A lost rank stays lost when later steps have fewer participants, until the stream is rewound or the rank detaches.
-  Ignoring it would hide a death from readers of a model that waits for that rank.
+A failed `OpenWriter` could still attach its rank, and a lost rank stayed lost when later steps left it out. Both were
+[fixed later](failed-and-concurrent-calls.md).
 
 ## After the round on memory traffic
 

@@ -77,7 +77,7 @@ class SLUICE_API Writer {
                                        PutOptions options = {}) const;
 
   // This participant has no more steps. The stream ends once all have closed. Does not wait for
-  // readers.
+  // readers. After a retryable error or kCancelled it may still take effect.
   [[nodiscard]] Status Close(Timeout timeout = kDefaultTimeout) const;
   [[nodiscard]] Pending<void> StartClose(Timeout timeout = kDefaultTimeout) const;
   // Gives up the lease without ending the stream: another process will carry on.
@@ -132,7 +132,8 @@ class SLUICE_API Reader {
   [[nodiscard]] Pending<OpenStep> StartNext(Timeout timeout = kDefaultTimeout) const;
 
   // Releases a step, opened or not. Releasing an incomplete step gives it up for the whole group,
-  // whose other ranks then get kIncomplete for it. Releasing twice is harmless.
+  // whose other ranks then get kIncomplete for it. Releasing twice is harmless. A step that a
+  // rewind discarded gets kRewound, until Open or Next has reported that rewind.
   [[nodiscard]] Status Release(Step step, Timeout timeout = kDefaultTimeout) const;
 
  private:
@@ -153,6 +154,8 @@ class SLUICE_API Client {
  public:
   [[nodiscard]] static Result<Client> Connect(ClientOptions options = {});
 
+  // Takes the rank over from any earlier writer, and reopens a closed stream. If it fails or is
+  // cancelled, the client undoes that in the background.
   [[nodiscard]] Result<Writer> OpenWriter(std::string_view stream, Rank participant,
                                           Timeout timeout = kDefaultTimeout) const;
   // For a process that stands for many participants: opens that overlap share their round trips.

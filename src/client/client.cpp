@@ -39,9 +39,9 @@ Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode
         return named ? session.OpenWriter(attempts, stream, participant)
                      : Refuse<Session::WriterPtr>(named.error());
       },
-      [](Session& session, const Result<Session::WriterPtr>& unseen) {
-        if (unseen) session.Abandon(**unseen);
-      });
+      {.undo = [](Session& session, const Result<Session::WriterPtr>& unseen) {
+        if (unseen) session.UndoOpen(**unseen);
+      }});
 }
 
 Pending<void> StartEndWriter(const std::shared_ptr<WriterHandle>& writer, Mode mode,
@@ -54,14 +54,19 @@ Pending<void> StartEndWriter(const std::shared_ptr<WriterHandle>& writer, Mode m
 
 Pending<OpenStep> StartOpen(const std::shared_ptr<ReaderHandle>& reader, Mode mode,
                             std::optional<Step> step, Timeout timeout) {
-  return Call<OpenStep>::Start(
-      reader, mode, timeout,
-      [state = reader->state, step](Session& session, Attempts& attempts) {
-        return session.Open(attempts, state, step);
-      },
-      [state = reader->state](Session& session, const Result<Session::StepPtr>& unseen) {
-        session.UndoOpen(*state, unseen);
-      });
+  const auto undo = [state = reader->state](Session& session,
+                                            const Result<Session::StepPtr>& unseen) {
+    session.UndoOpen(*state, unseen);
+  };
+  const auto on_error = [state = reader->state](Driver& driver, const Error& error) {
+    if (error.code != Code::kRewound) return;
+    driver.Tell([state, error](Session&) { Session::NoteSeen(*state, error); });
+  };
+  return Call<OpenStep>::Start(reader, mode, timeout,
+                               [state = reader->state, step](Session& session, Attempts& attempts) {
+                                 return session.Open(attempts, state, step);
+                               },
+                               {undo, on_error});
 }
 
 Pending<void> StartGet(const std::shared_ptr<StepHandle>& step, Mode mode,

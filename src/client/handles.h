@@ -67,33 +67,38 @@ template <class T>
 class Call {
  public:
   using Raw = typename Yield<T>::Raw;
-  // For a call that opens something. Runs on the loop if the caller never sees the result.
-  using Undo = std::function<void(Session&, const Result<Raw>&)>;
+  // For a call that opens something.
+  struct Hooks {
+    // Runs on the loop if the caller never sees the result.
+    std::function<void(Session&, const Result<Raw>&)> undo{};
+    // Runs on the caller's thread as it takes an error.
+    std::function<void(Driver&, const Error&)> on_error{};
+  };
 
   template <class Owner, class Make>
   static Pending<T> Start(const std::shared_ptr<Owner>& owner, Mode mode, Timeout timeout,
-                          Make make, Undo undo = nullptr) {
-    return Start(owner, owner->driver, mode, timeout, std::move(make), std::move(undo));
+                          Make make, Hooks hooks = {}) {
+    return Start(owner, owner->driver, mode, timeout, std::move(make), std::move(hooks));
   }
   template <class Make>
   static Pending<T> Start(std::shared_ptr<const void> owner, const std::shared_ptr<Driver>& driver,
-                          Mode mode, Timeout timeout, Make make, Undo undo) {
+                          Mode mode, Timeout timeout, Make make, Hooks hooks) {
     auto slot = driver->Start<Raw>(mode, timeout, std::move(make));
     return Pending<T>(
-        std::make_unique<Call>(std::move(owner), driver, std::move(slot), std::move(undo)));
+        std::make_unique<Call>(std::move(owner), driver, std::move(slot), std::move(hooks)));
   }
 
   Call(std::shared_ptr<const void> owner, std::shared_ptr<Driver> driver,
-       std::shared_ptr<Driver::Outcome<Raw>> slot, Undo undo)
+       std::shared_ptr<Driver::Outcome<Raw>> slot, Hooks hooks)
       : owner_(std::move(owner)),
         driver_(std::move(driver)),
         slot_(std::move(slot)),
-        undo_(std::move(undo)) {}
+        hooks_(std::move(hooks)) {}
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
   ~Call() {
     driver_->Cancel(slot_);
-    if (undo_ && !published_) Retract();
+    if (hooks_.undo && !published_) Retract();
   }
 
   bool Done() { return driver_->Done(*slot_); }
@@ -116,6 +121,7 @@ class Call {
       Retract();
       return Driver::Cancelled();
     }
+    if (!slot_->result && hooks_.on_error) hooks_.on_error(*driver_, slot_->result.error());
     return slot_->result.map([this](const Raw& raw) {
       return T(std::make_shared<typename Yield<T>::Handle>(driver_, raw));
     });
@@ -123,13 +129,13 @@ class Call {
 
   void Retract() {
     driver_->Tell(
-        [undo = undo_, unseen = slot_->result](Session& session) { undo(session, unseen); });
+        [undo = hooks_.undo, unseen = slot_->result](Session& session) { undo(session, unseen); });
   }
 
   std::shared_ptr<const void> owner_;
   std::shared_ptr<Driver> driver_;
   std::shared_ptr<Driver::Outcome<Raw>> slot_;
-  Undo undo_;
+  Hooks hooks_;
   std::once_flag publishing_;
   std::optional<Result<T>> published_;
 };

@@ -1,9 +1,12 @@
 // Opening a step, getting from it, and releasing it.
+#include <algorithm>
 #include <limits>
+#include <ranges>
 
 #include "base/codec.h"
 #include "base/era.h"
 #include "client/session.h"
+#include "core/verdicts.h"
 #include "geometry/box.h"
 
 namespace sluice::client {
@@ -20,13 +23,66 @@ core::StreamCommand UnpinOf(const StepState& step) {
 
 void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
   if (error.code == Code::kIncomplete && error.step) reader.incomplete.insert(*error.step);
-  if (error.code != Code::kRewound || reader.epoch != asked_in) return;
+  if (error.code != Code::kRewound) return;
   // One rewind at a time, so that the caller hears of each.
   reader.epoch = asked_in + 1;
-  for (std::set<Step>* steps : {&reader.opened, &reader.incomplete}) {
-    steps->erase(steps->lower_bound(error.step.value_or(0)), steps->end());
+  const Step first = error.step.value_or(0);
+  reader.opened.erase(reader.opened.lower_bound(first), reader.opened.end());
+  reader.incomplete.erase(reader.incomplete.lower_bound(first), reader.incomplete.end());
+}
+
+// A call from `epoch` says nothing of a later attempt's step of the same number.
+void ForgetOpened(ReaderState& reader, Step step, core::Epoch epoch) {
+  const auto found = reader.opened.find(step);
+  if (found != reader.opened.end() && found->second <= epoch) reader.opened.erase(found);
+}
+
+void KeepUntold(ReaderState& reader, const Error& error) {
+  if (error.code == Code::kDataLost) reader.untold_loss = error;
+  if (error.code == Code::kRewound &&
+      (!reader.untold_rewind || error.step < reader.untold_rewind->step)) {
+    reader.untold_rewind = error;
   }
 }
+
+// The first step that was discarded by a rewind which the reader knows of, and its caller does not.
+std::optional<Step> RewoundUnseen(const ReaderState& reader) {
+  std::multiset<Step> firsts = reader.unseen_rewinds;
+  if (reader.untold_rewind) firsts.insert(reader.untold_rewind->step.value_or(0));
+  return firsts.empty() ? std::nullopt : std::optional(*firsts.begin());
+}
+
+// Their requests rest on what the reader knew before. Each may end, or start others, meanwhile.
+void RestartOpens(const ReaderState& reader) {
+  for (const Opening& opening : std::list(reader.opening)) opening.restart();
+}
+
+// A place among a reader's opens.
+class Place {
+ public:
+  Place(ReaderState& reader, bool next)
+      : reader_(reader), own_(reader.opening.insert(reader.opening.end(), {next})) {}
+  Place(const Place&) = delete;
+  Place& operator=(const Place&) = delete;
+  ~Place() { reader_.opening.erase(own_); }
+
+  void OnRestart(std::function<void()> restart) { own_->restart = std::move(restart); }
+
+  // News goes to the oldest call, so that results which are taken in order have it before any step
+  // of the new attempt. Only Next could pass over a lost step in silence.
+  std::optional<Error> TakeUntold() {
+    if (reader_.untold_loss && own_ == std::ranges::find_if(reader_.opening, &Opening::next)) {
+      return std::exchange(reader_.untold_loss, {});
+    }
+    if (!reader_.untold_rewind || own_ != reader_.opening.begin()) return std::nullopt;
+    reader_.unseen_rewinds.insert(reader_.untold_rewind->step.value_or(0));
+    return std::exchange(reader_.untold_rewind, {});
+  }
+
+ private:
+  ReaderState& reader_;
+  std::list<Opening>::iterator own_;
+};
 
 }  // namespace
 
@@ -54,24 +110,48 @@ Session::Steps<void> Session::EnterEra(Attempts& attempts, ReaderState& reader) 
 Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr reader,
                                                std::optional<Step> step) {
   attempts.Concern(reader->stream, step);
-  // Only Next could pass over a lost step in silence.
-  if (!step && reader->untold_loss) co_return Fail(*std::exchange(reader->untold_loss, {}));
-  if (reader->untold_rewind) co_return Fail(*std::exchange(reader->untold_rewind, {}));
+  Place place(*reader, !step);
+  for (;;) {
+    if (std::optional<Error> untold = place.TakeUntold()) co_return Fail(std::move(*untold));
+    io::Signal<std::optional<Result<StepPtr>>> ended;
+    place.OnRestart([end = ended.Setter()] { end(std::nullopt); });
+    auto seeking = Seek(attempts, reader, step);
+    seeking.Start(ended.Setter());
+    std::optional<Result<StepPtr>> found = co_await ended;
+    if (!found) continue;
+    if (found->has_value()) co_return std::move(*found);
+    const Code code = found->error().code;
+    const bool told_once = code == Code::kRewound || (code == Code::kDataLost && !step);
+    if (told_once) KeepUntold(*reader, found->error());
+    if (code == Code::kRewound || code == Code::kDataLost) RestartOpens(*reader);
+    if (!told_once) co_return std::move(*found);
+  }
+}
+
+Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr reader,
+                                               std::optional<Step> step) {
   const Result<core::Epoch> epoch = co_await EpochOf(attempts, *reader);
   if (!epoch) co_return Fail(epoch.error());
   wire::Open open{
       reader->stream, *epoch, {step.value_or(0), reader->consumer, Draw<Token>(), 0, id_}};
-  for (;; ++open.pin.attempt) {
+  // A gateway ends the pin of an open that it refuses. One that gave no answer may have left it.
+  Withdrawal withdrawal(*this);
+  for (bool unanswered = false;; ++open.pin.attempt) {
     auto opened =
         std::make_shared<StepState>(StepState{reader, *epoch, open.pin, 0, reader->schema});
-    if (!step) open.next_after = reader->opened;
+    const auto skipped = std::views::keys(reader->opened);
+    if (!step) open.next_after.emplace(skipped.begin(), skipped.end());
     open.known_incomplete = reader->incomplete;
     open.known_declaration = opened->schema ? opened->schema->digest() : Digest{};
     open.expected = reader->past_plans.usual();
     open.knows_of_loss = reader->knows_of_loss;
+    withdrawal.command = {open.stream, *epoch,
+                          core::WithdrawPins{reader->consumer, open.pin.token}};
     auto asked = Ask<wire::Opened>(attempts.Left(), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
+      unanswered = unanswered || answer.error().code == Code::kUnavailable;
+      if (!unanswered) withdrawal.command.reset();
       const bool again = co_await attempts.Retry(answer.error());
       if (again) continue;
       if (answer.error().code == Code::kDataLost) {
@@ -90,7 +170,8 @@ Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr rea
       reader->schema = opened->schema = *schema;
     }
     reader->incomplete.erase(answer->step);
-    opened->first_open = reader->opened.insert(answer->step).second;
+    opened->first_open = reader->opened.try_emplace(answer->step, *epoch).second;
+    withdrawal.command.reset();
     if (opened->first_open || step) co_return opened;
     Abandon(*opened);  // Another thread's Next got this step first.
   }
@@ -110,7 +191,9 @@ Session::Steps<core::Plan> Session::Locate(Attempts& attempts, StepState& step,
   auto asked =
       Insist<core::Plan>(attempts, wire::Locate{step.reader->stream, step.epoch, step.pin,
                                                 step.index, wanted, std::move(past_layouts)});
-  co_return co_await asked;
+  Result<core::Plan> plan = co_await asked;
+  step.pinned = true;  // Also if an Unpin has been answered meanwhile.
+  co_return plan;
 }
 
 Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces) {
@@ -191,10 +274,16 @@ Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step
 
 Session::Steps<void> Session::Release(Attempts& attempts, ReaderPtr reader, Step step) {
   attempts.Concern(reader->stream, step);
+  if (const std::optional<Step> first = RewoundUnseen(*reader); first && step >= *first) {
+    co_return Fail(core::Rewound(reader->stream, *first));
+  }
+  // Another call may hear of a rewind meanwhile.
+  const std::optional<core::Epoch> called_in = reader->epoch;
   const Result<core::Outcome> now = co_await Sync(attempts, reader->stream);
   if (!now) co_return Fail(now.error());
   reader->epoch = reader->epoch.value_or(now->epoch);
-  co_return co_await ReleaseIn(attempts, *reader, *reader->epoch, step, now->index);
+  const core::Epoch epoch = called_in.value_or(now->epoch);
+  co_return co_await ReleaseIn(attempts, *reader, epoch, step, now->index);
 }
 
 Session::Steps<void> Session::Release(Attempts& attempts, StepPtr step) {
@@ -211,7 +300,7 @@ Session::Steps<void> Session::ReleaseIn(Attempts& attempts, ReaderState& reader,
   auto submitted = Submit(attempts, core::StreamCommand{reader.stream, epoch, release});
   const Result<core::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) {
-    reader.opened.erase(step);
+    ForgetOpened(reader, step, epoch);
     reader.incomplete.erase(step);
   });
 }
@@ -227,19 +316,24 @@ void Session::Abandon(StepState& step) {
   if (std::exchange(step.pinned, false)) SayGoodbye(UnpinOf(step));
 }
 
+void Session::NoteSeen(ReaderState& reader, const Error& rewound) {
+  reader.unseen_rewinds.extract(rewound.step.value_or(0));
+}
+
 void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
   if (unseen) {
     StepState& step = **unseen;
-    if (step.first_open) reader.opened.erase(step.pin.step);
-    return Abandon(step);
+    if (step.first_open) ForgetOpened(reader, step.pin.step, step.epoch);
+    Abandon(step);
+  } else if (const Error& error = unseen.error(); error.code == Code::kIncomplete && error.step) {
+    reader.incomplete.erase(*error.step);
+  } else if (error.code == Code::kRewound || error.code == Code::kDataLost) {
+    if (error.code == Code::kRewound) NoteSeen(reader, error);
+    KeepUntold(reader, error);
+  } else {
+    return;
   }
-  const Error& error = unseen.error();
-  if (error.code == Code::kIncomplete && error.step) reader.incomplete.erase(*error.step);
-  if (error.code == Code::kDataLost) reader.untold_loss = error;
-  if (error.code == Code::kRewound &&
-      (!reader.untold_rewind || error.step < reader.untold_rewind->step)) {
-    reader.untold_rewind = error;
-  }
+  RestartOpens(reader);
 }
 
 }  // namespace sluice::client

@@ -63,16 +63,24 @@ struct WriterState {
   std::vector<Digest> known_layouts;
 };
 
+// An Open or a Next in progress.
+struct Opening {
+  bool next = false;
+  std::function<void()> restart{};
+};
+
 struct ReaderState {
   std::string stream;
   core::Consumer consumer;
   std::optional<core::Epoch> epoch{};
-  std::set<Step> opened{};      // And not released.
-  std::set<Step> incomplete{};  // Reported as such, and not opened or released since.
+  std::map<Step, core::Epoch> opened{};  // And not released.
+  std::set<Step> incomplete{};           // Reported as such, and not opened or released since.
   bool knows_of_loss = false;
-  // What `epoch` is past already, but only a dropped call was told. Of rewinds, the furthest back.
+  // What `epoch` is past already, but the caller has not been told. Of rewinds, the furthest back.
   std::optional<Error> untold_loss{};
   std::optional<Error> untold_rewind{};
+  std::multiset<Step> unseen_rewinds{};  // In results that the caller has yet to take or drop.
+  std::list<Opening> opening{};          // Oldest first.
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
 };
@@ -137,6 +145,8 @@ class Session {
   Steps<void> EndWriter(Attempts& attempts, WriterPtr writer, core::WriterState state);
   // Sees to it, without waiting, that the cluster hears of a writer that went without being ended.
   void Abandon(WriterState& writer);
+  // For a writer that the caller never saw. Its rank goes back to how the open found it.
+  void UndoOpen(WriterState& unseen);
 
   // reading.cpp. With no step, Open is Reader::Next.
   Steps<StepPtr> Open(Attempts& attempts, ReaderPtr reader, std::optional<Step> step);
@@ -147,6 +157,9 @@ class Session {
   Steps<void> Unpin(Attempts& attempts, StepPtr step);
   // Ends the pin without waiting.
   void Abandon(StepState& step);
+  // For an open's kRewound, once the caller has it. Until then, the step numbers that the caller
+  // gives are those of the old attempt.
+  static void NoteSeen(ReaderState& reader, const Error& rewound);
   // For an outcome that the caller never saw. What a reader tells only once, it will tell again.
   void UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen);
 
@@ -165,6 +178,7 @@ class Session {
   class Running;
   class Timed;
   class Turn;
+  class Withdrawal;
 
   template <class T>
   T Draw() {
@@ -200,6 +214,8 @@ class Session {
   Steps<void> Commit(Attempts& attempts, WriterState& writer, core::Commit& commit,
                      const core::Layout& layout);
 
+  // Open, for as long as no other call changes what the reader knows.
+  Steps<StepPtr> Seek(Attempts& attempts, ReaderPtr reader, std::optional<Step> step);
   Steps<core::Epoch> EpochOf(Attempts& attempts, ReaderState& reader);
   // For a reader that is about to be told of lost steps, so that it can go on afterwards.
   Steps<void> EnterEra(Attempts& attempts, ReaderState& reader);
@@ -224,6 +240,22 @@ class Session {
   GatewayLink gateway_;
   std::list<std::unique_ptr<Operation>> goodbyes_;
   io::Lifetime lifetime_;
+};
+
+// Takes back what a call may have done, however the call ends, unless `command` is empty by then.
+class Session::Withdrawal {
+ public:
+  explicit Withdrawal(Session& session) : session_(session) {}
+  Withdrawal(const Withdrawal&) = delete;
+  Withdrawal& operator=(const Withdrawal&) = delete;
+  ~Withdrawal() {
+    if (command) session_.SayGoodbye(std::move(*command));
+  }
+
+  std::optional<core::StreamCommand> command;
+
+ private:
+  Session& session_;
 };
 
 // The part of an operation that does not depend on its result's type.

@@ -39,6 +39,11 @@ core::StreamCommand SetWriter(const WriterState& writer, core::WriterState state
                           dropped}};
 }
 
+core::StreamCommand WithdrawalOf(const WriterState& writer) {
+  return {writer.stream, writer.epoch,
+          core::WithdrawWriter{writer.participant, writer.token, writer.opened_at}};
+}
+
 }  // namespace
 
 // A place in a writer's queue of calls.
@@ -75,14 +80,20 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Attempts& attempts, std::
   attempts.Concern(stream);
   auto writer = std::make_shared<WriterState>(
       WriterState{.stream = stream, .participant = participant, .token = Draw<Token>()});
+  Withdrawal withdrawal(*this);
   auto attaching = Decide(attempts, SyncOf(stream), [&](const core::Outcome& now) {
     writer->epoch = now.epoch;
     writer->opened_at = now.index;
+    withdrawal.command = WithdrawalOf(*writer);
     return SetWriter(*writer, core::WriterState::kAttached, id_, host_);
   });
   const Status attached = co_await attaching;
-  co_return attached.map([&] { return writer; });
+  if (!attached) co_return Fail(attached.error());
+  withdrawal.command.reset();
+  co_return writer;
 }
+
+void Session::UndoOpen(WriterState& unseen) { SayGoodbye(WithdrawalOf(unseen)); }
 
 Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall call) {
   attempts.Concern(writer->stream, call.step);

@@ -127,16 +127,16 @@ TEST_F(BackgroundCalls, OpenAndCloseManyWritersAtOnce) {
   EXPECT_TRUE(FailsWith(flow.client().StartOpenWriter("", 0).Wait(), Code::kInvalidArgument));
 }
 
-TEST_F(BackgroundCalls, ThatOpenAWriterWhichNobodyTakesLoseIt) {
+TEST_F(BackgroundCalls, ThatOpenAWriterWhichNobodyTakesLeaveNoTrace) {
   Start();
-  Flow flow = NewFlow({.fill_timeout = 1s});
+  Flow flow = NewFlow();
   Must(flow.Produce(0));
-  Must(flow.writer().Detach());
+  Must(flow.Close());
   {
     const Pending<Writer> open = flow.client().StartOpenWriter(flow.stream(), 0, kPatience);
     ASSERT_TRUE(Eventually([&] { return open.Done(); }));
   }
-  EXPECT_TRUE(FailsWith(flow.reader().Open(1, kPatience), Code::kProducerLost));
+  EXPECT_TRUE(FailsWith(flow.reader().Open(1, kPatience), Code::kEndOfStream));
 }
 
 TEST_F(BackgroundCalls, OfOneWriterTakeEffectInOrder) {
@@ -270,6 +270,24 @@ TEST_F(BackgroundCalls, TwoCancelledOpensHideNoRewoundStep) {
   const Result<OpenStep> told = flow.reader().Next(kPatience);
   ASSERT_TRUE(FailsWith(told, Code::kRewound));
   EXPECT_EQ(told.error().step, 1);
+}
+
+TEST_F(BackgroundCalls, WhoseRewindIsUnseenLetNoReleaseReachTheNewAttempt) {
+  Start();
+  Flow flow = NewFlow();
+  Must(flow.Produce(0));
+  Must(flow.reader().Next(kPatience));
+  std::optional<Pending<OpenStep>> ahead = flow.reader().StartNext(kPatience);
+  Must(flow.client().Rewind(flow.stream(), 0));
+  Must(NewFlow({.attempt = 1}).Produce(0, 2));
+  ASSERT_TRUE(Eventually([&] { return ahead->Done(); }));
+  EXPECT_TRUE(FailsWith(flow.reader().Release(0), Code::kRewound));
+  ahead.reset();
+  EXPECT_TRUE(FailsWith(flow.reader().Release(0), Code::kRewound));
+
+  ASSERT_TRUE(FailsWith(flow.reader().Next(kPatience), Code::kRewound));
+  EXPECT_TRUE(Ok(flow.reader().Release(1)));
+  EXPECT_EQ(Must(flow.reader().Next(kPatience)).step(), 0);
 }
 
 TEST_F(BackgroundCalls, ACancelledOpenHidesNoStepThatWasGivenUp) {

@@ -117,6 +117,9 @@ Script Consumer::Run() {
     const Result<StepPtr> opened =
         co_await caller().Try<StepPtr>("open", open, stage().plan.call_timeout);
     if (!opened && opened.error().code == Code::kDataLost) OnLost(opened.error());
+    if (!opened && opened.error().code == Code::kRewound) {
+      client::Session::NoteSeen(*reader, opened.error());
+    }
     if (Enter(reader->epoch.value_or(0))) {
       ended_ = false;
       if (opened) session().Abandon(**opened);
