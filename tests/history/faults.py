@@ -58,12 +58,14 @@ class Faults:
     def run_salvages(self, seconds: float) -> None:
         """With other faults between them, which must not make the cluster forget the loss."""
         end = time.monotonic() + seconds
+        # No join without a drain, which lists it: the cluster file must name a node that survives.
+        others = (self.crash, self.lose_disk, self.kill_all, self.drain_and_lose)
         time.sleep(1)
         while time.monotonic() < end:
             self.lose_most_voters()
             time.sleep(self._random.choice((0, 0.5, 2, 2)))
             if self._random.randrange(2):
-                self._strike(self._random.choice((self.crash, self.lose_disk, self.kill_all)))
+                self._strike(self._random.choice(others))
 
     def _deck(self, kind: str) -> list[Fault]:
         if kind == "calm":
