@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The simulator fakes sockets, disks and processes, and its checks share the authors' assumptions. The
-[history checker](../tests/history/README.md) was written without reading the implementation: only the promises, the
+[history checker](../tests/history/README.md) was first written without reading the implementation: only the promises, the
 public headers and the manual.
 
 ## Design
@@ -281,5 +281,60 @@ in admission opens, frees or resumes a step. No test lost strictness. But few te
 used a throwaway build that logged each asked eviction that was granted, and had none. Seed 40070 has one in that build,
 so it passes through the fix. No test in `ctest` asserts that a keeper asks.
 
-Not covered: the cause and timing of `producer_lost`, that a dropped open ends its pin, gets into transposed memory, salvage,
-joins and drains, resident size, and separate machines.
+## Joins, drains, salvage, lost producers and strided memory
+
+The promises were listed afresh from the manual and set against the checks. Missing were joins and drains, salvage,
+everything about `producer_lost`, whom `incomplete` names and how early it may come, strided memory, queue limits and resident
+size. This time the warden and the wording of the errors had been read first, so these rules are less independent than the others.
+
+- **Timing needs calm.** A dead producer must be reported within its lease, but each election restarts the lease. Under the usual
+  faults a 60-second run has few deaths or none with a healthy cluster throughout. So there is a `calm` fault, and a short run with no other.
+  In all the runs below, waiting readers heard between 0.27 s before and 0.29 s after the lease's end, counted from the death.
+- **A troubled cluster excuses a false `producer_lost`,** since a client that is cut off is silent. Six records with 1,633 such answers
+  were checked again without that excuse, two of them with partitions, and passed. No node fault made a live producer look lost.
+- **Salvage has a role of its own.** The usual ranks would all have to agree on a checkpoint. One process needs no agreement, as with
+  discards. The record cannot say on which side of a salvage an overlapping call fell, so each call has a least and a most number
+  of salvages behind it. The process mostly waits a moment after its first `data_lost`, so that its probes have only one right answer.
+- **A block's noise and hashes ignore its layout.** So the old rules about bytes cover strides, and a repeat from another layout must agree.
+
+### Findings
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| A stream's only producer died between steps. Its readers got `producer_lost`, and 0.3 s later `not_yet`. The producer returned and repeated its last step, which both readers then got a second time. There were 13 streams, with default options | A stream with no step and no live writer counted as finished, and was forgotten when another stream's step was short of ledger for a moment. The manual allowed that, but it breaks promises 3 and 5. The older streams always had a step or a live writer | Open |
+| `sluice drain` waited to its timeout, saying that a node was still leaving | The node had been removed, killed and started again between two looks, and had joined anew | Fixed in 8880ed1 |
+| Nodes of 64 MiB peaked at 65.2 to 67.9 MiB, in five runs with drains. With losses alone the peak was 61.2, and with no fault 58.7 | Each thread's heap keeps its own high-water mark. Drains make a node repair often without killing it | Fixed in f9a8252: at most 61.6 MiB in the same kinds of run |
+
+The load was wrong once. Drained to three nodes, a cluster rightly refused a step of 32 MiB as `too_large`. A step now stops at seven
+times the stream's array size. Two of the new faults were wrong at first: `remove` needs the node to have been declared dead, and a
+drained node that was restarted deletes its files from its new process.
+
+### Planted bugs
+
+Each new rule rejects a doctored record, but that does not show that the load reaches it. So seven bugs were planted in a throwaway
+build, and run against runs no longer than the test suite's. Three passed at first.
+
+| Bug | At first | What changed |
+|---|---|---|
+| A writer's lease lasts 20 s | Caught | |
+| It lasts 1 s | **Missed.** The producer died within a second of its attach, which was too short to count as having been heard | An attach begins a lease |
+| After a salvage, a new reader is not told of a gap | **Missed.** Few restarts had both a gap and a new reader | Both are more likely. Caught once in 8 s, so only just |
+| After a salvage, a new writer needs no rewind | Caught | |
+| A get into transposed, reversed memory skips a column | Caught | |
+| A drained node is removed before its data has moved | **Missed.** Repair rebuilt the data before the next fault | A loss follows the moment that a drain returns. Two gets gave `data_lost` |
+| A drained node keeps its files | Caught | |
+
+### Runs
+
+On one shared 32-core machine, up to five at once, each made once. Nodes had 64 MiB unless the variant needs more.
+
+| Commit | Seeds | Faults | Nodes | Calls | Violations |
+|---|---|---|---|---|---|
+| Before the fixes | 3, 6, 31, 32 | 49 salvages | 3 to 9 | 46,773 | None |
+| Before the fixes | 4, 5, 7, 9, 33, 34, 35, 41 | Joins and drains, 50 to 60 s each | 3 to 12 | 460,851 | Those above |
+| Before the fixes | 21, 22 | All kinds, in network namespaces with links of 400 Mbit/s and partitions, also during drains | 5 | 53,871 | None |
+| d294128 | 51 to 54 | Joins and drains, 60 s each | 3 to 12 | 216,089 | None |
+| f19e9b1 | 55 to 57 | 44 salvages, between crashes and drains | 3 to 20 | 21,864 | None |
+| f19e9b1 | 23, and 61 to 64 | Losses in namespaces; all but salvage with the huge and wide streams, a full ledger and 32 nodes | 5 to 32 | 110,115 | None |
+
+The [README](../tests/history/README.md#what-is-checked) lists what is still not checked. None of this ran on separate machines.
