@@ -16,3 +16,14 @@ expired, empty step lose its room fixed that, and brought an endless loop: the e
 a step that still did not fit, and was admitted again. 400 simulator seeds and 1,500 runs of the deadlock test passed. It
 showed only when a bug planted elsewhere in admission, to test the tests, made one hang rather than fail. Expired steps now
 wait behind any oldest step that has not expired (`expired_steps_do_not_take_turns.txt`).
+
+**Another.** A full ledger also forgot finished streams, any of them, and a stream whose only producer had just died counts as finished.
+A history check with 13 streams caught it: readers that had been told `producer_lost` went back to waiting, and when the producer
+repeated its last step they got that step twice. The manual even said so, as "unless the ledger is full". But a full ledger is
+ordinary back-pressure, and forgetting 3 KiB bought nothing.
+
+| Option | Verdict |
+|---|---|
+| Always keep the last 16 | Sixteen streams of 4,096 ranks would fill a default ledger for good, and a job with 20 streams would lose four |
+| Forget only large streams | The largest is the model's own |
+| **Let finished streams keep an eighth of the budget, and drop their ranks before any stream** | What makes a stream large is its ranks. What keeps a step from coming twice is a few intervals |

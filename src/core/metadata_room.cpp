@@ -85,7 +85,7 @@ Status MakeRoomForWriter(State& state, const Stream& stream, const WriterLease& 
                 stream.writers.size());
   }
   while (state.metadata_bytes + MetadataOf(lease) > budget) {
-    if (ForgetOldestRemembered(state, 0) || ForgetFinishedStream(state, stream)) continue;
+    if (ForgetOldestRemembered(state, 0) || ShedFinishedStreams(state, stream)) continue;
     return Fail(Code::kBackpressure,
                 "the ledger is full, and has no room for another writer; release some steps, or "
                 "raise the nodes' --memory or --ledger-memory");
@@ -97,7 +97,7 @@ bool ShedMetadata(State& state, const Stream& stream, Step step) {
   // A backlog can wait, so the last step that was freed stays to judge retries by.
   if (!ComesFirst(state, stream, step)) return ForgetOldestRemembered(state, 1);
   return ForgetOldestRemembered(state, 0) || PruneTilings(state, stream) ||
-         ForgetFinishedStream(state, stream);
+         ShedFinishedStreams(state, stream);
 }
 
 bool TryOverdraw(State& state, const Buffer& buffer, const Growth& growth) {

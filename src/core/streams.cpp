@@ -1,6 +1,7 @@
 #include "core/streams.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/buffers.h"
 #include "core/metadata.h"
@@ -10,6 +11,8 @@ namespace {
 
 // However large they are, since their readers may have yet to hear of the end.
 constexpr std::size_t kFinishedStreamsKept = 16;
+// So many take about as much memory as the rest of their stream.
+constexpr std::size_t kFewRanks = 8;
 
 // A rewound stream is never finished: only its epoch keeps an earlier attempt's writers out.
 // Nor is one that has lost steps to tell of.
@@ -19,14 +22,30 @@ bool Finished(const Stream& stream) {
   return stream.live.empty() && stream.rewinds.empty() && (stream.closed || deserted);
 }
 
-void Forget(State& state, decltype(State::finished_streams)::const_iterator finished) {
-  const auto entry = state.streams.find(state.finished_streams.extract(finished).value().second);
+void Forget(State& state, const std::string& name) {
+  const auto entry = state.streams.find(name);
   const Stream& stream = entry->second;
+  state.finished_streams.erase({stream.finished_at, name});
   while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
   state.metadata_bytes -= stream.metadata_bytes;
   state.stream_metadata_bytes -= stream.metadata_bytes;
   state.streams.erase(entry);
   state.changes->room = true;
+}
+
+// All but one that readers wait for, so that they are still told.
+void ForgetRanks(const State& state, Stream& stream) {
+  decltype(stream.writers)::node_type missed;
+  if (!stream.missed.empty()) missed = stream.writers.extract(*stream.missed.begin());
+  const std::uint32_t participants = stream.participants;
+  stream.ForgetWriters();
+  stream.participants = participants;
+  stream.opens_from = state.index;  // Nothing is left to tell a late repeat by.
+  if (missed.empty()) return;
+  stream.lost = stream.missed = {missed.key()};
+  stream.attached_writers = 1;
+  stream.writers_metadata = MetadataOf(missed.mapped());
+  stream.writers.insert(std::move(missed));
 }
 
 }  // namespace
@@ -51,7 +70,7 @@ Status MakeRoomForNewStream(State& state) {
   };
   const std::uint64_t budget = MetadataBudget(state);
   while (past(budget / 4) && state.finished_streams.size() > kFinishedStreamsKept) {
-    Forget(state, state.finished_streams.begin());
+    Forget(state, state.finished_streams.begin()->second);
   }
   if (!past(budget - budget / 8)) {
     if (state.metadata_bytes <= budget) return {};
@@ -63,13 +82,33 @@ Status MakeRoomForNewStream(State& state) {
               state.streams.size() - 1, kMaxStreams);
 }
 
-bool ForgetFinishedStream(State& state, const Stream& spared) {
-  const auto oldest = std::ranges::find_if(state.finished_streams, [&](const auto& finished) {
-    return state.FindStream(finished.second) != &spared;
-  });
-  if (oldest == state.finished_streams.end()) return false;
-  Forget(state, oldest);
-  return true;
+bool ShedFinishedStreams(State& state, const Stream& spared) {
+  std::vector<decltype(state.streams)::iterator> finished;
+  std::uint64_t bytes = 0;
+  for (const std::string& name : std::views::values(state.finished_streams)) {
+    const auto entry = state.streams.find(name);
+    if (&entry->second == &spared) continue;
+    finished.push_back(entry);
+    bytes += entry->second.metadata_bytes;
+  }
+  const std::uint64_t before = bytes;
+  const std::uint64_t share = MetadataBudget(state) / 8;
+  for (const auto entry : finished) {
+    auto& [name, stream] = *entry;
+    if (bytes <= share) break;
+    if (std::max(stream.writers.size(), stream.last_seals.size()) <= kFewRanks) continue;
+    bytes -= stream.metadata_bytes;
+    ForgetRanks(state, stream);
+    ReckonStream(state, name, stream);
+    bytes += stream.metadata_bytes;
+  }
+  for (const auto entry : finished) {
+    if (bytes <= share) break;
+    bytes -= entry->second.metadata_bytes;
+    Forget(state, entry->first);
+  }
+  state.changes->room |= bytes < before;
+  return bytes < before;
 }
 
 }  // namespace sluice::core

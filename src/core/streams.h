@@ -13,7 +13,10 @@ void ReckonStream(State& state, const std::string& name, Stream& stream);
 // For a stream that has just been added. Forgets the streams that finished longest ago, if they
 // take too much memory; to the ledger, their names are then new again.
 [[nodiscard]] Status MakeRoomForNewStream(State& state);
-// Forgets the stream that finished longest ago, other than `spared`. False if there is none.
-bool ForgetFinishedStream(State& state, const Stream& spared);
+// For when the ledger is short of room. Cuts the finished streams, other than `spared`, down to an
+// eighth of the budget: first their ranks go, and only then whole streams, the oldest first. A
+// stream whose producers are restarting counts as finished, and once it is forgotten their repeats
+// are new steps. False if nothing went.
+bool ShedFinishedStreams(State& state, const Stream& spared);
 
 }  // namespace sluice::core

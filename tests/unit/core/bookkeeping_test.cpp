@@ -5,6 +5,7 @@
 
 #include "core/metadata.h"
 #include "core/streams.h"
+#include "core/verdicts.h"
 #include "unit/core/churn.h"
 
 namespace sluice::test {
@@ -125,6 +126,48 @@ TEST_F(ManyStreams, FinishedOnesAreForgottenOldestFirstAndNoOthers) {
   EXPECT_EQ(rig_.StreamOf("computing").writers.size(), 1);
   EXPECT_NE(rig_.Find("unread", 0), nullptr);
   EXPECT_EQ(rig_.StreamOf("rewound").epoch(), 1);
+}
+
+// Its producers are about to restart, and may repeat the step.
+class DesertedStream : public ManyStreams, public testing::WithParamInterface<Rank> {};
+
+TEST_P(DesertedStream, OutlivesAFullLedger) {
+  const Rank ranks = GetParam();
+  for (Rank rank = 0; rank < ranks; ++rank) {
+    ASSERT_FALSE(rig_.Apply("ocean", core::SetWriter{rank, Token{1}, SessionId{1}}).error);
+  }
+  rig_.Apply("ocean", DeclareOf(0, StepOf(100)));
+  ASSERT_FALSE(rig_.Apply("ocean", rig_.Store("ocean", {0, 0, 0, 100})).error);
+  rig_.Apply("ocean", core::Release{0, {"analysis", 0}});
+  for (Rank rank = 0; rank < ranks; ++rank) {
+    rig_.Apply("ocean", core::SetLost{rank, Token{1}, true});
+  }
+  std::size_t others = 0;
+  while (!rig_.Apply(std::to_string(others), DeclareOf(0, StepOf(100, 1000))).error) ++others;
+
+  const core::Stream* ocean = rig_.state().FindStream("ocean");
+  ASSERT_NE(ocean, nullptr);
+  EXPECT_LT(ocean->metadata_bytes, core::MetadataBudget(rig_.state()) / 8);
+  EXPECT_EQ(rig_.Apply("ocean", DeclareOf(0, StepOf(100))).error.value_or(Error{}).code,
+            Code::kAlreadyFreed);
+  EXPECT_EQ(core::BufferToRead(rig_.state(), "ocean", *ocean, 1, {"analysis", 0}).error().code,
+            Code::kProducerLost);
+  ExpectSumsAgree(rig_.state());
+  ExpectWritersCounted(*ocean);
+}
+INSTANTIATE_TEST_SUITE_P(OfRanks, DesertedStream, testing::Values(1, 2000));
+
+TEST_F(ManyStreams, FinishedOnesMakeWayForAStep) {
+  for (std::size_t run = 0; run < 400; ++run) UseAndClose(fmt::format("run{}", run));
+  std::size_t others = 0;
+  while (!rig_.Apply(std::to_string(others), DeclareOf(0, StepOf(100, 1000))).error) ++others;
+  std::uint64_t finished_bytes = 0;
+  for (const auto& [at, name] : rig_.state().finished_streams) {
+    finished_bytes += rig_.StreamOf(name).metadata_bytes;
+  }
+  EXPECT_LE(finished_bytes, core::MetadataBudget(rig_.state()) / 8);
+  EXPECT_EQ(rig_.state().FindStream("run0"), nullptr);
+  EXPECT_TRUE(rig_.StreamOf("run399").closed);
 }
 
 TEST_F(ManyStreams, InUseAreRefusedPastTheBudgetUntilSomeClose) {
