@@ -289,7 +289,7 @@ size. This time the warden and the wording of the errors had been read first, so
 
 - **Timing needs calm.** A dead producer must be reported within its lease, but each election restarts the lease. Under the usual
   faults a 60-second run has few deaths or none with a healthy cluster throughout. So there is a `calm` fault, and a short run with no other.
-  In all the runs below, waiting readers heard between 0.27 s before and 0.29 s after the lease's end, counted from the death.
+  In all the runs below, waiting readers that were not paused heard between 0.32 s before and 0.29 s after the lease's end, counted from the death.
 - **A troubled cluster excuses a false `producer_lost`,** since a client that is cut off is silent. Six records with 1,633 such answers
   were checked again without that excuse, two of them with partitions, and passed. No node fault made a live producer look lost.
 - **Salvage has a role of its own.** The usual ranks would all have to agree on a checkpoint. One process needs no agreement, as with
@@ -301,7 +301,7 @@ size. This time the warden and the wording of the errors had been read first, so
 
 | Finding | Cause | Outcome |
 |---|---|---|
-| A stream's only producer died between steps. Its readers got `producer_lost`, and 0.3 s later `not_yet`. The producer returned and repeated its last step, which both readers then got a second time. There were 13 streams, with default options | A stream with no step and no live writer counted as finished, and was forgotten when another stream's step was short of ledger for a moment. The manual allowed that, but it breaks promises 3 and 5. The older streams always had a step or a live writer | Open |
+| A stream's only producer died between steps. Its readers got `producer_lost`, and 0.3 s later `not_yet`. The producer returned and repeated its last step, which both readers then got a second time. There were 13 streams, with default options | A stream with no step and no live writer counted as finished, and was forgotten when another stream's step was short of ledger for a moment. The manual allowed that, but it breaks promises 3 and 5. The older streams always had a step or a live writer | Fixed in 68a9df8 |
 | `sluice drain` waited to its timeout, saying that a node was still leaving | The node had been removed, killed and started again between two looks, and had joined anew | Fixed in 8880ed1 |
 | Nodes of 64 MiB peaked at 65.2 to 67.9 MiB, in five runs with drains. With losses alone the peak was 61.2, and with no fault 58.7 | Each thread's heap keeps its own high-water mark. Drains make a node repair often without killing it | Fixed in f9a8252: at most 61.6 MiB in the same kinds of run |
 
@@ -336,5 +336,6 @@ On one shared 32-core machine, up to five at once, each made once. Nodes had 64 
 | d294128 | 51 to 54 | Joins and drains, 60 s each | 3 to 12 | 216,089 | None |
 | f19e9b1 | 55 to 57 | 44 salvages, between crashes and drains | 3 to 20 | 21,864 | None |
 | f19e9b1 | 23, and 61 to 64 | Losses in namespaces; all but salvage with the huge and wide streams, a full ledger and 32 nodes | 5 to 32 | 110,115 | None |
+| 68a9df8, with all three fixes | 24, and 71 to 76 | All kinds. One run in namespaces, and three on two cores each | 4 and 5 | 281,192 | None |
 
 The [README](../tests/history/README.md#what-is-checked) lists what is still not checked. None of this ran on separate machines.

@@ -173,5 +173,5 @@ def delays_of_the_news(record: Record) -> Iterator[float]:
             for start, end in producers[stream.name][rank].deaths(machine):
                 wait = start, call.returned.seconds
                 waited = call.invoked.seconds < start + RENEWAL_SECONDS < wait[1] < end
-                if waited and gaps(wait, troubled[machine]) == [wait]:
+                if waited and gaps(wait, [*troubled[machine], *call.process.pauses]) == [wait]:
                     yield wait[1] - start - lease_seconds(stream)
