@@ -95,6 +95,10 @@ nodes) showed 633, each of the paused node and each after 160 ms. Yet the worst 
 was 400 to 540 ms. Each client finds out for itself, so a reader's wait, a producer's wait and a
 change of gateway may add up; the shares were not measured.
 
+A later run had 346 ms, seven times of seven, on a fast machine and 190 on a slow one. It was the gateway: a client began with 1 s of
+patience, which halved every 2 s, and the fast machine reached the pause sooner. That second is for thousands of ranks that connect at once,
+so a client now keeps it only if its first answer was slow, and otherwise starts at 16 times that wait. Alternately, the stall was 346 and 347 ms before, and 234 and 232 after.
+
 A put never sends to a suspect as a last resort. After a blip on the client's own link every node
 is suspect, and the put would become a mirror, at twice the memory. It pings them instead, and plans
 again 20 ms after the first answer.

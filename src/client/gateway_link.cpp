@@ -17,9 +17,11 @@ constexpr Duration kRenewalPeriod = 400ms;
 // Patience doubles with each move, so that load which slows every node does not chase clients
 // round the cluster, and halves again while all is well.
 constexpr Duration kLeastPatience = 100ms;
-constexpr Duration kFirstPatience = 1s;
 constexpr Duration kMostPatience = 4s;
 constexpr Duration kPatienceHalfLife = 2s;
+// Enough for all of a job's ranks to connect at once. A quick first answer shortens it.
+constexpr Duration kFirstPatience = 1s;
+constexpr int kFirstAnswerMargin = 16;
 constexpr Duration kLeastStay = 250ms;
 
 constexpr std::size_t kFailuresBeforeRereading = 3;
@@ -67,7 +69,10 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
     MoveOn("sent a malformed reply");
     return {};
   }
-  ever_answered_ = true;
+  if (!std::exchange(ever_answered_, true) && failures_ == 0) {
+    patience_ =
+        std::clamp(kFirstAnswerMargin * (loop_.Now() - dialled_at_), kLeastPatience, patience_);
+  }
   failures_ = 0;
   if (auto* map = std::get_if<ClusterMap>(&reply->what)) {
     if (map->version > map_.version) hooks_.on_map(map_ = std::move(*map));

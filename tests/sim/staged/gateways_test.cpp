@@ -1,5 +1,5 @@
-// Which nodes ask new clients to go elsewhere.
-#include "sim/staged/rig.h"
+// How new clients settle on a gateway.
+#include "sim/staged/user.h"
 #include "wire/control_messages.h"
 #include "wire/handshake.h"
 
@@ -46,6 +46,23 @@ TEST(NewClients, AreSentAwayByTheLeaderAndInALargeClusterByEveryVoter) {
   EXPECT_EQ(BusyAmong(5), 0);
   EXPECT_EQ(BusyAmong(9), 1);
   EXPECT_EQ(BusyAmong(32), 5);
+}
+
+TEST(NewClients, LeaveAPausedGatewayAsSoonAsOldOnesDo) {
+  std::size_t paused = 0;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Users users(seed);
+    User user = users.Connect("user");
+    const User::WriterPtr writer = user.OpenWriter("s");
+    Machine& gateway = user.Gateway();
+    if (gateway.node->Leading()) continue;
+    gateway.process->Pause();
+    ++paused;
+    const Instant began = users.world.Now();
+    user.Put(writer, 0);
+    EXPECT_LT(users.world.Now() - began, 300ms) << "seed " << seed;
+  }
+  EXPECT_GT(paused, 0);
 }
 
 }  // namespace
