@@ -107,7 +107,8 @@ Readers add up "absent" answers to prove that data is lost, so the store says it
 - A checksum failure discards the copy, but only after a second read that bypasses the cache.
 - An I/O error never discards. A shared fault, such as a driver reset on every host, would otherwise
   make every node throw away good copies at once. After three failures in a row the fragment is listed
-  as unreadable, so that repair can replace it; a successful read clears that.
+  as unreadable, so that repair can replace it; a successful read clears that. The three once needed three requests, and a reader
+  asks once: with a node's flash gone, every get came from parity while status said protected. The store now repeats the read itself.
 - A segment that cannot be read at start is kept and tried again every 2 s at most. Its name holds its
   newest generation, so only fragments up to that one are in doubt. The price: a file that never
   becomes readable keeps its space, and loss in those generations is never proven.

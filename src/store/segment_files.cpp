@@ -144,15 +144,22 @@ bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange 
 
   // Bytes can be garbled on their way in, so a copy is condemned only by a second, uncached read.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    const bool delivered = ReadRecord(copies, range);
-    if (!delivered || copies.failed_reads > 0) index_.NoteFlashRead(id, copies.segment, delivered);
-    if (!delivered) return false;
+    if (!ReadOrGiveUp(id, copies, range)) return false;
     if (ParseHeader(record) == expected && BlocksMatch(body, copies.length, range)) return true;
     cache_.Clear();
   }
   ++errors_;
   index_.DiscardFromFlash(id, copies.segment);
   return false;
+}
+
+// A reader asks once and then turns to parity, so it is here that a copy is found to be unreadable.
+bool SegmentFiles::ReadOrGiveUp(const FragmentId& id, const Copies& copies, BlockRange range) {
+  for (int failures = copies.failed_reads;;) {
+    const bool delivered = ReadRecord(copies, range);
+    if (!delivered || failures > 0) index_.NoteFlashRead(id, copies.segment, delivered);
+    if (delivered || ++failures >= Copies::kFailuresUntilUnreadable) return delivered;
+  }
 }
 
 ByteSpan SegmentFiles::BodyOf(const Copies& copies) const {

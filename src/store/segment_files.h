@@ -55,6 +55,7 @@ class SegmentFiles {
   // These two fill in the record at its place in the buffer, and verify it.
   [[nodiscard]] bool Recall(const Copies& copies, BlockRange range);
   [[nodiscard]] bool Fetch(const FragmentId& id, const Copies& copies, BlockRange range);
+  [[nodiscard]] bool ReadOrGiveUp(const FragmentId& id, const Copies& copies, BlockRange range);
   [[nodiscard]] ByteSpan BodyOf(const Copies& copies) const;
   [[nodiscard]] bool ReadRecord(const Copies& copies, BlockRange range);
   [[nodiscard]] bool ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);

@@ -228,6 +228,14 @@ TEST_F(FlashTest, ReadErrorsAskForRepairButNeverProveLoss) {
   EXPECT_EQ(Count(1, &HeldFragment::unreadable), 0);
 }
 
+TEST_F(FlashTest, OneRequestIsEnoughToFindACopyUnreadable) {
+  StartWithEvicted(2);
+  disk().faults().read_failure_percent = 100;
+  EXPECT_EQ(peer_->OutcomeOf(kFirstBlock), DataOutcome::kFailed);
+  EXPECT_THAT(store_->TakeNews().damaged, ElementsAre(kFirst));
+  EXPECT_EQ(Count(1, &HeldFragment::unreadable), 1);
+}
+
 TEST_F(FlashTest, AFileThatCannotBeRemovedCountsUntilItIs) {
   StartWithEvicted(1);
   flash_.unreachable = true;
