@@ -159,9 +159,9 @@ bool LogFile::Save() {
   if (torn_) return Rewrite();
   Bytes bytes;
   AddRecord(Record{term_, witnessed_, saved_through_}, log_.After(saved_through_), bytes);
-  torn_ = !directory_.Append(kName, bytes);
-  if (!torn_) MarkSaved();
-  return !torn_;
+  if (!Wrote(directory_.Append(kName, bytes))) return false;
+  MarkSaved();
+  return true;
 }
 
 void LogFile::SaveSeen() {
@@ -211,7 +211,12 @@ bool LogFile::WriteWhole(const Record& record, Entries entries) {
   StoreHeader({kMagic, kVersion}, bytes);
   AddRecord(record, entries, bytes);
   // A write that fails may have left either file, so only another whole one may follow it.
-  torn_ = !directory_.Write(kName, bytes);
+  return Wrote(directory_.Write(kName, bytes));
+}
+
+bool LogFile::Wrote(Status outcome) {
+  torn_ = !outcome;
+  if (torn_) write_error_ = std::move(outcome.error());
   return !torn_;
 }
 

@@ -46,6 +46,8 @@ class LogFile {
 
   // Whether the file now holds everything.
   [[nodiscard]] bool Save();
+  // Why a write has failed since this was last asked, if one has.
+  [[nodiscard]] std::optional<Error> TakeWriteError() { return std::exchange(write_error_, {}); }
   // For the next process's seen(). It writes once, and only if the host has a state but no log.
   void SaveSeen();
   // Swaps in another log, all or nothing, and restores the host from it.
@@ -65,6 +67,7 @@ class LogFile {
   [[nodiscard]] bool Replay(WithEntries<Record> record, Bytes& state);
   [[nodiscard]] bool WriteWhole(const Record& record, Entries entries);
   [[nodiscard]] bool Rewrite();
+  [[nodiscard]] bool Wrote(Status outcome);
   void MarkSaved();
 
   io::Directory& directory_;
@@ -77,6 +80,7 @@ class LogFile {
   bool seen_saved_ = false;
   bool head_saved_ = true;  // term_ and witnessed_.
   LogIndex saved_through_ = 0;
+  std::optional<Error> write_error_;
   bool torn_ = false;  // The file may end in part of a record, so nothing can be appended.
   std::size_t state_bytes_ = 0;
   std::size_t appended_bytes_ = 0;  // Since the last snapshot.

@@ -85,6 +85,8 @@ class RaftMember final : public Member {
     if (Leading()) steering_.Step(nodes);
   }
 
+  [[nodiscard]] std::optional<Error> TakeWriteError() override { return file_.TakeWriteError(); }
+
   [[nodiscard]] Seat seat() const override { return {self_, replica_.seat()}; }
   [[nodiscard]] bool HasLog() const override { return !log().empty(); }
   [[nodiscard]] std::uint64_t term() const override { return file_.term(); }

@@ -38,6 +38,9 @@ class Member {
   // its own node is unfit. `nodes` lists every node. Call it about every 100 ms.
   virtual void Steer(const std::vector<Candidate>& nodes, Instant now) = 0;
 
+  // Why the log could not be written, if that has happened since this was last asked.
+  [[nodiscard]] virtual std::optional<Error> TakeWriteError() = 0;
+
   // Changes at a refounding, and when the log cannot be written.
   [[nodiscard]] virtual Seat seat() const = 0;
   [[nodiscard]] virtual bool HasLog() const = 0;

@@ -32,8 +32,6 @@ constexpr Duration kStrayPatienceWhenFull = 5s;
 // more of it there is. This gives audits about 1% of the thread.
 constexpr Duration kRestPerFragment = 25us;
 
-constexpr Duration kWarningPeriod = 60s;
-
 }  // namespace
 
 Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, const Feed& feed,

@@ -1,6 +1,8 @@
 // Wires a node's parts together, and hands each message and each applied entry to the right ones.
 #include "node/node.h"
 
+#include <spdlog/spdlog.h>
+
 #include "core/ledger.h"
 #include "node/control_port.h"
 #include "node/enrolment.h"
@@ -213,6 +215,10 @@ class StagingNode final : public Node {
     const Timeouts timeouts(state());
     member_->ExpectDelay(timeouts.slack);
     member_->Tick(now);
+    if (const auto error = member_->TakeWriteError(); error && warnings_.Due(now, kWarningPeriod)) {
+      spdlog::error("this node cannot vote until it can write the ledger's log: {}",
+                    error->message);
+    }
     FollowLeadership();
     if (leader_) leader_->Tick();
     peers_.Tick();
@@ -249,6 +255,7 @@ class StagingNode final : public Node {
   std::uint64_t route_ = 0;
   Pace audits_;
   Pace heartbeats_;
+  Pace warnings_;
   io::Lifetime lifetime_;
 };
 

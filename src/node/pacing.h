@@ -7,6 +7,9 @@
 
 namespace sluice::node {
 
+// How often a lasting trouble is logged.
+inline constexpr Duration kWarningPeriod = 60s;
+
 // Says yes at most once a period.
 class Pace {
  public:

@@ -253,6 +253,18 @@ TEST_F(Membership, ARollingUpgradeReplacesEveryNode) {
   AwaitProtected();
 }
 
+using VanishedLog = ClusterTest;
+
+TEST_F(VanishedLog, IsReportedByItsNode) {
+  Start();
+  AwaitProtected();
+  const std::filesystem::path folder = cluster().DataDirs(1).front() / "log";
+  std::filesystem::remove_all(folder);
+  const Writer writer = Must(Connect().OpenWriter("ocean", 0));
+  EXPECT_TRUE(Eventually([&] { return cluster().Log(1).find(folder) != std::string::npos; }));
+  EXPECT_NE(cluster().Log(1).find("cannot vote"), std::string::npos);
+}
+
 // Data that two voters held is out of reach.
 class PastTheParity : public FlowTest {
  protected:
