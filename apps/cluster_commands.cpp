@@ -37,19 +37,37 @@ class Up {
   }
 
   Status Run() {
+    if (!launch::IsLocalCluster(folder_)) {
+      if (Status prepared = PrepareToFound(); !prepared) return prepared;
+    }
+    const io::Descriptor turn = launch::TakeTurn(folder_);
     auto cluster = LocalCluster::Open(ThisProgram(), folder_);
     if (cluster) return Resume(*cluster).map([&] { Announce(*cluster); });
     if (cluster.error().code != Code::kUnavailable) return Fail(cluster.error());
-    RequireUsage(wire::CheckFounding(options_.nodes, options_.policy));
-    if (!Given("--memory")) {
-      options_.memory =
-          std::min(kGiB, launch::DefaultMemory(launch::FindMemoryLimit(), options_.nodes));
+    // Unlike a dead run's leftovers, these may be the key to nodes that run elsewhere.
+    if (wire::ReadClusterFile(folder_) && launch::NodeFolder::FindAll(folder_).empty()) {
+      return Fail(Code::kConflict,
+                  "{} holds another cluster's file and key: choose another "
+                  "folder, or discard them with `sluice down`",
+                  Quoted(folder_));
     }
     return LocalCluster::Create(ThisProgram(), folder_, options_, wait_).map(Announce);
   }
 
  private:
   [[nodiscard]] bool Given(const char* flag) const { return app_->count(flag) > 0; }
+
+  // A turn needs the folder, and a cluster that cannot be should not leave one behind.
+  Status PrepareToFound() {
+    RequireUsage(wire::CheckFounding(options_.nodes, options_.policy));
+    const launch::MemoryLimit limit = launch::FindMemoryLimit();
+    if (!Given("--memory")) {
+      options_.memory = std::min(kGiB, launch::DefaultMemory(limit, options_.nodes));
+    }
+    return launch::CheckMemory(options_.memory, options_.nodes, limit).and_then([&] {
+      return launch::CreateFolders(folder_);
+    });
+  }
 
   Status Resume(LocalCluster& cluster) const {
     if (const char* flag = ChangedFlag(cluster.options())) {
@@ -126,13 +144,14 @@ class Add {
   }
 
   Status Run() {
+    const io::Descriptor turn = launch::TakeTurn(folder_);
     auto cluster = LocalCluster::Open(ThisProgram(), folder_);
     if (!cluster) {
       return Fail(Code::kSystem, "{}: `add` is for a cluster that `sluice up` started",
                   cluster.error().message);
     }
     return cluster->Add().and_then([&](NodeId node) {
-      return cluster->WaitUntilReady(wait_).map([&] { fmt::print("{}\n", node); });
+      return cluster->WaitUntilJoined(node, wait_).map([&] { fmt::print("{}\n", node); });
     });
   }
 
@@ -146,6 +165,9 @@ class Down {
   void Define(CLI::App& app) { AddFolder(app, folder_); }
 
   Status Run() {
+    // The hosts of a shared folder each remove their own nodes, all at once.
+    const io::Descriptor turn =
+        launch::IsLocalCluster(folder_) ? launch::TakeTurn(folder_) : io::Descriptor();
     return launch::TakeDown(folder_).map([](const std::vector<std::string>& machines) {
       if (machines.empty()) return;
       fmt::print("Nodes remain on {} other machines, such as {}: `sluice down` must run on each\n",

@@ -90,8 +90,10 @@ class Wait {
   }
 
   Status Run() {
-    if (!folder_.empty()) return launch::Meeting(folder_, run_).AwaitReady(wait_);
-    const std::string path = FindClusterFile(cluster_file_);
+    if (!folder_.empty() && !launch::IsLocalCluster(folder_)) {
+      return launch::Meeting(folder_, run_).AwaitReady(wait_);
+    }
+    const std::string path = folder_.empty() ? FindClusterFile(cluster_file_) : folder_;
     const auto listed = [&] {
       return wire::ReadClusterFile(path).map([](const wire::ClusterFile& file) {
         launch::Awaited awaited;
@@ -187,14 +189,30 @@ class Dismiss {
     const auto client = connection_.Connect();
     if (!client) return Fail(client.error());
     return UpdateClusterFile(*client)
+        .and_then([&] { return AwaitVerdict(*client); })
         .and_then([&] { return Request(*client); })
         .and_then([&] {
           return launch::Retry(connection_.Remaining(), [&] { return CheckGone(*client); });
         })
-        .and_then([&] { return UpdateClusterFile(*client); });
+        .and_then([&] { return UpdateClusterFile(*client); })
+        .map([&] { launch::SeeOff(connection_.cluster_file(), node_, kDrains); });
   }
 
  private:
+  static constexpr bool kDrains = kRequest == &Client::DrainNode;
+
+  // Only a dead node can be removed, and one that has just stopped is not yet declared so.
+  [[nodiscard]] Status AwaitVerdict(const Client& client) const {
+    if (kDrains) return {};
+    return launch::Retry(connection_.Remaining(), [&] {
+      return client.GetStatus(connection_.Remaining()).and_then([&](const auto& status) -> Status {
+        const auto node = std::ranges::find(status.nodes, node_, &NodeStatus::id);
+        if (node == status.nodes.end() || node->up || node->state == NodeState::kDead) return {};
+        return Fail(Code::kNotYet, "node {} is silent, but not yet declared dead", node_);
+      });
+    });
+  }
+
   [[nodiscard]] Status Request(const Client& client) const {
     return (client.*kRequest)(node_, connection_.Remaining());
   }
@@ -213,6 +231,8 @@ class Dismiss {
     if (launch::Interrupted())
       return Fail(Code::kCancelled, "interrupted; node {} is still leaving", node_);
     return client.GetStatus(connection_.Remaining()).and_then([&](const auto& status) -> Status {
+      // A node that has come back empty lists nobody.
+      if (!status.has_quorum) return Fail(Code::kUnavailable, "{}", status.awaiting);
       const auto node = std::ranges::find(status.nodes, node_, &NodeStatus::id);
       if (node == status.nodes.end()) return {};
       // It may have left, been started again and joined anew, all since the last look.

@@ -64,6 +64,37 @@ A mapping holds the open file, and with it the `flock`. The kernel grows a proce
 added, and holds the address space for RCU grace periods while it does (`futex_ref_drop`), which fits these figures.
 The test kills nodes moments after they start. The lock now has a descriptor of its own.
 
+## Following the manual in unusual orders
+
+Scripts ran the documented commands against local clusters of 3 to 6 nodes of 64 MiB, with steps in memory and on flash,
+and compared every byte afterwards.
+
+| Sequence | What happened | Now |
+|---|---|---|
+| Two of three nodes are killed, then restarted from a shell outside their Slurm job | The run's name was `default`, so both deleted their data at once. Every step was lost | Refused while the old cluster answers |
+| Stop, `mv` the folder, `up` | The record held the flash folder's old path. Spilled steps read as lost, and `down` left them | A data folder inside the node's own is found there |
+| `add`, whose node cannot start | Exit code 0 and an id: only running nodes were awaited | Fails with the node's last words |
+| Two `up` at once | In 2 of 3 tries each spoiled the other's cluster | They take turns, by `flock` on the folder |
+| Two `add` at once | Both printed the same id, for one node | The same |
+| `rm -r` the folder, then `down` | Exit code 0, and the nodes ran on with their memory | A node also holds a lock in its memory folder |
+| `rm cluster.key`, `down`, `up` | `down` left `local.json`, so `up` failed for good | Removed |
+| `down` with read-only flash | It stopped at the first node, and left the others' memory | It removes what it can, then fails |
+| `drain` off read-only flash, then `up` | The node failed to delete its files before it recorded its removal, so it was started again | It records that first |
+| `drain`, then `add` at once | A new id, as the drained process had 250 ms left to live | `drain` waits for a local process |
+| `drain` or `remove` of a stopped node, then `up` | It was started again | Its record is marked. `drain` also deletes its data, as the history check insisted. `remove` keeps it, in case of a mistake |
+| `kill -9`, then `remove` at once | "is up, not dead", while `status` showed it down | `remove` waits for the verdict |
+| `node --parity 2` in a run founded with 1 | Ignored | Refused |
+| `wait --dir` on a folder of `up` | Waited out its time for a run that nobody had started | Waits for that cluster |
+
+For the first, the old record could have been kept until the new run is founded. That needs two records in a folder, and
+asking costs only a second at the start of a job that finds leftovers. Looking at the other nodes' locks does not work:
+a node of the new run holds its lock before it has rewritten its record. Refusing every change of name would make a
+killed job hinder the next.
+
+No byte was lost by removing a node of three and adding one, a drain off vanished or read-only flash, a restart with
+less `--flash` than was in use, or a second process under a running node's id. A `kill -9` of `up` in its first
+milliseconds can leave a key or a draft file that `down` does not remove; they hinder nothing.
+
 ## The default memory
 
 Three quarters of a cgroup's limit, and half of a bare machine. The cgroup is also charged for socket buffers and page

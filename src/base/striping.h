@@ -27,6 +27,8 @@ struct StripePolicy {
   std::uint32_t parity = 1;  // Losses survived. 0 is only for measuring what protection costs.
   std::uint32_t min_fragment_bytes = 64 * kKiB;   // A small put gets fewer fragments instead.
   std::uint32_t max_fragment_bytes = 256 * kKiB;  // A large put gets more stripes instead.
+
+  bool operator==(const StripePolicy&) const = default;
 };
 
 // Data fragments in a full stripe over `domains` failure domains; 0 if no put can be protected.

@@ -1,6 +1,8 @@
 #include "launch/local_cluster.h"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -108,10 +110,7 @@ Status LocalCluster::Up(Timeout timeout) {
   const auto start_missing = [&]() -> Result<Awaited> {
     for (std::uint32_t node = 0; node < options_.nodes; ++node) {
       if (Pid(node) || Folder(node).WasRemoved()) continue;
-      if (!started.insert(node).second) {
-        return Fail(Code::kSystem, "node {} stopped as it was starting: {}", node,
-                    LastWords(CrashOutput(node)));
-      }
+      if (!started.insert(node).second) return Fail(FailedToStart(node));
       if (Status spawned = Start(node); !spawned) return Fail(spawned.error());
     }
     return Running();
@@ -122,6 +121,15 @@ Status LocalCluster::Up(Timeout timeout) {
 Status LocalCluster::WaitUntilReady(Timeout timeout) {
   return AwaitCluster(
       cluster_file(), [&] { return Running(); }, timeout);
+}
+
+Status LocalCluster::WaitUntilJoined(NodeId started, Timeout timeout) {
+  const auto with_it = [&]() -> Result<Awaited> {
+    Awaited running = Running();
+    if (!running.contains(started)) return Fail(FailedToStart(started));
+    return running;
+  };
+  return AwaitCluster(cluster_file(), with_it, timeout);
 }
 
 Status LocalCluster::StopAll() {
@@ -163,8 +171,9 @@ Status LocalCluster::Restart(NodeId node) {
 
 Result<NodeId> LocalCluster::Add() {
   for (std::uint32_t node = 0; node < options_.nodes; ++node) {
-    if (Folder(node).WasRemoved() && !Pid(node))
-      return Start(node).map([&] { return NodeId(node); });
+    if (!Folder(node).WasRemoved() || Pid(node)) continue;
+    const Status started = Folder(node).SetRemoved(false).and_then([&] { return Start(node); });
+    return started.map([&] { return NodeId(node); });
   }
   const NodeId node = options_.nodes;
   return wire::CheckFounding(node + 1, options_.policy)
@@ -265,6 +274,11 @@ Awaited LocalCluster::Running() const {
   return running;
 }
 
+Error LocalCluster::FailedToStart(NodeId node) const {
+  return {Code::kSystem, fmt::format("node {} stopped as it was starting: {}", node,
+                                     LastWords(CrashOutput(node)))};
+}
+
 Status LocalCluster::Signal(NodeId node, int signal) const {
   const auto pid = Pid(node);
   if (pid && ::kill(*pid, signal) == 0) return {};
@@ -279,6 +293,12 @@ Status LocalCluster::End(NodeId node, int signal) {
 
 void LocalCluster::Reap(NodeId node) {
   if (const auto child = children_.extract(node)) ::waitpid(child.mapped(), nullptr, WNOHANG);
+}
+
+io::Descriptor TakeTurn(const fs::path& folder) {
+  io::Descriptor turn(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (turn) ::flock(turn.get(), LOCK_EX);
+  return turn;
 }
 
 }  // namespace launch

@@ -57,6 +57,8 @@ class LocalCluster {
   [[nodiscard]] Status Up(Timeout timeout = kStartTimeout);
   // Waits until there is a quorum and every running node takes puts. An error names the node.
   [[nodiscard]] Status WaitUntilReady(Timeout timeout = kStartTimeout);
+  // The same, but it fails if `started`, which was started just now, stops instead.
+  [[nodiscard]] Status WaitUntilJoined(NodeId started, Timeout timeout);
   // Stops every node, keeping its data.
   [[nodiscard]] Status StopAll();
   // Stops every node and removes the cluster's data, shared memory and files.
@@ -91,6 +93,7 @@ class LocalCluster {
   [[nodiscard]] Status Save() const;
   [[nodiscard]] std::vector<std::string> CommandLine(NodeId node) const;
   [[nodiscard]] Awaited Running() const;
+  [[nodiscard]] Error FailedToStart(NodeId node) const;
   [[nodiscard]] Status Signal(NodeId node, int signal) const;
   [[nodiscard]] Status End(NodeId node, int signal);
   void Reap(NodeId node);
@@ -102,5 +105,9 @@ class LocalCluster {
   std::vector<std::uint16_t> ports_;  // Control, then data, for each node.
   std::map<NodeId, pid_t> children_;  // Started by this object, and not yet reaped.
 };
+
+// Waits until no other process is starting or removing the cluster in `folder`, and keeps others
+// waiting until the result is closed. Does nothing if the folder is missing or cannot be locked.
+[[nodiscard]] io::Descriptor TakeTurn(const std::filesystem::path& folder);
 
 }  // namespace sluice::launch

@@ -1,5 +1,7 @@
 #include "launch/meeting.h"
 
+#include <unistd.h>
+
 #include <cstdlib>
 
 #include "base/text.h"
@@ -21,6 +23,7 @@ Result<wire::ClusterFile> Meeting::Attend(NodeId node, std::uint32_t founders,
     if (cluster) return {};
     if (node != 0) return Fail(cluster.error());
     return Roll(founders).and_then([&](std::vector<Address> addresses) {
+      if (IsLocalCluster(folder_)) ::unlink((folder_ / kLocalFileName).c_str());
       return wire::WriteClusterFile(folder_ / kClusterFileName, {wire::NewCredentials(IdPrefix()),
                                                                  policy, std::move(addresses)});
     });

@@ -9,6 +9,7 @@
 
 #include "launch/machine.h"
 #include "launch/process.h"
+#include "launch/readiness.h"
 #include "wire/settings_file.h"
 
 namespace sluice {
@@ -71,14 +72,14 @@ Status RemoveTree(const fs::path& path) {
   return Fail(wire::FileError("remove", path, error.value()));
 }
 
-// Memory whose node's folder was deleted, or taken over by a node on another machine.
-Status RemoveStrayMemory(const fs::path& cluster_folder) {
-  for (const fs::path& stray : EntriesStartingWith(kSharedMemory, DataPrefixFor(cluster_folder))) {
+// This includes memory whose node's folder was deleted, or taken over from another machine.
+std::vector<fs::path> SharedMemoryOf(const fs::path& cluster_folder) {
+  std::vector<fs::path> found = EntriesStartingWith(kSharedMemory, DataPrefixFor(cluster_folder));
+  std::erase_if(found, [](const fs::path& folder) {
     struct stat info {};
-    if (::lstat(stray.c_str(), &info) != 0 || info.st_uid != ::geteuid()) continue;
-    if (Status removed = RemoveTree(stray); !removed) return removed;
-  }
-  return {};
+    return ::lstat(folder.c_str(), &info) != 0 || info.st_uid != ::geteuid();
+  });
+  return found;
 }
 
 // The machines that have nodes of the cluster. If there are none, its files are removed.
@@ -92,7 +93,7 @@ std::vector<std::string> RemoveClusterFilesIfLast(const fs::path& cluster_folder
       machines.insert(record->machine);
     }
   }
-  if (cluster && machines.empty()) {
+  if ((cluster || IsLocalCluster(cluster_folder)) && machines.empty()) {
     for (const fs::path& file :
          {cluster_file, wire::KeyFileFor(cluster_file), cluster_folder / kLocalFileName}) {
       ::unlink(file.c_str());
@@ -139,8 +140,14 @@ std::optional<pid_t> NodeFolder::Pid() const {
 }
 
 Result<NodeRecord> NodeFolder::Read() const {
-  return wire::ReadJson(path_ / kRecordName, [](const nlohmann::json& document) {
-    return Result<NodeRecord>(document.get<NodeRecord>());
+  return wire::ReadJson(path_ / kRecordName, [&](const nlohmann::json& document) {
+    auto record = document.get<NodeRecord>();
+    for (std::string* folder : {&record.memory_folder, &record.flash_folder}) {
+      const fs::path inside = path_ / fs::path(*folder).filename();
+      std::error_code unreadable;
+      if (!folder->empty() && fs::exists(inside, unreadable)) *folder = fs::absolute(inside);
+    }
+    return Result<NodeRecord>(std::move(record));
   });
 }
 
@@ -151,6 +158,16 @@ Status NodeFolder::Write(const NodeRecord& record) const {
 bool NodeFolder::WasRemoved() const {
   const auto record = Read();
   return record && record->removed;
+}
+
+Status NodeFolder::SetRemoved(bool removed) const {
+  if (WasRemoved() == removed) return {};
+  return Claim().and_then([&](const io::Descriptor& /*lock*/) {
+    auto record = Read();
+    if (!record) return Status();
+    record->removed = removed;
+    return Write(*record);
+  });
 }
 
 bool NodeFolder::IsHere() const {
@@ -173,6 +190,13 @@ Status NodeFolder::Remove() const {
     }
     ::rmdir(path_.c_str());
   });
+}
+
+bool IsLocalCluster(const fs::path& cluster_folder) {
+  const auto has_ports = [](const nlohmann::json& document) -> Result<bool> {
+    return document.contains("options") && document.contains("ports");
+  };
+  return wire::ReadJson(cluster_folder / kLocalFileName, has_ports).value_or(false);
 }
 
 Status RemoveDataFolder(const fs::path& folder) {
@@ -201,18 +225,46 @@ Status CreateFolders(const fs::path& path) {
   return {};
 }
 
+void SeeOff(const fs::path& cluster_file, NodeId node, bool drained) {
+  const NodeFolder folder = NodeFolder::In(wire::ClusterFileIn(cluster_file).parent_path(), node);
+  const auto record = folder.Read();
+  const auto cluster = wire::ReadClusterFile(cluster_file);
+  if (!record || !cluster || record->cluster_id != cluster->credentials.cluster_id) return;
+  if (!folder.IsHere()) return;
+  // The node is out of the cluster however these end.
+  if (const auto pid = folder.Pid()) {
+    std::ignore = Retry(5s, [&]() -> Status {
+      if (IsAlive(*pid)) return Fail(Code::kNotYet, "node {} is still running", node);
+      return {};
+    });
+    if (!folder.WasRemoved()) return;  // That process may have joined anew.
+  }
+  std::ignore = folder.SetRemoved(true)
+                    .and_then([&] { return folder.Claim(); })
+                    .and_then([&](const io::Descriptor& /*lock*/) {
+                      return drained && folder.WasRemoved() ? folder.RemoveData() : Status();
+                    });
+}
+
 Result<std::vector<std::string>> TakeDown(const fs::path& cluster_folder) {
   std::vector<NodeFolder> nodes = NodeFolder::FindAll(cluster_folder);
   std::erase_if(nodes, [](const NodeFolder& node) { return !node.IsHere(); });
-  std::vector<pid_t> pids;
+  std::set<pid_t> pids;
   for (const NodeFolder& node : nodes) {
-    if (const auto pid = node.Pid()) pids.push_back(*pid);
+    if (const auto pid = node.Pid()) pids.insert(*pid);
   }
-  Status status = EndProcesses(pids, SIGTERM);
-  for (const NodeFolder& node : nodes) status = status.and_then([&] { return node.Remove(); });
-  return status.and_then([&] { return RemoveStrayMemory(cluster_folder); }).map([&] {
-    return RemoveClusterFilesIfLast(cluster_folder);
-  });
+  for (const fs::path& memory : SharedMemoryOf(cluster_folder)) {
+    if (const auto pid = NodeFolder(memory).Pid()) pids.insert(*pid);
+  }
+  Status status = EndProcesses(std::vector(pids.begin(), pids.end()), SIGTERM);
+  if (!status) return Fail(status.error());
+  // One failed device must not keep the rest from being freed.
+  const auto note = [&](Status removed) {
+    if (status) status = std::move(removed);
+  };
+  for (const NodeFolder& node : nodes) note(node.Remove());
+  for (const fs::path& memory : SharedMemoryOf(cluster_folder)) note(RemoveTree(memory));
+  return status.map([&] { return RemoveClusterFilesIfLast(cluster_folder); });
 }
 
 }  // namespace launch

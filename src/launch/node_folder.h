@@ -49,10 +49,12 @@ class NodeFolder {
   // Who holds the lock, by the kernel's word. Unlike a pid on file, it cannot be a stranger.
   [[nodiscard]] std::optional<pid_t> Pid() const;
 
-  // kUnavailable if no node has started here.
+  // kUnavailable if no node has started here. Data folders inside this one move with it.
   [[nodiscard]] Result<NodeRecord> Read() const;
   [[nodiscard]] Status Write(const NodeRecord& record) const;
   [[nodiscard]] bool WasRemoved() const;
+  // Changes that for a node that is not running. Does nothing if it never ran.
+  [[nodiscard]] Status SetRemoved(bool removed) const;
   // False if the record says that the process and data are on another machine.
   [[nodiscard]] bool IsHere() const;
 
@@ -66,6 +68,9 @@ class NodeFolder {
   std::filesystem::path path_;
 };
 
+// Whether `sluice up` made the cluster in this folder.
+[[nodiscard]] bool IsLocalCluster(const std::filesystem::path& cluster_folder);
+
 // Each leaves alone a path that DataFolderName did not make.
 [[nodiscard]] Status RemoveDataFolder(const std::filesystem::path& folder);
 [[nodiscard]] Status RemoveDataFolders(const NodeRecord& record);
@@ -74,6 +79,12 @@ class NodeFolder {
 [[nodiscard]] Status CreatePrivateFolder(const std::filesystem::path& path);
 // Creates a folder and its parents as mkdir -p would.
 [[nodiscard]] Status CreateFolders(const std::filesystem::path& path);
+
+// For a node that the ledger has just removed, if it ran on this machine from a folder beside the
+// cluster file. Gives its process a moment to exit, so that its id is free on return. One that was
+// not running never heard, so its record is told instead, and its data is deleted if it was
+// `drained`. After a mistaken `remove`, that data may be the last copy.
+void SeeOff(const std::filesystem::path& cluster_file, NodeId node, bool drained);
 
 // Stops the nodes of `cluster_folder` that run on this machine and removes their data. The
 // cluster's own files go with its last node. Returns the machines that still have nodes.

@@ -16,6 +16,7 @@
 #include "launch/node_folder.h"
 #include "launch/process.h"
 #include "node/daemon.h"
+#include "sluice/client.h"
 
 namespace sluice::launch {
 namespace {
@@ -81,11 +82,31 @@ class NodeProcess {
     const auto last = folder_.Read();
     if (!last && last.error().code != Code::kUnavailable) return Fail(last.error());
     if (last && (!Meets() || last->run == options_.run)) return Resume(*last);
+    // Outside its Slurm job, the command that should restart a node names another run.
+    if (last && StillServes(*last)) {
+      return Fail(Code::kConflict,
+                  "{} holds a running cluster that is not run {}: restart this node with {}, or "
+                  "discard that cluster with `sluice down`",
+                  Quoted(options_.shared_dir.native()), Quoted(options_.run),
+                  last->founders == 0 ? "its own command" : "--run " + Quoted(last->run));
+    }
     record_.id = options_.id;
     record_.machine = HostName();
     record_.run = options_.run;
     record_.founders = options_.founders;
     return folder_.IsHere() ? folder_.RemoveData() : Status();
+  }
+
+  // Whether a node of the cluster that `last` belonged to answers.
+  [[nodiscard]] bool StillServes(const NodeRecord& last) const {
+    const auto is_current = [&] {
+      const auto cluster = wire::ReadClusterFile(options_.shared_dir);
+      return cluster && cluster->credentials.cluster_id == last.cluster_id;
+    };
+    // The client follows the file, which a new run may replace meanwhile.
+    return is_current() &&
+           Client::Connect({.cluster_file = options_.shared_dir, .connect_timeout = 1s}) &&
+           is_current();
   }
 
   Status Resume(const NodeRecord& last) {
@@ -137,6 +158,11 @@ class NodeProcess {
                   Quoted(options_.run));
     }
     if (!cluster) return Fail(cluster.error());
+    if (options_.policy != StripePolicy() && options_.policy != cluster->policy) {
+      return Fail(Code::kConflict,
+                  "run {} was founded with other stripes ({}+{}): give the same options, or none",
+                  Quoted(options_.run), cluster->policy.data, cluster->policy.parity);
+    }
     cluster_ = std::move(*cluster);
     return {};
   }
@@ -146,8 +172,9 @@ class NodeProcess {
     const MemoryLimit limit = FindMemoryLimit();
     if (record_.memory == 0) record_.memory = DefaultMemory(limit, NodesHere());
     std::error_code unreadable;
-    const bool kept = !record_.memory_folder.empty() &&
-                      fs::exists(fs::path(record_.memory_folder) / "arena", unreadable);
+    const std::uint64_t arena_bytes =
+        fs::file_size(fs::path(record_.memory_folder) / "arena", unreadable);
+    const bool kept = !record_.memory_folder.empty() && !unreadable;
     if (kept && record_.memory != options_.memory.value_or(record_.memory)) {
       return Fail(Code::kConflict,
                   "this node holds data under --memory {}: to resize it, drain it first",
@@ -159,6 +186,11 @@ class NodeProcess {
         node::ShareMemory(record_.memory, cluster_.founders.size(), options_.ledger_memory);
     if (!shares) return Fail(shares.error());
     shares_ = *shares;
+    if (kept && arena_bytes != 0 && arena_bytes != shares_.arena_bytes) {
+      return Fail(Code::kConflict,
+                  "this node holds data under another --ledger-memory, or from another release: "
+                  "start it as before, and drain it first");
+    }
     if (kept) return OpenMemoryIn(fs::path(record_.memory_folder).parent_path());
     if (!options_.memory_dir.empty()) return OpenMemoryIn(fs::absolute(options_.memory_dir));
     const Status shared = OpenMemoryIn(kSharedMemory);
@@ -171,9 +203,12 @@ class NodeProcess {
   }
 
   Status OpenMemoryIn(const fs::path& parent) {
-    return Reserve(parent, "memory", record_.memory_folder).and_then([&] {
-      return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes);
-    });
+    return Reserve(parent, "memory", record_.memory_folder)
+        .and_then([&] { return NodeFolder(record_.memory_folder).Claim(); })
+        .and_then([&](io::Descriptor lock) {
+          memory_lock_ = std::move(lock);
+          return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes);
+        });
   }
 
   Status OpenFlash() {
@@ -229,8 +264,11 @@ class NodeProcess {
   Status Leave(Daemon::Exit how) {
     if (how == Daemon::Exit::kStopped) return {};
     record_.removed = how == Daemon::Exit::kRemoved;
-    // From the record in memory: a dead owner's folder may have been deleted already.
-    return RemoveDataFolders(record_).and_then([&] { return folder_.Write(record_); });
+    // Neither waits on the other's success: a drained node's flash may have failed, and a dead
+    // owner's folder may have been deleted already.
+    Status written = folder_.Write(record_);
+    if (Status removed = RemoveDataFolders(record_); !removed) return removed;
+    return written;
   }
 
   const NodeOptions& options_;
@@ -239,6 +277,7 @@ class NodeProcess {
   node::MemoryShares shares_;
   wire::ClusterFile cluster_;
   std::string bind_host_;
+  io::Descriptor memory_lock_;  // Leads `sluice down` to this process once `folder_` is deleted.
   std::optional<Daemon> daemon_;
 };
 

@@ -74,12 +74,6 @@ void AddNodes(const NodeAddresses& nodes, json& document) {
   }
 }
 
-std::filesystem::path FileIn(const std::filesystem::path& file_or_folder) {
-  std::error_code unreadable;  // Opening then says why.
-  return is_directory(file_or_folder, unreadable) ? file_or_folder / kClusterFileName
-                                                  : file_or_folder;
-}
-
 Status Validate(const ClusterFile& file) {
   if (!IsWord(file.credentials.cluster_id, kMaxIdBytes, "-_")) {
     return Fail(Code::kInvalidArgument, "cluster_id must be 1 to {} letters, digits or dashes",
@@ -170,6 +164,12 @@ Credentials NewCredentials(std::string_view id_prefix) {
   return credentials;
 }
 
+std::filesystem::path ClusterFileIn(const std::filesystem::path& file_or_folder) {
+  std::error_code unreadable;  // Opening then says why.
+  return is_directory(file_or_folder, unreadable) ? file_or_folder / kClusterFileName
+                                                  : file_or_folder;
+}
+
 std::filesystem::path KeyFileFor(const std::filesystem::path& path) {
   std::filesystem::path key_file = path;
   if (key_file.extension() == ".json") key_file.replace_extension();
@@ -177,7 +177,7 @@ std::filesystem::path KeyFileFor(const std::filesystem::path& path) {
 }
 
 Result<ClusterFile> ReadClusterFile(const std::filesystem::path& file_or_folder) {
-  const std::filesystem::path path = FileIn(file_or_folder);
+  const std::filesystem::path path = ClusterFileIn(file_or_folder);
   return ReadJson(path, [&](const json& document) -> Result<ClusterFile> {
     if (document.at("format") != kFormat) {
       return Fail(Code::kInvalidArgument, "Sluice {} reads only cluster files with \"format\": {}",
@@ -221,7 +221,7 @@ Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& fi
 
 Status ListNodes(const std::filesystem::path& file_or_folder, const NodeAddresses& nodes) {
   std::error_code error;
-  const std::filesystem::path path = canonical(FileIn(file_or_folder), error);
+  const std::filesystem::path path = canonical(ClusterFileIn(file_or_folder), error);
   if (error) return Fail(FileError("read", file_or_folder, error.value()));
   return ReadJson(path, [&](json document) -> Status {
     const std::filesystem::perms allowed = status(path, error).permissions();

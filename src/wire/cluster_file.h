@@ -35,6 +35,8 @@ inline constexpr const char* kClusterFileName = "cluster.json";
 [[nodiscard]] Status CheckFounding(std::size_t nodes, const StripePolicy& policy);
 // A random key, and a random id that starts with `id_prefix`.
 [[nodiscard]] Credentials NewCredentials(std::string_view id_prefix = "");
+// A folder stands for the cluster file in it.
+[[nodiscard]] std::filesystem::path ClusterFileIn(const std::filesystem::path& file_or_folder);
 // The key file that WriteClusterFile puts beside `path`.
 [[nodiscard]] std::filesystem::path KeyFileFor(const std::filesystem::path& path);
 

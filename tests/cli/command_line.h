@@ -70,14 +70,14 @@ class Deployment {
   [[nodiscard]] nlohmann::json Status() const {
     return nlohmann::json::parse(Output(Run("status --json --wait 90s")));
   }
-  // Step 0 of "ocean", from one participant, for one consumer.
-  void Put(const std::string& bytes) const {
-    Output(Run(
-        fmt::format("declare ocean 0 --bytes {} --participants 1 --consumers 1", bytes.size())));
-    Output(Run("put ocean 0 --participant 0 --offset 0 -", bytes));
+  // A step of "ocean", from one participant, for one consumer.
+  void Put(const std::string& bytes, int step = 0) const {
+    Output(Run(fmt::format("declare ocean {} --bytes {} --participants 1 --consumers 1", step,
+                           bytes.size())));
+    Output(Run(fmt::format("put ocean {} --participant 0 --offset 0 -", step), bytes));
   }
-  [[nodiscard]] bool Holds(const std::string& bytes) const {
-    return Output(Run("get ocean 0 --consumer 0 -o -")) == bytes;
+  [[nodiscard]] bool Holds(const std::string& bytes, int step = 0) const {
+    return Output(Run(fmt::format("get ocean {} --consumer 0 -o -", step))) == bytes;
   }
   [[nodiscard]] std::vector<std::filesystem::path> DataDirs() const {
     std::vector<std::filesystem::path> folders;

@@ -1,6 +1,7 @@
 // up, add, drain, remove and down.
 
 #include <csignal>
+#include <list>
 
 #include "cli/command_line.h"
 #include "launch/process.h"
@@ -87,6 +88,59 @@ TEST(Up, RecoversTheDataAfterEveryNodeIsKilled) {
   EXPECT_TRUE(cluster.Holds(data));
 }
 
+TEST(Up, FindsTheSpilledStepsOfAFolderThatWasMoved) {
+  const Deployment before;
+  Output(before.InFolder("up --nodes 3 --memory 64MiB --flash 128MiB"));
+  const std::string data = Noise(8 * kMiB);
+  constexpr int kSteps = 10;  // More than memory holds.
+  for (int step = 0; step < kSteps; ++step) before.Put(data, step);
+  Kill(Pids(before));
+
+  const Deployment after;
+  fs::rename(before.folder(), after.folder());
+  Output(after.InFolder("up"));
+  for (int step = 0; step < kSteps; ++step) EXPECT_TRUE(after.Holds(data, step));
+  Output(after.InFolder("down"));
+  EXPECT_TRUE(fs::is_empty(after.folder()));
+}
+
+// What each printed, of commands that are started at once and must all succeed.
+Words RunAtOnce(const Deployment& cluster, const std::string& line, int count) {
+  std::list<Process> commands;
+  while (std::ssize(commands) < count) {
+    commands.emplace_back(SluiceCommand(Line(line, {"--dir", cluster.folder()})));
+  }
+  Words printed;
+  for (Process& command : commands) printed.push_back(Output(command.Wait()));
+  return printed;
+}
+
+TEST(Up, AndAddTakeTurnsInOneFolder) {
+  const Deployment cluster;
+  RunAtOnce(cluster, "up --memory 64MiB --wait 90s", 4);
+  EXPECT_THAT(RunAtOnce(cluster, "add", 3), testing::UnorderedElementsAre("3\n", "4\n", "5\n"));
+  Output(cluster.InFolder("wait --wait 90s"));
+  EXPECT_EQ(Pids(cluster).size(), 6U);
+}
+
+TEST(Up, LeavesTheFilesOfInitAlone) {
+  const Deployment cluster;
+  Output(cluster.InFolder("init a:1 b:1 c:1"));
+  const std::string before = cluster.scratch().Read(cluster.cluster_file());
+  EXPECT_TRUE(Exits(cluster.InFolder(kUp), 1, {"another cluster's file"}));
+  EXPECT_EQ(cluster.scratch().Read(cluster.cluster_file()), before);
+}
+
+TEST(Add, FailsIfItsNodeCannotStart) {
+  const Deployment cluster;
+  const std::string flash = cluster.scratch() / "flash";
+  Output(RunSluice(Line(kUp, {"--flash-dir", flash, "--dir", cluster.folder()})));
+  Output(cluster.Run("drain 3 --wait 90s"));
+  fs::remove_all(flash);
+  cluster.scratch().Write("flash", "");
+  EXPECT_TRUE(Exits(cluster.InFolder("add"), 1, {"node 3", flash}));
+}
+
 TEST(Up, NamesTheNodeThatCannotStartAndLeavesNothing) {
   const Deployment cluster;
   const std::string file = cluster.scratch().Write("not-a-folder", "");
@@ -134,9 +188,43 @@ TEST(Down, RemovesADeadClustersMemoryEvenAfterItsFolderIsDeleted) {
   EXPECT_THAT(data, Each(Not(Exists())));
 }
 
+TEST(Down, StopsTheNodesOfAFolderThatWasDeleted) {
+  const Deployment cluster;
+  Output(cluster.InFolder(kUp));
+  const std::vector<pid_t> pids = Pids(cluster);
+  fs::remove_all(cluster.folder());
+  Output(cluster.InFolder("down"));
+  EXPECT_TRUE(std::ranges::none_of(pids, launch::IsAlive));
+  Kill(pids);
+}
+
+TEST(Down, ClearsAFolderWhoseKeyIsGone) {
+  const Deployment cluster;
+  Output(cluster.InFolder(kUp));
+  fs::remove(cluster.folder() + "/cluster.key");
+  Output(cluster.InFolder("down"));
+  EXPECT_TRUE(fs::is_empty(cluster.folder()));
+}
+
+TEST(Down, AndDrainDoWhatTheyCanWhenFlashCannotBeRemoved) {
+  const Deployment cluster;
+  const std::string flash = cluster.scratch() / "flash";
+  Output(RunSluice(Line(kUp, {"--flash-dir", flash, "--dir", cluster.folder()})));
+  const std::vector<fs::path> data = cluster.DataDirs();
+  fs::remove_all(flash);
+  fs::create_symlink(flash, flash);  // A loop stops even root.
+
+  Output(cluster.Run("drain 3 --wait 90s"));
+  Output(cluster.InFolder("up"));
+  EXPECT_EQ(Pids(cluster).size(), 3U);
+  EXPECT_TRUE(Exits(cluster.InFolder("down"), 1, {flash}));
+  fs::remove(flash);
+  EXPECT_THAT(data, Each(Not(Exists())));
+}
+
 void Drain(const Deployment& cluster, int node, pid_t pid) {
   Output(cluster.Run(fmt::format("drain {} --wait 90s", node)));
-  EXPECT_TRUE(Eventually([&] { return !launch::IsAlive(pid); }));
+  EXPECT_FALSE(launch::IsAlive(pid));
 }
 
 TEST(Membership, EveryNodeCanBeReplacedInTurn) {
@@ -182,9 +270,24 @@ TEST(Membership, OnlyADeadNodeCanBeRemovedOutright) {
   EXPECT_TRUE(Exits(cluster.Run("remove 9"), 1, {"9"}));
   EXPECT_TRUE(Exits(cluster.Run("remove 3"), 1, {"3"}));
   Kill({Pids(cluster).at(3)});
-  ASSERT_TRUE(Eventually([&] { return cluster.Status().at("nodes").at(3).at("state") == "dead"; }));
   Output(cluster.Run("remove 3"));
+  Output(cluster.InFolder("up"));
   EXPECT_EQ(Pids(cluster).size(), 3U);
+}
+
+TEST(Membership, ANodeThatWasDrainedWhileDownStaysOut) {
+  const Deployment cluster;
+  Output(cluster.InFolder(kUp));
+  const std::string data = Noise(3 * kMiB);
+  cluster.Put(data);
+  const fs::path memory = cluster.Status().at("nodes").at(1).at("data_dirs").at(0);
+  Kill({Pids(cluster).at(1)});
+  Output(cluster.Run("drain 1 --wait 90s"));
+  EXPECT_THAT(memory, Not(Exists()));
+  Output(cluster.InFolder("up"));
+  EXPECT_EQ(Pids(cluster).size(), 3U);
+  EXPECT_EQ(Output(cluster.InFolder("add")), "1\n");
+  EXPECT_TRUE(cluster.Holds(data));
 }
 
 TEST(Manual, ItsFirstExampleRuns) {

@@ -96,6 +96,35 @@ TEST_F(Nodes, KilledTogetherTheyRecoverInTheSameJobAndStartAfreshInTheNext) {
   EXPECT_THAT(old_data, Each(Not(Exists())));
 }
 
+TEST_F(Nodes, KeepTheirDataIfRestartedUnderAnotherNameWhileTheirRunGoesOn) {
+  StartJob("100");
+  cluster.Put("hello");
+  processes.erase(std::next(processes.begin()), processes.end());
+  for (const char* id : {"0", "1"}) {
+    const Words command = InJob("101", fmt::format("node --nodes 3 --wait 0 --id {}", id));
+    EXPECT_TRUE(Exits(Process(command).Wait(), 1, {"--run '100'"}));
+  }
+  for (const int task : {0, 1}) StartTask(task, "100");
+  EXPECT_TRUE(cluster.Holds("hello"));
+}
+
+TEST_F(Nodes, TakeOverTheFolderOfADeadLocalCluster) {
+  Output(cluster.InFolder("up --memory 64M"));
+  Must(Must(launch::LocalCluster::Open(SluiceProgram(), cluster.folder())).StopAll());
+  StartJob("100");
+  EXPECT_TRUE(Exits(cluster.InFolder("add"), 1, {"that `sluice up` started"}));
+}
+
+TEST_F(Nodes, RefuseOtherStripesOrAnotherLedgerOnARestart) {
+  StartJob("100");
+  processes.pop_back();
+  const auto restart = [&](const std::string& options) {
+    return Process(InJob("100", "node --nodes 3 --id 0 --interface lo " + options)).Wait();
+  };
+  EXPECT_TRUE(Exits(restart("--parity 2"), 1, {"other stripes (8+1)"}));
+  EXPECT_TRUE(Exits(restart("--ledger-memory 20M"), 1, {"--ledger-memory"}));
+}
+
 TEST_F(Nodes, DoNotFoundAnewOverTheirDataWhileTheKeyIsMissing) {
   StartJob("100");
   cluster.Put("hello");
@@ -144,12 +173,13 @@ TEST_F(Nodes, AreDrainedAgainIfTheyReturnUnseen) {
   ASSERT_TRUE(listed_as("up"));
   cluster.Put(Noise(8 * kMiB));
 
-  // The drain needs every other node, so it cannot end before its command is paused.
-  processes.front().Signal(SIGSTOP);
+  // The drain needs every other node, so it cannot end before its command is paused. A node
+  // that was only silent would hold that command's first look until it was declared dead.
+  processes.pop_front();
   Process drain(SluiceCommand(Line("drain 3 --wait 90s", {"--cluster", cluster.cluster_file()})));
   ASSERT_TRUE(listed_as("draining"));
   drain.Signal(SIGSTOP);
-  processes.front().Signal(SIGCONT);
+  StartTask(2, "100");
   EXPECT_TRUE(Exits(leaving.Wait(), 0));
   StartTask(3, "100");
   ASSERT_TRUE(listed_as("up"));

@@ -212,10 +212,8 @@ class Faults:
         self._cluster.await_health(has_a_dead_node)
         self._cluster.dismiss("remove", nodes[0]["id"])
         self._log.write("left", node=nodes[0]["id"], remains=[])
-        # `up` knows nothing of the removal, and starts an empty node under the same id.
-        self._log.write("joining")
+        self._join()
         self._restart()
-        self._log.write("joined", node=nodes[0]["id"])
 
     def _join(self) -> None:
         self._log.write("joining")
