@@ -102,8 +102,10 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
     if (!node.dead && now_ - watch.since > Timeouts(state_).dead) {
       commands.emplace_back(core::DeclareDead{receipt});
     }
-    if (node.draining && node.stored_bytes == 0 &&
-        std::ranges::count(voters, receipt.node, &consensus::Seat::node) == 0) {
+    // A dead voter keeps its seat while no other node can take it, which may be for ever.
+    const bool votes =
+        !node.dead && std::ranges::count(voters, receipt.node, &consensus::Seat::node) > 0;
+    if (node.draining && node.stored_bytes == 0 && !votes) {
       commands.emplace_back(core::Remove{receipt.node, state_.map_version});
     }
   }

@@ -243,6 +243,16 @@ TEST_F(Membership, ADrainedLeaderLeavesEverythingProtected) {
   Must(cluster().Wipe(Leader()));
 }
 
+TEST_F(Membership, ADeadVoterIsDrainedWithNoNodeToTakeItsVote) {
+  StartLoaded({.nodes = 5});
+  AwaitStatus("all to vote", [](const ClusterStatus& now) { return Voters(now).size() == 5; });
+  Must(cluster().Kill(4));
+  AwaitNode(4, NodeState::kDead);
+  Drain(4);
+  AwaitProtected();
+  Must(cluster().Wipe(Leader()));
+}
+
 TEST_F(Membership, ARollingUpgradeReplacesEveryNode) {
   StartLoaded({.nodes = 3});
   for (NodeId founder = 0; founder < 3; ++founder) {
