@@ -3,7 +3,7 @@
 #include <list>
 
 #include "transfer/checked_read.h"
-#include "transfer/read_plan.h"
+#include "transfer/read_bundles.h"
 #include "transfer/rebuild.h"
 
 namespace sluice::transfer {
@@ -55,7 +55,9 @@ class GetTransfer final : public Job {
       reads_.splice(reads_.begin(), to_rebuild_, to_rebuild_.begin());
       StartRebuild(reads_.begin());
     } else if (!plan_->empty()) {
-      StartRead(reads_.emplace(reads_.begin(), plan_->Next()));
+      for (FragmentRead& wanted : plan_->Next(context_.window.limit_bytes())) {
+        StartRead(reads_.emplace(reads_.begin(), std::move(wanted)));
+      }
     } else if (reads_.empty()) {
       Finish({});
     } else {
@@ -77,7 +79,7 @@ class GetTransfer final : public Job {
   void StartRead(Reads::iterator read) {
     FragmentRead& wanted = read->wanted;
     const std::optional<std::uint32_t> copy = ChooseCopy(wanted);
-    if (!copy) return StartRebuild(read);
+    if (!copy) return QueueRebuild(read);
     wanted.fragment = *copy;
     const NodeId node = wanted.placement->nodes[*copy];
     const FragmentId id{job_.generation, wanted.placement->put, *copy};
@@ -85,7 +87,7 @@ class GetTransfer final : public Job {
       read->share = context_.window.Take(wanted.selected_bytes);
       read->direct.emplace(context_, node, wire::ReadSelection{id, wanted.Selection()},
                            [this, read, node](const Answer& answer, ByteView selection) {
-                             if (!Succeeded(answer)) return QueueRebuild(read, answer);
+                             if (!Succeeded(answer)) return OnFailure(read, answer);
                              read->share.Met(context_.links.ReturnDelay(node));
                              read->wanted.CopyFromSelection(selection);
                              Retire(read);
@@ -95,16 +97,20 @@ class GetTransfer final : public Job {
       read->direct.emplace(
           context_, node, wire::ReadBlocks{id, wanted.hull_offset, wanted.hull_bytes},
           wanted.HullTarget(), [this, read, node](const Answer& answer, ByteView hull) {
-            if (!Succeeded(answer)) return QueueRebuild(read, answer);
+            if (!Succeeded(answer)) return OnFailure(read, answer);
             read->share.Met(context_.links.ReturnDelay(node));
             OnHull(read, hull);
           });
     }
   }
 
-  // A rebuild moves several times the bytes, so it waits for room in the window again.
-  void QueueRebuild(Reads::iterator read, const Answer& answer) {
+  void OnFailure(Reads::iterator read, const Answer& answer) {
     read->failure.emplace(answer);
+    QueueRebuild(read);
+  }
+
+  // A rebuild moves several times the bytes, so it waits for room in the window again.
+  void QueueRebuild(Reads::iterator read) {
     read->share = {};
     to_rebuild_.splice(to_rebuild_.end(), reads_, read);
     Wake();
@@ -147,7 +153,7 @@ class GetTransfer final : public Job {
   GetJob job_;
   DataPath::Done<void> done_;
   std::uint64_t random_;
-  std::optional<ReadPlan> plan_;
+  std::optional<ReadBundles> plan_;
   Reads reads_;  // under way
   Reads to_rebuild_;
 };

@@ -43,6 +43,8 @@ class Window {
 
   explicit Window(io::Loop& loop);
 
+  [[nodiscard]] std::uint64_t limit_bytes() const { return limit_bytes_; }
+
   // For a job's Step. Never refuses, so the last step before the window shuts may overshoot it.
   [[nodiscard]] Share Take(std::uint64_t bytes) { return Admit(bytes, false); }
   // For what a node paces. It counts only against the bound on memory.
@@ -115,7 +117,7 @@ class Job : public Transfer {
  private:
   friend Window;
 
-  // Starts about one fragment's worth of work, or goes to sleep.
+  // Starts about one fragment's worth of work, or up to a window of small reads, or goes to sleep.
   virtual void Step() = 0;
 
   Window& window_;

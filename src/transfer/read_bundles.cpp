@@ -1,0 +1,48 @@
+#include "transfer/read_bundles.h"
+
+#include <algorithm>
+
+namespace sluice::transfer {
+namespace {
+
+// A reply of this size fills its packets alone.
+constexpr std::uint64_t kLargeReadBytes = 128 * kKiB;
+// About ten for each node of the arc that neighbouring ranks put to.
+constexpr std::size_t kLookahead = 128;
+// So that a wide window still draws on many nodes at once.
+constexpr std::uint64_t kMostBundleBytes = kMiB;
+// Bounds the number of requests in a bundle.
+constexpr std::uint64_t kLeastCountedBytes = 16 * kKiB;
+
+std::uint64_t CostOf(const FragmentRead& read) {
+  return std::max(read.Thin() ? read.selected_bytes : read.hull_bytes, kLeastCountedBytes);
+}
+
+NodeId NodeOf(const FragmentRead& read) { return read.placement->nodes[read.fragment]; }
+
+}  // namespace
+
+ReadBundles::ReadBundles(const GetJob& job, std::uint64_t random)
+    : plan_(job, random), keep_order_(job.on_flash) {}
+
+ReadBundles::Bundle ReadBundles::Next(std::uint64_t most_bytes) {
+  if (ahead_.empty()) ahead_.push_back(plan_.Next());
+  Bundle bundle;
+  bundle.splice(bundle.end(), ahead_, ahead_.begin());
+  std::uint64_t bytes = CostOf(bundle.front());
+  if (keep_order_ || bytes >= kLargeReadBytes) return bundle;
+
+  while (ahead_.size() < kLookahead && !plan_.empty()) ahead_.push_back(plan_.Next());
+  for (auto next = ahead_.begin(); next != ahead_.end();) {
+    const auto read = next++;
+    if (NodeOf(*read) != NodeOf(bundle.front())) continue;
+    const std::uint64_t cost = CostOf(*read);
+    if (cost >= kLargeReadBytes) continue;
+    bytes += cost;
+    if (bytes > std::min(most_bytes, kMostBundleBytes)) break;
+    bundle.splice(bundle.end(), ahead_, read);
+  }
+  return bundle;
+}
+
+}  // namespace sluice::transfer
