@@ -177,4 +177,4 @@ column is after [the cheaper ledger](cost-of-a-put.md), on another machine of th
 
 Nothing spills. The profile is flat: waking threads and switching between them is 17% of the machine, against 6% in
 `ocean`, and control threads are 20%, against 5%. The rest is the same code as in `ocean`, run from cold caches by 144
-ranks a core.
+ranks a core. What helped in the end was [counting packets](packets.md).
