@@ -81,6 +81,10 @@ Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed
   }
 }
 
+// An exception ends the process, as on the other threads. Unwinding would wait for AwaitExit, and
+// leave a node that holds its ports and its lock but answers nothing.
+void RunOrAbort(io::EventLoop& loop) noexcept { loop.Run(); }
+
 // Runs each loop but the control loop on a thread of its own, for as long as it lives.
 class LoopThreads {
  public:
@@ -181,7 +185,7 @@ Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   });
   // This thread has read the ledger. Another would have another heap, and the ledger would come to
   // take its room in both.
-  loops_[kControl]->Run();
+  RunOrAbort(*loops_[kControl]);
   return exit.get();
 }
 
