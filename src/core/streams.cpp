@@ -83,6 +83,8 @@ Status MakeRoomForNewStream(State& state) {
 }
 
 bool ShedFinishedStreams(State& state, const Stream& spared) {
+  const std::uint64_t share = MetadataBudget(state) / 8;
+  if (state.stream_metadata_bytes <= share) return false;  // Spares a full ledger the walk.
   std::vector<decltype(state.streams)::iterator> finished;
   std::uint64_t bytes = 0;
   for (const std::string& name : std::views::values(state.finished_streams)) {
@@ -92,11 +94,11 @@ bool ShedFinishedStreams(State& state, const Stream& spared) {
     bytes += entry->second.metadata_bytes;
   }
   const std::uint64_t before = bytes;
-  const std::uint64_t share = MetadataBudget(state) / 8;
   for (const auto entry : finished) {
     auto& [name, stream] = *entry;
     if (bytes <= share) break;
-    if (std::max(stream.writers.size(), stream.last_seals.size()) <= kFewRanks) continue;
+    const std::size_t leases = stream.writers.size() + stream.predecessors.size();
+    if (std::max(leases, stream.last_seals.size()) <= kFewRanks) continue;
     bytes -= stream.metadata_bytes;
     ForgetRanks(state, stream);
     ReckonStream(state, name, stream);

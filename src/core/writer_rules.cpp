@@ -59,21 +59,43 @@ void ForgetPredecessors(Stream& stream, Rank rank) {
   }
 }
 
-// Keeps what a withdrawal of this open would put back, unless steps may need the memory.
+// False if steps may need the memory.
+bool MayKeepPredecessors(const StreamContext& context) {
+  const std::uint64_t budget = MetadataBudget(context.state);
+  return context.stream.metadata_bytes <= budget / 8 &&
+         context.state.metadata_bytes <= budget - budget / 16;
+}
+
+void KeepPredecessor(Stream& stream, Rank rank, const Predecessor& writer) {
+  if (!stream.predecessors.try_emplace({rank, writer.lease.opened_at}, writer).second) return;
+  stream.writers_metadata += MetadataOf(writer);
+}
+
+// Keeps what a withdrawal of this open would put back.
 void PrepareWithdrawal(StreamContext& context, const SetWriter& open) {
   Stream& stream = context.stream;
-  const std::uint64_t budget = MetadataBudget(context.state);
-  if (stream.metadata_bytes > budget / 8 || context.state.metadata_bytes > budget - budget / 16) {
+  if (!MayKeepPredecessors(context)) {
     ForgetPredecessors(stream, open.participant);
     return stream.reopeners.clear();
   }
   if (stream.closed || !stream.reopeners.empty()) stream.reopeners.insert(open.token);
   const auto holder = stream.writers.find(open.participant);
   if (holder == stream.writers.end()) return;
-  const auto [kept, added] =
-      stream.predecessors.try_emplace({open.participant, holder->second.opened_at}, holder->second,
-                                      stream.lost.contains(open.participant));
-  if (added) stream.writers_metadata += MetadataOf(kept->second);
+  KeepPredecessor(stream, holder->first, {holder->second, stream.lost.contains(holder->first)});
+}
+
+// For an open that arrives after a later one of its rank. It succeeds, so it is next in line if
+// that one is withdrawn. One that is older than a predecessor is taken for a late repeat.
+void NoteOvertaken(StreamContext& context, Rank rank, const WriterLease& lease) {
+  Stream& stream = context.stream;
+  const bool repeat = stream.predecessors.lower_bound({rank, lease.opened_at}) !=
+                      stream.predecessors.lower_bound({rank + 1, 0});
+  if (repeat || lease.opened_at < stream.opens_from || !MayKeepPredecessors(context) ||
+      stream.writers.at(rank).state != WriterState::kAttached) {
+    return;
+  }
+  if (!stream.reopeners.empty()) stream.reopeners.insert(lease.token);
+  KeepPredecessor(stream, rank, {lease});
 }
 
 Status CloseIfAllHave(StreamContext& context) {
@@ -132,7 +154,10 @@ Status Apply(StreamContext& context, const SetWriter& change) {
     stream.closing = stream.closing || change.state == WriterState::kClosed;
     return {};
   }
-  if (held && change.opened_at < holder->second.opened_at) return {};
+  if (held && change.opened_at < holder->second.opened_at) {
+    if (change.state == WriterState::kAttached) NoteOvertaken(context, rank, next);
+    return {};
+  }
   if (change.state == WriterState::kDetached) return {};
   if (change.state == WriterState::kAttached && change.opened_at < stream.opens_from) {
     return Fail(Code::kUnavailable, "rank {} took too long to open; try again", rank);

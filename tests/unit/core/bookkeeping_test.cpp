@@ -118,11 +118,11 @@ TEST_F(ManyStreams, FinishedOnesAreForgottenOldestFirstAndNoOthers) {
   EXPECT_EQ(rig_.state().FindStream("run0"), nullptr);
   // The newest are kept, and as many as their share of the budget holds.
   const std::size_t kept = rig_.state().finished_streams.size();
+  EXPECT_GE(kept, 465);
   for (std::size_t age = 0; age < kept; ++age) {
     ASSERT_TRUE(rig_.StreamOf(fmt::format("run{}", core::kMaxStreams - age)).closed);
   }
   EXPECT_GT(rig_.state().stream_metadata_bytes, core::MetadataBudget(rig_.state()) / 4 - 3 * kKiB);
-  EXPECT_LT(rig_.state().stream_metadata_bytes / kept, 2600);
   EXPECT_EQ(rig_.StreamOf("computing").writers.size(), 1);
   EXPECT_NE(rig_.Find("unread", 0), nullptr);
   EXPECT_EQ(rig_.StreamOf("rewound").epoch(), 1);
@@ -156,6 +156,26 @@ TEST_P(DesertedStream, OutlivesAFullLedger) {
   ExpectWritersCounted(*ocean);
 }
 INSTANTIATE_TEST_SUITE_P(OfRanks, DesertedStream, testing::Values(1, 2000));
+
+TEST_F(ManyStreams, OneWhoseProducerKeepsDyingOutlivesAFullLedger) {
+  UseAndClose("ocean");
+  rig_.Apply("ocean", DeclareOf(1, StepOf(100)));
+  rig_.Apply("ocean", core::Abort{1});
+  const std::uint64_t share = core::MetadataBudget(rig_.state()) / 8;
+  Token token{};
+  while (rig_.StreamOf("ocean").metadata_bytes <= share) {
+    const LogIndex now = rig_.state().index;
+    token = Token{now};
+    rig_.Apply("ocean",
+               core::SetWriter{0, token, SessionId{1}, core::WriterState::kAttached, "", now});
+  }
+  rig_.Apply("ocean", core::SetLost{0, token, true});
+  std::size_t others = 0;
+  while (!rig_.Apply(std::to_string(others), DeclareOf(0, StepOf(100, 1000))).error) ++others;
+
+  ASSERT_NE(rig_.state().FindStream("ocean"), nullptr);
+  EXPECT_TRUE(rig_.StreamOf("ocean").freed.Has(0));
+}
 
 TEST_F(ManyStreams, FinishedOnesMakeWayForAStep) {
   for (std::size_t run = 0; run < 400; ++run) UseAndClose(fmt::format("run{}", run));

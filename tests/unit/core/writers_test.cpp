@@ -68,6 +68,32 @@ TEST_F(Writers, AWithdrawalSparesTheOpensThatSucceeded) {
   EXPECT_FALSE(stream().closed);
 }
 
+TEST_F(Writers, AWithdrawalSparesAnOpenThatItsOwnOvertook) {
+  const core::SetWriter dead = Open();
+  Apply(core::SetLost{0, dead.token});
+  Apply(core::CloseStream{});
+  const core::SetWriter slow = Begin();
+  const core::SetWriter failed = Open();
+  ASSERT_FALSE(Apply(slow).error);
+  EXPECT_EQ(stream().writers.at(0).token, failed.token);
+  Apply(WithdrawalOf(failed));
+  EXPECT_EQ(stream().writers.at(0).token, slow.token);
+  EXPECT_TRUE(stream().missed.empty());
+  EXPECT_FALSE(stream().closed);
+}
+
+TEST_F(Writers, ALateRepeatOfAnEndedWritersOpenKeepsNoStreamOpen) {
+  const core::SetWriter first = Open();
+  Close(Open());
+  Apply(DeclareOf(0, StepOf(100)));
+  Apply(core::CloseStream{});
+  const core::SetWriter failed = Open();
+  Apply(first);
+  Apply(WithdrawalOf(failed));
+  EXPECT_EQ(stream().closed_writers, 1);
+  EXPECT_TRUE(stream().closed);
+}
+
 TEST_F(Writers, AWithdrawalSparesAStepThatReopenedTheStream) {
   Close(Open());
   const core::SetWriter failed = Open();
