@@ -188,6 +188,8 @@ class Dismiss {
   Status Run() {
     const auto client = connection_.Connect();
     if (!client) return Fail(client.error());
+    // A node that had left before may have been given up, with the last copy of some data.
+    const bool moves_data = kDrains && !HasLeft(*client);
     return UpdateClusterFile(*client)
         .and_then([&] { return AwaitVerdict(*client); })
         .and_then([&] { return Request(*client); })
@@ -195,11 +197,17 @@ class Dismiss {
           return launch::Retry(connection_.Remaining(), [&] { return CheckGone(*client); });
         })
         .and_then([&] { return UpdateClusterFile(*client); })
-        .map([&] { launch::SeeOff(connection_.cluster_file(), node_, kDrains); });
+        .map([&] { launch::SeeOff(connection_.cluster_file(), node_, moves_data); });
   }
 
  private:
   static constexpr bool kDrains = kRequest == &Client::DrainNode;
+
+  [[nodiscard]] bool HasLeft(const Client& client) const {
+    const auto status = client.GetStatus(connection_.Remaining());
+    return status && status->has_quorum &&
+           std::ranges::count(status->nodes, node_, &NodeStatus::id) == 0;
+  }
 
   // Only a dead node can be removed, and one that has just stopped is not yet declared so.
   [[nodiscard]] Status AwaitVerdict(const Client& client) const {

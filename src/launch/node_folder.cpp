@@ -27,6 +27,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kRecordName = "node.json";
 constexpr const char* kLockName = "node.lock";
+constexpr const char* kOwnerName = "owner";
 constexpr std::string_view kNodePrefix = "node-";
 constexpr std::string_view kDataPrefix = "sluice-";
 
@@ -72,12 +73,20 @@ Status RemoveTree(const fs::path& path) {
   return Fail(wire::FileError("remove", path, error.value()));
 }
 
+// Whether a node uses this memory from a folder that has moved.
+bool IsSignedFor(const fs::path& memory) {
+  const auto record = wire::ReadText(memory / kOwnerName).and_then([](const std::string& owner) {
+    return NodeFolder(owner).Read();
+  });
+  return record && record->memory_folder == memory;
+}
+
 // This includes memory whose node's folder was deleted, or taken over from another machine.
 std::vector<fs::path> SharedMemoryOf(const fs::path& cluster_folder) {
   std::vector<fs::path> found = EntriesStartingWith(kSharedMemory, DataPrefixFor(cluster_folder));
   std::erase_if(found, [](const fs::path& folder) {
     struct stat info {};
-    return ::lstat(folder.c_str(), &info) != 0 || info.st_uid != ::geteuid();
+    return ::lstat(folder.c_str(), &info) != 0 || info.st_uid != ::geteuid() || IsSignedFor(folder);
   });
   return found;
 }
@@ -179,6 +188,12 @@ std::string NodeFolder::DataFolderName(const NodeRecord& record, std::string_vie
   const bool in_cluster_folder = path_ == In(path_.parent_path(), record.id).path();
   return fmt::format("{}{}-{}-{}", DataPrefixFor(in_cluster_folder ? path_.parent_path() : path_),
                      record.cluster_id, record.id, kind);
+}
+
+Status NodeFolder::SignMemoryIfMoved(const NodeRecord& record) const {
+  const fs::path memory = record.memory_folder;
+  if (memory.filename() == DataFolderName(record, "memory")) return {};
+  return wire::WriteText(memory / kOwnerName, fs::absolute(path_).native());
 }
 
 Status NodeFolder::RemoveData() const { return RemoveDataFolders(Read().value_or(NodeRecord{})); }

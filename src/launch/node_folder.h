@@ -60,6 +60,9 @@ class NodeFolder {
 
   // A name for the node's memory or flash folder that no other node or cluster has.
   [[nodiscard]] std::string DataFolderName(const NodeRecord& record, std::string_view kind) const;
+  // Memory is named after the path that this folder had at first. If it has moved, this notes the
+  // new path in the memory, which TakeDown of the old path then leaves alone.
+  [[nodiscard]] Status SignMemoryIfMoved(const NodeRecord& record) const;
   [[nodiscard]] Status RemoveData() const;
   // Removes the data and the folder's own files, and the folder if that empties it.
   [[nodiscard]] Status Remove() const;

@@ -193,8 +193,9 @@ class NodeProcess {
     }
     if (kept) return OpenMemoryIn(fs::path(record_.memory_folder).parent_path());
     if (!options_.memory_dir.empty()) return OpenMemoryIn(fs::absolute(options_.memory_dir));
-    const Status shared = OpenMemoryIn(kSharedMemory);
-    if (shared) return {};
+    Status shared = OpenMemoryIn(kSharedMemory);
+    // On a conflict the memory is that of a process which still runs.
+    if (shared || shared.error().code == Code::kConflict) return shared;
     spdlog::warn("{}; keeping the arena in {} instead, where a disk may slow it",
                  shared.error().message, Quoted(folder_.path().native()));
     return RemoveDataFolder(record_.memory_folder).and_then([&] {
@@ -207,8 +208,9 @@ class NodeProcess {
         .and_then([&] { return NodeFolder(record_.memory_folder).Claim(); })
         .and_then([&](io::Descriptor lock) {
           memory_lock_ = std::move(lock);
-          return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes);
-        });
+          return folder_.SignMemoryIfMoved(record_);
+        })
+        .and_then([&] { return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes); });
   }
 
   Status OpenFlash() {

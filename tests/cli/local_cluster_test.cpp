@@ -104,6 +104,25 @@ TEST(Up, FindsTheSpilledStepsOfAFolderThatWasMoved) {
   EXPECT_TRUE(fs::is_empty(after.folder()));
 }
 
+TEST(Up, LeavesAloneAClusterThatRunsFromAnotherFolderNow) {
+  const Deployment before;
+  Output(before.InFolder(kUp));
+  before.Put("hello");
+  Kill(Pids(before));
+  const Deployment after;
+  fs::rename(before.folder(), after.folder());
+  Output(after.InFolder("up"));
+  const std::vector<pid_t> pids = Pids(after);
+  const std::vector<fs::path> data = after.DataDirs();
+
+  Output(before.InFolder(kUp));
+  Output(before.InFolder("down"));
+  ASSERT_TRUE(std::ranges::all_of(pids, launch::IsAlive));
+  EXPECT_TRUE(after.Holds("hello"));
+  Output(after.InFolder("down"));
+  EXPECT_THAT(data, Each(Not(Exists())));
+}
+
 // What each printed, of commands that are started at once and must all succeed.
 Words RunAtOnce(const Deployment& cluster, const std::string& line, int count) {
   std::list<Process> commands;
@@ -269,8 +288,11 @@ TEST(Membership, OnlyADeadNodeCanBeRemovedOutright) {
   Output(cluster.InFolder(kUp));
   EXPECT_TRUE(Exits(cluster.Run("remove 9"), 1, {"9"}));
   EXPECT_TRUE(Exits(cluster.Run("remove 3"), 1, {"3"}));
+  const fs::path memory = cluster.Status().at("nodes").at(3).at("data_dirs").at(0);
   Kill({Pids(cluster).at(3)});
   Output(cluster.Run("remove 3"));
+  Output(cluster.Run("drain 3"));
+  EXPECT_THAT(memory, Exists()) << "nothing has moved its data";
   Output(cluster.InFolder("up"));
   EXPECT_EQ(Pids(cluster).size(), 3U);
 }

@@ -108,6 +108,15 @@ TEST_F(Nodes, KeepTheirDataIfRestartedUnderAnotherNameWhileTheirRunGoesOn) {
   EXPECT_TRUE(cluster.Holds("hello"));
 }
 
+TEST_F(Nodes, SpareTheMemoryOfARunningNodeWhoseFolderWasDeleted) {
+  StartJob("100");
+  StartTask(3, "100");
+  ASSERT_TRUE(Eventually([&] { return cluster.Status().at("nodes").size() == 4; }));
+  std::filesystem::remove_all(cluster.folder() + "/node-3");
+  EXPECT_TRUE(Exits(StartTask(3, "100").Wait(), 1, {"already running"}));
+  EXPECT_TRUE(std::filesystem::exists(cluster.Status().at("nodes").at(3).at("data_dirs").at(0)));
+}
+
 TEST_F(Nodes, TakeOverTheFolderOfADeadLocalCluster) {
   Output(cluster.InFolder("up --memory 64M"));
   Must(Must(launch::LocalCluster::Open(SluiceProgram(), cluster.folder())).StopAll());
