@@ -42,3 +42,28 @@ A reading of that round's changes found three faults, none of them in the stream
 - **The data threads' scratch** lay outside every share of `--memory`. The shared 8 MiB has 440 KiB to spare, less than one
   thread needs, and charging every node for eight threads would cost the smallest an eighth of its arena. So it follows
   the default limit on threads, one for each 128 MiB, and costs a node of 512 MiB 2 MiB of its arena.
+
+## After the round on withdrawn opens and cluster commands
+
+Each fault was shown first: the first by throwing in a throwaway build, and the others by a test that is kept.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| The control loop moved to the main thread, where `main` catches exceptions | Unwinding waited for the thread that awaits signals. The node hung with its ports and lock, where it used to abort | The loop runs under `noexcept` |
+| `up` or `down` in the old path of a moved cluster | It stopped that cluster's running nodes and deleted their memory | A moved node notes its new folder in its memory. Renaming the memory could not be made atomic with the record |
+| `drain` of a node that had been given up with `remove` | It deleted the data that `remove` keeps | Only a drain that found the node in the cluster deletes |
+| A second process under the id of a running node whose folder was deleted | It took the lock's refusal for a full `/dev/shm`, and deleted that node's memory | A conflict is final |
+| An open was overtaken by a later one of its rank, which was then withdrawn | The first had succeeded, but the rank went back to a dead writer, or the stream closed | It is kept as a predecessor |
+| A finished stream of one rank and thousands of predecessors | It counted as small, so a full ledger forgot it whole, with its freed steps | Predecessors count as ranks |
+
+Three changed tests had become looser, and were tightened: the count of finished streams that are kept (465, down from 481
+as each has grown), that a dropped open had reopened its stream, and that repair evicts nothing that flash lacks.
+The test of a node that returns unseen still fails without its fix. Three nodes of 64 MiB take 28 MiB and refuse 29, so
+the history load's cap is the loosest possible. By a model of its dice, it cuts one step in 5,000.
+
+Left as they are:
+
+- A `Pin` that is applied after its `WithdrawPins` stays until the step is released or the client ends. A fence would cost
+  a note in every live step, since the withdrawal does not know which.
+- A `drain` that is still waiting when someone gives its node up with `remove` deletes that node's data.
+- A stream whose ranks were shed forgets which had closed. Ending it on the closes that it still sees could end it early.

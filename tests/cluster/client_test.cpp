@@ -135,6 +135,7 @@ TEST_F(BackgroundCalls, ThatOpenAWriterWhichNobodyTakesLeaveNoTrace) {
   {
     const Pending<Writer> open = flow.client().StartOpenWriter(flow.stream(), 0, kPatience);
     ASSERT_TRUE(Eventually([&] { return open.Done(); }));
+    ASSERT_FALSE(Must(flow.client().GetStatus(kPatience)).streams.at(0).closed);
   }
   EXPECT_TRUE(FailsWith(flow.reader().Open(1, kPatience), Code::kEndOfStream));
 }

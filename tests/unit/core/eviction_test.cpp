@@ -100,7 +100,7 @@ TEST(Eviction, NeverTakesABufferThatIsBeingFilledOrRead) {
   EXPECT_GT(tally.lapsed_pins, 100);
 }
 
-// One step is ready and on flash. The node under test has a share of it.
+// One step is ready. The node under test has its share of it on flash.
 class ReportedRepair : public testing::Test {
  protected:
   ReportedRepair() {
@@ -108,6 +108,7 @@ class ReportedRepair : public testing::Test {
     const core::Commit commit = rig_.Store("sst", {0, 0, 0, kMiB});
     rig_.Apply("sst", commit);
     node_ = rig_.ReceiptOf(commit.placement.value().nodes[0]);
+    unspilled_ = commit.placement.value().nodes[1];
     const core::Buffer& buffer = *rig_.Find("sst", 0);
     rig_.Apply(core::BufferCommand{buffer.generation, core::StartSpill{}});
     rig_.Apply(core::BufferCommand{buffer.generation,
@@ -123,6 +124,7 @@ class ReportedRepair : public testing::Test {
   static constexpr std::uint64_t kMemory = RigOptions().memory_bytes;
   Rig rig_{{.flash_bytes = 64 * kMiB}};
   Receipt node_;
+  NodeId unspilled_ = 0;  // Its share is in memory only.
 };
 
 TEST_F(ReportedRepair, TakesRoomUntilTheNextReportAndALateRepeatDoesNothing) {
@@ -148,7 +150,16 @@ TEST_F(ReportedRepair, EvictsOnlyForANodeThatIsBothFullAndLacking) {
   rig_.Apply(Report(kMemory, false));
   EXPECT_FALSE(Evicted());
   rig_.Apply(Report(kMemory, true));
-  EXPECT_TRUE(Evicted());
+  const core::Buffer& buffer = *rig_.Find("sst", 0);
+  EXPECT_EQ(buffer.ShareOf(node_.node).resident(), 0);
+  EXPECT_EQ(buffer.ShareOf(unspilled_).evicted, 0);
+}
+
+TEST_F(ReportedRepair, EvictsNothingThatIsNotOnFlash) {
+  rig_.Apply(rig_.Restart(node_.node));  // What it said of its flash no longer counts.
+  node_ = rig_.ReceiptOf(node_.node);
+  ASSERT_FALSE(rig_.Apply(Report(kMemory, true)).error);
+  EXPECT_FALSE(Evicted());
 }
 
 TEST_F(ReportedRepair, EvictsNothingUntilItsReaderHasGone) {
