@@ -228,12 +228,14 @@ std::string WhyWaiting(const State& state, const Buffer& buffer) {
   if (oldest == buffer.step && !IsDue(state, buffer)) {
     return "later steps fill memory, and the rest is kept for the step that a reader opens";
   }
+  const std::int64_t need = ReservationFor(state, buffer);
+  const std::int64_t free = std::max<std::int64_t>(FreeRoom(state).safe, 0);
   const std::string holder = oldest == buffer.step
                                  ? "other streams hold the rest, or nodes are down"
                                  : fmt::format("the oldest unreleased step is {}", oldest);
-  return fmt::format("it needs {} of memory and {} is free; {}",
-                     FormatSize(ReservationFor(state, buffer)),
-                     FormatSize(std::max<std::int64_t>(FreeRoom(state).safe, 0)), holder);
+  return fmt::format("it needs {} of memory and {} is free{}; {}", FormatSize(need),
+                     FormatSize(free), need <= free ? ", but kept for steps that come first" : "",
+                     holder);
 }
 
 }  // namespace sluice::core
