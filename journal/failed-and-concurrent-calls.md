@@ -66,3 +66,8 @@ a consumer that has been told, and skips the new step on purpose.
 
 Last, a get that overlapped an `Unpin` of its step could restore the pin while the handle counted it as ended, so that
 destroying the handle left it. The handle now counts as pinned again when the get's plan arrives.
+
+## A repeat reopened a closed stream
+
+`sluice put` opens a writer, puts and detaches. Repeated after `sluice close`, it changed no byte and yet left the stream open, so readers never heard of its end.
+The ledger already knew who had reopened a stream, in order to withdraw their opens. A detach now ends that claim too, and the last one closes the stream again.

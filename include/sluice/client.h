@@ -80,7 +80,8 @@ class SLUICE_API Writer {
   // readers. After a retryable error or kCancelled it may still take effect.
   [[nodiscard]] Status Close(Timeout timeout = kDefaultTimeout) const;
   [[nodiscard]] Pending<void> StartClose(Timeout timeout = kDefaultTimeout) const;
-  // Gives up the lease without ending the stream: another process will carry on.
+  // Gives up the lease without ending the stream: another process will carry on. A closed stream
+  // closes again once all who reopened it have detached, unless a new step was declared.
   [[nodiscard]] Status Detach(Timeout timeout = kDefaultTimeout) const;
 
  private:

@@ -55,7 +55,8 @@ std::optional<Predecessor> TakeLastPredecessor(Stream& stream, Rank rank) {
 }
 
 void ForgetPredecessors(Stream& stream, Rank rank) {
-  while (TakeLastPredecessor(stream, rank)) {
+  while (const std::optional<Predecessor> last = TakeLastPredecessor(stream, rank)) {
+    stream.reopeners.erase(last->lease.token);
   }
 }
 
@@ -110,6 +111,13 @@ Status CloseIfAllHave(StreamContext& context) {
   return Apply(context, CloseStream{context.state.index});
 }
 
+// For a writer that goes without having declared a step, as one that only repeats a put does.
+Status CloseIfLastReopener(StreamContext& context, Token token) {
+  std::set<Token>& reopeners = context.stream.reopeners;
+  const bool last = reopeners.erase(token) > 0 && reopeners.empty();
+  return last ? Apply(context, CloseStream{context.state.index}) : Status();
+}
+
 // A writer's lease only moves forwards. True if `change` ends it, or closes it once it has ended.
 bool Advances(WriterLease& lease, const SetWriter& change) {
   if (change.dropped) lease.session = change.session;
@@ -126,7 +134,8 @@ Status Record(StreamContext& context, const SetWriter& change, const WriterLease
     ForgetPredecessors(stream, change.participant);  // Its open has succeeded.
   }
   SetLease(stream, change.participant, lease);
-  if (change.state != WriterState::kClosed) return {};
+  if (change.state == WriterState::kAttached) return {};
+  if (change.state == WriterState::kDetached) return CloseIfLastReopener(context, change.token);
   stream.closing = true;
   return CloseIfAllHave(context);
 }
@@ -185,8 +194,7 @@ Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
     context.Changed();
     if (Status closed = CloseIfAllHave(context); !closed) return closed;
   }
-  const bool last_reopener = stream.reopeners.erase(token) > 0 && stream.reopeners.empty();
-  return last_reopener ? Apply(context, CloseStream{context.state.index}) : Status();
+  return CloseIfLastReopener(context, token);
 }
 
 Status Apply(StreamContext& context, const SetLost& change) {

@@ -27,6 +27,10 @@ class Writers : public testing::Test {
     writer.state = WriterState::kClosed;
     EXPECT_FALSE(Apply(writer).error);
   }
+  void Detach(core::SetWriter writer) {
+    writer.state = WriterState::kDetached;
+    EXPECT_FALSE(Apply(writer).error);
+  }
   static core::WithdrawWriter WithdrawalOf(const core::SetWriter& writer) {
     return {writer.participant, writer.token, writer.opened_at};
   }
@@ -92,6 +96,25 @@ TEST_F(Writers, ALateRepeatOfAnEndedWritersOpenKeepsNoStreamOpen) {
   Apply(WithdrawalOf(failed));
   EXPECT_EQ(stream().closed_writers, 1);
   EXPECT_TRUE(stream().closed);
+}
+
+TEST_F(Writers, ThatDetachWithoutANewStepLeaveAClosedStreamClosed) {
+  Apply(DeclareOf(0, StepOf(100, 2)));
+  Apply(core::CloseStream{});
+  Open(0);  // Its process is killed, and run again.
+  const core::SetWriter first = Open(0);
+  const core::SetWriter second = Open(1);
+  Apply(DeclareOf(0, StepOf(100, 2)));
+  Detach(first);
+  EXPECT_FALSE(stream().closed);
+  Detach(second);
+  EXPECT_TRUE(stream().closed);
+
+  const core::SetWriter next = Open(0);
+  Apply(DeclareOf(1, StepOf(100, 2)));
+  Detach(next);
+  Detach(second);
+  EXPECT_FALSE(stream().closed);
 }
 
 TEST_F(Writers, AWithdrawalSparesAStepThatReopenedTheStream) {
