@@ -81,7 +81,7 @@ std::string Holdups(const ClusterStatus& status) {
   for (const StreamStatus& stream : status.streams) {
     if (stream.lost_producers.empty()) continue;
     text += fmt::format("Stream {} has lost {}.\n", Quoted(stream.name),
-                        NameProducers(stream.lost_producers, stream.lost_producers.size()));
+                        NameProducers(stream.lost_producers, stream.lost_count));
   }
   std::set<std::pair<std::string_view, BufferState>> named;
   for (const BufferStatus& buffer : status.buffers) {

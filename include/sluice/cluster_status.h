@@ -84,7 +84,8 @@ struct StreamStatus {
   std::string name;
   bool closed = false;
   std::vector<MissingRank> lost_producers;
-  std::uint64_t freed_steps = 0;
+  std::uint64_t freed_steps = 0;  // released or discarded
+  std::uint32_t lost_count = 0;
 };
 
 struct ClusterStatus {

@@ -91,8 +91,9 @@ ClusterStatus StatusOf(const State& state) {
   }
   for (const auto& [name, stream] : state.streams) {
     if (stream.Unused()) continue;
-    status.streams.push_back(
-        {name, stream.closed, WithHosts(stream, FirstMissed(stream)), stream.freed_steps});
+    status.streams.push_back({name, stream.closed, WithHosts(stream, FirstMissed(stream)),
+                              stream.freed_steps,
+                              static_cast<std::uint32_t>(stream.missed.size())});
     bool older_waits = false;
     for (const auto& [step, generation] : stream.live) {
       const Buffer& buffer = state.buffers.at(generation);

@@ -42,7 +42,7 @@ constexpr Metric kNodes{"nodes", "Nodes of the cluster, by state"};
 constexpr Metric kBuffers{"buffers", "Buffers of the cluster, by stream and state"};
 constexpr Metric kMissing{"missing_participants", "Participants that incomplete steps lack"};
 constexpr Metric kLost{"lost_producers", "Producers that died between steps"};
-constexpr Metric kFreed{"freed_steps_total", "Steps that all consumers have released"};
+constexpr Metric kFreed{"freed_steps_total", "Steps that were released or discarded"};
 
 // Sums samples that have the same name and labels.
 class Samples {
@@ -83,7 +83,7 @@ void AddLedgerSamples(const Node& node, Samples& samples) {
   for (const StreamStatus& stream : view.streams) {
     const Labels labels{{"stream", Escaped(stream.name)}};
     samples.Add(kFreed, stream.freed_steps, labels);
-    samples.Add(kLost, stream.lost_producers.size(), labels);
+    samples.Add(kLost, stream.lost_count, labels);
   }
   for (const BufferStatus& buffer : view.buffers) {
     const std::string stream = Escaped(buffer.stream);

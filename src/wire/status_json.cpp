@@ -52,6 +52,7 @@ Json StreamJson(const StreamStatus& stream) {
   return {{"name", stream.name},
           {"closed", stream.closed},
           {"freed_steps", stream.freed_steps},
+          {"lost_count", stream.lost_count},
           {"lost_producers", Each(stream.lost_producers, RankJson)}};
 }
 

@@ -83,6 +83,7 @@ class StreamStatus:
     closed: bool
     lost_producers: list[MissingRank]
     freed_steps: int
+    lost_count: int
 
 
 @dataclass(frozen=True)
