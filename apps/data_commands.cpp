@@ -4,6 +4,7 @@
 #include <csignal>
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "base/text.h"
 #include "connection.h"
@@ -90,13 +91,31 @@ class Put {
       return client.OpenWriter(stream_, participant_, connection_.Remaining());
     });
     if (!writer) return Fail(writer.error());
-    Status put = writer->Put(step_, pieces,
-                             {.seal = !more_to_come_, .timeout = connection_.Remaining(bytes)});
+    // Bytes that change as they travel may not match their parity, so no reader may get them.
+    const bool may_change = std::ranges::any_of(
+        inputs, [](const InputFile& input) { return input.opened_as.has_value(); });
+    Status put = writer->Put(
+        step_, pieces,
+        {.seal = !more_to_come_ && !may_change, .timeout = connection_.Remaining(bytes)});
+    if (put && may_change) put = SealIfUnchanged(*writer, inputs);
     std::ignore = writer->Detach(kGoodbyeTimeout);
     return put;
   }
 
  private:
+  [[nodiscard]] Status SealIfUnchanged(const Writer& writer,
+                                       std::span<const InputFile> inputs) const {
+    if (const auto changed = std::ranges::find_if(inputs, &InputFile::Changed);
+        changed != inputs.end()) {
+      return Fail(
+          Code::kConflict,
+          "{} changed during the put, which did not seal: abort step {} of {}, or rewind to it",
+          Quoted(changed->path.native()), step_, Quoted(stream_));
+    }
+    if (more_to_come_) return {};
+    return writer.Put(step_, std::span<const Source>(), {.timeout = connection_.Patience()});
+  }
+
   Connection connection_;
   std::string stream_;
   Step step_ = 0;
@@ -132,10 +151,8 @@ class Get {
     RequireUsage(CheckCounts());
     // No signal may leave a draft or a pin behind.
     launch::CatchInterrupts();
-    std::signal(SIGPIPE, SIG_IGN);
-    for (const std::string& file : files_) {
-      if (Status opened = outputs_.emplace_back().Open(file); !opened) return opened;
-    }
+    for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
+    if (Status opened = OpenOutputs(); !opened) return opened;
     const auto step = consumer_.Open(connection_).and_then([&](const Reader& reader) {
       return reader.Open(step_, connection_.Remaining());
     });
@@ -144,11 +161,25 @@ class Get {
       return CopyOut(*step, extracts, connection_.Patience());
     });
     std::ignore = step->Unpin(kGoodbyeTimeout);
-    for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Finish(); });
+    // A network file system may report a full disk only at the close.
+    for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Close(); });
+    for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Publish(); });
     return done;
   }
 
  private:
+  [[nodiscard]] Status OpenOutputs() {
+    std::set<std::filesystem::path> taken;
+    for (const std::string& file : files_) {
+      if (Status opened = outputs_.emplace_back().Open(file); !opened) return opened;
+      const auto destination = outputs_.back().Destination();
+      if (destination && !taken.insert(*destination).second) {
+        throw CLI::ValidationError(fmt::format("the output {} is given twice", Quoted(file)));
+      }
+    }
+    return {};
+  }
+
   [[nodiscard]] Status CheckCounts() const {
     for (const std::size_t count : {arrays_.size(), offsets_.size(), lengths_.size()}) {
       if (count <= 1 || count == files_.size()) continue;

@@ -5,8 +5,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
+#include <csignal>
 #include <random>
 
+#include "command.h"
 #include "launch/interrupt.h"
 #include "wire/settings_file.h"
 
@@ -40,6 +43,24 @@ Result<InputFile> Drain(std::FILE* source, const fs::path& path) {
   return Map(copy.get(), total, path);
 }
 
+void OnMissingPage(int /*signal*/) {
+  constexpr std::string_view kMessage =
+      "sluice: a file shrank, or could not be read, during the put\n";
+  std::ignore = ::write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  ::_exit(kFailed);
+}
+
+// Opening such a name anew would lose the descriptor's position, and so overwrite a log.
+std::optional<int> DescriptorNamed(const fs::path& path) {
+  if (path == "-" || path == "/dev/stdout") return STDOUT_FILENO;
+  if (path == "/dev/stderr") return STDERR_FILENO;
+  if (path.parent_path() != "/dev/fd" && path.parent_path() != "/proc/self/fd") return std::nullopt;
+  const std::string name = path.filename();
+  int descriptor = -1;
+  const auto parsed = std::from_chars(name.data(), name.data() + name.size(), descriptor);
+  return *parsed.ptr == '\0' ? descriptor : -1;
+}
+
 }  // namespace
 
 Result<InputFile> InputFile::Open(const fs::path& path) {
@@ -49,8 +70,22 @@ Result<InputFile> InputFile::Open(const fs::path& path) {
   if (!file || ::fstat(::fileno(file.get()), &info) != 0) {
     return Fail(FileError("open", path, errno));
   }
-  const bool sized = S_ISREG(info.st_mode) && info.st_size > 0;
-  return sized ? Map(file.get(), info.st_size, path) : Drain(file.get(), path);
+  if (!S_ISREG(info.st_mode) || info.st_size == 0) return Drain(file.get(), path);
+  std::signal(SIGBUS, OnMissingPage);
+  return Map(file.get(), info.st_size, path).map([&](const InputFile& mapped) {
+    return InputFile{mapped.data, mapped.bytes, path, info};
+  });
+}
+
+bool InputFile::Changed() const {
+  struct stat now {};
+  // The mapping outlives a file that is removed, or replaced under its name.
+  if (!opened_as || ::stat(path.c_str(), &now) != 0 || now.st_dev != opened_as->st_dev ||
+      now.st_ino != opened_as->st_ino) {
+    return false;
+  }
+  return now.st_size != opened_as->st_size || now.st_mtim.tv_sec != opened_as->st_mtim.tv_sec ||
+         now.st_mtim.tv_nsec != opened_as->st_mtim.tv_nsec;
 }
 
 OutputFile::~OutputFile() {
@@ -59,20 +94,34 @@ OutputFile::~OutputFile() {
 
 Status OutputFile::Open(const fs::path& path) {
   path_ = path;
-  std::error_code unreadable;  // Opening then says why.
-  if (path == "-" || path == "/dev/stdout") {
-    file_.reset(::fdopen(::dup(STDOUT_FILENO), "w"));
-  } else if (fs::exists(path, unreadable) && !fs::is_regular_file(path, unreadable)) {
+  struct stat info {};
+  if (const std::optional<int> descriptor = DescriptorNamed(path)) {
+    file_.reset(::fdopen(::dup(*descriptor), "w"));
+  } else if (::stat(path.c_str(), &info) != 0) {
+    if (errno == ENOENT) OpenDraft(nullptr);
+  } else if (!S_ISREG(info.st_mode)) {
     file_.reset(std::fopen(path.c_str(), "we"));
-  } else {
-    if (fs::is_symlink(path, unreadable)) path_ = fs::weakly_canonical(path, unreadable);
-    const fs::path draft =
-        path_.parent_path() / fmt::format(".sluice-{:x}", std::random_device()());
-    file_.reset(std::fopen(draft.c_str(), "wxe"));
-    if (file_) draft_ = draft;
+  } else if (::access(path.c_str(), W_OK) == 0) {
+    OpenDraft(&info);
   }
   if (!file_) return Fail(FileError("create", path, errno));
   return {};
+}
+
+void OutputFile::OpenDraft(const struct stat* replaced) {
+  std::error_code unreadable;  // Opening then says why.
+  const fs::path resolved = fs::weakly_canonical(fs::absolute(path_, unreadable), unreadable);
+  if (!unreadable) path_ = resolved;
+  const fs::path draft = path_.parent_path() / fmt::format(".sluice-{:x}", std::random_device()());
+  file_.reset(std::fopen(draft.c_str(), "wxe"));
+  if (!file_) return;
+  draft_ = draft;
+  // It fails only where the file system has no permissions to keep.
+  if (replaced != nullptr) ::fchmod(::fileno(file_.get()), replaced->st_mode & ACCESSPERMS);
+}
+
+std::optional<fs::path> OutputFile::Destination() const {
+  return draft_.empty() ? std::nullopt : std::optional(path_);
 }
 
 Status OutputFile::Write(ByteView bytes) {
@@ -86,9 +135,13 @@ Status OutputFile::Write(ByteView bytes) {
   return {};
 }
 
-Status OutputFile::Finish() {
-  if (std::fclose(file_.release()) != 0 ||
-      (!draft_.empty() && std::rename(draft_.c_str(), path_.c_str()) != 0)) {
+Status OutputFile::Close() {
+  if (std::fclose(file_.release()) != 0) return Fail(FileError("write", path_, errno));
+  return {};
+}
+
+Status OutputFile::Publish() {
+  if (!draft_.empty() && std::rename(draft_.c_str(), path_.c_str()) != 0) {
     return Fail(FileError("write", path_, errno));
   }
   draft_.clear();

@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "base/text.h"
 #include "command.h"
 
@@ -33,7 +36,16 @@ int ReportWrongUsage(const CLI::App& program, const CLI::ParseError& error) {
   return kWrongUsage;
 }
 
+// The next file to be opened would otherwise stand in for one that is closed. Using it still fails.
+void HoldClosedStandardStreams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(stream, F_GETFD) < 0)
+      ::open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 int Main(int count, char** arguments) {
+  HoldClosedStandardStreams();
   CLI::App program("Staging buffers between a simulation and its analysis.", "sluice");
   program.formatter(std::make_shared<HelpFormatter>());
   program.set_version_flag("--version", fmt::format("sluice {}", Version()));

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
 #include <numeric>
 
 #include "cli/command_line.h"
@@ -30,6 +31,23 @@ class Steps : public ClusterTest {
   void PutWhole(Step step, const std::string& bytes, const std::string& options = "--consumers 1") {
     Do(fmt::format("declare sst {} --bytes {} --participants 1 {}", step, bytes.size(), options));
     Do(fmt::format("put sst {} --participant 0 --offset 0 -", step), bytes);
+  }
+
+  // Runs `script` in `outputs`, with the program as $0.
+  Outcome Shell(const std::string& script) {
+    return Process({"/bin/sh", "-c", R"(cd "$1"; export SLUICE_CLUSTER="$2"; )" + script,
+                    SluiceProgram(), outputs.path(), cluster().cluster_file()})
+        .Wait();
+  }
+  // Puts a file, which is replaced in place by `later` while the put waits for its declaration.
+  Outcome PutWhileItChanges(const std::string& first, const std::string& later) {
+    const std::string file = outputs.Write("in", first);
+    Process put(SluiceCommand(Line("put sst 0 --participant 0 --offset 0",
+                                   {file, "--cluster", cluster().cluster_file()})));
+    EXPECT_TRUE(Eventually([&] { return !GetStatus().streams.empty(); }));
+    std::ofstream(file) << later;
+    Do(fmt::format("declare sst 0 --bytes {} --participants 1 --consumers 1", first.size()));
+    return put.Wait();
   }
 
   ScratchFolder outputs;
@@ -153,6 +171,42 @@ TEST_F(Steps, OneSignalEndsAGetWhosePipeIsNotBeingRead) {
   EXPECT_TRUE(Exits(get.Wait(), 1, {"interrupted"}));
 }
 
+TEST_F(Steps, AGetThatCannotWriteOneOutputWritesNone) {
+  PutWhole(0, Noise(kMiB));
+  const std::string get = R"("$0" get sst 0 --consumer 0 -o a )";
+  EXPECT_TRUE(Exits(Shell(get + "-o " + std::string(300, 'x')), 1, {"too long"}));
+  EXPECT_TRUE(Exits(Shell(get + "-o ./a --offset 0 --offset 1"), 2, {"'./a'", "twice"}));
+  EXPECT_TRUE(Exits(Shell(get + "-o - >&-"), 1, {"'-'"}));
+  EXPECT_TRUE(Exits(Shell("ulimit -f 8; " + get), 1, {"too large"}));
+  EXPECT_TRUE(is_empty(outputs.path()));
+}
+
+TEST_F(Steps, AGetKeepsAFilesPermissionsAndAppendsToADescriptor) {
+  PutWhole(0, "new");
+  const std::string get = R"("$0" get sst 0 --consumer 0 -o )";
+  EXPECT_EQ(Output(Shell("umask 22; echo old >a; chmod 600 a; " + get + "a; stat -c %a a; cat a")),
+            "600\nnew");
+  for (const char* output : {"/dev/fd/3 3>>a", "/proc/self/fd/1 >>a", "/dev/stderr 2>>a"}) {
+    EXPECT_EQ(Output(Shell("printf old >a; " + get + output + "; cat a")), "oldnew") << output;
+  }
+}
+
+TEST_F(Steps, APutWithoutItsInputSealsNothing) {
+  Do("declare sst 0 --bytes 1 --participants 1 --consumers 1");
+  EXPECT_TRUE(Exits(Shell(R"("$0" put sst 0 --participant 0 --offset 0 - <&-)"), 1, {"'-'"}));
+  EXPECT_EQ(GetStatus().buffers.at(0).missing_count, 1U);
+}
+
+TEST_F(Steps, AFileThatChangesDuringItsPutIsNotSealed) {
+  EXPECT_TRUE(Exits(PutWhileItChanges("first", "2nd"), 1, {"/in' changed"}));
+  EXPECT_EQ(GetStatus().buffers.at(0).missing_count, 1U);
+}
+
+TEST_F(Steps, AFileThatIsEmptiedDuringItsPutIsNotSealed) {
+  EXPECT_TRUE(Exits(PutWhileItChanges(Noise(kMiB), ""), 1, {"shrank"}));
+  EXPECT_EQ(GetStatus().buffers.at(0).missing_count, 1U);
+}
+
 TEST_F(Steps, BadPutsAreRefusedAndLoseNothing) {
   const std::string declare = "declare sst 0 --participants 2 --consumers 1 --bytes ";
   Do(declare + "4");
@@ -233,6 +287,15 @@ TEST_F(Steps, StatusSaysWhoIsHoldingTheWorkflowUp) {
   EXPECT_EQ(buffers.at(0).at("flash_bytes"), 0);
   EXPECT_EQ(buffers.at(0).at("lagging").at(0).at("unreleased"), nlohmann::json({0, 2}));
   EXPECT_EQ(buffers.at(1).at("missing").at(0), nlohmann::json({{"rank", 1}, {"host", host}}));
+}
+
+TEST_F(Steps, StatusCountsTheLostProducersThatItDoesNotList) {
+  const Client client = Connect();
+  for (Rank rank = 0; rank < 20; ++rank) Must(client.OpenWriter("sst", rank));
+  EXPECT_TRUE(
+      Eventually([&] { return Output(Run("status")).find(") and 4 more.") != std::string::npos; }));
+  EXPECT_EQ(
+      nlohmann::json::parse(Output(Run("status --json"))).at("streams").at(0).at("lost_count"), 20);
 }
 
 TEST_F(Steps, AStreamsNameStaysText) {
