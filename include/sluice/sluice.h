@@ -162,6 +162,8 @@ void sluice_call_free(sluice_call* call);
 
 typedef struct sluice_writer sluice_writer;
 
+// Takes the rank over from any earlier writer, and reopens a closed stream. If it fails or is
+// cancelled, the client undoes that in the background.
 sluice_code sluice_open_writer(const sluice_client* client, const char* stream,
                                uint32_t participant, int64_t timeout_ms, sluice_writer** writer);
 
@@ -202,7 +204,8 @@ sluice_code sluice_start_open(const sluice_reader* reader, uint64_t number, int6
 // Opens the oldest step that this consumer has not released and this reader has not opened.
 sluice_code sluice_next(const sluice_reader* reader, int64_t timeout_ms, sluice_step** step);
 sluice_code sluice_start_next(const sluice_reader* reader, int64_t timeout_ms, sluice_call** call);
-// Releases a step, opened or not. An incomplete one is given up for the whole group.
+// Releases a step, opened or not. An incomplete one is given up for the whole group. One that a
+// rewind discarded gets SLUICE_REWOUND, until an open or a next has reported that rewind.
 sluice_code sluice_reader_release(const sluice_reader* reader, uint64_t number, int64_t timeout_ms);
 
 uint64_t sluice_step_number(const sluice_step* step);

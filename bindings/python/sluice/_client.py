@@ -42,7 +42,11 @@ class Client:
     def writer(
         self, stream: str, participant: int = 0, *, timeout: float | None = DEFAULT_TIMEOUT
     ) -> Writer:
-        """Joins a stream as one of its producers. `timeout` is for joining: puts have their own."""
+        """Joins a stream as one of its producers. `timeout` is for joining: puts have their own.
+
+        It takes the rank over from any earlier writer, and reopens a closed stream. If it raises,
+        the client undoes that in the background.
+        """
         native = self._handle.get().open_writer(stream, participant, timeout)
         return Writer(Handle(native, f"writer {participant} of stream '{stream}'"))
 

@@ -58,7 +58,10 @@ class Reader:
         return self._wrap(self._handle.get().open(step, self.timeout))
 
     def release(self, step: int) -> None:
-        """Releases a step, opened or not. An incomplete step is given up for the whole group."""
+        """Releases a step, opened or not. An incomplete step is given up for the whole group.
+
+        One that a rewind discarded raises RewoundError, until `next` or `open` has reported that.
+        """
         self._handle.get().release(step, self.timeout)
 
     def close(self) -> None:

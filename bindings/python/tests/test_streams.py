@@ -214,10 +214,26 @@ def test_a_rewind_starts_a_new_attempt(client: Client, stream: str) -> None:
     for writer in new:
         writer.close()
 
+    with pytest.raises(errors.RewoundError):
+        reader.release(12)
     with pytest.raises(errors.RewoundError) as told:
         reader.next()
     assert told.value.step == 10
     assert [list(step["t"][:]) for step in reader] == [[-n] * 6 for n in range(10, 17)]
+
+
+def test_a_model_may_restart_on_fewer_ranks(client: Client, stream: str) -> None:
+    reader = client.reader(stream, "analysis")
+    old = [client.writer(stream, rank) for rank in range(2)]
+    old.clear()
+    wait_until(lambda: any(s.name == stream and s.lost_count == 2 for s in client.status().streams))
+    with client.writer(stream) as writer:
+        put_steps(writer, range(1))
+        assert read_steps(reader, 1) == [0]
+        reader.timeout = 0.5
+        with pytest.raises(errors.NotYetError):
+            reader.next()
+    assert skip_all(client.reader(stream, "analysis")) == []
 
 
 def test_an_incomplete_step_is_named_and_can_be_given_up(client: Client, stream: str) -> None:

@@ -147,6 +147,29 @@ TEST_F(CApiTest, AnIncompleteStepIsNamed) {
   Must(sluice_reader_release(reader_, 4, kWait));
 }
 
+TEST_F(CApiTest, AReleaseByNumberSparesTheNewAttemptUntilTheRewindIsWaitedFor) {
+  Begin();
+  DeclareBytes("a", 1);
+  std::vector<std::uint8_t> byte{1};
+  Must(PutBytes(0, "a", byte));
+  OpenNext();
+  OwnedCall older;
+  OwnedCall newer;
+  Must(sluice_start_next(reader_, kWait, older.Out()));
+  Must(sluice_start_next(reader_, kWait, newer.Out()));
+  Must(sluice_rewind(client_, "ocean", 0, kWait));
+  Must(sluice_open_writer(client_, "ocean", 0, kWait, writer_.Out()));
+  Must(PutBytes(0, "a", std::vector<std::uint8_t>{2}));
+  ASSERT_TRUE(Eventually([&] { return sluice_call_done(older); }));
+
+  EXPECT_TRUE(Returns(sluice_reader_release(reader_, 0, kWait), SLUICE_REWOUND));
+  EXPECT_TRUE(Returns(sluice_call_wait(older, step_.Out()), SLUICE_REWOUND));
+  Must(sluice_call_wait(newer, step_.Out()));
+  Must(GetBytes("a", byte));
+  EXPECT_EQ(byte[0], 2);
+  Must(sluice_reader_release(reader_, 0, kWait));
+}
+
 TEST_F(CApiTest, AdministersAStream) {
   Begin();
   DeclareBytes("a", 1);

@@ -71,4 +71,9 @@ program mistakes
   call client%rewind("ocean", 0, status); call ok()
   call writer%put(1, "t", t, status, declaration=layout)
   call refused(sluice_rewound, "ocean")
+  call reader%release(0, status)
+  call refused(sluice_rewound, "ocean")
+  call reader%next(step, status)
+  call refused(sluice_rewound, "ocean")
+  call expect(status%step == 0, "a rewind names its first discarded step")
 end program
