@@ -290,6 +290,8 @@ TEST_F(Steps, StatusSaysWhoIsHoldingTheWorkflowUp) {
 }
 
 TEST_F(Steps, StatusCountsTheLostProducersThatItDoesNotList) {
+  Do("declare sst 0 --bytes 1 --participants 20 --consumers 1 --fill-timeout 1s");
+  Do("abort sst 0");
   const Client client = Connect();
   for (Rank rank = 0; rank < 20; ++rank) Must(client.OpenWriter("sst", rank));
   EXPECT_TRUE(

@@ -224,12 +224,14 @@ def test_a_rewind_starts_a_new_attempt(client: Client, stream: str) -> None:
 
 def test_a_model_may_restart_on_fewer_ranks(client: Client, stream: str) -> None:
     reader = client.reader(stream, "analysis")
-    old = [client.writer(stream, rank) for rank in range(2)]
-    old.clear()
+    wide = declaration_of({"n": np.zeros(2, int)}, participants=2, fill_timeout=FILL_TIMEOUT)
+    for rank in range(2):
+        client.writer(stream, rank).put(0, [Piece("n", np.zeros(1, int), [rank])], wide)
+    reader.release(0)
     wait_until(lambda: any(s.name == stream and s.lost_count == 2 for s in client.status().streams))
     with client.writer(stream) as writer:
-        put_steps(writer, range(1))
-        assert read_steps(reader, 1) == [0]
+        put_steps(writer, range(1, 2))
+        assert read_steps(reader, 1) == [1]
         reader.timeout = 0.5
         with pytest.raises(errors.NotYetError):
             reader.next()
