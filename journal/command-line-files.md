@@ -13,7 +13,7 @@ was emptied killed the command with `SIGBUS`. The libraries forbid changing a pu
 |---|---|
 | Copy each file first, as for a pipe | Not built. It needs memory of the file's size |
 | Compare size and time after the put | Not built. A reader may have the step by then |
-| Put without sealing, compare, then seal | Kept. It costs one more commit, and only for files |
+| Put without sealing, compare, then seal | Kept. It costs one more commit, and only for files: 0.7 ms more for a put of 5 bytes (10.5, 10.5, 10.7 ms before; 11.2, 11.3, 11.5 after; means of 40 commands) |
 
 It does not see a write that leaves the size and the time as they were, as one through a mapping may.
 

@@ -251,6 +251,15 @@ TEST_F(Steps, NextWalksAStreamToItsEnd) {
   EXPECT_TRUE(Exits(Run("next sst --consumer 0"), 4));
 }
 
+TEST_F(Steps, ARepeatedOrRefusedPutLeavesAStreamClosed) {
+  PutWhole(0, "a");
+  Do("close sst");
+  Output(Shell(R"(printf a >in; "$0" put sst 0 --participant 0 --offset 0 in)"));
+  EXPECT_TRUE(Exits(Run("put sst 0 --participant 0 --offset 0 -", "b"), 1));
+  Do("release sst 0 --consumer 0");
+  EXPECT_TRUE(Exits(Run("next sst --consumer 0 --wait 5s"), 4));
+}
+
 TEST_F(Steps, AbortRewindAndRetireClearABacklog) {
   for (const Step step : {0, 1, 2}) PutWhole(step, "old", "--consumers 2");
   Do("abort sst 0");
