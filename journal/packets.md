@@ -55,6 +55,24 @@ Four alternations of whole runs, on a machine that ran nothing else, in GB/s. In
 On links capped at 800 Mbit/s, between network namespaces with 10 nodes and Tidewater's bytes for each, the old build gave 0.516 and 0.549 GB/s, and the new 0.505 and 0.568.
 Between machines, where a tunnel [charged by the packet](pacing-replies.md), it has not been measured.
 
+On a second such machine the later build made 3.21, 3.54 and 3.33 GB/s, which is 68% of its `ocean`, against 72% on the first. So the target is at the edge, not passed.
+
+## Still slower than the baseline
+
+That machine also put `thin-section` and `tidewater-one-machine` at 0.92 of the baseline. Both gather their puts and lend nothing, so I suspected the
+check on arrival again, on a processor with no AVX-512. On a third machine, an EPYC of the Zen 3 kind, `thin-section` was 3% behind, and I flipped the suspects 48 times there.
+
+| Switched off | Rate, ±1 |
+|---|--:|
+| The check on arrival | -0.8% |
+| Landing in scratch | -2.1% |
+| Both | -2.1% |
+| Prefetching for checksums | -1.0% |
+| Turns | -1.1% |
+
+None is the cause. Both builds leave 31% of the machine idle, and their profiles differ by under 3 points in any group of threads but control, where the later one is cheaper.
+I did not bisect the history on such a machine, and that is the next thing to try.
+
 ## `many`: holding back early commits
 
 Control threads take a seventh of `many`'s CPU, because its 256 commits come in some 80 entries. Only a step's last commits are urgent. So the leader
