@@ -350,11 +350,10 @@ made once, and no rule was changed. The counts leave out `calm`.
 | 210 to 236, but for those below | 22 on loopback, with 3 to 32 nodes and each variant in the README | 541; 72 | 1,531,000 | Seed 222 |
 | 211, 218, 223, 227, 232, 240 to 242 | 8 of 5 nodes in network namespaces, with links of 400 Mbit/s and partitions | 142; 24 | 214,874 | Seed 232 |
 
-- **Seed 222 broke `salvages_lose_nothing_in_silence`, and was not fixed in this check.** A reader was opened before a salvage, and
+- **Seed 222 broke `salvages_lose_nothing_in_silence`.** A reader was opened before a salvage, and
   its first `Next`, after the salvage, was cancelled. The stream was then rewound past a lost step. The reader got `rewound`, then
   `data_lost`, then the new step. It missed nothing, but the manual gives a reader from before those two in the other order.
-  By reading, the cancelled call had learnt the new epoch, and a gateway checks the epoch before it looks for a gap. The rule is at
-  fault too: after that `rewound` it would have rejected a step as well. Either the gateway should report the gap first, or the
-  manual and the rule should allow both orders for a reader that has had no answer yet.
+  The cancelled call had learnt the new epoch, and a gateway checked the epoch before it looked for a gap. A staged test
+  reproduced that. Allowing both orders would have weakened the manual and the rule, so the gateway now reports the gap first.
 - **Seed 232 broke `nodes_come_and_go_as_asked`, through the script that drives the namespaces.** It started a removed node
   again, which joined anew. `sluice up` leaves such a node down. Seeds 240 to 242 ran with the script corrected, and replaced four nodes.

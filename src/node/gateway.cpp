@@ -259,17 +259,21 @@ Result<const core::Buffer*> Gateway::BufferFor(const wire::Begin& begin) const {
 }
 
 Result<const core::Buffer*> Gateway::BufferFor(const wire::Open& open) const {
+  const core::Consumer& consumer = open.pin.consumer;
+  // Ahead of the epoch's check, so that a loss is told before the rewinds that followed it.
+  if (const core::Stream* stream = state_.FindStream(open.stream);
+      stream != nullptr && open.next_after && !open.knows_of_loss && open.epoch >= stream->era &&
+      open.epoch <= stream->epoch()) {
+    if (Status told = core::CheckNoGap(open.stream, *stream, consumer); !told) {
+      return Fail(told.error());
+    }
+  }
   return SearchStream(state_, open.stream, open.epoch, {}, [&](const core::Stream& stream) {
-    const core::Consumer& consumer = open.pin.consumer;
     if (!open.next_after) {
       return core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
     }
-    const Status told =
-        open.knows_of_loss ? Status() : core::CheckNoGap(open.stream, stream, consumer);
-    return told.and_then([&] {
-      return core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
-                              open.known_incomplete);
-    });
+    return core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
+                            open.known_incomplete);
   });
 }
 

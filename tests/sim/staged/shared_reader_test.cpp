@@ -135,6 +135,19 @@ TEST_F(SharedReader, HearsOfASalvageOnce) {
   EXPECT_EQ(StepOf(StartNext()), 0);
 }
 
+TEST_F(SharedReader, HearsOfALossBeforeTheRewindPastItThoughItsFirstCallWasDropped) {
+  LoseTheLedger();
+  const User::ReaderPtr reader = User::OpenReader("s");
+  auto dropped = user_.StartOpen(reader);
+  ASSERT_TRUE(users_.world.RunUntil([&] { return reader->epoch.has_value(); }, User::kPatience));
+  dropped.operation.reset();
+  user_.Administer("s", core::Rewind{5, Token{5}});
+
+  EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader)), Code::kDataLost));
+  EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader)), Code::kRewound));
+  EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader, std::nullopt, 1s)), Code::kNotYet));
+}
+
 TEST_F(SharedReader, OffersNoStepTwiceWhenOneFromBeforeASalvageIsReleased) {
   LoseTheLedger();
   ASSERT_TRUE(FailsWith(user_.Wait(StartNext()), Code::kDataLost));
