@@ -1,6 +1,6 @@
-import re,collections
+import re,collections,sys
 q=collections.defaultdict(set); cur={}; where={}; snaps=[]; nxt=None; mig=collections.Counter(); waking=set(); W=collections.Counter(); idle_since={}; spells=[]
-for l in open('/tmp/s.txt'):
+for l in open(sys.argv[1]):  # perf script -F comm,tid,cpu,time,event,trace
     m=re.match(r'\s*(.*?)\s+(-?\d+) \[(\d+)\]\s+([\d.]+):\s+sched:(\w+): (.*)',l)
     if not m: continue
     c,t,e,r=int(m[3]),float(m[4]),m[5],m[6]
