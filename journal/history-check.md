@@ -357,3 +357,9 @@ made once, and no rule was changed. The counts leave out `calm`.
   reproduced that. Allowing both orders would have weakened the manual and the rule, so the gateway now reports the gap first.
 - **Seed 232 broke `nodes_come_and_go_as_asked`, through the script that drives the namespaces.** It started a removed node
   again, which joined anew. `sluice up` leaves such a node down. Seeds 240 to 242 ran with the script corrected, and replaced four nodes.
+
+## Seven runs at 634ba72
+
+Seeds 222 and 300 to 305 ran once each, one at a time, on 4 to 9 nodes, 300 and 303 in namespaces: 302,552 calls and 173 faults, 66 of them salvages.
+Six passed. **Seed 303 broke `incomplete_waits_for_the_timeout`**, 0.50 s after an empty put with no seal. The rule counts that put, but the manual
+restarts the 1 s timeout only for bytes, and the last acknowledged ones were 1.39 s old. So the record points to the rule, which was left unchanged.
