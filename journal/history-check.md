@@ -362,4 +362,5 @@ made once, and no rule was changed. The counts leave out `calm`.
 
 Seeds 222 and 300 to 305 ran once each, one at a time, on 4 to 9 nodes, 300 and 303 in namespaces: 302,552 calls and 173 faults, 66 of them salvages.
 Six passed. **Seed 303 broke `incomplete_waits_for_the_timeout`**, 0.50 s after an empty put with no seal. The rule counts that put, but the manual
-restarts the 1 s timeout only for bytes, and the last acknowledged ones were 1.39 s old. So the record points to the rule, which was left unchanged.
+restarts the 1 s timeout only for bytes, and the last acknowledged ones were 1.39 s old. So the rule was wrong.
+It now leaves out puts with neither bytes nor a seal, and a test holds it to every other put. The same record then passes.

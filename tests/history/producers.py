@@ -153,7 +153,9 @@ def incomplete_waits_for_the_timeout(record: Record) -> Iterator[str]:
         received = [
             start
             for start, part in zip(starts, parts, strict=True)
-            if any(record.done_before(put, call) for put in part)
+            # A put with neither bytes nor a seal brings the step nothing.
+            if (part[0].details["bytes"] > 0 or part[0].details["seal"])
+            and any(record.done_before(put, call) for put in part)
         ]
         quiet = call.returned.seconds - max(received, default=min(starts, default=inf))
         lost = any(each.may_be_lost(call) for each in producers[stream.name].values())
