@@ -175,9 +175,11 @@ Result<wire::NodeAddresses> AddressesIn(const ClusterStatus& status) {
   return nodes;
 }
 
+enum class Dismissal : std::uint8_t { kDrain, kRemove };
+
 // Asks for a node's departure, and waits until the cluster no longer lists it. The cluster file is
 // brought up to date before, in case this is interrupted, and after.
-template <Status (Client::*kRequest)(std::uint32_t, Timeout) const>
+template <Dismissal kHow>
 class Dismiss {
  public:
   void Define(CLI::App& app) {
@@ -201,7 +203,7 @@ class Dismiss {
   }
 
  private:
-  static constexpr bool kDrains = kRequest == &Client::DrainNode;
+  static constexpr bool kDrains = kHow == Dismissal::kDrain;
 
   [[nodiscard]] bool HasLeft(const Client& client) const {
     const auto status = client.GetStatus(connection_.Remaining());
@@ -222,7 +224,8 @@ class Dismiss {
   }
 
   [[nodiscard]] Status Request(const Client& client) const {
-    return (client.*kRequest)(node_, connection_.Remaining());
+    return kDrains ? client.DrainNode(node_, connection_.Remaining())
+                   : client.RemoveNode(node_, connection_.Remaining());
   }
 
   [[nodiscard]] Status UpdateClusterFile(const Client& client) const {
@@ -262,8 +265,8 @@ void AddNodeCommands(const CommandGroup& group) {
   group.Add<Node>("node", "Run one node in the foreground, for srun or systemd");
   group.Add<Wait>("wait", "Wait until a starting cluster takes puts");
   group.Add<Init>("init", "Write the cluster file and key for nodes that share no folder");
-  group.Add<Dismiss<&Client::DrainNode>>("drain", "Move a node's data away, then remove the node");
-  group.Add<Dismiss<&Client::RemoveNode>>("remove", "Declare that a dead node will never return");
+  group.Add<Dismiss<Dismissal::kDrain>>("drain", "Move a node's data away, then remove the node");
+  group.Add<Dismiss<Dismissal::kRemove>>("remove", "Declare that a dead node will never return");
 }
 
 }  // namespace sluice::cli
