@@ -25,6 +25,7 @@ class Descriptor {
 
   explicit operator bool() const { return fd_ >= 0; }
   [[nodiscard]] int get() const { return fd_; }
+  void KeepOpenUntilExit() && { fd_ = -1; }
 
  private:
   int fd_ = -1;

@@ -34,8 +34,9 @@ class NodeProcess {
 
   Status Run() {
     if (Status read = ReadCluster(); !read) return read;
-    const auto lock = folder_.Claim();
+    auto lock = folder_.Claim();
     if (!lock) return Fail(lock.error());
+    std::move(*lock).KeepOpenUntilExit();  // Others take a free folder for a process that is gone.
     StartLogging();
     node::PrepareProcess();
     const auto exit = Recall()

@@ -43,7 +43,8 @@ struct NodeOptions {
   pid_t owner = 0;           // If this parent process dies, the node removes its data and exits.
 };
 
-// Returns once the node is stopped, which keeps its data, or removed, which deletes it.
+// Returns once the node is stopped, which keeps its data, or removed, which deletes it. Its folder
+// stays claimed until the process exits.
 [[nodiscard]] Status RunNode(const NodeOptions& options);
 
 }  // namespace sluice::launch
