@@ -84,8 +84,9 @@ bool InputFile::Changed() const {
       now.st_ino != opened_as->st_ino) {
     return false;
   }
-  return now.st_size != opened_as->st_size || now.st_mtim.tv_sec != opened_as->st_mtim.tv_sec ||
-         now.st_mtim.tv_nsec != opened_as->st_mtim.tv_nsec;
+  // Unlike the time of the last write, this one cannot be set back.
+  return now.st_size != opened_as->st_size || now.st_ctim.tv_sec != opened_as->st_ctim.tv_sec ||
+         now.st_ctim.tv_nsec != opened_as->st_ctim.tv_nsec;
 }
 
 OutputFile::~OutputFile() {

@@ -17,7 +17,7 @@ namespace sluice::cli {
 struct InputFile {
   [[nodiscard]] static Result<InputFile> Open(const std::filesystem::path& path);
 
-  // Whether somebody has written to the file since Open, and so to `data`.
+  // Whether somebody may have written to the file since Open, and so to `data`.
   [[nodiscard]] bool Changed() const;
 
   std::shared_ptr<const void> data;

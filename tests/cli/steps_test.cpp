@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 #include <numeric>
+#include <thread>
 
 #include "cli/command_line.h"
 #include "io/descriptor.h"
@@ -40,12 +41,16 @@ class Steps : public ClusterTest {
         .Wait();
   }
   // Puts a file, which is replaced in place by `later` while the put waits for its declaration.
+  // It keeps its time of modification, as `cp -p` may leave it.
   Outcome PutWhileItChanges(const std::string& first, const std::string& later) {
     const std::string file = outputs.Write("in", first);
     Process put(SluiceCommand(Line("put sst 0 --participant 0 --offset 0",
                                    {file, "--cluster", cluster().cluster_file()})));
     EXPECT_TRUE(Eventually([&] { return !GetStatus().streams.empty(); }));
+    std::this_thread::sleep_for(20ms);  // File times move in ticks of up to 10 ms.
+    const auto modified = std::filesystem::last_write_time(file);
     std::ofstream(file) << later;
+    std::filesystem::last_write_time(file, modified);
     Do(fmt::format("declare sst 0 --bytes {} --participants 1 --consumers 1", first.size()));
     return put.Wait();
   }
@@ -199,6 +204,11 @@ TEST_F(Steps, APutWithoutItsInputSealsNothing) {
 
 TEST_F(Steps, AFileThatChangesDuringItsPutIsNotSealed) {
   EXPECT_TRUE(Exits(PutWhileItChanges("first", "2nd"), 1, {"/in' changed"}));
+  EXPECT_EQ(GetStatus().buffers.at(0).missing_count, 1U);
+}
+
+TEST_F(Steps, AFileThatChangesButKeepsItsSizeIsNotSealed) {
+  EXPECT_TRUE(Exits(PutWhileItChanges("first", "later"), 1, {"/in' changed"}));
   EXPECT_EQ(GetStatus().buffers.at(0).missing_count, 1U);
 }
 
