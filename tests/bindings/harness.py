@@ -30,6 +30,10 @@ def pkg_config(prefix: Path, *options: str) -> list[str]:
     return shlex.split(run("pkg-config", *options, file))
 
 
+def pytest_configure() -> None:
+    os.umask(0o022)  # Another user runs what the tests build and install.
+
+
 @pytest.fixture(autouse=True)
 def _environment(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
     monkeypatch.chdir(tmp_path)

@@ -33,7 +33,8 @@ from support import (
 def traffic() -> Values:
     """Bytes both ways, and segments of data sent, on this process's TCP connections."""
     total = np.zeros(2, np.int64)
-    for descriptor in [int(link.name) for link in Path("/proc/self/fd").iterdir()]:
+    # fromfd leaks its copy of a descriptor that is not a socket.
+    for descriptor in [int(fd.name) for fd in Path("/proc/self/fd").iterdir() if fd.is_socket()]:
         with (
             contextlib.suppress(OSError),
             socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM) as connection,
