@@ -12,9 +12,11 @@ from pathlib import Path
 from typing import Any, NoReturn, TypeAlias
 
 import numpy as np
+import pytest
 from numpy.typing import NDArray
 
 import sluice
+from sluice import errors
 
 Values: TypeAlias = NDArray[Any]
 
@@ -77,6 +79,17 @@ def wait_until(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.01)
+
+
+def assert_no_step_yet(reader: sluice.Reader) -> None:
+    """A starved machine may give no answer within the reader's timeout, and is then asked again."""
+
+    def answered() -> bool:
+        with pytest.raises((errors.NotYetError, errors.UnavailableError)) as raised:
+            reader.next()
+        return raised.type is errors.NotYetError
+
+    wait_until(answered)
 
 
 def run_forked(body: Callable[[], object]) -> int | None:
