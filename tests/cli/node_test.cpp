@@ -1,6 +1,7 @@
 // node, wait and init: clusters whose nodes somebody else starts.
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <list>
@@ -26,7 +27,7 @@ class Nodes : public testing::Test {
  protected:
   // As srun would start it.
   Process& StartTask(int task, const std::string& job) {
-    Words command = InJob(job, "node --nodes 3 --memory 96M --interface 127.0.0.0/8");
+    Words command = InJob(job, "node --nodes 3 --memory 96M --interface " + HostOf(0));
     command.insert(command.begin() + 1, fmt::format("SLURM_PROCID={}", task));
     return processes.emplace_back(command);
   }
@@ -40,8 +41,11 @@ class Nodes : public testing::Test {
     return command;
   }
 
-  // Each on a loopback address of its own, as if on a host of its own.
-  static std::string HostOf(int node) { return fmt::format("127.0.1.{}", node + 1); }
+  // A loopback address, as if of a host of the node's own. A test that runs meanwhile has others,
+  // and so takes no port of a node that is down.
+  static std::string HostOf(int node) {
+    return fmt::format("127.{}.{}.{}", node + 1, ::getpid() / 256 % 256, ::getpid() % 256);
+  }
   void Init() {
     std::string line = "init";
     for (const int node : {0, 1, 2})
