@@ -76,3 +76,28 @@ miscounted: each thread's heap keeps its own high-water mark, and two were highe
 | The main thread's | 4.5 to 5.4 MiB, against 1.1 | A restarted node read its ledger there. The control thread then replaced it piece by piece, in its own heap | The main thread is the control thread |
 
 `malloc_trim` would not have helped the second, since the ledger is live until after the peak. The run that gave 67.9 now gave 62.3.
+
+## Repair had no share
+
+After that, the suite's own fault run still came close: over 68 runs the worst node's peak had a median of 59 MiB, and the highest
+were 62.4, 62.7 and 62.9. Reading `/proc/PID/smaps` near each peak showed why.
+
+| Part | MiB |
+|---|---|
+| The arena | 30 |
+| Code and libraries | 9.1 to 9.7 |
+| The control thread's heap | 8.3 to 10.8 |
+| Mapped blocks and stacks | 4.6 to 8.6 |
+| The largest other heap, taken to be repair's | Up to 5.7 |
+
+The worst of each add up to over 64. A fixed 14 MiB was meant for code, connections and repair, and code and repair alone passed it.
+
+| Option | Result |
+|---|---|
+| Add repair's 4 MiB to the fixed part | It refused two sizes that the tests use: a 32 MiB ledger in a node of 72, and steps of 52 MiB on three nodes of 96 |
+| Give repair a 32nd of the arena, between 2 and 4 MiB, and rebuild no more than that at once | Chosen. The arena of the smallest node goes from 30 to 28 MiB |
+
+Ten fault runs at a time, alternately, gave these highest peaks: 59.8, 60.9 and 61.7 MiB before, and 59.2, 57.6 and 58.1 after. Each is the
+larger of the kernel's high-water mark and a reading every 10 ms, which can exceed it. No run was seen to pass 64 either way, so this
+is a wider margin, and no proof of a bound. Nodes under about 165 MiB now have less in flight, so they may repair more slowly over long
+links. That was not timed.

@@ -6,14 +6,14 @@
 #include <ranges>
 
 #include "core/membership.h"
+#include "node/memory_shares.h"
 
 namespace sluice::node {
 namespace {
 
-// These bound memory, and how much an urgent rebuild can find ahead of it. It is the repairer's
-// window that leaves the links to the model.
+// With RebuildingBytesFor, this bounds memory, and how much an urgent rebuild can find ahead of it.
+// It is the repairer's window that leaves the links to the model.
 constexpr std::size_t kMaxRebuilding = 64;
-constexpr std::uint64_t kMaxRebuildingBytes = 4 * kMiB;
 constexpr Duration kRepairRetry = 200ms;
 constexpr Duration kLostRetry = 2s;
 // It takes a refusal to free the room that strays and stalled peers hold, so a full store is still
@@ -220,7 +220,8 @@ std::uint64_t Keeper::FreeBytes() const {
 }
 
 bool Keeper::MayStartRepair() const {
-  return transfers_ < kMaxRebuilding && transfer_bytes_ < kMaxRebuildingBytes;
+  return transfers_ < kMaxRebuilding &&
+         transfer_bytes_ < RebuildingBytesFor(self_.info.memory_bytes);
 }
 
 void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, Work& work) {

@@ -9,7 +9,7 @@ namespace sluice::node {
 
 Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
                                  std::optional<std::uint64_t> ledger_bytes) {
-  // Code, connections, queued reads and repair.
+  // Code, connections and queued reads.
   constexpr std::uint64_t kFixedBytes = 14 * kMiB + store::kScratchBytes;
   constexpr std::uint64_t kLeastLedgerBytes = 6 * kMiB;
   constexpr std::size_t kFewNodes = 16;
@@ -27,8 +27,8 @@ Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
         FormatSize(kFixedBytes + least_rest));
   }
   const std::uint64_t index = std::max(store::IndexBytesFor(rest), LeastIndexBytes(ledger));
-  const std::uint64_t heap =
-      index + rest / kArenaBytesPerCallByte + DataThreadsFor(memory) * store::kLocalScratchBytes;
+  const std::uint64_t heap = index + RebuildingBytesFor(rest) + rest / kArenaBytesPerCallByte +
+                             DataThreadsFor(memory) * store::kLocalScratchBytes;
   return MemoryShares{ledger, (rest - heap) / kMiB * kMiB};
 }
 

@@ -33,6 +33,11 @@ struct MemoryShares {
   return std::min(DataHeapsFor(memory), kEnoughForAnyLink);
 }
 
+// Heap for the fragments that a node is rebuilding at once.
+[[nodiscard]] constexpr std::uint64_t RebuildingBytesFor(std::uint64_t arena_bytes) {
+  return std::clamp(arena_bytes / 32, 2 * kMiB, 4 * kMiB);
+}
+
 // Admission does not count fragments, so the index must hold as many tiny puts as the ledger can.
 [[nodiscard]] constexpr std::uint64_t LeastIndexBytes(std::uint64_t ledger_bytes) {
   return ledger_bytes / 16;
