@@ -1,8 +1,6 @@
 #include "launch/local_cluster.h"
 
 #include <arpa/inet.h>
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -293,12 +291,6 @@ Status LocalCluster::End(NodeId node, int signal) {
 
 void LocalCluster::Reap(NodeId node) {
   if (const auto child = children_.extract(node)) ::waitpid(child.mapped(), nullptr, WNOHANG);
-}
-
-io::Descriptor TakeTurn(const fs::path& folder) {
-  io::Descriptor turn(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (turn) ::flock(turn.get(), LOCK_EX);
-  return turn;
 }
 
 }  // namespace launch

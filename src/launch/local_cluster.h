@@ -106,8 +106,4 @@ class LocalCluster {
   std::map<NodeId, pid_t> children_;  // Started by this object, and not yet reaped.
 };
 
-// Waits until no other process is starting or removing the cluster in `folder`, and keeps others
-// waiting until the result is closed. Does nothing if the folder is missing or cannot be locked.
-[[nodiscard]] io::Descriptor TakeTurn(const std::filesystem::path& folder);
-
 }  // namespace sluice::launch

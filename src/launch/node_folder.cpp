@@ -1,6 +1,7 @@
 #include "launch/node_folder.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -214,6 +215,12 @@ bool IsLocalCluster(const fs::path& cluster_folder) {
   return wire::ReadJson(cluster_folder / kLocalFileName, has_ports).value_or(false);
 }
 
+io::Descriptor TakeTurn(const fs::path& folder) {
+  io::Descriptor turn(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (turn) ::flock(turn.get(), LOCK_EX);
+  return turn;
+}
+
 Status RemoveDataFolder(const fs::path& folder) {
   return folder.filename().native().starts_with(kDataPrefix) ? RemoveTree(folder) : Status();
 }
@@ -241,7 +248,8 @@ Status CreateFolders(const fs::path& path) {
 }
 
 void SeeOff(const fs::path& cluster_file, NodeId node, bool drained) {
-  const NodeFolder folder = NodeFolder::In(wire::ClusterFileIn(cluster_file).parent_path(), node);
+  const fs::path cluster_folder = wire::ClusterFileIn(cluster_file).parent_path();
+  const NodeFolder folder = NodeFolder::In(cluster_folder, node);
   const auto record = folder.Read();
   const auto cluster = wire::ReadClusterFile(cluster_file);
   if (!record || !cluster || record->cluster_id != cluster->credentials.cluster_id) return;
@@ -254,6 +262,9 @@ void SeeOff(const fs::path& cluster_file, NodeId node, bool drained) {
     });
     if (!folder.WasRemoved()) return;  // That process may have joined anew.
   }
+  // A node that `up` or `add` has just started would find its folder claimed, and die.
+  const io::Descriptor turn =
+      IsLocalCluster(cluster_folder) ? TakeTurn(cluster_folder / ".") : io::Descriptor();
   std::ignore = folder.SetRemoved(true)
                     .and_then([&] { return folder.Claim(); })
                     .and_then([&](const io::Descriptor& /*lock*/) {

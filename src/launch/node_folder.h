@@ -74,6 +74,10 @@ class NodeFolder {
 // Whether `sluice up` made the cluster in this folder.
 [[nodiscard]] bool IsLocalCluster(const std::filesystem::path& cluster_folder);
 
+// Waits until no other process is starting or removing the cluster in `folder`, and keeps others
+// waiting until the result is closed. Does nothing if the folder is missing or cannot be locked.
+[[nodiscard]] io::Descriptor TakeTurn(const std::filesystem::path& folder);
+
 // Each leaves alone a path that DataFolderName did not make.
 [[nodiscard]] Status RemoveDataFolder(const std::filesystem::path& folder);
 [[nodiscard]] Status RemoveDataFolders(const NodeRecord& record);

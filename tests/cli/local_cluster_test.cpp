@@ -2,8 +2,10 @@
 
 #include <csignal>
 #include <list>
+#include <thread>
 
 #include "cli/command_line.h"
+#include "launch/node_folder.h"
 #include "launch/process.h"
 #include "wire/settings_file.h"
 
@@ -310,6 +312,19 @@ TEST(Membership, ANodeThatWasDrainedWhileDownStaysOut) {
   EXPECT_EQ(Pids(cluster).size(), 3U);
   EXPECT_EQ(Output(cluster.InFolder("add")), "1\n");
   EXPECT_TRUE(cluster.Holds(data));
+}
+
+TEST(Membership, ADrainClaimsNoFolderWhileNodesAreBeingStarted) {
+  const Deployment cluster;
+  Output(cluster.InFolder(kUp));
+  const pid_t leaver = Pids(cluster).at(1);
+  io::Descriptor turn = launch::TakeTurn(cluster.folder());  // As `up` does.
+  Process drain(SluiceCommand({"drain", "1", "--cluster", cluster.cluster_file()}));
+  ASSERT_TRUE(Eventually([&] { return !launch::IsAlive(leaver); }));
+  std::this_thread::sleep_for(1s);
+  EXPECT_TRUE(launch::IsAlive(drain.pid()));
+  turn = {};
+  Output(drain.Wait());
 }
 
 TEST(Manual, ItsFirstExampleRuns) {
