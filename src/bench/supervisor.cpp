@@ -77,6 +77,7 @@ class Supervisor {
                          }});
     if (client) watcher_.emplace(*client, board_);
     const Result<ClusterStatus> baseline = client ? watcher_->Look() : Fail(client.error());
+    if (launch::Interrupted()) return Fail(Code::kCancelled, "interrupted");
     if (!baseline)
       return Fail(Code::kSystem, "{}", board_.Failure().value_or(baseline.error().message));
     watching_ = std::jthread([this] { watcher_->Watch(supervision_.watch_interval); });
