@@ -82,14 +82,12 @@ def wait_until(condition: Callable[[], object]) -> None:
 
 
 def assert_no_step_yet(reader: sluice.Reader) -> None:
-    """A starved machine may give no answer within the reader's timeout, and is then asked again."""
-
-    def answered() -> bool:
-        with pytest.raises((errors.NotYetError, errors.UnavailableError)) as raised:
+    """A machine that pauses gives no answer within the reader's timeout, so it has a second try."""
+    with pytest.raises((errors.NotYetError, errors.UnavailableError)) as first:
+        reader.next()
+    if first.type is errors.UnavailableError:
+        with pytest.raises(errors.NotYetError):
             reader.next()
-        return raised.type is errors.NotYetError
-
-    wait_until(answered)
 
 
 def run_forked(body: Callable[[], object]) -> int | None:
