@@ -185,14 +185,14 @@ class RunningCluster : public test::ClusterTest {
   void SetUp() override {
     Start();
     const auto loop = Must(io::EventLoop::Create());
-    port_ = Must(io::Listener::Bind({loop.get()}, {kAddress, 0}))->port();
+    port_ = Must(io::Listener::Bind({loop.get()}, {test::HostOf(0), 0}))->port();
   }
 
   std::vector<std::string> Host(int index, std::string_view changes) {
     const std::string workload = scratch().Write(fmt::format("{}.json", ++files_), Sample(changes));
     return test::SluiceCommand({"bench", workload, "--json", "--cluster", cluster().cluster_file(),
                                 "--hosts", "3", "--host-index", std::to_string(index),
-                                "--coordinator", fmt::format("{}:{}", kAddress, port_)});
+                                "--coordinator", fmt::format("{}:{}", test::HostOf(0), port_)});
   }
 
   std::array<Outcome, 3> RunOnThreeHosts(std::string_view changes) {
@@ -203,8 +203,6 @@ class RunningCluster : public test::ClusterTest {
   }
 
  private:
-  // Outgoing connections take their ports on 127.0.0.1, so none takes this one meanwhile.
-  static constexpr const char* kAddress = "127.0.0.2";
   std::uint16_t port_ = 0;
   int files_ = 0;
 };

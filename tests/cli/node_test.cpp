@@ -1,7 +1,6 @@
 // node, wait and init: clusters whose nodes somebody else starts.
 
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include <csignal>
 #include <list>
@@ -41,11 +40,6 @@ class Nodes : public testing::Test {
     return command;
   }
 
-  // A loopback address, as if of a host of the node's own. A test that runs meanwhile has others,
-  // and so takes no port of a node that is down.
-  static std::string HostOf(int node) {
-    return fmt::format("127.{}.{}.{}", node + 1, ::getpid() / 256 % 256, ::getpid() % 256);
-  }
   void Init() {
     std::string line = "init";
     for (const int node : {0, 1, 2})
@@ -132,7 +126,8 @@ TEST_F(Nodes, RefuseOtherStripesOrAnotherLedgerOnARestart) {
   StartJob("100");
   processes.pop_back();
   const auto restart = [&](const std::string& options) {
-    return Process(InJob("100", "node --nodes 3 --id 0 --interface lo " + options)).Wait();
+    const std::string node = "node --nodes 3 --id 0 --interface " + HostOf(0);
+    return Process(InJob("100", node + " " + options)).Wait();
   };
   EXPECT_TRUE(Exits(restart("--parity 2"), 1, {"other stripes (8+1)"}));
   EXPECT_TRUE(Exits(restart("--ledger-memory 20M"), 1, {"--ledger-memory"}));
@@ -184,7 +179,17 @@ TEST_F(Nodes, AreDrainedAgainIfTheyReturnUnseen) {
     });
   };
   ASSERT_TRUE(listed_as("up"));
-  cluster.Put(Noise(8 * kMiB));
+  // A put goes around a node that is slow, and the drain might then do without that node.
+  int step = 0;
+  ASSERT_TRUE(Eventually([&] {
+    cluster.Put(Noise(8 * kMiB), step);
+    const nlohmann::json nodes = cluster.Status().at("nodes");
+    const bool even = std::ranges::all_of(nodes, [&](const nlohmann::json& node) {
+      return node.at("memory_used") == nodes.front().at("memory_used");
+    });
+    if (!even) Output(cluster.Run(fmt::format("release ocean {} --consumer 0", step++)));
+    return even;
+  }));
 
   // The drain needs every other node, so it cannot end before its command is paused. A node
   // that was only silent would hold that command's first look until it was declared dead.
@@ -192,6 +197,8 @@ TEST_F(Nodes, AreDrainedAgainIfTheyReturnUnseen) {
   Process drain(SluiceCommand(Line("drain 3 --wait 90s", {"--cluster", cluster.cluster_file()})));
   ASSERT_TRUE(listed_as("draining"));
   drain.Signal(SIGSTOP);
+  // A look that the command has begun must end first, or its answer could say that the node left.
+  ASSERT_TRUE(listed_as("draining"));
   StartTask(2, "100");
   EXPECT_TRUE(Exits(leaving.Wait(), 0));
   StartTask(3, "100");

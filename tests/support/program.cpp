@@ -1,6 +1,7 @@
 #include "support/program.h"
 
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -8,6 +9,10 @@
 #include "support/results.h"
 
 namespace sluice::test {
+
+std::string HostOf(int index) {
+  return fmt::format("127.{}.{}.{}", index + 1, ::getpid() / 256 % 256, ::getpid() % 256);
+}
 
 std::string SluiceProgram() { return SLUICE_PROGRAM; }
 

@@ -14,6 +14,10 @@ namespace sluice::test {
 
 [[nodiscard]] std::string SluiceProgram();
 
+// The loopback address of a pretend host. Tests that run at the same time have other addresses, so
+// none takes a port that this one has chosen and not yet bound.
+[[nodiscard]] std::string HostOf(int index);
+
 struct Outcome {
   int exit_code = 0;  // 128 + the signal, if one ended it.
   std::string out;
