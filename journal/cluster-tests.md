@@ -34,3 +34,23 @@ Under ThreadSanitizer the producers were slow enough that each 512 KiB step went
 
 Compiling the tests found one more: GCC 12 crashes on `std::vector<Source>{{...}}` unless something has already used
 `Piece`'s default initializers. `= {}` and an explicit constructor call did not help; a `sizeof(Source{})` in the header does.
+
+## One failure that left no name
+
+One `make test` of 947 tests had a single failure, and only the end of its log was kept. `.ci/run` now repeats failures there. The same
+commit passed under both sanitizers, and in about 30 more runs of the suite or of its tests with real processes, some beside a full
+disk queue or on four cores. **Which test failed is not known.** Repeating found nothing. Changing the conditions found these:
+
+| Condition | Finding | At fault | Change |
+|---|---|---|---|
+| A node's exit delayed by 10 or 50 ms | `drain` returned while the process still ran: 5 of 128 runs. The node let go of its folder before it exited | Product | It keeps the claim until it exits: 0 of 384 |
+| `drain` and `up` at once, looped | `drain` claimed the folder of a node that `up` had just started, and the node died: 2 of 322, or 43 of 242 with delays | Product | `drain` takes the folder's turn: 0 of 230 with delays |
+| Ctrl-C while `bench` waits 110 ms for its first status | It said "cancelled" for "interrupted": 5 of 5 | Product | It looks for the signal first |
+| Reading peaks, and not only passes | Nodes came within 1.1 MiB of their limit | Product | [Repair has a share](ledger-memory.md#repair-had-no-share) |
+| Every process frozen for 0.2 to 1.5 s | Python tests with short timeouts got `unavailable` for `not_yet`, which is right when no answer comes | Tests | One second try. Unlimited tries were built first, and hid a planted bug |
+| Random delays under 280 ms | A paused `drain` already held the answer that its node had left: 13 of 153 | Test | It waits for one more status: 1 of 175, so the window is narrower, not shut |
+| Reading | Tests chose a port on a shared address and bound it later | Tests | Each test has loopback addresses of its own |
+| `ulimit -n 1024` | A Python test leaked descriptors, doubling them at each call | Test | It copies only sockets |
+| `umask 077` | Another user could not run what the install tests had built | Test | They set their own |
+
+The first guess was a disk still writing back the fresh build, and the second a property test's random seed. Neither showed anything.
