@@ -12,11 +12,9 @@ from pathlib import Path
 from typing import Any, NoReturn, TypeAlias
 
 import numpy as np
-import pytest
 from numpy.typing import NDArray
 
 import sluice
-from sluice import errors
 
 Values: TypeAlias = NDArray[Any]
 
@@ -79,15 +77,6 @@ def wait_until(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.01)
-
-
-def assert_no_step_yet(reader: sluice.Reader) -> None:
-    """A machine that pauses gives no answer within the reader's timeout, so it has a second try."""
-    with pytest.raises((errors.NotYetError, errors.UnavailableError)) as first:
-        reader.next()
-    if first.type is errors.UnavailableError:
-        with pytest.raises(errors.NotYetError):
-            reader.next()
 
 
 def run_forked(body: Callable[[], object]) -> int | None:

@@ -11,16 +11,7 @@ from numpy.testing import assert_array_equal
 
 import sluice
 from sluice import Array, Client, Declaration, Piece, errors
-from support import (
-    MIB,
-    Values,
-    assert_no_step_yet,
-    declaration_of,
-    hand_over,
-    held_steps,
-    peak_growth,
-    wait_until,
-)
+from support import MIB, Values, declaration_of, hand_over, held_steps, peak_growth, wait_until
 
 VIEWS: dict[str, Callable[[Values], Values]] = {
     "packed": lambda a: a,
@@ -186,7 +177,8 @@ def test_an_absent_array_differs_from_a_step_not_yet_there(client: Client, strea
         with reader.next() as step:
             assert step["time"][()] == step["mean"][-1] == 24
         reader.timeout = 0.2
-        assert_no_step_yet(reader)
+        with pytest.raises(errors.NotYetError):
+            reader.next()
 
 
 def test_xarray_gets_dimensions_units_and_coordinates(client: Client, stream: str) -> None:

@@ -20,7 +20,6 @@ from sluice import Client, errors
 from sluice._model import compiled
 from support import (
     MIB,
-    assert_no_step_yet,
     declaration_of,
     hand_over,
     put_steps,
@@ -162,7 +161,8 @@ def test_a_handler_that_returns_does_not_disturb_a_call(client: Client, stream: 
     previous = signal.signal(signal.SIGALRM, lambda number, _: ticks.append(number))
     signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
     try:
-        assert_no_step_yet(client.reader(stream, "analysis", timeout=0.5))
+        with pytest.raises(errors.NotYetError):
+            client.reader(stream, "analysis", timeout=0.5).next()
         with hand_over(client, stream, {"t": values}) as step:
             assert_array_equal(step["t"][:], values)
     finally:

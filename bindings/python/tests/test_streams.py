@@ -14,7 +14,6 @@ from numpy.testing import assert_array_equal
 import sluice
 from sluice import Client, Piece, Reader, errors
 from support import (
-    assert_no_step_yet,
     declaration_of,
     die,
     held_steps,
@@ -76,7 +75,8 @@ def test_a_computing_model_is_waited_for(client: Client, stream: str) -> None:
     with client.writer(stream) as writer:
         put_steps(writer, range(5), fill_timeout=FILL_TIMEOUT)
         assert read_steps(reader, 5) == [0, 1, 2, 3, 4]
-        assert_no_step_yet(reader)
+        with pytest.raises(errors.NotYetError):
+            reader.next()
         put_steps(writer, range(5, 6))
     assert skip_all(reader) == [5]
 
@@ -233,7 +233,8 @@ def test_a_model_may_restart_on_fewer_ranks(client: Client, stream: str) -> None
         put_steps(writer, range(1, 2))
         assert read_steps(reader, 1) == [1]
         reader.timeout = 0.5
-        assert_no_step_yet(reader)
+        with pytest.raises(errors.NotYetError):
+            reader.next()
     assert skip_all(client.reader(stream, "analysis")) == []
 
 
