@@ -42,6 +42,13 @@ Result<io::Descriptor> OpenLock(const fs::path& folder, int flags) {
   return lock;
 }
 
+// Empty only if another process has the lock, and `how` says not to wait for it.
+std::optional<io::Descriptor> LockFolder(const fs::path& folder, int how) {
+  io::Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock && ::flock(lock.get(), how) != 0 && errno == EWOULDBLOCK) return std::nullopt;
+  return lock;
+}
+
 // Empty if the folder cannot be listed.
 std::vector<fs::path> EntriesStartingWith(const fs::path& folder, std::string_view prefix) {
   std::vector<fs::path> found;
@@ -216,9 +223,7 @@ bool IsLocalCluster(const fs::path& cluster_folder) {
 }
 
 io::Descriptor TakeTurn(const fs::path& folder) {
-  io::Descriptor turn(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (turn) ::flock(turn.get(), LOCK_EX);
-  return turn;
+  return LockFolder(folder, LOCK_EX).value_or(io::Descriptor());
 }
 
 Status RemoveDataFolder(const fs::path& folder) {
@@ -249,6 +254,9 @@ Status CreateFolders(const fs::path& path) {
 
 void SeeOff(const fs::path& cluster_file, NodeId node, bool drained) {
   const fs::path cluster_folder = wire::ClusterFileIn(cluster_file).parent_path();
+  const std::optional<io::Descriptor> turn =
+      IsLocalCluster(cluster_folder) ? LockFolder(cluster_folder / ".", LOCK_EX | LOCK_NB)
+                                     : io::Descriptor();
   const NodeFolder folder = NodeFolder::In(cluster_folder, node);
   const auto record = folder.Read();
   const auto cluster = wire::ReadClusterFile(cluster_file);
@@ -262,9 +270,9 @@ void SeeOff(const fs::path& cluster_file, NodeId node, bool drained) {
     });
     if (!folder.WasRemoved()) return;  // That process may have joined anew.
   }
-  // A node that `up` or `add` has just started would find its folder claimed, and die.
-  const io::Descriptor turn =
-      IsLocalCluster(cluster_folder) ? TakeTurn(cluster_folder / ".") : io::Descriptor();
+  // A node that `up` or `add` has just started would find its folder claimed, and die. Waiting for
+  // the turn is no better, since the folder may be a new member's by then.
+  if (!turn) return;
   std::ignore = folder.SetRemoved(true)
                     .and_then([&] { return folder.Claim(); })
                     .and_then([&](const io::Descriptor& /*lock*/) {

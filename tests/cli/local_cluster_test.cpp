@@ -2,7 +2,6 @@
 
 #include <csignal>
 #include <list>
-#include <thread>
 
 #include "cli/command_line.h"
 #include "launch/node_folder.h"
@@ -314,17 +313,15 @@ TEST(Membership, ANodeThatWasDrainedWhileDownStaysOut) {
   EXPECT_TRUE(cluster.Holds(data));
 }
 
-TEST(Membership, ADrainClaimsNoFolderWhileNodesAreBeingStarted) {
+TEST(Membership, ADrainLeavesAFolderAloneWhileNodesAreBeingStarted) {
   const Deployment cluster;
   Output(cluster.InFolder(kUp));
-  const pid_t leaver = Pids(cluster).at(1);
-  io::Descriptor turn = launch::TakeTurn(cluster.folder());  // As `up` does.
-  Process drain(SluiceCommand({"drain", "1", "--cluster", cluster.cluster_file()}));
-  ASSERT_TRUE(Eventually([&] { return !launch::IsAlive(leaver); }));
-  std::this_thread::sleep_for(1s);
-  EXPECT_TRUE(launch::IsAlive(drain.pid()));
-  turn = {};
-  Output(drain.Wait());
+  const fs::path memory = cluster.Status().at("nodes").at(1).at("data_dirs").at(0);
+  Kill({Pids(cluster).at(1)});
+  const io::Descriptor turn = launch::TakeTurn(cluster.folder());  // As `up` does.
+  Output(cluster.Run("drain 1 --wait 90s"));
+  EXPECT_FALSE(launch::NodeFolder::In(cluster.folder(), 1).WasRemoved());
+  EXPECT_THAT(memory, Exists());
 }
 
 TEST(Manual, ItsFirstExampleRuns) {
