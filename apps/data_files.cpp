@@ -79,10 +79,11 @@ Result<InputFile> InputFile::Open(const fs::path& path) {
 
 bool InputFile::Changed() const {
   struct stat now {};
-  // The mapping outlives a file that is removed, or replaced under its name.
-  if (!opened_as || ::stat(path.c_str(), &now) != 0 || now.st_dev != opened_as->st_dev ||
+  if (!opened_as) return false;
+  // A file that has lost its name may have been written to first.
+  if (::stat(path.c_str(), &now) != 0 || now.st_dev != opened_as->st_dev ||
       now.st_ino != opened_as->st_ino) {
-    return false;
+    return true;
   }
   // Unlike the time of the last write, this one cannot be set back.
   return now.st_size != opened_as->st_size || now.st_ctim.tv_sec != opened_as->st_ctim.tv_sec ||

@@ -34,3 +34,10 @@ It does not see a write that leaves the size and the time as they were, as one t
 Bytes in memory and on flash agreed with the steps' sizes and with `du`, through a spill, a restart and a drain. The number of lost
 producers stopped at 16, in the text and in the metric, because it was the length of the list. `freed_steps` counts discarded steps
 too, which the manual now says.
+
+## Changes that `put` missed
+
+`put` compared a file's size and time of modification, by its name, and passed a file whose name was gone. So it sealed one that was
+rewritten with that time set back, and one that was rewritten and then renamed. It now compares the time of the last change, which cannot
+be set, and refuses a file that has lost its name. Keeping each file open would tell a harmless rename from a rewrite, but would limit a
+put to as many files as there are descriptors. A rewrite of the same size within one tick of the file's last change is still not seen.

@@ -40,9 +40,10 @@ class Steps : public ClusterTest {
                     SluiceProgram(), outputs.path(), cluster().cluster_file()})
         .Wait();
   }
-  // Puts a file, which is replaced in place by `later` while the put waits for its declaration.
-  // It keeps its time of modification, as `cp -p` may leave it.
-  Outcome PutWhileItChanges(const std::string& first, const std::string& later) {
+  // Puts the file "in", which is replaced in place by `later` while the put waits for its
+  // declaration. It keeps its time of modification, as `cp -p` may leave it, and is then `renamed`.
+  Outcome PutWhileItChanges(const std::string& first, const std::string& later,
+                            const std::string& renamed = "in") {
     const std::string file = outputs.Write("in", first);
     Process put(SluiceCommand(Line("put sst 0 --participant 0 --offset 0",
                                    {file, "--cluster", cluster().cluster_file()})));
@@ -51,6 +52,7 @@ class Steps : public ClusterTest {
     const auto modified = std::filesystem::last_write_time(file);
     std::ofstream(file) << later;
     std::filesystem::last_write_time(file, modified);
+    std::filesystem::rename(file, outputs / renamed);
     Do(fmt::format("declare sst 0 --bytes {} --participants 1 --consumers 1", first.size()));
     return put.Wait();
   }
@@ -209,6 +211,11 @@ TEST_F(Steps, AFileThatChangesDuringItsPutIsNotSealed) {
 
 TEST_F(Steps, AFileThatChangesButKeepsItsSizeIsNotSealed) {
   EXPECT_TRUE(Exits(PutWhileItChanges("first", "later"), 1, {"/in' changed"}));
+  EXPECT_EQ(GetStatus().buffers.at(0).missing_count, 1U);
+}
+
+TEST_F(Steps, AFileThatChangesAndIsThenRenamedIsNotSealed) {
+  EXPECT_TRUE(Exits(PutWhileItChanges("first", "later", "moved"), 1, {"/in' changed"}));
   EXPECT_EQ(GetStatus().buffers.at(0).missing_count, 1U);
 }
 
