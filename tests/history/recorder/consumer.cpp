@@ -147,9 +147,11 @@ class Consumer {
       const Status got = process_.dice().OneIn(2)
                              ? open.Get(pieces, timeout)
                              : process_.AwaitOrCancel(open.StartGet(pieces, timeout));
+      const std::int64_t returned = MonotonicNs();  // Checking a huge get takes seconds.
       const bool strayed =
           !std::ranges::all_of(blocks, &Block::GapsAreClear) || (!got && IsStillWrittenTo(blocks));
-      return process_.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}},
+      return process_.Return(got, {{"ns", returned},
+                                   {"cells", got ? HashesOf(blocks) : CellHashes{}},
                                    {"bytes", PayloadOf(blocks)},
                                    {"boxes", pieces.size()},
                                    {"strided", AreStrided(blocks)},

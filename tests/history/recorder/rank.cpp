@@ -4,13 +4,10 @@
 #include <thread>
 
 namespace sluice::history {
-namespace {
 
 std::int64_t MonotonicNs() {
   return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
-
-}  // namespace
 
 bool Process::WindingDown() const { return MonotonicNs() >= options_.wind_down_ns; }
 
@@ -32,7 +29,7 @@ void Process::RecordInvocation(std::string_view op, Timeout timeout, Json detail
 
 void Process::Record(std::string_view type, Json event) {
   event["type"] = type;
-  event["ns"] = MonotonicNs();
+  event.emplace("ns", MonotonicNs());
   std::cout << event << '\n' << std::flush;
 }
 

@@ -17,6 +17,8 @@ using Json = nlohmann::json;
 
 inline constexpr Timeout kPatientTimeout = std::chrono::seconds(8);
 
+[[nodiscard]] std::int64_t MonotonicNs();
+
 struct RankOptions {
   StreamPlan stream;
   std::string group;  // Empty for a producer, or "director" or "restarter" for those roles.
@@ -62,6 +64,7 @@ class Process {
   Timeout Invoke(std::string_view op, Json details = Json::object());
   static void RecordInvocation(std::string_view op, Timeout timeout, Json details);
 
+  // The return is stamped now, unless `details` has an "ns".
   template <class T>
   Result<T> Return(Result<T> result, Json details = Json::object()) {
     details["code"] = result ? "ok" : CodeName(result.error().code);
