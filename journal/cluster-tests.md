@@ -44,10 +44,10 @@ disk queue or on four cores. **Which test failed is not known.** Repeating found
 | Condition | Finding | At fault | Change |
 |---|---|---|---|
 | A node's exit delayed by 10 or 50 ms | `drain` returned while the process still ran: 5 of 128 runs. The node let go of its folder before it exited | Product | It keeps the claim until it exits: 0 of 384 |
-| `drain` and `up` at once, looped | `drain` claimed the folder of a node that `up` had just started, and the node died: 2 of 322, or 43 of 242 with delays | Product | `drain` takes the folder's turn: 0 of 230 with delays |
+| `drain` and `up` at once, looped | `drain` claimed the folder of a node that `up` had just started, and the node died: 2 of 322, or 43 of 242 with delays | Product | `drain` leaves the folder alone while another command has the turn. Waiting for the turn was built first: it overran `--wait`, and could then delete a new member's files |
 | Ctrl-C while `bench` waits 110 ms for its first status | It said "cancelled" for "interrupted": 5 of 5 | Product | It looks for the signal first |
 | Reading peaks, and not only passes | Nodes came within 1.1 MiB of their limit | Product | [Repair has a share](ledger-memory.md#repair-had-no-share) |
-| Every process frozen for 0.2 to 1.5 s | Python tests with short timeouts got `unavailable` for `not_yet`, which is right when no answer comes | Tests | One second try. Unlimited tries were built first, and hid a planted bug |
+| Every process frozen for 0.2 to 1.5 s | Python tests with short timeouts got `unavailable` for `not_yet`, which is right when no answer comes | Tests | None. Asking again was built, and taken out: it hid a planted bug, and one second try would hide a bug in the first call |
 | Random delays under 280 ms | A paused `drain` already held the answer that its node had left: 13 of 153 | Test | It waits for one more status: 1 of 175, so the window is narrower, not shut |
 | Reading | Tests chose a port on a shared address and bound it later | Tests | Each test has loopback addresses of its own |
 | `ulimit -n 1024` | A Python test leaked descriptors, doubling them at each call | Test | It copies only sockets |
