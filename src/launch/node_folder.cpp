@@ -255,7 +255,7 @@ Status CreateFolders(const fs::path& path) {
 void SeeOff(const fs::path& cluster_file, NodeId node, bool drained) {
   const fs::path cluster_folder = wire::ClusterFileIn(cluster_file).parent_path();
   const std::optional<io::Descriptor> turn =
-      IsLocalCluster(cluster_folder) ? LockFolder(cluster_folder / ".", LOCK_EX | LOCK_NB)
+      IsLocalCluster(cluster_folder) ? LockFolder(cluster_folder / ".", LOCK_SH | LOCK_NB)
                                      : io::Descriptor();
   const NodeFolder folder = NodeFolder::In(cluster_folder, node);
   const auto record = folder.Read();

@@ -91,7 +91,7 @@ class NodeFolder {
 // cluster file. Gives its process a moment to exit, so that its id is free on return. One that was
 // not running never heard, so its record is told instead, and its data is deleted if it was
 // `drained`. After a mistaken `remove`, that data may be the last copy. Both are left undone while
-// another process has the turn.
+// `up`, `add` or `down` has the turn.
 void SeeOff(const std::filesystem::path& cluster_file, NodeId node, bool drained);
 
 // Stops the nodes of `cluster_folder` that run on this machine and removes their data. The
