@@ -364,3 +364,20 @@ Seeds 222 and 300 to 305 ran once each, one at a time, on 4 to 9 nodes, 300 and 
 Six passed. **Seed 303 broke `incomplete_waits_for_the_timeout`**, 0.50 s after an empty put with no seal. The rule counts that put, but the manual
 restarts the 1 s timeout only for bytes, and the last acknowledged ones were 1.39 s old. So the rule was wrong.
 It now leaves out puts with neither bytes nor a seal, and a test holds it to every other put. The same record then passes.
+
+## Forty-seven runs after repair got its share
+
+Each ran once, for 90 s of faults and 15 of salvages, most with joins and drains or losses on nodes of 64 MiB. Those peaked at 61.2 MiB.
+
+| Commit | Seeds | Faults | Calls | Violations |
+|---|---|---|---|---|
+| 0a1d72d | 401 to 427, four of them in namespaces | 792 | 1,858,421 | Seed 409 |
+| 97eb202 | 501 to 519, and 409 | 702 | 1,513,364 | Seed 515 |
+
+- **Seed 409 broke `calls_keep_their_timeouts`, through the recorder.** It stamped a get of 311 MiB after checking its bytes: 5.3 s, for a
+  call of 0.22. A consumer now stamps the return first.
+- **Seed 515 broke `readers_hear_of_missing_producers`, and this is not fixed.** Rank 0 wrote step 89 before 88, while the others ran on
+  to 99. Its put waited 26 s for room in the ledger, and 88 waited for it, until readers gave 88 up. Nothing was lost. The likely cause
+  is that later steps had used the [quarter for steps written ahead](ledger-memory.md#refusing-without-deadlock): the hold can be
+  reproduced that way with no fault. Letting 89 pass the quarter could leave 88 without room. Keeping half of the quarter for the step
+  next in line would halve how far ranks can run ahead of a late one. Neither was built, and the manual now states the limit.
