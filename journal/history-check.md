@@ -365,14 +365,15 @@ Six passed. **Seed 303 broke `incomplete_waits_for_the_timeout`**, 0.50 s after 
 restarts the 1 s timeout only for bytes, and the last acknowledged ones were 1.39 s old. So the rule was wrong.
 It now leaves out puts with neither bytes nor a seal, and a test holds it to every other put. The same record then passes.
 
-## Forty-seven runs after repair got its share
+## Fifty-five runs after repair got its share
 
-Each ran once, for 90 s of faults and 15 of salvages, most with joins and drains or losses on nodes of 64 MiB. Those peaked at 61.2 MiB.
+Each ran once, for 90 s of faults and 15 of salvages, most with joins and drains or losses on nodes of 64 MiB. Those peaked at 61.6 MiB.
 
 | Commit | Seeds | Faults | Calls | Violations |
 |---|---|---|---|---|
 | 0a1d72d | 401 to 427, four of them in namespaces | 792 | 1,858,421 | Seed 409 |
 | 97eb202 | 501 to 519, and 409 | 702 | 1,513,364 | Seed 515 |
+| 64abf0d | 601 to 608 | 289 | 565,241 | Seed 601 |
 
 - **Seed 409 broke `calls_keep_their_timeouts`, through the recorder.** It stamped a get of 311 MiB after checking its bytes: 5.3 s, for a
   call of 0.22. A consumer now stamps the return first.
@@ -381,3 +382,7 @@ Each ran once, for 90 s of faults and 15 of salvages, most with joins and drains
   is that later steps had used the [quarter for steps written ahead](ledger-memory.md#refusing-without-deadlock): the hold can be
   reproduced that way with no fault. Letting 89 pass the quarter could leave 88 without room. Keeping half of the quarter for the step
   next in line would halve how far ranks can run ahead of a late one. Neither was built, and the manual now states the limit.
+- **Seed 601 broke `salvages_lose_nothing_in_silence`, and this is not fixed.** After a rewind, two calls of `Next` were cancelled, and then
+  came a salvage. The reader got `rewound`, which its client had saved, and then `data_lost`. It missed nothing, and that is the order in
+  which they happened. The manual now says so. The rule still demands the loss first, so it can fail this way again. To meet it, the
+  client would have to ask the cluster before it reports a saved rewind.
