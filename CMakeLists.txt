@@ -27,11 +27,12 @@ include(cmake/Fortran.cmake)
 include(cmake/Targets.cmake)
 
 add_subdirectory(src)
-set(folders apps bindings examples bench)
+set(folders bench/harness apps bindings examples bench)
 if(SLUICE_CLIENT_ONLY)
   set(folders bindings)
 elseif(SLUICE_SANITIZER)
-  set(folders apps bindings)  # The rest would need Python and MPI built with the sanitizer too.
+  # The rest would need Python and MPI built with the sanitizer too.
+  set(folders bench/harness apps bindings)
 endif()
 if(BUILD_TESTING AND NOT SLUICE_CLIENT_ONLY)
   list(APPEND folders tests)

@@ -1,7 +1,7 @@
 // bench.
 
 #include "base/text.h"
-#include "bench/run.h"
+#include "harness/run.h"
 #include "node_flags.h"
 #include "wire/settings_file.h"
 

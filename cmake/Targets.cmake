@@ -1,6 +1,6 @@
 # Makes the sources in `folder` the static library sluice_<folder>, which links the other arguments.
 function(sluice_layer folder)
-  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp ${folder}/*.h)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cpp ${folder}/*.h)
   add_library(sluice_${folder} STATIC ${sources})
   target_link_libraries(sluice_${folder} PUBLIC ${ARGN})
 endfunction()

@@ -15,5 +15,4 @@ if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(node sluice_consensus sluice_store sluice_transfer spdlog::spdlog_header_only
                prometheus-cpp::pull)
   sluice_layer(launch sluice_node sluice_client)
-  sluice_layer(bench sluice_launch)
 endif()

@@ -7,7 +7,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "core/views.h"
+#include "core/steps/views.h"
 #include "transfer/transfer.h"
 
 namespace sluice::client {

@@ -2,15 +2,15 @@
 
 #include <algorithm>
 
-#include "core/admission.h"
-#include "core/buffers.h"
+#include "core/admission/admission.h"
+#include "core/budget/metadata.h"
 #include "core/declaration.h"
-#include "core/membership.h"
-#include "core/metadata.h"
+#include "core/membership/membership.h"
+#include "core/membership/salvage.h"
 #include "core/rules.h"
-#include "core/salvage.h"
-#include "core/streams.h"
-#include "core/verdicts.h"
+#include "core/steps/buffers.h"
+#include "core/steps/verdicts.h"
+#include "core/streams/streams.h"
 
 namespace sluice::core {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/budget/metadata.h"
 #include "core/declaration.h"
-#include "core/metadata.h"
 
 namespace sluice::core {
 namespace {

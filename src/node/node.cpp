@@ -4,10 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "core/ledger.h"
-#include "node/control_port.h"
-#include "node/enrolment.h"
-#include "node/leader.h"
-#include "node/replica.h"
+#include "node/gateway/control_port.h"
+#include "node/leader/leader.h"
+#include "node/replication/enrolment.h"
+#include "node/replication/replica.h"
 #include "store/data_server.h"
 
 namespace sluice::node {

@@ -9,7 +9,7 @@
 #include "io/directory.h"
 #include "io/loop.h"
 #include "node/memory_shares.h"
-#include "node/tree.h"
+#include "node/replication/tree.h"
 #include "sluice/cluster_status.h"
 #include "store/reply_pacing.h"
 #include "wire/cluster_file.h"

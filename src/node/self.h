@@ -4,8 +4,8 @@
 #include "core/state.h"
 #include "io/loop.h"
 #include "node/pacing.h"
+#include "node/replication/tree.h"
 #include "node/timeouts.h"
-#include "node/tree.h"
 #include "wire/cluster_file.h"
 
 namespace sluice::node {

@@ -7,9 +7,9 @@
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "store/arena.h"
-#include "store/read_cache.h"
-#include "store/segment.h"
+#include "store/arena/arena.h"
+#include "store/flash/read_cache.h"
+#include "store/flash/segment.h"
 
 namespace sluice::store {
 

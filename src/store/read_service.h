@@ -6,7 +6,7 @@
 #include <memory>
 #include <variant>
 
-#include "store/flash_tier.h"
+#include "store/flash/flash_tier.h"
 #include "store/local_scratch.h"
 #include "store/read_plan.h"
 #include "store/scratch_pool.h"

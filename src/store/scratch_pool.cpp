@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "store/aligned_buffer.h"
-#include "store/extent_allocator.h"
+#include "store/arena/extent_allocator.h"
 
 namespace sluice::store {
 

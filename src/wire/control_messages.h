@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "core/commands.h"
-#include "core/views.h"
+#include "core/steps/views.h"
 
 namespace sluice::wire {
 

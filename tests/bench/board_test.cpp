@@ -1,4 +1,4 @@
-#include "bench/board.h"
+#include "harness/board.h"
 
 #include <thread>
 

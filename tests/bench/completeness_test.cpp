@@ -1,4 +1,4 @@
-#include "bench/completeness.h"
+#include "harness/completeness.h"
 
 #include "bench/sample.h"
 #include "support/results.h"

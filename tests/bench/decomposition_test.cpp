@@ -1,10 +1,10 @@
-#include "bench/decomposition.h"
+#include "harness/decomposition.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "bench/crews.h"
 #include "bench/sample.h"
+#include "harness/crews.h"
 #include "support/results.h"
 
 namespace sluice::bench {

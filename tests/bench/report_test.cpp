@@ -1,4 +1,4 @@
-#include "bench/report.h"
+#include "harness/report.h"
 
 #include <gmock/gmock.h>
 

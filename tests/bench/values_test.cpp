@@ -1,8 +1,8 @@
-#include "bench/values.h"
+#include "harness/values.h"
 
 #include <gtest/gtest.h>
 
-#include "bench/rank_memory.h"
+#include "harness/rank_memory.h"
 #include "support/results.h"
 
 namespace sluice::bench {

@@ -1,4 +1,4 @@
-#include "bench/workload.h"
+#include "harness/workload.h"
 
 #include <filesystem>
 

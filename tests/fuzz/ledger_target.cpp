@@ -1,8 +1,8 @@
 // Commands applied to a founded ledger, and the questions that gateways ask of it. A second
 // replica is restored from snapshots along the way, and must end up the same.
 #include "core/ledger.h"
-#include "core/membership.h"
-#include "core/verdicts.h"
+#include "core/membership/membership.h"
+#include "core/steps/verdicts.h"
 #include "fuzz/target.h"
 #include "wire/control_messages.h"
 #include "wire/status_json.h"

@@ -4,7 +4,7 @@
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
 #include "store/data_server.h"
-#include "store/segment.h"
+#include "store/flash/segment.h"
 #include "unit/store/fragments.h"
 #include "wire/data_messages.h"
 

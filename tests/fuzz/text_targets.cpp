@@ -2,8 +2,8 @@
 #include <filesystem>
 
 #include "base/text.h"
-#include "bench/workload.h"
 #include "fuzz/target.h"
+#include "harness/workload.h"
 #include "support/scratch_folder.h"
 #include "wire/cluster_file.h"
 #include "wire/settings_file.h"

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "core/admission.h"
-#include "core/membership.h"
-#include "core/verdicts.h"
+#include "core/admission/admission.h"
+#include "core/membership/membership.h"
+#include "core/steps/verdicts.h"
 #include "support/results.h"
 
 namespace sluice::test {

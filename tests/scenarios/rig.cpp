@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "core/membership.h"
-#include "core/room.h"
+#include "core/admission/room.h"
+#include "core/membership/membership.h"
 
 namespace sluice::test {
 namespace {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "core/ledger.h"
-#include "node/warden.h"
+#include "node/leader/warden.h"
 
 namespace sluice::test {
 

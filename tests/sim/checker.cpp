@@ -6,7 +6,7 @@
 
 #include "core/declaration.h"
 #include "core/ledger.h"
-#include "core/membership.h"
+#include "core/membership/membership.h"
 #include "sim/dataset.h"
 #include "store/store.h"
 

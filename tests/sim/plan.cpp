@@ -2,9 +2,9 @@
 
 #include <fmt/chrono.h>
 
+#include "core/admission/room.h"
 #include "core/declaration.h"
-#include "core/membership.h"
-#include "core/room.h"
+#include "core/membership/membership.h"
 #include "sim/dataset.h"
 #include "store/store.h"
 

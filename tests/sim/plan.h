@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/striping.h"
-#include "node/tree.h"
+#include "node/replication/tree.h"
 #include "sim/fakes/network.h"
 #include "sluice/model.h"
 #include "store/reply_pacing.h"

@@ -2,7 +2,7 @@
 // mislead admission.
 #include <ranges>
 
-#include "core/room.h"
+#include "core/admission/room.h"
 #include "sim/staged/rig.h"
 #include "store/store.h"
 

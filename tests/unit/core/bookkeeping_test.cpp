@@ -3,9 +3,9 @@
 
 #include <algorithm>
 
-#include "core/metadata.h"
-#include "core/streams.h"
-#include "core/verdicts.h"
+#include "core/budget/metadata.h"
+#include "core/steps/verdicts.h"
+#include "core/streams/streams.h"
 #include "unit/core/churn.h"
 
 namespace sluice::test {

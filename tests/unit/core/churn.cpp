@@ -1,6 +1,6 @@
 #include "unit/core/churn.h"
 
-#include "core/membership.h"
+#include "core/membership/membership.h"
 
 namespace sluice::test {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "core/room.h"
+#include "core/admission/room.h"
 #include "unit/core/churn.h"
 
 namespace sluice::test {

@@ -1,5 +1,5 @@
 // The ledger's count of its own memory is a true bound, and it stays within its budget.
-#include "core/metadata.h"
+#include "core/budget/metadata.h"
 
 #include <gtest/gtest.h>
 #include <malloc.h>

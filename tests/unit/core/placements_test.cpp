@@ -1,5 +1,5 @@
 // The flat forms in which a buffer keeps its placements and shares.
-#include "core/placements.h"
+#include "core/steps/placements.h"
 
 #include <gtest/gtest.h>
 

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "core/ledger.h"
-#include "core/membership.h"
-#include "core/verdicts.h"
+#include "core/membership/membership.h"
+#include "core/steps/verdicts.h"
 
 namespace sluice::core {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "core/metadata.h"
+#include "core/budget/metadata.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {

@@ -1,11 +1,11 @@
 // What a gateway proposes for a put that it stores on its client's behalf.
-#include "node/courier.h"
+#include "node/gateway/courier.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "node/replica.h"
+#include "node/replication/replica.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/world.h"
 #include "store/data_server.h"

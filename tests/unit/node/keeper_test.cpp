@@ -1,11 +1,11 @@
 // When the keeper walks what a node holds of a filling step, and when it rests.
-#include "node/keeper.h"
+#include "node/upkeep/keeper.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "node/replica.h"
+#include "node/replication/replica.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/world.h"
 

@@ -1,4 +1,4 @@
-#include "store/extent_allocator.h"
+#include "store/arena/extent_allocator.h"
 
 #include <gtest/gtest.h>
 

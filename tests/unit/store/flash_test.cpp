@@ -1,4 +1,4 @@
-#include "store/segment.h"
+#include "store/flash/segment.h"
 #include "unit/store/rig.h"
 
 namespace sluice::store {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "store/segment.h"
+#include "store/flash/segment.h"
 #include "unit/store/fragments.h"
 
 namespace sluice::store {

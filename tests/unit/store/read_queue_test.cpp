@@ -1,4 +1,4 @@
-#include "store/read_queue.h"
+#include "store/flash/read_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,31 @@
+// A run's figures, for scripts and for people.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+#include "harness/decomposition.h"
+#include "harness/node_faults.h"
+
+namespace sluice::bench {
+
+struct Measurements {
+  std::vector<StepRecord> steps;    // of all hosts
+  std::vector<FaultRecord> faults;  // one for each node event
+  std::uint32_t refusals = 0;
+  ClusterFigures cluster;
+};
+
+using Report = nlohmann::ordered_json;
+
+// The fields are listed in docs/benchmarks.md. "verified" is left to the caller.
+[[nodiscard]] Report MakeReport(const Workload& workload, const Decomposition& decomposition,
+                                const Measurements& measured);
+
+// A few lines that say what is about to run, and what came of it.
+[[nodiscard]] std::string Introduce(const Workload& workload, const Decomposition& decomposition);
+[[nodiscard]] std::string Summarize(const Report& report);
+
+}  // namespace sluice::bench

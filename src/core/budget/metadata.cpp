@@ -1,0 +1,187 @@
+#include "core/budget/metadata.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace sluice::core {
+namespace {
+
+constexpr std::uint64_t Cost(std::uint64_t heap_bytes, std::uint64_t encoded_bytes) {
+  return heap_bytes + kSnapshotCopies * encoded_bytes;
+}
+
+// What the allocator takes for a request. A large one may get pages of its own.
+constexpr std::uint64_t Block(std::uint64_t bytes) {
+  if (bytes >= 128 * kKiB) return bytes + 8 * kKiB;
+  return bytes == 0 ? 0 : std::max<std::uint64_t>(RoundUp(bytes + 8, 16), 32);
+}
+
+template <class Container>
+constexpr std::uint64_t kTreeNode = Block(32 + sizeof(typename Container::value_type));
+// A vector that grows may be half empty, and a hash table a little more than that.
+template <class T>
+constexpr std::uint64_t kInVector = 2 * sizeof(T);
+template <class... Parts>
+constexpr std::uint64_t kInTable = (RoundUp((sizeof(Parts) + ...), 8) + 1) * 7 / 3;
+
+// Decoding gives only short vectors their exact size.
+template <class T>
+std::uint64_t HeapOf(const std::vector<T>& items) {
+  return Block(items.size() * (items.size() > codec::kTrustedLength ? kInVector<T> : sizeof(T)));
+}
+
+std::uint64_t HeapOf(const std::string& text) {
+  constexpr std::size_t kInlineBytes = 15;
+  return text.size() > kInlineBytes ? Block(std::max(text.size(), 2 * kInlineBytes) + 1) : 0;
+}
+
+std::uint64_t HeapOf(const Dims& dims) {
+  constexpr std::size_t kInlineAxes = 4;
+  return dims.size() > kInlineAxes ? Block(dims.size() * sizeof(Dims::value_type)) : 0;
+}
+
+// An entry of the pool, and the block that shares the value.
+template <class T>
+constexpr std::uint64_t kInterned = Cost(Block(8 + sizeof(typename Pool<T>::value_type)) +
+                                             9 * kMostBucketsPerEntry + Block(16 + sizeof(T)),
+                                         28);
+
+constexpr std::uint64_t kPut = Cost(kInVector<Put> + kInTable<Tiling::Slot, std::uint32_t>, 28);
+constexpr std::uint64_t kPlacement =
+    Cost(kInVector<Placements::Entry> + kInTable<PutId, std::uint32_t>, 28);
+constexpr std::uint64_t kSealMark = Cost(kInVector<SealMark>, 10);
+constexpr std::uint64_t kShare = Cost(kInVector<decltype(Buffer::shares)::value_type>, 20);
+// A step's number, an attempt's id, or the like, in a tree.
+constexpr std::uint64_t kNote = Cost(64, 16);
+// The leader's warden also watches each lease.
+constexpr std::uint64_t kWatched = 96;
+constexpr std::uint64_t kPin = Cost(kTreeNode<decltype(Buffer::pins)> + kWatched, 28);
+// The record itself, and what the node's keeper, warden and gateway keep about it.
+constexpr std::uint64_t kBuffer = Cost(sizeof(Buffer) + 1024, 96);
+constexpr std::uint64_t kStream = Cost(sizeof(Stream) + 384, 64);
+
+std::uint64_t NameCost(const std::string& name) { return Cost(HeapOf(name), name.size() + 2); }
+
+std::uint64_t RanksCost(std::uint64_t ranks) {
+  return Cost(sizeof(GroupProgress) * 2 + Block(ranks / 4 + 8), ranks + 8);
+}
+
+std::uint64_t PutCost(const Striping& striping, std::uint64_t fragments) {
+  return kPut + kPlacement + Cost(fragments * kInVector<NodeId>, 2 * fragments + striping.width());
+}
+
+std::uint64_t TiledCost(std::uint64_t patches, std::uint64_t axes) {
+  constexpr std::uint64_t kLayout =
+      Cost(kInVector<Digest> + kInVector<std::pair<Digest, std::shared_ptr<Layout>>> +
+               kInTable<Digest, Tiling::Tile>,
+           20);
+  // A patch's ranges, their share of the tree's bounds, and three indices.
+  constexpr std::uint64_t kAxis = sizeof(geometry::BoxIndex::Range) * 9 / 4;
+  return kLayout + patches * (axes * kAxis + 3 * kInVector<std::uint32_t>);
+}
+
+}  // namespace
+
+std::uint64_t MetadataBudget(const State& state) {
+  // The rest is for the feed's recent entries, and queues to peers.
+  return state.least_ledger_bytes / 4 * 3;
+}
+
+std::uint64_t MaxRequestItems(const State& state) {
+  constexpr std::uint64_t kLeastRoom = 8 * kMiB;  // Of every node's fixed share of memory.
+  // A gateway holds the request, and unpacks it again from the log to check it.
+  constexpr std::uint64_t kItemBytes = 640;
+  return (kLeastRoom + MetadataBudget(state) / 6) / kItemBytes;
+}
+
+std::uint64_t MetadataOf(const Declaration& declaration) {
+  std::uint64_t heap = HeapOf(declaration.arrays) + HeapOf(declaration.consumers);
+  for (const ArraySpec& array : declaration.arrays) {
+    heap += HeapOf(array.name) + HeapOf(array.shape) + HeapOf(array.fill) + HeapOf(array.dims) +
+            HeapOf(array.units);
+    for (const std::string& dim : array.dims) heap += HeapOf(dim);
+  }
+  for (const ConsumerGroup& group : declaration.consumers) heap += HeapOf(group.name);
+  return kInterned<Declaration> + Cost(heap, Encode(declaration).size());
+}
+
+std::uint64_t MetadataOf(const Layout& layout) {
+  std::uint64_t heap = HeapOf(layout);
+  for (const Patch& patch : layout) heap += HeapOf(patch.box.start) + HeapOf(patch.box.count);
+  return kInterned<Layout> + Cost(heap, Encode(layout).size());
+}
+
+std::uint64_t MetadataOf(const Placement& put) { return PutCost(put.striping, put.nodes.size()); }
+
+std::uint64_t MetadataOf(const WriterLease& writer) {
+  return Cost(kTreeNode<decltype(Stream::writers)> + kWatched, 28) + NameCost(writer.host);
+}
+
+std::uint64_t MetadataOf(const Predecessor& writer) {
+  return Cost(kTreeNode<decltype(Stream::predecessors)>, 40) + NameCost(writer.lease.host);
+}
+
+std::uint64_t MetadataOf(const Buffer& buffer) {
+  std::uint64_t pin = kPin;
+  for (const ConsumerGroup& group : buffer.declaration().consumers) {
+    pin = std::max(pin, kPin + NameCost(group.name));
+  }
+  return EmptyBufferMetadata(buffer.declaration()) + NameCost(buffer.stream) +
+         buffer.shares.size() * kShare + buffer.fenced.size() * kNote +
+         (buffer.pins.size() + buffer.unpinned_at.size()) * pin;
+}
+
+std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
+  const std::size_t notes = stream.freed.intervals.size() + stream.given_up.size() +
+                            stream.aborted.size() + stream.rewinds.size() + stream.lost.size() +
+                            stream.missed.size() + stream.reopeners.size();
+  constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
+  std::uint64_t bytes = kStream + 3 * NameCost(name) + notes * kNote +
+                        (stream.retired.size() + stream.giving_up.size()) * kNamedNote;
+  bytes += stream.last_seals.size() * kSealMark;
+  const std::uint64_t lists = stream.loss ? 2 : 1;  // It comes to name the same groups.
+  for (const std::string& group : stream.groups) bytes += lists * (kNote + NameCost(group));
+  for (const RankSet& told : std::views::values(stream.giving_up)) {
+    bytes += RanksCost(told.members.size());
+  }
+  return bytes;
+}
+
+std::uint64_t RememberedPutsMetadata(const Buffer& buffer) { return buffer.puts.size() * kPut; }
+
+std::uint64_t SealMarksMetadata(const Stream& stream, const Declaration& declaration) {
+  const std::uint64_t marks =
+      std::max<std::uint64_t>(stream.last_seals.size(), declaration.participants);
+  return (marks - stream.last_seals.size()) * kSealMark;
+}
+
+std::uint64_t EmptyBufferMetadata(const Declaration& declaration) {
+  std::uint64_t bytes = kBuffer + RanksCost(declaration.participants);
+  for (const ConsumerGroup& group : declaration.consumers) bytes += RanksCost(group.ranks);
+  return bytes;
+}
+
+std::uint64_t EmptyTilingMetadata() {
+  constexpr std::uint64_t kSmallTrees = 512;
+  return Cost(kTreeNode<decltype(State::tilings)> + sizeof(Tiling) + kSmallTrees, 32);
+}
+
+std::uint64_t TiledMetadata(const Layout& layout, const Tiling& tiling) {
+  return TiledCost(layout.size(), tiling.axes());
+}
+
+std::uint64_t FillingMetadata(const State& state, const Buffer& buffer) {
+  const std::uint64_t puts = buffer.declaration().participants;
+  const Striping striping = Striping::For(std::max<std::uint64_t>(buffer.expected_bytes / puts, 1),
+                                          state.policy.data, state.policy);
+  return puts * PutCost(striping, striping.fragments()) + state.nodes.size() * kShare;
+}
+
+std::uint64_t LeastMetadata(const Declaration& declaration) {
+  const std::uint64_t participant =
+      MetadataOf(Layout{{.box = {{0}, {1}}}}) + TiledCost(1, 2) + MetadataOf(WriterLease{});
+  return MetadataOf(declaration) + EmptyBufferMetadata(declaration) +
+         declaration.participants * (participant + kPut + kPlacement + kSealMark);
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,218 @@
+#include "core/membership/membership.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "core/budget/metadata.h"
+
+namespace sluice::core {
+namespace {
+
+constexpr std::size_t kMinHostDomains = 3;
+// Far above any arena. Sums over all nodes stay within a signed 64-bit number.
+constexpr std::uint64_t kMaxNodeMemoryBytes = std::uint64_t{1} << 48U;
+
+NodeId DomainFor(const State& state, const NodeInfo& joining) {
+  if (!state.domains_are_hosts) return joining.id;
+  std::set<NodeId> taken;
+  for (const Node& node : state.nodes) {
+    if (node.domain != kNoNode && node.info.host == joining.host) return node.domain;
+    if (node.info.id != joining.id) taken.insert(node.domain);
+  }
+  NodeId domain = 0;
+  while (taken.contains(domain)) ++domain;
+  return domain;
+}
+
+void MapChanged(State& state) {
+  ++state.map_version;
+  state.least_ledger_bytes = std::numeric_limits<std::uint64_t>::max();
+  for (const Node& node : state.nodes) {
+    if (node.removed) continue;
+    state.least_ledger_bytes = std::min(state.least_ledger_bytes, node.info.ledger_bytes);
+  }
+  state.changes->nodes = true;
+  state.changes->room = true;
+}
+
+void Enrol(State& state, const NodeInfo& info) {
+  if (info.id >= state.nodes.size()) state.nodes.resize(info.id + 1);
+  Node& node = state.nodes[info.id];
+  node.domain = DomainFor(state, info);
+  node.info = info;
+  node.draining = node.draining && !node.removed;
+  node.dead = false;
+  node.removed = false;
+  MapChanged(state);
+}
+
+// The nodes of the fragments that come before and after this one in its stripe.
+std::span<const NodeId> Earlier(const PlacementView& placement, std::size_t fragment) {
+  return placement.nodes.first(fragment).last(fragment % placement.striping.width());
+}
+std::span<const NodeId> Later(const PlacementView& placement, std::size_t fragment) {
+  const std::size_t end = RoundUp(fragment + 1, placement.striping.width());
+  return placement.nodes.first(end).subspan(fragment + 1);
+}
+
+Status Unknown(const Receipt& receipt) {
+  return Fail(Code::kUnavailable, "node {} has restarted; look at its state again", receipt.node);
+}
+
+// The node that an operator names, unless the map has changed since they looked.
+Result<Node*> NodeToDismiss(State& state, std::uint32_t id, std::uint64_t map_version) {
+  if (map_version != state.map_version) {
+    return Fail(Code::kUnavailable, "the cluster has changed; look at its state again");
+  }
+  if (id >= state.nodes.size() || state.nodes[id].info.id == kNoNode) {
+    return Fail(Code::kInvalidArgument, "there is no node {}", id);
+  }
+  return &state.nodes[id];
+}
+
+}  // namespace
+
+State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders) {
+  std::set<std::string> hosts;
+  for (const NodeInfo& founder : founders) hosts.insert(founder.host);
+  State state{.policy = policy, .domains_are_hosts = hosts.size() >= kMinHostDomains};
+  for (const NodeInfo& founder : founders) Enrol(state, founder);
+  return state;
+}
+
+Status Apply(State& state, const Join& join) {
+  const NodeId id = join.node.id;
+  if (id >= kMaxNodes) return Fail(Code::kTooLarge, "node ids end at {}", kMaxNodes - 1);
+  if (join.node.memory_bytes > kMaxNodeMemoryBytes) {
+    return Fail(Code::kTooLarge, "node {} claims more memory than a node can use", id);
+  }
+  const Node before = id < state.nodes.size() ? state.nodes[id] : Node{};
+  const bool restarted = before.info.incarnation != join.node.incarnation;
+  if (before.info.incarnation != join.replaces) return Unknown({id});
+  if (!restarted && (before.removed || !before.dead)) return {};
+  Enrol(state, join.node);
+  state.nodes[id].recovering = true;
+  if (!restarted) return {};
+  // What an earlier process said of its flash and its repairs no longer counts.
+  state.nodes[id].repair = {};
+  for (auto& [generation, buffer] : state.buffers) {
+    const Share share = buffer.ShareOf(id);
+    state.SetShare(buffer, id, {share.bytes, share.evicted, share.evicted});
+  }
+  return {};
+}
+
+Status Apply(State& state, const Recovered& recovered) {
+  Node* node = state.FindNode(recovered.node);
+  if (node == nullptr) return Unknown(recovered.node);
+  if (std::exchange(node->recovering, false)) MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const DeclareDead& death) {
+  Node* node = state.FindNode(death.node);
+  if (node == nullptr) return Unknown(death.node);
+  if (std::exchange(node->dead, true)) return {};
+  ++node->times_declared_dead;
+  MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const Drain& drain) {
+  const Result<Node*> named = NodeToDismiss(state, drain.node, drain.map_version);
+  if (!named) return Fail(named.error());
+  Node* leaving = *named;
+  if (leaving->draining || leaving->removed) return {};
+  std::size_t staying = 0;
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (&node == leaving || !TakesPuts(node.state())) continue;
+    ++staying;
+    domains.insert(node.domain);
+  }
+  if (staying < kMinNodes || domains.size() < kMinHostDomains) {
+    return Fail(Code::kInvalidArgument,
+                "draining node {} would leave {} nodes in {} failure domains, and protection "
+                "needs {}; add a node first",
+                drain.node, staying, domains.size(), kMinNodes);
+  }
+  leaving->draining = true;
+  MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const Remove& remove) {
+  const Result<Node*> named = NodeToDismiss(state, remove.node, remove.map_version);
+  if (!named) return Fail(named.error());
+  Node* node = *named;
+  if (node->removed) return {};
+  if (!node->dead && !(node->draining && node->stored_bytes == 0)) {
+    return Fail(Code::kInvalidArgument, "node {} is {}, not dead; drain it instead", remove.node,
+                StateName(node->state()));
+  }
+  node->removed = true;
+  MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const ReportRepair& report) {
+  Node* node = state.FindNode(report.node);
+  if (node == nullptr) return Unknown(report.node);
+  if (report.as_of < node->repair_reported_at) return {};
+  node->repair = {std::min(report.load.unspilled_bytes, node->info.memory_bytes),
+                  report.load.lacking};
+  node->repair_reported_at = state.index;
+  state.changes->room = true;
+  return {};
+}
+
+std::uint32_t LossesCovered(const State& state) {
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (!node.removed) domains.insert(node.domain);
+  }
+  // A majority of the ledger's voters must outlast them.
+  const std::uint32_t parity = state.policy.parity;
+  return domains.size() > 2 * parity ? parity : std::min(parity, 1U);
+}
+
+ClusterMap MapOf(const State& state) {
+  ClusterMap map{.version = state.map_version,
+                 .policy = state.policy,
+                 .max_request_items = MaxRequestItems(state)};
+  for (const Node& node : state.nodes) {
+    map.nodes.push_back({node.info.control, node.info.data, node.domain, node.state()});
+  }
+  return map;
+}
+
+bool Misplaced(const State& state, const PlacementView& placement, std::size_t fragment) {
+  if (placement.nodes[fragment] == kNoNode) return false;
+  return !MayHold(state, state.nodes[placement.nodes[fragment]], Earlier(placement, fragment));
+}
+
+bool CanAdopt(const State& state, const PlacementView& placement, std::size_t fragment,
+              NodeId node) {
+  return MayHold(state, state.nodes[node], Earlier(placement, fragment)) &&
+         MayHold(state, state.nodes[node], Later(placement, fragment));
+}
+
+NodeId AdopterOf(const State& state, const PlacementView& placement, std::size_t fragment,
+                 std::uint64_t round) {
+  // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
+  constexpr std::uint64_t kGuesses = 32;
+  const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
+  std::uint64_t place = 0;
+  for (std::uint64_t tries = 0; tries < kGuesses + state.nodes.size(); ++tries) {
+    place = tries < kGuesses ? HashOf(placement.put, fragment, round, tries) : place + 1;
+    place %= state.nodes.size();
+    const Node& node = state.nodes[place];
+    if (node.memory_used() + bytes <= node.info.memory_bytes &&
+        CanAdopt(state, placement, fragment, place)) {
+      return place;
+    }
+  }
+  return kNoNode;
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,168 @@
+#include "core/steps/buffers.h"
+
+#include <algorithm>
+
+#include "core/budget/metadata.h"
+#include "core/declaration.h"
+#include "core/membership/salvage.h"
+#include "core/steps/pools.h"
+
+namespace sluice::core {
+namespace {
+
+// A producer's retry can lag by only as many steps as can be freed without it.
+constexpr std::size_t kRememberedSteps = 3;
+
+void LetGoOfMetadata(State& state, Buffer& buffer) {
+  LeaveTiling(state, buffer);
+  LetGoOfDeclaration(state, buffer.declared);
+  state.metadata_bytes -= buffer.metadata_bytes + buffer.puts_metadata;
+}
+
+Buffer TakeOut(State& state, Buffer& buffer) {
+  state.Touch(buffer);
+  buffer.reservation = 0;
+  buffer.short_of.reset();
+  state.DropShares(buffer);
+  state.Reckon(buffer);
+  AbandonOvergrownTiling(state, buffer);
+  Stream& stream = state.streams.at(buffer.stream);
+  stream.live.erase(buffer.step);
+  stream.unfinished.erase(buffer.step);
+  stream.freed.Add(buffer.step);
+  ++stream.freed_steps;
+  return std::move(state.buffers.extract(buffer.generation).mapped());
+}
+
+void Remember(State& state, Buffer buffer) {
+  buffer.placements = {};
+  const std::uint64_t before = std::exchange(buffer.puts_metadata, RememberedPutsMetadata(buffer));
+  state.metadata_bytes -= before - buffer.puts_metadata;
+
+  Stream& stream = state.streams.at(buffer.stream);
+  NoteReadPastLoss(stream, buffer.declaration());
+  stream.remembered[buffer.step] = buffer.generation;
+  state.remembered.emplace(buffer.generation, std::move(buffer));
+  if (stream.remembered.size() > kRememberedSteps) {
+    const auto by_age = &std::pair<const Step, Generation>::second;
+    ForgetRemembered(state, std::ranges::min_element(stream.remembered, {}, by_age)->second);
+  }
+  const std::uint64_t budget = MetadataBudget(state);
+  while (state.metadata_bytes > budget / 2 && state.remembered.size() > 1 &&
+         (state.remembered.size() > stream.remembered.size() || state.metadata_bytes > budget)) {
+    ForgetRemembered(state, state.remembered.begin()->first);
+  }
+}
+
+}  // namespace
+
+Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
+                     const Digest& declared, std::shared_ptr<const Declaration> declaration) {
+  const Interned<Declaration>& interned = HoldDeclaration(state, declared, std::move(declaration));
+  Stream& stream = state.streams[stream_name];
+  state.last_generation = Generation{static_cast<std::uint64_t>(state.last_generation) + 1};
+
+  Buffer& buffer = state.buffers[state.last_generation];
+  buffer.generation = state.last_generation;
+  buffer.stream = stream_name;
+  buffer.step = step;
+  buffer.epoch = stream.epoch();
+  buffer.declared_at = state.index;
+  buffer.declared = declared;
+  buffer.lookups->declaration = interned.value;
+  UseNewestTiling(state, buffer);
+  buffer.expected_bytes = ExpectedBytes(buffer.declaration());
+  buffer.sealed.members.resize(buffer.declaration().participants);
+  for (const ConsumerGroup& group : buffer.declaration().consumers) {
+    buffer.groups.emplace_back().released.members.resize(group.ranks);
+    if (stream.groups.size() < kMaxGroupsNoted) stream.groups.insert(group.name);
+  }
+  ApplyRetirements(stream, buffer);
+
+  stream.live[step] = buffer.generation;
+  stream.unfinished.insert(step);
+  stream.NoteDeclaration(buffer);
+  state.Reckon(buffer);
+  state.Touch(buffer);
+  buffer.whole_metadata = interned.metadata_bytes + buffer.metadata_bytes + EmptyTilingMetadata();
+  return buffer;
+}
+
+void RecordPut(State& state, Buffer& buffer, const Put& put, const Placement& placement) {
+  const std::uint64_t metadata_bytes = MetadataOf(placement);
+  buffer.puts_metadata += metadata_bytes;
+  state.metadata_bytes += metadata_bytes;
+  buffer.lookups->by_slot.emplace(put.slot, buffer.puts.size());
+  buffer.puts.push_back(put);
+  buffer.placements.Add(placement);
+  buffer.written_bytes += placement.striping.bytes;
+
+  const std::size_t shares = buffer.shares.size();
+  ForEachFragment(placement, [&](NodeId node, std::uint64_t length, auto /*earlier*/) {
+    if (node == kNoNode) return;
+    state.GrowShare(buffer, node, StoredBytes(length));
+    buffer.stored_bytes += StoredBytes(length);
+  });
+  buffer.shares.size() > shares ? state.Reckon(buffer) : state.ReckonPromise(buffer);
+}
+
+void ApplyRetirements(const Stream& stream, Buffer& buffer) {
+  for (const Retiree& retired : stream.retired) {
+    const std::optional<std::size_t> group = FindGroup(buffer.declaration(), retired.group);
+    if (!group) continue;
+    RankSet& released = buffer.groups[*group].released;
+    if (!retired.rank) {
+      released.AddAll();
+    } else if (*retired.rank < released.members.size()) {
+      released.Add(*retired.rank);
+    }
+    std::erase_if(buffer.pins, [&](const auto& pin) {
+      const Consumer& holder = pin.first.first;
+      return holder.group == retired.group && released.Has(holder.rank);
+    });
+  }
+}
+
+void FreeIfReleased(State& state, Buffer& buffer) {
+  const auto all_released = [](const GroupProgress& group) { return group.released.full(); };
+  if (!std::ranges::all_of(buffer.groups, all_released)) return;
+  if (buffer.complete()) return Remember(state, TakeOut(state, buffer));
+  // A step that everyone skipped still fills, so that its producers see nothing amiss.
+  if (!buffer.expired && std::ranges::none_of(buffer.groups, &GroupProgress::gave_up)) return;
+  Note(state.streams.at(buffer.stream).given_up, buffer.step);
+  Discard(state, buffer);
+}
+
+void Discard(State& state, Buffer& buffer) {
+  Buffer taken = TakeOut(state, buffer);
+  LetGoOfMetadata(state, taken);
+}
+
+void ForgetRemembered(State& state, Generation generation) {
+  Buffer& buffer = state.remembered.at(generation);
+  state.streams.at(buffer.stream).remembered.erase(buffer.step);
+  LetGoOfMetadata(state, buffer);
+  state.remembered.erase(generation);
+}
+
+void Note(std::set<Step>& steps, Step step) {
+  constexpr std::size_t kNotedSteps = 4096;
+  steps.insert(step);
+  if (steps.size() > kNotedSteps) steps.erase(steps.begin());
+}
+
+void RebuildLookups(State& state) {
+  RebuildTilings(state);
+  for (auto* buffers : {&state.buffers, &state.remembered}) {
+    for (auto& [generation, buffer] : *buffers) {
+      buffer.lookups->declaration = state.declarations.at(buffer.declared).value;
+      buffer.lookups->tiling = state.tilings.at(buffer.tiling).index.value;
+      for (std::uint32_t put = 0; put < buffer.puts.size(); ++put) {
+        buffer.lookups->by_slot.emplace(buffer.puts[put].slot, put);
+      }
+      buffer.placements.RebuildLookup();
+    }
+  }
+}
+
+}  // namespace sluice::core

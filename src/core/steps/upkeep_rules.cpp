@@ -1,0 +1,90 @@
+// Timeouts, spilling and repair, as the leader and the nodes report them.
+#include <algorithm>
+
+#include "core/admission/room.h"
+#include "core/membership/membership.h"
+#include "core/rules.h"
+#include "core/steps/buffers.h"
+
+namespace sluice::core {
+namespace {
+
+constexpr std::size_t kSpareFences = 8;
+
+bool HasFlashFor(const State& state, NodeId node, std::uint64_t bytes) {
+  for (const auto& [generation, buffer] : state.buffers) {
+    if (buffer.spill_order != 0) bytes += buffer.ShareOf(node).bytes;
+  }
+  return bytes <= UsableFlash(state.nodes[node]);
+}
+
+}  // namespace
+
+void Apply(State& state, Buffer& buffer, const Expire& expire) {
+  if (buffer.complete() || buffer.progress != expire.progress) return;
+  buffer.expired = true;
+  state.Touch(buffer);
+  FreeIfReleased(state, buffer);
+}
+
+void Apply(State& state, Buffer& buffer, const EndPins& end) {
+  std::erase_if(buffer.pins, [&](const auto& pin) { return pin.second.session == end.session; });
+  state.Reckon(buffer);
+  state.Touch(buffer);
+}
+
+void Apply(State& state, Buffer& buffer, const StartSpill& /*start*/) {
+  if (buffer.spill_order != 0) return;
+  buffer.spill_order = ++state.last_spill_order;
+  state.changes->buffers.insert(buffer.generation);
+}
+
+void Apply(State& state, Buffer& buffer, const Spilled& spilled) {
+  const Share share = buffer.ShareOf(spilled.node.node);
+  if (state.FindNode(spilled.node) == nullptr || share.bytes != spilled.bytes) return;
+  state.SetShare(buffer, spilled.node.node, {share.bytes, share.bytes, share.evicted});
+  state.changes->room = true;
+}
+
+void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
+  const std::optional<PlacementView> found = buffer.placements.Find(adopt.put);
+  if (!found || state.FindNode(adopt.node) == nullptr || adopt.map_version != state.map_version) {
+    return;
+  }
+  const PlacementView& placement = *found;
+  if (adopt.fragment >= placement.nodes.size() || !Misplaced(state, placement, adopt.fragment) ||
+      !CanAdopt(state, placement, adopt.fragment, adopt.node.node)) {
+    return;
+  }
+  const NodeId from = placement.nodes[adopt.fragment];
+  buffer.placements.Move(adopt.put, adopt.fragment, adopt.node.node);
+  const std::uint64_t bytes = StoredBytes(placement.striping.Length(adopt.fragment));
+
+  const Share left = buffer.ShareOf(from);
+  const std::uint64_t rest = left.bytes - bytes;
+  state.SetShare(buffer, from, {rest, std::min(left.spilled, rest), std::min(left.evicted, rest)});
+  // What was evicted has no memory waiting for it: its new node passes it on to flash, if it can.
+  const bool passes_on = HasFlashFor(state, adopt.node.node, bytes);
+  const std::uint64_t evicted = passes_on ? left.evicted - std::min(left.evicted, rest) : 0;
+  const Share taken = buffer.ShareOf(adopt.node.node);
+  state.SetShare(buffer, adopt.node.node,
+                 {taken.bytes + bytes, taken.spilled + evicted, taken.evicted + evicted});
+  state.Reckon(buffer);
+  state.changes->buffers.insert(buffer.generation);
+  state.changes->room = true;
+}
+
+void Apply(State& state, Buffer& buffer, const Fence& fence) {
+  if (buffer.complete() || buffer.placements.Has(fence.put)) return;
+  // Ranks may retry without end. Fencing all at once costs each of them one more attempt at most,
+  // which leaves room in the list for them to succeed.
+  if (buffer.fenced.size() >= kSpareFences + 3 * buffer.sealed.members.size()) {
+    buffer.fenced.clear();
+    buffer.all_fenced_at = state.index;
+  }
+  buffer.fenced.insert(fence.put);
+  state.Reckon(buffer);
+  state.changes->buffers.insert(buffer.generation);
+}
+
+}  // namespace sluice::core

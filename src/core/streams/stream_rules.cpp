@@ -1,0 +1,57 @@
+// The ends of a stream, and of its steps.
+#include "core/declaration.h"
+#include "core/rules.h"
+#include "core/steps/buffers.h"
+
+namespace sluice::core {
+
+Status Apply(StreamContext& context, const CloseStream& close) {
+  if (context.stream.reopened_at > close.as_of) return {};
+  context.stream.closed = true;
+  context.stream.reopeners.clear();
+  context.Changed();
+  return {};
+}
+
+Status Apply(StreamContext& context, const Abort& abort) {
+  Stream& stream = context.stream;
+  Buffer* buffer = context.state.FindLive(stream, abort.step);
+  if (buffer != nullptr && buffer->declared_at <= abort.as_of) {
+    Note(stream.aborted, abort.step);
+    Discard(context.state, *buffer);
+  }
+  if (stream.freed.Has(abort.step)) return {};
+  return Fail(Code::kInvalidArgument, "{} is not declared, so it cannot be aborted",
+              NameOf(context.name, abort.step));
+}
+
+Status Apply(StreamContext& context, const Rewind& rewind) {
+  State& state = context.state;
+  Stream& stream = context.stream;
+  for (const auto& [step, generation] : std::map(stream.live)) {
+    Buffer& buffer = state.buffers.at(generation);
+    if (step >= rewind.first) {
+      Discard(state, buffer);
+    } else if (!buffer.complete()) {
+      // Its writers are gone, and no step mixes attempts.
+      Apply(state, buffer, Expire{buffer.progress});
+    }
+  }
+  for (const auto& [step, generation] : std::map(stream.remembered)) {
+    if (step >= rewind.first) ForgetRemembered(state, generation);
+  }
+  stream.freed.EraseFrom(rewind.first);
+  stream.giving_up.erase(stream.giving_up.lower_bound({rewind.first, ""}), stream.giving_up.end());
+  for (std::set<Step>* noted : {&stream.given_up, &stream.aborted}) {
+    noted->erase(noted->lower_bound(rewind.first), noted->end());
+  }
+  stream.ForgetWriters();
+  stream.retired.clear();
+  stream.closed = false;
+  if (stream.loss && stream.loss->Covers(rewind.first)) stream.loss->resumed_at = rewind.first;
+  stream.rewinds.push_back(rewind);
+  context.Changed();
+  return {};
+}
+
+}  // namespace sluice::core

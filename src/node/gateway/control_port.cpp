@@ -1,0 +1,143 @@
+#include "node/gateway/control_port.h"
+
+#include "core/membership/membership.h"
+#include "node/memory_shares.h"
+
+namespace sluice::node {
+namespace {
+
+// A client that asks without reading the answers must not cost the node its memory.
+constexpr std::size_t kMaxUnreadReplyBytes = 64 * kMiB;
+
+// A call takes about 2 KiB. The first ones are part of a node's fixed share.
+std::size_t MostCalls(std::uint64_t arena_bytes) {
+  return 2048 + arena_bytes / kArenaBytesPerCallByte / (2 * kKiB);
+}
+
+}  // namespace
+
+class ControlPort::Connection final : public io::Receiver {
+ public:
+  Connection(ControlPort& port, std::uint64_t serial, std::unique_ptr<io::Channel> channel)
+      : port_(port), parts_(port.parts_), serial_(serial), channel_(std::move(channel)) {
+    channel_->Limit(wire::kMaxRequestBytes, 0);
+    channel_->Start(*this);
+  }
+  ~Connection() { port_.calls_ -= open_.size(); }
+
+  io::Landing OnHead(ByteView head, std::size_t /*body_bytes*/) override {
+    Result<wire::ControlMessage> message = Decode<wire::ControlMessage>(head);
+    const bool understood =
+        message && channel_->UnsentBytes() < kMaxUnreadReplyBytes &&
+        std::visit([this](auto& held) { return Handle(std::move(held)); }, *message);
+    if (!understood) OnClosed({});
+    return {};
+  }
+
+  void OnClosed(const Error& /*why*/) override { port_.connections_.erase(std::uint64_t{serial_}); }
+
+ private:
+  bool Handle(const wire::Introduce& introduction) {
+    if (introduction.from >= kMaxNodes) return false;
+    parts_.peers.Learn(introduction.from, introduction.address);
+    if (introduction.to != parts_.self.id()) {
+      // The cluster file may list this node in a founder's place. The caller is told who leads.
+      parts_.deliver(introduction.from, wire::Seek{});
+      return false;
+    }
+    peer_ = introduction.from;
+    channel_->Limit(wire::kMaxReplyBytes, 0);
+    return true;
+  }
+
+  bool Handle(wire::LinkCheck /*check*/) {
+    channel_->Send({Encode(wire::Reply{})});
+    return true;
+  }
+
+  bool Handle(wire::PeerMessage message) {
+    if (peer_ != kNoNode) parts_.deliver(peer_, std::move(message));
+    return peer_ != kNoNode;
+  }
+
+  bool Handle(wire::Request request) {
+    // Calls that wait must leave room for those that they wait for. The rest ask again later.
+    const Timeout patience = port_.calls_ < port_.most_calls_ / 2 ? request.patience : Timeout();
+    const Instant deadline = io::DeadlineAfter(parts_.self.loop.Now(), patience);
+    std::visit([&](auto& what) { Serve(request.id, std::move(what), deadline); }, request.what);
+    return true;
+  }
+
+  void Serve(std::uint64_t id, const wire::Ping& ping, Instant /*deadline*/) {
+    wire::Heartbeat& leases = port_.leases_;
+    leases.sessions.push_back(ping.session);
+    leases.putting.insert(leases.putting.end(), ping.putting.begin(), ping.putting.end());
+    Reply(id, parts_.pong());
+  }
+
+  void Serve(std::uint64_t id, wire::Cancel /*cancel*/, Instant /*deadline*/) { End(id); }
+
+  void Serve(std::uint64_t id, wire::Survey /*survey*/, Instant deadline) {
+    Start(id, parts_.surveyor.Serve(deadline));
+  }
+
+  template <class What>
+  void Serve(std::uint64_t id, What what, Instant deadline) {
+    Start(id, parts_.gateway.Serve(std::move(what), deadline));
+  }
+
+  void Start(std::uint64_t id, Gateway::Answer answer) {
+    if (port_.calls_ >= port_.most_calls_) {
+      return Reply(id, Error{Code::kBackpressure,
+                             fmt::format("node {} has its limit of {} calls in progress",
+                                         parts_.self.id(), port_.most_calls_)});
+    }
+    const auto [entry, added] = open_.try_emplace(id, std::move(answer));
+    if (!added) return;
+    ++port_.calls_;
+    entry->second.Start([this, id](wire::Reply::What what) {
+      Reply(id, std::move(what));
+      End(id);
+    });
+  }
+
+  void End(std::uint64_t id) { port_.calls_ -= open_.erase(id); }
+
+  void Reply(std::uint64_t id, wire::Reply::What what) {
+    if (std::exchange(map_version_, parts_.state.map_version) != parts_.state.map_version) {
+      channel_->Send({port_.MapReply()});
+    }
+    channel_->Send({Encode(wire::Reply{id, std::move(what)})});
+  }
+
+  ControlPort& port_;
+  Parts& parts_;
+  std::uint64_t serial_;
+  std::unique_ptr<io::Channel> channel_;
+  NodeId peer_ = kNoNode;
+  std::uint64_t map_version_ = 0;
+  std::map<std::uint64_t, Gateway::Answer> open_;
+};
+
+ControlPort::ControlPort(Parts parts)
+    : parts_(std::move(parts)), most_calls_(MostCalls(parts_.self.info.memory_bytes)) {}
+
+ControlPort::~ControlPort() = default;
+
+void ControlPort::Accept(std::unique_ptr<io::Channel> channel) {
+  const Self& self = parts_.self;
+  ++serial_;
+  connections_[serial_] = std::make_unique<Connection>(
+      *this, serial_, wire::Admit(self.loop, std::move(channel), self.cluster.credentials));
+}
+
+wire::Heartbeat ControlPort::TakeLeases() { return std::exchange(leases_, {}); }
+
+const Bytes& ControlPort::MapReply() {
+  if (map_reply_.first != parts_.state.map_version) {
+    map_reply_ = {parts_.state.map_version, Encode(wire::Reply{0, core::MapOf(parts_.state)})};
+  }
+  return map_reply_.second;
+}
+
+}  // namespace sluice::node

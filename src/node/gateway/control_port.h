@@ -1,0 +1,46 @@
+// The connections that clients and other nodes make to this node's control port.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "node/gateway/gateway.h"
+#include "node/gateway/surveyor.h"
+
+namespace sluice::node {
+
+class ControlPort {
+ public:
+  struct Parts {
+    const Self& self;
+    const core::State& state;
+    Peers& peers;
+    Gateway& gateway;
+    Surveyor& surveyor;
+    std::function<wire::Pong()> pong;
+    std::function<void(NodeId, wire::PeerMessage)> deliver;
+  };
+
+  explicit ControlPort(Parts parts);
+  ~ControlPort();
+
+  void Accept(std::unique_ptr<io::Channel> channel);
+  // The clients heard from since the last call.
+  [[nodiscard]] wire::Heartbeat TakeLeases();
+
+ private:
+  class Connection;
+
+  const Bytes& MapReply();
+
+  Parts parts_;
+  std::size_t most_calls_;
+  std::size_t calls_ = 0;  // In progress, on all connections.
+  wire::Heartbeat leases_;
+  std::pair<std::uint64_t, Bytes> map_reply_;  // version, encoding
+  std::uint64_t serial_ = 0;
+  std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+};
+
+}  // namespace sluice::node

@@ -1,0 +1,63 @@
+#include "node/gateway/courier.h"
+
+#include "core/membership/membership.h"
+
+namespace sluice::node {
+namespace {
+
+constexpr std::size_t kMaxHeldBytes = kMiB;
+
+}  // namespace
+
+Courier::Courier(const Self& self, const core::State& state, Proposer& proposer)
+    : self_(self),
+      state_(state),
+      proposer_(proposer),
+      path_(transfer::DataPath::Create(self.loop, self.cluster.credentials)) {}
+
+Courier::Room Courier::MakeRoom(const wire::Parcel& parcel) {
+  const std::size_t bytes = parcel.bytes.size();
+  if (held_bytes_ + bytes > kMaxHeldBytes) return nullptr;
+  held_bytes_ += bytes;
+  return {this, [this, bytes](const void* /*self*/) { held_bytes_ -= bytes; }};
+}
+
+io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffer& buffer) {
+  const wire::Parcel& parcel = *begin.parcel;
+  core::Commit commit{buffer.step, begin.participant, parcel.seal, buffer.generation};
+  commit.as_of = state_.index;
+  commit.declared = buffer.declared.low;
+  const auto fence = [this, generation = buffer.generation](PutId put) {
+    proposer_.Propose(core::BufferCommand{generation, core::Fence{put}});
+  };
+  if (std::exchange(map_version_, state_.map_version) != state_.map_version) {
+    path_->SetMap(core::MapOf(state_));
+  }
+  io::Signal<Result<transfer::StoredPut>> sent;
+  const auto transfer =
+      path_->Put({buffer.generation,
+                  {{parcel.bytes.data(), {.run_bytes = parcel.bytes.size()}}},
+                  transfer::HomeOf(begin.participant, buffer.declaration().participants),
+                  fence},
+                 sent.Setter());
+  Result<transfer::StoredPut> stored = co_await sent;
+  if (!stored) co_return false;
+
+  const PutId put = stored->placement.put;
+  // The stored checksums were computed here. The digest ties them to the bytes that the client had.
+  if (stored->digest == parcel.contents) {
+    commit.layout = {parcel.layout};
+    commit.contents = parcel.contents;
+    commit.placement = std::move(stored->placement);
+    commit.receipts = std::move(stored->receipts);
+    io::Signal<core::Outcome> applied;
+    proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(commit)},
+                      applied.Setter());
+    const core::Outcome outcome = co_await applied;
+    if (!outcome.error && !outcome.needs_body) co_return true;
+  }
+  fence(put);
+  co_return false;
+}
+
+}  // namespace sluice::node

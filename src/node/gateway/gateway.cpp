@@ -1,0 +1,287 @@
+#include "node/gateway/gateway.h"
+
+#include <algorithm>
+
+#include "core/admission/admission.h"
+#include "core/steps/verdicts.h"
+
+namespace sluice::node {
+namespace {
+
+// A cancelled request's place in the list of sleepers lasts no longer than this.
+constexpr Duration kLongestSleep = 1s;
+
+// A pin taken for a client, which ends unless the client is told of it.
+class TentativePin {
+ public:
+  explicit TentativePin(Proposer& proposer) : proposer_(proposer) {}
+  TentativePin(const TentativePin&) = delete;
+  TentativePin& operator=(const TentativePin&) = delete;
+  ~TentativePin() { End(); }
+
+  core::Command Take(const wire::Open& open) {
+    if (unpin_ && std::get<core::Unpin>(unpin_->action).pin.step != open.pin.step) End();
+    unpin_ = {open.stream, open.epoch, core::Unpin{open.pin}};
+    return core::StreamCommand{open.stream, open.epoch, open.pin};
+  }
+  void Keep() { unpin_.reset(); }
+
+ private:
+  void End() {
+    if (unpin_) proposer_.Propose(*std::exchange(unpin_, std::nullopt));
+  }
+
+  Proposer& proposer_;
+  std::optional<core::StreamCommand> unpin_;
+};
+
+bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
+  const auto found = buffer.pins.find({pin.consumer, pin.token});
+  return found != buffer.pins.end() && found->second.attempt >= pin.attempt;
+}
+
+// Searches a stream on behalf of a caller in `epoch`; `step` is as for CheckEpoch. The ledger keeps
+// no record of a stream to which nothing has happened, so such a one is searched as it would begin.
+template <class Search>
+Result<const core::Buffer*> SearchStream(const core::State& state, const std::string& name,
+                                         core::Epoch epoch, std::optional<Step> step,
+                                         Search search) {
+  const auto search_in = [&](const core::Stream& stream) {
+    return core::CheckEpoch(name, stream, epoch, step).and_then([&] { return search(stream); });
+  };
+  if (const core::Stream* stream = state.FindStream(name)) return search_in(*stream);
+  core::Stream unused;
+  unused.era = state.era();
+  return search_in(unused);
+}
+
+// The answer to a Begin, if the buffer allows one now.
+std::optional<wire::Reply::What> GrantFor(const core::State& state, const core::Buffer& buffer,
+                                          const wire::Begin& begin) {
+  if (Status known = core::CheckParticipant(buffer, begin.participant); !known) {
+    return std::move(known.error());
+  }
+  wire::Grant grant{
+      .repeat_only = buffer.sealed.Has(begin.participant) || buffer.epoch != begin.epoch,
+      .generation = buffer.generation,
+      .index = state.index};
+  if (!grant.repeat_only && (buffer.expired || !buffer.has_room())) return std::nullopt;
+  if (!begin.declare.declaration) grant.declaration = buffer.declaration();
+  return grant;
+}
+
+Error NoRoom(const core::State& state, const core::Buffer& buffer) {
+  return {Code::kBackpressure, fmt::format("{} has no room yet: {}; try again later", buffer.Name(),
+                                           core::WhyWaiting(state, buffer))};
+}
+
+wire::Opened OpenedOf(const core::State& state, const core::Buffer& buffer,
+                      const wire::Open& open) {
+  wire::Opened opened{buffer.step, state.index, {buffer.declared}};
+  if (buffer.declared != open.known_declaration) {
+    opened.declaration.body = buffer.declaration();
+  } else if (!open.expected.empty() && core::Matches(open.expected, buffer.declaration())) {
+    opened.plan = core::PlanFor(buffer, open.expected);
+  }
+  return opened;
+}
+
+}  // namespace
+
+Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer)
+    : self_(self), state_(state), proposer_(proposer), courier_(self, state, proposer) {}
+
+Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
+  auto applied = Submit(std::move(command));
+  co_return co_await applied;
+}
+
+Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline) {
+  const Courier::Room parcel_room = begin.parcel ? courier_.MakeRoom(*begin.parcel) : nullptr;
+  if (!parcel_room) begin.parcel.reset();
+  wire::Reply::What answer = co_await AwaitRoom(begin, deadline);
+  auto* grant = std::get_if<wire::Grant>(&answer);
+  if (begin.parcel && grant != nullptr && !grant->needs_body && !grant->repeat_only) {
+    grant->committed = co_await courier_.Deliver(begin, state_.buffers.at(grant->generation));
+  }
+  co_return answer;
+}
+
+Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
+  const std::optional<core::Named<Declaration>>& declaration = begin.declare.declaration;
+  for (bool asked_ledger = false;;) {
+    // A stale grant is harmless, because the commit goes through the log.
+    const Result<const core::Buffer*> found = BufferFor(begin);
+    const bool agreed = found && (!declaration || declaration->digest == (*found)->declared);
+    if (auto answer = agreed ? GrantFor(state_, **found, begin) : std::nullopt)
+      co_return std::move(*answer);
+
+    const bool waits = agreed ? !(*found)->has_room()
+                              : !declaration && asked_ledger && found.error().code == Code::kNotYet;
+    if (waits) {
+      if (self_.loop.Now() >= deadline) co_return agreed ? NoRoom(state_, **found) : found.error();
+      auto changed = Changed(begin.stream, deadline);
+      co_await changed;
+      continue;
+    }
+    auto declared = Declare(begin);
+    core::Outcome outcome = co_await declared;
+    asked_ledger = true;
+    if (outcome.error) co_return std::move(*outcome.error);
+    if (outcome.needs_body && !declaration->body) co_return wire::Grant{.needs_body = true};
+  }
+}
+
+Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
+  TentativePin pin(proposer_);
+  const Instant began = self_.loop.Now();
+  for (bool current = false;;) {
+    const Result<const core::Buffer*> found = BufferFor(open);
+    Instant give_up_at = found || IsRetryable(found.error().code) ? deadline : began;
+    if (found) {
+      // Pinning ahead of the last seal takes the log off the path from that seal to the reader.
+      const core::Buffer& buffer = **found;
+      open.pin.step = buffer.step;
+      if (!Holds(buffer, open.pin)) {
+        open.pin.as_of = state_.index;
+        auto pinned = Submit(pin.Take(open));
+        co_await pinned;
+        current = true;
+        continue;
+      }
+      if (buffer.complete()) {
+        pin.Keep();
+        co_return OpenedOf(state_, buffer, open);
+      }
+      if (buffer.expired) {
+        const bool again = open.known_incomplete.contains(buffer.step);
+        give_up_at = again ? std::min(deadline, began + buffer.declaration().fill_timeout) : began;
+      }
+    }
+    if (self_.loop.Now() < give_up_at) {
+      auto changed = Changed(open.stream, give_up_at);
+      co_await changed;
+    } else if (!std::exchange(current, true)) {
+      auto synced = Submit(core::Barrier{});
+      co_await synced;
+    } else {
+      co_return found ? core::WhyUnfinished(state_, **found) : found.error();
+    }
+  }
+}
+
+Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
+  if (state_.index < locate.index) {
+    auto synced = Submit(core::Barrier{});
+    co_await synced;
+  }
+  Result<const core::Buffer*> found = BufferFor(locate);
+  while (found && !Holds(**found, locate.pin)) {
+    // The lease lapsed, perhaps while the client was paused. It is reading again.
+    locate.pin.as_of = state_.index;
+    auto pinned = Submit(core::StreamCommand{locate.stream, locate.epoch, locate.pin});
+    co_await pinned;
+    found = BufferFor(locate);
+  }
+  if (!found) co_return std::move(found.error());
+  if (!(*found)->complete() || !core::Matches(locate.wanted, (*found)->declaration())) {
+    co_return Error{Code::kInvalidArgument, (*found)->Name() + ": the get does not match it"};
+  }
+  co_return core::PlanFor(**found, locate.wanted, locate.past_layouts);
+}
+
+Gateway::Answer Gateway::Serve(wire::Disown disown, Instant /*deadline*/) {
+  auto applied = Submit(core::BufferCommand{disown.generation, core::Fence{disown.put}});
+  co_return co_await applied;
+}
+
+void Gateway::Wake(const std::string& stream) {
+  const auto woken = sleepers_.extract(stream);
+  if (woken.empty()) return;
+  for (const Sleeper& sleeper : woken.mapped()) sleeper.wake(true);
+}
+
+void Gateway::WakeAll() {
+  for (const auto& [stream, sleepers] : std::exchange(sleepers_, {})) {
+    for (const Sleeper& sleeper : sleepers) sleeper.wake(true);
+  }
+}
+
+void Gateway::Tick() {
+  const auto due = [now = self_.loop.Now()](const Sleeper& sleeper) {
+    return sleeper.until <= now;
+  };
+  std::vector<std::string> streams;
+  for (const auto& [stream, sleepers] : sleepers_) {
+    if (std::ranges::any_of(sleepers, due)) streams.push_back(stream);
+  }
+  for (const std::string& stream : streams) Wake(stream);
+}
+
+io::Signal<core::Outcome> Gateway::Submit(core::Command command) {
+  io::Signal<core::Outcome> applied;
+  proposer_.Propose(std::move(command), applied.Setter());
+  return applied;
+}
+
+io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {
+  const auto& declaration = begin.declare.declaration;
+  const Digest digest = declaration ? declaration->digest : Digest{};
+  const bool with_body = declaration && declaration->body && !state_.declarations.contains(digest);
+  const DeclareKey key{begin.stream, begin.epoch, begin.declare.step, digest, with_body};
+  io::Signal<core::Outcome> applied;
+  std::vector<Proposer::Done>& waiting = declaring_[key];
+  waiting.emplace_back(applied.Setter());
+  if (waiting.size() > 1) return applied;
+
+  core::Declare declare{begin.declare.step};
+  if (declaration)
+    declare.declaration = with_body ? *declaration : core::Named<Declaration>{digest};
+  proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(declare)},
+                    [this, key](const core::Outcome& outcome) {
+                      const auto answered = declaring_.extract(key);
+                      for (const Proposer::Done& done : answered.mapped()) done(outcome);
+                    });
+  return applied;
+}
+
+io::Signal<bool> Gateway::Changed(const std::string& stream, Instant deadline) {
+  io::Signal<bool> changed;
+  sleepers_[stream].push_back(
+      {std::min(deadline, self_.loop.Now() + kLongestSleep), changed.Setter()});
+  return changed;
+}
+
+Result<const core::Buffer*> Gateway::BufferFor(const wire::Begin& begin) const {
+  return SearchStream(state_, begin.stream, begin.epoch, {}, [&](const core::Stream& stream) {
+    return core::BufferToWrite(state_, begin.stream, stream, begin.declare.step);
+  });
+}
+
+Result<const core::Buffer*> Gateway::BufferFor(const wire::Open& open) const {
+  const core::Consumer& consumer = open.pin.consumer;
+  // Ahead of the epoch's check, so that a loss is told before the rewinds that followed it.
+  if (const core::Stream* stream = state_.FindStream(open.stream);
+      stream != nullptr && open.next_after && !open.knows_of_loss && open.epoch >= stream->era &&
+      open.epoch <= stream->epoch()) {
+    if (Status told = core::CheckNoGap(open.stream, *stream, consumer); !told) {
+      return Fail(told.error());
+    }
+  }
+  return SearchStream(state_, open.stream, open.epoch, {}, [&](const core::Stream& stream) {
+    if (!open.next_after) {
+      return core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
+    }
+    return core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
+                            open.known_incomplete);
+  });
+}
+
+Result<const core::Buffer*> Gateway::BufferFor(const wire::Locate& locate) const {
+  const core::Pin& pin = locate.pin;
+  return SearchStream(state_, locate.stream, locate.epoch, pin.step, [&](const auto& stream) {
+    return core::BufferToRead(state_, locate.stream, stream, pin.step, pin.consumer);
+  });
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,56 @@
+// Answers clients' requests from this node's replica, going through the log when an answer must
+// be current or must change something. Each request is a coroutine; destroying it cancels it.
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "io/coroutine.h"
+#include "node/gateway/courier.h"
+#include "node/replication/proposer.h"
+
+namespace sluice::node {
+
+class Gateway {
+ public:
+  using Answer = io::Coroutine<wire::Reply::What>;
+
+  Gateway(const Self& self, const core::State& state, Proposer& proposer);
+
+  Answer Serve(core::Command command, Instant deadline);
+  Answer Serve(wire::Begin begin, Instant deadline);
+  Answer Serve(wire::Open open, Instant deadline);
+  Answer Serve(wire::Locate locate, Instant deadline);
+  Answer Serve(wire::Disown disown, Instant deadline);
+
+  void Wake(const std::string& stream);
+  void WakeAll();
+  // Wakes the requests whose deadlines have passed.
+  void Tick();
+
+ private:
+  struct Sleeper {
+    Instant until;
+    std::function<void(bool)> wake;
+  };
+  using DeclareKey = std::tuple<std::string, core::Epoch, Step, Digest, bool>;
+
+  Answer AwaitRoom(const wire::Begin& begin, Instant deadline);
+  io::Signal<core::Outcome> Submit(core::Command command);
+  // Many ranks declare the same step at once; the log gets one command for them all.
+  io::Signal<core::Outcome> Declare(const wire::Begin& begin);
+  io::Signal<bool> Changed(const std::string& stream, Instant deadline);
+
+  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Begin& begin) const;
+  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Open& open) const;
+  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Locate& locate) const;
+
+  const Self& self_;
+  const core::State& state_;
+  Proposer& proposer_;
+  Courier courier_;
+  std::map<std::string, std::vector<Sleeper>> sleepers_;
+  std::map<DeclareKey, std::vector<Proposer::Done>> declaring_;
+};
+
+}  // namespace sluice::node

@@ -1,0 +1,142 @@
+#include "node/gateway/surveyor.h"
+
+#include <algorithm>
+
+#include "core/membership/membership.h"
+#include "core/steps/views.h"
+
+namespace sluice::node {
+namespace {
+
+constexpr Duration kPollPeriod = 2ms;
+
+std::size_t VotersAfterLosses(std::map<NodeId, std::size_t> by_domain, std::size_t losses) {
+  for (; losses > 0 && !by_domain.empty(); --losses) {
+    by_domain.erase(
+        std::ranges::max_element(by_domain, {}, &std::pair<const NodeId, std::size_t>::second));
+  }
+  std::size_t left = 0;
+  for (const auto& [domain, voters] : by_domain) left += voters;
+  return left;
+}
+
+}  // namespace
+
+Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
+                   Proposer& proposer)
+    : self_(self), state_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
+
+io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline) {
+  const Timeouts timeouts(state_);
+  io::Signal<bool> synced;
+  if (feed_.InTouch()) {
+    proposer_.Propose(core::Barrier{}, [set = synced.Setter()](const auto&) { set(true); });
+  }
+  self_.loop.After(feed_.InTouch() ? 2 * timeouts.survey : 0s,
+                   [set = synced.Setter()] { set(false); });
+  const bool has_quorum = co_await synced;
+
+  const auto reports = std::make_shared<Reports>();
+  std::erase_if(surveys_, [](const auto& survey) { return survey.second.expired(); });
+  const std::uint64_t survey = ++serial_;
+  surveys_[survey] = reports;
+  if (has_quorum && !feed_.tree().flat()) {
+    peers_.Send(feed_.leader(), wire::Probe{self_.id(), survey, true});
+    co_await Await(*reports, timeouts.relayed_survey);
+  }
+  // On a crowded link a healthy node's answer can take seconds, or go with a replaced connection.
+  // Without a quorum no answer would change the verdict, and the client has other nodes to try.
+  const Instant now = self_.loop.Now();
+  const Instant give_up = has_quorum ? std::min(deadline, now + timeouts.dead) : now;
+  for (Duration round = timeouts.survey; round > 0s;
+       round = std::min(timeouts.survey, give_up - self_.loop.Now())) {
+    AskTheRest(*reports, survey);
+    const bool all_in = co_await Await(*reports, round);
+    if (all_in) break;
+  }
+  co_return Summarise(*reports, has_quorum);
+}
+
+void Surveyor::Receive(wire::Report report) {
+  const auto survey = surveys_.find(report.probe.survey);
+  if (survey == surveys_.end()) return;
+  if (const auto reports = survey->second.lock())
+    (*reports)[NodeId{report.node}] = std::move(report);
+}
+
+void Surveyor::AskTheRest(const Reports& reports, std::uint64_t survey) {
+  const std::size_t nodes = std::max(state_.nodes.size(), self_.cluster.founders.size());
+  for (NodeId node = 0; node < nodes; ++node) {
+    const bool removed = node < state_.nodes.size() && state_.nodes[node].removed;
+    if (!removed && !reports.contains(node)) peers_.Send(node, wire::Probe{self_.id(), survey});
+  }
+}
+
+io::Coroutine<bool> Surveyor::Await(const Reports& reports, Duration patience) {
+  const Instant asked_at = self_.loop.Now();
+  while (!AllIn(reports, asked_at)) {
+    if (self_.loop.Now() - asked_at >= patience) co_return false;
+    auto woken = io::Sleep(self_.loop, kPollPeriod);
+    co_await woken;
+  }
+  co_return true;
+}
+
+bool Surveyor::AllIn(const Reports& reports, Instant asked_at) const {
+  const std::size_t nodes = state_.index > 0 ? state_.nodes.size() : self_.cluster.founders.size();
+  for (NodeId node = 0; node < nodes; ++node) {
+    const bool gone = state_.index > 0 && (state_.nodes[node].dead || state_.nodes[node].removed);
+    if (!gone && !reports.contains(node) && !peers_.BrokeSince(node, asked_at)) return false;
+  }
+  return true;
+}
+
+bool Surveyor::Protected(const Reports& reports) const {
+  for (const core::Node& node : state_.nodes) {
+    if (node.dead || node.removed) {
+      if (node.stored_bytes > 0) return false;
+      continue;
+    }
+    const auto report = reports.find(node.info.id);
+    if (report == reports.end() || report->second.incarnation != node.info.incarnation ||
+        !report->second.sound || node.recovering) {
+      return false;
+    }
+  }
+  const auto leader = reports.find(feed_.leader());
+  if (leader == reports.end() || state_.policy.parity == 0) return false;
+  const auto& voters = leader->second.voters;
+  std::map<NodeId, std::size_t> seated;  // By domain.
+  for (const auto& [node, seat] : voters) {
+    const auto report = reports.find(node);
+    if (report == reports.end() || report->second.seat != seat) continue;
+    if (node < state_.nodes.size()) ++seated[state_.nodes[node].domain];
+  }
+  return VotersAfterLosses(std::move(seated), core::LossesCovered(state_)) > voters.size() / 2;
+}
+
+ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const {
+  ClusterStatus status = core::StatusOf(state_);
+  status.has_quorum = has_quorum;
+  status.is_protected = has_quorum && Protected(reports);
+  const auto leader = has_quorum ? reports.find(feed_.leader()) : reports.end();
+  for (NodeStatus& node : status.nodes) {
+    const auto report = reports.find(node.id);
+    node.up = report != reports.end();
+    if (node.up) node.usage = report->second.usage;
+    if (leader == reports.end()) continue;
+    node.leader = node.id == leader->first;
+    node.voter = std::ranges::count(leader->second.voters, node.id,
+                                    &std::pair<NodeId, std::uint64_t>::first) > 0;
+  }
+  if (has_quorum) return status;
+  const auto explains = [](const auto& report) { return !report.second.awaiting.empty(); };
+  const auto explained = std::ranges::find_if(reports, explains);
+  status.awaiting =
+      explained != reports.end()
+          ? explained->second.awaiting
+          : fmt::format("node {} reaches no leader, and no voter that has its log", self_.id());
+  return status;
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,41 @@
+// Answers a request for the cluster's status. The ledger alone would call a node up for seconds
+// after its death, so every node is asked: through the tree first, if there is one.
+#pragma once
+
+#include <map>
+
+#include "io/coroutine.h"
+#include "node/replication/proposer.h"
+
+namespace sluice::node {
+
+class Surveyor {
+ public:
+  Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
+           Proposer& proposer);
+
+  // A node that is merely silent is waited for as long as the leader would wait, or until
+  // `deadline`. Every node gets one full round, however early that is.
+  io::Coroutine<wire::Reply::What> Serve(Instant deadline);
+  void Receive(wire::Report report);
+
+ private:
+  using Reports = std::map<NodeId, wire::Report>;
+
+  void AskTheRest(const Reports& reports, std::uint64_t survey);
+  // Returns whether all came in before `patience` had passed.
+  io::Coroutine<bool> Await(const Reports& reports, Duration patience);
+  [[nodiscard]] bool AllIn(const Reports& reports, Instant asked_at) const;
+  [[nodiscard]] bool Protected(const Reports& reports) const;
+  [[nodiscard]] ClusterStatus Summarise(const Reports& reports, bool has_quorum) const;
+
+  const Self& self_;
+  const core::State& state_;
+  Peers& peers_;
+  const Feed& feed_;
+  Proposer& proposer_;
+  std::uint64_t serial_ = 0;
+  std::map<std::uint64_t, std::weak_ptr<Reports>> surveys_;
+};
+
+}  // namespace sluice::node

@@ -1,0 +1,108 @@
+#include "node/leader/leader.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sluice::node {
+namespace {
+
+constexpr std::size_t kMaxUncommittedEntries = 2;
+constexpr std::size_t kRememberedBatches = 32;
+constexpr std::size_t kMaxEntryBytes = 256 * kKiB;
+// Every entry wakes every node, so a large cluster gets fewer and larger ones.
+constexpr Duration kEntryGapPerNode = 10us;
+
+constexpr Duration kPulsePeriod = 50ms;
+constexpr Duration kGreetingPeriod = 250ms;
+
+}  // namespace
+
+Leader::Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
+               Feed& feed, Proposer& proposer)
+    : self_(self),
+      state_(state),
+      member_(member),
+      peers_(peers),
+      feed_(feed),
+      proposer_(proposer),
+      term_(member.term()),
+      warden_(state),
+      flusher_(self.loop, [this] { Flush(); }),
+      ticked_at_(self.loop.Now()) {
+  spdlog::info("node {} leads in term {}", self.id(), term_);
+}
+
+void Leader::Receive(wire::Upward upward) {
+  for (wire::Propose& proposal : upward.batches) Take(std::move(proposal));
+  for (const wire::Heartbeat& heartbeat : upward.heartbeats) warden_.Hear(heartbeat);
+  for (const wire::Report& report : upward.reports) peers_.Send(report.probe.asker, report);
+  FlushSoon();
+}
+
+void Leader::Take(wire::Propose proposal) {
+  // Logging a batch twice is harmless, except that it adds load just when the feed is lagging.
+  auto& taken = taken_.try_emplace(proposal.node, kRememberedBatches).first->second;
+  if (std::ranges::find(taken, proposal.token) != taken.end()) return;
+  taken.push_back(proposal.token);
+  batches_.push_back(std::move(proposal.batch));
+}
+
+void Leader::FlushSoon() {
+  if (!batches_.empty()) flusher_.Soon();
+}
+
+void Leader::Flush() {
+  if (member_.Uncommitted() >= kMaxUncommittedEntries || !member_.Leading()) return;
+  std::vector<Bytes> entry;
+  for (std::size_t bytes = 0; !batches_.empty() && bytes < kMaxEntryBytes; batches_.pop_front()) {
+    bytes += entry.emplace_back(std::move(batches_.front())).size();
+  }
+  if (batches_.empty()) flusher_.HoldFor(kEntryGapPerNode * state_.nodes.size());
+  // If it is lost, its nodes send their batches again.
+  member_.Propose(Encode(entry), self_.loop.Now());
+  FlushSoon();
+}
+
+void Leader::Tick() {
+  const Instant now = self_.loop.Now();
+  warden_.Advance(now - std::exchange(ticked_at_, now));
+  if (pulses_.Due(now, kPulsePeriod)) feed_.Pulse(term_);
+  if (greetings_.Due(now, kGreetingPeriod)) CallOnTheSilent();
+  if (reviews_.Due(now, Timeouts(state_).heartbeat_period / 2)) Review();
+  FlushSoon();
+}
+
+// The top of the tree must be told who leads, and so must the voters, as the last leader is one of
+// them. Any other node may be silent only because a relay has failed, so it is reached directly,
+// long before it would be declared dead.
+void Leader::CallOnTheSilent() {
+  const Timeouts timeouts(state_);
+  const std::vector<consensus::Seat> voters = member_.Voters();
+  for (const core::Node& node : state_.nodes) {
+    const NodeId id = node.info.id;
+    if (node.removed || warden_.HeardWithin(id, timeouts.resend)) continue;
+    const bool suspect = warden_.SilenceOf(id) > timeouts.suspect;
+    const bool votes = std::ranges::count(voters, id, &consensus::Seat::node) > 0;
+    if (suspect || votes || feed_.tree().Above(id) == kNoNode) feed_.Greet(id);
+    if (suspect) peers_.Send(id, wire::Summons{});
+  }
+}
+
+void Leader::Review() {
+  if (!review_in_flight_) {
+    std::vector<core::Command> commands = warden_.Review(member_.Voters());
+    review_in_flight_ = !commands.empty();
+    for (core::Command& command : commands) {
+      if (const auto* death = std::get_if<core::DeclareDead>(&command)) {
+        spdlog::warn("node {} is silent; its fragments will be rebuilt", death->node.node);
+      }
+      Proposer::Done done;
+      if (&command == &commands.back()) {
+        done = lifetime_.Guard([this](const core::Outcome&) { review_in_flight_ = false; });
+      }
+      proposer_.Propose(std::move(command), std::move(done));
+    }
+  }
+  member_.Steer(warden_.Candidates(), self_.loop.Now());
+}
+
+}  // namespace sluice::node

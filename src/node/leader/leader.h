@@ -1,0 +1,51 @@
+// What a node does while it leads, for one term: it merges the nodes' batches into log entries,
+// keeps the feed alive, and acts on what the warden finds.
+#pragma once
+
+#include <deque>
+
+#include <boost/circular_buffer.hpp>
+
+#include "node/leader/warden.h"
+#include "node/replication/proposer.h"
+
+namespace sluice::node {
+
+class Leader {
+ public:
+  Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
+         Feed& feed, Proposer& proposer);
+
+  [[nodiscard]] std::uint64_t term() const { return term_; }
+
+  void Receive(wire::Upward upward);
+  // An entry was committed, so there may be room for another.
+  void FlushSoon();
+  void Tick();
+
+ private:
+  void Take(wire::Propose proposal);
+  void Flush();
+  void CallOnTheSilent();
+  void Review();
+
+  const Self& self_;
+  const core::State& state_;
+  consensus::Member& member_;
+  Peers& peers_;
+  Feed& feed_;
+  Proposer& proposer_;
+  std::uint64_t term_;
+  Warden warden_;
+  std::deque<Bytes> batches_;
+  std::map<NodeId, boost::circular_buffer<Token>> taken_;  // Each node's last few batches.
+  Flusher flusher_;
+  bool review_in_flight_ = false;
+  Instant ticked_at_;
+  Pace pulses_;
+  Pace greetings_;
+  Pace reviews_;
+  io::Lifetime lifetime_;
+};
+
+}  // namespace sluice::node

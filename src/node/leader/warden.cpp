@@ -1,0 +1,182 @@
+#include "node/leader/warden.h"
+
+#include <algorithm>
+
+#include "node/timeouts.h"
+
+namespace sluice::node {
+namespace {
+
+constexpr Duration kLongestStep = 250ms;
+
+constexpr Duration kLeaseReviewPeriod = 250ms;
+// So that a pass over very many writers takes only a small part of the leader's time.
+constexpr Duration kLeaseReviewPeriodPerWriter = 8us;
+constexpr Duration kForgetAfter = 10s;
+
+// A step that misses a lost rank expires once the other ranks' puts have paused for this long.
+constexpr Duration kLullWithLostRank = 500ms;
+
+}  // namespace
+
+void Warden::Hear(const wire::Heartbeat& heartbeat) {
+  NodeWatch& watch = nodes_[heartbeat.node];
+  if (heartbeat.pulse >= watch.pulse) {
+    watch.pulse = heartbeat.pulse;
+    watch.seat = heartbeat.seat;
+  }
+  watch.heard_at = now_;
+  if (state_.FindNode({heartbeat.node, heartbeat.incarnation}) != nullptr) watch.since = now_;
+  for (const SessionId session : heartbeat.sessions) {
+    Lease& lease = leases_[session];
+    lease.since = now_;
+    lease.heard = true;
+  }
+  for (const auto& [writer, step] : heartbeat.putting) putting_[writer] = {step, now_};
+  for (const Generation generation : heartbeat.receiving) {
+    if (const auto fill = fills_.find(generation); fill != fills_.end()) fill->second.since = now_;
+  }
+}
+
+void Warden::Advance(Duration elapsed) { now_ += std::min(elapsed, kLongestStep); }
+
+std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& voters) {
+  Commands commands;
+  ReviewNodes(voters, commands);
+  ReviewFills(commands);
+  for (const Generation generation : spill_policy_.Choose(state_, now_)) {
+    commands.emplace_back(core::BufferCommand{generation, core::StartSpill{}});
+  }
+  if (now_ < next_lease_review_) return commands;
+  ReviewWriters(commands);
+  ReviewPins(commands);
+  erase_if(leases_, [this](auto& entry) {
+    return !std::exchange(entry.second.needed, false) && now_ - entry.second.since > kForgetAfter;
+  });
+  Duration longest = Timeouts(state_).suspect;
+  Duration period{};
+  for (const auto& [name, stream] : state_.streams) {
+    longest = std::max<Duration>(longest, stream.fill_timeout);
+    period += kLeaseReviewPeriodPerWriter * stream.writers.size();
+  }
+  next_lease_review_ = now_ + std::max(period, kLeaseReviewPeriod);
+  erase_if(putting_, [&](const auto& entry) { return now_ - entry.second.heard_at > longest; });
+  return commands;
+}
+
+std::vector<consensus::Candidate> Warden::Candidates() const {
+  std::vector<consensus::Candidate> candidates;
+  for (const core::Node& node : state_.nodes) {
+    const NodeId id = node.info.id;
+    if (id == kNoNode) continue;
+    const auto watch = nodes_.find(id);
+    candidates.push_back({.seat = {id, watch != nodes_.end() ? watch->second.seat : 0},
+                          .domain = node.domain,
+                          .fit = TakesPuts(node.state()),
+                          .responsive = !node.dead && HeardWithin(id, Timeouts(state_).in_touch),
+                          .removed = node.removed});
+  }
+  return candidates;
+}
+
+bool Warden::HeardWithin(NodeId node, Duration period) const {
+  const auto watch = nodes_.find(node);
+  return watch != nodes_.end() && watch->second.heard_at >= now_ - period;
+}
+
+Duration Warden::SilenceOf(NodeId node) const {
+  const auto watch = nodes_.find(node);
+  return watch != nodes_.end() ? now_ - watch->second.heard_at.value_or(Duration()) : now_;
+}
+
+void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands) {
+  for (const core::Node& node : state_.nodes) {
+    if (node.removed) continue;
+    const Receipt receipt{node.info.id, node.info.incarnation};
+    NodeWatch& watch = nodes_[receipt.node];
+    if (watch.incarnation != receipt.incarnation || watch.dead != node.dead) {
+      watch.incarnation = receipt.incarnation;
+      watch.dead = node.dead;
+      watch.since = now_;
+    }
+    if (!node.dead && now_ - watch.since > Timeouts(state_).dead) {
+      commands.emplace_back(core::DeclareDead{receipt});
+    }
+    // A dead voter keeps its seat while no other node can take it, which may be for ever.
+    const bool votes =
+        !node.dead && std::ranges::count(voters, receipt.node, &consensus::Seat::node) > 0;
+    if (node.draining && node.stored_bytes == 0 && !votes) {
+      commands.emplace_back(core::Remove{receipt.node, state_.map_version});
+    }
+  }
+}
+
+void Warden::ReviewFills(Commands& commands) {
+  std::map<Generation, Fill> watched;
+  for (const auto& [generation, buffer] : state_.buffers) {
+    if (buffer.complete() || buffer.expired) continue;
+    const auto known = fills_.find(generation);
+    const bool stalled = known != fills_.end() && known->second.progress == buffer.progress;
+    Fill& fill = watched[generation] = stalled ? known->second : Fill{buffer.progress, now_};
+    if (Overdue(buffer, fill)) {
+      commands.emplace_back(core::BufferCommand{generation, core::Expire{buffer.progress}});
+    }
+  }
+  fills_ = std::move(watched);
+}
+
+bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
+  const core::Stream& stream = state_.streams.at(buffer.stream);
+  const auto missing = [&](Rank rank) {
+    return rank < buffer.sealed.members.size() && !buffer.sealed.Has(rank);
+  };
+  const Duration quiet = now_ - fill.since;
+  if (quiet >= kLullWithLostRank && std::ranges::any_of(stream.lost, missing)) return true;
+  if (!buffer.reservation || quiet < buffer.declaration().fill_timeout) return false;
+
+  // A rank that is held in a put, of this step or an earlier one, is not late. But it is no excuse
+  // for another rank that is.
+  const auto excused_for =
+      std::max<Duration>(buffer.declaration().fill_timeout, Timeouts(state_).suspect);
+  const auto is_putting = [&](const auto& writer) {
+    const auto heard = putting_.find(writer.second.token);
+    return missing(writer.first) && heard != putting_.end() && heard->second.step <= buffer.step &&
+           now_ - heard->second.heard_at < excused_for;
+  };
+  return std::ranges::count_if(stream.writers, is_putting) < buffer.sealed.absent();
+}
+
+void Warden::ReviewWriters(Commands& commands) {
+  const Timeouts timeouts(state_);
+  for (const auto& [name, stream] : state_.streams) {
+    const Duration limit = std::max<Duration>(stream.fill_timeout, timeouts.writer_lease);
+    for (const auto& [rank, writer] : stream.writers) {
+      if (writer.state != core::WriterState::kAttached) continue;
+      const Lease& lease = LeaseOf(writer.session);
+      const bool was_lost = stream.lost.contains(rank);
+      const bool lost = was_lost ? !lease.heard || now_ - lease.since > timeouts.in_touch
+                                 : now_ - lease.since > limit;
+      if (lost == was_lost) continue;
+      commands.emplace_back(
+          core::StreamCommand{name, stream.epoch(), core::SetLost{rank, writer.token, lost}});
+    }
+  }
+}
+
+void Warden::ReviewPins(Commands& commands) {
+  const Duration pin_lease = Timeouts(state_).pin_lease;
+  for (const auto& [generation, buffer] : state_.buffers) {
+    for (const auto& [key, holder] : buffer.pins) {
+      if (now_ - LeaseOf(holder.session).since <= pin_lease) continue;
+      commands.emplace_back(core::BufferCommand{generation, core::EndPins{holder.session}});
+    }
+  }
+}
+
+const Warden::Lease& Warden::LeaseOf(SessionId session) {
+  Lease& lease = leases_.try_emplace(session, Lease{.since = now_}).first->second;
+  lease.needed = true;
+  return lease;
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,74 @@
+// The leader's clocks. The ledger has none, so every timeout is noticed here and then becomes a
+// command. A new leader has a new warden, which is how leases restart after an election.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "consensus/member.h"
+#include "core/state.h"
+#include "node/leader/spill_policy.h"
+#include "wire/control_messages.h"
+
+namespace sluice::node {
+
+class Warden {
+ public:
+  explicit Warden(const core::State& state) : state_(state) {}
+
+  void Hear(const wire::Heartbeat& heartbeat);
+  // Time in which the leader itself did not run is not held against anyone.
+  void Advance(Duration elapsed);
+
+  // What is overdue. The same commands come up again until they are applied.
+  [[nodiscard]] std::vector<core::Command> Review(const std::vector<consensus::Seat>& voters);
+  [[nodiscard]] std::vector<consensus::Candidate> Candidates() const;
+  [[nodiscard]] bool HeardWithin(NodeId node, Duration period) const;
+  // Counted from the start of the term, for a node that has not been heard.
+  [[nodiscard]] Duration SilenceOf(NodeId node) const;
+
+ private:
+  using Commands = std::vector<core::Command>;
+
+  struct NodeWatch {
+    Incarnation incarnation{};  // In the ledger, when `since` was set.
+    bool dead = false;
+    Duration since{};
+    std::optional<Duration> heard_at;
+    std::uint64_t seat = 0;
+    std::pair<std::uint64_t, std::uint64_t> pulse;  // Of the heartbeat that named `seat`.
+  };
+  struct Lease {
+    Duration since{};
+    bool heard = false;  // Otherwise `since` is when it was first needed.
+    bool needed = false;
+  };
+  struct Putting {
+    Step step = 0;
+    Duration heard_at{};
+  };
+  struct Fill {
+    std::uint64_t progress = 0;
+    Duration since{};
+  };
+
+  void ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands);
+  void ReviewFills(Commands& commands);
+  void ReviewWriters(Commands& commands);
+  void ReviewPins(Commands& commands);
+  [[nodiscard]] bool Overdue(const core::Buffer& buffer, Fill& fill) const;
+  const Lease& LeaseOf(SessionId session);
+
+  const core::State& state_;
+  Duration now_{};
+  Duration next_lease_review_{};
+  boost::unordered_flat_map<NodeId, NodeWatch> nodes_;
+  std::map<Generation, Fill> fills_;
+  boost::unordered_flat_map<SessionId, Lease> leases_;
+  boost::unordered_flat_map<Token, Putting> putting_;
+  SpillPolicy spill_policy_;
+};
+
+}  // namespace sluice::node

@@ -1,0 +1,60 @@
+// Gets a node into the cluster and keeps it there: founding a new cluster, finding the leader,
+// joining after a start or after being declared dead, and reporting recovery.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "node/upkeep/keeper.h"
+
+namespace sluice::node {
+
+class Enrolment {
+ public:
+  // `holds_fragments`: an earlier process left some in the store.
+  Enrolment(const Self& self, const core::State& state, Peers& peers, Feed& feed,
+            consensus::Member& member, Proposer& proposer, const Keeper& keeper,
+            bool holds_fragments);
+
+  void Receive(NodeId from, wire::Seek seek);
+  void Tick();
+
+  // The node was removed, or another process has taken its id.
+  [[nodiscard]] bool Dismissed() const;
+  // What a cluster that is not yet founded is waiting for, if this node knows.
+  [[nodiscard]] std::string Awaiting() const;
+
+ private:
+  struct Seeker {
+    wire::Seek seek;
+    Instant heard_at;
+  };
+
+  [[nodiscard]] bool Blank() const;
+  [[nodiscard]] bool Fresh(const Seeker& seeker) const;
+  // These three are for node 0, while it is blank.
+  [[nodiscard]] bool FoundedBefore() const;
+  [[nodiscard]] std::set<NodeId> Absent() const;
+  [[nodiscard]] bool MayFound() const;
+  void Seek();
+  void Found();
+  void Propose(core::Command command);
+
+  const Self& self_;
+  const core::State& state_;
+  Peers& peers_;
+  Feed& feed_;
+  consensus::Member& member_;
+  Proposer& proposer_;
+  const Keeper& keeper_;
+  bool holds_fragments_;
+
+  std::map<NodeId, Seeker> seekers_;  // On node 0.
+  std::vector<NodeId> contacts_;
+  std::size_t next_to_ask_ = 0;
+  bool proposing_ = false;
+  std::optional<std::uint64_t> enrolled_in_;  // An era. A salvage may forget that it joined.
+  Pace seeks_;
+};
+
+}  // namespace sluice::node

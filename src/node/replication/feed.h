@@ -1,0 +1,95 @@
+// Carries committed entries from the leader to every node, down a tree, and with them the news of
+// who leads. Raft itself involves only the voters, and tells even them of a commit late.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "consensus/member.h"
+#include "node/replication/peers.h"
+
+namespace sluice::node {
+
+class Feed {
+ public:
+  // Received entries and snapshots go to `replica`.
+  Feed(const Self& self, const core::State& state, Peers& peers, consensus::Host& replica);
+
+  // kNoNode until one is heard of.
+  [[nodiscard]] NodeId leader() const { return pulse_.leader; }
+  [[nodiscard]] std::uint64_t term() const { return pulse_.term; }
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> newest_pulse() const {
+    return {pulse_.term, pulse_.serial};
+  }
+  [[nodiscard]] const Tree& tree() const { return tree_; }
+  // The next node on the way to the leader. On the leader, itself.
+  [[nodiscard]] NodeId upstream() const { return upstream_; }
+  // Changes with the term, and with any hop of that way. What was on the old way may be lost.
+  [[nodiscard]] std::uint64_t route() const { return HashOf(term(), upstream_, upstream_route_); }
+  [[nodiscard]] std::size_t subscribers() const { return subscribers_.size(); }
+  // Whether the leader has been heard from lately,
+  [[nodiscard]] bool InTouch() const { return Lately(heard_at_); }
+  // and whether this replica had caught up with it then.
+  [[nodiscard]] bool Current() const { return Lately(current_at_); }
+
+  // To be called for every entry that the replica applies, wherever it came from.
+  void Publish(LogIndex index, ByteView entry);
+  // To be called when the replica has jumped to a snapshot.
+  void Restart();
+  // On the leader, about every 50 ms.
+  void Pulse(std::uint64_t term);
+  // Tells a node who leads, if that is known.
+  void Greet(NodeId node);
+  void SendToSubscribers(const wire::PeerMessage& message);
+  // Looks for another way to the leader, from the next Tick on.
+  void Detour();
+
+  void Receive(NodeId from, const wire::Pulse& pulse);
+  void Receive(NodeId from, const wire::Subscribe& subscription);
+  void Receive(NodeId from, const wire::Entry& entry);
+  void Receive(NodeId from, const wire::Snapshot& snapshot);
+  void Tick();
+
+ private:
+  struct Subscriber {
+    LogIndex next = 0;
+    Instant renewed_at;
+    Pace snapshots;
+  };
+
+  [[nodiscard]] bool Lately(std::optional<Instant> moment) const;
+  [[nodiscard]] NodeId BestUpstream() const;
+  void Replant();
+  void Subscribe(bool missed_some);
+  void NoteProgress(LogIndex applied);
+  void CatchUp(NodeId node, Subscriber& subscriber, LogIndex applied);
+
+  const Self& self_;
+  const core::State& state_;
+  Peers& peers_;
+  consensus::Host& replica_;
+
+  wire::Pulse pulse_;  // The newest.
+  std::optional<Instant> heard_at_;
+  std::optional<Instant> current_at_;
+  std::optional<LogIndex> catching_up_to_;
+  std::pair<std::uint64_t, std::uint64_t> forwarded_;  // term, serial
+
+  Tree tree_;
+  std::uint64_t tree_version_ = 0;  // of the ledger's map
+  NodeId upstream_ = kNoNode;
+  std::uint64_t upstream_route_ = 0;
+  Instant upstream_heard_at_;
+  // Upstreams that have failed since the last return to the tree.
+  std::uint64_t detours_ = 0;
+  Instant detour_at_;
+  Pace renewals_;
+  Pace complaints_;
+
+  std::deque<Bytes> recent_;  // Prepared messages, up to the replica's index.
+  std::size_t recent_bytes_ = 0;
+  std::map<NodeId, Subscriber> subscribers_;
+  NodeId snapshot_to_ = kNoNode;
+};
+
+}  // namespace sluice::node

@@ -1,0 +1,146 @@
+#include "node/replication/peers.h"
+
+namespace sluice::node {
+namespace {
+
+constexpr Duration kRedialPause = 30ms;
+constexpr Duration kCheckPeriod = 1s;
+constexpr int kMaxQuietChecks = 3;
+// A node that has once talked to all others must not go on checking a thousand links for long.
+constexpr int kMaxIdleChecks = 5;
+
+}  // namespace
+
+class Peers::Link final : public io::Receiver {
+ public:
+  explicit Link(io::Loop& loop) : loop_(loop) {}
+
+  io::Landing OnHead(ByteView /*head*/, std::size_t /*body_bytes*/) override {
+    failed_at.reset();
+    return {};
+  }
+  void OnClosed(const Error& /*why*/) override {
+    channel.reset();
+    failed_at = loop_.Now();
+    ++failures;
+  }
+
+  void Check() {
+    const bool moved = channel->ReceivedBytes() != received_ || channel->UnsentBytes() < unsent_;
+    quiet_checks = moved ? 0 : quiet_checks + 1;
+    if (quiet_checks >= kMaxQuietChecks) return OnClosed({});
+    if (++idle_checks >= kMaxIdleChecks) return channel.reset();
+    received_ = channel->ReceivedBytes();
+    unsent_ = channel->UnsentBytes();
+    channel->Send({Encode(wire::ControlMessage(wire::LinkCheck{}))});
+  }
+
+  std::unique_ptr<io::Channel> channel;
+  std::optional<Address> learned;
+  std::optional<Address> overheard;
+  std::optional<Instant> failed_at;
+  std::size_t failures = 0;
+  int quiet_checks = 0;
+  int idle_checks = 0;
+
+ private:
+  io::Loop& loop_;
+  std::uint64_t received_ = 0;
+  std::size_t unsent_ = 0;
+};
+
+Peers::Peers(const Self& self, const core::State& state,
+             std::function<void(wire::PeerMessage)> deliver_to_self)
+    : self_(self), state_(state), deliver_to_self_(std::move(deliver_to_self)) {}
+
+Peers::~Peers() = default;
+
+void Peers::Send(NodeId to, wire::PeerMessage message) {
+  if (to != self_.id()) return SendPrepared(to, Prepare(std::move(message)));
+  self_.loop.Post(lifetime_.Guard(
+      [this, message = std::move(message)]() mutable { deliver_to_self_(std::move(message)); }));
+}
+
+Bytes Peers::Prepare(wire::PeerMessage message) {
+  return Encode(wire::ControlMessage(std::move(message)));
+}
+
+void Peers::SendPrepared(NodeId to, Bytes head) {
+  if (to >= kMaxNodes) return;
+  Link& link = LinkTo(to);
+  if (!link.channel) {
+    if (link.failed_at && self_.loop.Now() - *link.failed_at < kRedialPause) return;
+    const std::optional<Address> address = AddressOf(to, link);
+    if ((!address || link.failed_at) && to >= self_.cluster.founders.size()) unreached_.insert(to);
+    if (!address) return;
+    link.channel = wire::Dial(self_.loop, *address, self_.cluster.credentials);
+    link.channel->Limit(kKiB, 0);
+    link.channel->Start(link);
+    link.quiet_checks = 0;
+    const wire::Introduce introduction{self_.id(), to, self_.info.control};
+    link.channel->Send({Encode(wire::ControlMessage(introduction))});
+  }
+  link.idle_checks = 0;
+  // A node that does not read, because it is paused, must not cost this one its memory.
+  if (link.channel->UnsentBytes() < self_.info.ledger_bytes / 8)
+    link.channel->Send({std::move(head)});
+}
+
+void Peers::Learn(NodeId node, const Address& address) {
+  if (node >= kMaxNodes) return;
+  Link& link = LinkTo(node);
+  link.learned = address;
+  link.failures = 0;
+}
+
+std::optional<Address> Peers::Learned(NodeId node) const {
+  const auto found = links_.find(node);
+  return found != links_.end() ? found->second->learned : std::nullopt;
+}
+
+void Peers::Overhear(NodeId node, const Address& address) {
+  if (node < kMaxNodes) LinkTo(node).overheard = address;
+}
+
+std::size_t Peers::UnsentBytes(NodeId to) const {
+  const auto found = links_.find(to);
+  return found != links_.end() && found->second->channel ? found->second->channel->UnsentBytes()
+                                                         : 0;
+}
+
+bool Peers::FailedSince(NodeId node, Instant since) const {
+  const auto found = links_.find(node);
+  return found != links_.end() && !found->second->channel &&
+         found->second->failed_at >= since - kRedialPause;
+}
+
+bool Peers::BrokeSince(NodeId node, Instant since) const {
+  return FailedSince(node, since) && links_.at(node)->quiet_checks < kMaxQuietChecks;
+}
+
+void Peers::Tick() {
+  if (!checks_.Due(self_.loop.Now(), kCheckPeriod)) return;
+  for (const auto& [node, link] : links_) {
+    if (link->channel) link->Check();
+  }
+}
+
+Peers::Link& Peers::LinkTo(NodeId node) {
+  std::unique_ptr<Link>& link = links_[node];
+  if (!link) link = std::make_unique<Link>(self_.loop);
+  return *link;
+}
+
+std::optional<Address> Peers::AddressOf(NodeId node, const Link& link) const {
+  std::vector<Address> known;
+  if (link.learned) known.push_back(*link.learned);
+  if (node < state_.nodes.size() && state_.nodes[node].info.id == node) {
+    known.push_back(state_.nodes[node].info.control);
+  }
+  if (node < self_.cluster.founders.size()) known.push_back(self_.cluster.founders[node]);
+  if (link.overheard) known.push_back(*link.overheard);
+  if (known.empty()) return std::nullopt;
+  return known[link.failures % known.size()];
+}
+
+}  // namespace sluice::node

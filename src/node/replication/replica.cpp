@@ -1,0 +1,64 @@
+#include "node/replication/replica.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sluice::node {
+
+Replica::Replica(const Self& self, core::Ledger& ledger, Peers& peers, Feed& feed, Hooks hooks)
+    : self_(self), ledger_(ledger), peers_(peers), feed_(feed), hooks_(std::move(hooks)) {}
+
+void Replica::Send(NodeId to, Bytes message) {
+  peers_.Send(to, wire::Consensus{std::move(message)});
+}
+
+void Replica::Apply(LogIndex index, ByteView entry) {
+  Check(index == state().index + 1, "entries are applied in order");
+  feed_.Publish(index, entry);
+  // Subscribers then apply it while this node does, not afterwards.
+  if (feed_.subscribers() > 0) self_.loop.SendNow();
+  hooks_.on_applied(ledger_.ApplyEntry(entry, self_.info.incarnation));
+}
+
+void Replica::Restore(ByteView snapshot) {
+  const Result<bool> restored = ledger_.Restore(snapshot);
+  if (!restored && !std::exchange(unreadable_, restored.error())) {
+    spdlog::error("cannot read the ledger: {}", restored.error().message);
+  }
+  if (!restored.value_or(false)) return;
+  feed_.Restart();
+  hooks_.on_restored();
+}
+
+core::Ledger Replica::CopyWith(std::span<const ByteView> entries) const {
+  core::Ledger copy;
+  Check(copy.Restore(Snapshot()).has_value(), "a ledger's own snapshot can be read");
+  for (const ByteView entry : entries) std::ignore = copy.ApplyEntry(entry, {});
+  return copy;
+}
+
+// A node that was declared dead may never return, so it is waited for only if it had a vote.
+std::set<NodeId> Replica::Roster(const std::set<NodeId>& members,
+                                 std::span<const ByteView> unapplied) {
+  std::set<NodeId> roster = members;
+  for (const auto& [node, address] : self_.cluster.Contacts()) roster.insert(node);
+  for (const core::Node& node :
+       unapplied.empty() ? state().nodes : std::vector(CopyWith(unapplied).state().nodes)) {
+    if (node.removed || (node.dead && !members.contains(node.info.id))) {
+      roster.erase(node.info.id);
+    } else {
+      roster.insert(node.info.id);
+      if (node.info.id >= state().nodes.size()) peers_.Learn(node.info.id, node.info.control);
+    }
+  }
+  return roster;
+}
+
+Bytes Replica::Salvage(std::span<const ByteView> unapplied, LogIndex era) {
+  core::Ledger copy = CopyWith(unapplied);
+  spdlog::error("the ledger's last entries are lost; it goes on without its {} steps",
+                copy.state().buffers.size());
+  copy.Salvage(era);
+  return copy.Snapshot();
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,47 @@
+// This node's copy of the ledger, as the log and the feed drive it.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "core/ledger.h"
+#include "node/replication/feed.h"
+
+namespace sluice::node {
+
+class Replica final : public consensus::Host {
+ public:
+  struct Hooks {
+    std::function<void(core::Applied)> on_applied;
+    std::function<void()> on_restored;  // The ledger has jumped ahead, to a snapshot.
+  };
+
+  // `feed` is not used until the first entry or snapshot.
+  Replica(const Self& self, core::Ledger& ledger, Peers& peers, Feed& feed, Hooks hooks);
+
+  // Set once a snapshot has been refused.
+  [[nodiscard]] const std::optional<Error>& unreadable() const { return unreadable_; }
+
+  void Send(NodeId to, Bytes message) override;
+  [[nodiscard]] LogIndex Applied() const override { return state().index; }
+  void Apply(LogIndex index, ByteView entry) override;
+  [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
+  void Restore(ByteView snapshot) override;
+  [[nodiscard]] bool InTouch() const override { return feed_.InTouch(); }
+  [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
+                                        std::span<const ByteView> unapplied) override;
+  [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, LogIndex era) override;
+
+ private:
+  [[nodiscard]] const core::State& state() const { return ledger_.state(); }
+  [[nodiscard]] core::Ledger CopyWith(std::span<const ByteView> entries) const;
+
+  const Self& self_;
+  core::Ledger& ledger_;
+  Peers& peers_;
+  Feed& feed_;
+  Hooks hooks_;
+  std::optional<Error> unreadable_;
+};
+
+}  // namespace sluice::node

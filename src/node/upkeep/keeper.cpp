@@ -1,0 +1,333 @@
+#include "node/upkeep/keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/membership/membership.h"
+#include "node/memory_shares.h"
+
+namespace sluice::node {
+namespace {
+
+// With RebuildingBytesFor, this bounds memory, and how much an urgent rebuild can find ahead of it.
+// It is the repairer's window that leaves the links to the model.
+constexpr std::size_t kMaxRebuilding = 64;
+constexpr Duration kRepairRetry = 200ms;
+constexpr Duration kLostRetry = 2s;
+// It takes a refusal to free the room that strays and stalled peers hold, so a full store is still
+// offered a fragment this often.
+constexpr Duration kRefusalPeriod = 1s;
+// While fragments pass through to flash, the load changes at every audit.
+constexpr Duration kRepairReportPeriod = 250ms;
+// An adopter may be cut off, or full of strays. If nothing moves for this long, others are drawn.
+constexpr Duration kAdoptionRound = 5s;
+
+// Fencing a put that is only slow costs it a retry, so that is done early only when room is short.
+constexpr Duration kStrayPatience = 60s;
+constexpr Duration kStrayPatienceWhenFull = 5s;
+
+// An audit walks all that a node holds of a step, so a filling step is audited the less often, the
+// more of it there is. This gives audits about 1% of the thread.
+constexpr Duration kRestPerFragment = 25us;
+
+}  // namespace
+
+Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, const Feed& feed,
+               Proposer& proposer, Repairer& repairer)
+    : self_(self),
+      state_(state),
+      store_(store),
+      feed_(feed),
+      proposer_(proposer),
+      repairer_(repairer) {}
+
+void Keeper::OnChanges(const core::Changes& changes) {
+  if (!Enrolled()) return;
+  if (changes.nodes) RecheckAll();
+  for (const Generation generation : changes.buffers) {
+    if (state_.FindBuffer(generation) == nullptr) {
+      Forget(generation);
+    } else {
+      Recheck(generation);
+    }
+  }
+  for (const Generation generation : changes.evicted) Evict(state_.buffers.at(generation));
+}
+
+void Keeper::RecheckAll() {
+  audited_ = false;
+  for (const Generation generation : store_.Generations()) Recheck(generation);
+  for (const Generation generation : std::views::keys(state_.buffers)) {
+    Recheck(generation).check_placements = true;
+  }
+}
+
+Keeper::Work& Keeper::Recheck(Generation generation) {
+  Work& work = work_[generation];
+  work.rests_until = {};
+  return work;
+}
+
+void Keeper::Audit() {
+  if (!Enrolled()) return;
+  const Instant now = self_.loop.Now();
+  const store::StoreNews news = store_.TakeNews();
+  for (const Generation generation : news.written) work_.try_emplace(generation);
+  for (const auto* list : {&news.spilled, &news.damaged}) {
+    for (const Generation generation : *list) Recheck(generation);
+  }
+  receiving_.insert(news.written.begin(), news.written.end());
+  if (news.refused) refused_at_ = now;
+  if (!news.damaged.empty() && warnings_.Due(now, kWarningPeriod)) {
+    spdlog::warn("a damaged fragment was discarded; it will be rebuilt from parity");
+  }
+
+  for (auto entry = work_.begin(); entry != work_.end();) {
+    const auto current = entry++;
+    if (const core::Buffer* buffer = state_.FindBuffer(current->first)) {
+      Work& work = current->second;
+      if (now >= work.rests_until && !Audit(*buffer, work)) work_.erase(current);
+    } else if (current->first <= state_.last_generation) {
+      Forget(current->first);
+    }
+  }
+  audited_ = true;
+
+  std::vector<Generation> order;
+  std::ranges::copy(std::views::keys(to_spill_), std::back_inserter(order));
+  std::ranges::sort(order, {}, [this](Generation generation) { return to_spill_.at(generation); });
+  if (order != spill_order_) store_.SetSpillOrder(spill_order_ = std::move(order));
+  StartRepairs();
+  ReportRepair();
+}
+
+bool Keeper::Sound() const {
+  return audited_ && std::ranges::all_of(std::views::values(work_), &Work::sound);
+}
+
+bool Keeper::Whole() const {
+  return audited_ && std::ranges::none_of(std::views::values(work_), &Work::lacking);
+}
+
+std::vector<Generation> Keeper::TakeReceiving() {
+  const std::set<Generation> taken = std::exchange(receiving_, {});
+  return {taken.begin(), taken.end()};
+}
+
+bool Keeper::Enrolled() const { return state_.FindNode(self_.receipt()) != nullptr; }
+
+void Keeper::Forget(Generation generation) {
+  store_.Drop(generation);
+  work_.erase(generation);
+  to_spill_.erase(generation);
+  uncounted_.erase(generation);
+}
+
+bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
+  const Holdings held = Sift(buffer);
+  FenceStrays(buffer, held, work);
+  PlanRepairs(buffer, held, work);
+  Spill(buffer, held, work);
+  if (!work.sound || work.reporting_spill) return true;
+  work.rests_until = self_.loop.Now() + kRestPerFragment * held.placed_here.size();
+  return !work.strays.empty();
+}
+
+Keeper::Holdings Keeper::Sift(const core::Buffer& buffer) {
+  Holdings held;
+  for (const store::HeldFragment& fragment : store_.Inventory(buffer.generation)) {
+    const FragmentId& id = fragment.id;
+    const std::optional<core::PlacementView> put = buffer.placements.Find(id.put);
+    if (!put && !buffer.complete() && !buffer.fenced.contains(id.put)) {
+      ++held.uncommitted[id.put];
+    } else if (put && id.index < put->nodes.size() && put->nodes[id.index] == self_.id()) {
+      if (fragment.unreadable) continue;  // Rebuilt like a missing one.
+      held.placed_here.push_back(id);
+      held.bytes += StoredBytes(fragment.length);
+      if (!fragment.on_flash) held.unspilled_bytes += StoredBytes(fragment.length);
+    } else if (!rebuilding_.contains(id)) {
+      store_.Drop(id);
+    }
+  }
+  return held;
+}
+
+void Keeper::FenceStrays(const core::Buffer& buffer, const Holdings& held, Work& work) {
+  const Instant now = self_.loop.Now();
+  const bool room_wanted =
+      buffer.state() != BufferState::kFilling || refused_at_ > now - kStrayPatienceWhenFull;
+  std::map<PutId, Stray> strays;
+  for (const auto& [put, fragments] : held.uncommitted) {
+    const auto known = work.strays.find(put);
+    const bool idle = known != work.strays.end() && known->second.fragments == fragments;
+    Stray& stray = strays[put] = idle ? known->second : Stray{fragments, now};
+    if (now - stray.since < (room_wanted ? kStrayPatienceWhenFull : kStrayPatience)) continue;
+    stray.since = now;
+    proposer_.Propose(core::BufferCommand{buffer.generation, core::Fence{put}});
+  }
+  work.strays = std::move(strays);
+}
+
+void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work) {
+  work.lacking = held.bytes < buffer.ShareOf(self_.id()).bytes;
+  work.sound = !work.lacking;
+  work.to_rebuild.clear();
+  if (!work.lacking && !work.check_placements) return;
+  // Reading this node's own flash costs a fraction of rebuilding from the others'.
+  if (buffer.ShareOf(self_.id()).evicted > 0 && store_.Scanning(buffer.generation)) {
+    work.sound = false;
+    return;
+  }
+
+  work.from_flash = buffer.evicted();
+  const Instant now = self_.loop.Now();
+  std::erase_if(work.retry_at, [&](const auto& entry) { return entry.second <= now; });
+  const std::set<FragmentId> have(held.placed_here.begin(), held.placed_here.end());
+  const std::uint64_t round = work.misplaced > 0 ? (now - work.moved_at) / kAdoptionRound : 0;
+  std::size_t misplaced = 0;
+  for (const core::PlacementView placement : buffer.placements) {
+    for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
+      const FragmentId id{buffer.generation, placement.put, index};
+      bool mine = placement.nodes[index] == self_.id() && !have.contains(id);
+      if (core::Misplaced(state_, placement, index)) {
+        ++misplaced;
+        mine = mine || Adopts(placement, index, round);
+      }
+      if (mine && !work.retry_at.contains(id) && !rebuilding_.contains(id)) {
+        work.to_rebuild.push_back(id);
+      }
+    }
+  }
+  if (std::exchange(work.misplaced, misplaced) != misplaced) work.moved_at = now;
+  work.check_placements = misplaced > 0;
+  work.sound = !work.lacking && !work.check_placements;
+}
+
+bool Keeper::Adopts(const core::PlacementView& placement, std::uint32_t fragment,
+                    std::uint64_t round) const {
+  const NodeId adopter = core::AdopterOf(state_, placement, fragment, round);
+  if (adopter != kNoNode) return adopter == self_.id();
+  // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
+  if (!core::CanAdopt(state_, placement, fragment, self_.id())) return false;
+  return StoredBytes(placement.striping.Length(fragment)) <= FreeBytes();
+}
+
+std::uint64_t Keeper::FreeBytes() const {
+  const NodeUsage usage = store_.Usage();
+  return usage.memory_capacity - usage.memory_used;
+}
+
+bool Keeper::MayStartRepair() const {
+  return transfers_ < kMaxRebuilding &&
+         transfer_bytes_ < RebuildingBytesFor(self_.info.memory_bytes);
+}
+
+void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, Work& work) {
+  if (buffer.spill_order == 0) return;
+  const core::Share share = buffer.ShareOf(self_.id());
+  // Rebuilt fragments of an evicted share have no memory to stay in, whoever is reading.
+  if (held.unspilled_bytes > 0 && (buffer.MayLeaveMemory() || share.evicted > 0)) {
+    to_spill_[buffer.generation] = buffer.spill_order;
+  } else {
+    to_spill_.erase(buffer.generation);
+  }
+  if (held.unspilled_bytes > share.resident()) {
+    uncounted_[buffer.generation] = held.unspilled_bytes - share.resident();
+  } else {
+    uncounted_.erase(buffer.generation);
+  }
+  work.reporting_spill =
+      held.unspilled_bytes == 0 && held.bytes == share.bytes && share.spilled < share.bytes;
+  if (work.reporting_spill && spill_reports_.insert(buffer.generation).second) {
+    proposer_.Propose(
+        core::BufferCommand{buffer.generation, core::Spilled{self_.receipt(), share.bytes}},
+        [this, generation = buffer.generation](const auto&) { spill_reports_.erase(generation); });
+  }
+  if (share.evicted > 0) store_.Trim(buffer.generation, share.resident());
+}
+
+void Keeper::Evict(const core::Buffer& buffer) {
+  Check(buffer.MayLeaveMemory(), "a buffer that is being filled or read is never evicted");
+  const core::Share share = buffer.ShareOf(self_.id());
+  if (share.evicted > 0) store_.Trim(buffer.generation, share.resident());
+  Recheck(buffer.generation);  // Flash may have lost a copy since the spill was reported.
+}
+
+// Oldest first, which is the order of generations. But what can be rebuilt from memory takes a
+// moment, and must not wait for what has to come from flash.
+void Keeper::StartRepairs() {
+  for (const bool from_flash : {false, true}) {
+    for (auto& [generation, work] : work_) {
+      if (!MayStartRepair()) return;
+      const core::Buffer* buffer = state_.FindBuffer(generation);
+      if (buffer != nullptr && work.from_flash == from_flash) StartRepairs(*buffer, work);
+    }
+  }
+}
+
+void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
+  if (work.to_rebuild.empty()) return;
+  const std::uint64_t free_bytes = FreeBytes();
+  const bool refusal_due = refused_at_ < self_.loop.Now() - kRefusalPeriod;
+  for (; MayStartRepair() && !work.to_rebuild.empty(); work.to_rebuild.pop_front()) {
+    const FragmentId id = work.to_rebuild.front();
+    const core::PlacementView placement = buffer.placements.Find(id.put).value();
+    const std::uint64_t bytes = StoredBytes(placement.striping.Length(id.index));
+    // What would be read only to be refused is left for the next audit.
+    const bool probe = transfers_ == 0 && refusal_due;
+    if (transfer_bytes_ + bytes > free_bytes && !probe) continue;
+    rebuilding_.insert(id);
+    ++transfers_;
+    transfer_bytes_ += bytes;
+    repairer_.Rebuild(id, placement.Copy(), [this, id, bytes](const Status& rebuilt) {
+      --transfers_;
+      transfer_bytes_ -= bytes;
+      OnRebuilt(id, rebuilt);
+    });
+  }
+}
+
+void Keeper::ReportRepair() {
+  core::RepairLoad load{.lacking = !Whole()};
+  for (const std::uint64_t bytes : std::views::values(uncounted_)) load.unspilled_bytes += bytes;
+  if (reporting_repair_ || load == state_.nodes[self_.id()].repair ||
+      !repair_reports_.Due(self_.loop.Now(), kRepairReportPeriod)) {
+    return;
+  }
+  reporting_repair_ = true;
+  proposer_.Propose(core::ReportRepair{self_.receipt(), load, state_.index},
+                    [this](const auto&) { reporting_repair_ = false; });
+}
+
+void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, const Error& error) {
+  const Instant now = self_.loop.Now();
+  const bool lost = error.code == Code::kDataLost;
+  Work& work = work_[id.generation];
+  work.retry_at[id] = now + (lost ? kLostRetry : kRepairRetry);
+  // A step that others have freed looks lost too, until this replica hears of it.
+  if (!lost || work.seemed_lost.insert(id).second || !feed_.Current()) return;
+  if (warnings_.Due(now, kWarningPeriod)) {
+    spdlog::warn("cannot rebuild part of {}: {}", buffer.Name(), error.message);
+  }
+}
+
+void Keeper::OnRebuilt(const FragmentId& id, const Status& rebuilt) {
+  const auto finish = [this, id](const core::Outcome& /*outcome*/ = {}) {
+    rebuilding_.erase(id);
+    Recheck(id.generation);
+  };
+  const core::Buffer* buffer = state_.FindBuffer(id.generation);
+  if (buffer != nullptr && !rebuilt) OnNotRebuilt(*buffer, id, rebuilt.error());
+  if (buffer != nullptr && rebuilt &&
+      buffer->placements.Find(id.put).value().nodes[id.index] != self_.id()) {
+    const core::Adopt adopt{self_.receipt(), id.put, id.index, state_.map_version};
+    proposer_.Propose(core::BufferCommand{id.generation, adopt}, finish);
+  } else {
+    finish();
+  }
+  StartRepairs();
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,105 @@
+// Makes the store agree with the ledger: drops what is freed or orphaned, rebuilds what is missing,
+// takes over what is misplaced, copies to flash, and gives up memory.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "node/replication/proposer.h"
+#include "node/upkeep/repairer.h"
+
+namespace sluice::node {
+
+class Keeper {
+ public:
+  Keeper(const Self& self, const core::State& state, store::Store& store, const Feed& feed,
+         Proposer& proposer, Repairer& repairer);
+
+  // After each entry. Frees and evictions take effect before this returns.
+  void OnChanges(const core::Changes& changes);
+  // After a snapshot, when anything may have changed.
+  void RecheckAll();
+  // Looks at everything that may be out of step.
+  void Audit();
+
+  // Whether, as of the last audit, nothing is missing here,
+  [[nodiscard]] bool Whole() const;
+  // and nothing is misplaced anywhere either.
+  [[nodiscard]] bool Sound() const;
+  // The generations that fragments have arrived for since the last call.
+  [[nodiscard]] std::vector<Generation> TakeReceiving();
+
+ private:
+  // An attempt that is stored here but not committed.
+  struct Stray {
+    std::size_t fragments = 0;
+    Instant since;
+  };
+  struct Work {
+    bool check_placements = false;
+    bool lacking = false;
+    bool sound = true;
+    bool from_flash = false;  // Some node has evicted its share.
+    bool reporting_spill = false;
+    std::size_t misplaced = 0;
+    Instant moved_at;  // When that count last changed.
+    std::map<PutId, Stray> strays;
+    Instant rests_until;  // Only strays are left to watch, and new fragments can only add to those.
+    std::deque<FragmentId> to_rebuild;
+    std::map<FragmentId, Instant> retry_at;
+    std::set<FragmentId> seemed_lost;
+  };
+  struct Holdings {
+    std::vector<FragmentId> placed_here;
+    std::uint64_t bytes = 0;
+    std::uint64_t unspilled_bytes = 0;
+    std::map<PutId, std::size_t> uncommitted;
+  };
+
+  // Until the replica has this process's own Join, it may be too old to drop anything by.
+  [[nodiscard]] bool Enrolled() const;
+  Work& Recheck(Generation generation);
+  void Forget(Generation generation);
+  // Returns whether the buffer needs looking at again.
+  bool Audit(const core::Buffer& buffer, Work& work);
+  Holdings Sift(const core::Buffer& buffer);
+  void FenceStrays(const core::Buffer& buffer, const Holdings& held, Work& work);
+  void PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work);
+  [[nodiscard]] bool Adopts(const core::PlacementView& placement, std::uint32_t fragment,
+                            std::uint64_t round) const;
+  [[nodiscard]] std::uint64_t FreeBytes() const;
+  [[nodiscard]] bool MayStartRepair() const;
+  void Spill(const core::Buffer& buffer, const Holdings& held, Work& work);
+  void Evict(const core::Buffer& buffer);
+  void StartRepairs();
+  void StartRepairs(const core::Buffer& buffer, Work& work);
+  void ReportRepair();
+  void OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, const Error& error);
+  void OnRebuilt(const FragmentId& id, const Status& rebuilt);
+
+  const Self& self_;
+  const core::State& state_;
+  store::Store& store_;
+  const Feed& feed_;
+  Proposer& proposer_;
+  Repairer& repairer_;
+
+  std::map<Generation, Work> work_;
+  std::set<FragmentId> rebuilding_;  // Until the ledger has had its say on them.
+  std::size_t transfers_ = 0;
+  std::uint64_t transfer_bytes_ = 0;  // The room that they will take.
+  std::map<Generation, std::uint64_t> to_spill_;
+  // Bytes that only the arena holds, beyond what the ledger counts as resident.
+  std::map<Generation, std::uint64_t> uncounted_;
+  std::set<Generation> spill_reports_;
+  std::vector<Generation> spill_order_;
+  std::set<Generation> receiving_;
+  std::optional<Instant> refused_at_;
+  bool audited_ = false;
+  bool reporting_repair_ = false;
+  Pace repair_reports_;
+  Pace warnings_;
+};
+
+}  // namespace sluice::node

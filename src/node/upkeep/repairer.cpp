@@ -1,0 +1,36 @@
+#include "node/upkeep/repairer.h"
+
+#include "core/membership/membership.h"
+
+namespace sluice::node {
+
+Repairer::Repairer(const Self& self, const core::State& state, io::Loop& loop, store::Store& store)
+    : self_(self),
+      state_(state),
+      loop_(loop),
+      store_(store),
+      path_(transfer::DataPath::Create(loop, self.cluster.credentials)) {}
+
+void Repairer::Rebuild(const FragmentId& id, const Placement& placement,
+                       std::function<void(Status)> done) {
+  if (std::exchange(map_version_, state_.map_version) != state_.map_version) {
+    loop_.Post([this, map = core::MapOf(state_)] { path_->SetMap(map); });
+  }
+  loop_.Post([this, id, placement, done = std::move(done)] {
+    const std::uint32_t length = placement.striping.Length(id.index);
+    const auto recovered = [this, id, length, done](Result<ByteView> body) {
+      self_.loop.Post([done, kept = Keep(id, length, std::move(body))] { done(kept); });
+      transfers_.erase(FragmentId(id));
+    };
+    transfers_[id] = path_->Recover(id.generation, placement, id.index, recovered);
+  });
+}
+
+Status Repairer::Keep(const FragmentId& id, std::uint32_t length, Result<ByteView> body) {
+  if (!body) return Fail(std::move(body.error()));
+  if (!store_.Insert(id, length, *body)) return Fail(Code::kBackpressure, "the arena is full");
+  repaired_bytes_ += length;
+  return {};
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,177 @@
+#include "store/arena/arena.h"
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstring>
+#include <limits>
+
+#include "geometry/strided.h"
+
+namespace sluice::store {
+namespace {
+
+using Link = std::uint32_t;
+
+// The label, and the padding that starts the records on a granule boundary.
+constexpr std::uint64_t kFixedBytes = kRecordHeaderBytes + kArenaGranuleBytes;
+constexpr std::uint64_t kBitsPerGranule = (kArenaGranuleBytes + sizeof(Link)) * CHAR_BIT + 1;
+
+std::uint32_t GranulesFor(std::uint32_t length) {
+  return static_cast<std::uint32_t>(StoredBytes(length) / kArenaGranuleBytes);
+}
+
+}  // namespace
+
+Spans Slice(const Spans& spans, std::uint64_t offset, std::uint64_t bytes) {
+  Spans slice;
+  for (const ByteSpan span : spans) {
+    if (bytes == 0) break;
+    if (offset < span.size()) {
+      slice.push_back(span.subspan(offset, std::min(bytes, span.size() - offset)));
+      bytes -= slice.back().size();
+    }
+    offset -= std::min(offset, span.size());
+  }
+  return slice;
+}
+
+void CopyOut(const Spans& from, ByteSpan to) {
+  for (const ByteSpan span : from) {
+    std::memcpy(to.data(), span.data(), span.size());
+    to = to.subspan(span.size());
+  }
+}
+
+void CopyIn(ByteView from, const Spans& to) {
+  const geometry::Scatterer out(geometry::Scatterer::kEndless);
+  for (const ByteSpan span : to) {
+    out.Scatter(from.first(span.size()), span.data(), {.run_bytes = span.size()}, 0);
+    from = from.subspan(span.size());
+  }
+}
+
+bool BodyMatches(const Spans& body, std::uint32_t length) {
+  if (body.size() == 1) return BlocksMatch(body.front(), length, {0, length});
+  std::array<std::byte, kBlockBytes> joined{};
+  std::array<std::byte, sizeof(Checksum)> sum{};
+  for (std::uint64_t at = 0; at < length; at += kBlockBytes) {
+    const ByteSpan block = ByteSpan(joined).first(std::min(kBlockBytes, length - at));
+    CopyOut(Slice(body, at, block.size()), block);
+    CopyOut(Slice(body, length + ChecksumBytes(at), sum.size()), sum);
+    if (!ChecksumsMatch(block, sum)) return false;
+  }
+  return true;
+}
+
+std::uint32_t Arena::GranulesIn(std::uint64_t arena_bytes) {
+  if (arena_bytes < kFixedBytes) return 0;
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(
+      (arena_bytes - kFixedBytes) * CHAR_BIT / kBitsPerGranule, std::numeric_limits<Link>::max()));
+}
+
+Arena::Arena(ByteSpan memory, std::uint64_t owner)
+    : memory_(memory), owner_(owner), granules_(GranulesIn(memory.size())), allocator_(granules_) {
+  if (granules_ == 0) return;
+  const std::uint64_t mark_bytes = DivideUp(granules_, CHAR_BIT);
+  marks_ = Marks(memory.subspan(kRecordHeaderBytes, mark_bytes));
+  links_ = memory.subspan(kRecordHeaderBytes + mark_bytes, granules_ * sizeof(Link));
+  records_ =
+      memory.subspan(RoundUp(kRecordHeaderBytes + mark_bytes + links_.size(), kArenaGranuleBytes),
+                     granules_ * kArenaGranuleBytes);
+}
+
+Status Arena::Recover(const Found& found) {
+  if (granules_ == 0) return {};
+  if (Status known = CheckLabel(memory_); !known) return known;
+  WriteLabel(owner_, memory_);
+  for (auto mark = marks_.Next(0); mark; mark = marks_.Next(*mark + 1)) {
+    if (*mark >= granules_ || !RecoverRecord(static_cast<std::uint32_t>(*mark), found)) {
+      marks_.Clear(*mark);
+    }
+  }
+  return {};
+}
+
+std::optional<Slot> Arena::Allocate(std::uint32_t length) {
+  const std::uint32_t count = GranulesFor(length);
+  if (count > allocator_.free_granules()) return std::nullopt;
+  if (const std::optional<Extent> whole = allocator_.Take(count)) return Slot{whole->first, length};
+
+  std::vector<Extent> extents = allocator_.TakeScattered(count);
+  const Slot slot{extents.front().first, length};
+  WriteLinks(extents);
+  scattered_.emplace(slot.granule, std::move(extents));
+  return slot;
+}
+
+Spans Arena::Record(Slot slot) const {
+  const auto scattered = scattered_.find(slot.granule);
+  if (scattered == scattered_.end()) return {BytesOf({slot.granule, GranulesFor(slot.length)})};
+  Spans spans;
+  for (const Extent extent : scattered->second) spans.push_back(BytesOf(extent));
+  return spans;
+}
+
+void Arena::Free(Slot slot) {
+  const auto scattered = scattered_.find(slot.granule);
+  if (scattered == scattered_.end()) {
+    allocator_.Free({slot.granule, GranulesFor(slot.length)});
+    return;
+  }
+  for (const Extent extent : scattered->second) allocator_.Free(extent);
+  scattered_.erase(scattered);
+}
+
+ByteSpan Arena::BytesOf(Extent extent) const {
+  return records_.subspan(extent.first * kArenaGranuleBytes, extent.count * kArenaGranuleBytes);
+}
+
+void Arena::WriteLinks(const std::vector<Extent>& extents) {
+  std::optional<Link> previous;
+  for (const Extent extent : extents) {
+    for (Link granule = extent.first; granule < extent.end(); ++granule) {
+      if (previous) std::memcpy(&links_[*previous * sizeof(Link)], &granule, sizeof(Link));
+      previous = granule;
+    }
+  }
+}
+
+// Empty if a link leads outside the arena.
+std::vector<Extent> Arena::FollowLinks(Slot slot) const {
+  std::vector<Extent> extents{{slot.granule, 1}};
+  Link granule = slot.granule;
+  for (std::uint32_t left = GranulesFor(slot.length) - 1; left > 0; --left) {
+    std::memcpy(&granule, &links_[granule * sizeof(Link)], sizeof(Link));
+    if (granule >= granules_) return {};
+    if (granule != extents.back().end()) extents.push_back({granule, 0});
+    ++extents.back().count;
+  }
+  return extents;
+}
+
+// All of them or none.
+bool Arena::Claim(const std::vector<Extent>& extents) {
+  std::size_t claimed = 0;
+  while (claimed < extents.size() && allocator_.Claim(extents[claimed])) ++claimed;
+  if (claimed == extents.size()) return true;
+  for (const Extent extent : std::span(extents).first(claimed)) allocator_.Free(extent);
+  return false;
+}
+
+bool Arena::RecoverRecord(std::uint32_t granule, const Found& found) {
+  const std::optional<RecordHeader> header = ParseHeader(BytesOf({granule, 1}));
+  if (!header || header->owner != owner_) return false;
+  const Slot slot{granule, header->length};
+  std::vector<Extent> extents = header->scattered
+                                    ? FollowLinks(slot)
+                                    : std::vector<Extent>{{granule, GranulesFor(slot.length)}};
+  if (extents.empty() || !Claim(extents)) return false;
+  if (extents.size() > 1) scattered_.emplace(granule, std::move(extents));
+  const Spans body = Slice(Record(slot), kRecordHeaderBytes, BodyBytes(slot.length));
+  if (BodyMatches(body, slot.length) && found(header->id, slot)) return true;
+  Free(slot);
+  return false;
+}
+
+}  // namespace sluice::store

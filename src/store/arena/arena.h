@@ -1,0 +1,78 @@
+// Records in memory that outlives the process. See docs/formats.md.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "store/arena/extent_allocator.h"
+#include "store/record.h"
+
+namespace sluice::store {
+
+// Bytes that belong together, in order, in one place or several.
+using Spans = boost::container::small_vector<ByteSpan, 2>;
+
+[[nodiscard]] Spans Slice(const Spans& spans, std::uint64_t offset, std::uint64_t bytes);
+void CopyOut(const Spans& from, ByteSpan to);
+// Writes past the cache, which no arena fits.
+void CopyIn(ByteView from, const Spans& to);
+// Whether the body of a record of `length` bytes agrees with its own checksums.
+[[nodiscard]] bool BodyMatches(const Spans& body, std::uint32_t length);
+
+// Where a record is: its first granule, and its fragment's length.
+struct Slot {
+  std::uint32_t granule = 0;
+  std::uint32_t length = 0;
+};
+
+// A record is allocated, written, published, withdrawn and freed, in that order. A later process
+// finds exactly the published ones, wherever this one was killed. Not thread-safe.
+class Arena {
+ public:
+  // Returns whether to keep the record.
+  using Found = std::function<bool(const FragmentId&, Slot)>;
+
+  [[nodiscard]] static std::uint32_t GranulesIn(std::uint64_t arena_bytes);
+
+  Arena(ByteSpan memory, std::uint64_t owner);
+
+  // Comes first. Offers each published record that verifies, and erases the rest.
+  [[nodiscard]] Status Recover(const Found& found);
+
+  [[nodiscard]] std::uint64_t capacity_bytes() const { return records_.size(); }
+  [[nodiscard]] std::uint64_t free_bytes() const {
+    return allocator_.free_granules() * kArenaGranuleBytes;
+  }
+  [[nodiscard]] std::uint64_t used_bytes() const { return capacity_bytes() - free_bytes(); }
+
+  // Takes exactly StoredBytes(length), and fails only if fewer are free.
+  [[nodiscard]] std::optional<Slot> Allocate(std::uint32_t length);
+  // All of the record, header first.
+  [[nodiscard]] Spans Record(Slot slot) const;
+  void Publish(Slot slot) { marks_.Set(slot.granule); }
+  void Withdraw(Slot slot) { marks_.Clear(slot.granule); }
+  // Touches only the heap, so it is safe after the memory is unmapped.
+  void Free(Slot slot);
+
+ private:
+  [[nodiscard]] ByteSpan BytesOf(Extent extent) const;
+  void WriteLinks(const std::vector<Extent>& extents);
+  [[nodiscard]] std::vector<Extent> FollowLinks(Slot slot) const;
+  [[nodiscard]] bool Claim(const std::vector<Extent>& extents);
+  [[nodiscard]] bool RecoverRecord(std::uint32_t granule, const Found& found);
+
+  ByteSpan memory_;
+  std::uint64_t owner_;
+  std::uint32_t granules_;
+  Marks marks_{{}};
+  ByteSpan links_;
+  ByteSpan records_;
+  ExtentAllocator allocator_;
+  boost::unordered_flat_map<std::uint32_t, std::vector<Extent>> scattered_;  // By first granule.
+};
+
+}  // namespace sluice::store

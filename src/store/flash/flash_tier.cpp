@@ -1,0 +1,120 @@
+#include "store/flash/flash_tier.h"
+
+#include <algorithm>
+
+namespace sluice::store {
+namespace {
+
+// Reads go first, but after this many bytes of them a segment is written: when both are
+// backlogged, reads get three quarters of the device.
+constexpr std::uint64_t kReadBytesPerSpill = 3 * kMaxSegmentBytes;
+// Likewise for the scan after a restart, which gets half.
+constexpr std::uint64_t kReadBytesPerScan = kMaxSegmentBytes;
+
+}  // namespace
+
+FlashTier::FlashTier(const StoreOptions& options, FragmentIndex& index)
+    : loop_(*options.flash_loop),
+      files_(options, index),
+      spiller_(index, files_, loop_),
+      pacer_(options.flash_bytes_per_s) {}
+
+Status FlashTier::Recover() {
+  if (Status recovered = files_.Recover(); !recovered) return recovered;
+  awake_ = false;
+  Wake();
+  return {};
+}
+
+void FlashTier::Enqueue(const FragmentId& id, bool for_repair, Reader reader) {
+  {
+    const std::scoped_lock lock(mutex_);
+    readers_.Push(id, loop_.Now(), std::move(reader), for_repair);
+  }
+  Wake();
+}
+
+void FlashTier::Wake() {
+  if (awake_.exchange(true)) return;
+  loop_.Post(lifetime_.Guard([this] {
+    awake_ = false;
+    Step();
+  }));
+}
+
+void FlashTier::Step() {
+  const bool removed = RemoveGarbage();
+  if (Transfer() || removed) Wake();
+}
+
+bool FlashTier::RemoveGarbage() {
+  if (!files_.HasGarbage() || !Reached(removal_backoff_.ready_at())) return false;
+  const bool removed = files_.RemoveGarbage();
+  removal_backoff_.Note(removed, loop_.Now());
+  return true;
+}
+
+bool FlashTier::Transfer() {
+  if (!Reached(pacer_.ready_at())) return false;
+  const bool spill_first = read_since_spill_ >= kReadBytesPerSpill;
+  const bool scan_first = read_since_scan_ >= kReadBytesPerScan;
+  return (scan_first && RecoverMore()) || (spill_first && Spill()) || ServeRead() ||
+         RecoverMore() || (Reached(anticipation_.Pause(loop_.Now())) && Spill());
+}
+
+bool FlashTier::RecoverMore() {
+  if (files_.Recovered() || !Reached(recovery_backoff_.ready_at())) return false;
+  read_since_scan_ = 0;
+  const Instant started = loop_.Now();
+  const bool progressed = files_.RecoverMore();
+  Charge(started);
+  recovery_backoff_.Note(progressed, loop_.Now());
+  return true;
+}
+
+bool FlashTier::ServeRead() {
+  const Instant started = loop_.Now();
+  std::unique_lock lock(mutex_);
+  const std::optional<Reader> reader = readers_.Pop(started);
+  lock.unlock();
+  if (!reader) return false;
+  (*reader)(files_);
+  // Reads from a cache count a little, or enough of them could hold up the rest for ever.
+  const std::uint64_t bytes = std::max(Charge(started), PageCache::kPageBytes);
+  read_since_spill_ += bytes;
+  read_since_scan_ += bytes;
+  anticipation_.NoteRead(loop_.Now());
+  return true;
+}
+
+bool FlashTier::Spill() {
+  read_since_spill_ = 0;
+  const Instant started = loop_.Now();
+  const std::optional<Instant> due = spiller_.DueAt();
+  if (!due || !Reached(*due) || !spiller_.Spill()) return false;
+  Charge(started);
+  anticipation_.NoteSpill(std::max(loop_.Now(), pacer_.ready_at()) - started);
+  return true;
+}
+
+std::uint64_t FlashTier::Charge(Instant started) {
+  const std::uint64_t bytes = files_.TakeTransferredBytes();
+  pacer_.Charge(started, bytes);
+  return bytes;
+}
+
+bool FlashTier::Reached(Instant when) {
+  const Instant now = loop_.Now();
+  if (when <= now) return true;
+  if (!alarm_ || when < *alarm_) {
+    alarm_ = when;
+    loop_.After(when - now, lifetime_.Guard([this, when] {
+      if (alarm_ != when) return;  // An earlier alarm took its place.
+      alarm_.reset();
+      Step();
+    }));
+  }
+  return false;
+}
+
+}  // namespace sluice::store

@@ -1,0 +1,59 @@
+// Shares the flash device out between reads, spills and housekeeping, at the device's pace.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "store/flash/read_queue.h"
+#include "store/flash/spiller.h"
+
+namespace sluice::store {
+
+// Thread-safe. All I/O after Recover happens on the flash loop, one operation to a task.
+class FlashTier {
+ public:
+  using Reader = std::function<void(SegmentFiles&)>;
+
+  FlashTier(const StoreOptions& options, FragmentIndex& index);
+
+  // Blocks. Comes before any other call.
+  [[nodiscard]] Status Recover();
+
+  // Calls `reader` on the flash loop when its turn comes. The caller bounds how many are waiting.
+  void Enqueue(const FragmentId& id, bool for_repair, Reader reader);
+  // There may be something new to spill or remove.
+  void Wake();
+  void AddUsage(NodeUsage& usage) const { files_.AddUsage(usage); }
+
+ private:
+  void Step();
+  // Each of these returns whether it did something. If it can later, it has set the alarm.
+  [[nodiscard]] bool RemoveGarbage();
+  [[nodiscard]] bool Transfer();
+  [[nodiscard]] bool RecoverMore();
+  [[nodiscard]] bool ServeRead();
+  [[nodiscard]] bool Spill();
+  // Returns the bytes moved since the last call.
+  std::uint64_t Charge(Instant started);
+  // If not yet, sets the alarm.
+  [[nodiscard]] bool Reached(Instant when);
+
+  io::Loop& loop_;
+  SegmentFiles files_;
+  Spiller spiller_;
+  Pacer pacer_;
+  Anticipation anticipation_;
+  Backoff removal_backoff_;
+  Backoff recovery_backoff_;
+  std::uint64_t read_since_spill_ = 0;
+  std::uint64_t read_since_scan_ = 0;
+  std::optional<Instant> alarm_;
+
+  std::atomic<bool> awake_ = true;  // A step is posted, or recovery is still going on.
+  std::mutex mutex_;
+  ReadQueue<Reader> readers_;
+  io::Lifetime lifetime_;
+};
+
+}  // namespace sluice::store

@@ -1,0 +1,89 @@
+#include "store/flash/segment.h"
+
+#include <algorithm>
+#include <charconv>
+#include <climits>
+
+namespace sluice::store {
+namespace {
+
+constexpr std::string_view kNamePrefix = "segment-";
+constexpr std::uint64_t kMarkBytes = kMaxSegmentBytes / kArenaGranuleBytes / CHAR_BIT;
+constexpr std::uint64_t kFirstRecord = RoundUp(kRecordHeaderBytes + kMarkBytes, kArenaGranuleBytes);
+static_assert(kFirstRecord + 2 * StoredBytes(kMaxFragmentBytes) <= kMaxSegmentBytes);
+static_assert(kFirstRecord < io::kDirectAlignment);
+
+template <class Number>
+Number LeadingNumber(std::string_view text) {
+  Number number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
+
+}  // namespace
+
+std::string SegmentName::ToString() const {
+  return fmt::format("{}{}-{}", kNamePrefix, number, static_cast<std::uint64_t>(newest));
+}
+
+std::optional<SegmentName> SegmentName::Parse(std::string_view name) {
+  if (!name.starts_with(kNamePrefix)) return std::nullopt;
+  const SegmentName parsed{
+      LeadingNumber<SegmentNumber>(name.substr(kNamePrefix.size())),
+      Generation{LeadingNumber<std::uint64_t>(name.substr(name.rfind('-') + 1))}};
+  if (parsed.number == 0 || parsed.ToString() != name) return std::nullopt;
+  return parsed;
+}
+
+bool SegmentName::Resembles(std::string_view name) {
+  return name.find(kNamePrefix) != std::string_view::npos;
+}
+
+SegmentBuilder::SegmentBuilder(ByteSpan buffer, std::uint64_t owner)
+    : buffer_(buffer), owner_(owner), end_(kFirstRecord) {
+  std::ranges::fill(buffer_.first(kFirstRecord), std::byte{0});
+  WriteLabel(owner_, buffer_);
+}
+
+ByteSpan SegmentBuilder::NextBody(std::uint32_t length) const {
+  if (end_ + StoredBytes(length) > buffer_.size()) return {};
+  return buffer_.subspan(end_ + kRecordHeaderBytes, BodyBytes(length));
+}
+
+bool SegmentBuilder::Add(const FragmentId& id, std::uint32_t length) {
+  if (!BlocksMatch(NextBody(length), length, {0, length})) return false;
+  const ByteSpan record = buffer_.subspan(end_, StoredBytes(length));
+  WriteHeader({.owner = owner_, .id = id, .length = length}, record);
+  std::ranges::fill(record.subspan(kRecordHeaderBytes + BodyBytes(length)), std::byte{0});
+  Marks(buffer_.subspan(kRecordHeaderBytes, kMarkBytes)).Set(end_ / kArenaGranuleBytes);
+  records_.push_back({id, length, static_cast<std::uint32_t>(end_)});
+  end_ += record.size();
+  return true;
+}
+
+ByteView SegmentBuilder::Finish() {
+  const ByteSpan file = buffer_.first(RoundUp(end_, io::kDirectAlignment));
+  std::ranges::fill(file.subspan(end_), std::byte{0});
+  return file;
+}
+
+Result<std::vector<SegmentRecord>> ParseSegment(ByteView file, std::uint64_t owner) {
+  if (Status known = CheckLabel(file); !known) return Fail(known.error());
+  std::vector<SegmentRecord> records;
+  if (file.size() < kFirstRecord) return records;
+
+  const ByteView stored_marks = file.subspan(kRecordHeaderBytes, kMarkBytes);
+  Bytes bits(stored_marks.begin(), stored_marks.end());
+  const Marks marks(bits);
+  for (auto mark = marks.Next(0); mark; mark = marks.Next(*mark + 1)) {
+    const std::uint64_t offset = *mark * kArenaGranuleBytes;
+    if (offset >= file.size()) break;
+    const std::optional<RecordHeader> header = ParseRecord(file.subspan(offset));
+    if (header && header->owner == owner && !header->scattered) {
+      records.push_back({header->id, header->length, static_cast<std::uint32_t>(offset)});
+    }
+  }
+  return records;
+}
+
+}  // namespace sluice::store

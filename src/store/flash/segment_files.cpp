@@ -1,0 +1,245 @@
+#include "store/flash/segment_files.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace sluice::store {
+namespace {
+
+constexpr std::uint64_t kPageBytes = PageCache::kPageBytes;
+
+// What fits the buffer and can be read directly.
+std::uint64_t UsableBytes(std::uint64_t bytes) {
+  return std::min(bytes, kMaxSegmentBytes) / kPageBytes * kPageBytes;
+}
+
+}  // namespace
+
+SegmentFiles::SegmentFiles(const StoreOptions& options, FragmentIndex& index)
+    : directory_(*options.flash),
+      index_(index),
+      owner_(options.owner),
+      capacity_(options.flash_bytes) {}
+
+Status SegmentFiles::Recover() {
+  const Result<bool> progressed = List() && !unread_.empty() ? LoadNext() : Result<bool>(listed_);
+  if (!progressed) return Fail(progressed.error());
+  PublishUnread(*progressed);
+  while (HasGarbage() && RemoveGarbage()) {
+  }
+  transferred_ = 0;
+  return {};
+}
+
+bool SegmentFiles::RecoverMore() {
+  const bool progressed = listed_ ? LoadNext().value_or(false) : List();
+  PublishUnread(progressed);
+  return progressed;
+}
+
+Result<bool> SegmentFiles::LoadNext() {
+  const SegmentName name = unread_.front();
+  unread_.pop_front();
+  Result<bool> loaded = Load(name);
+  if (!loaded.value_or(false)) unread_.push_back(name);
+  return loaded;
+}
+
+bool SegmentFiles::List() {
+  const Result<std::vector<File>> listing = directory_.List();
+  if (!Succeeded(listing)) return false;
+  for (const File& file : *listing) {
+    if (!SegmentName::Resembles(file.name)) continue;
+    used_ += file.bytes;
+    const std::optional<SegmentName> name = SegmentName::Parse(file.name);
+    if (name && files_.emplace(name->number, file).second) {
+      unread_.push_back(*name);
+      last_number_ = std::max(last_number_, name->number);
+    } else {
+      garbage_.push_back(file);
+    }
+  }
+  // The last written is the one that would show a later release's format.
+  std::ranges::sort(unread_, std::greater(), &SegmentName::number);
+  listed_ = true;
+  return true;
+}
+
+Result<bool> SegmentFiles::Load(const SegmentName& name) {
+  const File& file = files_.at(name.number);
+  const ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
+  if (!contents.empty() && !Succeeded(directory_.Read(file.name, 0, contents))) return false;
+  transferred_ += contents.size();
+  const Result<std::vector<SegmentRecord>> records = ParseSegment(contents, owner_);
+  if (!records) return Fail(records.error());
+  index_.AddSegment(name.number, *records, FragmentIndex::Origin::kRecovered);
+  return true;
+}
+
+void SegmentFiles::PublishUnread(bool progressing) {
+  std::optional<Generation> newest;
+  if (!listed_) newest = Generation{std::numeric_limits<std::uint64_t>::max()};
+  for (const SegmentName& name : unread_) newest = std::max(newest, std::optional(name.newest));
+  index_.SetUnreadThrough(newest, progressing);
+}
+
+std::optional<SegmentBuilder> SegmentFiles::NewSegment() {
+  const std::uint64_t room = UsableBytes(capacity_ - std::min(capacity_, used_.load()));
+  // Until the directory is listed, neither its size nor the names in use are known.
+  if (!listed_ || room == 0) return std::nullopt;
+  return SegmentBuilder(buffer_.bytes().first(room), owner_);
+}
+
+bool SegmentFiles::Write(SegmentBuilder& segment) {
+  const ByteView contents = segment.Finish();
+  SegmentName name{++last_number_};
+  std::uint64_t stored_bytes = 0;
+  for (const SegmentRecord& record : segment.records()) {
+    name.newest = std::max(name.newest, record.id.generation);
+    stored_bytes += StoredBytes(record.length);
+  }
+  File file{name.ToString(), contents.size()};
+  const Checksum expected = ChecksumOf(contents);
+  used_ += file.bytes;
+  transferred_ += file.bytes;
+
+  // The read-back is part of the write: it is neither paced nor counted as a read.
+  if (!directory_.Write(file.name, contents) ||
+      !directory_.Read(file.name, 0, buffer_.bytes().first(file.bytes)) ||
+      ChecksumOf(contents) != expected) {
+    ++errors_;
+    garbage_.push_back(std::move(file));
+    return false;
+  }
+  spilled_ += stored_bytes;
+  files_.emplace(name.number, std::move(file));
+  index_.AddSegment(name.number, segment.records(), FragmentIndex::Origin::kSpilled);
+  return true;
+}
+
+std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, const ReadPlan& plan) {
+  const Copies copies = index_.Find(id).copies;
+  if (!copies.on_flash() || copies.length != plan.length) return std::nullopt;
+  if (!Recall(copies, plan.blocks)) {
+    // Whoever wants the rest of the record will soon ask. Thinner reads cost only their own pages.
+    const bool keep = plan.blocks.bytes() > plan.length / 2 && index_.CouldCache(plan.length);
+    if (!Fetch(id, copies, keep ? BlockRange{0, plan.length} : plan.blocks)) return std::nullopt;
+    if (keep) index_.Cache(copies, BodyOf(copies));
+  }
+  index_.NoteServed(copies, plan.data_bytes);
+  return BodyOf(copies);
+}
+
+bool SegmentFiles::Recall(const Copies& copies, BlockRange range) {
+  if (!index_.ReadCached(copies, range, BodyOf(copies))) return false;
+  if (BlocksMatch(BodyOf(copies), copies.length, range)) return true;
+  index_.Uncache(copies.segment);
+  return false;
+}
+
+bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange range) {
+  const ByteView record = buffer_.bytes().subspan(copies.segment_offset());
+  const ByteView body = BodyOf(copies);
+  const RecordHeader expected{.owner = owner_, .id = id, .length = copies.length};
+
+  // Bytes can be garbled on their way in, so a copy is condemned only by a second, uncached read.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    if (!ReadOrGiveUp(id, copies, range)) return false;
+    if (ParseHeader(record) == expected && BlocksMatch(body, copies.length, range)) return true;
+    cache_.Clear();
+  }
+  ++errors_;
+  index_.DiscardFromFlash(id, copies.segment);
+  return false;
+}
+
+// A reader asks once and then turns to parity, so it is here that a copy is found to be unreadable.
+bool SegmentFiles::ReadOrGiveUp(const FragmentId& id, const Copies& copies, BlockRange range) {
+  for (int failures = copies.failed_reads;;) {
+    const bool delivered = ReadRecord(copies, range);
+    if (!delivered || failures > 0) index_.NoteFlashRead(id, copies.segment, delivered);
+    if (delivered || ++failures >= Copies::kFailuresUntilUnreadable) return delivered;
+  }
+}
+
+ByteSpan SegmentFiles::BodyOf(const Copies& copies) const {
+  return buffer_.bytes().subspan(copies.segment_offset() + kRecordHeaderBytes,
+                                 BodyBytes(copies.length));
+}
+
+// Reads the header, the blocks and their checksums, joining parts whose pages touch.
+bool SegmentFiles::ReadRecord(const Copies& copies, BlockRange range) {
+  std::uint64_t begin = copies.segment_offset();
+  const std::uint64_t body = begin + kRecordHeaderBytes;
+  std::uint64_t end = body;
+  for (const auto& [offset, bytes] :
+       {std::pair<std::uint64_t, std::uint64_t>{body + range.begin, range.bytes()},
+        {body + range.SumsOffset(copies.length), ChecksumBytes(range.bytes())}}) {
+    if (offset / kPageBytes > DivideUp(end, kPageBytes)) {
+      if (!ReadPages(copies.segment, begin, end)) return false;
+      begin = offset;
+    }
+    end = offset + bytes;
+  }
+  return ReadPages(copies.segment, begin, end);
+}
+
+// Each page lands in the buffer at its offset in the file.
+bool SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end) {
+  const auto pages = [this](std::uint64_t first, std::uint64_t count) {
+    return buffer_.bytes().subspan(first * kPageBytes, count * kPageBytes);
+  };
+  // Cached pages are all copied first, because caching the others may push them out.
+  std::vector<Extent> missing;
+  for (auto page = static_cast<std::uint32_t>(begin / kPageBytes); page * kPageBytes < end;
+       ++page) {
+    if (const ByteView cached = cache_.Find({segment, page}); !cached.empty()) {
+      std::ranges::copy(cached, pages(page, 1).begin());
+    } else if (!missing.empty() && missing.back().end() == page) {
+      ++missing.back().count;
+    } else {
+      missing.push_back({page, 1});
+    }
+  }
+  for (const Extent run : missing) {
+    const ByteSpan into = pages(run.first, run.count);
+    if (!Succeeded(directory_.Read(files_.at(segment).name, run.first * kPageBytes, into))) {
+      return false;
+    }
+    transferred_ += into.size();
+    read_ += into.size();
+    for (std::uint32_t page = run.first; page < run.end(); ++page) {
+      cache_.Insert({segment, page}, pages(page, 1));
+    }
+  }
+  return true;
+}
+
+bool SegmentFiles::HasGarbage() {
+  for (const SegmentNumber dead : index_.TakeDeadSegments()) {
+    index_.Uncache(dead);
+    garbage_.push_back(std::move(files_.extract(dead).mapped()));
+  }
+  return !garbage_.empty();
+}
+
+bool SegmentFiles::RemoveGarbage() {
+  File file = std::move(garbage_.front());
+  garbage_.pop_front();
+  if (!Succeeded(directory_.Remove(file.name))) {
+    garbage_.push_back(std::move(file));
+    return false;
+  }
+  used_ -= file.bytes;
+  return true;
+}
+
+void SegmentFiles::AddUsage(NodeUsage& usage) const {
+  usage.flash_used = used_;
+  usage.flash_capacity = capacity_;
+  usage.spilled_bytes = spilled_;
+  usage.flash_read_bytes = read_;
+  usage.flash_errors = errors_;
+}
+
+}  // namespace sluice::store

@@ -1,0 +1,89 @@
+// The segments in the flash directory: writing, reading, recovering and removing them.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <map>
+
+#include "store/flash/page_cache.h"
+#include "store/fragment_index.h"
+#include "store/read_plan.h"
+
+namespace sluice::store {
+
+// Every call but AddUsage may block, and is made by one thread at a time. They share one buffer, so
+// each call ends the life of the last one's view or builder.
+class SegmentFiles {
+ public:
+  static constexpr std::uint64_t kCacheBytes = 3 * kMiB / 2;
+  static constexpr std::uint64_t kHeapBytes = kMaxSegmentBytes + kCacheBytes;
+
+  SegmentFiles(const StoreOptions& options, FragmentIndex& index);
+
+  // Takes back the last segment that an earlier process wrote, and leaves the rest for RecoverMore.
+  // Fails only on a later release's format.
+  [[nodiscard]] Status Recover();
+  [[nodiscard]] bool Recovered() const { return listed_ && unread_.empty(); }
+  // One more try. Returns whether it got anywhere.
+  [[nodiscard]] bool RecoverMore();
+
+  // Nothing if flash is full.
+  [[nodiscard]] std::optional<SegmentBuilder> NewSegment();
+  // Writes it, reads it back, and only then tells the index.
+  [[nodiscard]] bool Write(SegmentBuilder& segment);
+
+  // The fragment's body, of which only the plan's blocks and checksums are filled in, and
+  // verified. Nothing if the device failed, or if the copy was bad and has been discarded.
+  [[nodiscard]] std::optional<ByteView> Read(const FragmentId& id, const ReadPlan& plan);
+
+  [[nodiscard]] bool HasGarbage();
+  // Removes one file.
+  [[nodiscard]] bool RemoveGarbage();
+
+  // Since the last call: what counts against the device's rate.
+  [[nodiscard]] std::uint64_t TakeTransferredBytes() { return std::exchange(transferred_, 0); }
+  void AddUsage(NodeUsage& usage) const;
+
+ private:
+  using File = io::Directory::File;
+
+  [[nodiscard]] bool List();
+  // Whether the device delivered it.
+  [[nodiscard]] Result<bool> Load(const SegmentName& name);
+  [[nodiscard]] Result<bool> LoadNext();
+  void PublishUnread(bool progressing);
+  // These two fill in the record at its place in the buffer, and verify it.
+  [[nodiscard]] bool Recall(const Copies& copies, BlockRange range);
+  [[nodiscard]] bool Fetch(const FragmentId& id, const Copies& copies, BlockRange range);
+  [[nodiscard]] bool ReadOrGiveUp(const FragmentId& id, const Copies& copies, BlockRange range);
+  [[nodiscard]] ByteSpan BodyOf(const Copies& copies) const;
+  [[nodiscard]] bool ReadRecord(const Copies& copies, BlockRange range);
+  [[nodiscard]] bool ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);
+  // Counts failures.
+  template <class T>
+  [[nodiscard]] bool Succeeded(const Result<T>& result) {
+    if (!result) ++errors_;
+    return result.has_value();
+  }
+
+  io::Directory& directory_;
+  FragmentIndex& index_;
+  const std::uint64_t owner_;
+  const std::uint64_t capacity_;
+  AlignedBuffer buffer_{kMaxSegmentBytes};
+  PageCache cache_{kCacheBytes};
+
+  bool listed_ = false;
+  SegmentNumber last_number_ = 0;
+  std::map<SegmentNumber, File> files_;
+  std::deque<SegmentName> unread_;
+  std::deque<File> garbage_;
+  std::uint64_t transferred_ = 0;
+
+  std::atomic<std::uint64_t> used_ = 0;  // Garbage counts until it is gone.
+  std::atomic<std::uint64_t> spilled_ = 0;
+  std::atomic<std::uint64_t> read_ = 0;
+  std::atomic<std::uint64_t> errors_ = 0;
+};
+
+}  // namespace sluice::store
