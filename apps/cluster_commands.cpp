@@ -162,7 +162,10 @@ class Add {
 
 class Down {
  public:
-  void Define(CLI::App& app) { AddFolder(app, folder_); }
+  void Define(CLI::App& app) {
+    AddFolder(app, folder_);
+    app.add_flag("--discard", "Delete steps that are not yet released, too");
+  }
 
   Status Run() {
     // The hosts of a shared folder each remove their own nodes, all at once.

@@ -133,7 +133,7 @@ def main() -> None:
         try:
             measure(QUICK_CASES if options.quick else cases, options.rounds)
         finally:
-            run("sluice", "down", "--dir", folder)
+            run("sluice", "down", "--dir", folder, "--discard")
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ mkdir -p "$output"
 staging=$(mktemp -d)
 finish() {
   jobs -pr | xargs -r kill
-  sluice down --dir "$staging" >/dev/null
+  sluice down --dir "$staging" --discard >/dev/null
   rm -rf "$staging"
 }
 trap finish EXIT

@@ -39,7 +39,7 @@ def test_the_readmes_hand_offs_run_as_written(tmp_path: Path) -> None:
     try:
         printed = run("sh", "-ec", script, env=os.environ | {"PATH": os.defpath, "PYTHONPATH": ""})
     finally:
-        subprocess.run(["sluice", "down", "--dir", "my-cluster"], check=False)
+        subprocess.run(["sluice", "down", "--dir", "my-cluster", "--discard"], check=False)
     assert printed.endswith(f"\nleft right\n{HANDOFF_OUTPUT}")
 
 

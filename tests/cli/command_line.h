@@ -54,7 +54,7 @@ inline std::string Noise(std::size_t bytes, std::uint32_t seed = 1) {
 // A cluster's folder, handled through the command line alone, and taken down afterwards.
 class Deployment {
  public:
-  ~Deployment() { EXPECT_TRUE(Exits(InFolder("down"), 0)); }
+  ~Deployment() { EXPECT_TRUE(Exits(InFolder("down --discard"), 0)); }
 
   [[nodiscard]] const ScratchFolder& scratch() const { return scratch_; }
   [[nodiscard]] std::string folder() const { return scratch_ / "a cluster's folder"; }

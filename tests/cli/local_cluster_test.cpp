@@ -330,7 +330,7 @@ TEST(Manual, ItsFirstExampleRuns) {
   const std::size_t start = manual.find("sluice up");
   const std::string example = manual.substr(start, manual.find("```", start) - start);
   const std::string script =
-      R"(set -e; cd "$1"; PATH=$2:$PATH; trap 'sluice down --dir staging' EXIT;)";
+      R"(set -e; cd "$1"; PATH=$2:$PATH; trap 'sluice down --dir staging --discard' EXIT;)";
   const std::string bin = fs::path(SluiceProgram()).parent_path();
   Process shell({"/bin/sh", "-c", script + example, "sh", scratch.path(), bin});
   EXPECT_THAT(Output(shell.Wait()), testing::EndsWith("\nhello world"));

@@ -33,7 +33,7 @@ class LocalCluster:
         self._run("up", f"--dir={self.folder}", *options)
 
     def down(self) -> None:
-        self._run("down", f"--dir={self.folder}")
+        self._run("down", f"--dir={self.folder}", "--discard")
 
     def add(self) -> int:
         return int(self._run("add", f"--dir={self.folder}", f"--wait={self._patience}"))

@@ -54,7 +54,7 @@ def assert_hands_off(prefix: Path, home: Path, consumer: str) -> None:
         as_user("./produce_fortran")
         assert as_user(f"./{consumer}") == HANDOFF_OUTPUT
     finally:
-        as_user("sluice", "down", "--dir", "cluster")
+        as_user("sluice", "down", "--dir", "cluster", "--discard")
 
 
 def package(generator: str, pattern: str, home: Path) -> Path:
@@ -74,7 +74,7 @@ def test_the_manuals_check_of_an_installation_runs(prefix: Path, home: Path) -> 
     shutil.copytree(prefix, home / "sluice", symlinks=True)
     manual = (ROOT / "docs/install.md").read_text()
     blocks = re.findall(r"^```sh\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
-    script = "trap 'sluice down --dir staging' EXIT\n" + blocks[0] + blocks[-1]
+    script = "trap 'sluice down --dir staging --discard' EXIT\n" + blocks[0] + blocks[-1]
     printed = run("sh", "-ec", script, cwd=home, env={"HOME": str(home), "PATH": os.defpath})
     assert printed.endswith(HANDOFF_OUTPUT)
 

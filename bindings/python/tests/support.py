@@ -31,7 +31,7 @@ def running_cluster(folder: Path, *, nodes: int = 3, memory: str = "256MiB") -> 
         subprocess.run(["sluice", "up", "--dir", folder, *sizes], check=True)
         yield folder / "cluster.json"
     finally:
-        subprocess.run(["sluice", "down", "--dir", folder], check=True)
+        subprocess.run(["sluice", "down", "--dir", folder, "--discard"], check=True)
 
 
 def declare(*arrays: sluice.Array, **options: Any) -> sluice.Declaration:

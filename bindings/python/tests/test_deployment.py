@@ -152,7 +152,7 @@ def test_default_nodes_in_a_small_cgroup_outlive_readers_that_stop(
         assert len(pids) == 3
         assert pids == set((cgroup / "cgroup.procs").read_text().split())
     finally:
-        subprocess.run(["sluice", "down", "--dir", tmp_path], check=True)
+        subprocess.run(["sluice", "down", "--dir", tmp_path, "--discard"], check=True)
 
 
 def test_a_dead_clusters_file_and_address_are_named(tmp_path: Path) -> None:
