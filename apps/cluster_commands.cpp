@@ -164,7 +164,7 @@ class Down {
  public:
   void Define(CLI::App& app) {
     AddFolder(app, folder_);
-    app.add_flag("--discard", "Delete steps that are not yet released, too");
+    app.add_flag("--discard")->description("Delete steps that are not yet released, too");
   }
 
   Status Run() {
