@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -77,13 +78,24 @@ class Array:
         return np.frombuffer(self._fill, self.dtype)[0] if self._fill else None
 
     def _encode(self, fill: Any) -> bytes:
+        if not self._can_hold(fill):
+            raise InvalidArgumentError(
+                f"array '{self.name}': {self.dtype} cannot hold the fill value {fill}"
+            )
+        return np.array(fill, self.dtype).tobytes()
+
+    def _can_hold(self, fill: Any) -> bool:
+        """Rounding is fine for floats, but not to infinity or to zero."""
+        if np.iscomplexobj(fill) and self.dtype.kind != "c":
+            return False
         if self.dtype.kind in "iu":
             limits = np.iinfo(self.dtype.name)
-            if not (limits.min <= fill <= limits.max and fill == int(fill)):
-                raise InvalidArgumentError(
-                    f"array '{self.name}': {self.dtype} cannot hold the fill value {fill}"
-                )
-        return np.array(fill, self.dtype).tobytes()
+            return bool(limits.min <= fill <= limits.max and fill == int(fill))
+        if self.dtype.kind not in "fc":
+            return True  # The declaration refuses the type.
+        with np.errstate(all="ignore"):
+            given, held = np.array(fill, np.clongdouble), np.array(fill, self.dtype)
+        return bool(np.isinf(held) == np.isinf(given) and (held == 0) == (given == 0))
 
 
 def decode_array(
@@ -144,6 +156,29 @@ class Declaration:
         arguments = vars(self) | {"consumers": dict(self.consumers)}
         del arguments["_groups"], arguments["_compiled"]
         return partial(Declaration, **arguments), ()
+
+
+def in_declared_order(
+    pieces: Iterable[_native.Piece], declaration: Declaration | None
+) -> Iterable[_native.Piece]:
+    """Refuses an xarray.DataArray with the declared axes in another order: data go by position."""
+    xarray = sys.modules.get("xarray")
+    if xarray is None or declaration is None:
+        return pieces
+    pieces = list(pieces)
+    labelled = {
+        piece[0]: piece[1].dims
+        for piece in pieces
+        if isinstance(piece, tuple) and len(piece) > 1 and isinstance(piece[1], xarray.DataArray)
+    }
+    for array in declaration.arrays if labelled else ():
+        dims = labelled.get(array.name, array.dims)
+        if dims != array.dims and set(dims) == set(array.dims):
+            raise InvalidArgumentError(
+                f"array '{array.name}' is declared with the axes {array.dims}, but its data have "
+                f"{dims}: transpose them"
+            )
+    return pieces
 
 
 def compiled(declaration: Declaration) -> _native.Declaration:

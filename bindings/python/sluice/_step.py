@@ -96,7 +96,9 @@ class Step(Mapping[str, "Variable"]):
     ) -> xarray.Dataset:
         """Reads all arrays or those named, with their dimension names and units.
 
-        `isel` selects along named dimensions, so that only that part is read.
+        `isel` selects along named dimensions, so that only that part is read. Holes come as NaN,
+        and so do elements that equal a fill value other than 0. For that, integer arrays that have
+        a fill value come as floats.
         """
         from ._xarray import to_dataset  # xarray is optional, and slow to import.
 
@@ -171,6 +173,16 @@ class Variable:
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         return np.asarray(self.read(), dtype)
+
+    # Python's own answers would be about this object, and silently wrong about the values.
+    def __bool__(self) -> bool:
+        return bool(self.read())
+
+    def __eq__(self, other: object) -> Any:
+        return self.read() == other
+
+    def __ne__(self, other: object) -> Any:
+        return self.read() != other
 
     def read(self, index: Index = ..., *, out: NDArray[Any] | None = None) -> NDArray[Any]:
         """Reads a selection into a new array, or in place into `out`, which may be any view."""

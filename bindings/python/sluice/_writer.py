@@ -8,7 +8,7 @@ from typing import SupportsIndex
 
 from . import _native
 from ._handle import Handle
-from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten
+from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten, in_declared_order
 from .errors import CancelledError, RetryableError
 
 
@@ -73,7 +73,9 @@ class Writer:
         step follow. After an error the put may still take effect, whole; repeating it is safe.
         """
         self._collect(block=False)
-        self._handle.get().put(step, _optional(declaration), flatten(pieces, start), seal, timeout)
+        declared = _optional(declaration)
+        sources = in_declared_order(flatten(pieces, start), declaration)
+        self._handle.get().put(step, declared, sources, seal, timeout)
 
     def start_put(
         self,
@@ -91,11 +93,9 @@ class Writer:
         retryable one comes as the cause of a CancelledError: it is this put that must be repeated.
         """
         self._collect(block=False)
-        put = PendingPut(
-            self._handle.get().start_put(
-                step, _optional(declaration), flatten(pieces, start), seal, timeout
-            )
-        )
+        declared = _optional(declaration)
+        sources = in_declared_order(flatten(pieces, start), declaration)
+        put = PendingPut(self._handle.get().start_put(step, declared, sources, seal, timeout))
         self._pending.append(put)
         return put
 

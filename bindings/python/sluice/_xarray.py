@@ -3,15 +3,21 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
+import numpy as np
 import xarray
+from numpy.typing import NDArray
 
 from ._model import Array
 from .errors import InvalidArgumentError
 
 if TYPE_CHECKING:
-    from ._step import Step
+    from ._step import Step, Variable
+
+_Index = tuple[int | slice, ...]
+
+_LARGEST_EXACT_DOUBLE = 2**53
 
 
 def to_dataset(
@@ -27,9 +33,9 @@ def to_dataset(
     variables = {  # Each is (dims, data, attrs, encoding).
         array.name: (
             [dim for dim in _dims(array) if isinstance(isel.get(dim, slice(None)), slice)],
-            values[array.name],
+            _masked(step[array.name], indices[array.name], values.pop(array.name)),
             {"units": array.units} if array.units else {},
-            {} if array.fill is None else {"_FillValue": array.fill},
+            {"_FillValue": array.fill, "dtype": array.dtype} if array.fill else {},
         )
         for array in arrays
     }
@@ -38,3 +44,33 @@ def to_dataset(
 
 def _dims(array: Array) -> tuple[str, ...]:
     return array.dims or tuple(f"{array.name}_dim_{axis}" for axis in range(len(array.shape)))
+
+
+def _masked(variable: Variable, index: _Index, values: NDArray[Any]) -> NDArray[Any]:
+    """Writes NaN for what is missing, since that is the only mark that xarray knows."""
+    if variable.fill is None:
+        return values
+    missing = np.asarray(values == variable.fill)
+    if variable.fill == 0 and missing.any():  # Zero is too often real data to be a mark.
+        missing = _in_holes(variable, index)
+    if values.dtype.kind in "iu":
+        doubles = values.astype(np.float64)
+        exact = np.all(missing | (np.abs(doubles) < _LARGEST_EXACT_DOUBLE))
+        values = doubles if exact else values.astype(np.longdouble)
+    values[missing] = np.nan
+    return values
+
+
+def _in_holes(variable: Variable, index: _Index) -> NDArray[np.bool_]:
+    """Which of the elements that `index` selects nobody put."""
+    picks = [np.arange(length)[term] for length, term in zip(variable.shape, index, strict=True)]
+    orders = [np.argsort(np.atleast_1d(pick)) for pick in picks]
+    ascending = [np.atleast_1d(pick)[order] for pick, order in zip(picks, orders, strict=True)]
+    mask = np.zeros([len(axis) for axis in ascending], bool)
+    for hole in variable.holes():
+        within = [
+            order[slice(*np.searchsorted(axis, (span.start, span.stop)))]
+            for order, axis, span in zip(orders, ascending, hole, strict=True)
+        ]
+        mask[np.ix_(*within)] = True
+    return mask.reshape([len(pick) for pick in picks if np.ndim(pick)])
