@@ -16,6 +16,18 @@ void AfterSlices(io::Loop& loop, int slices, io::Task task) {
 
 }  // namespace
 
+Script Together(std::vector<Script> scripts) {
+  io::Signal<bool> ended;
+  std::size_t running = scripts.size();
+  for (Script& script : scripts) {
+    script.Start([&running, end = ended.Setter()](Ended) {
+      if (--running == 0) end(true);
+    });
+  }
+  co_await ended;
+  co_return {};
+}
+
 Caller::Caller(const Stage& stage, FakeLoop& loop, std::string name)
     : stage_(stage),
       loop_(loop),

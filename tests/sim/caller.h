@@ -14,6 +14,9 @@ namespace sluice::sim {
 struct Ended {};
 using Script = io::Coroutine<Ended>;
 
+// Runs them all at once, and ends with the last.
+Script Together(std::vector<Script> scripts);
+
 // What all the actors of a run share.
 struct Stage {
   World& world;

@@ -203,8 +203,7 @@ void Checker::CheckHistory() {
     }
     if (const auto buffer = buffers_.find(name); buffer != buffers_.end()) {
       CheckStep(step, buffer->second);
-    } else if (std::ranges::any_of(step.producers, &StepHistory::Producer::acknowledged) &&
-               !history_.MayBeGone(name)) {
+    } else if (step.IsDeclared() && !history_.MayBeGone(name)) {
       report_.Require(false, "promise 2: {} was acknowledged, but is not in the ledger",
                       core::NameOf(name.stream, name.step));
     }

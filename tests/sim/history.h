@@ -26,12 +26,16 @@ struct StepHistory {
         producers(plan.declaration.participants),
         groups(plan.declaration.consumers.size()) {}
 
+  [[nodiscard]] bool IsDeclared() const {
+    return std::ranges::any_of(producers, &Producer::acknowledged);
+  }
   [[nodiscard]] bool MayBeComplete() const {
     return std::ranges::all_of(producers, [&](const Producer& producer) {
       return producer.attempted == stream->puts_per_rank;
     });
   }
   [[nodiscard]] bool MayBeFreed() const {
+    if (aborting) return true;
     for (std::size_t group = 0; group < groups.size(); ++group) {
       const std::uint32_t ranks = stream->declaration.consumers[group].ranks;
       if (!groups[group].giving_up && groups[group].releasing.size() < ranks) return false;
@@ -42,6 +46,8 @@ struct StepHistory {
   const StreamPlan* stream;
   std::vector<Producer> producers;
   std::vector<Group> groups;
+  bool aborting = false;              // The operator has asked, whatever the answer.
+  std::optional<Instant> aborted_at;  // When that was acknowledged.
   bool reported_incomplete = false;
   bool reported_lost = false;  // A get returned kDataLost.
 };
@@ -101,6 +107,8 @@ struct History {
   std::map<StepName, StepHistory> steps;
   // The newest writer of each rank, unless it is opening another.
   std::map<std::pair<std::string, Rank>, Token> writers;
+  // By a consumer's address, the last epoch in which the operator asked to retire it.
+  std::map<std::string, core::Epoch> retiring;
   // Each rewind's first step. This is the ledger's word, since a cancelled call may yet count.
   std::map<std::string, std::vector<Step>> rewinds;
   std::map<std::string, std::set<core::Epoch>> epochs;  // The ledger's, one for each of those.

@@ -69,7 +69,11 @@ Script Nemesis::Inject(Fault fault) {
     case Fault::kBadLog:
       return Destroy(BadLog());
     case Fault::kRewind:
-      return Rewind();
+      return InTurn(Rewind());
+    case Fault::kAbort:
+      return InTurn(Abort());
+    case Fault::kRetire:
+      return InTurn(Retire());
     case Fault::kRestart:
       return Restart(OnHosts(rng_.OneOf({1U, 1U, 2U})));
     case Fault::kRestartAll:
@@ -220,28 +224,6 @@ Script Nemesis::KillRank() {
   rank.Kill();
   co_await AWhile();
   rank.Start();
-  co_return {};
-}
-
-// The old producers run on until they are told, as those of a hung job might.
-Script Nemesis::Rewind() {
-  if (std::exchange(rewinding_, true)) co_return {};
-  co_await RestartFromCheckpoint(rng_.Pick(plan_.streams));
-  rewinding_ = false;
-  co_return {};
-}
-
-Script Nemesis::RestartFromCheckpoint(const StreamPlan& stream) {
-  const std::vector<RankProcess*> producers = workload_.RanksOf<Producer>(stream);
-  const Step checkpoint = std::ranges::min(producers, {}, &RankProcess::Progress)->Progress();
-  const Step first = checkpoint - rng_.Between(0, std::min<Step>(checkpoint, 2));
-  report_.Count("fault: rewind", fmt::format("{} to step {}", stream.name, first));
-  co_await operator_.Rewind(stream.name, first);
-  for (RankProcess* rank : workload_.RanksOf<RankProcess>(stream)) {
-    if (!rank->finished() && std::ranges::count(producers, rank) == 0) continue;
-    rank->Kill();
-    rank->Start();
-  }
   co_return {};
 }
 

@@ -42,7 +42,11 @@ class Nemesis {
   Script BadLog();
   Script Restart(Victims victims);
   Script KillRank();
+  // The operator changes one stream at a time, and waits for the answer.
+  Script InTurn(Script change);
   Script Rewind();
+  Script Abort();
+  Script Retire();
   Script RestartFromCheckpoint(const StreamPlan& stream);
   Script Join();
   Script Drain();
@@ -84,7 +88,7 @@ class Nemesis {
   std::size_t active_ = 0;
   std::size_t restarting_ = 0;
   bool destroying_ = false;
-  bool rewinding_ = false;
+  bool changing_a_stream_ = false;
   bool draining_ = false;
   bool corrupted_ = false;  // Nobody may notice, so no later loss is sure to be covered.
   std::list<Script> scripts_;

@@ -174,7 +174,7 @@ Script Nemesis::LosePastParity() {
 
 // A majority of the voters lose their logs, often after committing for a while on their own.
 Script Nemesis::LoseLedger() {
-  if (draining_ || std::exchange(rewinding_, true)) co_return {};
+  if (draining_ || std::exchange(changing_a_stream_, true)) co_return {};
   Victims victims;
   const auto note_voters = [&](const ClusterStatus& status) {
     victims.clear();
@@ -209,7 +209,7 @@ Script Nemesis::LoseLedger() {
   };
   const bool listed = std::ranges::any_of(cluster_.file().Contacts(), survives);
   if (listed && std::ranges::all_of(plan_.streams, known)) co_await WipeVoters(victims);
-  rewinding_ = false;
+  changing_a_stream_ = false;
   co_return {};
 }
 

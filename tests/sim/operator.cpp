@@ -46,17 +46,39 @@ Script Operator::Remove(NodeId node) {
 }
 
 Script Operator::Rewind(std::string stream, Step first) {
-  const auto rewind = [&](client::Attempts& attempts) {
-    return caller_.session().Administer(attempts, stream, core::Rewind{first});
-  };
-  co_await caller_.Connect();
-  Status rewound;
-  do {
-    rewound = co_await caller_.Try<void>("rewind", rewind, kPatience);
-  } while (caller_.Again(rewound, false));
+  auto rewinding = Administer("rewind", stream, core::Rewind{first});
+  const Status rewound = co_await rewinding;
   // An earlier try may have got there first.
   if (rewound || rewound.error().code != Code::kRewound) caller_.Expect(rewound);
   co_return {};
+}
+
+Script Operator::Abort(std::string stream, Step step) {
+  auto aborting = Administer("abort", stream, core::Abort{step});
+  const Status aborted = co_await aborting;
+  caller_.Expect(aborted);
+  co_return {};
+}
+
+Script Operator::Retire(std::string stream, core::Retiree who) {
+  auto retiring = Administer("retire", stream, core::Retire{who});
+  const Status retired = co_await retiring;
+  // A stream that has no step just now names no consumers.
+  if (retired || retired.error().code != Code::kInvalidArgument) caller_.Expect(retired);
+  co_return {};
+}
+
+io::Coroutine<Status> Operator::Administer(const char* what, std::string stream,
+                                           core::StreamCommand::Action action) {
+  const auto ask = [&](client::Attempts& attempts) {
+    return caller_.session().Administer(attempts, stream, action);
+  };
+  co_await caller_.Connect();
+  Status done;
+  do {
+    done = co_await caller_.Try<void>(what, ask, kPatience);
+  } while (caller_.Again(done, false));
+  co_return done;
 }
 
 Script Operator::AwaitStatus(std::string what, std::function<bool(const ClusterStatus&)> good) {

@@ -17,11 +17,16 @@ class Operator {
   // Until the node has been declared dead, and so can be removed.
   Script Remove(NodeId node);
   Script Rewind(std::string stream, Step first);
+  Script Abort(std::string stream, Step step);
+  Script Retire(std::string stream, core::Retiree who);
 
   // What was last asked for in vain.
   [[nodiscard]] const std::string& awaiting() const { return awaiting_; }
 
  private:
+  // Tries until the answer is final.
+  io::Coroutine<Status> Administer(const char* what, std::string stream,
+                                   core::StreamCommand::Action action);
   io::Coroutine<Status> Dismiss(NodeId node, bool drain);
 
   Caller caller_;

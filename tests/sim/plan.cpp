@@ -108,6 +108,7 @@ Plan Plan::Draw(Rng& rng) {
   plan.repeat_percent = rng.OneOf({0U, 10U, 50U});
   plan.cancel_percent = rng.OneOf({0U, 5U, 25U});
   plan.give_up_percent = rng.OneOf({0U, 0U, 30U});
+  plan.overlap_percent = rng.OneOf({0U, 20U, 70U});
 
   plan.arena_bytes = ArenaFor(plan, rng.OneOf({2, 2, 3, 8}));
   plan.ledger_bytes = rng.OneOf({64 * kKiB, 6 * kMiB, 6 * kMiB});

@@ -46,6 +46,8 @@ enum class Fault : std::uint8_t {
   kJoin,
   kDrain,
   kRewind,
+  kAbort,
+  kRetire,
   kKillRank,
   kPauseRank,
 };
@@ -69,6 +71,7 @@ struct Plan {
   std::uint64_t repeat_percent = 0;   // of calls that succeeded, and are made again
   std::uint64_t cancel_percent = 0;   // of calls
   std::uint64_t give_up_percent = 0;  // of incomplete steps
+  std::uint64_t overlap_percent = 0;  // of steps, for which a rank makes several calls at once
 
   std::vector<Fault> faults;  // Drawn from evenly, so a kind may be listed several times.
   Duration fault_gap{};       // The most between the starts of two.

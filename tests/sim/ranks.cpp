@@ -52,6 +52,7 @@ Script Producer::Run() {
   for (Step step = resume_at(); step < stream().steps; ++step) {
     caller().SetStep(step);
     co_await caller().Sleep(rng().Between(0s, stream().producer_pace));
+    if (rng().Percent(stage().plan.overlap_percent)) co_await PutAhead(*writer, step);
     for (std::uint32_t put = 0; put < stream().puts_per_rank; ++put) {
       if (rng().Percent(stream().late_percent)) {
         stage().report.Count("fault: late rank", address());
@@ -71,23 +72,47 @@ Script Producer::Run() {
   co_return {};
 }
 
-io::Coroutine<Status> Producer::Put(client::Session::WriterPtr writer, Step step,
-                                    std::uint32_t put) {
+// The caller repeats them one by one, which is where their errors are judged.
+Script Producer::PutAhead(WriterPtr writer, Step step) {
+  const auto unjudged = [](io::Coroutine<Status> call) -> Script {
+    std::ignore = co_await call;
+    co_return {};
+  };
+  // Consumers expect steps to be declared in order.
+  const Step end = std::min(step + (HistoryOf(step).IsDeclared() ? 2 : 1), stream().steps);
+  std::vector<Script> calls;
+  for (Step each = step; each < end; ++each) {
+    for (std::uint32_t put = 0; put < stream().puts_per_rank; ++put) {
+      calls.push_back(unjudged(TryPut(writer, each, put, false)));
+    }
+  }
+  stage().report.Count("reached: overlapping puts", address());
+  co_return co_await Together(std::move(calls));
+}
+
+io::Coroutine<Status> Producer::TryPut(WriterPtr writer, Step step, std::uint32_t put,
+                                       bool blocking) {
   const auto raise = [put](std::uint32_t& count) { count = std::max(count, put + 1); };
+  // Each try has memory of its own, which is gone as soon as the call has ended.
+  const std::vector<Tile> tiles = TilesToPut(stream(), NameOf(step), rank(), put, rng());
+  client::PutCall call{
+      .step = step, .seal = put + 1 == stream().puts_per_rank, .watched = blocking};
+  if (rank() == 0 || rng().Percent(stream().declare_percent)) {
+    call.schema = client::Schema::Of(stream().declaration).value();
+  }
+  for (const Tile& tile : tiles) call.pieces.push_back(tile.AsSource());
+  const auto start = [&](Attempts& a) { return session().Put(a, writer, call); };
+
+  raise(HistoryOf(step).producers[rank()].attempted);
+  const Status result = co_await caller().Try<void>("put", start, stage().plan.call_timeout);
+  if (result) raise(HistoryOf(step).producers[rank()].acknowledged);
+  co_return result;
+}
+
+io::Coroutine<Status> Producer::Put(WriterPtr writer, Step step, std::uint32_t put) {
   Status result;
   do {
-    // Each try has memory of its own, which is gone as soon as the call has ended.
-    const std::vector<Tile> tiles = TilesToPut(stream(), NameOf(step), rank(), put, rng());
-    client::PutCall call{.step = step, .seal = put + 1 == stream().puts_per_rank};
-    if (rank() == 0 || rng().Percent(stream().declare_percent)) {
-      call.schema = client::Schema::Of(stream().declaration).value();
-    }
-    for (const Tile& tile : tiles) call.pieces.push_back(tile.AsSource());
-    const auto start = [&](Attempts& a) { return session().Put(a, writer, call); };
-
-    raise(HistoryOf(step).producers[rank()].attempted);
-    result = co_await caller().Try<void>("put", start, stage().plan.call_timeout);
-    if (result) raise(HistoryOf(step).producers[rank()].acknowledged);
+    result = co_await TryPut(writer, step, put, true);
   } while (caller().Again(result, true));
 
   const bool too_late =
@@ -97,11 +122,13 @@ io::Coroutine<Status> Producer::Put(client::Session::WriterPtr writer, Step step
 }
 
 Consumer::Consumer(const Stage& stage, const StreamPlan& stream, std::size_t group, Rank rank)
-    : RankProcess(
-          stage, stream, rank,
-          fmt::format("{}-{}-c{}", stream.name, stream.declaration.consumers[group].name, rank)),
+    : RankProcess(stage, stream, rank, AddressOf(stream, group, rank)),
       group_(group),
       uses_next_(stage.world.rng().Percent(50)) {}
+
+std::string Consumer::AddressOf(const StreamPlan& stream, std::size_t group, Rank rank) {
+  return fmt::format("{}-{}-c{}", stream.name, stream.declaration.consumers[group].name, rank);
+}
 
 Script Consumer::Run() {
   co_await caller().Connect();
@@ -114,6 +141,7 @@ Script Consumer::Run() {
 
   for (ended_ = false; !ended_ || Outdated();) {
     caller().SetStep(resume_at());
+    const Instant asked_at = stage().world.Now();
     const Result<StepPtr> opened =
         co_await caller().Try<StepPtr>("open", open, stage().plan.call_timeout);
     if (!opened && opened.error().code == Code::kDataLost) OnLost(opened.error());
@@ -125,7 +153,7 @@ Script Consumer::Run() {
       if (opened) session().Abandon(**opened);
       reader->opened.clear();
     } else if (opened) {
-      co_await OnOpened(reader, *opened);
+      co_await OnOpened(reader, *opened, asked_at);
     } else if (!caller().Again(opened, false)) {
       co_await OnRefused(reader, opened.error());
     }
@@ -133,16 +161,25 @@ Script Consumer::Run() {
   co_return {};
 }
 
-Script Consumer::OnOpened(ReaderPtr reader, StepPtr open) {
+Script Consumer::OnOpened(ReaderPtr reader, StepPtr open, Instant asked_at) {
   const Step step = open->pin.step;
   Report& report = stage().report;
   report.Require(HistoryOf(step).MayBeComplete(),
                  "promise 1: opened before every participant has sealed: {}", Doing());
   report.Require(step >= resume_at(), "promise 3: step {} came twice: {}", step, Doing());
+  report.Require(asked_at <= HistoryOf(step).aborted_at.value_or(asked_at),
+                 "step {} came back after it was aborted: {}", step, Doing());
   for (; resume_at() < step; ResumeAt(resume_at() + 1)) {
     report.Require(MayHaveReleased(resume_at()), "promise 3: a step was skipped: {}", Doing());
   }
-  co_await Read(open);
+  std::vector<Script> calls;
+  calls.push_back(Read(open));
+  if (rng().Percent(stage().plan.overlap_percent)) {
+    report.Count("reached: overlapping gets", address());
+    calls.push_back(Read(open));
+    if (rng().Percent(30)) calls.push_back(Release(reader, step, open));
+  }
+  co_await Together(std::move(calls));
   co_await Release(reader, step, open);
   co_await caller().Sleep(rng().Between(0s, stream().consumer_pace));
   co_return {};
@@ -169,9 +206,12 @@ Script Consumer::OnRefused(ReaderPtr reader, Error error) {
     if (!uses_next_ && step < stream().steps) co_await Release(reader, step, nullptr);
     co_return {};
   }
-  ended_ = error.code == Code::kEndOfStream && resume_at() == stream().steps;
+  const bool aborted = error.code == Code::kAborted && !uses_next_ && HistoryOf(step).aborting;
+  const bool retired = error.code == Code::kAborted && !aborted && MayBeRetired();
+  ended_ = retired || (error.code == Code::kEndOfStream && resume_at() == stream().steps);
   if (ended_) co_return {};
-  const bool excused = error.code == Code::kAlreadyFreed || error.code == Code::kEndOfStream;
+  const bool excused =
+      aborted || error.code == Code::kAlreadyFreed || error.code == Code::kEndOfStream;
   stage().report.Require(excused && MayHaveReleased(resume_at()), "unexpected error: {}", Doing());
   co_await Release(reader, resume_at(), nullptr);
   co_return {};
@@ -193,9 +233,12 @@ Script Consumer::Read(StepPtr open) {
 
   if (!result && result.error().code == Code::kDataLost) {
     HistoryOf(step).reported_lost = true;
-  } else if (result || result.error().code != Code::kAlreadyFreed || !MayHaveReleased(step)) {
-    Expect(result);
+    co_return {};
   }
+  const bool freed = !result && result.error().code == Code::kAlreadyFreed && MayHaveReleased(step);
+  const bool aborted = !result && result.error().code == Code::kAborted &&
+                       (HistoryOf(step).aborting || MayBeRetired());
+  if (!freed && !aborted) Expect(result);
   co_return {};
 }
 
@@ -219,7 +262,12 @@ void Consumer::OnLost(const Error& error) {
 bool Consumer::MayHaveReleased(Step step) {
   if (step >= told_lost_from_ && stage().history.LostInSalvage(NameOf(step))) return true;
   const StepHistory::Group& group = HistoryOf(step).groups[group_];
-  return group.giving_up || group.releasing.contains(rank());
+  return HistoryOf(step).aborting || group.giving_up || group.releasing.contains(rank());
+}
+
+bool Consumer::MayBeRetired() const {
+  const auto retiring = stage().history.retiring.find(address());
+  return retiring != stage().history.retiring.end() && retiring->second >= epoch();
 }
 
 }  // namespace sluice::sim

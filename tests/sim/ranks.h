@@ -44,6 +44,7 @@ class RankProcess {
   // Goes back to where the stream was rewound to, if that is behind. Returns whether it was
   // rewound.
   bool Enter(core::Epoch epoch);
+  [[nodiscard]] core::Epoch epoch() const { return epoch_; }
   void ResumeAt(Step step) { resume_at_ = step; }
   [[nodiscard]] bool Outdated() const { return epoch_ < stage_.history.EpochOf(stream_.name); }
   // Fails the run on an error, unless it is due news of a rewind or a salvage.
@@ -68,20 +69,27 @@ class Producer final : public RankProcess {
       : RankProcess(stage, stream, rank, fmt::format("{}-p{}", stream.name, rank)) {}
 
  private:
+  using WriterPtr = client::Session::WriterPtr;
+
   Script Run() override;
-  io::Coroutine<Status> Put(client::Session::WriterPtr writer, Step step, std::uint32_t put);
+  // One try at each of the step's puts and the next step's, with no wait for the answers.
+  Script PutAhead(WriterPtr writer, Step step);
+  io::Coroutine<Status> Put(WriterPtr writer, Step step, std::uint32_t put);
+  io::Coroutine<Status> TryPut(WriterPtr writer, Step step, std::uint32_t put, bool blocking);
 };
 
 class Consumer final : public RankProcess {
  public:
   Consumer(const Stage& stage, const StreamPlan& stream, std::size_t group, Rank rank);
+  [[nodiscard]] static std::string AddressOf(const StreamPlan& stream, std::size_t group,
+                                             Rank rank);
 
  private:
   using ReaderPtr = client::Session::ReaderPtr;
   using StepPtr = client::Session::StepPtr;
 
   Script Run() override;
-  Script OnOpened(ReaderPtr reader, StepPtr open);
+  Script OnOpened(ReaderPtr reader, StepPtr open, Instant asked_at);
   Script OnRefused(ReaderPtr reader, Error error);
   Script Read(StepPtr open);
   // With no `open`, the step is released unread.
@@ -90,11 +98,12 @@ class Consumer final : public RankProcess {
   // Whether this consumer, or an earlier process of it, may have done with the step, or was told
   // that it is lost.
   bool MayHaveReleased(Step step);
+  [[nodiscard]] bool MayBeRetired() const;
 
   std::size_t group_;
   bool uses_next_;
   Step told_lost_from_ = kMaxStep;
-  bool ended_ = false;  // It has been told that the stream has.
+  bool ended_ = false;  // It has been told that the stream has, or that it is retired.
 };
 
 }  // namespace sluice::sim
