@@ -2,7 +2,7 @@
 #include "sluice/client.h"
 
 #include "client/handles.h"
-#include "core/declaration.h"
+#include "protocol/declaration.h"
 
 namespace sluice {
 namespace client {

@@ -4,8 +4,8 @@
 
 #include "base/codec.h"
 #include "base/text.h"
-#include "core/declaration.h"
 #include "geometry/box.h"
+#include "protocol/declaration.h"
 
 namespace sluice::client {
 namespace {

@@ -7,7 +7,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "core/steps/views.h"
+#include "protocol/plan.h"
 #include "transfer/transfer.h"
 
 namespace sluice::client {

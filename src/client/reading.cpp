@@ -6,7 +6,6 @@
 #include "base/codec.h"
 #include "base/era.h"
 #include "client/session.h"
-#include "core/steps/verdicts.h"
 #include "geometry/box.h"
 
 namespace sluice::client {

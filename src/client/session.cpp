@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "core/declaration.h"
+#include "protocol/declaration.h"
 
 namespace sluice::client {
 namespace {

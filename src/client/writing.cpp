@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "client/session.h"
-#include "core/declaration.h"
+#include "protocol/declaration.h"
 
 namespace sluice::client {
 namespace {

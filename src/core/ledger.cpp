@@ -4,19 +4,19 @@
 
 #include "core/admission/admission.h"
 #include "core/budget/metadata.h"
-#include "core/declaration.h"
 #include "core/membership/membership.h"
 #include "core/membership/salvage.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/streams.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {
 
 // Covers the encodings of State and of Batch. A snapshot's first byte.
-constexpr std::byte kLedgerFormat{1};
+constexpr std::byte kLedgerFormat{2};
 
 Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& command) {
   return std::visit(

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "core/budget/metadata.h"
-#include "core/declaration.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {

@@ -12,10 +12,10 @@
 
 #include "base/codec.h"
 #include "base/era.h"
-#include "core/commands.h"
 #include "core/membership/node.h"
 #include "core/steps/buffer.h"
 #include "core/streams/stream.h"
+#include "protocol/commands.h"
 
 namespace sluice::core {
 

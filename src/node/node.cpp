@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/ledger.h"
+#include "core/steps/views.h"
 #include "node/gateway/control_port.h"
 #include "node/leader/leader.h"
 #include "node/replication/enrolment.h"

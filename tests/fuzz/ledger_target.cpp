@@ -3,6 +3,7 @@
 #include "core/ledger.h"
 #include "core/membership/membership.h"
 #include "core/steps/verdicts.h"
+#include "core/steps/views.h"
 #include "fuzz/target.h"
 #include "wire/control_messages.h"
 #include "wire/status_json.h"

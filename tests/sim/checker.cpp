@@ -4,9 +4,9 @@
 
 #include <ranges>
 
-#include "core/declaration.h"
 #include "core/ledger.h"
 #include "core/membership/membership.h"
+#include "protocol/declaration.h"
 #include "sim/dataset.h"
 #include "store/store.h"
 

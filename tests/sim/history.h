@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/era.h"
-#include "core/commands.h"
+#include "protocol/commands.h"
 #include "sim/plan.h"
 
 namespace sluice::sim {

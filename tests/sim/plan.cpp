@@ -3,8 +3,8 @@
 #include <fmt/chrono.h>
 
 #include "core/admission/room.h"
-#include "core/declaration.h"
 #include "core/membership/membership.h"
+#include "protocol/declaration.h"
 #include "sim/dataset.h"
 #include "store/store.h"
 

@@ -2,11 +2,11 @@
 
 #include "base/text.h"
 #include "core/budget/metadata.h"
-#include "core/declaration.h"
 #include "core/steps/buffers.h"
 #include "core/steps/pools.h"
 #include "core/streams/order.h"
 #include "core/streams/streams.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {

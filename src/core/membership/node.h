@@ -1,7 +1,7 @@
 // The ledger's record of one node.
 #pragma once
 
-#include "core/commands.h"
+#include "protocol/commands.h"
 
 namespace sluice::core {
 

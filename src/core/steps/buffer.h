@@ -12,9 +12,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/codec.h"
-#include "core/commands.h"
 #include "core/sets.h"
 #include "core/steps/placements.h"
+#include "core/steps/tiling.h"
+#include "protocol/commands.h"
 
 namespace sluice::core {
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "core/budget/metadata.h"
-#include "core/declaration.h"
 #include "core/membership/salvage.h"
 #include "core/steps/pools.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {

@@ -5,12 +5,12 @@
 #include "core/admission/room.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
-#include "core/declaration.h"
 #include "core/membership/membership.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/pools.h"
 #include "core/steps/verdicts.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {

@@ -3,10 +3,10 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/declaration.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 

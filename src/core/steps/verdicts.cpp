@@ -5,7 +5,7 @@
 
 #include "base/text.h"
 #include "core/admission/admission.h"
-#include "core/declaration.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {
@@ -108,13 +108,6 @@ Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
   const Step first = std::ranges::min(since, {}, &Rewind::first).first;
   if (step && *step < first) return {};
   return Fail(Rewound(name, first));
-}
-
-Error Rewound(const std::string& name, Step first) {
-  return {Code::kRewound,
-          fmt::format("stream {} was rewound to step {}, and a new attempt has begun", Quoted(name),
-                      first),
-          first};
 }
 
 Status CheckResumed(const std::string& name, const Stream& stream) {

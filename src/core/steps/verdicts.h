@@ -10,7 +10,6 @@ namespace sluice::core {
 // and one from before a salvage.
 [[nodiscard]] Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
                                 std::optional<Step> step = std::nullopt);
-[[nodiscard]] Error Rewound(const std::string& name, Step first);
 // Refuses a stream that has not been rewound since the ledger was salvaged.
 [[nodiscard]] Status CheckResumed(const std::string& name, const Stream& stream);
 // Whether the step went with a salvaged ledger, if there was such a step.

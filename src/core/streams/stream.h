@@ -7,9 +7,9 @@
 #include <utility>
 #include <vector>
 
-#include "core/commands.h"
 #include "core/sets.h"
 #include "core/steps/buffer.h"
+#include "protocol/commands.h"
 
 namespace sluice::core {
 

@@ -1,7 +1,7 @@
 // The ends of a stream, and of its steps.
-#include "core/declaration.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 

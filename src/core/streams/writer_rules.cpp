@@ -4,8 +4,8 @@
 
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
-#include "core/declaration.h"
 #include "core/rules.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {

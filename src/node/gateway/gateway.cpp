@@ -4,6 +4,7 @@
 
 #include "core/admission/admission.h"
 #include "core/steps/verdicts.h"
+#include "core/steps/views.h"
 
 namespace sluice::node {
 namespace {

@@ -1,10 +1,10 @@
 // The simulator's cluster, ranks and checker, with the faults left to the test.
 #pragma once
-
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
 #include "core/ledger.h"
+#include "core/steps/views.h"
 #include "sim/checker.h"
 #include "sim/workload.h"
 

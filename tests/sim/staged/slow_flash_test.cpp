@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/admission/room.h"
+#include "core/steps/views.h"
 #include "sim/staged/rig.h"
 #include "store/store.h"
 

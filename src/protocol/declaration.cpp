@@ -1,4 +1,4 @@
-#include "core/declaration.h"
+#include "protocol/declaration.h"
 
 #include <algorithm>
 #include <set>

@@ -1,0 +1,42 @@
+// Commands about one buffer, from nodes and the leader.
+#pragma once
+
+#include <variant>
+
+#include "base/striping.h"
+#include "protocol/terms.h"
+
+namespace sluice::core {
+
+// Does nothing if the buffer has made progress since the leader looked.
+struct Expire {
+  std::uint64_t progress = 0;
+};
+struct EndPins {
+  SessionId session{};
+};
+struct StartSpill {};
+// All of the node's `bytes` of the buffer are on its flash.
+struct Spilled {
+  Receipt node;
+  std::uint64_t bytes = 0;
+};
+// The node has stored a copy of a misplaced fragment, and takes it over.
+struct Adopt {
+  Receipt node;
+  PutId put{};
+  std::uint32_t fragment = 0;
+  std::uint64_t map_version = 0;  // Once refused, the node drops its copy: no repeat may succeed.
+};
+// This attempt can no longer be committed, so its fragments may go.
+struct Fence {
+  PutId put{};
+};
+
+struct BufferCommand {
+  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence>;
+  Generation generation{};
+  Action action;
+};
+
+}  // namespace sluice::core

@@ -1,0 +1,34 @@
+// Commands that declare a step and fill it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/striping.h"
+#include "protocol/layout.h"
+#include "protocol/terms.h"
+
+namespace sluice::core {
+
+// Also wakes an incomplete step. With no declaration, that is all it does.
+struct Declare {
+  Step step = 0;
+  std::optional<Named<Declaration>> declaration;
+};
+
+// Records a stored put. Its acknowledgement is this command's outcome, and nothing else.
+struct Commit {
+  Step step = 0;
+  Rank participant = 0;
+  bool seal = false;
+  Generation generation{};
+  std::optional<Named<Layout>> layout;  // None for an empty put.
+  Digest contents;
+  std::optional<Placement> placement;  // None if it only repeats an earlier put.
+  std::vector<Receipt> receipts;
+  LogIndex as_of = kWhenApplied;  // From before the attempt began.
+  // The low half of its declaration's digest, for when the step is no longer there to compare with.
+  std::uint64_t declared = 0;
+};
+
+}  // namespace sluice::core

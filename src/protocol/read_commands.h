@@ -1,0 +1,34 @@
+// Commands with which consumers hold and release steps.
+#pragma once
+
+#include "protocol/terms.h"
+
+namespace sluice::core {
+
+// A call that moves between gateways pins again under a higher `attempt`, so that the gateway it
+// left cannot take the new pin away.
+struct Pin {
+  Step step = 0;
+  Consumer consumer;
+  Token token{};
+  std::uint32_t attempt = 0;
+  SessionId session{};
+  LogIndex as_of = kWhenApplied;  // Does nothing if the consumer has unpinned the step since.
+};
+struct Unpin {
+  Pin pin;
+};
+// Ends the pins of an open that failed. Its caller may not know which step they are on.
+struct WithdrawPins {
+  Consumer consumer;
+  Token token{};
+};
+
+struct Release {
+  Step step = 0;
+  Consumer consumer;
+  bool saw_incomplete = false;  // Gives the step up even if it has begun to fill again since.
+  LogIndex as_of = kWhenApplied;
+};
+
+}  // namespace sluice::core

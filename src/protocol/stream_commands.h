@@ -1,0 +1,37 @@
+// Commands that end or restart a stream, or a part of it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/terms.h"
+
+namespace sluice::core {
+
+struct CloseStream {
+  LogIndex as_of = kWhenApplied;
+};
+struct Abort {
+  Step step = 0;
+  LogIndex as_of = kWhenApplied;
+};
+
+// One consumer, or with no rank its whole group.
+struct Retiree {
+  std::string group;
+  std::optional<Rank> rank;
+  auto operator<=>(const Retiree&) const = default;
+};
+struct Retire {
+  Retiree who;
+  LogIndex as_of = kWhenApplied;  // A step declared by then must name the retiree.
+};
+struct Rewind {
+  Step first = 0;
+  Token token{};
+};
+
+// What a caller from before a rewind is told.
+[[nodiscard]] Error Rewound(const std::string& name, Step first);
+
+}  // namespace sluice::core

@@ -1,0 +1,33 @@
+// What commands of every kind are made of.
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string>
+
+#include "base/basics.h"
+#include "base/checksum.h"
+#include "sluice/model.h"
+
+namespace sluice::core {
+
+// The start of the ledger's era, plus the times that a stream has been rewound in it.
+using Epoch = std::uint64_t;
+
+// The last entry that a command's sender knew of. The command spares whatever began after it.
+inline constexpr LogIndex kWhenApplied = std::numeric_limits<LogIndex>::max();
+
+// A repeated value goes by its digest. The body comes along until the ledger is known to have it.
+template <class T>
+struct Named {
+  Digest digest;
+  std::optional<T> body{};
+};
+
+struct Consumer {
+  std::string group;
+  Rank rank = 0;
+  auto operator<=>(const Consumer&) const = default;
+};
+
+}  // namespace sluice::core

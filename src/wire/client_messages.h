@@ -1,0 +1,49 @@
+// Between a client and its gateway, which may be any node.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "protocol/commands.h"
+#include "sluice/cluster_status.h"
+#include "wire/put_messages.h"
+#include "wire/read_messages.h"
+
+namespace sluice::wire {
+
+// Renews the session's lease.
+struct Ping {
+  SessionId session{};
+  // Writers that are inside a put of a step, and so are not late for it or for later ones.
+  std::vector<std::pair<Token, Step>> putting;
+};
+struct Pong {
+  bool healthy = false;  // In touch with the leader.
+  Timeout slack{};       // How much longer than usual a healthy node may be silent.
+  bool busy = false;     // A new client would be served better by another node.
+};
+
+// Has the id of the request that the client no longer wants. No reply.
+struct Cancel {};
+
+// Answered by a ClusterStatus.
+struct Survey {};
+
+struct Request {
+  // The ledger's own commands are answered by a core::Outcome.
+  using What = std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey,
+                            core::Barrier, core::Drain, core::Remove, Disown>;
+  std::uint64_t id = 0;
+  Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
+  What what;
+};
+
+// A changed ClusterMap is sent, with id 0, ahead of any reply that could depend on it.
+struct Reply {
+  using What = std::variant<Pong, Error, core::Outcome, Grant, Opened, core::Plan, ClusterStatus,
+                            ClusterMap>;
+  std::uint64_t id = 0;
+  What what;
+};
+
+}  // namespace sluice::wire

@@ -1,0 +1,45 @@
+// How nodes tell each other that they are alive, and how they are.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/terms.h"
+#include "sluice/cluster_status.h"
+
+namespace sluice::wire {
+
+struct Heartbeat {
+  NodeId node = kNoNode;
+  Incarnation incarnation{};
+  std::uint64_t seat = 0;
+  // The term and serial of the newest Pulse heard, since heartbeats may overtake each other.
+  std::pair<std::uint64_t, std::uint64_t> pulse;
+  // Since the last one:
+  std::vector<SessionId> sessions;
+  std::vector<std::pair<Token, Step>> putting;
+  std::vector<Generation> receiving;
+};
+
+// From the leader, to a node whose heartbeats have stopped. It sends one straight back.
+struct Summons {};
+
+// A gateway's survey of the cluster.
+struct Probe {
+  NodeId asker = kNoNode;
+  std::uint64_t survey = 0;
+  bool relayed =
+      false;  // It goes by way of the leader and down the tree, and Reports the other way.
+};
+struct Report {
+  Probe probe;
+  NodeId node = kNoNode;
+  Incarnation incarnation{};
+  std::uint64_t seat = 0;
+  bool sound = false;  // It holds all that it should, and knows of nothing that should move.
+  NodeUsage usage;
+  std::string awaiting;
+  std::vector<std::pair<NodeId, std::uint64_t>> voters;  // With their seats. From the leader only.
+};
+
+}  // namespace sluice::wire

@@ -1,0 +1,44 @@
+// What a producer asks of its gateway, besides commands to the ledger.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/put_commands.h"
+
+namespace sluice::wire {
+
+// A whole tiny put, whose layout the ledger has seen. The gateway may store and commit it.
+struct Parcel {
+  bool seal = false;
+  Digest layout;
+  Digest contents;
+  Bytes bytes;
+};
+
+// Waits for a step's room. Answered by a Grant.
+struct Begin {
+  std::string stream;
+  core::Epoch epoch = 0;
+  core::Declare declare;
+  Rank participant = 0;
+  std::optional<Parcel> parcel{};
+};
+struct Grant {
+  bool needs_body = false;  // As in core::Outcome.
+  // The participant can add nothing. Only a repeat can succeed, so no bytes need be sent.
+  bool repeat_only = false;
+  Generation generation{};
+  LogIndex index = 0;
+  std::optional<Declaration> declaration{};  // If the request had none.
+  bool committed = false;                    // The parcel is: this is the put's acknowledgement.
+};
+
+// An attempt will never be committed. Left to linger, its fragments would take the room that was
+// reserved for the next attempt. Answered by a core::Outcome.
+struct Disown {
+  Generation generation{};
+  PutId put{};
+};
+
+}  // namespace sluice::wire

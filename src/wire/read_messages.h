@@ -1,0 +1,44 @@
+// What a consumer asks of its gateway, besides commands to the ledger.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/plan.h"
+#include "protocol/read_commands.h"
+
+namespace sluice::wire {
+
+// Pins a step and waits until it is complete. Answered by Opened.
+struct Open {
+  std::string stream;
+  core::Epoch epoch = 0;
+  core::Pin pin;
+  // If set, the step is not the pin's but the consumer's oldest unreleased one, apart from these.
+  std::optional<std::set<Step>> next_after;
+  // Already reported: each is worth another fill timeout's wait, unless it has been given up.
+  std::set<Step> known_incomplete;
+  Digest known_declaration;
+  core::Layout expected{};     // What the consumer will probably get, under that declaration.
+  bool knows_of_loss = false;  // It has been told of the steps that a salvage lost.
+};
+struct Opened {
+  Step step = 0;
+  LogIndex index = 0;
+  core::Named<Declaration> declaration;
+  std::optional<core::Plan> plan{};  // For the expected boxes.
+};
+
+// Asks where boxes of an open step are. Answered by a core::Plan.
+struct Locate {
+  std::string stream;
+  core::Epoch epoch = 0;
+  core::Pin pin;
+  LogIndex index = 0;  // A replica that lagged behind this would pass a put off as a hole.
+  core::Layout wanted;
+  std::vector<Digest> past_layouts{};  // Of an earlier plan that covered `wanted`.
+};
+
+}  // namespace sluice::wire

@@ -1,0 +1,58 @@
+// How nodes find the leader, and how commands and entries travel between them.
+#pragma once
+
+#include <set>
+
+#include "protocol/node_commands.h"
+
+namespace sluice::wire {
+
+struct Consensus {
+  Bytes message;
+};
+
+// The leader's sign of life, passed down the feed.
+struct Pulse {
+  std::uint64_t term = 0;
+  std::uint64_t serial = 0;
+  NodeId leader = kNoNode;
+  Address address;
+  LogIndex index = 0;       // The leader's.
+  LogIndex sent = 0;        // The last entry that went ahead of this to the same subscriber.
+  std::uint64_t route = 0;  // Changes with the way from its sender to the leader.
+};
+// From a node that knows of no leader. Answered by a Pulse, if there is one.
+struct Seek {
+  core::NodeInfo node;
+  std::uint64_t seat = 0;
+  bool blank = false;            // It has nothing of any earlier cluster.
+  std::set<NodeId> unreached{};  // Answered by Whereabouts.
+};
+// A node that has restarted knows only the addresses in its last snapshot, and needs the others to
+// refound the ledger. The nodes that the cluster file lists have them, since all seek them out.
+struct Whereabouts {
+  NodeId node = 0;
+  Address control;
+};
+
+// Starts or renews a feed of committed entries.
+struct Subscribe {
+  LogIndex applied = 0;
+  bool missed_some = false;
+  bool leaving = false;
+};
+struct Entry {
+  LogIndex index = 0;
+  Bytes entry;
+};
+struct Snapshot {
+  Bytes snapshot;
+};
+
+struct Propose {
+  NodeId node = kNoNode;
+  Token token{};  // The same when a batch is sent again, so that one leader logs it once.
+  Bytes batch;
+};
+
+}  // namespace sluice::wire
