@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "sluice/dims.h"
@@ -76,11 +77,19 @@ struct Box {
   bool operator==(const Box&) const = default;
 };
 
+// The bytes of one element, or none.
+struct FillBytes : std::vector<std::byte> {
+  using vector::vector;
+  FillBytes(std::vector<std::byte> bytes) : vector(std::move(bytes)) {}  // NOLINT(*-explicit-*)
+
+  std::optional<DType> given_as{};  // If known, it must be the array's type: nothing is converted.
+};
+
 struct ArraySpec {
   std::string name;
   DType dtype = DType::kUint8;
   std::vector<std::uint64_t> shape;
-  std::vector<std::byte> fill{};    // One element that holes read as. Empty: a hole is an error.
+  FillBytes fill{};                 // One element that holes read as. Empty: a hole is an error.
   std::vector<std::string> dims{};  // A name for each axis, or none.
   std::string units{};
   bool operator==(const ArraySpec&) const = default;
@@ -88,10 +97,11 @@ struct ArraySpec {
 
 // The bytes of `value`, for ArraySpec::fill.
 template <class T>
-std::vector<std::byte> FillValue(T value) {
-  std::vector<std::byte> bytes(sizeof value);
-  std::memcpy(bytes.data(), &value, sizeof value);
-  return bytes;
+FillBytes FillValue(T value) {
+  FillBytes fill(sizeof value);
+  std::memcpy(fill.data(), &value, sizeof value);
+  fill.given_as = DTypeOf<T>();
+  return fill;
 }
 
 struct ConsumerGroup {

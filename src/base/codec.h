@@ -58,6 +58,12 @@ concept FixedArray = requires(T items) {
   items.fill(items[0]);
 };
 
+// A class with an encoding of its own, which goes as a byte string.
+template <class T>
+concept SelfPacking = requires(const T value) {
+  T::Unpack(value.Packed());
+};
+
 inline constexpr std::size_t kMaxVarintBytes = 10;
 inline constexpr std::uint64_t kTopBits = 0x8080808080808080;
 
@@ -117,6 +123,8 @@ class Writer {
     } else if constexpr (ByteString<T>) {
       Varint(value.size());
       Append(std::as_bytes(std::span(value)));
+    } else if constexpr (SelfPacking<T>) {
+      Put(value.Packed());
     } else if constexpr (Hashed<T>) {
       PutByKey(value);
     } else if constexpr (Collection<T> || FixedArray<T>) {
@@ -243,6 +251,10 @@ class Reader {
       const ByteView bytes = View();
       const auto* first = reinterpret_cast<const typename T::value_type*>(bytes.data());
       value.assign(first, first + bytes.size());
+    } else if constexpr (SelfPacking<T>) {
+      std::optional<T> unpacked = T::Unpack(View());
+      ok_ = ok_ && unpacked;
+      if (unpacked) value = std::move(*unpacked);
     } else if constexpr (std::is_same_v<T, Dims>) {
       value.resize(Length());
       for (std::uint64_t& item : value) item = Varint();

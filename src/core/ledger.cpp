@@ -119,6 +119,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
   }
   Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
   outcome.needs_body = context.needs_body;
+  outcome.to_check = context.to_check;
   outcome.epoch = entry->second.epoch();
   // A stream whose only open was withdrawn is kept, to refuse that open if it comes late.
   if (added && entry->second.Unused() && entry->second.opens_from == 0) {

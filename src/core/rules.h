@@ -10,7 +10,8 @@ struct StreamContext {
   State& state;
   const std::string& name;
   Stream& stream;
-  bool needs_body = false;  // Set, with success returned, when a digest is unknown.
+  bool needs_body = false;           // Set, with success returned, when a digest is unknown.
+  std::optional<Digest> to_check{};  // Likewise, when index lists must be checked first.
 
   // Wakes whoever waits on the stream, and has admission look again.
   void Changed() {

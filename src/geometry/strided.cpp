@@ -76,17 +76,51 @@ struct Streaming : Scattering {
 };
 #endif
 
+// Some of an axis, borrowed. Offsets count from its first index.
+struct Line {
+  std::uint64_t count = 0;
+  std::int64_t stride = 0;
+  const std::int64_t* picks = nullptr;
+};
+
+Line LineOf(const Axis& axis, std::uint64_t from, std::uint64_t most) {
+  return {std::min(axis.count - from, most), axis.stride,
+          axis.picks.empty() ? nullptr : &axis.picks.values()[from]};
+}
+
+std::int64_t Along(const Line& line, std::uint64_t index) {
+  return line.stride * (line.picks != nullptr ? line.picks[index] - line.picks[0]
+                                              : static_cast<std::int64_t>(index));
+}
+
 std::int64_t Along(const Axis& axis, std::uint64_t index) {
-  return static_cast<std::int64_t>(index) * axis.stride;
+  return Along(LineOf(axis, 0, axis.count), index);
+}
+
+// Whole runs at the picks of each row.
+template <class Way, class Run>
+void MovePicks(Run run, typename Way::Spread* strided, Line rows, Line columns,
+               typename Way::Packed* packed) {
+  const std::int64_t origin = columns.picks[0];
+  for (std::uint64_t row = 0; row < rows.count; ++row) {
+    auto* strided_row = strided + Along(rows, row);
+#pragma GCC unroll 4
+    for (const std::int64_t pick : std::span(columns.picks, columns.count)) {
+      Way::Move(strided_row + (pick - origin) * columns.stride, packed, run);
+      packed += run;
+    }
+  }
 }
 
 // Whole runs along two axes. A `Run` that is a constant turns each memcpy into one instruction.
 template <class Way, class Run>
-void MoveRuns(Run run, typename Way::Spread* strided, Axis rows, Axis columns,
+void MoveRuns(Run run, typename Way::Spread* strided, Line rows, Line columns,
               typename Way::Packed* packed) {
+  if (columns.picks != nullptr) return MovePicks<Way>(run, strided, rows, columns, packed);
   // In a transposed view, neighbouring rows share cache lines: use each line while it is there.
   constexpr std::uint64_t kTile = 16;
-  const bool transposed = rows.count > 1 && std::abs(rows.stride) < std::abs(columns.stride);
+  const bool transposed =
+      rows.count > 1 && rows.picks == nullptr && std::abs(rows.stride) < std::abs(columns.stride);
   const std::uint64_t tile_rows = transposed ? kTile : rows.count;
   const std::uint64_t tile_columns = transposed ? kTile : columns.count;
   for (std::uint64_t top = 0; top < rows.count; top += tile_rows) {
@@ -97,7 +131,8 @@ void MoveRuns(Run run, typename Way::Spread* strided, Axis rows, Axis columns,
         auto* strided_row = strided + Along(rows, row);
         auto* packed_row = packed + row * columns.count * run;
         for (std::uint64_t column = left; column < right; ++column) {
-          Way::Move(strided_row + Along(columns, column), packed_row + column * run, run);
+          Way::Move(strided_row + static_cast<std::int64_t>(column) * columns.stride,
+                    packed_row + column * run, run);
         }
       }
     }
@@ -106,8 +141,8 @@ void MoveRuns(Run run, typename Way::Spread* strided, Axis rows, Axis columns,
 
 // The offsets of a plane's runs, in order.
 struct RunWalk {
-  Axis rows;
-  Axis columns;
+  Line rows;
+  Line columns;
   std::uint64_t row = 0;
   std::uint64_t column = 0;
 
@@ -124,7 +159,7 @@ struct RunWalk {
 // Runs of a few cache lines, such as a tile's rows between their halos, end before the processor
 // sees a stream in them. So each is fetched well before it is moved.
 template <class Way>
-void MoveShortRuns(std::size_t run, typename Way::Spread* strided, Axis rows, Axis columns,
+void MoveShortRuns(std::size_t run, typename Way::Spread* strided, Line rows, Line columns,
                    typename Way::Packed* packed) {
   const std::uint64_t lead = kPrefetchBytes / run;
   const std::uint64_t runs = rows.count * columns.count;
@@ -137,7 +172,7 @@ void MoveShortRuns(std::size_t run, typename Way::Spread* strided, Axis rows, Ax
 }
 
 template <class Way>
-void MovePlane(std::size_t run, typename Way::Spread* strided, Axis rows, Axis columns,
+void MovePlane(std::size_t run, typename Way::Spread* strided, Line rows, Line columns,
                typename Way::Packed* packed) {
   if (run >= kCacheLineBytes && run <= kPrefetchBytes / 4) {
     return MoveShortRuns<Way>(run, strided, rows, columns, packed);
@@ -171,15 +206,14 @@ std::size_t MoveSome(typename Way::Spread* base, const Strided& pattern, std::ui
     Way::Move(strided, packed, part);
     return part;
   }
-  Axis columns = pattern.axes.back();
-  Axis rows{.count = 1};
-  const std::uint64_t column = position / run % columns.count;
-  const std::uint64_t row_bytes = run * columns.count;
-  if (column != 0 || bytes < row_bytes || pattern.axes.size() == 1) {
-    columns.count = std::min(columns.count - column, bytes / run);
-  } else {
-    rows = pattern.axes[pattern.axes.size() - 2];
-    rows.count = std::min(rows.count - position / row_bytes % rows.count, bytes / row_bytes);
+  const Axis& last = pattern.axes.back();
+  const std::uint64_t column = position / run % last.count;
+  const std::uint64_t row_bytes = run * last.count;
+  const Line columns = LineOf(last, column, bytes / run);
+  Line rows{.count = 1};
+  if (columns.count == last.count && pattern.axes.size() > 1) {
+    const Axis& outer = pattern.axes[pattern.axes.size() - 2];
+    rows = LineOf(outer, position / row_bytes % outer.count, bytes / row_bytes);
   }
   MovePlane<Way>(run, strided, rows, columns, packed);
   return rows.count * columns.count * run;
@@ -205,8 +239,11 @@ bool Ascends(const Strided& pattern) {
     const Axis& axis = pattern.axes[i];
     if (axis.count == 0 || extent == 0) return false;
     if (axis.count > 1 && axis.stride < extent) return false;
+    const Picks& picks = axis.picks;
+    if (!picks.empty() && (picks.size() != axis.count || !picks.ascends())) return false;
+    const std::uint64_t steps = picks.empty() ? axis.count - 1 : picks.values().back() - picks[0];
     std::int64_t reach = 0;
-    if (__builtin_mul_overflow(axis.count - 1, axis.stride, &reach)) return false;
+    if (__builtin_mul_overflow(steps, axis.stride, &reach)) return false;
     if (__builtin_add_overflow(extent, reach, &extent)) return false;
   }
   return !__builtin_add_overflow(pattern.offset, extent, &extent);
@@ -235,6 +272,20 @@ Strided Strided::Of(std::span<const std::uint64_t> count, std::span<const std::i
   return pattern;
 }
 
+void Strided::Repeat(const Choice& indices, std::int64_t stride) {
+  offset += indices.first * stride;
+  if (indices.count == 1) return;
+  const bool consecutive = indices.picks.empty();
+  if (consecutive && axes.empty() && std::cmp_equal(stride, run_bytes)) {
+    run_bytes *= indices.count;
+  } else if (consecutive && !axes.empty() && axes.front().picks.empty() &&
+             stride == Along(axes.front(), axes.front().count)) {
+    axes.front().count *= indices.count;
+  } else {
+    axes.insert(axes.begin(), {indices.count, stride, indices.picks});
+  }
+}
+
 std::uint64_t Strided::bytes() const {
   std::uint64_t total = run_bytes;
   for (const Axis& axis : axes) total *= axis.count;
@@ -242,7 +293,8 @@ std::uint64_t Strided::bytes() const {
 }
 
 bool Strided::Within(std::uint64_t from, std::uint64_t to, std::uint64_t limit) const {
-  if (axes.size() > kMaxAxes || !Ascends(*this) || from > to || to > bytes()) return false;
+  // One more axis than an array has may run through several arrays.
+  if (axes.size() > kMaxAxes + 1 || !Ascends(*this) || from > to || to > bytes()) return false;
   return from == to || (OffsetOf(from) >= 0 && std::cmp_less(OffsetOf(to - 1), limit));
 }
 
@@ -267,11 +319,39 @@ std::uint64_t Strided::PositionsBefore(std::int64_t limit) const {
     if (axis.count == 1) continue;
     inner_bytes /= axis.count;
     const auto stride = static_cast<std::uint64_t>(axis.stride);
-    const std::uint64_t whole = std::min(ahead / stride, axis.count - 1);
+    std::uint64_t whole = std::min(ahead / stride, axis.count - 1);
+    if (const Picks& picks = axis.picks; !picks.empty()) {
+      const std::uint64_t steps = std::min<std::uint64_t>(ahead / stride, picks.values().back());
+      whole = picks.CountBelow(picks[0] + static_cast<std::int64_t>(steps) + 1) - 1;
+    }
     before += whole * inner_bytes;
-    ahead -= whole * stride;
+    ahead -= Along(axis, whole);
   }
   return before + std::min(ahead, run_bytes);
+}
+
+void Narrow(Strided pattern, std::uint64_t from, std::uint64_t to, const VisitPart& visit) {
+  const auto has_picks = [](const Axis& axis) { return !axis.picks.empty(); };
+  while (std::ranges::any_of(pattern.axes, has_picks)) {
+    Axis& outer = pattern.axes.front();
+    const std::uint64_t inner_bytes = pattern.bytes() / outer.count;
+    const std::uint64_t first = from / inner_bytes;
+    const std::uint64_t count = (to - 1) / inner_bytes + 1 - first;
+    if (count == 2 && std::any_of(pattern.axes.begin() + 1, pattern.axes.end(), has_picks)) {
+      // The end of one row and the start of the next may be little of either.
+      Narrow(pattern, from, (first + 1) * inner_bytes, visit);
+      from = (first + 1) * inner_bytes;
+      continue;
+    }
+    pattern.offset += Along(outer, first);
+    from -= first * inner_bytes;
+    to -= first * inner_bytes;
+    outer.count = count;
+    if (has_picks(outer)) outer.picks = outer.picks.Slice(first, count);
+    if (count > 1) break;
+    pattern.axes.erase(pattern.axes.begin());
+  }
+  visit(std::move(pattern), from, to);
 }
 
 void Gather(const std::byte* base, const Strided& pattern, std::uint64_t from, ByteSpan out) {

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <span>
 
 #include <boost/container/small_vector.hpp>
 
 #include "base/basics.h"
+#include "geometry/picks.h"
 #include "sluice/model.h"
 
 namespace sluice::geometry {
@@ -18,6 +20,7 @@ struct Strided {
   struct Axis {
     std::uint64_t count = 0;
     std::int64_t stride = 0;
+    Picks picks{};  // If there are any, `count` of them: i stands for picks[i] - picks[0].
   };
   std::int64_t offset = 0;
   std::uint64_t run_bytes = 0;
@@ -27,6 +30,8 @@ struct Strided {
   // `count` elements along each axis, `strides` apart (empty: packed), in the fewest, longest runs.
   static Strided Of(std::span<const std::uint64_t> count, std::span<const std::int64_t> strides,
                     std::size_t element_bytes);
+  // Repeats the pattern at each chosen index of a new outermost axis.
+  void Repeat(const Choice& indices, std::int64_t stride);
 
   [[nodiscard]] std::uint64_t bytes() const;
   // For a pattern from a peer: whether it is well formed, its offsets ascend, and positions
@@ -40,6 +45,11 @@ struct Strided {
   // How many positions lie before `limit`. Offsets must ascend.
   [[nodiscard]] std::uint64_t PositionsBefore(std::int64_t limit) const;
 };
+
+// Visits patterns that together have just positions [from, to) of this one, and hardly more picks
+// than those take. Each comes with the positions that are meant.
+using VisitPart = std::function<void(Strided part, std::uint64_t from, std::uint64_t to)>;
+void Narrow(Strided pattern, std::uint64_t from, std::uint64_t to, const VisitPart& visit);
 
 // Copy between the positions that start at `from`, counted from `base`, and packed bytes.
 void Gather(const std::byte* base, const Strided& pattern, std::uint64_t from, ByteSpan out);

@@ -51,6 +51,8 @@ struct Outcome {
   bool needs_body = false;  // A digest was unknown. Nothing happened: send it again with its body.
   Epoch epoch = 0;          // The stream's, afterwards.
   LogIndex index = 0;
+  // Nothing happened: the step has index lists, which the commit's sender must check for overlap.
+  std::optional<Digest> to_check{};
 };
 
 }  // namespace sluice::core

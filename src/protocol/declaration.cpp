@@ -28,7 +28,8 @@ Status CheckArray(const ArraySpec& array) {
     if (extent > kMaxArrayBytes / bytes) return fail(Code::kTooLarge, "passes 2^62 bytes");
     bytes *= std::max<std::uint64_t>(extent, 1);
   }
-  if (!array.fill.empty() && array.fill.size() != element_bytes) {
+  if (!array.fill.empty() && (array.fill.size() != element_bytes ||
+                              array.fill.given_as.value_or(array.dtype) != array.dtype)) {
     return fail(Code::kInvalidArgument, "has a fill value of another type");
   }
   if (!array.dims.empty() && array.dims.size() != array.shape.size()) {

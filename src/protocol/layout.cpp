@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "geometry/box.h"
+#include "protocol/listing.h"
 
 namespace sluice::core {
 
@@ -25,6 +26,10 @@ bool Matches(const Layout& layout, const Declaration& declaration) {
   std::uint64_t offset = 0;
   std::uint64_t pieces = 0;
   for (const Patch& patch : layout) {
+    if (ListingOf(patch)) {
+      return &patch == &layout.back() && patch.offset == offset &&
+             !__builtin_add_overflow(offset, patch.array_bytes(), &offset);
+    }
     pieces += patch.arrays;
     if (patch.arrays == 0 || patch.offset != offset || pieces > kMaxPieces ||
         std::uint64_t{patch.first_array} + patch.arrays > declaration.arrays.size()) {
@@ -43,6 +48,7 @@ bool Matches(const Layout& layout, const Declaration& declaration) {
 }
 
 std::string DescribeOverlap(const Patch& a, const Patch& b, const Declaration& declaration) {
+  if (IsListing(a)) return "the arrays that it put against index lists";
   return fmt::format("array {} {}",
                      Quoted(declaration.arrays[std::max(a.first_array, b.first_array)].name),
                      geometry::Describe(geometry::Intersect(a.box, b.box).value_or(a.box)));

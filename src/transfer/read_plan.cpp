@@ -51,15 +51,30 @@ bool FragmentRead::Thin() const {
   constexpr std::size_t kMaxNumberBytes = 10;
   constexpr std::size_t kFixedNumbers = 6;  // Of the request, and again of each part.
   std::size_t numbers = kFixedNumbers;
-  for (const Slice& slice : slices) numbers += kFixedNumbers + 2 * slice.part->source.axes.size();
-  return numbers * kMaxNumberBytes <= wire::kMaxDataHeadBytes;
+  std::size_t picks = 0;
+  for (const Slice& slice : slices) {
+    const geometry::Strided& source = slice.part->source;
+    const std::size_t part_numbers = kFixedNumbers + 3 * source.axes.size();
+    numbers += part_numbers;
+    for (const geometry::Strided::Axis& axis : source.axes) {
+      if (axis.picks.empty()) continue;
+      // Narrowing may make two parts of one, and leaves neither more picks than it has runs.
+      numbers += part_numbers;
+      picks += std::min(2 * axis.count, (slice.to - slice.from) / source.run_bytes + 2);
+    }
+  }
+  constexpr std::size_t kMaxPickBytes = 3;  // Neighbours lie in one fragment.
+  return numbers * kMaxNumberBytes + picks * kMaxPickBytes <= wire::kMaxDataHeadBytes;
 }
 
 std::vector<wire::ReadSelection::Part> FragmentRead::Selection() const {
   std::vector<wire::ReadSelection::Part> parts;
   parts.reserve(slices.size());
+  const geometry::VisitPart add = [&](geometry::Strided part, auto from, auto to) {
+    parts.push_back({std::move(part), from, to});
+  };
   for (const Slice& slice : slices) {
-    parts.push_back({Rebased(slice.part->source, start), slice.from, slice.to});
+    geometry::Narrow(Rebased(slice.part->source, start), slice.from, slice.to, add);
   }
   return parts;
 }

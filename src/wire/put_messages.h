@@ -34,6 +34,16 @@ struct Grant {
   bool committed = false;                    // The parcel is: this is the put's acknowledgement.
 };
 
+// Asks where boxes of a step are, to check its index lists while it fills. Answered by a
+// core::Plan.
+struct Inspect {
+  std::string stream;
+  core::Epoch epoch = 0;
+  Step step = 0;
+  LogIndex index = 0;  // The answer has at least the puts that the step had by then.
+  core::Layout wanted;
+};
+
 // An attempt will never be committed. Left to linger, its fragments would take the room that was
 // reserved for the next attempt. Answered by a core::Outcome.
 struct Disown {

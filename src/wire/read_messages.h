@@ -29,6 +29,8 @@ struct Opened {
   LogIndex index = 0;
   core::Named<Declaration> declaration;
   std::optional<core::Plan> plan{};  // For the expected boxes.
+  // If the step has index lists. Steps with the same one have puts of the same layouts.
+  std::optional<Digest> listed_cut{};
 };
 
 // Asks where boxes of an open step are. Answered by a core::Plan.

@@ -144,6 +144,7 @@ TEST_F(BadInput, MalformedDeclarationsAreRefused) {
            [](Declaration& step) { step.arrays[0].name.clear(); },
            [](Declaration& step) { step.arrays[0].dtype = DType{200}; },
            [](Declaration& step) { step.arrays[0].fill = FillValue(0.0F); },
+           [](Declaration& step) { step.arrays[0].fill = FillValue(std::int64_t{-999}); },
            [](Declaration& step) { step.fill_timeout = 0s; }}) {
     EXPECT_TRUE(FailsWith(Declare(change), Code::kInvalidArgument));
   }

@@ -20,6 +20,10 @@ class Mutator {
       value = static_cast<T>(Near(static_cast<std::uint64_t>(value)));
     } else if constexpr (kIs<T, std::chrono::duration>) {
       value = T(Near(value.count()));
+    } else if constexpr (codec::SelfPacking<T>) {
+      Bytes packed = value.Packed();
+      Change(packed);
+      value = T::Unpack(packed).value_or(T());
     } else if constexpr (codec::Collection<T>) {
       std::vector<typename T::value_type> items(value.begin(), value.end());
       ChangeList(items);

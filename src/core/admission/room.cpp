@@ -108,7 +108,8 @@ std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains,
 }
 
 std::int64_t ReservationFor(const State& state, const Buffer& buffer) {
-  return ReservationFor(state, buffer.expected_bytes, buffer.declaration().participants);
+  return ReservationFor(state, buffer.expected_bytes + buffer.lists.room,
+                        buffer.declaration().participants);
 }
 
 bool RepairIsCramped(const State& state) {

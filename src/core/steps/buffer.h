@@ -62,6 +62,13 @@ struct Buffer {
     boost::unordered_flat_map<Tiling::Slot, std::uint32_t> by_slot;  // indices into `puts`
   };
 
+  // See core/steps/lists.h.
+  struct Lists {
+    Digest layouts;                 // The sum of those of all its puts.
+    std::uint64_t table_bytes = 0;  // They do not count as written.
+    std::uint64_t room = 0;         // For tables, in the reservation.
+  };
+
   Generation generation{};
   std::string stream;
   Step step = 0;
@@ -80,6 +87,7 @@ struct Buffer {
   Placements placements;  // None once it is freed.
   std::uint64_t written_bytes = 0;
   std::uint64_t stored_bytes = 0;
+  Lists lists;
   TilingId tiling = kNoTiling;  // Has the layout of each put, and perhaps others.
   boost::container::flat_map<NodeId, Share> shares;
   std::set<PutId> fenced;

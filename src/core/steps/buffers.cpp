@@ -72,6 +72,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   buffer.lookups->declaration = interned.value;
   UseNewestTiling(state, buffer);
   buffer.expected_bytes = ExpectedBytes(buffer.declaration());
+  buffer.lists.room = std::min(stream.table_bytes, buffer.expected_bytes);
   buffer.sealed.members.resize(buffer.declaration().participants);
   for (const ConsumerGroup& group : buffer.declaration().consumers) {
     buffer.groups.emplace_back().released.members.resize(group.ranks);

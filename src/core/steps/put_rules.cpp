@@ -8,9 +8,11 @@
 #include "core/membership/membership.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
+#include "core/steps/lists.h"
 #include "core/steps/pools.h"
 #include "core/steps/verdicts.h"
 #include "protocol/declaration.h"
+#include "protocol/listing.h"
 
 namespace sluice::core {
 namespace {
@@ -34,7 +36,8 @@ void Wake(State& state, Buffer& buffer) {
 
 Status CheckEverFits(StreamContext& context, Step step, const Declaration& declaration) {
   const State& state = context.state;
-  const std::uint64_t bytes = ExpectedBytes(declaration);
+  const std::uint64_t declared = ExpectedBytes(declaration);
+  const std::uint64_t bytes = declared + std::min(context.stream.table_bytes, declared);
   const std::int64_t need = ReservationFor(state, bytes, declaration.participants);
   const std::int64_t total = TotalRoom(state);
   // With nodes down, stripes are narrower and the need is overstated.
@@ -227,6 +230,10 @@ bool Suits(const State& state, const Buffer& buffer, const Digest& digest, const
          Matches(layout, buffer.declaration());
 }
 
+bool Completes(const Buffer& buffer, const Commit& commit) {
+  return commit.seal && buffer.sealed.absent() == 1 && !buffer.sealed.Has(commit.participant);
+}
+
 Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Boxes boxes) {
   State& state = context.state;
   if (!boxes.tile) {
@@ -238,7 +245,13 @@ Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Boxes boxe
     return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", buffer.Name());
   }
   const std::uint64_t bytes = boxes.tile ? boxes.tile->bytes : BytesOf(*boxes.layout);
-  if (bytes > buffer.expected_bytes - buffer.written_bytes) {
+  const std::uint64_t table = boxes.tile ? boxes.tile->table_bytes : TableBytesOf(*boxes.layout);
+  const bool too_much = bytes - table > buffer.expected_bytes - buffer.written_bytes;
+  if (too_much || Completes(buffer, commit)) {
+    context.to_check = UncheckedCut(context.stream, buffer, commit, table);
+    if (context.to_check) return {};
+  }
+  if (too_much) {
     // An overlap is the likelier cause, and says more.
     const Result<Fit> fit = FitOf(buffer, commit.participant, boxes);
     if (!fit) return Fail(fit.error());
@@ -250,6 +263,7 @@ Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Boxes boxe
   }
   return MakeRoom(context, buffer, commit, std::move(boxes)).map([&](Tiling::Slot slot) {
     RecordPut(state, buffer, {commit.participant, slot, commit.contents}, *commit.placement);
+    NoteLists(state, buffer, commit.layout->digest, table);
   });
 }
 
@@ -333,7 +347,10 @@ Status Apply(StreamContext& context, Commit& commit) {
   if (!*repeat) {
     Status added = AddPut(context, buffer, commit, {tile});
     if (!added || context.needs_body) return added;
+  } else if (Completes(buffer, commit)) {
+    context.to_check = UncheckedCut(context.stream, buffer, commit, std::nullopt);
   }
+  if (context.to_check) return {};
   Wake(state, buffer);
   if (commit.seal) {
     buffer.sealed.Add(commit.participant);
@@ -341,6 +358,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   }
   if (!buffer.complete()) return {};
   buffer.fenced.clear();
+  RememberCut(context.stream, buffer);
   state.Reckon(buffer);
   state.Touch(buffer);
   FreeIfReleased(state, buffer);

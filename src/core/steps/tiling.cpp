@@ -4,6 +4,8 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "protocol/listing.h"
+
 namespace sluice::core {
 namespace {
 
@@ -32,16 +34,18 @@ Tiling::Slot Tiling::Add(const Digest& digest, std::shared_ptr<const Layout> lay
                          std::uint64_t metadata_bytes) {
   const auto slot = static_cast<Slot>(layouts_.size());
   for (std::uint32_t patch = 0; patch < layout->size(); ++patch) {
+    if (IsListing((*layout)[patch])) continue;
     const Ranges ranges = RangesOf((*layout)[patch], axes_);
     index_.Add({ranges.data(), ranges.size()});
     entries_.push_back({slot, patch});
   }
-  tiles_.emplace(digest, Tile{slot, BytesOf(*layout), metadata_bytes});
+  tiles_.emplace(digest, Tile{slot, BytesOf(*layout), metadata_bytes, TableBytesOf(*layout)});
   layouts_.emplace_back(digest, std::move(layout));
   return slot;
 }
 
 void Tiling::ForEachOverlap(const Patch& patch, const Visit& visit) const {
+  if (IsListing(patch)) return;
   const Ranges ranges = RangesOf(patch, axes_);
   index_.ForEachMeeting({ranges.data(), ranges.size()}, [&](std::size_t found) {
     const Entry& entry = entries_[found];

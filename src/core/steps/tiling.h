@@ -25,6 +25,7 @@ class Tiling {
     Slot slot = 0;
     std::uint64_t bytes = 0;
     std::uint64_t metadata_bytes = 0;  // The layout's, and its place's here.
+    std::uint64_t table_bytes = 0;     // Of its listing, if it has one.
   };
   using Visit = std::function<void(Slot slot, const Patch& patch)>;
 

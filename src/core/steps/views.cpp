@@ -4,6 +4,7 @@
 #include "core/admission/room.h"
 #include "core/membership/membership.h"
 #include "core/steps/verdicts.h"
+#include "protocol/listing.h"
 
 namespace sluice::core {
 namespace {
@@ -46,6 +47,17 @@ std::vector<Placement> PlacementsOf(const Buffer& buffer, std::span<const Digest
   return placements;
 }
 
+void AddListings(const Buffer& buffer, Plan& plan) {
+  for (std::uint32_t put = 0; put < buffer.puts.size(); ++put) {
+    const Tiling::Slot slot = buffer.puts[put].slot;
+    const Patch& last = buffer.tiles().LayoutAt(slot)->back();
+    if (!IsListing(last)) continue;
+    plan.matches.push_back({0, static_cast<std::uint32_t>(plan.puts.size()), last});
+    plan.puts.push_back(buffer.placements[put].Copy());
+    plan.layouts.push_back(buffer.tiles().DigestAt(slot));
+  }
+}
+
 }  // namespace
 
 Plan PlanFor(const Buffer& buffer, const Layout& wanted, std::span<const Digest> past_layouts) {
@@ -53,6 +65,10 @@ Plan PlanFor(const Buffer& buffer, const Layout& wanted, std::span<const Digest>
   plan.puts = PlacementsOf(buffer, past_layouts);
   plan.as_before = !plan.puts.empty();
   if (plan.as_before) return plan;
+  if (!wanted.empty() && IsListing(wanted.front())) {
+    AddListings(buffer, plan);
+    return plan;
+  }
 
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> listed;
   for (std::uint32_t index = 0; index < wanted.size(); ++index) {

@@ -28,6 +28,7 @@ struct Predecessor {
 };
 
 constexpr std::size_t kMaxGroupsNoted = 256;
+constexpr std::size_t kMostCheckedCuts = 16;
 
 // What a stream lost when the ledger was salvaged: every step that had not been freed.
 struct Loss {
@@ -74,6 +75,10 @@ struct Stream {
   Epoch era = 0;
   std::vector<Rewind> rewinds;  // In this era.
   std::optional<Loss> loss;
+
+  // See core/steps/lists.h.
+  std::vector<Digest> checked_cuts;  // The last used is last.
+  std::uint64_t table_bytes = 0;     // Of the step that was completed last.
 
   // Of the newest declaration.
   LogIndex declared_at = 0;

@@ -54,7 +54,7 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffe
     proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(commit)},
                       applied.Setter());
     const core::Outcome outcome = co_await applied;
-    if (!outcome.error && !outcome.needs_body) co_return true;
+    if (!outcome.error && !outcome.needs_body && !outcome.to_check) co_return true;
   }
   fence(put);
   co_return false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/admission/admission.h"
+#include "core/steps/lists.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/views.h"
 
@@ -79,6 +80,7 @@ Error NoRoom(const core::State& state, const core::Buffer& buffer) {
 wire::Opened OpenedOf(const core::State& state, const core::Buffer& buffer,
                       const wire::Open& open) {
   wire::Opened opened{buffer.step, state.index, {buffer.declared}};
+  opened.listed_cut = core::ListedCutOf(buffer);
   if (buffer.declared != open.known_declaration) {
     opened.declaration.body = buffer.declaration();
   } else if (!open.expected.empty() && core::Matches(open.expected, buffer.declaration())) {
@@ -189,6 +191,24 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
     co_return Error{Code::kInvalidArgument, (*found)->Name() + ": the get does not match it"};
   }
   co_return core::PlanFor(**found, locate.wanted, locate.past_layouts);
+}
+
+Gateway::Answer Gateway::Serve(wire::Inspect inspect, Instant /*deadline*/) {
+  if (state_.index < inspect.index) {
+    auto synced = Submit(core::Barrier{});
+    co_await synced;
+  }
+  const wire::Begin begin{inspect.stream, inspect.epoch, {inspect.step}};
+  Result<const core::Buffer*> found = BufferFor(begin);
+  if (!found) co_return std::move(found.error());
+  if (state_.FindBuffer((*found)->generation) == nullptr) {
+    co_return Error{Code::kUnavailable,
+                    (*found)->Name() + " was freed during a check of its lists"};
+  }
+  if (!core::Matches(inspect.wanted, (*found)->declaration())) {
+    co_return Error{Code::kInvalidArgument, (*found)->Name() + ": the boxes do not match it"};
+  }
+  co_return core::PlanFor(**found, inspect.wanted);
 }
 
 Gateway::Answer Gateway::Serve(wire::Disown disown, Instant /*deadline*/) {

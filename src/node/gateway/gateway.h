@@ -21,6 +21,7 @@ class Gateway {
   Answer Serve(wire::Begin begin, Instant deadline);
   Answer Serve(wire::Open open, Instant deadline);
   Answer Serve(wire::Locate locate, Instant deadline);
+  Answer Serve(wire::Inspect inspect, Instant deadline);
   Answer Serve(wire::Disown disown, Instant deadline);
 
   void Wake(const std::string& stream);

@@ -118,7 +118,7 @@ TEST_F(ManyStreams, FinishedOnesAreForgottenOldestFirstAndNoOthers) {
   EXPECT_EQ(rig_.state().FindStream("run0"), nullptr);
   // The newest are kept, and as many as their share of the budget holds.
   const std::size_t kept = rig_.state().finished_streams.size();
-  EXPECT_GE(kept, 465);
+  EXPECT_GE(kept, 459);
   for (std::size_t age = 0; age < kept; ++age) {
     ASSERT_TRUE(rig_.StreamOf(fmt::format("run{}", core::kMaxStreams - age)).closed);
   }

@@ -14,6 +14,8 @@ class Examples {
       examples.push_back(Number<T>());
     } else if constexpr (codec::kIs<T, std::chrono::duration>) {
       examples.emplace_back(Number<typename T::rep>());
+    } else if constexpr (codec::SelfPacking<T>) {
+      examples.push_back(T({3, 4, 300}));
     } else if constexpr (requires { typename T::mapped_type; }) {
       for (auto& entry : Of<std::pair<typename T::key_type, typename T::mapped_type>>()) {
         examples.emplace_back().insert(std::move(entry));

@@ -1,0 +1,127 @@
+#include "geometry/picks.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/codec.h"
+
+namespace sluice::geometry {
+namespace {
+
+constexpr std::uint64_t kIndexLimit = std::uint64_t{1} << 62U;
+
+// `range` is consecutive.
+Meeting MeetRange(const Choice& any, const Choice& range) {
+  const std::uint64_t from = any.CountBelow(range.first);
+  const std::uint64_t count =
+      any.CountBelow(range.first + static_cast<std::int64_t>(range.count)) - from;
+  Meeting shared{{static_cast<std::int64_t>(from), count}, any.Slice(from, count)};
+  shared.in_second.first -= range.first;
+  return shared;
+}
+
+// Searches the longer in steps that double, so a short list costs little against a long one.
+Meeting MeetLists(const Choice& shorter, const Choice& longer) {
+  std::vector<std::int64_t> in_shorter;
+  std::vector<std::int64_t> in_longer;
+  const std::span<const std::int64_t> values = longer.picks.values();
+  auto next = values.begin();
+  for (std::uint64_t at = 0; at < shorter.count && next != values.end(); ++at) {
+    const std::int64_t sought = shorter[at] - longer.first + values.front();
+    std::ptrdiff_t reach = 1;
+    for (; reach < values.end() - next && next[reach] < sought; reach *= 2) next += reach;
+    next = std::lower_bound(next, next + std::min(reach, values.end() - next), sought);
+    if (next == values.end() || *next != sought) continue;
+    in_shorter.push_back(static_cast<std::int64_t>(at));
+    in_longer.push_back(next - values.begin());
+  }
+  return {Choice::Of(Picks(std::move(in_shorter))), Choice::Of(Picks(std::move(in_longer)))};
+}
+
+Meeting Swapped(Meeting meeting) {
+  return {std::move(meeting.in_second), std::move(meeting.in_first)};
+}
+
+}  // namespace
+
+Picks::Picks(std::vector<std::int64_t> values)
+    : size_(values.size()),
+      ascends_(std::ranges::adjacent_find(values, std::greater_equal()) == values.end()) {
+  if (values.empty()) return;
+  const auto held = std::make_shared<const std::vector<std::int64_t>>(std::move(values));
+  first_ = {held, held->data()};
+}
+
+Picks Picks::Slice(std::size_t from, std::size_t count) const {
+  Check(from + count <= size_, "a slice lies inside its picks");
+  Picks slice = *this;
+  slice.first_ = {std::move(slice.first_), first_.get() + from};
+  slice.size_ = count;
+  return slice;
+}
+
+std::size_t Picks::CountBelow(std::int64_t limit) const {
+  return std::ranges::lower_bound(values(), limit) - values().begin();
+}
+
+Bytes Picks::Packed() const {
+  Check(ascends_, "only ascending picks are packed");
+  if (empty()) return {};
+  std::vector<std::uint64_t> gaps;
+  gaps.reserve(size_);
+  std::int64_t next = 0;
+  for (const std::int64_t pick : values()) gaps.push_back(pick - std::exchange(next, pick + 1));
+  return Encode(gaps);
+}
+
+std::optional<Picks> Picks::Unpack(ByteView packed) {
+  if (packed.empty()) return Picks();
+  codec::Reader reader(packed);
+  std::vector<std::int64_t> values(reader.Length());
+  std::uint64_t next = 0;
+  for (std::int64_t& pick : values) {
+    const auto gap = reader.Next<std::uint64_t>();
+    if (gap >= kIndexLimit - next) return std::nullopt;
+    pick = static_cast<std::int64_t>(next + gap);
+    next += gap + 1;
+  }
+  if (!reader.Finished()) return std::nullopt;
+  return Picks(std::move(values));
+}
+
+Choice Choice::Of(Picks picks, std::int64_t origin) {
+  if (picks.empty()) return {};
+  Choice choice{picks[0] - origin, picks.size()};
+  const auto reach = static_cast<std::uint64_t>(picks.values().back() - picks[0]);
+  const bool consecutive = choice.count == 1 || (picks.ascends() && reach == choice.count - 1);
+  if (!consecutive) choice.picks = std::move(picks);
+  return choice;
+}
+
+Choice Choice::Slice(std::uint64_t from, std::uint64_t length) const {
+  if (picks.empty()) return {first + static_cast<std::int64_t>(from), length};
+  return Of(picks.Slice(from, length), picks[0] - first);
+}
+
+std::uint64_t Choice::CountBelow(std::int64_t limit) const {
+  if (limit <= first) return 0;
+  if (picks.empty()) return std::min<std::uint64_t>(limit - first, count);
+  return picks.CountBelow(limit - first + picks[0]);
+}
+
+Meeting Meet(const Choice& first, const Choice& second) {
+  if (second.picks.empty()) return MeetRange(first, second);
+  if (first.picks.empty()) return Swapped(MeetRange(second, first));
+  return first.count <= second.count ? MeetLists(first, second) : Swapped(MeetLists(second, first));
+}
+
+Choice Compose(const Choice& outer, const Choice& inner) {
+  if (inner.count == 0) return {};
+  if (inner.picks.empty()) return outer.Slice(inner.first, inner.count);
+  if (outer.picks.empty()) return {outer.first + inner.first, inner.count, inner.picks};
+  std::vector<std::int64_t> values(inner.count);
+  for (std::uint64_t at = 0; at < inner.count; ++at) values[at] = outer[inner[at]];
+  return Choice::Of(Picks(std::move(values)));
+}
+
+}  // namespace sluice::geometry
