@@ -22,11 +22,12 @@ class Directory {
 
   virtual ~Directory() = default;
   [[nodiscard]] virtual Result<std::vector<File>> List() = 0;
-  // Creates or replaces the file, all or nothing, and syncs it.
+  // Creates or replaces the file, all or nothing, and syncs it and its name. A folder that was
+  // deleted is created again.
   [[nodiscard]] virtual Status Write(const std::string& name, ByteView contents) = 0;
   // Survives the process but is not synced; a crash may leave any prefix. Not for direct ones.
   [[nodiscard]] virtual Status Append(const std::string& name, ByteView more) = 0;
-  // Fills all of `into`, or fails.
+  // Fills all of `into`, or fails: with kDataLost only if the file is proven deleted or too short.
   [[nodiscard]] virtual Status Read(const std::string& name, std::uint64_t offset,
                                     ByteSpan into) = 0;
   [[nodiscard]] virtual Status Remove(const std::string& name) = 0;

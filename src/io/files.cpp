@@ -40,6 +40,28 @@ bool WriteAll(const Descriptor& file, ByteView bytes) {
   return true;
 }
 
+// Creates the folder, and its parents if need be. Its name and its entries are synced, since an
+// earlier process may have died before it synced a file that this one will rely on.
+Result<Descriptor> OpenFolder(const fs::path& path) {
+  std::error_code error;
+  const fs::path whole = fs::absolute(path, error);
+  const fs::path named = whole.has_filename() ? whole : whole.parent_path();
+  if (!error) fs::create_directories(named.parent_path(), error);
+  if (error) return Cannot("create", path, error.value());
+  if (mkdir(path.c_str(), kOwnerFolder) < 0 && errno != EEXIST) return Cannot("create", path);
+
+  Descriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder) return Cannot("open", path);
+  if (fsync(folder.get()) < 0) return Cannot("sync", path);
+  // A parent that this user cannot open, or that cannot be synced, is not one that a node created.
+  for (fs::path parent = named; parent.has_relative_path();) {
+    parent = parent.parent_path();
+    const Descriptor above(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (above) fsync(above.get());
+  }
+  return folder;
+}
+
 class RealDirectory final : public Directory {
  public:
   RealDirectory(fs::path path, Descriptor folder, Caching caching)
@@ -53,6 +75,7 @@ class RealDirectory final : public Directory {
   }
 
   Status Write(const std::string& name, ByteView contents) override {
+    if (Status present = RecreateIfDeleted(); !present) return present;
     const fs::path target = path_ / name;
     const fs::path draft = path_ / fmt::format("{}{}", kDraftPrefix, drafts_++);
     const Descriptor file = Open(draft, O_WRONLY | O_CREAT | O_TRUNC);
@@ -76,13 +99,17 @@ class RealDirectory final : public Directory {
   Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
     const fs::path source = path_ / name;
     const Descriptor file = Open(source, O_RDONLY);
-    if (!file) return Cannot("open", source);
+    if (!file) {
+      const int error = errno;
+      if (error != ENOENT || !ProvablyGone(name)) return Cannot("open", source, error);
+      return Fail(Code::kDataLost, "cannot open {}: it was deleted", source.string());
+    }
     while (!into.empty()) {
       const ssize_t length = Uninterrupted(
           [&] { return pread(file.get(), into.data(), into.size(), static_cast<off_t>(offset)); });
       if (length < 0) return Cannot("read", source);
       if (length == 0) {
-        return Fail(Code::kSystem, "cannot read {}: it ends before byte {}", source.string(),
+        return Fail(Code::kDataLost, "cannot read {}: it ends before byte {}", source.string(),
                     offset + into.size());
       }
       offset += static_cast<std::uint64_t>(length);
@@ -110,6 +137,22 @@ class RealDirectory final : public Directory {
 
  private:
   static bool IsDraft(const File& file) { return file.name.starts_with(kDraftPrefix); }
+
+  // A path also leads nowhere while its folder is moved or unmounted. The descriptor follows it.
+  [[nodiscard]] bool ProvablyGone(const std::string& name) const {
+    struct stat info {};
+    return fstatat(folder_.get(), name.c_str(), &info, 0) < 0 && errno == ENOENT;
+  }
+
+  // The descriptor keeps its number, since other threads may be using it.
+  Status RecreateIfDeleted() {
+    struct stat info {};
+    if (fstat(folder_.get(), &info) < 0 || info.st_nlink > 0) return {};
+    const Result<Descriptor> folder = OpenFolder(path_);
+    if (!folder) return Fail(folder.error());
+    if (dup3(folder->get(), folder_.get(), O_CLOEXEC) < 0) return Cannot("open", path_);
+    return {};
+  }
 
   [[nodiscard]] Result<std::vector<File>> ListAll() const {
     std::vector<File> files;
@@ -195,15 +238,9 @@ class RealMapping final : public MappedFile {
 }  // namespace
 
 Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching caching) {
-  const fs::path named = path.has_filename() ? path : path.parent_path();
-  std::error_code error;
-  if (named.has_parent_path()) fs::create_directories(named.parent_path(), error);
-  if (error) return Cannot("create", path, error.value());
-  if (mkdir(path.c_str(), kOwnerFolder) < 0 && errno != EEXIST) return Cannot("create", path);
-
-  Descriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder) return Cannot("open", path);
-  auto directory = std::make_unique<RealDirectory>(path, std::move(folder), caching);
+  Result<Descriptor> folder = OpenFolder(path);
+  if (!folder) return Fail(folder.error());
+  auto directory = std::make_unique<RealDirectory>(path, std::move(*folder), caching);
   if (const Status clean = directory->RemoveDrafts(); !clean) return Fail(clean.error());
   return directory;
 }

@@ -32,9 +32,9 @@ Status FakeDirectory::Append(const std::string& name, ByteView more) {
 Status FakeDirectory::Read(const std::string& name, std::uint64_t offset, ByteSpan into) {
   CheckAligned(offset, into);
   const auto file = files_.find(name);
-  if (file == files_.end()) return Fail(Code::kSystem, "cannot open {}: no such file", name);
+  if (file == files_.end()) return Fail(Code::kDataLost, "cannot open {}: no such file", name);
   if (offset > file->second.size() || into.size() > file->second.size() - offset) {
-    return Fail(Code::kSystem, "cannot read {}: it ends too soon", name);
+    return Fail(Code::kDataLost, "cannot read {}: it ends too soon", name);
   }
   if (rng_.Percent(faults_.read_failure_percent)) {
     ++counts_.failures;

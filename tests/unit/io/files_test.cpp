@@ -48,6 +48,25 @@ TEST_F(FilesTest, WritesAppendsReadsAndRemoves) {
   EXPECT_FALSE(folder->Read("log", 0, read));
 }
 
+TEST_F(FilesTest, AFileIsLostOnlyIfItIsProvenGone) {
+  const auto folder = OpenDirectory(root_ / "a", Caching::kBuffered).value();
+  Bytes read(3);
+  ASSERT_TRUE(folder->Write("one", BytesOf("one")) && folder->Write("two", BytesOf("two")));
+  EXPECT_EQ(folder->Read("one", 1, read).error().code, Code::kDataLost);
+
+  fs::rename(root_ / "a", root_ / "moved");
+  EXPECT_EQ(folder->Read("one", 0, read).error().code, Code::kSystem);
+  fs::create_directory(root_ / "a");  // As an unmounted disk leaves.
+  EXPECT_EQ(folder->Read("one", 0, read).error().code, Code::kSystem);
+  fs::rename(root_ / "moved", root_ / "a");
+
+  fs::remove(root_ / "a/one");
+  EXPECT_EQ(folder->Read("one", 0, read).error().code, Code::kDataLost);
+  fs::remove_all(root_ / "a");
+  EXPECT_EQ(folder->Read("two", 0, read).error().code, Code::kDataLost);
+  EXPECT_TRUE(folder->Write("new", BytesOf("new")) && folder->Read("new", 0, read));
+}
+
 TEST_F(FilesTest, ADirectFolderReadsBackWhatItWrote) {
   const auto folder = OpenDirectory(root_, Caching::kDirect).value();
   alignas(kDirectAlignment) std::array<std::byte, 2 * kDirectAlignment> written{};
