@@ -12,7 +12,7 @@ constexpr std::size_t kBatch = 1024;
 std::optional<Storing> AnswerToDuplicate(const Copies& copies, std::uint32_t length) {
   if (!copies.held()) return std::nullopt;
   if (copies.length != length) return Storing::kOtherLength;
-  if (copies.in_memory() || !copies.unreadable()) return Storing::kHeld;
+  if (!copies.unreadable) return Storing::kHeld;
   return std::nullopt;
 }
 
@@ -141,11 +141,12 @@ void FragmentIndex::DiscardFromFlash(const FragmentId& id, SegmentNumber segment
 void FragmentIndex::NoteFlashRead(const FragmentId& id, SegmentNumber segment, bool succeeded) {
   const Change change(*this);
   const Copies before = Get(id);
-  if (before.segment != segment || (!succeeded && before.unreadable())) return;
+  if (before.segment != segment) return;
   Copies after = before;
-  after.failed_reads = succeeded ? 0 : before.failed_reads + 1;
-  Set(id, before, after);
-  if (after.unreadable()) damaged_.insert(id.generation);
+  after.unreadable = !succeeded;
+  // A copy in memory is simply written again.
+  Set(id, before, after.unreadable && after.in_memory() ? after.WithoutFlash() : after);
+  if (!succeeded) damaged_.insert(id.generation);
 }
 
 bool FragmentIndex::CouldCache(std::uint32_t length) const {
@@ -204,7 +205,7 @@ std::vector<HeldFragment> FragmentIndex::Inventory(Generation generation) const 
   if (table == tables_.end()) return held;
   held.reserve(table->second.size());
   table->second.ForEach([&](const FragmentId& id, const Copies& copies) {
-    held.push_back({id, copies.length, copies.in_memory(), copies.on_flash(), copies.unreadable()});
+    held.push_back({id, copies.length, copies.in_memory(), copies.on_flash(), copies.unreadable});
   });
   return held;
 }
@@ -293,6 +294,14 @@ FragmentIndex::SpillWork FragmentIndex::NextToSpill(std::uint64_t enough) const 
     if (work.bytes >= enough) break;
   }
   return work;
+}
+
+std::optional<Generation> FragmentIndex::NextOnFlash(std::optional<Generation> after) const {
+  const std::scoped_lock lock(mutex_);
+  const auto next =
+      std::find_if(after ? tables_.upper_bound(*after) : tables_.begin(), tables_.end(),
+                   [](const auto& table) { return table.second.any_on_flash(); });
+  return next != tables_.end() ? std::optional(next->first) : std::nullopt;
 }
 
 void FragmentIndex::AddSegment(SegmentNumber segment, std::span<const SegmentRecord> records,

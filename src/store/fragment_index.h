@@ -108,6 +108,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
     std::uint64_t bytes = 0;
   };
   [[nodiscard]] SpillWork NextToSpill(std::uint64_t enough) const;
+  // The oldest generation that has a fragment on flash, of those after this one if it is given.
+  [[nodiscard]] std::optional<Generation> NextOnFlash(std::optional<Generation> after) const;
 
   enum class Origin : std::uint8_t {
     kSpilled,    // Fragments that were dropped during the write stay dropped.

@@ -21,6 +21,7 @@ Copies FragmentTable::Get(const FragmentId& id) const {
 void FragmentTable::Set(const FragmentId& id, const Copies& copies) {
   const auto entry = entries_.try_emplace({id.put, id.index}).first;
   const Copies before = std::exchange(entry->second, copies);
+  on_flash_ = on_flash_ - (before.on_flash() ? 1 : 0) + (copies.on_flash() ? 1 : 0);
   resident_bytes_ = resident_bytes_ - ResidentBytes(before) + ResidentBytes(copies);
   unspilled_bytes_ = unspilled_bytes_ - UnspilledBytes(before) + UnspilledBytes(copies);
   if (Evictable(copies) && !Evictable(before)) evictable_.push_back(entry->first);

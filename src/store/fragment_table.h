@@ -16,25 +16,23 @@ namespace sluice::store {
 // A fragment's copies: in the arena, on flash, or both.
 struct Copies {
   static constexpr std::uint32_t kNoGranule = 0xFFFF'FFFF;
-  static constexpr std::uint8_t kFailuresUntilUnreadable = 3;
 
   std::uint32_t length = 0;
   std::uint32_t granule = kNoGranule;
   SegmentNumber segment = 0;
   std::uint16_t segment_granule = 0;
-  std::uint8_t failed_reads = 0;  // Of the flash copy, in a row.
+  bool unreadable = false;  // The device failed the last read of the only copy.
 
   [[nodiscard]] bool in_memory() const { return granule != kNoGranule; }
   [[nodiscard]] bool on_flash() const { return segment != 0; }
   [[nodiscard]] bool held() const { return in_memory() || on_flash(); }
-  [[nodiscard]] bool unreadable() const { return failed_reads >= kFailuresUntilUnreadable; }
   [[nodiscard]] Slot slot() const { return {granule, length}; }
   [[nodiscard]] FlashPlace place() const { return {segment, segment_granule}; }
   [[nodiscard]] std::uint64_t segment_offset() const {
     return segment_granule * kArenaGranuleBytes;
   }
   [[nodiscard]] Copies WithoutMemory() const {
-    return {length, kNoGranule, segment, segment_granule, failed_reads};
+    return {length, kNoGranule, segment, segment_granule};
   }
   [[nodiscard]] Copies WithoutFlash() const { return {length, granule}; }
 };
@@ -56,6 +54,7 @@ class FragmentTable {
   }
 
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
+  [[nodiscard]] bool any_on_flash() const { return on_flash_ > 0; }
   [[nodiscard]] std::uint64_t resident_bytes() const { return resident_bytes_; }
   [[nodiscard]] std::uint64_t unspilled_bytes() const { return unspilled_bytes_; }
   [[nodiscard]] std::uint64_t HeapBytes() const;
@@ -74,6 +73,7 @@ class FragmentTable {
   Generation generation_;
   Entries entries_;
   std::vector<Key> evictable_;
+  std::size_t on_flash_ = 0;
   std::uint64_t resident_bytes_ = 0;
   std::uint64_t unspilled_bytes_ = 0;
 };

@@ -33,7 +33,14 @@ class TieredStore final : public Store {
     return index_->Inventory(generation);
   }
   bool Scanning(Generation generation) const override { return index_->Scanning(generation); }
-  StoreNews TakeNews() override { return index_->TakeNews(); }
+  StoreNews TakeNews() override {
+    // Asked first, so that the end of a check is never seen without the damage that it found.
+    const bool suspect = flash_ && flash_->Suspect();
+    StoreNews news = index_->TakeNews();
+    news.flash_suspect = suspect;
+    if (flash_) news.flash_error = flash_->TakeError();
+    return news;
+  }
 
   NodeUsage Usage() const override {
     NodeUsage usage = index_->MemoryUsage();

@@ -35,6 +35,7 @@ struct StoreOptions {
   std::uint64_t flash_bytes_per_s = 0;   // Reads and writes together. 0: the device's own pace.
   std::uint64_t least_index_bytes = 0;   // If more than IndexBytesFor gives.
   std::size_t servers_with_scratch = 1;  // The first so many get kLocalScratchBytes each.
+  Duration scrub_period = 10s;           // From the end of one check of all flash to the next.
 };
 
 struct HeldFragment {
@@ -53,6 +54,10 @@ struct StoreNews {
   std::vector<Generation> spilled;  // Fragments reached flash.
   std::vector<Generation> damaged;  // A bad copy was discarded, or one became unreadable.
   bool refused = false;             // The arena had no room for a fragment.
+  // A bad copy was found on flash, and the rest has yet to be checked. Every look says so until
+  // then.
+  bool flash_suspect = false;
+  std::optional<Error> flash_error{};  // The last.
 };
 
 // Thread-safe. Nothing here waits for flash, except Open, for one segment. Destroy it after its

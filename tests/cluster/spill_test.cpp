@@ -48,6 +48,10 @@ class Spill : public FlowTest {
     });
   }
 
+  Step Evicted() {
+    return std::ranges::min(GetStatus().buffers, {}, &BufferStatus::memory_bytes).step;
+  }
+
   fs::path FlashOf(NodeId node) { return cluster().DataDirs(node).at(1); }
   std::vector<fs::path> Segments(NodeId node) {
     std::vector<fs::path> files;
@@ -198,10 +202,13 @@ TEST_F(BadFlash, WhenFullRefusesPutsAsRetryableUntilReadersCatchUp) {
   const Step refused = FillUp(flow(), 0, 3s);
   const auto put = [&](Timeout timeout) { return flow().Put(refused, 0, timeout); };
   EXPECT_TRUE(FailsWith(Impatiently(put), Code::kBackpressure));
+  std::string logs;
   for (const NodeStatus& node : GetStatus().nodes) {
     EXPECT_LE(node.usage.flash_used, 16 * kMiB);
     EXPECT_LT(cluster().Log(node.id).size(), 4 * kKiB);
+    logs += cluster().Log(node.id);
   }
+  EXPECT_THAT(logs, testing::HasSubstr("flash has no room for"));
   EXPECT_TRUE(Ok(flow().Consume(0, refused)));
   EXPECT_TRUE(Ok(flow().Produce(refused, 2 * refused)));
   EXPECT_TRUE(Ok(flow().Consume(refused, 2 * refused)));
@@ -242,7 +249,7 @@ TEST_F(BadFlash, WhenOneDeviceCannotBeReadGetsRebuildFromParity) {
 TEST_F(BadFlash, WhenNoDeviceCanBeReadGetsAreRetryableAndNothingIsLost) {
   StartWith();
   Must(flow().Produce(0, kBacklog));
-  const Step evicted = std::ranges::min(GetStatus().buffers, {}, &BufferStatus::memory_bytes).step;
+  const Step evicted = Evicted();
   for (NodeId node = 0; node < nodes(); ++node) Unplug(node);
   EXPECT_TRUE(
       FailsWith(flow().Get(Must(flow().reader().Open(evicted)), 0, 2s), Code::kUnavailable));
@@ -272,6 +279,29 @@ TEST_F(BadFlash, WhenEveryDeviceIsCorruptedGetsSaySoAndNeverLie) {
     lost += read ? 0 : 1;
   }
   EXPECT_GT(lost, 0);
+}
+
+TEST_F(BadFlash, WhenProtectedAfterOneBadReadCoversAnotherDevice) {
+  StartWith();
+  Must(flow().Produce(0, kBacklog));
+  AwaitSettled();
+  CorruptFlash(0);
+  Must(flow().Read(Evicted()));
+  AwaitProtected();
+  CorruptFlash(1);
+  EXPECT_TRUE(Ok(flow().Consume(0, kBacklog)));
+}
+
+TEST_F(BadFlash, WhenFilesAreDeletedPastTheParityGetsSayLost) {
+  StartWith();
+  Must(flow().Produce(0, kBacklog));
+  AwaitSettled();
+  const Step evicted = Evicted();
+  for (const NodeId node : {1, 2, 3}) {
+    for (const fs::path& segment : Segments(node)) fs::remove(segment);
+  }
+  EXPECT_TRUE(FailsWith(flow().Read(evicted), Code::kDataLost));
+  EXPECT_TRUE(Ok(flow().Produce(kBacklog, kBacklog + 8)));
 }
 
 TEST_F(BadFlash, WhenFilesAreCutShortOrDeletedARestartRepairsThem) {

@@ -1,5 +1,7 @@
 #include "node/leader/spill_policy.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -16,6 +18,7 @@ constexpr std::int64_t kWorthwhileBytes = kMiB;
 
 struct Pressure {
   std::int64_t flash_free = 0;
+  bool has_flash = false;
   bool someone_waits = false;  // For room, not for a queue limit.
   bool relief_coming = false;  // Some buffer in memory is on its way to flash.
 };
@@ -25,6 +28,7 @@ Pressure PressureOf(const core::State& state) {
   for (const core::Node& node : state.nodes) {
     if (TakesPuts(node.state())) {
       pressure.flash_free += static_cast<std::int64_t>(core::UsableFlash(node));
+      pressure.has_flash |= node.info.flash_bytes > 0;
     }
   }
   for (const auto& [generation, buffer] : state.buffers) {
@@ -64,8 +68,13 @@ std::vector<Generation> SpillPolicy::Choose(const core::State& state, Duration n
     for (const auto& [step, generation] : std::views::reverse(stream->live)) {
       const core::Buffer& buffer = state.buffers.at(generation);
       const auto bytes = static_cast<std::int64_t>(buffer.stored_bytes);
-      if (buffer.spill_order != 0 || !buffer.MayLeaveMemory() || bytes == 0 ||
-          bytes > pressure.flash_free) {
+      if (buffer.spill_order != 0 || !buffer.MayLeaveMemory() || bytes == 0) continue;
+      if (bytes > pressure.flash_free) {
+        if (pressure.has_flash && pressure.someone_waits && !pressure.relief_coming &&
+            warnings_.Due(Instant(now), kWarningPeriod)) {
+          spdlog::warn("flash has no room for {}, so puts wait: release steps, or raise --flash",
+                       buffer.Name());
+        }
         continue;
       }
       const std::int64_t limit = buffer.declaration().queue_limit;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/state.h"
+#include "node/pacing.h"
 
 namespace sluice::node {
 
@@ -25,6 +26,7 @@ class SpillPolicy {
                   Duration now);
 
   std::map<std::string, Draining> streams_;
+  Pace warnings_;
 };
 
 }  // namespace sluice::node

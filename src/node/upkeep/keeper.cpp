@@ -80,9 +80,8 @@ void Keeper::Audit() {
   }
   receiving_.insert(news.written.begin(), news.written.end());
   if (news.refused) refused_at_ = now;
-  if (!news.damaged.empty() && warnings_.Due(now, kWarningPeriod)) {
-    spdlog::warn("a damaged fragment was discarded; it will be rebuilt from parity");
-  }
+  Log(news);
+  flash_suspect_ = news.flash_suspect;
 
   for (auto entry = work_.begin(); entry != work_.end();) {
     const auto current = entry++;
@@ -103,8 +102,20 @@ void Keeper::Audit() {
   ReportRepair();
 }
 
+void Keeper::Log(const store::StoreNews& news) {
+  const Instant now = self_.loop.Now();
+  if (news.flash_error && flash_warnings_.Due(now, kWarningPeriod)) {
+    spdlog::warn("flash is full or failing: {}", news.flash_error->message);
+  }
+  if (!news.damaged.empty() && warnings_.Due(now, kWarningPeriod)) {
+    spdlog::warn("a damaged fragment will be rebuilt from parity{}",
+                 news.flash_suspect ? ", and all of this node's flash is being checked" : "");
+  }
+}
+
 bool Keeper::Sound() const {
-  return audited_ && std::ranges::all_of(std::views::values(work_), &Work::sound);
+  return audited_ && !flash_suspect_ &&
+         std::ranges::all_of(std::views::values(work_), &Work::sound);
 }
 
 bool Keeper::Whole() const {

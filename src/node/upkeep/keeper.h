@@ -25,7 +25,7 @@ class Keeper {
 
   // Whether, as of the last audit, nothing is missing here,
   [[nodiscard]] bool Whole() const;
-  // and nothing is misplaced anywhere either.
+  // and neither is its flash suspect, nor anything misplaced anywhere.
   [[nodiscard]] bool Sound() const;
   // The generations that fragments have arrived for since the last call.
   [[nodiscard]] std::vector<Generation> TakeReceiving();
@@ -59,6 +59,7 @@ class Keeper {
 
   // Until the replica has this process's own Join, it may be too old to drop anything by.
   [[nodiscard]] bool Enrolled() const;
+  void Log(const store::StoreNews& news);
   Work& Recheck(Generation generation);
   void Forget(Generation generation);
   // Returns whether the buffer needs looking at again.
@@ -97,9 +98,11 @@ class Keeper {
   std::set<Generation> receiving_;
   std::optional<Instant> refused_at_;
   bool audited_ = false;
+  bool flash_suspect_ = false;
   bool reporting_repair_ = false;
   Pace repair_reports_;
   Pace warnings_;
+  Pace flash_warnings_;
 };
 
 }  // namespace sluice::node

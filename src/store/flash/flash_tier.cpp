@@ -8,8 +8,6 @@ namespace {
 // Reads go first, but after this many bytes of them a segment is written: when both are
 // backlogged, reads get three quarters of the device.
 constexpr std::uint64_t kReadBytesPerSpill = 3 * kMaxSegmentBytes;
-// Likewise for the scan after a restart, which gets half.
-constexpr std::uint64_t kReadBytesPerScan = kMaxSegmentBytes;
 
 }  // namespace
 
@@ -17,6 +15,7 @@ FlashTier::FlashTier(const StoreOptions& options, FragmentIndex& index)
     : loop_(*options.flash_loop),
       files_(options, index),
       spiller_(index, files_, loop_),
+      scrubber_(index, files_, options.scrub_period),
       pacer_(options.flash_bytes_per_s) {}
 
 Status FlashTier::Recover() {
@@ -57,18 +56,33 @@ bool FlashTier::RemoveGarbage() {
 bool FlashTier::Transfer() {
   if (!Reached(pacer_.ready_at())) return false;
   const bool spill_first = read_since_spill_ >= kReadBytesPerSpill;
-  const bool scan_first = read_since_scan_ >= kReadBytesPerScan;
-  return (scan_first && RecoverMore()) || (spill_first && Spill()) || ServeRead() ||
-         RecoverMore() || (Reached(anticipation_.Pause(loop_.Now())) && Spill());
+  if ((survey_lead_ == 0 && Survey()) || (spill_first && Spill()) || ServeRead()) return true;
+  // The scan may find on flash what a spill would write again.
+  if (RecoverMore()) return true;
+  if (!Reached(anticipation_.Pause(loop_.Now()))) return Survey();
+  return Spill() || Scrub();
 }
+
+// Until the node knows what its flash holds, it protects nothing, so this gets half of the device.
+bool FlashTier::Survey() { return RecoverMore() || (scrubber_.Suspect() && Scrub()); }
 
 bool FlashTier::RecoverMore() {
   if (files_.Recovered() || !Reached(recovery_backoff_.ready_at())) return false;
-  read_since_scan_ = 0;
   const Instant started = loop_.Now();
   const bool progressed = files_.RecoverMore();
-  Charge(started);
+  survey_lead_ = Charge(started);
   recovery_backoff_.Note(progressed, loop_.Now());
+  return true;
+}
+
+bool FlashTier::Scrub() {
+  const Instant started = loop_.Now();
+  const std::optional<Instant> due = scrubber_.DueAt(started);
+  if (!due || !Reached(*due)) return false;
+  scrubber_.Scrub();
+  survey_lead_ = Charge(started);
+  const Duration took = TimeTaken(started);
+  scrubber_.Rest(started + took, took);
   return true;
 }
 
@@ -82,7 +96,7 @@ bool FlashTier::ServeRead() {
   // Reads from a cache count a little, or enough of them could hold up the rest for ever.
   const std::uint64_t bytes = std::max(Charge(started), PageCache::kPageBytes);
   read_since_spill_ += bytes;
-  read_since_scan_ += bytes;
+  survey_lead_ -= std::min(survey_lead_, bytes);
   anticipation_.NoteRead(loop_.Now());
   return true;
 }
@@ -92,8 +106,8 @@ bool FlashTier::Spill() {
   const Instant started = loop_.Now();
   const std::optional<Instant> due = spiller_.DueAt();
   if (!due || !Reached(*due) || !spiller_.Spill()) return false;
-  Charge(started);
-  anticipation_.NoteSpill(std::max(loop_.Now(), pacer_.ready_at()) - started);
+  survey_lead_ -= std::min(survey_lead_, Charge(started));
+  anticipation_.NoteSpill(TimeTaken(started));
   return true;
 }
 
@@ -101,6 +115,10 @@ std::uint64_t FlashTier::Charge(Instant started) {
   const std::uint64_t bytes = files_.TakeTransferredBytes();
   pacer_.Charge(started, bytes);
   return bytes;
+}
+
+Duration FlashTier::TimeTaken(Instant started) const {
+  return std::max(loop_.Now(), pacer_.ready_at()) - started;
 }
 
 bool FlashTier::Reached(Instant when) {

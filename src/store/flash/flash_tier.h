@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "store/flash/read_queue.h"
+#include "store/flash/scrubber.h"
 #include "store/flash/spiller.h"
 
 namespace sluice::store {
@@ -25,29 +26,37 @@ class FlashTier {
   // There may be something new to spill or remove.
   void Wake();
   void AddUsage(NodeUsage& usage) const { files_.AddUsage(usage); }
+  // As in StoreNews.
+  [[nodiscard]] bool Suspect() const { return scrubber_.Suspect(); }
+  [[nodiscard]] std::optional<Error> TakeError() { return files_.TakeError(); }
 
  private:
   void Step();
   // Each of these returns whether it did something. If it can later, it has set the alarm.
   [[nodiscard]] bool RemoveGarbage();
   [[nodiscard]] bool Transfer();
+  [[nodiscard]] bool Survey();
   [[nodiscard]] bool RecoverMore();
+  [[nodiscard]] bool Scrub();
   [[nodiscard]] bool ServeRead();
   [[nodiscard]] bool Spill();
   // Returns the bytes moved since the last call.
   std::uint64_t Charge(Instant started);
+  // For how long an operation that has just been charged takes the device.
+  [[nodiscard]] Duration TimeTaken(Instant started) const;
   // If not yet, sets the alarm.
   [[nodiscard]] bool Reached(Instant when);
 
   io::Loop& loop_;
   SegmentFiles files_;
   Spiller spiller_;
+  Scrubber scrubber_;
   Pacer pacer_;
   Anticipation anticipation_;
   Backoff removal_backoff_;
   Backoff recovery_backoff_;
   std::uint64_t read_since_spill_ = 0;
-  std::uint64_t read_since_scan_ = 0;
+  std::uint64_t survey_lead_ = 0;  // What the rest may move before the survey goes first again.
   std::optional<Instant> alarm_;
 
   std::atomic<bool> awake_ = true;  // A step is posted, or recovery is still going on.

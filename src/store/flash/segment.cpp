@@ -74,13 +74,19 @@ Result<std::vector<SegmentRecord>> ParseSegment(ByteView file, std::uint64_t own
 
   const ByteView stored_marks = file.subspan(kRecordHeaderBytes, kMarkBytes);
   Bytes bits(stored_marks.begin(), stored_marks.end());
-  const Marks marks(bits);
+  Marks marks(bits);
+  // The marks have no checksum, so the first record, and each after a sound one, are found without.
+  marks.Set(kFirstRecord / kArenaGranuleBytes);
   for (auto mark = marks.Next(0); mark; mark = marks.Next(*mark + 1)) {
     const std::uint64_t offset = *mark * kArenaGranuleBytes;
     if (offset >= file.size()) break;
     const std::optional<RecordHeader> header = ParseRecord(file.subspan(offset));
     if (header && header->owner == owner && !header->scattered) {
       records.push_back({header->id, header->length, static_cast<std::uint32_t>(offset)});
+      const std::uint64_t next = offset + StoredBytes(header->length);
+      if (next < std::min<std::uint64_t>(file.size(), kMaxSegmentBytes)) {
+        marks.Set(next / kArenaGranuleBytes);
+      }
     }
   }
   return records;

@@ -7,6 +7,8 @@ namespace sluice::store {
 namespace {
 
 constexpr std::uint64_t kPageBytes = PageCache::kPageBytes;
+// Bytes can be garbled on their way in, and a device can fail for a moment.
+constexpr int kReadAttempts = 3;
 
 // What fits the buffer and can be read directly.
 std::uint64_t UsableBytes(std::uint64_t bytes) {
@@ -67,8 +69,12 @@ bool SegmentFiles::List() {
 
 Result<bool> SegmentFiles::Load(const SegmentName& name) {
   const File& file = files_.at(name.number);
-  const ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
-  if (!contents.empty() && !Succeeded(directory_.Read(file.name, 0, contents))) return false;
+  ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
+  const Status read = contents.empty() ? Status() : directory_.Read(file.name, 0, contents);
+  if (!Succeeded(read)) {
+    if (read.error().code != Code::kDataLost) return false;
+    contents = {};
+  }
   transferred_ += contents.size();
   const Result<std::vector<SegmentRecord>> records = ParseSegment(contents, owner_);
   if (!records) return Fail(records.error());
@@ -104,10 +110,12 @@ bool SegmentFiles::Write(SegmentBuilder& segment) {
   transferred_ += file.bytes;
 
   // The read-back is part of the write: it is neither paced nor counted as a read.
-  if (!directory_.Write(file.name, contents) ||
-      !directory_.Read(file.name, 0, buffer_.bytes().first(file.bytes)) ||
-      ChecksumOf(contents) != expected) {
-    ++errors_;
+  Status written = directory_.Write(file.name, contents);
+  if (written) written = directory_.Read(file.name, 0, buffer_.bytes().first(file.bytes));
+  if (written && ChecksumOf(contents) != expected) {
+    written = Fail(Code::kSystem, "{} does not read back as it was written", file.name);
+  }
+  if (!Succeeded(written)) {
     garbage_.push_back(std::move(file));
     return false;
   }
@@ -123,11 +131,21 @@ std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, const ReadPlan&
   if (!Recall(copies, plan.blocks)) {
     // Whoever wants the rest of the record will soon ask. Thinner reads cost only their own pages.
     const bool keep = plan.blocks.bytes() > plan.length / 2 && index_.CouldCache(plan.length);
-    if (!Fetch(id, copies, keep ? BlockRange{0, plan.length} : plan.blocks)) return std::nullopt;
+    const std::uint64_t before = transferred_;
+    const bool fetched = Fetch(id, copies, keep ? BlockRange{0, plan.length} : plan.blocks);
+    read_ += transferred_ - before;
+    if (!fetched) return std::nullopt;
     if (keep) index_.Cache(copies, BodyOf(copies));
   }
   index_.NoteServed(copies, plan.data_bytes);
   return BodyOf(copies);
+}
+
+std::uint32_t SegmentFiles::Verify(const FragmentId& id) {
+  const Copies copies = index_.Find(id).copies;
+  if (!copies.on_flash()) return 0;
+  Fetch(id, copies, {0, copies.length});
+  return copies.length;
 }
 
 bool SegmentFiles::Recall(const Copies& copies, BlockRange range) {
@@ -137,29 +155,37 @@ bool SegmentFiles::Recall(const Copies& copies, BlockRange range) {
   return false;
 }
 
+// A reader asks once and then turns to parity, so the attempts that condemn a copy are made here.
 bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange range) {
-  const ByteView record = buffer_.bytes().subspan(copies.segment_offset());
-  const ByteView body = BodyOf(copies);
-  const RecordHeader expected{.owner = owner_, .id = id, .length = copies.length};
-
-  // Bytes can be garbled on their way in, so a copy is condemned only by a second, uncached read.
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    if (!ReadOrGiveUp(id, copies, range)) return false;
-    if (ParseHeader(record) == expected && BlocksMatch(body, copies.length, range)) return true;
+  int proofs = 0;
+  for (int attempt = 0; attempt < kReadAttempts; ++attempt) {
+    const Status fetched = TryFetch(id, copies, range);
+    if (Succeeded(fetched)) {
+      if (copies.unreadable) index_.NoteFlashRead(id, copies.segment, true);
+      return true;
+    }
+    if (fetched.error().code == Code::kDataLost) ++proofs;
     cache_.Clear();
   }
-  ++errors_;
-  index_.DiscardFromFlash(id, copies.segment);
+  if (proofs >= 2) {
+    ++bad_copies_;
+    index_.DiscardFromFlash(id, copies.segment);
+  } else if (!copies.unreadable) {
+    ++bad_copies_;
+    index_.NoteFlashRead(id, copies.segment, false);
+  }
   return false;
 }
 
-// A reader asks once and then turns to parity, so it is here that a copy is found to be unreadable.
-bool SegmentFiles::ReadOrGiveUp(const FragmentId& id, const Copies& copies, BlockRange range) {
-  for (int failures = copies.failed_reads;;) {
-    const bool delivered = ReadRecord(copies, range);
-    if (!delivered || failures > 0) index_.NoteFlashRead(id, copies.segment, delivered);
-    if (delivered || ++failures >= Copies::kFailuresUntilUnreadable) return delivered;
+Status SegmentFiles::TryFetch(const FragmentId& id, const Copies& copies, BlockRange range) {
+  if (Status read = ReadRecord(copies, range); !read) return read;
+  const RecordHeader expected{.owner = owner_, .id = id, .length = copies.length};
+  if (ParseHeader(buffer_.bytes().subspan(copies.segment_offset())) == expected &&
+      BlocksMatch(BodyOf(copies), copies.length, range)) {
+    return {};
   }
+  return Fail(Code::kDataLost, "a record in {} fails its checksums",
+              files_.at(copies.segment).name);
 }
 
 ByteSpan SegmentFiles::BodyOf(const Copies& copies) const {
@@ -168,7 +194,7 @@ ByteSpan SegmentFiles::BodyOf(const Copies& copies) const {
 }
 
 // Reads the header, the blocks and their checksums, joining parts whose pages touch.
-bool SegmentFiles::ReadRecord(const Copies& copies, BlockRange range) {
+Status SegmentFiles::ReadRecord(const Copies& copies, BlockRange range) {
   std::uint64_t begin = copies.segment_offset();
   const std::uint64_t body = begin + kRecordHeaderBytes;
   std::uint64_t end = body;
@@ -176,7 +202,7 @@ bool SegmentFiles::ReadRecord(const Copies& copies, BlockRange range) {
        {std::pair<std::uint64_t, std::uint64_t>{body + range.begin, range.bytes()},
         {body + range.SumsOffset(copies.length), ChecksumBytes(range.bytes())}}) {
     if (offset / kPageBytes > DivideUp(end, kPageBytes)) {
-      if (!ReadPages(copies.segment, begin, end)) return false;
+      if (Status read = ReadPages(copies.segment, begin, end); !read) return read;
       begin = offset;
     }
     end = offset + bytes;
@@ -185,7 +211,7 @@ bool SegmentFiles::ReadRecord(const Copies& copies, BlockRange range) {
 }
 
 // Each page lands in the buffer at its offset in the file.
-bool SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end) {
+Status SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end) {
   const auto pages = [this](std::uint64_t first, std::uint64_t count) {
     return buffer_.bytes().subspan(first * kPageBytes, count * kPageBytes);
   };
@@ -203,16 +229,14 @@ bool SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::ui
   }
   for (const Extent run : missing) {
     const ByteSpan into = pages(run.first, run.count);
-    if (!Succeeded(directory_.Read(files_.at(segment).name, run.first * kPageBytes, into))) {
-      return false;
-    }
+    const Status read = directory_.Read(files_.at(segment).name, run.first * kPageBytes, into);
+    if (!read) return read;
     transferred_ += into.size();
-    read_ += into.size();
     for (std::uint32_t page = run.first; page < run.end(); ++page) {
       cache_.Insert({segment, page}, pages(page, 1));
     }
   }
-  return true;
+  return {};
 }
 
 bool SegmentFiles::HasGarbage() {
@@ -240,6 +264,17 @@ void SegmentFiles::AddUsage(NodeUsage& usage) const {
   usage.spilled_bytes = spilled_;
   usage.flash_read_bytes = read_;
   usage.flash_errors = errors_;
+}
+
+std::optional<Error> SegmentFiles::TakeError() {
+  const std::scoped_lock lock(error_mutex_);
+  return std::exchange(last_error_, std::nullopt);
+}
+
+void SegmentFiles::NoteError(const Error& error) {
+  ++errors_;
+  const std::scoped_lock lock(error_mutex_);
+  last_error_ = error;
 }
 
 }  // namespace sluice::store

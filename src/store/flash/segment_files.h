@@ -4,6 +4,7 @@
 #include <atomic>
 #include <deque>
 #include <map>
+#include <mutex>
 
 #include "store/flash/page_cache.h"
 #include "store/fragment_index.h"
@@ -11,8 +12,8 @@
 
 namespace sluice::store {
 
-// Every call but AddUsage may block, and is made by one thread at a time. They share one buffer, so
-// each call ends the life of the last one's view or builder.
+// Every call but the last three may block, and is made by one thread at a time. They share one
+// buffer, so each call ends the life of the last one's view or builder.
 class SegmentFiles {
  public:
   static constexpr std::uint64_t kCacheBytes = 3 * kMiB / 2;
@@ -35,6 +36,11 @@ class SegmentFiles {
   // The fragment's body, of which only the plan's blocks and checksums are filled in, and
   // verified. Nothing if the device failed, or if the copy was bad and has been discarded.
   [[nodiscard]] std::optional<ByteView> Read(const FragmentId& id, const ReadPlan& plan);
+  // Reads the fragment's copy on flash only to check it, and returns its length, or 0 for none.
+  // Pages that were read since the last ForgetPages may not be read again.
+  std::uint32_t Verify(const FragmentId& id);
+  void ForgetPages() { cache_.Clear(); }
+  [[nodiscard]] bool empty() const { return files_.empty(); }
 
   [[nodiscard]] bool HasGarbage();
   // Removes one file.
@@ -42,7 +48,11 @@ class SegmentFiles {
 
   // Since the last call: what counts against the device's rate.
   [[nodiscard]] std::uint64_t TakeTransferredBytes() { return std::exchange(transferred_, 0); }
+
   void AddUsage(NodeUsage& usage) const;
+  // How many have been discarded or have turned unreadable.
+  [[nodiscard]] std::uint64_t bad_copies() const { return bad_copies_; }
+  [[nodiscard]] std::optional<Error> TakeError();
 
  private:
   using File = io::Directory::File;
@@ -54,15 +64,16 @@ class SegmentFiles {
   void PublishUnread(bool progressing);
   // These two fill in the record at its place in the buffer, and verify it.
   [[nodiscard]] bool Recall(const Copies& copies, BlockRange range);
-  [[nodiscard]] bool Fetch(const FragmentId& id, const Copies& copies, BlockRange range);
-  [[nodiscard]] bool ReadOrGiveUp(const FragmentId& id, const Copies& copies, BlockRange range);
+  bool Fetch(const FragmentId& id, const Copies& copies, BlockRange range);
+  // Fails with kDataLost if the bytes are gone, or are not those that were written.
+  [[nodiscard]] Status TryFetch(const FragmentId& id, const Copies& copies, BlockRange range);
   [[nodiscard]] ByteSpan BodyOf(const Copies& copies) const;
-  [[nodiscard]] bool ReadRecord(const Copies& copies, BlockRange range);
-  [[nodiscard]] bool ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);
-  // Counts failures.
+  [[nodiscard]] Status ReadRecord(const Copies& copies, BlockRange range);
+  [[nodiscard]] Status ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);
+  void NoteError(const Error& error);
   template <class T>
   [[nodiscard]] bool Succeeded(const Result<T>& result) {
-    if (!result) ++errors_;
+    if (!result) NoteError(result.error());
     return result.has_value();
   }
 
@@ -84,6 +95,9 @@ class SegmentFiles {
   std::atomic<std::uint64_t> spilled_ = 0;
   std::atomic<std::uint64_t> read_ = 0;
   std::atomic<std::uint64_t> errors_ = 0;
+  std::atomic<std::uint64_t> bad_copies_ = 0;
+  std::mutex error_mutex_;
+  std::optional<Error> last_error_;
 };
 
 }  // namespace sluice::store

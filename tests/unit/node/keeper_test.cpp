@@ -119,6 +119,14 @@ TEST_F(RestingKeeper, WakesForDamageAndThenTakesNoRest) {
   EXPECT_EQ(store_.walks, 2);
 }
 
+TEST_F(RestingKeeper, IsNotSoundWhileFlashIsSuspect) {
+  store_.news.flash_suspect = true;
+  keeper_.Audit();
+  EXPECT_FALSE(keeper_.Sound());
+  keeper_.Audit();
+  EXPECT_TRUE(keeper_.Sound());
+}
+
 TEST_F(RestingKeeper, WakesForFragmentsThatHaveReachedFlash) {
   store_.news.spilled = {generation_};
   keeper_.Audit();

@@ -151,6 +151,7 @@ TEST_F(FlashTest, ReadsComeFirstButSpillsGoOn) {
 
 TEST_F(FlashTest, FilesStayWithinTheLimitAndSpillingResumesWhenThereIsRoom) {
   flash_bytes_ = 3 * kMiB;
+  scrub_period_ = 1h;
   StartWithEvicted(8);
   Fill(2, 8);
   store_->SetSpillOrder({kSecond});
@@ -233,7 +234,88 @@ TEST_F(FlashTest, OneRequestIsEnoughToFindACopyUnreadable) {
   disk().faults().read_failure_percent = 100;
   EXPECT_EQ(peer_->OutcomeOf(kFirstBlock), DataOutcome::kFailed);
   EXPECT_THAT(store_->TakeNews().damaged, ElementsAre(kFirst));
-  EXPECT_EQ(Count(1, &HeldFragment::unreadable), 1);
+  EXPECT_GE(Count(1, &HeldFragment::unreadable), 1);
+}
+
+TEST_F(FlashTest, OneBadReadHasAllOfFlashCheckedAtOnce) {
+  flash_rate_ = 10 * kMiB;
+  scrub_period_ = 1h;
+  StartWithEvicted(16);
+  Fill(2, 16);
+  Evict(2);
+  ASSERT_TRUE(Damage(disk().files().begin()->second, Id(1)));
+  ASSERT_TRUE(Damage(disk().files().rbegin()->second, Id(2, 15)));
+  EXPECT_FALSE(store_->TakeNews().flash_suspect);
+
+  EXPECT_EQ(peer_->OutcomeOf(kFirstBlock), DataOutcome::kAbsent);
+  EXPECT_TRUE(store_->TakeNews().flash_suspect);
+  EXPECT_TRUE(peer_->ReadsBack(Id(1, 1), kUsualBytes));
+  EXPECT_TRUE(store_->TakeNews().flash_suspect) << "reads do not wait for the check";
+  EXPECT_TRUE(world_.RunUntil([&] { return !store_->TakeNews().flash_suspect; }, 2s));
+  EXPECT_EQ(Count(1, &HeldFragment::on_flash), 15);
+  EXPECT_EQ(Count(2, &HeldFragment::on_flash), 15);
+}
+
+TEST_F(FlashTest, IdleFlashIsScrubbedGently) {
+  flash_rate_ = 10 * kMiB;
+  StartWithEvicted(16);
+  const std::uint64_t before = disk().counts().read_bytes;
+  world_.RunFor(100s);
+  EXPECT_LT(disk().counts().read_bytes - before, 3 * flash_rate_);
+  EXPECT_EQ(usage().flash_read_bytes, 0);
+
+  ASSERT_TRUE(Damage(disk().files().rbegin()->second, Id(1, 15)));
+  EXPECT_TRUE(world_.RunUntil([&] { return Count(1, &HeldFragment::on_flash) == 15; }, 30s));
+}
+
+TEST_F(FlashTest, TheScrubIsNotFooledByCaches) {
+  StartWithEvicted(1);
+  ExpectReadable(1, 1);
+  ASSERT_TRUE(Damage(disk().files().begin()->second, Id(1)));
+  EXPECT_TRUE(world_.RunUntil([&] { return Count(1, &HeldFragment::on_flash) == 0; }, 30s));
+}
+
+TEST_F(FlashTest, ABadCopyOfWhatIsStillInMemoryIsWrittenAgain) {
+  Fill(1, 2);
+  store_->SetSpillOrder({kFirst});
+  ASSERT_TRUE(world_.RunUntil([&] { return Spilled(1); }));
+  disk().faults().read_failure_percent = 100;
+  ASSERT_TRUE(world_.RunUntil([&] { return Count(1, &HeldFragment::on_flash) == 0; }, 30s));
+  disk().faults() = {};
+  Evict(1);
+  ExpectReadable(1, 2);
+}
+
+TEST_F(FlashTest, AFileThatIsDeletedOrCutShortProvesItsFragmentsGone) {
+  StartWithEvicted(16);
+  disk().files().erase(disk().files().begin());
+  disk().files().begin()->second.resize(kMiB + kUsualBytes / 2);
+  EXPECT_EQ(peer_->OutcomeOf(kFirstBlock), DataOutcome::kAbsent);
+  EXPECT_EQ(peer_->OutcomeOf(wire::CheckFragment{Id(1, 15)}), DataOutcome::kAbsent);
+  EXPECT_TRUE(peer_->ReadsBack(Id(1, 8), kUsualBytes));
+}
+
+TEST_F(FlashTest, AFileThatIsDeletedDuringTheScanProvesItsFragmentsGone) {
+  StartWithEvicted(16);
+  Start();
+  disk().files().erase(disk().files().begin());
+  world_.RunFor(1s);
+  EXPECT_EQ(peer_->OutcomeOf(kFirstBlock), DataOutcome::kAbsent);
+}
+
+TEST_F(FlashTest, ARestartFindsRecordsWhoseMarksHaveRotted) {
+  StartWithEvicted(8);
+  std::ranges::fill(std::span(disk().files().begin()->second).first(1280), std::byte{0});
+  Start();
+  ExpectReadable(1, 8);
+}
+
+TEST_F(FlashTest, AFullDiskIsNews) {
+  disk().faults().capacity_bytes = 0;
+  Fill(1, 1);
+  store_->SetSpillOrder({kFirst});
+  world_.RunFor(1s);
+  EXPECT_THAT(store_->TakeNews().flash_error.value().message, testing::HasSubstr("no space"));
 }
 
 TEST_F(FlashTest, AFileThatCannotBeRemovedCountsUntilItIs) {

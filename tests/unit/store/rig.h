@@ -117,7 +117,14 @@ class Rig : public testing::Test {
     store_.reset();
     node_ = &world_.Spawn(address_.host);
     flash_loop_ = &node_->NewLoop();
-    store_ = Store::Open({arena_, kOwner, &flash_, flash_loop_, flash_bytes_, flash_rate_}).value();
+    store_ = Store::Open({.arena = arena_,
+                          .owner = kOwner,
+                          .flash = &flash_,
+                          .flash_loop = flash_loop_,
+                          .flash_bytes = flash_bytes_,
+                          .flash_bytes_per_s = flash_rate_,
+                          .scrub_period = scrub_period_})
+                 .value();
     server_ = DataServer::Create(node_->loop(), *store_, kSelf);
     node_->Listen(address_.port, node_->loop(), [this](std::unique_ptr<io::Channel> channel) {
       server_->Serve(std::move(channel));
@@ -163,6 +170,7 @@ class Rig : public testing::Test {
   LyingDirectory flash_;
   std::uint64_t flash_bytes_ = kGiB;
   std::uint64_t flash_rate_ = 0;
+  Duration scrub_period_ = StoreOptions().scrub_period;
   sim::Process* node_ = nullptr;
   sim::FakeLoop* flash_loop_ = nullptr;
   std::unique_ptr<Store> store_;
