@@ -69,6 +69,10 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
     MoveOn("sent a malformed reply");
     return {};
   }
+  if (const auto* refusal = std::get_if<Error>(&reply->what); refusal && reply->id == kUnasked) {
+    OnClosed(*refusal);
+    return {};
+  }
   if (!std::exchange(ever_answered_, true) && failures_ == 0) {
     patience_ =
         std::clamp(kFirstAnswerMargin * (loop_.Now() - dialled_at_), kLeastPatience, patience_);
@@ -160,7 +164,9 @@ Status GatewayLink::Send(std::uint64_t id, Timeout patience, wire::Request::What
 }
 
 void GatewayLink::SendPing() {
-  (void)Send(kUnasked, {}, hooks_.ping());
+  wire::Ping ping = hooks_.ping();
+  ping.attached = ever_answered_;
+  (void)Send(kUnasked, {}, std::move(ping));
   pinged_at_ = loop_.Now();
   awaiting_pong_ = true;
   silence_ = {};
@@ -177,11 +183,12 @@ void GatewayLink::Arm(Duration period) {
 }
 
 void GatewayLink::Tick(Duration period) {
+  const Duration late = loop_.Now() - tick_at_;
   if (channel_) Watch(period);
   if (ever_answered_) (void)Dial();
   const Duration age = asked_.empty() ? 2 * kLongestTick : loop_.Now() - active_at_;
   Arm(std::clamp(age / 2, kShortestTick, kLongestTick));
-  hooks_.on_tick();
+  hooks_.on_tick(late);
 }
 
 // Silence is counted in planned ticks, so a stall of this process is not held against the node.

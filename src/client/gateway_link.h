@@ -21,7 +21,8 @@ class GatewayLink final : private io::Receiver {
 
   struct Hooks {
     std::function<void(const ClusterMap&)> on_map;
-    std::function<void()> on_tick;  // At least four times a second.
+    // At least four times a second. It is told by how much this process was late for that.
+    std::function<void(Duration)> on_tick;
     std::function<wire::Ping()> ping;
     std::function<void(NodeId)> on_silent;
     std::function<bool(NodeId)> suspected;  // by the data path

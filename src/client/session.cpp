@@ -58,7 +58,7 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePat
       make_path_(std::move(make_path)),
       gateway_(loop, std::move(source),
                {.on_map = [this](const ClusterMap& map) { OnMap(map); },
-                .on_tick = [this] { OnTick(); },
+                .on_tick = [this](Duration late) { OnTick(late); },
                 .ping =
                     [this] {
                       return wire::Ping{id_, {putting_.begin(), putting_.end()}};
@@ -68,6 +68,7 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePat
 
 Session::Steps<void> Session::Connect(Attempts& attempts) {
   bool moved = false;
+  std::optional<Error> no_room;  // It says more than a full node's silence at a later try would.
   for (std::optional<Instant> refused_at;;) {
     auto asked = Ask<wire::Pong>(attempts.Left(), wire::Ping{id_});
     Result<wire::Pong> pong = co_await asked;
@@ -80,8 +81,10 @@ Session::Steps<void> Session::Connect(Attempts& attempts) {
       refused_at = refused_at.value_or(loop_.Now());
       if (loop_.Now() - *refused_at > kRefusalPatience) co_return Fail(pong.error());
     }
-    const bool again = co_await attempts.Retry(pong.error());
-    if (!again) co_return Fail(pong.error());
+    if (pong.error().code == Code::kBackpressure) no_room = pong.error();
+    const Error error = no_room.value_or(pong.error());
+    const bool again = co_await attempts.Retry(error);
+    if (!again) co_return Fail(error);
   }
 }
 
@@ -161,15 +164,17 @@ void Session::OnMap(const ClusterMap& map) {
   max_parcel_bytes_ = std::min<std::uint64_t>(map.policy.min_fragment_bytes / 8, kMaxParcelBytes);
 }
 
-void Session::OnTick() {
-  const auto overdue = [now = loop_.Now()](const Timed* operation) {
-    return now - kGrace > operation->attempts.deadline();
+void Session::OnTick(Duration late) {
+  const Instant now = loop_.Now();
+  for (Timed* operation : running_) operation->stalled += std::min(late, now - operation->began);
+  const auto overdue = [now](const Timed* operation) {
+    return now - kGrace - operation->stalled > operation->attempts.deadline();
   };
   // Ending one operation may end others, so each search starts afresh.
-  for (auto late = std::ranges::find_if(running_, overdue); late != running_.end();
-       late = std::ranges::find_if(running_, overdue)) {
+  for (auto call = std::ranges::find_if(running_, overdue); call != running_.end();
+       call = std::ranges::find_if(running_, overdue)) {
     const Error silence{Code::kUnavailable, "the call did not finish in time; try again later"};
-    (*late)->CutShort((*late)->attempts.last_error().value_or(silence));
+    (*call)->CutShort((*call)->attempts.last_error().value_or(silence));
   }
 }
 

@@ -226,7 +226,7 @@ class Session {
 
   void OnMap(const ClusterMap& map);
   // Cuts short the calls that are well past their deadlines.
-  void OnTick();
+  void OnTick(Duration late);
 
   io::Loop& loop_;
   std::string host_;
@@ -263,6 +263,7 @@ class Session::Timed : public Operation {
  public:
   Timed(Session& session, Timeout timeout)
       : attempts(session.loop_, timeout),
+        began(session.loop_.Now()),
         session_(session),
         place_(session.running_.insert(session.running_.end(), this)) {}
   ~Timed() override { Delist(); }
@@ -270,6 +271,9 @@ class Session::Timed : public Operation {
   virtual void CutShort(Error why) = 0;
 
   Attempts attempts;
+  Instant began;
+  Duration
+      stalled{};  // This process did not run, so the gateway's answer is awaited that much longer.
 
  protected:
   void Delist() {

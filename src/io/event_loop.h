@@ -49,6 +49,10 @@ class Listener {
                                                               const Address& address);
   virtual ~Listener() = default;
   [[nodiscard]] virtual std::uint16_t port() const = 0;
+  // Before Start. While it has `most_open` connections, further callers wait in the kernel's queue.
+  // With kClose it makes room for them, for a port whose callers dial again when they need to.
+  enum class IdleOnes : std::uint8_t { kKeep, kClose };
+  virtual void Limit(std::size_t most_open, IdleOnes idle_ones) = 0;
   virtual void Start(Accept accept) = 0;
 };
 

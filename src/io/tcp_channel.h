@@ -10,7 +10,7 @@
 
 namespace sluice::io {
 
-class TcpChannel final : public Channel, private Watcher {
+class TcpChannel : public Channel, private Watcher {
  public:
   TcpChannel(EpollLoop& loop, const Address& address);
   TcpChannel(EpollLoop& loop, Descriptor accepted);
@@ -22,6 +22,10 @@ class TcpChannel final : public Channel, private Watcher {
   [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
   [[nodiscard]] std::size_t BytesInTransit() const override { return InTransit(socket_); }
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return received_bytes_; }
+
+ protected:
+  // Closes the socket. The receiver is told in a later turn.
+  void Abandon(std::string why);
 
  private:
   enum class State : std::uint8_t { kResolving, kConnecting, kOpen, kFailed, kReported };
@@ -50,8 +54,6 @@ class TcpChannel final : public Channel, private Watcher {
   std::optional<ByteView> Assemble(ByteView& bytes, std::size_t length);
 
   void CloseSocket();
-  // The receiver is told in a later turn.
-  void Abandon(std::string why);
 
   EpollLoop& loop_;
   Address peer_;

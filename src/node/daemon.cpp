@@ -4,7 +4,6 @@
 #include <linux/magic.h>
 #include <malloc.h>
 #include <pthread.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -24,17 +23,16 @@ namespace {
 
 enum LoopIndex : std::size_t { kControl, kRepair, kFlash, kReplies, kMoreReplies, kFirstData };
 
-void RaiseDescriptorLimit() {
-  constexpr rlim_t kEnough = 4096;
+rlimit DescriptorLimit() {
   rlimit limit{};
   Check(::getrlimit(RLIMIT_NOFILE, &limit) == 0, "the descriptor limit can be read");
+  return limit;
+}
+
+void RaiseDescriptorLimit() {
+  rlimit limit = DescriptorLimit();
   limit.rlim_cur = limit.rlim_max;
-  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_max < kEnough) {
-    spdlog::warn(
-        "only {} files may be open, and each client needs up to two: raise `ulimit -Hn` to twice "
-        "the number of clients",
-        limit.rlim_max);
-  }
+  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // By default glibc raises its thresholds after any large free. Freed memory would then stay
@@ -162,6 +160,10 @@ Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   const auto data_listener = io::Listener::Bind(data_loops, options.data_bind);
   if (!data_listener) return Fail(data_listener.error());
   config.data.port = (*data_listener)->port();
+  config.descriptors =
+      ShareDescriptors(DescriptorLimit().rlim_cur, config.cluster.founders.size(), loops_.size());
+  control_listener_->Limit(config.descriptors.port, io::Listener::IdleOnes::kKeep);
+  (*data_listener)->Limit(config.descriptors.port, io::Listener::IdleOnes::kClose);
 
   std::atomic<bool> removed = false;
   NodeIo node_io = Io();

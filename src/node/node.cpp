@@ -55,7 +55,8 @@ class StagingNode final : public Node {
         gateway_(self_, state(), proposer_),
         surveyor_(self_, state(), peers_, feed_, proposer_),
         port_({self_, state(), peers_, gateway_, surveyor_, [this] { return Pong(); },
-               [this](NodeId from, auto message) { Deliver(from, std::move(message)); }}) {
+               [this](NodeId from, auto message) { Deliver(from, std::move(message)); },
+               config.descriptors}) {
     for (io::Loop* loop : io_.data) {
       data_servers_.push_back(
           store::DataServer::Create(*loop, *store_, self_.receipt(), config.pacing));
@@ -227,6 +228,7 @@ class StagingNode final : public Node {
     FollowRoute();
     proposer_.Tick();
     gateway_.Tick();
+    port_.Tick();
     if (audits_.Due(now, kAuditPeriod)) keeper_.Audit();
     enrolment_->Tick();
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();

@@ -8,6 +8,7 @@
 
 #include "io/directory.h"
 #include "io/loop.h"
+#include "node/descriptor_shares.h"
 #include "node/memory_shares.h"
 #include "node/replication/tree.h"
 #include "sluice/cluster_status.h"
@@ -35,7 +36,8 @@ struct NodeConfig {
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
   std::size_t threads_with_scratch = 1;  // Of the data threads.
-  TreeShape tree{};                      // The same on every node.
+  DescriptorShares descriptors{};
+  TreeShape tree{};  // The same on every node.
   store::ReplyPacing pacing{};
 };
 

@@ -16,6 +16,7 @@ struct Ping {
   SessionId session{};
   // Writers that are inside a put of a step, and so are not late for it or for later ones.
   std::vector<std::pair<Token, Step>> putting;
+  bool attached = false;  // A node of the cluster has taken it as a client before.
 };
 struct Pong {
   bool healthy = false;  // In touch with the leader.
@@ -38,7 +39,8 @@ struct Request {
   What what;
 };
 
-// A changed ClusterMap is sent, with id 0, ahead of any reply that could depend on it.
+// A changed ClusterMap is sent, with id 0, ahead of any reply that could depend on it. An Error
+// with id 0 refuses the client, which then hangs up.
 struct Reply {
   using What = std::variant<Pong, Error, core::Outcome, Grant, Opened, core::Plan, ClusterStatus,
                             ClusterMap>;

@@ -2,7 +2,6 @@
 #include <atomic>
 #include <ctime>
 #include <list>
-#include <thread>
 
 #include "cluster/harness/flow_test.h"
 
@@ -185,39 +184,56 @@ TEST_F(BackgroundCalls, WithABadDeclarationKeepALaterSealFromLeavingAHole) {
   EXPECT_TRUE(FailsWith(put.Wait(), Code::kInvalidArgument, "one consumer"));
 }
 
-TEST_F(BackgroundCalls, ACancelledPutNeverReadsTheCallersMemoryAgain) {
-  Start({.nodes = 4});
-  Flow flow = NewFlow({.bytes = 8 * kMiB});
-  for (Step step = 0; step < 16; ++step) {
-    Slice slice = Slice::Produced(flow.spec(), step, 0);
-    {
-      const Pending<void> put =
-          flow.writer().StartPut(step, flow.spec().declaration(), slice.Sources());
-      std::this_thread::sleep_for(step * 500us);
-    }
-    slice.Scribble();
-    ASSERT_TRUE(Ok(flow.Produce(step)));
-    ASSERT_TRUE(Ok(flow.Consume(step)));
+class CancelledTransfers : public FlowTest {
+ protected:
+  static constexpr std::uint64_t kBytes = 24 * kMiB;
+  static constexpr int kCatches = 4;
+
+  // Cancels the call once the nodes have moved some of its bytes. Returns whether it was still
+  // under way then.
+  bool CancelMidway(std::uint64_t NodeUsage::*moved, const std::function<Pending<void>()>& start) {
+    const std::uint64_t before = TotalNow(moved);
+    const Pending<void> call = start();
+    while (TotalNow(moved) == before && !call.Done()) continue;
+    return !call.Done();
   }
+};
+
+TEST_F(CancelledTransfers, APutNeverReadsTheCallersMemoryAgain) {
+  Start({.nodes = 4});
+  Flow flow = NewFlow({.bytes = kBytes});
+  Step step = 0;
+  int caught = 0;
+  EXPECT_TRUE(Eventually([&] {
+    Slice slice = Slice::Produced(flow.spec(), step, 0);
+    const auto put = [&] {
+      return flow.writer().StartPut(step, flow.spec().declaration(), slice.Sources());
+    };
+    if (CancelMidway(&NodeUsage::received_bytes, put)) ++caught;
+    slice.Scribble();
+    Must(flow.Produce(step));
+    Must(flow.Consume(step++));
+    return caught == kCatches;
+  }));
   AwaitEmpty();
 }
 
-TEST_F(BackgroundCalls, ACancelledGetNeverWritesTheCallersMemoryAgain) {
+TEST_F(CancelledTransfers, AGetNeverWritesTheCallersMemoryAgain) {
   Start({.nodes = 4});
-  Flow flow = NewFlow({.bytes = 8 * kMiB});
-  Must(flow.Produce(0, 2));
+  Flow flow = NewFlow({.bytes = kBytes});
+  Must(flow.Produce(0));
   const OpenStep open = Must(flow.reader().Open(0));
-  for (int round = 0; round < 16; ++round) {
-    const Slice other = Slice::Produced(flow.spec(), 1, 0);
+  const Slice other = Slice::Produced(flow.spec(), 1, 0);
+  int caught = 0;
+  EXPECT_TRUE(Eventually([&] {
     Slice slice = other;
-    {
-      const Pending<void> get = open.StartGet(slice.Targets());
-      std::this_thread::sleep_for(round * 200us);
-    }
+    const auto get = [&] { return open.StartGet(slice.Targets()); };
+    if (CancelMidway(&NodeUsage::sent_bytes, get)) ++caught;
     slice = other;
-    ASSERT_TRUE(Ok(flow.Get(open)));
-    ASSERT_TRUE(Ok(slice.Verify()));
-  }
+    Must(flow.Get(open));
+    Must(slice.Verify());
+    return caught == kCatches;
+  }));
 }
 
 TEST_F(BackgroundCalls, ACancelledOpenLeavesNoPinAndSkipsNoStep) {
@@ -226,7 +242,8 @@ TEST_F(BackgroundCalls, ACancelledOpenLeavesNoPinAndSkipsNoStep) {
   Must(flow.Put(0, 0));
   {
     const Pending<OpenStep> waiting = flow.reader().StartNext(kPatience);
-    std::this_thread::sleep_for(kMoment);
+    AwaitEarlierOpens(flow.client());
+    ASSERT_FALSE(waiting.Done());
   }
   Must(flow.Put(0, 1));
   {

@@ -5,7 +5,6 @@
 #include <deque>
 #include <fstream>
 #include <numeric>
-#include <thread>
 
 #include "cluster/harness/flow_test.h"
 #include "launch/machine.h"
@@ -73,16 +72,19 @@ TEST_F(Memory, TheSmallestNodesStayInBudgetWhileSpillingAndRebuilding) {
 }
 
 TEST_F(Memory, TheSmallestNodesStayInBudgetWhileTensOfThousandsOfCallsWait) {
-  constexpr int kClients = 9;
+  constexpr std::size_t kClients = 9;
   constexpr int kCallsEach = 6'000;
   Start({.memory = kSmallestNode});
   Flow flow = NewFlow({.bytes = 4 * kKiB});
   std::vector<Pending<OpenStep>> opens;
-  for (int client = 0; client < kClients; ++client) {
-    const Reader reader = Must(Connect().OpenReader(flow.stream(), kGroup, 0));
+  std::vector<Client> clients;
+  while (clients.size() < kClients) {
+    const Reader reader =
+        Must(clients.emplace_back(Connect()).OpenReader(flow.stream(), kGroup, 0));
     for (int call = 0; call < kCallsEach; ++call) opens.push_back(reader.StartOpen(0, kPatience));
   }
-  std::this_thread::sleep_for(kMoment);
+  for (const Client& client : clients) AwaitEarlierOpens(client);
+  ASSERT_TRUE(std::ranges::none_of(opens, &Pending<OpenStep>::Done));
   Must(flow.Produce(0));
   for (Pending<OpenStep>& open : opens) Must(open.Wait());
   ExpectNodesWithinBudget();

@@ -1,5 +1,7 @@
 #include "node/gateway/control_port.h"
 
+#include <spdlog/spdlog.h>
+
 #include "core/membership/membership.h"
 #include "node/memory_shares.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 // A client that asks without reading the answers must not cost the node its memory.
 constexpr std::size_t kMaxUnreadReplyBytes = 64 * kMiB;
+// On a full port: enough for a handshake, or to read a refusal.
+constexpr Duration kCallerPatience = 250ms;
 
 // A call takes about 2 KiB. The first ones are part of a node's fixed share.
 std::size_t MostCalls(std::uint64_t arena_bytes) {
@@ -23,7 +27,14 @@ class ControlPort::Connection final : public io::Receiver {
     channel_->Limit(wire::kMaxRequestBytes, 0);
     channel_->Start(*this);
   }
-  ~Connection() { port_.calls_ -= open_.size(); }
+  ~Connection() {
+    port_.calls_ -= open_.size();
+    if (client_) --port_.clients_;
+  }
+
+  [[nodiscard]] bool Loitering() const {
+    return !client_ && peer_ == kNoNode && parts_.self.loop.Now() - accepted_at_ > kCallerPatience;
+  }
 
   io::Landing OnHead(ByteView head, std::size_t /*body_bytes*/) override {
     Result<wire::ControlMessage> message = Decode<wire::ControlMessage>(head);
@@ -60,7 +71,20 @@ class ControlPort::Connection final : public io::Receiver {
     return peer_ != kNoNode;
   }
 
+  // Refused or not, by its first request.
+  bool TakeAsClient(const wire::Request& first) {
+    if (refused_) return false;
+    const auto* ping = std::get_if<wire::Ping>(&first.what);
+    std::optional<Error> refusal = port_.RefusalOf(ping != nullptr ? *ping : wire::Ping{});
+    refused_ = refusal.has_value();
+    client_ = !refused_;
+    if (client_) ++port_.clients_;
+    if (refused_) channel_->Send({Encode(wire::Reply{0, std::move(*refusal)})});
+    return client_;
+  }
+
   bool Handle(wire::Request request) {
+    if (!client_ && !TakeAsClient(request)) return true;
     // Calls that wait must leave room for those that they wait for. The rest ask again later.
     const Timeout patience = port_.calls_ < port_.most_calls_ / 2 ? request.patience : Timeout();
     const Instant deadline = io::DeadlineAfter(parts_.self.loop.Now(), patience);
@@ -114,7 +138,10 @@ class ControlPort::Connection final : public io::Receiver {
   Parts& parts_;
   std::uint64_t serial_;
   std::unique_ptr<io::Channel> channel_;
+  Instant accepted_at_ = parts_.self.loop.Now();
   NodeId peer_ = kNoNode;
+  bool client_ = false;
+  bool refused_ = false;
   std::uint64_t map_version_ = 0;
   std::map<std::uint64_t, Gateway::Answer> open_;
 };
@@ -129,6 +156,22 @@ void ControlPort::Accept(std::unique_ptr<io::Channel> channel) {
   ++serial_;
   connections_[serial_] = std::make_unique<Connection>(
       *this, serial_, wire::Admit(self.loop, std::move(channel), self.cluster.credentials));
+}
+
+void ControlPort::Tick() {
+  if (connections_.size() < parts_.descriptors.port) return;
+  std::erase_if(connections_, [](const auto& entry) { return entry.second->Loitering(); });
+}
+
+std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {
+  const DescriptorShares& shares = parts_.descriptors;
+  if (clients_ < (first.attached ? shares.clients : shares.new_clients)) return std::nullopt;
+  Error refusal{Code::kBackpressure,
+                fmt::format("node {} has no room for more than its {} clients, because it may open "
+                            "only {} files: raise `ulimit -Hn` where the nodes start",
+                            parts_.self.id(), clients_, shares.limit)};
+  if (warnings_.Due(parts_.self.loop.Now(), kWarningPeriod)) spdlog::warn("{}", refusal.message);
+  return refusal;
 }
 
 wire::Heartbeat ControlPort::TakeLeases() { return std::exchange(leases_, {}); }

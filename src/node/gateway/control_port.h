@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "node/descriptor_shares.h"
 #include "node/gateway/gateway.h"
 #include "node/gateway/surveyor.h"
 
@@ -20,12 +21,15 @@ class ControlPort {
     Surveyor& surveyor;
     std::function<wire::Pong()> pong;
     std::function<void(NodeId, wire::PeerMessage)> deliver;
+    DescriptorShares descriptors;
   };
 
   explicit ControlPort(Parts parts);
   ~ControlPort();
 
   void Accept(std::unique_ptr<io::Channel> channel);
+  // While the port is full, hangs up on callers that have not become peers or clients in time.
+  void Tick();
   // The clients heard from since the last call.
   [[nodiscard]] wire::Heartbeat TakeLeases();
 
@@ -33,10 +37,14 @@ class ControlPort {
   class Connection;
 
   const Bytes& MapReply();
+  // Why there is no room for one more client, if so.
+  [[nodiscard]] std::optional<Error> RefusalOf(const wire::Ping& first);
 
   Parts parts_;
   std::size_t most_calls_;
   std::size_t calls_ = 0;  // In progress, on all connections.
+  std::size_t clients_ = 0;
+  Pace warnings_;
   wire::Heartbeat leases_;
   std::pair<std::uint64_t, Bytes> map_reply_;  // version, encoding
   std::uint64_t serial_ = 0;

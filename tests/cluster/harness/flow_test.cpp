@@ -25,6 +25,12 @@ void DropTheNextAnswer(const Reader& reader) {
   ASSERT_TRUE(Eventually([&] { return unseen.Done(); }));
 }
 
+void AwaitEarlierOpens(const Client& client) {
+  const Reader reader = Must(client.OpenReader("never written", kGroup, 0));
+  EXPECT_TRUE(
+      FailsWith(Impatiently([&](Timeout moment) { return reader.Next(moment); }), Code::kNotYet));
+}
+
 void Corrupt(const std::filesystem::path& file, std::uint64_t offset) {
   constexpr std::string_view kDamage = "bit rot";
   std::fstream stream(file, std::ios::in | std::ios::out | std::ios::binary);

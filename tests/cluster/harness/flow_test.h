@@ -47,6 +47,10 @@ template <class Call>
 // Lets a Next end, and never looks at its result.
 void DropTheNextAnswer(const Reader& reader);
 
+// Returns once the opens that the client has started are at its gateway. They share a connection
+// with a later one, for a step that never comes, which this sees through.
+void AwaitEarlierOpens(const Client& client);
+
 // Overwrites a few bytes in every 100 kB of a file, from `offset` on.
 void Corrupt(const std::filesystem::path& file, std::uint64_t offset);
 
