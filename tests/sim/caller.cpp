@@ -5,13 +5,15 @@
 namespace sluice::sim {
 namespace {
 
-// Waited in slices, so that time for which the process was paused is not held against the call.
-constexpr Duration kGraceSlice = 500ms;
-constexpr int kGraceSlices = 6;
+constexpr Duration kGrace = 3s;
+constexpr Duration kSlice = 500ms;
 
-void AfterSlices(io::Loop& loop, int slices, io::Task task) {
-  if (slices == 0) return task();
-  loop.After(kGraceSlice, [&loop, slices, task] { AfterSlices(loop, slices - 1, task); });
+// In slices, so that time for which the process was paused is not held against the call.
+void AfterRunningFor(io::Loop& loop, Duration span, const io::Lifetime& call, io::Task task) {
+  if (span <= 0s) return task();
+  loop.After(std::min(span, kSlice), call.Guard([&loop, span, &call, task] {
+    AfterRunningFor(loop, span - kSlice, call, task);
+  }));
 }
 
 }  // namespace
@@ -58,11 +60,9 @@ void Caller::End(const Error* error) {
 
 std::shared_ptr<io::Lifetime> Caller::Watch(Timeout timeout) {
   auto call = std::make_shared<io::Lifetime>();
-  const io::Task complain = call->Guard([this] {
+  AfterRunningFor(loop_, timeout + kGrace, *call, [this] {
     stage_.report.Require(false, "promise 5: a call outlived its timeout: {}", Doing());
   });
-  loop_.After(timeout,
-              call->Guard([this, complain] { AfterSlices(loop_, kGraceSlices, complain); }));
   return call;
 }
 

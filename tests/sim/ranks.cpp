@@ -8,6 +8,14 @@ namespace sluice::sim {
 
 using client::Attempts;
 
+namespace {
+
+// A writer's calls run in order. So a put of the next step holds up the repeat of a failed put of
+// this one, which may be what it is waiting for.
+constexpr Timeout kLongestPutAhead = 3s;
+
+}  // namespace
+
 void RankProcess::Start() {
   if (caller_) return;
   spdlog::info("* start {}", address_);
@@ -104,7 +112,9 @@ io::Coroutine<Status> Producer::TryPut(WriterPtr writer, Step step, std::uint32_
   const auto start = [&](Attempts& a) { return session().Put(a, writer, call); };
 
   raise(HistoryOf(step).producers[rank()].attempted);
-  const Status result = co_await caller().Try<void>("put", start, stage().plan.call_timeout);
+  const Timeout timeout = stage().plan.call_timeout;
+  const Status result = co_await caller().Try<void>(
+      "put", start, blocking ? timeout : std::min(timeout, kLongestPutAhead));
   if (result) raise(HistoryOf(step).producers[rank()].acknowledged);
   co_return result;
 }
@@ -188,8 +198,10 @@ Script Consumer::OnOpened(ReaderPtr reader, StepPtr open, Instant asked_at) {
 Script Consumer::OnRefused(ReaderPtr reader, Error error) {
   const Step step = error.step.value_or(resume_at());
   if (error.code == Code::kIncomplete || error.code == Code::kProducerLost) {
-    const bool all_punctual =
-        stage().plan.faults.empty() && stream().late_percent == 0 && stream().producer_pace < 100ms;
+    const Plan& plan = stage().plan;
+    const bool may_hold_itself_up = plan.overlap_percent > 0 && plan.cancel_percent > 0;
+    const bool all_punctual = plan.faults.empty() && !may_hold_itself_up &&
+                              stream().late_percent == 0 && stream().producer_pace < 100ms;
     stage().report.Require(!all_punctual, "a punctual rank was blamed: {}", Doing());
     HistoryOf(step).reported_incomplete |= error.code == Code::kIncomplete;
     bool& giving_up = HistoryOf(step).groups[group_].giving_up;
@@ -197,7 +209,8 @@ Script Consumer::OnRefused(ReaderPtr reader, Error error) {
       stage().report.Count("reached: step given up");
       giving_up = true;
     }
-    if (giving_up) co_await Release(reader, step, nullptr);
+    const bool done_with = error.code == Code::kIncomplete && HistoryOf(step).MayBeFreed();
+    if (giving_up || done_with) co_await Release(reader, step, nullptr);
     co_await caller().Sleep(100ms);
     co_return {};
   }
@@ -267,7 +280,11 @@ bool Consumer::MayHaveReleased(Step step) {
 
 bool Consumer::MayBeRetired() const {
   const auto retiring = stage().history.retiring.find(address());
-  return retiring != stage().history.retiring.end() && retiring->second >= epoch();
+  if (retiring == stage().history.retiring.end()) return false;
+  // A salvage ends no retirement.
+  core::Epoch since = epoch();
+  while (since > 0 && stage().history.rewinds.at(stream().name)[since - 1] == kMaxStep) --since;
+  return retiring->second >= since;
 }
 
 }  // namespace sluice::sim

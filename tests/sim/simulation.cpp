@@ -97,7 +97,9 @@ class Simulation {
     survivor.Start();
     reader.Start();
     StepHistory& step = history_.Of(orphaned_, 0, 0);
-    Await([&] { return step.producers[0].acknowledged > 0 && reader.connected(); }, kPhaseLimit,
+    // The survivor may be so late itself that the step is given up without it.
+    const auto put = [&] { return step.producers[0].acknowledged > 0 || step.groups[0].giving_up; };
+    Await([&] { return put() && reader.connected(); }, kPhaseLimit,
           [&] { return survivor.Doing(); });
     if (stage_.world.rng().Percent(50)) survivor.Kill();
     Await([&] { return step.reported_incomplete; },
