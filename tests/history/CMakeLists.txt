@@ -14,9 +14,10 @@ if(SLUICE_SANITIZER)
   list(APPEND local --sanitized)
 endif()
 add_test(NAME history.faults COMMAND ${local} --seconds 25 --faults losses)
+add_test(NAME history.ailments COMMAND ${local} --seconds 25 --faults ailments)
 add_test(NAME history.membership
-         COMMAND ${local} --salvage-seconds 8 --seconds 20 --faults membership)
+         COMMAND ${local} --disaster-seconds 8 --seconds 20 --faults membership)
 add_test(NAME history.producers
          COMMAND ${local} --seconds 9 --faults calm --streams mortal mortal-pair)
-set_tests_properties(history.checker history.faults history.membership history.producers PROPERTIES
-                     WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests LABELS history TIMEOUT 600)
+get_directory_property(tests TESTS)
+set_tests_properties(${tests} PROPERTIES WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests LABELS history TIMEOUT 600)

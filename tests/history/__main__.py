@@ -10,16 +10,22 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
+from .changes import Changes
 from .check import report
 from .cluster import ClusterError, LocalCluster
-from .faults import KINDS, Faults
+from .disasters import Disasters
+from .faults import Ailments, Losses, calm
 from .machine import MachineLog
+from .nemesis import Fault, Nemesis
 from .record import Record
-from .workload import SALVAGED_STREAMS, STREAMS, USUAL_STREAMS, Settings, Workload
+from .workload import DOOMED_STREAMS, STREAMS, USUAL_STREAMS, Settings, Workload
 
+KINDS = ("losses", "ailments", "membership", "calm")
+REST_SECONDS = (0, 0.3, 1, 1, 2, 6)
 CLUSTER_OPTIONS = {
     "nodes": "5",
     "flash": "128MiB",
+    "flash-rate": None,
     "parity": "1",
     "ledger-memory": None,
     "hosts": None,
@@ -56,7 +62,7 @@ def parse_arguments() -> argparse.Namespace:
         local.add_argument(f"--{name}", dest=name, default=default, help="as for `sluice up`")
     local.add_argument("--memory", type=parse_size, default="64MiB", help="of each node")
     local.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS)
-    local.add_argument("--salvage-seconds", type=float, default=0, help="lose most voters first")
+    local.add_argument("--disaster-seconds", type=float, default=0, help="go past the parity first")
     local.add_argument("--keep", action="store_true", help="keep the record of a good run too")
     local.add_argument("--sanitized", action="store_true", help="nodes may outgrow --memory")
     local.set_defaults(run=run_local)
@@ -104,6 +110,25 @@ def under_load(settings: Settings, log: MachineLog, strike: Callable[[float], No
         load.result()
 
 
+def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
+    settings = settings_from(args, nemesis.cluster.file, [])
+    losses, changes = Losses(nemesis), Changes(nemesis)
+    if args.disaster_seconds:
+        # No join without a drain, which lists it: the cluster file must name a node that survives.
+        between = [losses.crash, losses.lose_disk, losses.kill_all, changes.drain_and_lose]
+        doomed = replace(settings, seconds=args.disaster_seconds, streams=DOOMED_STREAMS)
+        under_load(doomed, nemesis.log, Disasters(nemesis, between).run)
+    decks: dict[str, list[Fault]] = {
+        "losses": losses.deck(),
+        "ailments": Ailments(nemesis).deck(),
+        "membership": changes.deck(),
+        "calm": [calm],
+    }
+    faults = [fault for kind in args.faults for fault in decks[kind]]
+    rests = REST_SECONDS if "losses" in args.faults else REST_SECONDS[:-1]  # Others take longer.
+    under_load(settings, nemesis.log, lambda seconds: nemesis.run(seconds, faults, rests))
+
+
 def run_local(args: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"sluice-history-{args.seed}-"))
     log = MachineLog(folder, 0)
@@ -113,13 +138,8 @@ def run_local(args: argparse.Namespace) -> bool:
     log.write("founded", nodes=list(range(int(args.nodes))))
     if not args.sanitized:
         log.write("memory", bytes=args.memory)
-    settings = settings_from(args, cluster.file, [])
     try:
-        faults = Faults(cluster, log, args.seed)
-        if args.salvage_seconds:
-            doomed = replace(settings, seconds=args.salvage_seconds, streams=SALVAGED_STREAMS)
-            under_load(doomed, log, faults.run_salvages)
-        under_load(settings, log, lambda seconds: faults.run(seconds, args.faults))
+        fail_under_load(args, Nemesis(cluster, log, args.seed))
         cluster.check_for_crashes()
     except (ClusterError, ProcessLookupError) as error:
         log.write("cluster_failure", message=str(error))

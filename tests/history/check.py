@@ -1,8 +1,9 @@
 """Runs every check on a record, and says how much the record exercised."""
 
 from collections import Counter
+from statistics import median
 
-from . import discards, eviction, liveness, membership, producers, safety, salvage
+from . import discards, eviction, liveness, membership, pressure, producers, restarts, safety
 from .record import Record
 
 CHECKS = (
@@ -21,8 +22,11 @@ CHECKS = (
     safety.cover_is_as_promised,
     eviction.filling_steps_stay_in_memory,
     eviction.open_steps_stay_in_memory,
+    pressure.late_ranks_find_their_room,
+    pressure.an_empty_cluster_takes_steps,
+    pressure.steps_are_stored_once,
     discards.discards_never_mix_attempts,
-    salvage.salvages_lose_nothing_in_silence,
+    restarts.restarts_lose_nothing_in_silence,
     membership.nodes_come_and_go_as_asked,
     membership.drained_nodes_leave_nothing,
     membership.nodes_keep_within_their_memory,
@@ -69,6 +73,7 @@ def summary(record: Record) -> list[str]:
     )
     strided = Counter(call.op for call in moved if call.details.get("strided"))
     delays = sorted(producers.delays_of_the_news(record))
+    excess = pressure.storage_excess(record)
     return [
         f"{len(record.every_call)} calls by {len(record.processes)} processes, "
         f"{put_bytes / 1e9:.2f} GB acknowledged, {len(read)} steps read, "
@@ -80,6 +85,7 @@ def summary(record: Record) -> list[str]:
         f"{len(delays)} waits ended in producer_lost while the cluster was healthy"
         + (f", {delays[0]:+.2f} to {delays[-1]:+.2f} s from the lease's end" if delays else ""),
         f"the largest resident size was {membership.peak_resident_bytes(record) / 2**20:.1f} MiB",
+        f"{len(excess)} steps of large puts took {median(excess or [0]):.2f} times full stripes",
         "answers: " + ", ".join(f"{op} {code} {n}" for (op, code), n in sorted(answers.items())),
         f"{faults.total()} faults recorded: {dict(faults)}",
     ]

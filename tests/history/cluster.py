@@ -7,8 +7,8 @@ import signal
 import subprocess
 import time
 from collections import defaultdict
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .liveness import is_healthy
@@ -16,6 +16,7 @@ from .machine import fetch_status
 from .record import Event, domain_of
 
 EXIT_SECONDS = 10  # for a drained node
+BLOCK_BYTES = 4096  # Each has a checksum of its own.
 
 
 class ClusterError(Exception):
@@ -82,14 +83,56 @@ def kill(nodes: list[Event], leaving: int | None = None) -> None:
         os.close(handle)
 
 
-def freeze(nodes: list[Event], seconds: float) -> None:
+@contextmanager
+def frozen(nodes: list[Event]) -> Iterator[None]:
     try:
         for node in nodes:
             os.kill(node["pid"], signal.SIGSTOP)
-        time.sleep(seconds)
+        yield
     finally:
         for node in nodes:
             os.kill(node["pid"], signal.SIGCONT)
+
+
+def freeze(nodes: list[Event], seconds: float) -> None:
+    with frozen(nodes):
+        time.sleep(seconds)
+
+
+def limp(nodes: list[Event], seconds: float, pause_seconds: float) -> None:
+    """The nodes run for a fifth of the time."""
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        freeze(nodes, pause_seconds)
+        time.sleep(pause_seconds / 4)
+
+
+def reboot(nodes: list[Event]) -> None:
+    """Leaves the nodes stopped, with only what they had on disk."""
+    kill(nodes)
+    for node in nodes:
+        shutil.rmtree(node["data_dirs"][0])
+
+
+def spill_files(folders: Iterable[str]) -> list[Path]:
+    return [path for folder in folders for path in Path(folder).rglob("segment*")]
+
+
+def rot_flash(folders: Iterable[str]) -> int:
+    """Damages every block of every spill file, and returns the number of files."""
+    paths = spill_files(folders)
+    for path in paths:
+        with suppress(FileNotFoundError), path.open("r+b") as file:
+            for offset in range(BLOCK_BYTES // 2, os.fstat(file.fileno()).st_size, BLOCK_BYTES):
+                os.pwrite(file.fileno(), b"rot!", offset)
+    return len(paths)
+
+
+def delete_flash(folders: Iterable[str]) -> int:
+    paths = spill_files(folders)
+    for path in paths:
+        path.unlink(missing_ok=True)
+    return len(paths)
 
 
 def wipe(nodes: list[Event]) -> None:

@@ -26,6 +26,7 @@ class History:
     def __init__(self) -> None:
         self.stream = STREAM
         self.cover: Event = {"losses_covered": 1, "parity_fragments": 1, "failure_domain": "node"}
+        self.cover["data_fragments"] = 8
         self.calls: dict[str, Event] = {}
         self.exit_codes = dict.fromkeys(PRODUCERS + CONSUMERS, 0)
         self.node = {"id": 0, "up": True, "state": "up", "leader": True}

@@ -1,100 +1,35 @@
-"""The faults that a cluster must survive: as many losses as it covers, and changes of its nodes."""
+"""The faults that may cost time, but no data: outages of any size, and losses that are covered."""
 
 import shutil
 import time
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from operator import itemgetter
-from random import Random
 
-from .cluster import (
-    LocalCluster,
-    domains_of,
-    folders_of,
-    freeze,
-    has_a_dead_node,
-    is_settled,
-    kill,
-    remains_of,
-    wipe,
-)
-from .machine import MachineLog
+from .cluster import delete_flash, folders_of, freeze, frozen, kill, limp, reboot, rot_flash, wipe
+from .nemesis import OUTAGE_SECONDS, REPAIR_SECONDS, Fault, Nemesis
 from .record import Event
 
-KINDS = ("losses", "membership", "calm")
-OUTAGE_SECONDS = (0, 0, 0.2, 1, 3)
-REST_SECONDS = (0, 0.3, 1, 1, 2, 6)
 STUTTERS = 6
-REPAIR_SECONDS = 12  # Repair need never end, if no domain or no room is left for it.
+LIMP_SECONDS = 4
 CALM_SECONDS = 9  # A lease and the checker's slack fit in it.
-MOST_EXTRA_NODES = 2
-
-Fault = Callable[[list[Event]], None]
 
 
-class Faults:
-    """Each fault is given victims, as many as the cluster covers."""
+def calm(_nodes: list[Event]) -> None:
+    """The checks of timing apply only while the cluster is healthy."""
+    time.sleep(CALM_SECONDS)
 
-    def __init__(self, cluster: LocalCluster, log: MachineLog, seed: int) -> None:
-        self._cluster = cluster
-        self._log = log
-        self._random = Random(seed)
-        self._most_nodes = len(cluster.await_health()["nodes"]) + MOST_EXTRA_NODES
 
-    def run(self, seconds: float, kinds: Sequence[str]) -> None:
-        """Deals from a shuffled deck, so that even a short run meets most kinds of fault."""
-        end = time.monotonic() + seconds
-        rests = REST_SECONDS if "losses" in kinds else REST_SECONDS[:-1]  # A change takes longer.
-        deck: list[Fault] = []
-        while time.monotonic() < end:
-            if not deck:
-                deck = [fault for kind in kinds for fault in self._deck(kind)]
-                self._random.shuffle(deck)
-            time.sleep(self._random.choice(rests))
-            self._strike(deck.pop())
-        self._cluster.await_health(is_settled)
+class Losses:
+    def __init__(self, nemesis: Nemesis) -> None:
+        self._nemesis = nemesis
+        self._cluster = nemesis.cluster
+        self._random = nemesis.random
 
-    def run_salvages(self, seconds: float) -> None:
-        """With other faults between them, which must not make the cluster forget the loss."""
-        end = time.monotonic() + seconds
-        # No join without a drain, which lists it: the cluster file must name a node that survives.
-        others = (self.crash, self.lose_disk, self.kill_all, self.drain_and_lose)
-        time.sleep(1)
-        while time.monotonic() < end:
-            self.lose_most_voters()
-            time.sleep(self._random.choice((0, 0.5, 2, 2)))
-            if self._random.randrange(2):
-                self._strike(self._random.choice(others))
-
-    def _deck(self, kind: str) -> list[Fault]:
-        if kind == "calm":
-            return [self.calm]
-        if kind == "membership":
-            return [
-                self.join_and_lose,
-                self.drain_then_lose,
-                self.drain_and_lose,
-                self.drain_and_lose_it,
-                self.drain_and_kill_all,
-                self.replace,
-            ]
+    def deck(self) -> list[Fault]:
         deck: list[Fault] = [self.crash, self.pause, self.stutter, self.lose_disk, self.older_disk]
         return [*deck, self.lose_in_turn, self.kill_all, self.kill_all_and_lose_disk]
 
-    def _strike(self, fault: Fault) -> None:
-        nodes = self._victims(self._cluster.await_health())
-        self._cluster.check_for_crashes()
-        self._announce(fault.__name__, nodes)
-        fault(nodes)
-
-    def calm(self, _nodes: list[Event]) -> None:
-        """The checks of timing apply only while the cluster is healthy."""
-        time.sleep(CALM_SECONDS)
-
     def crash(self, nodes: list[Event]) -> None:
         kill(nodes)
-        self._restart()
+        self._nemesis.restart()
 
     def pause(self, nodes: list[Event]) -> None:
         freeze(nodes, self._random.choice(OUTAGE_SECONDS) + 0.1)
@@ -108,18 +43,13 @@ class Faults:
     def lose_disk(self, nodes: list[Event]) -> None:
         kill(nodes)
         wipe(nodes)
-        self._restart()
+        self._nemesis.restart()
 
     def lose_in_turn(self, nodes: list[Event]) -> None:
-        """Takes `protected` at its word: loses more the moment it is claimed without the first."""
         kill(nodes)
         wipe(nodes)
-        if status := self._cluster.await_status(itemgetter("protected"), REPAIR_SECONDS):
-            more = self._victims(status)
-            self._announce("lose_more", more)
-            kill(more)
-            wipe(more)
-        self._restart()
+        self._nemesis.lose_more_once_protected()
+        self._nemesis.restart()
 
     def older_disk(self, nodes: list[Event]) -> None:
         backups = {
@@ -136,135 +66,69 @@ class Faults:
         wipe(nodes)
         for folder, backup in backups.items():
             shutil.move(backup, folder)
-        self._restart()
+        self._nemesis.restart()
 
     def kill_all(self, _nodes: list[Event]) -> None:
         kill(self._cluster.await_health()["nodes"])
-        self._restart()
+        self._nemesis.restart()
 
     def kill_all_and_lose_disk(self, nodes: list[Event]) -> None:
         kill(self._cluster.await_health()["nodes"])
         wipe(nodes)
-        self._restart()
+        self._nemesis.restart()
 
-    def lose_most_voters(self) -> None:
-        """Some node always keeps running, or there would be no copy to salvage."""
-        nodes = self._cluster.await_health(is_settled)["nodes"]
-        voters = [node for node in nodes if node["voter"]]
-        count = self._random.randint(len(voters) // 2 + 1, min(len(voters), len(nodes) - 1))
-        victims = self._random.sample(voters, count)
-        self._announce("lose_most_voters", victims)
-        self._log.write("voters_lost")
-        self.lose_disk(victims)
-        self._cluster.await_health()
-        self._log.write("salvaged")
 
-    def join_and_lose(self, nodes: list[Event]) -> None:
-        """The loss comes while the new node catches up, or is given a vote."""
-        if len(self._cluster.await_health()["nodes"]) >= self._most_nodes:
-            self.drain_and_lose(nodes)
-            return
-        with ThreadPoolExecutor() as pool:
-            joining = pool.submit(self._join)
-            self._hesitate()
-            self._kill_and_maybe_wipe(nodes)
-            joining.result()
-        self._restart()
+class Ailments:
+    """Nodes that are sick, or whose flash is, and more of them unreachable than is covered."""
 
-    def drain_then_lose(self, nodes: list[Event]) -> None:
-        """Takes `drain` at its word: the whole cover is back the moment that it returns."""
-        leaver = nodes[0]
-        status = self._make_room_to_leave(leaver)
-        others = [node for node in status["nodes"] if node["id"] != leaver["id"]]
-        victims = self._victims(status | {"nodes": others})
-        self._log.write("leaving", node=leaver["id"])
-        self._cluster.dismiss("drain", leaver["id"])
-        self._announce("lose_more", victims)
-        kill(victims)
-        wipe(victims)
-        self._log.write("left", node=leaver["id"], remains=remains_of(leaver))
-        self._restart()
+    def __init__(self, nemesis: Nemesis) -> None:
+        self._nemesis = nemesis
+        self._cluster = nemesis.cluster
+        self._random = nemesis.random
 
-    def drain_and_lose(self, nodes: list[Event]) -> None:
-        """A drain is no loss, so it leaves the whole cover for one."""
-        ids = {node["id"] for node in nodes}
-        others = [node for node in self._cluster.await_health()["nodes"] if node["id"] not in ids]
-        with self._draining(self._random.choice(others)):
-            self._kill_and_maybe_wipe(nodes)
-            self._restart()
+    def deck(self) -> list[Fault]:
+        deck: list[Fault] = [self.limp, self.limp_and_lose, self.reboot, self.bad_flash]
+        return [*deck, self.pause_too_many, self.crash_too_many]
 
-    def drain_and_lose_it(self, nodes: list[Event]) -> None:
-        with self._draining(nodes[0]):
-            self._kill_and_maybe_wipe(nodes, leaving=nodes[0]["id"])
-            self._restart()
+    def limp(self, nodes: list[Event]) -> None:
+        limp(nodes, LIMP_SECONDS, self._random.choice((0.01, 0.05, 0.15)))
 
-    def drain_and_kill_all(self, nodes: list[Event]) -> None:
-        with self._draining(nodes[0]) as status:
-            kill(status["nodes"], leaving=nodes[0]["id"])
-            self._restart()
+    def limp_and_lose(self, nodes: list[Event]) -> None:
+        """Stripes that were routed around a sick node must be as well protected as others."""
+        self.limp(nodes)
+        self._nemesis.lose_more_once_protected()
+        self._nemesis.restart()
 
-    def replace(self, nodes: list[Event]) -> None:
-        """Gives a destroyed node up."""
-        self._make_room_to_leave(nodes[0])
-        self._log.write("leaving", node=nodes[0]["id"])
-        kill(nodes[:1])
-        wipe(nodes[:1])
-        self._cluster.await_health(has_a_dead_node)
-        self._cluster.dismiss("remove", nodes[0]["id"])
-        self._log.write("left", node=nodes[0]["id"], remains=[])
-        self._join()
-        self._restart()
+    def reboot(self, nodes: list[Event]) -> None:
+        reboot(nodes)
+        self._nemesis.restart()
 
-    def _join(self) -> None:
-        self._log.write("joining")
-        self._log.write("joined", node=self._cluster.add())
+    def bad_flash(self, nodes: list[Event]) -> None:
+        """Once a node has met the damage, `protected` must wait until all of it is repaired."""
+        errors = {node["id"]: node["flash_errors"] for node in nodes}
 
-    def _make_room_to_leave(self, node: Event) -> Event:
-        """Adds nodes until the cover does not need this one."""
-        while True:
-            status = self._cluster.await_health()
-            others = [each for each in status["nodes"] if each["id"] != node["id"]]
-            if len(domains_of(status | {"nodes": others})) > 2 * status["losses_covered"]:
-                return status
-            self._join()
+        def noticed(status: Event) -> bool:
+            now = {node["id"]: node["flash_errors"] for node in status["nodes"]}
+            return all(now[node] > before for node, before in errors.items())
 
-    @contextmanager
-    def _draining(self, node: Event) -> Iterator[Event]:
-        """The body runs at some moment of the drain, or just after it."""
-        status = self._make_room_to_leave(node)
-        self._log.write("leaving", node=node["id"])
-        with ThreadPoolExecutor() as pool:
-            drain = pool.submit(self._cluster.dismiss, "drain", node["id"])
-            self._hesitate()
-            yield status
-            drain.result()
-        # If it was killed as it left, then starting it again may have made it join anew.
-        for again in self._cluster.await_health()["nodes"]:
-            if again["id"] == node["id"]:
-                self._announce("drain_again", [node := again])
-                self._cluster.dismiss("drain", node["id"])
-        self._log.write("left", node=node["id"], remains=remains_of(node))
+        with frozen(nodes):
+            damaged = self._random.choice((rot_flash, delete_flash))(folders_of(nodes))
+        if damaged and self._cluster.await_status(noticed, REPAIR_SECONDS):
+            self._nemesis.lose_more_once_protected()
+        else:
+            kill(nodes)  # A new process reads all of its flash.
+        self._nemesis.restart()
 
-    def _hesitate(self) -> None:
-        time.sleep(0.01 * 2 ** self._random.uniform(0, 6))
+    def pause_too_many(self, _nodes: list[Event]) -> None:
+        """Some for long enough to be declared dead, which still proves no loss."""
+        freeze(self._too_many(), self._random.choice((1, 3, 7)))
 
-    def _kill_and_maybe_wipe(self, nodes: list[Event], leaving: int | None = None) -> None:
-        kill(nodes, leaving)
-        if self._random.randrange(2):
-            wipe(nodes)
-
-    def _victims(self, status: Event) -> list[Event]:
-        """As many whole domains as the status claims to cover, most often with the leader's."""
-        domains = domains_of(status)
-        self._random.shuffle(domains)
-        if self._random.randrange(2):
-            domains.sort(key=lambda domain: not any(node["leader"] for node in domain))
-        return [node for domain in domains[: status["losses_covered"]] for node in domain]
-
-    def _announce(self, name: str, nodes: list[Event]) -> None:
-        name += " (leader)" if any(node["leader"] for node in nodes) else ""
-        self._log.write("fault", name=name, nodes=[node["id"] for node in nodes])
-
-    def _restart(self) -> None:
-        time.sleep(self._random.choice(OUTAGE_SECONDS))
+    def crash_too_many(self, _nodes: list[Event]) -> None:
+        kill(self._too_many())
+        time.sleep(self._random.choice((1, 3, 7)))
         self._cluster.up()
+
+    def _too_many(self) -> list[Event]:
+        nodes = self._nemesis.victims(self._cluster.await_health(), beyond=1)
+        self._nemesis.announce("past the parity", nodes)
+        return nodes

@@ -116,7 +116,8 @@ def everything_finishes(record: Record) -> Iterator[str]:
     finished = {process.rank for process in record.processes.values() if process.exit_code == 0}
     for stream in record.streams.values():
         yield from (f"{rank} never finished" for rank in stream.ranks() if rank not in finished)
-    for machine, events in record.machines.items():
+    for machine in sorted({process.machine for process in record.processes.values()}):
+        events = record.machines[machine]
         last = next((each for each in reversed(events) if each["type"] == "status"), None)
         if last is None or not (is_healthy(last) and is_empty(last)):
             yield f"machine {machine} never saw the cluster end up healthy and empty: {last}"

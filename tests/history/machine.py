@@ -53,6 +53,7 @@ def log_status(log: MachineLog, status: Event | None, asked_ns: int) -> None:
         awaiting=status["awaiting"],
         protected=status["protected"],
         losses_covered=status["losses_covered"],
+        data_fragments=status["data_fragments"],
         parity_fragments=status["parity_fragments"],
         failure_domain=status["failure_domain"],
         nodes=[{name: node[name] for name in NODE_FIELDS + NODE_SIZES} for node in status["nodes"]],

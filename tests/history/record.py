@@ -1,6 +1,7 @@
 """Reads a record: a log for each machine, and one for each process that it started."""
 
 import json
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -37,14 +38,16 @@ class Stream:
     swapped: bool = False  # Half the pairs of steps are written in reverse.
     contiguous: bool = False  # Each tile is a put of its own, from one run of memory.
     directed: bool = False  # One process plays every rank, and discards steps under its reader.
-    salvaged: bool = False  # One process plays every rank, and goes on after a salvage.
+    restarted: bool = False  # One process plays every rank, and restarts from checkpoints.
+    scripted: bool = False  # It does so through the command line.
+    hoarded: bool = False  # It leaves steps unread until some have left memory.
     mortal: bool = False  # Producers often die between steps, and stay away for long.
     slowdown: int = 1  # times the workload's pace
 
     @property
     def soloist(self) -> str | None:
         """The role of the one process that plays every rank, if there is one."""
-        return "director" if self.directed else "restarter" if self.salvaged else None
+        return "director" if self.directed else "restarter" if self.restarted else None
 
     def ranks(self) -> list[Rank]:
         sizes = {self.soloist: 1} if self.soloist else {"": self.participants, **self.groups}
@@ -142,11 +145,10 @@ class Record:
     def load(cls, folders: Iterable[Path]) -> "Record":
         paths = [path for folder in folders for path in folder.glob("*.jsonl")]
         logs = {path.stem: read_events(path) for path in paths}
-        machines = {
-            int(name.removeprefix("machine-")): events
-            for name, events in logs.items()
-            if name.startswith("machine-")
-        }
+        machines: dict[int, list[Event]] = defaultdict(list)
+        for name, events in sorted(logs.items()):
+            if owner := re.fullmatch(r"(?:machine|notes)-(\d+)", name):
+                machines[int(owner[1])] += events
         return cls(machines, logs)
 
     def events(self, kind: str) -> Iterator[tuple[Moment, Event]]:

@@ -29,8 +29,8 @@ def retryable_errors_come_at_the_timeout(record: Record) -> Iterator[str]:
     for call in record.every_call:
         took = call.returned.seconds - call.invoked.seconds
         early = took < call.details["timeout_ms"] / 1000 / 2
-        # The recorder's own cancellations, and gets that are recorded from their middle.
-        excused = call.details.get("message") == CANCELLED or call.op == "racing_get"
+        # The recorder's own cancellations, and calls that are recorded from their middle.
+        excused = call.details.get("message") == CANCELLED or call.op in {"racing_get", "late_put"}
         if call.code in RETRYABLE and early and not excused:
             yield f"{call}, after {took:.3f} s of a timeout of {call.details['timeout_ms']} ms"
 
@@ -243,7 +243,7 @@ def sightings(record: Record) -> Iterator[tuple[Moment, Event, list[Call]]]:
     """Each buffer of each status, with all the puts that were ever made to it."""
     for moment, status in record.events("status"):
         for buffer in status["buffers"]:
-            if not record.streams[buffer["stream"]].soloist:
+            if (stream := record.streams.get(buffer["stream"])) and not stream.soloist:
                 yield moment, buffer, record.on_step(buffer["stream"], buffer["step"], "put")
 
 

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -40,7 +41,12 @@ ONE_GROUP = {"maps": 2}
 TWO_GROUPS = {"maps": 1, "archive": 1}
 _DIRECTED = Stream("directed", 3, {"maps": 1}, 1 << 20, steady_steps=24, directed=True)
 _FINE = Stream("fine", 3, ONE_GROUP, 512 << 10, most_arrays=1, fine=True, slowdown=3)
-_SALVAGED = Stream("salvaged", 2, {"maps": 1}, 512 << 10, fill_timeout_ms=60_000, salvaged=True)
+_RESTARTED = Stream("restarted", 2, {"maps": 1}, 512 << 10, fill_timeout_ms=60_000, restarted=True)
+_RESTARTED_STREAMS = (
+    _RESTARTED,
+    replace(_RESTARTED, name="restarted-tiny", array_bytes=4 << 10),
+    replace(_RESTARTED, name="hoarded", array_bytes=4 << 20, hoarded=True),
+)
 STREAMS = (
     Stream("large", 3, {"maps": 2, "archive": 1}, 4 << 20),
     Stream("steady", 4, ONE_GROUP, 1 << 20, queue_limit=8, steady_steps=24),
@@ -55,12 +61,11 @@ STREAMS = (
     Stream("wide", 2, {"maps": 3}, 32 << 20, 3, most_arrays=1, slowdown=8),
     Stream("mortal", 1, TWO_GROUPS, 8 << 10, fill_timeout_ms=3000, mortal=True),
     Stream("mortal-pair", 2, ONE_GROUP, 8 << 10, queue_limit=3, mortal=True),
-    _SALVAGED,
-    replace(_SALVAGED, name="salvaged-slow", array_bytes=4 << 20, slowdown=10),
-    replace(_SALVAGED, name="salvaged-tiny", array_bytes=4 << 10),
+    *_RESTARTED_STREAMS,
+    *(replace(each, name=f"doomed-{each.name}") for each in _RESTARTED_STREAMS),
 )
-SALVAGED_STREAMS = [stream.name for stream in STREAMS if stream.salvaged]
-USUAL_STREAMS = [s.name for s in STREAMS if s.name not in {"huge", "wide", *SALVAGED_STREAMS}]
+DOOMED_STREAMS = [stream.name for stream in STREAMS if stream.name.startswith("doomed-")]
+USUAL_STREAMS = [s.name for s in STREAMS if s.name not in {"huge", "wide", *DOOMED_STREAMS}]
 
 
 def streams(seed: int, names: list[str]) -> list[Stream]:
@@ -126,17 +131,21 @@ class Workload:
             }
             path = self._log.folder / f"{name}.jsonl"
             self._log.write("started", process=name, **options)
-            exit_code = self._run_process(path, json.dumps(options))
+            exit_code = self._run_process(path, [*self._program(stream), json.dumps(options)])
             self._log.write("ended", process=name, exit_code=exit_code)
             if exit_code != -signal.SIGKILL or time.monotonic() > self._deadline:
                 return
             reached = max([reached, *(event.get("step", 0) for event in read_events(path))])
             time.sleep(random.choice(MORTAL_RESTART_DELAYS if stream.mortal else RESTART_DELAYS))
 
-    def _run_process(self, path: Path, options: str) -> int:
+    def _program(self, stream: Stream) -> list[str]:
+        if stream.scripted:
+            return [sys.executable, "-B", "-m", f"{__package__}.script", str(self._settings.sluice)]
+        return [str(self._settings.recorder)]
+
+    def _run_process(self, path: Path, command: list[str]) -> int:
         random = Random(path.stem)
         environment = os.environ | {"SLUICE_CLUSTER": str(self._settings.cluster)}
-        command = [str(self._settings.recorder), options]
         with (
             path.open("x") as output,
             subprocess.Popen(command, stdout=output, env=environment) as process,

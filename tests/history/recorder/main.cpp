@@ -22,7 +22,8 @@ RankOptions ParseOptions(const Json& json) {
                      .fine = stream.at("fine"),
                      .swapped = stream.at("swapped"),
                      .contiguous = stream.at("contiguous"),
-                     .mortal = stream.at("mortal")},
+                     .mortal = stream.at("mortal"),
+                     .hoarded = stream.at("hoarded")},
           .group = json.at("group"),
           .rank = json.at("rank"),
           .first_step = json.at("first_step"),
@@ -35,7 +36,7 @@ Status Play(Process& process, const Client& client) {
   const std::string& group = process.options().group;
   if (group.empty()) return Produce(process, client);
   if (group == "director") return Direct(process, client);
-  if (group == "restarter") return RestartAfterSalvages(process, client);
+  if (group == "restarter") return RestartFromCheckpoints(process, client);
   return Consume(process, client);
 }
 

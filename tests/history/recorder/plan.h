@@ -44,6 +44,7 @@ struct StreamPlan {
   bool swapped = false;            // Half the pairs of steps are written in reverse.
   bool contiguous = false;         // Each tile is a put of its own, from one run of memory.
   bool mortal = false;             // Producers often die between steps.
+  bool hoarded = false;            // Steps stay unread until some have left memory.
 };
 
 // The cells [first, last) along one axis.

@@ -70,7 +70,7 @@ class Process {
     details["code"] = result ? "ok" : CodeName(result.error().code);
     if (!result) {
       details["message"] = result.error().message;
-      if (result.error().step) details["step"] = *result.error().step;
+      if (result.error().step) details["step"] = details["from"] = *result.error().step;
     }
     Record("return", std::move(details));
     return result;
@@ -124,7 +124,7 @@ class Process {
 Status Produce(Process& process, const Client& client);
 Status Consume(Process& process, const Client& client);
 Status Direct(Process& process, const Client& client);
-Status RestartAfterSalvages(Process& process, const Client& client);
+Status RestartFromCheckpoints(Process& process, const Client& client);
 
 Result<Client> Connect(Process& process);
 

@@ -1,0 +1,68 @@
+"""What all faults share: the choice of victims, the record, and the rhythm."""
+
+import time
+from collections.abc import Callable, Sequence
+from operator import itemgetter
+from random import Random
+
+from .cluster import LocalCluster, domains_of, is_settled, kill, wipe
+from .machine import MachineLog
+from .record import Event
+
+OUTAGE_SECONDS = (0, 0, 0.2, 1, 3)
+REPAIR_SECONDS = 12  # Repair need never end, if no domain or no room is left for it.
+
+# It is given victims, as many as the cluster covers, and leaves every node running.
+Fault = Callable[[list[Event]], None]
+
+
+class Nemesis:
+    def __init__(self, cluster: LocalCluster, log: MachineLog, seed: int) -> None:
+        self.cluster = cluster
+        self.log = log
+        self.random = Random(seed)
+
+    def run(self, seconds: float, faults: Sequence[Fault], rests: Sequence[float]) -> None:
+        """Deals from a shuffled deck, so that even a short run meets most kinds of fault."""
+        end = time.monotonic() + seconds
+        deck: list[Fault] = []
+        while time.monotonic() < end:
+            deck = deck or self.random.sample(faults, len(faults))
+            time.sleep(self.random.choice(rests))
+            self.strike(deck.pop())
+        self.cluster.await_health(is_settled)
+
+    def strike(self, fault: Fault) -> None:
+        nodes = self.victims(self.cluster.await_health())
+        self.cluster.check_for_crashes()
+        self.announce(fault.__name__, nodes)
+        fault(nodes)
+
+    def victims(self, status: Event, beyond: int = 0) -> list[Event]:
+        """As many whole domains as the status claims to cover, most often with the leader's."""
+        domains = domains_of(status)
+        self.random.shuffle(domains)
+        if self.random.randrange(2):
+            domains.sort(key=lambda domain: not any(node["leader"] for node in domain))
+        return [node for domain in domains[: status["losses_covered"] + beyond] for node in domain]
+
+    def lose_more_once_protected(self) -> None:
+        """Takes `protected` at its word, the moment that it is claimed."""
+        if status := self.cluster.await_status(itemgetter("protected"), REPAIR_SECONDS):
+            self.lose_more(self.victims(status))
+
+    def lose_more(self, nodes: list[Event]) -> None:
+        self.announce("lose_more", nodes)
+        kill(nodes)
+        wipe(nodes)
+
+    def announce(self, name: str, nodes: list[Event]) -> None:
+        name += " (leader)" if any(node["leader"] for node in nodes) else ""
+        self.log.write("fault", name=name, nodes=[node["id"] for node in nodes])
+
+    def hesitate(self) -> None:
+        time.sleep(0.01 * 2 ** self.random.uniform(0, 6))
+
+    def restart(self) -> None:
+        time.sleep(self.random.choice(OUTAGE_SECONDS))
+        self.cluster.up()

@@ -1,0 +1,66 @@
+"""Checks who is made to wait for room, and how much room a step takes."""
+
+from collections.abc import Iterator
+from itertools import groupby
+from statistics import median
+
+from .liveness import SLACK_SECONDS, is_healthy, longest_gap, span_of, troubled_times
+from .record import Event, Record
+from .safety import parts_of
+
+LARGE_PUT_BYTES = 1 << 20  # It fills a whole stripe.
+FEWEST_LARGE_STEPS = 5
+PADDING = 1.15  # for checksums, headers and each put's last, narrower stripe
+
+
+def late_ranks_find_their_room(record: Record) -> Iterator[str]:
+    """Once a step has taken one put, its others wait for no rank and for no newer step."""
+    troubled = {machine: troubled_times(record, machine) for machine in record.machines}
+    for put in record.calls:
+        start, end = span_of(put)
+        if put.op != "put" or end - start <= SLACK_SECONDS:
+            continue
+        # A full ledger may hold the puts of steps that are cut finely, or written out of order.
+        stream = record.streams[put.rank.stream]
+        if stream.fine or stream.swapped:
+            continue
+        if any(record.done_before(other, put) for other in record.beside(put, "put")):
+            excused = [*troubled[put.process.machine], *put.process.pauses]
+            if (held := longest_gap((start, end), excused)) > SLACK_SECONDS:
+                yield f"{put}, after {held:.1f} s, though the step had room"
+
+
+def an_empty_cluster_takes_steps(record: Record) -> Iterator[str]:
+    def waiting_for_nothing(sample: Event) -> list[tuple[str, int]]:
+        buffers = sample["buffers"] if sample["type"] == "status" and is_healthy(sample) else []
+        all_wait = all(buffer["state"] == "waiting" for buffer in buffers)
+        return [(buffer["stream"], buffer["step"]) for buffer in buffers[:1] if all_wait]
+
+    for events in record.machines.values():
+        samples = [each for each in events if each["type"] in {"status", "no_status"}]
+        for step, run in groupby(samples, waiting_for_nothing):
+            times = [sample["ns"] / 1e9 for sample in run]
+            if step and times[-1] - times[0] > SLACK_SECONDS:
+                yield f"{step[0]} waited for {times[-1] - times[0]:.1f} s in an empty cluster"
+
+
+def steps_are_stored_once(record: Record) -> Iterator[str]:
+    """By the median, since a stripe that goes around a silent node may be narrower."""
+    excess = storage_excess(record)
+    if len(excess) >= FEWEST_LARGE_STEPS and median(excess) > PADDING:
+        yield f"large steps take {median(excess):.2f} times the memory of their data and parity"
+
+
+def storage_excess(record: Record) -> list[float]:
+    """For each step of large puts that was seen in memory, its size over that of full stripes."""
+    excess = {}
+    for _, status in record.events("status"):
+        for buffer in status["buffers"] if is_healthy(status) else []:
+            key = buffer["stream"], buffer["step"]
+            if key in excess or buffer["flash_bytes"] or buffer["state"] != "ready":
+                continue
+            puts = len(parts_of(record.on_step(*key, "put")))
+            if puts and buffer["written_bytes"] >= puts * LARGE_PUT_BYTES:
+                with_parity = 1 + status["parity_fragments"] / status["data_fragments"]
+                excess[key] = buffer["memory_bytes"] / buffer["written_bytes"] / with_parity
+    return list(excess.values())

@@ -1,0 +1,159 @@
+"""The model accepts an honest restarter's calls, and rejects each of these changes to them."""
+
+import unittest
+from dataclasses import asdict
+from typing import Any
+
+from .record import Event, Record, Stream
+from .restarts import restarts_lose_nothing_in_silence
+
+STREAM = Stream("s", 1, {"g": 1}, 8, restarted=True)
+
+
+def call(op: str, code: str = "ok", step: int = 0, value: str = "", **more: Any) -> Event:
+    return {"op": op, "code": code, "step": step, "from": step, "cells": {"a00": value}, **more}
+
+
+class Restarts(unittest.TestCase):
+    stream = STREAM
+
+    def setUp(self) -> None:
+        self.events: dict[str, Event] = {}
+
+    def violations(self) -> list[str]:
+        machine: list[Event] = [{"type": "started", "process": "r", "stream": asdict(self.stream)}]
+        machine[0] |= {"group": "restarter", "rank": 0}
+        log: list[Event] = []
+        for ns, event in enumerate(self.events.values()):
+            if "op" in event:
+                log += [event | {"ns": ns}] * 2
+            else:
+                machine.append(event | {"ns": ns})
+        return list(restarts_lose_nothing_in_silence(Record({0: machine}, {"r": log})))
+
+    def assert_rejects(self, *changes: tuple[str, Event | None]) -> None:
+        """Each alone. None leaves the event out."""
+        assert not self.violations(), self.violations()
+        for name, change in changes:
+            with self.subTest(name, change=change):
+                self.setUp()
+                if change is None:
+                    del self.events[name]
+                else:
+                    self.events[name] |= change
+                assert self.violations()
+
+
+class LostStepsTest(Restarts):
+    """Steps 1 and 2 are lost while the first is open, and the model goes on at step 3."""
+
+    def setUp(self) -> None:
+        self.events = {
+            "attach": call("attach"),
+            "put 0": call("put", value="zero"),
+            "put 1": call("put", step=1, value="one"),
+            "next 0": call("next"),
+            "get 0": call("get", value="zero"),
+            "release 0": call("release"),
+            "next 1": call("next", step=1),
+            "disaster": {"type": "disaster", "loses": ["voters"]},
+            "put 2": call("put", step=2, value="two"),
+            "recovered": {"type": "recovered"},
+            "put 3": call("put", "data_lost", 3),
+            "get 1": call("get", "data_lost", 1),
+            "release 1": call("release", step=1),
+            "attach too soon": call("attach", "data_lost"),
+            "rewind": call("rewind", step=3),
+            "attach again": call("attach"),
+            "old put": call("lost_put", "data_lost", 3),
+            "open 2": call("open", "data_lost", 2),
+            "put 3 again": call("put", step=3, value="three"),
+            "same reader": call("next", "unavailable"),
+            "told": call("next", "data_lost", 1),
+            "told of the rewind": call("next", "rewound", 3),
+            "next 3": call("next", step=3),
+            "get 3": call("get", step=3, value="three"),
+            "release 3": call("release", step=3),
+            "put 4": call("put", step=4),
+            "new reader": call("new_reader"),
+            "next 4": call("next", step=4),
+        }
+
+    def test_call_during_a_disaster_may_have_either_answer(self) -> None:
+        self.events["put 2"]["code"] = "data_lost"
+        assert not self.violations()
+
+    def test_no_loss_without_a_disaster(self) -> None:
+        del self.events["disaster"], self.events["recovered"]
+        assert self.violations()
+
+    def test_reader_must_hear_of_the_loss_and_of_the_rewind(self) -> None:
+        self.assert_rejects(("told", None), ("told of the rewind", None))
+
+    def test_new_reader_must_hear_of_a_gap_only(self) -> None:
+        self.events["same reader"] = call("new_reader")
+        del self.events["told of the rewind"]
+        assert not self.violations()
+        del self.events["told"]
+        assert self.violations()
+        self.events["rewind"]["step"] = 2
+        assert not self.violations()
+
+    def test_wrong_answers(self) -> None:
+        self.assert_rejects(
+            ("put 1", {"code": "data_lost"}),
+            ("put 3", {"code": "ok"}),
+            ("get 1", {"code": "ok", "cells": {"a00": "fill"}}),
+            ("release 1", {"code": "data_lost"}),
+            ("attach too soon", {"code": "ok"}),
+            ("attach again", {"code": "data_lost"}),
+            ("old put", {"code": "ok"}),
+            ("old put", {"code": "rewound"}),
+            ("put 3 again", {"code": "data_lost"}),
+            ("same reader", {"code": "data_lost", "step": 1}),
+            ("told", {"step": 3}),
+            ("next 3", {"step": 1}),
+            ("next 3", {"code": "end_of_stream"}),
+            ("get 3", {"cells": {"a00": "two"}}),
+            ("next 4", {"code": "data_lost"}),
+            ("next 4", {"code": "rewound"}),
+        )
+
+
+class RebootTest(Restarts):
+    """Every host reboots. Step 0 was released, 1 aborted and 2 evicted, and 3 is lost."""
+
+    def setUp(self) -> None:
+        self.events = {
+            "attach": call("attach"),
+            **{f"put {step}": call("put", step=step, value=str(step)) for step in range(4)},
+            "survey": call("survey", evicted=[0, 1, 2]),
+            "next 0": call("next"),
+            "get 0": call("get", value="0"),
+            "release 0": call("release"),
+            "abort 1": call("abort", step=1),
+            "disaster": {"type": "disaster", "loses": ["voters"]},
+            "recovered": {"type": "recovered"},
+            "new reader": call("new_reader"),
+            "next 2": call("next", step=2),
+            "get 2": call("get", step=2, value="2"),
+            "release 2": call("release", step=2),
+            "told": call("next", "data_lost", 3),
+            "end": call("next", "end_of_stream"),
+        }
+
+    def test_wrong_answers(self) -> None:
+        self.assert_rejects(
+            ("next 2", {"step": 0}),
+            ("next 2", {"step": 1}),
+            ("get 2", {"code": "data_lost"}),
+            ("get 2", {"cells": {"a00": "fill"}}),
+            ("told", None),
+        )
+
+    def test_evicted_step_is_lost_only_with_disks(self) -> None:
+        del self.events["next 2"], self.events["get 2"], self.events["release 2"]
+        self.events["told"]["step"] = 2
+        assert self.violations()
+        self.events["disaster"]["loses"] = ["voters", "disks"]
+        assert not self.violations()
