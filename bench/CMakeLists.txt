@@ -1,4 +1,5 @@
 add_subdirectory(languages)
 
-add_executable(bare_tcp bare_tcp/bare_tcp.cpp)
-target_link_libraries(bare_tcp PRIVATE sluice_io)
+find_package(CLI11 REQUIRED)
+add_executable(bare_step bare_step/load.cpp bare_step/main.cpp bare_step/serve.cpp)
+target_link_libraries(bare_step PRIVATE sluice_io CLI11::CLI11)

@@ -5,8 +5,8 @@
 #include <array>
 #include <cstdlib>
 
-#include "client/parallel_path.h"
 #include "io/threads.h"
+#include "transfer/parallel_path.h"
 
 namespace sluice::client {
 namespace {
@@ -59,7 +59,8 @@ Driver::Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options)
           *loop_, [file = std::move(options.cluster_file)] { return wire::ReadClusterFile(file); },
           HostName(),
           [](io::Loop& on, const wire::Credentials& credentials) {
-            return CreateParallelPath(on, credentials, Parallelism::OfThisProcess());
+            return transfer::CreateParallelPath(on, credentials,
+                                                transfer::Parallelism::OfThisProcess());
           })),
       interrupted_(std::move(options.interrupted)),
       pid_(getpid()) {}

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "io/host_neighbours.h"
 #include "io/tcp_channel.h"
 
 namespace sluice::io {
@@ -85,6 +86,11 @@ std::unique_ptr<Channel> EpollLoop::Connect(const Address& address) {
   return std::make_unique<TcpChannel>(*this, address);
 }
 
+std::unique_ptr<Neighbours> EpollLoop::Meet(std::string_view name, std::size_t bytes,
+                                            Task on_ring) {
+  return MeetOnHost(*this, name, bytes, std::move(on_ring));
+}
+
 void EpollLoop::Run() {
   while (!std::exchange(stopped_, false)) RunOnce(kLongestSleep);
 }
@@ -108,9 +114,8 @@ void EpollLoop::StayAwakeWhenBusy(std::vector<EventLoop*> data_loops) {
   data_loops_ = std::move(data_loops);
 }
 
-bool EpollLoop::Watch(const Descriptor& socket, Watcher& watcher) {
-  epoll_event wanted{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
-                     .data = {.ptr = &watcher}};
+bool EpollLoop::Watch(const Descriptor& socket, Watcher& watcher, std::uint32_t events) {
+  epoll_event wanted{.events = events | EPOLLET, .data = {.ptr = &watcher}};
   return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &wanted) == 0;
 }
 

@@ -71,6 +71,7 @@ class EpollLoop final : public EventLoop {
   void After(Duration delay, Task task) override;
   std::unique_ptr<Channel> Connect(const Address& address) override;
   void SendNow() override;
+  std::unique_ptr<Neighbours> Meet(std::string_view name, std::size_t bytes, Task on_ring) override;
   void Run() override;
   void Stop() override;
   void RunOnce(Duration limit) override;
@@ -80,7 +81,8 @@ class EpollLoop final : public EventLoop {
   [[nodiscard]] Instant LastLargeBody() const override { return last_large_body_; }
 
   // False, with errno set, if the kernel refuses. From any thread.
-  [[nodiscard]] bool Watch(const Descriptor& socket, Watcher& watcher);
+  [[nodiscard]] bool Watch(const Descriptor& socket, Watcher& watcher,
+                           std::uint32_t events = EPOLLIN | EPOLLOUT | EPOLLRDHUP);
   // Closing is not enough: a forked child may hold the socket open.
   void Unwatch(const Descriptor& socket);
   // In the next turn, after the others have had theirs.

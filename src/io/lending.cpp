@@ -73,9 +73,10 @@ bool Pipe::Open() {
   if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) return false;
   outlet_ = Descriptor(ends[0]);
   inlet_ = Descriptor(ends[1]);
-  // A refusal leaves it smaller, which also works.
-  fcntl(inlet_.get(), F_SETPIPE_SZ, kPipeBytes);
-  return true;
+  // Past the user's pipe-user-pages-soft it stays at 8 KiB, through which lending costs twice a
+  // copy.
+  if (fcntl(inlet_.get(), F_SETPIPE_SZ, kPipeBytes) < 0) Close();
+  return static_cast<bool>(inlet_);
 }
 
 std::size_t Pipe::Lend(const Descriptor& socket, iovec part, bool more) {

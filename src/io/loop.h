@@ -9,6 +9,7 @@
 
 #include "base/basics.h"
 #include "base/striping.h"
+#include "io/neighbours.h"
 
 namespace sluice::io {
 
@@ -52,9 +53,9 @@ class Channel {
   // A larger head or body from the peer closes the channel, before anything is allocated for it.
   virtual void Limit(std::size_t head_bytes, std::size_t body_bytes) = 0;
   [[nodiscard]] virtual std::size_t UnsentBytes() const = 0;
-  // How many of the last bytes sent are on the network, or about to be. It leaves out those that
-  // wait for the peer to read. This asks the system, and is good to about a packet.
-  [[nodiscard]] virtual std::size_t BytesInTransit() const = 0;
+  // When the bytes last received reached this machine, which may be well before they were read.
+  // A channel that was accepted does not know, and gives the present time.
+  [[nodiscard]] virtual Instant LastArrival() const = 0;
   // Grows whenever bytes arrive, so that a slow link can be told from a silent peer.
   [[nodiscard]] virtual std::uint64_t ReceivedBytes() const = 0;
 };
@@ -75,6 +76,10 @@ class Loop {
   virtual std::unique_ptr<Channel> Connect(const Address& address) = 0;
   // Starts sending the small frames that would otherwise wait for the end of the turn.
   virtual void SendNow() = 0;
+  // Joins the others on this host who give the same name, which must suit a file, and size. A
+  // process that cannot share memory is alone. `on_ring` is called when its own bell is rung.
+  virtual std::unique_ptr<Neighbours> Meet(std::string_view name, std::size_t bytes,
+                                           Task on_ring) = 0;
 };
 
 // Ties tasks to their owner: once this is destroyed, on the tasks' loop, they do nothing.

@@ -1,12 +1,9 @@
 #include "io/sockets.h"
 
-#include <linux/sockios.h>
-#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <sys/ioctl.h>
+#include <netinet/tcp.h>
 
-#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -75,21 +72,10 @@ Descriptor OpenSocket(const Endpoint& endpoint) {
   SetOption(opened, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   SetOption(opened, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   SetOption(opened, IPPROTO_TCP, TCP_USER_TIMEOUT, kGiveUpMilliseconds);
-  // Windows and turns bound the queues. A default such as BBR would only spend CPU on pacing, from
+  // Flow control bounds the queues. A default such as BBR would only spend CPU on pacing, from
   // rates that bursts of one fragment cannot measure. Any process may choose Reno.
   SetOption(opened, IPPROTO_TCP, TCP_CONGESTION, std::to_array("reno"));
   return opened;
-}
-
-std::size_t InTransit(const Descriptor& socket) {
-  int unacknowledged = 0;
-  if (ioctl(socket.get(), SIOCOUTQ, &unacknowledged) < 0 || unacknowledged == 0) return 0;
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
-  const std::size_t receivable = std::min<std::size_t>(unacknowledged, info.tcpi_snd_wnd);
-  // The peer may put off acknowledging one packet for 40 ms.
-  return receivable - std::min<std::size_t>(receivable, info.tcpi_snd_mss);
 }
 
 }  // namespace sluice::io

@@ -33,9 +33,6 @@ void ResolveInBackground(const Address& address, std::function<void(Endpoints)> 
 // peer's machine. The sockets that it accepts inherit those two options.
 [[nodiscard]] Descriptor OpenSocket(const Endpoint& endpoint);
 
-// See Channel::BytesInTransit. 0 if the socket is closed, and before Linux 5.4.
-[[nodiscard]] std::size_t InTransit(const Descriptor& socket);
-
 template <class T>
 void SetOption(const Descriptor& socket, int level, int name, T value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);

@@ -22,6 +22,14 @@ constexpr std::size_t kBytesPerTurn = kMiB;
 // An errand has a copy of its bytes, which must cost far less than sending them.
 constexpr std::size_t kMostErrandBytes = 16 * kKiB;
 
+std::optional<std::chrono::system_clock::time_point> StampOf(const msghdr& message) {
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  if (header == nullptr || header->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
+  timespec stamp{};
+  std::memcpy(&stamp, CMSG_DATA(header), sizeof stamp);
+  return std::chrono::system_clock::time_point(stamp.tv_sec * 1s + stamp.tv_nsec * 1ns);
+}
+
 }  // namespace
 
 TcpChannel::TcpChannel(EpollLoop& loop, const Address& address) : loop_(loop), peer_(address) {
@@ -52,6 +60,11 @@ void TcpChannel::Start(Receiver& receiver) {
 void TcpChannel::Limit(std::size_t head_bytes, std::size_t body_bytes) {
   max_head_bytes_ = head_bytes;
   max_body_bytes_ = body_bytes;
+}
+
+Instant TcpChannel::LastArrival() const {
+  const Duration age = arrived_at_ ? std::chrono::system_clock::now() - *arrived_at_ : 0s;
+  return loop_.Now() - std::max<Duration>(age, 0s);
 }
 
 void TcpChannel::Serve(std::uint32_t events) {
@@ -108,6 +121,7 @@ void TcpChannel::FinishConnecting() {
   if (error == 0 && LocalAddress(socket_) == PeerAddress(socket_)) error = ECONNREFUSED;
   if (error != 0) return ConnectToNext(error);
   untried_ = std::vector<Endpoint>();
+  SetOption(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   state_ = State::kOpen;
 }
 
@@ -174,7 +188,11 @@ bool TcpChannel::ReadOnce(std::size_t lookahead_bytes, const Alive& alive) {
   const std::size_t landing_bytes = segments.bytes();
   if (whole_landing) segments.Add(loop_.scratch().first(lookahead_bytes));
 
-  msghdr message{.msg_iov = segments.parts().data(), .msg_iovlen = segments.parts().size()};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = segments.parts().data(),
+                 .msg_iovlen = segments.parts().size(),
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
   const ssize_t result = Uninterrupted([&] { return recvmsg(socket_.get(), &message, 0); });
   if (result <= 0) {
     readable_ = false;
@@ -188,6 +206,7 @@ bool TcpChannel::ReadOnce(std::size_t lookahead_bytes, const Alive& alive) {
 
   const auto length = static_cast<std::size_t>(result);
   received_bytes_ += length;
+  arrived_at_ = StampOf(message);
   // A short read emptied the socket, so there is no need to ask again and be told EAGAIN.
   readable_ = length == segments.bytes() || peer_done_;
   const std::size_t landed = std::min(length, landing_bytes);

@@ -20,7 +20,7 @@ class TcpChannel : public Channel, private Watcher {
   void Send(Frame frame) override;
   void Limit(std::size_t head_bytes, std::size_t body_bytes) override;
   [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
-  [[nodiscard]] std::size_t BytesInTransit() const override { return InTransit(socket_); }
+  [[nodiscard]] Instant LastArrival() const override;
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return received_bytes_; }
 
  protected:
@@ -79,6 +79,7 @@ class TcpChannel : public Channel, private Watcher {
   std::size_t body_left_ = 0;
   bool large_body_ = false;
   std::uint64_t received_bytes_ = 0;
+  std::optional<std::chrono::system_clock::time_point> arrived_at_;  // By the kernel's stamp.
 
   std::shared_ptr<TcpChannel*> self_ = std::make_shared<TcpChannel*>(this);
 };

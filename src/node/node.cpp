@@ -58,8 +58,7 @@ class StagingNode final : public Node {
                [this](NodeId from, auto message) { Deliver(from, std::move(message)); },
                config.descriptors}) {
     for (io::Loop* loop : io_.data) {
-      data_servers_.push_back(
-          store::DataServer::Create(*loop, *store_, self_.receipt(), config.pacing));
+      data_servers_.push_back(store::DataServer::Create(*loop, *store_, self_.receipt()));
     }
   }
 
@@ -93,11 +92,6 @@ class StagingNode final : public Node {
   [[nodiscard]] const core::Ledger& ledger() const override { return ledger_; }
   [[nodiscard]] bool Leading() const override { return member_->Leading(); }
   [[nodiscard]] std::size_t Subscribers() const override { return feed_.subscribers(); }
-  [[nodiscard]] std::uint64_t HeldReplies() const override {
-    std::uint64_t held = 0;
-    for (const auto& server : data_servers_) held += server->HeldReplies();
-    return held;
-  }
   [[nodiscard]] ClusterStatus View() const override {
     ClusterStatus status = core::StatusOf(state());
     status.has_quorum = feed_.Current();

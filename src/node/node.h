@@ -12,7 +12,6 @@
 #include "node/memory_shares.h"
 #include "node/replication/tree.h"
 #include "sluice/cluster_status.h"
-#include "store/reply_pacing.h"
 #include "wire/cluster_file.h"
 
 namespace sluice::core {
@@ -38,7 +37,6 @@ struct NodeConfig {
   std::size_t threads_with_scratch = 1;  // Of the data threads.
   DescriptorShares descriptors{};
   TreeShape tree{};  // The same on every node.
-  store::ReplyPacing pacing{};
 };
 
 // All of it outlives the node, and the loops have stopped before the node is destroyed.
@@ -72,8 +70,6 @@ class Node {
   [[nodiscard]] virtual bool Leading() const = 0;
   // The nodes that take committed entries from this one.
   [[nodiscard]] virtual std::size_t Subscribers() const = 0;
-  // How many replies to reads have been held back so far.
-  [[nodiscard]] virtual std::uint64_t HeldReplies() const = 0;
   // This node's view of streams and buffers. Nodes' `up` and `usage`, and is_protected, are unset.
   [[nodiscard]] virtual ClusterStatus View() const = 0;
 };

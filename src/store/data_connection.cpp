@@ -41,7 +41,6 @@ class DataConnection::UnsentRead {
   }
 
   [[nodiscard]] const Spans& body() const { return answer_.body; }
-  [[nodiscard]] std::uint32_t body_bytes() const { return body_bytes_; }
 
  private:
   std::weak_ptr<DataConnection> connection_;
@@ -49,11 +48,6 @@ class DataConnection::UnsentRead {
   std::uint32_t share_;
   std::uint32_t body_bytes_;
 };
-
-DataConnection::~DataConnection() {
-  if (turns_awaited_ > 0) server_.turnstile.Forget(key_);
-  server_.pacer.Forget(*channel_);
-}
 
 void DataConnection::Start() {
   channel_->Limit(wire::kMaxDataHeadBytes, wire::kMaxDataBodyBytes);
@@ -79,12 +73,9 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
     Close();
   } else if (store != nullptr) {
     return BeginStore(request->id, *store);
-  } else if (const auto* turn = std::get_if<wire::AwaitTurn>(&request->what)) {
-    AwaitTurn(request->id, turn->length);
   } else if (FragmentToRead(*request) != nullptr) {
     BeginRead(*request, head);
   } else {
-    if (std::holds_alternative<wire::WaiveTurn>(request->what)) server_.turnstile.Waive(key_);
     Reply(request->id, DataOutcome::kDone);
   }
   return {};
@@ -93,7 +84,6 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
 void DataConnection::OnBody() {
   const std::unique_ptr<Arrival> arrival = std::move(arrival_);
   server_.path.received_bytes.fetch_add(arrival->what.length, std::memory_order_relaxed);
-  server_.turnstile.Arrived(key_);
   Reply(arrival->request, FinishStore(*arrival));
 }
 
@@ -125,15 +115,6 @@ DataOutcome DataConnection::FinishStore(Arrival& arrival) {
   return state == Storing::kFull ? DataOutcome::kFull : DataOutcome::kInvalid;
 }
 
-void DataConnection::AwaitTurn(std::uint64_t request, std::uint32_t length) {
-  if (!IsFragmentLength(length) || turns_awaited_ == wire::kMaxReadsInFlight) return Close();
-  ++turns_awaited_;
-  server_.turnstile.Await(key_, length, [this, request] {
-    --turns_awaited_;
-    Reply(request, DataOutcome::kDone);
-  });
-}
-
 void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) {
   if (++reads_ > wire::kMaxReadsInFlight) {
     Close();
@@ -144,10 +125,11 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
   if (auto* answer = std::get_if<ReadAnswer>(&begun)) {
     const std::uint32_t share = answer->scratch ? ShareFor(answer->scratch->size()) : 0;
     scratch_share_ += share;
-    OfferAnswer(request.id, std::move(*answer), share);
+    Answer(request.id, std::move(*answer), share);
     return;
   }
-  waiting_.push_back({request.id, std::get<ReadService::Deferred>(std::move(begun))});
+  waiting_.push_back(
+      {request.id, std::get<ReadService::Deferred>(std::move(begun)), server_.loop.Now()});
   ResumeReads();
 }
 
@@ -158,34 +140,30 @@ void DataConnection::ResumeReads() {
     scratch_share_ += share;
     server_.path.reads.Resume(
         std::move(next.read),
-        {&server_.loop, weak_from_this(), [this, request = next.request, share](ReadAnswer answer) {
-           OfferAnswer(request, std::move(answer), share);
+        {&server_.loop, weak_from_this(),
+         [this, request = next.request, share, asked_at = next.asked_at](ReadAnswer answer) {
+           Answer(request, std::move(answer), share, server_.loop.Now() - asked_at);
          }});
   }
 }
 
-void DataConnection::OfferAnswer(std::uint64_t request, ReadAnswer answer, std::uint32_t share) {
+void DataConnection::Answer(std::uint64_t request, ReadAnswer answer, std::uint32_t share,
+                            Duration held) {
   std::uint32_t body_bytes = 0;
   for (const ByteSpan span : answer.body) body_bytes += static_cast<std::uint32_t>(span.size());
   if (body_bytes == 0) {
     EndRead(share, 0);
-    return Reply(request, answer.outcome);
+    return Reply(request, answer.outcome, {}, held);
   }
   auto read =
       std::make_shared<const UnsentRead>(weak_from_this(), std::move(answer), share, body_bytes);
-  server_.pacer.Offer(*channel_, body_bytes, [this, request, read = std::move(read)]() mutable {
-    SendAnswer(request, std::move(read));
-  });
-}
-
-void DataConnection::SendAnswer(std::uint64_t request, std::shared_ptr<const UnsentRead> read) {
-  unsent_body_bytes_ += read->body_bytes();
-  server_.path.sent_bytes.fetch_add(read->body_bytes(), std::memory_order_relaxed);
+  unsent_body_bytes_ += body_bytes;
+  server_.path.sent_bytes.fetch_add(body_bytes, std::memory_order_relaxed);
   server_.on_transfer();
   io::Frame frame;
   frame.body.assign(read->body().begin(), read->body().end());
   frame.owner = std::move(read);
-  Reply(request, DataOutcome::kDone, std::move(frame));
+  Reply(request, DataOutcome::kDone, std::move(frame), held);
 }
 
 // May be called from inside the channel, which ResumeReads never calls.
@@ -197,9 +175,10 @@ void DataConnection::EndRead(std::uint32_t share, std::uint32_t body_bytes) {
   ResumeReads();
 }
 
-void DataConnection::Reply(std::uint64_t request, DataOutcome outcome, io::Frame frame) {
-  frame.head =
-      Encode(wire::DataReply{request, outcome, server_.self, wire::Stamp(server_.loop.Now())});
+void DataConnection::Reply(std::uint64_t request, DataOutcome outcome, io::Frame frame,
+                           Duration held) {
+  const auto held_us = static_cast<std::uint32_t>(std::min<Duration>(held, 1h) / 1us);
+  frame.head = Encode(wire::DataReply{request, outcome, server_.self, held_us});
   NoteSendProgress();
   channel_->Send(std::move(frame));
   last_unsent_ = channel_->UnsentBytes();

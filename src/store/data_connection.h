@@ -6,8 +6,6 @@
 #include <memory>
 
 #include "store/data_path.h"
-#include "store/reply_pacer.h"
-#include "store/turnstile.h"
 
 namespace sluice::store {
 
@@ -18,8 +16,6 @@ class DataConnection final : public io::Receiver,
   struct Server {
     io::Loop& loop;
     DataPath& path;
-    Turnstile& turnstile;
-    ReplyPacer& pacer;
     Receipt self;
     std::function<void()> on_transfer;             // One has begun to hold the store's memory.
     std::function<void(std::uint64_t key)> close;  // Destroys one.
@@ -29,7 +25,6 @@ class DataConnection final : public io::Receiver,
 
   DataConnection(const Server& server, std::uint64_t key, std::unique_ptr<io::Channel> channel)
       : server_(server), key_(key), channel_(std::move(channel)) {}
-  ~DataConnection();
 
   void Start();
 
@@ -50,6 +45,7 @@ class DataConnection final : public io::Receiver,
   struct WaitingRead {
     std::uint64_t request = 0;
     ReadService::Deferred read;
+    Instant asked_at;
   };
   class UnsentRead;
 
@@ -59,13 +55,12 @@ class DataConnection final : public io::Receiver,
 
   [[nodiscard]] io::Landing BeginStore(std::uint64_t request, const wire::StoreFragment& what);
   [[nodiscard]] wire::DataOutcome FinishStore(Arrival& arrival);
-  void AwaitTurn(std::uint64_t request, std::uint32_t length);
   void BeginRead(const wire::DataRequest& request, ByteView head);
   void ResumeReads();
-  void OfferAnswer(std::uint64_t request, ReadAnswer answer, std::uint32_t share);
-  void SendAnswer(std::uint64_t request, std::shared_ptr<const UnsentRead> read);
+  void Answer(std::uint64_t request, ReadAnswer answer, std::uint32_t share, Duration held = {});
   void EndRead(std::uint32_t share, std::uint32_t body_bytes);
-  void Reply(std::uint64_t request, wire::DataOutcome outcome, io::Frame frame = {});
+  void Reply(std::uint64_t request, wire::DataOutcome outcome, io::Frame frame = {},
+             Duration held = {});
   void NoteSendProgress();
   [[nodiscard]] bool Flooding() const;
   // Nothing may touch the connection afterwards.
@@ -76,7 +71,6 @@ class DataConnection final : public io::Receiver,
   std::unique_ptr<Arrival> arrival_;
   std::list<WaitingRead> waiting_;  // For this connection's share of scratch.
   std::uint32_t reads_ = 0;         // Asked for, and not yet sent.
-  std::uint32_t turns_awaited_ = 0;
   std::uint32_t scratch_share_ = 0;
   std::uint32_t unsent_body_bytes_ = 0;
   std::uint32_t stalls_ = 0;

@@ -15,15 +15,8 @@ constexpr std::uint32_t kSweepsAtMost = 30s / kSweepInterval;
 
 class SweepingServer final : public DataServer {
  public:
-  SweepingServer(io::Loop& loop, Store& store, Receipt self, const ReplyPacing& pacing)
-      : turnstile_(loop),
-        pacer_(loop, turnstile_, pacing),
-        shared_{loop,
-                store.data_path(),
-                turnstile_,
-                pacer_,
-                self,
-                [this] { ScheduleSweep(); },
+  SweepingServer(io::Loop& loop, Store& store, Receipt self)
+      : shared_{loop, store.data_path(), self, [this] { ScheduleSweep(); },
                 [this](std::uint64_t key) { connections_.erase(key); }} {}
 
   void Serve(std::unique_ptr<io::Channel> channel) override {
@@ -32,7 +25,6 @@ class SweepingServer final : public DataServer {
     connections_.emplace(last_key_, connection);
     connection->Start();
   }
-  [[nodiscard]] std::uint64_t HeldReplies() const override { return pacer_.held_replies(); }
 
  private:
   void ScheduleSweep() {
@@ -55,8 +47,6 @@ class SweepingServer final : public DataServer {
     });
   }
 
-  Turnstile turnstile_;
-  ReplyPacer pacer_;
   const DataConnection::Server shared_;
   std::map<std::uint64_t, std::shared_ptr<DataConnection>> connections_;
   std::uint64_t last_key_ = 0;
@@ -67,9 +57,8 @@ class SweepingServer final : public DataServer {
 
 }  // namespace
 
-std::unique_ptr<DataServer> DataServer::Create(io::Loop& loop, Store& store, Receipt self,
-                                               const ReplyPacing& pacing) {
-  return std::make_unique<SweepingServer>(loop, store, self, pacing);
+std::unique_ptr<DataServer> DataServer::Create(io::Loop& loop, Store& store, Receipt self) {
+  return std::make_unique<SweepingServer>(loop, store, self);
 }
 
 }  // namespace sluice::store

@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "io/loop.h"
-#include "store/reply_pacing.h"
 #include "store/store.h"
 
 namespace sluice::store {
@@ -13,14 +12,11 @@ namespace sluice::store {
 class DataServer {
  public:
   [[nodiscard]] static std::unique_ptr<DataServer> Create(io::Loop& loop, Store& store,
-                                                          Receipt self,
-                                                          const ReplyPacing& pacing = {});
+                                                          Receipt self);
   virtual ~DataServer() = default;
 
   // Serves `channel`, which has the handshake around it, until it closes.
   virtual void Serve(std::unique_ptr<io::Channel> channel) = 0;
-  // How many replies have been held back so far. This alone may be used from any thread.
-  [[nodiscard]] virtual std::uint64_t HeldReplies() const = 0;
 };
 
 }  // namespace sluice::store

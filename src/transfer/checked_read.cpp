@@ -1,32 +1,36 @@
 #include "transfer/checked_read.h"
 
-#include "base/codec.h"
-
 namespace sluice::transfer {
 
-CheckedRead::CheckedRead(Context& context, NodeId node, wire::ReadBlocks request, ByteSpan into,
-                         Done done)
-    : context_(context),
+CheckedRead::CheckedRead(Context& context, Job& job, NodeId node, wire::ReadBlocks request,
+                         ByteSpan into, Done done)
+    : Call(request),
+      context_(context),
+      job_(job),
       node_(node),
       fragment_(request.fragment),
       length_(request.length),
-      request_{.what = request},
       done_(std::move(done)),
       landed_{.bytes = into} {
   context.links.Ask(node, *this);
 }
 
-CheckedRead::CheckedRead(Context& context, NodeId node, wire::ReadSelection request, Done done)
-    : context_(context), node_(node), fragment_(request.fragment), done_(std::move(done)) {
+CheckedRead::CheckedRead(Context& context, Job& job, NodeId node,
+                         const wire::ReadSelection& request, Done done)
+    : Call(request),
+      context_(context),
+      job_(job),
+      node_(node),
+      fragment_(request.fragment),
+      done_(std::move(done)) {
   for (const wire::ReadSelection::Part& part : request.parts) length_ += part.to - part.from;
-  request_.what = std::move(request);
   context.links.Ask(node, *this);
 }
 
-io::Frame CheckedRead::MakeFrame(std::uint64_t id) {
+Payload CheckedRead::MakePayload() {
   sums_.clear();
-  request_.id = id;
-  return {Encode(request_)};
+  job_.NoteAsked(node_);
+  return {};
 }
 
 io::Landing CheckedRead::Land(std::size_t body_bytes) {
@@ -38,6 +42,7 @@ io::Landing CheckedRead::Land(std::size_t body_bytes) {
 }
 
 void CheckedRead::OnAnswer(const Answer& answer) {
+  job_.NoteAnswer(node_, length_, answer);
   const Scratch landed = std::move(landed_);
   const Done done = std::move(done_);
   if (!Succeeded(answer)) return done(answer, {});
@@ -45,7 +50,7 @@ void CheckedRead::OnAnswer(const Answer& answer) {
     return done(answer, landed.bytes);
   }
   context_.links.Tell(node_, wire::CheckFragment{fragment_});
-  done(wire::DataReply{answer->id, wire::DataOutcome::kFailed, answer->from}, {});
+  done(Reply{wire::DataOutcome::kFailed, answer->from}, {});
 }
 
 }  // namespace sluice::transfer

@@ -15,19 +15,21 @@ class CheckedRead final : Call {
   using Done = std::function<void(const Answer&, ByteView)>;
 
   // Receives into `into` unless that is empty. It then holds anything at all after a failure.
-  CheckedRead(Context& context, NodeId node, wire::ReadBlocks request, ByteSpan into, Done done);
-  CheckedRead(Context& context, NodeId node, wire::ReadSelection request, Done done);
+  CheckedRead(Context& context, Job& job, NodeId node, wire::ReadBlocks request, ByteSpan into,
+              Done done);
+  CheckedRead(Context& context, Job& job, NodeId node, const wire::ReadSelection& request,
+              Done done);
 
  private:
-  io::Frame MakeFrame(std::uint64_t id) override;
+  Payload MakePayload() override;
   io::Landing Land(std::size_t body_bytes) override;
   void OnAnswer(const Answer& answer) override;
 
   Context& context_;
+  Job& job_;
   NodeId node_;
   FragmentId fragment_;
   std::size_t length_ = 0;
-  wire::DataRequest request_;
   Done done_;
   Scratch landed_;
   Checksums sums_;  // Empty until a body of the right size arrives.

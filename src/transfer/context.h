@@ -1,22 +1,28 @@
 // What the transfers of one DataPath share.
 #pragma once
 
+#include "transfer/flow/flow.h"
+#include "transfer/lateness.h"
 #include "transfer/links.h"
 #include "transfer/placer.h"
 #include "transfer/scratch_pool.h"
-#include "transfer/window.h"
 
 namespace sluice::transfer {
 
 struct Context {
   Context(io::Loop& on, wire::Credentials credentials)
-      : loop(on), scratch(on), window(on), links(on, std::move(credentials)), placer(on, links) {}
+      : loop(on),
+        scratch(on),
+        flow(on, credentials),
+        links(on, std::move(credentials)),
+        placer(on, links, flow) {}
 
   io::Loop& loop;
   ScratchPool scratch;
-  Window window;
+  Flow flow;
   Links links;
   Placer placer;
+  RepeatAllowance repeats;
 };
 
 }  // namespace sluice::transfer

@@ -26,7 +26,8 @@ Status CheckJob(const GetJob& job) {
 class GetTransfer final : public Job {
  public:
   GetTransfer(Context& context, GetJob job, DataPath::Done<void> done)
-      : Job(context.window),
+      : Job(context.flow, job.on_flash ? Traffic::kFlashGets : Traffic::kGets, job.generation,
+            job.bytes()),
         context_(context),
         job_(std::move(job)),
         done_(std::move(done)),
@@ -37,7 +38,7 @@ class GetTransfer final : public Job {
     explicit Read(FragmentRead what) : wanted(std::move(what)) {}
 
     FragmentRead wanted;
-    Window::Share share;
+    Share share;
     std::optional<CheckedRead> direct;
     std::optional<Answer> failure;  // of the direct read, from the fragment's own node
     Scratch scratch;
@@ -49,13 +50,12 @@ class GetTransfer final : public Job {
     if (!plan_) {
       if (Status status = CheckJob(job_); !status) return Finish(std::move(status));
       plan_.emplace(job_, random_);
-      Demand(plan_->bytes());
     }
     if (!to_rebuild_.empty()) {
       reads_.splice(reads_.begin(), to_rebuild_, to_rebuild_.begin());
       StartRebuild(reads_.begin());
     } else if (!plan_->empty()) {
-      for (FragmentRead& wanted : plan_->Next(context_.window.limit_bytes())) {
+      for (FragmentRead& wanted : plan_->Next(StepBytes())) {
         StartRead(reads_.emplace(reads_.begin(), std::move(wanted)));
       }
     } else if (reads_.empty()) {
@@ -84,23 +84,21 @@ class GetTransfer final : public Job {
     const NodeId node = wanted.placement->nodes[*copy];
     const FragmentId id{job_.generation, wanted.placement->put, *copy};
     if (wanted.Thin()) {
-      read->share = context_.window.Take(wanted.selected_bytes);
-      read->direct.emplace(context_, node, wire::ReadSelection{id, wanted.Selection()},
-                           [this, read, node](const Answer& answer, ByteView selection) {
+      read->share = Take(wanted.selected_bytes);
+      read->direct.emplace(context_, *this, node, wire::ReadSelection{id, wanted.Selection()},
+                           [this, read](const Answer& answer, ByteView selection) {
                              if (!Succeeded(answer)) return OnFailure(read, answer);
-                             read->share.Met(context_.links.ReturnDelay(node));
                              read->wanted.CopyFromSelection(selection);
-                             Retire(read);
+                             Forget(read);
                            });
     } else {
-      read->share = context_.window.Take(wanted.hull_bytes);
-      read->direct.emplace(
-          context_, node, wire::ReadBlocks{id, wanted.hull_offset, wanted.hull_bytes},
-          wanted.HullTarget(), [this, read, node](const Answer& answer, ByteView hull) {
-            if (!Succeeded(answer)) return OnFailure(read, answer);
-            read->share.Met(context_.links.ReturnDelay(node));
-            OnHull(read, hull);
-          });
+      read->share = Take(wanted.hull_bytes);
+      read->direct.emplace(context_, *this, node,
+                           wire::ReadBlocks{id, wanted.hull_offset, wanted.hull_bytes},
+                           wanted.HullTarget(), [this, read](const Answer& answer, ByteView hull) {
+                             if (!Succeeded(answer)) return OnFailure(read, answer);
+                             OnHull(read, hull);
+                           });
     }
   }
 
@@ -109,7 +107,7 @@ class GetTransfer final : public Job {
     QueueRebuild(read);
   }
 
-  // A rebuild moves several times the bytes, so it waits for room in the window again.
+  // A rebuild moves several times the bytes, so it waits for room again.
   void QueueRebuild(Reads::iterator read) {
     read->share = {};
     to_rebuild_.splice(to_rebuild_.end(), reads_, read);
@@ -123,23 +121,22 @@ class GetTransfer final : public Job {
       read->scratch = context_.scratch.Take(wanted.hull_bytes);
       hull = read->scratch.bytes;
     }
-    read->rebuild = std::make_unique<Rebuild>(context_, job_.generation, *wanted.placement,
+    read->rebuild = std::make_unique<Rebuild>(context_, *this, job_.generation, *wanted.placement,
                                               wanted.fragment, wanted.hull_offset, hull);
-    read->share = context_.window.Take(read->rebuild->cost());
+    read->share = Take(read->rebuild->cost());
     if (read->failure) read->rebuild->NoteFailure(*read->failure);
     read->rebuild->Start([this, read, hull](Status status) {
       if (!status) return Finish(std::move(status));
-      read->share.Met(read->rebuild->return_delay());
       OnHull(read, hull);
     });
   }
 
   void OnHull(Reads::iterator read, ByteView hull) {
     if (read->wanted.HullTarget().empty()) read->wanted.CopyFromHull(hull);
-    Retire(read);
+    Forget(read);
   }
 
-  void Retire(Reads::iterator read) {
+  void Forget(Reads::iterator read) {
     reads_.erase(read);
     if (reads_.empty() && to_rebuild_.empty() && plan_->empty()) Finish({});
   }
@@ -162,7 +159,8 @@ class RecoverTransfer final : public Job {
  public:
   RecoverTransfer(Context& context, Generation generation, Placement placement,
                   std::uint32_t fragment, DataPath::Done<ByteView> done)
-      : Job(context.window),
+      : Job(context.flow, Traffic::kRepairs, generation,
+            std::uint64_t{placement.striping.fragment_bytes} * placement.striping.data),
         context_(context),
         generation_(generation),
         placement_(std::move(placement)),
@@ -184,11 +182,11 @@ class RecoverTransfer final : public Job {
     const std::size_t body_bytes = length + ChecksumBytes(length);
     const auto memory = std::make_shared_for_overwrite<std::byte[]>(body_bytes);
     const Scratch body{{memory.get(), body_bytes}, memory};
-    rebuild_.emplace(context_, generation_, placement_, fragment_, 0, body.bytes.first(length));
+    rebuild_.emplace(context_, *this, generation_, placement_, fragment_, 0,
+                     body.bytes.first(length));
     rebuild_->MarkAsRepair();
-    share_ = context_.window.Take(rebuild_->cost());
+    share_ = Take(rebuild_->cost());
     rebuild_->Start([this, body, length](const Status& status) {
-      share_.Met(rebuild_->return_delay());
       share_ = {};
       if (!status) return Report(std::move(done_), Fail(status.error()));
       WriteChecksums(body.bytes.first(length), body.bytes.subspan(length));
@@ -203,7 +201,7 @@ class RecoverTransfer final : public Job {
   Placement placement_;
   std::uint32_t fragment_;
   DataPath::Done<ByteView> done_;
-  Window::Share share_;
+  Share share_;
   std::optional<Rebuild> rebuild_;
 };
 

@@ -1,50 +1,66 @@
-// The connection to one node's data port, and the requests that await its replies.
+// The port through which fragments are stored on one node and read from it. Nothing above it knows
+// of connections or frames, so this is where another transport would go.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 
 #include "io/loop.h"
 #include "wire/data_messages.h"
-#include "wire/handshake.h"
 
 namespace sluice::transfer {
 
 class Link;
 
 using Request = decltype(wire::DataRequest::what);
-using Answer = std::optional<wire::DataReply>;  // Empty: the node was not reached.
+
+struct Reply {
+  wire::DataOutcome outcome = wire::DataOutcome::kDone;
+  Receipt from;
+  // The time on the network and in the node's queue. It leaves out waits for the node's flash and
+  // for this process to run, and is unknown for a request that had to wait for its connection.
+  std::optional<Duration> round_trip{};
+};
+using Answer = std::optional<Reply>;  // Empty: the node was not reached.
 
 constexpr bool Succeeded(const Answer& answer) {
   return answer && answer->outcome == wire::DataOutcome::kDone;
 }
 
+// The bytes of a fragment. The fields are as in io::Frame.
+struct Payload {
+  boost::container::small_vector<ByteView, 2> spans{};
+  std::shared_ptr<const void> owner{};
+  bool lendable = false;
+};
+
 // One request. Once it is answered or destroyed, the link no longer touches the memory it named.
 class Call {
  public:
-  Call() = default;
+  explicit Call(Request request) : request_{.what = std::move(request)} {}
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
-  virtual ~Call();
+  virtual ~Call() { Withdraw(); }
+
+  // What goes with the request. It is asked for each time that is sent, so it need not be kept.
+  [[nodiscard]] virtual Payload MakePayload() { return {}; }
+  // Where the bytes that come with the answer go.
+  [[nodiscard]] virtual io::Landing Land(std::size_t /*bytes*/) { return {}; }
+  // May destroy this call and others, and make new ones. Never called from inside Ask.
+  virtual void OnAnswer(const Answer& answer) = 0;
+
+  // It will not be answered, and may be asked again.
+  void Withdraw();
 
  private:
   friend Link;
 
-  // Asked for again whenever the connection is replaced, so a body need not be kept once sent.
-  virtual io::Frame MakeFrame(std::uint64_t id) = 0;
-  // Whether the answer is expected to take long, and nothing depends on this node giving it.
-  [[nodiscard]] virtual bool Unhurried() const { return false; }
-  virtual io::Landing Land(std::size_t /*body_bytes*/) { return {}; }
-  // May destroy this call and others, and make new ones. Never called from inside Ask.
-  virtual void OnAnswer(const Answer& answer) = 0;
-
+  wire::DataRequest request_;
   Link* link_ = nullptr;
-  std::uint64_t id_ = 0;
 };
 
-// Dials when there is something to send. It keeps no time: Links decides when to give up.
-class Link final : io::Receiver {
+// Connects when there is something to send. It keeps no time: Links decides when to give up.
+class Link {
  public:
   class Observer {
    public:
@@ -56,65 +72,39 @@ class Link final : io::Receiver {
     ~Observer() = default;
   };
 
-  Link(io::Loop& loop, const wire::Credentials& credentials, Observer& observer, NodeId node,
-       Address address);
+  virtual ~Link() = default;
 
-  void Ask(Call& call);
+  virtual void Ask(Call& call) = 0;
   // For a request whose answer does not matter.
-  void Tell(Request request);
+  virtual void Tell(Request request) = 0;
 
-  // Destroys the connection. Unanswered calls go again on a new one.
-  void Disconnect();
-  void MoveTo(Address address);
-  // Destroys the connection, and answers every call as not reached.
-  void GiveUp(const std::string& why);
+  // Ends the connection. Unanswered calls go again on a new one.
+  virtual void Disconnect() = 0;
+  virtual void MoveTo(Address address) = 0;
+  // Ends the connection, and answers every call as not reached.
+  virtual void GiveUp(const std::string& why) = 0;
 
-  [[nodiscard]] bool busy() const { return !sent_.empty() || !waiting_.empty(); }
-  [[nodiscard]] bool Unhurried() const;
-  // How long the last reply stood in queues on its way here.
-  [[nodiscard]] Duration return_delay() const { return return_delay_; }
-  // Whether the peer has sent anything, or drained a backlog, since this was last asked.
-  [[nodiscard]] bool Progressed();
+  [[nodiscard]] virtual bool busy() const = 0;
+  // Whether the node has sent anything, or drained a backlog, since this was last asked.
+  [[nodiscard]] virtual bool Progressed() = 0;
+
+ protected:
+  // A call is this link's from Adopt until Release, or until the link hears Cancel.
+  void Adopt(Call& call, std::uint64_t id) {
+    Check(std::exchange(call.link_, this) == nullptr, "a call is with one node at a time");
+    call.request_.id = id;
+  }
+  static void Release(Call& call) { call.link_ = nullptr; }
+  static const wire::DataRequest& RequestOf(const Call& call) { return call.request_; }
 
  private:
   friend Call;
 
-  struct Entry {
-    Call* call = nullptr;  // Null: nobody wants the answer.
-    std::weak_ptr<const void> unsent_body{};
-    bool saw_close = false;
-  };
-  using Entries = std::map<std::uint64_t, Entry>;  // By request id.
-
-  io::Landing OnHead(ByteView head, std::size_t body_bytes) override;
-  void OnBody() override;
-  void OnClosed(const Error& why) override;
-
-  io::Channel& Connection();
-  void SendWaiting();
-  void Deliver(const wire::DataReply& reply);
-  void TimeReturn(std::uint32_t sent_at);
-  void Cancel(std::uint64_t id);
-  void DropConnection();
-
-  io::Loop& loop_;
-  const wire::Credentials& credentials_;
-  Observer& observer_;
-  NodeId node_;
-  Address address_;
-
-  std::unique_ptr<io::Channel> channel_;
-  std::uint64_t next_id_ = 1;
-  Entries waiting_;
-  Entries sent_;
-  Entries failed_;  // About to be told so.
-  Answer landing_;  // Its body is arriving.
-  std::uint64_t seen_received_bytes_ = 0;
-  std::size_t seen_unsent_bytes_ = 0;
-  std::optional<std::uint32_t> least_lag_;  // Of our stamps behind the node's, on this connection.
-  Instant last_reply_at_;
-  Duration return_delay_{};
-  io::Lifetime lifetime_;
+  virtual void Cancel(std::uint64_t id) = 0;
 };
+
+inline void Call::Withdraw() {
+  if (link_ != nullptr) std::exchange(link_, nullptr)->Cancel(request_.id);
+}
 
 }  // namespace sluice::transfer

@@ -4,6 +4,8 @@
 
 #include <boost/container/flat_set.hpp>
 
+#include "transfer/channel_link.h"
+
 namespace sluice::transfer {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr std::size_t kMaxOpenLinks = 128;
 
 constexpr Duration kTick = 20ms;
 constexpr Duration kPingAfter = 40ms;
-// A crowded node has hundreds of clients waiting for a turn, whose pings would only slow it.
-constexpr Duration kUnhurriedWait = 800ms;
 constexpr Duration kPatience = 150ms;
 // When several domains fall silent together, the cause is more likely load than failure.
 constexpr Duration kCrowdPatience = 1s;
@@ -47,9 +47,8 @@ struct Links::Peer {
       : node(id), link(links.loop_, links.credentials_, links, id, links.map_.nodes[id].data) {}
 
   NodeId node;
-  Link link;
+  ChannelLink link;
   std::uint64_t last_use = 0;  // 0: not among the open.
-  Duration unhurried{};        // What passed before the silence began to count.
   Duration silence{};
   bool pinged = false;  // in this silence
   RecentPeak lull{};    // Silences that ended well.
@@ -103,7 +102,9 @@ std::string Links::Describe(NodeId node) const {
   return text;
 }
 
-Duration Links::ReturnDelay(NodeId node) const { return peers_[node]->link.return_delay(); }
+void Links::Prepare(NodeId node) {
+  if (!peers_[node] || peers_[node]->last_use == 0) Tell(node, wire::DataPing{});
+}
 
 void Links::Suspect(NodeId node) {
   if (StandingOf(node) != Standing::kGood || Use(node).busy()) return;
@@ -176,12 +177,8 @@ void Links::Listen(Peer& peer, Duration elapsed) {
   if (progressed || !peer.link.busy()) {
     // A suspect's long silence says nothing about the load on the rest.
     if (progressed && !peer.probing) peer.lull.Note(peer.silence, loop_.Now());
-    peer.unhurried = peer.silence = {};
+    peer.silence = {};
     peer.pinged = false;
-    return;
-  }
-  if (peer.unhurried < kUnhurriedWait && peer.link.Unhurried()) {
-    peer.unhurried += elapsed;
     return;
   }
   peer.silence += elapsed;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "transfer/link.h"
+#include "wire/handshake.h"
 
 namespace sluice::transfer {
 
@@ -32,12 +33,12 @@ class Links final : Link::Observer {
   [[nodiscard]] NodeId DomainOf(NodeId node) const;
   // For messages: its number and address, and why it is suspect.
   [[nodiscard]] std::string Describe(NodeId node) const;
-  // How long its last reply stood in queues on the way back. It must have been asked.
-  [[nodiscard]] Duration ReturnDelay(NodeId node) const;
 
   // On somebody else's evidence. Calls in progress go on.
   void Suspect(NodeId node);
 
+  // Makes the connection now, if there is none, for requests that are to come.
+  void Prepare(NodeId node);
   void Ask(NodeId node, Call& call) { Use(node).Ask(call); }
   void Tell(NodeId node, Request request) { Use(node).Tell(std::move(request)); }
 

@@ -19,10 +19,13 @@ constexpr std::uint64_t kHugeBytesPerNode = 4 * kMiB;
 // A client's arc moves on by one node for each so many bytes, so even a lone rank loads all nodes.
 constexpr std::uint64_t kDriftBytes = 32 * kMiB;
 constexpr std::uint64_t kTinyDriftBytes = 256 * kKiB;
-constexpr std::uint32_t kHeavyFragmentBytes = 128 * kKiB;
 // A heavy put's arc starts up to this far from its home. So a machine's ranks, being neighbours, do
 // not all crowd the same few nodes, and yet a reader of neighbours has a bounded number to ask.
 constexpr std::size_t kMostScatter = 64;
+// A heavy put's arc has this many nodes more than a stripe needs, so it can leave out the slowest.
+constexpr std::size_t kSpareNodes = 3;
+// Below this, differences between nodes are chance, and heeding them would only skew the load.
+constexpr Duration kReadyWithin = 15ms;
 
 using Domains = boost::container::small_vector<NodeId, kMaxDataFragments + kMaxParityFragments>;
 
@@ -59,9 +62,10 @@ std::size_t PlaceOf(double turns, std::size_t size) {
 
 }  // namespace
 
-Placer::Placer(io::Loop& loop, const Links& links)
+Placer::Placer(io::Loop& loop, const Links& links, const Flow& flow)
     : loop_(loop),
       links_(links),
+      flow_(flow),
       scatter_(loop.Random() % kMaxNodes),
       rotation_(loop.Random() % kMaxNodes) {}
 
@@ -115,26 +119,45 @@ Result<Striping> Placer::Plan(std::uint64_t bytes) const {
 }
 
 bool Placer::Heavy(const Striping& striping) const {
-  return striping.fragment_bytes >=
-         std::min(kHeavyFragmentBytes, links_.map().policy.max_fragment_bytes / 2);
+  return striping.fragment_bytes >= HeavyBytes(links_.map().policy);
+}
+
+Placer::Route Placer::ArcFor(const PutJob& job, const Striping& striping) const {
+  const std::size_t home = PlaceOf(job.home, ring_.size());
+  const bool huge = striping.bytes >= kHugeBytesPerNode * ring_.size();
+  const std::size_t size = huge ? ring_.size() : StickyArcSize(Heavy(striping));
+  if (size == ring_.size()) return {home, size};
+  const std::size_t scatter = Heavy(striping) ? scatter_ % std::min(kMostScatter, ring_.size()) : 0;
+  return {home + scatter + striped_bytes_ / kDriftBytes, size};
+}
+
+std::vector<NodeId> Placer::LikelyNodes(const PutJob& job, std::uint64_t bytes) const {
+  std::vector<NodeId> nodes;
+  if (bytes < std::uint64_t{HeavyBytes(links_.map().policy)} * max_data_) return nodes;
+  const Result<Striping> striping = Plan(bytes);
+  if (!striping || ring_.empty()) return nodes;
+  const Route arc = ArcFor(job, *striping);
+  for (std::size_t i = 0; i < std::min(arc.arc_size, kMostScatter); ++i) {
+    const NodeId node = ring_[(arc.arc_first + i) % ring_.size()];
+    if (Reachable(node)) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 Placer::Route Placer::NextRoute(const PutJob& job, const Striping& striping) {
   if (ring_.empty()) return {};
-  const std::size_t home = PlaceOf(job.home, ring_.size());
   if (striping.data == 1 && striping.stripes() == 1) {
-    return TinyRoute(job.generation, home, striping.bytes);
+    return TinyRoute(job.generation, PlaceOf(job.home, ring_.size()), striping.bytes);
   }
-  const bool huge = striping.bytes >= kHugeBytesPerNode * ring_.size();
-  const std::size_t arc_size = huge ? ring_.size() : StickyArcSize();
+  Route route = ArcFor(job, striping);
   // Stripes follow one another around the arc, in steps that bring parity to every node in turn.
   std::size_t step = striping.width();
-  while (std::gcd(step, arc_size) != 1) ++step;
-  rotation_ += step;
-  if (arc_size == ring_.size()) return {home, arc_size, rotation_};
-  striped_bytes_ += std::uint64_t{striping.fragment_bytes} * striping.data;
-  const std::size_t scatter = Heavy(striping) ? scatter_ % std::min(kMostScatter, ring_.size()) : 0;
-  return {home + scatter + striped_bytes_ / kDriftBytes, arc_size, rotation_};
+  while (std::gcd(step, route.arc_size) != 1) ++step;
+  route.start = rotation_ += step;
+  if (route.arc_size < ring_.size()) {
+    striped_bytes_ += std::uint64_t{striping.fragment_bytes} * striping.data;
+  }
+  return route;
 }
 
 // Neighbours must agree without talking, so this depends only on what they have in common.
@@ -142,7 +165,7 @@ Placer::Route Placer::TinyRoute(Generation generation, std::size_t home, std::ui
   if (std::exchange(tiny_generation_, generation) != generation) tiny_bytes_ = 0;
   // Multiples of the golden ratio spread evenly, whichever generations a stream happens to get.
   const double turns = static_cast<double>(generation) * std::numbers::phi;
-  const std::size_t start = PlaceOf(turns, StickyArcSize()) + tiny_bytes_ / kTinyDriftBytes;
+  const std::size_t start = PlaceOf(turns, StickyArcSize(false)) + tiny_bytes_ / kTinyDriftBytes;
   tiny_bytes_ += StoredBytes(bytes);
   return {home, ring_.size(), start};
 }
@@ -155,12 +178,17 @@ bool Placer::CanJoin(NodeId node, std::span<const NodeId> stripe) const {
 
 std::optional<NodeId> Placer::Pick(const Route& route, std::span<const NodeId> stripe) const {
   const std::size_t arc_size = std::min(route.arc_size, ring_.size());
-  for (std::size_t i = 0; i < ring_.size(); ++i) {
+  std::optional<NodeId> best;
+  Duration least_wait = Duration::max();
+  for (std::size_t i = 0; i < (best ? arc_size : ring_.size()); ++i) {
     const std::size_t along = i < arc_size ? (route.start + i) % arc_size : i;
     const NodeId node = ring_[(route.arc_first + along) % ring_.size()];
-    if (CanJoin(node, stripe)) return node;
+    if (!CanJoin(node, stripe)) continue;
+    const Duration wait = flow_.ExpectedWait(node);
+    if (wait <= kReadyWithin) return node;
+    if (wait < least_wait) std::tie(best, least_wait) = std::pair(node, wait);
   }
-  return std::nullopt;
+  return best;
 }
 
 std::vector<NodeId> Placer::Suspects() const {
@@ -173,9 +201,10 @@ bool Placer::Full(NodeId node) const {
   return full_until_[node] != Instant::min() && loop_.Now() < full_until_[node];
 }
 
-std::size_t Placer::StickyArcSize() const {
+std::size_t Placer::StickyArcSize(bool heavy) const {
   if (ring_.size() <= kSmallRing) return ring_.size();
-  return std::min<std::size_t>(ring_.size(), max_data_ + links_.map().policy.parity + 1);
+  return std::min<std::size_t>(ring_.size(),
+                               max_data_ + links_.map().policy.parity + (heavy ? kSpareNodes : 1));
 }
 
 }  // namespace sluice::transfer

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "transfer/flow/flow.h"
 #include "transfer/links.h"
 #include "transfer/transfer.h"
 
@@ -20,7 +21,7 @@ class Placer {
     std::size_t start = 0;  // within the arc
   };
 
-  Placer(io::Loop& loop, const Links& links);
+  Placer(io::Loop& loop, const Links& links, const Flow& flow);
 
   // Call it after the links have their new map.
   void OnNewMap();
@@ -29,14 +30,12 @@ class Placer {
   // The widest stripes that the usable nodes allow. kBackpressure if only full nodes stand in the
   // way: they narrow a stripe by one fragment at most, since the ledger has reserved no more.
   [[nodiscard]] Result<Striping> Plan(std::uint64_t bytes) const;
-  // Whether its fragments cost the network more by their bytes than by their number. Only then is
-  // it worth more messages and connections to spread them out.
-  [[nodiscard]] bool Heavy(const Striping& striping) const;
+  // The nodes that the first stripes of such a put will choose from. None for a light put.
+  [[nodiscard]] std::vector<NodeId> LikelyNodes(const PutJob& job, std::uint64_t bytes) const;
   // Call it once for each stripe, in order. It moves on each time, to even out the load.
   [[nodiscard]] Route NextRoute(const PutJob& job, const Striping& striping);
-  // Whether it is usable, and in a domain that `stripe` does not use.
-  [[nodiscard]] bool CanJoin(NodeId node, std::span<const NodeId> stripe) const;
-  // The first node that can.
+  // A usable node in a domain that `stripe` does not use: the first of the arc that is ready, or
+  // else the one that will be soonest.
   [[nodiscard]] std::optional<NodeId> Pick(const Route& route,
                                            std::span<const NodeId> stripe) const;
 
@@ -46,11 +45,17 @@ class Placer {
  private:
   [[nodiscard]] bool Reachable(NodeId node) const;
   [[nodiscard]] bool Full(NodeId node) const;
-  [[nodiscard]] std::size_t StickyArcSize() const;
+  [[nodiscard]] bool CanJoin(NodeId node, std::span<const NodeId> stripe) const;
+  // Whether its fragments cost the network more by their bytes than by their number. Only then is
+  // it worth more connections to spread them out.
+  [[nodiscard]] bool Heavy(const Striping& striping) const;
+  [[nodiscard]] std::size_t StickyArcSize(bool heavy) const;
+  [[nodiscard]] Route ArcFor(const PutJob& job, const Striping& striping) const;
   [[nodiscard]] Route TinyRoute(Generation generation, std::size_t home, std::uint64_t bytes);
 
   io::Loop& loop_;
   const Links& links_;
+  const Flow& flow_;
   std::vector<NodeId> ring_;
   std::size_t domains_ = 0;
   std::uint32_t max_data_ = 0;

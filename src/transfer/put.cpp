@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "base/codec.h"
 #include "transfer/encoder.h"
 #include "transfer/roll_call.h"
-#include "transfer/turns.h"
 
 namespace sluice::transfer {
 namespace {
@@ -15,30 +13,46 @@ namespace {
 constexpr int kMaxAttempts = 8;
 constexpr int kMaxNodesPerFragment = 32;
 
+std::uint64_t BytesToSend(const Context& context, const PutJob& job) {
+  const StripePolicy& policy = context.links.map().policy;
+  std::uint64_t bytes = job.bytes();
+  if (const auto& section = job.section) {
+    bytes = bytes / section->striping.stripes() * (section->end - section->first);
+  }
+  return bytes + bytes / policy.data * policy.parity;
+}
+
 class PutTransfer final : public Job {
  public:
   PutTransfer(Context& context, PutJob job, DataPath::Done<StoredPut> done)
-      : Job(context.window),
+      : Job(context.flow, Traffic::kPuts, job.generation, BytesToSend(context, job)),
         context_(context),
         job_(std::move(job)),
         bytes_(job_.parts, context.scratch),
-        done_(std::move(done)) {}
+        done_(std::move(done)) {
+    // While it waits for its turn.
+    for (const NodeId node : context.placer.LikelyNodes(job_, bytes_.size())) {
+      context.links.Prepare(node);
+    }
+  }
   ~PutTransfer() override { Abandon(); }
 
  private:
   // One fragment on its way. Its bytes are let go once sent, and made again if they must go again.
   struct Store final : Call {
-    Store(PutTransfer& owner, std::uint32_t number) : put(owner), index(number) {}
+    Store(PutTransfer& owner, const wire::StoreFragment& request)
+        : Call(request), put(owner), index(request.fragment.index) {}
 
-    io::Frame MakeFrame(std::uint64_t id) override { return put.FrameFor(*this, id); }
+    Payload MakePayload() override { return put.PayloadOf(*this); }
     void OnAnswer(const Answer& answer) override { put.OnAnswer(*this, answer); }
 
     PutTransfer& put;
     std::uint32_t index;
     Placer::Route route;
     SharedFragment unsent;
-    Window::Share share;
+    Share share;
     int nodes_tried = 0;
+    Instant asked_at;
   };
 
   // Everything under one PutId.
@@ -49,7 +63,6 @@ class PutTransfer final : public Job {
     Placer::Route route{};                   // of the stripe being sent
     std::optional<StripeEncoder> encoder{};  // likewise
     Digest digest{};
-    std::unique_ptr<Turns> turns{};           // once nodes are crowded
     std::map<std::uint32_t, Store> stores{};  // By fragment.
     std::map<NodeId, Incarnation> receipts{};
   };
@@ -96,28 +109,13 @@ class PutTransfer final : public Job {
     attempt.route = context_.placer.NextRoute(job_, striping);
     attempt.encoder.emplace(bytes_, striping, attempt.next_fragment / striping.width(),
                             context_.scratch, std::move(job_.encoded));
-    if (!context_.window.crowded() || !context_.placer.Heavy(striping)) {
-      return attempt.turns.reset();
-    }
-    if (!attempt.turns) {
-      attempt.turns =
-          std::make_unique<Turns>(context_, striping.fragment_bytes, [this] { Wake(); });
-    }
-    attempt.turns->Queue(attempt.route, striping.width());
   }
 
   void SendNext() {
     Attempt& attempt = *attempt_;
     const Striping& striping = attempt.placement.striping;
     if (!attempt.encoder) BeginStripe();
-    const std::uint32_t index = attempt.next_fragment;
-    std::optional<NodeId> caller;
-    if (attempt.turns && striping.Length(index) > 0) {
-      caller = attempt.turns->Take(StripeOf(index));
-      if (!caller && !attempt.turns->empty()) return Sleep();
-    }
-    if (++attempt.next_fragment == attempt.end_fragment) attempt.turns.reset();
-
+    const std::uint32_t index = attempt.next_fragment++;
     const std::uint32_t column = index % striping.width();
     SharedFragment fragment = attempt.encoder->Next();
     if (column + 1 == striping.width()) attempt.encoder.reset();
@@ -126,12 +124,14 @@ class PutTransfer final : public Job {
       attempt.digest = Combine(attempt.digest, fragment->DigestAt(striping.OffsetOf(index)));
     }
 
-    Store& store = attempt.stores.try_emplace(index, *this, index).first->second;
+    const wire::StoreFragment request{{job_.generation, attempt.placement.put, index},
+                                      striping.Length(index)};
+    Store& store = attempt.stores.try_emplace(index, *this, request).first->second;
     store.route = attempt.route;
-    const std::size_t length = fragment->bytes.size();
-    store.share = caller ? context_.window.TakePaced(length) : context_.window.Take(length);
+    store.share = Take(request.length);
     store.unsent = std::move(fragment);
-    caller ? SendTo(*caller, store) : Place(store);
+    context_.repeats.NoteRequest();
+    Place(store);
   }
 
   [[nodiscard]] std::span<const NodeId> StripeOf(std::uint32_t fragment) const {
@@ -148,27 +148,56 @@ class PutTransfer final : public Job {
 
   void SendTo(NodeId node, Store& store) {
     attempt_->placement.nodes[store.index] = node;
+    store.asked_at = context_.loop.Now();
+    NoteAsked(node);
     context_.links.Ask(node, store);
   }
 
-  io::Frame FrameFor(Store& store, std::uint64_t id) {
+  // The pause before the move lets the loop read the answers that came while it was not running.
+  void WatchForLateStores(Instant last_cutoff = {}) {
+    if (std::exchange(watching_, true)) return;
+    Duration wait = lateness_.Patience();
+    for (const auto& [index, store] : attempt_->stores) {
+      const Duration left = store.asked_at + lateness_.Patience() - context_.loop.Now();
+      if (store.asked_at > last_cutoff) wait = std::clamp<Duration>(left, 0s, wait);
+    }
+    context_.loop.After(wait, lifetime_.Guard([this] {
+      const Instant cutoff = context_.loop.Now() - lateness_.Patience();
+      context_.loop.After(1ms, lifetime_.Guard([this, cutoff] {
+        watching_ = false;
+        if (!attempt_ || attempt_->stores.empty()) return;
+        MoveStoresAskedBefore(cutoff);
+        WatchForLateStores(cutoff);
+      }));
+    }));
+  }
+
+  void MoveStoresAskedBefore(Instant cutoff) {
+    for (auto& [index, store] : attempt_->stores) {
+      if (store.asked_at > cutoff) continue;
+      const std::optional<NodeId> node = context_.placer.Pick(store.route, StripeOf(index));
+      if (!node || !context_.repeats.Spend()) continue;
+      store.Withdraw();
+      SendTo(*node, store);
+    }
+  }
+
+  Payload PayloadOf(Store& store) {
     const Placement& placement = attempt_->placement;
     SharedFragment fragment = std::move(store.unsent);
     if (!fragment) {
       fragment = EncodeFragment(bytes_, placement.striping, store.index, context_.scratch);
     }
-    const wire::StoreFragment request{{job_.generation, placement.put, store.index},
-                                      placement.striping.Length(store.index)};
     // Scratch is reused as soon as it is sent. The caller's memory stays until the node answers,
     // unless the put goes around the node, which then refuses whatever has changed since.
-    return {.head = Encode(wire::DataRequest{id, request}),
-            .body = {fragment->bytes, fragment->checksums()},
+    return {.spans = {fragment->bytes, fragment->checksums()},
             .owner = fragment,
             .lendable = !fragment->scratch};
   }
 
   void OnAnswer(Store& store, const Answer& answer) {
     const NodeId node = attempt_->placement.nodes[store.index];
+    NoteAnswer(node, attempt_->placement.striping.Length(store.index), answer);
     if (!Succeeded(answer)) {
       const bool full = answer && answer->outcome == wire::DataOutcome::kFull;
       if (full) context_.placer.NoteFull(node);
@@ -180,9 +209,12 @@ class PutTransfer final : public Job {
       NoteTrouble(node, Code::kUnavailable);
       return Restart();  // The node has restarted, and may have lost what it took before.
     }
+    lateness_.NoteAnswer(context_.loop.Now() - store.asked_at);
     attempt_->stores.erase(std::uint32_t{store.index});
     if (attempt_->stores.empty() && attempt_->next_fragment == attempt_->end_fragment) {
       Succeed();
+    } else if (2 * lateness_.answers() > attempt_->placement.striping.width()) {
+      WatchForLateStores();
     }
   }
 
@@ -223,13 +255,15 @@ class PutTransfer final : public Job {
   int failed_attempts_ = 0;
   std::vector<NodeId> troubled_;
   Code last_trouble_ = Code::kUnavailable;
+  Lateness lateness_;
+  bool watching_ = false;
+  io::Lifetime lifetime_;
 };
 
 class DigestTransfer final : public Job {
  public:
   DigestTransfer(Context& context, PutJob job, DataPath::Done<Digest> done)
-      : Job(context.window),
-        window_(context.window),
+      : Job(context.flow, Traffic::kPuts, job.generation, 0),
         job_(std::move(job)),
         bytes_(job_.parts, context.scratch),
         done_(std::move(done)) {}
@@ -239,12 +273,11 @@ class DigestTransfer final : public Job {
     constexpr std::uint64_t kStepBytes = 64 * kBlockBytes;
     const std::uint64_t length = std::min(kStepBytes, bytes_.size() - offset_);
     if (length == 0) return Report(std::move(done_), digest_);
-    window_.Spend(length);
+    Spend(length);
     digest_ = Combine(digest_, bytes_.Cut(offset_, length)->DigestAt(offset_));
     offset_ += length;
   }
 
-  Window& window_;
   PutJob job_;
   PutBytes bytes_;
   DataPath::Done<Digest> done_;

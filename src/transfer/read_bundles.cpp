@@ -9,7 +9,7 @@ namespace {
 constexpr std::uint64_t kLargeReadBytes = 128 * kKiB;
 // About ten for each node of the arc that neighbouring ranks put to.
 constexpr std::size_t kLookahead = 128;
-// So that a wide window still draws on many nodes at once.
+// So that a large budget still draws on many nodes at once.
 constexpr std::uint64_t kMostBundleBytes = kMiB;
 // Bounds the number of requests in a bundle.
 constexpr std::uint64_t kLeastCountedBytes = 16 * kKiB;

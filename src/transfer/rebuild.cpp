@@ -19,9 +19,10 @@ Status CheckPlacement(const Placement& placement) {
               placement.striping.bytes);
 }
 
-Rebuild::Rebuild(Context& context, Generation generation, const Placement& placement,
+Rebuild::Rebuild(Context& context, Job& job, Generation generation, const Placement& placement,
                  std::uint32_t fragment, std::uint32_t offset, ByteSpan out)
     : context_(context),
+      job_(job),
       placement_(placement),
       stripe_start_{generation, placement.put, fragment - fragment % placement.striping.width()},
       target_(fragment - stripe_start_.index),
@@ -93,15 +94,12 @@ void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool suf
                                                               ByteView bytes) {
       Note(column, answer);
       sum_is_good_ = sum_is_good_ && Succeeded(answer);
-      if (sum_is_good_) {
-        sum_.Add(weight, bytes);
-        return_delay_ = std::max(return_delay_, context_.links.ReturnDelay(column.node));
-      }
+      if (sum_is_good_) sum_.Add(weight, bytes);
       if (--awaited_ > 0) return;
       sum_is_good_ ? Finish({}) : Advance();
     };
     ++awaited_;
-    reads_.emplace_back(context_, column.node, request, ByteSpan(), on_read);
+    reads_.emplace_back(context_, job_, column.node, request, ByteSpan(), on_read);
   }
 }
 

@@ -23,14 +23,11 @@ class Rebuild {
   using Done = std::function<void(Status)>;
 
   // Fills `out` from `offset`, a block boundary, in the fragment. The placement must outlive this.
-  Rebuild(Context& context, Generation generation, const Placement& placement,
+  Rebuild(Context& context, Job& job, Generation generation, const Placement& placement,
           std::uint32_t fragment, std::uint32_t offset, ByteSpan out);
 
   // The bytes that it may have in flight.
   [[nodiscard]] std::uint64_t cost() const { return out_.size() * placement_.striping.data; }
-  // The longest that one of its replies stood in queues on the way back. Unlike the time that it
-  // took, this says something of the links, and nothing of the nodes' flash.
-  [[nodiscard]] Duration return_delay() const { return return_delay_; }
 
   // Takes account of a failed read of the fragment itself, which the caller tried first.
   void NoteFailure(const Answer& answer) { Note(columns_[target_], answer); }
@@ -65,6 +62,7 @@ class Rebuild {
   void Finish(Status status);
 
   Context& context_;
+  Job& job_;
   const Placement& placement_;
   FragmentId stripe_start_;
   std::uint32_t target_;  // column
@@ -79,7 +77,6 @@ class Rebuild {
   std::size_t awaited_ = 0;
   WeightedSum sum_;
   bool sum_is_good_ = false;
-  Duration return_delay_{};
 };
 
 }  // namespace sluice::transfer

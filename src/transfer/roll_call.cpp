@@ -1,7 +1,5 @@
 #include "transfer/roll_call.h"
 
-#include "base/codec.h"
-
 namespace sluice::transfer {
 namespace {
 
@@ -14,10 +12,6 @@ constexpr Duration kWaitForOthers = 20ms;
 RollCall::RollCall(io::Loop& loop, Links& links, std::span<const NodeId> nodes, io::Task on_news)
     : loop_(loop), on_news_(std::move(on_news)), awaited_(std::min(nodes.size(), kMaxPings)) {
   for (const NodeId node : nodes.first(awaited_)) links.Ask(node, pings_.emplace_back(*this));
-}
-
-io::Frame RollCall::Ping::MakeFrame(std::uint64_t id) {
-  return {Encode(wire::DataRequest{id, wire::DataPing{}})};
 }
 
 void RollCall::Ping::OnAnswer(const Answer& answer) {

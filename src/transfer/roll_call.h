@@ -17,8 +17,7 @@ class RollCall {
 
  private:
   struct Ping final : Call {
-    explicit Ping(RollCall& owner) : roll_call(owner) {}
-    io::Frame MakeFrame(std::uint64_t id) override;
+    explicit Ping(RollCall& owner) : Call(wire::DataPing{}), roll_call(owner) {}
     void OnAnswer(const Answer& answer) override;
 
     RollCall& roll_call;

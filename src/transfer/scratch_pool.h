@@ -14,7 +14,7 @@ struct Scratch {
 };
 
 // Lends the buffer that came back last, which is likely still in cache and never faults. An unused
-// pool soon holds nothing. The window, not the pool, limits how much is on loan.
+// pool soon holds nothing. Flow control, not the pool, limits how much is on loan.
 class ScratchPool {
  public:
   explicit ScratchPool(io::Loop& loop);

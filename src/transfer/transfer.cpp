@@ -14,6 +14,7 @@ class StripedDataPath final : public DataPath {
 
   void SetMap(const ClusterMap& map) override {
     context_.links.SetMap(map);
+    context_.flow.SetPolicy(map.policy);
     context_.placer.OnNewMap();
   }
 

@@ -12,8 +12,7 @@ namespace sluice::wire {
 inline constexpr std::size_t kMaxDataHeadBytes = 64 * kKiB;
 inline constexpr std::size_t kMaxDataBodyBytes =
     kMaxFragmentBytes + ChecksumBytes(kMaxFragmentBytes);
-// A connection with more reads than this whose replies are not yet sent is closed, and so is one
-// that awaits more turns.
+// A connection with more reads than this whose replies are not yet sent is closed.
 inline constexpr std::size_t kMaxReadsInFlight = 256;
 
 // The body is the fragment, then its checksums. Storing one that is already held changes nothing.
@@ -51,20 +50,9 @@ struct CheckFragment {
 // Answered at once, ahead of reads that wait for flash.
 struct DataPing {};
 
-// Answered when the node's link has room for a fragment of this length, which should then be sent
-// at once. It is a courtesy: a node takes fragments that did not wait, too.
-struct AwaitTurn {
-  std::uint32_t length = 0;
-};
-
-// For a turn that was asked for and will not be used. If it has not come yet, it is answered now.
-struct WaiveTurn {};
-
 struct DataRequest {
   std::uint64_t id = 0;
-  std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment, AwaitTurn,
-               WaiveTurn>
-      what;
+  std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment> what;
 };
 
 enum class DataOutcome : std::uint8_t {
@@ -75,19 +63,13 @@ enum class DataOutcome : std::uint8_t {
   kInvalid,  // The request makes no sense for this fragment.
 };
 
-// Microseconds, wrapping around. Only differences between one clock's stamps mean anything.
-constexpr std::uint32_t Stamp(Instant time) {
-  return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
-}
-
 // Replies may come in any order.
 struct DataReply {
   std::uint64_t id = 0;
   DataOutcome outcome = DataOutcome::kDone;
   // Addresses get reused, so the caller checks that this is the node it meant.
   Receipt from;
-  std::uint32_t sent_at =
-      0;  // A Stamp of the node's clock, which shows the queues on the way back.
+  std::uint32_t held_us = 0;  // How long it waited for the node's flash or scratch memory.
 };
 
 }  // namespace sluice::wire

@@ -98,7 +98,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
     return pending_ ? pending_->held_bytes : inner_->UnsentBytes();
   }
 
-  [[nodiscard]] std::size_t BytesInTransit() const override { return inner_->BytesInTransit(); }
+  [[nodiscard]] Instant LastArrival() const override { return inner_->LastArrival(); }
 
   [[nodiscard]] std::uint64_t ReceivedBytes() const override {
     return pending_ ? 0 : inner_->ReceivedBytes() - received_before_proof_;

@@ -53,8 +53,7 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
           .ledger_bytes = plan_.ledger_bytes,
           .flash_bytes = plan_.flash_bytes,
           .flash_bytes_per_s = plan_.flash_bytes_per_s,
-          .tree = plan_.tree,
-          .pacing = plan_.pacing};
+          .tree = plan_.tree};
 }
 
 void Cluster::Start(Machine& machine) {
@@ -96,9 +95,6 @@ void Cluster::Start(Machine& machine) {
 
 void Cluster::Kill(Machine& machine) {
   if (!machine.node) return;
-  if (const std::uint64_t held = machine.node->HeldReplies(); held > 0) {
-    report_.counts["reached: reply held back"] += held;
-  }
   // A process that is killed runs no destructors, so whatever they write is undone.
   Disk as_left = machine.disk;
   machine.process->Kill();

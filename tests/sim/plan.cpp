@@ -116,13 +116,6 @@ Plan Plan::Draw(Rng& rng) {
   plan.flash_bytes_per_s = plan.arena_bytes * rng.OneOf({0U, 0U, 2U, 50U});
   // Even a few nodes then relay for each other, some of them in one long chain.
   if (rng.Percent(40)) plan.tree = {.flat_nodes = 0, .fan_out = rng.Between(1, 2)};
-  // Even these small replies then wait for each other, at worst one at a time.
-  if (rng.Percent(40)) {
-    const std::uint64_t limit = rng.OneOf({1U, 4096U, 16384U});
-    plan.pacing = {.least_paced_bytes = rng.OneOf({1U, 2048U}),
-                   .least_limit_bytes = limit,
-                   .most_limit_bytes = limit * rng.OneOf({1U, 8U})};
-  }
   return plan;
 }
 
@@ -130,13 +123,12 @@ std::string Plan::Describe() const {
   using std::chrono::duration_cast;
   std::string text = fmt::format(
       "{} nodes, {} a host, fan-out {}; stripes {}+{}; arena {}, ledger {}, flash {} at {}/s; "
-      "latency {}; replies paced from {} to {}; "
+      "latency {}; "
       "storm {}; "
       "call timeout {}",
       nodes, nodes_per_host, tree.fan_out, policy.data, policy.parity, arena_bytes, ledger_bytes,
       flash_bytes, flash_bytes_per_s, duration_cast<std::chrono::microseconds>(link.latency),
-      pacing.least_limit_bytes, pacing.most_limit_bytes, duration_cast<Timeout>(storm),
-      call_timeout);
+      duration_cast<Timeout>(storm), call_timeout);
   for (const StreamPlan& stream : streams) {
     text += fmt::format(
         "\n{}: {} steps of {} bytes, {} ranks x {} puts, {} groups, fill timeout {}", stream.name,

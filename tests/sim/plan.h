@@ -9,7 +9,6 @@
 #include "node/replication/tree.h"
 #include "sim/fakes/network.h"
 #include "sluice/model.h"
-#include "store/reply_pacing.h"
 
 namespace sluice::sim {
 
@@ -62,7 +61,6 @@ struct Plan {
   std::uint64_t ledger_bytes = 0;
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
-  store::ReplyPacing pacing{};
   Link link;
   Duration post_jitter{};
 

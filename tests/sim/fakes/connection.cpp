@@ -39,9 +39,7 @@ class Connection::Handle final : public io::Channel {
     end_.max_body_bytes = body_bytes;
   }
   [[nodiscard]] std::size_t UnsentBytes() const override { return end_.unsent_bytes; }
-  [[nodiscard]] std::size_t BytesInTransit() const override {
-    return connection_->BytesInTransit(end_);
-  }
+  [[nodiscard]] Instant LastArrival() const override { return end_.last_arrival; }
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return end_.received_bytes; }
 
  private:
@@ -65,17 +63,6 @@ Link Connection::link() const {
   const Link& b = ends_[1].site.host->link;
   return {std::max(a.latency, b.latency), std::max(a.jitter, b.jitter),
           std::min(a.bytes_per_s, b.bytes_per_s), std::min(a.window_bytes, b.window_bytes)};
-}
-
-std::size_t Connection::BytesInTransit(const End& from) {
-  const End& to = PeerOf(from);
-  std::size_t unread = 0;
-  for (const Packet& packet : to.inbound) {
-    if (packet.arrives + link().latency > scheduler_.Now() || to.held_up_since) break;
-    unread += packet.bytes.size();
-  }
-  const std::size_t room = link().window_bytes - std::min(link().window_bytes, unread);
-  return std::min(to.inbound_bytes - unread + from.unsent_bytes, room);
 }
 
 void Connection::Send(End& from, io::Frame frame) {
@@ -179,6 +166,7 @@ void Connection::Deliver(End& to) {
     const Packet packet = std::move(to.inbound.front());
     to.inbound.pop_front();
     to.inbound_bytes -= packet.bytes.size();
+    to.last_arrival = packet.arrives;
     if (packet.kind == Packet::Kind::kHead) {
       ReceiveHead(to, packet);
     } else if (packet.kind == Packet::Kind::kBody) {

@@ -54,11 +54,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     io::Landing landing{};
     std::size_t body_left = 0;
     std::uint64_t received_bytes = 0;
+    Instant last_arrival{};
   };
 
   End& PeerOf(const End& end) { return ends_[&end == ends_.data() ? 1 : 0]; }
   [[nodiscard]] Link link() const;
-  [[nodiscard]] std::size_t BytesInTransit(const End& from);
 
   void Send(End& from, io::Frame frame);
   void ScheduleTransmit(End& from, Instant when);

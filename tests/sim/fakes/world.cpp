@@ -23,6 +23,11 @@ std::unique_ptr<io::Channel> FakeLoop::Connect(const Address& address) {
   return world_.network().Connect({&host_, &strand_}, address);
 }
 
+std::unique_ptr<io::Neighbours> FakeLoop::Meet(std::string_view name, std::size_t bytes,
+                                               io::Task on_ring) {
+  return world_.neighbourhoods_.Meet({&host_, &strand_}, name, bytes, std::move(on_ring));
+}
+
 void FakeLoop::Resume() { world_.Resume(strand_); }
 
 void Process::Listen(std::uint16_t port, FakeLoop& loop, Network::Accept accept) {

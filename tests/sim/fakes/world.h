@@ -11,6 +11,7 @@
 
 #include <deque>
 
+#include "sim/fakes/neighbours.h"
 #include "sim/fakes/network.h"
 
 namespace sluice::sim {
@@ -27,6 +28,8 @@ class FakeLoop final : public io::Loop {
   void After(Duration delay, io::Task task) override;
   std::unique_ptr<io::Channel> Connect(const Address& address) override;
   void SendNow() override {}  // Nothing is held back.
+  std::unique_ptr<io::Neighbours> Meet(std::string_view name, std::size_t bytes,
+                                       io::Task on_ring) override;
 
   // As if its thread were starved or blocked. The clock goes on.
   void Pause() { strand_.paused = true; }
@@ -86,6 +89,7 @@ class World : public Scheduler {
   friend class FakeLoop;
 
   Network network_;
+  Neighbourhoods neighbourhoods_{*this};
   std::deque<Process> processes_;
   Duration post_jitter_ = 10us;
 };

@@ -129,11 +129,15 @@ TYPED_TEST(ChannelTest, TheOwnerIsHeldUntilTheBodyHasLeft) {
   EXPECT_EQ(body.use_count(), 1);
 }
 
-TYPED_TEST(ChannelTest, BytesThatHaveArrivedAreNotInTransit) {
-  const Bytes body(kMiB);
-  this->client_.channel->Send({BytesOf("skip"), {body}});
-  ASSERT_TRUE(this->io_.RunUntil([&] { return !this->server_.bodies.empty(); }));
-  EXPECT_TRUE(this->io_.RunUntil([&] { return this->client_.channel->BytesInTransit() == 0; }));
+TYPED_TEST(ChannelTest, TheLastArrivalLiesBetweenTheSendAndTheRead) {
+  this->client_.channel->Send({BytesOf("ask")});
+  this->AwaitHeads(1);
+  const Instant before = this->io_.loop().Now();
+  this->server_.channel->Send({BytesOf("answer")});
+  ASSERT_TRUE(this->io_.RunUntil([&] { return !this->client_.heads.empty(); }));
+  // The kernel stamps it by the wall clock, and the two clocks cannot be read at one moment.
+  EXPECT_GE(this->client_.channel->LastArrival(), before - 1s);
+  EXPECT_LE(this->client_.channel->LastArrival(), this->io_.loop().Now() + 1s);
 }
 
 TYPED_TEST(ChannelTest, DestroyingTheSenderLetsGoOfTheBodyAndEndsTheFrame) {

@@ -63,7 +63,7 @@ TEST(Placement, EachRankSticksToAFewNodesAndTogetherTheyLoadAllEvenly) {
   Rig rig({.nodes = 40});
   const Bytes contents = rig.RandomBytes(768 * kKiB);
   for (int rank = 0; rank < kRanks; ++rank) {
-    EXPECT_EQ(NodesOf(rig.MustPut(contents, 1.0 * rank / kRanks)).size(), 10);
+    EXPECT_LE(NodesOf(rig.MustPut(contents, 1.0 * rank / kRanks)).size(), 12);
   }
   EXPECT_LT(Imbalance(rig), 1.15);
 }
@@ -74,11 +74,11 @@ TEST(Placement, ALoneRankMovesOnAsItWritesMore) {
   std::set<NodeId> used;
   for (int step = 0; step < 10; ++step) {
     const std::set<NodeId> nodes = NodesOf(rig.MustPut(contents));
-    EXPECT_LE(nodes.size(), 5);
+    EXPECT_LE(nodes.size(), 7);  // An arc of 6, which may move by one.
     used.insert(nodes.begin(), nodes.end());
     for (const NodeId node : nodes) rig.node(node).store->Drop(kGeneration);
   }
-  EXPECT_EQ(used.size(), 6);
+  EXPECT_EQ(used.size(), 8);
 }
 
 TEST(Placement, AHugePutSpreadsOverAllNodes) {

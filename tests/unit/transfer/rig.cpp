@@ -30,6 +30,13 @@ Rig::Rig(const RigOptions& options)
   path_->SetMap(map_);
 }
 
+Rig::Client Rig::NewClient(const std::string& host) {
+  sim::Process& process = world_.Spawn(host);
+  Client client{process, DataPath::Create(process.loop(), TestCredentials())};
+  client.path->SetMap(map_);
+  return client;
+}
+
 void Rig::Crash(NodeId id) {
   Node& node = nodes_[id];
   node.process->Kill();

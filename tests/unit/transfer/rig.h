@@ -37,6 +37,11 @@ class Rig {
     std::unique_ptr<store::DataServer> server;
   };
 
+  struct Client {
+    sim::Process& process;
+    std::unique_ptr<DataPath> path;
+  };
+
   explicit Rig(const RigOptions& options = {});
 
   sim::World& world() { return world_; }
@@ -46,6 +51,9 @@ class Rig {
   [[nodiscard]] const ClusterMap& map() const { return map_; }
   static std::string HostOf(NodeId id) { return fmt::format("host{}", id); }
   static constexpr const char* kClientHost = "client";
+
+  // Another process, with the map as it is now.
+  Client NewClient(const std::string& host = kClientHost);
 
   void Crash(NodeId id);
   // A new incarnation, over whatever is in the node's arena. It answers as `claimed`.

@@ -1,4 +1,4 @@
-// Puts that await their turns at crowded nodes. Times are the simulator's, and so exact.
+// Fragments go to the nodes that are ready. Times are the simulator's, and so exact.
 #include <algorithm>
 
 #include "unit/transfer/rig.h"
@@ -6,17 +6,11 @@
 namespace sluice::transfer {
 namespace {
 
-class Crowd : public testing::Test {
+class Readiness : public testing::Test {
  protected:
   static constexpr NodeId kNodes = 6;
 
-  // Makes every node late for a while, which is what a client sees of a crowd.
-  void SetUp() override {
-    rig.MustPut(contents);
-    for (NodeId node = 0; node < kNodes; ++node) SetLatency(node, 30ms);
-    for (int put = 0; put < 4; ++put) PutAndDrop();
-    for (NodeId node = 0; node < kNodes; ++node) SetLatency(node, 50us);
-  }
+  void SetUp() override { PutAndDrop(); }
 
   void SetLatency(NodeId node, Duration latency) {
     rig.world().network().SetLink(Rig::HostOf(node), {.latency = latency});
@@ -44,38 +38,40 @@ class Crowd : public testing::Test {
   const Bytes contents = rig.RandomBytes(3 * kMiB);
 };
 
-TEST_F(Crowd, FragmentsGoToTheNodesThatCallFirst) {
+TEST_F(Readiness, FragmentsAvoidANodeThatIsLate) {
   SetLatency(2, 15ms);
   ExpectAGoodPutWithout(2);
 }
 
-TEST_F(Crowd, APausedNodeCostsNothing) {
+TEST_F(Readiness, APausedNodeCostsNothing) {
   rig.node(2).process->Pause();
   ExpectAGoodPutWithout(2);
 }
 
-TEST_F(Crowd, ACrashedNodeCostsNothing) {
+TEST_F(Readiness, ACrashedNodeCostsNothing) {
   rig.Crash(2);
   ExpectAGoodPutWithout(2);
 }
 
-TEST_F(Crowd, AFullNodeIsPassedOverThoughItCalls) {
+TEST_F(Readiness, AFullNodeIsPassedOver) {
   rig.Fill(2);
   ExpectAGoodPutWithout(2);
 }
 
-TEST_F(Crowd, MoreSilentNodesThanAreSpareAreCutOff) {
+TEST_F(Readiness, MoreSilentNodesThanAreSpareAreCutOff) {
   for (const NodeId node : {1, 2, 3}) rig.node(node).process->Pause();
   EXPECT_TRUE(Holds(rig.GetAll(rig.MustPut(contents)), contents));
 }
 
-TEST_F(Crowd, PutsStopAskingOnceTheirTurnsComeAtOnce) {
-  for (int put = 0; put < 10; ++put) PutAndDrop();
-  SetLatency(2, 5ms);
+TEST_F(Readiness, ANodeThatHasCaughtUpIsUsedAgain) {
+  SetLatency(2, 15ms);
+  ASSERT_EQ(PutAndDrop(2), 0);
+  SetLatency(2, 50us);
+  rig.world().RunFor(1s);
   EXPECT_GT(PutAndDrop(2), 0);
 }
 
-TEST_F(Crowd, ManyPutsOfOneClientAllFinish) {
+TEST_F(Readiness, ManyPutsOfOneClientAllFinish) {
   const Bytes stripe = rig.RandomBytes(384 * kKiB);
   std::vector<std::unique_ptr<Transfer>> puts;
   std::size_t stored = 0;

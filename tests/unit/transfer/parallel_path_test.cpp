@@ -1,4 +1,4 @@
-#include "client/parallel_path.h"
+#include "transfer/parallel_path.h"
 
 #include <gtest/gtest.h>
 
@@ -11,14 +11,10 @@
 #include "io/event_loop.h"
 #include "store/data_server.h"
 
-namespace sluice::client {
+namespace sluice::transfer {
 namespace {
 
 using geometry::Strided;
-using transfer::DataPath;
-using transfer::GetJob;
-using transfer::PutJob;
-using transfer::StoredPut;
 
 constexpr Generation kGeneration{7};
 constexpr NodeId kNodes = 5;
@@ -49,8 +45,8 @@ class Node {
   std::unique_ptr<io::Listener> listener_;
 };
 
-std::ptrdiff_t Threads() {
-  return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+std::set<std::filesystem::path> Threads() {
+  return {std::filesystem::directory_iterator("/proc/self/task"), {}};
 }
 
 // The nodes share the test's loop, so that only the lanes are threads.
@@ -70,7 +66,7 @@ class ParallelPathTest : public testing::Test {
   template <class T, class Start>
   Result<T> Await(Start start) {
     std::optional<Result<T>> result;
-    std::unique_ptr<transfer::Transfer> transfer = start([&](Result<T> outcome) {
+    std::unique_ptr<Transfer> transfer = start([&](Result<T> outcome) {
       result = std::move(outcome);
       transfer.reset();
     });
@@ -114,13 +110,16 @@ class ParallelPathTest : public testing::Test {
 
 TEST_F(ParallelPathTest, StartsThreadsOnlyWhileItsOwnIsBusy) {
   std::thread([] {}).join();  // A sanitizer starts a thread of its own with the first.
-  const std::ptrdiff_t before = Threads();
+  // Names, not counts: a thread is still listed for a moment after it has been joined.
+  const auto none_are_new = [before = Threads()] {
+    return std::ranges::includes(before, Threads());
+  };
   busy = 0.1;
   WarmUp();
-  EXPECT_LE(Threads(), before);
+  EXPECT_TRUE(none_are_new());
   busy = 1;
   WarmUp();
-  EXPECT_GT(Threads(), before);
+  EXPECT_FALSE(none_are_new());
 }
 
 TEST_F(ParallelPathTest, APutHasTheSameBytesAndDigestOnAnyNumberOfThreads) {
@@ -193,4 +192,4 @@ TEST_F(ParallelPathTest, CancellingLetsGoOfTheCallersMemory) {
 }
 
 }  // namespace
-}  // namespace sluice::client
+}  // namespace sluice::transfer

@@ -1,12 +1,10 @@
-#include "client/lane.h"
+#include "transfer/lane.h"
 
 #include <future>
 
 #include "io/threads.h"
 
-namespace sluice::client {
-
-using transfer::Transfer;
+namespace sluice::transfer {
 
 // Stands in, on the home loop, for a transfer on the lane's.
 template <class T>
@@ -59,7 +57,7 @@ Result<std::unique_ptr<Lane>> Lane::Create(io::Loop& home, wire::Credentials cre
 Lane::Lane(io::Loop& home, std::unique_ptr<io::EventLoop> loop, wire::Credentials credentials)
     : home_(home),
       loop_(std::move(loop)),
-      path_(transfer::DataPath::Create(*loop_, std::move(credentials))) {}
+      path_(DataPath::Create(*loop_, std::move(credentials))) {}
 
 Lane::~Lane() {
   loop_->Stop();
@@ -74,18 +72,18 @@ void Lane::Suspect(NodeId node) {
   loop_->Post([this, node] { path_->Suspect(node); });
 }
 
-std::unique_ptr<Transfer> Lane::Put(transfer::PutJob job, Done<transfer::StoredPut> done) {
-  auto start = [this, job = std::move(job)](Done<transfer::StoredPut> ended) mutable {
+std::unique_ptr<Transfer> Lane::Put(PutJob job, Done<StoredPut> done) {
+  auto start = [this, job = std::move(job)](Done<StoredPut> ended) mutable {
     return path_->Put(std::move(job), std::move(ended));
   };
-  return std::make_unique<Errand<transfer::StoredPut>>(*this, std::move(start), std::move(done));
+  return std::make_unique<Errand<StoredPut>>(*this, std::move(start), std::move(done));
 }
 
-std::unique_ptr<Transfer> Lane::Get(transfer::GetJob job, Done<void> done) {
+std::unique_ptr<Transfer> Lane::Get(GetJob job, Done<void> done) {
   auto start = [this, job = std::move(job)](Done<void> ended) mutable {
     return path_->Get(std::move(job), std::move(ended));
   };
   return std::make_unique<Errand<void>>(*this, std::move(start), std::move(done));
 }
 
-}  // namespace sluice::client
+}  // namespace sluice::transfer

@@ -7,12 +7,12 @@
 #include "io/event_loop.h"
 #include "transfer/transfer.h"
 
-namespace sluice::client {
+namespace sluice::transfer {
 
 class Lane {
  public:
   template <class T>
-  using Done = transfer::DataPath::Done<T>;
+  using Done = DataPath::Done<T>;
 
   // Every call is made on `home`, and so is every callback.
   [[nodiscard]] static Result<std::unique_ptr<Lane>> Create(io::Loop& home,
@@ -25,9 +25,8 @@ class Lane {
   // These keep DataPath's contracts. Cancelling a transfer waits for the lane's current turn.
   void SetMap(const ClusterMap& map);
   void Suspect(NodeId node);
-  [[nodiscard]] std::unique_ptr<transfer::Transfer> Put(transfer::PutJob job,
-                                                        Done<transfer::StoredPut> done);
-  [[nodiscard]] std::unique_ptr<transfer::Transfer> Get(transfer::GetJob job, Done<void> done);
+  [[nodiscard]] std::unique_ptr<Transfer> Put(PutJob job, Done<StoredPut> done);
+  [[nodiscard]] std::unique_ptr<Transfer> Get(GetJob job, Done<void> done);
 
  private:
   template <class T>
@@ -35,8 +34,8 @@ class Lane {
 
   io::Loop& home_;
   std::unique_ptr<io::EventLoop> loop_;
-  std::unique_ptr<transfer::DataPath> path_;  // on loop_
+  std::unique_ptr<DataPath> path_;  // on loop_
   std::thread thread_;
 };
 
-}  // namespace sluice::client
+}  // namespace sluice::transfer

@@ -1,20 +1,14 @@
-#include "client/parallel_path.h"
+#include "transfer/parallel_path.h"
 
 #include <algorithm>
 #include <map>
 
-#include "client/lane.h"
 #include "io/threads.h"
+#include "transfer/lane.h"
 #include "transfer/sections.h"
 
-namespace sluice::client {
+namespace sluice::transfer {
 namespace {
-
-using transfer::DataPath;
-using transfer::GetJob;
-using transfer::PutJob;
-using transfer::StoredPut;
-using transfer::Transfer;
 
 constexpr std::size_t kMostThreads = 4;
 // A thread that runs for more of a transfer than this is what limits it. One that runs for less
@@ -109,8 +103,7 @@ class ParallelPath final : public DataPath {
     return own_->StripingFor(bytes);
   }
 
-  std::shared_ptr<const transfer::EncodedPut> EncodeAhead(
-      std::span<const PutJob::Part> parts) override {
+  std::shared_ptr<const EncodedPut> EncodeAhead(std::span<const PutJob::Part> parts) override {
     return own_->EncodeAhead(parts);
   }
 
@@ -236,4 +229,4 @@ std::unique_ptr<DataPath> CreateParallelPath(io::Loop& loop, const wire::Credent
   return std::make_unique<ParallelPath>(loop, credentials, std::move(parallelism));
 }
 
-}  // namespace sluice::client
+}  // namespace sluice::transfer

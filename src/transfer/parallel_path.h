@@ -9,7 +9,7 @@
 
 #include "transfer/transfer.h"
 
-namespace sluice::client {
+namespace sluice::transfer {
 
 struct Parallelism {
   // For a client: up to four threads, if the process may use that many cores.
@@ -25,7 +25,8 @@ struct Parallelism {
 };
 
 // `loop` is a real one.
-[[nodiscard]] std::unique_ptr<transfer::DataPath> CreateParallelPath(
-    io::Loop& loop, const wire::Credentials& credentials, Parallelism parallelism);
+[[nodiscard]] std::unique_ptr<DataPath> CreateParallelPath(io::Loop& loop,
+                                                           const wire::Credentials& credentials,
+                                                           Parallelism parallelism);
 
-}  // namespace sluice::client
+}  // namespace sluice::transfer

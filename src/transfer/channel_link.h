@@ -1,0 +1,60 @@
+// A link over one channel to a node's data port.
+#pragma once
+
+#include <map>
+
+#include "transfer/link.h"
+#include "wire/handshake.h"
+
+namespace sluice::transfer {
+
+class ChannelLink final : public Link, io::Receiver {
+ public:
+  ChannelLink(io::Loop& loop, const wire::Credentials& credentials, Observer& observer, NodeId node,
+              Address address);
+
+  void Ask(Call& call) override;
+  void Tell(Request request) override;
+  void Disconnect() override;
+  void MoveTo(Address address) override;
+  void GiveUp(const std::string& why) override;
+  [[nodiscard]] bool busy() const override { return !sent_.empty() || !waiting_.empty(); }
+  [[nodiscard]] bool Progressed() override;
+
+ private:
+  struct Entry {
+    Call* call = nullptr;  // Null: nobody wants the answer.
+    std::weak_ptr<const void> unsent_body{};
+    std::optional<Instant> sent_at{};  // If the connection was ready by then.
+    bool saw_close = false;
+  };
+  using Entries = std::map<std::uint64_t, Entry>;  // By request id.
+
+  io::Landing OnHead(ByteView head, std::size_t body_bytes) override;
+  void OnBody() override;
+  void OnClosed(const Error& why) override;
+  void Cancel(std::uint64_t id) override;
+
+  io::Channel& Connection();
+  void SendWaiting();
+  void Deliver(const wire::DataReply& reply);
+  void DropConnection();
+
+  io::Loop& loop_;
+  const wire::Credentials& credentials_;
+  Observer& observer_;
+  NodeId node_;
+  Address address_;
+
+  std::unique_ptr<io::Channel> channel_;
+  std::uint64_t next_id_ = 1;
+  Entries waiting_;
+  Entries sent_;
+  Entries failed_;                          // About to be told so.
+  std::optional<wire::DataReply> landing_;  // Its body is arriving.
+  std::uint64_t seen_received_bytes_ = 0;
+  std::size_t seen_unsent_bytes_ = 0;
+  io::Lifetime lifetime_;
+};
+
+}  // namespace sluice::transfer

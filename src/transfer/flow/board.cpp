@@ -1,0 +1,223 @@
+#include "transfer/flow/board.h"
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <numeric>
+
+namespace sluice::transfer {
+namespace {
+
+// Part of the shared memory's name. Change it with anything in Board::Memory.
+constexpr int kLayoutVersion = 1;
+constexpr std::size_t kSeats = 512;
+constexpr std::size_t kWordBits = 64;
+constexpr Duration kSeatLapse = 2s;
+// A size class is a power of two. A transfer waits for none that is further above it than this.
+constexpr std::uint32_t kClassesAbove = 3;
+constexpr std::uint32_t kSizeClasses = 48;
+// A node that was passed over for its silence is tried again after this long.
+constexpr Duration kSilenceMemory = 1s;
+// A queue that was seen at a node is taken to drain this many times slower than it could.
+constexpr int kDrainSlowness = 4;
+// The quickest round trip to a node follows a longer path after about this many answers.
+constexpr int kPathMemory = 256;
+
+using Word = std::atomic<std::uint64_t>;
+using SharedInstant = std::atomic<Instant>;
+using SharedDuration = std::atomic<Duration>;
+static_assert(Word::is_always_lock_free && SharedInstant::is_always_lock_free);
+constexpr auto kRelaxed = std::memory_order_relaxed;
+
+struct alignas(kCacheLineBytes) SharedSeat {
+  Word ticket;
+  Word bell;
+  std::atomic<Generation> generation;
+  Word bytes;
+  Word claimed;
+  Word ring_at;
+  SharedInstant alive_at;
+};
+
+struct SharedQueue {
+  alignas(kCacheLineBytes) Word budget;  // 0 at first.
+  SharedInstant rest_until;
+  Word last_ticket;
+  alignas(kCacheLineBytes) std::array<Word, kSeats / kWordBits> taken;
+  std::array<SharedSeat, kSeats> seats;
+
+  [[nodiscard]] Word& WordOf(std::size_t seat) { return taken[seat / kWordBits]; }
+  [[nodiscard]] static std::uint64_t BitOf(std::size_t seat) { return 1ULL << (seat % kWordBits); }
+};
+
+struct SharedNode {
+  SharedDuration path;         // 0: unknown.
+  SharedInstant silent_since;  // The first request since its last answer. The epoch: none.
+  SharedInstant drained_at;
+};
+
+// Processes in different time namespaces may see each other's times as in the future.
+bool Within(Duration span, Instant then, Instant now) {
+  return then > now - span && then < now + span;
+}
+
+}  // namespace
+
+struct Board::Memory {
+  std::array<SharedQueue, kTrafficKinds> queues;
+  std::array<SharedNode, kMaxNodes> nodes;
+
+  SharedQueue& operator[](Traffic traffic) { return queues[static_cast<std::size_t>(traffic)]; }
+};
+
+Board::Board(io::Loop& loop, std::string_view name, io::Task on_ring)
+    : loop_(loop),
+      neighbours_(loop.Meet(fmt::format("{}-{}", name, kLayoutVersion), sizeof(Memory),
+                            std::move(on_ring))),
+      memory_(*reinterpret_cast<Memory*>(neighbours_->memory().data())) {}
+
+std::optional<Board::Seat> Board::Sit(Traffic traffic, Generation generation, std::uint64_t bytes) {
+  SharedQueue& queue = memory_[traffic];
+  for (std::size_t first = 0; first < kSeats; first += kWordBits) {
+    for (std::uint64_t taken = queue.WordOf(first); ~taken != 0;) {
+      const std::size_t index = first + std::countr_one(taken);
+      SharedSeat& seat = queue.seats[index];
+      seat.alive_at = loop_.Now();  // First, so that nobody takes it for an abandoned one.
+      taken = queue.WordOf(index).fetch_or(SharedQueue::BitOf(index));
+      if ((taken & SharedQueue::BitOf(index)) != 0) continue;
+      const std::uint64_t ticket = ++queue.last_ticket;
+      seat.claimed.store(0, kRelaxed);
+      seat.bell.store(neighbours_->own_bell(), kRelaxed);
+      seat.generation.store(generation, kRelaxed);
+      seat.bytes.store(bytes, kRelaxed);
+      seat.ticket = ticket;
+      return Seat{traffic, generation, bytes, ticket, index};
+    }
+  }
+  ReadQueue(traffic);  // That frees the abandoned ones, for whoever comes next.
+  return std::nullopt;
+}
+
+bool Board::Update(const Seat& seat, const Claim& claim) {
+  SharedQueue& queue = memory_[seat.traffic];
+  SharedSeat& shared = queue.seats[seat.index];
+  if (shared.ticket != seat.ticket || (queue.WordOf(seat.index) & queue.BitOf(seat.index)) == 0) {
+    return false;
+  }
+  shared.claimed.store(claim.bytes, kRelaxed);
+  shared.alive_at.store(claim.alive_at, kRelaxed);
+  shared.ring_at = claim.ring_at;
+  return true;
+}
+
+void Board::Leave(const Seat& seat) {
+  if (!Update(seat, {.alive_at = loop_.Now()})) return;
+  memory_[seat.traffic].WordOf(seat.index) &= ~SharedQueue::BitOf(seat.index);
+}
+
+void Board::ReadQueue(Traffic traffic) {
+  SharedQueue& queue = memory_[traffic];
+  const Instant now = loop_.Now();
+  queue_.clear();
+  for (std::uint32_t first = 0; first < kSeats; first += kWordBits) {
+    for (std::uint64_t taken = queue.WordOf(first); taken != 0; taken &= taken - 1) {
+      const std::uint32_t index = first + std::countr_zero(taken);
+      const SharedSeat& seat = queue.seats[index];
+      const Instant alive_at = seat.alive_at.load(kRelaxed);
+      if (!Within(kSeatLapse, alive_at, now)) queue.WordOf(index) &= ~SharedQueue::BitOf(index);
+      const std::uint64_t claimed = std::min(seat.claimed.load(kRelaxed), kMostBudgetBytes);
+      queue_.push_back(
+          {seat.generation.load(kRelaxed), seat.ticket.load(kRelaxed),
+           Within(kClaimLapse, alive_at, now) ? claimed : 0, index,
+           std::min<std::uint32_t>(std::bit_width(seat.bytes.load(kRelaxed)), kSizeClasses - 1)});
+    }
+  }
+}
+
+void Board::Allot(Traffic traffic) {
+  SharedQueue& queue = memory_[traffic];
+  ReadQueue(traffic);
+  std::ranges::sort(queue_, {},
+                    [](const Entry& entry) { return std::pair(entry.generation, entry.ticket); });
+  const Instant now = loop_.Now();
+  const Instant rest_until = queue.rest_until;
+  const bool resting = now < rest_until && Within(kSeatLapse, rest_until, now);
+  const std::uint64_t budget = resting ? 0 : Budget(traffic);
+
+  Allotment& allotment = allotments_[static_cast<std::size_t>(traffic)];
+  allotment.allowances.resize(kSeats);
+  allotment.claimed = 0;
+  std::array<std::uint64_t, kSizeClasses> ahead_of{};  // By size class.
+  for (const Entry& entry : queue_) {
+    const std::uint64_t allowance = budget - std::min(budget, ahead_of[entry.size_class]);
+    allotment.allowances[entry.index] = allowance;
+    allotment.claimed += entry.claimed;
+    const std::uint32_t smallest = entry.size_class - std::min(entry.size_class, kClassesAbove);
+    for (std::uint64_t& ahead : std::span(ahead_of).subspan(smallest)) ahead += entry.claimed;
+
+    SharedSeat& seat = queue.seats[entry.index];
+    std::uint64_t ring_at = allowance > 0 ? seat.ring_at.load() : 0;
+    if (ring_at != 0 && ring_at <= allowance && seat.ring_at.compare_exchange_strong(ring_at, 0)) {
+      neighbours_->Ring(seat.bell);
+    }
+  }
+}
+
+std::uint64_t Board::AllowanceOf(const Seat& seat) const {
+  const Allotment& allotment = allotments_[static_cast<std::size_t>(seat.traffic)];
+  return allotment.allowances.empty() ? 0 : allotment.allowances[seat.index];
+}
+
+std::uint64_t Board::Claimed(Traffic traffic) const {
+  return allotments_[static_cast<std::size_t>(traffic)].claimed;
+}
+
+std::uint64_t Board::Budget(Traffic traffic) const {
+  const std::uint64_t budget = memory_[traffic].budget.load(kRelaxed);
+  return budget == 0 ? kFirstBudgetBytes : std::clamp(budget, kLeastBudgetBytes, kMostBudgetBytes);
+}
+
+// Of two answers that race, one may go uncounted.
+Duration Board::Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool scarce) {
+  const std::uint64_t before = Budget(traffic);
+  const std::uint64_t after = NextBudget(before, bytes, delay);
+  if (after < before || scarce) memory_[traffic].budget.store(after, kRelaxed);
+  const Duration rest = RestAfter(after, bytes, delay);
+  if (rest > 0s) memory_[traffic].rest_until = loop_.Now() + rest;
+  return rest;
+}
+
+void Board::NoteAsked(NodeId node) {
+  SharedInstant& since = memory_.nodes[node % kMaxNodes].silent_since;
+  const Instant now = loop_.Now();
+  if (!Within(kSilenceMemory, since.load(kRelaxed), now)) since.store(now, kRelaxed);
+}
+
+std::optional<Delay> Board::NoteAnswered(NodeId node, std::optional<Duration> round_trip) {
+  SharedNode& shared = memory_.nodes[node % kMaxNodes];
+  shared.silent_since.store({}, kRelaxed);
+  if (!round_trip) return std::nullopt;
+  Duration path = shared.path.load(kRelaxed);
+  if (path <= 0s || path > *round_trip) path = *round_trip;
+  const Duration queued = *round_trip - path;
+  shared.path.store(path + queued / kPathMemory, kRelaxed);
+  shared.drained_at.store(loop_.Now() + std::min<Duration>(queued * kDrainSlowness, kSilenceMemory),
+                          kRelaxed);
+  return Delay{path, queued};
+}
+
+Duration Board::ExpectedWait(NodeId node) const {
+  const SharedNode& shared = memory_.nodes[node % kMaxNodes];
+  const Instant now = loop_.Now();
+  Duration wait{};
+  if (const Instant at = shared.drained_at.load(kRelaxed); Within(kSilenceMemory, at, now)) {
+    wait = std::max<Duration>(wait, (at - now) / kDrainSlowness);
+  }
+  if (const Instant at = shared.silent_since.load(kRelaxed); Within(kSilenceMemory, at, now)) {
+    const Duration path = std::clamp<Duration>(shared.path.load(kRelaxed), 0s, kSilenceMemory);
+    wait = std::max(wait, now - at - path);
+  }
+  return wait;
+}
+
+}  // namespace sluice::transfer

@@ -1,0 +1,93 @@
+// What the transfers of one host share, across its processes: a budget of bytes in flight for each
+// kind of traffic, the queue for it, and how promptly each node has been answering.
+//
+// Each transfer writes only its own seat, and works its allowance out from everybody's. So nothing
+// is locked or lent, and one that stops is simply passed over. All of it is advice: whatever the
+// memory holds can cost time, and nothing else.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/striping.h"
+#include "io/loop.h"
+#include "transfer/flow/budget.h"
+
+namespace sluice::transfer {
+
+// Each has a budget of its own, so none can starve another.
+enum class Traffic : std::uint8_t { kPuts, kGets, kFlashGets, kRepairs };
+inline constexpr std::size_t kTrafficKinds = 4;
+
+// A seat must be updated this often,
+inline constexpr Duration kSeatRenewal = 25ms;
+// since its claim no longer counts once it has shown no life for this long.
+inline constexpr Duration kClaimLapse = 60ms;
+
+class Board {
+ public:
+  // A transfer's place in the queue: older steps first, and then in order of arrival.
+  struct Seat {
+    Traffic traffic{};
+    Generation generation{};
+    std::uint64_t bytes = 0;  // It does not wait for transfers that are many times larger.
+    std::uint64_t ticket = 0;
+    std::size_t index = 0;
+  };
+  struct Claim {
+    std::uint64_t bytes = 0;    // Kept from those behind.
+    std::uint64_t ring_at = 0;  // The allowance that is worth a ring of its bell. 0: none is.
+    Instant alive_at;
+  };
+
+  // `name` tells clusters apart. `on_ring` is called when a claim's `ring_at` has been reached.
+  Board(io::Loop& loop, std::string_view name, io::Task on_ring);
+
+  // None if all are taken.
+  [[nodiscard]] std::optional<Seat> Sit(Traffic traffic, Generation generation,
+                                        std::uint64_t bytes);
+  // False if the seat was given away, after seconds with no sign of life.
+  [[nodiscard]] bool Update(const Seat& seat, const Claim& claim);
+  void Leave(const Seat& seat);
+
+  // Shares the budget out along the queue, and rings for those whose time has come.
+  void Allot(Traffic traffic);
+  // What it may have in flight, as of the last Allot.
+  [[nodiscard]] std::uint64_t AllowanceOf(const Seat& seat) const;
+  // The sum of the claims, as of the last Allot.
+  [[nodiscard]] std::uint64_t Claimed(Traffic traffic) const;
+
+  [[nodiscard]] std::uint64_t Budget(Traffic traffic) const;
+  // Moves the budget, though not upwards unless it is `scarce`. Returns the pause that is now due.
+  Duration Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool scarce);
+
+  void NoteAsked(NodeId node);
+  // Splits the round trip, if that is known.
+  std::optional<Delay> NoteAnswered(NodeId node, std::optional<Duration> round_trip);
+  // How long a request to it would stand in queues, by all that this host has seen lately.
+  [[nodiscard]] Duration ExpectedWait(NodeId node) const;
+
+ private:
+  struct Memory;
+  struct Entry {
+    Generation generation{};
+    std::uint64_t ticket = 0;
+    std::uint64_t claimed = 0;
+    std::uint32_t index = 0;
+    std::uint32_t size_class = 0;
+  };
+  struct Allotment {
+    std::vector<std::uint64_t> allowances;  // By seat.
+    std::uint64_t claimed = 0;
+  };
+
+  void ReadQueue(Traffic traffic);
+
+  io::Loop& loop_;
+  std::unique_ptr<io::Neighbours> neighbours_;
+  Memory& memory_;
+  std::vector<Entry> queue_;
+  std::array<Allotment, kTrafficKinds> allotments_;
+};
+
+}  // namespace sluice::transfer

@@ -1,0 +1,37 @@
+#include "transfer/flow/budget.h"
+
+#include <algorithm>
+
+namespace sluice::transfer {
+namespace {
+
+constexpr Duration kLeastTarget = 10ms;
+constexpr std::uint64_t kUsualRequestBytes = 256 * kKiB;
+// Added to the target when the budget is one such request.
+constexpr Duration kLoneRequestAllowance = 40ms;
+constexpr Duration kLongestRest = 250ms;
+
+}  // namespace
+
+Duration TargetFor(std::uint64_t budget, Duration path) {
+  // A connection that has been idle needs further round trips to open its window.
+  return kLeastTarget + path + kLoneRequestAllowance * kUsualRequestBytes / budget;
+}
+
+std::uint64_t NextBudget(std::uint64_t budget, std::uint64_t bytes, Delay delay) {
+  const Duration target = TargetFor(budget, delay.path);
+  const double slack =
+      std::max(std::chrono::duration<double>(target - delay.queued) / target, -1.0);
+  const auto step = static_cast<double>(std::min(bytes, budget)) * slack / 2;
+  return std::clamp(static_cast<std::uint64_t>(static_cast<double>(budget) + step),
+                    kLeastBudgetBytes, kMostBudgetBytes);
+}
+
+Duration RestAfter(std::uint64_t budget, std::uint64_t bytes, Delay delay) {
+  const std::uint64_t request = std::min(bytes, kUsualRequestBytes);
+  if (request <= budget) return {};
+  return std::min<Duration>((delay.path + delay.queued) * (request - budget) / budget,
+                            kLongestRest);
+}
+
+}  // namespace sluice::transfer

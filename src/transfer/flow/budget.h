@@ -1,0 +1,32 @@
+// How many bytes a host keeps in flight. Pure functions.
+//
+// The budget follows the time that requests stand in queues. A short standing queue shows that the
+// slowest part of the path is busy, whether that is a link or a processor, and however fast it is.
+// A long one would overflow, and would hold up the control messages that share the path.
+#pragma once
+
+#include "base/basics.h"
+
+namespace sluice::transfer {
+
+inline constexpr std::uint64_t kFirstBudgetBytes = 2 * kMiB;
+inline constexpr std::uint64_t kLeastBudgetBytes = 32 * kKiB;
+inline constexpr std::uint64_t kMostBudgetBytes = 4 * kGiB;
+
+// A request's round trip, in two parts.
+struct Delay {
+  Duration path{};    // What the quickest request to that node takes.
+  Duration queued{};  // The rest.
+};
+
+// The queueing that a host aims for. It is longer for a smaller budget, so hosts that share a queue
+// come to equal budgets, and a delay that is not of a host's making cannot starve it.
+[[nodiscard]] Duration TargetFor(std::uint64_t budget, Duration path);
+
+// The budget after a request of `bytes` has been answered. In a round trip it moves by up to half.
+[[nodiscard]] std::uint64_t NextBudget(std::uint64_t budget, std::uint64_t bytes, Delay delay);
+
+// A budget of less than one request is a pause between requests.
+[[nodiscard]] Duration RestAfter(std::uint64_t budget, std::uint64_t bytes, Delay delay);
+
+}  // namespace sluice::transfer

@@ -1,0 +1,140 @@
+// Flow control: which transfers may move bytes now.
+//
+// Its unit is the host. A host's hundred ranks all put at the same moment, each on a dozen
+// connections, and TCP lets every connection burst. Left alone they overflow the queues on the way,
+// and the step waits for retransmissions. So they queue for one budget: see board.h and budget.h.
+#pragma once
+
+#include <map>
+
+#include "io/loop.h"
+#include "transfer/flow/board.h"
+#include "transfer/link.h"
+#include "transfer/transfer.h"
+
+namespace sluice::transfer {
+
+class Job;
+
+// From this size up, a request costs the network more by its bytes than by being one more message.
+constexpr std::uint32_t HeavyBytes(const StripePolicy& policy) {
+  return std::min<std::uint32_t>(128 * kKiB, policy.max_fragment_bytes / 2);
+}
+
+// Runs the jobs of one DataPath.
+class Flow {
+ public:
+  Flow(io::Loop& loop, const wire::Credentials& credentials);
+
+  // A job that is not heavy does not queue.
+  void SetPolicy(const StripePolicy& policy) { least_seated_bytes_ = HeavyBytes(policy); }
+
+  // See Board::ExpectedWait. Zero until there has been a job large enough to queue.
+  [[nodiscard]] Duration ExpectedWait(NodeId node) const;
+
+ private:
+  friend Job;
+
+  // The jobs that share a bound on this process's memory: those of one kind of traffic that have
+  // seats, or all that have none.
+  struct Group {
+    std::map<std::pair<Generation, std::uint64_t>, Job*> jobs;  // In the order of the queue.
+    std::uint64_t in_flight_bytes = 0;
+    Duration path{};      // Of the last answer.
+    bool scarce = false;  // The host's jobs wanted all of their budget at the last look.
+    bool due = false;
+  };
+
+  [[nodiscard]] std::optional<Board::Seat> Sit(Traffic traffic, Generation generation,
+                                               std::uint64_t bytes);
+  void Schedule(Group& group);
+  void ScheduleSeated();
+  void Work(Group& group);
+  void Publish(Job& job, bool waiting);
+  void RenewLater();
+
+  io::Loop& loop_;
+  std::string board_name_;
+  std::optional<Board> board_;
+  std::array<Group, kTrafficKinds> seated_;
+  Group unseated_;
+  std::uint64_t least_seated_bytes_ = 0;
+  std::uint64_t next_serial_ = 0;
+  std::uint64_t spent_bytes_ = 0;
+  bool renewing_ = false;
+  io::Lifetime lifetime_;
+};
+
+// A transfer that works in small steps, while it is awake and has room. It starts awake.
+class Job : public Transfer {
+ public:
+  // Bytes in flight, until destroyed. It must not outlive its job.
+  class Share {
+   public:
+    Share() = default;
+    Share(Share&& other) noexcept { *this = std::move(other); }
+    Share& operator=(Share&& other) noexcept;
+    ~Share();
+
+   private:
+    friend Job;
+    Share(Job& job, std::uint64_t bytes) : job_(&job), bytes_(bytes) {}
+
+    Job* job_ = nullptr;
+    std::uint64_t bytes_ = 0;
+  };
+
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  ~Job() override { Retire(); }
+
+  // For each request that it makes. `bytes` are those that the request and its answer carried.
+  void NoteAsked(NodeId node);
+  void NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer);
+
+ protected:
+  // It expects to move about `bytes`.
+  Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes);
+
+  void Wake();
+  void Sleep() { awake_ = false; }
+
+  // For Step. It never refuses, so the last step within an allowance may overshoot it.
+  [[nodiscard]] Share Take(std::uint64_t bytes);
+  // For a Step that works on bytes without sending them.
+  void Spend(std::uint64_t bytes) { flow_.spent_bytes_ += bytes; }
+  // The most that one Step should take.
+  [[nodiscard]] std::uint64_t StepBytes() const;
+
+  // The caller's code runs in a task of its own, where it is free to destroy anything.
+  template <class T>
+  void Report(DataPath::Done<T> done, std::type_identity_t<Result<T>> result) {
+    Sleep();
+    left_bytes_ = 0;
+    flow_.Schedule(group_);
+    flow_.loop_.Post(
+        lifetime_.Guard([done = std::move(done), result = std::move(result)]() mutable {
+          done(std::move(result));
+        }));
+  }
+
+ private:
+  friend Flow;
+
+  // Starts about one fragment's worth of work, or goes to sleep. It destroys no job.
+  virtual void Step() = 0;
+
+  void Retire();
+
+  Flow& flow_;
+  std::optional<Board::Seat> seat_;
+  Flow::Group& group_;
+  std::pair<Generation, std::uint64_t> place_;  // in the group
+  std::uint64_t left_bytes_;
+  std::uint64_t in_flight_bytes_ = 0;
+  Instant moved_at_;
+  bool awake_ = false;
+  io::Lifetime lifetime_;
+};
+
+}  // namespace sluice::transfer

@@ -1,0 +1,49 @@
+#include "sim/fakes/neighbours.h"
+
+#include <boost/align/aligned_allocator.hpp>
+
+namespace sluice::sim {
+
+struct Neighbourhoods::Shared {
+  std::vector<std::byte, boost::alignment::aligned_allocator<std::byte, kCacheLineBytes>> memory;
+  std::map<io::Neighbours::Bell, io::Task> bells{};
+};
+
+class Neighbourhoods::Member final : public io::Neighbours {
+ public:
+  Member(Scheduler& scheduler, Strand* strand, std::shared_ptr<Shared> shared, io::Task on_ring)
+      : shared_(std::move(shared)), bell_(scheduler.rng().Next()) {
+    shared_->bells[bell_] = [&scheduler, strand, task = lifetime_.Guard(std::move(on_ring))] {
+      scheduler.At(scheduler.Now() + 5us, strand, task);
+    };
+  }
+  Member(const Member&) = delete;
+  Member& operator=(const Member&) = delete;
+  ~Member() override { shared_->bells.erase(bell_); }
+
+  ByteSpan memory() override { return shared_->memory; }
+  [[nodiscard]] Bell own_bell() const override { return bell_; }
+  void Ring(Bell bell) override {
+    if (const auto found = shared_->bells.find(bell); found != shared_->bells.end()) {
+      found->second();
+    }
+  }
+
+ private:
+  std::shared_ptr<Shared> shared_;
+  Bell bell_;
+  io::Lifetime lifetime_;
+};
+
+std::unique_ptr<io::Neighbours> Neighbourhoods::Meet(Site site, std::string_view name,
+                                                     std::size_t bytes, io::Task on_ring) {
+  std::weak_ptr<Shared>& known = by_host_and_name_[{site.host->name, std::string(name)}];
+  std::shared_ptr<Shared> shared = known.lock();
+  if (!shared) {
+    known = shared = std::make_shared<Shared>();
+    shared->memory.resize(bytes);
+  }
+  return std::make_unique<Member>(scheduler_, site.strand, std::move(shared), std::move(on_ring));
+}
+
+}  // namespace sluice::sim

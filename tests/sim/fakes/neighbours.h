@@ -1,0 +1,27 @@
+// The memory and bells that the processes of a fake host share.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "sim/fakes/network.h"
+
+namespace sluice::sim {
+
+class Neighbourhoods {
+ public:
+  explicit Neighbourhoods(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // As io::Loop::Meet. The memory lasts while anyone has it.
+  std::unique_ptr<io::Neighbours> Meet(Site site, std::string_view name, std::size_t bytes,
+                                       io::Task on_ring);
+
+ private:
+  struct Shared;
+  class Member;
+
+  Scheduler& scheduler_;
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<Shared>> by_host_and_name_;
+};
+
+}  // namespace sluice::sim

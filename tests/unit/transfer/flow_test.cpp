@@ -1,0 +1,150 @@
+// The ranks of one host, and their shared budget. Times are the simulator's, and so exact.
+#include <algorithm>
+
+#include "unit/transfer/rig.h"
+
+namespace sluice::transfer {
+namespace {
+
+constexpr std::uint64_t kLinkBytesPerS = 200 * kMiB;
+
+class Host {
+ public:
+  struct Rank {
+    Rig::Client client;
+    std::unique_ptr<Transfer> transfer{};
+    std::optional<Duration> took{};
+  };
+
+  explicit Host(const sim::Link& link = {.bytes_per_s = kLinkBytesPerS})
+      : rig({.nodes = 9, .policy = {}, .arena_bytes = 48 * kMiB, .link = link}) {}
+
+  Rank& Put(const Bytes& bytes, Generation generation = kGeneration) {
+    Rank& rank = ranks.emplace_back(rig.NewClient());
+    PutJob job = PutOf(bytes);
+    job.generation = generation;
+    rank.transfer = rank.client.path->Put(job, Noting<StoredPut>(rank));
+    return rank;
+  }
+  Rank& Get(const Placement& placement, Bytes& into) {
+    Rank& rank = ranks.emplace_back(rig.NewClient());
+    rank.transfer = rank.client.path->Get(GetOf(placement, into), Noting<void>(rank));
+    return rank;
+  }
+  Duration Await(const Rank& rank) {
+    Check(rig.world().RunUntil([&] { return rank.took.has_value(); }, 120s), "a rank finishes");
+    return rank.took.value_or(0s);
+  }
+  Duration AwaitAll() {
+    Duration slowest{};
+    for (const Rank& rank : ranks) slowest = std::max(slowest, Await(rank));
+    return slowest;
+  }
+
+  Rig rig;
+  std::deque<Rank> ranks;
+
+ private:
+  template <class T>
+  DataPath::Done<T> Noting(Rank& rank) {
+    return [this, &rank, began = rig.world().Now()](const Result<T>& result) {
+      EXPECT_TRUE(result);
+      rank.took = rig.world().Now() - began;
+    };
+  }
+};
+
+Duration TimeFor(std::uint64_t bytes, std::uint64_t bytes_per_s = kLinkBytesPerS) {
+  return Duration(1s) * (bytes + bytes / 8) / bytes_per_s;
+}
+
+TEST(Flow, RanksGoInOrderOfArrivalAndKeepTheLinkBusy) {
+  Host host;
+  const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
+  for (int rank = 0; rank < 32; ++rank) host.Put(bytes);
+  EXPECT_LT(host.AwaitAll(), TimeFor(32 * bytes.size()) * 1.05);
+  EXPECT_LT(host.Await(host.ranks[0]), TimeFor(3 * bytes.size()));
+  EXPECT_LT(host.Await(host.ranks[15]), TimeFor(19 * bytes.size()));
+}
+
+TEST(Flow, TheBudgetFitsSlowFastAndLongLinks) {
+  for (const auto& [bytes_per_s, latency] :
+       {std::pair<std::uint64_t, Duration>{10 * kMiB, 50us}, {12 * kGiB, 50us}, {kGiB, 10ms}}) {
+    Host host({.latency = latency, .bytes_per_s = bytes_per_s, .window_bytes = 4 * kMiB});
+    const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
+    Duration last{};
+    for (std::uint64_t step = 1; step <= 2; ++step) {
+      for (int rank = 0; rank < 40; ++rank) host.Put(bytes, Generation{step});
+      host.AwaitAll();
+      last = host.Await(host.ranks.back());
+    }
+    EXPECT_LT(last, TimeFor(40 * bytes.size(), bytes_per_s) * 1.2 + 10 * latency) << bytes_per_s;
+  }
+}
+
+TEST(Flow, AnOlderStepGoesFirst) {
+  Host host;
+  const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
+  for (int rank = 0; rank < 32; ++rank) host.Put(bytes, Generation{9});
+  host.rig.world().RunFor(100ms);
+  // Its handshakes cross the standing queue too. At the back it would take 28 times its own time.
+  EXPECT_LT(host.Await(host.Put(bytes, Generation{8})), TimeFor(5 * bytes.size()));
+}
+
+TEST(Flow, SmallPutsDoNotQueueBehindLargeOnes) {
+  Host host;
+  const Bytes large = host.rig.RandomBytes(16 * kMiB);
+  for (int rank = 0; rank < 16; ++rank) host.Put(large);
+  host.rig.world().RunFor(100ms);
+  for (const std::size_t size : {4 * kKiB, 512 * kKiB}) {
+    const Bytes small = host.rig.RandomBytes(size);
+    EXPECT_LT(host.Await(host.Put(small)), 100ms) << size;
+  }
+}
+
+TEST(Flow, ReadersAndWritersDoNotStarveEachOther) {
+  Host host;
+  const Bytes bytes = host.rig.RandomBytes(8 * kMiB);
+  const Placement placement = host.rig.MustPut(bytes);
+  for (int rank = 0; rank < 32; ++rank) host.Put(bytes, Generation{1});
+  host.rig.world().RunFor(100ms);
+  Bytes got(bytes.size());
+  EXPECT_LT(host.Await(host.Get(placement, got)), 250ms);
+  EXPECT_TRUE(got == bytes);
+}
+
+TEST(Flow, ARankThatStopsWithAShareDelaysItsNeighboursByUnder100Ms) {
+  for (const auto stop : {&sim::Process::Kill, &sim::Process::Pause}) {
+    Host host;
+    const Bytes bytes = host.rig.RandomBytes(16 * kMiB);
+    Host::Rank& first = host.Put(bytes);
+    host.rig.world().RunFor(20ms);
+    const Host::Rank& second = host.Put(bytes);
+    (first.client.process.*stop)();
+    EXPECT_LT(host.Await(second), TimeFor(bytes.size()) + 100ms);
+  }
+}
+
+TEST(Flow, ARankThatWasPausedForSecondsFinishesItsPut) {
+  Host host;
+  const Bytes bytes = host.rig.RandomBytes(8 * kMiB);
+  Host::Rank& first = host.Put(bytes);
+  host.rig.world().RunFor(10ms);
+  first.client.process.Pause();
+  host.rig.world().RunFor(3s);
+  for (int rank = 0; rank < 4; ++rank) host.Put(bytes);
+  host.rig.world().RunFor(10ms);
+  first.client.process.Resume();
+  EXPECT_LT(host.Await(first), 4s);
+  host.AwaitAll();
+}
+
+TEST(Flow, MoreRanksThanSeatsAllFinish) {
+  Host host(sim::Link{});
+  const Bytes bytes = host.rig.RandomBytes(256 * kKiB);
+  for (int rank = 0; rank < 600; ++rank) host.Put(bytes);
+  EXPECT_LT(host.AwaitAll(), 1s);
+}
+
+}  // namespace
+}  // namespace sluice::transfer
