@@ -1,9 +1,11 @@
-// up, add and down: a whole cluster on this machine.
+// up, add, down and clean: whole clusters on this machine.
 
 #include "base/text.h"
+#include "launch/leftovers.h"
 #include "launch/local_cluster.h"
 #include "launch/machine.h"
 #include "launch/process.h"
+#include "launch/turn.h"
 #include "node_flags.h"
 
 namespace sluice::cli {
@@ -13,6 +15,7 @@ namespace fs = std::filesystem;
 using launch::LocalCluster;
 using launch::LocalOptions;
 using launch::ThisProgram;
+using launch::Unreleased;
 
 void AddFolder(CLI::App& app, std::string& folder) {
   app.add_option("--dir", folder, "The cluster's folder")->required()->check(NotEmpty());
@@ -32,6 +35,7 @@ class Up {
         ->delimiter(',');
     AddPort(app, "--metrics-port", options_.metrics_port, "Node i serves metrics on this port + i");
     AddStartTimeout(app, wait_);
+    AddDiscard(app, leftovers_, "Replace a dead cluster's leftovers, even with unreleased steps");
     AddResourceFlags(app, options_);
     AddStripeFlags(app, options_.policy);
   }
@@ -40,7 +44,8 @@ class Up {
     if (!launch::IsLocalCluster(folder_)) {
       if (Status prepared = PrepareToFound(); !prepared) return prepared;
     }
-    const io::Descriptor turn = launch::TakeTurn(folder_);
+    const auto turn = launch::TakeTurn(folder_, wait_);
+    if (!turn) return Fail(turn.error());
     auto cluster = LocalCluster::Open(ThisProgram(), folder_);
     if (cluster) return Resume(*cluster).map([&] { Announce(*cluster); });
     if (cluster.error().code != Code::kUnavailable) return Fail(cluster.error());
@@ -48,10 +53,10 @@ class Up {
     if (wire::ReadClusterFile(folder_) && launch::NodeFolder::FindAll(folder_).empty()) {
       return Fail(Code::kConflict,
                   "{} holds another cluster's file and key: choose another "
-                  "folder, or discard them with `sluice down`",
+                  "folder, or remove them with `sluice down`",
                   Quoted(folder_));
     }
-    return LocalCluster::Create(ThisProgram(), folder_, options_, wait_).map(Announce);
+    return LocalCluster::Create(ThisProgram(), folder_, options_, wait_, leftovers_).map(Announce);
   }
 
  private:
@@ -60,20 +65,14 @@ class Up {
   // A turn needs the folder, and a cluster that cannot be should not leave one behind.
   Status PrepareToFound() {
     RequireUsage(wire::CheckFounding(options_.nodes, options_.policy));
-    const launch::MemoryLimit limit = launch::FindMemoryLimit();
-    if (!Given("--memory")) {
-      options_.memory = std::min(kGiB, launch::DefaultMemory(limit, options_.nodes));
-    }
-    return launch::CheckMemory(options_.memory, options_.nodes, limit).and_then([&] {
-      return launch::CreateFolders(folder_);
-    });
+    return launch::CheckPossible(options_).and_then([&] { return launch::CreateFolders(folder_); });
   }
 
   Status Resume(LocalCluster& cluster) const {
     if (const char* flag = ChangedFlag(cluster.options())) {
       return Fail(Code::kConflict,
                   "{} holds a cluster with another {}: leave that option out to restart it, or "
-                  "discard it with `sluice down`",
+                  "remove it with `sluice down`",
                   Quoted(folder_), flag);
     }
     while (Given("--nodes") && cluster.options().nodes < options_.nodes) {
@@ -110,20 +109,10 @@ class Up {
 
   static void Announce(const LocalCluster& cluster) {
     const LocalOptions& options = cluster.options();
-    std::vector<NodeId> on_disk;
     std::size_t running = 0;
-    for (std::uint32_t node = 0; node < options.nodes; ++node) {
-      if (!cluster.Pid(node)) continue;
-      ++running;
-      const auto folders = cluster.DataDirs(node);
-      const bool shared = !folders.empty() && folders[0].parent_path() == launch::kSharedMemory;
-      if (!shared && options.memory_dir.empty()) on_disk.push_back(node);
-    }
-    if (!on_disk.empty()) {
-      fmt::print(stderr, "sluice: {} had no room for {}, whose memory is backed by {} instead\n",
-                 launch::kSharedMemory, launch::NameNodes(on_disk),
-                 Quoted(cluster.folder().native()));
-    }
+    for (std::uint32_t node = 0; node < options.nodes; ++node) running += cluster.Pid(node) ? 1 : 0;
+    const std::string leftovers = launch::NameLeftovers(options.MemoryPlace(), "");
+    if (!leftovers.empty()) fmt::print(stderr, "sluice: {}\n", leftovers);
     fmt::print("{} nodes are up, each with {} of memory and {} flash. Set SLUICE_CLUSTER to {}\n",
                running, FormatSize(options.memory),
                options.flash == 0 ? "no" : FormatSize(options.flash) + " of",
@@ -132,7 +121,8 @@ class Up {
 
   const CLI::App* app_ = nullptr;
   std::string folder_;
-  LocalOptions options_;
+  LocalOptions options_{.memory = 0};
+  Unreleased leftovers_ = Unreleased::kRefuse;
   Timeout wait_ = LocalCluster::kStartTimeout;
 };
 
@@ -144,7 +134,8 @@ class Add {
   }
 
   Status Run() {
-    const io::Descriptor turn = launch::TakeTurn(folder_);
+    const auto turn = launch::TakeTurn(folder_, wait_);
+    if (!turn) return Fail(turn.error());
     auto cluster = LocalCluster::Open(ThisProgram(), folder_);
     if (!cluster) {
       return Fail(Code::kSystem, "{}: `add` is for a cluster that `sluice up` started",
@@ -164,14 +155,16 @@ class Down {
  public:
   void Define(CLI::App& app) {
     AddFolder(app, folder_);
-    app.add_flag("--discard")->description("Delete steps that are not yet released, too");
+    AddDiscard(app, unreleased_, "Delete steps that are not yet released, too");
+    AddDuration(app, "--wait", wait_, "How long to wait for an `up` or `add` in that folder");
   }
 
   Status Run() {
     // The hosts of a shared folder each remove their own nodes, all at once.
-    const io::Descriptor turn =
-        launch::IsLocalCluster(folder_) ? launch::TakeTurn(folder_) : io::Descriptor();
-    return launch::TakeDown(folder_).map([](const std::vector<std::string>& machines) {
+    const auto turn =
+        launch::IsLocalCluster(folder_) ? launch::TakeTurn(folder_, wait_) : io::Descriptor();
+    if (!turn) return Fail(turn.error());
+    return launch::TakeDown(folder_, unreleased_).map([](const std::vector<std::string>& machines) {
       if (machines.empty()) return;
       fmt::print("Nodes remain on {} other machines, such as {}: `sluice down` must run on each\n",
                  machines.size(), Quoted(machines.front()));
@@ -180,6 +173,47 @@ class Down {
 
  private:
   std::string folder_;
+  Unreleased unreleased_ = Unreleased::kRefuse;
+  Timeout wait_ = 5min;
+};
+
+class Clean {
+ public:
+  void Define(CLI::App& app) {
+    app.add_option("PLACE", places_, "Each --memory-dir or --flash-dir [default: /dev/shm]")
+        ->check(CLI::ExistingDirectory.description(""));
+    app.add_flag("--discard", discard_, "Remove it, with any steps that are not yet released");
+  }
+
+  Status Run() {
+    if (places_.empty()) places_.emplace_back(launch::kSharedMemory);
+    std::vector<launch::Leftover> dead = launch::FindData(places_);
+    std::erase_if(dead, std::mem_fn(&launch::Leftover::InUse));
+    Status status;
+    for (const launch::Leftover& leftover : dead) {
+      Print(leftover);
+      if (Status removed = discard_ ? leftover.Remove() : Status(); status) status = removed;
+    }
+    if (dead.empty()) fmt::print("No dead cluster has left anything on {}\n", launch::HostName());
+    if (!dead.empty() && !discard_) fmt::print("`sluice clean --discard` removes all of that\n");
+    return status;
+  }
+
+ private:
+  void Print(const launch::Leftover& leftover) const {
+    const fs::path folder = leftover.ClusterFolder();
+    fmt::print("{}{} on {}, of {}, with {}:\n", discard_ ? "Removing " : "",
+               FormatSize(leftover.BytesUsed()), launch::HostName(),
+               folder.empty() ? "a cluster whose folder was deleted, moved or used again"
+                              : "the cluster in " + Quoted(folder.native()),
+               leftover.Inspect().Describe());
+    for (const launch::DataFolder& data : leftover.data) {
+      fmt::print("  {}\n", Escaped(data.path.native()));
+    }
+  }
+
+  std::vector<fs::path> places_;
+  bool discard_ = false;
 };
 
 }  // namespace
@@ -189,6 +223,7 @@ void AddClusterCommands(const CommandGroup& group) {
                 "Start a cluster on this machine, or those of its nodes that are not running");
   group.Add<Add>("add", "Add a node to a cluster on this machine, and print its id");
   group.Add<Down>("down", "Stop a cluster's nodes on this machine, and remove their data");
+  group.Add<Clean>("clean", "List, or remove, what your dead clusters left on this machine");
 }
 
 }  // namespace sluice::cli

@@ -15,7 +15,7 @@ std::string Connection::cluster_file() const { return FindClusterFile(cluster_fi
 
 Result<Client> Connection::Connect() {
   launch::CatchInterrupts();
-  start_ = std::chrono::steady_clock::now();
+  RestartClock();
   return Client::Connect({.cluster_file = cluster_file(),
                           .connect_timeout = Patience(),
                           .interrupted = launch::Interrupted});

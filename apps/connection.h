@@ -17,6 +17,8 @@ class Connection {
 
   // Starts the clock, and lets interrupts cancel calls, so that commands can tidy up.
   [[nodiscard]] Result<Client> Connect();
+  // For after a wait that was not for the cluster.
+  void RestartClock() { start_ = std::chrono::steady_clock::now(); }
   // What is left of --wait, plus time to move `bytes`. Always enough for a few round trips.
   [[nodiscard]] Timeout Remaining(std::uint64_t bytes = 0) const;
   // All of --wait, for calls that come after the waiting is over.

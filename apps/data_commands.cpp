@@ -76,33 +76,72 @@ class Put {
 
   Status Run() {
     std::vector<InputFile> inputs;
-    std::vector<Source> pieces;
-    std::uint64_t bytes = 0;
     for (const std::string& file : files_) {
       const auto input = InputFile::Open(file);
       if (!input) return Fail(input.error());
       inputs.push_back(*input);
-      pieces.push_back({.array = kPlainArray,
-                        .box = {{offset_ + bytes}, {input->bytes}},
-                        .data = input->data.get()});
-      bytes += input->bytes;
     }
+    // Opened before any pipe is read, so that a rewind meanwhile refuses this put.
     const auto writer = connection_.Connect().and_then([&](const Client& client) {
       return client.OpenWriter(stream_, participant_, connection_.Remaining());
     });
     if (!writer) return Fail(writer.error());
-    // Bytes that change as they travel may not match their parity, so no reader may get them.
-    const bool may_change = std::ranges::any_of(
-        inputs, [](const InputFile& input) { return input.opened_as.has_value(); });
-    Status put = writer->Put(
-        step_, pieces,
-        {.seal = !more_to_come_ && !may_change, .timeout = connection_.Remaining(bytes)});
-    if (put && may_change) put = SealIfUnchanged(*writer, inputs);
+    Status put = DrainPipes(*writer, inputs).and_then([&] { return Send(*writer, inputs); });
     std::ignore = writer->Detach(kGoodbyeTimeout);
     return put;
   }
 
  private:
+  // Holds no more than the step can take, plus what is too little to ask about.
+  [[nodiscard]] Status DrainPipes(const Writer& writer, std::span<InputFile> inputs) {
+    constexpr std::uint64_t kUnaskedBytes = 16 * kMiB;
+    std::optional<Result<std::uint64_t>> size;
+    std::uint64_t earlier = 0;
+    for (InputFile& input : inputs) {
+      Status drained = input.Drain([&](std::uint64_t bytes) -> Status {
+        if (earlier + bytes < kUnaskedBytes) return {};
+        if (!size) size = DeclaredBytes(writer);
+        if (!*size) return Fail(size->error());
+        if (offset_ + earlier + bytes <= **size) return {};
+        return Fail(Code::kInvalidArgument,
+                    "stream {} step {}: {} goes on past the end of the step, which has {} bytes",
+                    Quoted(stream_), step_, Quoted(input.path.native()), **size);
+      });
+      if (!drained) return drained;
+      earlier += input.bytes;
+      if (!input.opened_as) connection_.RestartClock();
+    }
+    return {};
+  }
+
+  [[nodiscard]] Result<std::uint64_t> DeclaredBytes(const Writer& writer) const {
+    return writer.AwaitRoom(step_, connection_.Patience())
+        .and_then([&](const Declaration& declaration) -> Result<std::uint64_t> {
+          const auto array = std::ranges::find(declaration.arrays, kPlainArray, &ArraySpec::name);
+          if (array != declaration.arrays.end()) return geometry::Elements(array->shape);
+          return Fail(Code::kInvalidArgument, "stream {} step {} has no array '{}'",
+                      Quoted(stream_), step_, kPlainArray);
+        });
+  }
+
+  [[nodiscard]] Status Send(const Writer& writer, std::span<const InputFile> inputs) const {
+    std::vector<Source> pieces;
+    std::uint64_t bytes = 0;
+    for (const InputFile& input : inputs) {
+      pieces.push_back({.array = kPlainArray,
+                        .box = {{offset_ + bytes}, {input.bytes}},
+                        .data = input.data.get()});
+      bytes += input.bytes;
+    }
+    // Bytes that change as they travel may not match their parity, so no reader may get them.
+    const bool may_change = std::ranges::any_of(
+        inputs, [](const InputFile& input) { return input.opened_as.has_value(); });
+    const Status put = writer.Put(
+        step_, pieces,
+        {.seal = !more_to_come_ && !may_change, .timeout = connection_.Remaining(bytes)});
+    return put && may_change ? SealIfUnchanged(writer, inputs) : put;
+  }
+
   [[nodiscard]] Status SealIfUnchanged(const Writer& writer,
                                        std::span<const InputFile> inputs) const {
     if (const auto changed = std::ranges::find_if(inputs, &InputFile::Changed);

@@ -1,5 +1,6 @@
 #include "data_files.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -8,8 +9,10 @@
 #include <charconv>
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "command.h"
+#include "io/descriptor.h"
 #include "launch/interrupt.h"
 #include "wire/settings_file.h"
 
@@ -20,27 +23,24 @@ namespace fs = std::filesystem;
 using File = std::unique_ptr<std::FILE, decltype(&std::fclose)>;
 using wire::FileError;
 
-Result<InputFile> Map(std::FILE* file, std::uint64_t bytes, const fs::path& path) {
-  if (bytes == 0) return InputFile{};
-  void* const data = ::mmap(nullptr, bytes, PROT_READ, MAP_SHARED, ::fileno(file), 0);
-  if (data == MAP_FAILED) return Fail(FileError("map", path, errno));
-  return InputFile{{data, [bytes](void* start) { ::munmap(start, bytes); }}, bytes};
+Status Map(int file, InputFile& input) {
+  if (input.bytes == 0) return {};
+  void* const data = ::mmap(nullptr, input.bytes, PROT_READ, MAP_SHARED, file, 0);
+  if (data == MAP_FAILED) return Fail(FileError("map", input.path, errno));
+  input.data = {data, [bytes = input.bytes](void* start) { ::munmap(start, bytes); }};
+  return {};
 }
 
-Result<InputFile> Drain(std::FILE* source, const fs::path& path) {
-  const File copy(::fdopen(::memfd_create("put", MFD_CLOEXEC), "w+"), &std::fclose);
-  if (!copy) return Fail(FileError("buffer", path, errno));
-  Bytes chunk(kMiB);
-  std::uint64_t total = 0;
-  while (std::feof(source) == 0) {
-    const std::size_t count = std::fread(chunk.data(), 1, chunk.size(), source);
-    if (std::ferror(source) != 0) return Fail(FileError("read", path, errno));
-    if (std::fwrite(chunk.data(), 1, count, copy.get()) != count || std::fflush(copy.get()) != 0) {
-      return Fail(FileError("buffer", path, errno));
-    }
-    total += count;
+// A file's times move in ticks, so a write in the tick of its last change would not show.
+void AwaitNextTick(const timespec& changed) {
+  const Instant longest = std::chrono::steady_clock::now() + 1s;  // A server's clock may be ahead.
+  const bool whole_seconds = changed.tv_nsec == 0;
+  for (timespec now{}; std::chrono::steady_clock::now() < longest;) {
+    ::clock_gettime(CLOCK_REALTIME_COARSE, &now);
+    if (whole_seconds) now.tv_nsec = 0;
+    if (std::tie(now.tv_sec, now.tv_nsec) > std::tie(changed.tv_sec, changed.tv_nsec)) return;
+    std::this_thread::sleep_for(1ms);
   }
-  return Map(copy.get(), total, path);
 }
 
 void OnMissingPage(int /*signal*/) {
@@ -64,30 +64,52 @@ std::optional<int> DescriptorNamed(const fs::path& path) {
 }  // namespace
 
 Result<InputFile> InputFile::Open(const fs::path& path) {
-  if (path == "-") return Drain(stdin, path);
-  const File file(std::fopen(path.c_str(), "re"), &std::fclose);
+  InputFile input{path};
   struct stat info {};
-  if (!file || ::fstat(::fileno(file.get()), &info) != 0) {
-    return Fail(FileError("open", path, errno));
-  }
-  if (!S_ISREG(info.st_mode) || info.st_size == 0) return Drain(file.get(), path);
+  if (path == "-") return input;
+  if (::stat(path.c_str(), &info) != 0) return Fail(FileError("open", path, errno));
+  if (!S_ISREG(info.st_mode) || info.st_size == 0) return input;
+  const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || ::fstat(file.get(), &info) != 0) return Fail(FileError("open", path, errno));
+  AwaitNextTick(info.st_ctim);
   std::signal(SIGBUS, OnMissingPage);
-  return Map(file.get(), info.st_size, path).map([&](const InputFile& mapped) {
-    return InputFile{mapped.data, mapped.bytes, path, info};
-  });
+  input.bytes = info.st_size;
+  input.opened_as = info;
+  return Map(file.get(), input).map([&] { return input; });
+}
+
+Status InputFile::Drain(const std::function<Status(std::uint64_t)>& may_go_on) {
+  if (opened_as) return {};
+  const File named(path == "-" ? nullptr : std::fopen(path.c_str(), "re"), &std::fclose);
+  std::FILE* const source = path == "-" ? stdin : named.get();
+  if (source == nullptr) return Fail(FileError("open", path, errno));
+  const File copy(::fdopen(::memfd_create("put", MFD_CLOEXEC), "w+"), &std::fclose);
+  if (!copy) return Fail(FileError("buffer", path, errno));
+  for (Bytes chunk(kMiB); std::feof(source) == 0;) {
+    const std::size_t count = std::fread(chunk.data(), 1, chunk.size(), source);
+    // The signal may also have ended the pipe's writer, which then looks like the end of the input.
+    if (launch::Interrupted()) return Fail(Code::kCancelled, "interrupted");
+    if (std::ferror(source) != 0) return Fail(FileError("read", path, errno));
+    if (std::fwrite(chunk.data(), 1, count, copy.get()) != count || std::fflush(copy.get()) != 0) {
+      return Fail(FileError("buffer", path, errno));
+    }
+    bytes += count;
+    if (Status allowed = count == chunk.size() ? may_go_on(bytes) : Status(); !allowed) {
+      return allowed;
+    }
+  }
+  return Map(::fileno(copy.get()), *this);
 }
 
 bool InputFile::Changed() const {
+  // Unlike the time of the last write, that of the last change cannot be set back.
+  const auto identity = [](const struct stat& info) {
+    return std::tie(info.st_dev, info.st_ino, info.st_size, info.st_ctim.tv_sec,
+                    info.st_ctim.tv_nsec);
+  };
   struct stat now {};
-  if (!opened_as) return false;
   // A file that has lost its name may have been written to first.
-  if (::stat(path.c_str(), &now) != 0 || now.st_dev != opened_as->st_dev ||
-      now.st_ino != opened_as->st_ino) {
-    return true;
-  }
-  // Unlike the time of the last write, this one cannot be set back.
-  return now.st_size != opened_as->st_size || now.st_ctim.tv_sec != opened_as->st_ctim.tv_sec ||
-         now.st_ctim.tv_nsec != opened_as->st_ctim.tv_nsec;
+  return opened_as && (::stat(path.c_str(), &now) != 0 || identity(now) != identity(*opened_as));
 }
 
 OutputFile::~OutputFile() {

@@ -5,6 +5,7 @@
 
 #include <cstdio>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -12,17 +13,20 @@
 
 namespace sluice::cli {
 
-// A file's bytes, mapped. A pipe is first drained into memory. Reading past the end of a file that
-// has shrunk ends the process, with a message.
+// A file's bytes, mapped. Reading past the end of a file that has shrunk ends the process, with a
+// message.
 struct InputFile {
+  // Maps a regular file. Anything else, such as a pipe, has no bytes until it is drained.
   [[nodiscard]] static Result<InputFile> Open(const std::filesystem::path& path);
+  // Copies what Open did not map into memory. `may_go_on` is told the size so far at each MiB.
+  [[nodiscard]] Status Drain(const std::function<Status(std::uint64_t)>& may_go_on);
 
   // Whether somebody may have written to the file since Open, and so to `data`.
   [[nodiscard]] bool Changed() const;
 
-  std::shared_ptr<const void> data;
+  std::filesystem::path path;
+  std::shared_ptr<const void> data{};
   std::uint64_t bytes = 0;
-  std::filesystem::path path{};
   std::optional<struct stat> opened_as{};  // Unless `data` is a copy.
 };
 

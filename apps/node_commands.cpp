@@ -9,6 +9,7 @@
 #include "launch/meeting.h"
 #include "launch/node_folder.h"
 #include "launch/node_process.h"
+#include "node/holdings.h"
 #include "node_flags.h"
 #include "wire/settings_file.h"
 
@@ -41,6 +42,11 @@ class Node {
     app.add_flag("--log-to-file", options_.log_to_file, "Log to node.log in its folder");
     app.add_option("--owner", options_.owner, "Remove its data and exit if this parent dies")
         ->transform(Number(1, INT32_MAX));
+    AddDiscard(app, options_.earlier_run,
+               "Replace another run in --dir, even if that has unreleased steps")
+        ->needs("--dir");
+    app.add_flag("--discard-on-exit", options_.discard_on_exit,
+                 "Delete its data when it is stopped, as at a job's end");
     AddResourceFlags(app, options_);
     // With a cluster file, that says how to stripe.
     for (CLI::Option* flag : AddStripeFlags(app, options_.policy)) flag->needs("--dir");
@@ -184,43 +190,71 @@ class Dismiss {
  public:
   void Define(CLI::App& app) {
     app.add_option("NODE", node_, "The node's id")->required()->transform(Number(0, kMaxNodes - 1));
+    if (!kDrains) AddDiscard(app, unreleased_, "Even if steps cannot be read without it");
     connection_.Define(app);
   }
 
   Status Run() {
     const auto client = connection_.Connect();
     if (!client) return Fail(client.error());
-    // A node that had left before may have been given up, with the last copy of some data.
-    const bool moves_data = kDrains && !HasLeft(*client);
     return UpdateClusterFile(*client)
-        .and_then([&] { return AwaitVerdict(*client); })
+        .and_then([&] { return kDrains ? Status() : AwaitRemovable(*client); })
         .and_then([&] { return Request(*client); })
         .and_then([&] {
           return launch::Retry(connection_.Remaining(), [&] { return CheckGone(*client); });
         })
         .and_then([&] { return UpdateClusterFile(*client); })
-        .map([&] { launch::SeeOff(connection_.cluster_file(), node_, moves_data); });
+        .and_then([&] { return SeeOff(); });
   }
 
  private:
   static constexpr bool kDrains = kHow == Dismissal::kDrain;
 
-  [[nodiscard]] bool HasLeft(const Client& client) const {
-    const auto status = client.GetStatus(connection_.Remaining());
-    return status && status->has_quorum &&
-           std::ranges::count(status->nodes, node_, &NodeStatus::id) == 0;
+  // For a node that does not answer.
+  [[nodiscard]] node::Holdings StepsOnNode(ClusterStatus status, bool only_stranded) const {
+    std::erase_if(status.buffers, [&](const BufferStatus& step) {
+      return std::ranges::count(step.absent_nodes, node_) == 0 || (only_stranded && !step.stranded);
+    });
+    return node::Holdings::Of(status);
   }
 
-  // Only a dead node can be removed, and one that has just stopped is not yet declared so.
-  [[nodiscard]] Status AwaitVerdict(const Client& client) const {
-    if (kDrains) return {};
+  [[nodiscard]] Status AwaitRemovable(const Client& client) const {
     return launch::Retry(connection_.Remaining(), [&] {
-      return client.GetStatus(connection_.Remaining()).and_then([&](const auto& status) -> Status {
-        const auto node = std::ranges::find(status.nodes, node_, &NodeStatus::id);
-        if (node == status.nodes.end() || node->up || node->state == NodeState::kDead) return {};
-        return Fail(Code::kNotYet, "node {} is silent, but not yet declared dead", node_);
+      return client.GetStatus(connection_.Remaining()).and_then([&](const ClusterStatus& status) {
+        return CheckRemovable(status);
       });
     });
+  }
+
+  [[nodiscard]] Status CheckRemovable(const ClusterStatus& status) const {
+    if (!status.has_quorum) return Fail(Code::kUnavailable, "{}", status.awaiting);
+    const auto node = std::ranges::find(status.nodes, node_, &NodeStatus::id);
+    if (node == status.nodes.end()) return {};
+    if (node->up) {
+      return Fail(Code::kInvalidArgument, "node {} answers, so drain it instead", node_);
+    }
+    // One that has just stopped is not yet declared dead.
+    if (node->state != NodeState::kDead) {
+      return Fail(Code::kNotYet, "node {} is silent, but not yet declared dead", node_);
+    }
+    const node::Holdings stranded = StepsOnNode(status, /*only_stranded=*/true);
+    if (!stranded.Unreleased() || unreleased_ == launch::Unreleased::kDiscard) return {};
+    return Fail(Code::kConflict,
+                "node {} may have the last copy of part of {}, so it was not removed: start it or "
+                "the other nodes that `sluice status` names, or abort the steps. --discard gives "
+                "them up",
+                node_, stranded.Describe());
+  }
+
+  // Whoever is told that a drain is done may wipe the host.
+  [[nodiscard]] Status SeeOff() const {
+    const bool needed = left_behind_.Unreleased();
+    launch::SeeOff(connection_.cluster_file(), node_, needed || !kDrains);
+    if (!needed || !kDrains) return {};
+    return Fail(Code::kConflict,
+                "node {} was removed while it still had parts of {}: keep its files until this "
+                "command succeeds, or start the node again",
+                node_, left_behind_.Describe());
   }
 
   [[nodiscard]] Status Request(const Client& client) const {
@@ -238,14 +272,17 @@ class Dismiss {
     });
   }
 
-  [[nodiscard]] Status CheckGone(const Client& client) const {
+  [[nodiscard]] Status CheckGone(const Client& client) {
     if (launch::Interrupted())
       return Fail(Code::kCancelled, "interrupted; node {} is still leaving", node_);
     return client.GetStatus(connection_.Remaining()).and_then([&](const auto& status) -> Status {
       // A node that has come back empty lists nobody.
       if (!status.has_quorum) return Fail(Code::kUnavailable, "{}", status.awaiting);
       const auto node = std::ranges::find(status.nodes, node_, &NodeStatus::id);
-      if (node == status.nodes.end()) return {};
+      if (node == status.nodes.end()) {
+        left_behind_ = StepsOnNode(status, /*only_stranded=*/false);
+        return {};
+      }
       // It may have left, been started again and joined anew, all since the last look.
       if (node->state != NodeState::kDraining) {
         if (Status asked = Request(client); !asked) return asked;
@@ -257,6 +294,8 @@ class Dismiss {
 
   Connection connection_{10min};
   std::uint32_t node_ = 0;
+  launch::Unreleased unreleased_ = launch::Unreleased::kRefuse;
+  node::Holdings left_behind_;  // The steps that still had parts on the node once it was out.
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "base/striping.h"
 #include "command.h"
+#include "launch/take_down.h"
 #include "node/node.h"
 #include "wire/cluster_file.h"
 
@@ -16,6 +17,12 @@ CLI::Option* AddNodeCount(CLI::App& app, Count& nodes, const std::string& help) 
 inline void AddPort(CLI::App& app, const std::string& flag, std::uint16_t& port,
                     const std::string& help) {
   app.add_option(flag, port, help)->transform(Number(0, UINT16_MAX));
+}
+
+inline CLI::Option* AddDiscard(CLI::App& app, launch::Unreleased& unreleased,
+                               const std::string& help) {
+  return app.add_flag_callback(
+      "--discard", [&unreleased] { unreleased = launch::Unreleased::kDiscard; }, help);
 }
 
 inline std::vector<CLI::Option*> AddStripeFlags(CLI::App& app, StripePolicy& policy) {

@@ -62,6 +62,11 @@ std::string NameConsumers(const std::vector<LaggingGroup>& groups) {
 }
 
 std::string WhyHeld(const BufferStatus& buffer) {
+  if (buffer.stranded) {
+    return fmt::format(
+        "may be unreadable: its parity does not cover the silent or recovering nodes {}",
+        fmt::join(buffer.absent_nodes, ", "));
+  }
   switch (buffer.state) {
     case BufferState::kWaiting:
       return "has no room yet: " + Escaped(buffer.waiting_for);

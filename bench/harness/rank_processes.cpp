@@ -57,7 +57,7 @@ void Reincarnate(const Job& job, const Crew& crew) {
     const Result<pid_t> child = Fork([&] { Live(job, life); });
     if (!child) return job.board.Fail(child.error().message);
     int status = 0;
-    waitpid(*child, &status, 0);
+    TEMP_FAILURE_RETRY(waitpid(*child, &status, 0));
     if (status == 0) return;
     const auto death = std::ranges::find_if(life.events, &Event::KillsRank);
     if (death == life.events.end() || !WIFSIGNALED(status) || WTERMSIG(status) != SIGKILL) {
@@ -84,7 +84,7 @@ void RunProcess(const Job& job, const Process& process) {
 
 RankProcesses::~RankProcesses() {
   for (const auto& [pid, rank] : running_) kill(pid, SIGKILL);
-  for (const auto& [pid, rank] : running_) waitpid(pid, nullptr, 0);
+  for (const auto& [pid, rank] : running_) TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
 }
 
 Status RankProcesses::Start(const std::vector<Process>& processes) {

@@ -68,6 +68,9 @@ class SLUICE_API Writer {
   [[nodiscard]] Status Put(Step step, std::span<const Source> pieces,
                            PutOptions options = {}) const;
 
+  // Waits as a put does, until somebody has declared the step and it has room.
+  [[nodiscard]] Result<Declaration> AwaitRoom(Step step, Timeout timeout = kDefaultTimeout) const;
+
   // As Put, but returns at once. The arguments are copied; the memory they point to is not. If one
   // that does not seal fails, the step's next seal fails too, once, with kCancelled.
   [[nodiscard]] Pending<void> StartPut(Step step, const Declaration& declaration,

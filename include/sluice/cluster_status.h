@@ -78,6 +78,9 @@ struct BufferStatus {
   std::vector<MissingRank> missing;
   std::vector<LaggingGroup> lagging;
   std::string waiting_for;  // Why a waiting buffer has no room, in words.
+  // Nodes that hold part of it, and are silent, removed or still recovering.
+  std::vector<std::uint32_t> absent_nodes{};
+  bool stranded = false;  // Parity does not cover them, so it may be unreadable for now.
 };
 
 struct StreamStatus {

@@ -140,6 +140,11 @@ Pending<void> Writer::StartPut(Step step, std::span<const Source> pieces,
                                PutOptions options) const {
   return client::StartPut(handle_, Mode::kBackground, step, nullptr, pieces, options);
 }
+Result<Declaration> Writer::AwaitRoom(Step step, Timeout timeout) const {
+  return handle_->driver->Run<Declaration>(timeout, [&](Session& session, Attempts& attempts) {
+    return session.AwaitRoom(attempts, handle_->state, step);
+  });
+}
 Status Writer::Close(Timeout timeout) const {
   return client::StartEndWriter(handle_, Mode::kBlocking, core::WriterState::kClosed, timeout)
       .Wait();

@@ -141,6 +141,7 @@ class Session {
   // writing.cpp
   Steps<WriterPtr> OpenWriter(Attempts& attempts, std::string stream, Rank participant);
   Steps<void> Put(Attempts& attempts, WriterPtr writer, PutCall call);
+  Steps<Declaration> AwaitRoom(Attempts& attempts, WriterPtr writer, Step step);
   // `state` is kClosed or kDetached.
   Steps<void> EndWriter(Attempts& attempts, WriterPtr writer, core::WriterState state);
   // Sees to it, without waiting, that the cluster hears of a writer that went without being ended.

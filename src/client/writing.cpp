@@ -129,6 +129,17 @@ Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall 
   co_return stored;
 }
 
+Session::Steps<Declaration> Session::AwaitRoom(Attempts& attempts, WriterPtr writer, Step step) {
+  attempts.Concern(writer->stream, step);
+  for (PutCall call{step};;) {
+    auto begun = Begin(attempts, *writer, call, std::nullopt);
+    const Result<wire::Grant> grant = co_await begun;
+    if (grant) co_return call.schema->declaration();
+    const bool again = co_await attempts.Retry(grant.error());
+    if (!again) co_return Fail(grant.error());
+  }
+}
+
 Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, PutCall& call) {
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
   Result<Arranged<Source>> sources;

@@ -1,5 +1,7 @@
 #include "launch/interrupt.h"
 
+#include <sys/time.h>
+
 #include <atomic>
 #include <csignal>
 
@@ -13,8 +15,19 @@ std::atomic<bool> interrupted;
 std::atomic<Instant> forced_from = Instant::max();
 static_assert(std::atomic<Instant>::is_always_lock_free);
 
+// A signal that comes between a look at the flag and a blocking call does not break that call off.
+// So from the first one on, a timer does.
+void KeepBreakingOff() {
+  constexpr timeval kPeriod{.tv_sec = 0, .tv_usec = 100'000};
+  constexpr itimerval kTimer{.it_interval = kPeriod, .it_value = kPeriod};
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) {};
+  ::sigaction(SIGALRM, &action, nullptr);
+  ::setitimer(ITIMER_REAL, &kTimer, nullptr);
+}
+
 void OnSignal(int signal) {
-  interrupted = true;
+  if (!interrupted.exchange(true)) KeepBreakingOff();
   if (signal != SIGINT) return;
   const Instant now = std::chrono::steady_clock::now();
   Instant from = Instant::max();

@@ -5,9 +5,9 @@
 
 namespace sluice::launch {
 
-// From now on SIGINT, SIGTERM and SIGHUP only make Interrupted true, and break off a blocked system
-// call. Under nohup, SIGHUP stays ignored. A SIGINT that comes half a second or more after the
-// first one ends the process at once.
+// From now on SIGINT, SIGTERM and SIGHUP only make Interrupted true, and break off any system call
+// that is blocked, then or later. Under nohup, SIGHUP stays ignored. A SIGINT that comes half a
+// second or more after the first one ends the process at once.
 void CatchInterrupts();
 // Gives a forked child the usual behaviour back.
 void UncatchInterrupts();

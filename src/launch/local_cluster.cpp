@@ -18,6 +18,7 @@
 #include "launch/node_folder.h"
 #include "launch/process.h"
 #include "launch/readiness.h"
+#include "node/memory_shares.h"
 #include "wire/cluster_file.h"
 #include "wire/settings_file.h"
 
@@ -62,15 +63,20 @@ std::string LastWords(std::string output) {
 
 }  // namespace
 
+Status CheckPossible(const LocalOptions& options) {
+  return wire::CheckFounding(options.nodes, options.policy).and_then([&] {
+    const std::uint64_t memory = options.memory != 0 ? options.memory : node::kMinMemoryBytes;
+    return CheckMemory(memory, options.nodes, FindMemoryLimit());
+  });
+}
+
 LocalCluster::LocalCluster(const fs::path& program, const fs::path& folder)
     : program_(fs::absolute(program)), folder_(fs::absolute(folder)) {}
 
 Result<LocalCluster> LocalCluster::Create(const fs::path& program, const fs::path& folder,
-                                          const LocalOptions& options, Timeout timeout) {
-  const Status possible = wire::CheckFounding(options.nodes, options.policy).and_then([&] {
-    return CheckMemory(options.memory, options.nodes, FindMemoryLimit());
-  });
-  if (!possible) return Fail(possible.error());
+                                          const LocalOptions& options, Timeout timeout,
+                                          Unreleased leftovers) {
+  if (const Status possible = CheckPossible(options); !possible) return Fail(possible.error());
   for (const NodeFolder& node : NodeFolder::FindAll(folder)) {
     if (node.IsHere() && !node.Pid()) continue;
     return Fail(Code::kConflict, "{} holds a cluster that {}: stop it with `sluice down`",
@@ -82,9 +88,13 @@ Result<LocalCluster> LocalCluster::Create(const fs::path& program, const fs::pat
   for (fs::path* path : {&cluster.options_.flash_dir, &cluster.options_.memory_dir}) {
     if (!path->empty()) *path = fs::absolute(*path);
   }
-  const Status founded = cluster.Down().and_then([&] { return cluster.Found(); }).and_then([&] {
-    return cluster.Up(timeout);
-  });
+  if (const auto cleared = TakeDown(folder, leftovers); !cleared) return Fail(cleared.error());
+  if (options.memory == 0) {
+    const MemoryRoom room = MemoryRoom::Of(cluster.options_.MemoryPlace());
+    cluster.options_.memory = std::min({kGiB, DefaultMemory(FindMemoryLimit(), options.nodes),
+                                        MemoryThatFits(room.free / options.nodes)});
+  }
+  const Status founded = cluster.Found().and_then([&] { return cluster.Up(timeout); });
   if (founded) return cluster;
   std::ignore = cluster.Down();
   return Fail(founded.error());
@@ -140,8 +150,9 @@ Status LocalCluster::StopAll() {
 
 Status LocalCluster::Down() {
   // TakeDown alone would miss a child that has not yet claimed its folder.
-  return StopAll().and_then([&] { return TakeDown(folder_); }).map([](const auto& /*elsewhere*/) {
-  });
+  return StopAll()
+      .and_then([&] { return TakeDown(folder_, Unreleased::kDiscard); })
+      .map([](const auto& /*elsewhere*/) {});
 }
 
 Status LocalCluster::Start(NodeId node) {

@@ -12,13 +12,14 @@
 #include "base/striping.h"
 #include "launch/node_folder.h"
 #include "launch/readiness.h"
+#include "launch/take_down.h"
 
 namespace sluice::launch {
 
 // Sizes are per node.
 struct LocalOptions {
   std::uint32_t nodes = 3;
-  std::uint64_t memory = 128 * kMiB;
+  std::uint64_t memory = 128 * kMiB;    // 0: a share of the machine, up to 1 GiB.
   std::uint64_t ledger_memory = 0;      // Part of `memory`. 0: the usual share.
   std::uint64_t flash = 0;              // 0 turns spilling off.
   std::uint64_t flash_bytes_per_s = 0;  // 0: as fast as the device.
@@ -30,7 +31,14 @@ struct LocalOptions {
   std::uint16_t metrics_port = 0;      // Node i serves metrics on this port + i. 0: none.
   // The nodes remove their data and exit if the process that started them dies.
   bool temporary = false;
+
+  [[nodiscard]] std::filesystem::path MemoryPlace() const {
+    return memory_dir.empty() ? kSharedMemory : memory_dir;
+  }
 };
+
+// Whether this machine could run such a cluster.
+[[nodiscard]] Status CheckPossible(const LocalOptions& options);
 
 // All state is in the folder, so any number of these, in any process, may handle one cluster.
 // Destroying one leaves the nodes running. Not thread-safe.
@@ -43,7 +51,8 @@ class LocalCluster {
   [[nodiscard]] static Result<LocalCluster> Create(const std::filesystem::path& program,
                                                    const std::filesystem::path& folder,
                                                    const LocalOptions& options,
-                                                   Timeout timeout = kStartTimeout);
+                                                   Timeout timeout = kStartTimeout,
+                                                   Unreleased leftovers = Unreleased::kRefuse);
   // Handles a cluster created earlier. Starts nothing. kUnavailable if the folder holds none.
   [[nodiscard]] static Result<LocalCluster> Open(const std::filesystem::path& program,
                                                  const std::filesystem::path& folder);
@@ -61,7 +70,7 @@ class LocalCluster {
   [[nodiscard]] Status WaitUntilJoined(NodeId started, Timeout timeout);
   // Stops every node, keeping its data.
   [[nodiscard]] Status StopAll();
-  // Stops every node and removes the cluster's data, shared memory and files.
+  // Stops every node and removes the cluster's data, shared memory and files, released or not.
   [[nodiscard]] Status Down();
 
   // These return without waiting for the cluster to notice.

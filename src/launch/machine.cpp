@@ -122,6 +122,18 @@ std::uint64_t DefaultMemory(const MemoryLimit& limit, std::size_t nodes_here) {
   return std::max(node::kMinMemoryBytes, usable / nodes_here / kMiB * kMiB);
 }
 
+MemoryRoom MemoryRoom::Of(fs::path folder) {
+  std::error_code error;
+  while (!fs::exists(folder, error) && folder.has_relative_path()) folder = folder.parent_path();
+  const fs::space_info space = fs::space(folder, error);
+  if (error || space.capacity == 0) return {};
+  return {space.capacity, space.available};
+}
+
+std::uint64_t MemoryThatFits(std::uint64_t bytes) {
+  return std::max(node::kMinMemoryBytes, bytes / 10 * 9 / kMiB * kMiB);
+}
+
 std::size_t DefaultThreads(std::uint64_t memory, std::size_t nodes_here) {
   const std::size_t share = DivideUp(io::UsableCores(), 2 * nodes_here);
   return std::min(share, node::DataThreadsFor(memory));

@@ -26,6 +26,17 @@ struct MemoryLimit {
 [[nodiscard]] std::uint64_t DefaultMemory(const MemoryLimit& limit, std::size_t nodes_here);
 [[nodiscard]] std::size_t DefaultThreads(std::uint64_t memory, std::size_t nodes_here);
 
+// The file system that holds arenas. One that reports no size is taken to have no limit.
+struct MemoryRoom {
+  std::uint64_t total = UINT64_MAX;
+  std::uint64_t free = UINT64_MAX;
+
+  // Of `folder`, or of its nearest ancestor that exists.
+  [[nodiscard]] static MemoryRoom Of(std::filesystem::path folder);
+};
+// The largest default for a node's memory that leaves a tenth of `bytes` to others, such as MPI.
+[[nodiscard]] std::uint64_t MemoryThatFits(std::uint64_t bytes);
+
 // Whether `nodes_here` nodes can each keep a core polling, and leave as many for the work.
 [[nodiscard]] constexpr bool HasCoresToPoll(std::size_t cores, std::size_t nodes_here) {
   return nodes_here <= DivideUp(cores, 2);

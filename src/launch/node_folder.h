@@ -10,17 +10,20 @@
 
 #include "base/striping.h"
 #include "io/descriptor.h"
+#include "launch/data_folder.h"
+#include "node/holdings.h"
 #include "wire/cluster_file.h"
 
 namespace sluice::launch {
 
 using wire::kClusterFileName;
 inline constexpr const char* kLocalFileName = "local.json";  // What `sluice up` was asked for.
-inline constexpr const char* kSharedMemory = "/dev/shm";
 
+// A field that the file lacks keeps its default.
 struct NodeRecord {
   NodeId id = 0;
   std::string machine;  // Where the process ran, whatever its failure domain is called.
+  std::string home;     // The path of the node's folder then.
   Address control;
   std::string run;  // With `founders`: the meeting in a shared folder that it came to, if any.
   std::uint32_t founders = 0;
@@ -29,6 +32,11 @@ struct NodeRecord {
   std::string memory_folder;
   std::string flash_folder;
   bool removed = false;
+  bool stopped = false;  // Its last process ended in good order, and left `holdings`.
+  node::Holdings holdings;
+
+  // Those that are recorded, whether they exist or not.
+  [[nodiscard]] std::vector<DataFolder> DataFolders() const;
 };
 
 class NodeFolder {
@@ -37,10 +45,15 @@ class NodeFolder {
   [[nodiscard]] static NodeFolder In(const std::filesystem::path& cluster_folder, NodeId node);
   // Those in `cluster_folder`, or that folder itself if it is a node's.
   [[nodiscard]] static std::vector<NodeFolder> FindAll(const std::filesystem::path& cluster_folder);
+  // The one that has signed `data`, if it still records it.
+  [[nodiscard]] static std::optional<NodeFolder> KeeperOf(const DataFolder& data);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::filesystem::path log_file() const { return path_ / "node.log"; }
   [[nodiscard]] std::filesystem::path crash_file() const { return path_ / "crash.log"; }
+  [[nodiscard]] std::filesystem::path ledger_folder() const { return path_ / "ledger"; }
+  // What `sluice down` takes for it: the folder around it, unless it stands alone.
+  [[nodiscard]] std::filesystem::path ClusterFolder(NodeId node) const;
 
   [[nodiscard]] Status Create() const;
   // Makes this process the node's, until the result is closed. It must not call Pid: closing any
@@ -57,13 +70,17 @@ class NodeFolder {
   [[nodiscard]] Status SetRemoved(bool removed) const;
   // False if the record says that the process and data are on another machine.
   [[nodiscard]] bool IsHere() const;
+  // If this folder is a copy, and not one that was moved: the folder that has the node's data.
+  [[nodiscard]] std::optional<std::filesystem::path> Original() const;
 
-  // A name for the node's memory or flash folder that no other node or cluster has.
-  [[nodiscard]] std::string DataFolderName(const NodeRecord& record, std::string_view kind) const;
-  // Memory is named after the path that this folder had at first. If it has moved, this notes the
-  // new path in the memory, which TakeDown of the old path then leaves alone.
-  [[nodiscard]] Status SignMemoryIfMoved(const NodeRecord& record) const;
-  [[nodiscard]] Status RemoveData() const;
+  // Its data folders. A copy has only those inside itself.
+  [[nodiscard]] std::vector<DataFolder> OwnData() const;
+  // What those hold, or for a node on another machine, what it last said of them.
+  [[nodiscard]] node::Holdings Inspect() const;
+  // Removes its data folders and its copy of the ledger.
+  [[nodiscard]] Status RemoveData() const { return RemoveData(OwnData()); }
+  // For its own process, which knows the data folders even if the record has been deleted.
+  [[nodiscard]] Status RemoveData(std::vector<DataFolder> folders) const;
   // Removes the data and the folder's own files, and the folder if that empties it.
   [[nodiscard]] Status Remove() const;
 
@@ -74,29 +91,7 @@ class NodeFolder {
 // Whether `sluice up` made the cluster in this folder.
 [[nodiscard]] bool IsLocalCluster(const std::filesystem::path& cluster_folder);
 
-// Waits until no other process is starting or removing the cluster in `folder`, and keeps others
-// waiting until the result is closed. Does nothing if the folder is missing or cannot be locked.
-[[nodiscard]] io::Descriptor TakeTurn(const std::filesystem::path& folder);
-
-// Each leaves alone a path that DataFolderName did not make.
-[[nodiscard]] Status RemoveDataFolder(const std::filesystem::path& folder);
-[[nodiscard]] Status RemoveDataFolders(const NodeRecord& record);
-
-// Creates a folder for its owner only. If it exists, it must belong to this user.
-[[nodiscard]] Status CreatePrivateFolder(const std::filesystem::path& path);
-// Creates a folder and its parents as mkdir -p would.
-[[nodiscard]] Status CreateFolders(const std::filesystem::path& path);
-
-// For a node that the ledger has just removed, if it ran on this machine from a folder beside the
-// cluster file. Gives its process a moment to exit, so that its id is free on return. One that was
-// not running never heard, so its record is told instead, and its data is deleted if it was
-// `drained`. After a mistaken `remove`, that data may be the last copy. Both are left undone while
-// `up`, `add` or `down` has the turn.
-void SeeOff(const std::filesystem::path& cluster_file, NodeId node, bool drained);
-
-// Stops the nodes of `cluster_folder` that run on this machine and removes their data. The
-// cluster's own files go with its last node. Returns the machines that still have nodes.
-[[nodiscard]] Result<std::vector<std::string>> TakeDown(
-    const std::filesystem::path& cluster_folder);
+// Tries every one, since a failed device must not keep the rest from being freed.
+[[nodiscard]] Status RemoveAll(const std::vector<DataFolder>& folders);
 
 }  // namespace sluice::launch

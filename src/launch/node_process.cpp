@@ -11,12 +11,13 @@
 
 #include "base/text.h"
 #include "io/threads.h"
+#include "launch/leftovers.h"
 #include "launch/machine.h"
 #include "launch/meeting.h"
 #include "launch/node_folder.h"
 #include "launch/process.h"
+#include "launch/turn.h"
 #include "node/daemon.h"
-#include "sluice/client.h"
 
 namespace sluice::launch {
 namespace {
@@ -39,14 +40,14 @@ class NodeProcess {
     std::move(*lock).KeepOpenUntilExit();  // Others take a free folder for a process that is gone.
     StartLogging();
     node::PrepareProcess();
-    const auto exit = Recall()
-                          .and_then([&] { return Bind(); })
-                          .and_then([&] { return Meet(); })
-                          .and_then([&] { return OpenMemory(); })
-                          .and_then([&] { return OpenFlash(); })
-                          .and_then([&] { return Serve(); });
+    const auto ending = Recall()
+                            .and_then([&] { return Bind(); })
+                            .and_then([&] { return Meet(); })
+                            .and_then([&] { return OpenMemory(); })
+                            .and_then([&] { return OpenFlash(); })
+                            .and_then([&] { return Serve(); });
     daemon_.reset();
-    return exit.and_then([&](Daemon::Exit how) { return Leave(how); });
+    return ending.and_then([&](const Daemon::Ending& how) { return Leave(how); });
   }
 
  private:
@@ -83,31 +84,36 @@ class NodeProcess {
     const auto last = folder_.Read();
     if (!last && last.error().code != Code::kUnavailable) return Fail(last.error());
     if (last && (!Meets() || last->run == options_.run)) return Resume(*last);
-    // Outside its Slurm job, the command that should restart a node names another run.
-    if (last && StillServes(*last)) {
-      return Fail(Code::kConflict,
-                  "{} holds a running cluster that is not run {}: restart this node with {}, or "
-                  "discard that cluster with `sluice down`",
-                  Quoted(options_.shared_dir.native()), Quoted(options_.run),
-                  last->founders == 0 ? "its own command" : "--run " + Quoted(last->run));
-    }
+    if (Status free = last ? CheckEarlierRun(*last) : Status(); !free) return free;
     record_.id = options_.id;
     record_.machine = HostName();
+    record_.home = folder_.path();
     record_.run = options_.run;
     record_.founders = options_.founders;
-    return folder_.IsHere() ? folder_.RemoveData() : Status();
+    return folder_.IsHere() ? folder_.RemoveData() : folder_.RemoveData({});
   }
 
-  // Whether a node of the cluster that `last` belonged to answers.
-  [[nodiscard]] bool StillServes(const NodeRecord& last) const {
-    const auto is_current = [&] {
-      const auto cluster = wire::ReadClusterFile(options_.shared_dir);
-      return cluster && cluster->credentials.cluster_id == last.cluster_id;
-    };
-    // The client follows the file, which a new run may replace meanwhile.
-    return is_current() &&
-           Client::Connect({.cluster_file = options_.shared_dir, .connect_timeout = 1s}) &&
-           is_current();
+  // After a requeue, or outside its Slurm job, the command that restarts a node names another run.
+  [[nodiscard]] Status CheckEarlierRun(const NodeRecord& last) const {
+    const std::string as_before =
+        last.founders == 0 ? "its own command" : "--run " + Quoted(last.run);
+    if (AskCluster(options_.shared_dir, last.cluster_id)) {
+      return Fail(Code::kConflict,
+                  "{} holds a running cluster that is not run {}: restart this node with {}, or "
+                  "stop that cluster with `sluice down`",
+                  Quoted(options_.shared_dir.native()), Quoted(options_.run), as_before);
+    }
+    if (options_.earlier_run == Unreleased::kDiscard) return {};
+    node::Holdings holdings = folder_.Inspect();
+    // Only a voter's files name the steps. The others' files may be going just now.
+    for (const NodeFolder& peer : NodeFolder::FindAll(options_.shared_dir)) {
+      const auto record = peer.Read();
+      if (!record || record->cluster_id != last.cluster_id || record->id == last.id) continue;
+      holdings.Add(peer.Inspect().LedgerOnly());
+    }
+    return CheckReleased(holdings, options_.shared_dir,
+                         fmt::format("to have them back, start this node on {} with {}",
+                                     Quoted(last.machine), as_before));
   }
 
   Status Resume(const NodeRecord& last) {
@@ -117,11 +123,18 @@ class NodeProcess {
       return Fail(Code::kConflict, "{} belongs to node {} on {}, of a cluster set up otherwise: {}",
                   Quoted(folder_.path().native()), last.id, Quoted(last.machine),
                   Meets() ? "give this run another name with --run"
-                          : "choose another --state-dir, or discard it with `sluice down`");
+                          : "choose another --state-dir, or clear it with `sluice down`");
+    }
+    if (const auto original = folder_.Original()) {
+      return Fail(Code::kConflict,
+                  "{} is a copy of {}, whose data it would take: start the node there, or delete "
+                  "that folder if this one replaces it",
+                  Quoted(folder_.path().native()), Quoted(original->native()));
     }
     record_ = last;
-    record_.removed = false;  // It joins again, empty.
+    record_.removed = false;  // It joins again, with whatever it has kept.
     record_.machine = HostName();
+    record_.home = folder_.path();
     return {};
   }
 
@@ -170,12 +183,21 @@ class NodeProcess {
 
   Status OpenMemory() {
     record_.cluster_id = cluster_.credentials.cluster_id;
-    const MemoryLimit limit = FindMemoryLimit();
-    if (record_.memory == 0) record_.memory = DefaultMemory(limit, NodesHere());
     std::error_code unreadable;
     const std::uint64_t arena_bytes =
         fs::file_size(fs::path(record_.memory_folder) / "arena", unreadable);
     const bool kept = !record_.memory_folder.empty() && !unreadable;
+    fs::path parent = options_.memory_dir.empty() ? kSharedMemory : options_.memory_dir;
+    parent = kept ? fs::path(record_.memory_folder).parent_path() : fs::absolute(parent);
+    if (Meets()) {
+      ReclaimEarlierClusters(options_.shared_dir, parent, record_.cluster_id, options_.earlier_run);
+    }
+    const MemoryLimit limit = FindMemoryLimit();
+    const MemoryRoom room = MemoryRoom::Of(parent);
+    if (record_.memory == 0) {
+      record_.memory = std::min({DefaultMemory(limit, NodesHere()), MemoryThatFits(room.free),
+                                 MemoryThatFits(room.total / NodesHere())});
+    }
     if (kept && record_.memory != options_.memory.value_or(record_.memory)) {
       return Fail(Code::kConflict,
                   "this node holds data under --memory {}: to resize it, drain it first",
@@ -192,16 +214,24 @@ class NodeProcess {
                   "this node holds data under another --ledger-memory, or from another release: "
                   "start it as before, and drain it first");
     }
-    if (kept) return OpenMemoryIn(fs::path(record_.memory_folder).parent_path());
-    if (!options_.memory_dir.empty()) return OpenMemoryIn(fs::absolute(options_.memory_dir));
-    Status shared = OpenMemoryIn(kSharedMemory);
-    // On a conflict the memory is that of a process which still runs.
-    if (shared || shared.error().code == Code::kConflict) return shared;
-    spdlog::warn("{}; keeping the arena in {} instead, where a disk may slow it",
-                 shared.error().message, Quoted(folder_.path().native()));
-    return RemoveDataFolder(record_.memory_folder).and_then([&] {
-      return OpenMemoryIn(folder_.path());
-    });
+    if (kept && arena_bytes != 0) return OpenMemoryIn(parent);
+    return CheckRoom(parent, room).and_then([&] { return OpenMemoryIn(parent); });
+  }
+
+  [[nodiscard]] Status CheckRoom(const fs::path& parent, const MemoryRoom& room) const {
+    const std::uint64_t needed = shares_.arena_bytes + shares_.ledger_bytes;  // The log is there.
+    const bool fits = needed <= room.free;
+    // The nodes of `sluice up` leave the warning to that command, so that it is given once.
+    if (fits && options_.log_to_file && !Meets()) return {};
+    const std::string leftovers = NameLeftovers(parent, record_.cluster_id);
+    if (fits && !leftovers.empty()) spdlog::warn("{}", leftovers);
+    if (fits) return {};
+    return Fail(Code::kTooLarge,
+                "--memory {} needs {} of {}, which has {} free of {}: lower --memory, enlarge that "
+                "file system, or name another with --memory-dir{}{}",
+                FormatSize(record_.memory), FormatSize(needed), Quoted(parent.native()),
+                FormatSize(room.free), FormatSize(room.total), leftovers.empty() ? "" : ". ",
+                leftovers);
   }
 
   Status OpenMemoryIn(const fs::path& parent) {
@@ -209,9 +239,13 @@ class NodeProcess {
         .and_then([&] { return NodeFolder(record_.memory_folder).Claim(); })
         .and_then([&](io::Descriptor lock) {
           memory_lock_ = std::move(lock);
-          return folder_.SignMemoryIfMoved(record_);
+          return DataFolder{record_.memory_folder}.Sign(folder_.path());
         })
-        .and_then([&] { return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes); });
+        .and_then([&] { return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes); })
+        .map([&] {
+          // The kernel then frees it however the process ends, even by SIGKILL.
+          if (options_.discard_on_exit) ::unlink((record_.memory_folder + "/arena").c_str());
+        });
   }
 
   Status OpenFlash() {
@@ -224,22 +258,29 @@ class NodeProcess {
     fs::path parent =
         options_.flash_dir.empty() ? folder_.path() : fs::absolute(options_.flash_dir);
     if (kept) parent = fs::path(record_.flash_folder).parent_path();
-    return Reserve(parent, "flash", record_.flash_folder).and_then([&] {
-      return daemon_->OpenFlash(record_.flash_folder);
-    });
+    return Reserve(parent, "flash", record_.flash_folder)
+        .and_then([&] { return TakeTurn(record_.flash_folder, 10s); })
+        .and_then([&](io::Descriptor turn) {
+          flash_turn_ = std::move(turn);
+          return daemon_->OpenFlash(record_.flash_folder);
+        });
   }
 
   // Records a data folder before creating it, so that no crash can hide it from `sluice down`.
   Status Reserve(const fs::path& parent, std::string_view kind, std::string& recorded) {
     if (fs::path(recorded).parent_path() != parent) {
-      recorded = parent / folder_.DataFolderName(record_, kind);
+      recorded = parent / DataFolder::NameFor(folder_.ClusterFolder(record_.id), record_.cluster_id,
+                                              record_.id, kind);
     }
     return folder_.Write(record_).and_then([&] { return CreateFolders(parent); }).and_then([&] {
       return CreatePrivateFolder(recorded);
     });
   }
 
-  Result<Daemon::Exit> Serve() {
+  Result<Daemon::Ending> Serve() {
+    record_.stopped = false;
+    record_.holdings = {};
+    if (Status written = folder_.Write(record_); !written) return Fail(written.error());
     node::NodeConfig config{.id = options_.id,
                             .cluster = cluster_,
                             .host = options_.host.empty() ? HostName() : options_.host,
@@ -264,14 +305,20 @@ class NodeProcess {
                          .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); }});
   }
 
-  Status Leave(Daemon::Exit how) {
-    if (how == Daemon::Exit::kStopped) return {};
-    record_.removed = how == Daemon::Exit::kRemoved;
-    // Neither waits on the other's success: a drained node's flash may have failed, and a dead
-    // owner's folder may have been deleted already.
-    Status written = folder_.Write(record_);
-    if (Status removed = RemoveDataFolders(record_); !removed) return removed;
-    return written;
+  Status Leave(const Daemon::Ending& ending) {
+    record_.removed = ending.why == Daemon::Exit::kRemoved;
+    const bool discards = options_.discard_on_exit || ending.why == Daemon::Exit::kOrphaned ||
+                          (record_.removed && !ending.needed);
+    if (record_.removed && !discards) {
+      spdlog::warn("it was removed while steps still had parts on it, so its files are kept");
+    }
+    record_.stopped = true;
+    if (!discards) record_.holdings = ending.holdings;
+    // Neither waits on the other's success: a drained node's flash may have failed, and the folder
+    // may have been deleted or moved. A record that is not written only makes `down` more careful.
+    const Status written = folder_.Write(record_);
+    const Status removed = discards ? folder_.RemoveData(record_.DataFolders()) : Status();
+    return removed.and_then([&] { return record_.removed ? written : Status(); });
   }
 
   const NodeOptions& options_;
@@ -281,6 +328,7 @@ class NodeProcess {
   wire::ClusterFile cluster_;
   std::string bind_host_;
   io::Descriptor memory_lock_;  // Leads `sluice down` to this process once `folder_` is deleted.
+  io::Descriptor flash_turn_;   // Shows `sluice clean` that the folder is in use.
   std::optional<Daemon> daemon_;
 };
 

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/striping.h"
+#include "launch/take_down.h"
 #include "sluice/model.h"
 
 namespace sluice::launch {
@@ -36,15 +37,18 @@ struct NodeOptions {
   std::uint64_t flash = 0;
   std::uint64_t flash_bytes_per_s = 0;
   std::uint32_t threads = 0;         // 0: a share of the machine.
-  std::filesystem::path memory_dir;  // Empty: /dev/shm if it has room, else the node's folder.
+  std::filesystem::path memory_dir;  // Empty: /dev/shm.
   std::filesystem::path flash_dir;   // Empty: the node's folder.
+
+  Unreleased earlier_run = Unreleased::kRefuse;  // For steps that another cluster left here.
+  bool discard_on_exit = false;  // Its arena ends with the process, and SIGTERM deletes the rest.
 
   bool log_to_file = false;  // In the node's folder, instead of standard error.
   pid_t owner = 0;           // If this parent process dies, the node removes its data and exits.
 };
 
-// Returns once the node is stopped, which keeps its data, or removed, which deletes it. Its folder
-// stays claimed until the process exits.
+// Returns once the node is stopped, which keeps its data, or removed, which deletes it if no step
+// still has a part there. Its folder stays claimed until the process exits.
 [[nodiscard]] Status RunNode(const NodeOptions& options);
 
 }  // namespace sluice::launch

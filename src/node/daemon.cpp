@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "base/text.h"
+#include "core/ledger.h"
 #include "io/descriptor.h"
 #include "node/metrics.h"
 
@@ -144,7 +145,7 @@ Status Daemon::OpenFlash(const std::filesystem::path& folder) {
   return {};
 }
 
-Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
+Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options) {
   const sigset_t signals = BlockStopSignals();
   LimitHeaps(options.data_heaps);
   std::vector<io::EventLoop*> data_loops;
@@ -188,7 +189,10 @@ Result<Daemon::Exit> Daemon::Run(NodeConfig config, const RunOptions& options) {
   // This thread has read the ledger. Another would have another heap, and the ledger would come to
   // take its room in both.
   RunOrAbort(*loops_[kControl]);
-  return exit.get();
+  const core::State& state = node.ledger().state();
+  const bool emptied = config.id < state.nodes.size() && state.nodes[config.id].removed &&
+                       state.nodes[config.id].stored_bytes == 0;
+  return Ending{exit.get(), !emptied, Holdings::Of(state)};
 }
 
 Result<io::EventLoop*> Daemon::AddLoop() {

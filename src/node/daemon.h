@@ -8,6 +8,7 @@
 
 #include "io/event_loop.h"
 #include "io/files.h"
+#include "node/holdings.h"
 #include "node/node.h"
 
 namespace sluice::node {
@@ -20,6 +21,11 @@ void PrepareProcess();
 class Daemon {
  public:
   enum class Exit { kStopped, kRemoved, kOrphaned };
+  struct Ending {
+    Exit why = Exit::kStopped;
+    bool needed = true;  // The ledger may still place fragments on this node.
+    Holdings holdings;   // By this node's copy of the ledger.
+  };
 
   struct RunOptions {
     std::size_t data_threads = 1;
@@ -35,13 +41,13 @@ class Daemon {
   [[nodiscard]] static Result<Daemon> Bind(const Address& control);
   [[nodiscard]] std::uint16_t control_port() const { return control_listener_->port(); }
 
-  // Each takes back what an earlier process left in `folder`. OpenMemory may be tried again.
+  // Each takes back what an earlier process left in `folder`.
   [[nodiscard]] Status OpenMemory(const std::filesystem::path& folder, std::uint64_t arena_bytes);
   [[nodiscard]] Status OpenFlash(const std::filesystem::path& folder);
 
   // Serves until SIGTERM or SIGINT, the node's removal, or its owner's death. The caller's thread
   // is the control thread.
-  [[nodiscard]] Result<Exit> Run(NodeConfig config, const RunOptions& options);
+  [[nodiscard]] Result<Ending> Run(NodeConfig config, const RunOptions& options);
 
  private:
   Daemon() = default;

@@ -67,7 +67,9 @@ Json BufferJson(const BufferStatus& buffer) {
           {"missing_count", buffer.missing_count},
           {"missing", Each(buffer.missing, RankJson)},
           {"lagging", Each(buffer.lagging, GroupJson)},
-          {"waiting_for", buffer.waiting_for}};
+          {"waiting_for", buffer.waiting_for},
+          {"absent_nodes", buffer.absent_nodes},
+          {"stranded", buffer.stranded}};
 }
 
 }  // namespace

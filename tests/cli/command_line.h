@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <random>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include <boost/algorithm/string/split.hpp>
 #include <nlohmann/json.hpp>
 
+#include "launch/process.h"
 #include "support/cluster_test.h"
 
 namespace sluice::test {
@@ -79,6 +81,15 @@ class Deployment {
   [[nodiscard]] bool Holds(const std::string& bytes, int step = 0) const {
     return Output(Run(fmt::format("get ocean {} --consumer 0 -o -", step))) == bytes;
   }
+  void Release(int step = 0) const {
+    Output(Run(fmt::format("release ocean {} --consumer 0", step)));
+  }
+  [[nodiscard]] std::vector<pid_t> Pids() const {
+    std::vector<pid_t> pids;
+    const nlohmann::json status = Status();
+    for (const auto& node : status.at("nodes")) pids.push_back(node.at("pid"));
+    return pids;
+  }
   [[nodiscard]] std::vector<std::filesystem::path> DataDirs() const {
     std::vector<std::filesystem::path> folders;
     const nlohmann::json status = Status();
@@ -91,6 +102,8 @@ class Deployment {
  private:
   ScratchFolder scratch_;
 };
+
+inline void Kill(const std::vector<pid_t>& pids) { Must(launch::EndProcesses(pids, SIGKILL)); }
 
 MATCHER(Exists, "") { return std::filesystem::exists(arg); }
 

@@ -5,7 +5,7 @@
 
 #include "cli/command_line.h"
 #include "launch/node_folder.h"
-#include "launch/process.h"
+#include "launch/turn.h"
 #include "wire/settings_file.h"
 
 namespace sluice::test {
@@ -15,25 +15,17 @@ namespace fs = std::filesystem;
 
 constexpr const char* kUp = "up --nodes 4 --memory 96MiB --flash 64MiB";
 
-std::vector<pid_t> Pids(const Deployment& cluster) {
-  std::vector<pid_t> pids;
-  const nlohmann::json status = cluster.Status();
-  for (const auto& node : status.at("nodes")) pids.push_back(node.at("pid"));
-  return pids;
-}
-
-void Kill(const std::vector<pid_t>& pids) { Must(launch::EndProcesses(pids, SIGKILL)); }
-
 TEST(Up, StartsAClusterThatDownRemovesWithoutATrace) {
   const Deployment cluster;
   EXPECT_THAT(Output(cluster.InFolder(kUp)), HasSubstr(cluster.cluster_file()));
   cluster.Put(Noise(kMiB));
-  const std::vector<pid_t> pids = Pids(cluster);
+  const std::vector<pid_t> pids = cluster.Pids();
   const std::vector<fs::path> data = cluster.DataDirs();
   EXPECT_EQ(data.size(), 8U);
   EXPECT_THAT(data, Each(Exists()));
 
   const std::string notes = cluster.scratch().Write(cluster.folder() + "/node-notes/mine", "keep");
+  cluster.Release();
   Output(cluster.InFolder("down"));
   EXPECT_TRUE(std::ranges::none_of(pids, launch::IsAlive));
   EXPECT_THAT(data, Each(Not(Exists())));
@@ -65,14 +57,14 @@ TEST(Up, AgainStartsOnlyTheNodesThatAreNotRunning) {
   Output(cluster.InFolder(kUp));
   const std::string data = Noise(3 * kMiB);
   cluster.Put(data);
-  const std::vector<pid_t> before = Pids(cluster);
+  const std::vector<pid_t> before = cluster.Pids();
   const fs::path memory = cluster.Status().at("nodes").at(1).at("data_dirs").at(0);
   Kill({before[1]});
   fs::remove_all(memory);
   EXPECT_EQ(cluster.Status().at("nodes").at(1).at("up"), false);
 
   Output(cluster.InFolder("up"));
-  EXPECT_THAT(Pids(cluster),
+  EXPECT_THAT(cluster.Pids(),
               testing::ElementsAre(before[0], testing::Ne(before[1]), before[2], before[3]));
   EXPECT_TRUE(cluster.Holds(data));
 }
@@ -82,7 +74,7 @@ TEST(Up, RecoversTheDataAfterEveryNodeIsKilled) {
   Output(cluster.InFolder(kUp));
   const std::string data = Noise(3 * kMiB);
   cluster.Put(data);
-  Kill(Pids(cluster));
+  Kill(cluster.Pids());
   EXPECT_TRUE(Exits(cluster.Run("status --wait 1s"), 75, {cluster.cluster_file(), "127."}));
   EXPECT_TRUE(Exits(cluster.InFolder("up --memory 128MiB"), 1, {"--memory", "sluice down"}));
   Output(cluster.InFolder(kUp));
@@ -95,13 +87,13 @@ TEST(Up, FindsTheSpilledStepsOfAFolderThatWasMoved) {
   const std::string data = Noise(8 * kMiB);
   constexpr int kSteps = 10;  // More than memory holds.
   for (int step = 0; step < kSteps; ++step) before.Put(data, step);
-  Kill(Pids(before));
+  Kill(before.Pids());
 
   const Deployment after;
   fs::rename(before.folder(), after.folder());
   Output(after.InFolder("up"));
   for (int step = 0; step < kSteps; ++step) EXPECT_TRUE(after.Holds(data, step));
-  Output(after.InFolder("down"));
+  Output(after.InFolder("down --discard"));
   EXPECT_TRUE(fs::is_empty(after.folder()));
 }
 
@@ -109,17 +101,18 @@ TEST(Up, LeavesAloneAClusterThatRunsFromAnotherFolderNow) {
   const Deployment before;
   Output(before.InFolder(kUp));
   before.Put("hello");
-  Kill(Pids(before));
+  Kill(before.Pids());
   const Deployment after;
   fs::rename(before.folder(), after.folder());
   Output(after.InFolder("up"));
-  const std::vector<pid_t> pids = Pids(after);
+  const std::vector<pid_t> pids = after.Pids();
   const std::vector<fs::path> data = after.DataDirs();
 
   Output(before.InFolder(kUp));
   Output(before.InFolder("down"));
   ASSERT_TRUE(std::ranges::all_of(pids, launch::IsAlive));
   EXPECT_TRUE(after.Holds("hello"));
+  after.Release();
   Output(after.InFolder("down"));
   EXPECT_THAT(data, Each(Not(Exists())));
 }
@@ -140,7 +133,16 @@ TEST(Up, AndAddTakeTurnsInOneFolder) {
   RunAtOnce(cluster, "up --memory 64MiB --wait 90s", 4);
   EXPECT_THAT(RunAtOnce(cluster, "add", 3), testing::UnorderedElementsAre("3\n", "4\n", "5\n"));
   Output(cluster.InFolder("wait --wait 90s"));
-  EXPECT_EQ(Pids(cluster).size(), 6U);
+  EXPECT_EQ(cluster.Pids().size(), 6U);
+}
+
+TEST(Up, AddAndDownGiveUpOnATurnThatNeverComes) {
+  const Deployment cluster;
+  Output(cluster.InFolder("up --memory 64MiB"));
+  const io::Descriptor turn = Must(launch::TakeTurn(cluster.folder(), kPatience));
+  for (const std::string command : {"up", "add", "down"}) {
+    EXPECT_TRUE(Exits(cluster.InFolder(command + " --wait 100ms"), 75, {"still at work"}));
+  }
 }
 
 TEST(Up, LeavesTheFilesOfInitAlone) {
@@ -194,7 +196,7 @@ TEST(Up, TwoClustersOnOneMachineKeepApart) {
   const std::string stray_file = first.scratch().Write(first.folder() + "/stray", stray.dump());
   EXPECT_TRUE(Exits(RunSluice({"status", "--cluster", stray_file}), 1, {"cluster"}));
 
-  Output(first.InFolder("down"));
+  Output(first.InFolder("down --discard"));
   EXPECT_TRUE(second.Holds("second"));
 }
 
@@ -202,7 +204,7 @@ TEST(Down, RemovesADeadClustersMemoryEvenAfterItsFolderIsDeleted) {
   const Deployment cluster;
   Output(cluster.InFolder(kUp));
   const std::vector<fs::path> data = cluster.DataDirs();
-  Kill(Pids(cluster));
+  Kill(cluster.Pids());
   fs::remove_all(cluster.folder());
   Output(cluster.InFolder("down"));
   EXPECT_THAT(data, Each(Not(Exists())));
@@ -211,7 +213,7 @@ TEST(Down, RemovesADeadClustersMemoryEvenAfterItsFolderIsDeleted) {
 TEST(Down, StopsTheNodesOfAFolderThatWasDeleted) {
   const Deployment cluster;
   Output(cluster.InFolder(kUp));
-  const std::vector<pid_t> pids = Pids(cluster);
+  const std::vector<pid_t> pids = cluster.Pids();
   fs::remove_all(cluster.folder());
   Output(cluster.InFolder("down"));
   EXPECT_TRUE(std::ranges::none_of(pids, launch::IsAlive));
@@ -236,7 +238,7 @@ TEST(Down, AndDrainDoWhatTheyCanWhenFlashCannotBeRemoved) {
 
   Output(cluster.Run("drain 3 --wait 90s"));
   Output(cluster.InFolder("up"));
-  EXPECT_EQ(Pids(cluster).size(), 3U);
+  EXPECT_EQ(cluster.Pids().size(), 3U);
   EXPECT_TRUE(Exits(cluster.InFolder("down"), 1, {flash}));
   fs::remove(flash);
   EXPECT_THAT(data, Each(Not(Exists())));
@@ -254,7 +256,7 @@ TEST(Membership, EveryNodeCanBeReplacedInTurn) {
   cluster.Put(data);
   EXPECT_TRUE(Exits(cluster.Run("drain 0"), 1, {"add a node first"}));
   EXPECT_EQ(Output(cluster.InFolder("add")), "3\n");
-  const std::vector<pid_t> pids = Pids(cluster);
+  const std::vector<pid_t> pids = cluster.Pids();
   const std::vector<fs::path> folders = cluster.DataDirs();
   for (const int node : {0, 1, 2}) {
     Drain(cluster, node, pids[node]);
@@ -263,7 +265,7 @@ TEST(Membership, EveryNodeCanBeReplacedInTurn) {
   }
   Drain(cluster, 3, pids[3]);
   Output(cluster.InFolder("up"));
-  EXPECT_EQ(Pids(cluster).size(), 3U);
+  EXPECT_EQ(cluster.Pids().size(), 3U);
   EXPECT_TRUE(cluster.Holds(data));
 }
 
@@ -273,14 +275,14 @@ TEST(Membership, AClusterMovesOffAllItsFounders) {
   const std::string data = Noise(kMiB);
   cluster.Put(data);
   Output(cluster.InFolder("up --nodes 7"));
-  const std::vector<pid_t> pids = Pids(cluster);
+  const std::vector<pid_t> pids = cluster.Pids();
   for (const int node : {0, 1, 2}) Drain(cluster, node, pids[node]);
   EXPECT_TRUE(cluster.Holds(data));
 
-  Kill(Pids(cluster));
+  Kill(cluster.Pids());
   Output(cluster.InFolder("up"));
   Output(cluster.Run("wait --wait 90s"));
-  EXPECT_EQ(Pids(cluster).size(), 4U);
+  EXPECT_EQ(cluster.Pids().size(), 4U);
   EXPECT_TRUE(cluster.Holds(data));
 }
 
@@ -290,12 +292,13 @@ TEST(Membership, OnlyADeadNodeCanBeRemovedOutright) {
   EXPECT_TRUE(Exits(cluster.Run("remove 9"), 1, {"9"}));
   EXPECT_TRUE(Exits(cluster.Run("remove 3"), 1, {"3"}));
   const fs::path memory = cluster.Status().at("nodes").at(3).at("data_dirs").at(0);
-  Kill({Pids(cluster).at(3)});
+  Kill({cluster.Pids().at(3)});
   Output(cluster.Run("remove 3"));
+  EXPECT_THAT(memory, Exists());
   Output(cluster.Run("drain 3"));
-  EXPECT_THAT(memory, Exists()) << "nothing has moved its data";
+  EXPECT_THAT(memory, Not(Exists())) << "no step has a part there";
   Output(cluster.InFolder("up"));
-  EXPECT_EQ(Pids(cluster).size(), 3U);
+  EXPECT_EQ(cluster.Pids().size(), 3U);
 }
 
 TEST(Membership, ANodeThatWasDrainedWhileDownStaysOut) {
@@ -304,11 +307,11 @@ TEST(Membership, ANodeThatWasDrainedWhileDownStaysOut) {
   const std::string data = Noise(3 * kMiB);
   cluster.Put(data);
   const fs::path memory = cluster.Status().at("nodes").at(1).at("data_dirs").at(0);
-  Kill({Pids(cluster).at(1)});
+  Kill({cluster.Pids().at(1)});
   Output(cluster.Run("drain 1 --wait 90s"));
   EXPECT_THAT(memory, Not(Exists()));
   Output(cluster.InFolder("up"));
-  EXPECT_EQ(Pids(cluster).size(), 3U);
+  EXPECT_EQ(cluster.Pids().size(), 3U);
   EXPECT_EQ(Output(cluster.InFolder("add")), "1\n");
   EXPECT_TRUE(cluster.Holds(data));
 }
@@ -317,8 +320,8 @@ TEST(Membership, ADrainLeavesAFolderAloneWhileNodesAreBeingStarted) {
   const Deployment cluster;
   Output(cluster.InFolder(kUp));
   const fs::path memory = cluster.Status().at("nodes").at(1).at("data_dirs").at(0);
-  Kill({Pids(cluster).at(1)});
-  const io::Descriptor turn = launch::TakeTurn(cluster.folder());  // As `up` does.
+  Kill({cluster.Pids().at(1)});
+  const io::Descriptor turn = Must(launch::TakeTurn(cluster.folder(), kPatience));  // As `up` does.
   Output(cluster.Run("drain 1 --wait 90s"));
   EXPECT_FALSE(launch::NodeFolder::In(cluster.folder(), 1).WasRemoved());
   EXPECT_THAT(memory, Exists());

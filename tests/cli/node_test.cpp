@@ -25,13 +25,13 @@ struct IdleReceiver final : io::Receiver {
 class Nodes : public testing::Test {
  protected:
   // As srun would start it.
-  Process& StartTask(int task, const std::string& job) {
-    Words command = InJob(job, "node --nodes 3 --memory 96M --interface " + HostOf(0));
+  Process& StartTask(int task, const std::string& job, const std::string& options = "") {
+    Words command = InJob(job, "node --nodes 3 --memory 96M --interface " + HostOf(0) + options);
     command.insert(command.begin() + 1, fmt::format("SLURM_PROCID={}", task));
     return processes.emplace_back(command);
   }
-  void StartJob(const std::string& job) {
-    for (const int task : {2, 1, 0}) StartTask(task, job);
+  void StartJob(const std::string& job, const std::string& options = "") {
+    for (const int task : {2, 1, 0}) StartTask(task, job, options);
     Output(Process(InJob(job, "wait --wait 90s")).Wait());
   }
   Words InJob(const std::string& job, const std::string& line) {
@@ -62,6 +62,7 @@ TEST_F(Nodes, MeetInASharedFolderAndExitCleanlyOnDown) {
   cluster.Put("hello");
   EXPECT_TRUE(cluster.Holds("hello"));
   EXPECT_TRUE(Exits(Process(InJob("100", "node --nodes 3 --id 1")).Wait(), 1, {"already running"}));
+  cluster.Release();
   Output(cluster.InFolder("down"));
   for (Process& node : processes) EXPECT_TRUE(Exits(node.Wait(), 0));
   EXPECT_TRUE(std::filesystem::is_empty(cluster.folder()));
@@ -84,6 +85,12 @@ TEST_F(Nodes, KilledTogetherTheyRecoverInTheSameJobAndStartAfreshInTheNext) {
   processes.clear();
   StartJob("100");
   EXPECT_TRUE(cluster.Holds(data));
+  cluster.Release();
+  // A node that is killed with fragments cannot know by itself that they were released.
+  ASSERT_TRUE(Eventually([&] {
+    return std::ranges::all_of(cluster.Status().at("nodes"),
+                               [](const auto& node) { return node.at("memory_used") == 0; });
+  }));
   processes.clear();
 
   Process early(
@@ -104,6 +111,68 @@ TEST_F(Nodes, KeepTheirDataIfRestartedUnderAnotherNameWhileTheirRunGoesOn) {
   }
   for (const int task : {0, 1}) StartTask(task, "100");
   EXPECT_TRUE(cluster.Holds("hello"));
+}
+
+class StoppedNodes : public Nodes, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(By, StoppedNodes, testing::Values(SIGTERM, SIGKILL));
+
+TEST_P(StoppedNodes, KeepUnreleasedStepsFromAnotherRunUnlessToldToDiscardThem) {
+  StartJob("100");
+  const std::string data = Noise(kMiB);
+  cluster.Put(data, 7);
+  const auto old_data = cluster.DataDirs();
+  for (const Process& node : processes) node.Signal(GetParam());
+  for (Process& node : processes) node.Wait();
+  for (const int task : {0, 1, 2}) {
+    EXPECT_TRUE(
+        Exits(StartTask(task, "101").Wait(), 1, {"step 7 of 'ocean'", "--run '100'", "--discard"}));
+  }
+  EXPECT_TRUE(Exits(cluster.InFolder("up"), 1, {"step 7 of 'ocean'", "--discard"}));
+  StartJob("100");
+  EXPECT_TRUE(cluster.Holds(data, 7));
+
+  processes.clear();
+  StartJob("101", " --discard");
+  EXPECT_THAT(old_data, Each(Not(Exists())));
+  EXPECT_TRUE(cluster.Status().at("buffers").empty());
+}
+
+TEST_P(StoppedNodes, LeaveNoArenaIfToldToDiscardOnExit) {
+  StartJob("100", " --discard-on-exit");
+  cluster.Put(Noise(kMiB));
+  const auto data = cluster.DataDirs();
+  for (const Process& node : processes) node.Signal(GetParam());
+  for (Process& node : processes) node.Wait();
+  for (const auto& folder : data) {
+    EXPECT_THAT(GetParam() == SIGTERM ? folder : folder / "arena", Not(Exists()));
+  }
+}
+
+TEST_F(Nodes, ThatDiscardOnExitStillSurviveTheCrashOfOne) {
+  StartJob("100", " --discard-on-exit");
+  const std::string data = Noise(kMiB);
+  cluster.Put(data);
+  for (const int task : {2, 1}) {
+    processes.pop_front();
+    const pid_t pid = StartTask(task, "100", " --discard-on-exit").pid();
+    ASSERT_TRUE(Eventually([&] {
+      const nlohmann::json status = cluster.Status();
+      return status.at("protected") && status.at("nodes").at(task).at("pid") == pid;
+    }));
+  }
+  EXPECT_TRUE(cluster.Holds(data));
+}
+
+TEST_F(Nodes, DoNotReplaceARunWhoseFilesOnAnotherHostMayHoldSteps) {
+  const auto folder = launch::NodeFolder::In(cluster.folder(), 0);
+  Must(folder.Create());
+  launch::NodeRecord record{.machine = "far", .run = "100", .founders = 3, .cluster_id = "old"};
+  record.memory_folder = "/nowhere";
+  Must(folder.Write(record));
+  EXPECT_TRUE(Exits(StartTask(0, "101").Wait(), 1, {"'far'", "--discard"}));
+  record.stopped = true;
+  Must(folder.Write(record));
+  StartJob("101");
 }
 
 TEST_F(Nodes, SpareTheMemoryOfARunningNodeWhoseFolderWasDeleted) {

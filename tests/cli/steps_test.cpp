@@ -7,7 +7,6 @@
 #include <csignal>
 #include <fstream>
 #include <numeric>
-#include <thread>
 
 #include "cli/command_line.h"
 #include "io/descriptor.h"
@@ -48,7 +47,6 @@ class Steps : public ClusterTest {
     Process put(SluiceCommand(Line("put sst 0 --participant 0 --offset 0",
                                    {file, "--cluster", cluster().cluster_file()})));
     EXPECT_TRUE(Eventually([&] { return !GetStatus().streams.empty(); }));
-    std::this_thread::sleep_for(20ms);  // File times move in ticks of up to 10 ms.
     const auto modified = std::filesystem::last_write_time(file);
     std::ofstream(file) << later;
     std::filesystem::last_write_time(file, modified);
@@ -202,6 +200,34 @@ TEST_F(Steps, APutWithoutItsInputSealsNothing) {
   Do("declare sst 0 --bytes 1 --participants 1 --consumers 1");
   EXPECT_TRUE(Exits(Shell(R"("$0" put sst 0 --participant 0 --offset 0 - <&-)"), 1, {"'-'"}));
   EXPECT_EQ(GetStatus().buffers.at(0).missing_count, 1U);
+}
+
+TEST_F(Steps, APutStopsReadingAPipeThatGoesOnPastItsStep) {
+  Do("declare sst 0 --bytes 10 --participants 1 --consumers 1");
+  // The marker is made only if the put takes all of the input.
+  const std::string put = R"((head -c 64M /dev/zero && touch all) | "$0" put sst --participant 0 )";
+  EXPECT_TRUE(Exits(Shell(put + "0 --offset 0 -"), 1, {"past the end", "10 bytes"}));
+  EXPECT_TRUE(Exits(Shell(put + "1 --offset 0 --wait 0 -"), 75, {"sst"}));
+  EXPECT_TRUE(is_empty(outputs.path()));
+
+  const std::string data = Noise(20 * kMiB);
+  PutWhole(1, data);
+  EXPECT_TRUE(Output(Run("get sst 1 --consumer 0 -o -")) == data);
+}
+
+TEST_F(Steps, APutThatIsStillReadingItsPipeAtARewindOrASignalPutsNothing) {
+  ASSERT_EQ(::mkfifo((outputs / "in").c_str(), 0600), 0);
+  for (const bool rewind : {true, false}) {
+    Process put(SluiceCommand(Line("put sst 0 --participant 0 --offset 0",
+                                   {outputs / "in", "--cluster", cluster().cluster_file()})));
+    std::ofstream pipe(outputs / "in");  // It opens once the put has begun to read.
+    pipe << "old" << std::flush;
+    rewind ? Do("rewind sst 0") : put.Signal(SIGTERM);
+    Do("declare sst 0 --bytes 3 --participants 1 --consumers 1");
+    pipe.close();
+    EXPECT_TRUE(Exits(put.Wait(), 1, {rewind ? "rewound" : "nterrupted"}));
+    EXPECT_EQ(GetStatus().buffers.at(0).written_bytes, 0U);
+  }
 }
 
 TEST_F(Steps, AFileThatChangesDuringItsPutIsNotSealed) {

@@ -1,10 +1,14 @@
 #include "support/program.h"
 
+#include <poll.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 
+#include "io/descriptor.h"
 #include "launch/process.h"
 #include "support/results.h"
 
@@ -30,7 +34,24 @@ void Process::Signal(int signal) const {
   if (!exit_code_) ::kill(pid_, signal);
 }
 
+void Process::EndIfHung() const {
+  constexpr int kLongestRunMs = 450'000;  // Less than CTest's limit, which names no process.
+  const io::Descriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0)));
+  pollfd ended{.fd = process.get(), .events = POLLIN};
+  if (!process || TEMP_FAILURE_RETRY(::poll(&ended, 1, kLongestRunMs)) != 0) return;
+  const std::filesystem::path proc = fmt::format("/proc/{}", pid_);
+  std::string report = streams_.Read(proc / "cmdline");
+  std::ranges::replace(report, '\0', ' ');
+  for (const auto& thread : std::filesystem::directory_iterator(proc / "task")) {
+    report += fmt::format("\n{} waits in {}", streams_.Read(thread.path() / "stat"),
+                          streams_.Read(thread.path() / "wchan"));
+  }
+  ADD_FAILURE() << "a process hung: " << report;
+  Signal(SIGKILL);
+}
+
 Outcome Process::Wait() {
+  if (!exit_code_) EndIfHung();
   while (!exit_code_) {
     int status = 0;
     if (::waitpid(pid_, &status, 0) < 0 && errno == EINTR) continue;

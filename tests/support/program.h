@@ -37,10 +37,12 @@ class Process {
 
   [[nodiscard]] pid_t pid() const { return pid_; }
   void Signal(int signal) const;
-  // May be called again.
+  // May be called again. A process that hangs is killed, and fails the test with where it waited.
   Outcome Wait();
 
  private:
+  void EndIfHung() const;
+
   ScratchFolder streams_;
   pid_t pid_ = 0;
   std::optional<int> exit_code_;

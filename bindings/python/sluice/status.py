@@ -73,6 +73,8 @@ class BufferStatus:
     missing: list[MissingRank]
     lagging: list[LaggingGroup]
     waiting_for: str
+    absent_nodes: list[int]
+    stranded: bool
 
 
 @dataclass(frozen=True)

@@ -4,6 +4,7 @@
 
 #include "core/membership/membership.h"
 #include "core/steps/views.h"
+#include "node/gateway/absences.h"
 
 namespace sluice::node {
 namespace {
@@ -129,6 +130,7 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
     node.voter = std::ranges::count(leader->second.voters, node.id,
                                     &std::pair<NodeId, std::uint64_t>::first) > 0;
   }
+  NoteAbsences(state_, status);
   if (has_quorum) return status;
   const auto explains = [](const auto& report) { return !report.second.awaiting.empty(); };
   const auto explained = std::ranges::find_if(reports, explains);

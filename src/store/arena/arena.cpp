@@ -93,6 +93,15 @@ Status Arena::Recover(const Found& found) {
   return {};
 }
 
+Generation Arena::NewestGeneration() const {
+  Generation newest{};
+  for (auto mark = marks_.Next(0); mark && *mark < granules_; mark = marks_.Next(*mark + 1)) {
+    const auto header = ParseHeader(BytesOf({static_cast<std::uint32_t>(*mark), 1}));
+    if (header) newest = std::max(newest, header->id.generation);
+  }
+  return newest;
+}
+
 std::optional<Slot> Arena::Allocate(std::uint32_t length) {
   const std::uint32_t count = GranulesFor(length);
   if (count > allocator_.free_granules()) return std::nullopt;

@@ -43,6 +43,9 @@ class Arena {
   // Comes first. Offers each published record that verifies, and erases the rest.
   [[nodiscard]] Status Recover(const Found& found);
 
+  // Of the published records, or 0. It writes nothing, so it may look at another process's arena.
+  [[nodiscard]] Generation NewestGeneration() const;
+
   [[nodiscard]] std::uint64_t capacity_bytes() const { return records_.size(); }
   [[nodiscard]] std::uint64_t free_bytes() const {
     return allocator_.free_granules() * kArenaGranuleBytes;

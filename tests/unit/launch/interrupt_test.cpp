@@ -2,6 +2,7 @@
 #include "launch/interrupt.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <thread>
@@ -31,6 +32,16 @@ TEST(InterruptDeathTest, AWrappersEchoOfTheFirstDoesNot) {
 TEST(InterruptDeathTest, NorDoOtherSignals) {
   EXPECT_EXIT(BeSignalledTwice(SIGINT, 500ms, SIGTERM), testing::ExitedWithCode(kCleanedUp), "");
   EXPECT_EXIT(BeSignalledTwice(SIGHUP, 500ms, SIGINT), testing::ExitedWithCode(kCleanedUp), "");
+}
+
+TEST(InterruptDeathTest, ACallThatBlocksJustAfterTheSignalIsBrokenOffToo) {
+  const auto block_afterwards = [] {
+    CatchInterrupts();
+    std::raise(SIGTERM);
+    ::pause();
+    std::_Exit(kCleanedUp);
+  };
+  EXPECT_EXIT(block_afterwards(), testing::ExitedWithCode(kCleanedUp), "");
 }
 
 }  // namespace

@@ -1,0 +1,111 @@
+#include "launch/data_folder.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <regex>
+
+#include "base/checksum.h"
+#include "wire/settings_file.h"
+
+namespace sluice::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kPrefix = "sluice-";
+constexpr const char* kSignatureName = "owner";
+
+}  // namespace
+
+std::string DataFolder::OriginOf(const fs::path& cluster_folder) {
+  std::error_code unresolved;
+  const fs::path folder = fs::weakly_canonical(fs::absolute(cluster_folder), unresolved) / "";
+  return fmt::format("{:016x}", ChecksumOf(as_bytes(std::span(folder.native()))));
+}
+
+std::string DataFolder::NameFor(const fs::path& cluster_folder, std::string_view cluster_id,
+                                NodeId node, std::string_view kind) {
+  return fmt::format("{}{}-{}-{}-{}", kPrefix, OriginOf(cluster_folder), cluster_id, node, kind);
+}
+
+std::optional<DataFolder> DataFolder::At(const fs::path& path) {
+  static const std::regex kName(fmt::format("{}([0-9a-f]{{16}})-(.+)-[0-9]+-[a-z]+", kPrefix));
+  const std::string name = path.filename();
+  std::smatch parts;
+  if (!std::regex_match(name, parts, kName)) return std::nullopt;
+  return DataFolder{path, parts[1], parts[2]};
+}
+
+std::vector<DataFolder> DataFolder::FindIn(const fs::path& parent) {
+  std::vector<DataFolder> found;
+  for (const fs::path& path : EntriesStartingWith(parent, kPrefix)) {
+    struct stat info {};
+    if (::lstat(path.c_str(), &info) != 0 || info.st_uid != ::geteuid()) continue;
+    if (auto folder = At(path); folder && S_ISDIR(info.st_mode)) found.push_back(*folder);
+  }
+  return found;
+}
+
+bool DataFolder::Exists() const {
+  std::error_code unreadable;
+  return fs::exists(path, unreadable);
+}
+
+std::uint64_t DataFolder::BytesUsed() const {
+  constexpr std::uint64_t kStatBlockBytes = 512;
+  std::uint64_t bytes = 0;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(path, error); entry != end(entry);
+       entry.increment(error)) {
+    struct stat info {};
+    if (::lstat(entry->path().c_str(), &info) == 0) bytes += info.st_blocks * kStatBlockBytes;
+  }
+  return bytes;
+}
+
+Status DataFolder::Remove() const {
+  std::error_code error;
+  // Several tasks of a job may be removing the same tree.
+  do {
+    fs::remove_all(path, error);
+  } while (error == std::errc::no_such_file_or_directory);
+  if (!error || error == std::errc::not_a_directory) return {};
+  return Fail(wire::FileError("remove", path, error.value()));
+}
+
+Status DataFolder::Sign(const fs::path& node_folder) const {
+  return wire::WriteText(path / kSignatureName, fs::absolute(node_folder).native());
+}
+
+std::optional<fs::path> DataFolder::Signer() const {
+  const auto signature = wire::ReadText(path / kSignatureName);
+  return signature ? std::optional<fs::path>(*signature) : std::nullopt;
+}
+
+Status CreatePrivateFolder(const fs::path& path) {
+  struct stat info {};
+  if ((::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) || ::lstat(path.c_str(), &info) != 0) {
+    return Fail(wire::FileError("create", path, errno));
+  }
+  if (info.st_uid == ::geteuid()) return {};
+  return Fail(Code::kDenied, "{} belongs to another user", Quoted(path.native()));
+}
+
+Status CreateFolders(const fs::path& path) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  if (error) return Fail(wire::FileError("create", path, error.value()));
+  return {};
+}
+
+std::vector<fs::path> EntriesStartingWith(const fs::path& folder, std::string_view prefix) {
+  std::vector<fs::path> found;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
+    if (entry->path().filename().native().starts_with(prefix)) found.push_back(entry->path());
+  }
+  return found;
+}
+
+}  // namespace sluice::launch

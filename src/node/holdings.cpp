@@ -1,0 +1,159 @@
+#include "node/holdings.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/text.h"
+#include "consensus/log_file.h"
+#include "core/ledger.h"
+#include "core/steps/views.h"
+#include "io/descriptor.h"
+#include "store/arena/arena.h"
+#include "store/flash/segment.h"
+#include "wire/settings_file.h"
+
+namespace sluice::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kMaxNamedSteps = 8;
+
+// Opening a real directory would create it, and remove the drafts of a node that is writing there.
+class ReadOnlyFolder final : public io::Directory {
+ public:
+  explicit ReadOnlyFolder(fs::path path) : path_(std::move(path)) {}
+
+  Result<std::vector<File>> List() override {
+    std::vector<File> files;
+    std::error_code error;
+    for (fs::directory_iterator entry(path_, error); entry != end(entry); entry.increment(error)) {
+      std::error_code not_a_file;
+      const std::uint64_t bytes = entry->file_size(not_a_file);
+      if (!not_a_file) files.push_back({entry->path().filename(), bytes});
+    }
+    if (!error || error == std::errc::no_such_file_or_directory) return files;
+    return Fail(wire::FileError("list", path_, error.value()));
+  }
+  Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
+    std::ifstream file(path_ / name, std::ios::binary);
+    file.seekg(static_cast<std::streamoff>(offset));
+    if (file.read(reinterpret_cast<char*>(into.data()), std::ssize(into))) return {};
+    return Fail(wire::FileError("read", path_ / name, errno));
+  }
+  Status Write(const std::string& /*name*/, ByteView /*contents*/) override { return Refuse(); }
+  Status Append(const std::string& /*name*/, ByteView /*more*/) override { return Refuse(); }
+  Status Remove(const std::string& /*name*/) override { return Refuse(); }
+
+ private:
+  static Status Refuse() { return Fail(Code::kDenied, "the folder is only being looked at"); }
+
+  fs::path path_;
+};
+
+// Takes a log's snapshot, and is no part of any group.
+struct Onlooker final : consensus::Host {
+  void Send(NodeId /*to*/, Bytes /*message*/) override {}
+  [[nodiscard]] LogIndex Applied() const override { return ledger.state().index; }
+  void Apply(LogIndex /*index*/, ByteView entry) override { ledger.ApplyEntry(entry, {}); }
+  [[nodiscard]] Bytes Snapshot() const override { return {}; }
+  void Restore(ByteView snapshot) override { restored = ledger.Restore(snapshot); }
+  [[nodiscard]] bool InTouch() const override { return false; }
+  std::set<NodeId> Roster(const std::set<NodeId>& members,
+                          std::span<const ByteView> /*unapplied*/) override {
+    return members;
+  }
+  Bytes Salvage(std::span<const ByteView> /*unapplied*/, LogIndex /*era*/) override { return {}; }
+
+  core::Ledger ledger;
+  Result<bool> restored = false;
+};
+
+Holdings InLog(const fs::path& folder) {
+  ReadOnlyFolder directory(folder);
+  Onlooker onlooker;
+  consensus::LogFile file(directory, onlooker);
+  if (const Status loaded = file.Load(); !loaded) return {.doubt = loaded.error().message};
+  if (!onlooker.restored) return {.doubt = onlooker.restored.error().message};
+  const consensus::Log& log = file.log();
+  // A former voter's log lists steps that may have been freed long ago.
+  if (log.empty() || file.witnessed() > log.last().index) return {};
+  // The file does not say which entries were committed, so any may have been acknowledged.
+  while (onlooker.Applied() < log.last().index) {
+    onlooker.Apply(onlooker.Applied() + 1, log.After(onlooker.Applied()).front().data);
+  }
+  return Holdings::Of(onlooker.ledger.state());
+}
+
+Holdings InArena(const fs::path& path, std::uint64_t bytes) {
+  const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  void* const start = ::mmap(nullptr, bytes, PROT_READ, MAP_SHARED, file.get(), 0);
+  if (start == MAP_FAILED) return {.doubt = wire::FileError("read", path, errno).message};
+  const ByteSpan memory(static_cast<std::byte*>(start), bytes);
+  Holdings holdings{.newest_stored = store::Arena(memory, 0).NewestGeneration()};
+  if (const Status known = store::CheckLabel(memory); !known)
+    holdings.doubt = known.error().message;
+  ::munmap(start, bytes);
+  return holdings;
+}
+
+}  // namespace
+
+Holdings Holdings::Of(const ClusterStatus& status) {
+  Holdings holdings;
+  for (const BufferStatus& buffer : status.buffers) {
+    if (buffer.written_bytes == 0 && buffer.missing_count == buffer.participants) continue;
+    if (++holdings.step_count > kMaxNamedSteps) continue;
+    holdings.steps.push_back(fmt::format("step {} of {}", buffer.step, Quoted(buffer.stream)));
+  }
+  return holdings;
+}
+
+Holdings Holdings::Of(const core::State& state) {
+  Holdings holdings = Of(core::StatusOf(state));
+  holdings.index = state.index;
+  holdings.oldest_live = state.buffers.empty()
+                             ? Generation{static_cast<std::uint64_t>(state.last_generation) + 1}
+                             : state.buffers.begin()->first;
+  return holdings;
+}
+
+Holdings Holdings::In(const fs::path& data_folder) {
+  const auto files = ReadOnlyFolder(data_folder).List();
+  if (!files) return {.doubt = files.error().message};
+  Holdings holdings = InLog(data_folder / "log");
+  for (const auto& [name, bytes] : *files) {
+    if (name == "arena" && bytes > 0) holdings.Add(InArena(data_folder / name, bytes));
+    if (const auto segment = store::SegmentName::Parse(name)) {
+      holdings.Add({.newest_stored = segment->newest});
+    }
+  }
+  return holdings;
+}
+
+void Holdings::Add(Holdings other) {
+  if (other.index > index) std::swap(*this, other);
+  newest_stored = std::max(newest_stored, other.newest_stored);
+  if (doubt.empty()) doubt = std::move(other.doubt);
+}
+
+bool Holdings::Unreleased() const {
+  return step_count > 0 || !doubt.empty() ||
+         (newest_stored != Generation{} && newest_stored >= oldest_live);
+}
+
+std::string Holdings::Describe() const {
+  if (step_count > 0) {
+    return fmt::format(
+        "{} unreleased {} ({}{})", step_count, step_count == 1 ? "step" : "steps",
+        fmt::join(steps, ", "),
+        step_count > steps.size() ? fmt::format(" and {} more", step_count - steps.size()) : "");
+  }
+  if (!doubt.empty()) return fmt::format("data that may be unreleased steps ({})", doubt);
+  return Unreleased() ? "parts of steps that may be unreleased" : "no unreleased step";
+}
+
+}  // namespace sluice::node
