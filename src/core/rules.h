@@ -45,6 +45,7 @@ struct StreamContext {
 void Apply(State& state, Buffer& buffer, const Expire& expire);
 void Apply(State& state, Buffer& buffer, const EndPins& end);
 void Apply(State& state, Buffer& buffer, const StartSpill& start);
+void Apply(State& state, Buffer& buffer, const CopyAhead& copy);
 void Apply(State& state, Buffer& buffer, const Spilled& spilled);
 void Apply(State& state, Buffer& buffer, const Adopt& adopt);
 void Apply(State& state, Buffer& buffer, const Fence& fence);

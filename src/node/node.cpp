@@ -197,6 +197,8 @@ class StagingNode final : public Node {
     heartbeat.seat = member_->seat().id;
     heartbeat.pulse = feed_.newest_pulse();
     heartbeat.receiving = keeper_.TakeReceiving();
+    heartbeat.impatient = gateway_.TakeImpatient();
+    heartbeat.flash_speed = store_->flash_speed();
     return heartbeat;
   }
 

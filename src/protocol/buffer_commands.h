@@ -15,7 +15,10 @@ struct Expire {
 struct EndPins {
   SessionId session{};
 };
+// The buffer is copied to flash, and is evicted when its room is wanted.
 struct StartSpill {};
+// It is copied, but until a StartSpill no backlog may take its room.
+struct CopyAhead {};
 // All of the node's `bytes` of the buffer are on its flash.
 struct Spilled {
   Receipt node;
@@ -34,7 +37,7 @@ struct Fence {
 };
 
 struct BufferCommand {
-  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence>;
+  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead>;
   Generation generation{};
   Action action;
 };

@@ -50,6 +50,10 @@ class TieredStore final : public Store {
     return usage;
   }
 
+  std::optional<FlashSpeed> flash_speed() const override {
+    return flash_ ? flash_->speed() : std::nullopt;
+  }
+
   void Drop(Generation generation) override { index_->Drop(generation); }
   void Drop(const FragmentId& id) override { index_->Drop(id); }
   void SetSpillOrder(std::vector<Generation> generations) override {

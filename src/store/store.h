@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/flash_speed.h"
 #include "base/striping.h"
 #include "io/directory.h"
 #include "io/loop.h"
@@ -83,6 +84,8 @@ class Store {
   virtual StoreNews TakeNews() = 0;
   // All but peak_rss_bytes and repaired_bytes.
   [[nodiscard]] virtual NodeUsage Usage() const = 0;
+  // Nothing until something has been spilled.
+  [[nodiscard]] virtual std::optional<FlashSpeed> flash_speed() const = 0;
 
   // Room comes back once transfers in progress have finished with it.
   virtual void Drop(Generation generation) = 0;

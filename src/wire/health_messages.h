@@ -1,9 +1,11 @@
 // How nodes tell each other that they are alive, and how they are.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/flash_speed.h"
 #include "protocol/terms.h"
 #include "sluice/cluster_status.h"
 
@@ -14,11 +16,14 @@ struct Heartbeat {
   Incarnation incarnation{};
   std::uint64_t seat = 0;
   // The term and serial of the newest Pulse heard, since heartbeats may overtake each other.
-  std::pair<std::uint64_t, std::uint64_t> pulse;
+  std::pair<std::uint64_t, std::uint64_t> pulse{};
   // Since the last one:
-  std::vector<SessionId> sessions;
-  std::vector<std::pair<Token, Step>> putting;
-  std::vector<Generation> receiving;
+  std::vector<SessionId> sessions{};
+  std::vector<std::pair<Token, Step>> putting{};
+  std::vector<Generation> receiving{};
+  std::vector<Generation> impatient{};  // A put that waits for their room is about to time out.
+
+  std::optional<FlashSpeed> flash_speed{};
 };
 
 // From the leader, to a node whose heartbeats have stopped. It sends one straight back.

@@ -210,7 +210,7 @@ Script EvictForARepair() {
   return {On(Declaring(0)),
           On(Putting(0, 0)),
           On(Putting(0, 1)),
-          OnFirstBuffer(StartSpill{}),
+          OnFirstBuffer(CopyAhead{}),
           OnFirstBuffer(Spilled{ReceiptOf(0), 2 * StoredBytes(BytesOf(TileOf(0)))}),
           Command(ReportRepair{ReceiptOf(0), {UINT64_MAX, true}})};
 }

@@ -127,7 +127,8 @@ void Rig::CopyToFlash() {
   for (const auto& [generation, buffer] : state().buffers) {
     if (buffer.spill_order == 0 || !buffer.MayLeaveMemory()) continue;
     for (const auto& [node, share] : buffer.shares) {
-      if (share.spilled == share.bytes || silent.contains(node)) continue;
+      if (share.spilled == share.bytes || silent.contains(node) || slow_to_spill.contains(node))
+        continue;
       reports.emplace_back(
           core::BufferCommand{generation, core::Spilled{ReceiptOf(node), share.bytes}});
     }

@@ -63,8 +63,10 @@ class Rig {
   // Called after each entry.
   std::function<void(const std::vector<core::Command>&, ByteView entry, const core::Applied&)>
       on_applied;
-  wire::Heartbeat clients;  // The leases that every heartbeat renews.
+  // What every heartbeat says: the leases that it renews, and that flash takes no time.
+  wire::Heartbeat clients{.flash_speed = FlashSpeed{1024 * kGiB, 1024 * kGiB}};
   std::set<NodeId> silent;
+  std::set<NodeId> slow_to_spill;  // They copy nothing to flash.
 
   static constexpr Incarnation kOrigin{1};
 

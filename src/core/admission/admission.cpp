@@ -11,14 +11,18 @@
 namespace sluice::core {
 namespace {
 
+// Repair, and a step that is read next, may take the room of any buffer that is on flash.
+enum class Need : std::uint8_t { kBacklog, kVital };
+
 // Takes the buffer that will be read last out of memory, on the nodes that have it on flash.
-bool EvictOne(State& state) {
+bool EvictOne(State& state, Need need) {
   Buffer* victim = nullptr;
   std::pair<bool, bool> best;
   for (auto& [generation, buffer] : state.buffers) {
     const auto shares = std::views::values(buffer.shares);
-    if (buffer.spill_order == 0 || !buffer.MayLeaveMemory() ||
-        std::ranges::none_of(shares, &Share::evictable)) {
+    const bool offered =
+        need == Need::kVital ? buffer.spill_order != 0 : buffer.OfferedForEviction();
+    if (!offered || !buffer.MayLeaveMemory() || std::ranges::none_of(shares, &Share::evictable)) {
       continue;
     }
     // Stripes need room on nearly every node, so half a buffer is of little use. An incomplete
@@ -31,6 +35,7 @@ bool EvictOne(State& state) {
   for (const auto& [node, share] : victim->shares) {
     state.SetShare(*victim, node, {share.bytes, share.spilled, share.spilled});
   }
+  victim->stays_in_memory = false;
   state.changes->evicted.insert(victim->generation);
   return true;
 }
@@ -114,7 +119,7 @@ class Round {
   bool AdmitDue(Buffer& buffer) {
     const std::int64_t need = ReservationFor(state_, buffer);
     while (FreeRoom(state_).all < need) {
-      if (!Evict() && !RevokeFor(buffer)) return false;
+      if (!Evict(Need::kVital) && !RevokeFor(buffer)) return false;
     }
     // Newer steps that were only declared must not fill the room of one that may come before.
     const Stream& own = state_.streams.at(buffer.stream);
@@ -133,7 +138,7 @@ class Round {
     const std::int64_t need = ReservationFor(state_, buffer);
     for (Room room = FreeRoom(state_); room.safe < need || room.all < need + Headroom(buffer);
          room = FreeRoom(state_)) {
-      if (!Evict()) return false;
+      if (!Evict(Need::kBacklog)) return false;
     }
     SetReservation(state_, buffer, need);
     claims_.reset();
@@ -141,8 +146,9 @@ class Round {
   }
 
  private:
-  bool Evict() {
-    may_evict_ = may_evict_ && EvictOne(state_);
+  // Vital needs come first in a round, and a search that fails for one would fail for a backlog.
+  bool Evict(Need need) {
+    may_evict_ = may_evict_ && EvictOne(state_, need);
     if (may_evict_) claims_.reset();
     return may_evict_;
   }
@@ -190,7 +196,7 @@ std::vector<Buffer*> NextInLine(State& state) {
 
 void Admit(State& state) {
   RelieveShortages(state);
-  while (RepairIsCramped(state) && EvictOne(state)) {
+  while (RepairIsCramped(state) && EvictOne(state, Need::kVital)) {
   }
   for (bool admitted = true; admitted;) {
     admitted = false;

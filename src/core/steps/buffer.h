@@ -82,6 +82,7 @@ struct Buffer {
   bool expired = false;
   std::uint64_t progress = 0;     // Counts the events that restart the fill timeout.
   std::uint64_t spill_order = 0;  // Nodes copy buffers to flash in this order. 0: not at all.
+  bool stays_in_memory = false;   // Though it is copied: see CopyAhead.
 
   std::vector<Put> puts;
   Placements placements;  // None once it is freed.
@@ -114,6 +115,8 @@ struct Buffer {
   [[nodiscard]] BufferState state() const;
   // The eviction rule: a buffer that is being filled or read never leaves memory.
   [[nodiscard]] bool MayLeaveMemory() const;
+  // To make room for a backlog, once it is on flash.
+  [[nodiscard]] bool OfferedForEviction() const { return spill_order != 0 && !stays_in_memory; }
   // An index into `puts`.
   [[nodiscard]] std::optional<std::uint32_t> PutAt(Tiling::Slot slot) const;
   [[nodiscard]] Share ShareOf(NodeId node) const;

@@ -34,7 +34,14 @@ void Apply(State& state, Buffer& buffer, const EndPins& end) {
 }
 
 void Apply(State& state, Buffer& buffer, const StartSpill& /*start*/) {
+  Apply(state, buffer, CopyAhead{});
+  buffer.stays_in_memory = false;
+  state.changes->room = true;
+}
+
+void Apply(State& state, Buffer& buffer, const CopyAhead& /*copy*/) {
   if (buffer.spill_order != 0) return;
+  buffer.stays_in_memory = true;
   buffer.spill_order = ++state.last_spill_order;
   state.changes->buffers.insert(buffer.generation);
 }

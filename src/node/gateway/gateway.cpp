@@ -12,6 +12,8 @@ namespace {
 
 // A cancelled request's place in the list of sleepers lasts no longer than this.
 constexpr Duration kLongestSleep = 1s;
+// Time enough for the leader to hear that a put is about to time out, and to make room for it.
+constexpr Duration kLastChance = 3s;
 
 // A pin taken for a client, which ends unless the client is told of it.
 class TentativePin {
@@ -123,7 +125,10 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
                               : !declaration && asked_ledger && found.error().code == Code::kNotYet;
     if (waits) {
       if (self_.loop.Now() >= deadline) co_return agreed ? NoRoom(state_, **found) : found.error();
-      auto changed = Changed(begin.stream, deadline);
+      const Instant last_chance = deadline - kLastChance;
+      const bool impatient = self_.loop.Now() >= last_chance;
+      if (agreed && impatient) impatient_.insert((*found)->generation);
+      auto changed = Changed(begin.stream, impatient ? deadline : last_chance);
       co_await changed;
       continue;
     }
@@ -237,6 +242,11 @@ void Gateway::Tick() {
     if (std::ranges::any_of(sleepers, due)) streams.push_back(stream);
   }
   for (const std::string& stream : streams) Wake(stream);
+}
+
+std::vector<Generation> Gateway::TakeImpatient() {
+  const std::set<Generation> taken = std::exchange(impatient_, {});
+  return {taken.begin(), taken.end()};
 }
 
 io::Signal<core::Outcome> Gateway::Submit(core::Command command) {

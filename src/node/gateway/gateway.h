@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "io/coroutine.h"
@@ -28,6 +29,8 @@ class Gateway {
   void WakeAll();
   // Wakes the requests whose deadlines have passed.
   void Tick();
+  // As in wire::Heartbeat.
+  [[nodiscard]] std::vector<Generation> TakeImpatient();
 
  private:
   struct Sleeper {
@@ -52,6 +55,7 @@ class Gateway {
   Courier courier_;
   std::map<std::string, std::vector<Sleeper>> sleepers_;
   std::map<DeclareKey, std::vector<Proposer::Done>> declaring_;
+  std::set<Generation> impatient_;
 };
 
 }  // namespace sluice::node

@@ -7,12 +7,15 @@
 
 #include "core/admission/admission.h"
 #include "core/admission/room.h"
+#include "protocol/declaration.h"
 
 namespace sluice::node {
 namespace {
 
 // Readers that free a step this often make room faster than flash would.
 constexpr Duration kLagAfter = 500ms;
+// A node that is this far behind the others with a copy may have failed flash.
+constexpr Duration kSlowerNodePatience = 5s;
 // While nobody waits, small buffers gather until each node has about this much to write.
 constexpr std::int64_t kWorthwhileBytes = kMiB;
 
@@ -21,6 +24,8 @@ struct Pressure {
   bool has_flash = false;
   bool someone_waits = false;  // For room, not for a queue limit.
   bool relief_coming = false;  // Some buffer in memory is on its way to flash.
+  bool rest_coming = false;    // Or what is left of one, on the nodes that were slower.
+  std::uint64_t spilled_bytes = 0;
 };
 
 Pressure PressureOf(const core::State& state) {
@@ -35,9 +40,12 @@ Pressure PressureOf(const core::State& state) {
     if (!buffer.reservation && !core::OverQueueLimit(state, buffer)) pressure.someone_waits = true;
     if (buffer.spill_order == 0) continue;
     pressure.flash_free -= static_cast<std::int64_t>(buffer.stored_bytes);
+    const auto shares = std::views::values(buffer.shares);
+    for (const core::Share& share : shares) pressure.spilled_bytes += share.spilled;
+    if (!buffer.MayLeaveMemory()) continue;
     const auto resident = [](const core::Share& share) { return share.resident() > 0; };
-    pressure.relief_coming |=
-        buffer.MayLeaveMemory() && std::ranges::all_of(std::views::values(buffer.shares), resident);
+    pressure.relief_coming |= std::ranges::all_of(shares, resident);
+    pressure.rest_coming |= std::ranges::any_of(shares, resident);
   }
   return pressure;
 }
@@ -48,65 +56,186 @@ bool CatchingUp(const core::State& state, const core::Stream& stream) {
   return oldest.state() == BufferState::kReading && oldest.evicted();
 }
 
-}  // namespace
-
-std::vector<Generation> SpillPolicy::Choose(const core::State& state, Duration now) {
-  std::vector<const core::Stream*> lagging;
-  for (const auto& [name, stream] : state.streams) {
-    if (ReadersLag(state, name, stream, now)) lagging.push_back(&stream);
+// A pause in reading ends by itself. But readers that have never come, or that wait for a step to
+// be finished, may do nothing until the producers get further.
+bool ReadersMayNeedMore(const core::State& state, const core::Stream& stream) {
+  const core::Buffer& oldest = state.buffers.at(stream.live.begin()->second);
+  if (!oldest.complete()) return true;
+  const std::vector<ConsumerGroup>& groups = oldest.declaration().consumers;
+  std::vector<bool> seen;
+  for (const core::GroupProgress& group : oldest.groups) {
+    seen.push_back(stream.freed_steps > 0 || group.released.count > 0);
   }
-  if (lagging.empty()) return {};
-  Pressure pressure = PressureOf(state);
-  const std::int64_t total = core::TotalRoom(state);
-  if (!pressure.someone_waits && core::FreeRoom(state).safe > total / 2) return {};
+  const auto see = [&](const core::Consumer& consumer) {
+    if (const auto group = core::FindGroup(oldest.declaration(), consumer.group))
+      seen[*group] = true;
+  };
+  for (const auto& holder : std::views::keys(oldest.pins)) see(holder.first);
+  std::ranges::for_each(std::views::keys(oldest.unpinned_at), see);
+  if (std::ranges::count(seen, false) > 0) return true;
 
-  std::vector<Generation> chosen;
-  std::int64_t chosen_bytes = 0;
-  for (const core::Stream* stream : lagging) {
-    if (!pressure.someone_waits && CatchingUp(state, *stream)) continue;
-    // The newest first, since it will be read last. LRU would pick the very next to be read.
-    for (const auto& [step, generation] : std::views::reverse(stream->live)) {
-      const core::Buffer& buffer = state.buffers.at(generation);
-      const auto bytes = static_cast<std::int64_t>(buffer.stored_bytes);
-      if (buffer.spill_order != 0 || !buffer.MayLeaveMemory() || bytes == 0) continue;
-      if (bytes > pressure.flash_free) {
-        if (pressure.has_flash && pressure.someone_waits && !pressure.relief_coming &&
-            warnings_.Due(Instant(now), kWarningPeriod)) {
-          spdlog::warn("flash has no room for {}, so puts wait: release steps, or raise --flash",
-                       buffer.Name());
-        }
-        continue;
-      }
-      const std::int64_t limit = buffer.declaration().queue_limit;
-      const bool queue_fits = limit > 0 && core::ReservationFor(state, buffer) <= total / limit;
-      const bool read_next = buffer.complete() && step == stream->live.begin()->first;
-      if (pressure.someone_waits ? read_next && pressure.relief_coming : read_next || queue_fits) {
-        continue;
-      }
-      chosen.push_back(generation);
-      chosen_bytes += bytes;
-      pressure.flash_free -= bytes;
-      pressure.relief_coming = true;
-    }
-  }
-  const std::int64_t worthwhile = std::min(kWorthwhileBytes * std::ssize(state.nodes), total / 16);
-  if (!pressure.someone_waits && chosen_bytes < worthwhile) return {};
-  return chosen;
+  if (stream.unfinished.empty()) return false;
+  const core::Buffer& next = state.buffers.at(stream.live.at(*stream.unfinished.begin()));
+  return !next.reservation &&
+         std::ranges::any_of(std::views::keys(next.pins), [&](const auto& holder) {
+           const auto group = core::FindGroup(oldest.declaration(), holder.first.group);
+           return group && holder.first.rank < groups[*group].ranks &&
+                  !oldest.groups[*group].released.Has(holder.first.rank);
+         });
 }
 
-bool SpillPolicy::ReadersLag(const core::State& state, const std::string& name,
-                             const core::Stream& stream, Duration now) {
-  const auto finished = [&](Generation generation) {
-    const core::Buffer& buffer = state.buffers.at(generation);
+Duration TimeFor(std::uint64_t bytes, std::uint64_t bytes_per_s) {
+  const std::chrono::duration<double> time(
+      static_cast<double>(bytes) / static_cast<double>(std::max<std::uint64_t>(bytes_per_s, 1)));
+  return std::chrono::ceil<Duration>(std::min<std::chrono::duration<double>>(time, 24h));
+}
+
+// How much later the readers would get through the buffer if it were evicted.
+Duration DelayOf(const core::Buffer& buffer, const FlashSpeed& speed, bool catching_up) {
+  return TimeFor(buffer.written_bytes, speed.read_bytes_per_s) +
+         TimeFor(catching_up ? buffer.stored_bytes : 0, speed.write_bytes_per_s);
+}
+
+std::int64_t WorthwhileBytes(const core::State& state, std::int64_t total_room) {
+  return std::min(kWorthwhileBytes * std::ssize(state.nodes), total_room / 16);
+}
+
+}  // namespace
+
+void SpillPolicy::Hear(const wire::Heartbeat& heartbeat) {
+  if (heartbeat.flash_speed) speeds_[heartbeat.node] = *heartbeat.flash_speed;
+  impatient_.insert(heartbeat.impatient.begin(), heartbeat.impatient.end());
+}
+
+std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
+  const bool put_would_fail =
+      std::ranges::any_of(std::exchange(impatient_, {}), [this](Generation generation) {
+        const core::Buffer* buffer = state_.FindBuffer(generation);
+        return buffer != nullptr && !buffer->reservation && !core::OverQueueLimit(state_, *buffer);
+      });
+  const std::int64_t total_room = core::TotalRoom(state_);
+  std::vector<Lagging> lagging = WatchStreams(total_room, now);
+  if (lagging.empty() || !FindCandidates(lagging, total_room, now)) return {};
+
+  const std::optional<FlashSpeed> speed = Speed();
+  const bool for_repair = core::RepairIsCramped(state_);
+  std::vector<core::BufferCommand> commands;
+  for (const auto& [stream, watch, candidates] : lagging) {
+    watch->at_any_cost = watch->at_any_cost || put_would_fail;
+    if (candidates.empty()) continue;
+    const bool needed = for_repair || watch->at_any_cost || ReadersMayNeedMore(state_, *stream);
+    const bool catching_up = CatchingUp(state_, *stream);
+    // A little is copied even so. That times the devices, and is ready should the need arise.
+    std::int64_t to_copy_ahead = WorthwhileBytes(state_, total_room);
+    for (const core::Buffer* buffer : candidates) {
+      if (needed || (speed && watch->account.Pay(DelayOf(*buffer, *speed, catching_up)))) {
+        commands.push_back({buffer->generation, core::StartSpill{}});
+        continue;
+      }
+      if (!buffer->stays_in_memory) commands.push_back({buffer->generation, core::CopyAhead{}});
+      to_copy_ahead -= static_cast<std::int64_t>(buffer->stored_bytes);
+      if (to_copy_ahead <= 0) break;
+    }
+  }
+  return commands;
+}
+
+std::vector<SpillPolicy::Lagging> SpillPolicy::WatchStreams(std::int64_t total_room, Duration now) {
+  const auto finished = [this](Generation generation) {
+    const core::Buffer& buffer = state_.buffers.at(generation);
     return buffer.complete() || buffer.expired;
   };
-  if (std::ranges::none_of(std::views::values(stream.live), finished)) {
-    streams_.erase(name);
-    return false;
+  std::vector<Lagging> lagging;
+  std::map<std::string, Watch> earlier = std::exchange(streams_, {});
+  for (const auto& [name, stream] : state_.streams) {
+    if (stream.live.empty() && (stream.closed || stream.attached_writers == 0)) continue;
+    auto known = earlier.extract(name);
+    Watch& watch = (known ? streams_.insert(streams_.end(), std::move(known))
+                          : streams_.try_emplace(streams_.end(), name))
+                       ->second;
+    const auto step_bytes = static_cast<std::int64_t>(
+        std::clamp<std::uint64_t>(stream.expected_bytes, kMiB, std::uint64_t{1} << 60U));
+    watch.account.Note(
+        {.finished_steps = stream.freed_steps + stream.live.size() - stream.unfinished.size(),
+         .held = !stream.unfinished.empty() &&
+                 !state_.buffers.at(stream.live.at(*stream.unfinished.begin())).reservation,
+         .steps_in_memory = total_room / step_bytes},
+        now);
+
+    const bool freed = std::exchange(watch.freed_steps, stream.freed_steps) != stream.freed_steps;
+    const bool readable = std::ranges::any_of(std::views::values(stream.live), finished);
+    if (freed || !readable) {
+      watch.freeing_due_since.reset();
+      watch.at_any_cost = false;
+    }
+    if (readable && !watch.freeing_due_since) watch.freeing_due_since = now;
+    if (readable && now - *watch.freeing_due_since >= kLagAfter)
+      lagging.push_back({&stream, &watch});
   }
-  Draining& draining = streams_.try_emplace(name, Draining{stream.freed_steps, now}).first->second;
-  if (draining.freed_steps != stream.freed_steps) draining = {stream.freed_steps, now};
-  return now - draining.since >= kLagAfter;
+  return lagging;
+}
+
+bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t total_room,
+                                 Duration now) {
+  Pressure pressure = PressureOf(state_);
+  if (!pressure.someone_waits && core::FreeRoom(state_).safe > total_room / 2) return false;
+  if (std::exchange(spilled_bytes_, pressure.spilled_bytes) != pressure.spilled_bytes) {
+    spilled_at_ = now;
+  }
+  pressure.relief_coming |= pressure.rest_coming && now - spilled_at_ < kSlowerNodePatience;
+
+  std::int64_t found_bytes = 0;
+  for (auto& [stream, watch, candidates] : lagging) {
+    if (!pressure.someone_waits && CatchingUp(state_, *stream)) continue;
+    // The newest first, since it will be read last. LRU would pick the very next to be read.
+    for (const auto& [step, generation] : std::views::reverse(stream->live)) {
+      const core::Buffer& buffer = state_.buffers.at(generation);
+      const auto bytes = static_cast<std::int64_t>(buffer.stored_bytes);
+      if (buffer.OfferedForEviction() || !buffer.MayLeaveMemory() || bytes == 0) continue;
+      if (!buffer.stays_in_memory) {
+        if (bytes > pressure.flash_free) {
+          if (pressure.has_flash && pressure.someone_waits && !pressure.relief_coming &&
+              warnings_.Due(Instant(now), kWarningPeriod)) {
+            spdlog::warn("flash has no room for {}, so puts wait: release steps, or raise --flash",
+                         buffer.Name());
+          }
+          continue;
+        }
+        const std::int64_t limit = buffer.declaration().queue_limit;
+        const bool queue_fits =
+            limit > 0 && core::ReservationFor(state_, buffer) <= total_room / limit;
+        const bool read_next = buffer.complete() && step == stream->live.begin()->first;
+        if (pressure.someone_waits ? read_next && pressure.relief_coming
+                                   : read_next || queue_fits) {
+          continue;
+        }
+        pressure.flash_free -= bytes;
+        pressure.relief_coming = true;
+      }
+      candidates.push_back(&buffer);
+      found_bytes += bytes;
+    }
+    std::ranges::stable_partition(candidates, &core::Buffer::stays_in_memory);
+  }
+  return pressure.someone_waits || found_bytes >= WorthwhileBytes(state_, total_room);
+}
+
+std::optional<FlashSpeed> SpillPolicy::Speed() const {
+  FlashSpeed sum;
+  std::uint64_t timed = 0;
+  std::uint64_t devices = 0;
+  for (const core::Node& node : state_.nodes) {
+    if (!TakesPuts(node.state()) || node.info.flash_bytes == 0) continue;
+    ++devices;
+    const auto speed = speeds_.find(node.info.id);
+    if (speed == speeds_.end()) continue;
+    ++timed;
+    sum.read_bytes_per_s += speed->second.read_bytes_per_s;
+    sum.write_bytes_per_s += speed->second.write_bytes_per_s;
+  }
+  if (timed == 0) return std::nullopt;
+  return FlashSpeed{sum.read_bytes_per_s / timed * devices,
+                    sum.write_bytes_per_s / timed * devices};
 }
 
 }  // namespace sluice::node

@@ -1,31 +1,53 @@
-// When buffers start being copied to flash: as soon as readers lag, and long before memory is
-// full, so that eviction later costs no write.
+// When buffers are copied to flash, and which of them may then leave memory. Copying starts as soon
+// as readers lag, long before memory is full, so that eviction later costs no write.
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "core/state.h"
+#include "node/leader/eviction_account.h"
 #include "node/pacing.h"
+#include "wire/health_messages.h"
 
 namespace sluice::node {
 
 class SpillPolicy {
  public:
-  // The buffers to start on now, in order. Call it regularly: it times the readers.
-  std::vector<Generation> Choose(const core::State& state, Duration now);
+  explicit SpillPolicy(const core::State& state) : state_(state) {}
+
+  void Hear(const wire::Heartbeat& heartbeat);
+  // In the order in which to copy. Call it regularly: it times the readers and the producers.
+  [[nodiscard]] std::vector<core::BufferCommand> Review(Duration now);
 
  private:
-  struct Draining {
+  struct Watch {
     std::uint64_t freed_steps = 0;
-    Duration since{};
+    std::optional<Duration> freeing_due_since;  // When a step was last freed, or became ready.
+    bool at_any_cost = false;                   // Until the next step is freed.
+    EvictionAccount account;
+  };
+  struct Lagging {
+    const core::Stream* stream = nullptr;
+    Watch* watch = nullptr;
+    std::vector<const core::Buffer*> candidates{};
   };
 
-  bool ReadersLag(const core::State& state, const std::string& name, const core::Stream& stream,
-                  Duration now);
+  [[nodiscard]] std::vector<Lagging> WatchStreams(std::int64_t total_room, Duration now);
+  // False if too little is at stake to start now.
+  [[nodiscard]] bool FindCandidates(std::vector<Lagging>& lagging, std::int64_t total_room,
+                                    Duration now);
+  // Of all the devices together. Nothing until one has been timed.
+  [[nodiscard]] std::optional<FlashSpeed> Speed() const;
 
-  std::map<std::string, Draining> streams_;
+  const core::State& state_;
+  std::map<std::string, Watch> streams_;
+  std::map<NodeId, FlashSpeed> speeds_;
+  std::set<Generation> impatient_;  // Since the last review.
+  std::uint64_t spilled_bytes_ = 0;
+  Duration spilled_at_{};  // When that last changed.
   Pace warnings_;
 };
 

@@ -36,6 +36,7 @@ void Warden::Hear(const wire::Heartbeat& heartbeat) {
   for (const Generation generation : heartbeat.receiving) {
     if (const auto fill = fills_.find(generation); fill != fills_.end()) fill->second.since = now_;
   }
+  spill_policy_.Hear(heartbeat);
 }
 
 void Warden::Advance(Duration elapsed) { now_ += std::min(elapsed, kLongestStep); }
@@ -44,8 +45,8 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   Commands commands;
   ReviewNodes(voters, commands);
   ReviewFills(commands);
-  for (const Generation generation : spill_policy_.Choose(state_, now_)) {
-    commands.emplace_back(core::BufferCommand{generation, core::StartSpill{}});
+  for (core::BufferCommand& spill : spill_policy_.Review(now_)) {
+    commands.emplace_back(std::move(spill));
   }
   if (now_ < next_lease_review_) return commands;
   ReviewWriters(commands);

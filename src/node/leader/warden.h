@@ -16,7 +16,7 @@ namespace sluice::node {
 
 class Warden {
  public:
-  explicit Warden(const core::State& state) : state_(state) {}
+  explicit Warden(const core::State& state) : state_(state), spill_policy_(state) {}
 
   void Hear(const wire::Heartbeat& heartbeat);
   // Time in which the leader itself did not run is not held against anyone.

@@ -26,6 +26,7 @@ class FlashTier {
   // There may be something new to spill or remove.
   void Wake();
   void AddUsage(NodeUsage& usage) const { files_.AddUsage(usage); }
+  [[nodiscard]] std::optional<FlashSpeed> speed() const { return files_.speed(); }
   // As in StoreNews.
   [[nodiscard]] bool Suspect() const { return scrubber_.Suspect(); }
   [[nodiscard]] std::optional<Error> TakeError() { return files_.TakeError(); }

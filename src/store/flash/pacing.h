@@ -1,7 +1,9 @@
-// When flash may next be used: after its rate allows, after a read, and after a failure.
+// How fast flash is, and when it may next be used: after its rate allows, after a read, and after a
+// failure.
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 
 #include "base/basics.h"
@@ -28,6 +30,33 @@ class Pacer {
 
   std::uint64_t bytes_per_s_;
   Instant ready_at_ = Instant::min();
+};
+
+// The rate of the last few transfers, if it is under `limit`. A limit of 0 is none.
+class Speedometer {
+ public:
+  explicit Speedometer(std::uint64_t limit) : limit_(limit == 0 ? kBeyondAnyDevice : limit) {}
+
+  // From any thread. 0 until a transfer has been timed.
+  [[nodiscard]] std::uint64_t bytes_per_s() const { return bytes_per_s_; }
+
+  void Note(std::uint64_t bytes, Duration took) {
+    const double kept = kRememberedBytes / (kRememberedBytes + static_cast<double>(bytes));
+    bytes_ = kept * bytes_ + static_cast<double>(bytes);
+    seconds_ =
+        kept * seconds_ + std::chrono::duration<double>(std::max<Duration>(took, 1ns)).count();
+    bytes_per_s_ =
+        static_cast<std::uint64_t>(std::clamp(bytes_ / seconds_, 1.0, static_cast<double>(limit_)));
+  }
+
+ private:
+  static constexpr double kRememberedBytes = 32 * kMiB;
+  static constexpr std::uint64_t kBeyondAnyDevice = 1024 * kGiB;
+
+  std::uint64_t limit_;
+  double bytes_ = 0;
+  double seconds_ = 0;
+  std::atomic<std::uint64_t> bytes_per_s_ = 0;
 };
 
 // Reads from a cache empty the queue at once, though their readers are about to ask for more. A

@@ -18,10 +18,13 @@ std::uint64_t UsableBytes(std::uint64_t bytes) {
 }  // namespace
 
 SegmentFiles::SegmentFiles(const StoreOptions& options, FragmentIndex& index)
-    : directory_(*options.flash),
+    : loop_(*options.flash_loop),
+      directory_(*options.flash),
       index_(index),
       owner_(options.owner),
-      capacity_(options.flash_bytes) {}
+      capacity_(options.flash_bytes),
+      reading_(options.flash_bytes_per_s),
+      writing_(options.flash_bytes_per_s) {}
 
 Status SegmentFiles::Recover() {
   const Result<bool> progressed = List() && !unread_.empty() ? LoadNext() : Result<bool>(listed_);
@@ -70,7 +73,7 @@ bool SegmentFiles::List() {
 Result<bool> SegmentFiles::Load(const SegmentName& name) {
   const File& file = files_.at(name.number);
   ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
-  const Status read = contents.empty() ? Status() : directory_.Read(file.name, 0, contents);
+  const Status read = contents.empty() ? Status() : ReadFile(file.name, 0, contents);
   if (!Succeeded(read)) {
     if (read.error().code != Code::kDataLost) return false;
     contents = {};
@@ -110,8 +113,9 @@ bool SegmentFiles::Write(SegmentBuilder& segment) {
   transferred_ += file.bytes;
 
   // The read-back is part of the write: it is neither paced nor counted as a read.
+  const Instant started = loop_.Now();
   Status written = directory_.Write(file.name, contents);
-  if (written) written = directory_.Read(file.name, 0, buffer_.bytes().first(file.bytes));
+  if (written) written = ReadFile(file.name, 0, buffer_.bytes().first(file.bytes));
   if (written && ChecksumOf(contents) != expected) {
     written = Fail(Code::kSystem, "{} does not read back as it was written", file.name);
   }
@@ -119,6 +123,7 @@ bool SegmentFiles::Write(SegmentBuilder& segment) {
     garbage_.push_back(std::move(file));
     return false;
   }
+  writing_.Note(file.bytes, loop_.Now() - started);
   spilled_ += stored_bytes;
   files_.emplace(name.number, std::move(file));
   index_.AddSegment(name.number, segment.records(), FragmentIndex::Origin::kSpilled);
@@ -229,7 +234,7 @@ Status SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::
   }
   for (const Extent run : missing) {
     const ByteSpan into = pages(run.first, run.count);
-    const Status read = directory_.Read(files_.at(segment).name, run.first * kPageBytes, into);
+    const Status read = ReadFile(files_.at(segment).name, run.first * kPageBytes, into);
     if (!read) return read;
     transferred_ += into.size();
     for (std::uint32_t page = run.first; page < run.end(); ++page) {
@@ -237,6 +242,13 @@ Status SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::
     }
   }
   return {};
+}
+
+Status SegmentFiles::ReadFile(const std::string& name, std::uint64_t offset, ByteSpan into) {
+  const Instant started = loop_.Now();
+  return directory_.Read(name, offset, into).map([&] {
+    reading_.Note(into.size(), loop_.Now() - started);
+  });
 }
 
 bool SegmentFiles::HasGarbage() {
@@ -264,6 +276,11 @@ void SegmentFiles::AddUsage(NodeUsage& usage) const {
   usage.spilled_bytes = spilled_;
   usage.flash_read_bytes = read_;
   usage.flash_errors = errors_;
+}
+
+std::optional<FlashSpeed> SegmentFiles::speed() const {
+  if (writing_.bytes_per_s() == 0) return std::nullopt;
+  return FlashSpeed{reading_.bytes_per_s(), writing_.bytes_per_s()};
 }
 
 std::optional<Error> SegmentFiles::TakeError() {

@@ -6,13 +6,14 @@
 #include <map>
 #include <mutex>
 
+#include "store/flash/pacing.h"
 #include "store/flash/page_cache.h"
 #include "store/fragment_index.h"
 #include "store/read_plan.h"
 
 namespace sluice::store {
 
-// Every call but the last three may block, and is made by one thread at a time. They share one
+// Every call but the last four may block, and is made by one thread at a time. They share one
 // buffer, so each call ends the life of the last one's view or builder.
 class SegmentFiles {
  public:
@@ -50,6 +51,7 @@ class SegmentFiles {
   [[nodiscard]] std::uint64_t TakeTransferredBytes() { return std::exchange(transferred_, 0); }
 
   void AddUsage(NodeUsage& usage) const;
+  [[nodiscard]] std::optional<FlashSpeed> speed() const;
   // How many have been discarded or have turned unreadable.
   [[nodiscard]] std::uint64_t bad_copies() const { return bad_copies_; }
   [[nodiscard]] std::optional<Error> TakeError();
@@ -70,6 +72,7 @@ class SegmentFiles {
   [[nodiscard]] ByteSpan BodyOf(const Copies& copies) const;
   [[nodiscard]] Status ReadRecord(const Copies& copies, BlockRange range);
   [[nodiscard]] Status ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);
+  [[nodiscard]] Status ReadFile(const std::string& name, std::uint64_t offset, ByteSpan into);
   void NoteError(const Error& error);
   template <class T>
   [[nodiscard]] bool Succeeded(const Result<T>& result) {
@@ -77,12 +80,16 @@ class SegmentFiles {
     return result.has_value();
   }
 
+  io::Loop& loop_;
   io::Directory& directory_;
   FragmentIndex& index_;
   const std::uint64_t owner_;
   const std::uint64_t capacity_;
   AlignedBuffer buffer_{kMaxSegmentBytes};
   PageCache cache_{kCacheBytes};
+
+  Speedometer reading_;
+  Speedometer writing_;
 
   bool listed_ = false;
   SegmentNumber last_number_ = 0;

@@ -19,6 +19,7 @@ Plan WithBacklog() {
   plan.arena_bytes = 256 * kKiB;
   plan.flash_bytes = 16 * kMiB;
   plan.flash_bytes_per_s = 64 * kKiB;
+  plan.call_timeout = 3s;  // Only puts that cannot wait are worth flash this slow.
   return plan;
 }
 

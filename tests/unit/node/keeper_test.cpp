@@ -34,6 +34,7 @@ class ListedStore final : public store::Store {
   std::vector<Generation> Generations() const override { return {}; }
   bool Scanning(Generation /*generation*/) const override { return false; }
   NodeUsage Usage() const override { return {}; }
+  std::optional<FlashSpeed> flash_speed() const override { return {}; }
   void Drop(Generation /*generation*/) override { held.clear(); }
   void SetSpillOrder(std::vector<Generation> /*generations*/) override {}
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}

@@ -1,0 +1,150 @@
+// Which steps the leader lets go to flash, by what that saves the producers.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "scenarios/rig.h"
+
+namespace sluice::node {
+namespace {
+
+constexpr std::uint64_t kStepBytes = 8 * kMiB;
+constexpr Duration kStepTime = 1s;
+constexpr NodeId kNodes = 5;
+
+// Memory holds five steps. The model makes one a second, when it has room.
+class Lag : public testing::Test {
+ protected:
+  void TakeForAStep(Duration time) {
+    const std::uint64_t rate = kStepBytes / kNodes * 1000 / (time / 1ms);
+    rig_.clients.flash_speed = {rate, rate};
+  }
+
+  // Returns for how long the model was held.
+  Duration RunModel(Duration time, bool read = false) {
+    constexpr Duration kLook = 100ms;
+    Duration held{};
+    for (; time > Duration::zero(); time -= kLook) {
+      rig_.Advance(kLook);
+      computed_ += kLook;
+      if (computed_ < kStepTime) continue;
+      rig_.Apply("sst", test::DeclareOf(next_, test::StepOf(kStepBytes)));
+      if (!rig_.Find("sst", next_)->reservation) {
+        held += kLook;
+        continue;
+      }
+      EXPECT_FALSE(rig_.Apply("sst", rig_.Store("sst", {next_, 0, 0, kStepBytes})).error);
+      if (read) Release(next_);
+      ++next_;
+      computed_ = {};
+    }
+    return held;
+  }
+  void ReadTheFirstSteps() { ASSERT_EQ(RunModel(4s, true), 0s); }
+
+  void Open(Step step) {
+    rig_.clients.sessions = {SessionId{1}};
+    ASSERT_FALSE(
+        rig_.Apply("sst", core::Pin{step, {"analysis", 0}, Token{1}, 0, SessionId{1}}).error);
+  }
+  void Release(Step step) {
+    ASSERT_FALSE(rig_.Apply("sst", core::Release{.step = step,
+                                                 .consumer = {"analysis", 0},
+                                                 .as_of = rig_.state().index})
+                     .error);
+  }
+  [[nodiscard]] Step Oldest() const { return rig_.StreamOf("sst").live.begin()->first; }
+  [[nodiscard]] std::int64_t Evicted() const {
+    return std::ranges::count_if(std::views::values(rig_.state().buffers), &core::Buffer::evicted);
+  }
+
+  test::Rig rig_{{.nodes = kNodes, .memory_bytes = 20 * kMiB, .flash_bytes = kGiB}};
+  Step next_ = 0;
+  Duration computed_{};
+};
+
+TEST_F(Lag, HoldsNobodyIfFlashIsQuickerThanTheModel) {
+  TakeForAStep(900ms);
+  ReadTheFirstSteps();
+  EXPECT_EQ(RunModel(30s), 0s);
+  EXPECT_GT(Evicted(), 20);
+}
+
+TEST_F(Lag, RunsUpNoDebtOverATenthOfItsLength) {
+  constexpr Duration kReadBack = 10s;
+  TakeForAStep(kReadBack);
+  ReadTheFirstSteps();
+  Duration lag{};
+  while (lag < 400s) {
+    RunModel(10s);
+    lag += 10s;
+    ASSERT_LE((kReadBack - kStepTime) * Evicted(), lag / 10);
+  }
+  EXPECT_GT(Evicted(), 1) << "readers that wait for the model must get it in the end";
+}
+
+TEST_F(Lag, CopiesOneStepAheadAndEvictsItForAPutThatWouldTimeOut) {
+  TakeForAStep(100s);
+  ReadTheFirstSteps();
+  ASSERT_GT(RunModel(20s), 10s);
+  ASSERT_EQ(Evicted(), 0);
+  EXPECT_EQ(std::ranges::count_if(std::views::values(rig_.state().buffers),
+                                  [](const auto& buffer) { return buffer.spill_order != 0; }),
+            1);
+
+  rig_.clients.impatient = {rig_.Find("sst", next_)->generation};
+  RunModel(200ms);
+  rig_.clients.impatient.clear();
+  EXPECT_EQ(RunModel(10s), 0s) << "the rest of the lag goes to flash too";
+
+  Release(Oldest());
+  EXPECT_GT(RunModel(20s), 10s) << "and the next lag is weighed afresh";
+}
+
+TEST_F(Lag, IsNotWeighedBeforeAnyReaderHasCome) {
+  TakeForAStep(100s);
+  EXPECT_EQ(RunModel(20s), 0s);
+}
+
+TEST_F(Lag, IsNotWeighedIfTheReaderWaitsForTheStepThatHasNoRoom) {
+  TakeForAStep(100s);
+  ReadTheFirstSteps();
+  ASSERT_GT(RunModel(20s), 10s);
+  Open(next_);
+  EXPECT_LT(RunModel(1s), 300ms);
+}
+
+TEST_F(Lag, IsNotWeighedForTheFirstStepOfAnotherStream) {
+  TakeForAStep(100s);
+  ReadTheFirstSteps();
+  RunModel(20s);
+  rig_.Apply("other", test::DeclareOf(0, test::StepOf(5 * kStepBytes)));
+  ASSERT_FALSE(rig_.Find("other", 0)->reservation);
+  rig_.Advance(1s);
+  EXPECT_TRUE(rig_.Find("other", 0)->reservation);
+}
+
+// Writing one step and reading another take longer than the model, so the backlog would never end.
+TEST_F(Lag, LeavesTheDeviceToReadersThatCatchUp) {
+  TakeForAStep(900ms);
+  ReadTheFirstSteps();
+  RunModel(30s);
+  while (!rig_.Find("sst", Oldest())->evicted()) Release(Oldest());
+  Open(Oldest());
+  const std::int64_t before = Evicted();
+  EXPECT_GT(RunModel(20s), 0s);
+  EXPECT_LE(Evicted() - before, 10);
+}
+
+TEST_F(Lag, KeepsTheStepThatIsReadNextWhileOneNodeIsBehindWithItsCopies) {
+  TakeForAStep(100ms);
+  rig_.slow_to_spill = {1, 2};
+  RunModel(9s);
+  EXPECT_EQ(rig_.Find("sst", 0)->spill_order, 0);
+  RunModel(20s);
+  EXPECT_NE(rig_.Find("sst", 0)->spill_order, 0) << "that node's flash may have failed";
+}
+
+}  // namespace
+}  // namespace sluice::node
