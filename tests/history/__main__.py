@@ -1,7 +1,8 @@
-"""The command line: `local`, `record` and `check`."""
+"""The command line: `local` for one machine, and the other commands for several."""
 
 import argparse
 import re
+import shlex
 import shutil
 import sys
 import tempfile
@@ -13,14 +14,16 @@ from pathlib import Path
 from .changes import Changes
 from .check import report
 from .cluster import ClusterError, LocalCluster
-from .disasters import Disasters
+from .commands import Commands
+from .disasters import LOSSES, Disasters
 from .faults import Ailments, Losses, calm
+from .host import VERBS, Host
 from .machine import MachineLog
 from .nemesis import Fault, Nemesis
 from .record import Record
 from .workload import DOOMED_STREAMS, STREAMS, USUAL_STREAMS, Settings, Workload
 
-KINDS = ("losses", "ailments", "membership", "calm")
+KINDS = ("losses", "ailments", "membership", "commands", "calm")
 REST_SECONDS = (0, 0.3, 1, 1, 2, 6)
 CLUSTER_OPTIONS = {
     "nodes": "5",
@@ -45,8 +48,13 @@ def parse_size(text: str) -> int:
 
 
 def parse_arguments() -> argparse.Namespace:
-    load = argparse.ArgumentParser(add_help=False)
-    load.add_argument("--sluice", type=Path, default="build/bin/sluice")
+    program = argparse.ArgumentParser(add_help=False)
+    program.add_argument("--sluice", type=Path, default="build/bin/sluice")
+    outside = argparse.ArgumentParser(add_help=False)
+    outside.add_argument("--cluster", type=Path, required=True)
+    outside.add_argument("--out", type=Path, required=True, help="a folder for the record")
+
+    load = argparse.ArgumentParser(add_help=False, parents=[program])
     load.add_argument("--recorder", type=Path, default="build/bin/history_recorder")
     load.add_argument("--seed", type=int, default=1)
     load.add_argument("--seconds", type=float, default=25, help="how long the producers go on")
@@ -67,12 +75,26 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--sanitized", action="store_true", help="nodes may outgrow --memory")
     local.set_defaults(run=run_local)
 
-    record = commands.add_parser("record", parents=[load], help="load a running cluster")
-    record.add_argument("--cluster", type=Path, required=True)
-    record.add_argument("--out", type=Path, required=True, help="a folder for the record")
+    record = commands.add_parser("record", parents=[load, outside], help="load a running cluster")
     record.add_argument("--peers", type=parse_address, nargs="+", default=[], metavar="HOST:PORT")
     record.add_argument("--machine", type=int, default=0, help="this machine's place in --peers")
     record.set_defaults(run=run_record)
+
+    host = commands.add_parser("host", parents=[program, outside], help="run or fail one node")
+    host.add_argument("--id", type=int, required=True)
+    host.add_argument("--memory-dir", type=Path, required=True, help="what a reboot empties")
+    host.add_argument("--state-dir", type=Path, required=True, help="its disk")
+    host.add_argument("--options", type=shlex.split, default=[], help="more for `sluice node`")
+    host.add_argument("verbs", nargs="+", choices=VERBS, help="done in turn")
+    host.set_defaults(run=run_host)
+
+    note = commands.add_parser("note", parents=[program, outside], help="mark a fault in a record")
+    note.add_argument("--machine", type=int, default=0, help="as given to `record` here")
+    note.add_argument("--patience", type=float, default=90, help="seconds to wait for health")
+    note.add_argument("kind", choices=("fault", "disaster", "recovered"))
+    note.add_argument("name")
+    note.add_argument("--loses", nargs="*", choices=LOSSES, default=[], help="of a disaster")
+    note.set_defaults(run=run_note)
 
     check = commands.add_parser("check", help="check a record")
     check.add_argument("folders", type=Path, nargs="+", help="one from each machine")
@@ -103,6 +125,24 @@ def run_record(args: argparse.Namespace) -> bool:
     return True
 
 
+def run_host(args: argparse.Namespace) -> bool:
+    folders = args.memory_dir, args.state_dir, args.out
+    host = Host(args.sluice, args.cluster, args.id, folders, args.options)
+    for verb in args.verbs:
+        getattr(host, verb)()
+    return True
+
+
+def run_note(args: argparse.Namespace) -> bool:
+    """Waits for the cluster to be healthy: a fault may then begin, or a disaster has ended."""
+    LocalCluster(args.sluice, args.cluster.parent, args.patience).await_health()
+    log = MachineLog(args.out, args.machine, notes=True)
+    if args.kind == "disaster":
+        log.write("fault", name=args.name)
+    log.write(args.kind, name=args.name, loses=args.loses)
+    return True
+
+
 def under_load(settings: Settings, log: MachineLog, strike: Callable[[float], None]) -> None:
     with ThreadPoolExecutor() as pool:
         load = pool.submit(Workload(settings, log).run)
@@ -113,6 +153,7 @@ def under_load(settings: Settings, log: MachineLog, strike: Callable[[float], No
 def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
     settings = settings_from(args, nemesis.cluster.file, [])
     losses, changes = Losses(nemesis), Changes(nemesis)
+    operator = Commands(nemesis, changes)
     if args.disaster_seconds:
         # No join without a drain, which lists it: the cluster file must name a node that survives.
         between = [losses.crash, losses.lose_disk, losses.kill_all, changes.drain_and_lose]
@@ -122,11 +163,20 @@ def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
         "losses": losses.deck(),
         "ailments": Ailments(nemesis).deck(),
         "membership": changes.deck(),
+        "commands": operator.deck(),
         "calm": [calm],
     }
     faults = [fault for kind in args.faults for fault in decks[kind]]
     rests = REST_SECONDS if "losses" in args.faults else REST_SECONDS[:-1]  # Others take longer.
     under_load(settings, nemesis.log, lambda seconds: nemesis.run(seconds, faults, rests))
+    nemesis.cluster.check_for_crashes()
+    copy_logs(nemesis.cluster, nemesis.log.folder)
+    operator.take_down()
+
+
+def copy_logs(cluster: LocalCluster, folder: Path) -> None:
+    for path in cluster.folder.glob("node-*/*.log"):
+        shutil.copy(path, folder / f"{path.parent.name}.{path.name}")
 
 
 def run_local(args: argparse.Namespace) -> bool:
@@ -140,12 +190,10 @@ def run_local(args: argparse.Namespace) -> bool:
         log.write("memory", bytes=args.memory)
     try:
         fail_under_load(args, Nemesis(cluster, log, args.seed))
-        cluster.check_for_crashes()
     except (ClusterError, ProcessLookupError) as error:
         log.write("cluster_failure", message=str(error))
     finally:
-        for path in cluster.folder.glob("node-*/*.log"):
-            shutil.copy(path, folder / f"{path.parent.name}.{path.name}")
+        copy_logs(cluster, folder)
         cluster.down()
     kept = report(Record.load([folder]))
     if kept and not args.keep:

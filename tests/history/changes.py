@@ -57,17 +57,17 @@ class Changes:
         """A drain is no loss, so it leaves the whole cover for one."""
         ids = {node["id"] for node in nodes}
         others = [node for node in self._cluster.await_health()["nodes"] if node["id"] not in ids]
-        with self._draining(self._random.choice(others)):
+        with self.draining(self._random.choice(others)):
             self._kill_and_maybe_wipe(nodes)
             self._nemesis.restart()
 
     def drain_and_lose_it(self, nodes: list[Event]) -> None:
-        with self._draining(nodes[0]):
+        with self.draining(nodes[0]):
             self._kill_and_maybe_wipe(nodes, leaving=nodes[0]["id"])
             self._nemesis.restart()
 
     def drain_and_kill_all(self, nodes: list[Event]) -> None:
-        with self._draining(nodes[0]) as status:
+        with self.draining(nodes[0]) as status:
             kill(status["nodes"], leaving=nodes[0]["id"])
             self._nemesis.restart()
 
@@ -97,7 +97,7 @@ class Changes:
             self.join()
 
     @contextmanager
-    def _draining(self, node: Event) -> Iterator[Event]:
+    def draining(self, node: Event, *, keeps_files: bool = False) -> Iterator[Event]:
         """The body runs at some moment of the drain, or just after it."""
         status = self.make_room_to_leave(node)
         self._log.write("leaving", node=node["id"])
@@ -111,7 +111,7 @@ class Changes:
             if again["id"] == node["id"]:
                 self._nemesis.announce("drain_again", [node := again])
                 self._cluster.dismiss("drain", node["id"])
-        self._log.write("left", node=node["id"], remains=remains_of(node))
+        self._log.write("left", node=node["id"], remains=[] if keeps_files else remains_of(node))
 
     def _kill_and_maybe_wipe(self, nodes: list[Event], leaving: int | None = None) -> None:
         kill(nodes, leaving)

@@ -27,6 +27,8 @@ CHECKS = (
     pressure.steps_are_stored_once,
     discards.discards_never_mix_attempts,
     restarts.restarts_lose_nothing_in_silence,
+    membership.nothing_is_deleted_unasked,
+    membership.down_leaves_nothing,
     membership.nodes_come_and_go_as_asked,
     membership.drained_nodes_leave_nothing,
     membership.nodes_keep_within_their_memory,

@@ -19,15 +19,28 @@ EXIT_SECONDS = 10  # for a drained node
 BLOCK_BYTES = 4096  # Each has a checksum of its own.
 
 
+Ended = subprocess.CompletedProcess[bytes]
+
+
 class ClusterError(Exception):
     """The cluster did not start or did not recover, or a node died by itself."""
+
+
+def run_sluice(sluice: Path, *words: str, stdin: bytes = b"") -> Ended:
+    return subprocess.run([str(sluice), *words], input=stdin, capture_output=True, check=False)
+
+
+def output_of(ended: Ended) -> str:
+    if ended.returncode:
+        raise ClusterError(f"sluice {ended.args[1]} failed: {ended.stderr.decode()}")
+    return ended.stdout.decode()
 
 
 class LocalCluster:
     def __init__(self, sluice: Path, folder: Path, patience: float) -> None:
         self.folder = folder
         self.file = folder / "cluster.json"
-        self._sluice = sluice
+        self.sluice = sluice
         self._patience = patience
 
     def up(self, *options: str) -> None:
@@ -46,13 +59,13 @@ class LocalCluster:
     def await_health(self, wanted: Callable[[Event], bool] = is_healthy) -> Event:
         if status := self.await_status(wanted, self._patience):
             return status
-        status = fetch_status(self._sluice, self.file)
+        status = fetch_status(self.sluice, self.file)
         raise ClusterError(f"no status with {wanted.__name__} within {self._patience} s: {status}")
 
     def await_status(self, wanted: Callable[[Event], bool], seconds: float) -> Event | None:
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
-            if (status := fetch_status(self._sluice, self.file)) and wanted(status):
+            if (status := fetch_status(self.sluice, self.file)) and wanted(status):
                 return status
             time.sleep(0.05)
         return None
@@ -63,11 +76,7 @@ class LocalCluster:
                 raise ClusterError(f"{path}: {last_words}")
 
     def _run(self, verb: str, *options: str) -> str:
-        command = [str(self._sluice), verb, *options]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
-        if result.returncode:
-            raise ClusterError(f"sluice {verb} failed: {result.stderr}")
-        return result.stdout
+        return output_of(run_sluice(self.sluice, verb, *options))
 
 
 def kill(nodes: list[Event], leaving: int | None = None) -> None:

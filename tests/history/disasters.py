@@ -6,6 +6,10 @@ from collections.abc import Sequence
 from .cluster import is_settled, kill, wipe
 from .nemesis import Fault, Nemesis
 
+# What a disaster may take beyond steps in memory: most of the voters' logs, more disks than are
+# covered, or every record of the cluster.
+LOSSES = ("voters", "disks", "everything")
+
 
 class Disasters:
     def __init__(self, nemesis: Nemesis, between: Sequence[Fault]) -> None:

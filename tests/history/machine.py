@@ -20,14 +20,14 @@ BUFFER_FIELDS = ("stream", "step", "state", "written_bytes", "memory_bytes", "fl
 
 
 class MachineLog:
-    """Thread-safe."""
+    """Thread-safe. One process writes the machine's own log. Any may add to its `notes`."""
 
-    def __init__(self, folder: Path, machine: int) -> None:
+    def __init__(self, folder: Path, machine: int, *, notes: bool = False) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self.folder = folder
         self.machine = machine
-        self._path = folder / f"machine-{machine}.jsonl"
-        self._path.touch(exist_ok=False)
+        self._path = folder / f"{'notes' if notes else 'machine'}-{machine}.jsonl"
+        self._path.touch(exist_ok=notes)
         self._lock = threading.Lock()
 
     def write(self, kind: str, **details: Any) -> None:

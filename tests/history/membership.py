@@ -27,6 +27,8 @@ def _follow_members(events: list[Event]) -> Iterator[str]:
                 members.add(event["node"])
             case "leaving":
                 leaving.add(event["node"])
+            case "staying":
+                leaving.remove(event["node"])
             case "left":
                 changed_ns = event["ns"]
                 members.remove(event["node"])
@@ -41,6 +43,22 @@ def drained_nodes_leave_nothing(record: Record) -> Iterator[str]:
     for _, event in record.events("left"):
         if event["remains"]:
             yield f"node {event['node']} has left, but these remain: {event['remains']}"
+
+
+def nothing_is_deleted_unasked(record: Record) -> Iterator[str]:
+    for _, event in record.events("command"):
+        outcome = f"`{event['words']}` exited with {event['exit_code']} ({event['message']})"
+        if not event["kept"]:
+            yield f"{outcome}, and an unreleased step could not be read afterwards"
+        elif event["must_refuse"] and (event["exit_code"] != 1 or not event["names_the_step"]):
+            yield f"{outcome}, in place of a refusal that names the unreleased step"
+
+
+def down_leaves_nothing(record: Record) -> Iterator[str]:
+    """With --discard, or once every step is released."""
+    for _, event in record.events("taken_down"):
+        if event["remains"]:
+            yield f"after `down` ({event['message']}), these remain: {event['remains']}"
 
 
 def nodes_keep_within_their_memory(record: Record) -> Iterator[str]:

@@ -6,6 +6,9 @@ from typing import Any
 from .check import violations
 from .record import Event, Record
 
+COMMAND: Event = {"type": "command", "words": "", "message": "", "exit_code": 1}
+COMMAND |= {"kept": True, "names_the_step": True}
+
 
 def status(*nodes: int, **more: Any) -> Event:
     listed = [
@@ -32,7 +35,12 @@ class MembershipTest(unittest.TestCase):
             "while leaving": status(1, 2, 3),
             "left": {"type": "left", "node": 0, "remains": []},
             "asked before it left": status(0, 1, 2, 3, asked_ns=0),
+            "to be removed": {"type": "leaving", "node": 1},
+            "remove": COMMAND | {"must_refuse": False, "names_the_step": False},
+            "staying": {"type": "staying", "node": 1},
             "at last": status(1, 2, 3),
+            "down": COMMAND | {"must_refuse": True},
+            "taken down": {"type": "taken_down", "message": "", "remains": []},
         }
 
     def assert_violates(self, *checks: str) -> None:
@@ -59,6 +67,23 @@ class MembershipTest(unittest.TestCase):
     def test_files_left_behind(self) -> None:
         self.events["left"]["remains"] = ["arena"]
         self.assert_violates("drained_nodes_leave_nothing")
+
+    def test_command_deletes_or_does_not_refuse(self) -> None:
+        changes: list[tuple[str, Event]] = [
+            ("remove", {"kept": False}),
+            ("down", {"kept": False}),
+            ("down", {"exit_code": 0}),
+            ("down", {"names_the_step": False}),
+        ]
+        for name, change in changes:
+            with self.subTest(name, change=change):
+                self.setUp()
+                self.events[name] |= change
+                self.assert_violates("nothing_is_deleted_unasked")
+
+    def test_down_refuses_without_cause(self) -> None:
+        self.events["taken down"]["remains"] = ["arena"]
+        self.assert_violates("down_leaves_nothing")
 
     def test_node_past_its_memory(self) -> None:
         self.events["at first"]["nodes"][1]["peak_rss_bytes"] = 1001
