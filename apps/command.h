@@ -18,6 +18,7 @@ enum ExitCode : int {
   kWrongUsage = 2,
   kIncompleteBuffer = 3,
   kNoMoreSteps = 4,
+  kRewound = 5,
   kRetryLater = 75,
 };
 

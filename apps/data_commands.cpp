@@ -19,6 +19,15 @@ namespace {
 // For giving up a lease or a pin, which would otherwise lapse by itself.
 constexpr Timeout kGoodbyeTimeout = 3s;
 
+// A consumer's script must tell a rewind from a failure. The reader is to be alive still, since the
+// consumer counts as told once that has gone.
+Status ExitIfRewound(Status status) {
+  if (status || status.error().code != Code::kRewound) return status;
+  std::fflush(stdout);
+  std::ignore = Report(status);
+  throw CLI::RuntimeError(kRewound);
+}
+
 class Declare {
  public:
   void Define(CLI::App& app) {
@@ -192,10 +201,10 @@ class Get {
     launch::CatchInterrupts();
     for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
     if (Status opened = OpenOutputs(); !opened) return opened;
-    const auto step = consumer_.Open(connection_).and_then([&](const Reader& reader) {
-      return reader.Open(step_, connection_.Remaining());
-    });
-    if (!step) return Fail(step.error());
+    const Result<Reader> reader = consumer_.Open(connection_);
+    if (!reader) return Fail(reader.error());
+    const Result<OpenStep> step = reader->Open(step_, connection_.Remaining());
+    if (!step) return ExitIfRewound(Fail(step.error()));
     Status done = ExtractsOf(step->declaration()).and_then([&](const auto& extracts) {
       return CopyOut(*step, extracts, connection_.Patience());
     });
@@ -203,7 +212,7 @@ class Get {
     // A network file system may report a full disk only at the close.
     for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Close(); });
     for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Publish(); });
-    return done;
+    return ExitIfRewound(done);
   }
 
  private:
@@ -295,7 +304,7 @@ class Release {
 
   Status Run() {
     return consumer_.Open(connection_).and_then([&](const Reader& reader) {
-      return reader.Release(step_, connection_.Remaining());
+      return ExitIfRewound(reader.Release(step_, connection_.Remaining()));
     });
   }
 
@@ -313,9 +322,9 @@ class Next {
   }
 
   Status Run() {
-    const auto step = consumer_.Open(connection_).and_then([&](const Reader& reader) {
-      return reader.Next(connection_.Remaining());
-    });
+    const Result<Reader> reader = consumer_.Open(connection_);
+    if (!reader) return Fail(reader.error());
+    const Result<OpenStep> step = reader->Next(connection_.Remaining());
     if (step) {
       fmt::print("{}\n", step->step());
       std::ignore = step->Unpin(kGoodbyeTimeout);
@@ -323,8 +332,9 @@ class Next {
     }
     const Error& error = step.error();
     if (error.code == Code::kEndOfStream) throw CLI::RuntimeError(kNoMoreSteps);
-    if (error.code == Code::kIncomplete && error.step) fmt::print("{}\n", *error.step);
-    return Fail(error);
+    const bool names_step = error.code == Code::kIncomplete || error.code == Code::kRewound;
+    if (names_step && error.step) fmt::print("{}\n", *error.step);
+    return ExitIfRewound(Fail(error));
   }
 
  private:

@@ -27,3 +27,27 @@ ordinary back-pressure, and forgetting 3 KiB bought nothing.
 | Always keep the last 16 | Sixteen streams of 4,096 ranks would fill a default ledger for good, and a job with 20 streams would lose four |
 | Forget only large streams | The largest is the model's own |
 | **Let finished streams keep an eighth of the budget, and drop their ranks before any stream** | What makes a stream large is its ranks. What keeps a step from coming twice is a few intervals |
+
+## Dormant streams
+
+Forgetting a finished stream let a repeated put be delivered twice, and keeping every rewound one filled the ledger for good.
+Both now go dormant: a hash of the name, and the stream's own record without its ranks, encoded. Members of an ensemble end
+alike and share a record, so each costs 77 bytes of the budget, against about 3 KiB. A Bloom filter would never have to forget, but
+would refuse new streams at random. Memory is bounded, so the oldest are still forgotten in the end.
+
+## Idle streams
+
+A backlog left room for two steps of every stream that was not closed, for ever. Four streams that had each put 60 MiB once made an
+empty cluster refuse its second step of 3 bytes.
+
+**A wrong guess:** that a stream with no step and no writer could simply claim nothing. The deadlock test failed at seed 377. A script
+has no writer between two commands, and another stream's backlog took the room that its reader was waiting on. So an idle stream's
+claim counts while memory holds a step of every stream, which is when the promise applies, and the leader ends it after 30 s or the
+fill timeout. Claims that add up to more than the whole cluster leave a sixteenth of it.
+
+## A rank that writes out of order
+
+The history check once saw a 26 s stall. Ranks far ahead had used the quarter of the ledger for steps ahead of an unfinished one, and
+the late rank wanted to put the next step before it sealed that one. Reserving the missing puts of each earlier step needs an estimate
+of them, which uneven ranks defeat. Instead the nth step ahead may always take 1/(n(n+1)) of that quarter. The shares add up to one more quarter,
+which the oldest step's overdraft covers.

@@ -72,6 +72,10 @@ uint64_t sluice_step_number(const sluice_step* step) {
   return step != nullptr ? step->step.step() : 0;
 }
 
+uint32_t sluice_step_attempt(const sluice_step* step) {
+  return step != nullptr ? step->step.attempt() : 0;
+}
+
 size_t sluice_step_array_count(const sluice_step* step) {
   return step != nullptr ? step->step.declaration().arrays.size() : 0;
 }

@@ -182,6 +182,10 @@ module sluice_c_api
       import
       type(c_ptr), value :: step
     end function
+    integer(c_int32_t) function c_step_attempt(step) bind(c, name="sluice_step_attempt")
+      import
+      type(c_ptr), value :: step
+    end function
     integer(c_size_t) function c_array_count(step) bind(c, name="sluice_step_array_count")
       import
       type(c_ptr), value :: step

@@ -97,6 +97,8 @@ class SLUICE_API OpenStep {
   explicit OpenStep(std::shared_ptr<client::StepHandle> handle) : handle_(std::move(handle)) {}
 
   [[nodiscard]] Step step() const;
+  // How many times the stream had been rewound when this step was put.
+  [[nodiscard]] std::uint32_t attempt() const;
   [[nodiscard]] const Declaration& declaration() const;
 
   // Fills `pieces` with exactly what was put. After an error their contents are unspecified.
@@ -119,6 +121,11 @@ class SLUICE_API OpenStep {
 };
 
 // One consumer of one stream: a rank of a declared group.
+//
+// Open and Next report each rewind once, with kRewound. A consumer counts as told when it calls
+// again or destroys this reader, which then waits up to 3 s for the cluster. If it dies before
+// that, or was not running, its next reader is told, provided that its group had reached a
+// discarded step.
 class SLUICE_API Reader {
  public:
   explicit Reader(std::shared_ptr<client::ReaderHandle> handle) : handle_(std::move(handle)) {}
@@ -137,7 +144,8 @@ class SLUICE_API Reader {
 
   // Releases a step, opened or not. Releasing an incomplete step gives it up for the whole group,
   // whose other ranks then get kIncomplete for it. Releasing twice is harmless. A step that a
-  // rewind discarded gets kRewound, until Open or Next has reported that rewind.
+  // rewind discarded gets kRewound, until Open or Next has reported that rewind. A later
+  // reader of that consumer must also have called one of them.
   [[nodiscard]] Status Release(Step step, Timeout timeout = kDefaultTimeout) const;
 
  private:

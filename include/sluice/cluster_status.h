@@ -81,6 +81,7 @@ struct BufferStatus {
   // Nodes that hold part of it, and are silent, removed or still recovering.
   std::vector<std::uint32_t> absent_nodes{};
   bool stranded = false;  // Parity does not cover them, so it may be unreadable for now.
+  std::uint32_t attempt = 0;  // The stream's, when the step was declared.
 };
 
 struct StreamStatus {
@@ -89,6 +90,7 @@ struct StreamStatus {
   std::vector<MissingRank> lost_producers;
   std::uint64_t freed_steps = 0;  // released or discarded
   std::uint32_t lost_count = 0;
+  std::uint32_t attempt = 0;  // How many times it has been rewound.
 };
 
 struct ClusterStatus {

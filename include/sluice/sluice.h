@@ -209,6 +209,8 @@ sluice_code sluice_start_next(const sluice_reader* reader, int64_t timeout_ms, s
 sluice_code sluice_reader_release(const sluice_reader* reader, uint64_t number, int64_t timeout_ms);
 
 uint64_t sluice_step_number(const sluice_step* step);
+// How many times the stream had been rewound when the step was put.
+uint32_t sluice_step_attempt(const sluice_step* step);
 size_t sluice_step_array_count(const sluice_step* step);
 // Describe an array. What `array` then points to lives as long as `step`.
 sluice_code sluice_step_array(const sluice_step* step, size_t index, sluice_array* array);

@@ -58,9 +58,10 @@ Pending<OpenStep> StartOpen(const std::shared_ptr<ReaderHandle>& reader, Mode mo
                                             const Result<Session::StepPtr>& unseen) {
     session.UndoOpen(*state, unseen);
   };
-  const auto on_error = [state = reader->state](Driver& driver, const Error& error) {
-    if (error.code != Code::kRewound) return;
-    driver.Tell([state, error](Session&) { Session::NoteSeen(*state, error); });
+  const auto on_error = [handle = reader.get()](Driver& driver, const Error& error) {
+    if (!IsNews(error)) return;
+    handle->had_news = true;
+    driver.Tell([state = handle->state, error](Session&) { Session::NoteTaken(*state, error); });
   };
   return Call<OpenStep>::Start(reader, mode, timeout,
                                [state = reader->state, step](Session& session, Attempts& attempts) {
@@ -158,6 +159,7 @@ Status Writer::Detach(Timeout timeout) const {
 }
 
 Step OpenStep::step() const { return handle_->state->pin.step; }
+std::uint32_t OpenStep::attempt() const { return handle_->state->attempt; }
 const Declaration& OpenStep::declaration() const { return handle_->state->schema->declaration(); }
 Status OpenStep::Get(std::span<const Target> pieces, Timeout timeout) const {
   return client::StartGet(handle_, Mode::kBlocking, pieces, timeout).Wait();

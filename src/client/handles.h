@@ -17,9 +17,7 @@ struct Handle {
   Handle(const Handle&) = delete;
   Handle& operator=(const Handle&) = delete;
   ~Handle() {
-    if constexpr (!std::is_same_v<State, ReaderState>) {
-      if (!settled) driver->Tell([state = state](Session& session) { session.Abandon(*state); });
-    }
+    if (!settled) driver->Tell([state = state](Session& session) { session.Abandon(*state); });
   }
 
   std::shared_ptr<Driver> driver;
@@ -27,8 +25,23 @@ struct Handle {
   std::atomic<bool> settled = false;  // Known to need no goodbye, which saves waking a thread.
 };
 
-struct ReaderHandle : Handle<ReaderState> {
-  using Handle::Handle;
+struct ReaderHandle {
+  ReaderHandle(std::shared_ptr<Driver> driver, std::shared_ptr<ReaderState> state)
+      : driver(std::move(driver)), state(std::move(state)) {}
+  ReaderHandle(const ReaderHandle&) = delete;
+  ReaderHandle& operator=(const ReaderHandle&) = delete;
+  // Otherwise a program that answers news by making a new reader would be told for ever.
+  ~ReaderHandle() {
+    constexpr Timeout kConfirmTimeout = 3s;
+    if (!had_news) return;
+    driver->RunToEnd(kConfirmTimeout, [this](Session& session, Attempts& attempts) {
+      return session.Confirm(attempts, *state);
+    });
+  }
+
+  std::shared_ptr<Driver> driver;
+  std::shared_ptr<ReaderState> state;
+  std::atomic<bool> had_news = false;
 };
 struct StepHandle : Handle<StepState> {
   using Handle::Handle;

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/codec.h"
-#include "base/era.h"
 #include "client/session.h"
 #include "geometry/box.h"
 
@@ -24,31 +23,27 @@ void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
   if (error.code == Code::kIncomplete && error.step) reader.incomplete.insert(*error.step);
   if (error.code != Code::kRewound) return;
   // One rewind at a time, so that the caller hears of each.
-  reader.epoch = asked_in + 1;
+  reader.heard.value().epoch = asked_in + 1;
   const Step first = error.step.value_or(0);
   reader.opened.erase(reader.opened.lower_bound(first), reader.opened.end());
   reader.incomplete.erase(reader.incomplete.lower_bound(first), reader.incomplete.end());
+}
+
+// An Open is told of its own step, and only Next of all that were lost.
+void LearnOfLoss(ReaderState& reader, core::Epoch resumed_in, bool of_all) {
+  Heard& heard = reader.heard.value();
+  if (resumed_in != heard.epoch) {
+    heard = {resumed_in};
+    reader.opened.clear();
+    reader.incomplete.clear();
+  }
+  heard.loss = heard.loss || of_all;
 }
 
 // A call from `epoch` says nothing of a later attempt's step of the same number.
 void ForgetOpened(ReaderState& reader, Step step, core::Epoch epoch) {
   const auto found = reader.opened.find(step);
   if (found != reader.opened.end() && found->second <= epoch) reader.opened.erase(found);
-}
-
-void KeepUntold(ReaderState& reader, const Error& error) {
-  if (error.code == Code::kDataLost) reader.untold_loss = error;
-  if (error.code == Code::kRewound &&
-      (!reader.untold_rewind || error.step < reader.untold_rewind->step)) {
-    reader.untold_rewind = error;
-  }
-}
-
-// The first step that was discarded by a rewind which the reader knows of, and its caller does not.
-std::optional<Step> RewoundUnseen(const ReaderState& reader) {
-  std::multiset<Step> firsts = reader.unseen_rewinds;
-  if (reader.untold_rewind) firsts.insert(reader.untold_rewind->step.value_or(0));
-  return firsts.empty() ? std::nullopt : std::optional(*firsts.begin());
 }
 
 // Their requests rest on what the reader knew before. Each may end, or start others, meanwhile.
@@ -67,15 +62,18 @@ class Place {
 
   void OnRestart(std::function<void()> restart) { own_->restart = std::move(restart); }
 
+  [[nodiscard]] const std::optional<Error>& news() const { return own_->news; }
+
   // News goes to the oldest call, so that results which are taken in order have it before any step
   // of the new attempt. Only Next could pass over a lost step in silence.
-  std::optional<Error> TakeUntold() {
-    if (reader_.untold_loss && own_ == std::ranges::find_if(reader_.opening, &Opening::next)) {
-      return std::exchange(reader_.untold_loss, {});
+  void HandOut(Error news) {
+    auto oldest = reader_.opening.begin();
+    if (news.code == Code::kDataLost) {
+      oldest = own_->next ? std::ranges::find_if(reader_.opening, &Opening::next) : own_;
     }
-    if (!reader_.untold_rewind || own_ != reader_.opening.begin()) return std::nullopt;
-    reader_.unseen_rewinds.insert(reader_.untold_rewind->step.value_or(0));
-    return std::exchange(reader_.untold_rewind, {});
+    oldest->news = std::move(news);
+    ++reader_.news_in_calls;
+    RestartOpens(reader_);
   }
 
  private:
@@ -85,67 +83,66 @@ class Place {
 
 }  // namespace
 
-Session::Steps<core::Epoch> Session::EpochOf(Attempts& attempts, ReaderState& reader) {
-  if (!reader.epoch) {
-    const Result<core::Outcome> outcome = co_await Sync(attempts, reader.stream);
-    if (!outcome) co_return Fail(outcome.error());
-    reader.epoch = reader.epoch.value_or(outcome->epoch);
-  }
-  co_return *reader.epoch;
+Session::Steps<core::Outcome> Session::Resume(Attempts& attempts, ReaderState& reader) {
+  const core::StreamCommand resume{reader.stream, reader.heard.value_or(Heard{}).epoch,
+                                   core::Resume{reader.consumer, !reader.heard}};
+  auto submitted = Submit(attempts, resume);
+  const Result<core::Outcome> outcome = co_await submitted;
+  if (outcome && !reader.heard) reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
+  co_return outcome;
 }
 
-Session::Steps<void> Session::EnterEra(Attempts& attempts, ReaderState& reader) {
-  const Result<core::Outcome> now = co_await Sync(attempts, reader.stream);
-  if (!now) co_return Fail(now.error());
-  reader.knows_of_loss = true;
-  if (reader.epoch >= EraOf(now->epoch)) co_return Status();
-  // From its start, so that the caller hears of each rewind since.
-  reader.epoch = EraOf(now->epoch);
-  reader.opened.clear();
-  reader.incomplete.clear();
-  co_return Status();
+Session::Steps<void> Session::Confirm(Attempts& attempts, ReaderState& reader) {
+  const Heard taken = reader.taken;
+  if (taken == reader.confirmed) co_return Status();
+  const core::StreamCommand confirm{reader.stream, taken.epoch,
+                                    core::Confirm{reader.consumer, taken.loss}};
+  auto submitted = Submit(attempts, confirm);
+  const Result<core::Outcome> outcome = co_await submitted;
+  co_return outcome.map([&](const auto&) { reader.confirmed = taken; });
 }
 
 Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr reader,
                                                std::optional<Step> step) {
   attempts.Concern(reader->stream, step);
+  reader->blind = false;
   Place place(*reader, !step);
-  for (;;) {
-    if (std::optional<Error> untold = place.TakeUntold()) co_return Fail(std::move(*untold));
+  while (!place.news()) {
     io::Signal<std::optional<Result<StepPtr>>> ended;
     place.OnRestart([end = ended.Setter()] { end(std::nullopt); });
     auto seeking = Seek(attempts, reader, step);
     seeking.Start(ended.Setter());
     std::optional<Result<StepPtr>> found = co_await ended;
     if (!found) continue;
-    if (found->has_value()) co_return std::move(*found);
-    const Code code = found->error().code;
-    const bool told_once = code == Code::kRewound || (code == Code::kDataLost && !step);
-    if (told_once) KeepUntold(*reader, found->error());
-    if (code == Code::kRewound || code == Code::kDataLost) RestartOpens(*reader);
-    if (!told_once) co_return std::move(*found);
+    if (found->has_value() || !IsNews(found->error())) co_return std::move(*found);
+    place.HandOut(std::move(found->error()));
   }
+  co_return Fail(place.news().value());
 }
 
 Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr reader,
                                                std::optional<Step> step) {
-  const Result<core::Epoch> epoch = co_await EpochOf(attempts, *reader);
-  if (!epoch) co_return Fail(epoch.error());
+  if (!reader->heard) {
+    const Result<core::Outcome> resumed = co_await Resume(attempts, *reader);
+    if (!resumed) co_return Fail(resumed.error());
+  }
+  const Status confirmed = co_await Confirm(attempts, *reader);
+  if (!confirmed) co_return Fail(confirmed.error());
+  const core::Epoch epoch = reader->heard.value().epoch;
   wire::Open open{
-      reader->stream, *epoch, {step.value_or(0), reader->consumer, Draw<Token>(), 0, id_}};
+      reader->stream, epoch, {step.value_or(0), reader->consumer, Draw<Token>(), 0, id_}};
   // A gateway ends the pin of an open that it refuses. One that gave no answer may have left it.
   Withdrawal withdrawal(*this);
   for (bool unanswered = false;; ++open.pin.attempt) {
     auto opened =
-        std::make_shared<StepState>(StepState{reader, *epoch, open.pin, 0, reader->schema});
+        std::make_shared<StepState>(StepState{reader, epoch, open.pin, 0, reader->schema});
     const auto skipped = std::views::keys(reader->opened);
     if (!step) open.next_after.emplace(skipped.begin(), skipped.end());
     open.known_incomplete = reader->incomplete;
     open.known_declaration = opened->schema ? opened->schema->digest() : Digest{};
     open.expected = reader->past_plans.usual();
-    open.knows_of_loss = reader->knows_of_loss;
-    withdrawal.command = {open.stream, *epoch,
-                          core::WithdrawPins{reader->consumer, open.pin.token}};
+    open.knows_of_loss = reader->heard.value().loss;
+    withdrawal.command = {open.stream, epoch, core::WithdrawPins{reader->consumer, open.pin.token}};
     auto asked = Ask<wire::Opened>(attempts.Left(), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
@@ -154,14 +151,16 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
       const bool again = co_await attempts.Retry(answer.error());
       if (again) continue;
       if (answer.error().code == Code::kDataLost) {
-        const Status entered = co_await EnterEra(attempts, *reader);
-        if (!entered) co_return Fail(entered.error());
+        const Result<core::Outcome> resumed = co_await Resume(attempts, *reader);
+        if (!resumed) co_return Fail(resumed.error());
+        LearnOfLoss(*reader, resumed->epoch, !step);
       }
-      LearnFrom(*reader, *epoch, answer.error());
+      LearnFrom(*reader, epoch, answer.error());
       co_return Fail(answer.error());
     }
     opened->pin.step = answer->step;
     opened->index = answer->index;
+    opened->attempt = answer->attempt;
     if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan), loop_.Now()};
     if (answer->declaration.digest != open.known_declaration) {
       auto schema = Schema::Of(std::move(answer->declaration.body).value_or(Declaration{}));
@@ -169,7 +168,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
       reader->schema = opened->schema = *schema;
     }
     reader->incomplete.erase(answer->step);
-    opened->first_open = reader->opened.try_emplace(answer->step, *epoch).second;
+    opened->first_open = reader->opened.try_emplace(answer->step, epoch).second;
     withdrawal.command.reset();
     if (opened->first_open || step) co_return opened;
     Abandon(*opened);  // Another thread's Next got this step first.
@@ -273,16 +272,11 @@ Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step
 
 Session::Steps<void> Session::Release(Attempts& attempts, ReaderPtr reader, Step step) {
   attempts.Concern(reader->stream, step);
-  if (const std::optional<Step> first = RewoundUnseen(*reader); first && step >= *first) {
-    co_return Fail(core::Rewound(reader->stream, *first));
-  }
-  // Another call may hear of a rewind meanwhile.
-  const std::optional<core::Epoch> called_in = reader->epoch;
-  const Result<core::Outcome> now = co_await Sync(attempts, reader->stream);
+  // The caller may take news of a rewind meanwhile.
+  const auto called_in = reader->heard ? std::optional(reader->taken.epoch) : std::nullopt;
+  const Result<core::Outcome> now = co_await Resume(attempts, *reader);
   if (!now) co_return Fail(now.error());
-  reader->epoch = reader->epoch.value_or(now->epoch);
-  const core::Epoch epoch = called_in.value_or(now->epoch);
-  co_return co_await ReleaseIn(attempts, *reader, epoch, step, now->index);
+  co_return co_await ReleaseIn(attempts, *reader, called_in.value_or(now->epoch), step, now->index);
 }
 
 Session::Steps<void> Session::Release(Attempts& attempts, StepPtr step) {
@@ -295,7 +289,11 @@ Session::Steps<void> Session::Release(Attempts& attempts, StepPtr step) {
 
 Session::Steps<void> Session::ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch,
                                         Step step, LogIndex as_of) {
-  const core::Release release{step, reader.consumer, reader.incomplete.contains(step), as_of};
+  const core::Release release{step, reader.consumer, reader.incomplete.contains(step), as_of,
+                              reader.blind};
+  // A consumer that was told of the rewind again would throw away a step that never comes back.
+  const Status confirmed = co_await Confirm(attempts, reader);
+  if (!confirmed) co_return confirmed;
   auto submitted = Submit(attempts, core::StreamCommand{reader.stream, epoch, release});
   const Result<core::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) {
@@ -315,8 +313,8 @@ void Session::Abandon(StepState& step) {
   if (std::exchange(step.pinned, false)) SayGoodbye(UnpinOf(step));
 }
 
-void Session::NoteSeen(ReaderState& reader, const Error& rewound) {
-  reader.unseen_rewinds.extract(rewound.step.value_or(0));
+void Session::NoteTaken(ReaderState& reader, const Error& error) {
+  if (IsNews(error) && --reader.news_in_calls == 0) reader.taken = reader.heard.value();
 }
 
 void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
@@ -326,9 +324,9 @@ void Session::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
     Abandon(step);
   } else if (const Error& error = unseen.error(); error.code == Code::kIncomplete && error.step) {
     reader.incomplete.erase(*error.step);
-  } else if (error.code == Code::kRewound || error.code == Code::kDataLost) {
-    if (error.code == Code::kRewound) NoteSeen(reader, error);
-    KeepUntold(reader, error);
+  } else if (IsNews(error)) {
+    --reader.news_in_calls;
+    reader.heard = reader.taken;
   } else {
     return;
   }

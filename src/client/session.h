@@ -67,23 +67,36 @@ struct WriterState {
 struct Opening {
   bool next = false;
   std::function<void()> restart{};
+  std::optional<Error> news{};  // It ends with this instead.
+};
+
+// How much of a stream's news somebody has. The ledger tells whatever comes after it.
+struct Heard {
+  core::Epoch epoch = 0;
+  bool loss = false;  // Of the steps that were lost as the epoch's era began.
+  bool operator==(const Heard&) const = default;
 };
 
 struct ReaderState {
   std::string stream;
   core::Consumer consumer;
-  std::optional<core::Epoch> epoch{};
+  // News passes from the ledger to a call, from that to its caller, and is then confirmed.
+  std::optional<Heard> heard{};
+  Heard taken{};
+  Heard confirmed{};
+  std::size_t news_in_calls = 0;         // Results that the caller has yet to take or drop.
+  bool blind = true;                     // No open has been called.
   std::map<Step, core::Epoch> opened{};  // And not released.
   std::set<Step> incomplete{};           // Reported as such, and not opened or released since.
-  bool knows_of_loss = false;
-  // What `epoch` is past already, but the caller has not been told. Of rewinds, the furthest back.
-  std::optional<Error> untold_loss{};
-  std::optional<Error> untold_rewind{};
-  std::multiset<Step> unseen_rewinds{};  // In results that the caller has yet to take or drop.
   std::list<Opening> opening{};          // Oldest first.
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
 };
+
+// Whether an open's error is one that a consumer is told only once.
+[[nodiscard]] inline bool IsNews(const Error& error) {
+  return error.code == Code::kRewound || error.code == Code::kDataLost;
+}
 
 // A plan that came with the opening of a step, so that the usual get need not ask for it.
 struct Foreseen {
@@ -102,6 +115,7 @@ struct StepState {
   bool first_open = false;  // Its reader had not opened the step before.
   bool read = false;
   std::optional<Foreseen> foreseen{};
+  core::Attempt attempt = 0;
 };
 
 struct PutCall {
@@ -158,9 +172,11 @@ class Session {
   Steps<void> Unpin(Attempts& attempts, StepPtr step);
   // Ends the pin without waiting.
   void Abandon(StepState& step);
-  // For an open's kRewound, once the caller has it. Until then, the step numbers that the caller
-  // gives are those of the old attempt.
-  static void NoteSeen(ReaderState& reader, const Error& rewound);
+  // For an open's error, once the caller has it. Until then, the step numbers that the caller gives
+  // are those of the old attempt.
+  static void NoteTaken(ReaderState& reader, const Error& error);
+  // Tells the ledger of the news that the caller has taken. Opens and releases begin with it.
+  Steps<void> Confirm(Attempts& attempts, ReaderState& reader);
   // For an outcome that the caller never saw. What a reader tells only once, it will tell again.
   void UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen);
 
@@ -217,9 +233,8 @@ class Session {
 
   // Open, for as long as no other call changes what the reader knows.
   Steps<StepPtr> Seek(Attempts& attempts, ReaderPtr reader, std::optional<Step> step);
-  Steps<core::Epoch> EpochOf(Attempts& attempts, ReaderState& reader);
-  // For a reader that is about to be told of lost steps, so that it can go on afterwards.
-  Steps<void> EnterEra(Attempts& attempts, ReaderState& reader);
+  // Finds where the consumer left off, for a new reader or one that has met a salvage.
+  Steps<core::Outcome> Resume(Attempts& attempts, ReaderState& reader);
   Steps<core::Plan> Locate(Attempts& attempts, StepState& step, const core::Layout& wanted,
                            std::vector<Digest> past_layouts = {});
   Steps<void> ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch, Step step,

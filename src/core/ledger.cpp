@@ -9,6 +9,7 @@
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/news.h"
 #include "core/streams/streams.h"
 #include "protocol/declaration.h"
 
@@ -21,7 +22,10 @@ constexpr std::byte kLedgerFormat{2};
 Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& command) {
   return std::visit(
       [&]<class Action>(Action& action) -> Status {
-        if constexpr (std::is_same_v<Action, Sync>) {
+        if constexpr (std::is_same_v<Action, Sync> || std::is_same_v<Action, Resume>) {
+          return {};
+        } else if constexpr (std::is_same_v<Action, Confirm>) {
+          NoteConfirmed(context.stream, epoch, action);
           return {};
         } else {
           // Readers may finish with what a rewind kept. Everything else belongs to one attempt.
@@ -45,6 +49,11 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
         }
       },
       command);
+}
+
+// A stream whose only open was withdrawn is not, since it must refuse that open if it comes late.
+bool IsBlank(const Stream& stream) {
+  return stream.Unused() && stream.opens_from == 0 && stream.withdrawn.last.empty();
 }
 
 Outcome OutcomeOf(Status status) {
@@ -107,26 +116,28 @@ Outcome Ledger::Execute(StreamCommand& command) {
   const bool added = entry == state_.streams.end();
   if (added) {
     if (Status named = CheckName("stream", command.stream); !named) return OutcomeOf(named);
-    entry = state_.streams.try_emplace(command.stream).first;
+    entry = state_.streams.emplace(command.stream, Recall(state_, command.stream)).first;
   }
   StreamContext context{state_, entry->first, entry->second};
-  context.stream.era = state_.era();
-  const bool acts = !std::holds_alternative<Sync>(command.action) &&
-                    !std::holds_alternative<WithdrawPins>(command.action);
+  const auto* resume = std::get_if<Resume>(&command.action);
+  const bool acts = resume == nullptr && !std::holds_alternative<Sync>(command.action);
+  const bool unknown = added && context.stream.Unused();
   const Status room = added && acts ? MakeRoomForNewStream(state_) : Status();
-  if (room && acts && command.epoch < state_.era()) {
-    NoteEarlierEpoch(context.stream, command.epoch, added);
+  if (room && acts && command.epoch < state_.era() &&
+      !std::holds_alternative<WithdrawPins>(command.action)) {
+    NoteEarlierEpoch(context.stream, command.epoch, unknown);
   }
   Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;
-  outcome.epoch = entry->second.epoch();
-  // A stream whose only open was withdrawn is kept, to refuse that open if it comes late.
-  if (added && entry->second.Unused() && entry->second.opens_from == 0) {
+  outcome.epoch = resume != nullptr ? EpochToResume(context.stream, command.epoch, *resume)
+                                    : context.stream.epoch();
+  if (added && (!acts || !room || IsBlank(context.stream))) {
     state_.streams.erase(entry);
-  } else {
-    ReckonStream(state_, entry->first, entry->second);
+    return outcome;
   }
+  if (added && !unknown) EndDormancy(state_, entry->first);
+  ReckonStream(state_, entry->first, entry->second);
   return outcome;
 }
 

@@ -40,6 +40,7 @@ struct StreamContext {
 [[nodiscard]] Status Apply(StreamContext& context, const CloseStream& close);
 [[nodiscard]] Status Apply(StreamContext& context, const Abort& abort);
 [[nodiscard]] Status Apply(StreamContext& context, const Rewind& rewind);
+[[nodiscard]] Status Apply(StreamContext& context, const LapseClaim& lapse);
 
 // upkeep_rules.cpp. Their senders watch the state, so these do nothing rather than fail.
 void Apply(State& state, Buffer& buffer, const Expire& expire);

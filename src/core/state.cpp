@@ -69,7 +69,7 @@ Share Buffer::ShareOf(NodeId node) const {
 std::string Buffer::Name() const { return NameOf(stream, step); }
 
 bool Stream::Unused() const {
-  return live.empty() && freed_steps == 0 && writers.empty() && rewinds.empty() && !closed && !loss;
+  return live.empty() && freed_steps == 0 && writers.empty() && attempt == 0 && !closed && !loss;
 }
 
 void Stream::NoteDeclaration(const Buffer& buffer) {
@@ -147,7 +147,6 @@ void State::Reckon(Buffer& buffer) {
     streams.at(buffer.stream).unfinished.erase(buffer.step);
     buffer.short_of.reset();
   }
-  ListIf(!buffer.reservation, waiting, buffer.generation);
   ListIf(buffer.short_of.has_value(), short_of_metadata, buffer.generation);
 }
 

@@ -14,6 +14,7 @@
 #include "base/era.h"
 #include "core/membership/node.h"
 #include "core/steps/buffer.h"
+#include "core/streams/dormant_streams.h"
 #include "core/streams/stream.h"
 #include "protocol/commands.h"
 
@@ -57,6 +58,7 @@ struct State {
   std::uint64_t least_ledger_bytes = 0;  // Of those that are not removed.
 
   std::map<std::string, Stream, std::less<>> streams;
+  DormantStreams dormant;
   std::map<Generation, Buffer> buffers;
   std::map<Generation, Buffer> remembered;  // Freed, but kept to judge late retries by.
   Pool<Declaration> declarations;
@@ -70,10 +72,11 @@ struct State {
   std::uint64_t stream_metadata_bytes = 0;  // The streams' own part of that.
 
   // Kept in step with the above, so that an entry costs no pass over all buffers or streams.
-  std::set<Generation> waiting;
   std::set<Generation> short_of_metadata;
   std::uint64_t promised_bytes = 0;
   std::set<std::pair<LogIndex, std::string>> finished_streams;
+  Unsaved<std::set<Generation>> line;  // See admission/line.h.
+  Unsaved<StepSize> claimed;           // See admission/claims.h.
 
   Unsaved<Changes> changes;
 

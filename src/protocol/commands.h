@@ -26,7 +26,8 @@ struct Sync {};
 // From a client, about one stream.
 struct StreamCommand {
   using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
-                              Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins>;
+                              Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
+                              Confirm, LapseClaim>;
   std::string stream;
   Epoch epoch = 0;
   Action action;

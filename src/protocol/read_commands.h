@@ -18,7 +18,8 @@ struct Pin {
 struct Unpin {
   Pin pin;
 };
-// Ends the pins of an open that failed. Its caller may not know which step they are on.
+// Ends the pins of an open that failed, and refuses any that it has yet to make. Its caller may not
+// know which step they are on.
 struct WithdrawPins {
   Consumer consumer;
   Token token{};
@@ -29,6 +30,20 @@ struct Release {
   Consumer consumer;
   bool saw_incomplete = false;  // Gives the step up even if it has begun to fill again since.
   LogIndex as_of = kWhenApplied;
+  // Its reader has opened nothing, so the number may be from a process that read an older attempt.
+  bool blind = false;
+};
+
+// Changes nothing. Its outcome has the epoch that the consumer's reader goes on in, from which it
+// hears of each later rewind.
+struct Resume {
+  Consumer consumer;
+  bool is_new = true;  // Otherwise the reader has been in the command's epoch.
+};
+// The consumer's program has been told of every rewind up to the command's epoch.
+struct Confirm {
+  Consumer consumer;
+  bool loss = false;  // And of the steps that were lost as that epoch's era began.
 };
 
 }  // namespace sluice::core

@@ -31,6 +31,11 @@ struct Rewind {
   Token token{};
 };
 
+// From the leader: the stream has had no step and no writer for long, so no room is kept for it.
+struct LapseClaim {
+  LogIndex finished_at = 0;
+};
+
 // What a caller from before a rewind is told.
 [[nodiscard]] Error Rewound(const std::string& name, Step first);
 

@@ -7,12 +7,16 @@
 
 #include "base/basics.h"
 #include "base/checksum.h"
+#include "base/era.h"
 #include "sluice/model.h"
 
 namespace sluice::core {
 
-// The start of the ledger's era, plus the times that a stream has been rewound in it.
+// How many times a stream has been rewound.
+using Attempt = std::uint32_t;
+// The start of the ledger's era, plus a stream's attempt.
 using Epoch = std::uint64_t;
+constexpr Attempt AttemptOf(Epoch epoch) { return static_cast<Attempt>(epoch - EraOf(epoch)); }
 
 // The last entry that a command's sender knew of. The command spares whatever began after it.
 inline constexpr LogIndex kWhenApplied = std::numeric_limits<LogIndex>::max();

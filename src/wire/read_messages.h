@@ -31,6 +31,7 @@ struct Opened {
   std::optional<core::Plan> plan{};  // For the expected boxes.
   // If the step has index lists. Steps with the same one have puts of the same layouts.
   std::optional<Digest> listed_cut{};
+  core::Attempt attempt = 0;  // In which the step was put.
 };
 
 // Asks where boxes of an open step are. Answered by a core::Plan.

@@ -50,6 +50,7 @@ Json NodeJson(const NodeStatus& node) {
 
 Json StreamJson(const StreamStatus& stream) {
   return {{"name", stream.name},
+          {"attempt", stream.attempt},
           {"closed", stream.closed},
           {"freed_steps", stream.freed_steps},
           {"lost_count", stream.lost_count},
@@ -59,6 +60,7 @@ Json StreamJson(const StreamStatus& stream) {
 Json BufferJson(const BufferStatus& buffer) {
   return {{"stream", buffer.stream},
           {"step", buffer.step},
+          {"attempt", buffer.attempt},
           {"state", StateName(buffer.state)},
           {"written_bytes", buffer.written_bytes},
           {"memory_bytes", buffer.memory_bytes},

@@ -318,6 +318,35 @@ TEST_F(Steps, AbortRewindAndRetireClearABacklog) {
   EXPECT_THAT(GetStatus().buffers, IsEmpty());
 }
 
+TEST_F(Steps, AReleaseAfterARewindSparesTheNewAttempt) {
+  PutWhole(0, "old");
+  EXPECT_EQ(Output(Run("get sst 0 --consumer 0 -o -")), "old");
+  Do("rewind sst 0");
+  PutWhole(0, "new");
+  EXPECT_TRUE(Exits(Run("release sst 0 --consumer 0"), 5, {"rewound to step 0"}));
+
+  // A loop that ignores its get's failure releases the step next.
+  EXPECT_TRUE(Exits(Run("get sst 0 --consumer 0 -o -"), 5, {"rewound to step 0"}));
+  EXPECT_TRUE(Exits(Run("release sst 0 --consumer 0"), 5, {"open one of its steps"}));
+  EXPECT_EQ(GetStatus().buffers.at(0).attempt, 1);
+  EXPECT_EQ(Output(Run("get sst 0 --consumer 0 -o -")), "new");
+  Do("release sst 0 --consumer 0");
+  EXPECT_THAT(GetStatus().buffers, IsEmpty());
+}
+
+TEST_F(Steps, NextPrintsTheFirstStepThatARewindDiscardedOnceToEachRank) {
+  for (const Step step : {0, 1, 2}) PutWhole(step, "old", "--consumers 2");
+  for (const char* step : {"0", "1", "2"}) Do(fmt::format("release sst {} --consumer 0", step));
+  Do("rewind sst 1");
+  PutWhole(1, "new", "--consumers 2");
+  for (const auto& [rank, next] : {std::pair(0, "1\n"), {1, "0\n"}}) {
+    const Outcome told = Run(fmt::format("next sst --consumer {}", rank));
+    EXPECT_EQ(told.exit_code, 5);
+    EXPECT_EQ(told.out, "1\n");
+    EXPECT_EQ(Output(Run(fmt::format("next sst --consumer {}", rank))), next);
+  }
+}
+
 TEST_F(Steps, StatusSaysWhoIsHoldingTheWorkflowUp) {
   PutWhole(0, "a", "--consumers 3");
   Do("release sst 0 --consumer 1");

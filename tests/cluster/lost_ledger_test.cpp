@@ -105,6 +105,8 @@ TEST_F(LostLedger, ACancelledOpenHidesNoLossThatTheGroupHasReadPast) {
   Flow after(Connect(), {.attempt = 1});
   Must(after.client().Rewind("ocean", 4, kPatience));
   Must(after.Produce(4, 6));
+  ASSERT_TRUE(FailsWith(after.reader().Next(kPatience), Code::kDataLost));
+  ASSERT_TRUE(FailsWith(after.reader().Next(kPatience), Code::kRewound));
   Must(after.Consume(4));
   ASSERT_NO_FATAL_FAILURE(DropTheNextAnswer(before().reader()));
   EXPECT_TRUE(FailsWith(before().reader().Next(kPatience), Code::kDataLost, "ocean"));
@@ -126,6 +128,9 @@ TEST_F(LostLedger, ANewReaderIsToldOfTheGapBeforeALaterCheckpoint) {
   Must(last.client().Rewind("ocean", 4, kPatience));
   Must(last.Produce(4, 6));
   EXPECT_TRUE(FailsWith(last.reader().Next(kPatience), Code::kDataLost, "from step 2 on"));
+  // The lost entries may have recorded that the consumer read past either checkpoint.
+  EXPECT_TRUE(FailsWith(last.reader().Next(kPatience), Code::kRewound));
+  EXPECT_TRUE(FailsWith(last.reader().Next(kPatience), Code::kRewound));
   EXPECT_EQ(Must(last.reader().Next(kPatience)).step(), 4);
   EXPECT_TRUE(FailsWith(last.Read(3), Code::kDataLost, "goes on at step 4"));
   Must(last.Consume(4));

@@ -166,6 +166,24 @@ TEST_F(Streams, ARewindKeepsEarlierStepsAndWakesAWaitingReader) {
   AwaitEmpty();
 }
 
+TEST_F(Streams, AConsumerThatRestartsWithTheModelIsToldOfTheRewindOnce) {
+  {
+    Flow old = NewFlow();
+    Must(old.Produce(0, 5));
+    Must(Follow(old, 0, 5));
+    Must(old.client().Rewind(old.stream(), 3));
+  }
+  Must(NewFlow({.attempt = 1}).Produce(3, 6));
+
+  const Result<OpenStep> told = NewFlow({.attempt = 1}).reader().Next(kPatience);
+  ASSERT_TRUE(FailsWith(told, Code::kRewound));
+  EXPECT_EQ(told.error().step, 3);
+  Flow restarted = NewFlow({.attempt = 1});
+  EXPECT_EQ(Must(restarted.reader().Open(3, kPatience)).attempt(), 1);
+  EXPECT_TRUE(Ok(restarted.Consume(3, 6)));
+  EXPECT_EQ(GetStatus().streams.at(0).attempt, 1);
+}
+
 TEST_F(Streams, ARestartWithoutARewindIsNeverAcknowledged) {
   Flow old = NewFlow({.producers = 2});
   Must(old.Produce(0, 15));

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "core/admission/admission.h"
+#include "core/admission/waits.h"
 #include "core/membership/membership.h"
 #include "core/steps/verdicts.h"
 #include "support/results.h"
@@ -179,7 +179,7 @@ std::string Player::Show(Line& line) {
     return rig_->StreamOf(line.stream()).freed.Has(line.step()) ? "freed" : "unknown";
   }
   if (buffer->state() == BufferState::kWaiting) {
-    return "waiting: " + core::WhyWaiting(rig_->state(), *buffer);
+    return "waiting: " + core::Waits(rig_->state()).Why(*buffer);
   }
   return fmt::format("{}{}", StateName(buffer->state()), WhereIs(*buffer));
 }

@@ -80,8 +80,11 @@ void Checker::Advance(const core::State& state) {
   }
   for (const auto& [name, stream] : state.streams) {
     CheckWriters(name, stream);
-    core::Epoch epoch = stream.era;
-    for (const core::Rewind& rewind : stream.rewinds) history_.Begin(name, ++epoch, rewind.first);
+    core::Epoch epoch = stream.era + stream.attempt_at_era;
+    for (const core::Rewind& rewind :
+         std::span(stream.rewinds).last(stream.attempt - stream.attempt_at_era)) {
+      history_.Begin(name, ++epoch, rewind.first);
+    }
   }
   const auto earlier = std::exchange(buffers_, {});
   for (const auto& [generation, buffer] : state.buffers) {

@@ -155,15 +155,16 @@ Script Consumer::Run() {
     const Result<StepPtr> opened =
         co_await caller().Try<StepPtr>("open", open, stage().plan.call_timeout);
     if (!opened && opened.error().code == Code::kDataLost) OnLost(opened.error());
-    if (!opened && opened.error().code == Code::kRewound) {
-      client::Session::NoteSeen(*reader, opened.error());
-    }
-    if (Enter(reader->epoch.value_or(0))) {
+    if (!opened) client::Session::NoteTaken(*reader, opened.error());
+    if (Enter(reader->heard.value_or(client::Heard{}).epoch)) {
       ended_ = false;
       if (opened) session().Abandon(**opened);
       reader->opened.clear();
     } else if (opened) {
       co_await OnOpened(reader, *opened, asked_at);
+    } else if (opened.error().code == Code::kRewound) {
+      // A consumer that restarts is told again what it had not confirmed.
+      stage().report.Require(epoch() > 0, "unexpected error: {}", Doing());
     } else if (!caller().Again(opened, false)) {
       co_await OnRefused(reader, opened.error());
     }

@@ -83,6 +83,7 @@ void BindWriter(const py::module_& module) {
 void BindReader(const py::module_& module) {
   py::class_<OpenStep>(module, "Step")
       .def("number", &OpenStep::step)
+      .def("attempt", &OpenStep::attempt)
       .def("declaration", [](const OpenStep& self) { return FromDeclaration(self.declaration()); })
       .def("is_declared_as", [](const OpenStep& self,
                                 const Declaration& other) { return self.declaration() == other; })

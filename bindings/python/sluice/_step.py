@@ -33,6 +33,8 @@ class Step(Mapping[str, "Variable"]):
     """
 
     number: int
+    attempt: int
+    """How many times the stream had been rewound when the step was put."""
     declaration: Declaration
     timeout: float | None
     """How long each call may take. It starts as the reader's."""
@@ -41,6 +43,7 @@ class Step(Mapping[str, "Variable"]):
         self, native: _native.Step, stream: str, catalog: Catalog, timeout: float | None
     ) -> None:
         self.number = native.number()
+        self.attempt = native.attempt()
         self.declaration = catalog.declaration
         self.timeout = timeout
         self._arrays = catalog.arrays

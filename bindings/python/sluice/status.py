@@ -75,17 +75,19 @@ class BufferStatus:
     waiting_for: str
     absent_nodes: list[int]
     stranded: bool
+    attempt: int
 
 
 @dataclass(frozen=True)
 class StreamStatus:
-    """One stream."""
+    """One stream. Its `attempt` is how many times it has been rewound."""
 
     name: str
     closed: bool
     lost_producers: list[MissingRank]
     freed_steps: int
     lost_count: int
+    attempt: int
 
 
 @dataclass(frozen=True)

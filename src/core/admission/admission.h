@@ -9,9 +9,4 @@ namespace sluice::core {
 // comes before any backlog, and a backlog leaves room for it, also before it is declared.
 void Admit(State& state);
 
-// Whether a waiting buffer is held by its queue limit, so that more room would not help it.
-[[nodiscard]] bool OverQueueLimit(const State& state, const Buffer& buffer);
-// Why a waiting buffer waits, in words.
-[[nodiscard]] std::string WhyWaiting(const State& state, const Buffer& buffer);
-
 }  // namespace sluice::core

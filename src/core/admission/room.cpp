@@ -83,9 +83,9 @@ Room FreeRoom(const State& state) {
   return room;
 }
 
-std::int64_t TotalRoom(const State& state) {
+Room EmptyRoom(const State& state) {
   const auto staying = [](const Node& node) { return !node.removed && !node.draining; };
-  return RoomIn(state.policy, Domains(state, staying, true)).safe;
+  return RoomIn(state.policy, Domains(state, staying, true));
 }
 
 std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,

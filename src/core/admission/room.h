@@ -15,8 +15,9 @@ struct Room {
 
 // What is neither in use nor reserved, on the nodes that take puts now.
 [[nodiscard]] Room FreeRoom(const State& state);
-// The safe room of the same cluster when it is empty and all its nodes are up.
-[[nodiscard]] std::int64_t TotalRoom(const State& state);
+// The room of the same cluster when it is empty and all its nodes are up.
+[[nodiscard]] Room EmptyRoom(const State& state);
+[[nodiscard]] inline std::int64_t TotalRoom(const State& state) { return EmptyRoom(state).safe; }
 
 // The worst case for a step whose participants each make one put: stripes one fragment narrower
 // than usual, small puts mirrored, headers and checksums.

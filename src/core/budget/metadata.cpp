@@ -59,6 +59,8 @@ constexpr std::uint64_t kPin = Cost(kTreeNode<decltype(Buffer::pins)> + kWatched
 // The record itself, and what the node's keeper, warden and gateway keep about it.
 constexpr std::uint64_t kBuffer = Cost(sizeof(Buffer) + 1024, 96);
 constexpr std::uint64_t kStream = Cost(sizeof(Stream) + 384, 64);
+constexpr std::uint64_t kGroup = Cost(160, 24);
+constexpr std::uint64_t kBehind = Cost(24, 5);
 
 std::uint64_t NameCost(const std::string& name) { return Cost(HeapOf(name), name.size() + 2); }
 
@@ -140,12 +142,24 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   std::uint64_t bytes = kStream + 3 * NameCost(name) + notes * kNote +
                         (stream.retired.size() + stream.giving_up.size()) * kNamedNote;
   bytes += stream.last_seals.size() * kSealMark;
-  const std::uint64_t lists = stream.loss ? 2 : 1;  // It comes to name the same groups.
-  for (const std::string& group : stream.groups) bytes += lists * (kNote + NameCost(group));
+  bytes += stream.withdrawn.last.size() * kNote;
+  for (const auto& [named, group] : stream.groups) {
+    bytes += kGroup + NameCost(named) + group.behind.size() * kBehind;
+  }
+  if (stream.loss) {
+    for (const auto& [named, told] : stream.loss->told) {
+      bytes += kNote + NameCost(named) + RanksCost(told.members.size());
+    }
+  }
   for (const RankSet& told : std::views::values(stream.giving_up)) {
     bytes += RanksCost(told.members.size());
   }
   return bytes;
+}
+
+std::uint64_t MetadataOf(const DormantStreams& dormant) {
+  return dormant.entries.size() * Cost(17, 12) + dormant.records.size() * Cost(96, 4) +
+         Cost(dormant.encoded_bytes, dormant.encoded_bytes);
 }
 
 std::uint64_t RememberedPutsMetadata(const Buffer& buffer) { return buffer.puts.size() * kPut; }

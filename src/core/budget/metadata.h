@@ -27,6 +27,7 @@ inline constexpr std::uint64_t kMostBucketsPerEntry = 4;
 [[nodiscard]] std::uint64_t MetadataOf(const Buffer& buffer);
 // Without its buffers and writers.
 [[nodiscard]] std::uint64_t MetadataOf(const Stream& stream, const std::string& name);
+[[nodiscard]] std::uint64_t MetadataOf(const DormantStreams& dormant);
 
 // The puts of a buffer that has been freed.
 [[nodiscard]] std::uint64_t RememberedPutsMetadata(const Buffer& buffer);

@@ -24,6 +24,21 @@ std::uint64_t HeldAhead(const State& state, const Stream& stream) {
   return bytes;
 }
 
+// A rank may put the next few steps before it seals the unfinished one, which must not then wait
+// for steps that other ranks have put far ahead. So each has room of its own: 1/2, 1/6, 1/12 and so
+// on of the limit, which add up to the limit once more.
+bool FitsJustAhead(const State& state, const Stream& stream, Step step, const Growth& growth) {
+  if (stream.unfinished.empty() || step <= *stream.unfinished.begin()) return false;
+  const Buffer* buffer = state.FindLive(stream, step);
+  const std::uint64_t whole = growth.whole + (buffer != nullptr ? buffer->whole_metadata : 0);
+  const std::uint64_t limit = AheadLimit(MetadataBudget(state));
+  auto live = stream.live.upper_bound(*stream.unfinished.begin());
+  for (std::uint64_t place = 1; whole * place * (place + 1) <= limit; ++place, ++live) {
+    if (live == stream.live.end() || live->first >= step) return true;
+  }
+  return false;
+}
+
 bool ComesFirst(const State& state, const Stream& stream, Step step) {
   if (const Buffer* buffer = state.FindLive(stream, step)) return IsDue(state, *buffer);
   return stream.live.empty() || step < stream.live.begin()->first;
@@ -34,9 +49,9 @@ bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Gr
   const std::uint64_t total = state.metadata_bytes + growth.added;
   if (total <= AheadLimit(budget)) return true;
   // It leaves an eighth to other streams, and half to an earlier step that may yet turn up.
-  if (total > budget - budget / 8 || (total > budget / 2 && HasGapBefore(stream, step))) {
-    return false;
-  }
+  if (total > budget / 2 && HasGapBefore(stream, step)) return false;
+  if (total <= budget - budget / 16 && FitsJustAhead(state, stream, step, growth)) return true;
+  if (total > budget - budget / 8) return false;
   const bool ahead = !stream.unfinished.empty() && *stream.unfinished.begin() < step;
   return !ahead || HeldAhead(state, stream) + growth.whole <= AheadLimit(budget);
 }

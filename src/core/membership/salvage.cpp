@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/steps/buffers.h"
+#include "core/streams/news.h"
 #include "core/streams/streams.h"
 
 namespace sluice::core {
@@ -21,23 +22,18 @@ Step FirstUnfreed(const Stream& stream) {
 Step FirstInDoubt(const Stream& stream) {
   const Step first = FirstUnfreed(stream);
   const std::optional<Loss>& earlier = stream.loss;
-  const bool news = earlier && earlier->Covers(earlier->first) &&
-                    (earlier->read_past.empty() || earlier->read_past != stream.groups);
+  const bool news = earlier && earlier->Covers(earlier->first) && !AllKnowOfLoss(stream, *earlier);
   return news ? std::min(first, earlier->first) : first;
 }
 
-void Salvage(State& state, Stream& stream) {
-  stream.loss = Loss{.first = FirstInDoubt(stream), .last_epoch = stream.epoch()};
-  stream.closed = stream.closed && stream.live.empty();
+// Its steps stay out of the freed ones, so that they read as lost.
+void DropSteps(State& state, Stream& stream) {
   const StepSet freed = stream.freed;
   const std::uint64_t freed_steps = stream.freed_steps;
   while (!stream.live.empty()) Discard(state, state.buffers.at(stream.live.begin()->second));
   while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
   stream.freed = freed;
   stream.freed_steps = freed_steps;
-  stream.ForgetWriters();
-  stream.rewinds.clear();
-  stream.era = state.era();
 }
 
 }  // namespace
@@ -47,24 +43,26 @@ void Salvage(State& state, std::uint64_t era) {
   state.map_version = era;
   state.last_generation = Generation{era};
   for (auto& [name, stream] : state.streams) {
-    Salvage(state, stream);
+    SalvageRecord(stream, era);
+    DropSteps(state, stream);
     ReckonStream(state, name, stream);
   }
 }
 
-void NoteEarlierEpoch(Stream& stream, Epoch epoch, bool unknown) {
-  if (unknown) stream.loss = Loss{.last_epoch = epoch};
-  if (!stream.loss || epoch <= stream.loss->last_epoch) return;
-  // A lost entry rewound the stream, and nothing says how far.
-  stream.loss->first = 0;
-  stream.loss->last_epoch = epoch;
+void SalvageRecord(Stream& stream, std::uint64_t era) {
+  NoteLoss(stream, {.first = FirstInDoubt(stream), .last_epoch = stream.epoch()});
+  stream.closed = stream.closed && stream.live.empty();
+  stream.ForgetWriters();
+  stream.claim_lapsed = true;
+  stream.era = era;
+  stream.attempt_at_era = stream.attempt;
 }
 
-void NoteReadPastLoss(Stream& stream, const Declaration& declaration) {
-  if (!stream.loss) return;
-  for (const ConsumerGroup& group : declaration.consumers) {
-    if (stream.groups.contains(group.name)) stream.loss->read_past.insert(group.name);
-  }
+void NoteEarlierEpoch(Stream& stream, Epoch epoch, bool unknown) {
+  if (unknown) NoteLoss(stream, {.last_epoch = epoch});
+  if (!stream.loss || epoch <= stream.loss->last_epoch) return;
+  // A lost entry rewound the stream, and nothing says how far.
+  NoteLoss(stream, {.last_epoch = epoch, .resumed_at = stream.loss->resumed_at});
 }
 
 }  // namespace sluice::core

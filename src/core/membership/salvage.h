@@ -10,11 +10,10 @@ namespace sluice::core {
 
 // Begins the era that starts at `era`.
 void Salvage(State& state, std::uint64_t era);
+// Its effect on one stream's own record. A dormant stream has it when it is recalled.
+void SalvageRecord(Stream& stream, std::uint64_t era);
 
 // A command from an earlier era shows that the stream existed, and had reached that epoch.
 void NoteEarlierEpoch(Stream& stream, Epoch epoch, bool unknown);
-
-// For a complete step that all its consumers have released.
-void NoteReadPastLoss(Stream& stream, const Declaration& declaration);
 
 }  // namespace sluice::core

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "core/admission/claims.h"
+#include "core/admission/line.h"
 #include "core/budget/metadata.h"
-#include "core/membership/salvage.h"
 #include "core/steps/pools.h"
+#include "core/streams/news.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -31,6 +33,7 @@ Buffer TakeOut(State& state, Buffer& buffer) {
   stream.unfinished.erase(buffer.step);
   stream.freed.Add(buffer.step);
   ++stream.freed_steps;
+  UpdateLine(state, stream);
   return std::move(state.buffers.extract(buffer.generation).mapped());
 }
 
@@ -40,7 +43,6 @@ void Remember(State& state, Buffer buffer) {
   state.metadata_bytes -= before - buffer.puts_metadata;
 
   Stream& stream = state.streams.at(buffer.stream);
-  NoteReadPastLoss(stream, buffer.declaration());
   stream.remembered[buffer.step] = buffer.generation;
   state.remembered.emplace(buffer.generation, std::move(buffer));
   if (stream.remembered.size() > kRememberedSteps) {
@@ -76,13 +78,14 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   buffer.sealed.members.resize(buffer.declaration().participants);
   for (const ConsumerGroup& group : buffer.declaration().consumers) {
     buffer.groups.emplace_back().released.members.resize(group.ranks);
-    if (stream.groups.size() < kMaxGroupsNoted) stream.groups.insert(group.name);
   }
   ApplyRetirements(stream, buffer);
 
   stream.live[step] = buffer.generation;
   stream.unfinished.insert(step);
   stream.NoteDeclaration(buffer);
+  NoteGroups(stream, buffer.declaration());
+  UpdateLine(state, stream);
   state.Reckon(buffer);
   state.Touch(buffer);
   buffer.whole_metadata = interned.metadata_bytes + buffer.metadata_bytes + EmptyTilingMetadata();
@@ -163,6 +166,10 @@ void RebuildLookups(State& state) {
       }
       buffer.placements.RebuildLookup();
     }
+  }
+  for (auto& [name, stream] : state.streams) {
+    UpdateLine(state, stream);
+    CountClaim(state, stream);
   }
 }
 

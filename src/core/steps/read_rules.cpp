@@ -6,6 +6,7 @@
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/news.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -14,6 +15,30 @@ namespace {
 
 // The oldest are forgotten, since a dead consumer never releases.
 constexpr std::size_t kMaxGivingUp = 256;
+constexpr std::size_t kMaxWithdrawnOpens = 64;
+
+bool Lists(const WithdrawnOpens& withdrawn, Token token) {
+  return std::ranges::count(std::views::keys(withdrawn.last), token) > 0;
+}
+
+void NoteWithdrawn(WithdrawnOpens& withdrawn, Token token, LogIndex now) {
+  if (Lists(withdrawn, token)) return;
+  if (withdrawn.last.size() == kMaxWithdrawnOpens) {
+    withdrawn.pins_from = withdrawn.last.front().second;
+    withdrawn.last.erase(withdrawn.last.begin());
+  }
+  withdrawn.last.emplace_back(token, now);
+}
+
+// A script's `release` may name a step that its `get` fetched before the rewind.
+Status CheckNotOutdated(const StreamContext& context, const Release& release,
+                        const Buffer& buffer) {
+  const std::optional<Attempt> read_in = LastReadIn(context.stream, release.consumer);
+  if (!release.blind || !read_in || *read_in >= AttemptOf(buffer.epoch)) return {};
+  Error error = Rewound(context.name, FirstDiscardedSince(context.stream, *read_in));
+  error.message += fmt::format("; open one of its steps before releasing step {}", release.step);
+  return Fail(std::move(error));
+}
 
 void AcknowledgeGiveUp(Stream& stream, const Release& release) {
   const auto found = stream.giving_up.find({release.step, release.consumer.group});
@@ -27,6 +52,10 @@ void AcknowledgeGiveUp(Stream& stream, const Release& release) {
 }  // namespace
 
 Status Apply(StreamContext& context, const Pin& pin) {
+  if (Lists(context.stream.withdrawn, pin.token)) {
+    return Fail(Code::kCancelled, "an open of stream {} was withdrawn", Quoted(context.name));
+  }
+  if (pin.as_of < context.stream.withdrawn.pins_from) return {};
   const Result<const Buffer*> readable =
       BufferToRead(context.state, context.name, context.stream, pin.step, pin.consumer);
   if (!readable) return Fail(readable.error());
@@ -37,6 +66,7 @@ Status Apply(StreamContext& context, const Pin& pin) {
   if (!buffer.has_room()) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
   holder = {pin.session, std::max(holder.attempt, pin.attempt)};
+  NoteReached(context.stream, pin.consumer, buffer);
   context.state.Reckon(buffer);
   return {};
 }
@@ -55,6 +85,7 @@ Status Apply(StreamContext& context, const Unpin& unpin) {
 }
 
 Status Apply(StreamContext& context, const WithdrawPins& withdrawal) {
+  NoteWithdrawn(context.stream.withdrawn, withdrawal.token, context.state.index);
   for (const Generation generation : std::views::values(context.stream.live)) {
     Buffer& buffer = context.state.buffers.at(generation);
     if (buffer.pins.erase({withdrawal.consumer, withdrawal.token}) == 0) continue;
@@ -78,6 +109,8 @@ Status Apply(StreamContext& context, const Release& release) {
   if (!index) return Fail(index.error());
   GroupProgress& group = buffer->groups[*index];
   if (group.released.Has(consumer.rank)) return {};
+  if (Status current = CheckNotOutdated(context, release, *buffer); !current) return current;
+  NoteReached(context.stream, consumer, *buffer);
 
   auto& pins = buffer->pins;
   const bool gives_up = !buffer->complete() && (buffer->expired || release.saw_incomplete);

@@ -4,7 +4,8 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/admission/admission.h"
+#include "core/admission/waits.h"
+#include "core/streams/news.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -104,8 +105,7 @@ Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
                 Quoted(name));
   }
   if (epoch < stream.era) return Lost(name, stream, step, epoch);
-  const auto since = std::span(stream.rewinds).subspan(epoch - stream.era);
-  const Step first = std::ranges::min(since, {}, &Rewind::first).first;
+  const Step first = FirstDiscardedSince(stream, AttemptOf(epoch));
   if (step && *step < first) return {};
   return Fail(Rewound(name, first));
 }
@@ -122,7 +122,7 @@ bool WasLost(const Stream& stream, Step step) {
 
 Status CheckNoGap(const std::string& name, const Stream& stream, const Consumer& consumer) {
   const std::optional<Loss>& loss = stream.loss;
-  if (!loss || !loss->Covers(loss->first) || loss->read_past.contains(consumer.group)) return {};
+  if (!loss || !loss->Covers(loss->first) || KnowsOfLoss(*loss, consumer)) return {};
   return Lost(name, stream);
 }
 
@@ -198,7 +198,7 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
     // Until the stream is closed, a later step may still name the group.
     if (stream.closed) error.code = Code::kInvalidArgument;
     error.message += fmt::format(" (it has no consumer group {}; one that it has is {})",
-                                 Quoted(consumer.group), Quoted(*stream.groups.begin()));
+                                 Quoted(consumer.group), Quoted(stream.groups.begin()->first));
   }
   return Fail(std::move(error));
 }
@@ -215,7 +215,7 @@ Error WhyUnfinished(const State& state, const Buffer& buffer) {
   }
   if (!buffer.has_room()) {
     return {Code::kNotYet,
-            fmt::format("{} is waiting for room: {}", buffer.Name(), WhyWaiting(state, buffer))};
+            fmt::format("{} is waiting for room: {}", buffer.Name(), Waits(state).Why(buffer))};
   }
   return {Code::kNotYet,
           fmt::format("{} is still waiting for {}; try again later", buffer.Name(), missing)};

@@ -14,7 +14,7 @@ namespace sluice::core {
 [[nodiscard]] Status CheckResumed(const std::string& name, const Stream& stream);
 // Whether the step went with a salvaged ledger, if there was such a step.
 [[nodiscard]] bool WasLost(const Stream& stream, Step step);
-// Refuses a consumer that would pass over lost steps.
+// Refuses a consumer that would pass over lost steps, and has not been told of them.
 [[nodiscard]] Status CheckNoGap(const std::string& name, const Stream& stream,
                                 const Consumer& consumer);
 

@@ -1,7 +1,7 @@
 #include "core/steps/views.h"
 
-#include "core/admission/admission.h"
 #include "core/admission/room.h"
+#include "core/admission/waits.h"
 #include "core/membership/membership.h"
 #include "core/steps/verdicts.h"
 #include "protocol/listing.h"
@@ -9,14 +9,14 @@
 namespace sluice::core {
 namespace {
 
-BufferStatus StatusOf(const State& state, const Stream& stream, const Buffer& buffer,
-                      bool explain_wait) {
+BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, bool explain_wait) {
   BufferStatus status{.stream = buffer.stream,
                       .step = buffer.step,
                       .state = buffer.state(),
                       .written_bytes = buffer.written_bytes,
                       .participants = buffer.declaration().participants,
-                      .missing_count = buffer.sealed.absent()};
+                      .missing_count = buffer.sealed.absent(),
+                      .attempt = AttemptOf(buffer.epoch)};
   if (!buffer.complete()) status.missing = WithHosts(stream, buffer.sealed.FirstAbsent());
   for (const auto& [node, share] : buffer.shares) {
     status.memory_bytes += share.resident();
@@ -29,7 +29,7 @@ BufferStatus StatusOf(const State& state, const Stream& stream, const Buffer& bu
         {buffer.declaration().consumers[group].name, released.absent(), released.FirstAbsent()});
   }
   if (status.state == BufferState::kWaiting) {
-    status.waiting_for = explain_wait ? WhyWaiting(state, buffer) : "an older step is waiting";
+    status.waiting_for = explain_wait ? waits.Why(buffer) : "an older step is waiting";
   }
   return status;
 }
@@ -105,15 +105,16 @@ ClusterStatus StatusOf(const State& state) {
                             .state = node.state(),
                             .times_declared_dead = node.times_declared_dead});
   }
+  Waits waits(state);
   for (const auto& [name, stream] : state.streams) {
     if (stream.Unused()) continue;
     status.streams.push_back({name, stream.closed, WithHosts(stream, FirstMissed(stream)),
-                              stream.freed_steps,
-                              static_cast<std::uint32_t>(stream.missed.size())});
+                              stream.freed_steps, static_cast<std::uint32_t>(stream.missed.size()),
+                              stream.attempt});
     bool older_waits = false;
     for (const auto& [step, generation] : stream.live) {
       const Buffer& buffer = state.buffers.at(generation);
-      status.buffers.push_back(StatusOf(state, stream, buffer, !older_waits));
+      status.buffers.push_back(StatusOf(waits, stream, buffer, !older_waits));
       older_waits = older_waits || buffer.state() == BufferState::kWaiting;
     }
   }

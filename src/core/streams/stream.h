@@ -32,12 +32,38 @@ constexpr std::size_t kMostCheckedCuts = 16;
 
 // What a stream lost when the ledger was salvaged: every step that had not been freed.
 struct Loss {
-  Step first = 0;                     // The first in doubt.
-  Epoch last_epoch = 0;               // That is known from before.
-  std::optional<Step> resumed_at{};   // The lowest step that it has been rewound to since.
-  std::set<std::string> read_past{};  // Groups that have finished a new step, and need no telling.
+  Step first = 0;                         // The first in doubt.
+  Epoch last_epoch = 0;                   // That is known from before.
+  std::optional<Step> resumed_at{};       // The lowest step that it has been rewound to since.
+  std::map<std::string, RankSet> told{};  // By group. Each set is only as long as it needs to be.
 
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
+};
+
+// Where a consumer stands, after a rewind of steps that its group had reached.
+struct Behind {
+  Attempt heard = 0;  // Its program knows of every rewind up to this attempt.
+  Attempt read = 0;   // It has opened or released no step of a later one.
+};
+
+// A consumer group that some step has named. See news.h.
+struct Group {
+  std::uint32_t ranks = 0;   // The most that any step gave it.
+  LogIndex declared_at = 0;  // Of the last step that named it.
+  Step reached = 0;          // Its ranks have opened or released only steps before this one.
+  std::vector<std::optional<Behind>> behind{};  // By rank. Empty when none is.
+  std::uint32_t ranks_behind = 0;
+};
+
+// The opens of steps that their callers gave up on, and whose pins may yet arrive.
+struct WithdrawnOpens {
+  std::vector<std::pair<Token, LogIndex>> last;  // Oldest first, with when each was withdrawn.
+  LogIndex pins_from = 0;  // A pin that was sent earlier may be of an open that has left the list.
+};
+
+struct StepSize {
+  std::uint64_t bytes = 0;
+  std::uint64_t participants = 0;
 };
 
 // A hash that tells a participant's sealing puts apart.
@@ -70,10 +96,13 @@ struct Stream {
   LogIndex reopened_at = 0;
   std::uint32_t attached_writers = 0;
   std::uint32_t closed_writers = 0;
-  std::set<std::string> groups;  // That any step has named, until there are kMaxGroupsNoted.
+  std::map<std::string, Group> groups;  // The kMaxGroupsNoted that were named last.
+  WithdrawnOpens withdrawn;
   std::set<Retiree> retired;
   Epoch era = 0;
-  std::vector<Rewind> rewinds;  // In this era.
+  Attempt attempt = 0;
+  Attempt attempt_at_era = 0;   // When the era began.
+  std::vector<Rewind> rewinds;  // The last few. The first stands for all before it too.
   std::optional<Loss> loss;
 
   // See core/steps/lists.h.
@@ -89,8 +118,16 @@ struct Stream {
   std::uint64_t metadata_bytes = 0;    // Without its buffers'.
   std::uint64_t writers_metadata = 0;  // Its writers' part of that.
   LogIndex finished_at = 0;            // 0 while it is in use.
+  bool claim_lapsed = false;  // It has been finished for so long that no room is kept for it.
 
-  [[nodiscard]] Epoch epoch() const { return era + rewinds.size(); }
+  // Its parts of the state's `line` and `claimed`.
+  Unsaved<std::optional<Generation>> in_line;
+  Unsaved<StepSize> claimed;
+
+  [[nodiscard]] Epoch epoch() const { return era + attempt; }
+  [[nodiscard]] bool HasLiveWriter() const { return attached_writers > lost.size(); }
+  // It has no steps, and nobody is about to put one.
+  [[nodiscard]] bool Finished() const { return live.empty() && (closed || !HasLiveWriter()); }
   [[nodiscard]] bool LastSealed(Rank participant, SealMark mark) const {
     return participant < last_seals.size() && last_seals[participant] == mark;
   }

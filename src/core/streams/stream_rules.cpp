@@ -1,6 +1,7 @@
 // The ends of a stream, and of its steps.
 #include "core/rules.h"
 #include "core/steps/buffers.h"
+#include "core/streams/news.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -49,8 +50,15 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   stream.retired.clear();
   stream.closed = false;
   if (stream.loss && stream.loss->Covers(rewind.first)) stream.loss->resumed_at = rewind.first;
-  stream.rewinds.push_back(rewind);
+  NoteRewind(stream, rewind);
   context.Changed();
+  return {};
+}
+
+Status Apply(StreamContext& context, const LapseClaim& lapse) {
+  if (context.stream.finished_at != lapse.finished_at) return {};
+  context.stream.claim_lapsed = true;
+  context.state.changes->room = true;
   return {};
 }
 

@@ -3,49 +3,64 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/admission/claims.h"
 #include "core/budget/metadata.h"
+#include "core/membership/salvage.h"
 #include "core/steps/buffers.h"
 
 namespace sluice::core {
 namespace {
 
-// However large they are, since their readers may have yet to hear of the end.
+// However large they are, since their producers may be about to restart.
 constexpr std::size_t kFinishedStreamsKept = 16;
-// So many take about as much memory as the rest of their stream.
-constexpr std::size_t kFewRanks = 8;
 
-// A rewound stream is never finished: only its epoch keeps an earlier attempt's writers out.
-// Nor is one that has lost steps to tell of.
-bool Finished(const Stream& stream) {
-  const bool deserted =
-      stream.attached_writers == stream.lost.size() && stream.retired.empty() && !stream.loss;
-  return stream.live.empty() && stream.rewinds.empty() && (stream.closed || deserted);
-}
+// For the dormant streams, and as much again for the others before any goes dormant.
+std::uint64_t ShareOfStreams(const State& state) { return MetadataBudget(state) / 8; }
 
-void Forget(State& state, const std::string& name) {
-  const auto entry = state.streams.find(name);
-  const Stream& stream = entry->second;
-  state.finished_streams.erase({stream.finished_at, name});
-  while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
-  state.metadata_bytes -= stream.metadata_bytes;
-  state.stream_metadata_bytes -= stream.metadata_bytes;
-  state.streams.erase(entry);
-  state.changes->room = true;
-}
-
-// All but one that readers wait for, so that they are still told.
-void ForgetRanks(const State& state, Stream& stream) {
+// Keeps what its readers and a repeated put are answered by, and nothing that tells it from another
+// stream with the same history.
+void Strip(Stream& stream) {
+  // One rank that readers wait for stays, so that they are still told.
   decltype(stream.writers)::node_type missed;
   if (!stream.missed.empty()) missed = stream.writers.extract(*stream.missed.begin());
   const std::uint32_t participants = stream.participants;
   stream.ForgetWriters();
   stream.participants = participants;
-  stream.opens_from = state.index;  // Nothing is left to tell a late repeat by.
-  if (missed.empty()) return;
-  stream.lost = stream.missed = {missed.key()};
-  stream.attached_writers = 1;
-  stream.writers_metadata = MetadataOf(missed.mapped());
-  stream.writers.insert(std::move(missed));
+  if (!missed.empty()) {
+    stream.lost = stream.missed = {missed.key()};
+    stream.attached_writers = 1;
+    stream.writers_metadata = MetadataOf(missed.mapped());
+    stream.writers.insert(std::move(missed));
+  }
+  for (Rewind& rewind : stream.rewinds) rewind.token = {};
+  for (Group& group : std::views::values(stream.groups)) group.declared_at = 0;
+  stream.withdrawn = {};
+  stream.checked_cuts = std::vector<Digest>();
+  stream.reopened_at = stream.opens_from = stream.declared_at = stream.finished_at = 0;
+  stream.expected_bytes = stream.metadata_bytes = 0;
+}
+
+void MakeDormant(State& state, const std::string& name) {
+  const auto entry = state.streams.find(name);
+  Stream& stream = entry->second;
+  while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
+  stream.claim_lapsed = true;
+  CountClaim(state, stream);
+  state.metadata_bytes -= stream.metadata_bytes + MetadataOf(state.dormant);
+  state.stream_metadata_bytes -= stream.metadata_bytes;
+  state.finished_streams.erase({stream.finished_at, entry->first});
+
+  Strip(stream);
+  DormantStreams& dormant = state.dormant;
+  if (!stream.Unused()) dormant.Add(entry->first, Encode(stream));
+  dormant.added_at = state.index;
+  while (dormant.entries.size() > kMaxDormantStreams ||
+         MetadataOf(dormant) > ShareOfStreams(state)) {
+    dormant.RemoveOldest();
+  }
+  state.metadata_bytes += MetadataOf(dormant);
+  state.streams.erase(entry);
+  state.changes->room = true;
 }
 
 }  // namespace
@@ -55,23 +70,36 @@ void ReckonStream(State& state, const std::string& name, Stream& stream) {
       std::exchange(stream.metadata_bytes, MetadataOf(stream, name) + stream.writers_metadata);
   state.metadata_bytes += stream.metadata_bytes - before;
   state.stream_metadata_bytes += stream.metadata_bytes - before;
-  if (Finished(stream) == (stream.finished_at != 0)) return;
+  stream.claim_lapsed = stream.claim_lapsed && stream.Finished();
+  CountClaim(state, stream);
+  if (stream.Finished() == (stream.finished_at != 0)) return;
   if (stream.finished_at == 0) {
     stream.finished_at = state.index;
     state.finished_streams.emplace(stream.finished_at, name);
+    state.changes->room = true;  // Its claim may count no longer.
   } else {
     state.finished_streams.erase({std::exchange(stream.finished_at, 0), name});
   }
+}
+
+Stream Recall(const State& state, const std::string& name) {
+  const Bytes* record = state.dormant.Find(name);
+  if (record == nullptr) return {.era = state.era()};
+  Stream stream = Decode<Stream>(*record).value();
+  // Nothing is left to tell a late repeat by.
+  stream.opens_from = stream.withdrawn.pins_from = state.dormant.added_at;
+  if (stream.era < state.era()) SalvageRecord(stream, state.era());
+  return stream;
 }
 
 Status MakeRoomForNewStream(State& state) {
   const auto past = [&](std::uint64_t bytes) {
     return state.streams.size() > kMaxStreams || state.stream_metadata_bytes > bytes;
   };
-  const std::uint64_t budget = MetadataBudget(state);
-  while (past(budget / 4) && state.finished_streams.size() > kFinishedStreamsKept) {
-    Forget(state, state.finished_streams.begin()->second);
+  while (past(ShareOfStreams(state)) && state.finished_streams.size() > kFinishedStreamsKept) {
+    MakeDormant(state, state.finished_streams.begin()->second);
   }
+  const std::uint64_t budget = MetadataBudget(state);
   if (!past(budget - budget / 8)) {
     if (state.metadata_bytes <= budget) return {};
     return Fail(Code::kBackpressure, "a new stream must wait: the ledger is full");
@@ -82,9 +110,17 @@ Status MakeRoomForNewStream(State& state) {
               state.streams.size() - 1, kMaxStreams);
 }
 
+void EndDormancy(State& state, const std::string& name) {
+  state.metadata_bytes -= MetadataOf(state.dormant);
+  state.dormant.Remove(name);
+  state.metadata_bytes += MetadataOf(state.dormant);
+}
+
 bool ShedFinishedStreams(State& state, const Stream& spared) {
-  const std::uint64_t share = MetadataBudget(state) / 8;
-  if (state.stream_metadata_bytes <= share) return false;  // Spares a full ledger the walk.
+  const auto too_much = [&](std::uint64_t bytes) {
+    return bytes + MetadataOf(state.dormant) > ShareOfStreams(state);
+  };
+  if (!too_much(state.stream_metadata_bytes)) return false;  // Spares a full ledger the walk.
   std::vector<decltype(state.streams)::iterator> finished;
   std::uint64_t bytes = 0;
   for (const std::string& name : std::views::values(state.finished_streams)) {
@@ -93,23 +129,14 @@ bool ShedFinishedStreams(State& state, const Stream& spared) {
     finished.push_back(entry);
     bytes += entry->second.metadata_bytes;
   }
+  std::ranges::stable_sort(finished, std::greater(),
+                           [](const auto& entry) { return entry->second.metadata_bytes; });
   const std::uint64_t before = bytes;
   for (const auto entry : finished) {
-    auto& [name, stream] = *entry;
-    if (bytes <= share) break;
-    const std::size_t leases = stream.writers.size() + stream.predecessors.size();
-    if (std::max(leases, stream.last_seals.size()) <= kFewRanks) continue;
-    bytes -= stream.metadata_bytes;
-    ForgetRanks(state, stream);
-    ReckonStream(state, name, stream);
-    bytes += stream.metadata_bytes;
-  }
-  for (const auto entry : finished) {
-    if (bytes <= share) break;
+    if (!too_much(bytes)) break;
     bytes -= entry->second.metadata_bytes;
-    Forget(state, entry->first);
+    MakeDormant(state, entry->first);
   }
-  state.changes->room |= bytes < before;
   return bytes < before;
 }
 

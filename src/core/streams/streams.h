@@ -1,4 +1,4 @@
-// What streams cost the ledger, and when finished ones are forgotten.
+// What streams cost the ledger, and when finished ones go dormant.
 #pragma once
 
 #include "core/state.h"
@@ -6,17 +6,21 @@
 namespace sluice::core {
 
 inline constexpr std::size_t kMaxStreams = 16'384;
+inline constexpr std::size_t kMaxDormantStreams = 262'144;
 
 // After any change to the stream: counts its metadata, and notes whether it is finished.
 void ReckonStream(State& state, const std::string& name, Stream& stream);
 
-// For a stream that has just been added. Forgets the streams that finished longest ago, if they
-// take too much memory; to the ledger, their names are then new again.
+// A stream that is not among the state's: as it was when it went dormant, or else as it would
+// begin.
+[[nodiscard]] Stream Recall(const State& state, const std::string& name);
+// For a stream that has just been added. The streams that finished longest ago go dormant, if they
+// take too much memory.
 [[nodiscard]] Status MakeRoomForNewStream(State& state);
-// For when the ledger is short of room. Cuts the finished streams, other than `spared`, down to an
-// eighth of the budget: first their ranks go, and only then whole streams, the oldest first. A
-// stream whose producers are restarting counts as finished, and once it is forgotten their repeats
-// are new steps. False if nothing went.
+// For a recalled stream that stays among the state's.
+void EndDormancy(State& state, const std::string& name);
+// For when the ledger is short of room. Finished streams other than `spared` go dormant, the
+// largest first, until they and the dormant ones fit an eighth of the budget. False if none went.
 bool ShedFinishedStreams(State& state, const Stream& spared);
 
 }  // namespace sluice::core

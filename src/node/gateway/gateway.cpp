@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
-#include "core/admission/admission.h"
+#include "core/admission/waits.h"
 #include "core/steps/lists.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/views.h"
+#include "core/streams/streams.h"
 
 namespace sluice::node {
 namespace {
@@ -44,19 +45,22 @@ bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
   return found != buffer.pins.end() && found->second.attempt >= pin.attempt;
 }
 
-// Searches a stream on behalf of a caller in `epoch`; `step` is as for CheckEpoch. The ledger keeps
-// no record of a stream to which nothing has happened, so such a one is searched as it would begin.
+// Searches a stream, also one that is dormant or to which nothing has happened.
+template <class Search>
+Result<const core::Buffer*> WithStream(const core::State& state, const std::string& name,
+                                       Search search) {
+  if (const core::Stream* stream = state.FindStream(name)) return search(*stream);
+  return search(core::Recall(state, name));
+}
+
+// The same on behalf of a caller in `epoch`; `step` is as for CheckEpoch.
 template <class Search>
 Result<const core::Buffer*> SearchStream(const core::State& state, const std::string& name,
                                          core::Epoch epoch, std::optional<Step> step,
                                          Search search) {
-  const auto search_in = [&](const core::Stream& stream) {
+  return WithStream(state, name, [&](const core::Stream& stream) {
     return core::CheckEpoch(name, stream, epoch, step).and_then([&] { return search(stream); });
-  };
-  if (const core::Stream* stream = state.FindStream(name)) return search_in(*stream);
-  core::Stream unused;
-  unused.era = state.era();
-  return search_in(unused);
+  });
 }
 
 // The answer to a Begin, if the buffer allows one now.
@@ -76,12 +80,13 @@ std::optional<wire::Reply::What> GrantFor(const core::State& state, const core::
 
 Error NoRoom(const core::State& state, const core::Buffer& buffer) {
   return {Code::kBackpressure, fmt::format("{} has no room yet: {}; try again later", buffer.Name(),
-                                           core::WhyWaiting(state, buffer))};
+                                           core::Waits(state).Why(buffer))};
 }
 
 wire::Opened OpenedOf(const core::State& state, const core::Buffer& buffer,
                       const wire::Open& open) {
   wire::Opened opened{buffer.step, state.index, {buffer.declared}};
+  opened.attempt = core::AttemptOf(buffer.epoch);
   opened.listed_cut = core::ListedCutOf(buffer);
   if (buffer.declared != open.known_declaration) {
     opened.declaration.body = buffer.declaration();
@@ -153,7 +158,8 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       if (!Holds(buffer, open.pin)) {
         open.pin.as_of = state_.index;
         auto pinned = Submit(pin.Take(open));
-        co_await pinned;
+        core::Outcome outcome = co_await pinned;
+        if (outcome.error && outcome.error->code == Code::kCancelled) co_return *outcome.error;
         current = true;
         continue;
       }
@@ -188,7 +194,8 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
     // The lease lapsed, perhaps while the client was paused. It is reading again.
     locate.pin.as_of = state_.index;
     auto pinned = Submit(core::StreamCommand{locate.stream, locate.epoch, locate.pin});
-    co_await pinned;
+    core::Outcome outcome = co_await pinned;
+    if (outcome.error && outcome.error->code == Code::kCancelled) co_return *outcome.error;
     found = BufferFor(locate);
   }
   if (!found) co_return std::move(found.error());
@@ -291,20 +298,18 @@ Result<const core::Buffer*> Gateway::BufferFor(const wire::Begin& begin) const {
 
 Result<const core::Buffer*> Gateway::BufferFor(const wire::Open& open) const {
   const core::Consumer& consumer = open.pin.consumer;
-  // Ahead of the epoch's check, so that a loss is told before the rewinds that followed it.
-  if (const core::Stream* stream = state_.FindStream(open.stream);
-      stream != nullptr && open.next_after && !open.knows_of_loss && open.epoch >= stream->era &&
-      open.epoch <= stream->epoch()) {
-    if (Status told = core::CheckNoGap(open.stream, *stream, consumer); !told) {
-      return Fail(told.error());
+  return WithStream(state_, open.stream, [&](const core::Stream& stream) {
+    Status told = core::CheckEpoch(open.stream, stream, open.epoch);
+    // A loss is told before the rewinds that followed it.
+    if (open.next_after && !open.knows_of_loss && (told || told.error().code == Code::kRewound)) {
+      told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });
     }
-  }
-  return SearchStream(state_, open.stream, open.epoch, {}, [&](const core::Stream& stream) {
-    if (!open.next_after) {
-      return core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
-    }
-    return core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
-                            open.known_incomplete);
+    return told.and_then([&] {
+      return open.next_after
+                 ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
+                                    open.known_incomplete)
+                 : core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
+    });
   });
 }
 

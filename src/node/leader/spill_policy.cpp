@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/admission/admission.h"
+#include "core/admission/line.h"
 #include "core/admission/room.h"
 #include "protocol/declaration.h"
 

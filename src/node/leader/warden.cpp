@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/admission/claims.h"
 #include "node/timeouts.h"
 
 namespace sluice::node {
@@ -16,6 +17,8 @@ constexpr Duration kForgetAfter = 10s;
 
 // A step that misses a lost rank expires once the other ranks' puts have paused for this long.
 constexpr Duration kLullWithLostRank = 500ms;
+// Room is kept for an idle stream this long, or for its fill timeout if that is longer.
+constexpr Duration kIdleClaimLasts = 30s;
 
 }  // namespace
 
@@ -51,6 +54,7 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   if (now_ < next_lease_review_) return commands;
   ReviewWriters(commands);
   ReviewPins(commands);
+  ReviewIdleStreams(commands);
   erase_if(leases_, [this](auto& entry) {
     return !std::exchange(entry.second.needed, false) && now_ - entry.second.since > kForgetAfter;
   });
@@ -172,6 +176,19 @@ void Warden::ReviewPins(Commands& commands) {
       commands.emplace_back(core::BufferCommand{generation, core::EndPins{holder.session}});
     }
   }
+}
+
+void Warden::ReviewIdleStreams(Commands& commands) {
+  std::map<LogIndex, Duration> watched;
+  for (const auto& [finished_at, name] : state_.finished_streams) {
+    const core::Stream& stream = state_.streams.at(name);
+    if (!core::HasIdleClaim(stream)) continue;
+    const Duration since = idle_since_.try_emplace(finished_at, now_).first->second;
+    watched.emplace(finished_at, since);
+    if (now_ - since < std::max<Duration>(stream.fill_timeout, kIdleClaimLasts)) continue;
+    commands.emplace_back(core::StreamCommand{name, stream.epoch(), core::LapseClaim{finished_at}});
+  }
+  idle_since_ = std::move(watched);
 }
 
 const Warden::Lease& Warden::LeaseOf(SessionId session) {

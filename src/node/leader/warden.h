@@ -58,6 +58,7 @@ class Warden {
   void ReviewFills(Commands& commands);
   void ReviewWriters(Commands& commands);
   void ReviewPins(Commands& commands);
+  void ReviewIdleStreams(Commands& commands);
   [[nodiscard]] bool Overdue(const core::Buffer& buffer, Fill& fill) const;
   const Lease& LeaseOf(SessionId session);
 
@@ -66,6 +67,7 @@ class Warden {
   Duration next_lease_review_{};
   boost::unordered_flat_map<NodeId, NodeWatch> nodes_;
   std::map<Generation, Fill> fills_;
+  std::map<LogIndex, Duration> idle_since_;  // By the entry in which streams finished.
   boost::unordered_flat_map<SessionId, Lease> leases_;
   boost::unordered_flat_map<Token, Putting> putting_;
   SpillPolicy spill_policy_;

@@ -167,6 +167,7 @@ TEST_F(CApiTest, AReleaseByNumberSparesTheNewAttemptUntilTheRewindIsWaitedFor) {
   Must(sluice_call_wait(newer, step_.Out()));
   Must(GetBytes("a", byte));
   EXPECT_EQ(byte[0], 2);
+  EXPECT_EQ(sluice_step_attempt(step_), 1);
   Must(sluice_reader_release(reader_, 0, kWait));
 }
 

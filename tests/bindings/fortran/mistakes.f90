@@ -76,4 +76,8 @@ program mistakes
   call reader%next(step, status)
   call refused(sluice_rewound, "ocean")
   call expect(status%step == 0, "a rewind names its first discarded step")
+  call client%open_writer("ocean", 0, writer, status); call ok()
+  call writer%put(1, "t", t, status, declaration=layout); call ok()
+  call reader%next(step, status); call ok()
+  call expect(step%attempt() == 1, "a step shows its attempt")
 end program

@@ -139,13 +139,38 @@ TEST_F(SharedReader, HearsOfALossBeforeTheRewindPastItThoughItsFirstCallWasDropp
   LoseTheLedger();
   const User::ReaderPtr reader = User::OpenReader("s");
   auto dropped = user_.StartOpen(reader);
-  ASSERT_TRUE(users_.world.RunUntil([&] { return reader->epoch.has_value(); }, User::kPatience));
+  ASSERT_TRUE(users_.world.RunUntil([&] { return reader->heard.has_value(); }, User::kPatience));
   dropped.operation.reset();
   user_.Administer("s", core::Rewind{5, Token{5}});
 
   EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader)), Code::kDataLost));
   EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader)), Code::kRewound));
   EXPECT_TRUE(FailsWith(user_.Wait(user_.StartOpen(reader, std::nullopt, 1s)), Code::kNotYet));
+}
+
+TEST_F(SharedReader, HearsOfALossBeforeAnEarlierRewindThatADroppedCallHadLearntOf) {
+  model_.Administer("s", core::Rewind{0});
+  user_.session().UndoOpen(*reader_, user_.Wait(StartNext()));
+  users_.Pass(1s);
+  LoseTheLedger();
+
+  EXPECT_TRUE(FailsWith(user_.Wait(StartNext()), Code::kDataLost));
+  EXPECT_TRUE(FailsWith(user_.Wait(StartNext()), Code::kRewound));
+}
+
+TEST_F(SharedReader, LeavesARewindToItsSuccessorUntilItsCallerHasActedOnIt) {
+  RestartModel();
+  const auto next_of_successor = [&] { return user_.Wait(user_.StartOpen(User::OpenReader("s"))); };
+  const Result<User::StepPtr> told = user_.Wait(StartNext());
+  ASSERT_TRUE(FailsWith(told, Code::kRewound));
+  const User::StepPtr overlapping = Must(user_.Wait(StartNext()));
+  EXPECT_TRUE(FailsWith(next_of_successor(), Code::kRewound));
+  client::Session::NoteTaken(*reader_, told.error());
+  EXPECT_TRUE(FailsWith(next_of_successor(), Code::kRewound));
+
+  user_.Release(overlapping);
+  model_.Put(model_.OpenWriter("s"), 1);
+  EXPECT_EQ(Must(next_of_successor())->pin.step, 1);
 }
 
 TEST_F(SharedReader, OffersNoStepTwiceWhenOneFromBeforeASalvageIsReleased) {

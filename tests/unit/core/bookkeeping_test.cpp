@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "core/admission/line.h"
 #include "core/budget/metadata.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/streams.h"
@@ -12,13 +13,19 @@ namespace sluice::test {
 namespace {
 
 void ExpectSumsAgree(const core::State& state) {
-  std::set<Generation> waiting;
+  std::set<Generation> line;
   std::uint64_t promised = 0;
   std::map<NodeId, std::uint64_t> placed;
   std::map<NodeId, std::uint64_t> resident;
   for (const auto& [generation, buffer] : state.buffers) {
     EXPECT_GE(buffer.metadata_bytes, core::MetadataOf(buffer));
-    if (!buffer.reservation) waiting.insert(generation);
+    const auto& live = state.streams.at(buffer.stream).live;
+    const auto first_waiting = std::ranges::find_if(
+        live, [&](const auto& entry) { return !state.buffers.at(entry.second).reservation; });
+    if (first_waiting != live.end() && first_waiting->second == generation &&
+        !core::OverQueueLimit(state, buffer)) {
+      line.insert(generation);
+    }
     if (!buffer.complete() && buffer.reservation > buffer.stored_bytes) {
       promised += buffer.reservation.value_or(0) - buffer.stored_bytes;
     }
@@ -29,7 +36,7 @@ void ExpectSumsAgree(const core::State& state) {
       }
     }
   }
-  EXPECT_EQ(state.waiting, waiting);
+  EXPECT_EQ(state.line.value, line);
   EXPECT_EQ(state.promised_bytes, promised);
   for (const core::Node& node : state.nodes) {
     EXPECT_EQ(node.stored_bytes, placed[node.info.id]);
@@ -103,29 +110,60 @@ class ManyStreams : public testing::Test {
     rig_.Apply(stream, core::CloseStream{rig_.state().index});
   }
 
+  // Dormant or not.
+  [[nodiscard]] core::Stream StreamOf(const std::string& name) const {
+    const core::Stream* stream = rig_.state().FindStream(name);
+    return stream != nullptr ? *stream : core::Recall(rig_.state(), name);
+  }
+
   Rig rig_{{.ledger_bytes = 6 * kMiB}};
 };
 
-TEST_F(ManyStreams, FinishedOnesAreForgottenOldestFirstAndNoOthers) {
+TEST_F(ManyStreams, FinishedOnesGoDormantOldestFirstAndNoOthers) {
   ASSERT_FALSE(Attach("computing"));
   rig_.Apply("unread", DeclareOf(0, StepOf(100)));
   rig_.Apply("unread", core::CloseStream{rig_.state().index});
-  rig_.Apply("rewound", core::Rewind{0, Token{1}});
   for (std::size_t run = 0; run <= core::kMaxStreams; ++run) {
-    ASSERT_NO_FATAL_FAILURE(UseAndClose(fmt::format("run{}", run)));
+    const std::string name = fmt::format("run{}", run);
+    ASSERT_FALSE(rig_.Apply(name, core::Rewind{0, Token{run + 1}}).error);
+    ASSERT_NO_FATAL_FAILURE(UseAndClose(name));
     ASSERT_LT(rig_.state().metadata_bytes, core::MetadataBudget(rig_.state()));
   }
-  EXPECT_EQ(rig_.state().FindStream("run0"), nullptr);
   // The newest are kept, and as many as their share of the budget holds.
-  const std::size_t kept = rig_.state().finished_streams.size();
-  EXPECT_GE(kept, 459);
+  const std::size_t kept =
+      rig_.state().finished_streams.size() + rig_.state().dormant.entries.size();
+  EXPECT_GE(kept, 7000);
   for (std::size_t age = 0; age < kept; ++age) {
-    ASSERT_TRUE(rig_.StreamOf(fmt::format("run{}", core::kMaxStreams - age)).closed);
+    const core::Stream stream = StreamOf(fmt::format("run{}", core::kMaxStreams - age));
+    ASSERT_TRUE(stream.closed && stream.freed.Has(0) && stream.attempt == 1) << age;
   }
-  EXPECT_GT(rig_.state().stream_metadata_bytes, core::MetadataBudget(rig_.state()) / 4 - 3 * kKiB);
   EXPECT_EQ(rig_.StreamOf("computing").writers.size(), 1);
   EXPECT_NE(rig_.Find("unread", 0), nullptr);
-  EXPECT_EQ(rig_.StreamOf("rewound").epoch(), 1);
+}
+
+TEST_F(ManyStreams, ADormantOneTakesNoStepTwiceAndNoOldWriterAndOwesItsNews) {
+  UseAndClose("repeated");
+  UseAndClose("rewound");
+  rig_.Apply("rewound", core::Rewind{0, Token{1}});
+  for (std::size_t run = 0; run < 3000; ++run) UseAndClose(fmt::format("run{}", run));
+  ASSERT_TRUE(!rig_.state().FindStream("repeated") && !rig_.state().FindStream("rewound"));
+
+  EXPECT_EQ(rig_.Apply("repeated", DeclareOf(0, StepOf(100))).error.value_or(Error{}).code,
+            Code::kAlreadyFreed);
+  EXPECT_TRUE(rig_.StreamOf("repeated").closed);
+  EXPECT_EQ(rig_.Apply("rewound", core::Sync{}).epoch, 1);
+  EXPECT_EQ(rig_.Apply("rewound", core::Resume{{"analysis", 0}}).epoch, 0);
+  const core::StreamCommand old_put{"rewound", 0, DeclareOf(0, StepOf(100))};
+  EXPECT_EQ(rig_.Apply(old_put).error.value_or(Error{}).code, Code::kRewound);
+}
+
+TEST_F(ManyStreams, OneThatIsRewoundWithoutEndTakesBoundedRoom) {
+  for (std::uint64_t rewind = 1; rewind <= 5000; ++rewind) {
+    ASSERT_FALSE(rig_.Apply("ocean", core::Rewind{rewind, Token{rewind}}).error);
+  }
+  EXPECT_LT(rig_.state().metadata_bytes, 64 * kKiB);
+  EXPECT_EQ(core::CheckEpoch("ocean", StreamOf("ocean"), 0).error().step, 1);
+  EXPECT_EQ(core::CheckEpoch("ocean", StreamOf("ocean"), 4990).error().step, 4991);
 }
 
 // Its producers are about to restart, and may repeat the step.
@@ -145,15 +183,14 @@ TEST_P(DesertedStream, OutlivesAFullLedger) {
   std::size_t others = 0;
   while (!rig_.Apply(std::to_string(others), DeclareOf(0, StepOf(100, 1000))).error) ++others;
 
-  const core::Stream* ocean = rig_.state().FindStream("ocean");
-  ASSERT_NE(ocean, nullptr);
-  EXPECT_LT(ocean->metadata_bytes, core::MetadataBudget(rig_.state()) / 8);
+  const core::Stream ocean = StreamOf("ocean");
+  EXPECT_LT(rig_.StreamOf("ocean").metadata_bytes, core::MetadataBudget(rig_.state()) / 8);
   EXPECT_EQ(rig_.Apply("ocean", DeclareOf(0, StepOf(100))).error.value_or(Error{}).code,
             Code::kAlreadyFreed);
-  EXPECT_EQ(core::BufferToRead(rig_.state(), "ocean", *ocean, 1, {"analysis", 0}).error().code,
+  EXPECT_EQ(core::BufferToRead(rig_.state(), "ocean", ocean, 1, {"analysis", 0}).error().code,
             Code::kProducerLost);
   ExpectSumsAgree(rig_.state());
-  ExpectWritersCounted(*ocean);
+  ExpectWritersCounted(ocean);
 }
 INSTANTIATE_TEST_SUITE_P(OfRanks, DesertedStream, testing::Values(1, 2000));
 
@@ -173,8 +210,7 @@ TEST_F(ManyStreams, OneWhoseProducerKeepsDyingOutlivesAFullLedger) {
   std::size_t others = 0;
   while (!rig_.Apply(std::to_string(others), DeclareOf(0, StepOf(100, 1000))).error) ++others;
 
-  ASSERT_NE(rig_.state().FindStream("ocean"), nullptr);
-  EXPECT_TRUE(rig_.StreamOf("ocean").freed.Has(0));
+  EXPECT_TRUE(StreamOf("ocean").freed.Has(0));
 }
 
 TEST_F(ManyStreams, FinishedOnesMakeWayForAStep) {
@@ -187,7 +223,7 @@ TEST_F(ManyStreams, FinishedOnesMakeWayForAStep) {
   }
   EXPECT_LE(finished_bytes, core::MetadataBudget(rig_.state()) / 8);
   EXPECT_EQ(rig_.state().FindStream("run0"), nullptr);
-  EXPECT_TRUE(rig_.StreamOf("run399").closed);
+  EXPECT_TRUE(StreamOf("run0").closed && StreamOf("run399").closed);
 }
 
 TEST_F(ManyStreams, InUseAreRefusedPastTheBudgetUntilSomeClose) {
@@ -207,7 +243,7 @@ TEST(StreamLimit, AsManyStreamsAsItAllowsAreAllAdmitted) {
   for (std::size_t stream = 0; stream < core::kMaxStreams; ++stream) {
     ASSERT_FALSE(rig.Apply(std::to_string(stream), DeclareOf(0, declaration)).error);
   }
-  EXPECT_TRUE(rig.state().waiting.empty());
+  EXPECT_TRUE(rig.state().line->empty());
   EXPECT_EQ(rig.Apply("more", DeclareOf(0, declaration)).error.value_or(Error{}).code,
             Code::kTooLarge);
 }

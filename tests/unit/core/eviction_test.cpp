@@ -74,7 +74,7 @@ class Watcher {
     if (sum.evicted > std::exchange(evicted_[buffer.generation], sum.evicted)) {
       EXPECT_FALSE(InUse(buffer)) << buffer.Name() << " at entry " << rig_.state().index;
       ++(buffer.complete() ? tally_.ready : tally_.incomplete);
-    } else if (sum.spilled > sum.evicted && InUse(buffer) && !rig_.state().waiting.empty()) {
+    } else if (sum.spilled > sum.evicted && InUse(buffer) && !rig_.state().line->empty()) {
       ++tally_.spared;
     }
   }

@@ -86,6 +86,27 @@ TEST(LateRepeats, ASealWhoseAnswerWasLostSucceedsAfterItsStepIsForgotten) {
   EXPECT_EQ(rig.Apply("sst", redeclared).error.value().code, Code::kAlreadyFreed);
 }
 
+TEST(LateRepeats, APinThatComesAfterItsWithdrawalIsRefused) {
+  Rig rig;
+  const core::Consumer consumer{"analysis", 0};
+  rig.Apply("sst", core::WithdrawPins{consumer, Token{1}});
+  rig.Apply("sst", DeclareOf(0, StepOf(100)));
+  rig.Apply("sst", rig.Store("sst", {0, 0, 0, 100}));
+  const core::Pin late{0, consumer, Token{1}, 0, SessionId{1}, rig.state().index};
+  EXPECT_EQ(rig.Apply("sst", late).error.value_or(Error{}).code, Code::kCancelled);
+
+  // However many withdrawals come between.
+  const core::Pin later{0, consumer, Token{2}, 0, SessionId{1}, rig.state().index};
+  for (std::uint64_t token = 2; token < 1000; ++token) {
+    rig.Apply("sst", core::WithdrawPins{consumer, Token{token}});
+  }
+  rig.Apply("sst", later);
+  EXPECT_EQ(rig.Find("sst", 0)->state(), BufferState::kReady);
+  EXPECT_LT(rig.StreamOf("sst").metadata_bytes, 16 * kKiB);
+  rig.Apply("sst", core::Pin{0, consumer, Token{1000}, 0, SessionId{1}, rig.state().index});
+  EXPECT_EQ(rig.Find("sst", 0)->state(), BufferState::kReading);
+}
+
 TEST(LateRepeats, AnEndedPinStaysEnded) {
   Rig rig;
   rig.Apply("sst", DeclareOf(0, StepOf(100)));

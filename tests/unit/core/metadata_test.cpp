@@ -215,6 +215,23 @@ TEST(MetadataBudget, TwoStepsThatFillItBetweenThemFinishInTurn) {
   EXPECT_TRUE(rig.state().buffers.empty());
 }
 
+TEST(MetadataBudget, RanksFarAheadHoldUpNoneThatWritesOutOfOrder) {
+  const Habit habit{.ranks = 4, .boxes = 4};
+  const Declaration declaration = DeclarationFor(habit);
+  for (std::uint64_t ledger_bytes = 512 * kKiB; ledger_bytes < 768 * kKiB;
+       ledger_bytes += 4 * kKiB) {
+    Rig rig({.ledger_bytes = ledger_bytes});
+    const auto put = [&](Step step, Rank rank) {
+      return !rig.Apply("sst", DeclareOf(step, declaration)).error &&
+             rig.Find("sst", step)->has_room() && !Put(rig, habit, "sst", step, rank).error;
+    };
+    Step far = 0;
+    while (put(far, 1) && put(far, 2) && put(far, 3)) ++far;
+    ASSERT_GT(far, 2);
+    for (const Step step : {2, 1, 0}) ASSERT_TRUE(put(step, 0)) << ledger_bytes << " " << step;
+  }
+}
+
 TEST(MetadataBudget, HoldsFastRanksBackAndNeverALateOneForGood) {
   int held_back = 0;
   for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {

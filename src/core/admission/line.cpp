@@ -1,0 +1,32 @@
+#include "core/admission/line.h"
+
+#include <algorithm>
+
+namespace sluice::core {
+
+bool OverQueueLimit(const State& state, const Buffer& buffer) {
+  const std::uint32_t limit = buffer.declaration().queue_limit;
+  const auto& live = state.streams.at(buffer.stream).live;
+  return limit > 0 && live.size() > limit && std::next(live.begin(), limit)->first <= buffer.step;
+}
+
+void UpdateLine(State& state, Stream& stream) {
+  std::optional<Generation>& in_line = stream.in_line.value;
+  if (in_line) state.line->erase(*std::exchange(in_line, std::nullopt));
+  for (const Step step : stream.unfinished) {
+    const Buffer& buffer = *state.FindLive(stream, step);
+    if (buffer.reservation) continue;
+    if (!OverQueueLimit(state, buffer)) state.line->insert(in_line.emplace(buffer.generation));
+    return;
+  }
+}
+
+std::vector<Buffer*> InLine(State& state) {
+  std::vector<Buffer*> line;
+  for (const Generation generation : state.line.value)
+    line.push_back(&state.buffers.at(generation));
+  std::ranges::stable_partition(line, [](const Buffer* buffer) { return !buffer->expired; });
+  return line;
+}
+
+}  // namespace sluice::core

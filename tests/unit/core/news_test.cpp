@@ -1,0 +1,91 @@
+// Which consumers the ledger owes word of a rewind, and until when.
+#include <gtest/gtest.h>
+
+#include "scenarios/rig.h"
+
+namespace sluice::test {
+namespace {
+
+class News : public testing::Test {
+ protected:
+  News() { Write({0, 1, 2}); }
+
+  void Write(std::initializer_list<Step> steps) {
+    Declaration declaration = StepOf(100, 1, 2);
+    declaration.consumers.push_back({"maps", 1});
+    for (const Step step : steps) {
+      ASSERT_FALSE(rig_.Apply("sst", DeclareOf(step, declaration)).error);
+      ASSERT_FALSE(rig_.Apply("sst", rig_.Store("sst", {step, 0, 0, 100})).error);
+    }
+  }
+  void Open(Step step, const core::Consumer& consumer) {
+    ASSERT_FALSE(rig_.Apply("sst", core::Pin{step, consumer, Token{1}}).error);
+  }
+  void Rewind(Step first) { rig_.Apply("sst", core::Rewind{first, Token{rig_.state().index}}); }
+  void Confirm(const core::Consumer& consumer, core::Epoch epoch) {
+    rig_.Apply(core::StreamCommand{"sst", epoch, core::Confirm{consumer}});
+  }
+  core::Epoch ResumesIn(const core::Consumer& consumer) {
+    return rig_.Apply("sst", core::Resume{consumer}).epoch;
+  }
+  bool ReleasesBlindly(Step step, const core::Consumer& consumer) {
+    return !rig_.Apply("sst", core::Release{.step = step, .consumer = consumer, .blind = true})
+                .error;
+  }
+
+  const core::Consumer first_{"analysis", 0};
+  const core::Consumer second_{"analysis", 1};
+  const core::Consumer maps_{"maps", 0};
+  Rig rig_;
+};
+
+TEST_F(News, IsOwedToEveryRankOfAGroupThatReachedADiscardedStep) {
+  Open(1, first_);
+  Open(0, maps_);
+  Rewind(1);
+  EXPECT_EQ(ResumesIn(first_), 0);
+  EXPECT_EQ(ResumesIn(second_), 0);
+  EXPECT_EQ(ResumesIn(maps_), 1);
+}
+
+TEST_F(News, IsConfirmedByEachRankForItselfAndALateRepeatConfirmsNoMore) {
+  Open(1, first_);
+  Rewind(1);
+  Write({1, 2});
+  Confirm(first_, 1);
+  Open(2, first_);
+  Rewind(2);
+  Confirm(first_, 1);
+  EXPECT_EQ(ResumesIn(first_), 1);
+  EXPECT_EQ(ResumesIn(second_), 0);
+  Confirm(first_, 2);
+  Confirm(first_, 1);
+  EXPECT_EQ(ResumesIn(first_), 2);
+}
+
+TEST_F(News, KeepsABlindReleaseFromTheNewAttemptUntilOneOfItsStepsIsOpened) {
+  Open(1, first_);
+  Rewind(1);
+  Write({1, 2});
+  Confirm(first_, 1);
+  Open(0, first_);
+  EXPECT_TRUE(ReleasesBlindly(0, first_));
+  EXPECT_FALSE(ReleasesBlindly(1, first_));
+  EXPECT_TRUE(ReleasesBlindly(1, maps_));
+  Open(1, first_);
+  EXPECT_TRUE(ReleasesBlindly(2, first_));
+}
+
+TEST_F(News, TakesNoRoomOnceEveryRankHasCaughtUp) {
+  Open(1, first_);
+  Rewind(1);
+  Write({1});
+  for (const core::Consumer& consumer : {first_, second_}) {
+    Confirm(consumer, 1);
+    Open(1, consumer);
+  }
+  EXPECT_TRUE(rig_.StreamOf("sst").groups.at("analysis").behind.empty());
+}
+
+}  // namespace
+}  // namespace sluice::test
