@@ -15,6 +15,7 @@
 
 #include "sluice/dims.h"
 #include "sluice/error.h"
+#include "sluice/index_list.h"
 
 namespace sluice {
 
@@ -134,6 +135,10 @@ struct Piece {
   Pointer data = nullptr;       // The box's first element. May be null if the box is empty.
   // Bytes between neighbours along each axis, of any sign. Empty: packed in C order.
   std::vector<std::int64_t> strides{};
+  // With a list, place i along `axis` holds the array's index list[i]. There the box starts at 0
+  // and counts the list's entries. It has just that one axis for all that the list stands for.
+  IndexList list{};
+  std::uint32_t axis = 0;
 };
 using Source = Piece<const void*>;
 using Target = Piece<void*>;

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/text.h"
+#include "client/lists/sorted_list.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
 
@@ -18,12 +19,17 @@ Status CheckPiece(const P& piece, const ArraySpec& array) {
   if (piece.dtype != array.dtype) {
     return fail(fmt::format("it holds {}, not {}", DTypeName(array.dtype), DTypeName(piece.dtype)));
   }
-  if (!geometry::Inside(piece.box, array.shape)) {
+  if (piece.list) {
+    if (const Status fits = CheckListed(piece, array.shape); !fits) {
+      return Fail(fits.error().code, "array {}: {}", Quoted(array.name), fits.error().message);
+    }
+  } else if (!geometry::Inside(piece.box, array.shape)) {
     return fail(fmt::format("the box {} is outside its shape [{}]", geometry::Describe(piece.box),
                             fmt::join(array.shape, ", ")));
   }
-  if (!piece.strides.empty() && piece.strides.size() != array.shape.size()) {
-    return fail(fmt::format("{} strides for {} axes", piece.strides.size(), array.shape.size()));
+  const std::size_t axes = piece.box.count.size();
+  if (!piece.strides.empty() && piece.strides.size() != axes) {
+    return fail(fmt::format("{} strides for {} axes", piece.strides.size(), axes));
   }
   if (piece.data == nullptr && geometry::Elements(piece.box.count) > 0) {
     return fail("the memory for a box that is not empty is null");
@@ -52,24 +58,13 @@ geometry::Strided Select(const Box& part, const Box& whole, std::span<const std:
 
 Status FillHoles(const Target& target, const ArraySpec& array, std::vector<Box> covered,
                  const geometry::Scatterer& out) {
-  constexpr std::size_t kChunkBytes = 16 * kKiB;
-  Bytes chunk;
   for (const Box& hole : geometry::Uncovered(target.box, std::move(covered))) {
     if (array.fill.empty()) {
       return Fail(Code::kHole, "nobody put {} of array {}, and it has no fill value",
                   geometry::Describe(hole), Quoted(array.name));
     }
-    if (chunk.empty()) chunk = array.fill;
-    const geometry::Strided pattern = Select(hole, target.box, target.strides, array.fill.size());
-    const std::uint64_t bytes = pattern.bytes();
-    while (chunk.size() < std::min(bytes, kChunkBytes)) {
-      chunk.resize(2 * chunk.size());
-      std::copy_n(chunk.begin(), chunk.size() / 2, chunk.begin() + std::ssize(chunk) / 2);
-    }
-    for (std::uint64_t done = 0; done < bytes; done += chunk.size()) {
-      out.Scatter(ByteView(chunk).first(std::min(chunk.size(), bytes - done)),
-                  static_cast<std::byte*>(target.data), pattern, done);
-    }
+    Fill(static_cast<std::byte*>(target.data),
+         Select(hole, target.box, target.strides, array.fill.size()), array.fill, out);
   }
   return {};
 }
@@ -146,12 +141,12 @@ Result<std::uint32_t> Schema::Find(const std::string& array) const {
 }
 
 template <class P>
-Result<Arranged<P>> Arrange(const Schema& schema, const std::vector<P>& pieces) {
+Result<std::vector<Numbered<P>>> CheckPieces(const Schema& schema, const std::vector<P>& pieces) {
   if (pieces.size() > kMaxPieces) {
     return Fail(Code::kTooLarge, "{} pieces in one call; the limit is {}", pieces.size(),
                 kMaxPieces);
   }
-  std::vector<std::pair<std::uint32_t, const P*>> order;
+  std::vector<Numbered<P>> order;
   order.reserve(pieces.size());
   for (const P& piece : pieces) {
     const Result<std::uint32_t> array = schema.Find(piece.array);
@@ -159,23 +154,49 @@ Result<Arranged<P>> Arrange(const Schema& schema, const std::vector<P>& pieces) 
     if (Status valid = CheckPiece(piece, schema.declaration().arrays[*array]); !valid) {
       return Fail(valid.error());
     }
-    if (geometry::Elements(piece.box.count) > 0) order.emplace_back(*array, &piece);
+    const bool all_skipped = piece.list && piece.list.sorted().indices.empty();
+    if (geometry::Elements(piece.box.count) > 0 && !all_skipped) order.push_back({*array, &piece});
   }
-  const auto place = [](const auto& entry) {
-    return std::tie(entry.first, entry.second->box.start);
+  const auto place = [](const Numbered<P>& each) {
+    static constexpr Digest kNoList;
+    const P& piece = *each.piece;
+    return std::tie(each.array, piece.box.start, piece.list ? piece.list.sorted().name : kNoList,
+                    piece.axis);
   };
   if (!std::ranges::is_sorted(order, {}, place)) std::ranges::stable_sort(order, {}, place);
+  return order;
+}
+
+template <class P>
+Arranged<P> Arrange(std::span<const Numbered<P>> pieces) {
   Arranged<P> arranged;
-  arranged.pieces.reserve(order.size());
-  for (const auto& [array, piece] : order) {
+  arranged.pieces.reserve(pieces.size());
+  for (const auto& [array, piece] : pieces) {
     core::Append(arranged.layout, array, SizeOf(piece->dtype), piece->box);
     arranged.pieces.push_back(piece);
   }
   return arranged;
 }
 
-template Result<Arranged<Source>> Arrange(const Schema&, const std::vector<Source>&);
-template Result<Arranged<Target>> Arrange(const Schema&, const std::vector<Target>&);
+template Result<std::vector<Numbered<Source>>> CheckPieces(const Schema&,
+                                                           const std::vector<Source>&);
+template Result<std::vector<Numbered<Target>>> CheckPieces(const Schema&,
+                                                           const std::vector<Target>&);
+template Arranged<Source> Arrange(std::span<const Numbered<Source>>);
+template Arranged<Target> Arrange(std::span<const Numbered<Target>>);
+
+void Fill(std::byte* base, const geometry::Strided& pattern, ByteView element,
+          const geometry::Scatterer& out) {
+  std::array<std::byte, 16 * kKiB> chunk;  // NOLINT: written before it is read
+  const std::uint64_t bytes = pattern.bytes();
+  std::ranges::copy(element, chunk.begin());
+  for (std::size_t size = element.size(); size < std::min(bytes, chunk.size()); size *= 2) {
+    std::copy_n(chunk.begin(), size, &chunk[size]);
+  }
+  for (std::uint64_t done = 0; done < bytes; done += chunk.size()) {
+    out.Scatter(ByteView(chunk).first(std::min(chunk.size(), bytes - done)), base, pattern, done);
+  }
+}
 
 std::vector<transfer::PutJob::Part> PartsOf(const Arranged<Source>& sources) {
   std::vector<transfer::PutJob::Part> parts;

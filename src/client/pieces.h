@@ -1,6 +1,7 @@
 // From the caller's pieces to what the ledger and the data path need.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -28,8 +29,29 @@ class Schema {
   boost::unordered_flat_map<std::string, std::uint32_t> arrays_;
 };
 
-// Checked pieces without the empty ones, by array and then by place, so that the order in which
-// they were given makes no difference. It points into the caller's list.
+// A piece in the caller's list, with the number of its array.
+template <class P>
+struct Numbered {
+  std::uint32_t array = 0;
+  const P* piece = nullptr;
+};
+
+// The pieces without the empty ones, by array and then by place, so that the order in which they
+// were given makes no difference.
+template <class P>
+[[nodiscard]] Result<std::vector<Numbered<P>>> CheckPieces(const Schema& schema,
+                                                           const std::vector<P>& pieces);
+
+// Moves the pieces that are `wanted` to a list of their own. Both keep their order.
+template <class P, class Wanted>
+std::vector<Numbered<P>> TakeOut(std::vector<Numbered<P>>& pieces, Wanted wanted) {
+  std::vector<Numbered<P>> taken;
+  std::ranges::copy_if(pieces, std::back_inserter(taken), wanted);
+  if (!taken.empty()) std::erase_if(pieces, wanted);
+  return taken;
+}
+
+// Checked pieces that have no index list.
 template <class P>
 struct Arranged {
   core::Layout layout;
@@ -37,7 +59,7 @@ struct Arranged {
 };
 
 template <class P>
-[[nodiscard]] Result<Arranged<P>> Arrange(const Schema& schema, const std::vector<P>& pieces);
+[[nodiscard]] Arranged<P> Arrange(std::span<const Numbered<P>> pieces);
 
 [[nodiscard]] std::vector<transfer::PutJob::Part> PartsOf(const Arranged<Source>& sources);
 
@@ -47,6 +69,10 @@ using Matches = std::span<const core::Plan::Match>;
 // A node's plan decides where this process reads and writes, so it is checked. Safe on any plan.
 [[nodiscard]] Status CheckPlan(const Schema& schema, const core::Layout& wanted,
                                const core::Plan& plan, Matches matches);
+
+// Writes one element all over a pattern.
+void Fill(std::byte* base, const geometry::Strided& pattern, ByteView element,
+          const geometry::Scatterer& out);
 
 // Writes the fill value into the targets' holes, and returns the job that reads the rest.
 [[nodiscard]] Result<transfer::GetJob> PrepareGet(const Schema& schema,

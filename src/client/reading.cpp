@@ -1,11 +1,9 @@
-// Opening a step, getting from it, and releasing it.
+// Opening a step, and releasing it.
 #include <algorithm>
 #include <limits>
 #include <ranges>
 
-#include "base/codec.h"
 #include "client/session.h"
-#include "geometry/box.h"
 
 namespace sluice::client {
 namespace {
@@ -161,6 +159,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
     opened->pin.step = answer->step;
     opened->index = answer->index;
     opened->attempt = answer->attempt;
+    opened->listed_cut = answer->listed_cut;
     if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan), loop_.Now()};
     if (answer->declaration.digest != open.known_declaration) {
       auto schema = Schema::Of(std::move(answer->declaration.body).value_or(Declaration{}));
@@ -192,82 +191,6 @@ Session::Steps<core::Plan> Session::Locate(Attempts& attempts, StepState& step,
   Result<core::Plan> plan = co_await asked;
   step.pinned = true;  // Also if an Unpin has been answered meanwhile.
   co_return plan;
-}
-
-Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces) {
-  attempts.Concern(step->reader->stream, step->pin.step);
-  const Result<Arranged<Target>> targets = Arrange(*step->schema, pieces);
-  if (!targets) co_return Fail(targets.error());
-  if (targets->layout.empty()) co_return Status();
-  if (targets->layout.size() > gateway_.max_request_items()) {
-    co_return co_await GetInParts(attempts, step, pieces);
-  }
-
-  Status outcome;
-  // Fragments also go missing because they have moved. They are lost only if the ledger, asked
-  // afterwards, still places them where they were sought.
-  std::optional<std::pair<Bytes, std::uint64_t>> sought;
-  for (;;) {
-    PastPlans& past_plans = step->reader->past_plans;
-    const auto past = past_plans.Find(*step->schema, targets->layout);
-    auto located = Locate(attempts, *step, targets->layout, past->layouts);
-    const Result<core::Plan> plan = co_await located;
-    if (!plan) co_return Fail(plan.error());
-    if (!std::exchange(step->read, true)) past_plans.NoteFirstGet(targets->layout, *plan);
-    const std::uint64_t map_version = gateway_.map_version();
-    if (sought && *sought == std::pair(Encode(plan->puts), map_version)) co_return outcome;
-    sought.reset();
-
-    Result<transfer::GetJob> job =
-        PrepareGet(*step->schema, *targets, *plan, plan->as_before ? past->matches : plan->matches);
-    if (!job) co_return Fail(job.error());
-    past_plans.Keep(*step->schema, targets->layout, *plan, job->bytes());
-    io::Signal<Status> done;
-    const auto transfer = data_->Get(std::move(*job), done.Setter());
-    outcome = co_await done;
-    if (outcome) co_return outcome;
-    if (outcome.error().code == Code::kDataLost) {
-      sought.emplace(Encode(plan->puts), map_version);
-      const Result<core::Outcome> synced = co_await Sync(attempts, step->reader->stream);
-      if (!synced) co_return Fail(synced.error());
-      step->index = synced->index;
-    } else {
-      const bool again = co_await attempts.Retry(outcome.error());
-      if (!again) co_return outcome;
-    }
-  }
-}
-
-Session::Steps<void> Session::GetInParts(Attempts& attempts, const StepPtr& step,
-                                         std::span<const Target> pieces) {
-  Status got;
-  while (got && !pieces.empty()) {
-    const auto part = pieces.first(std::min(pieces.size(), gateway_.max_request_items()));
-    pieces = pieces.subspan(part.size());
-    auto getting = Get(attempts, step, {part.begin(), part.end()});
-    got = co_await getting;
-  }
-  co_return got;
-}
-
-Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step,
-                                                std::string array) {
-  attempts.Concern(step->reader->stream, step->pin.step);
-  const Result<std::uint32_t> index = step->schema->Find(array);
-  if (!index) co_return Fail(index.error());
-  const ArraySpec& spec = step->schema->declaration().arrays[*index];
-  const Box whole = geometry::Whole(spec.shape);
-  if (geometry::Elements(spec.shape) == 0) co_return std::vector<Box>();
-  core::Layout wanted;
-  core::Append(wanted, *index, SizeOf(spec.dtype), whole);
-  auto located = Locate(attempts, *step, wanted);
-  Result<core::Plan> plan = co_await located;
-  if (!plan) co_return Fail(plan.error());
-  if (Status sound = CheckPlan(*step->schema, wanted, *plan, plan->matches); !sound)
-    co_return Fail(sound.error());
-  std::vector<Box> covered;
-  for (core::Plan::Match& match : plan->matches) covered.push_back(std::move(match.stored.box));
-  co_return geometry::Uncovered(whole, std::move(covered));
 }
 
 Session::Steps<void> Session::Release(Attempts& attempts, ReaderPtr reader, Step step) {

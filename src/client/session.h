@@ -11,12 +11,15 @@
 #include <vector>
 
 #include "client/gateway_link.h"
+#include "client/lists/known_cuts.h"
 #include "client/past_plans.h"
 #include "client/pieces.h"
 #include "io/coroutine.h"
 #include "transfer/transfer.h"
 
 namespace sluice::client {
+
+class ListedGet;
 
 // A call in progress. Destroying it cancels it, and ends all use of the caller's memory.
 class Operation {
@@ -116,6 +119,7 @@ struct StepState {
   bool read = false;
   std::optional<Foreseen> foreseen{};
   core::Attempt attempt = 0;
+  std::optional<Digest> listed_cut{};  // If it has index lists.
 };
 
 struct PutCall {
@@ -126,6 +130,7 @@ struct PutCall {
   bool watched = true;                    // The caller sees the result before making its next call.
   std::optional<core::Commit> offered{};  // What a try may have committed, without its placement.
   Status valid{};                         // What was found wrong before the call reached the loop.
+  std::optional<Digest> checked_cut{};    // A try found that its index lists do not overlap.
 };
 
 class Session {
@@ -165,8 +170,6 @@ class Session {
 
   // reading.cpp. With no step, Open is Reader::Next.
   Steps<StepPtr> Open(Attempts& attempts, ReaderPtr reader, std::optional<Step> step);
-  Steps<void> Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces);
-  Steps<std::vector<Box>> Holes(Attempts& attempts, StepPtr step, std::string array);
   Steps<void> Release(Attempts& attempts, ReaderPtr reader, Step step);
   Steps<void> Release(Attempts& attempts, StepPtr step);
   Steps<void> Unpin(Attempts& attempts, StepPtr step);
@@ -179,6 +182,10 @@ class Session {
   Steps<void> Confirm(Attempts& attempts, ReaderState& reader);
   // For an outcome that the caller never saw. What a reader tells only once, it will tell again.
   void UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen);
+
+  // getting.cpp
+  Steps<void> Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces);
+  Steps<std::vector<Box>> Holes(Attempts& attempts, StepPtr step, std::string array);
 
   // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind; its token or
   // `as_of` is filled in here.
@@ -225,11 +232,9 @@ class Session {
   Steps<wire::Grant> Begin(Attempts& attempts, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
   Steps<void> Store(Attempts& attempts, WriterState& writer, PutCall& call);
-  // For more boxes than a node has room to look up at once.
-  Steps<void> GetInParts(Attempts& attempts, const StepPtr& step, std::span<const Target> pieces);
   Steps<void> Send(transfer::PutJob& job, bool digest_only, core::Commit& commit);
-  Steps<void> Commit(Attempts& attempts, WriterState& writer, core::Commit& commit,
-                     const core::Layout& layout);
+  Steps<void> Commit(Attempts& attempts, WriterState& writer, PutCall& call, core::Commit& commit,
+                     const PutContents& contents);
 
   // Open, for as long as no other call changes what the reader knows.
   Steps<StepPtr> Seek(Attempts& attempts, ReaderPtr reader, std::optional<Step> step);
@@ -239,6 +244,43 @@ class Session {
                            std::vector<Digest> past_layouts = {});
   Steps<void> ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch, Step step,
                         LogIndex as_of);
+
+  // getting.cpp
+  using Targets = std::span<const Numbered<Target>>;
+  // For more boxes than a node has room to look up at once.
+  Steps<void> GetInParts(Attempts& attempts, const StepPtr& step, Targets pieces);
+  Steps<void> GetBoxes(Attempts& attempts, const StepPtr& step, Targets pieces);
+  Steps<transfer::GetJob> PrepareBoxes(Attempts& attempts, StepState& step,
+                                       const Arranged<Target>& targets);
+  Steps<void> GetListed(Attempts& attempts, const StepPtr& step, std::shared_ptr<KnownCut> known,
+                        Targets pieces);
+  Steps<transfer::GetJob> PrepareListed(Attempts& attempts, StepState& step, const ListedGet& get);
+  // Runs the job that `prepare` makes, and a fresh one if that fails. `prepare` asks the ledger as
+  // of `index`, which this advances.
+  Steps<void> Fetch(Attempts& attempts, const std::string& stream, LogIndex& index,
+                    std::function<Steps<transfer::GetJob>()> prepare);
+
+  // tables.cpp
+  // A step whose tables are to be read, by a consumer or by a producer.
+  struct Lookup {
+    const std::string& stream;
+    LogIndex& index;
+    // With layouts, its answer has at least the puts that have those.
+    std::function<Steps<core::Plan>(core::Layout wanted, std::vector<Digest> layouts)> locate;
+  };
+  struct Table;
+  Steps<std::shared_ptr<KnownCut>> CutOf(Attempts& attempts, StepState& step);
+  // Checks that no index list of the step, with this put in it, overlaps anything else.
+  Steps<void> CheckLists(Attempts& attempts, const WriterState& writer, const PutCall& call,
+                         const core::Commit& commit, const PutContents& contents, LogIndex index);
+  Steps<core::Plan> Inspect(Attempts& attempts, wire::Inspect inspect, Generation generation);
+  // Adds the step's tables to `known`. With `allow_loss`, those that are lost are left out.
+  Steps<void> ReadTables(Attempts& attempts, const Lookup& lookup, bool allow_loss,
+                         KnownCut& known);
+  Steps<void> FetchTables(Attempts& attempts, const Lookup& lookup, std::span<Table> tables,
+                          std::optional<Error>* lost);
+  static Steps<transfer::GetJob> PrepareTables(const Lookup& lookup, std::span<Table> tables);
+  static Steps<std::vector<core::Patch>> BoxesAmongLists(const Lookup& lookup, const Cut& cut);
 
   void OnMap(const ClusterMap& map);
   // Cuts short the calls that are well past their deadlines.
@@ -252,6 +294,7 @@ class Session {
   MakePath make_path_;
   std::unique_ptr<transfer::DataPath> data_;
   std::uint64_t max_parcel_bytes_ = 0;
+  KnownCuts known_cuts_;
   Instant decided_at_;  // When Decide last had an answer.
   GatewayLink gateway_;
   std::list<std::unique_ptr<Operation>> goodbyes_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "client/lists/coverage.h"
+#include "client/lists/sorted_list.h"
 #include "client/session.h"
 #include "protocol/declaration.h"
 
@@ -13,9 +15,18 @@ constexpr std::size_t kKnownLayouts = 32;
 
 // Tells a writer's puts of one step apart, before anything is known of the step.
 Digest BoxesOf(const std::vector<Source>& pieces) {
-  std::vector<std::pair<std::string, Box>> boxes;
+  struct Place {
+    std::string array;
+    Box box;
+    Digest list;
+    std::uint32_t axis = 0;
+  };
+  std::vector<Place> boxes;
   boxes.reserve(pieces.size());
-  for (const Source& piece : pieces) boxes.emplace_back(piece.array, piece.box);
+  for (const Source& piece : pieces) {
+    boxes.push_back(
+        {piece.array, piece.box, piece.list ? piece.list.sorted().name : Digest{}, piece.axis});
+  }
   return DigestOf(Encode(boxes));
 }
 
@@ -23,13 +34,27 @@ bool Knows(const WriterState& writer, const Digest& layout) {
   return std::ranges::count(writer.known_layouts, layout) > 0;
 }
 
-std::optional<wire::Parcel> ParcelOf(const WriterState& writer, const Arranged<Source>& sources,
+std::optional<wire::Parcel> ParcelOf(const WriterState& writer, const PutContents& sources,
                                      bool seal, std::uint64_t max_bytes) {
   if (sources.layout.empty() || core::BytesOf(sources.layout) > max_bytes) return std::nullopt;
   const Digest layout = DigestOf(Encode(sources.layout));
   if (!Knows(writer, layout)) return std::nullopt;
-  auto [bytes, contents] = transfer::Pack(PartsOf(sources));
+  auto [bytes, contents] = transfer::Pack(sources.parts);
   return wire::Parcel{seal, layout, contents, std::move(bytes)};
+}
+
+// The ledger cannot see a put's lists overlap each other, and would take the put.
+Result<PutContents> CheckedContents(const WriterState& writer, const PutCall& call) {
+  Result<PutContents> contents = ContentsOf(*call.schema, writer.participant, call.pieces);
+  if (!contents || !contents->may_overlap || Knows(writer, DigestOf(Encode(contents->layout)))) {
+    return contents;
+  }
+  Cut own(call.schema);
+  const Status apart = own.Add({}, contents->layout.back(), contents->Table()).and_then([&] {
+    own.FindFamilies();
+    return CheckDisjoint(own, contents->layout);
+  });
+  return apart ? std::move(contents) : Fail(apart.error());
 }
 
 core::StreamCommand SetWriter(const WriterState& writer, core::WriterState state, SessionId session,
@@ -142,9 +167,9 @@ Session::Steps<Declaration> Session::AwaitRoom(Attempts& attempts, WriterPtr wri
 
 Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, PutCall& call) {
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
-  Result<Arranged<Source>> sources;
+  Result<PutContents> sources;
   const bool known = call.schema != nullptr;
-  if (known) sources = Arrange(*call.schema, call.pieces);
+  if (known) sources = CheckedContents(writer, call);
   if (!sources) co_return Fail(sources.error());
   std::optional<wire::Parcel> parcel = ParcelOf(writer, *sources, call.seal, max_parcel_bytes_);
   const auto offer = [&](std::optional<core::Named<core::Layout>> layout, const Digest& contents) {
@@ -152,16 +177,16 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
     call.offered->declared = call.schema->digest().low;
   };
   if (parcel) offer({{parcel->layout}}, parcel->contents);
-  auto encoded = parcel ? nullptr : data_->EncodeAhead(PartsOf(*sources));
+  auto encoded = parcel ? nullptr : data_->EncodeAhead(sources->parts);
   auto begun = Begin(attempts, writer, call, std::move(parcel));
   const Result<wire::Grant> grant = co_await begun;
   if (!grant && grant.error().code == Code::kAlreadyFreed && call.offered) {
     // It may be this very put that completed the step, through a gateway that never said so.
-    co_return co_await Commit(attempts, writer, *call.offered, sources->layout);
+    co_return co_await Commit(attempts, writer, call, *call.offered, *sources);
   }
   if (!grant) co_return Fail(grant.error());
   if (grant->committed) co_return Status();
-  if (!known) sources = Arrange(*call.schema, call.pieces);
+  if (!known) sources = CheckedContents(writer, call);
   if (!sources) co_return Fail(sources.error());
 
   core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
@@ -174,13 +199,13 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
     commit.layout = {DigestOf(Encode(sources->layout))};
     const double home =
         transfer::HomeOf(writer.participant, call.schema->declaration().participants);
-    transfer::PutJob job{grant->generation, PartsOf(*sources), home, disown};
+    transfer::PutJob job{grant->generation, sources->parts, home, disown};
     job.encoded = std::move(encoded);
     const Status sent = co_await Send(job, grant->repeat_only, commit);
     if (!sent) co_return sent;
   }
   offer(commit.layout, commit.contents);
-  const Status committed = co_await Commit(attempts, writer, commit, sources->layout);
+  const Status committed = co_await Commit(attempts, writer, call, commit, *sources);
   if (!committed && commit.placement) disown(commit.placement->put);
   co_return committed;
 }
@@ -225,16 +250,22 @@ Session::Steps<void> Session::Send(transfer::PutJob& job, bool digest_only, core
   co_return Status();
 }
 
-Session::Steps<void> Session::Commit(Attempts& attempts, WriterState& writer, core::Commit& commit,
-                                     const core::Layout& layout) {
+Session::Steps<void> Session::Commit(Attempts& attempts, WriterState& writer, PutCall& call,
+                                     core::Commit& commit, const PutContents& contents) {
   std::vector<Digest>& known = writer.known_layouts;
   const bool is_new = commit.layout && !Knows(writer, commit.layout->digest);
   for (bool send_body = is_new;; send_body = true) {
-    if (send_body && commit.layout) commit.layout->body = layout;
+    if (send_body && commit.layout) commit.layout->body = contents.layout;
+    commit.checked = call.checked_cut;
     auto submitted = Submit(attempts, core::StreamCommand{writer.stream, writer.epoch, commit});
     const Result<core::Outcome> outcome = co_await submitted;
     if (!outcome) co_return Fail(outcome.error());
-    if (!outcome->needs_body) break;
+    if (outcome->needs_body) continue;
+    if (!outcome->to_check) break;
+    const Status apart =
+        co_await CheckLists(attempts, writer, call, commit, contents, outcome->index);
+    if (!apart) co_return apart;
+    call.checked_cut = outcome->to_check;
   }
   if (is_new) known.push_back(commit.layout->digest);
   if (known.size() > kKnownLayouts) known.erase(known.begin());

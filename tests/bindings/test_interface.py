@@ -10,7 +10,7 @@ LIBRARY = BUILD / "lib/libsluice.so"
 C_HEADER = (ROOT / "include/sluice/sluice.h").read_text()
 PUBLIC_CPP = re.compile(
     r"sluice::((Client|Writer|Reader|OpenStep|Pending<(void|sluice::OpenStep|sluice::Writer)>)::~?\w+=?"
-    r"|Version|CodeName|StateName|SizeOf|DTypeName)"
+    r"|IndexList::(Of|size)|Version|CodeName|StateName|SizeOf|DTypeName)"
 )
 
 

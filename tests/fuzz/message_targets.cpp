@@ -28,8 +28,9 @@ bool Follow(const core::Plan& plan) {
       {.arrays = {{"a", DType::kFloat32, {4, 8}, FillValue(0.F)}}, .consumers = {{"g", 1}}});
   std::vector<float> memory(18);
   const std::vector pieces{Target{"a", {{1, 1}, {3, 6}}, DType::kFloat32, memory.data()}};
-  const auto job =
-      client::PrepareGet(**schema, client::Arrange(**schema, pieces).value(), plan, plan.matches);
+  const auto job = client::PrepareGet(
+      **schema, client::Arrange<Target>(client::CheckPieces(**schema, pieces).value()), plan,
+      plan.matches);
   if (!job) return false;
   for (const auto& [put, source, base, target, from, limit] : job->parts) {
     Check(source.Within(0, target.bytes(), job->puts[put].striping.bytes), "a read is in its put");

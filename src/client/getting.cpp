@@ -1,0 +1,158 @@
+// Getting from an open step.
+#include <algorithm>
+
+#include "base/codec.h"
+#include "client/lists/coverage.h"
+#include "client/lists/listed_get.h"
+#include "client/session.h"
+#include "geometry/box.h"
+
+namespace sluice::client {
+
+Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces) {
+  attempts.Concern(step->reader->stream, step->pin.step);
+  Result<std::vector<Numbered<Target>>> boxes = CheckPieces(*step->schema, pieces);
+  if (!boxes) co_return Fail(boxes.error());
+  if (boxes->empty()) co_return Status();
+  const auto has_list = [](const Numbered<Target>& each) { return bool{each.piece->list}; };
+  if (!step->listed_cut && std::ranges::none_of(*boxes, has_list)) {
+    co_return co_await GetBoxes(attempts, step, *boxes);
+  }
+
+  const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(attempts, *step);
+  if (!known) co_return Fail(known.error());
+  const std::vector<Numbered<Target>> listed = TakeOut(
+      *boxes, [&](const Numbered<Target>& each) { return ListedGet::Takes(**known, each); });
+  Status got;
+  if (!boxes->empty()) got = co_await GetBoxes(attempts, step, *boxes);
+  if (got && !listed.empty()) got = co_await GetListed(attempts, step, *known, listed);
+  co_return got;
+}
+
+Session::Steps<void> Session::GetInParts(Attempts& attempts, const StepPtr& step, Targets pieces) {
+  Status got;
+  while (got && !pieces.empty()) {
+    std::vector<Target> part;
+    for (; !pieces.empty() && part.size() < gateway_.max_request_items();
+         pieces = pieces.subspan(1)) {
+      part.push_back(*pieces.front().piece);
+    }
+    auto getting = Get(attempts, step, std::move(part));
+    got = co_await getting;
+  }
+  co_return got;
+}
+
+Session::Steps<void> Session::GetBoxes(Attempts& attempts, const StepPtr& step, Targets pieces) {
+  const Arranged<Target> targets = Arrange(pieces);
+  if (targets.layout.size() > gateway_.max_request_items()) {
+    co_return co_await GetInParts(attempts, step, pieces);
+  }
+  auto fetched = Fetch(attempts, step->reader->stream, step->index,
+                       [&] { return PrepareBoxes(attempts, *step, targets); });
+  co_return co_await fetched;
+}
+
+Session::Steps<transfer::GetJob> Session::PrepareBoxes(Attempts& attempts, StepState& step,
+                                                       const Arranged<Target>& targets) {
+  PastPlans& past_plans = step.reader->past_plans;
+  const auto past = past_plans.Find(*step.schema, targets.layout);
+  auto located = Locate(attempts, step, targets.layout, past->layouts);
+  const Result<core::Plan> plan = co_await located;
+  if (!plan) co_return Fail(plan.error());
+  if (!std::exchange(step.read, true)) past_plans.NoteFirstGet(targets.layout, *plan);
+  Result<transfer::GetJob> job =
+      PrepareGet(*step.schema, targets, *plan, plan->as_before ? past->matches : plan->matches);
+  if (job) past_plans.Keep(*step.schema, targets.layout, *plan, job->bytes());
+  co_return job;
+}
+
+Session::Steps<void> Session::GetListed(Attempts& attempts, const StepPtr& step,
+                                        std::shared_ptr<KnownCut> known, Targets pieces) {
+  const ListedGet get(std::move(known), pieces);
+  if (get.boxes().size() > gateway_.max_request_items()) {
+    co_return co_await GetInParts(attempts, step, pieces);
+  }
+  auto fetched = Fetch(attempts, step->reader->stream, step->index,
+                       [&] { return PrepareListed(attempts, *step, get); });
+  const Status got = co_await fetched;
+  if (got) get.Finish();
+  co_return got;
+}
+
+Session::Steps<transfer::GetJob> Session::PrepareListed(Attempts& attempts, StepState& step,
+                                                        const ListedGet& get) {
+  Result<core::Plan> of_layouts;
+  Result<core::Plan> of_boxes;
+  if (!get.layouts().empty()) {
+    const core::Layout listings = core::AllListings();
+    auto located = Locate(attempts, step, listings, get.layouts());
+    of_layouts = co_await located;
+    if (!of_layouts) co_return Fail(of_layouts.error());
+    if (!of_layouts->as_before || of_layouts->puts.size() != get.layouts().size()) {
+      co_return Fail(Code::kSystem, "a node sent a plan that lacks some of the step's puts");
+    }
+  }
+  if (!get.boxes().empty()) {
+    auto located = Locate(attempts, step, get.boxes());
+    of_boxes = co_await located;
+    if (!of_boxes) co_return Fail(of_boxes.error());
+  }
+  co_return get.Prepare(std::move(*of_layouts), std::move(*of_boxes));
+}
+
+Session::Steps<void> Session::Fetch(Attempts& attempts, const std::string& stream, LogIndex& index,
+                                    std::function<Steps<transfer::GetJob>()> prepare) {
+  Status outcome;
+  // Fragments also go missing because they have moved. They are lost only if the ledger, asked
+  // afterwards, still places them where they were sought.
+  std::optional<std::pair<Bytes, std::uint64_t>> missed;
+  for (;;) {
+    auto prepared = prepare();
+    Result<transfer::GetJob> job = co_await prepared;
+    if (!job) co_return Fail(job.error());
+    std::pair sought(Encode(job->puts), gateway_.map_version());
+    if (std::exchange(missed, std::nullopt) == sought) co_return outcome;
+
+    io::Signal<Status> done;
+    const auto transfer = data_->Get(std::move(*job), done.Setter());
+    outcome = co_await done;
+    if (outcome) co_return outcome;
+    if (outcome.error().code == Code::kDataLost) {
+      missed = std::move(sought);
+      const Result<core::Outcome> synced = co_await Sync(attempts, stream);
+      if (!synced) co_return Fail(synced.error());
+      index = synced->index;
+    } else {
+      const bool again = co_await attempts.Retry(outcome.error());
+      if (!again) co_return outcome;
+    }
+  }
+}
+
+Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step,
+                                                std::string array) {
+  attempts.Concern(step->reader->stream, step->pin.step);
+  const Result<std::uint32_t> index = step->schema->Find(array);
+  if (!index) co_return Fail(index.error());
+  const ArraySpec& spec = step->schema->declaration().arrays[*index];
+  if (geometry::Elements(spec.shape) == 0) co_return std::vector<Box>();
+  const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(attempts, *step);
+  if (!known) co_return Fail(known.error());
+  core::Layout wanted;
+  core::Append(wanted, *index, SizeOf(spec.dtype), geometry::Whole(spec.shape));
+  auto located = Locate(attempts, *step, wanted);
+  Result<core::Plan> plan = co_await located;
+  if (!plan) co_return Fail(plan.error());
+  if (Status sound = CheckPlan(*step->schema, wanted, *plan, plan->matches); !sound)
+    co_return Fail(sound.error());
+  std::vector<Box> covered;
+  for (core::Plan::Match& match : plan->matches) covered.push_back(std::move(match.stored.box));
+  std::vector<Box> holes = HolesOf((*known)->cut, *index, std::move(covered));
+  if (const std::optional<Error>& lost = (*known)->lost; lost && !holes.empty()) {
+    co_return Fail(*lost);
+  }
+  co_return holes;
+}
+
+}  // namespace sluice::client

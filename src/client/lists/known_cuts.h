@@ -1,0 +1,46 @@
+// What a client keeps of the index lists that it has read, since later steps are usually cut alike.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "client/lists/routes.h"
+
+namespace sluice::client {
+
+struct KnownCut {
+  explicit KnownCut(std::shared_ptr<const Schema> schema) : cut(std::move(schema)) {}
+
+  // Whether the ledger must be asked for boxes of the array.
+  [[nodiscard]] bool MayHaveBoxes(std::uint32_t array) const {
+    return cut.FamilyOf(array) == nullptr || with_boxes[array];
+  }
+  void Keep(const Digest& key, const std::shared_ptr<const Routes>& plan);
+
+  Cut cut;
+  std::vector<bool> with_boxes;  // By array, for those that have a family.
+  // Some tables are lost. What the rest do not cover may then have been put all the same.
+  std::optional<Error> lost;
+  boost::unordered_flat_map<Digest, std::shared_ptr<const Routes>> plans;
+  std::uint64_t plan_bytes = 0;
+};
+
+class KnownCuts {
+ public:
+  // Past either limit, the cuts that were used longest ago are forgotten, but never the last.
+  static constexpr std::size_t kMostCuts = 16;
+  static constexpr std::uint64_t kMostBytes = 256 * kMiB;
+
+  // Null if it is not known.
+  [[nodiscard]] std::shared_ptr<KnownCut> Find(const Digest& name);
+  void Keep(const Digest& name, std::shared_ptr<KnownCut> known);
+
+ private:
+  void Trim();
+
+  using Named = std::pair<Digest, std::shared_ptr<KnownCut>>;
+  std::list<Named> kept_;  // The last used first.
+};
+
+}  // namespace sluice::client

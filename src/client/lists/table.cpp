@@ -1,0 +1,98 @@
+#include "client/lists/table.h"
+
+#include "base/codec.h"
+#include "base/text.h"
+#include "client/lists/alike.h"
+
+namespace sluice::client {
+namespace {
+
+using Part = transfer::PutJob::Part;
+
+Part PartOf(const Bytes& bytes) { return {bytes.data(), {.run_bytes = bytes.size()}}; }
+
+void AddArrays(std::span<const Numbered<Source>> group, const ArraySpec& array,
+               std::vector<Part>& parts) {
+  const Source* last = nullptr;
+  for (const auto& [number, piece] : group) {
+    const bool as_last = last != nullptr && last->strides == piece->strides &&
+                         &last->list.sorted() == &piece->list.sorted();
+    parts.push_back(
+        {static_cast<const std::byte*>(piece->data),
+         as_last ? parts.back().pattern
+                 : PatternOf(SelectionOf(*piece, array.shape).spreads(), SizeOf(array.dtype))});
+    last = piece;
+  }
+}
+
+Status AddListed(const Schema& schema, Rank participant, std::span<const Numbered<Source>> pieces,
+                 PutContents& contents) {
+  const std::vector<ArraySpec>& arrays = schema.declaration().arrays;
+  const auto key_of = [&](const Numbered<Source>& each) {
+    const Digest& list = each.piece->list.sorted().name;
+    return Key(*each.piece, arrays[each.array]).Add(list.low, list.high).digest();
+  };
+  const std::size_t first_part = contents.parts.size();
+  TableHead head{.participant = participant};
+  boost::unordered_flat_map<Digest, std::uint32_t> numbers;
+  std::vector<Part> lists;
+  std::vector<Digest> names;
+  for (const auto& group : GroupAlike(pieces, key_of)) {
+    const Source& first = *group.front().piece;
+    const SortedList& list = first.list.sorted();
+    const auto [number, is_new] = numbers.try_emplace(list.name, lists.size());
+    if (is_new) {
+      lists.push_back(PartOf(list.packed));
+      names.push_back(list.name);
+    }
+    head.entries.push_back({ArraysOf(group), number->second, first.axis, list.axes, first.box});
+    head.entries.back().box.count[first.axis] = list.indices.size();
+    AddArrays(group, arrays[group.front().array], contents.parts);
+  }
+  head.lists = lists.size();
+  contents.head = std::make_shared<const Bytes>(Encode(head));
+  contents.parts.push_back(PartOf(*contents.head));
+  contents.parts.insert(contents.parts.end(), lists.begin(), lists.end());
+  contents.table_parts = 1 + lists.size();
+
+  names.push_back(DigestOf(*contents.head));
+  core::Listing listing{.name = DigestOf(Encode(names))};
+  const std::span<const Part> parts = contents.parts;
+  for (const Part& part : parts.subspan(first_part)) listing.bytes += part.pattern.bytes();
+  for (const Part& part : parts.last(contents.table_parts)) {
+    listing.table_bytes += part.pattern.bytes();
+  }
+  if (listing.table_bytes > kMaxTableBytes) {
+    return Fail(Code::kTooLarge, "the index lists of one put take {}; the limit is {}",
+                FormatSize(listing.table_bytes), FormatSize(kMaxTableBytes));
+  }
+  core::Append(contents.layout, listing);
+  return {};
+}
+
+}  // namespace
+
+Bytes PutContents::Table() const {
+  return transfer::Pack(std::span(parts).last(table_parts)).first;
+}
+
+Result<PutContents> ContentsOf(const Schema& schema, Rank participant,
+                               const std::vector<Source>& pieces) {
+  Result<std::vector<Numbered<Source>>> checked = CheckPieces(schema, pieces);
+  if (!checked) return Fail(std::move(checked.error()));
+  const auto may_overlap = [](const Numbered<Source>& a, const Numbered<Source>& b) {
+    return a.array == b.array && (a.piece->list || b.piece->list);
+  };
+  PutContents contents;
+  contents.may_overlap = std::ranges::adjacent_find(*checked, may_overlap) != checked->end();
+  const std::vector<Numbered<Source>> listed =
+      TakeOut(*checked, [](const Numbered<Source>& each) { return bool{each.piece->list}; });
+
+  Arranged<Source> boxes = Arrange<Source>(*checked);
+  contents.parts = PartsOf(boxes);
+  contents.layout = std::move(boxes.layout);
+  if (listed.empty()) return contents;
+  return AddListed(schema, participant, listed, contents).map([&] { return std::move(contents); });
+}
+
+}  // namespace sluice::client

@@ -1,0 +1,167 @@
+// Reading the tables of a step's index lists: for a consumer to plan its gets, and for the producer
+// that completes the step to check them.
+#include <algorithm>
+
+#include "client/lists/coverage.h"
+#include "client/session.h"
+
+namespace sluice::client {
+namespace {
+
+auto Nonsense() { return Fail(Code::kSystem, "a node sent a plan that makes no sense"); }
+
+}  // namespace
+
+struct Session::Table {
+  Digest layout;
+  core::Patch listing;
+  Bytes bytes;  // None if it is lost.
+};
+
+Session::Steps<std::shared_ptr<KnownCut>> Session::CutOf(Attempts& attempts, StepState& step) {
+  if (!step.listed_cut) co_return std::make_shared<KnownCut>(step.schema);
+  if (std::shared_ptr<KnownCut> known = known_cuts_.Find(*step.listed_cut)) co_return known;
+
+  const auto locate = [](Session& session, Attempts& attempts, StepState& step, core::Layout wanted,
+                         std::vector<Digest> layouts) -> Steps<core::Plan> {
+    co_return co_await session.Locate(attempts, step, wanted, std::move(layouts));
+  };
+  const Lookup lookup{step.reader->stream, step.index,
+                      std::bind_front(locate, std::ref(*this), std::ref(attempts), std::ref(step))};
+  auto known = std::make_shared<KnownCut>(step.schema);
+  const Status read = co_await ReadTables(attempts, lookup, /*allow_loss=*/true, *known);
+  if (!read) co_return Fail(read.error());
+  known->cut.FindFamilies();
+  const Result<std::vector<core::Patch>> boxes = co_await BoxesAmongLists(lookup, known->cut);
+  if (!boxes) co_return Fail(boxes.error());
+  std::vector<bool>& with_boxes = known->with_boxes;
+  with_boxes.resize(step.schema->declaration().arrays.size());
+  for (const core::Patch& patch : *boxes) {
+    std::fill_n(with_boxes.begin() + patch.first_array,
+                std::min<std::size_t>(patch.arrays, with_boxes.size() - patch.first_array), true);
+  }
+  if (!known->lost) known_cuts_.Keep(*step.listed_cut, known);
+  co_return known;
+}
+
+Session::Steps<void> Session::CheckLists(Attempts& attempts, const WriterState& writer,
+                                         const PutCall& call, const core::Commit& commit,
+                                         const PutContents& contents, LogIndex index) {
+  const Lookup lookup{
+      writer.stream, index, [&](core::Layout wanted, const auto& /*layouts*/) {
+        return Inspect(attempts, {writer.stream, writer.epoch, call.step, index, std::move(wanted)},
+                       commit.generation);
+      }};
+  KnownCut known(call.schema);
+  Cut& cut = known.cut;
+  Status sound = co_await ReadTables(attempts, lookup, /*allow_loss=*/false, known);
+  // An earlier try of this put may have been committed.
+  if (sound && contents.head && commit.layout &&
+      std::ranges::count(cut.puts(), commit.layout->digest, &Cut::Put::layout) == 0) {
+    sound = cut.Add(commit.layout->digest, contents.layout.back(), contents.Table());
+  }
+  if (!sound) co_return sound;
+  cut.FindFamilies();
+  Result<std::vector<core::Patch>> boxes = co_await BoxesAmongLists(lookup, cut);
+  if (!boxes) co_return Fail(boxes.error());
+  boxes->insert(boxes->end(), contents.layout.begin(), contents.layout.end());
+  co_return CheckDisjoint(cut, *boxes);
+}
+
+Session::Steps<core::Plan> Session::Inspect(Attempts& attempts, wire::Inspect inspect,
+                                            Generation generation) {
+  auto asked = Ask<core::Plan>(attempts.Left(), std::move(inspect));
+  Result<core::Plan> plan = co_await asked;
+  if (plan && plan->generation != generation) {
+    co_return Fail(Code::kUnavailable, "it was declared afresh during a check of its index lists");
+  }
+  co_return plan;
+}
+
+Session::Steps<void> Session::ReadTables(Attempts& attempts, const Lookup& lookup, bool allow_loss,
+                                         KnownCut& known) {
+  auto located = lookup.locate(core::AllListings(), {});
+  Result<core::Plan> plan = co_await located;
+  if (!plan) co_return Fail(plan.error());
+  std::vector<Table> tables;
+  for (const auto& [wanted, put, stored] : plan->matches) {
+    const std::optional<core::Listing> listing = core::ListingOf(stored);
+    if (!listing || listing->table_bytes > kMaxTableBytes || put >= plan->layouts.size() ||
+        put >= plan->puts.size() || !plan->puts[put].striping.Valid() ||
+        stored.offset > stored.end() || stored.end() != plan->puts[put].striping.bytes) {
+      co_return Nonsense();
+    }
+    tables.push_back({plan->layouts[put], stored, Bytes(listing->table_bytes)});
+  }
+  if (tables.empty()) co_return Status();
+  Status read = co_await FetchTables(attempts, lookup, tables, allow_loss ? &known.lost : nullptr);
+  for (Table& table : tables) {
+    if (!read || table.bytes.empty()) continue;
+    read = known.cut.Add(table.layout, table.listing, std::exchange(table.bytes, {}));
+  }
+  co_return read;
+}
+
+Session::Steps<void> Session::FetchTables(Attempts& attempts, const Lookup& lookup,
+                                          std::span<Table> tables, std::optional<Error>* lost) {
+  auto fetched =
+      Fetch(attempts, lookup.stream, lookup.index, [&] { return PrepareTables(lookup, tables); });
+  Status read = co_await fetched;
+  // An error that names a step is the ledger's, and concerns every table.
+  if (read || lost == nullptr || read.error().code != Code::kDataLost || read.error().step) {
+    co_return read;
+  }
+  if (tables.size() == 1) {
+    tables.front().bytes.clear();
+    *lost = read.error();
+    co_return Status();
+  }
+  const std::size_t half = tables.size() / 2;
+  auto first = FetchTables(attempts, lookup, tables.first(half), lost);
+  read = co_await first;
+  if (!read) co_return read;
+  auto second = FetchTables(attempts, lookup, tables.subspan(half), lost);
+  co_return co_await second;
+}
+
+Session::Steps<transfer::GetJob> Session::PrepareTables(const Lookup& lookup,
+                                                        std::span<Table> tables) {
+  std::vector<Digest> layouts(tables.size());
+  std::ranges::transform(tables, layouts.begin(), &Table::layout);
+  auto located = lookup.locate(core::AllListings(), layouts);
+  Result<core::Plan> plan = co_await located;
+  if (!plan) co_return Fail(plan.error());
+  boost::unordered_flat_map<Digest, std::size_t> puts;
+  for (const Digest& layout : plan->as_before ? layouts : plan->layouts) {
+    puts.emplace(layout, puts.size());
+  }
+  transfer::GetJob job{.generation = plan->generation, .on_flash = plan->on_flash};
+  for (auto& [layout, listing, bytes] : tables) {
+    const auto put = puts.find(layout);
+    if (put == puts.end() || put->second >= plan->puts.size()) co_return Nonsense();
+    const auto offset = static_cast<std::int64_t>(listing.end() - bytes.size());
+    job.parts.push_back({static_cast<std::uint32_t>(job.puts.size()),
+                         {offset, bytes.size()},
+                         bytes.data(),
+                         {0, bytes.size()}});
+    job.puts.push_back(plan->puts[put->second]);
+  }
+  co_return job;
+}
+
+Session::Steps<std::vector<core::Patch>> Session::BoxesAmongLists(const Lookup& lookup,
+                                                                  const Cut& cut) {
+  std::vector<core::Patch> boxes;
+  const core::Layout wanted = cut.ListedArrays();
+  if (wanted.empty()) co_return boxes;
+  auto located = lookup.locate(wanted, {});
+  Result<core::Plan> plan = co_await located;
+  if (!plan) co_return Fail(plan.error());
+  if (Status sound = CheckPlan(cut.schema(), wanted, *plan, plan->matches); !sound) {
+    co_return Fail(sound.error());
+  }
+  for (core::Plan::Match& match : plan->matches) boxes.push_back(std::move(match.stored));
+  co_return boxes;
+}
+
+}  // namespace sluice::client
