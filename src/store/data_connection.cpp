@@ -83,15 +83,15 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
 
 void DataConnection::OnBody() {
   const std::unique_ptr<Arrival> arrival = std::move(arrival_);
-  server_.path.received_bytes.fetch_add(arrival->what.length, std::memory_order_relaxed);
+  server_.served.received_bytes.fetch_add(arrival->what.length, std::memory_order_relaxed);
   Reply(arrival->request, FinishStore(*arrival));
 }
 
 io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreFragment& what) {
   arrival_ = std::make_unique<Arrival>(
-      Arrival{request, what, server_.path.index.Reserve(what.fragment, what.length)});
+      Arrival{request, what, server_.served.index.Reserve(what.fragment, what.length)});
   server_.on_transfer();
-  const std::optional<Pin>& room = arrival_->reservation.room;
+  const std::optional<RecordPin>& room = arrival_->reservation.room;
   if (!room) return {};
   // The kernel reads the memory that it receives into, and the arena's is cold.
   if (server_.for_arrivals && what.length >= kLeastStagedBytes &&
@@ -102,7 +102,7 @@ io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreF
 }
 
 DataOutcome DataConnection::FinishStore(Arrival& arrival) {
-  FragmentIndex& index = server_.path.index;
+  FragmentIndex& index = server_.served.index;
   const auto& [id, length] = arrival.what;
   auto& [state, room] = arrival.reservation;
   if (room) {
@@ -121,7 +121,8 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
     return;
   }
   const bool may_take_scratch = waiting_.empty() && scratch_share_ < kScratchShareBytes;
-  auto begun = server_.path.reads.Begin(request, head, may_take_scratch, server_.for_replies.get());
+  auto begun =
+      server_.served.reads.Begin(request, head, may_take_scratch, server_.for_replies.get());
   if (auto* answer = std::get_if<ReadAnswer>(&begun)) {
     const std::uint32_t share = answer->scratch ? ShareFor(answer->scratch->size()) : 0;
     scratch_share_ += share;
@@ -138,7 +139,7 @@ void DataConnection::ResumeReads() {
     WaitingRead& next = waiting_.front();
     const std::uint32_t share = ShareFor(next.read->plan().reply_bytes());
     scratch_share_ += share;
-    server_.path.reads.Resume(
+    server_.served.reads.Resume(
         std::move(next.read),
         {&server_.loop, weak_from_this(),
          [this, request = next.request, share, asked_at = next.asked_at](ReadAnswer answer) {
@@ -158,7 +159,7 @@ void DataConnection::Answer(std::uint64_t request, ReadAnswer answer, std::uint3
   auto read =
       std::make_shared<const UnsentRead>(weak_from_this(), std::move(answer), share, body_bytes);
   unsent_body_bytes_ += body_bytes;
-  server_.path.sent_bytes.fetch_add(body_bytes, std::memory_order_relaxed);
+  server_.served.sent_bytes.fetch_add(body_bytes, std::memory_order_relaxed);
   server_.on_transfer();
   io::Frame frame;
   frame.body.assign(read->body().begin(), read->body().end());

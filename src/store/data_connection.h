@@ -5,7 +5,7 @@
 #include <list>
 #include <memory>
 
-#include "store/data_path.h"
+#include "store/served.h"
 
 namespace sluice::store {
 
@@ -15,12 +15,12 @@ class DataConnection final : public io::Receiver,
   // What the connections of one server share.
   struct Server {
     io::Loop& loop;
-    DataPath& path;
+    Served& served;
     Receipt self;
     std::function<void()> on_transfer;             // One has begun to hold the store's memory.
     std::function<void(std::uint64_t key)> close;  // Destroys one.
-    std::unique_ptr<LocalScratch> for_replies = path.local_scratch.Take();
-    std::unique_ptr<LocalScratch> for_arrivals = path.local_scratch.Take();
+    std::unique_ptr<io::ScratchPool> for_replies = served.TakeThreadScratch();
+    std::unique_ptr<io::ScratchPool> for_arrivals = served.TakeThreadScratch();
   };
 
   DataConnection(const Server& server, std::uint64_t key, std::unique_ptr<io::Channel> channel)
@@ -40,7 +40,7 @@ class DataConnection final : public io::Receiver,
     std::uint64_t request = 0;
     wire::StoreFragment what;
     FragmentIndex::Reservation reservation;
-    ScratchPool::Lease staged{};  // Where the body lands, if not in the reservation.
+    io::ScratchPool::Lease staged{};  // Where the body lands, if not in the reservation.
   };
   struct WaitingRead {
     std::uint64_t request = 0;

@@ -16,7 +16,7 @@ constexpr std::uint32_t kSweepsAtMost = 30s / kSweepInterval;
 class SweepingServer final : public DataServer {
  public:
   SweepingServer(io::Loop& loop, Store& store, Receipt self)
-      : shared_{loop, store.data_path(), self, [this] { ScheduleSweep(); },
+      : shared_{loop, store.served(), self, [this] { ScheduleSweep(); },
                 [this](std::uint64_t key) { connections_.erase(key); }} {}
 
   void Serve(std::unique_ptr<io::Channel> channel) override {
@@ -34,9 +34,9 @@ class SweepingServer final : public DataServer {
 
   void Sweep() {
     sweep_scheduled_ = false;
-    const std::uint64_t refusals = shared_.path.index.refusals();
+    const std::uint64_t refusals = shared_.served.index.refusals();
     const bool short_of_room = std::exchange(last_refusals_, refusals) != refusals;
-    const bool short_of_scratch = shared_.path.reads.ShortOfScratch();
+    const bool short_of_scratch = shared_.served.reads.ShortOfScratch();
     std::erase_if(connections_, [&](const auto& entry) {
       DataConnection& connection = *entry.second;
       const bool others_wait = short_of_room || (short_of_scratch && connection.HoldsScratch());

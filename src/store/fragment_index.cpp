@@ -42,7 +42,7 @@ class FragmentIndex::Change {
   std::unique_lock<PoliteMutex> lock_;
 };
 
-Pin::~Pin() {
+RecordPin::~RecordPin() {
   if (index_) index_->Unpin(slot_);
 }
 
@@ -77,19 +77,19 @@ FragmentIndex::Reservation FragmentIndex::Reserve(const FragmentId& id, std::uin
   return {Storing::kReserved, PinSlot(*slot)};
 }
 
-Storing FragmentIndex::Commit(const FragmentId& id, Pin room) {
+Storing FragmentIndex::Commit(const FragmentId& id, RecordPin room) {
   if (!BodyMatches(room.Body(), room.slot_.length)) return Storing::kDamaged;
   return Publish(id, std::move(room));
 }
 
-Storing FragmentIndex::Commit(const FragmentId& id, Pin room, ByteView body) {
+Storing FragmentIndex::Commit(const FragmentId& id, RecordPin room, ByteView body) {
   const std::uint32_t length = room.slot_.length;
   if (!BlocksMatch(body, length, {0, length})) return Storing::kDamaged;
   CopyIn(body, room.Body());
   return Publish(id, std::move(room));
 }
 
-Storing FragmentIndex::Publish(const FragmentId& id, Pin room) {
+Storing FragmentIndex::Publish(const FragmentId& id, RecordPin room) {
   const Slot slot = room.slot_;
   WriteHeader({owner_, id, slot.length, room.scattered()}, room.record_.front());
 
@@ -122,7 +122,7 @@ bool FragmentIndex::Scanning(Generation generation) const {
   return scan_progressing_ && unread_through_ >= generation;
 }
 
-void FragmentIndex::DiscardFromMemory(const FragmentId& id, const Pin& copy) {
+void FragmentIndex::DiscardFromMemory(const FragmentId& id, const RecordPin& copy) {
   const Change change(*this);
   const Copies copies = Get(id);
   if (copies.granule != copy.slot_.granule) return;
@@ -372,7 +372,7 @@ bool FragmentIndex::IndexHasRoom(Generation generation) const {
   return growth == 0 || heap_bytes_ + growth <= max_heap_bytes_;
 }
 
-Pin FragmentIndex::PinSlot(Slot slot) {
+RecordPin FragmentIndex::PinSlot(Slot slot) {
   ++pinned_[slot.granule].pins;
   return {shared_from_this(), slot, arena_.Record(slot)};
 }

@@ -20,11 +20,11 @@ class FragmentIndex;
 
 // Keeps a record's memory from being reused, whatever is dropped or trimmed. It may outlive the
 // store, but its bytes may not be used then.
-class Pin {
+class RecordPin {
  public:
-  Pin(Pin&&) noexcept = default;
-  Pin& operator=(Pin&&) = delete;
-  ~Pin();
+  RecordPin(RecordPin&&) noexcept = default;
+  RecordPin& operator=(RecordPin&&) = delete;
+  ~RecordPin();
 
   [[nodiscard]] Spans Body() const { return Body(0, BodyBytes(slot_.length)); }
   [[nodiscard]] Spans Body(std::uint64_t offset, std::uint64_t bytes) const {
@@ -34,7 +34,7 @@ class Pin {
 
  private:
   friend class FragmentIndex;
-  Pin(std::shared_ptr<FragmentIndex> index, Slot slot, Spans record)
+  RecordPin(std::shared_ptr<FragmentIndex> index, Slot slot, Spans record)
       : index_(std::move(index)), slot_(slot), record_(std::move(record)) {}
 
   std::shared_ptr<FragmentIndex> index_;
@@ -55,11 +55,11 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
  public:
   struct Found {
     Copies copies;
-    std::optional<Pin> pin;  // Set if there is a copy in memory.
+    std::optional<RecordPin> pin;  // Set if there is a copy in memory.
   };
   struct Reservation {
     Storing state = Storing::kFull;
-    std::optional<Pin> room{};
+    std::optional<RecordPin> room{};
   };
 
   FragmentIndex(ByteSpan arena, std::uint64_t owner, std::uint64_t least_heap_bytes);
@@ -71,14 +71,14 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
 
   [[nodiscard]] Reservation Reserve(const FragmentId& id, std::uint32_t length);
   // Both check the body: the first where it lies in the room, the second before copying it there.
-  [[nodiscard]] Storing Commit(const FragmentId& id, Pin room);
-  [[nodiscard]] Storing Commit(const FragmentId& id, Pin room, ByteView body);
+  [[nodiscard]] Storing Commit(const FragmentId& id, RecordPin room);
+  [[nodiscard]] Storing Commit(const FragmentId& id, RecordPin room, ByteView body);
   [[nodiscard]] Found Find(const FragmentId& id);
   // No copy is held, and none can be in a segment that has yet to be read.
   [[nodiscard]] bool ProvablyAbsent(const FragmentId& id) const;
 
   // Each names the copy that was found bad, in case it has been replaced since.
-  void DiscardFromMemory(const FragmentId& id, const Pin& copy);
+  void DiscardFromMemory(const FragmentId& id, const RecordPin& copy);
   void DiscardFromFlash(const FragmentId& id, SegmentNumber segment);
   void NoteFlashRead(const FragmentId& id, SegmentNumber segment, bool succeeded);
 
@@ -124,7 +124,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] bool Scanning(Generation generation) const;
 
  private:
-  friend class Pin;
+  friend class RecordPin;
   using GenerationSet = boost::container::flat_set<Generation>;
   struct Pinned {
     std::uint32_t pins = 0;
@@ -139,8 +139,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   // Every change to one fragment: gives up the copies that `after` lacks.
   void Set(const FragmentId& id, const Copies& before, const Copies& after);
   [[nodiscard]] bool IndexHasRoom(Generation generation) const;
-  [[nodiscard]] Storing Publish(const FragmentId& id, Pin room);
-  [[nodiscard]] Pin PinSlot(Slot slot);
+  [[nodiscard]] Storing Publish(const FragmentId& id, RecordPin room);
+  [[nodiscard]] RecordPin PinSlot(Slot slot);
   void Retire(Slot slot);
   void ReleaseSegment(SegmentNumber segment);
   [[nodiscard]] Storing Refuse();

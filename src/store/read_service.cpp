@@ -16,11 +16,11 @@ static_assert(kFlashScratchBytes >= 2 * wire::kMaxDataBodyBytes);
 // Reads that would wait beyond this are answered kFailed, and so tried again later.
 constexpr std::uint64_t kMaxDeferredBytes = 4 * kMiB;
 
-std::uint64_t ScratchBytes(const ReadPlan& plan, const Pin& pin) {
+std::uint64_t ScratchBytes(const ReplyPlan& plan, const RecordPin& pin) {
   return plan.reply_bytes() + (pin.scattered() ? BodyBytes(plan.length) : 0);
 }
 
-ReadAnswer InPlace(const ReadPlan& plan, Pin pin) {
+ReadAnswer InPlace(const ReplyPlan& plan, RecordPin pin) {
   const BlockRange blocks = plan.blocks;
   Spans body = pin.Body(blocks.begin, blocks.bytes());
   const Spans sums = pin.Body(blocks.SumsOffset(plan.length), ChecksumBytes(blocks.bytes()));
@@ -28,8 +28,8 @@ ReadAnswer InPlace(const ReadPlan& plan, Pin pin) {
   return {.body = std::move(body), .pin = std::move(pin)};
 }
 
-ReadAnswer InScratch(const wire::DataRequest& request, const ReadPlan& plan, ByteView body,
-                     ScratchPool::Lease scratch) {
+ReadAnswer InScratch(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body,
+                     io::ScratchPool::Lease scratch) {
   if (plan.reply_bytes() == 0) return {};
   const ByteSpan reply = scratch->first(plan.reply_bytes());
   BuildReply(request, plan, body, reply);
@@ -52,7 +52,7 @@ void CompleteWith(ReadService::Caller caller, ReadAnswer answer) {
 
 }  // namespace
 
-DeferredRead::DeferredRead(ByteView head, const FragmentId& id, const ReadPlan& plan,
+DeferredRead::DeferredRead(ByteView head, const FragmentId& id, const ReplyPlan& plan,
                            std::shared_ptr<Total> total_bytes)
     : head_(head.begin(), head.end()), id_(id), plan_(plan), total_bytes_(std::move(total_bytes)) {
   *total_bytes_ += HeapBytes();
@@ -74,11 +74,11 @@ ReadService::ReadService(FragmentIndex& index, FlashTier* flash)
 std::variant<ReadAnswer, ReadService::Deferred> ReadService::Begin(const wire::DataRequest& request,
                                                                    ByteView head,
                                                                    bool may_take_scratch,
-                                                                   LocalScratch* local) {
+                                                                   io::ScratchPool* local) {
   const FragmentId& id = *FragmentToRead(request);
   auto [copies, pin] = index_.Find(id);
   if (!copies.held()) return NoCopy(id);
-  const std::optional<ReadPlan> plan = PlanRead(request, copies.length);
+  const std::optional<ReplyPlan> plan = PlanReply(request, copies.length);
   if (!plan) return ReadAnswer{DataOutcome::kInvalid};
 
   if (pin && std::holds_alternative<wire::ReadBlocks>(request.what)) {
@@ -86,7 +86,7 @@ std::variant<ReadAnswer, ReadService::Deferred> ReadService::Begin(const wire::D
   }
   if (pin && may_take_scratch) {
     const std::uint64_t bytes = ScratchBytes(*plan, *pin);
-    ScratchPool::Lease scratch = local != nullptr ? local->TryTake(bytes) : nullptr;
+    io::ScratchPool::Lease scratch = local != nullptr ? local->TryTake(bytes) : nullptr;
     if (!scratch) scratch = memory_scratch_.TryTake(bytes);
     if (scratch) return FromMemory(request, *plan, *pin, std::move(scratch));
   }
@@ -114,8 +114,8 @@ ReadAnswer ReadService::NoCopy(const FragmentId& id) const {
   return {index_.ProvablyAbsent(id) ? DataOutcome::kAbsent : DataOutcome::kFailed};
 }
 
-ReadAnswer ReadService::FromMemory(const wire::DataRequest& request, const ReadPlan& plan,
-                                   const Pin& pin, ScratchPool::Lease scratch) {
+ReadAnswer ReadService::FromMemory(const wire::DataRequest& request, const ReplyPlan& plan,
+                                   const RecordPin& pin, io::ScratchPool::Lease scratch) {
   const Spans spans = pin.Body();
   ByteView body = spans.front();
   if (pin.scattered()) {
@@ -131,28 +131,29 @@ ReadAnswer ReadService::FromMemory(const wire::DataRequest& request, const ReadP
   return NoCopy(id);
 }
 
-void ReadService::ResumeFromMemory(Deferred read, Caller caller, Pin pin) {
+void ReadService::ResumeFromMemory(Deferred read, Caller caller, RecordPin pin) {
   const std::uint64_t bytes = ScratchBytes(read->plan(), pin);
-  memory_scratch_.Take(
-      bytes, [this, read = std::move(read), caller = std::move(caller),
-              pin = std::make_shared<const Pin>(std::move(pin))](ScratchPool::Lease scratch) {
-        Complete(caller, [this, read, pin, scratch = std::move(scratch)]() mutable {
-          return FromMemory(read->Request(), read->plan(), *pin, std::move(scratch));
-        });
-      });
+  memory_scratch_.Take(bytes, [this, read = std::move(read), caller = std::move(caller),
+                               pin = std::make_shared<const RecordPin>(std::move(pin))](
+                                  io::ScratchPool::Lease scratch) {
+    Complete(caller, [this, read, pin, scratch = std::move(scratch)]() mutable {
+      return FromMemory(read->Request(), read->plan(), *pin, std::move(scratch));
+    });
+  });
 }
 
 // Scratch is taken only when the read's turn comes, or the order would be that of the pool's queue.
-void ReadService::ResumeFromFlash(const Deferred& read, Caller caller, ScratchPool::Lease scratch) {
+void ReadService::ResumeFromFlash(const Deferred& read, Caller caller,
+                                  io::ScratchPool::Lease scratch) {
   flash_->Enqueue(
       read->id(), read->plan().for_repair,
       [this, read, caller = std::move(caller), scratch = std::move(scratch)](SegmentFiles& files) {
         if (caller.alive.expired()) return;
-        const ReadPlan& plan = read->plan();
-        const ScratchPool::Lease reply =
+        const ReplyPlan& plan = read->plan();
+        const io::ScratchPool::Lease reply =
             scratch ? scratch : flash_scratch_.TryTake(plan.reply_bytes());
         if (!reply) {
-          return flash_scratch_.Take(plan.reply_bytes(), [=, this](ScratchPool::Lease granted) {
+          return flash_scratch_.Take(plan.reply_bytes(), [=, this](io::ScratchPool::Lease granted) {
             ResumeFromFlash(read, caller, std::move(granted));
           });
         }

@@ -6,10 +6,9 @@
 #include <memory>
 #include <variant>
 
+#include "io/scratch_pool.h"
 #include "store/flash/flash_tier.h"
-#include "store/local_scratch.h"
-#include "store/read_plan.h"
-#include "store/scratch_pool.h"
+#include "store/reply_plan.h"
 
 namespace sluice::store {
 
@@ -17,8 +16,8 @@ struct ReadAnswer {
   wire::DataOutcome outcome = wire::DataOutcome::kDone;
   Spans body{};
   // One of these keeps the body alive.
-  std::optional<Pin> pin{};
-  ScratchPool::Lease scratch{};
+  std::optional<RecordPin> pin{};
+  io::ScratchPool::Lease scratch{};
 };
 
 // A valid read that has to wait. It stays encoded, which is up to 30 times smaller.
@@ -26,7 +25,7 @@ class DeferredRead {
  public:
   using Total = std::atomic<std::uint64_t>;
 
-  DeferredRead(ByteView head, const FragmentId& id, const ReadPlan& plan,
+  DeferredRead(ByteView head, const FragmentId& id, const ReplyPlan& plan,
                std::shared_ptr<Total> total_bytes);
   DeferredRead(const DeferredRead&) = delete;
   DeferredRead& operator=(const DeferredRead&) = delete;
@@ -34,14 +33,14 @@ class DeferredRead {
 
   [[nodiscard]] wire::DataRequest Request() const;
   [[nodiscard]] const FragmentId& id() const { return id_; }
-  [[nodiscard]] const ReadPlan& plan() const { return plan_; }
+  [[nodiscard]] const ReplyPlan& plan() const { return plan_; }
 
  private:
   [[nodiscard]] std::uint64_t HeapBytes() const;
 
   Bytes head_;
   FragmentId id_;
-  ReadPlan plan_;
+  ReplyPlan plan_;
   std::shared_ptr<Total> total_bytes_;
 };
 
@@ -61,23 +60,23 @@ class ReadService {
   // from `local`, if there is one and it has room.
   [[nodiscard]] std::variant<ReadAnswer, Deferred> Begin(const wire::DataRequest& request,
                                                          ByteView head, bool may_take_scratch,
-                                                         LocalScratch* local = nullptr);
+                                                         io::ScratchPool* local = nullptr);
   void Resume(Deferred read, Caller caller);
 
   [[nodiscard]] bool ShortOfScratch() const;
 
  private:
   [[nodiscard]] ReadAnswer NoCopy(const FragmentId& id) const;
-  [[nodiscard]] ReadAnswer FromMemory(const wire::DataRequest& request, const ReadPlan& plan,
-                                      const Pin& pin, ScratchPool::Lease scratch);
-  void ResumeFromMemory(Deferred read, Caller caller, Pin pin);
-  void ResumeFromFlash(const Deferred& read, Caller caller, ScratchPool::Lease scratch);
+  [[nodiscard]] ReadAnswer FromMemory(const wire::DataRequest& request, const ReplyPlan& plan,
+                                      const RecordPin& pin, io::ScratchPool::Lease scratch);
+  void ResumeFromMemory(Deferred read, Caller caller, RecordPin pin);
+  void ResumeFromFlash(const Deferred& read, Caller caller, io::ScratchPool::Lease scratch);
 
   FragmentIndex& index_;
   FlashTier* flash_;
   // Two pools, so that reads queued for a slow device hold up no read from memory.
-  ScratchPool memory_scratch_;
-  ScratchPool flash_scratch_;
+  io::ScratchPool memory_scratch_;
+  io::ScratchPool flash_scratch_;
   std::shared_ptr<DeferredRead::Total> deferred_bytes_ = std::make_shared<DeferredRead::Total>(0);
 };
 

@@ -1,6 +1,6 @@
 #include "store/store.h"
 
-#include "store/data_path.h"
+#include "store/served.h"
 
 namespace sluice::store {
 namespace {
@@ -11,8 +11,7 @@ class TieredStore final : public Store {
       : index_(std::make_shared<FragmentIndex>(options.arena, options.owner,
                                                options.least_index_bytes)),
         flash_(options.flash != nullptr ? std::make_unique<FlashTier>(options, *index_) : nullptr),
-        data_path_{*index_, ReadService(*index_, flash_.get()),
-                   LocalScratchQuota(options.servers_with_scratch * kLocalScratchBytes)} {
+        served_{*index_, ReadService(*index_, flash_.get()), options.servers_with_scratch} {
     if (flash_) index_->OnFlashWork([this] { flash_->Wake(); });
   }
 
@@ -44,8 +43,8 @@ class TieredStore final : public Store {
 
   NodeUsage Usage() const override {
     NodeUsage usage = index_->MemoryUsage();
-    usage.received_bytes = data_path_.received_bytes;
-    usage.sent_bytes = data_path_.sent_bytes;
+    usage.received_bytes = served_.received_bytes;
+    usage.sent_bytes = served_.sent_bytes;
     if (flash_) flash_->AddUsage(usage);
     return usage;
   }
@@ -63,12 +62,12 @@ class TieredStore final : public Store {
     index_->Trim(generation, resident_bytes);
   }
 
-  DataPath& data_path() override { return data_path_; }
+  Served& served() override { return served_; }
 
  private:
   std::shared_ptr<FragmentIndex> index_;  // Shared with pins.
   std::unique_ptr<FlashTier> flash_;
-  DataPath data_path_;  // Destroyed first: reads that wait for scratch refer to the flash tier.
+  Served served_;  // Destroyed first: reads that wait for scratch refer to the flash tier.
 };
 
 }  // namespace

@@ -25,7 +25,7 @@ inline constexpr std::uint64_t kLocalScratchBytes = 520 * kKiB;
 // A fragment takes 40 to 110 bytes, so an arena of 4 KiB fragments fits, and one of tiny ones not.
 constexpr std::uint64_t IndexBytesFor(std::uint64_t arena_bytes) { return kMiB + arena_bytes / 64; }
 
-struct DataPath;
+struct Served;
 
 struct StoreOptions {
   ByteSpan arena;                  // Zeros, or what an earlier process left.
@@ -99,7 +99,7 @@ class Store {
   virtual void Trim(Generation generation, std::uint64_t resident_bytes) = 0;
 
   // For DataServer.
-  [[nodiscard]] virtual DataPath& data_path() = 0;
+  [[nodiscard]] virtual Served& served() = 0;
 };
 
 }  // namespace sluice::store

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "transfer/flow/flow.h"
+#include "transfer/growing_scratch.h"
 #include "transfer/lateness.h"
 #include "transfer/links.h"
 #include "transfer/placer.h"
-#include "transfer/scratch_pool.h"
 
 namespace sluice::transfer {
 
@@ -18,7 +18,7 @@ struct Context {
         placer(on, links, flow) {}
 
   io::Loop& loop;
-  ScratchPool scratch;
+  GrowingScratch scratch;
   Flow flow;
   Links links;
   Placer placer;

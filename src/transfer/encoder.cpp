@@ -32,7 +32,7 @@ Digest Fragment::DigestAt(std::uint64_t offset) const {
   return digest;
 }
 
-PutBytes::PutBytes(std::span<const PutJob::Part> parts, ScratchPool& pool)
+PutBytes::PutBytes(std::span<const PutJob::Part> parts, GrowingScratch& pool)
     : parts_(parts), pool_(pool) {
   ends_.reserve(parts.size());
   for (const PutJob::Part& part : parts) ends_.push_back(size() + part.pattern.bytes());
@@ -55,7 +55,7 @@ SharedFragment PutBytes::Cut(std::uint64_t offset, std::size_t length) const {
 }
 
 StripeEncoder::StripeEncoder(const PutBytes& put, const Striping& striping, std::uint64_t stripe,
-                             ScratchPool& pool, std::shared_ptr<const EncodedPut> ready)
+                             GrowingScratch& pool, std::shared_ptr<const EncodedPut> ready)
     : put_(put), striping_(striping), stripe_(stripe) {
   if (ready && ready->striping == striping) ready_ = std::move(ready);
   if (ready_ || striping.data == 1) return;
@@ -83,7 +83,7 @@ SharedFragment StripeEncoder::Next() {
 }
 
 std::shared_ptr<const EncodedPut> EncodeWhole(const PutJob::Part& whole, const Striping& striping,
-                                              ScratchPool& pool) {
+                                              GrowingScratch& pool) {
   if (striping.stripes() != 1 || !whole.pattern.InOneRun(0, striping.bytes)) return nullptr;
   const PutBytes put(std::span(&whole, 1), pool);
   StripeEncoder encoder(put, striping, 0, pool);
@@ -94,7 +94,7 @@ std::shared_ptr<const EncodedPut> EncodeWhole(const PutJob::Part& whole, const S
 }
 
 SharedFragment EncodeFragment(const PutBytes& put, const Striping& striping, std::uint64_t fragment,
-                              ScratchPool& pool) {
+                              GrowingScratch& pool) {
   const std::uint32_t column = fragment % striping.width();
   if (column < striping.data) return CutData(put, striping, fragment);
   StripeEncoder encoder(put, striping, fragment / striping.width(), pool);

@@ -8,7 +8,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "transfer/erasure_code.h"
-#include "transfer/scratch_pool.h"
+#include "transfer/growing_scratch.h"
 #include "transfer/transfer.h"
 
 namespace sluice::transfer {
@@ -33,7 +33,7 @@ using SharedFragment = std::shared_ptr<const Fragment>;
 class PutBytes {
  public:
   // The parts must outlive this.
-  PutBytes(std::span<const PutJob::Part> parts, ScratchPool& pool);
+  PutBytes(std::span<const PutJob::Part> parts, GrowingScratch& pool);
 
   [[nodiscard]] std::uint64_t size() const { return ends_.empty() ? 0 : ends_.back(); }
   // Copies only if the range is not one run of memory.
@@ -42,7 +42,7 @@ class PutBytes {
  private:
   std::span<const PutJob::Part> parts_;
   std::vector<std::uint64_t> ends_;
-  ScratchPool& pool_;
+  GrowingScratch& pool_;
 };
 
 // All the fragments of a put that has one stripe.
@@ -57,7 +57,7 @@ class StripeEncoder {
  public:
   // It hands out the fragments of `ready` instead, if that has the same striping.
   StripeEncoder(const PutBytes& put, const Striping& striping, std::uint64_t stripe,
-                ScratchPool& pool, std::shared_ptr<const EncodedPut> ready = {});
+                GrowingScratch& pool, std::shared_ptr<const EncodedPut> ready = {});
 
   // Null for a fragment of length 0.
   [[nodiscard]] SharedFragment Next();
@@ -80,11 +80,11 @@ class StripeEncoder {
 // Null unless that takes no more memory than one stripe's parity: one stripe, in one run.
 [[nodiscard]] std::shared_ptr<const EncodedPut> EncodeWhole(const PutJob::Part& whole,
                                                             const Striping& striping,
-                                                            ScratchPool& pool);
+                                                            GrowingScratch& pool);
 
 // Any one fragment, made afresh.
 [[nodiscard]] SharedFragment EncodeFragment(const PutBytes& put, const Striping& striping,
-                                            std::uint64_t fragment, ScratchPool& pool);
+                                            std::uint64_t fragment, GrowingScratch& pool);
 
 // A put's digest combines those of its fragments, in any order, and so does not depend on how it
 // was striped, or on which thread cut what.

@@ -11,11 +11,11 @@
 namespace sluice::store {
 namespace {
 
-using Link = std::uint32_t;
+using NextGranule = std::uint32_t;
 
 // The label, and the padding that starts the records on a granule boundary.
 constexpr std::uint64_t kFixedBytes = kRecordHeaderBytes + kArenaGranuleBytes;
-constexpr std::uint64_t kBitsPerGranule = (kArenaGranuleBytes + sizeof(Link)) * CHAR_BIT + 1;
+constexpr std::uint64_t kBitsPerGranule = (kArenaGranuleBytes + sizeof(NextGranule)) * CHAR_BIT + 1;
 
 std::uint32_t GranulesFor(std::uint32_t length) {
   return static_cast<std::uint32_t>(StoredBytes(length) / kArenaGranuleBytes);
@@ -66,8 +66,9 @@ bool BodyMatches(const Spans& body, std::uint32_t length) {
 
 std::uint32_t Arena::GranulesIn(std::uint64_t arena_bytes) {
   if (arena_bytes < kFixedBytes) return 0;
-  return static_cast<std::uint32_t>(std::min<std::uint64_t>(
-      (arena_bytes - kFixedBytes) * CHAR_BIT / kBitsPerGranule, std::numeric_limits<Link>::max()));
+  return static_cast<std::uint32_t>(
+      std::min<std::uint64_t>((arena_bytes - kFixedBytes) * CHAR_BIT / kBitsPerGranule,
+                              std::numeric_limits<NextGranule>::max()));
 }
 
 Arena::Arena(ByteSpan memory, std::uint64_t owner)
@@ -75,7 +76,7 @@ Arena::Arena(ByteSpan memory, std::uint64_t owner)
   if (granules_ == 0) return;
   const std::uint64_t mark_bytes = DivideUp(granules_, CHAR_BIT);
   marks_ = Marks(memory.subspan(kRecordHeaderBytes, mark_bytes));
-  links_ = memory.subspan(kRecordHeaderBytes + mark_bytes, granules_ * sizeof(Link));
+  links_ = memory.subspan(kRecordHeaderBytes + mark_bytes, granules_ * sizeof(NextGranule));
   records_ =
       memory.subspan(RoundUp(kRecordHeaderBytes + mark_bytes + links_.size(), kArenaGranuleBytes),
                      granules_ * kArenaGranuleBytes);
@@ -137,10 +138,11 @@ ByteSpan Arena::BytesOf(Extent extent) const {
 }
 
 void Arena::WriteLinks(const std::vector<Extent>& extents) {
-  std::optional<Link> previous;
+  std::optional<NextGranule> previous;
   for (const Extent extent : extents) {
-    for (Link granule = extent.first; granule < extent.end(); ++granule) {
-      if (previous) std::memcpy(&links_[*previous * sizeof(Link)], &granule, sizeof(Link));
+    for (NextGranule granule = extent.first; granule < extent.end(); ++granule) {
+      if (previous)
+        std::memcpy(&links_[*previous * sizeof(NextGranule)], &granule, sizeof(NextGranule));
       previous = granule;
     }
   }
@@ -149,9 +151,9 @@ void Arena::WriteLinks(const std::vector<Extent>& extents) {
 // Empty if a link leads outside the arena.
 std::vector<Extent> Arena::FollowLinks(Slot slot) const {
   std::vector<Extent> extents{{slot.granule, 1}};
-  Link granule = slot.granule;
+  NextGranule granule = slot.granule;
   for (std::uint32_t left = GranulesFor(slot.length) - 1; left > 0; --left) {
-    std::memcpy(&granule, &links_[granule * sizeof(Link)], sizeof(Link));
+    std::memcpy(&granule, &links_[granule * sizeof(NextGranule)], sizeof(NextGranule));
     if (granule >= granules_) return {};
     if (granule != extents.back().end()) extents.push_back({granule, 0});
     ++extents.back().count;

@@ -8,7 +8,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "store/arena/extent_allocator.h"
+#include "base/extent_allocator.h"
 #include "store/record.h"
 
 namespace sluice::store {

@@ -7,7 +7,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "store/aligned_buffer.h"
+#include "io/aligned_buffer.h"
 #include "store/flash/segment.h"
 
 namespace sluice::store {
@@ -44,7 +44,7 @@ class PageCache {
     return memory_.bytes().subspan(frame * kPageBytes, kPageBytes);
   }
 
-  AlignedBuffer memory_;
+  io::AlignedBuffer memory_;
   std::vector<Key> keys_;  // By frame.
   boost::unordered_flat_map<Key, std::size_t> frames_;
   std::size_t oldest_ = 0;

@@ -130,7 +130,7 @@ bool SegmentFiles::Write(SegmentBuilder& segment) {
   return true;
 }
 
-std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, const ReadPlan& plan) {
+std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, const ReplyPlan& plan) {
   const Copies copies = index_.Find(id).copies;
   if (!copies.on_flash() || copies.length != plan.length) return std::nullopt;
   if (!Recall(copies, plan.blocks)) {

@@ -9,7 +9,7 @@
 #include "store/flash/pacing.h"
 #include "store/flash/page_cache.h"
 #include "store/fragment_index.h"
-#include "store/read_plan.h"
+#include "store/reply_plan.h"
 
 namespace sluice::store {
 
@@ -36,7 +36,7 @@ class SegmentFiles {
 
   // The fragment's body, of which only the plan's blocks and checksums are filled in, and
   // verified. Nothing if the device failed, or if the copy was bad and has been discarded.
-  [[nodiscard]] std::optional<ByteView> Read(const FragmentId& id, const ReadPlan& plan);
+  [[nodiscard]] std::optional<ByteView> Read(const FragmentId& id, const ReplyPlan& plan);
   // Reads the fragment's copy on flash only to check it, and returns its length, or 0 for none.
   // Pages that were read since the last ForgetPages may not be read again.
   std::uint32_t Verify(const FragmentId& id);
@@ -85,7 +85,7 @@ class SegmentFiles {
   FragmentIndex& index_;
   const std::uint64_t owner_;
   const std::uint64_t capacity_;
-  AlignedBuffer buffer_{kMaxSegmentBytes};
+  io::AlignedBuffer buffer_{kMaxSegmentBytes};
   PageCache cache_{kCacheBytes};
 
   Speedometer reading_;

@@ -38,7 +38,7 @@ class ListedStore final : public store::Store {
   void Drop(Generation /*generation*/) override { held.clear(); }
   void SetSpillOrder(std::vector<Generation> /*generations*/) override {}
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
-  store::DataPath& data_path() override { std::abort(); }
+  store::Served& served() override { std::abort(); }
 
   std::vector<store::HeldFragment> held;
   store::StoreNews news;

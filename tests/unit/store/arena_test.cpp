@@ -7,7 +7,7 @@
 #include <cstring>
 #include <thread>
 
-#include "store/data_path.h"
+#include "store/served.h"
 #include "unit/store/rig.h"
 
 namespace sluice::store {
@@ -152,7 +152,7 @@ struct Churn {
     const auto store = Store::Open({arena, kOwner}).value();
     std::uint64_t used = 0;
     for (std::uint32_t index = 0; index < kFragments; ++index) {
-      const auto [copies, pin] = store->data_path().index.Find(Id(1, index));
+      const auto [copies, pin] = store->served().index.Find(Id(1, index));
       ASSERT_NE(states[index], pin ? State::kGone : State::kHeld) << index;
       if (!pin) continue;
       Bytes body(BodyBytes(copies.length));

@@ -6,7 +6,7 @@
 #include "base/codec.h"
 #include "io/event_loop.h"
 #include "sim/fakes/fake_directory.h"
-#include "store/data_path.h"
+#include "store/served.h"
 #include "unit/store/fragments.h"
 
 namespace sluice::store {
@@ -40,7 +40,7 @@ class Worker {
 
  private:
   ReadAnswer Read(const wire::DataRequest& request) {
-    ReadService& reads = store_.data_path().reads;
+    ReadService& reads = store_.served().reads;
     auto begun = reads.Begin(request, Encode(request), true);
     if (auto* answer = std::get_if<ReadAnswer>(&begun)) return std::move(*answer);
     const auto result = std::make_shared<std::optional<ReadAnswer>>();

@@ -1,10 +1,10 @@
-#include "store/arena/extent_allocator.h"
+#include "base/extent_allocator.h"
 
 #include <algorithm>
 
 #include "base/basics.h"
 
-namespace sluice::store {
+namespace sluice {
 
 ExtentAllocator::ExtentAllocator(std::uint32_t granules) { Add({0, granules}); }
 
@@ -71,4 +71,4 @@ void ExtentAllocator::Resize(Holes::iterator hole, std::uint32_t count) {
   by_size_.insert(std::move(node));
 }
 
-}  // namespace sluice::store
+}  // namespace sluice

@@ -1,4 +1,4 @@
-#include "store/read_plan.h"
+#include "store/reply_plan.h"
 
 #include <set>
 
@@ -14,7 +14,7 @@ TEST(ReadPlanTest, ASelectionChecksExactlyTheBlocksThatItTouches) {
   selection.parts.push_back({{kLength - 10, 10}, 0, 10});
   const std::set<std::uint32_t> touched{0, 1, 4, 7, 10};
   const wire::DataRequest request{1, selection};
-  const std::optional<ReadPlan> plan = PlanRead(request, kLength);
+  const std::optional<ReplyPlan> plan = PlanReply(request, kLength);
   ASSERT_TRUE(plan);
 
   for (std::uint32_t block = 0; block <= 10; ++block) {

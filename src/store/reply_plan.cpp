@@ -1,4 +1,4 @@
-#include "store/read_plan.h"
+#include "store/reply_plan.h"
 
 #include <algorithm>
 #include <bitset>
@@ -6,7 +6,7 @@
 namespace sluice::store {
 namespace {
 
-std::optional<ReadPlan> PlanBlocks(const wire::ReadBlocks& read, std::uint32_t length) {
+std::optional<ReplyPlan> PlanBlocks(const wire::ReadBlocks& read, std::uint32_t length) {
   if (read.length == 0 || read.offset > length || read.length > length - read.offset) {
     return std::nullopt;
   }
@@ -14,10 +14,10 @@ std::optional<ReadPlan> PlanBlocks(const wire::ReadBlocks& read, std::uint32_t l
   if (blocks.begin % kBlockBytes != 0 || (blocks.end % kBlockBytes != 0 && blocks.end != length)) {
     return std::nullopt;
   }
-  return ReadPlan{length, blocks, read.length, read.for_repair};
+  return ReplyPlan{length, blocks, read.length, read.for_repair};
 }
 
-std::optional<ReadPlan> PlanSelection(const wire::ReadSelection& read, std::uint32_t length) {
+std::optional<ReplyPlan> PlanSelection(const wire::ReadSelection& read, std::uint32_t length) {
   std::uint64_t selected = 0;
   std::uint64_t begin = length;
   std::uint64_t end = 0;
@@ -32,10 +32,10 @@ std::optional<ReadPlan> PlanSelection(const wire::ReadSelection& read, std::uint
   if (selected == 0) return std::nullopt;
   const BlockRange blocks{static_cast<std::uint32_t>(begin / kBlockBytes * kBlockBytes),
                           std::min(static_cast<std::uint32_t>(RoundUp(end, kBlockBytes)), length)};
-  return ReadPlan{length, blocks, static_cast<std::uint32_t>(selected)};
+  return ReplyPlan{length, blocks, static_cast<std::uint32_t>(selected)};
 }
 
-void CopyBlocks(const ReadPlan& plan, ByteView body, ByteSpan reply) {
+void CopyBlocks(const ReplyPlan& plan, ByteView body, ByteSpan reply) {
   const ByteView data = body.subspan(plan.blocks.begin, plan.blocks.bytes());
   const ByteView sums =
       body.subspan(plan.blocks.SumsOffset(plan.length), ChecksumBytes(data.size()));
@@ -61,7 +61,7 @@ const FragmentId* FragmentToRead(const wire::DataRequest& request) {
   return nullptr;
 }
 
-std::optional<ReadPlan> PlanRead(const wire::DataRequest& request, std::uint32_t length) {
+std::optional<ReplyPlan> PlanReply(const wire::DataRequest& request, std::uint32_t length) {
   if (const auto* read = std::get_if<wire::ReadBlocks>(&request.what)) {
     return PlanBlocks(*read, length);
   }
@@ -69,12 +69,12 @@ std::optional<ReadPlan> PlanRead(const wire::DataRequest& request, std::uint32_t
     return PlanSelection(*read, length);
   }
   if (std::holds_alternative<wire::CheckFragment>(request.what)) {
-    return ReadPlan{length, {0, length}, 0};
+    return ReplyPlan{length, {0, length}, 0};
   }
   return std::nullopt;
 }
 
-bool TouchedBlocksMatch(const wire::DataRequest& request, const ReadPlan& plan, ByteView body) {
+bool TouchedBlocksMatch(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body) {
   const auto* read = std::get_if<wire::ReadSelection>(&request.what);
   if (read == nullptr) return BlocksMatch(body, plan.length, plan.blocks);
   std::bitset<kMaxFragmentBytes / kBlockBytes> checked;
@@ -91,7 +91,7 @@ bool TouchedBlocksMatch(const wire::DataRequest& request, const ReadPlan& plan, 
   return true;
 }
 
-void BuildReply(const wire::DataRequest& request, const ReadPlan& plan, ByteView body,
+void BuildReply(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body,
                 ByteSpan reply) {
   if (const auto* read = std::get_if<wire::ReadSelection>(&request.what)) {
     Select(*read, body, reply);

@@ -1,4 +1,4 @@
-#include "transfer/scratch_pool.h"
+#include "transfer/growing_scratch.h"
 
 #include <gtest/gtest.h>
 
@@ -7,9 +7,9 @@
 namespace sluice::transfer {
 namespace {
 
-TEST(ScratchPool, LendsTheLastBufferReturnedAndNoneTwice) {
+TEST(GrowingScratch, LendsWhatHasComeBackAndNothingTwice) {
   sim::World world(1);
-  ScratchPool pool(world.Spawn("a").loop());
+  GrowingScratch pool(world.Spawn("a").loop());
   Scratch first = pool.Take(5000);
   Scratch second = pool.Take(5000);
   EXPECT_NE(first.bytes.data(), second.bytes.data());
@@ -18,13 +18,13 @@ TEST(ScratchPool, LendsTheLastBufferReturnedAndNoneTwice) {
   EXPECT_EQ(pool.Take(6000).bytes.data(), first.bytes.data());
 }
 
-TEST(ScratchPool, KeepsLittleAndSoonNothing) {
+TEST(GrowingScratch, KeepsLittleAndSoonNothing) {
   sim::World world(1);
-  ScratchPool pool(world.Spawn("a").loop());
+  GrowingScratch pool(world.Spawn("a").loop());
   std::vector<Scratch> loans(20);
   for (Scratch& loan : loans) loan = pool.Take(kMiB);
-  world.RunFor(10s);
   loans.clear();
+  world.RunFor(3s);
   EXPECT_EQ(pool.idle_bytes(), 8 * kMiB);
   world.RunFor(5s);
   EXPECT_EQ(pool.idle_bytes(), 0);

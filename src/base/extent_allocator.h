@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-namespace sluice::store {
+namespace sluice {
 
 struct Extent {
   std::uint32_t first = 0;
@@ -44,4 +44,4 @@ class ExtentAllocator {
   std::uint32_t free_granules_ = 0;
 };
 
-}  // namespace sluice::store
+}  // namespace sluice

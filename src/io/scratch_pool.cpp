@@ -1,14 +1,14 @@
-#include "store/scratch_pool.h"
+#include "io/scratch_pool.h"
 
 #include <algorithm>
 #include <deque>
 #include <mutex>
 #include <vector>
 
-#include "store/aligned_buffer.h"
-#include "store/arena/extent_allocator.h"
+#include "base/extent_allocator.h"
+#include "io/aligned_buffer.h"
 
-namespace sluice::store {
+namespace sluice::io {
 
 class ScratchPool::Shared : public std::enable_shared_from_this<Shared> {
  public:
@@ -29,6 +29,11 @@ class ScratchPool::Shared : public std::enable_shared_from_this<Shared> {
   bool HasWaiters() const {
     const std::scoped_lock lock(mutex_);
     return !waiters_.empty();
+  }
+
+  std::uint64_t FreeBytes() const {
+    const std::scoped_lock lock(mutex_);
+    return allocator_.free_granules() * kGranuleBytes;
   }
 
   void DismissWaiters() {
@@ -104,5 +109,6 @@ void ScratchPool::Take(std::uint64_t bytes, Granted granted) {
   shared_->Take(bytes, std::move(granted));
 }
 bool ScratchPool::HasWaiters() const { return shared_->HasWaiters(); }
+std::uint64_t ScratchPool::free_bytes() const { return shared_->FreeBytes(); }
 
-}  // namespace sluice::store
+}  // namespace sluice::io

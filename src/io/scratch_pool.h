@@ -1,4 +1,4 @@
-// A fixed amount of memory for replies that cannot be sent straight from the arena.
+// A fixed amount of memory for payload on its way through.
 #pragma once
 
 #include <functional>
@@ -6,9 +6,10 @@
 
 #include "base/basics.h"
 
-namespace sluice::store {
+namespace sluice::io {
 
-// Thread-safe. First come, first served, so large requests do not starve.
+// Thread-safe. First come, first served, so large requests do not starve. Bytes that have just come
+// back are lent before any that were never used, and start on a cache line.
 class ScratchPool {
  public:
   // The bytes go back when the last copy is destroyed, which may be after the pool is.
@@ -21,14 +22,15 @@ class ScratchPool {
   ScratchPool& operator=(const ScratchPool&) = delete;
   ~ScratchPool();
 
-  // Null if it would have to wait. Neither call may ask for more than the pool has.
+  // Null if it would have to wait. `Take` may not ask for more than the pool has.
   [[nodiscard]] Lease TryTake(std::uint64_t bytes);
   void Take(std::uint64_t bytes, Granted granted);
   [[nodiscard]] bool HasWaiters() const;
+  [[nodiscard]] std::uint64_t free_bytes() const;
 
  private:
   class Shared;
   std::shared_ptr<Shared> shared_;
 };
 
-}  // namespace sluice::store
+}  // namespace sluice::io

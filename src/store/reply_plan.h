@@ -8,7 +8,7 @@
 
 namespace sluice::store {
 
-struct ReadPlan {
+struct ReplyPlan {
   std::uint32_t length = 0;      // of the fragment
   BlockRange blocks;             // Covers all that the read touches.
   std::uint32_t data_bytes = 0;  // of the reply
@@ -21,15 +21,15 @@ struct ReadPlan {
 [[nodiscard]] const FragmentId* FragmentToRead(const wire::DataRequest& request);
 
 // Nothing if the request makes no sense for a fragment of this length. Safe on any request.
-[[nodiscard]] std::optional<ReadPlan> PlanRead(const wire::DataRequest& request,
-                                               std::uint32_t length);
+[[nodiscard]] std::optional<ReplyPlan> PlanReply(const wire::DataRequest& request,
+                                                 std::uint32_t length);
 
 // Whether every block that the read takes bytes from matches its checksum.
-[[nodiscard]] bool TouchedBlocksMatch(const wire::DataRequest& request, const ReadPlan& plan,
+[[nodiscard]] bool TouchedBlocksMatch(const wire::DataRequest& request, const ReplyPlan& plan,
                                       ByteView body);
 
 // Fills `reply` from the fragment's body, touching only the plan's blocks and their checksums.
-void BuildReply(const wire::DataRequest& request, const ReadPlan& plan, ByteView body,
+void BuildReply(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body,
                 ByteSpan reply);
 
 }  // namespace sluice::store

@@ -1,9 +1,11 @@
 // Buffers for payload on its way through: gathered runs, parity, and blocks to be scattered.
 #pragma once
 
+#include <list>
 #include <memory>
 
 #include "io/loop.h"
+#include "io/scratch_pool.h"
 
 namespace sluice::transfer {
 
@@ -13,23 +15,20 @@ struct Scratch {
   std::shared_ptr<const void> owner;
 };
 
-// Lends the buffer that came back last, which is likely still in cache and never faults. An unused
-// pool soon holds nothing. Flow control, not the pool, limits how much is on loan.
-class ScratchPool {
+// Adds pools as they are needed, and when unused soon holds none. Flow control, and not this,
+// limits how much is on loan.
+class GrowingScratch {
  public:
-  explicit ScratchPool(io::Loop& loop);
+  explicit GrowingScratch(io::Loop& loop) : loop_(loop) {}
 
   [[nodiscard]] Scratch Take(std::size_t bytes);
   [[nodiscard]] std::size_t idle_bytes() const;
 
  private:
-  struct Shelf;
-  struct Loan;
-
   void TrimLater();
 
   io::Loop& loop_;
-  std::shared_ptr<Shelf> shelf_;  // Each loan shares it.
+  std::list<io::ScratchPool> pools_;  // The oldest, and so the warmest, first.
   bool used_ = false;
   bool trim_due_ = false;
   io::Lifetime lifetime_;

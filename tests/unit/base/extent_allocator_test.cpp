@@ -1,4 +1,4 @@
-#include "store/arena/extent_allocator.h"
+#include "base/extent_allocator.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 
 #include "sim/fakes/rng.h"
 
-namespace sluice::store {
+namespace sluice {
 namespace {
 
 constexpr std::uint32_t kGranules = 500;
@@ -76,4 +76,4 @@ TEST(ExtentAllocatorTest, ReusesAHoleBeforeUntouchedMemory) {
 }
 
 }  // namespace
-}  // namespace sluice::store
+}  // namespace sluice

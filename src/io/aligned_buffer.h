@@ -6,7 +6,7 @@
 
 #include "io/directory.h"
 
-namespace sluice::store {
+namespace sluice::io {
 
 class AlignedBuffer {
  public:
@@ -16,7 +16,7 @@ class AlignedBuffer {
   [[nodiscard]] ByteSpan bytes() const { return {memory_.get(), bytes_}; }
 
  private:
-  static constexpr std::align_val_t kAlignment{io::kDirectAlignment};
+  static constexpr std::align_val_t kAlignment{kDirectAlignment};
   struct Delete {
     void operator()(std::byte* memory) const { ::operator delete(memory, kAlignment); }
   };
@@ -25,4 +25,4 @@ class AlignedBuffer {
   std::size_t bytes_;
 };
 
-}  // namespace sluice::store
+}  // namespace sluice::io

@@ -1,0 +1,33 @@
+// The parts of a store that its data servers use.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "io/scratch_pool.h"
+#include "store/fragment_index.h"
+#include "store/read_service.h"
+
+namespace sluice::store {
+
+struct Served {
+  // A pool for payload that passes through one data thread, with room for a fragment of the usual
+  // size. Most has moved on moments later, so the same bytes serve again while they are in that
+  // core's cache, where a pool that threads share pulls them from one core to another. Null once
+  // the store's memory for these is spent.
+  [[nodiscard]] std::unique_ptr<io::ScratchPool> TakeThreadScratch() {
+    constexpr std::uint64_t kBytes = kLocalScratchBytes / 2;
+    static_assert(kBytes >= BodyBytes(256 * kKiB));
+    if (thread_pools++ >= 2 * servers_with_scratch) return nullptr;
+    return std::make_unique<io::ScratchPool>(kBytes);
+  }
+
+  FragmentIndex& index;
+  ReadService reads;
+  const std::size_t servers_with_scratch;
+  std::atomic<std::size_t> thread_pools = 0;
+  std::atomic<std::uint64_t> received_bytes = 0;
+  std::atomic<std::uint64_t> sent_bytes = 0;
+};
+
+}  // namespace sluice::store
