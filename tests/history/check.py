@@ -88,6 +88,7 @@ def summary(record: Record) -> list[str]:
         + (f", {delays[0]:+.2f} to {delays[-1]:+.2f} s from the lease's end" if delays else ""),
         f"the largest resident size was {membership.peak_resident_bytes(record) / 2**20:.1f} MiB",
         f"{len(excess)} steps of large puts took {median(excess or [0]):.2f} times full stripes",
+        f"{restarts.survivors_read(record)} gets of steps that had outlived most voters' logs",
         "answers: " + ", ".join(f"{op} {code} {n}" for (op, code), n in sorted(answers.items())),
         f"{faults.total()} faults recorded: {dict(faults)}",
     ]

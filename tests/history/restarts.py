@@ -30,6 +30,7 @@ class Attempt:
     in_doubt: bool = False  # The consumer was told of a loss from this step or an earlier one on.
     lost: bool = False  # The cluster said so of this very step.
     rewound: bool = False
+    number: range = range(0)  # What the cluster may call it.
 
 
 class Disasters:
@@ -60,12 +61,13 @@ class Model:
         self._finished = Era(0, 0)  # of the step that was last read and released
         self._writers = self._stale_writers = Era(0, 0)
         self._rewind_is_news = False
+        self._rewinds = range(1)  # One that timed out may have counted.
+        self.survivors_read = 0
         self._new_reader()
 
     def _new_reader(self) -> None:
         self._reader: Era | None = None  # of its last answer
         self._must_hear_of_rewind = False
-        self._archive.clear()
 
     def follow(self, call: Call, era: Era) -> Iterator[str]:
         self._begin(call, era)
@@ -82,11 +84,14 @@ class Model:
         """What a call may have done, whatever its answer."""
         step = call.details.get("step", 0)
         if call.op == "put":
-            self._steps.setdefault(step, Attempt(era)).cells.update(call.details["cells"])
+            self._steps.setdefault(step, Attempt(era, number=self._rewinds)).cells.update(
+                call.details["cells"]
+            )
         elif call.op == "abort" and step in self._steps:
             self._steps[step].owed = False
         elif call.op == "rewind":
             self._rewind_is_news = True
+            self._rewinds = range(self._rewinds.start + call.ok, self._rewinds.stop + 1)
 
     def _may_be_lost(self, attempt: Attempt | None, era: Era) -> bool:
         if attempt is None:
@@ -185,6 +190,13 @@ class Model:
         if step not in self._steps:
             yield f"{call}, which was released, aborted, rewound or passed over"
         self._opened = self._steps.get(step, Attempt(era))
+        counted = not self._disasters.maybe(Era(0, 0), era, "disks")
+        if (
+            counted
+            and "attempt" in call.details
+            and call.details["attempt"] not in self._opened.number
+        ):
+            yield f"{call}, as attempt {call.details['attempt']}, not one in {self._opened.number}"
 
     def _succeed(self, call: Call, era: Era) -> Iterator[str]:
         step = call.details.get("step", 0)
@@ -209,6 +221,7 @@ class Model:
             case "get":
                 if not self._has_handles:
                     yield from self._open(call, era, step)
+                self.survivors_read += self._disasters.surely(self._opened.era, era, "voters")
                 yield from self._read(call, step)
             case "release" if self._steps.get(step) is self._opened:
                 del self._steps[step]
@@ -235,6 +248,20 @@ class Model:
 
 
 def restarts_lose_nothing_in_silence(record: Record) -> Iterator[str]:
+    for model, call, era in _replay(record):
+        yield from model.follow(call, era)
+
+
+def survivors_read(record: Record) -> int:
+    """The gets of steps that had outlived most voters' logs."""
+    models = set()
+    for model, call, era in _replay(record):
+        models.add(model)
+        list(model.follow(call, era))
+    return sum(model.survivors_read for model in models)
+
+
+def _replay(record: Record) -> Iterator[tuple[Model, Call, Era]]:
     begun = list(record.events("disaster"))
     ended = [moment for moment, _ in record.events("recovered")]
     disasters = Disasters([event for _, event in begun])
@@ -251,4 +278,4 @@ def restarts_lose_nothing_in_silence(record: Record) -> Iterator[str]:
             # With no disk and no handle left, nothing remembers what a script did.
             scripted = record.streams[call.rank.stream].scripted
             if not (scripted and disasters.maybe(Era(0, 0), era, "everything")):
-                yield from model.follow(call, era)
+                yield model, call, era

@@ -1,7 +1,7 @@
 """The model accepts an honest restarter's calls, and rejects each of these changes to them."""
 
 import unittest
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from typing import Any
 
 from .record import Event, Record, Stream
@@ -157,3 +157,60 @@ class RebootTest(Restarts):
         assert self.violations()
         self.events["disaster"]["loses"] = ["voters", "disks"]
         assert not self.violations()
+
+
+class RestartedConsumerTest(Restarts):
+    """It has archived step 0, and restarts along with the model, which puts that step again."""
+
+    def setUp(self) -> None:
+        self.events = {
+            "put": call("put", value="old"),
+            "next": call("next"),
+            "get": call("get", value="old"),
+            "release": call("release"),
+            "rewind": call("rewind"),
+            "new reader": call("new_reader"),
+            "put again": call("put", value="new"),
+            "told": call("next", "rewound"),
+            "next again": call("next", attempt=1),
+            "get again": call("get", value="new"),
+            "release again": call("release"),
+            "end": call("next", "end_of_stream"),
+        }
+
+    def test_wrong_answers(self) -> None:
+        self.assert_rejects(
+            ("told", None),
+            ("told", {"from": 1}),
+            ("next again", {"attempt": 0}),
+            ("next again", {"attempt": 2}),
+            ("get again", {"cells": {"a00": "old"}}),
+            ("end", {"code": "rewound"}),
+        )
+
+
+class ScriptTest(Restarts):
+    """The stream is rewound between a script's get and its release, and under a waiting put."""
+
+    stream = replace(STREAM, scripted=True)
+
+    def setUp(self) -> None:
+        self.events = {
+            "put": call("put", value="old"),
+            "get": call("get", value="old"),
+            "rewind": call("rewind"),
+            "late put": call("late_put", "rewound"),
+            "put again": call("put", value="new"),
+            "release": call("release", "rewound"),
+            "next": call("next"),
+            "get again": call("get", value="new"),
+            "release again": call("release"),
+            "end": call("next", "end_of_stream"),
+        }
+
+    def test_wrong_answers(self) -> None:
+        self.assert_rejects(("late put", {"code": "ok"}), ("release", {"code": "ok"}))
+
+    def test_release_frees_the_new_step_unread(self) -> None:
+        del self.events["next"], self.events["get again"], self.events["release again"]
+        assert any("passing over step 0" in line for line in self.violations())

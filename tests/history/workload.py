@@ -46,6 +46,7 @@ _RESTARTED_STREAMS = (
     _RESTARTED,
     replace(_RESTARTED, name="restarted-tiny", array_bytes=4 << 10),
     replace(_RESTARTED, name="hoarded", array_bytes=4 << 20, hoarded=True),
+    replace(_RESTARTED, name="scripted", array_bytes=128 << 10, scripted=True),
 )
 STREAMS = (
     Stream("large", 3, {"maps": 2, "archive": 1}, 4 << 20),

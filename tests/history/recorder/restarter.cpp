@@ -93,8 +93,9 @@ class Restarter {
         step ? reader_->StartOpen(*step, kBriefly) : reader_->StartNext(kBriefly);
     const Result<OpenStep> open =
         process_.Unlucky(6) ? process_.Cancel(std::move(opening)) : opening.Wait();
-    return process_.Return(open, open ? Json{{"step", open->step()}} : Json::object())
-        .map([&](const OpenStep& opened) { open_ = opened; });
+    const Json opened =
+        open ? Json{{"step", open->step()}, {"attempt", open->attempt()}} : Json::object();
+    return process_.Return(open, opened).map([&](const OpenStep& each) { open_ = each; });
   }
 
   // A step whose get says that it is lost is released as well.
