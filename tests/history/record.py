@@ -41,6 +41,7 @@ class Stream:
     restarted: bool = False  # One process plays every rank, and restarts from checkpoints.
     scripted: bool = False  # It does so through the command line.
     hoarded: bool = False  # It leaves steps unread until some have left memory.
+    listed: bool = False  # Cells are scattered along one axis, so pieces have index lists.
     mortal: bool = False  # Producers often die between steps, and stay away for long.
     slowdown: int = 1  # times the workload's pace
 

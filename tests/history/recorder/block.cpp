@@ -29,23 +29,47 @@ Layout AnyLayout(Dice& dice) {
     layout.transposed = dice.OneIn(2);
     layout.reversed = {dice.OneIn(3), dice.OneIn(3)};
   }
+  layout.order = dice.Bits();
   return layout;
 }
 
 Block::Block(const ArrayPlan& array, Rectangle cells, const Layout& layout)
-    : array_(&array), cells_(cells), box_(array.BoxOf(cells)), width_(SizeOf(array.spec.dtype)) {
+    : array_(&array),
+      cells_(cells),
+      box_(array.BoxOf(cells)),
+      piece_(box_),
+      width_(SizeOf(array.spec.dtype)) {
+  if (!array.scatter.empty()) PlaceListedAxis(Dice{layout.order});
   const std::size_t inner = layout.transposed ? 0 : 1;
   const std::size_t outer = 1 - inner;
   const std::size_t element = width_ + layout.spacing;
-  const std::size_t line = (box_.count[inner] + layout.halo) * element;
-  memory_.resize(box_.count[outer] * line);
+  const std::size_t line = (piece_.count[inner] + layout.halo) * element;
+  memory_.resize(piece_.count[outer] * line);
   strides_[inner] = static_cast<std::int64_t>(element);
   strides_[outer] = static_cast<std::int64_t>(line);
   for (const std::size_t axis : {inner, outer}) {
     if (!layout.reversed[axis]) continue;
-    origin_ += static_cast<std::int64_t>(box_.count[axis] - 1) * strides_[axis];
+    origin_ += static_cast<std::int64_t>(piece_.count[axis] - 1) * strides_[axis];
     strides_[axis] = -strides_[axis];
   }
+}
+
+// In any order, among entries that are skipped. A whole axis may instead go as a plain box.
+void Block::PlaceListedAxis(Dice dice) {
+  const std::uint32_t axis = array_->listed_axis;
+  const std::uint64_t count = box_.count[axis];
+  if (count == array_->scatter.size() && dice.OneIn(2)) {
+    places_[axis] = array_->scatter;
+    return;
+  }
+  piece_.start[axis] = 0;
+  piece_.count[axis] = count + dice.Between(0, 3);
+  places_[axis] = dice.Permutation(piece_.count[axis]);
+  std::vector<std::int64_t> indices(piece_.count[axis], IndexList::kSkip);
+  for (std::uint64_t i = 0; i < count; ++i) {
+    indices[places_[axis][i]] = array_->scatter[box_.start[axis] + i];
+  }
+  list_ = IndexList::Of(indices).value();
 }
 
 void Block::FillWithNoise(std::uint64_t seed) {
@@ -99,9 +123,12 @@ std::vector<Box> Block::Shreds(std::uint64_t per_row) const {
 }
 
 std::size_t Block::OffsetOf(std::uint64_t row, std::uint64_t column) const {
-  return static_cast<std::size_t>(origin_ +
-                                  static_cast<std::int64_t>(row - box_.start[0]) * strides_[0] +
-                                  static_cast<std::int64_t>(column - box_.start[1]) * strides_[1]);
+  const auto along = [&](std::size_t axis, std::uint64_t index) {
+    index -= box_.start[axis];
+    const auto& places = places_[axis];
+    return (places.empty() ? static_cast<std::int64_t>(index) : places[index]) * strides_[axis];
+  };
+  return static_cast<std::size_t>(origin_ + along(0, row) + along(1, column));
 }
 
 std::span<const std::byte> Block::RowOf(const Box& box, std::uint64_t row,
@@ -111,8 +138,8 @@ std::span<const std::byte> Block::RowOf(const Box& box, std::uint64_t row,
   if (RowsAreRuns()) return {first, columns * width_};
   scratch.resize(columns * width_);
   for (std::uint64_t column = 0; column < columns; ++column) {
-    std::memcpy(&scratch[column * width_], first + static_cast<std::int64_t>(column) * strides_[1],
-                width_);
+    std::memcpy(&scratch[column * width_],
+                &memory_[OffsetOf(box.start[0] + row, box.start[1] + column)], width_);
   }
   return scratch;
 }

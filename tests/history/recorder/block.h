@@ -19,6 +19,7 @@ struct Layout {
   std::size_t spacing = 0;  // unused bytes after each element
   bool transposed = false;
   std::array<bool, 2> reversed{};  // by axis
+  std::uint64_t order = 0;         // Seeds the order along an array's listed axis.
 };
 
 // Mostly rows with a halo. One in three is drawn from all layouts.
@@ -34,7 +35,7 @@ class Block {
   [[nodiscard]] bool IsClear() const;
   [[nodiscard]] bool GapsAreClear() const;
   [[nodiscard]] bool RowsAreRuns() const {
-    return strides_[1] == static_cast<std::int64_t>(width_);
+    return strides_[1] == static_cast<std::int64_t>(width_) && places_[1].empty();
   }
   void AddHashes(CellHashes& hashes) const;
   [[nodiscard]] std::uint64_t PayloadBytes() const;
@@ -42,16 +43,21 @@ class Block {
   // As one box, or with each row cut into about `per_row` boxes.
   template <class SourceOrTarget>
   void AddPieces(std::uint64_t per_row, std::vector<SourceOrTarget>& pieces) {
-    for (const Box& box : per_row == 0 ? std::vector{box_} : Shreds(per_row)) {
+    const auto add = [&](const Box& box, std::size_t offset) {
       pieces.push_back({.array = array_->spec.name,
                         .box = box,
                         .dtype = array_->spec.dtype,
-                        .data = &memory_[OffsetOf(box.start[0], box.start[1])],
-                        .strides = {strides_[0], strides_[1]}});
-    }
+                        .data = &memory_[offset],
+                        .strides = {strides_[0], strides_[1]},
+                        .list = list_,
+                        .axis = list_ ? array_->listed_axis : 0});
+    };
+    if (per_row == 0) return add(piece_, origin_);
+    for (const Box& box : Shreds(per_row)) add(box, OffsetOf(box.start[0], box.start[1]));
   }
 
  private:
+  void PlaceListedAxis(Dice dice);
   [[nodiscard]] std::vector<Box> Shreds(std::uint64_t per_row) const;
   [[nodiscard]] std::size_t OffsetOf(std::uint64_t row, std::uint64_t column) const;
   // Row `row` of `box`, packed, in this block's memory or else in `scratch`.
@@ -61,8 +67,11 @@ class Block {
 
   const ArrayPlan* array_;
   Rectangle cells_;
-  Box box_;
-  std::size_t width_;  // bytes in an element
+  Box box_;    // in the grid
+  Box piece_;  // as the client is told
+  IndexList list_;
+  std::array<std::vector<std::int64_t>, 2> places_;  // in memory, if they are not in order
+  std::size_t width_;                                // bytes in an element
   std::array<std::int64_t, 2> strides_{};
   std::int64_t origin_ = 0;  // where the first element is
   std::vector<std::byte> memory_;

@@ -106,7 +106,7 @@ class Consumer {
     Dice usual_layouts{habit.Bits()};
     Dice& layouts = process_.dice().OneIn(4) ? process_.dice() : usual_layouts;
     if (Status got = Get(open, BlocksToGet(plan, rank == 0, habit, layouts)); !got) return got;
-    if (process_.Unlucky(8)) AskForHoles(open, plan.arrays.back());
+    if (!stream().listed && process_.Unlucky(8)) AskForHoles(open, plan.arrays.back());
     if (process_.Unlucky(150)) process_.Sleep(500, 2500);
     if (process_.Unlucky(5)) {
       if (Status got = GetAnything(open, plan); !got) return got;

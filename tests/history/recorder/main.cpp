@@ -23,6 +23,7 @@ RankOptions ParseOptions(const Json& json) {
                      .swapped = stream.at("swapped"),
                      .contiguous = stream.at("contiguous"),
                      .mortal = stream.at("mortal"),
+                     .listed = stream.at("listed"),
                      .hoarded = stream.at("hoarded")},
           .group = json.at("group"),
           .rank = json.at("rank"),

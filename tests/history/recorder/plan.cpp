@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace sluice::history {
 namespace {
@@ -60,6 +62,10 @@ ArrayPlan PlanArray(Dice& dice, const StreamPlan& stream, char name) {
                 .dtype = dtype,
                 .shape = {array.row_edges.back(), array.column_edges.back()},
                 .fill = std::vector(SizeOf(dtype), static_cast<std::byte>(name))};
+  if (stream.listed) {
+    array.listed_axis = dice.Bits() % 2;
+    array.scatter = dice.Permutation(array.spec.shape[array.listed_axis]);
+  }
   return array;
 }
 
@@ -67,6 +73,18 @@ ArrayPlan PlanArray(Dice& dice, const StreamPlan& stream, char name) {
 
 Dice::Dice(std::initializer_list<std::uint64_t> seeds)
     : engine_(XXH3_64bits(seeds.begin(), seeds.size() * sizeof(std::uint64_t))) {}
+
+std::vector<std::int64_t> Dice::Permutation(std::uint64_t count) {
+  const std::uint64_t run = OneIn(2) ? 1 : Between(2, 40);
+  const std::uint64_t seed = Bits();
+  std::vector<std::int64_t> order(count);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::uint64_t index) {
+    index /= run;
+    return XXH3_64bits_withSeed(&index, sizeof index, seed);
+  });
+  return order;
+}
 
 Box ArrayPlan::BoxOf(const Rectangle& cells) const {
   const std::uint64_t top = row_edges[cells.rows.first];

@@ -25,6 +25,8 @@ class Dice {
     return low + Bits() % (high - low + 1);
   }
   bool OneIn(std::uint64_t n) { return Bits() % n == 0; }
+  // Of 0 to `count`, in runs of the same length, which may be 1.
+  std::vector<std::int64_t> Permutation(std::uint64_t count);
 
  private:
   std::mt19937_64 engine_;
@@ -44,6 +46,7 @@ struct StreamPlan {
   bool swapped = false;            // Half the pairs of steps are written in reverse.
   bool contiguous = false;         // Each tile is a put of its own, from one run of memory.
   bool mortal = false;             // Producers often die between steps.
+  bool listed = false;             // Each array's cells are scattered along one axis.
   bool hoarded = false;            // Steps stay unread until some have left memory.
 };
 
@@ -71,6 +74,9 @@ struct ArrayPlan {
   Edges row_edges{};
   Edges column_edges{};
   std::vector<Tile> tiles;  // What they leave out is a hole.
+  // Unless it is empty, place i of the grid along `listed_axis` is the array's index scatter[i].
+  std::vector<std::int64_t> scatter;
+  std::uint32_t listed_axis = 0;
 
   [[nodiscard]] Box BoxOf(const Rectangle& cells) const;
   [[nodiscard]] std::string CellName(std::size_t row, std::size_t column) const;
