@@ -27,8 +27,9 @@ void DropTheNextAnswer(const Reader& reader) {
 
 void AwaitEarlierOpens(const Client& client) {
   const Reader reader = Must(client.OpenReader("never written", kGroup, 0));
-  EXPECT_TRUE(
-      FailsWith(Impatiently([&](Timeout moment) { return reader.Next(moment); }), Code::kNotYet));
+  const Result<OpenStep> probe = Impatiently([&](Timeout moment) { return reader.Next(moment); });
+  // The earlier ones may have filled the node's room for calls.
+  EXPECT_TRUE(FailsWith(probe, Code::kNotYet) || FailsWith(probe, Code::kBackpressure));
 }
 
 void Corrupt(const std::filesystem::path& file, std::uint64_t offset) {
