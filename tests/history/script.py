@@ -127,6 +127,7 @@ class Script:
             return
         if self._unlucky(2):
             self._rewind_under_a_put()
+            self._write()  # The step is declared already.
         else:
             self._rewind()
         while self._written <= until:
