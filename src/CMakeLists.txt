@@ -11,9 +11,10 @@ sluice_layer(client sluice_transfer)
 
 if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(core sluice_protocol)
+  sluice_layer(migration sluice_core)
   sluice_layer(consensus sluice_io deps::raft)
   sluice_layer(store sluice_wire)
-  sluice_layer(node sluice_core sluice_consensus sluice_store sluice_transfer spdlog::spdlog_header_only
+  sluice_layer(node sluice_migration sluice_consensus sluice_store sluice_transfer spdlog::spdlog_header_only
                prometheus-cpp::pull)
   sluice_layer(launch sluice_node sluice_client)
 endif()

@@ -19,6 +19,12 @@ namespace {
 // Covers the encodings of State and of Batch. A snapshot's first byte.
 constexpr std::byte kLedgerFormat{2};
 
+// No batch is as short as the format, and version 1 had only batches.
+bool HasPresentFormat(ByteView entry) {
+  codec::Reader reader(entry);
+  return reader.Length() > 0 && std::ranges::equal(reader.View(), std::array{kLedgerFormat});
+}
+
 Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& command) {
   return std::visit(
       [&]<class Action>(Action& action) -> Status {
@@ -62,37 +68,69 @@ Outcome OutcomeOf(Status status) {
 
 }  // namespace
 
+Bytes EntryOf(std::vector<Bytes> batches) {
+  batches.insert(batches.begin(), Bytes{kLedgerFormat});
+  return Encode(batches);
+}
+
+Result<std::unique_ptr<EarlierLedger>> NoMigration(ByteView /*snapshot*/) {
+  return Fail(Code::kDenied, "the ledger is in a format that this release does not know");
+}
+
+void Ledger::EndMigration() {
+  if (!earlier_) return;
+  state_ = std::exchange(earlier_, nullptr)->Converted();
+  state_.changes->nodes = true;
+  state_.changes->room = true;
+}
+
 Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
+  if (earlier_ && !HasPresentFormat(entry)) {
+    ++state_.index;
+    if (earlier_->Apply(entry)) state_ = earlier_->Converted();
+    return {};
+  }
+  EndMigration();
   ++state_.index;
-  std::vector<Answered> answered;
+  Applied applied;
   // Raft's own entries are empty. What is malformed ends early, at one place on every replica.
   codec::Reader reader(entry);
   for (std::size_t batches = reader.Length(); batches > 0; --batches) {
-    ApplyBatch(reader.View(), origin, answered);
+    ApplyBatch(reader.View(), origin, applied);
   }
   if (state_.changes->room) Admit(state_);
-  return {std::exchange(state_.changes.value, {}), std::move(answered)};
+  applied.changes = std::exchange(state_.changes.value, {});
+  if (applied.hash) applied.hash = ChecksumOf(Snapshot());
+  return applied;
 }
 
 // Reads a Batch one command at a time, so that each is applied while it is in cache.
-void Ledger::ApplyBatch(ByteView batch, Incarnation origin, std::vector<Answered>& answered) {
+void Ledger::ApplyBatch(ByteView batch, Incarnation origin, Applied& applied) {
   codec::Reader reader(batch);
   const bool own = reader.Next<decltype(Batch::origin)>() == origin;
   Answered answer{reader.Next<decltype(Batch::serial)>()};
   for (std::size_t commands = reader.Length(); commands > 0; --commands) {
     auto command = reader.Next<Command>();
     if (!reader.ok()) return;
-    Outcome outcome = Execute(command);
+    Outcome outcome = Execute(command, applied);
     outcome.index = state_.index;
     if (own) answer.outcomes.push_back(std::move(outcome));
   }
-  if (own && reader.Finished()) answered.push_back(std::move(answer));
+  if (own && reader.Finished()) applied.answered.push_back(std::move(answer));
 }
 
-Outcome Ledger::Execute(Command& command) {
+Outcome Ledger::Execute(Command& command, Applied& applied) {
   return std::visit(
-      [this]<class Kind>(Kind& kind) -> Outcome {
+      [&]<class Kind>(Kind& kind) -> Outcome {
+        applied.had_commands |=
+            !std::is_same_v<Kind, HashState> && !std::is_same_v<Kind, StateHash>;
         if constexpr (std::is_same_v<Kind, Barrier>) {
+          return {};
+        } else if constexpr (std::is_same_v<Kind, HashState>) {
+          applied.hash = 0;
+          return {};
+        } else if constexpr (std::is_same_v<Kind, StateHash>) {
+          applied.hashes.push_back(kind);
           return {};
         } else if constexpr (std::is_same_v<Kind, StreamCommand>) {
           return Execute(kind);
@@ -141,9 +179,13 @@ Outcome Ledger::Execute(StreamCommand& command) {
   return outcome;
 }
 
-void Ledger::Salvage(std::uint64_t era) { core::Salvage(state_, era); }
+void Ledger::Salvage(std::uint64_t era) {
+  EndMigration();
+  core::Salvage(state_, era);
+}
 
 Bytes Ledger::Snapshot() const {
+  if (earlier_) return earlier_->Snapshot();
   Bytes snapshot{kLedgerFormat};
   // Growing would copy it, and touch twice the memory.
   snapshot.reserve(state_.metadata_bytes / kSnapshotCopies);
@@ -152,20 +194,28 @@ Bytes Ledger::Snapshot() const {
 }
 
 Result<bool> Ledger::Restore(ByteView snapshot) {
+  // The index comes first in every format, so a snapshot that is not needed costs nothing.
+  codec::Reader head(snapshot);
+  const auto [format, index] = head.Next<std::pair<std::byte, LogIndex>>();
+  if (head.ok() && format <= kLedgerFormat && index <= state_.index) return false;
+  return Replace(snapshot).map([] { return true; });
+}
+
+Status Ledger::Replace(ByteView snapshot) {
   if (snapshot.empty() || snapshot[0] != kLedgerFormat) {
-    return Fail(Code::kDenied, "the ledger is in a format that this release does not know");
+    return migration_(snapshot).map([this](std::unique_ptr<EarlierLedger> earlier) {
+      earlier_ = std::move(earlier);
+      state_ = earlier_->Converted();
+    });
   }
-  // The index comes first, so a snapshot that is not needed costs nothing.
-  LogIndex index = 0;
-  codec::Reader(snapshot.subspan(1)).Read(index);
-  if (index <= state_.index) return false;
   // There is no room for two states, so the old one waits encoded, in case the new one is bad.
   const Bytes old = Encode(std::exchange(state_, {}));
   Result<State> state = Decode<State>(snapshot.subspan(1));
   state_ = state ? std::move(*state) : Decode<State>(old).value();
   RebuildLookups(state_);
   if (!state) return Fail(state.error());
-  return true;
+  earlier_.reset();
+  return {};
 }
 
 }  // namespace sluice::core

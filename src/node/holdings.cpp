@@ -8,9 +8,9 @@
 
 #include "base/text.h"
 #include "consensus/log_file.h"
-#include "core/ledger.h"
 #include "core/steps/views.h"
 #include "io/descriptor.h"
+#include "migration/migration.h"
 #include "store/arena/arena.h"
 #include "store/flash/segment.h"
 #include "wire/settings_file.h"
@@ -68,7 +68,7 @@ struct Onlooker final : consensus::Host {
   }
   Bytes Salvage(std::span<const ByteView> /*unapplied*/, LogIndex /*era*/) override { return {}; }
 
-  core::Ledger ledger;
+  core::Ledger ledger{migration::Open};
   Result<bool> restored = false;
 };
 
@@ -85,6 +85,7 @@ Holdings InLog(const fs::path& folder) {
   while (onlooker.Applied() < log.last().index) {
     onlooker.Apply(onlooker.Applied() + 1, log.After(onlooker.Applied()).front().data);
   }
+  onlooker.ledger.EndMigration();
   return Holdings::Of(onlooker.ledger.state());
 }
 

@@ -5,9 +5,11 @@
 
 #include "core/ledger.h"
 #include "core/steps/views.h"
+#include "migration/migration.h"
 #include "node/gateway/control_port.h"
 #include "node/leader/leader.h"
 #include "node/replication/enrolment.h"
+#include "node/replication/referee.h"
 #include "node/replication/replica.h"
 #include "store/data_server.h"
 
@@ -54,7 +56,7 @@ class StagingNode final : public Node {
         keeper_(self_, state(), *store_, feed_, proposer_, repairer_),
         gateway_(self_, state(), proposer_),
         surveyor_(self_, state(), peers_, feed_, proposer_),
-        port_({self_, state(), peers_, gateway_, surveyor_, [this] { return Pong(); },
+        port_({self_, state(), peers_, gateway_, surveyor_, referee_, [this] { return Pong(); },
                [this](NodeId from, auto message) { Deliver(from, std::move(message)); },
                config.descriptors}) {
     for (io::Loop* loop : io_.data) {
@@ -94,7 +96,7 @@ class StagingNode final : public Node {
   [[nodiscard]] std::size_t Subscribers() const override { return feed_.subscribers(); }
   [[nodiscard]] ClusterStatus View() const override {
     ClusterStatus status = core::StatusOf(state());
-    status.has_quorum = feed_.Current();
+    status.has_quorum = feed_.Current() && !referee_.differs();
     return status;
   }
 
@@ -102,8 +104,9 @@ class StagingNode final : public Node {
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }
 
   void OnApplied(core::Applied applied) {
+    referee_.OnApplied(applied);
     // Room is given back before anyone hears that there is room.
-    keeper_.OnChanges(applied.changes);
+    if (!referee_.differs()) keeper_.OnChanges(applied.changes);
     for (core::Answered& batch : applied.answered) proposer_.OnApplied(std::move(batch));
     for (const std::string& stream : applied.changes.streams) gateway_.Wake(stream);
     if (leader_) leader_->FlushSoon();
@@ -128,6 +131,10 @@ class StagingNode final : public Node {
       enrolment_->Receive(from, std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Whereabouts>) {
       peers_.Overhear(message.node, message.control);
+    } else if constexpr (std::is_same_v<Message, wire::Reload>) {
+      referee_.Receive(from, message);
+    } else if constexpr (std::is_same_v<Message, wire::Reloaded>) {
+      referee_.Receive(message);
     } else if constexpr (std::is_same_v<Message, wire::Probe>) {
       Answer(from, message);
     } else if constexpr (std::is_same_v<Message, wire::Report>) {
@@ -151,7 +158,7 @@ class StagingNode final : public Node {
   }
 
   [[nodiscard]] wire::Pong Pong() const {
-    return {.healthy = feed_.Current() && !proposer_.Stuck(),
+    return {.healthy = feed_.Current() && !proposer_.Stuck() && !referee_.differs(),
             .slack = std::chrono::floor<Timeout>(Timeouts(state()).slack),
             .busy = Spared()};
   }
@@ -164,7 +171,7 @@ class StagingNode final : public Node {
   }
 
   wire::Report ReportFor(const wire::Probe& probe) {
-    keeper_.Audit();
+    if (!referee_.differs()) keeper_.Audit();
     // A voter that has yet to get its first log protects nothing.
     const std::uint64_t seat = member_->HasLog() ? member_->seat().id : 0;
     wire::Report report{probe,           self_.id(), self_.info.incarnation, seat,
@@ -225,7 +232,10 @@ class StagingNode final : public Node {
     proposer_.Tick();
     gateway_.Tick();
     port_.Tick();
-    if (audits_.Due(now, kAuditPeriod)) keeper_.Audit();
+    const std::vector<consensus::Seat> seats = member_->Voters();
+    referee_.Tick(leader_.has_value(),
+                  std::ranges::count(seats, member_->seat()) > 0 ? seats.size() : 0);
+    if (!referee_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
     enrolment_->Tick();
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
     uplink_.Tick();
@@ -235,7 +245,7 @@ class StagingNode final : public Node {
 
   NodeIo io_;
   Self self_;
-  core::Ledger ledger_;
+  core::Ledger ledger_{migration::Open};
   std::unique_ptr<store::Store> store_;
   std::vector<std::unique_ptr<store::DataServer>> data_servers_;
   Peers peers_;
@@ -243,6 +253,7 @@ class StagingNode final : public Node {
   Feed feed_;
   Uplink uplink_;
   Proposer proposer_;
+  Referee referee_{self_, ledger_, peers_, feed_, proposer_, [this] { OnRestored(); }};
   Repairer repairer_;
   Keeper keeper_;
   Gateway gateway_;

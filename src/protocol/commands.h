@@ -36,10 +36,19 @@ struct StreamCommand {
 // Changes nothing. A replica that has applied it has all that was committed before it was sent.
 struct Barrier {};
 
-using Command = std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead,
-                             Drain, Remove, ReportRepair>;
+// Every replica hashes its state at the end of this entry, and each voter says what it got.
+struct HashState {};
+struct StateHash {
+  NodeId node = kNoNode;
+  LogIndex index = 0;
+  std::uint64_t hash = 0;
+  std::uint64_t voters = 0;
+};
 
-// One node's commands, combined. A log entry is a list of encoded batches.
+using Command = std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead,
+                             Drain, Remove, ReportRepair, HashState, StateHash>;
+
+// One node's commands, combined. A log entry is a list of encoded batches: see core::EntryOf.
 struct Batch {
   Incarnation origin{};
   std::uint64_t serial = 0;

@@ -49,6 +49,13 @@ struct Snapshot {
   Bytes snapshot;
 };
 
+// From a node whose replica differs from the others'. Answered by Reloaded.
+struct Reload {};
+struct Reloaded {
+  LogIndex index = 0;
+  Bytes snapshot;
+};
+
 struct Propose {
   NodeId node = kNoNode;
   Token token{};  // The same when a batch is sent again, so that one leader logs it once.

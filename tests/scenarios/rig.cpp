@@ -103,7 +103,7 @@ core::Join Rig::Restart(NodeId node) {
 
 core::Outcome Rig::Apply(std::vector<core::Command> commands) {
   const core::Batch batch{kOrigin, state().index, std::move(commands)};
-  const Bytes entry = Encode(std::vector<Bytes>{Encode(batch)});
+  const Bytes entry = core::EntryOf({Encode(batch)});
   const core::Applied applied = ledger_.ApplyEntry(entry, kOrigin);
   if (on_applied) on_applied(batch.commands, entry, applied);
   return applied.answered.at(0).outcomes.back();

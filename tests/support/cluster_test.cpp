@@ -17,6 +17,11 @@ void ClusterTest::Start(launch::LocalOptions options) {
   cluster_ = Must(launch::LocalCluster::Create(SluiceProgram(), scratch_ / "cluster", options));
 }
 
+void ClusterTest::Resume(const std::filesystem::path& folder) {
+  cluster_ = Must(launch::LocalCluster::Open(SluiceProgram(), folder));
+  Must(cluster_->Up(kPatience));
+}
+
 void ClusterTest::TearDown() {
   observer_.reset();
   if (!cluster_) return;

@@ -25,6 +25,8 @@ inline constexpr Timeout kPatience = std::chrono::seconds(90);
 class ClusterTest : public testing::Test {
  protected:
   void Start(launch::LocalOptions options = {});
+  // Instead of Start, for a cluster that was stopped.
+  void Resume(const std::filesystem::path& folder);
   void TearDown() override;
 
   [[nodiscard]] launch::LocalCluster& cluster() { return cluster_.value(); }

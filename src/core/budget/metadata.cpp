@@ -1,3 +1,6 @@
+// Every figure is a literal: a size that the compiler gave would differ between builds, and
+// replicas would decide differently. MetadataCount.CoversTheHeapAndTheSnapshots holds them to the
+// real ones.
 #include "core/budget/metadata.h"
 
 #include <algorithm>
@@ -16,18 +19,9 @@ constexpr std::uint64_t Block(std::uint64_t bytes) {
   return bytes == 0 ? 0 : std::max<std::uint64_t>(RoundUp(bytes + 8, 16), 32);
 }
 
-template <class Container>
-constexpr std::uint64_t kTreeNode = Block(32 + sizeof(typename Container::value_type));
-// A vector that grows may be half empty, and a hash table a little more than that.
-template <class T>
-constexpr std::uint64_t kInVector = 2 * sizeof(T);
-template <class... Parts>
-constexpr std::uint64_t kInTable = (RoundUp((sizeof(Parts) + ...), 8) + 1) * 7 / 3;
-
-// Decoding gives only short vectors their exact size.
-template <class T>
-std::uint64_t HeapOf(const std::vector<T>& items) {
-  return Block(items.size() * (items.size() > codec::kTrustedLength ? kInVector<T> : sizeof(T)));
+// Decoding gives only short vectors their exact size. One that has grown may be half empty.
+constexpr std::uint64_t Vector(std::uint64_t items, std::uint64_t item_bytes) {
+  return Block(items * item_bytes * (items > codec::kTrustedLength ? 2 : 1));
 }
 
 std::uint64_t HeapOf(const std::string& text) {
@@ -37,49 +31,41 @@ std::uint64_t HeapOf(const std::string& text) {
 
 std::uint64_t HeapOf(const Dims& dims) {
   constexpr std::size_t kInlineAxes = 4;
-  return dims.size() > kInlineAxes ? Block(dims.size() * sizeof(Dims::value_type)) : 0;
+  return dims.size() > kInlineAxes ? Block(dims.size() * 8) : 0;
 }
 
-// An entry of the pool, and the block that shares the value.
-template <class T>
-constexpr std::uint64_t kInterned = Cost(Block(8 + sizeof(typename Pool<T>::value_type)) +
-                                             9 * kMostBucketsPerEntry + Block(16 + sizeof(T)),
-                                         28);
+// An entry of a pool, and the block that shares the value.
+constexpr std::uint64_t kInternedDeclaration = Cost(276, 28);
+constexpr std::uint64_t kInternedLayout = Cost(164, 28);
 
-constexpr std::uint64_t kPut = Cost(kInVector<Put> + kInTable<Tiling::Slot, std::uint32_t>, 28);
-constexpr std::uint64_t kPlacement =
-    Cost(kInVector<Placements::Entry> + kInTable<PutId, std::uint32_t>, 28);
-constexpr std::uint64_t kSealMark = Cost(kInVector<SealMark>, 10);
-constexpr std::uint64_t kShare = Cost(kInVector<decltype(Buffer::shares)::value_type>, 20);
+constexpr std::uint64_t kPut = Cost(69, 28);
+constexpr std::uint64_t kPlacement = Cost(119, 28);
+constexpr std::uint64_t kSealMark = Cost(16, 10);
+constexpr std::uint64_t kShare = Cost(64, 20);
 // A step's number, an attempt's id, or the like, in a tree.
 constexpr std::uint64_t kNote = Cost(64, 16);
 // The leader's warden also watches each lease.
 constexpr std::uint64_t kWatched = 96;
-constexpr std::uint64_t kPin = Cost(kTreeNode<decltype(Buffer::pins)> + kWatched, 28);
+constexpr std::uint64_t kPin = Cost(112 + kWatched, 28);
 // The record itself, and what the node's keeper, warden and gateway keep about it.
-constexpr std::uint64_t kBuffer = Cost(sizeof(Buffer) + 1024, 96);
-constexpr std::uint64_t kStream = Cost(sizeof(Stream) + 384, 64);
+constexpr std::uint64_t kBuffer = Cost(1728, 96);
+constexpr std::uint64_t kStream = Cost(1408, 64);
 constexpr std::uint64_t kGroup = Cost(160, 24);
 constexpr std::uint64_t kBehind = Cost(24, 5);
 
 std::uint64_t NameCost(const std::string& name) { return Cost(HeapOf(name), name.size() + 2); }
 
-std::uint64_t RanksCost(std::uint64_t ranks) {
-  return Cost(sizeof(GroupProgress) * 2 + Block(ranks / 4 + 8), ranks + 8);
-}
+std::uint64_t RanksCost(std::uint64_t ranks) { return Cost(112 + Block(ranks / 4 + 8), ranks + 8); }
 
 std::uint64_t PutCost(const Striping& striping, std::uint64_t fragments) {
-  return kPut + kPlacement + Cost(fragments * kInVector<NodeId>, 2 * fragments + striping.width());
+  return kPut + kPlacement + Cost(4 * fragments, 2 * fragments + striping.width());
 }
 
 std::uint64_t TiledCost(std::uint64_t patches, std::uint64_t axes) {
-  constexpr std::uint64_t kLayout =
-      Cost(kInVector<Digest> + kInVector<std::pair<Digest, std::shared_ptr<Layout>>> +
-               kInTable<Digest, Tiling::Tile>,
-           20);
+  constexpr std::uint64_t kLayout = Cost(191, 20);
   // A patch's ranges, their share of the tree's bounds, and three indices.
-  constexpr std::uint64_t kAxis = sizeof(geometry::BoxIndex::Range) * 9 / 4;
-  return kLayout + patches * (axes * kAxis + 3 * kInVector<std::uint32_t>);
+  constexpr std::uint64_t kAxis = 36;
+  return kLayout + patches * (axes * kAxis + 24);
 }
 
 }  // namespace
@@ -97,30 +83,31 @@ std::uint64_t MaxRequestItems(const State& state) {
 }
 
 std::uint64_t MetadataOf(const Declaration& declaration) {
-  std::uint64_t heap = HeapOf(declaration.arrays) + HeapOf(declaration.consumers);
+  std::uint64_t heap =
+      Vector(declaration.arrays.size(), 152) + Vector(declaration.consumers.size(), 40);
   for (const ArraySpec& array : declaration.arrays) {
-    heap += HeapOf(array.name) + HeapOf(array.shape) + HeapOf(array.fill) + HeapOf(array.dims) +
-            HeapOf(array.units);
+    heap += HeapOf(array.name) + Vector(array.shape.size(), 8) + Block(array.fill.size()) +
+            Vector(array.dims.size(), 32) + HeapOf(array.units);
     for (const std::string& dim : array.dims) heap += HeapOf(dim);
   }
   for (const ConsumerGroup& group : declaration.consumers) heap += HeapOf(group.name);
-  return kInterned<Declaration> + Cost(heap, Encode(declaration).size());
+  return kInternedDeclaration + Cost(heap, Encode(declaration).size());
 }
 
 std::uint64_t MetadataOf(const Layout& layout) {
-  std::uint64_t heap = HeapOf(layout);
+  std::uint64_t heap = Vector(layout.size(), 120);
   for (const Patch& patch : layout) heap += HeapOf(patch.box.start) + HeapOf(patch.box.count);
-  return kInterned<Layout> + Cost(heap, Encode(layout).size());
+  return kInternedLayout + Cost(heap, Encode(layout).size());
 }
 
 std::uint64_t MetadataOf(const Placement& put) { return PutCost(put.striping, put.nodes.size()); }
 
 std::uint64_t MetadataOf(const WriterLease& writer) {
-  return Cost(kTreeNode<decltype(Stream::writers)> + kWatched, 28) + NameCost(writer.host);
+  return Cost(112 + kWatched, 28) + NameCost(writer.host);
 }
 
 std::uint64_t MetadataOf(const Predecessor& writer) {
-  return Cost(kTreeNode<decltype(Stream::predecessors)>, 40) + NameCost(writer.lease.host);
+  return Cost(128, 40) + NameCost(writer.lease.host);
 }
 
 std::uint64_t MetadataOf(const Buffer& buffer) {
@@ -178,7 +165,7 @@ std::uint64_t EmptyBufferMetadata(const Declaration& declaration) {
 
 std::uint64_t EmptyTilingMetadata() {
   constexpr std::uint64_t kSmallTrees = 512;
-  return Cost(kTreeNode<decltype(State::tilings)> + sizeof(Tiling) + kSmallTrees, 32);
+  return Cost(312 + kSmallTrees, 32);
 }
 
 std::uint64_t TiledMetadata(const Layout& layout, const Tiling& tiling) {

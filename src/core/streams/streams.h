@@ -23,4 +23,7 @@ void EndDormancy(State& state, const std::string& name);
 // largest first, until they and the dormant ones fit an eighth of the budget. False if none went.
 bool ShedFinishedStreams(State& state, const Stream& spared);
 
+// Gives the rank to this writer, and keeps the stream's counts in step.
+void SetLease(Stream& stream, Rank rank, const WriterLease& lease);
+
 }  // namespace sluice::core

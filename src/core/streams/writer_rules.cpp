@@ -5,6 +5,7 @@
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/rules.h"
+#include "core/streams/streams.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -29,14 +30,6 @@ void RemoveLease(Stream& stream, Rank rank) {
   stream.closed_writers -= entry.mapped().state == WriterState::kClosed ? 1 : 0;
   stream.writers_metadata -= MetadataOf(entry.mapped());
   MarkLost(stream, rank, false);
-}
-
-void SetLease(Stream& stream, Rank rank, const WriterLease& lease) {
-  RemoveLease(stream, rank);
-  stream.attached_writers += lease.state == WriterState::kAttached ? 1 : 0;
-  stream.closed_writers += lease.state == WriterState::kClosed ? 1 : 0;
-  stream.writers_metadata += MetadataOf(lease);
-  stream.writers.emplace(rank, lease);
 }
 
 // The writer's record, if a later open has taken its rank. Otherwise the end.
@@ -141,6 +134,14 @@ Status Record(StreamContext& context, const SetWriter& change, const WriterLease
 }
 
 }  // namespace
+
+void SetLease(Stream& stream, Rank rank, const WriterLease& lease) {
+  RemoveLease(stream, rank);
+  stream.attached_writers += lease.state == WriterState::kAttached ? 1 : 0;
+  stream.closed_writers += lease.state == WriterState::kClosed ? 1 : 0;
+  stream.writers_metadata += MetadataOf(lease);
+  stream.writers.emplace(rank, lease);
+}
 
 Status Apply(StreamContext& context, const SetWriter& change) {
   Stream& stream = context.stream;

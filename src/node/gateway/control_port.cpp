@@ -120,6 +120,10 @@ class ControlPort::Connection final : public io::Receiver {
     if (!added) return;
     ++port_.calls_;
     entry->second.Start([this, id](wire::Reply::What what) {
+      if (parts_.referee.differs()) {
+        what = Error{Code::kUnavailable,
+                     fmt::format("node {} is reloading its ledger", parts_.self.id())};
+      }
       Reply(id, std::move(what));
       End(id);
     });

@@ -8,6 +8,7 @@
 #include "node/descriptor_shares.h"
 #include "node/gateway/gateway.h"
 #include "node/gateway/surveyor.h"
+#include "node/replication/referee.h"
 
 namespace sluice::node {
 
@@ -19,6 +20,7 @@ class ControlPort {
     Peers& peers;
     Gateway& gateway;
     Surveyor& surveyor;
+    const Referee& referee;
     std::function<wire::Pong()> pong;
     std::function<void(NodeId, wire::PeerMessage)> deliver;
     DescriptorShares descriptors;

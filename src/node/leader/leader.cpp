@@ -58,7 +58,7 @@ void Leader::Flush() {
   }
   if (batches_.empty()) flusher_.HoldFor(kEntryGapPerNode * state_.nodes.size());
   // If it is lost, its nodes send their batches again.
-  member_.Propose(Encode(entry), self_.loop.Now());
+  member_.Propose(core::EntryOf(std::move(entry)), self_.loop.Now());
   FlushSoon();
 }
 

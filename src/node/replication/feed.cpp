@@ -31,6 +31,17 @@ void Feed::Publish(LogIndex index, ByteView entry) {
   NoteProgress(index);
 }
 
+std::optional<std::vector<Bytes>> Feed::EntriesAfter(LogIndex index) const {
+  const LogIndex count = replica_.Applied() - index;
+  if (count > recent_.size()) return std::nullopt;
+  std::vector<Bytes> entries;
+  for (std::size_t place = recent_.size() - count; place < recent_.size(); ++place) {
+    auto message = Decode<wire::ControlMessage>(recent_[place]).value();
+    entries.push_back(std::move(std::get<wire::Entry>(std::get<wire::PeerMessage>(message)).entry));
+  }
+  return entries;
+}
+
 void Feed::Restart() {
   recent_.clear();
   recent_bytes_ = 0;

@@ -32,6 +32,8 @@ class Feed {
   // and whether this replica had caught up with it then.
   [[nodiscard]] bool Current() const { return Lately(current_at_); }
 
+  // Those up to the replica's index, if all are still kept.
+  [[nodiscard]] std::optional<std::vector<Bytes>> EntriesAfter(LogIndex index) const;
   // To be called for every entry that the replica applies, wherever it came from.
   void Publish(LogIndex index, ByteView entry);
   // To be called when the replica has jumped to a snapshot.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "migration/migration.h"
+
 namespace sluice::node {
 
 Replica::Replica(const Self& self, core::Ledger& ledger, Peers& peers, Feed& feed, Hooks hooks)
@@ -30,7 +32,7 @@ void Replica::Restore(ByteView snapshot) {
 }
 
 core::Ledger Replica::CopyWith(std::span<const ByteView> entries) const {
-  core::Ledger copy;
+  core::Ledger copy(migration::Open);
   Check(copy.Restore(Snapshot()).has_value(), "a ledger's own snapshot can be read");
   for (const ByteView entry : entries) std::ignore = copy.ApplyEntry(entry, {});
   return copy;

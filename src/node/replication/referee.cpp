@@ -1,0 +1,101 @@
+#include "node/replication/referee.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace sluice::node {
+namespace {
+
+// A hash costs as much as a snapshot, so a larger ledger is compared less often.
+constexpr Duration kLeastPeriod = 1s;
+constexpr Duration kPeriodPerMiB = 100ms;
+constexpr Duration kRequestPeriod = 500ms;
+
+}  // namespace
+
+Referee::Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
+                 Proposer& proposer, std::function<void()> on_reloaded)
+    : self_(self),
+      ledger_(ledger),
+      peers_(peers),
+      feed_(feed),
+      proposer_(proposer),
+      on_reloaded_(std::move(on_reloaded)) {}
+
+void Referee::OnApplied(const core::Applied& applied) {
+  unchecked_ = unchecked_ || applied.had_commands;
+  for (const core::StateHash& vote : applied.hashes) Count(vote);
+  if (!applied.hash) return;
+  Judge(true);
+  round_ = {ledger_.state().index, *applied.hash};
+  unchecked_ = false;
+  if (voters_ == 0) return;
+  proposer_.Propose(core::StateHash{self_.id(), round_->index, round_->own_hash, voters_});
+}
+
+void Referee::Count(const core::StateHash& vote) {
+  if (!round_ || vote.index != round_->index ||
+      std::ranges::count(round_->votes, vote.node, &core::StateHash::node) > 0) {
+    return;
+  }
+  round_->votes.push_back(vote);
+  Judge(false);
+}
+
+void Referee::Judge(bool over) {
+  if (!round_ || round_->votes.empty()) return;
+  const std::vector<core::StateHash>& votes = round_->votes;
+  const auto backers = [&](const core::StateHash& vote) -> std::size_t {
+    return std::ranges::count(votes, vote.hash, &core::StateHash::hash);
+  };
+  // A tie goes to the first in the log, which is the same for every replica.
+  const core::StateHash best = std::ranges::max(votes, {}, backers);
+  if ((over ? votes.size() : backers(best)) <= best.voters / 2) return;
+  sources_.clear();
+  if (best.hash != round_->own_hash) {
+    spdlog::error("this node's ledger differs from the others' at entry {}; reloading it",
+                  round_->index);
+    for (const core::StateHash& vote : votes) {
+      if (vote.hash == best.hash) sources_.push_back(vote.node);
+    }
+  }
+  round_.reset();
+}
+
+void Referee::Tick(bool leads, std::size_t voters) {
+  voters_ = voters;
+  const Instant now = self_.loop.Now();
+  const core::State& state = ledger_.state();
+  if (early_ && early_->index <= state.index) Receive(*std::exchange(early_, std::nullopt));
+  if (differs() && !early_ && requests_.Due(now, kRequestPeriod + Timeouts(state).slack)) {
+    peers_.Send(sources_[self_.loop.Random() % sources_.size()], wire::Reload{});
+  }
+  const Duration period = kLeastPeriod + kPeriodPerMiB * (state.metadata_bytes / kMiB);
+  if (!leads || proposing_ || !(unchecked_ || round_) || !rounds_.Due(now, period)) return;
+  proposing_ = true;
+  proposer_.Propose(core::HashState{}, [this](const core::Outcome&) { proposing_ = false; });
+}
+
+void Referee::Receive(NodeId from, wire::Reload /*request*/) {
+  if (differs() || peers_.UnsentBytes(from) > 0) return;
+  peers_.Send(from, wire::Reloaded{ledger_.state().index, ledger_.Snapshot()});
+}
+
+// The replica never moves back, or ahead of the entries that its subscribers have been sent.
+void Referee::Receive(const wire::Reloaded& reply) {
+  if (!differs()) return;
+  if (reply.index > ledger_.state().index) {
+    early_ = reply;
+    return;
+  }
+  const std::optional<std::vector<Bytes>> newer = feed_.EntriesAfter(reply.index);
+  if (!newer || !ledger_.Replace(reply.snapshot)) return;
+  for (const Bytes& entry : *newer) std::ignore = ledger_.ApplyEntry(entry, {});
+  sources_.clear();
+  round_.reset();
+  unchecked_ = true;
+  on_reloaded_();
+}
+
+}  // namespace sluice::node

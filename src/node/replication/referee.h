@@ -1,0 +1,60 @@
+// Finds out whether this node's replica differs from the others, and if so replaces it.
+//
+// The leader has every replica hash its state at one entry, and the voters put their hashes in the
+// log. So each node learns what most voters have, and the leader's copy counts for no more than
+// another's. One that differs fetches a snapshot from such a voter, and applies the newer entries
+// again.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "core/ledger.h"
+#include "node/replication/proposer.h"
+
+namespace sluice::node {
+
+class Referee {
+ public:
+  Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
+          Proposer& proposer, std::function<void()> on_reloaded);
+
+  // While it does, nothing may be answered or dropped by this replica's word.
+  [[nodiscard]] bool differs() const { return !sources_.empty(); }
+
+  void OnApplied(const core::Applied& applied);
+  // `voters` is 0 on a node that has no vote.
+  void Tick(bool leads, std::size_t voters);
+  void Receive(NodeId from, wire::Reload request);
+  void Receive(const wire::Reloaded& reply);
+
+ private:
+  struct Round {
+    LogIndex index = 0;
+    std::uint64_t own_hash = 0;
+    std::vector<core::StateHash> votes{};
+  };
+
+  void Count(const core::StateHash& vote);
+  // Ends the round if a majority has voted and, unless it is `over`, has voted alike.
+  void Judge(bool over);
+
+  const Self& self_;
+  core::Ledger& ledger_;
+  Peers& peers_;
+  const Feed& feed_;
+  Proposer& proposer_;
+  std::function<void()> on_reloaded_;
+
+  std::optional<Round> round_;
+  bool unchecked_ = false;  // Commands have been applied since the last round began.
+  std::size_t voters_ = 0;
+  std::vector<NodeId> sources_;  // The voters that had the right hash, if this replica had not.
+  std::optional<wire::Reloaded> early_;  // Until the replica has come as far.
+  bool proposing_ = false;
+  Pace rounds_;
+  Pace requests_;
+};
+
+}  // namespace sluice::node

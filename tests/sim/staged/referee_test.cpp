@@ -1,0 +1,59 @@
+// A replica whose state has come to differ from the others', as a bad build or bad memory would do.
+#include <gtest/gtest.h>
+
+#include "sim/staged/user.h"
+
+namespace sluice::sim {
+namespace {
+
+core::State& StateOf(const Machine& machine) {
+  return const_cast<core::State&>(machine.node->ledger().state());
+}
+
+// The leader, the other voters and a node with no vote each take their turn.
+TEST(Referee, AReplicaThatDiffersIsReloadedWhileStepsGoOn) {
+  Rig rig(PlanFor(6, 1000), 1);
+  for (const Machine& odd : rig.cluster.machines()) {
+    const Step read = rig.StepsRead();
+    ASSERT_TRUE(rig.Await([&] { return rig.StepsRead() > read + 2; }, 10s));
+    const core::State& sound = StateOf(rig.cluster.machines()[(odd.id + 1) % 6]);
+    StateOf(odd).nodes[0].times_declared_dead = 7;
+    ASSERT_TRUE(rig.world.RunUntil(
+        [&] {
+          return StateOf(odd).nodes[0].times_declared_dead == sound.nodes[0].times_declared_dead;
+        },
+        3s));
+    EXPECT_EQ(sound.nodes[0].times_declared_dead, 0);
+  }
+}
+
+TEST(Referee, AReplicaThatDiffersAnswersNobodyUntilItIsReloaded) {
+  Users users;
+  User user = users.Connect("user");
+  const User::WriterPtr writer = user.OpenWriter("s");
+  user.Put(writer, 0);
+  users.Pass(3s);
+  const Machine& gateway = user.Gateway();
+  // The first put is compared at once, and the second a period later.
+  user.Put(writer, 1);
+  users.Pass(200ms);
+  user.Put(writer, 2);
+  StateOf(gateway).streams.at("s").given_up.insert(0);
+  ASSERT_TRUE(users.world.RunUntil([&] { return !gateway.node->View().has_quorum; }, 3s));
+  const auto opened = user.StartOpen(User::OpenReader("s"), 0);
+  EXPECT_TRUE(test::Ok(user.Wait(opened)));
+  users.Pass(2s);
+  EXPECT_TRUE(gateway.node->View().has_quorum);
+}
+
+TEST(Referee, AnIdleClusterStopsComparing) {
+  Users users;
+  users.Pass(3s);
+  const core::State& state = StateOf(users.cluster.machines()[0]);
+  const LogIndex index = state.index;
+  users.Pass(10s);
+  EXPECT_EQ(state.index, index);
+}
+
+}  // namespace
+}  // namespace sluice::sim
