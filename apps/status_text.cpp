@@ -113,6 +113,12 @@ std::string Health(const ClusterStatus& status) {
       status.losses_covered > 1 ? "two" : "one", status.data_fragments, status.parity_fragments,
       status.domains_are_hosts ? "hosts" : "nodes", Share(total.memory_used, total.memory_capacity),
       Share(total.flash_used, total.flash_capacity));
+  for (const NodeStatus& node : status.nodes) {
+    if (node.ailment == Ailment::kNone) continue;
+    text += fmt::format(
+        "Node {} on {} is shunned: {}.\n", node.id, Escaped(node.host),
+        DescribeAilment(node.ailment, node.answer_us * 1us, node.peers_answer_us * 1us));
+  }
   if (!status.has_quorum) {
     text +=
         fmt::format("There is no quorum, so this may be stale: {}.\n", Escaped(status.awaiting));

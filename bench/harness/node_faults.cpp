@@ -1,5 +1,7 @@
 #include "harness/node_faults.h"
 
+#include <future>
+
 namespace sluice::bench {
 namespace {
 
@@ -25,20 +27,63 @@ class Injector {
     FaultRecord record{.node = node, .led = node == *leader, .struck = board_.Now()};
     board_.Adjust(kFaulted, 1);
     const Status struck =
-        event.action == Action::kPauseNode ? testbed_.Pause(node) : testbed_.Kill(node, event.wipe);
+        event.action == Action::kSlowNode ? Slow(event, record) : Strike(event, record);
     if (!struck) return Fail(struck.error());
-    if (event.length) {
-      const bool slept = board_.Sleep(*event.length);
-      if (Status revived = testbed_.Revive(node); !revived) return Fail(revived.error());
-      if (!slept) return RunStopped();
-      record.revived = board_.Now();
-    }
     if (!AwaitProtection(record, last && !event.length)) return RunStopped();
     board_.Adjust(kFaulted, -1);
     return record;
   }
 
  private:
+  Status Strike(const Event& event, FaultRecord& record) {
+    const NodeId node = record.node;
+    Status struck =
+        event.action == Action::kPauseNode ? testbed_.Pause(node) : testbed_.Kill(node, event.wipe);
+    if (!struck || !event.length) return struck;
+    const bool slept = board_.Sleep(*event.length);
+    if (Status revived = testbed_.Revive(node); !revived) return revived;
+    if (!slept) return RunStopped();
+    record.revived = board_.Now();
+    return {};
+  }
+
+  // A look at the status waits for the slow node, so the pauses have a thread of their own.
+  Status Slow(const Event& event, FaultRecord& record) {
+    std::future<Status> slowed =
+        std::async(std::launch::async, [&, node = record.node] { return Throttle(event, node); });
+    while (record.shunned == 0 && slowed.wait_for(kStatusPoll) != std::future_status::ready) {
+      if (Shunned(record.node).value_or(false)) record.shunned = board_.Now();
+    }
+    if (Status status = slowed.get(); !status) return status;
+    record.revived = board_.Now();
+    while (record.shunned != 0 && Shunned(record.node).value_or(true)) {
+      if (!Running()) return {};
+      if (!board_.Sleep(kStatusPoll)) return RunStopped();
+    }
+    if (record.shunned != 0) record.taken_back = board_.Now();
+    return {};
+  }
+
+  Status Throttle(const Event& event, NodeId node) {
+    const Nanos end = board_.Now() + Duration(event.length.value()).count();
+    while (board_.Now() < end && Running()) {
+      if (Status paused = testbed_.Pause(node); !paused) return paused;
+      const bool slept = board_.Sleep(event.pause);
+      if (Status revived = testbed_.Revive(node); !revived) return revived;
+      if (!slept || !board_.Sleep(event.run)) return RunStopped();
+    }
+    return {};
+  }
+
+  std::optional<bool> Shunned(NodeId id) {
+    const ClusterStatus status = watcher_.Look().value_or(ClusterStatus());
+    const auto node = std::ranges::find(status.nodes, id, &NodeStatus::id);
+    if (node == status.nodes.end()) return std::nullopt;
+    return node->ailment != Ailment::kNone;
+  }
+
+  [[nodiscard]] bool Running() const { return board_.Get(kConsumed) < workload_.steps; }
+
   std::optional<NodeId> FindLeader() {
     do {
       const ClusterStatus status = watcher_.Look().value_or(ClusterStatus());
@@ -90,7 +135,7 @@ class Injector {
         record.protected_again = board_.Now();
         return true;
       }
-      if (board_.Get(kConsumed) < workload_.steps) busy_until = board_.Now();
+      if (Running()) busy_until = board_.Now();
       if (optional && board_.Now() - busy_until > kLastRecoveryLimit.count()) return true;
     } while (board_.Sleep(kStatusPoll));
     return false;

@@ -13,7 +13,9 @@ struct FaultRecord {
   NodeId node = 0;
   bool led = false;  // At the last look, which is at most two steps before the strike.
   Nanos struck = 0;
-  Nanos revived = 0;          // 0: it was for good.
+  Nanos revived = 0;  // 0: it was for good.
+  Nanos shunned = 0;  // These two are looked for only if it was slowed.
+  Nanos taken_back = 0;
   Nanos declared_dead = 0;    // Looked for only if it was for good.
   Nanos protected_again = 0;  // 0: not while the run lasted.
 };

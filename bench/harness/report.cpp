@@ -149,6 +149,8 @@ class Reporter {
             {"led", fault.led},
             {"at_ms", MillisBetween(origin_, fault.struck)},
             {"stall_ms", WorstStall(fault.struck, fault.protected_again, next_fault)},
+            {"shunned_after_ms", MillisBetween(fault.struck, fault.shunned)},
+            {"taken_back_after_ms", MillisBetween(fault.revived, fault.taken_back)},
             {"declared_dead_after_ms", MillisBetween(fault.struck, fault.declared_dead)},
             {"protected_after_ms", MillisBetween(fault.struck, fault.protected_again)},
             {"repair_ms",

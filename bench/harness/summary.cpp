@@ -34,6 +34,9 @@ std::string DescribeEvent(const Report& event) {
   text += ": worst stall " + Time(event["stall_ms"]);
   if (event.contains("own_stall_ms")) text += ", its own " + Time(event["own_stall_ms"]);
   if (!event.contains("protected_after_ms")) return text;
+  if (const Report& shunned = event["shunned_after_ms"]; !shunned.is_null()) {
+    text += ", shunned after " + Time(shunned);
+  }
   const Report& after = event["protected_after_ms"];
   return text + (after.is_null() ? ", not protected again" : ", protected after " + Time(after));
 }

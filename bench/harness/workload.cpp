@@ -22,9 +22,9 @@ constexpr std::size_t kMaxEvents = 1024;
 constexpr double kMaxSkew = 16;
 constexpr Timeout kLongestTime = 24h;
 
-constexpr std::array<std::string_view, 7> kActionNames = {
+constexpr std::array<std::string_view, 8> kActionNames = {
     "delay_producer", "kill_producer", "plant_wrong_value", "hold_consumers",
-    "kill_consumer",  "kill_node",     "pause_node"};
+    "kill_consumer",  "kill_node",     "pause_node",        "slow_node"};
 
 Timeout ReadTime(const Field& field, Timeout least = 0ms) {
   return Timeout(field.Whole(least.count(), kLongestTime.count()));
@@ -244,7 +244,11 @@ class Parser {
     } else {
       event.node = static_cast<NodeId>(node.Whole(0, workload_.cluster.nodes - 1));
     }
-    if (event.action == Action::kPauseNode) {
+    if (event.action == Action::kSlowNode) {
+      event.pause = ReadTime(field.Member("pause_ms"), 1ms);
+      event.run = ReadTime(field.Member("run_ms"), 1ms);
+    }
+    if (event.action != Action::kKillNode) {
       event.length = ReadTime(field.Member("ms"));
       return;
     }

@@ -82,6 +82,7 @@ enum class Action : std::uint8_t {
   kKillConsumer,
   kKillNode,
   kPauseNode,
+  kSlowNode,
 };
 [[nodiscard]] std::string_view ActionName(Action action);
 
@@ -95,12 +96,15 @@ struct Event {
   Rank rank = 0;
   std::size_t group = 0;            // Index into Workload::groups.
   std::optional<NodeId> node{};     // Empty: whichever leads.
-  std::optional<Timeout> length{};  // Of a delay, pause or death. Empty: for good.
+  std::optional<Timeout> length{};  // Of a delay, pause, sickness or death. Empty: for good.
+  Timeout pause{};                  // A slow node is paused for this long,
+  Timeout run{};                    // and then runs for this long, by turns.
   std::uint32_t held_steps = 0;
   bool wipe = false;
 
   [[nodiscard]] bool HitsNode() const {
-    return action == Action::kKillNode || action == Action::kPauseNode;
+    return action == Action::kKillNode || action == Action::kPauseNode ||
+           action == Action::kSlowNode;
   }
   [[nodiscard]] bool HitsProducer() const {
     return action == Action::kDelayProducer || action == Action::kKillProducer ||

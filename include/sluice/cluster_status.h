@@ -20,6 +20,16 @@ enum class NodeState : std::uint8_t {
   kRemoved,
 };
 
+// Why work is steered away from a node that answers far more slowly than its peers.
+enum class Ailment : std::uint8_t {
+  kNone,
+  kSilent,    // It does not answer at all, and is not yet declared dead.
+  kStarved,   // Its threads wait to run: it is short of CPU, or keeps being paused.
+  kSlowLink,  // Its threads run on time, so its link is slow, lossy or overloaded.
+  kMending,   // It answers promptly again, and will soon be taken back.
+};
+
+SLUICE_API std::string_view StateName(Ailment ailment);
 SLUICE_API std::string_view StateName(BufferState state);
 SLUICE_API std::string_view StateName(NodeState state);
 
@@ -50,6 +60,10 @@ struct NodeStatus {
   bool voter = false;
   std::uint32_t times_declared_dead = 0;
   NodeUsage usage;
+  Ailment ailment = Ailment::kNone;
+  // With an ailment: how long it took to answer a ping when last found sick, and its peers did.
+  std::uint64_t answer_us = 0;
+  std::uint64_t peers_answer_us = 0;
 };
 
 // Lists of ranks in a status stop at this many; the counts beside them are exact.
@@ -80,7 +94,7 @@ struct BufferStatus {
   std::string waiting_for;  // Why a waiting buffer has no room, in words.
   // Nodes that hold part of it, and are silent, removed or still recovering.
   std::vector<std::uint32_t> absent_nodes{};
-  bool stranded = false;  // Parity does not cover them, so it may be unreadable for now.
+  bool stranded = false;      // Parity does not cover them, so it may be unreadable for now.
   std::uint32_t attempt = 0;  // The stream's, when the step was declared.
 };
 

@@ -77,6 +77,22 @@ std::string_view CodeName(Code code) {
   return "unknown";
 }
 
+std::string_view StateName(Ailment ailment) {
+  switch (ailment) {
+    case Ailment::kNone:
+      return "none";
+    case Ailment::kSilent:
+      return "silent";
+    case Ailment::kStarved:
+      return "starved";
+    case Ailment::kSlowLink:
+      return "slow_link";
+    case Ailment::kMending:
+      return "mending";
+  }
+  return "unknown";
+}
+
 std::string_view StateName(BufferState state) {
   switch (state) {
     case BufferState::kWaiting:

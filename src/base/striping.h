@@ -114,6 +114,7 @@ struct ClusterMap {
     Address data;
     NodeId domain = kNoNode;
     NodeState state = NodeState::kRemoved;  // Also for ids that were never used.
+    Ailment ailment = Ailment::kNone;       // Not the ledger's word: see wire/shunning.h.
   };
   std::uint64_t version = 0;  // Grows with every change.
   StripePolicy policy;

@@ -109,6 +109,15 @@ std::string FormatSize(std::uint64_t bytes) {
   return fmt::format("{:g} {}", std::round(value * 10) / 10, kNames[unit]);
 }
 
+std::string DescribeAilment(Ailment ailment, Duration wait, Duration usual) {
+  if (ailment == Ailment::kSilent) return fmt::format("it has been silent for {} ms", wait / 1ms);
+  if (ailment == Ailment::kMending) return "it answers promptly again, and will soon be taken back";
+  return fmt::format("{} (it answers in {:.1f} ms, and its peers in {:.1f} ms)",
+                     ailment == Ailment::kStarved ? "it is short of CPU, or keeps being paused"
+                                                  : "its link is slow, lossy or overloaded",
+                     wait / 1.0ms, usual / 1.0ms);
+}
+
 std::string Escaped(std::string_view text) {
   namespace utf = boost::nowide::utf;
   std::string out;

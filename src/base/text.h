@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/basics.h"
+#include "sluice/cluster_status.h"
 #include "sluice/model.h"
 
 namespace sluice {
@@ -18,6 +19,8 @@ namespace sluice {
 
 // "1.5 GiB"
 [[nodiscard]] std::string FormatSize(std::uint64_t bytes);
+// "its link is slow, lossy or overloaded (it answers in 31.0 ms, and its peers in 1.2 ms)"
+[[nodiscard]] std::string DescribeAilment(Ailment ailment, Duration wait, Duration usual);
 // With control characters and invalid UTF-8 as \xNN: safe in a log or terminal.
 [[nodiscard]] std::string Escaped(std::string_view text);
 // Escaped, and in single quotes.

@@ -79,8 +79,11 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
   }
   failures_ = 0;
   if (auto* map = std::get_if<ClusterMap>(&reply->what)) {
+    shunning_.Mark(*map);
     if (map->version > map_.version) hooks_.on_map(map_ = std::move(*map));
     Identify();
+  } else if (auto* shunning = std::get_if<wire::Shunning>(&reply->what)) {
+    Heed(std::move(*shunning));
   } else if (const auto asked = asked_.extract(reply->id)) {
     active_at_ = loop_.Now();
     asked.mapped().on_reply(std::move(reply->what));
@@ -109,6 +112,17 @@ void GatewayLink::OnPong(const wire::Pong& pong) {
   }
 }
 
+// It leaves only at the news, so a client that can reach no other node may come back and stay.
+void GatewayLink::Heed(wire::Shunning shunning) {
+  if (shunning.version <= shunning_.version) return;
+  const bool leave = channel_ && node_ && shunning.Has(*node_) && !shunning_.Has(*node_);
+  const bool changed = !shunning.verdicts.empty() || !shunning_.verdicts.empty();
+  shunning_ = std::move(shunning);
+  shunning_.Mark(map_);
+  if (changed && !map_.nodes.empty()) hooks_.on_map(map_);
+  if (leave) MoveOn("is slower than the others");
+}
+
 Status GatewayLink::Dial() {
   if (channel_) return {};
   if (!ever_answered_ || failures_ >= kFailuresBeforeRereading) {
@@ -126,7 +140,7 @@ Status GatewayLink::Dial() {
   channel_->Limit(wire::kMaxReplyBytes, 0);
   channel_->Start(*this);
   dialled_at_ = loop_.Now();
-  received_bytes_ = 0;
+  silence_.ForgetChannel();
   SendPing();
   return {};
 }
@@ -135,7 +149,8 @@ Address GatewayLink::Choose() {
   std::vector<const Address*> choices;
   for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
     const ClusterMap::Node& node = map_.nodes[id];
-    if (TakesPuts(node.state) && node.control != address_ && !hooks_.suspected(id)) {
+    if (TakesPuts(node.state) && node.ailment == Ailment::kNone && node.control != address_ &&
+        !hooks_.suspected(id)) {
       choices.push_back(&node.control);
     }
   }
@@ -169,7 +184,7 @@ void GatewayLink::SendPing() {
   (void)Send(kUnasked, {}, std::move(ping));
   pinged_at_ = loop_.Now();
   awaiting_pong_ = true;
-  silence_ = {};
+  silence_.End();
 }
 
 void GatewayLink::Withdraw(std::uint64_t id) {
@@ -194,8 +209,7 @@ void GatewayLink::Tick(Duration period) {
 // Silence is counted in planned ticks, so a stall of this process is not held against the node.
 void GatewayLink::Watch(Duration period) {
   const Instant now = loop_.Now();
-  const bool heard = channel_->ReceivedBytes() != received_bytes_;
-  received_bytes_ = channel_->ReceivedBytes();
+  const Duration silence = silence_.Listen(channel_.get(), std::min(period, now - pinged_at_));
   if (!awaiting_pong_) {
     if (now - patience_changed_at_ > kPatienceHalfLife) {
       patience_ = std::max(patience_ / 2, kLeastPatience);
@@ -205,8 +219,10 @@ void GatewayLink::Watch(Duration period) {
     if (waiting || now - pinged_at_ >= kRenewalPeriod) SendPing();
     return;
   }
-  silence_ = heard ? Duration() : silence_ + std::min(period, now - pinged_at_);
-  if (silence_ < patience_ + slack_) return;
+  if (silence < patience_ + slack_) {
+    if (node_ && silence >= kShortestTick / 2) hooks_.on_doubt(*node_);
+    return;
+  }
   patience_ = std::min(2 * patience_, kMostPatience);
   patience_changed_at_ = now;
   if (node_) hooks_.on_silent(*node_);

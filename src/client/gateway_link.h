@@ -1,12 +1,12 @@
 // A client's connection to its gateway, which may be any node. It renews the client's lease, and
-// moves to another node when this one is silent or cut off from the leader.
+// moves to another node when this one is silent, shunned or cut off from the leader.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <memory>
 
-#include "io/loop.h"
+#include "io/silence.h"
 #include "wire/cluster_file.h"
 #include "wire/control_messages.h"
 
@@ -26,6 +26,7 @@ class GatewayLink final : private io::Receiver {
     std::function<wire::Ping()> ping;
     std::function<void(NodeId)> on_silent;
     std::function<bool(NodeId)> suspected;  // by the data path
+    std::function<void(NodeId)> on_doubt;   // At each tick while the gateway's answer is overdue.
   };
 
   // Destroying it withdraws the request.
@@ -48,6 +49,8 @@ class GatewayLink final : private io::Receiver {
   // Sends a request whose reply, or loss, does not matter.
   void Tell(wire::Request::What what);
   void MoveOn(std::string_view why);
+  // Takes news of which nodes are shunned, from any source.
+  void Heed(wire::Shunning shunning);
 
   // Fixed once a node has answered.
   [[nodiscard]] const wire::Credentials& credentials() const { return cluster_.credentials; }
@@ -80,6 +83,7 @@ class GatewayLink final : private io::Receiver {
   Hooks hooks_;
   wire::ClusterFile cluster_;
   ClusterMap map_;
+  wire::Shunning shunning_;
   bool ever_answered_ = false;
   std::size_t failures_ = 0;  // In a row.
 
@@ -93,8 +97,7 @@ class GatewayLink final : private io::Receiver {
   Instant active_at_;  // The last request or reply.
   Instant pinged_at_;
   bool awaiting_pong_ = false;
-  std::uint64_t received_bytes_ = 0;
-  Duration silence_{};
+  io::Silence silence_;  // Since the ping.
   Duration patience_;
   Duration slack_{};
   Instant patience_changed_at_;

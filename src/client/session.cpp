@@ -64,7 +64,8 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePat
                       return wire::Ping{id_, {putting_.begin(), putting_.end()}};
                     },
                 .on_silent = [this](NodeId node) { data_->Suspect(node); },
-                .suspected = [this](NodeId node) { return data_->Suspected(node); }}) {}
+                .suspected = [this](NodeId node) { return data_->Suspected(node); },
+                .on_doubt = [this](NodeId node) { AskAbout(node); }}) {}
 
 Session::Steps<void> Session::Connect(Attempts& attempts) {
   bool moved = false;
@@ -162,6 +163,15 @@ void Session::OnMap(const ClusterMap& map) {
   if (!data_) data_ = make_path_(loop_, gateway_.credentials());
   data_->SetMap(map);
   max_parcel_bytes_ = std::min<std::uint64_t>(map.policy.min_fragment_bytes / 8, kMaxParcelBytes);
+}
+
+// Its peers know sooner than this client could whether it is silent or only busy.
+void Session::AskAbout(NodeId gateway) {
+  if (second_opinion_) return;
+  second_opinion_ = data_->AskWhoIsShunned(gateway, [this](wire::Shunning shunning) {
+    second_opinion_.reset();
+    gateway_.Heed(std::move(shunning));
+  });
 }
 
 void Session::OnTick(Duration late) {

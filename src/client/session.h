@@ -284,6 +284,7 @@ class Session {
 
   void OnMap(const ClusterMap& map);
   // Cuts short the calls that are well past their deadlines.
+  void AskAbout(NodeId gateway);
   void OnTick(Duration late);
 
   io::Loop& loop_;
@@ -293,6 +294,7 @@ class Session {
   std::map<Token, Step> putting_;
   MakePath make_path_;
   std::unique_ptr<transfer::DataPath> data_;
+  std::unique_ptr<transfer::Transfer> second_opinion_;
   std::uint64_t max_parcel_bytes_ = 0;
   KnownCuts known_cuts_;
   Instant decided_at_;  // When Decide last had an answer.

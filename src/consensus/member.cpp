@@ -67,6 +67,8 @@ class RaftMember final : public Member {
 
   void ExpectDelay(Duration delay) override { replica_.ExpectRoundTrip(delay); }
 
+  void Distrust(NodeId leader) override { replica_.Distrust(leader); }
+
   void Tick(Instant now) override {
     clock_.Advance(now);
     replica_.Tick();

@@ -29,13 +29,16 @@ class Member {
   virtual void Receive(NodeId from, ByteView message, Instant now) = 0;
   // Keeps elections from starting over a leader's silence of this long, for the next few seconds.
   virtual void ExpectDelay(Duration delay) = 0;
+  // Says that the node is silent by other evidence too. If it led, and this member does not hear it
+  // either, an election need not wait for the timeout. Call it before each Tick, while that holds.
+  virtual void Distrust(NodeId leader) = 0;
   // Call about every 20 ms.
   virtual void Tick(Instant now) = 0;
 
   // False unless Leading(). An accepted entry can still be lost with the leadership.
   virtual bool Propose(ByteView entry, Instant now) = 0;
   // On the leader, takes the next step towards a full set of fit voters, handing over the lead if
-  // its own node is unfit. `nodes` lists every node. Call it about every 100 ms.
+  // its own node is unfit or slow. `nodes` lists every node. Call it about every 100 ms.
   virtual void Steer(const std::vector<Candidate>& nodes, Instant now) = 0;
 
   // Why the log could not be written, if that has happened since this was last asked.

@@ -10,6 +10,13 @@ namespace {
 constexpr Duration kLoyalty = Libraft::kElectionTimeout * 3 / 4;
 // A follower silent for this long is sent only heartbeats, not the same backlog again and again.
 constexpr Duration kAbsence = 2 * Libraft::kElectionTimeout;
+// Two heartbeats.
+constexpr Duration kLeastDistrusted = 80ms;
+// Voters that distrust the leader campaign in turns, so as not to split the vote. They count the
+// turns from its last message, which they all got at about the same time. A turn outlasts a tick.
+constexpr Duration kCampaignTurn = 30ms;
+// On a path too slow for such turns, the election timeout takes over.
+constexpr int kMaxEarlyCampaigns = 3;
 
 }  // namespace
 
@@ -45,6 +52,21 @@ void Replica::Campaign() {
   Tick();
 }
 
+void Replica::Distrust(NodeId leader) {
+  const Duration silence = now_ - leader_heard_;
+  if (!live_ || raft_->leader() || silence < kLeastDistrusted) return;
+  distrusts_leader_ = true;
+  std::vector<SeatId> heirs = VotersOf(log_.membership());
+  std::erase_if(heirs, [leader](SeatId seat) { return NodeOf(seat) == leader; });
+  if (heirs.empty() || heirs[silence / kCampaignTurn % heirs.size()] != seat_ ||
+      now_ - campaigned_at_ < kCampaignTurn || early_campaigns_ == kMaxEarlyCampaigns) {
+    return;
+  }
+  ++early_campaigns_;
+  campaigned_at_ = now_;
+  raft_->Hurry();
+}
+
 bool Replica::Led() const { return raft_->leader() || now_ - leader_heard_ < kLoyalty; }
 
 bool Replica::Leading() const {
@@ -62,10 +84,16 @@ void Replica::Receive(RaftMessage message, std::vector<Entry> entries) {
   const bool current = message.term >= raft_->term();
   auto* const append = std::get_if<Append>(&message.body);
   auto* const snapshot = std::get_if<Snapshot>(&message.body);
-  if (current && (append != nullptr || snapshot != nullptr)) leader_heard_ = now_;
+  if (current && (append != nullptr || snapshot != nullptr)) {
+    leader_heard_ = now_;
+    distrusts_leader_ = false;
+    early_campaigns_ = 0;
+  }
   if (current && append != nullptr && !SkipCompacted(*append, entries)) return;
   if (snapshot != nullptr && live_ && snapshot->base.index <= log_.committed()) return;
-  if (auto* request = std::get_if<VoteRequest>(&message.body)) request->forced |= !Led();
+  if (auto* request = std::get_if<VoteRequest>(&message.body)) {
+    request->forced |= !Led() || distrusts_leader_;
+  }
   if (const auto follower = followers_.find(message.from);
       follower != followers_.end() && std::holds_alternative<AppendReply>(message.body)) {
     follower->second.heard = now_;
@@ -182,6 +210,7 @@ void Replica::SendSnapshot(RaftMessage message) {
 }
 
 void Replica::Settle() {
+  if (raft_->leader()) distrusts_leader_ = false;
   if (!raft_->leader()) {
     followers_.clear();
     handing_over_until_ = {};

@@ -23,6 +23,8 @@ class Replica {
   bool Start(Snapshot snapshot, std::vector<Entry> entries);
   // Calls an election without waiting for the timeout.
   void Campaign();
+  // See Member::Distrust.
+  void Distrust(NodeId leader);
   void ExpectRoundTrip(Duration round_trip) { raft_->ExpectRoundTrip(round_trip); }
   [[nodiscard]] SeatId DrawSeat(NodeId node);
 
@@ -70,6 +72,10 @@ class Replica {
   bool live_ = false;
   std::optional<Libraft> raft_;
   Instant leader_heard_;
+  // Since then:
+  bool distrusts_leader_ = false;
+  int early_campaigns_ = 0;
+  Instant campaigned_at_;
   Instant handing_over_until_;
   std::map<SeatId, Follower> followers_;  // Only on the leader.
 };

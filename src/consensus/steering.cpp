@@ -76,10 +76,12 @@ bool Steering::Superseded(SeatId seat, const std::vector<Candidate>& nodes) cons
 }
 
 bool Steering::HandOverIfUnfit(const std::vector<Candidate>& nodes) {
-  if (Find(replica_.seat(), nodes).fit) return false;
+  const Candidate own = Find(replica_.seat(), nodes);
+  if (own.fit && !own.slow) return false;
   std::vector<SeatId> heirs = VotersOf(log_.membership());
   std::erase_if(heirs, [&](SeatId seat) {
-    return !Find(seat, nodes).available() || !Answering(seat) ||
+    const Candidate heir = Find(seat, nodes);
+    return !heir.available() || (heir.slow && own.fit) || !Answering(seat) ||
            replica_.Matched(seat) < log_.committed();
   });
   if (heirs.empty()) return false;

@@ -19,6 +19,7 @@ struct Candidate {
   bool responsive = false;  // Heard just now. Only these are given a new vote. An unfit voter
   // that is responsive is draining, and goes even with no replacement.
   bool removed = false;  // It will not return, so it also goes with no replacement.
+  bool slow = false;     // It may vote, since a commit waits only for a majority, but not lead.
 
   [[nodiscard]] bool available() const { return fit && responsive && seat.id != 0; }
   [[nodiscard]] bool leaving() const { return removed || (!fit && responsive); }

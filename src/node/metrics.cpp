@@ -39,6 +39,7 @@ constexpr auto kUsageMetrics = std::to_array<std::pair<Metric, std::uint64_t Nod
 constexpr Metric kLeader{"leader", "Whether this node leads the ledger"};
 constexpr Metric kQuorum{"quorum", "Whether the ledger is taking commands"};
 constexpr Metric kNodes{"nodes", "Nodes of the cluster, by state"};
+constexpr Metric kShunned{"shunned", "Nodes that work is steered away from, and why"};
 constexpr Metric kBuffers{"buffers", "Buffers of the cluster, by stream and state"};
 constexpr Metric kMissing{"missing_participants", "Participants that incomplete steps lack"};
 constexpr Metric kLost{"lost_producers", "Producers that died between steps"};
@@ -79,6 +80,10 @@ void AddLedgerSamples(const Node& node, Samples& samples) {
   samples.Add(kQuorum, view.has_quorum ? 1 : 0);
   for (const NodeStatus& member : view.nodes) {
     samples.Add(kNodes, 1, {{"state", std::string(StateName(member.state))}});
+    if (member.ailment == Ailment::kNone) continue;
+    samples.Add(
+        kShunned, 1,
+        {{"node", std::to_string(member.id)}, {"ailment", std::string(StateName(member.ailment))}});
   }
   for (const StreamStatus& stream : view.streams) {
     const Labels labels{{"stream", Escaped(stream.name)}};

@@ -7,16 +7,18 @@
 #include "core/steps/views.h"
 #include "migration/migration.h"
 #include "node/gateway/control_port.h"
+#include "node/health/lookout.h"
+#include "node/health/vitals.h"
 #include "node/leader/leader.h"
 #include "node/replication/enrolment.h"
 #include "node/replication/referee.h"
 #include "node/replication/replica.h"
 #include "store/data_server.h"
+#include "store/served.h"
 
 namespace sluice::node {
 namespace {
 
-constexpr Duration kTickPeriod = 20ms;
 constexpr Duration kAuditPeriod = 50ms;
 // Every call waits on the leader's thread, so where others can take its clients, they do.
 constexpr std::size_t kNodesToSpareTheLeader = 6;
@@ -54,9 +56,11 @@ class StagingNode final : public Node {
         proposer_(self_, state(), uplink_, feed_),
         repairer_(self_, state(), *io_.repair, *store_),
         keeper_(self_, state(), *store_, feed_, proposer_, repairer_),
-        gateway_(self_, state(), proposer_),
+        gateway_(self_, state(), proposer_, feed_),
         surveyor_(self_, state(), peers_, feed_, proposer_),
-        port_({self_, state(), peers_, gateway_, surveyor_, referee_, [this] { return Pong(); },
+        lookout_(self_, state(), peers_, feed_),
+        port_({self_, state(), peers_, feed_, gateway_, surveyor_, referee_,
+               [this] { return Pong(); },
                [this](NodeId from, auto message) { Deliver(from, std::move(message)); },
                config.descriptors}) {
     for (io::Loop* loop : io_.data) {
@@ -97,6 +101,7 @@ class StagingNode final : public Node {
   [[nodiscard]] ClusterStatus View() const override {
     ClusterStatus status = core::StatusOf(state());
     status.has_quorum = feed_.Current() && !referee_.differs();
+    feed_.shunning().Mark(status);
     return status;
   }
 
@@ -141,12 +146,15 @@ class StagingNode final : public Node {
       surveyor_.Receive(std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Upward>) {
       leader_ ? leader_->Receive(std::move(message)) : uplink_.Relay(from, std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::Complaints>) {
+      if (leader_) leader_->Receive(from, std::move(message));
+      FollowFeed();
     } else if constexpr (std::is_same_v<Message, wire::Summons>) {
       if (feed_.InTouch()) peers_.Send(from, wire::Upward{.heartbeats = {TakeHeartbeat()}});
       feed_.Detour();
     } else {
       feed_.Receive(from, message);
-      FollowRoute();
+      FollowFeed();
     }
   }
 
@@ -166,8 +174,11 @@ class StagingNode final : public Node {
   [[nodiscard]] bool Spared() const {
     const std::size_t nodes = state().nodes.size();
     if (leader_) return nodes >= kNodesToSpareTheLeader;
-    return nodes >= kNodesToSpareTheVoters &&
-           std::ranges::count(member_->Voters(), member_->seat()) > 0;
+    return nodes >= kNodesToSpareTheVoters && Votes();
+  }
+
+  [[nodiscard]] bool Votes() const {
+    return std::ranges::count(member_->Voters(), member_->seat()) > 0;
   }
 
   wire::Report ReportFor(const wire::Probe& probe) {
@@ -188,13 +199,24 @@ class StagingNode final : public Node {
     if (leader_ && (!member_->Leading() || leader_->term() != member_->term())) leader_.reset();
     if (leader_ || !member_->Leading()) return;
     leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_).Tick();
-    FollowRoute();
+    FollowFeed();
   }
 
-  void FollowRoute() {
+  void FollowFeed() {
+    if (std::exchange(shunning_version_, feed_.shunning().version) != feed_.shunning().version) {
+      AnnounceShunning();
+    }
     if (std::exchange(route_, feed_.route()) == feed_.route()) return;
     heartbeats_.Reset();
     proposer_.Tick();
+  }
+
+  void AnnounceShunning() {
+    port_.Announce();
+    const auto notice = std::make_shared<const Bytes>(Encode(feed_.shunning()));
+    for (std::size_t i = 0; i < data_servers_.size(); ++i) {
+      io_.data[i]->Post([&server = *data_servers_[i], notice] { server.SetNotice(notice); });
+    }
   }
 
   wire::Heartbeat TakeHeartbeat() {
@@ -203,6 +225,7 @@ class StagingNode final : public Node {
     heartbeat.incarnation = self_.info.incarnation;
     heartbeat.seat = member_->seat().id;
     heartbeat.pulse = feed_.newest_pulse();
+    heartbeat.vitals = vitals_.vitals();
     heartbeat.receiving = keeper_.TakeReceiving();
     heartbeat.impatient = gateway_.TakeImpatient();
     heartbeat.flash_speed = store_->flash_speed();
@@ -219,6 +242,9 @@ class StagingNode final : public Node {
     const Instant now = self_.loop.Now();
     const Timeouts timeouts(state());
     member_->ExpectDelay(timeouts.slack);
+    vitals_.Tick(now, store_->served().received_bytes + store_->served().sent_bytes);
+    lookout_.Tick(Votes());
+    if (lookout_.FindsSilent(feed_.leader())) member_->Distrust(feed_.leader());
     member_->Tick(now);
     if (const auto error = member_->TakeWriteError(); error && warnings_.Due(now, kWarningPeriod)) {
       spdlog::error("this node cannot vote until it can write the ledger's log: {}",
@@ -228,7 +254,7 @@ class StagingNode final : public Node {
     if (leader_) leader_->Tick();
     peers_.Tick();
     feed_.Tick();
-    FollowRoute();
+    FollowFeed();
     proposer_.Tick();
     gateway_.Tick();
     port_.Tick();
@@ -258,11 +284,14 @@ class StagingNode final : public Node {
   Keeper keeper_;
   Gateway gateway_;
   Surveyor surveyor_;
+  Lookout lookout_;
+  VitalsMeter vitals_;
   std::unique_ptr<consensus::Member> member_;
   std::optional<Enrolment> enrolment_;
   std::optional<Leader> leader_;
   ControlPort port_;
   std::uint64_t route_ = 0;
+  decltype(wire::Shunning::version) shunning_version_;
   Pace audits_;
   Pace heartbeats_;
   Pace warnings_;

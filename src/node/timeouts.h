@@ -7,6 +7,10 @@
 
 namespace sluice::node {
 
+inline constexpr Duration kTickPeriod = 20ms;
+// How long the leader heeds a watcher's complaint, unless it is repeated.
+inline constexpr Duration kComplaintLasts = 600ms;
+
 struct Timeouts {
   explicit Timeouts(const core::State& state)
       : slack(1ms * state.nodes.size() + 5ms * (state.metadata_bytes / kMiB)),

@@ -75,6 +75,8 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
     return BeginStore(request->id, *store);
   } else if (FragmentToRead(*request) != nullptr) {
     BeginRead(*request, head);
+  } else if (std::holds_alternative<wire::ReadNotice>(request->what) && server_.notice) {
+    Reply(request->id, DataOutcome::kDone, {.body = {*server_.notice}, .owner = server_.notice});
   } else {
     Reply(request->id, DataOutcome::kDone);
   }

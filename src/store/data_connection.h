@@ -21,6 +21,7 @@ class DataConnection final : public io::Receiver,
     std::function<void(std::uint64_t key)> close;  // Destroys one.
     std::unique_ptr<io::ScratchPool> for_replies = served.TakeThreadScratch();
     std::unique_ptr<io::ScratchPool> for_arrivals = served.TakeThreadScratch();
+    std::shared_ptr<const Bytes> notice{};
   };
 
   DataConnection(const Server& server, std::uint64_t key, std::unique_ptr<io::Channel> channel)

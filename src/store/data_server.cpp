@@ -26,6 +26,10 @@ class SweepingServer final : public DataServer {
     connection->Start();
   }
 
+  void SetNotice(std::shared_ptr<const Bytes> notice) override {
+    shared_.notice = std::move(notice);
+  }
+
  private:
   void ScheduleSweep() {
     if (std::exchange(sweep_scheduled_, true)) return;
@@ -47,7 +51,7 @@ class SweepingServer final : public DataServer {
     });
   }
 
-  const DataConnection::Server shared_;
+  DataConnection::Server shared_;
   std::map<std::uint64_t, std::shared_ptr<DataConnection>> connections_;
   std::uint64_t last_key_ = 0;
   std::uint64_t last_refusals_ = 0;

@@ -17,6 +17,8 @@ class DataServer {
 
   // Serves `channel`, which has the handshake around it, until it closes.
   virtual void Serve(std::unique_ptr<io::Channel> channel) = 0;
+  // What it answers a wire::ReadNotice with from now on.
+  virtual void SetNotice(std::shared_ptr<const Bytes> notice) = 0;
 };
 
 }  // namespace sluice::store

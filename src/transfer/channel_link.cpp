@@ -46,6 +46,7 @@ void ChannelLink::MoveTo(Address address) {
 void ChannelLink::GiveUp(const std::string& why) {
   DropConnection();
   failed_.merge(waiting_);
+  silence_.End();
   observer_.OnFailure(node_, why);
   while (!failed_.empty()) {
     Call& call = *failed_.extract(failed_.begin()).mapped().call;
@@ -54,11 +55,23 @@ void ChannelLink::GiveUp(const std::string& why) {
   }
 }
 
-bool ChannelLink::Progressed() {
-  if (!channel_) return false;
-  const std::uint64_t received = std::exchange(seen_received_bytes_, channel_->ReceivedBytes());
-  const std::size_t unsent = std::exchange(seen_unsent_bytes_, channel_->UnsentBytes());
-  return seen_received_bytes_ > received || seen_unsent_bytes_ < unsent;
+// Any call may withdraw any other, and move the rest from one list to the other.
+void ChannelLink::Shun() {
+  std::vector<std::uint64_t> ids;
+  for (const Entries* entries : {&sent_, &waiting_}) {
+    for (const auto& [id, entry] : *entries) ids.push_back(id);
+  }
+  for (const std::uint64_t id : ids) {
+    const Entries& entries = sent_.contains(id) ? sent_ : waiting_;
+    const auto entry = entries.find(id);
+    if (entry != entries.end() && entry->second.call != nullptr) entry->second.call->OnShunned();
+  }
+}
+
+Duration ChannelLink::Listen(Duration awake) {
+  silence_.Listen(channel_.get(), awake);
+  if (!busy()) silence_.End();
+  return silence_.length();
 }
 
 io::Landing ChannelLink::OnHead(ByteView head, std::size_t body_bytes) {
@@ -144,8 +157,7 @@ void ChannelLink::Cancel(std::uint64_t id) {
 void ChannelLink::DropConnection() {
   channel_.reset();
   landing_.reset();
-  seen_received_bytes_ = 0;
-  seen_unsent_bytes_ = 0;
+  silence_.ForgetChannel();
   std::erase_if(sent_, [](const auto& entry) { return entry.second.call == nullptr; });
   waiting_.merge(sent_);
 }

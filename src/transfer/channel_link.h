@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "io/silence.h"
 #include "transfer/link.h"
 #include "wire/handshake.h"
 
@@ -18,8 +19,9 @@ class ChannelLink final : public Link, io::Receiver {
   void Disconnect() override;
   void MoveTo(Address address) override;
   void GiveUp(const std::string& why) override;
+  void Shun() override;
   [[nodiscard]] bool busy() const override { return !sent_.empty() || !waiting_.empty(); }
-  [[nodiscard]] bool Progressed() override;
+  Duration Listen(Duration awake) override;
 
  private:
   struct Entry {
@@ -52,8 +54,7 @@ class ChannelLink final : public Link, io::Receiver {
   Entries sent_;
   Entries failed_;                          // About to be told so.
   std::optional<wire::DataReply> landing_;  // Its body is arriving.
-  std::uint64_t seen_received_bytes_ = 0;
-  std::size_t seen_unsent_bytes_ = 0;
+  io::Silence silence_;
   io::Lifetime lifetime_;
 };
 

@@ -100,6 +100,16 @@ class GetTransfer final : public Job {
                              OnHull(read, hull);
                            });
     }
+    read->direct->on_shunned = [this, read] { OnShunned(read); };
+  }
+
+  // Parity costs several times the bytes. So this client's own impatience is not cause enough: a
+  // node that many readers want is late, and would be replaced by several that are as late.
+  void OnShunned(Reads::iterator read) {
+    const FragmentRead& wanted = read->wanted;
+    if (!QuickerFromParity(context_.links, *wanted.placement, wanted.fragment)) return;
+    read->direct.reset();
+    QueueRebuild(read);
   }
 
   void OnFailure(Reads::iterator read, const Answer& answer) {

@@ -49,6 +49,9 @@ class Call {
   // May destroy this call and others, and make new ones. Never called from inside Ask.
   virtual void OnAnswer(const Answer& answer) = 0;
 
+  // The node has been found slow, and another might answer sooner. It may do all that OnAnswer may.
+  virtual void OnShunned() {}
+
   // It will not be answered, and may be asked again.
   void Withdraw();
 
@@ -83,10 +86,12 @@ class Link {
   virtual void MoveTo(Address address) = 0;
   // Ends the connection, and answers every call as not reached.
   virtual void GiveUp(const std::string& why) = 0;
+  // Tells every call that the node has been found slow.
+  virtual void Shun() = 0;
 
   [[nodiscard]] virtual bool busy() const = 0;
-  // Whether the node has sent anything, or drained a backlog, since this was last asked.
-  [[nodiscard]] virtual bool Progressed() = 0;
+  // How long the node has shown no life while it owed an answer. `awake` is as for io::Silence.
+  virtual Duration Listen(Duration awake) = 0;
 
  protected:
   // A call is this link's from Adopt until Release, or until the link hears Cancel.

@@ -4,6 +4,7 @@
 
 #include <boost/container/flat_set.hpp>
 
+#include "base/recent_peak.h"
 #include "transfer/channel_link.h"
 
 namespace sluice::transfer {
@@ -19,26 +20,9 @@ constexpr Duration kCrowdPatience = 1s;
 constexpr Duration kLastResortPatience = 4s;
 // A node may be silent this many times as long as others lately were before they answered.
 constexpr int kLullFactor = 3;
-// How long a lull or a cut bears on patience.
-constexpr Duration kMemory = 10s;
 
 constexpr Duration kFirstProbeDelay = 20ms;
 constexpr Duration kMaxProbeDelay = 1s;
-
-// The largest of the durations noted lately.
-class RecentPeak {
- public:
-  void Note(Duration value, Instant now) {
-    if (value < At(now)) return;
-    peak_ = value;
-    expires_ = now + kMemory;
-  }
-  [[nodiscard]] Duration At(Instant now) const { return now < expires_ ? peak_ : Duration(); }
-
- private:
-  Duration peak_{};
-  Instant expires_;
-};
 
 }  // namespace
 
@@ -76,6 +60,9 @@ void Links::SetMap(const ClusterMap& map) {
     const ClusterMap::Node& before = old.nodes[peer->node];
     if (now.data != before.data) peer->link.MoveTo(now.data);
     if (now.data != before.data || now.state != before.state) peer->suspected_for.reset();
+    if (now.ailment != before.ailment && StandingOf(peer->node) == Standing::kSlow) {
+      loop_.Post(lifetime_.Guard([&link = peer->link] { link.Shun(); }));
+    }
   }
 }
 
@@ -85,7 +72,29 @@ Standing Links::StandingOf(NodeId node) const {
   const NodeState state = map_.nodes[node].state;
   if (state == NodeState::kRemoved) return Standing::kRemoved;
   if (peers_[node] && peers_[node]->suspected_for) return Standing::kSuspect;
-  return state == NodeState::kDead ? Standing::kDead : Standing::kGood;
+  if (state == NodeState::kDead) return Standing::kDead;
+  const Ailment ailment = map_.nodes[node].ailment;
+  return ailment == Ailment::kNone || ailment == Ailment::kMending ? Standing::kGood
+                                                                   : Standing::kSlow;
+}
+
+bool Links::Prompt(NodeId node) const {
+  return StandingOf(node) == Standing::kGood && map_.nodes[node].ailment == Ailment::kNone &&
+         (!peers_[node] || peers_[node]->silence < kPingAfter);
+}
+
+std::optional<NodeId> Links::WitnessTo(NodeId node) const {
+  const auto fit = [&](NodeId other) { return Prompt(other) && DomainOf(other) != DomainOf(node); };
+  const Peer* latest = nullptr;
+  for (const Peer* peer : open_) {
+    if (fit(peer->node) && (latest == nullptr || peer->last_use > latest->last_use)) latest = peer;
+  }
+  if (latest != nullptr) return latest->node;
+  const std::uint64_t first = loop_.Random() % kMaxNodes;
+  for (std::size_t i = 0; i < map_.nodes.size(); ++i) {
+    if (const NodeId other = (first + i) % map_.nodes.size(); fit(other)) return other;
+  }
+  return std::nullopt;
 }
 
 NodeId Links::DomainOf(NodeId node) const {
@@ -107,11 +116,20 @@ void Links::Prepare(NodeId node) {
 }
 
 void Links::Suspect(NodeId node) {
-  if (StandingOf(node) != Standing::kGood || Use(node).busy()) return;
+  if (StandingOf(node) > Standing::kSlow || Use(node).busy()) return;
   OnFailure(node, "silent on its control port");
 }
 
-void Links::OnReply(NodeId node) { peers_[node]->suspected_for.reset(); }
+void Links::OnReply(NodeId node) {
+  peers_[node]->suspected_for.reset();
+  NoteLife(*peers_[node]);
+}
+
+// The long silence of a suspect or a slow node says nothing about the load on the rest.
+void Links::NoteLife(Peer& peer) {
+  if (peer.silence == 0s || peer.probing || StandingOf(peer.node) != Standing::kGood) return;
+  peer.lull.Note(peer.silence, loop_.Now());
+}
 
 void Links::OnFailure(NodeId node, const std::string& why) {
   Peer& peer = *peers_[node];
@@ -160,7 +178,7 @@ void Links::Tick() {
     if (peer->silence >= kPatience && peer->silence >= PatienceWith(*peer)) overdue.push_back(peer);
   }
   for (Peer* peer : overdue) {
-    if (StandingOf(peer->node) == Standing::kGood) peer->cut.Note(peer->silence, loop_.Now());
+    if (StandingOf(peer->node) <= Standing::kSlow) peer->cut.Note(peer->silence, loop_.Now());
     peer->link.GiveUp(fmt::format("silent for {} ms", peer->silence / 1ms));
   }
 
@@ -173,15 +191,10 @@ void Links::Tick() {
 }
 
 void Links::Listen(Peer& peer, Duration elapsed) {
-  const bool progressed = peer.link.Progressed();
-  if (progressed || !peer.link.busy()) {
-    // A suspect's long silence says nothing about the load on the rest.
-    if (progressed && !peer.probing) peer.lull.Note(peer.silence, loop_.Now());
-    peer.silence = {};
-    peer.pinged = false;
-    return;
-  }
-  peer.silence += elapsed;
+  const Duration silence = peer.link.Listen(elapsed);
+  if (silence == 0s && peer.link.busy()) NoteLife(peer);
+  if (silence == 0s) peer.pinged = false;
+  peer.silence = silence;
   // A node that is only waiting for its flash answers this at once.
   if (peer.silence >= kPingAfter && !std::exchange(peer.pinged, true)) {
     peer.link.Tell(wire::DataPing{});
@@ -189,7 +202,7 @@ void Links::Listen(Peer& peer, Duration elapsed) {
 }
 
 Duration Links::PatienceWith(const Peer& peer) const {
-  if (StandingOf(peer.node) != Standing::kGood) return kLastResortPatience;
+  if (StandingOf(peer.node) > Standing::kSlow) return kLastResortPatience;
   const Instant now = loop_.Now();
   Duration patience = std::max(kPatience, 2 * peer.cut.At(now));
   boost::container::flat_set<NodeId> silent_domains;

@@ -13,6 +13,7 @@ namespace sluice::transfer {
 // Best first.
 enum class Standing : std::uint8_t {
   kGood,
+  kSlow,     // Its peers find it slow or silent.
   kDead,     // So the map says, but it may yet answer.
   kSuspect,  // It failed us, and has not answered since.
   kUnknown,  // It is newer than the map, so it cannot be asked.
@@ -20,7 +21,8 @@ enum class Standing : std::uint8_t {
 };
 
 // Every call is answered in the end: a node that falls silent is cut off and becomes suspect, until
-// it answers a ping. Asking a node that is not good is a last resort, so it is given seconds.
+// it answers a ping. Asking a dead or suspect node is a last resort, so it is given seconds.
+// When a node becomes slow, the calls that wait for it are told so.
 class Links final : Link::Observer {
  public:
   Links(io::Loop& loop, wire::Credentials credentials);
@@ -31,6 +33,10 @@ class Links final : Link::Observer {
 
   [[nodiscard]] Standing StandingOf(NodeId node) const;
   [[nodiscard]] NodeId DomainOf(NodeId node) const;
+  // Whether it is neither shunned, nor keeping this client waiting.
+  [[nodiscard]] bool Prompt(NodeId node) const;
+  // A prompt node in another failure domain: the one used last, or else any.
+  [[nodiscard]] std::optional<NodeId> WitnessTo(NodeId node) const;
   // For messages: its number and address, and why it is suspect.
   [[nodiscard]] std::string Describe(NodeId node) const;
 
@@ -53,6 +59,7 @@ class Links final : Link::Observer {
   void TickLater();
   void Tick();
   void Listen(Peer& peer, Duration elapsed);
+  void NoteLife(Peer& peer);
   [[nodiscard]] Duration PatienceWith(const Peer& peer) const;
   void ProbeLater(NodeId node, Duration delay);
 

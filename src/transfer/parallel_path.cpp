@@ -98,6 +98,9 @@ class ParallelPath final : public DataPath {
     ForEachLane([&](Lane& lane) { lane.Suspect(node); });
   }
   [[nodiscard]] bool Suspected(NodeId node) const override { return own_->Suspected(node); }
+  std::unique_ptr<Transfer> AskWhoIsShunned(NodeId doubted, OnShunning done) override {
+    return own_->AskWhoIsShunned(doubted, std::move(done));
+  }
 
   [[nodiscard]] Result<Striping> StripingFor(std::uint64_t bytes) const override {
     return own_->StripingFor(bytes);

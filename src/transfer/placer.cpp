@@ -107,8 +107,11 @@ Result<Striping> Placer::Plan(std::uint64_t bytes) const {
   }
   const std::size_t usable = CountDomains(
       links_, ring_, widest, [this](NodeId node) { return Reachable(node) && !Full(node); });
+  const std::size_t unshunned = CountDomains(links_, ring_, widest, [this](NodeId node) {
+    return Reachable(node) && !Full(node) && !Shunned(node);
+  });
   const std::size_t reserved_width = std::max<std::size_t>(widest - 1, policy.parity + 1);
-  const std::size_t width = std::max(usable, std::min(reachable, reserved_width));
+  const std::size_t width = std::max(unshunned, std::min(reachable, reserved_width));
   const Striping striping = Striping::For(bytes, width - policy.parity, policy);
   if (!striping.Valid()) return Fail(Code::kTooLarge, "a put of {} bytes is too large", bytes);
   if (striping.width() > usable) {
@@ -139,7 +142,7 @@ std::vector<NodeId> Placer::LikelyNodes(const PutJob& job, std::uint64_t bytes) 
   const Route arc = ArcFor(job, *striping);
   for (std::size_t i = 0; i < std::min(arc.arc_size, kMostScatter); ++i) {
     const NodeId node = ring_[(arc.arc_first + i) % ring_.size()];
-    if (Reachable(node)) nodes.push_back(node);
+    if (Reachable(node) && !Shunned(node)) nodes.push_back(node);
   }
   return nodes;
 }
@@ -179,23 +182,32 @@ bool Placer::CanJoin(NodeId node, std::span<const NodeId> stripe) const {
 std::optional<NodeId> Placer::Pick(const Route& route, std::span<const NodeId> stripe) const {
   const std::size_t arc_size = std::min(route.arc_size, ring_.size());
   std::optional<NodeId> best;
+  std::optional<NodeId> last_resort;
   Duration least_wait = Duration::max();
   for (std::size_t i = 0; i < (best ? arc_size : ring_.size()); ++i) {
     const std::size_t along = i < arc_size ? (route.start + i) % arc_size : i;
     const NodeId node = ring_[(route.arc_first + along) % ring_.size()];
     if (!CanJoin(node, stripe)) continue;
+    if (Shunned(node)) {
+      last_resort = last_resort.value_or(node);
+      continue;
+    }
     const Duration wait = flow_.ExpectedWait(node);
     if (wait <= kReadyWithin) return node;
     if (wait < least_wait) std::tie(best, least_wait) = std::pair(node, wait);
   }
-  return best;
+  return best ? best : last_resort;
 }
 
 std::vector<NodeId> Placer::Suspects() const {
   return Those(ring_, [this](NodeId node) { return !Reachable(node); });
 }
 
-bool Placer::Reachable(NodeId node) const { return links_.StandingOf(node) == Standing::kGood; }
+bool Placer::Reachable(NodeId node) const { return links_.StandingOf(node) <= Standing::kSlow; }
+
+bool Placer::Shunned(NodeId node) const {
+  return links_.map().nodes[node].ailment != Ailment::kNone;
+}
 
 bool Placer::Full(NodeId node) const {
   return full_until_[node] != Instant::min() && loop_.Now() < full_until_[node];

@@ -11,7 +11,7 @@
 namespace sluice::transfer {
 
 // Nodes that take puts stand in a ring, with their failure domains interleaved. A put uses an arc
-// of the ring, and goes past the arc's end only to get around full and suspect nodes.
+// of the ring, and goes past the arc's end only to get around full, shunned and suspect nodes.
 class Placer {
  public:
   // An order in which to try nodes: once around the arc, from `start`, then the rest of the ring.
@@ -28,14 +28,15 @@ class Placer {
   void NoteFull(NodeId node);
 
   // The widest stripes that the usable nodes allow. kBackpressure if only full nodes stand in the
-  // way: they narrow a stripe by one fragment at most, since the ledger has reserved no more.
+  // way: they and shunned ones narrow a stripe by one fragment at most, since the ledger has
+  // reserved no more.
   [[nodiscard]] Result<Striping> Plan(std::uint64_t bytes) const;
   // The nodes that the first stripes of such a put will choose from. None for a light put.
   [[nodiscard]] std::vector<NodeId> LikelyNodes(const PutJob& job, std::uint64_t bytes) const;
   // Call it once for each stripe, in order. It moves on each time, to even out the load.
   [[nodiscard]] Route NextRoute(const PutJob& job, const Striping& striping);
   // A usable node in a domain that `stripe` does not use: the first of the arc that is ready, or
-  // else the one that will be soonest.
+  // else the one that will be soonest. A shunned node only if there is no other.
   [[nodiscard]] std::optional<NodeId> Pick(const Route& route,
                                            std::span<const NodeId> stripe) const;
 
@@ -44,6 +45,7 @@ class Placer {
 
  private:
   [[nodiscard]] bool Reachable(NodeId node) const;
+  [[nodiscard]] bool Shunned(NodeId node) const;
   [[nodiscard]] bool Full(NodeId node) const;
   [[nodiscard]] bool CanJoin(NodeId node, std::span<const NodeId> stripe) const;
   // Whether its fragments cost the network more by their bytes than by their number. Only then is

@@ -45,6 +45,7 @@ class PutTransfer final : public Job {
 
     Payload MakePayload() override { return put.PayloadOf(*this); }
     void OnAnswer(const Answer& answer) override { put.OnAnswer(*this, answer); }
+    void OnShunned() override { put.Move(*this); }
 
     PutTransfer& put;
     std::uint32_t index;
@@ -174,12 +175,19 @@ class PutTransfer final : public Job {
 
   void MoveStoresAskedBefore(Instant cutoff) {
     for (auto& [index, store] : attempt_->stores) {
-      if (store.asked_at > cutoff) continue;
-      const std::optional<NodeId> node = context_.placer.Pick(store.route, StripeOf(index));
-      if (!node || !context_.repeats.Spend()) continue;
-      store.Withdraw();
-      SendTo(*node, store);
+      if (store.asked_at <= cutoff) Move(store);
     }
+  }
+
+  // Leaving a shunned node is not rationed. If the first node stores its copy after all, it drops
+  // that once the put is committed.
+  void Move(Store& store) {
+    const NodeId from = attempt_->placement.nodes[store.index];
+    const std::optional<NodeId> to = context_.placer.Pick(store.route, StripeOf(store.index));
+    if (!to || !context_.links.Prompt(*to)) return;
+    if (context_.links.StandingOf(from) != Standing::kSlow && !context_.repeats.Spend()) return;
+    store.Withdraw();
+    SendTo(*to, store);
   }
 
   Payload PayloadOf(Store& store) {

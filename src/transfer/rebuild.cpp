@@ -19,6 +19,16 @@ Status CheckPlacement(const Placement& placement) {
               placement.striping.bytes);
 }
 
+bool QuickerFromParity(const Links& links, const Placement& placement, std::uint32_t fragment) {
+  const std::uint32_t width = placement.striping.width();
+  const auto stripe = std::span(placement.nodes).subspan(fragment - fragment % width, width);
+  const auto good = [&](NodeId node) {
+    return node == kNoNode || links.StandingOf(node) == Standing::kGood;
+  };
+  return !good(placement.nodes[fragment]) &&
+         std::cmp_greater_equal(std::ranges::count_if(stripe, good), placement.striping.data);
+}
+
 Rebuild::Rebuild(Context& context, Job& job, Generation generation, const Placement& placement,
                  std::uint32_t fragment, std::uint32_t offset, ByteSpan out)
     : context_(context),
@@ -87,7 +97,7 @@ void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool suf
   for (std::size_t i = 0; i < sources.size(); ++i) {
     Column& column = columns_[sources[i]];
     if (column.length == 0) continue;
-    column.last_resort = StandingOf(sources[i]) != Standing::kGood;
+    column.last_resort = StandingOf(sources[i]) > Standing::kSlow;
     wire::ReadBlocks request{stripe_start_, offset_, column.length, for_repair_};
     request.fragment.index += sources[i];
     const auto on_read = [this, &column, weight = weights[i]](const Answer& answer,

@@ -14,6 +14,10 @@ namespace sluice::transfer {
 // For a placement from a peer.
 [[nodiscard]] Status CheckPlacement(const Placement& placement);
 
+// Whether the fragment's node is slow, and enough of the rest of its stripe is on good nodes.
+[[nodiscard]] bool QuickerFromParity(const Links& links, const Placement& placement,
+                                     std::uint32_t fragment);
+
 // Asks the most promising set of nodes, then the next, until one set delivers or none is left. That
 // is a round. A round that finds too much absent is repeated: fragments move, and only two rounds
 // show that they were all absent at one time.

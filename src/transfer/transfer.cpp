@@ -3,6 +3,7 @@
 #include "transfer/encoder.h"
 #include "transfer/get.h"
 #include "transfer/put.h"
+#include "transfer/second_opinion.h"
 
 namespace sluice::transfer {
 namespace {
@@ -21,6 +22,9 @@ class StripedDataPath final : public DataPath {
   void Suspect(NodeId node) override { context_.links.Suspect(node); }
   [[nodiscard]] bool Suspected(NodeId node) const override {
     return context_.links.StandingOf(node) == Standing::kSuspect;
+  }
+  std::unique_ptr<Transfer> AskWhoIsShunned(NodeId doubted, OnShunning done) override {
+    return StartSecondOpinion(context_.links, doubted, std::move(done));
   }
 
   [[nodiscard]] Result<Striping> StripingFor(std::uint64_t bytes) const override {

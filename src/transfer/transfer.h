@@ -13,6 +13,7 @@
 #include "geometry/strided.h"
 #include "io/loop.h"
 #include "wire/handshake.h"
+#include "wire/shunning.h"
 
 namespace sluice::transfer {
 
@@ -106,6 +107,11 @@ class DataPath {
   // So that one node's silence is waited out once, not on the control and the data connection each.
   virtual void Suspect(NodeId node) = 0;
   [[nodiscard]] virtual bool Suspected(NodeId node) const = 0;
+  // Asks a node outside the failure domain of `doubted`, over a connection that is already open if
+  // there is one. A failure gives the oldest version. Null if there is nobody to ask.
+  using OnShunning = std::function<void(wire::Shunning)>;
+  [[nodiscard]] virtual std::unique_ptr<Transfer> AskWhoIsShunned(NodeId doubted,
+                                                                  OnShunning done) = 0;
 
   // How a put of this size would be striped now.
   [[nodiscard]] virtual Result<Striping> StripingFor(std::uint64_t bytes) const = 0;

@@ -8,6 +8,7 @@
 #include "sluice/cluster_status.h"
 #include "wire/put_messages.h"
 #include "wire/read_messages.h"
+#include "wire/shunning.h"
 
 namespace sluice::wire {
 
@@ -39,11 +40,11 @@ struct Request {
   What what;
 };
 
-// A changed ClusterMap is sent, with id 0, ahead of any reply that could depend on it. An Error
-// with id 0 refuses the client, which then hangs up.
+// A changed ClusterMap is sent, with id 0, ahead of any reply that could depend on it, and a
+// changed Shunning at once. An Error with id 0 refuses the client, which then hangs up.
 struct Reply {
   using What = std::variant<Pong, Error, core::Outcome, Grant, Opened, core::Plan, ClusterStatus,
-                            ClusterMap>;
+                            ClusterMap, Shunning>;
   std::uint64_t id = 0;
   What what;
 };

@@ -50,9 +50,12 @@ struct CheckFragment {
 // Answered at once, ahead of reads that wait for flash.
 struct DataPing {};
 
+// The reply's body is the node's encoded Shunning, if it has one.
+struct ReadNotice {};
+
 struct DataRequest {
   std::uint64_t id = 0;
-  std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment> what;
+  std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment, ReadNotice> what;
 };
 
 enum class DataOutcome : std::uint8_t {

@@ -6,10 +6,17 @@
 #include <vector>
 
 #include "base/flash_speed.h"
+#include "base/striping.h"
 #include "protocol/terms.h"
 #include "sluice/cluster_status.h"
 
 namespace sluice::wire {
+
+// Recent means.
+struct Vitals {
+  Duration lateness{};  // How long the node's own work waits for its thread to run.
+  std::uint64_t payload_bytes_per_s = 0;
+};
 
 struct Heartbeat {
   NodeId node = kNoNode;
@@ -24,6 +31,18 @@ struct Heartbeat {
   std::vector<Generation> impatient{};  // A put that waits for their room is about to time out.
 
   std::optional<FlashSpeed> flash_speed{};
+  Vitals vitals{};
+};
+
+struct Complaint {
+  Receipt node;
+  bool silent = false;  // Otherwise it is slow.
+  Duration wait{};      // How long its answers take,
+  Duration usual{};     // and how long those of the watcher's other subjects do.
+};
+// From a watcher to the leader. It replaces that watcher's last.
+struct Complaints {
+  std::vector<Complaint> all;
 };
 
 // From the leader, to a node whose heartbeats have stopped. It sends one straight back.

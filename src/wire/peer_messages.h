@@ -17,6 +17,6 @@ struct Upward {
 };
 
 using PeerMessage = std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Upward,
-                                 Summons, Probe, Report, Whereabouts, Reload, Reloaded>;
+                                 Summons, Probe, Report, Whereabouts, Reload, Reloaded, Complaints>;
 
 }  // namespace sluice::wire

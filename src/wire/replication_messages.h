@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/node_commands.h"
+#include "wire/shunning.h"
 
 namespace sluice::wire {
 
@@ -20,6 +21,7 @@ struct Pulse {
   LogIndex index = 0;       // The leader's.
   LogIndex sent = 0;        // The last entry that went ahead of this to the same subscriber.
   std::uint64_t route = 0;  // Changes with the way from its sender to the leader.
+  Shunning shunning{};
 };
 // From a node that knows of no leader. Answered by a Pulse, if there is one.
 struct Seek {

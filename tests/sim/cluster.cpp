@@ -3,12 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace sluice::sim {
-namespace {
-
-constexpr std::uint16_t kControlPort = 7000;
-constexpr std::uint16_t kDataPort = 7001;
-
-}  // namespace
 
 Cluster::Cluster(World& world, const Plan& plan, Report& report)
     : world_(world),

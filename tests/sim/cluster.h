@@ -11,6 +11,9 @@
 
 namespace sluice::sim {
 
+inline constexpr std::uint16_t kControlPort = 7000;
+inline constexpr std::uint16_t kDataPort = 7001;
+
 // What outlives a node's process.
 struct Disk {
   Bytes arena;

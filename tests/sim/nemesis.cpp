@@ -64,6 +64,8 @@ Script Nemesis::Inject(Fault fault) {
       return ResetConnections();
     case Fault::kSlowLink:
       return SlowLink();
+    case Fault::kThrottle:
+      return Throttle();
     case Fault::kBadFlash:
       return BadFlash();
     case Fault::kBadLog:
@@ -173,9 +175,24 @@ Script Nemesis::SlowLink() {
   Link slow = plan_.link;
   slow.latency = rng_.Between(1ms, 200ms);
   slow.bytes_per_s = rng_.Between(100 * kKiB, 5 * kMiB);
+  slow.loss_percent = rng_.OneOf({0U, 0U, 10U});
   world_.network().SetLink(address, slow);
   co_await AWhile();
   world_.network().SetLink(address, plan_.link);
+  co_return {};
+}
+
+Script Nemesis::Throttle() {
+  Process& process = *AnyMachine().process;
+  report_.Count("fault: node runs only part of the time", process.host());
+  const Duration pause = rng_.OneOf<Duration>({10ms, 50ms, 300ms});
+  const Duration run = pause / rng_.OneOf({1, 20});
+  for (const Instant end = loop_.Now() + rng_.Between(0s, 6s); loop_.Now() < end;) {
+    process.Pause();
+    co_await io::Sleep(loop_, rng_.Between(pause / 2, pause));
+    process.Resume();
+    co_await io::Sleep(loop_, run);
+  }
   co_return {};
 }
 

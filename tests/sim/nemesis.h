@@ -38,6 +38,7 @@ class Nemesis {
   Script CutLinks();
   Script ResetConnections();
   Script SlowLink();
+  Script Throttle();
   Script BadFlash();
   Script BadLog();
   Script Restart(Victims victims);

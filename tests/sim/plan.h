@@ -32,6 +32,7 @@ enum class Fault : std::uint8_t {
   kCutLinks,
   kResetConnections,
   kSlowLink,
+  kThrottle,
   kBadFlash,
   kBadLog,
   kRestart,

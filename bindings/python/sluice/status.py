@@ -39,6 +39,9 @@ class NodeStatus:
     voter: bool
     times_declared_dead: int
     usage: NodeUsage
+    ailment: Literal["none", "silent", "starved", "slow_link", "mending"]
+    answer_us: int
+    peers_answer_us: int
 
 
 @dataclass(frozen=True)

@@ -36,6 +36,18 @@ class ControlPort::Connection final : public io::Receiver {
     return !client_ && peer_ == kNoNode && parts_.self.loop.Now() - accepted_at_ > kCallerPatience;
   }
 
+  // Sends a client what has changed since it was last told.
+  void Update() {
+    if (!client_) return;
+    if (std::exchange(map_version_, parts_.state.map_version) != parts_.state.map_version) {
+      channel_->Send({port_.MapReply()});
+    }
+    const wire::Shunning& shunning = parts_.feed.shunning();
+    if (std::exchange(shunning_version_, shunning.version) != shunning.version) {
+      channel_->Send({Encode(wire::Reply{0, shunning})});
+    }
+  }
+
   io::Landing OnHead(ByteView head, std::size_t /*body_bytes*/) override {
     Result<wire::ControlMessage> message = Decode<wire::ControlMessage>(head);
     const bool understood =
@@ -132,9 +144,7 @@ class ControlPort::Connection final : public io::Receiver {
   void End(std::uint64_t id) { port_.calls_ -= open_.erase(id); }
 
   void Reply(std::uint64_t id, wire::Reply::What what) {
-    if (std::exchange(map_version_, parts_.state.map_version) != parts_.state.map_version) {
-      channel_->Send({port_.MapReply()});
-    }
+    Update();
     channel_->Send({Encode(wire::Reply{id, std::move(what)})});
   }
 
@@ -147,6 +157,7 @@ class ControlPort::Connection final : public io::Receiver {
   bool client_ = false;
   bool refused_ = false;
   std::uint64_t map_version_ = 0;
+  decltype(wire::Shunning::version) shunning_version_;
   std::map<std::uint64_t, Gateway::Answer> open_;
 };
 
@@ -165,6 +176,10 @@ void ControlPort::Accept(std::unique_ptr<io::Channel> channel) {
 void ControlPort::Tick() {
   if (connections_.size() < parts_.descriptors.port) return;
   std::erase_if(connections_, [](const auto& entry) { return entry.second->Loitering(); });
+}
+
+void ControlPort::Announce() {
+  for (const auto& [serial, connection] : connections_) connection->Update();
 }
 
 std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {

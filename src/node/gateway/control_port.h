@@ -18,6 +18,7 @@ class ControlPort {
     const Self& self;
     const core::State& state;
     Peers& peers;
+    const Feed& feed;
     Gateway& gateway;
     Surveyor& surveyor;
     const Referee& referee;
@@ -32,6 +33,8 @@ class ControlPort {
   void Accept(std::unique_ptr<io::Channel> channel);
   // While the port is full, hangs up on callers that have not become peers or clients in time.
   void Tick();
+  // Tells every client which nodes are shunned now.
+  void Announce();
   // The clients heard from since the last call.
   [[nodiscard]] wire::Heartbeat TakeLeases();
 

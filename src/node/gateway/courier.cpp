@@ -9,10 +9,11 @@ constexpr std::size_t kMaxHeldBytes = kMiB;
 
 }  // namespace
 
-Courier::Courier(const Self& self, const core::State& state, Proposer& proposer)
+Courier::Courier(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed)
     : self_(self),
       state_(state),
       proposer_(proposer),
+      feed_(feed),
       path_(transfer::DataPath::Create(self.loop, self.cluster.credentials)) {}
 
 Courier::Room Courier::MakeRoom(const wire::Parcel& parcel) {
@@ -30,8 +31,11 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffe
   const auto fence = [this, generation = buffer.generation](PutId put) {
     proposer_.Propose(core::BufferCommand{generation, core::Fence{put}});
   };
-  if (std::exchange(map_version_, state_.map_version) != state_.map_version) {
-    path_->SetMap(core::MapOf(state_));
+  const std::pair versions(state_.map_version, feed_.shunning().version);
+  if (std::exchange(versions_, versions) != versions) {
+    ClusterMap map = core::MapOf(state_);
+    feed_.shunning().Mark(map);
+    path_->SetMap(map);
   }
   io::Signal<Result<transfer::StoredPut>> sent;
   const auto transfer =

@@ -17,7 +17,7 @@ class Courier {
   // Room for one parcel, until it is destroyed.
   using Room = std::shared_ptr<const void>;
 
-  Courier(const Self& self, const core::State& state, Proposer& proposer);
+  Courier(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed);
 
   // Null if parcels take too much of this node's memory already.
   [[nodiscard]] Room MakeRoom(const wire::Parcel& parcel);
@@ -30,8 +30,10 @@ class Courier {
   const Self& self_;
   const core::State& state_;
   Proposer& proposer_;
+  const Feed& feed_;
   std::unique_ptr<transfer::DataPath> path_;
-  std::uint64_t map_version_ = 0;
+  // Of the map and the shunning that the path has.
+  std::pair<std::uint64_t, decltype(wire::Shunning::version)> versions_;
   std::size_t held_bytes_ = 0;
 };
 

@@ -98,8 +98,8 @@ wire::Opened OpenedOf(const core::State& state, const core::Buffer& buffer,
 
 }  // namespace
 
-Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer)
-    : self_(self), state_(state), proposer_(proposer), courier_(self, state, proposer) {}
+Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed)
+    : self_(self), state_(state), proposer_(proposer), courier_(self, state, proposer, feed) {}
 
 Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
   auto applied = Submit(std::move(command));

@@ -16,7 +16,7 @@ class Gateway {
  public:
   using Answer = io::Coroutine<wire::Reply::What>;
 
-  Gateway(const Self& self, const core::State& state, Proposer& proposer);
+  Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed);
 
   Answer Serve(core::Command command, Instant deadline);
   Answer Serve(wire::Begin begin, Instant deadline);

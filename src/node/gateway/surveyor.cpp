@@ -119,6 +119,7 @@ bool Surveyor::Protected(const Reports& reports) const {
 ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const {
   ClusterStatus status = core::StatusOf(state_);
   status.has_quorum = has_quorum;
+  feed_.shunning().Mark(status);
   status.is_protected = has_quorum && Protected(reports);
   const auto leader = has_quorum ? reports.find(feed_.leader()) : reports.end();
   for (NodeStatus& node : status.nodes) {

@@ -26,6 +26,7 @@ Leader::Leader(const Self& self, const core::State& state, consensus::Member& me
       proposer_(proposer),
       term_(member.term()),
       warden_(state),
+      jury_(state, term_, feed.shunning(), self.loop.Now()),
       flusher_(self.loop, [this] { Flush(); }),
       ticked_at_(self.loop.Now()) {
   spdlog::info("node {} leads in term {}", self.id(), term_);
@@ -33,9 +34,17 @@ Leader::Leader(const Self& self, const core::State& state, consensus::Member& me
 
 void Leader::Receive(wire::Upward upward) {
   for (wire::Propose& proposal : upward.batches) Take(std::move(proposal));
-  for (const wire::Heartbeat& heartbeat : upward.heartbeats) warden_.Hear(heartbeat);
+  for (const wire::Heartbeat& heartbeat : upward.heartbeats) {
+    warden_.Hear(heartbeat);
+    jury_.Hear(heartbeat, self_.loop.Now());
+  }
   for (const wire::Report& report : upward.reports) peers_.Send(report.probe.asker, report);
   FlushSoon();
+}
+
+void Leader::Receive(NodeId watcher, wire::Complaints complaints) {
+  jury_.Hear(watcher, std::move(complaints), self_.loop.Now());
+  ReviewHealth();
 }
 
 void Leader::Take(wire::Propose proposal) {
@@ -65,7 +74,8 @@ void Leader::Flush() {
 void Leader::Tick() {
   const Instant now = self_.loop.Now();
   warden_.Advance(now - std::exchange(ticked_at_, now));
-  if (pulses_.Due(now, kPulsePeriod)) feed_.Pulse(term_);
+  ReviewHealth();
+  if (pulses_.Due(now, kPulsePeriod)) feed_.Pulse(term_, jury_.shunning());
   if (greetings_.Due(now, kGreetingPeriod)) CallOnTheSilent();
   if (reviews_.Due(now, Timeouts(state_).heartbeat_period / 2)) Review();
   FlushSoon();
@@ -87,6 +97,17 @@ void Leader::CallOnTheSilent() {
   }
 }
 
+// The nodes below a relay that has fallen sick would be the last to hear of it.
+void Leader::ReviewHealth() {
+  if (!jury_.Review(self_.loop.Now())) return;
+  const Tree before = feed_.tree();
+  feed_.Pulse(term_, jury_.shunning());
+  for (NodeId node = 0; node < state_.nodes.size(); ++node) {
+    if (jury_.shunning().Has(before.Above(node))) feed_.Greet(node);
+  }
+  if (jury_.shunning().Has(self_.id())) Steer();
+}
+
 void Leader::Review() {
   if (!review_in_flight_) {
     std::vector<core::Command> commands = warden_.Review(member_.Voters());
@@ -102,7 +123,13 @@ void Leader::Review() {
       proposer_.Propose(std::move(command), std::move(done));
     }
   }
-  member_.Steer(warden_.Candidates(), self_.loop.Now());
+  Steer();
+}
+
+void Leader::Steer() {
+  std::vector<consensus::Candidate> candidates = warden_.Candidates();
+  for (consensus::Candidate& node : candidates) node.slow = jury_.shunning().Has(node.seat.node);
+  member_.Steer(candidates, self_.loop.Now());
 }
 
 }  // namespace sluice::node

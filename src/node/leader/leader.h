@@ -1,11 +1,12 @@
 // What a node does while it leads, for one term: it merges the nodes' batches into log entries,
-// keeps the feed alive, and acts on what the warden finds.
+// keeps the feed alive, and acts on what the warden and the jury find.
 #pragma once
 
 #include <deque>
 
 #include <boost/circular_buffer.hpp>
 
+#include "node/health/jury.h"
 #include "node/leader/warden.h"
 #include "node/replication/proposer.h"
 
@@ -19,6 +20,7 @@ class Leader {
   [[nodiscard]] std::uint64_t term() const { return term_; }
 
   void Receive(wire::Upward upward);
+  void Receive(NodeId watcher, wire::Complaints complaints);
   // An entry was committed, so there may be room for another.
   void FlushSoon();
   void Tick();
@@ -27,7 +29,9 @@ class Leader {
   void Take(wire::Propose proposal);
   void Flush();
   void CallOnTheSilent();
+  void ReviewHealth();
   void Review();
+  void Steer();
 
   const Self& self_;
   const core::State& state_;
@@ -37,6 +41,7 @@ class Leader {
   Proposer& proposer_;
   std::uint64_t term_;
   Warden warden_;
+  Jury jury_;
   std::deque<Bytes> batches_;
   std::map<NodeId, boost::circular_buffer<Token>> taken_;  // Each node's last few batches.
   Flusher flusher_;

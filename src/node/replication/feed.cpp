@@ -18,7 +18,7 @@ Feed::Feed(const Self& self, const core::State& state, Peers& peers, consensus::
       state_(state),
       peers_(peers),
       replica_(replica),
-      tree_(state, self.cluster.founders.size(), self.tree) {}
+      tree_(state, self.cluster.founders.size(), self.tree, {}) {}
 
 void Feed::Publish(LogIndex index, ByteView entry) {
   recent_.push_back(Peers::Prepare(wire::Entry{index, {entry.begin(), entry.end()}}));
@@ -48,9 +48,13 @@ void Feed::Restart() {
   NoteProgress(replica_.Applied());
 }
 
-void Feed::Pulse(std::uint64_t term) {
-  Receive(self_.id(),
-          {term, pulse_.serial + 1, self_.id(), self_.info.control, replica_.Applied()});
+void Feed::Pulse(std::uint64_t term, const wire::Shunning& shunning) {
+  Receive(self_.id(), {.term = term,
+                       .serial = pulse_.serial + 1,
+                       .leader = self_.id(),
+                       .address = self_.info.control,
+                       .index = replica_.Applied(),
+                       .shunning = shunning});
 }
 
 void Feed::Greet(NodeId node) {
@@ -81,7 +85,7 @@ void Feed::Receive(NodeId from, const wire::Pulse& pulse) {
       upstream_heard_at_ = now;
       detours_ = 0;
     }
-    pulse_ = pulse;
+    if (std::exchange(pulse_, pulse).shunning.version != pulse.shunning.version) Replant();
     heard_at_ = now;
     catching_up_to_ = catching_up_to_.value_or(pulse.index);
     NoteProgress(replica_.Applied());
@@ -162,7 +166,7 @@ NodeId Feed::BestUpstream() const {
 }
 
 void Feed::Replant() {
-  tree_ = Tree(state_, self_.cluster.founders.size(), self_.tree);
+  tree_ = Tree(state_, self_.cluster.founders.size(), self_.tree, shunning());
   tree_version_ = state_.map_version;
 }
 

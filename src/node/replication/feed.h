@@ -21,6 +21,7 @@ class Feed {
   [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> newest_pulse() const {
     return {pulse_.term, pulse_.serial};
   }
+  [[nodiscard]] const wire::Shunning& shunning() const { return pulse_.shunning; }
   [[nodiscard]] const Tree& tree() const { return tree_; }
   // The next node on the way to the leader. On the leader, itself.
   [[nodiscard]] NodeId upstream() const { return upstream_; }
@@ -39,7 +40,7 @@ class Feed {
   // To be called when the replica has jumped to a snapshot.
   void Restart();
   // On the leader, about every 50 ms.
-  void Pulse(std::uint64_t term);
+  void Pulse(std::uint64_t term, const wire::Shunning& shunning);
   // Tells a node who leads, if that is known.
   void Greet(NodeId node);
   void SendToSubscribers(const wire::PeerMessage& message);

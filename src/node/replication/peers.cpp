@@ -1,11 +1,13 @@
 #include "node/replication/peers.h"
 
+#include "io/silence.h"
+
 namespace sluice::node {
 namespace {
 
 constexpr Duration kRedialPause = 30ms;
 constexpr Duration kCheckPeriod = 1s;
-constexpr int kMaxQuietChecks = 3;
+constexpr Duration kLongestSilence = 3s;
 // A node that has once talked to all others must not go on checking a thousand links for long.
 constexpr int kMaxIdleChecks = 5;
 
@@ -26,12 +28,8 @@ class Peers::Link final : public io::Receiver {
   }
 
   void Check() {
-    const bool moved = channel->ReceivedBytes() != received_ || channel->UnsentBytes() < unsent_;
-    quiet_checks = moved ? 0 : quiet_checks + 1;
-    if (quiet_checks >= kMaxQuietChecks) return OnClosed({});
+    if (silence.Listen(channel.get(), kCheckPeriod) >= kLongestSilence) return OnClosed({});
     if (++idle_checks >= kMaxIdleChecks) return channel.reset();
-    received_ = channel->ReceivedBytes();
-    unsent_ = channel->UnsentBytes();
     channel->Send({Encode(wire::ControlMessage(wire::LinkCheck{}))});
   }
 
@@ -40,13 +38,11 @@ class Peers::Link final : public io::Receiver {
   std::optional<Address> overheard;
   std::optional<Instant> failed_at;
   std::size_t failures = 0;
-  int quiet_checks = 0;
+  io::Silence silence;
   int idle_checks = 0;
 
  private:
   io::Loop& loop_;
-  std::uint64_t received_ = 0;
-  std::size_t unsent_ = 0;
 };
 
 Peers::Peers(const Self& self, const core::State& state,
@@ -76,7 +72,7 @@ void Peers::SendPrepared(NodeId to, Bytes head) {
     link.channel = wire::Dial(self_.loop, *address, self_.cluster.credentials);
     link.channel->Limit(kKiB, 0);
     link.channel->Start(link);
-    link.quiet_checks = 0;
+    link.silence = {};
     const wire::Introduce introduction{self_.id(), to, self_.info.control};
     link.channel->Send({Encode(wire::ControlMessage(introduction))});
   }
@@ -115,7 +111,7 @@ bool Peers::FailedSince(NodeId node, Instant since) const {
 }
 
 bool Peers::BrokeSince(NodeId node, Instant since) const {
-  return FailedSince(node, since) && links_.at(node)->quiet_checks < kMaxQuietChecks;
+  return FailedSince(node, since) && links_.at(node)->silence.length() < kLongestSilence;
 }
 
 void Peers::Tick() {

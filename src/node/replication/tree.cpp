@@ -4,7 +4,8 @@
 
 namespace sluice::node {
 
-Tree::Tree(const core::State& state, std::size_t founders, TreeShape shape) {
+Tree::Tree(const core::State& state, std::size_t founders, TreeShape shape,
+           const wire::Shunning& shunning) {
   const std::size_t nodes = std::max(state.nodes.size(), founders);
   if (nodes <= shape.flat_nodes) return;
   places_.resize(nodes);
@@ -12,7 +13,7 @@ Tree::Tree(const core::State& state, std::size_t founders, TreeShape shape) {
   for (NodeId id = nodes; id-- > 0;) {
     const core::Node* node = id < state.nodes.size() ? &state.nodes[id] : nullptr;
     Place& place = places_[id];
-    place.gone = node != nullptr && (node->dead || node->removed);
+    place.avoided = shunning.Has(id) || (node != nullptr && (node->dead || node->removed));
     place.detour_choices = heads_.size();
     if (node != nullptr && node->domain != kNoNode) {
       std::vector<NodeId>& fellows = placed[node->domain];
@@ -34,7 +35,7 @@ NodeId Tree::Above(NodeId node, std::uint64_t detours) const {
     const std::size_t choice = HashOf(node, detours) % (place.detour_choices + 1);
     if (detours > 0 && choice == place.detour_choices) return kNoNode;
     const NodeId above = detours == 0 ? place.parent : heads_[choice];
-    if (!places_[above].gone) return above;
+    if (!places_[above].avoided) return above;
   }
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/state.h"
+#include "wire/shunning.h"
 
 namespace sluice::node {
 
@@ -19,8 +20,10 @@ struct TreeShape {
 
 class Tree {
  public:
-  // Founders that `state` does not list yet count as domains of their own.
-  Tree(const core::State& state, std::size_t founders, TreeShape shape);
+  // Founders that `state` does not list yet count as domains of their own. Shunned nodes relay for
+  // no other.
+  Tree(const core::State& state, std::size_t founders, TreeShape shape,
+       const wire::Shunning& shunning);
 
   [[nodiscard]] bool flat() const { return places_.empty(); }
   // The upstream of `node` once `detours` others have failed it. kNoNode stands for the leader.
@@ -30,7 +33,7 @@ class Tree {
   struct Place {
     NodeId parent = kNoNode;
     std::size_t detour_choices = 0;  // It may go to this many of the first heads.
-    bool gone = false;
+    bool avoided = false;
   };
 
   std::vector<Place> places_;  // by node

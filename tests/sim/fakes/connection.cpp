@@ -62,7 +62,8 @@ Link Connection::link() const {
   const Link& a = ends_[0].site.host->link;
   const Link& b = ends_[1].site.host->link;
   return {std::max(a.latency, b.latency), std::max(a.jitter, b.jitter),
-          std::min(a.bytes_per_s, b.bytes_per_s), std::min(a.window_bytes, b.window_bytes)};
+          std::min(a.bytes_per_s, b.bytes_per_s), std::min(a.window_bytes, b.window_bytes),
+          std::max(a.loss_percent, b.loss_percent)};
 }
 
 void Connection::Send(End& from, io::Frame frame) {
@@ -129,11 +130,14 @@ void Connection::Launch(End& from, Packet packet) {
   host.sending_until = std::max(host.sending_until, scheduler_.Now()) +
                        Duration(1s) * packet.bytes.size() / path.bytes_per_s;
   packet.arrives = host.sending_until + path.latency + scheduler_.rng().Between(0s, path.jitter);
+  while (path.loss_percent > 0 && scheduler_.rng().Percent(path.loss_percent)) {
+    packet.arrives += kMaxRetransmitDelay;
+  }
   network_.sent_bytes_[host.name] += packet.bytes.size();
   scheduler_.Trace(packet.kind == Packet::Kind::kHead ? ChecksumOf(packet.bytes)
                                                       : packet.bytes.size());
   End& to = PeerOf(from);
-  if (packet.kind == Packet::Kind::kHead) ++host.messages_to[to.site.host->name];
+  if (packet.kind == Packet::Kind::kHead) ++host.messages_to[to.site.host->name][address_.port];
   to.inbound_bytes += packet.bytes.size();
   to.inbound.push_back(std::move(packet));
   ScheduleDelivery(to);

@@ -16,6 +16,8 @@ struct Link {
   std::uint64_t bytes_per_s = 2 * kGiB;
   // What a sender may be ahead of a receiver that is not reading, as socket buffers allow.
   std::size_t window_bytes = 512 * kKiB;
+  // Of packets. Each is sent again after a timeout, and holds up those behind it until then.
+  std::uint64_t loss_percent = 0;
 };
 
 // How long a connection is held up by a partition or a lost machine before it fails.
@@ -27,7 +29,8 @@ struct Host {
   Instant sending_until{};
   bool powered = true;
   bool isolated = false;
-  std::map<std::string, std::uint64_t> messages_to{};
+  // By host, and by the port that the connection was made to.
+  std::map<std::string, std::map<std::uint16_t, std::uint64_t>> messages_to{};
 };
 
 // Where a channel lives.
@@ -61,8 +64,9 @@ class Network {
 
   // Heads and bodies that have left the host so far.
   [[nodiscard]] std::uint64_t SentBytes(const std::string& host) { return sent_bytes_[host]; }
-  [[nodiscard]] std::uint64_t Messages(const std::string& from, const std::string& to) {
-    return HostNamed(from).messages_to[to];
+  [[nodiscard]] std::uint64_t Messages(const std::string& from, const std::string& to,
+                                       std::uint16_t port) {
+    return HostNamed(from).messages_to[to][port];
   }
   // Connections whose end on this host is open.
   [[nodiscard]] std::size_t OpenConnections(const std::string& host);

@@ -39,10 +39,10 @@ class Relays : public testing::Test {
     return longest;
   }
 
-  // By receiver and then sender, the messages between nodes while `action` runs.
+  // By receiver and then sender, the control messages between nodes while `action` runs.
   std::vector<std::vector<std::uint64_t>> MessagesDuring(const std::function<void()>& action) {
     const auto so_far = [this](NodeId to, NodeId from) {
-      return rig_.world.network().Messages(At(from).address, At(to).address);
+      return rig_.world.network().Messages(At(from).address, At(to).address, kControlPort);
     };
     std::vector messages(kNodes, std::vector<std::uint64_t>(kNodes));
     for (NodeId to = 0; to < kNodes; ++to) {

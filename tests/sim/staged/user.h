@@ -93,7 +93,7 @@ class User {
   Machine& Gateway() {
     std::vector<std::uint64_t> before;
     const auto sent = [&](const Machine& to) {
-      return world_.network().Messages(host(), to.address);
+      return world_.network().Messages(host(), to.address, kControlPort);
     };
     std::ranges::transform(cluster_.machines(), std::back_inserter(before), sent);
     GetStatus();

@@ -44,7 +44,7 @@ class CourierTest : public testing::Test {
       rig_.Apply(join);
       holders_.emplace_back(world_, join.node, self_.cluster.credentials);
     }
-    feed_.Pulse(1);
+    feed_.Pulse(1, {});
   }
 
   // A step of rank 0 alone. Returns its layout, which the ledger then knows, as a parcel needs.
@@ -87,7 +87,7 @@ class CourierTest : public testing::Test {
   Feed feed_{self_, state_, peers_, replica_};
   Uplink uplink_{self_, state_, peers_, feed_};
   Proposer proposer_{self_, state_, uplink_, feed_};
-  Courier courier_{self_, state_, proposer_};
+  Courier courier_{self_, state_, proposer_, feed_};
 };
 
 // A gateway that skips to a snapshot sends its batch again, and hears only the second outcome.

@@ -173,7 +173,7 @@ class RepairEviction : public RestingKeeper {
 };
 
 TEST_F(RepairEviction, IsFollowedByReportsOfWhatIsLackingAndWhatFlashHasNotTaken) {
-  feed_.Pulse(1);  // It leads, so its proposals come to itself.
+  feed_.Pulse(1, {});  // It leads, so its proposals come to itself.
   rig_.Apply(Evict());
   for (store::HeldFragment& fragment : std::span(store_.held).subspan(3)) fragment.on_flash = true;
   store_.held.erase(store_.held.begin());

@@ -1,0 +1,147 @@
+#include "node/health/jury.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <set>
+
+#include "base/text.h"
+#include "node/timeouts.h"
+
+namespace sluice::node {
+namespace {
+
+// One watcher's word could be about its own link.
+constexpr std::size_t kLeastComplaints = 2;
+// How long a node stays shunned after the last complaint, by the number of its relapses.
+constexpr auto kHolds = std::to_array<Duration>({1s, 4s, 16s, 60s});
+// Falling sick again within this long of being taken back is a relapse.
+constexpr Duration kProbation = 30s;
+// The node's own threads are to blame if they wait for at least this part of what its answers take.
+constexpr int kStarvedPart = 8;
+constexpr std::uint64_t kOverworkFactor = 2;
+constexpr std::uint64_t kIdleBytesPerS = 8 * kMiB;
+
+Duration HoldOf(const wire::Verdict& verdict) {
+  return kHolds[std::min<std::size_t>(verdict.relapses, kHolds.size() - 1)];
+}
+
+}  // namespace
+
+Jury::Jury(const core::State& state, std::uint64_t term, wire::Shunning earlier, Instant now)
+    : state_(state),
+      term_(term),
+      ring_(state),
+      ring_version_(state.map_version),
+      shunning_(std::move(earlier)) {
+  for (const wire::Verdict& verdict : shunning_.verdicts) {
+    records_[verdict.node.node] = {verdict, now};
+  }
+}
+
+void Jury::Hear(NodeId watcher, wire::Complaints complaints, Instant now) {
+  testimonies_[watcher] = {std::move(complaints.all), now};
+}
+
+void Jury::Hear(const wire::Heartbeat& heartbeat, Instant now) {
+  if (heartbeat.node < readings_.size()) readings_[heartbeat.node] = {heartbeat.vitals, now};
+}
+
+bool Jury::Review(Instant now) {
+  readings_.resize(state_.nodes.size());
+  if (std::exchange(ring_version_, state_.map_version) != state_.map_version) {
+    ring_ = WatchRing(state_);
+  }
+  std::erase_if(testimonies_,
+                [now](const auto& entry) { return now - entry.second.heard_at > kComplaintLasts; });
+  std::set<NodeId> accused;
+  for (const auto& [watcher, testimony] : testimonies_) {
+    for (const wire::Complaint& one : testimony.complaints) accused.insert(one.node.node);
+  }
+  for (const NodeId node : accused) {
+    const wire::Verdict finding = Weigh(node, now);
+    if (finding.ailment != Ailment::kNone) Convict(finding, now);
+  }
+
+  // A new process starts with a clean record, and a dead node is avoided anyway.
+  std::erase_if(records_, [&](const auto& entry) {
+    const auto& [verdict, sick_at] = entry.second;
+    const core::Node* node = state_.FindNode(verdict.node);
+    return node == nullptr || node->dead || node->removed ||
+           now - sick_at > HoldOf(verdict) + kProbation;
+  });
+  for (auto& [node, record] : records_) {
+    Ailment& ailment = record.verdict.ailment;
+    if (ailment == Ailment::kNone || now - record.sick_at <= kComplaintLasts / 2) continue;
+    ailment = now - record.sick_at > HoldOf(record.verdict) ? Ailment::kNone : Ailment::kMending;
+    if (ailment == Ailment::kNone) spdlog::info("node {} is taken back", node);
+  }
+  return Publish();
+}
+
+wire::Verdict Jury::Weigh(NodeId node, Instant now) const {
+  std::vector<wire::Complaint> complaints;
+  std::size_t watchers = 0;
+  for (const NodeId watcher : ring_.WatchersOf(node)) {
+    if (state_.nodes[watcher].dead || shunning_.On(watcher).ailment == Ailment::kSilent) continue;
+    ++watchers;
+    const auto testimony = testimonies_.find(watcher);
+    if (testimony == testimonies_.end()) continue;
+    const std::vector<wire::Complaint>& all = testimony->second.complaints;
+    const auto complaint = std::ranges::find_if(all, [&](const wire::Complaint& one) {
+      return one.node.node == node && state_.FindNode(one.node) != nullptr;
+    });
+    if (complaint != all.end()) complaints.push_back(*complaint);
+  }
+  const std::size_t needed = std::max(watchers / 2 + 1, kLeastComplaints);
+  if (complaints.size() < needed || state_.nodes[node].dead || Overworked(node, now)) return {};
+
+  std::ranges::sort(complaints, {}, &wire::Complaint::wait);
+  const wire::Complaint& middle = complaints[complaints.size() / 2];
+  const bool starved = kStarvedPart * readings_[node].vitals.lateness >= middle.wait;
+  Ailment ailment = starved ? Ailment::kStarved : Ailment::kSlowLink;
+  if (std::cmp_greater_equal(std::ranges::count(complaints, true, &wire::Complaint::silent),
+                             needed)) {
+    ailment = Ailment::kSilent;
+  }
+  return {middle.node, ailment, middle.wait, middle.usual};
+}
+
+// A node that serves far more than the others is slow for a good reason. Rebuilding its fragments
+// from parity would give each of them as much to do.
+bool Jury::Overworked(NodeId node, Instant now) const {
+  if (now - readings_[node].heard_at > 2 * Timeouts(state_).heartbeat_period) return false;
+  const std::uint64_t own = readings_[node].vitals.payload_bytes_per_s;
+  const auto far_less_busy = std::ranges::count_if(readings_, [&](const Reading& other) {
+    return now - other.heard_at < kComplaintLasts &&
+           kOverworkFactor * other.vitals.payload_bytes_per_s + kIdleBytesPerS < own;
+  });
+  return 2 * far_less_busy > std::ranges::count(state_.nodes, false, &core::Node::removed);
+}
+
+void Jury::Convict(const wire::Verdict& finding, Instant now) {
+  const auto [entry, first] = records_.try_emplace(finding.node.node);
+  const wire::Verdict before = entry->second.verdict;
+  const bool anew = before.ailment == Ailment::kNone;
+  entry->second = {finding, now};
+  entry->second.verdict.relapses = before.relapses + (anew && !first ? 1 : 0);
+  if (!anew) return;
+  spdlog::warn("node {} is shunned: {}", finding.node.node,
+               DescribeAilment(finding.ailment, finding.wait, finding.usual));
+}
+
+bool Jury::Publish() {
+  std::vector<wire::Verdict> verdicts;
+  for (const auto& [node, record] : records_) {
+    if (record.verdict.ailment != Ailment::kNone) verdicts.push_back(record.verdict);
+  }
+  const auto gist = [](const wire::Verdict& one) { return std::pair(one.node.node, one.ailment); };
+  const bool changed = !std::ranges::equal(verdicts, shunning_.verdicts, {}, gist, gist);
+  shunning_.verdicts = std::move(verdicts);
+  // A new leader's list supersedes any of an earlier one's that it never heard of.
+  if (!changed && shunning_.version.first == term_) return false;
+  shunning_.version = {term_, shunning_.version.second + 1};
+  return true;
+}
+
+}  // namespace sluice::node

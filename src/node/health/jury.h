@@ -1,0 +1,57 @@
+// The leader's decision on which nodes to shun: those that most of their watchers complain of.
+//
+// A node that is spared its load may look well again at once. So it stays shunned for a while after
+// the complaints end, and for longer each time that it relapses.
+#pragma once
+
+#include <map>
+
+#include "node/health/watch_ring.h"
+#include "wire/health_messages.h"
+#include "wire/shunning.h"
+
+namespace sluice::node {
+
+class Jury {
+ public:
+  // It goes on from the last leader's verdicts.
+  Jury(const core::State& state, std::uint64_t term, wire::Shunning earlier, Instant now);
+
+  void Hear(NodeId watcher, wire::Complaints complaints, Instant now);
+  void Hear(const wire::Heartbeat& heartbeat, Instant now);
+  // Returns whether the shunning has a new version.
+  bool Review(Instant now);
+
+  [[nodiscard]] const wire::Shunning& shunning() const { return shunning_; }
+
+ private:
+  struct Testimony {
+    std::vector<wire::Complaint> complaints;
+    Instant heard_at;
+  };
+  struct Reading {
+    wire::Vitals vitals;
+    Instant heard_at;
+  };
+  struct Record {
+    wire::Verdict verdict;
+    Instant sick_at;  // When the complaints last sufficed.
+  };
+
+  // What the complaints against the node amount to. Ailment::kNone if they are too few.
+  [[nodiscard]] wire::Verdict Weigh(NodeId node, Instant now) const;
+  [[nodiscard]] bool Overworked(NodeId node, Instant now) const;
+  void Convict(const wire::Verdict& finding, Instant now);
+  bool Publish();
+
+  const core::State& state_;
+  std::uint64_t term_;
+  WatchRing ring_;
+  std::uint64_t ring_version_;
+  std::map<NodeId, Testimony> testimonies_;  // By watcher.
+  std::vector<Reading> readings_;            // By node.
+  std::map<NodeId, Record> records_;         // Of nodes that are shunned, or lately were.
+  wire::Shunning shunning_;
+};
+
+}  // namespace sluice::node

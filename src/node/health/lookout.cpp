@@ -1,0 +1,143 @@
+#include "node/health/lookout.h"
+
+#include "node/health/opinion.h"
+#include "node/health/watch_ring.h"
+#include "transfer/channel_link.h"
+
+namespace sluice::node {
+namespace {
+
+// Every second tick.
+constexpr Duration kRoundPeriod = kTickPeriod * 3 / 2;
+// An idle cluster should leave its cores alone. A step's first entry ends the idleness.
+constexpr Duration kIdleRoundPeriod = 250ms;
+constexpr Duration kIdleAfter = 2s;
+// After a partition, TCP's own retries can take minutes.
+constexpr Duration kRedialPeriod = 1s;
+
+}  // namespace
+
+// One watched process, with at most one ping under way.
+class Lookout::Subject final : transfer::Link::Observer {
+ public:
+  Subject(const Self& self, const core::NodeInfo& info)
+      : loop_(self.loop),
+        receipt_{info.id, info.incarnation},
+        link_(self.loop, self.cluster.credentials, *this, info.id, info.data) {}
+
+  // `awake` has passed, not counting the time in which this node did not run.
+  void Wait(Duration awake) {
+    if (!waited_) return;
+    opinion.Note(*waited_ += awake, false, loop_.Now());
+    if (*waited_ >= kRedialPeriod && redials_.Due(loop_.Now(), kRedialPeriod)) link_.Disconnect();
+  }
+
+  void Ask() {
+    if (link_.busy()) return;
+    waited_ = waited_.value_or(Duration());
+    link_.Ask(ping_);
+  }
+
+  [[nodiscard]] Receipt receipt() const { return receipt_; }
+
+  Opinion opinion;
+
+ private:
+  struct Ping final : transfer::Call {
+    explicit Ping(Subject& owner) : Call(wire::DataPing{}), subject(owner) {}
+    void OnAnswer(const transfer::Answer& answer) override { subject.OnAnswer(answer); }
+    Subject& subject;
+  };
+
+  // With no answer the wait goes on, and the next round asks again.
+  void OnAnswer(const transfer::Answer& answer) {
+    if (!answer) return;
+    const Duration waited = std::exchange(waited_, std::nullopt).value_or(Duration());
+    const Duration took = std::min(answer->round_trip.value_or(Duration()), waited + kTickPeriod);
+    opinion.Note(took, true, loop_.Now());
+  }
+  void OnReply(NodeId /*node*/) override {}
+  void OnFailure(NodeId /*node*/, const std::string& /*why*/) override {}
+
+  io::Loop& loop_;
+  Receipt receipt_;
+  transfer::ChannelLink link_;
+  Ping ping_{*this};
+  std::optional<Duration> waited_;  // Since the first ping that is still unanswered.
+  Pace redials_;
+};
+
+Lookout::Lookout(const Self& self, const core::State& state, Peers& peers, const Feed& feed)
+    : self_(self), state_(state), peers_(peers), feed_(feed) {}
+
+Lookout::~Lookout() = default;
+
+void Lookout::Tick(bool votes) {
+  const Instant now = self_.loop.Now();
+  const Duration elapsed = now - std::exchange(ticked_at_, now).value_or(now);
+  ChooseSubjects(votes ? feed_.leader() : kNoNode);
+  for (const auto& [node, subject] : subjects_) subject->Wait(std::min(elapsed, kTickPeriod));
+
+  const bool new_round = rounds_.Due(now, RoundPeriod(now));
+  std::vector<const Opinion*> others;
+  for (const auto& [node, subject] : subjects_) {
+    others.clear();
+    for (const auto& [other, peer] : subjects_) {
+      if (other != node) others.push_back(&peer->opinion);
+    }
+    subject->opinion.JudgeSilence(others, now);
+    if (!new_round) continue;
+    subject->opinion.JudgeSpeed(others);
+    subject->Ask();
+  }
+  Complain(now);
+}
+
+bool Lookout::FindsSilent(NodeId node) const {
+  const auto subject = subjects_.find(node);
+  return subject != subjects_.end() && subject->second->opinion.silent();
+}
+
+void Lookout::ChooseSubjects(NodeId leader) {
+  const std::pair occasion(state_.map_version, leader);
+  if (std::exchange(chosen_for_, occasion) == occasion) return;
+  std::vector<NodeId> wanted = WatchRing(state_).SubjectsOf(self_.id());
+  if (leader < state_.nodes.size() && leader != self_.id()) wanted.push_back(leader);
+  std::erase_if(wanted, [this](NodeId node) {
+    return state_.nodes[node].dead || state_.nodes[node].removed;
+  });
+  std::erase_if(subjects_, [&](const auto& subject) {
+    return std::ranges::count(wanted, subject.first) == 0 ||
+           state_.FindNode(subject.second->receipt()) == nullptr;
+  });
+  for (const NodeId node : wanted) {
+    std::unique_ptr<Subject>& subject = subjects_[node];
+    if (!subject) subject = std::make_unique<Subject>(self_, state_.nodes[node].info);
+  }
+}
+
+Duration Lookout::RoundPeriod(Instant now) {
+  const auto doubtful = [](const auto& subject) { return subject.second->opinion.doubtful(); };
+  if (std::exchange(seen_index_, state_.index) != state_.index) active_at_ = now;
+  const bool idle = now - active_at_ > kIdleAfter && std::ranges::none_of(subjects_, doubtful);
+  return idle ? kIdleRoundPeriod : kRoundPeriod;
+}
+
+// It goes straight to the leader, since the way up the tree may lead through the sick node.
+void Lookout::Complain(Instant now) {
+  wire::Complaints complaints;
+  std::vector<std::pair<NodeId, bool>> gist;
+  for (const auto& [node, subject] : subjects_) {
+    const Opinion& opinion = subject->opinion;
+    if (!opinion.silent() && !opinion.slow()) continue;
+    complaints.all.push_back(
+        {subject->receipt(), opinion.silent(), opinion.wait(), opinion.usual()});
+    gist.emplace_back(node, opinion.silent());
+  }
+  if (gist.empty() && told_.empty()) return;
+  if (std::exchange(told_in_, feed_.term()) != feed_.term() || gist != told_) reminders_.Reset();
+  told_ = std::move(gist);
+  if (reminders_.Due(now, kComplaintLasts / 3)) peers_.Send(feed_.leader(), std::move(complaints));
+}
+
+}  // namespace sluice::node

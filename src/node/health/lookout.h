@@ -1,0 +1,48 @@
+// Watches a few other nodes, and complains to the leader of those that are slow or silent.
+//
+// It pings their data ports. Those threads do the same work on every node, and no ledger holds them
+// up, so neither a leader's load nor a voter's snapshot is taken for sickness.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/replication/feed.h"
+
+namespace sluice::node {
+
+class Lookout {
+ public:
+  Lookout(const Self& self, const core::State& state, Peers& peers, const Feed& feed);
+  ~Lookout();
+
+  // Call it every kTickPeriod. A node that `votes` watches the leader too.
+  void Tick(bool votes);
+
+  [[nodiscard]] bool FindsSilent(NodeId node) const;
+
+ private:
+  class Subject;
+
+  void ChooseSubjects(NodeId leader);
+  [[nodiscard]] Duration RoundPeriod(Instant now);
+  void Complain(Instant now);
+
+  const Self& self_;
+  const core::State& state_;
+  Peers& peers_;
+  const Feed& feed_;
+
+  std::map<NodeId, std::unique_ptr<Subject>> subjects_;
+  std::pair<std::uint64_t, NodeId> chosen_for_{0, kNoNode};  // map version, leader
+  std::optional<Instant> ticked_at_;
+  Pace rounds_;
+  LogIndex seen_index_ = 0;
+  Instant active_at_;
+  // The last complaint: in which term, and of which nodes, with whether each was silent.
+  std::uint64_t told_in_ = 0;
+  std::vector<std::pair<NodeId, bool>> told_;
+  Pace reminders_;
+};
+
+}  // namespace sluice::node
