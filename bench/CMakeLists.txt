@@ -1,4 +1,5 @@
 add_subdirectory(languages)
+add_subdirectory(meshes)
 
 find_package(CLI11 REQUIRED)
 add_executable(bare_step bare_step/load.cpp bare_step/main.cpp bare_step/serve.cpp)

@@ -1,4 +1,5 @@
 add_subdirectory(handoff)
+add_subdirectory(mesh)
 if(TARGET Sluice::fortran)
   find_package(MPI COMPONENTS Fortran)
   if(MPI_Fortran_HAVE_F08_MODULE)

@@ -3,8 +3,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "harness/values.h"
-
 namespace sluice::bench {
 namespace {
 
@@ -135,6 +133,63 @@ std::vector<Box> Decomposition::Written(Rank producer, std::size_t array) const 
   std::vector<Box> boxes;
   ForEachBox(choices, [&](Box box, const auto& /*picks*/) { boxes.push_back(std::move(box)); });
   return boxes;
+}
+
+std::vector<std::int64_t> Decomposition::Points(const Array& array, const Extents& coordinates,
+                                                std::size_t first, std::size_t end) const {
+  std::vector<std::int64_t> points{0};
+  for (std::size_t axis = first; axis < end; ++axis) {
+    for (const std::uint64_t outer : std::exchange(points, {})) {
+      for (const Run& run : CutOf(array, axis).by_coordinate[coordinates[axis]]) {
+        for (std::uint64_t index = run.start; index < run.start + run.count; ++index) {
+          points.push_back(static_cast<std::int64_t>(outer * array.shape[axis] + index));
+        }
+      }
+    }
+  }
+  return points;
+}
+
+Result<std::vector<View>> Decomposition::Views(Rank producer, std::size_t array,
+                                               Lists& lists) const {
+  const Array& spec = workload_.arrays[array];
+  const Producers& producers = workload_.producers;
+  std::size_t first = 0;  // The list is for the axes that are cut, and any between them.
+  std::size_t end = spec.shape.size();
+  while (first < end && PartsAlong(spec, first) == 1) ++first;
+  while (first < end && PartsAlong(spec, end - 1) == 1) --end;
+  const auto coordinates = Coordinates(blocks_[producer], producers.grid, spec.shape.size());
+  std::vector<View> views;
+  if (producers.scatter == 0 || producers.boxes || first == end || !coordinates) {
+    for (Box& box : Written(producer, array)) views.push_back({.box = std::move(box)});
+    return views;
+  }
+
+  Extents key;
+  for (std::size_t axis = first; axis < end; ++axis) {
+    key.insert(key.end(), {spec.shape[axis], PartsAlong(spec, axis)});
+  }
+  std::shared_ptr<const Cells>& cells = lists[key];
+  if (!cells) {
+    std::vector<std::int64_t> indices = Points(spec, *coordinates, first, end);
+    Dice dice(Scramble(workload_.seed) + producer);
+    for (std::size_t left = indices.size(); left > 1; --left) {
+      std::swap(indices[left - 1], indices[dice.Below(left)]);
+    }
+    const auto axes = static_cast<std::uint32_t>(end - first);
+    Result<IndexList> list = IndexList::Of(indices, axes);
+    if (!list) return Fail(list.error());
+    cells = std::make_shared<Cells>(Cells{std::move(indices), axes, *std::move(list)});
+  }
+  Extents count = spec.shape;
+  count[first] = cells->indices.size();
+  count.erase(count.begin() + static_cast<std::ptrdiff_t>(first) + 1,
+              count.begin() + static_cast<std::ptrdiff_t>(end));
+  if (Product(count) == 0) return views;
+  views.push_back({.box = {Extents(count.size()), count},
+                   .cells = cells,
+                   .axis = static_cast<std::uint32_t>(first)});
+  return views;
 }
 
 std::optional<Box> Decomposition::Read(const Group& group, Rank rank, std::size_t array) const {

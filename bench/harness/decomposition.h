@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "harness/values.h"
 #include "harness/workload.h"
 
 namespace sluice::bench {
@@ -21,6 +22,12 @@ class Decomposition {
   explicit Decomposition(const Workload& workload);
 
   [[nodiscard]] std::vector<Box> Written(Rank producer, std::size_t array) const;
+  // One rank's index lists, by the extent and the parts of each axis that they are for.
+  using Lists = std::map<Extents, std::shared_ptr<const Cells>>;
+  // The same elements as the rank puts them, without memory. Scattered runs become one list, in
+  // random order, which arrays of the same mesh share through `lists`.
+  [[nodiscard]] Result<std::vector<View>> Views(Rank producer, std::size_t array,
+                                                Lists& lists) const;
   [[nodiscard]] std::optional<Box> Read(const Group& group, Rank rank, std::size_t array) const;
   // Disjoint, and together they make up `box`.
   [[nodiscard]] std::vector<Patch> Patches(std::size_t array, const Box& box) const;
@@ -45,6 +52,9 @@ class Decomposition {
   [[nodiscard]] Cut MakeCut(std::uint64_t extent, std::uint64_t parts) const;
   [[nodiscard]] std::uint64_t PartsAlong(const Array& array, std::size_t axis) const;
   [[nodiscard]] const Cut& CutOf(const Array& array, std::size_t axis) const;
+  // The points of axes [first, end) that go to a block of the grid.
+  [[nodiscard]] std::vector<std::int64_t> Points(const Array& array, const Extents& coordinates,
+                                                 std::size_t first, std::size_t end) const;
   [[nodiscard]] std::uint64_t WrittenElements(const Array& array) const;
 
   const Workload& workload_;

@@ -79,10 +79,11 @@ class Producer {
 
   Status AddRank(Rank rank) {
     std::vector<Tile> tiles;
+    Decomposition::Lists lists;
     for (std::size_t array = 0; array < workload_.arrays.size(); ++array) {
-      for (Box& box : job_.decomposition.Written(rank, array)) {
-        tiles.push_back({.array = array, .view = {.box = std::move(box)}});
-      }
+      Result<std::vector<View>> views = job_.decomposition.Views(rank, array, lists);
+      if (!views) return Fail(views.error());
+      for (View& view : *views) tiles.push_back({.array = array, .view = std::move(view)});
     }
     for (Turn& turn : turns_) {
       Result<RankMemory> memory = RankMemory::Allocate(workload_, tiles, workload_.producers.halo);

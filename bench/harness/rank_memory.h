@@ -16,7 +16,7 @@ struct Tile {
 
 class RankMemory {
  public:
-  // Finds memory for tiles that have only their array and box, with `halo` around each. All of it
+  // Finds memory for tiles that have only their array and place, with `halo` around each. All of it
   // is poisoned, which also takes its page faults ahead of the clock.
   [[nodiscard]] static Result<RankMemory> Allocate(const Workload& workload,
                                                    std::vector<Tile> tiles, const Extents& halo);
@@ -38,7 +38,8 @@ std::vector<Piece> PiecesAt(Step step, const Workload& workload, const RankMemor
   for (const auto& [index, view] : memory.tiles()) {
     const Array& array = workload.arrays[index];
     if (array.WrittenAt(step)) {
-      pieces.push_back({array.name, view.box, array.dtype, view.data, view.strides});
+      pieces.push_back({array.name, view.box, array.dtype, view.data, view.strides,
+                        view.cells ? view.cells->list : IndexList(), view.axis});
     }
   }
   return pieces;

@@ -33,34 +33,14 @@ Result<std::unique_ptr<Hosts>> MeetHosts(const Workload& workload, const RunOpti
   return meeting.host_index == 0 ? Coordinate(meeting, std::move(stream)) : Follow(meeting);
 }
 
-// Every node's ledger lists every box, so a user who scatters an array sizes the ledger to suit.
-std::uint64_t LedgerMemory(const Workload& workload, const Decomposition& decomposition) {
-  constexpr std::uint64_t kBytesPerBox = 704;
-  if (workload.cluster.ledger_memory != 0 || workload.producers.scatter == 0) {
-    return workload.cluster.ledger_memory;
-  }
-  std::uint64_t bytes =
-      node::ShareMemory(workload.cluster.memory, workload.cluster.nodes, std::nullopt)
-          .value_or(node::MemoryShares{})
-          .ledger_bytes;
-  for (Rank rank = 0; rank < workload.producers.Ranks(); ++rank) {
-    for (std::size_t array = 0; array < workload.arrays.size(); ++array) {
-      bytes += decomposition.Written(rank, array).size() * kBytesPerBox;
-    }
-  }
-  return bytes;
-}
-
-Result<std::unique_ptr<Testbed>> StartTestbed(const Workload& workload,
-                                              const Decomposition& decomposition,
-                                              const RunOptions& options) {
+Result<std::unique_ptr<Testbed>> StartTestbed(const Workload& workload, const RunOptions& options) {
   if (!options.cluster_file.empty()) return nullptr;
   const Progress progress(workload.steps);
   progress.Draw(fmt::format("  starting {} nodes", workload.cluster.nodes));
   return Testbed::Start(options.scratch, options.logs,
                         {.nodes = workload.cluster.nodes,
                          .memory = workload.cluster.memory,
-                         .ledger_memory = LedgerMemory(workload, decomposition),
+                         .ledger_memory = workload.cluster.ledger_memory,
                          .flash = workload.cluster.flash,
                          .flash_bytes_per_s = workload.cluster.flash_bytes_per_s,
                          .policy = options.policy,
@@ -122,7 +102,7 @@ RunResult Run(const Workload& workload, const Decomposition& decomposition,
               const RunOptions& options) {
   launch::CatchInterrupts();
   AllowAllFiles();
-  const auto testbed = StartTestbed(workload, decomposition, options);
+  const auto testbed = StartTestbed(workload, options);
   if (!testbed) return {.outcome = Fail(testbed.error())};
   Result<Board> board = RunStopped();  // Outlives the hosts, which need to meet before it is made.
   const auto hosts = MeetHosts(workload, options);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <type_traits>
+#include <utility>
 
 // The dispatch among clones runs before ThreadSanitizer's runtime is ready for it.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
@@ -23,24 +24,34 @@ struct Plane {
   std::uint64_t first_term = 0;
   std::uint64_t row_slope = 0;
   std::uint64_t slope = 0;
+  // If set, the index in the array of each row or column.
+  const std::int64_t* row_indices = nullptr;
+  const std::int64_t* column_indices = nullptr;
 };
+
+// The low bits of a linear sequence repeat soon, so a byte takes the top of a 32-bit term.
+template <class T>
+using Term = std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t>;
+
+template <class T>
+[[gnu::always_inline]] inline T ValueOf(Term<T> term) {
+  return static_cast<T>(term >> 8 * (sizeof(Term<T>) - sizeof(T)));
+}
 
 // Calls visit(lane, element, expected) on each element, in blocks of kLanes columns that compile to
 // whole vectors. A row's last block overlaps the one before it, which is cheaper than a remainder.
 template <class T, std::size_t kLanes, class Visit>
 [[gnu::always_inline]] inline void VisitBlocks(const Plane plane, Visit visit) {
-  // The low bits of a linear sequence repeat soon, so a byte takes the top of a 32-bit term.
-  using Term = std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t>;
-  constexpr unsigned kShift = 8 * (sizeof(Term) - sizeof(T));
-  std::array<Term, kLanes> ramp{};
+  std::array<Term<T>, kLanes> ramp{};
   for (std::size_t lane = 0; lane < kLanes; ++lane) ramp[lane] = lane * plane.slope;
   for (std::uint64_t row = 0; row < plane.rows; ++row) {
     T* elements = reinterpret_cast<T*>(plane.data + row * plane.row_stride);
+    const std::uint64_t index = plane.row_indices != nullptr ? plane.row_indices[row] : row;
     const auto visit_block = [&](std::uint64_t column) {
-      const Term term = plane.first_term + row * plane.row_slope + column * plane.slope;
+      const Term<T> term = plane.first_term + index * plane.row_slope + column * plane.slope;
 #pragma GCC unroll 1
       for (std::size_t lane = 0; lane < kLanes; ++lane) {
-        visit(lane, elements[column + lane], static_cast<T>(Term(term + ramp[lane]) >> kShift));
+        visit(lane, elements[column + lane], ValueOf<T>(term + ramp[lane]));
       }
     };
     const std::uint64_t last = plane.columns - kLanes;
@@ -59,7 +70,20 @@ template <class T, class Visit>
 }
 
 template <class T>
+[[gnu::always_inline]] inline void FillListedColumns(const Plane plane) {
+  for (std::uint64_t row = 0; row < plane.rows; ++row) {
+    T* elements = reinterpret_cast<T*>(plane.data + row * plane.row_stride);
+    const Term<T> first = plane.first_term + row * plane.row_slope;
+    for (std::uint64_t column = 0; column < plane.columns; ++column) {
+      elements[column] = ValueOf<T>(first + static_cast<Term<T>>(plane.column_indices[column]) *
+                                                static_cast<Term<T>>(plane.slope));
+    }
+  }
+}
+
+template <class T>
 [[gnu::always_inline]] inline void FillAs(const Plane& plane) {
+  if (plane.column_indices != nullptr) return FillListedColumns<T>(plane);
   VisitAs<T>(plane, [](std::size_t /*lane*/, T& element, T expected) { element = expected; });
 }
 
@@ -90,10 +114,13 @@ bool AllPlanes(const View& view, const Extents& shape, Pattern pattern, const Vi
                std::size_t axis = 0, std::uint64_t position = 0, std::int64_t offset = 0) {
   const auto& [start, count] = view.box;
   const std::size_t axes = shape.size();
+  const auto indices = [&](std::size_t along) {
+    return view.cells && view.axis == along ? view.cells->indices.data() : nullptr;
+  };
   if (axes - axis > 2) {
     for (std::uint64_t i = 0; i < count[axis]; ++i) {
-      if (!AllPlanes(view, shape, pattern, visit, axis + 1,
-                     position * shape[axis] + start[axis] + i,
+      const std::uint64_t index = indices(axis) != nullptr ? indices(axis)[i] : start[axis] + i;
+      if (!AllPlanes(view, shape, pattern, visit, axis + 1, position * shape[axis] + index,
                      offset + static_cast<std::int64_t>(i) * view.strides[axis])) {
         return false;
       }
@@ -105,11 +132,22 @@ bool AllPlanes(const View& view, const Extents& shape, Pattern pattern, const Vi
               .element_bytes = view.element_bytes,
               .first_term = pattern.offset + position * pattern.slope,
               .slope = pattern.slope};
-  if (axes >= 1) plane.columns = count.back();
+  if (axes >= 1) {
+    plane.columns = count.back();
+    plane.column_indices = indices(axes - 1);
+  }
   if (axes >= 2) {
     plane.rows = count[axes - 2];
     plane.row_stride = view.strides[axes - 2];
     plane.row_slope = shape.back() * pattern.slope;
+    plane.row_indices = indices(axes - 2);
+  }
+  // One packed column is as well a row, which the kernels take in vectors.
+  if (plane.columns == 1 && plane.column_indices == nullptr &&
+      std::cmp_equal(plane.row_stride, plane.element_bytes)) {
+    std::swap(plane.rows, plane.columns);
+    std::swap(plane.row_indices, plane.column_indices);
+    plane.slope = plane.row_slope;
   }
   return visit(plane);
 }
@@ -143,7 +181,13 @@ View View::Part(const Box& inner) const {
 }
 
 void Generate(const View& view, const Extents& shape, Pattern pattern) {
-  AllPlanes(view, shape, pattern, [](const Plane& plane) {
+  Extents fused;
+  if (view.cells) {
+    fused = shape;
+    fused[view.axis] = Product(std::span(shape).subspan(view.axis, view.cells->axes));
+    fused.erase(fused.begin() + view.axis + 1, fused.begin() + view.axis + view.cells->axes);
+  }
+  AllPlanes(view, view.cells ? fused : shape, pattern, [](const Plane& plane) {
     Fill(plane);
     return true;
   });

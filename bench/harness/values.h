@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "harness/workload.h"
@@ -25,12 +26,21 @@ struct Pattern {
   static Pattern OfHoles(std::uint64_t seed, std::size_t array);
 };
 
+// The indices that a rank owns along some neighbouring axes, which its memory has as one.
+struct Cells {
+  std::vector<std::int64_t> indices;
+  std::uint32_t axes = 1;
+  IndexList list;
+};
+
 // A box of an array, in memory that is contiguous along the last axis.
 struct View {
   std::byte* data = nullptr;
   std::size_t element_bytes = 1;  // 1, 4 or 8
   Box box;
-  std::vector<std::int64_t> strides;  // in bytes
+  std::vector<std::int64_t> strides;     // in bytes
+  std::shared_ptr<const Cells> cells{};  // If set, as for Piece::list. Only Generate takes those.
+  std::uint32_t axis = 0;
 
   // The part that `inner`, which lies inside `box`, covers.
   [[nodiscard]] View Part(const Box& inner) const;

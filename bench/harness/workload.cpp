@@ -138,6 +138,7 @@ class Parser {
       masked->Require(producers.Ranks() > 0, "leaves no producer");
     }
     if (auto scatter = field.OptionalMember("scatter")) ReadScatter(*scatter);
+    if (auto boxes = field.OptionalMember("boxes")) producers.boxes = boxes->Flag();
     if (auto compute = field.OptionalMember("compute_ms")) producers.compute = ReadTime(*compute);
     if (auto timeout = field.OptionalMember("put_timeout_ms")) {
       producers.put_timeout = ReadTime(*timeout, 1ms);
@@ -314,13 +315,13 @@ Digest Fingerprint(const Workload& workload) {
   // A field that is added to either struct stops these from compiling.
   const auto& [name, seed, steps, cluster, arrays, producers, groups, queue_limit, fill_timeout,
                events] = workload;
-  const auto& [grid, skew, halo, masked, scatter, compute, put_timeout, barrier, lockstep, async] =
-      producers;
+  const auto& [grid, skew, halo, masked, scatter, boxes, compute, put_timeout, barrier, lockstep,
+               async] = producers;
   const auto encode = [](const auto&... fields) { return std::vector{Encode(fields)...}; };
   return DigestOf(
       Encode(encode(seed, steps, arrays, groups, queue_limit, fill_timeout, events, grid,
                     std::bit_cast<std::uint64_t>(skew), halo, std::bit_cast<std::uint64_t>(masked),
-                    scatter, compute, put_timeout, barrier, lockstep, async)));
+                    scatter, boxes, compute, put_timeout, barrier, lockstep, async)));
 }
 
 Result<Workload> ParseWorkload(std::string_view text) {

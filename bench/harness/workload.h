@@ -53,6 +53,7 @@ struct Producers {
   Extents halo;
   double masked = 0;
   std::uint32_t scatter = 0;
+  bool boxes = false;  // Scattered runs are put as a box each, not against an index list.
   Timeout compute{};
   Timeout put_timeout = kDefaultTimeout;
   bool barrier = true;

@@ -8,6 +8,7 @@ namespace sluice::c {
 namespace {
 
 static_assert(SLUICE_MAX_AXES == kMaxAxes);
+static_assert(SLUICE_SKIP == IndexList::kSkip);
 static_assert(Timeout(SLUICE_FOREVER) == kForever);
 static_assert(Timeout(SLUICE_DEFAULT_TIMEOUT) == kDefaultTimeout);
 
@@ -56,13 +57,22 @@ auto ToPiece(const CPiece& given) {
 }
 
 template <class CPiece>
-auto ToPieceList(const CPiece* given, std::size_t count) {
+auto ToPieceList(const CPiece* given, const sluice_along* along, std::size_t count) {
   std::vector<Piece<decltype(given->data)>> pieces;
   if (count > 0) {
     pieces.reserve(count);
     for (const CPiece& piece : std::span(Required(given, "list of pieces"), count)) {
       pieces.push_back(ToPiece(piece));
     }
+  }
+  for (std::size_t at = 0; along != nullptr && at < count; ++at) {
+    if (along[at].list == nullptr) continue;
+    if (along[at].axis < 0) {
+      throw std::invalid_argument(fmt::format("array '{}': the axis of its index list is {}",
+                                              pieces[at].array, along[at].axis));
+    }
+    pieces[at].list = along[at].list->list;
+    pieces[at].axis = along[at].axis;
   }
   return pieces;
 }
@@ -117,12 +127,14 @@ ArraySpec ToSpec(const sluice_array& array) {
   return spec;
 }
 
-std::vector<Source> ToPieces(const sluice_source* pieces, std::size_t count) {
-  return ToPieceList(pieces, count);
+std::vector<Source> ToPieces(const sluice_source* pieces, const sluice_along* along,
+                             std::size_t count) {
+  return ToPieceList(pieces, along, count);
 }
 
-std::vector<Target> ToPieces(const sluice_target* pieces, std::size_t count) {
-  return ToPieceList(pieces, count);
+std::vector<Target> ToPieces(const sluice_target* pieces, const sluice_along* along,
+                             std::size_t count) {
+  return ToPieceList(pieces, along, count);
 }
 
 }  // namespace sluice::c
@@ -148,5 +160,14 @@ const char* sluice_version() { return sluice::Version().data(); }
 bool sluice_is_retryable(sluice_code code) {
   return std::in_range<std::uint8_t>(code) && IsRetryable(static_cast<sluice::Code>(code));
 }
+
+sluice_code sluice_list_new(const int64_t* indices, size_t count, int axes, sluice_list** list) {
+  return sluice::c::Create(list, [&] {
+    if (count > 0) sluice::c::Required(indices, "list of indices");
+    return sluice::IndexList::Of({indices, count}, std::max(axes, 0));
+  });
+}
+
+void sluice_list_free(sluice_list* list) { sluice::c::Destroy(list); }
 
 void sluice_free(void* memory) { ::operator delete(memory); }

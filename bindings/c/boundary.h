@@ -23,6 +23,9 @@ struct sluice_writer {
 struct sluice_reader {
   sluice::Reader reader;
 };
+struct sluice_list {
+  sluice::IndexList list;
+};
 struct sluice_call {
   std::variant<sluice::Pending<void>, sluice::Pending<sluice::OpenStep>> pending;
 };
@@ -93,7 +96,9 @@ void* CopyOut(const void* data, std::size_t bytes);
 
 Timeout ToTimeout(std::int64_t timeout_ms);
 ArraySpec ToSpec(const sluice_array& array);
-std::vector<Source> ToPieces(const sluice_source* pieces, std::size_t count);
-std::vector<Target> ToPieces(const sluice_target* pieces, std::size_t count);
+std::vector<Source> ToPieces(const sluice_source* pieces, const sluice_along* along,
+                             std::size_t count);
+std::vector<Target> ToPieces(const sluice_target* pieces, const sluice_along* along,
+                             std::size_t count);
 
 }  // namespace sluice::c

@@ -119,14 +119,26 @@ sluice_code sluice_step_holes(const sluice_step* step, const char* array, int64_
 
 sluice_code sluice_get(const sluice_step* step, const sluice_target* pieces, size_t piece_count,
                        int64_t timeout_ms) {
-  return Guard(
-      [&] { return Unwrap(step).Get(ToPieces(pieces, piece_count), ToTimeout(timeout_ms)); });
+  return sluice_get_along(step, pieces, nullptr, piece_count, timeout_ms);
+}
+
+sluice_code sluice_get_along(const sluice_step* step, const sluice_target* pieces,
+                             const sluice_along* along, size_t piece_count, int64_t timeout_ms) {
+  return Guard([&] {
+    return Unwrap(step).Get(ToPieces(pieces, along, piece_count), ToTimeout(timeout_ms));
+  });
 }
 
 sluice_code sluice_start_get(const sluice_step* step, const sluice_target* pieces,
                              size_t piece_count, int64_t timeout_ms, sluice_call** call) {
+  return sluice_start_get_along(step, pieces, nullptr, piece_count, timeout_ms, call);
+}
+
+sluice_code sluice_start_get_along(const sluice_step* step, const sluice_target* pieces,
+                                   const sluice_along* along, size_t piece_count,
+                                   int64_t timeout_ms, sluice_call** call) {
   return StartCall(call, [&] {
-    return Unwrap(step).StartGet(ToPieces(pieces, piece_count), ToTimeout(timeout_ms));
+    return Unwrap(step).StartGet(ToPieces(pieces, along, piece_count), ToTimeout(timeout_ms));
   });
 }
 

@@ -73,8 +73,16 @@ sluice_code sluice_declaration_set_queue_limit(sluice_declaration* declaration, 
 sluice_code sluice_put(const sluice_writer* writer, uint64_t step,
                        const sluice_declaration* declaration, const sluice_source* pieces,
                        size_t piece_count, int flags, int64_t timeout_ms) {
+  return sluice_put_along(writer, step, declaration, pieces, nullptr, piece_count, flags,
+                          timeout_ms);
+}
+
+sluice_code sluice_put_along(const sluice_writer* writer, uint64_t step,
+                             const sluice_declaration* declaration, const sluice_source* pieces,
+                             const sluice_along* along, size_t piece_count, int flags,
+                             int64_t timeout_ms) {
   return Guard([&] {
-    const std::vector<Source> sources = ToPieces(pieces, piece_count);
+    const std::vector<Source> sources = ToPieces(pieces, along, piece_count);
     const PutOptions options = ToOptions(flags, timeout_ms);
     return declaration != nullptr
                ? Unwrap(writer).Put(step, declaration->declaration, sources, options)
@@ -86,8 +94,17 @@ sluice_code sluice_start_put(const sluice_writer* writer, uint64_t step,
                              const sluice_declaration* declaration, const sluice_source* pieces,
                              size_t piece_count, int flags, int64_t timeout_ms,
                              sluice_call** call) {
+  return sluice_start_put_along(writer, step, declaration, pieces, nullptr, piece_count, flags,
+                                timeout_ms, call);
+}
+
+sluice_code sluice_start_put_along(const sluice_writer* writer, uint64_t step,
+                                   const sluice_declaration* declaration,
+                                   const sluice_source* pieces, const sluice_along* along,
+                                   size_t piece_count, int flags, int64_t timeout_ms,
+                                   sluice_call** call) {
   return StartCall(call, [&] {
-    const std::vector<Source> sources = ToPieces(pieces, piece_count);
+    const std::vector<Source> sources = ToPieces(pieces, along, piece_count);
     const PutOptions options = ToOptions(flags, timeout_ms);
     return declaration != nullptr
                ? Unwrap(writer).StartPut(step, declaration->declaration, sources, options)

@@ -19,6 +19,11 @@ module sluice_c_api
     type(c_ptr) :: start, count, data, strides
   end type
 
+  type, bind(c) :: c_along
+    type(c_ptr) :: list = c_null_ptr
+    integer(c_int) :: axis = 0
+  end type
+
   abstract interface
     subroutine c_destructor(handle) bind(c)
       import
@@ -40,6 +45,7 @@ module sluice_c_api
   procedure(c_destructor), bind(c, name="sluice_free") :: c_free
   procedure(c_destructor), bind(c, name="sluice_client_free") :: c_client_free
   procedure(c_destructor), bind(c, name="sluice_declaration_free") :: c_declaration_free
+  procedure(c_destructor), bind(c, name="sluice_list_free") :: c_list_free
   procedure(c_destructor), bind(c, name="sluice_writer_free") :: c_writer_free
   procedure(c_destructor), bind(c, name="sluice_reader_free") :: c_reader_free
   procedure(c_destructor), bind(c, name="sluice_step_free") :: c_step_free
@@ -66,6 +72,14 @@ module sluice_c_api
     pure logical(c_bool) function c_is_retryable(code) bind(c, name="sluice_is_retryable")
       import
       integer(c_int), value :: code
+    end function
+
+    integer(c_int) function c_list_new(indices, count, axes, list) bind(c, name="sluice_list_new")
+      import
+      integer(c_int64_t), intent(in) :: indices(*)
+      integer(c_size_t), value :: count
+      integer(c_int), value :: axes
+      type(c_ptr), intent(out) :: list
     end function
 
     integer(c_int) function c_declaration_new(participants, declaration) &
@@ -132,21 +146,23 @@ module sluice_c_api
       character(c_char), intent(in) :: stream(*)
       integer(c_int64_t), value :: step, timeout
     end function
-    integer(c_int) function c_put(writer, step, declaration, pieces, count, flags, timeout) &
-        bind(c, name="sluice_put")
+    integer(c_int) function c_put(writer, step, declaration, pieces, along, count, flags, &
+                                  timeout) bind(c, name="sluice_put_along")
       import
       type(c_ptr), value :: writer, declaration
       integer(c_int64_t), value :: step, timeout
       type(c_piece), intent(in) :: pieces(*)
+      type(c_along), intent(in) :: along(*)
       integer(c_size_t), value :: count
       integer(c_int), value :: flags
     end function
-    integer(c_int) function c_start_put(writer, step, declaration, pieces, count, flags, timeout, &
-                                        request) bind(c, name="sluice_start_put")
+    integer(c_int) function c_start_put(writer, step, declaration, pieces, along, count, flags, &
+                                        timeout, request) bind(c, name="sluice_start_put_along")
       import
       type(c_ptr), value :: writer, declaration
       integer(c_int64_t), value :: step, timeout
       type(c_piece), intent(in) :: pieces(*)
+      type(c_along), intent(in) :: along(*)
       integer(c_size_t), value :: count
       integer(c_int), value :: flags
       type(c_ptr), intent(out) :: request
@@ -211,18 +227,21 @@ module sluice_c_api
       type(c_ptr), intent(out) :: boxes
       integer(c_size_t), intent(out) :: count
     end function
-    integer(c_int) function c_get(step, pieces, count, timeout) bind(c, name="sluice_get")
+    integer(c_int) function c_get(step, pieces, along, count, timeout) &
+        bind(c, name="sluice_get_along")
       import
       type(c_ptr), value :: step
       type(c_piece), intent(in) :: pieces(*)
+      type(c_along), intent(in) :: along(*)
       integer(c_size_t), value :: count
       integer(c_int64_t), value :: timeout
     end function
-    integer(c_int) function c_start_get(step, pieces, count, timeout, request) &
-        bind(c, name="sluice_start_get")
+    integer(c_int) function c_start_get(step, pieces, along, count, timeout, request) &
+        bind(c, name="sluice_start_get_along")
       import
       type(c_ptr), value :: step
       type(c_piece), intent(in) :: pieces(*)
+      type(c_along), intent(in) :: along(*)
       integer(c_size_t), value :: count
       integer(c_int64_t), value :: timeout
       type(c_ptr), intent(out) :: request

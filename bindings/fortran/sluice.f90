@@ -5,10 +5,11 @@
 module sluice
   use sluice_arrays
   use sluice_handles
+  use sluice_lists
   use sluice_pieces
   use sluice_statuses
   implicit none
   public
   private :: handle_of, from_c_array, describe, to_c_pieces, inspect, to_int64, to_milliseconds
-  private :: place, report, refuse
+  private :: place, place_along, list_handle, report, refuse
 end module

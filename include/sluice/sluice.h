@@ -113,6 +113,26 @@ typedef struct sluice_target {
   const int64_t* strides;
 } sluice_target;
 
+// ---- Index lists. One may serve many arrays, steps and threads.
+
+typedef struct sluice_list sluice_list;
+
+// An entry whose elements are neither put nor written to, such as a halo cell.
+#define SLUICE_SKIP INT64_C(-1)
+
+// Copies `indices`, which come in any order. They number the points of `axes` neighbouring axes in
+// C order; usually that is 1. A get may repeat an index; a put may not.
+sluice_code sluice_list_new(const int64_t* indices, size_t count, int axes, sluice_list** list);
+// Calls that have started are not affected.
+void sluice_list_free(sluice_list* list);
+
+// Goes with a piece. Place i along its `axis` holds the array's index list[i]. There the piece
+// starts at 0 and counts the list's entries.
+typedef struct sluice_along {
+  const sluice_list* list;  // NULL: the piece is a plain box.
+  int axis;
+} sluice_along;
+
 // ---- Declarations. One may serve many steps. Do not change one while another thread uses it.
 
 typedef struct sluice_declaration sluice_declaration;
@@ -181,6 +201,16 @@ sluice_code sluice_put(const sluice_writer* writer, uint64_t step,
 sluice_code sluice_start_put(const sluice_writer* writer, uint64_t step,
                              const sluice_declaration* declaration, const sluice_source* pieces,
                              size_t piece_count, int flags, int64_t timeout_ms, sluice_call** call);
+// The same with index lists: `along` has one element for each piece, or is NULL.
+sluice_code sluice_put_along(const sluice_writer* writer, uint64_t step,
+                             const sluice_declaration* declaration, const sluice_source* pieces,
+                             const sluice_along* along, size_t piece_count, int flags,
+                             int64_t timeout_ms);
+sluice_code sluice_start_put_along(const sluice_writer* writer, uint64_t step,
+                                   const sluice_declaration* declaration,
+                                   const sluice_source* pieces, const sluice_along* along,
+                                   size_t piece_count, int flags, int64_t timeout_ms,
+                                   sluice_call** call);
 // This participant has no more steps. Does not wait for readers.
 sluice_code sluice_writer_close(const sluice_writer* writer, int64_t timeout_ms);
 // Leaves without ending the stream: another process will carry on.
@@ -227,6 +257,12 @@ sluice_code sluice_get(const sluice_step* step, const sluice_target* pieces, siz
                        int64_t timeout_ms);
 sluice_code sluice_start_get(const sluice_step* step, const sluice_target* pieces,
                              size_t piece_count, int64_t timeout_ms, sluice_call** call);
+// The same with index lists: `along` has one element for each piece, or is NULL.
+sluice_code sluice_get_along(const sluice_step* step, const sluice_target* pieces,
+                             const sluice_along* along, size_t piece_count, int64_t timeout_ms);
+sluice_code sluice_start_get_along(const sluice_step* step, const sluice_target* pieces,
+                                   const sluice_along* along, size_t piece_count,
+                                   int64_t timeout_ms, sluice_call** call);
 
 // This consumer is done with the step, for good. The handle must still be freed.
 sluice_code sluice_release(const sluice_step* step, int64_t timeout_ms);

@@ -69,6 +69,19 @@ TEST_F(OwnCluster, VerifiesUnevenShapesFromRanksThatShareClients) {
   EXPECT_EQ(report["steps_completed"], 8);
 }
 
+TEST_F(OwnCluster, VerifiesScatteredRunsAsListsAlongAnyAxisAndAsBoxes) {
+  for (const char* producers :
+       {R"("grid": [3, 1, 1])", R"("grid": [3, 1])", R"("grid": [3])", R"("grid": [2, 1, 2])",
+        R"("grid": [3, 1], "halo": [1, 1])", R"("grid": [2, 2], "boxes": true)"}) {
+    const json report = Verified(Bench(fmt::format(R"({{
+      "arrays": [{{"name": "a", "dtype": "uint8", "shape": [9, 50, 70]}},
+                 {{"name": "b", "dtype": "float64", "shape": [50, 1], "copies": 3}}],
+      "producers": {{{}, "scatter": 2}}, "consumers": [{{"name": "cut", "grid": [2, 1]}}]}})",
+                                                   producers)));
+    EXPECT_EQ(report["steps_completed"], 8) << producers;
+  }
+}
+
 TEST_F(OwnCluster, CatchesAPlantedWrongValue) {
   const Outcome outcome =
       Bench(R"({"events": [{"step": 3, "do": "plant_wrong_value", "rank": 3}]})");

@@ -31,6 +31,16 @@ def test_languages_hand_off_to_each_other(producer: str, consumer: list[object])
     assert run(*consumer) == HANDOFF_OUTPUT
 
 
+@pytest.mark.usefixtures("cluster")
+def test_the_mesh_example_prints_what_the_manual_shows() -> None:
+    for language in ("cpp", "c", "fortran"):
+        run(f"mesh_{language}")
+    run(sys.executable, EXAMPLES / "mesh/model.py")
+    manual = (ROOT / "docs/index-lists.md").read_text()
+    (shown,) = re.findall(r"^```text\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
+    assert run(sys.executable, EXAMPLES / "mesh/sections.py") == shown
+
+
 def test_the_readmes_hand_offs_run_as_written(tmp_path: Path) -> None:
     blocks = re.findall(r"^```sh\n(.*?)^```", (ROOT / "README.md").read_text(), re.M | re.S)
     (script,) = (block for block in blocks if "sluice up" in block)
@@ -69,15 +79,19 @@ def test_tidewater_matches_a_run_with_no_staging(tmp_path: Path) -> None:
     assert Image.open(tmp_path / "tidewater.png").size == (720, 480)
 
 
-@pytest.mark.parametrize("page", ["c.md", "cpp.md", "fortran.md"])
+@pytest.mark.parametrize("page", ["c.md", "cpp.md", "fortran.md", "index-lists.md"])
 def test_the_manual_quotes_tested_code(page: str) -> None:
     def unindented(text: str) -> str:
         return re.sub(r"^ +", "", text, flags=re.MULTILINE)
 
-    files = [file for pattern in ("*.c", "*.cpp", "*.f90") for file in EXAMPLES.rglob(pattern)]
+    files = [
+        file for pattern in ("*.c", "*.cpp", "*.f90", "*.py") for file in EXAMPLES.rglob(pattern)
+    ]
     tested = unindented("".join(file.read_text() for file in files))
     manual = (ROOT / "docs" / page).read_text()
-    blocks = re.findall(r"^```(?:c|cpp|fortran)\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
+    blocks = re.findall(
+        r"^```(?:c|cpp|fortran|python)\n(.*?)^```", manual, re.MULTILINE | re.DOTALL
+    )
     assert blocks
     for block in blocks:
         assert unindented(block) in tested
@@ -100,3 +114,10 @@ def test_the_language_benchmark_runs() -> None:
     table = run(sys.executable, "-B", script, "--build", BUILD, "--quick", "--rounds", 1)
     for language in ("C++", "C", "Fortran", "Python", "command"):
         assert f"| packed | {language} |" in table
+
+
+def test_the_benchmark_of_index_lists_runs() -> None:
+    script = ROOT / "bench/meshes/time_lists.py"
+    table = run(sys.executable, "-B", script, "--build", BUILD, "--case", "quick", "--rounds", 1)
+    for language in ("cpp", "c", "fortran", "python"):
+        assert f"| quick | {language} |" in table

@@ -67,6 +67,7 @@ FuzzTarget LedgerTarget();
 FuzzTarget ControlTarget();
 FuzzTarget ReplyTarget();
 FuzzTarget PlanTarget();
+FuzzTarget TableTarget();
 FuzzTarget HandshakeTarget();
 FuzzTarget DataTarget();
 FuzzTarget RecoveryTarget();
@@ -76,9 +77,9 @@ FuzzTarget ClusterFileTarget();
 FuzzTarget QuantityTarget();
 
 inline std::vector<FuzzTarget> AllTargets() {
-  return {LedgerTarget(),    ControlTarget(),     ReplyTarget(),   PlanTarget(),
-          HandshakeTarget(), DataTarget(),        LogTarget(),     RecoveryTarget(),
-          WorkloadTarget(),  ClusterFileTarget(), QuantityTarget()};
+  return {LedgerTarget(),   ControlTarget(),   ReplyTarget(),       PlanTarget(),
+          TableTarget(),    HandshakeTarget(), DataTarget(),        LogTarget(),
+          RecoveryTarget(), WorkloadTarget(),  ClusterFileTarget(), QuantityTarget()};
 }
 
 }  // namespace sluice::fuzz

@@ -68,6 +68,17 @@ auto OnNode(Status (Client::*method)(std::uint32_t, Timeout) const) {
   };
 }
 
+// `indices` is a packed array of int64.
+IndexList MakeList(const py::buffer& indices, Arg axes) {
+  const py::buffer_info held = indices.request();
+  if (held.ndim != 1 || held.itemsize != sizeof(std::int64_t) ||
+      (held.size > 1 && held.strides[0] != held.itemsize)) {
+    RaiseWrongType("the indices", "a packed array of int64", indices);
+  }
+  return Await(&IndexList::Of, std::span(static_cast<const std::int64_t*>(held.ptr), held.size),
+               ToUint32(axes, "the number of axes"));
+}
+
 void BindWriter(const py::module_& module) {
   py::class_<PendingPut>(module, "PendingPut")
       .def("done", [](const PendingPut& self) { return self.call.Done(); })
@@ -159,6 +170,7 @@ void BindClient(const py::module_& module) {
 PYBIND11_MODULE(_native, module) {
   module.def("version", &Version);
   py::class_<Declaration>(module, "Declaration").def(py::init(&ToDeclaration));
+  py::class_<IndexList>(module, "IndexList").def(py::init(&MakeList));
   BindWriter(module);
   BindReader(module);
   BindClient(module);

@@ -63,6 +63,28 @@ py::memoryview ViewOf(py::handle data, std::string_view array) {
   }
 }
 
+// An index list may take the place of one of the numbers.
+template <class P>
+void SetStart(py::handle start, P& piece) {
+  if (!PySequence_Check(start.ptr())) {
+    if (py::isinstance<IndexList>(start)) return SetStart(py::make_tuple(start), piece);
+    RaiseWrongType("a start", "one int for each axis", start);
+  }
+  for (const py::handle along : start) {
+    const bool is_list = !PyLong_Check(along.ptr()) && py::isinstance<IndexList>(along);
+    if (is_list && piece.list) {
+      Raise({Code::kInvalidArgument,
+             fmt::format("the start of '{}' has two index lists; one may stand for several axes",
+                         piece.array)});
+    }
+    if (is_list) {
+      piece.list = along.cast<const IndexList&>();
+      piece.axis = piece.box.start.size();
+    }
+    piece.box.start.push_back(is_list ? 0 : ToNatural(along, "a start"));
+  }
+}
+
 template <class P>
 void Append(py::handle triple, Borrowed<P>& borrowed) {
   if (!PyTuple_Check(triple.ptr()) || PyTuple_GET_SIZE(triple.ptr()) != 3) {
@@ -82,8 +104,7 @@ void Append(py::handle triple, Borrowed<P>& borrowed) {
   }
 
   piece.box.count.assign(buffer.shape, buffer.shape + buffer.ndim);
-  piece.box.start = field(2).is_none() ? std::vector<std::uint64_t>(buffer.ndim)
-                                       : ToNaturals(field(2), "a start");
+  field(2).is_none() ? piece.box.start.resize(buffer.ndim) : SetStart(field(2), piece);
   if (piece.box.start.size() != piece.box.count.size()) {
     Raise(
         {Code::kInvalidArgument, fmt::format("the data for '{}' has {} axes, but its start has {}",

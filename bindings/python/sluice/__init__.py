@@ -10,6 +10,7 @@ Every call retries by itself until its timeout, lets other threads run, and hono
 
 from . import _native, errors, status
 from ._client import Client, connect
+from ._lists import IndexList
 from ._model import Array, Declaration, Piece
 from ._reader import Reader
 from ._step import Step, Variable
@@ -22,6 +23,7 @@ __all__ = [
     "Array",
     "Client",
     "Declaration",
+    "IndexList",
     "PendingPut",
     "Piece",
     "Reader",

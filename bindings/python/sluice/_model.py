@@ -3,16 +3,17 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from types import MappingProxyType
-from typing import Any, NamedTuple, SupportsIndex, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _native
+from ._lists import Start
 from .errors import InvalidArgumentError
 
 DEFAULT_TIMEOUT = 60.0
@@ -22,18 +23,19 @@ class Piece(NamedTuple):
     """A box of an array, and the memory that holds it or is to receive it.
 
     The box has the shape of `data`, which may be any view, and begins at `start` or the origin.
+    An `IndexList` in `start` gives the index of each place along that axis.
     """
 
     array: str
     data: ArrayLike
-    start: Sequence[SupportsIndex] | None = None
+    start: Start | None = None
 
 
 Sources: TypeAlias = Mapping[str, ArrayLike] | Iterable[Piece]
 Targets: TypeAlias = Mapping[str, NDArray[Any]] | Iterable[Piece]
 
 
-def flatten(pieces: Sources, start: Sequence[SupportsIndex] | None) -> Iterable[_native.Piece]:
+def flatten(pieces: Sources, start: Start | None) -> Iterable[_native.Piece]:
     """Lists pieces in the one form that the extension takes."""
     if isinstance(pieces, Mapping):
         return [(array, data, start) for array, data in pieces.items()]

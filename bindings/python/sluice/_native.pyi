@@ -4,13 +4,16 @@ from typing import SupportsIndex, TypeAlias
 from . import _model
 from .status import ClusterStatus
 
-Piece: TypeAlias = tuple[str, object, Sequence[SupportsIndex] | None]
+Piece: TypeAlias = tuple[str, object, Sequence[SupportsIndex | IndexList] | IndexList | None]
 _Seconds: TypeAlias = float | None
 
 def version() -> str: ...
 
 class Declaration:
     def __init__(self, declaration: _model.Declaration, /) -> None: ...
+
+class IndexList:
+    def __init__(self, indices: object, axes: int, /) -> None: ...
 
 class PendingPut:
     def done(self) -> bool: ...

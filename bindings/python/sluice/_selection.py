@@ -1,4 +1,4 @@
-"""NumPy's basic indexing, in terms of the boxes that the service reads."""
+"""NumPy's basic indexing and index lists, in terms of the pieces that the service reads."""
 
 from __future__ import annotations
 
@@ -11,10 +11,11 @@ from typing import Any, SupportsIndex, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from ._lists import IndexList
 from ._model import Array, Piece
 from .errors import HoleError, InvalidArgumentError
 
-_Term: TypeAlias = SupportsIndex | slice | EllipsisType | None
+_Term: TypeAlias = SupportsIndex | slice | IndexList | EllipsisType | None
 Index: TypeAlias = _Term | tuple[_Term, ...]
 Getter: TypeAlias = Callable[[Iterable[Piece]], None]
 
@@ -26,7 +27,9 @@ class Selection:
 
     def __init__(self, array: Array, index: Index, out: NDArray[Any] | None = None) -> None:
         self._name = array.name
-        self._ranges: list[range] = []  # Ascending, one for each of the array's axes.
+        self._ranges: list[range] = []  # Ascending, one for each of the piece's axes.
+        self._lists: dict[int, IndexList] = {}  # By axis of the piece.
+        axis = 0  # Of the array.
         shape: list[int] = []
         view: list[Any] = []  # The index that gives `out` the axes and direction of the ranges.
         for term in _expand(index, array):
@@ -34,7 +37,10 @@ class Selection:
                 shape.append(1)
                 view.append(0)
                 continue
-            picked = _pick(term, array, axis=len(self._ranges))
+            if isinstance(term, IndexList):
+                self._lists[len(self._ranges)] = term
+            picked = range(len(term)) if isinstance(term, IndexList) else _pick(term, array, axis)
+            axis += _axes_of(term)
             if isinstance(picked, int):
                 self._ranges.append(range(picked, picked + 1))
                 view.append(None)
@@ -43,6 +49,11 @@ class Selection:
                 self._ranges.append(picked[direction])
                 shape.append(len(picked))
                 view.append(direction)
+        if out is None and any(each._skips for each in self._lists.values()):
+            raise InvalidArgumentError(
+                f"array '{array.name}': the index list skips entries (-1), which would be left "
+                "unset; pass `out`"
+            )
         if out is None:
             out = np.empty(shape, array.dtype)
         elif out.shape != tuple(shape) or out.dtype != array.dtype:
@@ -56,14 +67,23 @@ class Selection:
     def as_piece(self) -> Piece | None:
         """The one box that reads the selection in place, unless it skips elements."""
         if self._view.size == 0:
-            return Piece(self._name, self._view)
+            return Piece(self._name, self._view, self._start([0] * len(self._ranges)))
         if self._view.shape == _extent(self._ranges):
-            return Piece(self._name, self._view, [axis.start for axis in self._ranges])
+            return Piece(self._name, self._view, self._start(axis.start for axis in self._ranges))
+        if self._lists:
+            raise IndexError(f"array '{self._name}': slices beside an index list take no steps")
         return None
+
+    def _start(self, numbers: Iterable[int]) -> list[int | IndexList]:
+        return [self._lists.get(axis, number) for axis, number in enumerate(numbers)]
 
     def gather(self, get: Getter) -> None:
         """Reads a selection that skips elements, through a bounded scratch array."""
         _gather(get, self._name, self._ranges, self._view)
+
+
+def _axes_of(term: Any) -> int:
+    return term.axes if isinstance(term, IndexList) else 1
 
 
 def _expand(index: Index, array: Array) -> list[Any]:
@@ -72,7 +92,7 @@ def _expand(index: Index, array: Array) -> list[Any]:
     ellipses = [at for at, term in enumerate(terms) if term is ...]
     if len(ellipses) > 1:
         raise IndexError("an index can only have a single ellipsis ('...')")
-    given = sum(term is not None and term is not ... for term in terms)
+    given = sum(_axes_of(term) for term in terms if term is not None and term is not ...)
     if given > len(array.shape):
         raise IndexError(f"{given} indices for array '{array.name}' of shape {array.shape}")
     at = ellipses[0] if ellipses else len(terms)
@@ -86,8 +106,8 @@ def _pick(term: Any, array: Array, axis: int) -> int | range:
         return range(length)[term]
     if isinstance(term, bool | np.bool_) or not hasattr(term, "__index__") or np.ndim(term) > 0:
         raise IndexError(
-            f"array '{array.name}' takes integers, slices, `...` and None as indices, not "
-            f"{type(term).__name__}: read a slice first, then index the result"
+            f"array '{array.name}' takes integers, slices, `...`, None and a sluice.IndexList as "
+            f"indices, not {type(term).__name__}"
         )
     position = operator.index(term)
     if not -length <= position < length:

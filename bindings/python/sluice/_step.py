@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import TYPE_CHECKING, Any, SupportsIndex
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from . import _native
 from ._handle import Handle
+from ._lists import IndexList, Start
 from ._model import Array, Declaration, Piece, Targets, flatten
 from ._selection import Index, Selection
 from .errors import InvalidArgumentError, NoSuchArrayError
@@ -82,7 +83,7 @@ class Step(Mapping[str, "Variable"]):
         self.read_into(whole)
         return whole
 
-    def read_into(self, pieces: Targets, *, start: Sequence[SupportsIndex] | None = None) -> None:
+    def read_into(self, pieces: Targets, *, start: Start | None = None) -> None:
         """Fills the caller's arrays or views in place, in one request.
 
         `pieces` is a list of `Piece`, or a dict of arrays by name that all begin at `start`.
@@ -95,7 +96,7 @@ class Step(Mapping[str, "Variable"]):
         self,
         arrays: str | Iterable[str] | None = None,
         *,
-        isel: Mapping[str, int | slice] | None = None,
+        isel: Mapping[str, int | slice | IndexList] | None = None,
     ) -> xarray.Dataset:
         """Reads all arrays or those named, with their dimension names and units.
 

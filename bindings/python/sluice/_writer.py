@@ -3,11 +3,10 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Sequence
-from typing import SupportsIndex
 
 from . import _native
 from ._handle import Handle
+from ._lists import Start
 from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten, in_declared_order
 from .errors import CancelledError, RetryableError
 
@@ -62,7 +61,7 @@ class Writer:
         pieces: Sources,
         declaration: Declaration | None = None,
         *,
-        start: Sequence[SupportsIndex] | None = None,
+        start: Start | None = None,
         seal: bool = True,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> None:
@@ -83,7 +82,7 @@ class Writer:
         pieces: Sources,
         declaration: Declaration | None = None,
         *,
-        start: Sequence[SupportsIndex] | None = None,
+        start: Start | None = None,
         seal: bool = True,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> PendingPut:

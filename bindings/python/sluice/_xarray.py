@@ -9,30 +9,32 @@ import numpy as np
 import xarray
 from numpy.typing import NDArray
 
+from ._lists import IndexList
 from ._model import Array
 from .errors import InvalidArgumentError
 
 if TYPE_CHECKING:
     from ._step import Step, Variable
 
-_Index = tuple[int | slice, ...]
+_Index = tuple[int | slice | IndexList, ...]
 
+_ALL = slice(None)
 _LARGEST_EXACT_DOUBLE = 2**53
 
 
 def to_dataset(
-    step: Step, arrays: Sequence[Array], isel: Mapping[str, int | slice]
+    step: Step, arrays: Sequence[Array], isel: Mapping[str, int | slice | IndexList]
 ) -> xarray.Dataset:
     known = {dim for array in arrays for dim in _dims(array)}
     if unknown := isel.keys() - known:
         raise InvalidArgumentError(f"no dimensions {sorted(unknown)} among {sorted(known)}")
-    indices = {
-        array.name: tuple(isel.get(dim, slice(None)) for dim in _dims(array)) for array in arrays
-    }
+    if any(isinstance(term, IndexList) and term.axes != 1 for term in isel.values()):
+        raise InvalidArgumentError("an index list in `isel` must stand for one dimension")
+    indices = {array.name: tuple(isel.get(dim, _ALL) for dim in _dims(array)) for array in arrays}
     values = step.read(indices)
     variables = {  # Each is (dims, data, attrs, encoding).
         array.name: (
-            [dim for dim in _dims(array) if isinstance(isel.get(dim, slice(None)), slice)],
+            [dim for dim in _dims(array) if isinstance(isel.get(dim, _ALL), slice | IndexList)],
             _masked(step[array.name], indices[array.name], values.pop(array.name)),
             {"units": array.units} if array.units else {},
             {"_FillValue": array.fill, "dtype": array.dtype} if array.fill else {},
@@ -63,7 +65,10 @@ def _masked(variable: Variable, index: _Index, values: NDArray[Any]) -> NDArray[
 
 def _in_holes(variable: Variable, index: _Index) -> NDArray[np.bool_]:
     """Which of the elements that `index` selects nobody put."""
-    picks = [np.arange(length)[term] for length, term in zip(variable.shape, index, strict=True)]
+    picks = [
+        term.indices if isinstance(term, IndexList) else np.arange(length)[term]
+        for length, term in zip(variable.shape, index, strict=True)
+    ]
     orders = [np.argsort(np.atleast_1d(pick)) for pick in picks]
     ascending = [np.atleast_1d(pick)[order] for pick, order in zip(picks, orders, strict=True)]
     mask = np.zeros([len(axis) for axis in ascending], bool)

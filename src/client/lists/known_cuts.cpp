@@ -31,7 +31,8 @@ void KnownCuts::Trim() {
   std::size_t count = 0;
   kept_.remove_if([&](const Named& kept) {
     bytes += kept.second->cut.bytes() + kept.second->plan_bytes;
-    return ++count > kMostCuts || (count > 1 && bytes > kMostBytes);
+    ++count;
+    return count > kMostCuts || (count > 1 && bytes > kMostBytes);
   });
 }
 

@@ -30,6 +30,37 @@ TEST_F(CApiTest, PutsAnInteriorAndGetsItReversed) {
   EXPECT_THAT(got, ElementsAre(4, 3, 2, 1));
 }
 
+TEST_F(CApiTest, PutsAndGetsAlongListsThatAreFreedOnceTheCallHasStarted) {
+  Begin();
+  DeclareBytes("listed", 3);
+  DeclareBytes("boxed", 4);
+  const std::uint64_t count = 4;
+  std::array<std::uint8_t, 4> values{12, 99, 10, 11};
+  const std::array sources{
+      sluice_source{"boxed", SLUICE_UINT8, 1, nullptr, &count, values.data()},
+      sluice_source{"listed", SLUICE_UINT8, 1, nullptr, &count, values.data()}};
+  Owned<sluice_list, sluice_list_free> list;
+  OwnedCall call;
+  Must(sluice_list_new(std::array<std::int64_t, 4>{2, SLUICE_SKIP, 0, 1}.data(), 4, 1, list.Out()));
+  std::array along{sluice_along{}, sluice_along{list, -1}};
+  EXPECT_TRUE(Returns(
+      sluice_put_along(writer_, 0, layout_, sources.data(), along.data(), 2, SLUICE_SEAL, kWait),
+      SLUICE_INVALID_ARGUMENT, "the axis of its index list is -1"));
+  along[1].axis = 0;
+  Must(sluice_start_put_along(writer_, 0, layout_, sources.data(), along.data(), 2, SLUICE_SEAL,
+                              kWait, call.Out()));
+  Must(sluice_list_new(std::array<std::int64_t, 4>{1, 1, SLUICE_SKIP, 2}.data(), 4, 1, list.Out()));
+  Must(sluice_call_wait(call, nullptr));
+
+  OpenNext();
+  const sluice_target target{"listed", SLUICE_UINT8, 1, nullptr, &count, values.data()};
+  const sluice_along section{list, 0};
+  Must(sluice_start_get_along(step_, &target, &section, 1, kWait, call.Out()));
+  EXPECT_TRUE(Returns(sluice_list_new(nullptr, 1, 1, list.Out()), SLUICE_INVALID_ARGUMENT, "null"));
+  Must(sluice_call_wait(call, nullptr));
+  EXPECT_THAT(values, ElementsAre(11, 11, 10, 12));
+}
+
 TEST_F(CApiTest, AWorkArrayIsFreeWhenPutReturns) {
   Begin();
   std::vector<std::uint8_t> work(kMiB, 20);
