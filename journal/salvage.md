@@ -4,6 +4,8 @@ Past the parity, a get should say what is lost and the cluster should go on with
 nodes were most of the voters: nodes 0, 1 and 2 of nine, or any two of three. The cluster refused for ever, because
 [what is left may lack acknowledged calls](ledger-replication.md#when-a-majority-of-the-logs-is-gone).
 
+Since then, steps on flash are kept, eras are drawn at random, and `ledger.seen` is gone: see [reboots](reboots.md).
+
 ## What to keep
 
 | Option | Verdict |
@@ -50,7 +52,7 @@ having been told.
 | A survivor had heard of a commit that it never got, and was taken for an old file. 1 of 12,000 | A process that has followed a leader vouches for the copy |
 | The only survivor had missed a node's removal, and waited for that node. 1 of 12,000 | None: silence proves nothing, and the status names the node. The fault now spares a node that knows the map |
 
-The fault also leaves out two cases that the [guarantees](../docs/guarantees.md#salvage) list as limits: a stream that no
+The fault also leaves out two cases that the guarantees then listed as limits: a stream that no
 survivor knows, and the wiping of every node in the cluster file. One seed met the second, and founded a new cluster.
 It also makes no rewind while the survivors are cut off; `salvage_test.cpp` covers a lost rewind and an unknown stream.
 

@@ -1,16 +1,27 @@
-// An era begins whenever the ledger is salvaged. Whatever the ledger counts (terms, indices,
-// generations, map versions, epochs) then jumps to the era's start, past any number that the lost
-// entries can have handed out. A cluster that has never been salvaged is in the era that starts at
-// 0.
+// An era begins when a cluster is founded, and whenever its ledger is salvaged.
 #pragma once
 
 #include <cstdint>
 
 namespace sluice {
 
-// Five years of 100,000 entries a second.
+// At a salvage, what the ledger counts (terms, indices, generations, map versions) jumps to the
+// next multiple of this, past any number that the lost entries can have handed out. It is five
+// years of 100,000 entries a second.
 inline constexpr std::uint64_t kEraSpan = std::uint64_t{1} << 44U;
 
-constexpr std::uint64_t EraOf(std::uint64_t count) { return count - count % kEraSpan; }
+// The count with which that one's era began.
+constexpr std::uint64_t EraStart(std::uint64_t count) { return count - count % kEraSpan; }
+
+// Names an era. A cluster that has lost every disk counts anew, and clients from before must not
+// take it for their own, so this is drawn at random. It is a multiple of kAttemptsPerEra.
+using Era = std::uint64_t;
+inline constexpr std::uint64_t kAttemptsPerEra = std::uint64_t{1} << 24U;
+
+constexpr Era FirstEra(std::uint64_t random) { return (random >> 25U) * kAttemptsPerEra; }
+// Higher than `last`, so that the eras which followed from one founding form a range.
+constexpr Era NextEra(Era last, std::uint64_t random) {
+  return last + (1 + (random >> 44U)) * kAttemptsPerEra;
+}
 
 }  // namespace sluice

@@ -121,6 +121,7 @@ struct ClusterMap {
   std::vector<Node> nodes;  // By NodeId.
   // The most boxes or arrays that a node has room to unpack from one request.
   std::uint64_t max_request_items = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t era = 0;  // Versions can be compared only within one. See base/era.h.
 };
 
 }  // namespace sluice

@@ -79,8 +79,9 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
   }
   failures_ = 0;
   if (auto* map = std::get_if<ClusterMap>(&reply->what)) {
+    if (map->era != map_.era) shunning_ = {};  // Terms may be counted anew too.
     shunning_.Mark(*map);
-    if (map->version > map_.version) hooks_.on_map(map_ = std::move(*map));
+    if (map->version > map_.version || map->era != map_.era) hooks_.on_map(map_ = std::move(*map));
     Identify();
   } else if (auto* shunning = std::get_if<wire::Shunning>(&reply->what)) {
     Heed(std::move(*shunning));

@@ -41,7 +41,8 @@ void LearnOfLoss(ReaderState& reader, core::Epoch resumed_in, bool of_all) {
 // A call from `epoch` says nothing of a later attempt's step of the same number.
 void ForgetOpened(ReaderState& reader, Step step, core::Epoch epoch) {
   const auto found = reader.opened.find(step);
-  if (found != reader.opened.end() && found->second <= epoch) reader.opened.erase(found);
+  if (found == reader.opened.end() || core::EraOf(found->second) != core::EraOf(epoch)) return;
+  if (found->second <= epoch) reader.opened.erase(found);
 }
 
 // Their requests rest on what the reader knew before. Each may end, or start others, meanwhile.

@@ -32,13 +32,7 @@ Standing Canvass::OwnStanding() const {
           .committed = std::max(host_.Applied(), file_.witnessed()),
           .promised_to = promised ? promise_.coordinator : kNoNode,
           .applied = host_.Applied(),
-          .followed = followed_,
-          .seen = file_.seen()};
-}
-
-void Canvass::NoteInTouch() {
-  file_.SaveSeen();
-  followed_ = followed_ || host_.Applied() > file_.witnessed();
+          .forgetful = host_.Forgetful()};
 }
 
 bool Canvass::Hear(NodeId from, const Standing& standing) {

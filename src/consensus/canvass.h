@@ -22,7 +22,7 @@ using Standings = std::vector<Standing>;
 // Whether the standing's node loses nothing by taking a log that ends at `last`.
 [[nodiscard]] bool CanYieldTo(Position last, const Standing& standing);
 // Whether it is a salvage's ballot.
-[[nodiscard]] inline bool StartsEra(Term ballot) { return ballot == EraOf(ballot); }
+[[nodiscard]] inline bool StartsEra(Term ballot) { return ballot == EraStart(ballot); }
 [[nodiscard]] std::string NameNodes(std::vector<NodeId> nodes);
 
 class Canvass {
@@ -39,8 +39,6 @@ class Canvass {
 
   [[nodiscard]] NodeId self() const { return NodeOf(replica_.seat()); }
   [[nodiscard]] Standing OwnStanding() const;
-  // While the host hears from a leader.
-  void NoteInTouch();
 
   // Returns whether it was kept, which an answer to a question from before Forget is not.
   [[nodiscard]] bool Hear(NodeId from, const Standing& standing);
@@ -93,7 +91,6 @@ class Canvass {
   std::map<NodeId, Heard> heard_;
   Instant forgotten_at_;
   Promise promise_;
-  bool followed_ = false;
 };
 
 }  // namespace sluice::consensus

@@ -27,12 +27,16 @@ class Host {
 
   // Whether those other nodes have lately brought word of a leader.
   [[nodiscard]] virtual bool InTouch() const = 0;
+  // Whether the state may lack entries that an earlier process had promised to keep on disk.
+  [[nodiscard]] virtual bool Forgetful() const = 0;
   // These two work on a copy of the state, with `unapplied` applied to it.
   // The nodes that may hold a later log or state: the `members` that have not left, and others.
   [[nodiscard]] virtual std::set<NodeId> Roster(const std::set<NodeId>& members,
                                                 std::span<const ByteView> unapplied) = 0;
-  // A snapshot at index `era` that is safe to go on from, whatever entries are missing.
-  [[nodiscard]] virtual Bytes Salvage(std::span<const ByteView> unapplied, LogIndex era) = 0;
+  // A snapshot at `first_index` that is safe to go on from, whatever entries are missing. No node
+  // of the roster has a later state, and those that are `forgetful` have said so.
+  [[nodiscard]] virtual Bytes Salvage(std::span<const ByteView> unapplied,
+                                      const std::set<NodeId>& forgetful, LogIndex first_index) = 0;
 
  protected:
   ~Host() = default;

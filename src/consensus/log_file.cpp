@@ -2,70 +2,21 @@
 
 #include <algorithm>
 
-#include <boost/endian/conversion.hpp>
-
-#include "base/checksum.h"
+#include "io/record_file.h"
 
 namespace sluice::consensus {
 namespace {
 
-constexpr std::uint64_t kMagic = 0x474F4C4349554C53;  // "SLUICLOG"
-constexpr std::uint64_t kVersion = 1;
+constexpr io::RecordFormat kFormat{LogFile::kName, 0x474F4C4349554C53 /* "SLUICLOG" */, 1};
 constexpr std::size_t kMinCompactionBytes = kMiB;
 // Committed entries that compaction keeps, so that a slightly late follower needs no snapshot.
 constexpr std::size_t kTrailingBytes = 256 * kKiB;
 
-// Two numbers and their checksum: the start of the file, and of each record.
-struct Header {
-  std::uint64_t first = 0;
-  std::uint64_t second = 0;
-};
-constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
-constexpr std::size_t kHeaderBytes = 3 * kWordBytes;
-
-void StoreWord(std::uint64_t value, ByteSpan into) {
-  boost::endian::native_to_little_inplace(value);
-  std::memcpy(into.data(), &value, kWordBytes);
-}
-
-std::uint64_t LoadWord(ByteView from) {
-  std::uint64_t value = 0;
-  std::memcpy(&value, from.data(), kWordBytes);
-  return boost::endian::little_to_native(value);
-}
-
-void StoreHeader(Header header, ByteSpan into) {
-  StoreWord(header.first, into);
-  StoreWord(header.second, into.subspan(kWordBytes));
-  StoreWord(ChecksumOf(into.first(2 * kWordBytes)), into.subspan(2 * kWordBytes));
-}
-
-std::optional<Header> LoadHeader(ByteView from) {
-  if (from.size() < kHeaderBytes ||
-      ChecksumOf(from.first(2 * kWordBytes)) != LoadWord(from.subspan(2 * kWordBytes))) {
-    return std::nullopt;
-  }
-  return Header{LoadWord(from), LoadWord(from.subspan(kWordBytes))};
-}
-
 template <class Record>
 void AddRecord(const Record& record, Entries entries, Bytes& out) {
-  const std::size_t start = out.size();
-  out.resize(start + kHeaderBytes);
+  const std::size_t start = io::BeginRecord(out);
   EncodeWithEntries(record, entries, out, record.snapshot ? record.snapshot->state.size() : 0);
-  const ByteView payload = ByteView(out).subspan(start + kHeaderBytes);
-  StoreHeader({payload.size(), ChecksumOf(payload)}, ByteSpan(out).subspan(start));
-}
-
-// Empty if it is missing or cannot be read.
-Bytes ReadFile(io::Directory& directory, const std::string& name) {
-  const auto files = directory.List();
-  if (!files) return {};
-  const auto file = std::ranges::find(*files, name, &io::Directory::File::name);
-  if (file == files->end()) return {};
-  Bytes contents(file->bytes);
-  if (!directory.Read(name, 0, contents)) return {};
-  return contents;
+  io::EndRecord(start, out);
 }
 
 std::size_t MemoryOf(const Entry& entry) { return sizeof(Entry) + entry.data.size(); }
@@ -73,17 +24,17 @@ std::size_t MemoryOf(const Entry& entry) { return sizeof(Entry) + entry.data.siz
 }  // namespace
 
 Status LogFile::Load() {
-  const std::optional<Header> seen = LoadHeader(ReadFile(directory_, kSeenName));
-  seen_ = seen && seen->first == kMagic ? seen->second : 0;
-  const Bytes contents = ReadFile(directory_, kName);
-  const std::optional<Header> header = LoadHeader(contents);
-  if (!header || header->first != kMagic) return {};
-  if (header->second > kVersion) {
-    return Fail(Code::kDenied, "{} has format {}, from a later release; this one reads format {}",
-                kName, header->second, kVersion);
-  }
+  const Result<io::RecordFile> file = io::ReadRecordFile(directory_, kFormat);
+  if (!file) return Fail(file.error());
   Bytes state;
-  if (Replay(ByteView(contents).subspan(kHeaderBytes), state) && !log_.empty()) {
+  const auto replay = [&](ByteView payload) {
+    auto record = Decode<WithEntries<Record>>(payload);
+    return record && Replay(std::move(*record), state);
+  };
+  // A log that has lost acknowledged entries would pass for a slow node's, which is worse than
+  // none.
+  if (file->end != io::RecordFile::End::kDamaged && std::ranges::all_of(file->payloads, replay) &&
+      !log_.empty()) {
     state_bytes_ = state.size();
     host_.Restore(state);
   } else {
@@ -91,24 +42,9 @@ Status LogFile::Load() {
     term_ = 0;
     witnessed_ = 0;
   }
+  if (file->end != io::RecordFile::End::kClean) condition_ = Condition::kTorn;
   MarkSaved();
   return {};
-}
-
-bool LogFile::Replay(ByteView records, Bytes& state) {
-  while (records.size() >= kHeaderBytes) {
-    const std::optional<Header> header = LoadHeader(records);
-    if (!header) return false;
-    const auto [length, checksum] = *header;
-    if (length > records.size() - kHeaderBytes) break;
-    const ByteView payload = records.subspan(kHeaderBytes, length);
-    if (ChecksumOf(payload) != checksum) return false;
-    auto record = Decode<WithEntries<Record>>(payload);
-    if (!record || !Replay(std::move(*record), state)) return false;
-    records = records.subspan(kHeaderBytes + length);
-  }
-  torn_ = !records.empty();
-  return true;
 }
 
 bool LogFile::Replay(WithEntries<Record> record, Bytes& state) {
@@ -156,19 +92,21 @@ void LogFile::DropAfter(LogIndex index) {
 
 bool LogFile::Save() {
   if (log_.empty() || (head_saved_ && saved_through_ == log_.last().index)) return true;
-  if (torn_) return Rewrite();
-  Bytes bytes;
-  AddRecord(Record{term_, witnessed_, saved_through_}, log_.After(saved_through_), bytes);
-  if (!Wrote(directory_.Append(kName, bytes))) return false;
+  if (condition_ == Condition::kWhole) {
+    Bytes bytes;
+    AddRecord(Record{term_, witnessed_, saved_through_}, log_.After(saved_through_), bytes);
+    if (Status appended = directory_.Append(kName, bytes); !appended) {
+      condition_ = Condition::kTorn;
+      write_error_ = std::move(appended.error());
+    }
+  }
+  if (condition_ == Condition::kTorn) return Rewrite();
   MarkSaved();
   return true;
 }
 
-void LogFile::SaveSeen() {
-  if (seen_saved_ || !log_.empty() || host_.Applied() == 0) return;
-  Bytes bytes(kHeaderBytes);
-  StoreHeader({kMagic, host_.Applied()}, bytes);
-  seen_saved_ = directory_.Write(kSeenName, bytes).has_value();
+void LogFile::BringBack() {
+  if (condition_ == Condition::kGone) std::ignore = Rewrite();
 }
 
 bool LogFile::Replace(Snapshot snapshot, std::vector<Entry> entries) {
@@ -207,17 +145,18 @@ bool LogFile::Rewrite() {
 
 bool LogFile::WriteWhole(const Record& record, Entries entries) {
   state_bytes_ = record.snapshot->state.size();
-  Bytes bytes(kHeaderBytes);
-  StoreHeader({kMagic, kVersion}, bytes);
+  Bytes bytes = io::StartRecordFile(kFormat);
   AddRecord(record, entries, bytes);
+  Status written = directory_.Write(kName, bytes);
+  if (written) {
+    condition_ = Condition::kWhole;
+    return true;
+  }
   // A write that fails may have left either file, so only another whole one may follow it.
-  return Wrote(directory_.Write(kName, bytes));
-}
-
-bool LogFile::Wrote(Status outcome) {
-  torn_ = !outcome;
-  if (torn_) write_error_ = std::move(outcome.error());
-  return !torn_;
+  const bool gone = written.error().code == Code::kBackpressure && directory_.Remove(kName);
+  condition_ = gone ? Condition::kGone : Condition::kTorn;
+  write_error_ = std::move(written.error());
+  return gone;
 }
 
 void LogFile::MarkSaved() {

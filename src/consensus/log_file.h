@@ -1,10 +1,9 @@
 // A member's log and term, and the file that keeps them for the node's next process.
 //
-// The file is "SLUICLOG", a version and a checksum of those two, then records. A record is its
-// payload's length, the payload's checksum, a checksum of those two, and the payload. Each of the
-// numbers is 8 bytes, little-endian. Only the first record has a snapshot.
-//
-// A member with no log keeps a second file: the same magic, an index and a checksum of those two.
+// It is a record file (io/record_file.h), of which only the first record has a snapshot. A file
+// that was deleted is written again. If its file system is full, the member goes on with no file.
+// Its next process then comes back empty, which the group is made to survive, and never with a log
+// that lacks what this one promised.
 #pragma once
 
 #include <optional>
@@ -18,12 +17,11 @@ namespace sluice::consensus {
 class LogFile {
  public:
   static constexpr const char* kName = "ledger.log";
-  static constexpr const char* kSeenName = "ledger.seen";
 
   LogFile(io::Directory& directory, Host& host) : directory_(directory), host_(host) {}
 
-  // Restores the host too. A torn last record is dropped, and a damaged file counts as no log.
-  // Fails only on a later release's format.
+  // Restores the host too. A torn tail is dropped, and a file with other damage counts as no log.
+  // Fails if the file cannot be read, or has a later release's format.
   [[nodiscard]] Status Load();
 
   [[nodiscard]] const Log& log() const { return log_; }
@@ -31,8 +29,6 @@ class LogFile {
   [[nodiscard]] Term term() const { return term_; }
   // An index that was committed elsewhere when this log did not reach it, or 0.
   [[nodiscard]] LogIndex witnessed() const { return witnessed_; }
-  // An index that an earlier process had applied without a log, if there is still none, or 0.
-  [[nodiscard]] LogIndex seen() const { return log_.empty() ? seen_ : 0; }
   [[nodiscard]] std::size_t state_bytes() const { return state_bytes_; }
   // With the host's present state.
   [[nodiscard]] Snapshot SnapshotAt(LogIndex index) const;
@@ -44,18 +40,20 @@ class LogFile {
   void DropAfter(LogIndex index);
   void Commit(LogIndex index) { log_.Commit(index); }
 
-  // Whether the file now holds everything.
+  // Whether the file now holds everything, or is gone.
   [[nodiscard]] bool Save();
   // Why a write has failed since this was last asked, if one has.
   [[nodiscard]] std::optional<Error> TakeWriteError() { return std::exchange(write_error_, {}); }
-  // For the next process's seen(). It writes once, and only if the host has a state but no log.
-  void SaveSeen();
+  // Tries to write a file that is gone. That costs a snapshot.
+  void BringBack();
   // Swaps in another log, all or nothing, and restores the host from it.
   [[nodiscard]] bool Replace(Snapshot snapshot, std::vector<Entry> entries);
   // Moves the base up, once enough has been appended to pay for a snapshot. Returns whether it did.
   bool CompactIfDue();
 
  private:
+  // Nothing can be appended to a torn file, which may end in part of a record.
+  enum class Condition { kWhole, kTorn, kGone };
   struct Record {
     Term term = 0;
     LogIndex witnessed = 0;
@@ -63,11 +61,9 @@ class LogFile {
     std::optional<Snapshot> snapshot;
   };
 
-  [[nodiscard]] bool Replay(ByteView records, Bytes& state);
   [[nodiscard]] bool Replay(WithEntries<Record> record, Bytes& state);
   [[nodiscard]] bool WriteWhole(const Record& record, Entries entries);
   [[nodiscard]] bool Rewrite();
-  [[nodiscard]] bool Wrote(Status outcome);
   void MarkSaved();
 
   io::Directory& directory_;
@@ -75,13 +71,11 @@ class LogFile {
   Log log_;
   Term term_ = 0;
   LogIndex witnessed_ = 0;
-  LogIndex seen_ = 0;
 
-  bool seen_saved_ = false;
   bool head_saved_ = true;  // term_ and witnessed_.
   LogIndex saved_through_ = 0;
   std::optional<Error> write_error_;
-  bool torn_ = false;  // The file may end in part of a record, so nothing can be appended.
+  Condition condition_ = Condition::kWhole;
   std::size_t state_bytes_ = 0;
   std::size_t appended_bytes_ = 0;  // Since the last snapshot.
 };

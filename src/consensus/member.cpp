@@ -8,6 +8,8 @@
 namespace sluice::consensus {
 namespace {
 
+constexpr Duration kBringBackPeriod = 1s;
+
 // Time as the member lived it. A long gap between calls is this process's own stall, with its
 // peers' messages still waiting to be read, so little of it counts as their silence.
 class WakingClock {
@@ -73,6 +75,9 @@ class RaftMember final : public Member {
     clock_.Advance(now);
     replica_.Tick();
     refounding_.Tick();
+    if (clock_.now() < bring_back_at_) return;
+    file_.BringBack();
+    bring_back_at_ = clock_.now() + kBringBackPeriod + DeliveryAllowance(file_.state_bytes());
   }
 
   bool Propose(ByteView entry, Instant now) override {
@@ -115,6 +120,7 @@ class RaftMember final : public Member {
   Replica replica_;
   Refounding refounding_;
   Steering steering_;
+  Instant bring_back_at_;
 };
 
 }  // namespace

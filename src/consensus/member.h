@@ -16,7 +16,7 @@ namespace sluice::consensus {
 class Member {
  public:
   // Restores the host from a log that an earlier process left. That log is never voted with: it is
-  // kept for refounding until a newer one replaces it. Fails only on a later release's format.
+  // kept for refounding until a newer one replaces it. Fails as LogFile::Load does.
   [[nodiscard]] static Result<std::unique_ptr<Member>> Open(NodeId self, io::Directory& directory,
                                                             Host& host, std::uint64_t seed,
                                                             Instant now);

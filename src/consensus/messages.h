@@ -56,8 +56,7 @@ struct Standing {
   NodeId promised_to = kNoNode;  // The coordinator for whose ballot, `term`, the seat was drawn.
   Inquire answers;
   LogIndex applied = 0;
-  bool followed = false;  // Its state has followed a leader, and is not just an old file's.
-  LogIndex seen = 0;      // See LogFile::seen(). It can only hold a salvage back.
+  bool forgetful = false;  // See Host.
 };
 // With its entries, a whole log for a voter that has none yet.
 struct Founding {

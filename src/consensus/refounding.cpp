@@ -63,10 +63,7 @@ Standings Refounding::Grants() const {
 }
 
 void Refounding::Tick() {
-  if (host_.InTouch()) {
-    salvage_.StandBack();
-    canvass_.NoteInTouch();
-  }
+  if (host_.InTouch()) salvage_.StandBack();
   if (!Leaderless()) {
     Forget();
     patience_ = kLeastPatience;

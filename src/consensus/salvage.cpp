@@ -32,15 +32,6 @@ bool Salvage::Lost(const Standings& standings) const {
          });
 }
 
-// Otherwise the cluster may have moved on to nodes of which nobody here has a record.
-bool Salvage::AccountsFor(const Standings& standings) const {
-  if (std::ranges::any_of(standings, &Standing::followed)) return true;
-  return std::ranges::all_of(standings, [&](const Standing& standing) {
-    return std::max(standing.committed, standing.seen) <=
-           std::max(host_.Applied(), log_.last().index);
-  });
-}
-
 bool Salvage::Proposed() const { return canvass_.Coordinating() && StartsEra(canvass_.ballot()); }
 
 std::vector<ByteView> Salvage::Unapplied() const {
@@ -66,18 +57,22 @@ std::optional<Snapshot> Salvage::Pursue() {
     return std::nullopt;
   }
   const Standing furthest = std::ranges::max(standings, {}, &Standing::applied);
-  if (furthest.applied > host_.Applied() && now_ >= fetch_due_) {
+  // A further state may name more witnesses, and be in a later era.
+  if (furthest.applied > host_.Applied()) {
+    if (now_ < fetch_due_) return std::nullopt;
     Send(host_, NodeOf(furthest.seat), Fetch{});
     fetch_due_ = now_ + DeliveryAllowance(file_.state_bytes());
+    return std::nullopt;
   }
-  if (standings.size() < witnesses_.size() || !AccountsFor(standings)) return std::nullopt;
+  if (standings.size() < witnesses_.size()) return std::nullopt;
 
   const auto granted = [&](const Standing& standing) { return canvass_.Granted(standing); };
   const auto willing = [&](const Standing& standing) { return canvass_.Willing(standing); };
-  if (!Proposed() || !std::ranges::all_of(standings, willing)) {
+  if (!Proposed() || canvass_.ballot() <= host_.Applied() ||
+      !std::ranges::all_of(standings, willing)) {
     const Term term = std::ranges::max(standings, {}, &Standing::term).term;
-    canvass_.Propose(EraOf(std::max(term, host_.Applied())) + kEraSpan);
-  } else if (std::ranges::all_of(standings, granted) && furthest.applied <= host_.Applied()) {
+    canvass_.Propose(EraStart(std::max(term, host_.Applied())) + kEraSpan);
+  } else if (std::ranges::all_of(standings, granted)) {
     return Complete(standings);
   }
   return std::nullopt;
@@ -89,11 +84,14 @@ Snapshot Salvage::Complete(const Standings& grants) {
   const SeatId own = canvass_.OwnStanding().seat;
   // The log's voters may have left long ago. Any will do until a leader has chosen better ones.
   Membership membership{{own, Role::kVoter}};
+  std::set<NodeId> forgetful;
   for (const Standing& grant : grants) {
-    if (membership.size() == kFirstVoters) break;
-    if (grant.seat != own) membership.push_back({grant.seat, Role::kVoter});
+    if (grant.forgetful) forgetful.insert(NodeOf(grant.seat));
+    if (grant.seat != own && membership.size() < kFirstVoters) {
+      membership.push_back({grant.seat, Role::kVoter});
+    }
   }
-  return {{era, era}, std::move(membership), host_.Salvage(Unapplied(), era)};
+  return {{era, era}, std::move(membership), host_.Salvage(Unapplied(), forgetful, era)};
 }
 
 std::string Salvage::Awaiting() const {
@@ -107,9 +105,7 @@ std::string Salvage::Awaiting() const {
         "with or without data",
         NameNodes({silent.begin(), silent.end()}));
   }
-  if (AccountsFor(standings)) return "the ledger's last entries are lost, and it is being salvaged";
-  return "the ledger went further than any running node has a record of; start the nodes that "
-         "joined last, or discard the cluster with `sluice down`";
+  return "the ledger's last entries are lost, and it is being salvaged";
 }
 
 }  // namespace sluice::consensus

@@ -2,8 +2,8 @@
 //
 // If a majority of the logs is gone, the most advanced one that is left coordinates. Its ballot
 // starts an era, every node of the cluster must grant it, and the new log is a single snapshot that
-// the host makes from the most advanced of their states. With no log left, the first node that has
-// a state does so.
+// the host makes from the most advanced of their states. With no log left, as after a reboot of
+// every voter, the first node that has a state does so.
 #pragma once
 
 #include <optional>
@@ -17,7 +17,9 @@ namespace sluice::consensus {
 class Salvage {
  public:
   Salvage(Canvass& canvass, const LogFile& file, Host& host, const Instant& now)
-      : canvass_(canvass), file_(file), log_(file.log()), host_(host), now_(now) {}
+      : canvass_(canvass), file_(file), log_(file.log()), host_(host), now_(now) {
+    StandBack();
+  }
 
   // It has no log, but a state that may be all that is left, and nobody else is looking into it.
   [[nodiscard]] bool Stranded() const;
@@ -37,8 +39,6 @@ class Salvage {
   [[nodiscard]] std::string Awaiting() const;
 
  private:
-  // Whether one has followed a leader, or this copy reaches every commit that they know of.
-  [[nodiscard]] bool AccountsFor(const Standings& standings) const;
   [[nodiscard]] std::vector<ByteView> Unapplied() const;
   void CallWitnesses();
   [[nodiscard]] Snapshot Complete(const Standings& grants);

@@ -4,6 +4,7 @@
 
 #include "core/admission/admission.h"
 #include "core/budget/metadata.h"
+#include "core/membership/disk_copies.h"
 #include "core/membership/membership.h"
 #include "core/membership/salvage.h"
 #include "core/rules.h"
@@ -25,6 +26,13 @@ bool HasPresentFormat(ByteView entry) {
   return reader.Length() > 0 && std::ranges::equal(reader.View(), std::array{kLedgerFormat});
 }
 
+// After a salvage: the rewind itself, and whatever ends the steps that were kept.
+bool MayPrecedeRewind(const Stream& stream, const StreamCommand::Action& action) {
+  if (const auto* abort = std::get_if<Abort>(&action)) return stream.live.contains(abort->step);
+  if (std::holds_alternative<Retire>(action)) return !stream.live.empty();
+  return std::holds_alternative<Rewind>(action);
+}
+
 Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& command) {
   return std::visit(
       [&]<class Action>(Action& action) -> Status {
@@ -44,11 +52,12 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           } else if constexpr (std::is_same_v<Action, Rewind>) {
             if (std::ranges::count(context.stream.rewinds, action.token, &Rewind::token)) return {};
           }
+          if (step) epoch = EpochForStep(context.state, context.stream, epoch, *step);
           if constexpr (std::is_same_v<Action, Release>) {
-            if (epoch < context.stream.era) return {};  // Its step went with the salvage.
+            if (EraOf(epoch) != context.stream.era) return {};  // Its step went with a salvage.
           }
           Status current = CheckEpoch(context.name, context.stream, epoch, step);
-          if (current && !step && !std::is_same_v<Action, Rewind>) {
+          if (current && !step && !MayPrecedeRewind(context.stream, command)) {
             current = CheckResumed(context.name, context.stream);
           }
           return current ? Apply(context, action) : current;
@@ -158,14 +167,17 @@ Outcome Ledger::Execute(StreamCommand& command) {
   }
   StreamContext context{state_, entry->first, entry->second};
   const auto* resume = std::get_if<Resume>(&command.action);
-  const bool acts = resume == nullptr && !std::holds_alternative<Sync>(command.action);
+  const bool reveals = RevealsLoss(state_, command);
+  const bool acts = reveals || (resume == nullptr && !std::holds_alternative<Sync>(command.action));
   const bool unknown = added && context.stream.Unused();
   const Status room = added && acts ? MakeRoomForNewStream(state_) : Status();
-  if (room && acts && command.epoch < state_.era() &&
-      !std::holds_alternative<WithdrawPins>(command.action)) {
-    NoteEarlierEpoch(context.stream, command.epoch, unknown);
-  }
+  if (room && reveals) NoteRevealedLoss(context.stream, command.epoch);
+  const bool rested = AtRest(context.stream);
+  const bool must_last = MustLast(state_, context.stream, command.action);
   Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
+  if ((must_last && !outcome.error) || (rested && !AtRest(context.stream))) {
+    context.stream.disk_due = state_.disk_due = state_.index;
+  }
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;
   outcome.epoch = resume != nullptr ? EpochToResume(context.stream, command.epoch, *resume)
@@ -179,7 +191,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
   return outcome;
 }
 
-void Ledger::Salvage(std::uint64_t era) {
+void Ledger::Salvage(const NewEra& era) {
   EndMigration();
   core::Salvage(state_, era);
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/membership/salvage.h"
 #include "core/state.h"
 
 namespace sluice::core {
@@ -60,7 +61,7 @@ class Ledger {
   // Takes it, wherever it stands.
   [[nodiscard]] Status Replace(ByteView snapshot);
   // See salvage.h.
-  void Salvage(std::uint64_t era);
+  void Salvage(const NewEra& era);
 
  private:
   void ApplyBatch(ByteView batch, Incarnation origin, Applied& applied);

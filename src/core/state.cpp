@@ -72,6 +72,11 @@ bool Stream::Unused() const {
   return live.empty() && freed_steps == 0 && writers.empty() && attempt == 0 && !closed && !loss;
 }
 
+Step Stream::End() const {
+  return std::max(live.empty() ? 0 : live.rbegin()->first + 1,
+                  freed.intervals.empty() ? 0 : freed.intervals.rbegin()->second);
+}
+
 void Stream::NoteDeclaration(const Buffer& buffer) {
   declared_at = buffer.declared_at;
   participants = buffer.declaration().participants;
@@ -147,6 +152,7 @@ void State::Reckon(Buffer& buffer) {
     streams.at(buffer.stream).unfinished.erase(buffer.step);
     buffer.short_of.reset();
   }
+  if (buffer.lasting() && buffer.lasting_from == 0) buffer.lasting_from = disk_due = index;
   ListIf(buffer.short_of.has_value(), short_of_metadata, buffer.generation);
 }
 

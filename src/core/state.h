@@ -46,6 +46,7 @@ struct Changes {
   std::set<Generation> buffers;  // Freed ones too.
   std::set<Generation> evicted;  // By admission, so none has been opened or freed since.
   bool nodes = false;
+  bool on_disk = false;
   bool room = false;  // Admission is worth another look.
 };
 
@@ -56,6 +57,11 @@ struct State {
   std::uint64_t map_version = 0;
   std::vector<Node> nodes;               // By NodeId.
   std::uint64_t least_ledger_bytes = 0;  // Of those that are not removed.
+
+  Era era = 0;
+  Era vouched_since = 0;  // The disks have vouched for every salvage since this era.
+  LogIndex disk_due = 0;  // The last entry that must reach disk. See disk_copies.h.
+  LogIndex on_disk = 0;   // The last that is known to have.
 
   std::map<std::string, Stream, std::less<>> streams;
   DormantStreams dormant;
@@ -80,7 +86,10 @@ struct State {
 
   Unsaved<Changes> changes;
 
-  [[nodiscard]] std::uint64_t era() const { return EraOf(map_version); }
+  // Whether it is an earlier era, of which this ledger has all that was reported on disk.
+  [[nodiscard]] bool Continues(Era earlier) const {
+    return vouched_since <= earlier && earlier < era;
+  }
   [[nodiscard]] const Stream* FindStream(std::string_view name) const;
   [[nodiscard]] const Buffer* FindBuffer(Generation generation) const;
   [[nodiscard]] const Buffer* FindLive(const Stream& stream, Step step) const;

@@ -23,10 +23,12 @@ class Directory {
   virtual ~Directory() = default;
   [[nodiscard]] virtual Result<std::vector<File>> List() = 0;
   // Creates or replaces the file, all or nothing, and syncs it and its name. A folder that was
-  // deleted is created again.
+  // deleted is created again. Fails with kBackpressure if the file system or the quota is full.
   [[nodiscard]] virtual Status Write(const std::string& name, ByteView contents) = 0;
-  // Survives the process but is not synced; a crash may leave any prefix. Not for direct ones.
+  // To a file that exists. Survives the process, but until Sync a power loss may leave any prefix,
+  // or zeros. Not for direct ones.
   [[nodiscard]] virtual Status Append(const std::string& name, ByteView more) = 0;
+  [[nodiscard]] virtual Status Sync(const std::string& name) = 0;
   // Fills all of `into`, or fails: with kDataLost only if the file is proven deleted or too short.
   [[nodiscard]] virtual Status Read(const std::string& name, std::uint64_t offset,
                                     ByteSpan into) = 0;

@@ -85,14 +85,23 @@ class RealDirectory final : public Directory {
     }
     const int error = errno;
     unlink(draft.c_str());
-    return Cannot("write", target, error);
+    Error failure = Cannot("write", target, error).value();
+    if (error == ENOSPC || error == EDQUOT) failure.code = Code::kBackpressure;
+    return Fail(std::move(failure));
   }
 
   Status Append(const std::string& name, ByteView more) override {
     Check(caching_ == Caching::kBuffered, "a direct directory is never appended to");
     const fs::path target = path_ / name;
-    const Descriptor file = Open(target, O_WRONLY | O_CREAT | O_APPEND);
+    const Descriptor file = Open(target, O_WRONLY | O_APPEND);
     if (!file || !WriteAll(file, more)) return Cannot("append to", target);
+    return {};
+  }
+
+  Status Sync(const std::string& name) override {
+    const fs::path target = path_ / name;
+    const Descriptor file = Open(target, O_WRONLY);
+    if (!file || fdatasync(file.get()) < 0) return Cannot("sync", target);
     return {};
   }
 

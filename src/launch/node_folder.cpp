@@ -188,6 +188,8 @@ node::Holdings NodeFolder::Inspect() const {
     holdings.Add(record->holdings);
     holdings.Add(node::Holdings::In(data.path));
   }
+  // It names the steps that a reboot has left on flash. Otherwise it may only be out of date.
+  if (holdings.Unreleased()) holdings.Add(node::Holdings::InDiskCopy(ledger_folder()));
   return holdings;
 }
 

@@ -44,6 +44,7 @@ class NodeProcess {
                             .and_then([&] { return Bind(); })
                             .and_then([&] { return Meet(); })
                             .and_then([&] { return OpenMemory(); })
+                            .and_then([&] { return daemon_->OpenDisk(folder_.ledger_folder()); })
                             .and_then([&] { return OpenFlash(); })
                             .and_then([&] { return Serve(); });
     daemon_.reset();

@@ -171,11 +171,13 @@ core::State Convert(const v1::State& old) {
   for (const v1::Buffer& buffer : std::views::values(old.buffers)) {
     AddBuffer(state, old, buffer, tilings);
   }
-  state.index = old.index;
+  state.index = state.disk_due = old.index;
+  state.era = state.vouched_since = EraStart(old.map_version);
   state.last_generation = old.last_generation;
   state.last_spill_order = old.last_spill_order;
   for (const auto& [name, old_stream] : old.streams) {
     core::Stream& stream = state.streams[name];
+    stream.disk_due = state.disk_due;
     AddPast(stream, old_stream);
     AddWriters(stream, old_stream);
     core::UpdateLine(state, stream);

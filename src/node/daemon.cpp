@@ -18,11 +18,20 @@
 #include "core/ledger.h"
 #include "io/descriptor.h"
 #include "node/metrics.h"
+#include "node/replication/boot_note.h"
 
 namespace sluice::node {
 namespace {
 
-enum LoopIndex : std::size_t { kControl, kRepair, kFlash, kReplies, kMoreReplies, kFirstData };
+enum LoopIndex : std::size_t {
+  kControl,
+  kRepair,
+  kFlash,
+  kDisk,
+  kReplies,
+  kMoreReplies,
+  kFirstData
+};
 
 rlimit DescriptorLimit() {
   rlimit limit{};
@@ -89,7 +98,7 @@ class LoopThreads {
  public:
   explicit LoopThreads(std::span<const std::unique_ptr<io::EventLoop>> loops)
       : loops_(loops.subspan(kRepair)) {
-    constexpr std::array kNames = {"repair", "flash", "replies", "replies", "data"};
+    constexpr std::array kNames = {"repair", "flash", "disk", "replies", "replies", "data"};
     for (std::size_t index = 0; index < loops_.size(); ++index) {
       threads_.emplace_back(&io::EventLoop::Run, loops_[index].get());
       ::pthread_setname_np(threads_.back().native_handle(),
@@ -127,9 +136,16 @@ Status Daemon::OpenMemory(const std::filesystem::path& folder, std::uint64_t are
   if (!log) return Fail(log.error());
   auto arena = io::MappedFile::Open(folder / "arena", arena_bytes);
   if (!arena) return Fail(arena.error());
+  if (Status noted = NoteBoot(**log); !noted) return noted;
   log_ = std::move(*log);
   arena_ = std::move(*arena);
   return {};
+}
+
+Status Daemon::OpenDisk(const std::filesystem::path& folder) {
+  return io::OpenDirectory(folder, io::Caching::kBuffered).map([&](auto disk) {
+    disk_ = std::move(disk);
+  });
 }
 
 Status Daemon::OpenFlash(const std::filesystem::path& folder) {
@@ -189,6 +205,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   // This thread has read the ledger. Another would have another heap, and the ledger would come to
   // take its room in both.
   RunOrAbort(*loops_[kControl]);
+  NoteCleanStop(*log_);
   const core::State& state = node.ledger().state();
   const bool emptied = config.id < state.nodes.size() && state.nodes[config.id].removed &&
                        state.nodes[config.id].stored_bytes == 0;
@@ -205,8 +222,10 @@ NodeIo Daemon::Io() const {
   NodeIo node_io{.control = loops_[kControl].get(),
                  .repair = loops_[kRepair].get(),
                  .flash_loop = loops_[kFlash].get(),
+                 .disk_loop = loops_[kDisk].get(),
                  .arena = arena_->bytes(),
                  .log = log_.get(),
+                 .disk = disk_.get(),
                  .flash = flash_.get()};
   for (const auto& loop : std::span(loops_).subspan(kFirstData)) node_io.data.push_back(loop.get());
   return node_io;

@@ -43,6 +43,7 @@ class Daemon {
 
   // Each takes back what an earlier process left in `folder`.
   [[nodiscard]] Status OpenMemory(const std::filesystem::path& folder, std::uint64_t arena_bytes);
+  [[nodiscard]] Status OpenDisk(const std::filesystem::path& folder);  // See DiskCopy.
   [[nodiscard]] Status OpenFlash(const std::filesystem::path& folder);
 
   // Serves until SIGTERM or SIGINT, the node's removal, or its owner's death. The caller's thread
@@ -58,6 +59,7 @@ class Daemon {
   // In this order, so that each outlives whatever may still refer to it.
   std::unique_ptr<io::MappedFile> arena_;
   std::unique_ptr<io::Directory> log_;
+  std::unique_ptr<io::Directory> disk_;
   std::unique_ptr<io::Directory> flash_;
   std::vector<std::unique_ptr<io::EventLoop>> loops_;  // By LoopIndex.
   std::unique_ptr<io::Listener> control_listener_;

@@ -11,6 +11,7 @@
 #include "core/steps/views.h"
 #include "io/descriptor.h"
 #include "migration/migration.h"
+#include "node/replication/disk_copy.h"
 #include "store/arena/arena.h"
 #include "store/flash/segment.h"
 #include "wire/settings_file.h"
@@ -46,6 +47,7 @@ class ReadOnlyFolder final : public io::Directory {
   }
   Status Write(const std::string& /*name*/, ByteView /*contents*/) override { return Refuse(); }
   Status Append(const std::string& /*name*/, ByteView /*more*/) override { return Refuse(); }
+  Status Sync(const std::string& /*name*/) override { return Refuse(); }
   Status Remove(const std::string& /*name*/) override { return Refuse(); }
 
  private:
@@ -62,11 +64,15 @@ struct Onlooker final : consensus::Host {
   [[nodiscard]] Bytes Snapshot() const override { return {}; }
   void Restore(ByteView snapshot) override { restored = ledger.Restore(snapshot); }
   [[nodiscard]] bool InTouch() const override { return false; }
+  [[nodiscard]] bool Forgetful() const override { return true; }
   std::set<NodeId> Roster(const std::set<NodeId>& members,
                           std::span<const ByteView> /*unapplied*/) override {
     return members;
   }
-  Bytes Salvage(std::span<const ByteView> /*unapplied*/, LogIndex /*era*/) override { return {}; }
+  Bytes Salvage(std::span<const ByteView> /*unapplied*/, const std::set<NodeId>& /*forgetful*/,
+                LogIndex /*first_index*/) override {
+    return {};
+  }
 
   core::Ledger ledger{migration::Open};
   Result<bool> restored = false;
@@ -133,6 +139,13 @@ Holdings Holdings::In(const fs::path& data_folder) {
     }
   }
   return holdings;
+}
+
+Holdings Holdings::InDiskCopy(const fs::path& ledger_folder) {
+  ReadOnlyFolder directory(ledger_folder);
+  const Result<core::Ledger> ledger = DiskCopy::Read(directory);
+  if (!ledger) return {.doubt = ledger.error().message};
+  return ledger->state().index > 0 ? Of(ledger->state()) : Holdings();
 }
 
 void Holdings::Add(Holdings other) {

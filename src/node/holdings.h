@@ -30,6 +30,7 @@ struct Holdings {
   [[nodiscard]] static Holdings Of(const core::State& state);
   // Of a node's memory or flash folder. It changes nothing there, so the node may be running.
   [[nodiscard]] static Holdings In(const std::filesystem::path& data_folder);
+  [[nodiscard]] static Holdings InDiskCopy(const std::filesystem::path& ledger_folder);
 
   void Add(Holdings other);
   // Without what the fragments and the doubts say.

@@ -10,6 +10,7 @@
 #include "node/health/lookout.h"
 #include "node/health/vitals.h"
 #include "node/leader/leader.h"
+#include "node/replication/disk_copy.h"
 #include "node/replication/enrolment.h"
 #include "node/replication/referee.h"
 #include "node/replication/replica.h"
@@ -25,6 +26,11 @@ constexpr std::size_t kNodesToSpareTheLeader = 6;
 // A voter's thread stops while it saves a snapshot, and readers that wait there would be woken
 // late.
 constexpr std::size_t kNodesToSpareTheVoters = 30;
+
+// Tells this node's stored data from any other's.
+std::uint64_t OwnerOf(const NodeConfig& config) {
+  return ChecksumOf(Encode(std::pair(config.cluster.credentials.cluster_id, config.id)));
+}
 
 Self SelfOf(const NodeConfig& config, const NodeIo& io) {
   return {.info = {.id = config.id,
@@ -49,8 +55,10 @@ class StagingNode final : public Node {
         self_(SelfOf(config, io_)),
         store_(std::move(store)),
         peers_(self_, state(), [this](auto message) { Deliver(self_.id(), std::move(message)); }),
+        disk_copy_(self_, ledger_, proposer_, *io_.disk, *io_.disk_loop, OwnerOf(config)),
         replica_(self_, ledger_, peers_, feed_,
-                 {std::bind_front(&StagingNode::OnApplied, this), [this] { OnRestored(); }}),
+                 {std::bind_front(&StagingNode::OnApplied, this), [this] { OnRestored(); },
+                  [this] { return disk_copy_.Forgetful(); }}),
         feed_(self_, state(), peers_, replica_),
         uplink_(self_, state(), peers_, feed_),
         proposer_(self_, state(), uplink_, feed_),
@@ -69,6 +77,7 @@ class StagingNode final : public Node {
   }
 
   Status Open() {
+    if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
                                           self_.loop.Now());
     if (!member) return Fail(member.error());
@@ -108,16 +117,19 @@ class StagingNode final : public Node {
  private:
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }
 
-  void OnApplied(core::Applied applied) {
+  void OnApplied(ByteView entry, core::Applied applied) {
+    disk_copy_.OnApplied(entry);
     referee_.OnApplied(applied);
     // Room is given back before anyone hears that there is room.
     if (!referee_.differs()) keeper_.OnChanges(applied.changes);
     for (core::Answered& batch : applied.answered) proposer_.OnApplied(std::move(batch));
     for (const std::string& stream : applied.changes.streams) gateway_.Wake(stream);
+    if (applied.changes.on_disk) gateway_.OnDiskProgress();
     if (leader_) leader_->FlushSoon();
   }
 
   void OnRestored() {
+    disk_copy_.OnRestored();
     proposer_.OnSkipped();
     keeper_.RecheckAll();
     gateway_.WakeAll();
@@ -152,6 +164,7 @@ class StagingNode final : public Node {
     } else if constexpr (std::is_same_v<Message, wire::Summons>) {
       if (feed_.InTouch()) peers_.Send(from, wire::Upward{.heartbeats = {TakeHeartbeat()}});
       feed_.Detour();
+      summoned_before_ = std::exchange(summoned_at_, self_.loop.Now());
     } else {
       feed_.Receive(from, message);
       FollowFeed();
@@ -166,9 +179,14 @@ class StagingNode final : public Node {
   }
 
   [[nodiscard]] wire::Pong Pong() const {
-    return {.healthy = feed_.Current() && !proposer_.Stuck() && !referee_.differs(),
+    return {.healthy = feed_.Current() && !proposer_.Stuck() && !Unheard() && !referee_.differs(),
             .slack = std::chrono::floor<Timeout>(Timeouts(state()).slack),
             .busy = Spared()};
+  }
+
+  // A node that the leader can hear answers its first summons, and gets no second.
+  [[nodiscard]] bool Unheard() const {
+    return summoned_before_ > self_.loop.Now() - Timeouts(state()).suspect;
   }
 
   [[nodiscard]] bool Spared() const {
@@ -247,8 +265,7 @@ class StagingNode final : public Node {
     if (lookout_.FindsSilent(feed_.leader())) member_->Distrust(feed_.leader());
     member_->Tick(now);
     if (const auto error = member_->TakeWriteError(); error && warnings_.Due(now, kWarningPeriod)) {
-      spdlog::error("this node cannot vote until it can write the ledger's log: {}",
-                    error->message);
+      spdlog::error("a write to the ledger's log failed: {}", error->message);
     }
     FollowLeadership();
     if (leader_) leader_->Tick();
@@ -256,11 +273,10 @@ class StagingNode final : public Node {
     feed_.Tick();
     FollowFeed();
     proposer_.Tick();
+    disk_copy_.Tick(Votes());
     gateway_.Tick();
     port_.Tick();
-    const std::vector<consensus::Seat> seats = member_->Voters();
-    referee_.Tick(leader_.has_value(),
-                  std::ranges::count(seats, member_->seat()) > 0 ? seats.size() : 0);
+    referee_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
     if (!referee_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
     enrolment_->Tick();
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
@@ -275,6 +291,7 @@ class StagingNode final : public Node {
   std::unique_ptr<store::Store> store_;
   std::vector<std::unique_ptr<store::DataServer>> data_servers_;
   Peers peers_;
+  DiskCopy disk_copy_;
   Replica replica_;
   Feed feed_;
   Uplink uplink_;
@@ -292,6 +309,8 @@ class StagingNode final : public Node {
   ControlPort port_;
   std::uint64_t route_ = 0;
   decltype(wire::Shunning::version) shunning_version_;
+  std::optional<Instant> summoned_at_;
+  std::optional<Instant> summoned_before_;
   Pace audits_;
   Pace heartbeats_;
   Pace warnings_;
@@ -306,9 +325,8 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, NodeIo io) {
       founders <= config.cluster.policy.parity) {
     return Fail(Code::kInvalidArgument, "a cluster has {} to {} nodes", kMinNodes, kMaxNodes);
   }
-  const Bytes identity = Encode(std::pair(config.cluster.credentials.cluster_id, config.id));
   auto store = store::Store::Open({.arena = io.arena,
-                                   .owner = ChecksumOf(identity),
+                                   .owner = OwnerOf(config),
                                    .flash = io.flash,
                                    .flash_loop = io.flash_loop,
                                    .flash_bytes = config.flash_bytes,

@@ -45,8 +45,10 @@ struct NodeIo {
   std::vector<io::Loop*> data;
   io::Loop* repair = nullptr;
   io::Loop* flash_loop = nullptr;
+  io::Loop* disk_loop = nullptr;
   ByteSpan arena;
   io::Directory* log = nullptr;    // Buffered, beside the arena.
+  io::Directory* disk = nullptr;   // Buffered, and outlives a reboot: for a copy of the ledger.
   io::Directory* flash = nullptr;  // Direct; null for none.
   std::function<std::uint64_t()> peak_rss_bytes;
   // Called on the control loop once the node has been removed from the cluster, and may exit.

@@ -46,7 +46,7 @@ struct StateHash {
 };
 
 using Command = std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead,
-                             Drain, Remove, ReportRepair, HashState, StateHash>;
+                             Drain, Remove, ReportRepair, HashState, StateHash, OnDisk>;
 
 // One node's commands, combined. A log entry is a list of encoded batches: see core::EntryOf.
 struct Batch {

@@ -57,4 +57,10 @@ struct ReportRepair {
   LogIndex as_of = kWhenApplied;  // Does nothing if another report has been applied since.
 };
 
+// The node's disk has the ledger through that entry.
+struct OnDisk {
+  Receipt node;
+  LogIndex through = 0;
+};
+
 }  // namespace sluice::core

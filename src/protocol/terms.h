@@ -14,9 +14,10 @@ namespace sluice::core {
 
 // How many times a stream has been rewound.
 using Attempt = std::uint32_t;
-// The start of the ledger's era, plus a stream's attempt.
+// The ledger's era, plus a stream's attempt.
 using Epoch = std::uint64_t;
-constexpr Attempt AttemptOf(Epoch epoch) { return static_cast<Attempt>(epoch - EraOf(epoch)); }
+constexpr Attempt AttemptOf(Epoch epoch) { return static_cast<Attempt>(epoch % kAttemptsPerEra); }
+constexpr Era EraOf(Epoch epoch) { return epoch - AttemptOf(epoch); }
 
 // The last entry that a command's sender knew of. The command spares whatever began after it.
 inline constexpr LogIndex kWhenApplied = std::numeric_limits<LogIndex>::max();

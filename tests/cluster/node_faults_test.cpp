@@ -265,14 +265,14 @@ TEST_F(Membership, ARollingUpgradeReplacesEveryNode) {
 
 using VanishedLog = ClusterTest;
 
-TEST_F(VanishedLog, IsReportedByItsNode) {
+TEST_F(VanishedLog, IsReportedAndWrittenAgain) {
   Start();
   AwaitProtected();
   const std::filesystem::path folder = cluster().DataDirs(1).front() / "log";
   std::filesystem::remove_all(folder);
   const Writer writer = Must(Connect().OpenWriter("ocean", 0));
   EXPECT_TRUE(Eventually([&] { return cluster().Log(1).find(folder) != std::string::npos; }));
-  EXPECT_NE(cluster().Log(1).find("cannot vote"), std::string::npos);
+  EXPECT_TRUE(Eventually([&] { return std::filesystem::exists(folder / "ledger.log"); }));
 }
 
 // Data that two voters held is out of reach.

@@ -108,5 +108,19 @@ TEST_F(Version1Store, IsStillProtectedAfterAnotherRestart) {
   FinishAndReadAll();
 }
 
+TEST_F(Version1Store, KeepsItsStepsOnFlashThroughALaterReboot) {
+  Resume(folder);
+  const BufferStatus evicted = GetStatus().buffers.at(2);
+  Must(Connect().OpenWriter("ocean", 0, kPatience));  // It returns once the ledger is on disk.
+  Must(cluster().StopAll());
+  for (NodeId node = 0; node < 3; ++node) std::filesystem::remove_all(cluster().DataDirs(node)[0]);
+  Must(cluster().Up(kPatience));
+  const Reader reader = Must(Connect().OpenReader("ocean", "analysis", 0));
+  std::vector<std::uint8_t> values(kStepBytes);
+  const Target whole{"field", {{0}, {kStepBytes}}, DType::kUint8, values.data()};
+  Must(Must(reader.Open(evicted.step, kPatience)).Get({&whole, 1}, kPatience));
+  EXPECT_TRUE(values == Values(evicted.step));
+}
+
 }  // namespace
 }  // namespace sluice::test

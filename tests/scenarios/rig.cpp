@@ -23,6 +23,7 @@ core::State Found(const RigOptions& options) {
   }
   core::State state = core::Genesis({}, founders);
   state.index = 1;
+  state.on_disk = std::numeric_limits<LogIndex>::max();  // Its disks take no time.
   state.changes = {};
   return state;
 }

@@ -55,12 +55,65 @@ void Checker::Look() {
 
 void Checker::LookAtLedger(const Machine& machine, const core::Ledger& ledger) {
   const LogIndex index = ledger.state().index;
-  if (index > 0 && index % kCompareEvery == 0) {
+  const Era era = ledger.state().era;
+  if (index == 0) return;
+  if (index % kCompareEvery == 0) {
     const Digest digest = DigestOf(ledger.Snapshot());
-    report_.Require(digests_.try_emplace(index, digest).first->second == digest,
+    report_.Require(digests_.try_emplace({era, index}, digest).first->second == digest,
                     "replicas: {} differs from another at index {}", machine.address, index);
   }
-  if (index > index_) Advance(ledger.state());
+  const bool new_era = eras_.insert(era).second;
+  if (new_era) EnterEra(ledger.state());
+  if (new_era || (era == era_ && index > index_)) Advance(ledger.state());
+}
+
+void Checker::AllowLoss() {
+  loss_allowed_ = true;
+  lasting_.clear();
+}
+
+void Checker::ExpectEvictedStepsToLast(const std::vector<Machine*>& wiped) {
+  const auto on_flash = [&](NodeId node, const FragmentId& id) {
+    const Machine& machine = cluster_.machines()[node];
+    const auto held = sightings_[node].in_memory.find(id);
+    return !machine.gone && std::ranges::count(wiped, &machine) == 0 &&
+           sightings_[node].data_losses == machine.data_losses &&
+           held != sightings_[node].in_memory.end() && !held->second;
+  };
+  for (const auto& [name, buffer] : buffers_) {
+    bool lasts = buffer.complete() && evicted_.contains(buffer.generation);
+    for (const core::PlacementView placement : buffer.placements) {
+      std::uint32_t missing = 0;
+      for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
+        if (fragment % placement.striping.width() == 0) missing = 0;
+        const NodeId node = placement.nodes[fragment];
+        if (node == kNoNode || on_flash(node, {buffer.generation, placement.put, fragment}))
+          continue;
+        if (++missing > placement.striping.parity) lasts = false;
+      }
+    }
+    if (!lasts) continue;
+    report_.Count("reached: evicted step meets a reboot", buffer.Name());
+    lasting_.insert(name);
+  }
+}
+
+void Checker::EnterEra(const core::State& state) {
+  era_ = state.era;
+  if (eras_.size() == 1) return;
+  report_.Require(salvage_allowed_, "the ledger was salvaged, though it had not been lost");
+  report_.Count("reached: ledger salvaged");
+  history_.survivors = lasting_;
+  for (const core::Buffer& buffer : std::views::values(state.buffers)) {
+    const StepName name = NameOf(buffer);
+    report_.Count("reached: step survives a salvage", buffer.Name());
+    report_.Require(name.step < history_.RewoundTo(name.stream, name.epoch),
+                    "{} came back after it was rewound", buffer.Name());
+    report_.Require(!history_.steps.at(name).aborted_at, "{} came back after it was aborted",
+                    buffer.Name());
+    history_.survivors.insert(name);
+  }
+  for (const StreamPlan& stream : plan_.streams) history_.Begin(stream.name, era_, kMaxStep);
 }
 
 StepName Checker::NameOf(const core::Buffer& buffer) const {
@@ -68,12 +121,6 @@ StepName Checker::NameOf(const core::Buffer& buffer) const {
 }
 
 void Checker::Advance(const core::State& state) {
-  if (state.era() != EraOf(index_)) {
-    report_.Require(salvage_allowed_, "the ledger was salvaged, though it had not been lost");
-    report_.Count("reached: ledger salvaged");
-    for (const StreamPlan& stream : plan_.streams)
-      history_.Begin(stream.name, state.era(), kMaxStep);
-  }
   for (const core::Node& node : state.nodes) {
     const bool stuck = node.repair.unspilled_bytes > 0;
     if (stuck && node.repair_reported_at > index_) report_.Count("reached: repair awaits flash");
@@ -189,8 +236,9 @@ void Checker::CheckStripes(const core::Buffer& buffer, const core::PlacementView
     const bool held =
         sightings_[node].in_memory.contains({buffer.generation, placement.put, fragment});
     if (held && !(machine.gone && machine.data_losses > 0)) continue;
-    report_.Require(machine.data_losses > 0, "promise 2: {} lacks fragment {} of a put of {}",
-                    machine.address, fragment, buffer.Name());
+    report_.Require(machine.data_losses + machine.reboots > 0,
+                    "promise 2: {} lacks fragment {} of a put of {}", machine.address, fragment,
+                    buffer.Name());
     if (++missing <= placement.striping.parity) continue;
     report_.Require(loss_allowed_, "promise 2: a stripe of {} has lost {} fragments", buffer.Name(),
                     missing);
@@ -204,6 +252,9 @@ void Checker::CheckHistory() {
       report_.Require(false, "{} was reported lost, but its parity covers what is gone",
                       core::NameOf(name.stream, name.step));
     }
+    report_.Require(!step.reported_lost || !lasting_.contains(name),
+                    "step {} of {} had left memory, but was lost in a reboot", name.step,
+                    name.stream);
     if (const auto buffer = buffers_.find(name); buffer != buffers_.end()) {
       CheckStep(step, buffer->second);
     } else if (step.IsDeclared() && !history_.MayBeGone(name)) {

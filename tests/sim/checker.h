@@ -15,9 +15,11 @@ class Checker {
   // Call it after every event. It costs little when nothing has changed.
   void Look();
   // From now on, stripes may lack more than their parity covers.
-  void AllowLoss() { loss_allowed_ = true; }
+  void AllowLoss();
+  // Until the next AllowLoss: whatever flash alone now holds, but for that of the `wiped`.
+  void ExpectEvictedStepsToLast(const std::vector<Machine*>& wiped);
   void AllowSalvage(bool allowed) { salvage_allowed_ = allowed; }
-  [[nodiscard]] std::uint64_t era() const { return EraOf(index_); }
+  [[nodiscard]] Era era() const { return era_; }
 
   // What the nodes still hold or disagree on, in words. Empty once all is clean.
   [[nodiscard]] std::string Leftovers() const;
@@ -39,6 +41,7 @@ class Checker {
   [[nodiscard]] StepName NameOf(const core::Buffer& buffer) const;
   void LookAtLedger(const Machine& machine, const core::Ledger& ledger);
   void Advance(const core::State& state);
+  void EnterEra(const core::State& state);
   void CheckWriters(const std::string& name, const core::Stream& stream);
   void CheckEviction(const core::Buffer& before, const core::Buffer& after, bool next_entry);
   void CheckStriping(const core::Buffer& buffer, const core::PlacementView& placement);
@@ -58,8 +61,12 @@ class Checker {
   bool salvage_allowed_ = false;
 
   std::vector<Sighting> sightings_;
-  std::map<LogIndex, Digest> digests_;
+  // An era that reached no disk may be followed by another with the same indices.
+  std::map<std::pair<Era, LogIndex>, Digest> digests_;
+  std::set<Era> eras_;
+  std::set<StepName> lasting_;
   // From the furthest that any replica has been.
+  Era era_ = 0;
   LogIndex index_ = 0;
   std::map<StepName, core::Buffer> buffers_;
   std::set<Generation> evicted_;

@@ -35,7 +35,8 @@ void Cluster::ListInstead(const Machine& leaving, const Machine& replacement) {
 Disk Cluster::BlankDisk() {
   return {Bytes(plan_.arena_bytes),
           FakeDirectory(FakeDirectory::Kind::kBuffered, world_.rng().Next()),
-          FakeDirectory(FakeDirectory::Kind::kDirect, world_.rng().Next())};
+          FakeDirectory(FakeDirectory::Kind::kDirect, world_.rng().Next()),
+          FakeDirectory(FakeDirectory::Kind::kBuffered, world_.rng().Next())};
 }
 
 node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
@@ -57,8 +58,9 @@ void Cluster::Start(Machine& machine) {
   FakeLoop& data = process.NewLoop();
   FakeLoop& repair = process.NewLoop();
   FakeLoop& flash = process.NewLoop();
+  FakeLoop& disk = process.NewLoop();
   machine.process = &process;
-  machine.loops = {&control, &data, &repair, &flash};
+  machine.loops = {&control, &data, &repair, &flash, &disk};
   ++machine.starts;
   machine.flash_has_failed = machine.disk.flash.faults().read_failure_percent > 0;
   spdlog::info("* start {}", machine.address);
@@ -73,8 +75,10 @@ void Cluster::Start(Machine& machine) {
                                     .data = {&data},
                                     .repair = &repair,
                                     .flash_loop = &flash,
+                                    .disk_loop = &disk,
                                     .arena = machine.disk.arena,
                                     .log = &machine.disk.log,
+                                    .disk = &machine.disk.ledger,
                                     .flash = plan_.flash_bytes > 0 ? &machine.disk.flash : nullptr,
                                     .peak_rss_bytes = [] { return std::uint64_t{0}; },
                                     .on_removed = on_removed});
@@ -94,6 +98,14 @@ void Cluster::Kill(Machine& machine) {
   machine.process->Kill();
   machine.node.reset();
   machine.disk = std::move(as_left);
+}
+
+void Cluster::CutPower(Machine& machine) {
+  Kill(machine);
+  Disk blank = BlankDisk();
+  machine.disk.arena = std::move(blank.arena);
+  machine.disk.log = std::move(blank.log);
+  machine.disk.ledger.TearAppends();
 }
 
 }  // namespace sluice::sim

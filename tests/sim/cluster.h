@@ -19,6 +19,7 @@ struct Disk {
   Bytes arena;
   FakeDirectory log;
   FakeDirectory flash;
+  FakeDirectory ledger;  // Like flash, it outlives a reboot too.
 };
 
 struct Machine {
@@ -27,7 +28,8 @@ struct Machine {
   std::string host;     // Its failure domain.
   Disk disk;
   std::uint32_t starts = 0;
-  std::uint32_t data_losses = 0;
+  std::uint32_t reboots = 0;
+  std::uint32_t data_losses = 0;  // Other than by a reboot.
   // To read, since it started. Its store may then not know yet of all that it holds.
   bool flash_has_failed = false;
   bool gone = false;  // Never to be started again.
@@ -51,6 +53,8 @@ class Cluster {
   // These two do nothing if it is so already.
   void Start(Machine& machine);
   void Kill(Machine& machine);
+  // Kills it, as a power cut does: its memory is lost, and so is what its disks had not synced.
+  void CutPower(Machine& machine);
   // Edits the cluster file, as `sluice drain` and `sluice remove` do.
   void ListInstead(const Machine& leaving, const Machine& replacement);
   [[nodiscard]] Disk BlankDisk();

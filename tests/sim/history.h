@@ -74,21 +74,24 @@ struct History {
 
   // The stream has reached the ledger's `epoch`, and from step `first` on it will be put again.
   void Begin(const std::string& stream, core::Epoch epoch, Step first) {
-    if (!epochs[stream].insert(epoch).second) return;
+    if (!epochs[stream].emplace(epoch, EpochOf(stream) + 1).second) return;
     rewinds[stream].push_back(first);
-    if (epoch == EraOf(epoch)) salvaged_in[stream] = EpochOf(stream);
+    if (epoch == core::EraOf(epoch)) salvaged_in[stream] = EpochOf(stream);
   }
   // From the ledger's numbering.
   [[nodiscard]] core::Epoch Count(const std::string& stream, core::Epoch epoch) const {
     if (!epochs.contains(stream)) return 0;
-    return std::distance(epochs.at(stream).begin(), epochs.at(stream).upper_bound(epoch));
+    const auto later = epochs.at(stream).upper_bound(epoch);
+    if (later == epochs.at(stream).begin()) return 0;
+    const auto& [begun, count] = *std::prev(later);
+    return core::EraOf(begun) == core::EraOf(epoch) ? count : 0;
   }
   [[nodiscard]] bool BeforeSalvage(const std::string& stream, core::Epoch epoch) const {
     return salvaged_in.contains(stream) && epoch < salvaged_in.at(stream);
   }
   // Whether the step went with a salvaged ledger, or cannot be put yet because of one.
   [[nodiscard]] bool LostInSalvage(const StepName& name) const {
-    return BeforeSalvage(name.stream, name.epoch);
+    return BeforeSalvage(name.stream, name.epoch) && !survivors.contains(name);
   }
 
   [[nodiscard]] core::Epoch EpochOf(const std::string& stream) const {
@@ -111,10 +114,12 @@ struct History {
   std::map<std::string, core::Epoch> retiring;
   // Each rewind's first step. This is the ledger's word, since a cancelled call may yet count.
   std::map<std::string, std::vector<Step>> rewinds;
-  std::map<std::string, std::set<core::Epoch>> epochs;  // The ledger's, one for each of those.
-  std::map<std::string, core::Epoch> salvaged_in;       // The last time.
-  bool holding = false;                                 // Consumers put off their releases.
-  std::uint64_t version = 0;  // Grows whenever something may have changed.
+  // The ledger's, one for each of those, with their numbers here.
+  std::map<std::string, std::map<core::Epoch, core::Epoch>> epochs;
+  std::map<std::string, core::Epoch> salvaged_in;  // The last time.
+  std::set<StepName> survivors;  // Of the last salvage: those that it kept, or had to.
+  bool holding = false;          // Consumers put off their releases.
+  std::uint64_t version = 0;     // Grows whenever something may have changed.
 };
 
 }  // namespace sluice::sim

@@ -44,7 +44,7 @@ bool RankProcess::Enter(core::Epoch epoch) {
 bool RankProcess::Expect(const Status& status) {
   const bool rewound = !status && status.error().code == Code::kRewound && Outdated();
   const bool lost = !status && status.error().code == Code::kDataLost &&
-                    stage_.history.LostInSalvage(NameOf(resume_at_));
+                    stage_.history.BeforeSalvage(stream_.name, NameOf(resume_at_).epoch);
   return !rewound && !lost && caller_->Expect(status);
 }
 

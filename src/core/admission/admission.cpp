@@ -23,7 +23,8 @@ bool EvictOne(State& state, Need need) {
     const auto shares = std::views::values(buffer.shares);
     const bool offered =
         need == Need::kVital ? buffer.spill_order != 0 : buffer.OfferedForEviction();
-    if (!offered || !buffer.MayLeaveMemory() || std::ranges::none_of(shares, &Share::evictable)) {
+    if (!offered || !buffer.MayLeaveMemory() || buffer.lasting_from > state.on_disk ||
+        std::ranges::none_of(shares, &Share::evictable)) {
       continue;
     }
     // Stripes need room on nearly every node, so half a buffer is of little use. An incomplete

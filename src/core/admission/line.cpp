@@ -23,8 +23,10 @@ void UpdateLine(State& state, Stream& stream) {
 
 std::vector<Buffer*> InLine(State& state) {
   std::vector<Buffer*> line;
-  for (const Generation generation : state.line.value)
-    line.push_back(&state.buffers.at(generation));
+  for (const Generation generation : state.line.value) {
+    Buffer& buffer = state.buffers.at(generation);
+    if (state.streams.at(buffer.stream).out_of_order_at <= state.on_disk) line.push_back(&buffer);
+  }
   std::ranges::stable_partition(line, [](const Buffer* buffer) { return !buffer->expired; });
   return line;
 }

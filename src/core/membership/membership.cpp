@@ -26,6 +26,7 @@ NodeId DomainFor(const State& state, const NodeInfo& joining) {
 
 void MapChanged(State& state) {
   ++state.map_version;
+  state.disk_due = state.index;  // A salvage waits for the nodes that the disks list as alive.
   state.least_ledger_bytes = std::numeric_limits<std::uint64_t>::max();
   for (const Node& node : state.nodes) {
     if (node.removed) continue;
@@ -179,7 +180,8 @@ std::uint32_t LossesCovered(const State& state) {
 ClusterMap MapOf(const State& state) {
   ClusterMap map{.version = state.map_version,
                  .policy = state.policy,
-                 .max_request_items = MaxRequestItems(state)};
+                 .max_request_items = MaxRequestItems(state),
+                 .era = state.era};
   for (const Node& node : state.nodes) {
     map.nodes.push_back({node.info.control, node.info.data, node.domain, node.state()});
   }

@@ -18,6 +18,7 @@ struct Node {
   NodeInfo info;
   RepairLoad repair;  // As its present process last reported.
   LogIndex repair_reported_at = 0;
+  LogIndex on_disk = 0;  // As it last reported.
 
   [[nodiscard]] std::uint64_t memory_used() const {
     return resident_bytes + repair.unspilled_bytes;

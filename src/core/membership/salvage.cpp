@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/membership/disk_copies.h"
 #include "core/steps/buffers.h"
 #include "core/streams/news.h"
 #include "core/streams/streams.h"
@@ -9,60 +10,111 @@
 namespace sluice::core {
 namespace {
 
-// In a stream that is numbered consecutively, the first live step may have overtaken others.
-Step FirstUnfreed(const Stream& stream) {
-  const auto& freed = stream.freed.intervals;
-  const Step start = freed.empty() ? 0 : freed.rbegin()->first;
-  const Step end = freed.empty() ? 0 : freed.rbegin()->second;
-  if (stream.live.empty()) return end;
-  const Step live = stream.live.begin()->first;
-  return end - start > 1 ? std::min(end, live) : live;
+// These take a stream that is still in the era before the salvage.
+bool Vouched(const State& state, const Stream& stream) { return state.Continues(stream.era); }
+
+bool Keeps(const State& state, const Stream& stream, Step step) {
+  const Buffer* const buffer = state.FindLive(stream, step);
+  return buffer != nullptr && buffer->lasting() && Vouched(state, stream);
 }
 
-Step FirstInDoubt(const Stream& stream) {
-  const Step first = FirstUnfreed(stream);
+std::vector<Step> StepsToDrop(const State& state, const Stream& stream) {
+  std::vector<Step> dropped;
+  for (const auto& [step, generation] : stream.live) {
+    if (!Keeps(state, stream, step)) dropped.push_back(step);
+  }
+  return dropped;
+}
+
+// The lowest step that may have been acknowledged, and is neither freed nor kept.
+Step FirstMissing(const State& state, const Stream& stream) {
+  if (Vouched(state, stream) && stream.out_of_order_at == 0) {
+    const std::vector<Step> dropped = StepsToDrop(state, stream);
+    return dropped.empty() ? stream.End() : dropped.front();
+  }
+  Step step = 0;
+  while (Keeps(state, stream, step) || stream.freed.Has(step)) {
+    step = stream.freed.Has(step) ? std::prev(stream.freed.intervals.upper_bound(step))->second
+                                  : step + 1;
+  }
+  return step;
+}
+
+Step FirstInDoubt(const State& state, const Stream& stream) {
+  const Step first = FirstMissing(state, stream);
   const std::optional<Loss>& earlier = stream.loss;
   const bool news = earlier && earlier->Covers(earlier->first) && !AllKnowOfLoss(stream, *earlier);
   return news ? std::min(first, earlier->first) : first;
 }
 
-// Its steps stay out of the freed ones, so that they read as lost.
-void DropSteps(State& state, Stream& stream) {
+// They stay out of the freed steps, so that they read as lost.
+void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
   const StepSet freed = stream.freed;
   const std::uint64_t freed_steps = stream.freed_steps;
-  while (!stream.live.empty()) Discard(state, state.buffers.at(stream.live.begin()->second));
+  for (const Step step : steps) Discard(state, *state.FindLive(stream, step));
   while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
   stream.freed = freed;
   stream.freed_steps = freed_steps;
 }
 
+std::optional<Step> LowestStep(const Stream& stream) {
+  std::set<Step> firsts;
+  if (!stream.live.empty()) firsts.insert(stream.live.begin()->first);
+  if (!stream.freed.intervals.empty()) firsts.insert(stream.freed.intervals.begin()->first);
+  return firsts.empty() ? std::nullopt : std::optional(*firsts.begin());
+}
+
 }  // namespace
 
-void Salvage(State& state, std::uint64_t era) {
-  state.index = era;
-  state.map_version = era;
-  state.last_generation = Generation{era};
+void Salvage(State& state, const NewEra& next) {
+  state.index = state.disk_due = state.map_version = next.first_index;
+  state.last_generation = Generation{next.first_index};
+  state.era = next.era;
+  if (!next.vouched) state.vouched_since = next.era;
   for (auto& [name, stream] : state.streams) {
-    SalvageRecord(stream, era);
-    DropSteps(state, stream);
+    const std::vector<Step> dropped = StepsToDrop(state, stream);
+    SalvageRecord(state, stream);
+    Drop(state, stream, dropped);
     ReckonStream(state, name, stream);
   }
 }
 
-void SalvageRecord(Stream& stream, std::uint64_t era) {
-  NoteLoss(stream, {.first = FirstInDoubt(stream), .last_epoch = stream.epoch()});
-  stream.closed = stream.closed && stream.live.empty();
+void SalvageRecord(const State& state, Stream& stream) {
+  const bool drops = !StepsToDrop(state, stream).empty();
+  if (drops || !Vouched(state, stream) || !AtRest(stream)) {
+    NoteLoss(stream, {.first = FirstInDoubt(state, stream), .last_epoch = stream.epoch()});
+  } else {
+    NoteUnknownProgress(stream);
+  }
+  stream.closed = stream.closed && !drops;
   stream.ForgetWriters();
-  stream.claim_lapsed = true;
-  stream.era = era;
+  stream.era = state.era;
   stream.attempt_at_era = stream.attempt;
+  stream.disk_due = state.disk_due;
 }
 
-void NoteEarlierEpoch(Stream& stream, Epoch epoch, bool unknown) {
-  if (unknown) NoteLoss(stream, {.last_epoch = epoch});
-  if (!stream.loss || epoch <= stream.loss->last_epoch) return;
-  // A lost entry rewound the stream, and nothing says how far.
-  NoteLoss(stream, {.last_epoch = epoch, .resumed_at = stream.loss->resumed_at});
+Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step) {
+  if (!state.Continues(EraOf(epoch))) return epoch;
+  const Buffer* const buffer = state.FindLive(stream, step);
+  if (buffer == nullptr || EraOf(buffer->epoch) > EraOf(epoch)) return epoch;
+  return stream.era + std::min(AttemptOf(epoch), stream.attempt_at_era);
+}
+
+bool RevealsLoss(const State& state, const StreamCommand& command) {
+  if (EraOf(command.epoch) == state.era || state.Continues(EraOf(command.epoch))) return false;
+  if (const auto* resume = std::get_if<Resume>(&command.action)) return !resume->is_new;
+  return !std::holds_alternative<Sync>(command.action) &&
+         !std::holds_alternative<WithdrawPins>(command.action);
+}
+
+void NoteRevealedLoss(Stream& stream, Epoch epoch) {
+  if (!stream.loss) {
+    // Newcomers may have begun it anew. That counts as a rewind to where they began.
+    NoteLoss(stream, {.last_epoch = epoch, .resumed_at = LowestStep(stream)});
+  } else if (epoch > stream.loss->last_epoch) {
+    // A lost entry rewound the stream, and nothing says how far.
+    NoteLoss(stream, {.last_epoch = epoch, .resumed_at = stream.loss->resumed_at});
+  }
 }
 
 }  // namespace sluice::core

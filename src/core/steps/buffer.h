@@ -83,6 +83,7 @@ struct Buffer {
   std::uint64_t progress = 0;     // Counts the events that restart the fill timeout.
   std::uint64_t spill_order = 0;  // Nodes copy buffers to flash in this order. 0: not at all.
   bool stays_in_memory = false;   // Though it is copied: see CopyAhead.
+  LogIndex lasting_from = 0;      // The entry since which it has been `lasting`.
 
   std::vector<Put> puts;
   Placements placements;  // None once it is freed.
@@ -111,6 +112,8 @@ struct Buffer {
   [[nodiscard]] const Tiling& tiles() const { return *lookups->tiling; }
   [[nodiscard]] bool complete() const { return sealed.full(); }
   [[nodiscard]] bool has_room() const { return reservation && !short_of; }
+  // It is to outlive a reboot of every node. See core/membership/disk_copies.h.
+  [[nodiscard]] bool lasting() const { return spill_order != 0 && complete(); }
   [[nodiscard]] bool evicted() const;  // From any node's memory.
   [[nodiscard]] BufferState state() const;
   // The eviction rule: a buffer that is being filled or read never leaves memory.

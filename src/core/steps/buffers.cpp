@@ -5,6 +5,7 @@
 #include "core/admission/claims.h"
 #include "core/admission/line.h"
 #include "core/budget/metadata.h"
+#include "core/membership/disk_copies.h"
 #include "core/steps/pools.h"
 #include "core/streams/news.h"
 #include "protocol/declaration.h"
@@ -81,6 +82,12 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   }
   ApplyRetirements(stream, buffer);
 
+  NoteOrder(state, stream, step);
+  // A group that a reboot made the ledger forget would not be told of the rewind that follows.
+  const auto known = [&](const ConsumerGroup& group) { return stream.groups.contains(group.name); };
+  if (!std::ranges::all_of(buffer.declaration().consumers, known)) {
+    stream.disk_due = state.disk_due = state.index;
+  }
   stream.live[step] = buffer.generation;
   stream.unfinished.insert(step);
   stream.NoteDeclaration(buffer);

@@ -43,6 +43,7 @@ void Apply(State& state, Buffer& buffer, const CopyAhead& /*copy*/) {
   if (buffer.spill_order != 0) return;
   buffer.stays_in_memory = true;
   buffer.spill_order = ++state.last_spill_order;
+  state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
 }
 
@@ -76,6 +77,7 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
   const Share taken = buffer.ShareOf(adopt.node.node);
   state.SetShare(buffer, adopt.node.node,
                  {taken.bytes + bytes, taken.spilled + evicted, taken.evicted + evicted});
+  if (buffer.lasting()) state.disk_due = state.index;
   state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
   state.changes->room = true;

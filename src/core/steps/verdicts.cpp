@@ -100,11 +100,11 @@ bool GaveUp(const Buffer* buffer, const Consumer& consumer) {
 Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
                   std::optional<Step> step) {
   if (epoch == stream.epoch()) return {};
+  if (EraOf(epoch) != stream.era) return Lost(name, stream, step, epoch);
   if (epoch > stream.epoch()) {
     return Fail(Code::kUnavailable, "this node has not yet heard that stream {} was rewound",
                 Quoted(name));
   }
-  if (epoch < stream.era) return Lost(name, stream, step, epoch);
   const Step first = FirstDiscardedSince(stream, AttemptOf(epoch));
   if (step && *step < first) return {};
   return Fail(Rewound(name, first));

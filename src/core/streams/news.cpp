@@ -79,14 +79,17 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
   rewinds.erase(rewinds.begin());
 }
 
-void NoteLoss(Stream& stream, Loss loss) {
-  stream.loss = std::move(loss);
-  // The record of how far each group got may be among what was lost.
+void NoteUnknownProgress(Stream& stream) {
   for (Group& group : std::views::values(stream.groups)) group.reached = kMaxStep + 1;
 }
 
+void NoteLoss(Stream& stream, Loss loss) {
+  stream.loss = std::move(loss);
+  NoteUnknownProgress(stream);
+}
+
 void NoteConfirmed(Stream& stream, Epoch epoch, const Confirm& confirm) {
-  if (epoch < stream.era || epoch > stream.epoch()) return;
+  if (EraOf(epoch) != stream.era || epoch > stream.epoch()) return;
   const auto group = stream.groups.find(confirm.consumer.group);
   if (group != stream.groups.end()) {
     CatchUp(group->second, confirm.consumer.rank, {.heard = AttemptOf(epoch)}, stream.attempt);
@@ -109,7 +112,7 @@ Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume) {
     const Behind* behind = FindBehind(stream, resume.consumer);
     return behind != nullptr ? stream.era + behind->heard : stream.epoch();
   }
-  if (epoch >= stream.era) return epoch;
+  if (EraOf(epoch) == stream.era) return epoch;
   // Rewinds that only the reader knows of went with the salvage.
   return stream.era + std::min(AttemptOf(epoch), stream.attempt_at_era);
 }

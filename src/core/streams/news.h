@@ -16,6 +16,8 @@ void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer)
 void NoteRewind(Stream& stream, const Rewind& rewind);
 // For a loss that is new, or wider than before. Every consumer is owed word.
 void NoteLoss(Stream& stream, Loss loss);
+// The record of how far each group got may be among the entries that a salvage lacks.
+void NoteUnknownProgress(Stream& stream);
 // `epoch` is the one that the consumer's program has heard of.
 void NoteConfirmed(Stream& stream, Epoch epoch, const Confirm& confirm);
 

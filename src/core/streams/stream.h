@@ -104,6 +104,9 @@ struct Stream {
   Attempt attempt_at_era = 0;   // When the era began.
   std::vector<Rewind> rewinds;  // The last few. The first stands for all before it too.
   std::optional<Loss> loss;
+  // See core/membership/disk_copies.h.
+  LogIndex disk_due = 0;         // The last of its entries that must reach disk.
+  LogIndex out_of_order_at = 0;  // The first that declared a step below another, or 0.
 
   // See core/steps/lists.h.
   std::vector<Digest> checked_cuts;  // The last used is last.
@@ -133,6 +136,8 @@ struct Stream {
   }
   // Nothing has happened to it that a user could see.
   [[nodiscard]] bool Unused() const;
+  // One past its highest step, live or freed.
+  [[nodiscard]] Step End() const;
   // For a new step.
   void NoteDeclaration(const Buffer& buffer);
   void ForgetWriters();

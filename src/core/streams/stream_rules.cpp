@@ -29,6 +29,10 @@ Status Apply(StreamContext& context, const Abort& abort) {
 Status Apply(StreamContext& context, const Rewind& rewind) {
   State& state = context.state;
   Stream& stream = context.stream;
+  if (stream.attempt + 1 == kAttemptsPerEra) {
+    return Fail(Code::kTooLarge, "a stream can be rewound {} times; go on under another name",
+                stream.attempt);
+  }
   for (const auto& [step, generation] : std::map(stream.live)) {
     Buffer& buffer = state.buffers.at(generation);
     if (step >= rewind.first) {

@@ -37,7 +37,8 @@ void Strip(Stream& stream) {
   stream.withdrawn = {};
   stream.checked_cuts = std::vector<Digest>();
   stream.reopened_at = stream.opens_from = stream.declared_at = stream.finished_at = 0;
-  stream.expected_bytes = stream.metadata_bytes = 0;
+  stream.expected_bytes = stream.metadata_bytes = stream.disk_due = 0;
+  stream.out_of_order_at = std::min<LogIndex>(stream.out_of_order_at, 1);
 }
 
 void MakeDormant(State& state, const std::string& name) {
@@ -84,11 +85,12 @@ void ReckonStream(State& state, const std::string& name, Stream& stream) {
 
 Stream Recall(const State& state, const std::string& name) {
   const Bytes* record = state.dormant.Find(name);
-  if (record == nullptr) return {.era = state.era()};
+  if (record == nullptr) return {.era = state.era};
   Stream stream = Decode<Stream>(*record).value();
   // Nothing is left to tell a late repeat by.
   stream.opens_from = stream.withdrawn.pins_from = state.dormant.added_at;
-  if (stream.era < state.era()) SalvageRecord(stream, state.era());
+  stream.disk_due = state.disk_due;
+  if (stream.era != state.era) SalvageRecord(state, stream);
   return stream;
 }
 

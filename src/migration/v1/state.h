@@ -227,7 +227,7 @@ struct State {
   std::set<std::pair<LogIndex, std::string>> finished_streams;
   Unsaved<Changes> changes;
 
-  [[nodiscard]] std::uint64_t era() const { return EraOf(map_version); }
+  [[nodiscard]] std::uint64_t era() const { return EraStart(map_version); }
   [[nodiscard]] std::uint64_t budget() const { return least_ledger_bytes / 4 * 3; }
   [[nodiscard]] std::uint64_t step_limit() const { return budget() - budget() / 4; }
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "core/admission/waits.h"
+#include "core/membership/disk_copies.h"
+#include "core/membership/salvage.h"
 #include "core/steps/lists.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/views.h"
@@ -15,6 +17,10 @@ namespace {
 constexpr Duration kLongestSleep = 1s;
 // Time enough for the leader to hear that a put is about to time out, and to make room for it.
 constexpr Duration kLastChance = 3s;
+// Even a call that will not wait for room is given the time for a sync.
+constexpr Duration kLeastDiskPatience = 400ms;
+// In place of a stream's name, which is never empty.
+const std::string kDiskSleepers;
 
 // A pin taken for a client, which ends unless the client is told of it.
 class TentativePin {
@@ -59,6 +65,7 @@ Result<const core::Buffer*> SearchStream(const core::State& state, const std::st
                                          core::Epoch epoch, std::optional<Step> step,
                                          Search search) {
   return WithStream(state, name, [&](const core::Stream& stream) {
+    if (step) epoch = core::EpochForStep(state, stream, epoch, *step);
     return core::CheckEpoch(name, stream, epoch, step).and_then([&] { return search(stream); });
   });
 }
@@ -104,6 +111,30 @@ Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer,
 Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
   auto applied = Submit(std::move(command));
   co_return co_await applied;
+}
+
+Gateway::Answer Gateway::Serve(core::StreamCommand command, Instant deadline) {
+  if (core::AwaitsDisk(command.action)) return SubmitToLast(std::move(command), deadline);
+  return Serve(core::Command(std::move(command)), deadline);
+}
+
+Gateway::Answer Gateway::SubmitToLast(core::StreamCommand command, Instant deadline) {
+  const std::string stream = command.stream;
+  auto applied = Submit(std::move(command));
+  core::Outcome outcome = co_await applied;
+  const LogIndex awaited = outcome.error ? 0 : core::DiskAwaitedBy(state_, stream);
+  const Instant give_up_at = std::max(deadline, self_.loop.Now() + kLeastDiskPatience);
+  while (state_.on_disk < awaited) {
+    if (self_.loop.Now() >= give_up_at) {
+      co_return Error{Code::kUnavailable,
+                      "the call waits for the nodes to write the ledger to their own folders; if "
+                      "it goes on, see their logs for a full or failing disk"};
+    }
+    auto written = Changed(kDiskSleepers, give_up_at);
+    co_await written;
+  }
+  if (EraStart(outcome.index) == EraStart(state_.index)) co_return outcome;
+  co_return Error{Code::kUnavailable, "the ledger was salvaged during the call; try again"};
 }
 
 Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline) {
@@ -233,6 +264,8 @@ void Gateway::Wake(const std::string& stream) {
   if (woken.empty()) return;
   for (const Sleeper& sleeper : woken.mapped()) sleeper.wake(true);
 }
+
+void Gateway::OnDiskProgress() { Wake(kDiskSleepers); }
 
 void Gateway::WakeAll() {
   for (const auto& [stream, sleepers] : std::exchange(sleepers_, {})) {

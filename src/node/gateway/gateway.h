@@ -19,6 +19,7 @@ class Gateway {
   Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed);
 
   Answer Serve(core::Command command, Instant deadline);
+  Answer Serve(core::StreamCommand command, Instant deadline);
   Answer Serve(wire::Begin begin, Instant deadline);
   Answer Serve(wire::Open open, Instant deadline);
   Answer Serve(wire::Locate locate, Instant deadline);
@@ -27,6 +28,8 @@ class Gateway {
 
   void Wake(const std::string& stream);
   void WakeAll();
+  // More of the ledger is on disk.
+  void OnDiskProgress();
   // Wakes the requests whose deadlines have passed.
   void Tick();
   // As in wire::Heartbeat.
@@ -39,6 +42,7 @@ class Gateway {
   };
   using DeclareKey = std::tuple<std::string, core::Epoch, Step, Digest, bool>;
 
+  Answer SubmitToLast(core::StreamCommand command, Instant deadline);
   Answer AwaitRoom(const wire::Begin& begin, Instant deadline);
   io::Signal<core::Outcome> Submit(core::Command command);
   // Many ranks declare the same step at once; the log gets one command for them all.

@@ -51,7 +51,7 @@ void Enrolment::Tick() {
     return;
   }
   const core::Node* node = state_.FindNode(self_.receipt());
-  if (node != nullptr) enrolled_in_ = state_.era();
+  if (node != nullptr) enrolled_in_ = state_.era;
   if (proposing_ || !feed_.Current() || Dismissed()) return;
   if (node == nullptr || node->dead) {
     const bool known = self_.id() < state_.nodes.size();
@@ -64,7 +64,7 @@ void Enrolment::Tick() {
 
 bool Enrolment::Dismissed() const {
   const core::Node* node = state_.FindNode(self_.receipt());
-  return node != nullptr ? node->removed : enrolled_in_ == state_.era();
+  return node != nullptr ? node->removed : enrolled_in_ == state_.era;
 }
 
 std::string Enrolment::Awaiting() const {
@@ -120,6 +120,7 @@ void Enrolment::Found() {
   }
   core::State genesis = core::Genesis(self_.cluster.policy, nodes);
   genesis.index = consensus::kGenesisIndex;
+  genesis.era = genesis.vouched_since = FirstEra(self_.loop.Random());
   std::vector<consensus::Candidate> candidates;
   for (const core::Node& node : genesis.nodes) {
     const NodeId id = node.info.id;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/membership/disk_copies.h"
 #include "migration/migration.h"
 
 namespace sluice::node {
@@ -18,7 +19,7 @@ void Replica::Apply(LogIndex index, ByteView entry) {
   feed_.Publish(index, entry);
   // Subscribers then apply it while this node does, not afterwards.
   if (feed_.subscribers() > 0) self_.loop.SendNow();
-  hooks_.on_applied(ledger_.ApplyEntry(entry, self_.info.incarnation));
+  hooks_.on_applied(entry, ledger_.ApplyEntry(entry, self_.info.incarnation));
 }
 
 void Replica::Restore(ByteView snapshot) {
@@ -55,11 +56,19 @@ std::set<NodeId> Replica::Roster(const std::set<NodeId>& members,
   return roster;
 }
 
-Bytes Replica::Salvage(std::span<const ByteView> unapplied, LogIndex era) {
-  core::Ledger copy = CopyWith(unapplied);
-  spdlog::error("the ledger's last entries are lost; it goes on without its {} steps",
-                copy.state().buffers.size());
-  copy.Salvage(era);
+// Entries that were never applied may never have been committed. They only narrow what is in doubt,
+// and are left out if steps are kept.
+Bytes Replica::Salvage(std::span<const ByteView> unapplied, const std::set<NodeId>& forgetful,
+                       LogIndex first_index) {
+  const bool vouched = core::DisksVouch(state(), forgetful);
+  core::Ledger copy = CopyWith(unapplied.first(vouched ? 0 : unapplied.size()));
+  const std::size_t known = copy.state().buffers.size();
+  copy.Salvage({first_index, NextEra(state().era, self_.loop.Random()), vouched});
+  spdlog::error("the ledger's last entries are lost; of the {} steps that it knows, it keeps {}",
+                known,
+                vouched ? fmt::format("the {} that were sent to flash", copy.state().buffers.size())
+                        : fmt::format("none, because nodes {} have lost their disks too",
+                                      fmt::join(forgetful, ", ")));
   return copy.Snapshot();
 }
 

@@ -12,8 +12,9 @@ namespace sluice::node {
 class Replica final : public consensus::Host {
  public:
   struct Hooks {
-    std::function<void(core::Applied)> on_applied;
+    std::function<void(ByteView entry, core::Applied)> on_applied;
     std::function<void()> on_restored;  // The ledger has jumped ahead, to a snapshot.
+    std::function<bool()> forgetful;
   };
 
   // `feed` is not used until the first entry or snapshot.
@@ -28,9 +29,11 @@ class Replica final : public consensus::Host {
   [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
   void Restore(ByteView snapshot) override;
   [[nodiscard]] bool InTouch() const override { return feed_.InTouch(); }
+  [[nodiscard]] bool Forgetful() const override { return hooks_.forgetful(); }
   [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
                                         std::span<const ByteView> unapplied) override;
-  [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, LogIndex era) override;
+  [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied,
+                              const std::set<NodeId>& forgetful, LogIndex first_index) override;
 
  private:
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }

@@ -22,11 +22,18 @@ Status FakeDirectory::Write(const std::string& name, ByteView contents) {
 
 Status FakeDirectory::Append(const std::string& name, ByteView more) {
   Check(kind_ == Kind::kBuffered, "a direct directory is never appended to");
+  if (!files_.contains(name)) return Fail(Code::kSystem, "cannot append to {}: no such file", name);
   Status admitted = AdmitWrite(name, more.size());
   if (!admitted) more = more.first(rng_.Below(std::max<std::size_t>(more.size(), 1)));
   Bytes& contents = files_[name];
   contents.insert(contents.end(), more.begin(), more.end());
   return admitted;
+}
+
+Status FakeDirectory::Sync(const std::string& name) {
+  if (!files_.contains(name)) return Fail(Code::kSystem, "cannot sync {}: no such file", name);
+  synced_bytes_[name] = files_[name].size();
+  return {};
 }
 
 Status FakeDirectory::Read(const std::string& name, std::uint64_t offset, ByteSpan into) {
@@ -54,7 +61,9 @@ Status FakeDirectory::Remove(const std::string& name) {
 
 void FakeDirectory::TearAppends() {
   for (auto& [name, contents] : files_) {
-    contents.resize(rng_.Between(std::min(synced_bytes_[name], contents.size()), contents.size()));
+    const std::size_t size = contents.size();
+    contents.resize(rng_.Between(std::min(synced_bytes_[name], size), size));
+    if (rng_.Percent(50)) contents.resize(size);
   }
 }
 
@@ -86,7 +95,7 @@ Status FakeDirectory::AdmitWrite(const std::string& name, std::size_t bytes) {
   const bool full = UsedBytes() + bytes > faults_.capacity_bytes;
   if (full || rng_.Percent(faults_.write_failure_percent)) {
     ++counts_.failures;
-    return Fail(Code::kSystem, "cannot write {}: {}", name,
+    return Fail(full ? Code::kBackpressure : Code::kSystem, "cannot write {}: {}", name,
                 full ? "no space left on device" : "input/output error");
   }
   ++counts_.writes;

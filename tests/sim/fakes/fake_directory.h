@@ -34,11 +34,13 @@ class FakeDirectory final : public io::Directory {
   Result<std::vector<File>> List() override;
   Status Write(const std::string& name, ByteView contents) override;
   Status Append(const std::string& name, ByteView more) override;
+  Status Sync(const std::string& name) override;
   Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override;
   // Removing a file that is not there succeeds.
   Status Remove(const std::string& name) override;
 
-  // As a power loss does: keeps some prefix of what was appended to each file since its Write.
+  // As a power loss does: keeps some prefix of what was appended to each file since it was
+  // synced, and perhaps zeros in place of the rest.
   void TearAppends();
   // Flips one bit of one file. False if there is nothing to damage.
   bool Corrupt();

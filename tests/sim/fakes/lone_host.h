@@ -8,11 +8,13 @@ namespace sluice::sim {
 class LoneHost : public consensus::Host {
  public:
   [[nodiscard]] bool InTouch() const override { return false; }
+  [[nodiscard]] bool Forgetful() const override { return true; }
   [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
                                         std::span<const ByteView> /*unapplied*/) override {
     return members;
   }
-  [[nodiscard]] Bytes Salvage(std::span<const ByteView> /*unapplied*/, LogIndex /*era*/) override {
+  [[nodiscard]] Bytes Salvage(std::span<const ByteView> /*unapplied*/,
+                              const std::set<NodeId>& /*forgetful*/, LogIndex /*era*/) override {
     Panic("nothing is salvaged");
   }
 

@@ -111,7 +111,8 @@ class User {
 };
 
 struct Users {
-  explicit Users(std::uint64_t seed = 1) : world(seed, plan.link) {
+  explicit Users(std::uint64_t seed = 1, Plan drawn = PlanFor(3, 0))
+      : plan(std::move(drawn)), world(seed, plan.link) {
     spdlog::set_level(spdlog::level::off);
     Pass(2s);
   }
@@ -119,7 +120,7 @@ struct Users {
   User Connect(const std::string& host) { return {world, cluster, host}; }
   void Pass(Duration duration) { world.RunFor(duration); }
 
-  const Plan plan = PlanFor(3, 0);
+  const Plan plan;
   World world;
   Report report;
   Cluster cluster{world, plan, report};

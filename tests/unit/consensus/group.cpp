@@ -41,7 +41,8 @@ std::set<NodeId> Group::Node::Roster(const std::set<NodeId>& /*members*/,
   return nodes;
 }
 
-Bytes Group::Node::Salvage(std::span<const ByteView> /*unapplied*/, LogIndex /*era*/) {
+Bytes Group::Node::Salvage(std::span<const ByteView> /*unapplied*/,
+                           const std::set<NodeId>& /*forgetful*/, LogIndex /*era*/) {
   group_.violation_ = "the log was salvaged";
   return Snapshot();
 }

@@ -41,9 +41,11 @@ class Group {
     [[nodiscard]] Bytes Snapshot() const override;
     void Restore(ByteView snapshot) override;
     [[nodiscard]] bool InTouch() const override { return false; }
+    [[nodiscard]] bool Forgetful() const override { return true; }
     [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
                                           std::span<const ByteView> unapplied) override;
-    [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, LogIndex era) override;
+    [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied,
+                                const std::set<NodeId>& forgetful, LogIndex era) override;
 
     std::unique_ptr<Member> member;  // Null while it is down.
     sim::FakeDirectory disk;

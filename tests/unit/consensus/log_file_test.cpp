@@ -70,13 +70,57 @@ TEST_F(LogFileTest, DropsATornRecordAndCarriesOn) {
   }
 }
 
-TEST_F(LogFileTest, AnyDamagedByteMeansNoLog) {
-  for (std::byte& byte : contents()) {
+// As a power loss leaves, when the file's size reached the disk and its last bytes did not.
+TEST_F(LogFileTest, ZerosAtTheEndLoseOnlyTheRecordThatTheyFallIn) {
+  const std::size_t whole_before = contents().size();
+  ASSERT_TRUE(Add(file, 2));
+  const Bytes whole = contents();
+  for (const std::size_t kept :
+       {whole_before, whole_before + 10, whole_before + 24, whole.size()}) {
+    contents() = whole;
+    contents().resize(kept);
+    contents().resize(whole.size() + 64);
+    const LogIndex last = kept == whole.size() ? 13 : 12;
+    LogFile reopened = Reopen();
+    EXPECT_EQ(reopened.log().last(), (Position{2, last}));
+    ASSERT_TRUE(Add(reopened, 4));
+    EXPECT_EQ(Reopen().log().last(), (Position{4, last + 1}));
+  }
+}
+
+TEST_F(LogFileTest, AnyDamagedByteBeforeTheLastRecordMeansNoLog) {
+  const std::size_t before_last = contents().size();
+  ASSERT_TRUE(Add(file, 2));
+  for (std::byte& byte : std::span(contents()).first(before_last)) {
     byte ^= std::byte{0x10};
     EXPECT_TRUE(Reopen().log().empty());
     EXPECT_TRUE(state.empty());
     byte ^= std::byte{0x10};
   }
+}
+
+TEST_F(LogFileTest, AFileThatCannotBeReadIsAnErrorAndNotAnEmptyLog) {
+  disk.faults().read_failure_percent = 100;
+  const Status loaded = LogFile(disk, *this).Load();
+  ASSERT_FALSE(loaded);
+  EXPECT_THAT(loaded.error().message, testing::HasSubstr(LogFile::kName));
+}
+
+TEST_F(LogFileTest, GoesOnWithNoFileWhileThereIsNoRoomAndNeverWithAnOldOne) {
+  disk.faults().capacity_bytes = 0;
+  EXPECT_TRUE(Add(file, 2));
+  EXPECT_TRUE(file.TakeWriteError());
+  disk.faults() = {};
+  EXPECT_TRUE(Add(file, 2));
+  EXPECT_TRUE(disk.files().empty());
+  file.BringBack();
+  EXPECT_EQ(Reopen().log().last(), (Position{2, 14}));
+}
+
+TEST_F(LogFileTest, WritesADeletedFileAgain) {
+  disk.files().clear();
+  EXPECT_TRUE(Add(file, 2));
+  EXPECT_EQ(Reopen().log().last(), (Position{2, 13}));
 }
 
 TEST_F(LogFileTest, CatchesUpAfterAFailedWrite) {

@@ -34,6 +34,7 @@ class SalvageTest : public testing::Test {
       EXPECT_FALSE(Do(0, Abort{step}));
     }
   }
+  void Salvage(bool vouched = false) { ledger_.Salvage({kEraSpan, kEraSpan, vouched}); }
   [[nodiscard]] const Stream& stream() const { return ledger_.state().streams.at("s"); }
   // The first step in doubt, if a new reader would be told of one.
   [[nodiscard]] std::optional<Step> Gap() const {
@@ -45,7 +46,7 @@ class SalvageTest : public testing::Test {
 };
 
 TEST_F(SalvageTest, AWriterFromBeforeRevealsAStreamThatWasUnknown) {
-  ledger_.Salvage(kEraSpan);
+  Salvage();
   EXPECT_EQ(Do(0, Declaring(5)).value().code, Code::kDataLost);
   EXPECT_EQ(Do(kEraSpan, Declaring(5)).value().code, Code::kDataLost);
   EXPECT_FALSE(Do(kEraSpan, Rewind{5, Token{1}}));
@@ -54,8 +55,9 @@ TEST_F(SalvageTest, AWriterFromBeforeRevealsAStreamThatWasUnknown) {
 }
 
 TEST_F(SalvageTest, AWriterFromBeforeRevealsARewindThatWasLost) {
+  Free({0, 1, 2, 3, 4, 5, 6});
   EXPECT_FALSE(Do(0, Declaring(7)));
-  ledger_.Salvage(kEraSpan);
+  Salvage();
   EXPECT_EQ(Do(0, Declaring(8)).value().step, 7);
   EXPECT_FALSE(Do(kEraSpan, Rewind{6, Token{1}}));
   EXPECT_EQ(Gap(), std::nullopt);
@@ -66,16 +68,17 @@ TEST_F(SalvageTest, AWriterFromBeforeRevealsARewindThatWasLost) {
 }
 
 TEST_F(SalvageTest, AReaderThatKnowsOfALostRewindIsToldThatEveryStepIsInDoubt) {
+  Free({0, 1, 2, 3, 4, 5, 6});
   EXPECT_FALSE(Do(0, Declaring(7)));
-  ledger_.Salvage(kEraSpan);
+  Salvage();
   EXPECT_EQ(CheckEpoch("s", stream(), 0).error().step, 7);
   EXPECT_EQ(CheckEpoch("s", stream(), 1).error().step, 0);
 }
 
 TEST_F(SalvageTest, AStepThatWasOvertakenIsInDoubt) {
-  Free({3, 4});
+  Free({0, 1, 2, 4, 3});
   EXPECT_FALSE(Do(0, Declaring(6)));
-  ledger_.Salvage(kEraSpan);
+  Salvage(/*vouched=*/true);
   EXPECT_FALSE(Do(kEraSpan, Rewind{6, Token{1}}));
   EXPECT_EQ(Gap(), 5);
 }
@@ -83,14 +86,30 @@ TEST_F(SalvageTest, AStepThatWasOvertakenIsInDoubt) {
 TEST_F(SalvageTest, NumbersThatAStreamStridesOverAreNotInDoubt) {
   Free({10, 20});
   EXPECT_FALSE(Do(0, Declaring(30)));
-  ledger_.Salvage(kEraSpan);
+  Salvage(/*vouched=*/true);
   EXPECT_FALSE(Do(kEraSpan, Rewind{30, Token{1}}));
   EXPECT_EQ(Gap(), std::nullopt);
 }
 
+TEST_F(SalvageTest, EveryUnfreedNumberIsInDoubtUnlessTheDisksVouch) {
+  Free({3, 4});
+  EXPECT_FALSE(Do(0, Declaring(6)));
+  Salvage();
+  EXPECT_FALSE(Do(kEraSpan, Rewind{6, Token{1}}));
+  EXPECT_EQ(Gap(), 0);
+}
+
+TEST_F(SalvageTest, AWriterFromBeforeRevealsTheGapBelowAStreamThatWasBegunAnew) {
+  Salvage();
+  EXPECT_FALSE(Do(kEraSpan, Declaring(5)));
+  EXPECT_EQ(Do(0, Declaring(3)).value().code, Code::kDataLost);
+  EXPECT_FALSE(Do(kEraSpan, Declaring(6)));
+  EXPECT_EQ(Gap(), 0);
+}
+
 TEST_F(SalvageTest, AReleaseFromBeforeSparesTheStepThatTookItsNumber) {
   EXPECT_FALSE(Do(0, Declaring(0)));
-  ledger_.Salvage(kEraSpan);
+  Salvage();
   EXPECT_TRUE(ledger_.state().buffers.empty());
   EXPECT_FALSE(Do(kEraSpan, Rewind{0, Token{1}}));
   EXPECT_FALSE(Do(kEraSpan + 1, Declaring(0)));

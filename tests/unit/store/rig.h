@@ -89,6 +89,7 @@ class LyingDirectory final : public io::Directory {
     });
   }
   Status Append(const std::string& name, ByteView more) override { return disk.Append(name, more); }
+  Status Sync(const std::string& name) override { return disk.Sync(name); }
   Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
     return disk.Read(name, offset, into).map([&] {
       if (std::exchange(garble_next_read, false)) into[into.size() / 2] ^= std::byte{1};

@@ -1,0 +1,74 @@
+# Surviving a reboot of most or all hosts
+
+**Problem.** The ledger lived only in `/dev/shm`. When every host rebooted, the nodes founded an empty cluster under the old id, and
+running clients carried on: a reader saw steps 0, 5, 6, 7 and a clean end, and half of an array read back as fill values. When most
+voters rebooted, the [salvage](salvage.md) dropped every step, also those that were whole on flash, because a lost entry might have
+ended any of them.
+
+**Choice.** Each node keeps a copy of the ledger on disk, written behind the commits. The few changes that a reboot must not undo wait
+until the ledger itself has recorded them on the disks of more failure domains than may be lost. A salvage then keeps exactly the
+complete steps that were sent to flash. Eras are drawn at random, so that a cluster with no disk left still knows an old client.
+
+## What waits for a disk
+
+| Change | Who waits | What would go wrong otherwise |
+|---|---|---|
+| A complete step is sent to flash | Its eviction | The step leaves memory, and no disk knows where its fragments are |
+| Such a step is released or aborted | The caller | It comes back, and is archived twice |
+| A rewind, or a retirement | The caller | An old attempt's steps come back beside the new one's |
+| A stream that was closed or unknown comes into use | The writers that open it | After a reboot the stream looks unused, and nobody is told |
+| A stream's first step out of order | That step's admission, once in the stream's life | The first step in doubt is too high, and `Next` passes over a late step |
+| A stream names a consumer group for the first time | Releases, until it is on disk | The group is not told of the rewind that follows a reboot, and archives steps twice |
+
+A put, and the release of a step that stayed in memory, wait for nothing. Syncing is done on a thread of its own.
+
+## Options
+
+Only the chosen one was built. The others fell to an argument, which is given in place of a number.
+
+| Option | Verdict |
+|---|---|
+| Sync the Raft log, as most systems do | A sync on every put's path, on a folder that is often Lustre. It would also keep records of steps whose bytes a reboot takes anyway |
+| Put each step's record beside its fragments on flash | It says that a step exists, but not that it has ended. Tombstones on every node would cost a sync on each for each release, and streams would still be forgotten |
+| Have the leader gather the disks' progress outside the log | Eviction is decided by the pure ledger, so the progress has to be an entry in any case |
+| Keep steps that are still in some nodes' memory | A lost entry may have ended them, and only a sync on every release would rule that out |
+| Only a marker on disk that the cluster once held data | It ends the silence, but keeps nothing |
+
+## Who writes, and what is proven
+
+Voters append each second, and at once when an entry is due. Any other node writes one snapshot when it has none, so that it can say
+later that its disk is intact, and steps in if an entry has been due for 2 s. With 1,000 nodes on one shared folder, five files grow.
+
+A node that comes back with no copy, or a damaged one, says that it is *forgetful*. An entry counts as on disk once `parity + 1`
+domains report it, so if at most `parity` domains are forgetful, the furthest copy has it. Otherwise the salvage keeps no step, as before.
+Reports from nodes that are declared dead are ignored, since a salvage does not wait for those.
+
+Every change of membership is due too, though nobody waits for it. A node's stale copy therefore names voters whose own copies name
+their successors, and the salvage follows that chain before it asks for grants. That replaced the file `ledger.seen`.
+
+## Eras
+
+An era used to be the next multiple of 2^44, and a new cluster began at 0. So a cluster that had lost every disk took an old handle's
+epoch for its own. An epoch is now 40 random bits and the stream's attempt. Each salvage adds a random amount, so the eras of one founding
+form a range, and one comparison says whether the disks vouch for all that came after a handle's era. If they do, a step that the handle
+has open and that was kept can still be read and released. If not, the handle's first command puts its stream in doubt for everyone.
+
+Maps carry the era too. A client used to keep the map with the higher version, and so went on dialling the old data ports.
+
+## The log in memory
+
+- Zeros or a torn record at the end lose only that end. A bad record with whole ones after it still counts as no log, since a log that
+  lacks acknowledged entries passes for a slow node's. A read error now stops the node, where it used to count as no log.
+- A deleted memory folder is made again. If its file system is full, the node removes its log and votes from memory: its next process
+  comes back empty, which the group survives, and never with a log that lacks a promise.
+- With `--memory-dir` on a real disk, a power cut shortens every log alike, and nothing would notice. A note beside the log names the
+  kernel's boot id, and a log that another boot left unfinished is removed. A clean stop syncs the log and removes the note.
+
+## Wrong turns
+
+- The first draft let a node with a failing disk report an entry as "on disk" by deleting its copy, so that a full quota would stop
+  nothing. Evictions then went ahead on the word of nodes that had stored nothing. Now they wait, and the error says why.
+- The first draft applied the log's uncommitted tail before keeping steps. A deposed leader's tail can send a step to flash that the true
+  history released from memory, with no wait. The tail is now used only when no step is kept.
+- A handle from before the reboot released a kept step with success and no effect, as was right while no step was ever kept. The step then
+  came twice. A staged test and 31 of 3,000 simulator seeds showed this and its twin, a get that called the kept step lost.

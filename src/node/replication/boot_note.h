@@ -1,0 +1,19 @@
+// Keeps a log that a reboot may have cut short from passing for a whole one.
+//
+// Appends to the log are never synced. In a memory file system a reboot takes the whole log, but in
+// a `--memory-dir` on a disk it takes only the last entries, and acknowledged calls would be lost
+// unnoticed. So a note beside the log names the boot that is writing it.
+#pragma once
+
+#include "io/directory.h"
+
+namespace sluice::node {
+
+inline constexpr const char* kBootNoteName = "boot";
+
+// Before the log is read. Removes a log that an earlier boot did not finish with.
+[[nodiscard]] Status NoteBoot(io::Directory& log_folder);
+// After the last append. Syncs the log, which may then outlive a reboot.
+void NoteCleanStop(io::Directory& log_folder);
+
+}  // namespace sluice::node

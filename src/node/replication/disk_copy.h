@@ -1,0 +1,75 @@
+// This node's copy of the ledger on disk, which is what a reboot leaves of it.
+//
+// The file holds a snapshot, and the committed entries after it. Every node writes one when it has
+// none. Voters keep theirs a second behind at most, and catch up at once when the ledger has an
+// entry due (core/membership/disk_copies.h). All writing is done on the disk's own loop.
+//
+// A node that reports an entry on disk promises that its next process will either have that entry,
+// or say that it is forgetful.
+#pragma once
+
+#include <optional>
+
+#include "core/ledger.h"
+#include "io/directory.h"
+#include "node/replication/proposer.h"
+
+namespace sluice::node {
+
+class DiskCopy {
+ public:
+  static constexpr const char* kName = "ledger.copy";
+
+  // `owner` tells this cluster and node from others. `proposer` is not used until the first Tick.
+  DiskCopy(const Self& self, core::Ledger& ledger, Proposer& proposer, io::Directory& directory,
+           io::Loop& disk_loop, std::uint64_t owner);
+
+  // What the file has, whoever owns it. Empty if there is none, or it cannot be used.
+  [[nodiscard]] static Result<core::Ledger> Read(io::Directory& directory);
+
+  // Gives the empty ledger what the file has. Fails if it cannot be read, or is of a later release.
+  [[nodiscard]] Status Load();
+  // See consensus::Host.
+  [[nodiscard]] bool Forgetful() const { return forgetful_; }
+
+  // After the ledger has applied an entry, or jumped to a snapshot.
+  void OnApplied(ByteView entry);
+  void OnRestored() { StopFollowing(); }
+  void Tick(bool votes);
+
+ private:
+  [[nodiscard]] bool Enrolled() const { return state_.FindNode(self_.receipt()) != nullptr; }
+  [[nodiscard]] bool Owes() const;
+  void StopFollowing();
+  void WriteIfOwed();
+  void Write();
+  [[nodiscard]] Bytes TakeEntries();
+  [[nodiscard]] Bytes WholeFile();
+  void OnWritten(LogIndex through, const Status& written);
+  void Report();
+
+  const Self& self_;
+  core::Ledger& ledger_;
+  const core::State& state_;
+  Proposer& proposer_;
+  io::Directory& directory_;
+  io::Loop& disk_loop_;
+  const std::uint64_t owner_;
+
+  bool forgetful_ = true;
+  bool has_file_ = false;
+  bool keeping_up_ = false;  // It votes, or has stepped in for voters whose disks are slow.
+  // A record begun, with the entries since the last write. None if that must be a snapshot.
+  std::optional<Bytes> unwritten_;
+  std::size_t room_for_entries_ = 0;  // In the file, until a new snapshot is cheaper.
+  bool writing_ = false;
+  Instant rests_until_;
+  Instant satisfied_at_;   // When the ledger last had nothing due.
+  LogIndex written_ = 0;   // The last entry that this process has synced,
+  LogIndex reported_ = 0;  // and the last that it has told the ledger of.
+  Pace writes_;
+  Pace warnings_;
+  io::Lifetime lifetime_;
+};
+
+}  // namespace sluice::node
