@@ -92,6 +92,8 @@ Script Nemesis::Inject(Fault fault) {
       return Destroy(LosePastParity());
     case Fault::kLoseLedger:
       return Destroy(LoseLedger());
+    case Fault::kRebootMost:
+      return Destroy(RebootMost());
     case Fault::kJoin:
       return Join();
     case Fault::kDrain:

@@ -63,6 +63,12 @@ class Nemesis {
   Script LosePastParity();
   Script LoseLedger();
   Script WipeVoters(Victims victims);
+  Script ChooseMostVoters(Victims& victims);
+  Script RecoverFromSalvage();
+  Script RebootMost();
+  Script TemptFate();
+  // The `wiped` lose their disks too.
+  void CutPower(const Victims& victims, const Victims& wiped);
   // Stops the machine first. `older` is a copy of its disk from before.
   void Spoil(Machine& machine, DiskLoss loss, Disk older);
 

@@ -61,8 +61,7 @@ Script Nemesis::LoseDisk() {
 void Nemesis::Spoil(Machine& machine, DiskLoss loss, Disk older) {
   if (machine.gone) return;
   Stop(machine, rng_.Percent(50));
-  ++machine.data_losses;
-  Disk blank = cluster_.BlankDisk();
+  ++(loss == DiskLoss::kMemory ? machine.reboots : machine.data_losses);
   switch (loss) {
     case DiskLoss::kOlder:
       report_.Count("fault: older disk", machine.address);
@@ -71,12 +70,11 @@ void Nemesis::Spoil(Machine& machine, DiskLoss loss, Disk older) {
       return;
     case DiskLoss::kWhole:
       report_.Count("fault: no disk", machine.address);
-      machine.disk = std::move(blank);
+      machine.disk = cluster_.BlankDisk();
       return;
     case DiskLoss::kMemory:
-      report_.Count("fault: power loss, only flash left", machine.address);
-      machine.disk.arena = std::move(blank.arena);
-      machine.disk.log = std::move(blank.log);
+      report_.Count("fault: power loss, only disks left", machine.address);
+      cluster_.CutPower(machine);
       return;
     case DiskLoss::kTorn:
       report_.Count("fault: torn log, damaged arena", machine.address);
@@ -172,10 +170,7 @@ Script Nemesis::LosePastParity() {
   co_return {};
 }
 
-// A majority of the voters lose their logs, often after committing for a while on their own.
-Script Nemesis::LoseLedger() {
-  if (draining_ || std::exchange(changing_a_stream_, true)) co_return {};
-  Victims victims;
+Script Nemesis::ChooseMostVoters(Victims& victims) {
   const auto note_voters = [&](const ClusterStatus& status) {
     victims.clear();
     for (const NodeStatus& node : status.nodes) {
@@ -189,6 +184,14 @@ Script Nemesis::LoseLedger() {
     std::swap(rng_.Pick(victims), victims.back());
     victims.pop_back();
   }
+  co_return {};
+}
+
+// A majority of the voters lose their logs, often after committing for a while on their own.
+Script Nemesis::LoseLedger() {
+  if (draining_ || std::exchange(changing_a_stream_, true)) co_return {};
+  Victims victims;
+  co_await ChooseMostVoters(victims);
   // A stream that only the victims had heard of could not be told from a new one.
   const auto known = [&](const StreamPlan& stream) {
     return std::ranges::all_of(cluster_.machines(), [&](const Machine& machine) {
@@ -232,6 +235,10 @@ Script Nemesis::WipeVoters(Victims victims) {
   for (Machine* machine : victims) cluster_.Start(*machine);
   co_await operator_.AwaitStatus("a salvage", &ClusterStatus::has_quorum);
   if (checker_.era() == era) report_.Count("reached: the votes had moved away in time");
+  co_return co_await RecoverFromSalvage();
+}
+
+Script Nemesis::RecoverFromSalvage() {
   co_await operator_.AwaitProtection();
   checker_.AllowSalvage(false);
   for (const StreamPlan& stream : plan_.streams) co_await RestartFromCheckpoint(stream);

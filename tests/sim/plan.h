@@ -43,6 +43,7 @@ enum class Fault : std::uint8_t {
   kLoseDuringMove,
   kLosePastParity,
   kLoseLedger,
+  kRebootMost,
   kJoin,
   kDrain,
   kRewind,
