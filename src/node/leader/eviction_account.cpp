@@ -39,7 +39,9 @@ void EvictionAccount::Note(const Look& look, Duration now) {
 }
 
 bool EvictionAccount::Pay(Duration delay) {
-  const Duration loss = std::max(delay - StepTime(), Duration::zero());
+  // Both times are rough, and an error here would be repeated for every step of a long lag.
+  const Duration saving = StepTime() * 3 / 4;
+  const Duration loss = std::max(delay - saving, Duration::zero());
   if (loss > credit_) return false;
   credit_ -= loss;
   return true;

@@ -90,10 +90,15 @@ Duration TimeFor(std::uint64_t bytes, std::uint64_t bytes_per_s) {
   return std::chrono::ceil<Duration>(std::min<std::chrono::duration<double>>(time, 24h));
 }
 
-// How much later the readers would get through the buffer if it were evicted.
+// How much later the readers would get through the buffer if it were evicted. They wait for the
+// node that has most of it, and read no parity.
 Duration DelayOf(const core::Buffer& buffer, const FlashSpeed& speed, bool catching_up) {
-  return TimeFor(buffer.written_bytes, speed.read_bytes_per_s) +
-         TimeFor(catching_up ? buffer.stored_bytes : 0, speed.write_bytes_per_s);
+  const std::uint64_t most =
+      std::ranges::max(std::views::values(buffer.shares), {}, &core::Share::bytes).bytes;
+  const double data_share =
+      static_cast<double>(buffer.written_bytes) / static_cast<double>(buffer.stored_bytes);
+  return std::chrono::ceil<Duration>(TimeFor(most, speed.read_bytes_per_s) * data_share) +
+         TimeFor(catching_up ? most : 0, speed.write_bytes_per_s);
 }
 
 std::int64_t WorthwhileBytes(const core::State& state, std::int64_t total_room) {
@@ -223,19 +228,15 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
 std::optional<FlashSpeed> SpillPolicy::Speed() const {
   FlashSpeed sum;
   std::uint64_t timed = 0;
-  std::uint64_t devices = 0;
   for (const core::Node& node : state_.nodes) {
-    if (!TakesPuts(node.state()) || node.info.flash_bytes == 0) continue;
-    ++devices;
     const auto speed = speeds_.find(node.info.id);
-    if (speed == speeds_.end()) continue;
+    if (!TakesPuts(node.state()) || speed == speeds_.end()) continue;
     ++timed;
     sum.read_bytes_per_s += speed->second.read_bytes_per_s;
     sum.write_bytes_per_s += speed->second.write_bytes_per_s;
   }
   if (timed == 0) return std::nullopt;
-  return FlashSpeed{sum.read_bytes_per_s / timed * devices,
-                    sum.write_bytes_per_s / timed * devices};
+  return FlashSpeed{sum.read_bytes_per_s / timed, sum.write_bytes_per_s / timed};
 }
 
 }  // namespace sluice::node

@@ -39,7 +39,7 @@ class SpillPolicy {
   // False if too little is at stake to start now.
   [[nodiscard]] bool FindCandidates(std::vector<Lagging>& lagging, std::int64_t total_room,
                                     Duration now);
-  // Of all the devices together. Nothing until one has been timed.
+  // The mean of the nodes' devices. Nothing until one has been timed.
   [[nodiscard]] std::optional<FlashSpeed> Speed() const;
 
   const core::State& state_;

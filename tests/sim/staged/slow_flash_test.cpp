@@ -102,5 +102,33 @@ TEST_F(SlowFlash, ARestartedNodeJoinsBeforeItHasReadItsFlashAndRebuildsNothing) 
   EXPECT_EQ(victim().node->Usage().repaired_bytes, 0);
 }
 
+// The reader takes one break, and otherwise keeps up.
+Duration RunWithBreak(std::uint64_t flash_bytes, std::uint64_t flash_bytes_per_s, Duration pause) {
+  Plan plan = PlanFor(4, kSteps);
+  plan.streams[0].declaration.queue_limit = 0;
+  plan.arena_bytes = 256 * kKiB;
+  plan.flash_bytes = flash_bytes;
+  plan.flash_bytes_per_s = flash_bytes_per_s;
+  Rig rig(plan, 1);
+  EXPECT_TRUE(rig.Await([&] { return rig.StepsRead() >= 2; }, 60s));
+  const Instant began = rig.world.Now();
+  rig.history.holding = true;
+  EXPECT_TRUE(rig.Run(pause));
+  rig.history.holding = false;
+  EXPECT_TRUE(rig.Await([&] { return rig.StepsRead() == kSteps; }, 600s));
+  return rig.world.Now() - began;
+}
+
+TEST(ABreak, CostsUnderATenthMoreWithAnyFlashAndLessWithQuickFlash) {
+  for (const Duration pause : {3s, 15s, 45s}) {
+    const Duration without = RunWithBreak(0, 0, pause);
+    for (std::uint64_t rate = 4 * kKiB; rate <= kMiB; rate *= 2) {
+      const Duration with = RunWithBreak(16 * kMiB, rate, pause);
+      EXPECT_LT(with, rate == kMiB ? without : without * 11 / 10)
+          << rate << " bytes a second, and a break of " << pause / 1s << " s";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sluice::sim

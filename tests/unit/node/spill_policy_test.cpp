@@ -65,7 +65,7 @@ class Lag : public testing::Test {
 };
 
 TEST_F(Lag, HoldsNobodyIfFlashIsQuickerThanTheModel) {
-  TakeForAStep(900ms);
+  TakeForAStep(550ms);
   ReadTheFirstSteps();
   EXPECT_EQ(RunModel(30s), 0s);
   EXPECT_GT(Evicted(), 20);
@@ -127,7 +127,7 @@ TEST_F(Lag, IsNotWeighedForTheFirstStepOfAnotherStream) {
 
 // Writing one step and reading another take longer than the model, so the backlog would never end.
 TEST_F(Lag, LeavesTheDeviceToReadersThatCatchUp) {
-  TakeForAStep(900ms);
+  TakeForAStep(550ms);
   ReadTheFirstSteps();
   RunModel(30s);
   while (!rig_.Find("sst", Oldest())->evicted()) Release(Oldest());
