@@ -154,29 +154,35 @@ bool FragmentIndex::CouldCache(std::uint32_t length) const {
   return cache_.CouldHold(length);
 }
 
-void FragmentIndex::Cache(const Copies& copies, ByteView body) {
+bool FragmentIndex::CouldCacheAhead(std::size_t records, std::uint64_t stored_bytes) const {
+  const std::scoped_lock lock(mutex_);
+  return cache_.CouldHoldAhead(records, stored_bytes);
+}
+
+bool FragmentIndex::Cached(const Copies& copies) const {
+  const std::scoped_lock lock(mutex_);
+  return cache_.Find(copies.place()).has_value();
+}
+
+void FragmentIndex::Cache(const Copies& copies, ByteView body, ReadCache::Use use) {
   const std::scoped_lock cache_bytes(cache_bytes_mutex_);
   std::unique_lock lock(mutex_);
-  const std::optional<Slot> slot = cache_.Add(copies.place(), copies.length);
+  const std::optional<Slot> slot = cache_.Add(copies.place(), copies.length, use);
   if (!slot) return;
   const Spans record = arena_.Record(*slot);
   lock.unlock();
   CopyIn(body, Slice(record, kRecordHeaderBytes, body.size()));
 }
 
-bool FragmentIndex::ReadCached(const Copies& copies, BlockRange range, ByteSpan body) {
-  const std::scoped_lock cache_bytes(cache_bytes_mutex_);
+bool FragmentIndex::LookAtCached(const Copies& copies,
+                                 const std::function<bool(const Spans&)>& look) {
+  const std::shared_lock cache_bytes(cache_bytes_mutex_);
   std::unique_lock lock(mutex_);
   const std::optional<Slot> slot = cache_.Find(copies.place());
   if (!slot) return false;
   const Spans record = arena_.Record(*slot);
   lock.unlock();
-  const auto copy = [&](std::uint64_t offset, std::uint64_t bytes) {
-    CopyOut(Slice(record, kRecordHeaderBytes + offset, bytes), body.subspan(offset, bytes));
-  };
-  copy(range.begin, range.bytes());
-  copy(range.SumsOffset(copies.length), ChecksumBytes(range.bytes()));
-  return true;
+  return look(Slice(record, kRecordHeaderBytes, BodyBytes(copies.length)));
 }
 
 void FragmentIndex::NoteServed(const Copies& copies, std::uint32_t bytes) {
@@ -208,6 +214,11 @@ std::vector<HeldFragment> FragmentIndex::Inventory(Generation generation) const 
     held.push_back({id, copies.length, copies.in_memory(), copies.on_flash(), copies.unreadable});
   });
   return held;
+}
+
+bool FragmentIndex::Holds(Generation generation) const {
+  const std::scoped_lock lock(mutex_);
+  return tables_.contains(generation);
 }
 
 StoreNews FragmentIndex::TakeNews() {

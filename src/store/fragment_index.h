@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <shared_mutex>
 #include <span>
 #include <vector>
 
@@ -84,15 +85,19 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
 
   // The read cache, whose room counts as free: Reserve takes it back, waiting for one copy at most.
   [[nodiscard]] bool CouldCache(std::uint32_t length) const;
-  void Cache(const Copies& copies, ByteView body);
-  // Fills in `range` and its checksums, unverified. False if the record is not cached.
-  [[nodiscard]] bool ReadCached(const Copies& copies, BlockRange range, ByteSpan body);
+  [[nodiscard]] bool CouldCacheAhead(std::size_t records, std::uint64_t stored_bytes) const;
+  void Cache(const Copies& copies, ByteView body, ReadCache::Use use);
+  [[nodiscard]] bool Cached(const Copies& copies) const;
+  // Shows `look` the cached body, unverified, and returns its answer. False if there is none.
+  [[nodiscard]] bool LookAtCached(const Copies& copies,
+                                  const std::function<bool(const Spans&)>& look);
   void NoteServed(const Copies& copies, std::uint32_t bytes);
   void Uncache(SegmentNumber segment);
 
   // As in Store.
   [[nodiscard]] std::vector<Generation> Generations() const;
   [[nodiscard]] std::vector<HeldFragment> Inventory(Generation generation) const;
+  [[nodiscard]] bool Holds(Generation generation) const;
   StoreNews TakeNews();
   void Drop(Generation generation);
   void Drop(const FragmentId& id);
@@ -148,8 +153,9 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   const std::uint64_t owner_;
   std::function<void()> wake_flash_;
 
-  // Held to copy into or out of the cache, and to take room from it. Locked before `mutex_`.
-  std::mutex cache_bytes_mutex_;
+  // Shared to read the cache's bytes, and held alone to write them or to take their room. Locked
+  // before `mutex_`.
+  std::shared_mutex cache_bytes_mutex_;
   mutable PoliteMutex mutex_;
   Arena arena_;
   ReadCache cache_{arena_};

@@ -100,6 +100,8 @@ void ReadService::Resume(Deferred read, Caller caller) {
     CompleteWith(std::move(caller), NoCopy(read->id()));
   } else if (pin) {
     ResumeFromMemory(std::move(read), std::move(caller), std::move(*pin));
+  } else if (std::optional<ReadAnswer> cached = FromCache(*read, copies)) {
+    CompleteWith(std::move(caller), std::move(*cached));
   } else {
     ResumeFromFlash(read, std::move(caller), nullptr);
   }
@@ -131,6 +133,24 @@ ReadAnswer ReadService::FromMemory(const wire::DataRequest& request, const Reply
   return NoCopy(id);
 }
 
+// This spares the flash loop, which may be waiting for the device. That loop deals with the rest:
+// a copy that is scattered or damaged, and a wait for scratch.
+std::optional<ReadAnswer> ReadService::FromCache(const DeferredRead& read, const Copies& copies) {
+  std::optional<ReadAnswer> answer;
+  const auto reply_from = [&](const Spans& body) {
+    if (body.size() > 1) return false;
+    io::ScratchPool::Lease scratch = flash_scratch_.TryTake(read.plan().reply_bytes());
+    const wire::DataRequest request = read.Request();
+    if (!scratch || !TouchedBlocksMatch(request, read.plan(), body.front())) return false;
+    answer.emplace(InScratch(request, read.plan(), body.front(), std::move(scratch)));
+    return true;
+  };
+  if (!index_.LookAtCached(copies, reply_from)) return std::nullopt;
+  index_.NoteServed(copies, read.plan().data_bytes);
+  flash_->NoteCacheHit();
+  return answer;
+}
+
 void ReadService::ResumeFromMemory(Deferred read, Caller caller, RecordPin pin) {
   const std::uint64_t bytes = ScratchBytes(read->plan(), pin);
   memory_scratch_.Take(bytes, [this, read = std::move(read), caller = std::move(caller),
@@ -146,7 +166,7 @@ void ReadService::ResumeFromMemory(Deferred read, Caller caller, RecordPin pin) 
 void ReadService::ResumeFromFlash(const Deferred& read, Caller caller,
                                   io::ScratchPool::Lease scratch) {
   flash_->Enqueue(
-      read->id(), read->plan().for_repair,
+      read->id(), read->plan(),
       [this, read, caller = std::move(caller), scratch = std::move(scratch)](SegmentFiles& files) {
         if (caller.alive.expired()) return;
         const ReplyPlan& plan = read->plan();

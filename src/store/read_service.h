@@ -69,6 +69,7 @@ class ReadService {
   [[nodiscard]] ReadAnswer NoCopy(const FragmentId& id) const;
   [[nodiscard]] ReadAnswer FromMemory(const wire::DataRequest& request, const ReplyPlan& plan,
                                       const RecordPin& pin, io::ScratchPool::Lease scratch);
+  [[nodiscard]] std::optional<ReadAnswer> FromCache(const DeferredRead& read, const Copies& copies);
   void ResumeFromMemory(Deferred read, Caller caller, RecordPin pin);
   void ResumeFromFlash(const Deferred& read, Caller caller, io::ScratchPool::Lease scratch);
 

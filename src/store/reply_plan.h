@@ -15,6 +15,8 @@ struct ReplyPlan {
   bool for_repair = false;
 
   [[nodiscard]] std::uint64_t reply_bytes() const { return BodyBytes(data_bytes); }
+  // Then whoever wants the rest of the fragment will soon ask.
+  [[nodiscard]] bool spans_most() const { return blocks.bytes() > length / 2; }
 };
 
 // Null unless the request is a ReadBlocks, a ReadSelection or a CheckFragment.

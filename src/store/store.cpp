@@ -62,6 +62,10 @@ class TieredStore final : public Store {
     index_->Trim(generation, resident_bytes);
   }
 
+  void ExpectReads(std::vector<FragmentId> fragments) override {
+    if (flash_) flash_->ExpectReads(std::move(fragments));
+  }
+
   Served& served() override { return served_; }
 
  private:

@@ -98,6 +98,10 @@ class Store {
   // `resident_bytes` (in StoredBytes) left in the arena.
   virtual void Trim(Generation generation, std::uint64_t resident_bytes) = 0;
 
+  // Readers are about to want these, which are of one generation. Any that are only on flash are
+  // fetched as the device and the arena's free room allow.
+  virtual void ExpectReads(std::vector<FragmentId> fragments) = 0;
+
   // For DataServer.
   [[nodiscard]] virtual Served& served() = 0;
 };

@@ -123,6 +123,23 @@ TEST_F(Spill, ReadsABacklogBackOnceWhileWritersGoOn) {
   EXPECT_LE(read_back, kSteps * crossed.spec().bytes);
 }
 
+TEST_F(Spill, FetchesAnOpenStepAndTheNextBeforeTheyAreAskedForWithoutTheirParity) {
+  StartWith();
+  Must(flow().Produce(0, kBacklog));
+  AwaitSettled();
+  Must(flow().Consume(0));
+  Step first = 1;
+  for (; BufferOf(flow(), first).memory_bytes > 0; ++first) Must(flow().Consume(first));
+  ASSERT_EQ(BufferOf(flow(), first + 1).memory_bytes, 0);
+  const std::uint64_t before = TotalNow(&NodeUsage::flash_read_bytes);
+  const OpenStep open = Must(flow().reader().Open(first));
+  AwaitStatus("two steps to be fetched", [&](const ClusterStatus& status) {
+    return Total(status, &NodeUsage::flash_read_bytes) >= 2 * flow().spec().bytes;
+  });
+  Must(flow().Get(open, 0));
+  EXPECT_LT(TotalNow(&NodeUsage::flash_read_bytes) - before, flow().spec().bytes * 5 / 2);
+}
+
 TEST_F(Spill, NeverEvictsAStepThatIsFillingOrBeingRead) {
   StartWith();
   Must(flow().Produce(0, 2));

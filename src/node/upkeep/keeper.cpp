@@ -31,6 +31,10 @@ constexpr Duration kStrayPatienceWhenFull = 5s;
 // An audit walks all that a node holds of a step, so a filling step is audited the less often, the
 // more of it there is. This gives audits about 1% of the thread.
 constexpr Duration kRestPerFragment = 25us;
+// While a lost node's fragments move, every step changes with every entry. This gives their audits
+// about a tenth of the thread between them.
+constexpr Duration kRestPerMove = 3us;
+constexpr Duration kLongestRepairRest = kAdoptionRound / 2;
 
 }  // namespace
 
@@ -47,10 +51,11 @@ void Keeper::OnChanges(const core::Changes& changes) {
   if (!Enrolled()) return;
   if (changes.nodes) RecheckAll();
   for (const Generation generation : changes.buffers) {
-    if (state_.FindBuffer(generation) == nullptr) {
-      Forget(generation);
-    } else {
+    if (const core::Buffer* buffer = state_.FindBuffer(generation)) {
       Recheck(generation);
+      foresight_.Look(*buffer);
+    } else {
+      Forget(generation);
     }
   }
   for (const Generation generation : changes.evicted) Evict(state_.buffers.at(generation));
@@ -60,7 +65,9 @@ void Keeper::RecheckAll() {
   audited_ = false;
   for (const Generation generation : store_.Generations()) Recheck(generation);
   for (const Generation generation : std::views::keys(state_.buffers)) {
-    Recheck(generation).check_placements = true;
+    Work& work = Recheck(generation);
+    work.check_placements = true;
+    work.repairs_until = {};
   }
 }
 
@@ -87,7 +94,8 @@ void Keeper::Audit() {
     const auto current = entry++;
     if (const core::Buffer* buffer = state_.FindBuffer(current->first)) {
       Work& work = current->second;
-      if (now >= work.rests_until && !Audit(*buffer, work)) work_.erase(current);
+      const bool due = now >= std::max(work.rests_until, work.repairs_until);
+      if (due && !Audit(*buffer, work)) work_.erase(current);
     } else if (current->first <= state_.last_generation) {
       Forget(current->first);
     }
@@ -134,6 +142,7 @@ void Keeper::Forget(Generation generation) {
   work_.erase(generation);
   to_spill_.erase(generation);
   uncounted_.erase(generation);
+  foresight_.Forget(generation);
 }
 
 bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
@@ -141,6 +150,9 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   FenceStrays(buffer, held, work);
   PlanRepairs(buffer, held, work);
   Spill(buffer, held, work);
+  const std::size_t moving = work.misplaced.size() * state_.buffers.size();
+  work.repairs_until =
+      self_.loop.Now() + std::min<Duration>(kRestPerMove * moving, kLongestRepairRest);
   if (!work.sound || work.reporting_spill) return true;
   work.rests_until = self_.loop.Now() + kRestPerFragment * held.placed_here.size();
   return !work.strays.empty();
@@ -185,7 +197,7 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
   work.lacking = held.bytes < buffer.ShareOf(self_.id()).bytes;
   work.sound = !work.lacking;
   work.to_rebuild.clear();
-  if (!work.lacking && !work.check_placements) return;
+  if (!work.lacking && !work.check_placements && work.misplaced.empty()) return;
   // Reading this node's own flash costs a fraction of rebuilding from the others'.
   if (buffer.ShareOf(self_.id()).evicted > 0 && store_.Scanning(buffer.generation)) {
     work.sound = false;
@@ -195,25 +207,56 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
   work.from_flash = buffer.evicted();
   const Instant now = self_.loop.Now();
   std::erase_if(work.retry_at, [&](const auto& entry) { return entry.second <= now; });
-  const std::set<FragmentId> have(held.placed_here.begin(), held.placed_here.end());
-  const std::uint64_t round = work.misplaced > 0 ? (now - work.moved_at) / kAdoptionRound : 0;
-  std::size_t misplaced = 0;
+  if (work.lacking) PlanOwn(buffer, held, work);
+  PlanAdoptions(buffer, work);
+  work.sound = !work.lacking && work.misplaced.empty();
+}
+
+void Keeper::PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& work) {
+  std::vector<FragmentId> have = held.placed_here;
+  std::ranges::sort(have);
   for (const core::PlacementView placement : buffer.placements) {
     for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
+      if (placement.nodes[index] != self_.id()) continue;
       const FragmentId id{buffer.generation, placement.put, index};
-      bool mine = placement.nodes[index] == self_.id() && !have.contains(id);
-      if (core::Misplaced(state_, placement, index)) {
-        ++misplaced;
-        mine = mine || Adopts(placement, index, round);
-      }
-      if (mine && !work.retry_at.contains(id) && !rebuilding_.contains(id)) {
-        work.to_rebuild.push_back(id);
-      }
+      if (!std::ranges::binary_search(have, id)) Plan(id, work);
     }
   }
-  if (std::exchange(work.misplaced, misplaced) != misplaced) work.moved_at = now;
-  work.check_placements = misplaced > 0;
-  work.sound = !work.lacking && !work.check_placements;
+}
+
+// Only a change of nodes misplaces a fragment, so the whole step is searched only then.
+void Keeper::PlanAdoptions(const core::Buffer& buffer, Work& work) {
+  const std::size_t before = work.misplaced.size();
+  const auto is_placed = [&](FragmentInStep fragment) {
+    return !core::Misplaced(state_, buffer.placements[fragment.put], fragment.index);
+  };
+  if (std::exchange(work.check_placements, false)) {
+    work.misplaced.clear();
+    std::uint32_t put = 0;
+    for (const core::PlacementView placement : buffer.placements) {
+      for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
+        if (core::Misplaced(state_, placement, index)) work.misplaced.push_back({put, index});
+      }
+      ++put;
+    }
+  } else {
+    std::erase_if(work.misplaced, is_placed);
+  }
+
+  const Instant now = self_.loop.Now();
+  const std::uint64_t round = before > 0 ? (now - work.moved_at) / kAdoptionRound : 0;
+  if (work.misplaced.size() != before) work.moved_at = now;
+  for (const auto [put, index] : work.misplaced) {
+    const core::PlacementView placement = buffer.placements[put];
+    // A fragment of its own that it lacks is planned already.
+    if (placement.nodes[index] != self_.id() && Adopts(placement, index, round)) {
+      Plan({buffer.generation, placement.put, index}, work);
+    }
+  }
+}
+
+void Keeper::Plan(const FragmentId& id, Work& work) const {
+  if (!work.retry_at.contains(id) && !rebuilding_.contains(id)) work.to_rebuild.push_back(id);
 }
 
 bool Keeper::Adopts(const core::PlacementView& placement, std::uint32_t fragment,
@@ -266,11 +309,11 @@ void Keeper::Evict(const core::Buffer& buffer) {
   Recheck(buffer.generation);  // Flash may have lost a copy since the spill was reported.
 }
 
-// Oldest first, which is the order of generations. But what can be rebuilt from memory takes a
-// moment, and must not wait for what has to come from flash.
+// Newest first, since readers may free the oldest before their turn. But what can be rebuilt from
+// memory takes a moment, and must not wait for what has to come from flash.
 void Keeper::StartRepairs() {
   for (const bool from_flash : {false, true}) {
-    for (auto& [generation, work] : work_) {
+    for (auto& [generation, work] : std::views::reverse(work_)) {
       if (!MayStartRepair()) return;
       const core::Buffer* buffer = state_.FindBuffer(generation);
       if (buffer != nullptr && work.from_flash == from_flash) StartRepairs(*buffer, work);

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "node/replication/proposer.h"
+#include "node/upkeep/foresight.h"
 #include "node/upkeep/repairer.h"
 
 namespace sluice::node {
@@ -36,14 +37,19 @@ class Keeper {
     std::size_t fragments = 0;
     Instant since;
   };
+  struct FragmentInStep {
+    std::uint32_t put = 0;  // An index into its placements.
+    std::uint32_t index = 0;
+  };
   struct Work {
-    bool check_placements = false;
+    bool check_placements = false;  // The nodes have changed since `misplaced` was drawn up.
     bool lacking = false;
     bool sound = true;
     bool from_flash = false;  // Some node has evicted its share.
     bool reporting_spill = false;
-    std::size_t misplaced = 0;
-    Instant moved_at;  // When that count last changed.
+    std::vector<FragmentInStep> misplaced;
+    Instant moved_at;       // When their number last changed.
+    Instant repairs_until;  // The last audit has found it enough to do.
     std::map<PutId, Stray> strays;
     Instant rests_until;  // Only strays are left to watch, and new fragments can only add to those.
     std::deque<FragmentId> to_rebuild;
@@ -67,6 +73,9 @@ class Keeper {
   Holdings Sift(const core::Buffer& buffer);
   void FenceStrays(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work);
+  void PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& work);
+  void PlanAdoptions(const core::Buffer& buffer, Work& work);
+  void Plan(const FragmentId& id, Work& work) const;
   [[nodiscard]] bool Adopts(const core::PlacementView& placement, std::uint32_t fragment,
                             std::uint64_t round) const;
   [[nodiscard]] std::uint64_t FreeBytes() const;
@@ -85,6 +94,7 @@ class Keeper {
   const Feed& feed_;
   Proposer& proposer_;
   Repairer& repairer_;
+  Foresight foresight_{self_, state_, store_};
 
   std::map<Generation, Work> work_;
   std::set<FragmentId> rebuilding_;  // Until the ledger has had its say on them.

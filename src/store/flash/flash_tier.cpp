@@ -8,6 +8,9 @@ namespace {
 // Reads go first, but after this many bytes of them a segment is written: when both are
 // backlogged, reads get three quarters of the device.
 constexpr std::uint64_t kReadBytesPerSpill = 3 * kMaxSegmentBytes;
+// A read takes in neighbouring records until it lasts this long, which dwarfs the cost of a
+// request.
+constexpr Duration kRunTime = 2ms;
 
 }  // namespace
 
@@ -16,6 +19,7 @@ FlashTier::FlashTier(const StoreOptions& options, FragmentIndex& index)
       files_(options, index),
       spiller_(index, files_, loop_),
       scrubber_(index, files_, options.scrub_period),
+      read_ahead_(index),
       pacer_(options.flash_bytes_per_s) {}
 
 Status FlashTier::Recover() {
@@ -25,12 +29,25 @@ Status FlashTier::Recover() {
   return {};
 }
 
-void FlashTier::Enqueue(const FragmentId& id, bool for_repair, Reader reader) {
+void FlashTier::Enqueue(const FragmentId& id, const ReplyPlan& plan, Reader reader) {
   {
     const std::scoped_lock lock(mutex_);
-    readers_.Push(id, loop_.Now(), std::move(reader), for_repair);
+    readers_.Push(id, loop_.Now(), {id, plan.spans_most() && !plan.for_repair, std::move(reader)},
+                  plan.for_repair);
   }
   Wake();
+}
+
+void FlashTier::ExpectReads(std::vector<FragmentId> fragments) {
+  loop_.Post(lifetime_.Guard([this, fragments = std::move(fragments)]() mutable {
+    read_ahead_.Expect(std::move(fragments));
+    reading_ahead_ = true;
+    Wake();
+  }));
+}
+
+void FlashTier::NoteCacheHit() {
+  if (reading_ahead_) Wake();
 }
 
 void FlashTier::Wake() {
@@ -59,6 +76,7 @@ bool FlashTier::Transfer() {
   if ((survey_lead_ == 0 && Survey()) || (spill_first && Spill()) || ServeRead()) return true;
   // The scan may find on flash what a spill would write again.
   if (RecoverMore()) return true;
+  if (Prefetch()) return true;
   if (!Reached(anticipation_.Pause(loop_.Now()))) return Survey();
   return Spill() || Scrub();
 }
@@ -89,16 +107,34 @@ bool FlashTier::Scrub() {
 bool FlashTier::ServeRead() {
   const Instant started = loop_.Now();
   std::unique_lock lock(mutex_);
-  const std::optional<Reader> reader = readers_.Pop(started);
+  const std::optional<Read> read = readers_.Pop(started);
   lock.unlock();
-  if (!reader) return false;
-  (*reader)(files_);
+  if (!read) return false;
+  const ReadAhead::Run run = read_ahead_.From(read->id, read->brings_neighbours ? RunBytes() : 0);
+  if (run.size() > 1) files_.Prefetch(run);
+  read->reader(files_);
+  NoteRead(started);
+  return true;
+}
+
+bool FlashTier::Prefetch() {
+  const Instant started = loop_.Now();
+  const ReadAhead::Run run = read_ahead_.Next(RunBytes());
+  reading_ahead_ = !read_ahead_.empty();
+  if (run.empty()) return false;
+  files_.Prefetch(run);
+  NoteRead(started);
+  return true;
+}
+
+std::uint64_t FlashTier::RunBytes() const { return files_.read_bytes_per_s() / (1s / kRunTime); }
+
+void FlashTier::NoteRead(Instant started) {
   // Reads from a cache count a little, or enough of them could hold up the rest for ever.
   const std::uint64_t bytes = std::max(Charge(started), PageCache::kPageBytes);
   read_since_spill_ += bytes;
   survey_lead_ -= std::min(survey_lead_, bytes);
   anticipation_.NoteRead(loop_.Now());
-  return true;
 }
 
 bool FlashTier::Spill() {

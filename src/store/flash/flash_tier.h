@@ -22,7 +22,11 @@ class FlashTier {
   [[nodiscard]] Status Recover();
 
   // Calls `reader` on the flash loop when its turn comes. The caller bounds how many are waiting.
-  void Enqueue(const FragmentId& id, bool for_repair, Reader reader);
+  void Enqueue(const FragmentId& id, const ReplyPlan& plan, Reader reader);
+  // As in Store.
+  void ExpectReads(std::vector<FragmentId> fragments);
+  // A reader has been served from the cache, which may have made room to read further ahead.
+  void NoteCacheHit();
   // There may be something new to spill or remove.
   void Wake();
   void AddUsage(NodeUsage& usage) const { files_.AddUsage(usage); }
@@ -32,6 +36,12 @@ class FlashTier {
   [[nodiscard]] std::optional<Error> TakeError() { return files_.TakeError(); }
 
  private:
+  struct Read {
+    FragmentId id;
+    bool brings_neighbours = false;
+    Reader reader;
+  };
+
   void Step();
   // Each of these returns whether it did something. If it can later, it has set the alarm.
   [[nodiscard]] bool RemoveGarbage();
@@ -41,6 +51,9 @@ class FlashTier {
   [[nodiscard]] bool Scrub();
   [[nodiscard]] bool ServeRead();
   [[nodiscard]] bool Spill();
+  [[nodiscard]] bool Prefetch();
+  [[nodiscard]] std::uint64_t RunBytes() const;
+  void NoteRead(Instant started);
   // Returns the bytes moved since the last call.
   std::uint64_t Charge(Instant started);
   // For how long an operation that has just been charged takes the device.
@@ -52,6 +65,7 @@ class FlashTier {
   SegmentFiles files_;
   Spiller spiller_;
   Scrubber scrubber_;
+  ReadAhead read_ahead_;
   Pacer pacer_;
   Anticipation anticipation_;
   Backoff removal_backoff_;
@@ -61,8 +75,9 @@ class FlashTier {
   std::optional<Instant> alarm_;
 
   std::atomic<bool> awake_ = true;  // A step is posted, or recovery is still going on.
+  std::atomic<bool> reading_ahead_ = false;
   std::mutex mutex_;
-  ReadQueue<Reader> readers_;
+  ReadQueue<Read> readers_;
   io::Lifetime lifetime_;
 };
 

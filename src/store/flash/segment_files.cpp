@@ -134,16 +134,29 @@ std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, const ReplyPlan
   const Copies copies = index_.Find(id).copies;
   if (!copies.on_flash() || copies.length != plan.length) return std::nullopt;
   if (!Recall(copies, plan.blocks)) {
-    // Whoever wants the rest of the record will soon ask. Thinner reads cost only their own pages.
-    const bool keep = plan.blocks.bytes() > plan.length / 2 && index_.CouldCache(plan.length);
+    // Thinner reads cost only their own pages.
+    const bool keep = plan.spans_most() && index_.CouldCache(plan.length);
     const std::uint64_t before = transferred_;
     const bool fetched = Fetch(id, copies, keep ? BlockRange{0, plan.length} : plan.blocks);
     read_ += transferred_ - before;
     if (!fetched) return std::nullopt;
-    if (keep) index_.Cache(copies, BodyOf(copies));
+    if (keep) index_.Cache(copies, BodyOf(copies), ReadCache::Use::kBeingRead);
   }
   index_.NoteServed(copies, plan.data_bytes);
   return BodyOf(copies);
+}
+
+void SegmentFiles::Prefetch(const ReadAhead::Run& run) {
+  const Copies& first = run.front().second;
+  const Copies& last = run.back().second;
+  const std::uint64_t before = transferred_;
+  const Status read = ReadPages(first.segment, first.segment_offset(),
+                                last.segment_offset() + StoredBytes(last.length));
+  read_ += transferred_ - before;
+  if (!Succeeded(read)) return;
+  for (const auto& [id, copies] : run) {
+    if (HeaderMatches(id, copies)) index_.Cache(copies, BodyOf(copies), ReadCache::Use::kExpected);
+  }
 }
 
 std::uint32_t SegmentFiles::Verify(const FragmentId& id) {
@@ -154,7 +167,15 @@ std::uint32_t SegmentFiles::Verify(const FragmentId& id) {
 }
 
 bool SegmentFiles::Recall(const Copies& copies, BlockRange range) {
-  if (!index_.ReadCached(copies, range, BodyOf(copies))) return false;
+  const auto copy_out = [&](const Spans& body) {
+    const auto copy = [&](std::uint64_t offset, std::uint64_t bytes) {
+      CopyOut(Slice(body, offset, bytes), BodyOf(copies).subspan(offset, bytes));
+    };
+    copy(range.begin, range.bytes());
+    copy(range.SumsOffset(copies.length), ChecksumBytes(range.bytes()));
+    return true;
+  };
+  if (!index_.LookAtCached(copies, copy_out)) return false;
   if (BlocksMatch(BodyOf(copies), copies.length, range)) return true;
   index_.Uncache(copies.segment);
   return false;
@@ -184,13 +205,14 @@ bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange 
 
 Status SegmentFiles::TryFetch(const FragmentId& id, const Copies& copies, BlockRange range) {
   if (Status read = ReadRecord(copies, range); !read) return read;
-  const RecordHeader expected{.owner = owner_, .id = id, .length = copies.length};
-  if (ParseHeader(buffer_.bytes().subspan(copies.segment_offset())) == expected &&
-      BlocksMatch(BodyOf(copies), copies.length, range)) {
-    return {};
-  }
+  if (HeaderMatches(id, copies) && BlocksMatch(BodyOf(copies), copies.length, range)) return {};
   return Fail(Code::kDataLost, "a record in {} fails its checksums",
               files_.at(copies.segment).name);
+}
+
+bool SegmentFiles::HeaderMatches(const FragmentId& id, const Copies& copies) const {
+  const RecordHeader expected{.owner = owner_, .id = id, .length = copies.length};
+  return ParseHeader(buffer_.bytes().subspan(copies.segment_offset())) == expected;
 }
 
 ByteSpan SegmentFiles::BodyOf(const Copies& copies) const {
@@ -237,7 +259,9 @@ Status SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::
     const Status read = ReadFile(files_.at(segment).name, run.first * kPageBytes, into);
     if (!read) return read;
     transferred_ += into.size();
-    for (std::uint32_t page = run.first; page < run.end(); ++page) {
+    // Of a long run, only the last page may be wanted again, by the next record.
+    const std::uint32_t kept = into.size() > kCacheBytes / 4 ? 1 : run.count;
+    for (std::uint32_t page = run.end() - kept; page < run.end(); ++page) {
       cache_.Insert({segment, page}, pages(page, 1));
     }
   }

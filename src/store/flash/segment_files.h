@@ -8,6 +8,7 @@
 
 #include "store/flash/pacing.h"
 #include "store/flash/page_cache.h"
+#include "store/flash/read_ahead.h"
 #include "store/fragment_index.h"
 #include "store/reply_plan.h"
 
@@ -37,10 +38,13 @@ class SegmentFiles {
   // The fragment's body, of which only the plan's blocks and checksums are filled in, and
   // verified. Nothing if the device failed, or if the copy was bad and has been discarded.
   [[nodiscard]] std::optional<ByteView> Read(const FragmentId& id, const ReplyPlan& plan);
+  // Caches the records, in one read. Whatever is wrong with one is left for a reader to find.
+  void Prefetch(const ReadAhead::Run& run);
   // Reads the fragment's copy on flash only to check it, and returns its length, or 0 for none.
   // Pages that were read since the last ForgetPages may not be read again.
   std::uint32_t Verify(const FragmentId& id);
   void ForgetPages() { cache_.Clear(); }
+  [[nodiscard]] std::uint64_t read_bytes_per_s() const { return reading_.bytes_per_s(); }
   [[nodiscard]] bool empty() const { return files_.empty(); }
 
   [[nodiscard]] bool HasGarbage();
@@ -69,6 +73,7 @@ class SegmentFiles {
   bool Fetch(const FragmentId& id, const Copies& copies, BlockRange range);
   // Fails with kDataLost if the bytes are gone, or are not those that were written.
   [[nodiscard]] Status TryFetch(const FragmentId& id, const Copies& copies, BlockRange range);
+  [[nodiscard]] bool HeaderMatches(const FragmentId& id, const Copies& copies) const;
   [[nodiscard]] ByteSpan BodyOf(const Copies& copies) const;
   [[nodiscard]] Status ReadRecord(const Copies& copies, BlockRange range);
   [[nodiscard]] Status ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);

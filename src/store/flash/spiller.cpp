@@ -1,7 +1,7 @@
 #include "store/flash/spiller.h"
 
 #include <algorithm>
-#include <functional>
+#include <ranges>
 
 namespace sluice::store {
 namespace {
@@ -53,13 +53,12 @@ bool Spiller::Pack(Generation generation, SegmentBuilder& segment) {
   return true;
 }
 
-// A put's fragments are read together, so they are written together.
 void Spiller::Enqueue(Generation generation) {
   queue_.clear();
   for (const HeldFragment& held : index_.Inventory(generation)) {
     if (!held.on_flash) queue_.push_back(held.id);
   }
-  std::ranges::sort(queue_, std::greater{});
+  std::ranges::sort(std::views::reverse(queue_), IsReadBefore);
 }
 
 }  // namespace sluice::store

@@ -94,5 +94,28 @@ TEST(RepairPace, LittleIsReadThatThereIsNoRoomFor) {
   EXPECT_LT(took, Duration(1s) * repaired * kBlockBytes / plan.flash_bytes_per_s);
 }
 
+TEST(RepairPace, ADeadNodesStepsAreProtectedNewestFirstAndAllWithinASecond) {
+  constexpr Step kSteps = 120;
+  Plan plan = PlanFor(kNodes, kSteps);
+  plan.arena_bytes = 16 * kMiB;
+  plan.streams[0].declaration.arrays[0].shape[0] *= 4;
+  plan.streams[0].declaration.queue_limit = 0;
+  plan.streams[0].producer_pace = 1ms;
+  Rig rig(plan, 1);
+  rig.history.holding = true;
+  ASSERT_TRUE(rig.Run(20s));
+  const core::State& state = rig.cluster.machines().front().node->ledger().state();
+  ASSERT_EQ(state.buffers.size(), kSteps);
+  Machine& victim = rig.cluster.machines().back();
+  rig.cluster.Kill(victim);
+  ASSERT_TRUE(rig.Await([&] { return state.nodes[victim.id].dead; }, 20s));
+
+  const auto moved = [&](const auto& entry) { return entry.second.ShareOf(victim.id).bytes == 0; };
+  const auto newest = std::views::reverse(state.buffers) | std::views::take(4);
+  ASSERT_TRUE(rig.Await([&] { return std::ranges::all_of(newest, moved); }, 1s));
+  EXPECT_FALSE(std::ranges::all_of(state.buffers | std::views::take(4), moved));
+  EXPECT_TRUE(rig.Await([&] { return std::ranges::all_of(state.buffers, moved); }, 1s));
+}
+
 }  // namespace
 }  // namespace sluice::sim

@@ -36,6 +36,7 @@ class ListedStore final : public store::Store {
   NodeUsage Usage() const override { return {}; }
   std::optional<FlashSpeed> flash_speed() const override { return {}; }
   void Drop(Generation /*generation*/) override { held.clear(); }
+  void ExpectReads(std::vector<FragmentId> /*fragments*/) override {}
   void SetSpillOrder(std::vector<Generation> /*generations*/) override {}
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
   store::Served& served() override { std::abort(); }

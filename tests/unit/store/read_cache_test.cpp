@@ -106,5 +106,53 @@ TEST_F(ReadCacheTest, ADroppedFragmentIsNotServed) {
   EXPECT_EQ(peer_->OutcomeOf(wire::CheckFragment{Id(1)}), DataOutcome::kAbsent);
 }
 
+class ReadAheadTest : public ReadCacheTest {
+ protected:
+  void Expect(std::uint32_t count = kFragments) {
+    std::vector<FragmentId> fragments;
+    for (std::uint32_t index = 0; index < count; ++index) fragments.push_back(Id(1, index));
+    store_->ExpectReads(std::move(fragments));
+    world_.RunFor(1s);
+  }
+  [[nodiscard]] std::uint64_t FragmentsFetched() const {
+    return usage().flash_read_bytes / kUsualBytes;
+  }
+};
+
+TEST_F(ReadAheadTest, WhatIsExpectedIsServedThoughTheDeviceThenHangs) {
+  Expect(kFragments / 2);
+  EXPECT_EQ(FragmentsFetched(), kFragments / 2);
+  EXPECT_EQ(usage().memory_used, 0);
+  flash_loop_->Pause();
+  ExpectReadable(1, kFragments / 2);
+}
+
+TEST_F(ReadAheadTest, KeepsJustAheadOfAReaderWhenRoomIsShortAndFetchesNothingTwice) {
+  const std::uint32_t count = FillUp(2, kUsualBytes);
+  for (std::uint32_t index = count - 4; index < count; ++index) store_->Drop(Id(2, index));
+  Expect();
+  const std::uint64_t ahead = FragmentsFetched();
+  ASSERT_THAT(ahead, testing::AllOf(testing::Ge(4), testing::Le(5)));
+  for (std::uint32_t index = 0; index < kFragments; ++index) {
+    ASSERT_TRUE(peer_->ReadsBack(Id(1, index), kUsualBytes));
+    world_.RunFor(10ms);
+    ASSERT_EQ(FragmentsFetched(), std::min<std::uint64_t>(index + 1 + ahead, kFragments));
+  }
+}
+
+TEST_F(ReadAheadTest, TakesNoRoomFromPuts) {
+  Expect();
+  EXPECT_EQ(FillUp(2, kUsualBytes), usage().memory_capacity / StoredBytes(kUsualBytes));
+  ExpectReadable(1, kFragments);
+}
+
+TEST_F(ReadAheadTest, NeverServesARecordThatHadRottedOnFlash) {
+  ASSERT_TRUE(std::ranges::any_of(flash_.disk.files(),
+                                  [](auto& file) { return Damage(file.second, Id(1, 3)); }));
+  Expect();
+  EXPECT_EQ(peer_->OutcomeOf(wire::ReadBlocks{Id(1, 3), 0, kUsualBytes}), DataOutcome::kAbsent);
+  EXPECT_TRUE(peer_->ReadsBack(Id(1, 4), kUsualBytes));
+}
+
 }  // namespace
 }  // namespace sluice::store

@@ -1,0 +1,45 @@
+#include "node/upkeep/foresight.h"
+
+namespace sluice::node {
+namespace {
+
+// It looks one step ahead, or further while that is less than this much of a node's flash.
+constexpr std::uint64_t kEnoughBytes = 2 * kMiB;
+constexpr int kMostSteps = 32;
+
+}  // namespace
+
+void Foresight::Look(const core::Buffer& buffer) {
+  if (buffer.spill_order == 0 || buffer.state() != BufferState::kReading || !buffer.evicted()) {
+    return;
+  }
+  Tell(buffer);
+  const auto& live = state_.streams.at(buffer.stream).live;
+  std::uint64_t bytes = 0;
+  int steps = 0;
+  for (auto next = live.upper_bound(buffer.step);
+       next != live.end() && bytes < kEnoughBytes && steps < kMostSteps; ++next, ++steps) {
+    const core::Buffer& later = state_.buffers.at(next->second);
+    bytes += later.ShareOf(self_.id()).bytes;
+    Tell(later);
+  }
+}
+
+void Foresight::Tell(const core::Buffer& buffer) {
+  if (!buffer.complete() || buffer.ShareOf(self_.id()).evicted == 0 ||
+      !told_.insert(buffer.generation).second) {
+    return;
+  }
+  std::vector<FragmentId> data;
+  for (const core::PlacementView placement : buffer.placements) {
+    for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
+      if (placement.nodes[index] == self_.id() &&
+          index % placement.striping.width() < placement.striping.data) {
+        data.push_back({buffer.generation, placement.put, index});
+      }
+    }
+  }
+  store_.ExpectReads(std::move(data));
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,31 @@
+// Tells the store what readers will want from its flash: the rest of an evicted step that they have
+// opened, and the evicted steps that come next.
+#pragma once
+
+#include <set>
+
+#include "core/state.h"
+#include "node/self.h"
+#include "store/store.h"
+
+namespace sluice::node {
+
+class Foresight {
+ public:
+  Foresight(const Self& self, const core::State& state, store::Store& store)
+      : self_(self), state_(state), store_(store) {}
+
+  // Whenever the buffer has changed.
+  void Look(const core::Buffer& buffer);
+  void Forget(Generation generation) { told_.erase(generation); }
+
+ private:
+  void Tell(const core::Buffer& buffer);
+
+  const Self& self_;
+  const core::State& state_;
+  store::Store& store_;
+  std::set<Generation> told_;
+};
+
+}  // namespace sluice::node
