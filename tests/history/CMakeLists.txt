@@ -16,6 +16,8 @@ endif()
 add_test(NAME history.faults COMMAND ${local} --seconds 25 --faults losses)
 add_test(NAME history.ailments COMMAND ${local} --seconds 25 --faults ailments)
 add_test(NAME history.commands COMMAND ${local} --seconds 20 --faults commands)
+add_test(NAME history.disasters
+         COMMAND ${local} --disaster-seconds 45 --seconds 1 --faults losses --streams tiny)
 add_test(NAME history.membership
          COMMAND ${local} --disaster-seconds 8 --seconds 20 --faults membership)
 add_test(NAME history.producers

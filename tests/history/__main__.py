@@ -158,7 +158,7 @@ def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
         # No join without a drain, which lists it: the cluster file must name a node that survives.
         between = [losses.crash, losses.lose_disk, losses.kill_all, changes.drain_and_lose]
         doomed = replace(settings, seconds=args.disaster_seconds, streams=DOOMED_STREAMS)
-        under_load(doomed, nemesis.log, Disasters(nemesis, between).run)
+        under_load(doomed, nemesis.log, Disasters(nemesis, changes, between).run)
     decks: dict[str, list[Fault]] = {
         "losses": losses.deck(),
         "ailments": Ailments(nemesis).deck(),

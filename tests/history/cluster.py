@@ -52,9 +52,9 @@ class LocalCluster:
     def add(self) -> int:
         return int(self._run("add", f"--dir={self.folder}", f"--wait={self._patience}"))
 
-    def dismiss(self, verb: str, node: int) -> None:
+    def dismiss(self, verb: str, node: int, *options: str) -> None:
         """`drain` or `remove`."""
-        self._run(verb, str(node), f"--cluster={self.file}", f"--wait={self._patience}")
+        self._run(verb, str(node), f"--cluster={self.file}", f"--wait={self._patience}", *options)
 
     def await_health(self, wanted: Callable[[Event], bool] = is_healthy) -> Event:
         if status := self.await_status(wanted, self._patience):
@@ -117,10 +117,17 @@ def limp(nodes: list[Event], seconds: float, pause_seconds: float) -> None:
 
 
 def reboot(nodes: list[Event]) -> None:
-    """Leaves the nodes stopped, with only what they had on disk."""
+    """Leaves the nodes stopped, with only what they had on disk, and zeros after the ledger."""
     kill(nodes)
+    delete_memory_folders(nodes)
+    for folder in folders_of(nodes):
+        for path in Path(folder).glob("ledger.copy"):
+            os.truncate(path, path.stat().st_size + BLOCK_BYTES // 2)
+
+
+def delete_memory_folders(nodes: list[Event]) -> None:
     for node in nodes:
-        shutil.rmtree(node["data_dirs"][0])
+        shutil.rmtree(node["data_dirs"][0], ignore_errors=True)
 
 
 def spill_files(folders: Iterable[str]) -> list[Path]:

@@ -1,43 +1,119 @@
 """Faults past the promises. They may lose data, but never silently, and no more than they must."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
-from .cluster import is_settled, kill, wipe
+from .changes import Changes
+from .cluster import domains_of, is_settled, kill, reboot, wipe
 from .nemesis import Fault, Nemesis
+from .record import Event
 
 # What a disaster may take beyond steps in memory: most of the voters' logs, more disks than are
 # covered, or every record of the cluster.
 LOSSES = ("voters", "disks", "everything")
+HOARDING_SECONDS = 4
 
 
 class Disasters:
-    def __init__(self, nemesis: Nemesis, between: Sequence[Fault]) -> None:
+    def __init__(self, nemesis: Nemesis, changes: Changes, between: Sequence[Fault]) -> None:
         self._nemesis = nemesis
         self._cluster = nemesis.cluster
         self._random = nemesis.random
+        self._changes = changes
         self._between = between
 
     def run(self, seconds: float) -> None:
         """With other faults between them, which must not make the cluster forget the loss."""
         end = time.monotonic() + seconds
-        time.sleep(1)
+        deck: list[Callable[[Event], None]] = []
+        time.sleep(2)
         while time.monotonic() < end:
-            self.lose_most_voters()
+            if not deck:
+                deck = [self.reboot_most_voters, self.reboot_too_many, self.reboot_all_twice]
+                deck += [self.wipe_most_voters, self.wipe_too_many, self.reboot_all_and_lose_disks]
+                deck += [self.discard_a_last_copy]
+                self._random.shuffle(deck)
+                # Scripts cannot be checked once nothing at all remembers them.
+                deck = [self.wipe_all, *deck, self.reboot_all]
+            disaster = deck.pop()
+            if self._random.randrange(4):
+                self._cluster.await_status(has_evicted_steps, HOARDING_SECONDS)
+            status = self._cluster.await_health(is_settled)
+            self._nemesis.announce(disaster.__name__, [])
+            disaster(status)
             time.sleep(self._random.choice((0, 0.5, 2, 2)))
             if self._random.randrange(2):
                 self._nemesis.strike(self._random.choice(self._between))
 
-    def lose_most_voters(self) -> None:
-        """Some node always keeps running, or there would be no copy to salvage."""
-        nodes = self._cluster.await_health(is_settled)["nodes"]
-        voters = [node for node in nodes if node["voter"]]
-        count = self._random.randint(len(voters) // 2 + 1, min(len(voters), len(nodes) - 1))
-        victims = self._random.sample(voters, count)
-        self._nemesis.announce("lose_most_voters", victims)
-        self._nemesis.log.write("disaster", loses=["voters", "disks"])
-        kill(victims)
-        wipe(victims)
+    def reboot_all(self, status: Event) -> None:
+        self._strike(status, rebooted=status["nodes"], wiped=[])
+
+    def reboot_all_and_lose_disks(self, status: Event) -> None:
+        self._strike(status, rebooted=status["nodes"], wiped=self._nemesis.victims(status))
+
+    def reboot_all_twice(self, status: Event) -> None:
+        """The second time, what the first lost must not have been forgotten."""
+        self.reboot_all(status)
+        self.reboot_all(self._cluster.await_health())
+
+    def reboot_most_voters(self, status: Event) -> None:
+        self._strike(status, rebooted=self._most_voters(status), wiped=[])
+
+    def reboot_too_many(self, status: Event) -> None:
+        self._strike(status, rebooted=self._nemesis.victims(status, beyond=1), wiped=[])
+
+    def wipe_most_voters(self, status: Event) -> None:
+        nodes = self._most_voters(status)
+        self._strike(status, rebooted=nodes, wiped=nodes)
+
+    def wipe_too_many(self, status: Event) -> None:
+        nodes = self._nemesis.victims(status, beyond=1)
+        self._strike(status, rebooted=nodes, wiped=nodes)
+
+    def wipe_all(self, status: Event) -> None:
+        self._strike(status, rebooted=status["nodes"], wiped=status["nodes"])
+
+    def discard_a_last_copy(self, status: Event) -> None:
+        """After `remove --discard`, readers are told of the loss, and do not wait for ever."""
+        leaver, *lost = nodes = self._nemesis.victims(status, beyond=1)
+        if 2 * voters_among(nodes) >= voters_among(status["nodes"]):
+            return  # Without a quorum nothing is removed.
+        log = self._nemesis.log
+        log.write("disaster", loses=["disks"])
+        log.write("leaving", node=leaver["id"])
+        kill(nodes)
+        wipe(lost)
+        self._cluster.dismiss("remove", leaver["id"], "--discard")
+        log.write("left", node=leaver["id"], remains=[])
+        wipe([leaver])
+        self._nemesis.restart()
+        self._changes.join()
+        self._cluster.await_health()
+        log.write("recovered")
+
+    def _most_voters(self, status: Event) -> list[Event]:
+        voters = [node for node in status["nodes"] if node["voter"]]
+        most = min(len(voters), len(status["nodes"]) - 1)
+        return self._random.sample(voters, self._random.randint(len(voters) // 2 + 1, most))
+
+    def _strike(self, status: Event, rebooted: list[Event], wiped: list[Event]) -> None:
+        happens = {
+            "voters": 2 * voters_among(rebooted) > voters_among(status["nodes"]),
+            "disks": len(domains_of(status | {"nodes": wiped})) > status["losses_covered"],
+            "everything": len(wiped) == len(status["nodes"]),
+        }
+        loses = [loss for loss in LOSSES if happens[loss]]
+        self._nemesis.log.write("disaster", loses=loses, nodes=[node["id"] for node in rebooted])
+        reboot(rebooted)
+        wipe(wiped)
         self._nemesis.restart()
         self._cluster.await_health()
         self._nemesis.log.write("recovered")
+
+
+def has_evicted_steps(status: Event) -> bool:
+    return sum(each["flash_bytes"] and not each["memory_bytes"] for each in status["buffers"]) > 2
+
+
+def voters_among(nodes: list[Event]) -> int:
+    return sum(node["voter"] for node in nodes)

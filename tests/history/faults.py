@@ -3,7 +3,18 @@
 import shutil
 import time
 
-from .cluster import delete_flash, folders_of, freeze, frozen, kill, limp, reboot, rot_flash, wipe
+from .cluster import (
+    delete_flash,
+    delete_memory_folders,
+    folders_of,
+    freeze,
+    frozen,
+    kill,
+    limp,
+    reboot,
+    rot_flash,
+    wipe,
+)
 from .nemesis import OUTAGE_SECONDS, REPAIR_SECONDS, Fault, Nemesis
 from .record import Event
 
@@ -88,7 +99,7 @@ class Ailments:
 
     def deck(self) -> list[Fault]:
         deck: list[Fault] = [self.limp, self.limp_and_lose, self.reboot, self.bad_flash]
-        return [*deck, self.pause_too_many, self.crash_too_many]
+        return [*deck, self.log_out, self.pause_too_many, self.crash_too_many]
 
     def limp(self, nodes: list[Event]) -> None:
         limp(nodes, LIMP_SECONDS, self._random.choice((0.01, 0.05, 0.15)))
@@ -101,6 +112,13 @@ class Ailments:
 
     def reboot(self, nodes: list[Event]) -> None:
         reboot(nodes)
+        self._nemesis.restart()
+
+    def log_out(self, nodes: list[Event]) -> None:
+        """The memory folders go while the nodes run, as systemd's RemoveIPC has it."""
+        delete_memory_folders(nodes)
+        time.sleep(self._random.choice(OUTAGE_SECONDS) + 1)
+        kill(nodes)
         self._nemesis.restart()
 
     def bad_flash(self, nodes: list[Event]) -> None:

@@ -70,6 +70,8 @@ Script Nemesis::Inject(Fault fault) {
       return BadFlash();
     case Fault::kBadLog:
       return Destroy(BadLog());
+    case Fault::kBadLedgerDisks:
+      return BadLedgerDisks();
     case Fault::kRewind:
       return InTurn(Rewind());
     case Fault::kAbort:
@@ -215,6 +217,17 @@ Script Nemesis::BadLog() {
   machine.disk.log.faults().write_failure_percent = rng_.OneOf({10U, 100U});
   co_await AWhile();
   machine.disk.log.faults() = {};
+  co_return {};
+}
+
+Script Nemesis::BadLedgerDisks() {
+  const Victims victims = OnHosts(rng_.Between(1, cluster_.machines().size()));
+  for (Machine* machine : victims) {
+    report_.Count("fault: failing disk for the ledger's copy", machine->address);
+    machine->disk.ledger.faults().write_failure_percent = rng_.OneOf({30U, 100U});
+  }
+  co_await AWhile();
+  for (Machine* machine : victims) machine->disk.ledger.faults() = {};
   co_return {};
 }
 

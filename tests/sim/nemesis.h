@@ -25,7 +25,7 @@ class Nemesis {
 
  private:
   using Victims = std::vector<Machine*>;
-  enum class DiskLoss : std::uint8_t { kOlder, kWhole, kMemory, kTorn };
+  enum class DiskLoss : std::uint8_t { kOlder, kWhole, kMemory, kTorn, kRottenCopy };
 
   Script Storm();
   Script AwaitBusyMoment();
@@ -41,6 +41,7 @@ class Nemesis {
   Script Throttle();
   Script BadFlash();
   Script BadLog();
+  Script BadLedgerDisks();
   Script Restart(Victims victims);
   Script KillRank();
   // The operator changes one stream at a time, and waits for the answer.
@@ -67,8 +68,7 @@ class Nemesis {
   Script RecoverFromSalvage();
   Script RebootMost();
   Script TemptFate();
-  // The `wiped` lose their disks too.
-  void CutPower(const Victims& victims, const Victims& wiped);
+  DiskLoss AnyLossOfDisks();
   // Stops the machine first. `older` is a copy of its disk from before.
   void Spoil(Machine& machine, DiskLoss loss, Disk older);
 

@@ -66,7 +66,7 @@ void Nemesis::Spoil(Machine& machine, DiskLoss loss, Disk older) {
     case DiskLoss::kOlder:
       report_.Count("fault: older disk", machine.address);
       machine.disk = std::move(older);
-      machine.disk.flash.faults() = {};
+      machine.disk.flash.faults() = machine.disk.ledger.faults() = {};
       return;
     case DiskLoss::kWhole:
       report_.Count("fault: no disk", machine.address);
@@ -75,6 +75,10 @@ void Nemesis::Spoil(Machine& machine, DiskLoss loss, Disk older) {
     case DiskLoss::kMemory:
       report_.Count("fault: power loss, only disks left", machine.address);
       cluster_.CutPower(machine);
+      return;
+    case DiskLoss::kRottenCopy:
+      report_.Count("fault: rotten copy of the ledger", machine.address);
+      machine.disk.ledger.Corrupt();
       return;
     case DiskLoss::kTorn:
       report_.Count("fault: torn log, damaged arena", machine.address);

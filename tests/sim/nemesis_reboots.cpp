@@ -12,13 +12,20 @@ Script Nemesis::RebootMost() {
   if (draining_ || std::exchange(changing_a_stream_, true)) co_return {};
   Victims victims = OnHosts(cluster_.machines().size());
   if (rng_.Percent(30)) co_await ChooseMostVoters(victims);
+  Victims spoilt = rng_.Percent(35) ? OnHosts(plan_.policy.parity) : Victims();
+  std::vector<Disk> older;
+  for (const Machine* machine : spoilt) older.push_back(machine->disk);
   co_await TemptFate();
 
   report_.Count("fault: reboot most or all hosts");
   checker_.AllowSalvage(true);
-  Victims wiped = rng_.Percent(25) ? OnHosts(plan_.policy.parity) : Victims();
   do {
-    CutPower(victims, std::exchange(wiped, {}));
+    checker_.AllowLoss();
+    checker_.ExpectEvictedStepsToLast(spoilt);
+    for (; !spoilt.empty(); spoilt.pop_back(), older.pop_back()) {
+      Spoil(*spoilt.back(), AnyLossOfDisks(), std::move(older.back()));
+    }
+    for (Machine* machine : victims) Spoil(*machine, DiskLoss::kMemory, cluster_.BlankDisk());
     co_await AWhile();
     for (std::size_t id = 0; id < cluster_.machines().size(); ++id) {
       cluster_.Start(*rng_.Pick(victims));
@@ -58,11 +65,8 @@ Script Nemesis::TemptFate() {
   co_return {};
 }
 
-void Nemesis::CutPower(const Victims& victims, const Victims& wiped) {
-  checker_.AllowLoss();
-  checker_.ExpectEvictedStepsToLast(wiped);
-  for (Machine* machine : wiped) Spoil(*machine, DiskLoss::kWhole, cluster_.BlankDisk());
-  for (Machine* machine : victims) Spoil(*machine, DiskLoss::kMemory, cluster_.BlankDisk());
+Nemesis::DiskLoss Nemesis::AnyLossOfDisks() {
+  return rng_.OneOf({DiskLoss::kWhole, DiskLoss::kOlder, DiskLoss::kRottenCopy});
 }
 
 }  // namespace sluice::sim

@@ -35,6 +35,7 @@ enum class Fault : std::uint8_t {
   kThrottle,
   kBadFlash,
   kBadLog,
+  kBadLedgerDisks,
   kRestart,
   kRestartAll,
   kLoseDisk,

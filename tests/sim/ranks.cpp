@@ -246,7 +246,11 @@ Script Consumer::Read(StepPtr open) {
   } while (caller().Again(result, true));
 
   if (!result && result.error().code == Code::kDataLost) {
-    HistoryOf(step).reported_lost = true;
+    // A handle from before a salvage may be told so of a kept step that has been ended since.
+    const History& history = stage().history;
+    const StepName name = NameOf(step);
+    HistoryOf(step).reported_lost |=
+        !history.BeforeSalvage(name.stream, name.epoch) || !history.MayBeGone(name);
     co_return {};
   }
   const bool freed = !result && result.error().code == Code::kAlreadyFreed && MayHaveReleased(step);
