@@ -112,7 +112,10 @@ class Disasters:
 
 
 def has_evicted_steps(status: Event) -> bool:
-    return sum(each["flash_bytes"] and not each["memory_bytes"] for each in status["buffers"]) > 2
+    evicted = [
+        each for each in status["buffers"] if each["flash_bytes"] and not each["memory_bytes"]
+    ]
+    return len(evicted) > 2
 
 
 def voters_among(nodes: list[Event]) -> int:
