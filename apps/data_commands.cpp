@@ -39,7 +39,9 @@ class Declare {
         ->transform(Number(1, kMaxRanks));
     app.add_option("--consumers", consumers_, "How many ranks must release it")
         ->required()
-        ->transform(Number(1, kMaxRanks));
+        ->transform(Number(0, kMaxRanks));
+    app.add_flag("--keep-newest", declaration_.keep_newest,
+                 "Keep it for observers until a later step is declared. It needs no consumers");
     AddDuration(app, "--fill-timeout", declaration_.fill_timeout,
                 "Readers get an error once it has received nothing for this long");
     app.add_option("--queue-limit", declaration_.queue_limit,
@@ -50,7 +52,11 @@ class Declare {
 
   Status Run() {
     declaration_.arrays = {{.name = kPlainArray, .shape = {bytes_}}};
-    declaration_.consumers = {{kPlainGroup, consumers_}};
+    if (consumers_ > 0) {
+      declaration_.consumers = {{kPlainGroup, consumers_}};
+    } else if (!declaration_.keep_newest) {
+      throw CLI::ValidationError("--consumers must be at least 1, unless --keep-newest is given");
+    }
     return connection_.Connect().and_then([&](const Client& client) {
       return client.Declare(stream_, step_, declaration_, connection_.Remaining());
     });
@@ -177,7 +183,12 @@ class Get {
  public:
   void Define(CLI::App& app) {
     consumer_.Define(app);
-    AddStep(app, step_);
+    rank_given_ = app.get_option("--consumer")->required(false);
+    app.add_option("STEP", step_, "The step's number, or with --observe, `latest`")
+        ->required()
+        ->transform(StepOrLatest());
+    app.add_flag("--observe", observe_, "Read as no consumer, and hold nothing up")
+        ->excludes("--consumer", "--group");
     app.add_option("-o,--output", files_,
                    "Where to write, or - for standard output. May be repeated")
         ->allow_extra_args(false)
@@ -197,25 +208,62 @@ class Get {
 
   Status Run() {
     RequireUsage(CheckCounts());
+    if (!observe_ && rank_given_->empty()) throw CLI::RequiredError("--consumer or --observe");
+    if (!observe_ && step_ == kLatest) throw CLI::ValidationError("`latest` needs --observe");
     // No signal may leave a draft or a pin behind.
     launch::CatchInterrupts();
     for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
     if (Status opened = OpenOutputs(); !opened) return opened;
+    if (observe_) return Observe();
     const Result<Reader> reader = consumer_.Open(connection_);
     if (!reader) return Fail(reader.error());
-    const Result<OpenStep> step = reader->Open(step_, connection_.Remaining());
-    if (!step) return ExitIfRewound(Fail(step.error()));
-    Status done = ExtractsOf(step->declaration()).and_then([&](const auto& extracts) {
-      return CopyOut(*step, extracts, connection_.Patience());
-    });
-    std::ignore = step->Unpin(kGoodbyeTimeout);
-    // A network file system may report a full disk only at the close.
-    for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Close(); });
-    for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Publish(); });
-    return ExitIfRewound(done);
+    return ExitIfRewound(
+        reader->Open(step_, connection_.Remaining()).and_then([&](const OpenStep& step) {
+          return Write(step);
+        }));
   }
 
  private:
+  static constexpr Step kLatest = kMaxStep + 1;
+
+  static CLI::Validator StepOrLatest() {
+    const auto transform = [number = Number(0, kMaxStep)](std::string& text) {
+      if (text != "latest") return number(text);
+      text = std::to_string(kLatest);
+      return std::string();
+    };
+    return {transform, "N"};
+  }
+
+  [[nodiscard]] Status Observe() {
+    const Result<Observer> observer = connection_.Connect().and_then(
+        [&](const Client& client) { return client.OpenObserver(consumer_.stream); });
+    if (!observer) return Fail(observer.error());
+    const bool latest = step_ == kLatest;
+    const Result<OpenStep> step = latest ? observer->Latest(connection_.Remaining())
+                                         : observer->Open(step_, connection_.Remaining());
+    if (!step) return Fail(step.error());
+    step_ = step->step();
+    Status done = Write(*step);
+    if (latest && done) fmt::print(stderr, "step {}\n", step_);
+    if (latest && !done && done.error().code == Code::kAlreadyFreed) {
+      return Fail(Code::kNotYet, "stream {} step {} was freed while it was read; try again",
+                  Quoted(consumer_.stream), step_);
+    }
+    return done;
+  }
+
+  [[nodiscard]] Status Write(const OpenStep& step) {
+    Status done = ExtractsOf(step.declaration()).and_then([&](const auto& extracts) {
+      return CopyOut(step, extracts, connection_.Patience());
+    });
+    std::ignore = step.Unpin(kGoodbyeTimeout);
+    // A network file system may report a full disk only at the close.
+    for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Close(); });
+    for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Publish(); });
+    return done;
+  }
+
   [[nodiscard]] Status OpenOutputs() {
     std::set<std::filesystem::path> taken;
     for (const std::string& file : files_) {
@@ -286,6 +334,8 @@ class Get {
 
   Connection connection_;
   Consumer consumer_;
+  const CLI::Option* rank_given_ = nullptr;
+  bool observe_ = false;
   Step step_ = 0;
   std::vector<std::string> files_;
   std::vector<std::string> arrays_;

@@ -90,6 +90,7 @@ std::string Holdups(const ClusterStatus& status) {
   }
   std::set<std::pair<std::string_view, BufferState>> named;
   for (const BufferStatus& buffer : status.buffers) {
+    if (buffer.missing_count == 0 && buffer.lagging.empty()) continue;  // Kept for observers.
     const BufferState state = std::min(buffer.state, BufferState::kReady);
     if (!named.emplace(buffer.stream, state).second) continue;
     text += fmt::format("Step {} of {} {}.\n", buffer.step, Quoted(buffer.stream), WhyHeld(buffer));

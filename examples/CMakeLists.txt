@@ -1,5 +1,6 @@
 add_subdirectory(handoff)
 add_subdirectory(mesh)
+add_subdirectory(grid)
 if(TARGET Sluice::fortran)
   find_package(MPI COMPONENTS Fortran)
   if(MPI_Fortran_HAVE_F08_MODULE)

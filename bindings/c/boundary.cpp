@@ -17,13 +17,6 @@ Error& LastError() {
   return error;
 }
 
-DType ToDType(sluice_dtype dtype, std::string_view array) {
-  if (dtype < SLUICE_INT8 || dtype > SLUICE_COMPLEX128) {
-    throw std::invalid_argument(fmt::format("array '{}': {} is not an element type", array, dtype));
-  }
-  return static_cast<DType>(dtype);
-}
-
 std::size_t ToAxes(int axes, std::string_view array) {
   if (axes < 0 || axes > SLUICE_MAX_AXES) {
     throw std::invalid_argument(
@@ -105,6 +98,13 @@ Timeout ToTimeout(std::int64_t timeout_ms) {
         "a timeout of {} ms is negative; SLUICE_FOREVER waits without limit", timeout_ms));
   }
   return Timeout(timeout_ms);
+}
+
+DType ToDType(sluice_dtype dtype, std::string_view name) {
+  if (dtype < SLUICE_INT8 || dtype > SLUICE_COMPLEX128) {
+    throw std::invalid_argument(fmt::format("'{}': {} is not an element type", name, dtype));
+  }
+  return static_cast<DType>(dtype);
 }
 
 ArraySpec ToSpec(const sluice_array& array) {

@@ -26,6 +26,9 @@ struct sluice_reader {
 struct sluice_list {
   sluice::IndexList list;
 };
+struct sluice_observer {
+  sluice::Observer observer;
+};
 struct sluice_call {
   std::variant<sluice::Pending<void>, sluice::Pending<sluice::OpenStep>> pending;
 };
@@ -37,9 +40,11 @@ struct sluice_step {
   explicit sluice_step(sluice::OpenStep opened);
 
   sluice::OpenStep step;
-  // Both point into the step's declaration.
+  // All these point into the step's declaration.
   std::unordered_map<std::string_view, std::size_t> index_of;
   std::vector<std::vector<const char*>> dims;
+  std::vector<std::vector<sluice_attribute>> attributes;  // Each array's, and then the step's.
+  std::vector<std::vector<const char*>> texts;            // Of those attributes.
 };
 
 namespace sluice::c {
@@ -95,6 +100,7 @@ void Destroy(Handle* handle) noexcept {
 void* CopyOut(const void* data, std::size_t bytes);
 
 Timeout ToTimeout(std::int64_t timeout_ms);
+DType ToDType(sluice_dtype dtype, std::string_view name);
 ArraySpec ToSpec(const sluice_array& array);
 std::vector<Source> ToPieces(const sluice_source* pieces, const sluice_along* along,
                              std::size_t count);

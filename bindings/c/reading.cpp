@@ -31,6 +31,34 @@ std::vector<std::uint64_t> Flatten(const std::vector<Box>& boxes) {
   return numbers;
 }
 
+void AddAttributes(sluice_step& step, const std::vector<Attribute>& attributes) {
+  std::vector<sluice_attribute>& described = step.attributes.emplace_back();
+  for (const Attribute& attribute : attributes) {
+    sluice_attribute& added = described.emplace_back(sluice_attribute{
+        attribute.name.c_str(), attribute.is_text, attribute.is_list,
+        static_cast<sluice_dtype>(attribute.dtype),
+        attribute.numbers.size() / SizeOf(attribute.dtype), attribute.numbers.data()});
+    if (!attribute.is_text) continue;
+    std::vector<const char*>& texts = step.texts.emplace_back();
+    for (const std::string& text : attribute.texts) texts.push_back(text.c_str());
+    added.count = texts.size();
+    added.values = static_cast<const void*>(texts.data());
+  }
+}
+
+Result<std::size_t> IndexOf(const sluice_step* step, const char* array) {
+  const auto found = Required(step, "step")->index_of.find(Required(array, "array's name"));
+  if (found != step->index_of.end()) return found->second;
+  return Fail(Code::kNoSuchArray, "step {} has no array '{}'", step->step.step(), array);
+}
+
+Result<std::span<const sluice_attribute>> AttributesOf(const sluice_step* step, const char* array) {
+  if (array == nullptr) return Required(step, "step")->attributes.back();
+  return IndexOf(step, array).map([&](std::size_t index) {
+    return std::span(step->attributes[index]);
+  });
+}
+
 }  // namespace
 
 sluice_step::sluice_step(OpenStep opened) : step(std::move(opened)) {
@@ -40,7 +68,9 @@ sluice_step::sluice_step(OpenStep opened) : step(std::move(opened)) {
     for (const std::string& name : spec.dims) {
       names.push_back(name.c_str());
     }
+    AddAttributes(*this, spec.attributes);
   }
+  AddAttributes(*this, step.declaration().attributes);
 }
 
 void sluice_reader_free(sluice_reader* reader) { Destroy(reader); }
@@ -92,13 +122,38 @@ sluice_code sluice_step_array(const sluice_step* step, size_t index, sluice_arra
 }
 
 sluice_code sluice_step_find_array(const sluice_step* step, const char* name, sluice_array* array) {
-  return Guard([&]() -> Status {
-    const auto found = Required(step, "step")->index_of.find(Required(name, "array's name"));
-    if (found == step->index_of.end()) {
-      return Fail(Code::kNoSuchArray, "step {} has no array '{}'", step->step.step(), name);
-    }
-    *Required(array, "place for the description") = Describe(*step, found->second);
-    return {};
+  return Guard([&] {
+    return IndexOf(step, name).map([&](std::size_t index) {
+      *Required(array, "place for the description") = Describe(*step, index);
+    });
+  });
+}
+
+sluice_code sluice_step_attributes(const sluice_step* step, const char* array,
+                                   const sluice_attribute** attributes, size_t* count) {
+  return Guard([&] {
+    *Required(attributes, "place for the attributes") = nullptr;
+    *Required(count, "place for the count") = 0;
+    return AttributesOf(step, array).map([&](std::span<const sluice_attribute> all) {
+      *attributes = all.data();
+      *count = all.size();
+    });
+  });
+}
+
+sluice_code sluice_step_find_attribute(const sluice_step* step, const char* array, const char* name,
+                                       sluice_attribute* attribute) {
+  return Guard([&] {
+    const std::string_view wanted = Required(name, "attribute's name");
+    return AttributesOf(step, array).and_then([&](std::span<const sluice_attribute> all) -> Status {
+      const auto found = std::ranges::find(all, wanted, &sluice_attribute::name);
+      if (found == all.end()) {
+        return Fail(Code::kNoSuchArray, "step {} has no attribute '{}'{}", step->step.step(),
+                    wanted, array != nullptr ? fmt::format(" on array '{}'", array) : "");
+      }
+      *Required(attribute, "place for the attribute") = *found;
+      return {};
+    });
   });
 }
 

@@ -26,6 +26,34 @@ PutOptions ToOptions(int flags, std::int64_t timeout_ms) {
   return {.seal = flags == SLUICE_SEAL, .timeout = ToTimeout(timeout_ms)};
 }
 
+ArraySpec& ArrayNamed(sluice_declaration& declaration, const char* name) {
+  const auto found = declaration.index_of.find(Required(name, "array's name"));
+  if (found == declaration.index_of.end()) {
+    throw std::invalid_argument(fmt::format("the declaration has no array '{}' yet", name));
+  }
+  return declaration.declaration.arrays[found->second];
+}
+
+Attribute ToAttribute(const sluice_attribute& given) {
+  Attribute attribute{Required(given.name, "attribute's name"), given.is_text, given.is_list};
+  if (given.count > kMaxAttributeBytes) {
+    throw std::invalid_argument(fmt::format("attribute '{}' has {} values; the limit is {}",
+                                            given.name, given.count, kMaxAttributeBytes));
+  }
+  if (given.count > 0) Required(given.values, "pointer to an attribute's values");
+  if (given.is_text) {
+    for (const char* text : std::span(static_cast<const char* const*>(given.values), given.count)) {
+      attribute.texts.emplace_back(Required(text, "attribute's text"));
+    }
+    return attribute;
+  }
+  attribute.dtype = ToDType(given.dtype, attribute.name);
+  const ByteView bytes(static_cast<const std::byte*>(given.values),
+                       given.count * SizeOf(attribute.dtype));
+  attribute.numbers.assign(bytes.begin(), bytes.end());
+  return attribute;
+}
+
 }  // namespace
 
 sluice_code sluice_declaration_new(uint32_t participants, sluice_declaration** declaration) {
@@ -44,6 +72,8 @@ sluice_code sluice_declaration_set_array(sluice_declaration* declaration,
     if (index == edited.arrays.size()) {
       edited.arrays.push_back(std::move(spec));
     } else {
+      spec.attributes = std::move(edited.arrays[index].attributes);
+      spec.shared = edited.arrays[index].shared;
       edited.arrays[index] = std::move(spec);
     }
   });
@@ -68,6 +98,33 @@ sluice_code sluice_declaration_set_expected_bytes(sluice_declaration* declaratio
 
 sluice_code sluice_declaration_set_queue_limit(sluice_declaration* declaration, uint32_t steps) {
   return Edit(declaration, [&](Declaration& edited) { edited.queue_limit = steps; });
+}
+
+sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, bool keep) {
+  return Edit(declaration, [&](Declaration& edited) { edited.keep_newest = keep; });
+}
+
+sluice_code sluice_declaration_set_shared(sluice_declaration* declaration, const char* array,
+                                          bool shared) {
+  return Edit(declaration, [&](Declaration&) { ArrayNamed(*declaration, array).shared = shared; });
+}
+
+sluice_code sluice_declaration_set_attribute(sluice_declaration* declaration, const char* array,
+                                             const sluice_attribute* attribute) {
+  return Edit(declaration, [&](Declaration& edited) {
+    Attribute value = ToAttribute(*Required(attribute, "attribute"));
+    std::vector<Attribute>& attributes =
+        array != nullptr ? ArrayNamed(*declaration, array).attributes : edited.attributes;
+    const auto same = std::ranges::find(attributes, value.name, &Attribute::name);
+    (same != attributes.end() ? *same : attributes.emplace_back()) = std::move(value);
+  });
+}
+
+sluice_code sluice_declaration_set_text(sluice_declaration* declaration, const char* array,
+                                        const char* name, const char* text) {
+  const sluice_attribute attribute{
+      .name = name, .is_text = true, .count = 1, .values = static_cast<const void*>(&text)};
+  return sluice_declaration_set_attribute(declaration, array, &attribute);
 }
 
 sluice_code sluice_put(const sluice_writer* writer, uint64_t step,

@@ -12,6 +12,14 @@ module sluice_c_api
     type(c_ptr) :: shape = c_null_ptr, fill = c_null_ptr, dims = c_null_ptr, units = c_null_ptr
   end type
 
+  type, bind(c) :: c_attribute
+    type(c_ptr) :: name = c_null_ptr
+    logical(c_bool) :: is_text = .false., is_list = .false.
+    integer(c_int) :: dtype = 0
+    integer(c_size_t) :: count = 0
+    type(c_ptr) :: values = c_null_ptr
+  end type
+
   ! Both sluice_source and sluice_target.
   type, bind(c) :: c_piece
     type(c_ptr) :: array
@@ -40,14 +48,21 @@ module sluice_c_api
       character(c_char), intent(in) :: stream(*)
       integer(c_int64_t), value :: step, timeout
     end function
+    integer(c_int) function c_step_finder(observer, timeout, step) bind(c)
+      import
+      type(c_ptr), value :: observer
+      integer(c_int64_t), value :: timeout
+      type(c_ptr), intent(out) :: step
+    end function
   end interface
 
-  procedure(c_destructor), bind(c, name="sluice_free") :: c_free
+  ! Call each of these in one place only: gfortran 12 forgets VALUE at the second.
   procedure(c_destructor), bind(c, name="sluice_client_free") :: c_client_free
   procedure(c_destructor), bind(c, name="sluice_declaration_free") :: c_declaration_free
   procedure(c_destructor), bind(c, name="sluice_list_free") :: c_list_free
   procedure(c_destructor), bind(c, name="sluice_writer_free") :: c_writer_free
   procedure(c_destructor), bind(c, name="sluice_reader_free") :: c_reader_free
+  procedure(c_destructor), bind(c, name="sluice_observer_free") :: c_observer_free
   procedure(c_destructor), bind(c, name="sluice_step_free") :: c_step_free
   procedure(c_destructor), bind(c, name="sluice_call_free") :: c_call_free
   procedure(c_with_int64), bind(c, name="sluice_declaration_set_fill_timeout") :: c_set_fill_timeout
@@ -57,8 +72,14 @@ module sluice_c_api
   procedure(c_with_int64), bind(c, name="sluice_release") :: c_release
   procedure(c_stream_step_action), bind(c, name="sluice_abort") :: c_abort
   procedure(c_stream_step_action), bind(c, name="sluice_rewind") :: c_rewind
+  procedure(c_step_finder), bind(c, name="sluice_observe_latest") :: c_observe_latest
+  procedure(c_step_finder), bind(c, name="sluice_observe_next") :: c_observe_next
 
   interface
+    subroutine c_free(memory) bind(c, name="sluice_free")
+      import
+      type(c_ptr), value :: memory
+    end subroutine
     integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
       import
       type(c_ptr), value :: text
@@ -217,6 +238,59 @@ module sluice_c_api
       type(c_ptr), value :: step
       character(c_char), intent(in) :: name(*)
       type(c_array), intent(out) :: array
+    end function
+    integer(c_int) function c_set_keep_newest(declaration, keep) &
+        bind(c, name="sluice_declaration_set_keep_newest")
+      import
+      type(c_ptr), value :: declaration
+      logical(c_bool), value :: keep
+    end function
+    integer(c_int) function c_set_shared(declaration, array, shared) &
+        bind(c, name="sluice_declaration_set_shared")
+      import
+      type(c_ptr), value :: declaration, array
+      logical(c_bool), value :: shared
+    end function
+    integer(c_int) function c_set_attribute(declaration, array, attribute) &
+        bind(c, name="sluice_declaration_set_attribute")
+      import
+      type(c_ptr), value :: declaration, array
+      type(c_attribute), intent(in) :: attribute
+    end function
+    integer(c_int) function c_attributes(step, array, attributes, count) &
+        bind(c, name="sluice_step_attributes")
+      import
+      type(c_ptr), value :: step, array
+      type(c_ptr), intent(out) :: attributes
+      integer(c_size_t), intent(out) :: count
+    end function
+    integer(c_int) function c_find_attribute(step, array, name, attribute) &
+        bind(c, name="sluice_step_find_attribute")
+      import
+      type(c_ptr), value :: step, array
+      character(c_char), intent(in) :: name(*)
+      type(c_attribute), intent(out) :: attribute
+    end function
+    integer(c_int) function c_open_observer(client, stream, observer) &
+        bind(c, name="sluice_open_observer")
+      import
+      type(c_ptr), value :: client
+      character(c_char), intent(in) :: stream(*)
+      type(c_ptr), intent(out) :: observer
+    end function
+    integer(c_int) function c_observer_steps(observer, timeout, numbers, count) &
+        bind(c, name="sluice_observer_steps")
+      import
+      type(c_ptr), value :: observer
+      integer(c_int64_t), value :: timeout
+      type(c_ptr), intent(out) :: numbers
+      integer(c_size_t), intent(out) :: count
+    end function
+    integer(c_int) function c_observe(observer, number, timeout, step) bind(c, name="sluice_observe")
+      import
+      type(c_ptr), value :: observer
+      integer(c_int64_t), value :: number, timeout
+      type(c_ptr), intent(out) :: step
     end function
     integer(c_int) function c_holes(step, name, timeout, boxes, count) &
         bind(c, name="sluice_step_holes")

@@ -4,6 +4,7 @@
 ! Timeouts are in seconds. No call stops the program: each returns a sluice_status.
 module sluice
   use sluice_arrays
+  use sluice_attributes, only: sluice_attribute
   use sluice_handles
   use sluice_lists
   use sluice_pieces

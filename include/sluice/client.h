@@ -92,6 +92,7 @@ class SLUICE_API Writer {
 };
 
 // A complete step, pinned in memory until it is released or the last copy of this handle goes.
+// An observer's is not pinned, and its Release and Unpin do nothing.
 class SLUICE_API OpenStep {
  public:
   explicit OpenStep(std::shared_ptr<client::StepHandle> handle) : handle_(std::move(handle)) {}
@@ -99,6 +100,8 @@ class SLUICE_API OpenStep {
   [[nodiscard]] Step step() const;
   // How many times the stream had been rewound when this step was put.
   [[nodiscard]] std::uint32_t attempt() const;
+  // Tells this step from any other, also from one of its number in another attempt or cluster.
+  [[nodiscard]] std::uint64_t fingerprint() const;
   [[nodiscard]] const Declaration& declaration() const;
 
   // Fills `pieces` with exactly what was put. After an error their contents are unspecified.
@@ -152,6 +155,26 @@ class SLUICE_API Reader {
   std::shared_ptr<client::ReaderHandle> handle_;
 };
 
+// Looks at a stream's steps without being one of its consumers. It holds nothing, so it can neither
+// stall the producers nor take a step from a consumer. A step may be freed while it is open. Its
+// gets then fail, with kAlreadyFreed, kAborted or kRewound. See Declaration::keep_newest.
+class SLUICE_API Observer {
+ public:
+  explicit Observer(std::shared_ptr<client::ReaderHandle> handle) : handle_(std::move(handle)) {}
+
+  // Those that are complete and not yet freed, in order.
+  [[nodiscard]] Result<std::vector<Step>> Steps(Timeout timeout = kDefaultTimeout) const;
+  // Waits until every participant has sealed `step`.
+  [[nodiscard]] Result<OpenStep> Open(Step step, Timeout timeout = kDefaultTimeout) const;
+  // The newest complete step. If there is none, it waits for one.
+  [[nodiscard]] Result<OpenStep> Latest(Timeout timeout = kDefaultTimeout) const;
+  // As Latest, but waits for a step that is newer than any that this observer has opened.
+  [[nodiscard]] Result<OpenStep> Next(Timeout timeout = kDefaultTimeout) const;
+
+ private:
+  std::shared_ptr<client::ReaderHandle> handle_;
+};
+
 struct ClientOptions {
   std::string cluster_file{};  // Empty: $SLUICE_CLUSTER. It need not exist yet.
   Timeout connect_timeout = kDefaultTimeout;
@@ -176,6 +199,9 @@ class SLUICE_API Client {
   // Sends nothing: the consumer is checked against each step's declaration.
   [[nodiscard]] Result<Reader> OpenReader(std::string_view stream, std::string_view group,
                                           Rank rank) const;
+
+  // Sends nothing.
+  [[nodiscard]] Result<Observer> OpenObserver(std::string_view stream) const;
 
   // Records a step without waiting for its room.
   [[nodiscard]] Status Declare(std::string_view stream, Step step, const Declaration& declaration,

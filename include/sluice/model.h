@@ -13,7 +13,9 @@
 #include <utility>
 #include <vector>
 
+#include "sluice/attribute.h"
 #include "sluice/dims.h"
+#include "sluice/dtype.h"
 #include "sluice/error.h"
 #include "sluice/index_list.h"
 
@@ -28,48 +30,13 @@ inline constexpr Timeout kForever = Timeout::max();
 
 inline constexpr std::size_t kMaxAxes = 8;
 inline constexpr std::size_t kMaxNameBytes = 255;
-inline constexpr std::size_t kMaxArrays = 65'536;        // in a step
-inline constexpr std::size_t kMaxPieces = 262'144;       // in one put or get
-inline constexpr std::size_t kMaxConsumerGroups = 64;    // in a step
-inline constexpr std::uint32_t kMaxRanks = 1U << 20;     // participants, or consumers in all
-inline constexpr Step kMaxStep = (Step{1} << 63U) - 1U;  // so that signed languages can name it
-
-// The numbers never change.
-enum class DType : std::uint8_t {
-  kInt8 = 0,
-  kUint8 = 1,
-  kInt16 = 2,
-  kUint16 = 3,
-  kInt32 = 4,
-  kUint32 = 5,
-  kInt64 = 6,
-  kUint64 = 7,
-  kFloat32 = 8,
-  kFloat64 = 9,
-  kComplex64 = 10,
-  kComplex128 = 11,
-};
-
-// Bytes in one element; 0 for a value that is no DType.
-SLUICE_API std::size_t SizeOf(DType dtype);
-// NumPy's name for the type, such as "float32".
-SLUICE_API std::string_view DTypeName(DType dtype);
-
-template <class T>
-constexpr DType DTypeOf() {
-  if constexpr (std::is_same_v<T, float>) {
-    return DType::kFloat32;
-  } else if constexpr (std::is_same_v<T, double>) {
-    return DType::kFloat64;
-  } else if constexpr (std::is_same_v<T, std::complex<float>>) {
-    return DType::kComplex64;
-  } else if constexpr (std::is_same_v<T, std::complex<double>>) {
-    return DType::kComplex128;
-  } else {
-    static_assert(std::is_integral_v<T> || std::is_same_v<T, std::byte>, "not an element type");
-    return static_cast<DType>(2 * __builtin_ctz(sizeof(T)) + (std::is_signed_v<T> ? 0 : 1));
-  }
-}
+inline constexpr std::size_t kMaxArrays = 65'536;            // in a step
+inline constexpr std::size_t kMaxPieces = 262'144;           // in one put or get
+inline constexpr std::size_t kMaxConsumerGroups = 64;        // in a step
+inline constexpr std::size_t kMaxAttributeBytes = 1U << 20;  // in a step, names and values together
+inline constexpr std::size_t kMaxSharedBytes = 8'192;        // in a step's shared arrays together
+inline constexpr std::uint32_t kMaxRanks = 1U << 20;         // participants, or consumers in all
+inline constexpr Step kMaxStep = (Step{1} << 63U) - 1U;      // so that signed languages can name it
 
 // The indices [start, start + count) along each axis. A scalar's box has no axes.
 struct Box {
@@ -93,6 +60,9 @@ struct ArraySpec {
   FillBytes fill{};                 // One element that holes read as. Empty: a hole is an error.
   std::vector<std::string> dims{};  // A name for each axis, or none.
   std::string units{};
+  std::vector<Attribute> attributes{};
+  // Any number of ranks may put it, each of them whole and with the same bytes, as for the time.
+  bool shared = false;
   bool operator==(const ArraySpec&) const = default;
 };
 
@@ -123,6 +93,10 @@ struct Declaration {
   std::optional<std::uint64_t> expected_bytes{};
   // Puts wait while this many older steps of the stream are not yet freed. 0: no limit.
   std::uint32_t queue_limit = 0;
+  std::vector<Attribute> attributes{};
+  // Once released, the step stays for observers until a later one is declared. It needs no
+  // consumers.
+  bool keep_newest = false;
   bool operator==(const Declaration&) const = default;
 };
 

@@ -91,6 +91,16 @@ typedef struct sluice_array {
   const char* units;        // May be NULL.
 } sluice_array;
 
+// A number, a text, or a list of either, that describes a step or one of its arrays.
+typedef struct sluice_attribute {
+  const char* name;
+  bool is_text;
+  bool is_list;        // Otherwise `count` is 1.
+  sluice_dtype dtype;  // Of numbers.
+  size_t count;
+  const void* values;  // Packed numbers, or for texts, an array of `const char*`.
+} sluice_attribute;
+
 // A box of an array, and the memory that it is put from.
 typedef struct sluice_source {
   const char* array;
@@ -139,7 +149,8 @@ typedef struct sluice_declaration sluice_declaration;
 
 sluice_code sluice_declaration_new(uint32_t participants, sluice_declaration** declaration);
 void sluice_declaration_free(sluice_declaration* declaration);
-// Copies everything that `array` points to. A name that is already there is replaced in place.
+// Copies everything that `array` points to. A name that is already there is replaced in place, and
+// keeps its attributes and whether it is shared.
 sluice_code sluice_declaration_set_array(sluice_declaration* declaration,
                                          const sluice_array* array);
 sluice_code sluice_declaration_add_consumers(sluice_declaration* declaration, const char* group,
@@ -148,6 +159,18 @@ sluice_code sluice_declaration_set_fill_timeout(sluice_declaration* declaration,
                                                 int64_t timeout_ms);
 sluice_code sluice_declaration_set_expected_bytes(sluice_declaration* declaration, uint64_t bytes);
 sluice_code sluice_declaration_set_queue_limit(sluice_declaration* declaration, uint32_t steps);
+// Once released, a step stays for observers until a later one is declared. It needs no consumers.
+sluice_code sluice_declaration_set_keep_newest(sluice_declaration* declaration, bool keep);
+// Any number of ranks may then put the array, each of them whole and with the same bytes.
+sluice_code sluice_declaration_set_shared(sluice_declaration* declaration, const char* array,
+                                          bool shared);
+// Copies an attribute to an array that has been set, or with NULL to the step. One of the same name
+// is replaced in place.
+sluice_code sluice_declaration_set_attribute(sluice_declaration* declaration, const char* array,
+                                             const sluice_attribute* attribute);
+// The same for one text.
+sluice_code sluice_declaration_set_text(sluice_declaration* declaration, const char* array,
+                                        const char* name, const char* text);
 
 // ---- Connecting
 
@@ -245,6 +268,12 @@ size_t sluice_step_array_count(const sluice_step* step);
 // Describe an array. What `array` then points to lives as long as `step`.
 sluice_code sluice_step_array(const sluice_step* step, size_t index, sluice_array* array);
 sluice_code sluice_step_find_array(const sluice_step* step, const char* name, sluice_array* array);
+// The attributes of an array, or with NULL of the step. They live as long as `step`.
+sluice_code sluice_step_attributes(const sluice_step* step, const char* array,
+                                   const sluice_attribute** attributes, size_t* count);
+// One of those. SLUICE_NO_SUCH_ARRAY if there is none of that name.
+sluice_code sluice_step_find_attribute(const sluice_step* step, const char* array, const char* name,
+                                       sluice_attribute* attribute);
 
 // Disjoint boxes that cover what nobody put of `array`: for each, its start and then its count,
 // one number an axis. Pass `*boxes` to sluice_free.
@@ -271,6 +300,27 @@ sluice_code sluice_start_release(const sluice_step* step, int64_t timeout_ms, sl
 sluice_code sluice_unpin(const sluice_step* step, int64_t timeout_ms);
 // Unpins without waiting. It never releases.
 void sluice_step_free(sluice_step* step);
+
+// ---- Observing. An observer is no consumer and pins nothing, so its steps may be freed at any
+// time.
+
+typedef struct sluice_observer sluice_observer;
+
+sluice_code sluice_open_observer(const sluice_client* client, const char* stream,
+                                 sluice_observer** observer);
+void sluice_observer_free(sluice_observer* observer);
+// The numbers of the steps that are complete and not yet freed. Pass `*numbers` to sluice_free.
+sluice_code sluice_observer_steps(const sluice_observer* observer, int64_t timeout_ms,
+                                  uint64_t** numbers, size_t* count);
+// Waits until every participant has sealed step `number`.
+sluice_code sluice_observe(const sluice_observer* observer, uint64_t number, int64_t timeout_ms,
+                           sluice_step** step);
+// Opens the newest complete step, or waits for one.
+sluice_code sluice_observe_latest(const sluice_observer* observer, int64_t timeout_ms,
+                                  sluice_step** step);
+// The same, but waits for one that is newer than any that this observer has opened.
+sluice_code sluice_observe_next(const sluice_observer* observer, int64_t timeout_ms,
+                                sluice_step** step);
 
 // ---- Administration
 

@@ -70,6 +70,18 @@ Pending<OpenStep> StartOpen(const std::shared_ptr<ReaderHandle>& reader, Mode mo
                                {undo, on_error});
 }
 
+Result<OpenStep> Observe(const ReaderHandle& observer, std::optional<Step> step, bool unseen,
+                         Timeout timeout) {
+  return observer.driver
+      ->Run<Session::StepPtr>(timeout,
+                              [&](Session& session, Attempts& attempts) {
+                                return session.Observe(attempts, observer.state, step, unseen);
+                              })
+      .map([&](const Session::StepPtr& opened) {
+        return OpenStep(std::make_shared<StepHandle>(observer.driver, opened));
+      });
+}
+
 Pending<void> StartGet(const std::shared_ptr<StepHandle>& step, Mode mode,
                        std::span<const Target> pieces, Timeout timeout) {
   return Call<void>::Start(step, mode, timeout,
@@ -160,6 +172,7 @@ Status Writer::Detach(Timeout timeout) const {
 
 Step OpenStep::step() const { return handle_->state->pin.step; }
 std::uint32_t OpenStep::attempt() const { return handle_->state->attempt; }
+std::uint64_t OpenStep::fingerprint() const { return handle_->state->fingerprint; }
 const Declaration& OpenStep::declaration() const { return handle_->state->schema->declaration(); }
 Status OpenStep::Get(std::span<const Target> pieces, Timeout timeout) const {
   return client::StartGet(handle_, Mode::kBlocking, pieces, timeout).Wait();
@@ -204,6 +217,22 @@ Status Reader::Release(Step step, Timeout timeout) const {
   });
 }
 
+Result<std::vector<Step>> Observer::Steps(Timeout timeout) const {
+  return handle_->driver->Run<std::vector<Step>>(
+      timeout, [&](Session& session, Attempts& attempts) {
+        return session.ListSteps(attempts, handle_->state);
+      });
+}
+Result<OpenStep> Observer::Open(Step step, Timeout timeout) const {
+  return client::Observe(*handle_, step, /*unseen=*/false, timeout);
+}
+Result<OpenStep> Observer::Latest(Timeout timeout) const {
+  return client::Observe(*handle_, std::nullopt, /*unseen=*/false, timeout);
+}
+Result<OpenStep> Observer::Next(Timeout timeout) const {
+  return client::Observe(*handle_, std::nullopt, /*unseen=*/true, timeout);
+}
+
 Result<Client> Client::Connect(ClientOptions options) {
   return client::Driver::Create(std::move(options)).map([](std::shared_ptr<client::Driver> driver) {
     return Client(std::move(driver));
@@ -226,6 +255,13 @@ Result<Reader> Client::OpenReader(std::string_view stream, std::string_view grou
   return Reader(std::make_shared<client::ReaderHandle>(
       driver_, std::make_shared<client::ReaderState>(
                    client::ReaderState{std::string(stream), {std::string(group), rank}})));
+}
+
+Result<Observer> Client::OpenObserver(std::string_view stream) const {
+  if (Status named = core::CheckName("stream", stream); !named) return Fail(named.error());
+  return Observer(std::make_shared<client::ReaderHandle>(
+      driver_,
+      std::make_shared<client::ReaderState>(client::ReaderState{std::string(stream), {}})));
 }
 
 Status Client::Declare(std::string_view stream, Step step, const Declaration& declaration,

@@ -5,6 +5,7 @@
 #include "client/lists/coverage.h"
 #include "client/lists/listed_get.h"
 #include "client/session.h"
+#include "client/shared_values.h"
 #include "geometry/box.h"
 
 namespace sluice::client {
@@ -13,7 +14,8 @@ Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<
   attempts.Concern(step->reader->stream, step->pin.step);
   Result<std::vector<Numbered<Target>>> boxes = CheckPieces(*step->schema, pieces);
   if (!boxes) co_return Fail(boxes.error());
-  if (boxes->empty()) co_return Status();
+  const Status shared = GetShared(*step->schema, step->shared, *boxes);
+  if (!shared || boxes->empty()) co_return shared;
   const auto has_list = [](const Numbered<Target>& each) { return bool{each.piece->list}; };
   if (!step->listed_cut && std::ranges::none_of(*boxes, has_list)) {
     co_return co_await GetBoxes(attempts, step, *boxes);
@@ -136,7 +138,9 @@ Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step
   const Result<std::uint32_t> index = step->schema->Find(array);
   if (!index) co_return Fail(index.error());
   const ArraySpec& spec = step->schema->declaration().arrays[*index];
-  if (geometry::Elements(spec.shape) == 0) co_return std::vector<Box>();
+  if (geometry::Elements(spec.shape) == 0 || step->shared.contains(*index)) {
+    co_return std::vector<Box>();
+  }
   const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(attempts, *step);
   if (!known) co_return Fail(known.error());
   core::Layout wanted;

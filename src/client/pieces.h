@@ -20,12 +20,14 @@ class Schema {
 
   [[nodiscard]] const Declaration& declaration() const { return declaration_; }
   [[nodiscard]] const Digest& digest() const { return digest_; }
+  [[nodiscard]] bool has_shared() const { return has_shared_; }
   // kNoSuchArray if there is none.
   [[nodiscard]] Result<std::uint32_t> Find(const std::string& array) const;
 
  private:
   Declaration declaration_;
   Digest digest_;
+  bool has_shared_ = false;
   boost::unordered_flat_map<std::string, std::uint32_t> arrays_;
 };
 

@@ -157,22 +157,54 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
       LearnFrom(*reader, epoch, answer.error());
       co_return Fail(answer.error());
     }
-    opened->pin.step = answer->step;
-    opened->index = answer->index;
-    opened->attempt = answer->attempt;
-    opened->listed_cut = answer->listed_cut;
     if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan), loop_.Now()};
-    if (answer->declaration.digest != open.known_declaration) {
-      auto schema = Schema::Of(std::move(answer->declaration.body).value_or(Declaration{}));
-      if (!schema) co_return Fail(schema.error());
-      reader->schema = opened->schema = *schema;
-    }
+    if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
     reader->incomplete.erase(answer->step);
     opened->first_open = reader->opened.try_emplace(answer->step, epoch).second;
     withdrawal.command.reset();
     if (opened->first_open || step) co_return opened;
     Abandon(*opened);  // Another thread's Next got this step first.
   }
+}
+
+Session::Steps<Session::StepPtr> Session::Observe(Attempts& attempts, ReaderPtr observer,
+                                                  std::optional<Step> step, bool unseen) {
+  attempts.Concern(observer->stream, step);
+  auto opened = std::make_shared<StepState>(
+      StepState{.reader = observer, .schema = observer->schema, .pinned = false});
+  const wire::Observe observe{observer->stream, step,
+                              unseen ? observer->newest_observed : std::nullopt,
+                              opened->schema ? opened->schema->digest() : Digest{}};
+  auto asked = Insist<wire::Opened>(attempts, observe);
+  Result<wire::Opened> answer = co_await asked;
+  if (!answer) co_return Fail(answer.error());
+  opened->epoch = answer->epoch;
+  if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
+  const std::pair place(opened->attempt, answer->step);
+  if (observer->newest_observed < place) observer->newest_observed = place;
+  co_return opened;
+}
+
+Session::Steps<std::vector<Step>> Session::ListSteps(Attempts& attempts, ReaderPtr observer) {
+  attempts.Concern(observer->stream);
+  const wire::ListSteps list{observer->stream};
+  auto asked = Insist<wire::StepList>(attempts, list);
+  Result<wire::StepList> steps = co_await asked;
+  co_return steps.map([](wire::StepList& all) { return std::move(all.complete); });
+}
+
+Status Session::Describe(StepState& step, wire::Opened& opened) {
+  step.pin.step = opened.step;
+  step.index = opened.index;
+  step.attempt = core::AttemptOf(opened.put_in);
+  step.listed_cut = opened.listed_cut;
+  step.shared = std::move(opened.shared);
+  const Digest cluster = DigestOf(std::as_bytes(std::span(gateway_.credentials().cluster_id)));
+  step.fingerprint =
+      HashOf(cluster.low, opened.put_in, static_cast<std::uint64_t>(opened.generation));
+  if (step.schema && step.schema->digest() == opened.declaration.digest) return {};
+  return Schema::Of(std::move(opened.declaration.body).value_or(Declaration{}))
+      .map([&](const auto& schema) { step.reader->schema = step.schema = schema; });
 }
 
 Session::Steps<core::Plan> Session::Locate(Attempts& attempts, StepState& step,
@@ -204,6 +236,7 @@ Session::Steps<void> Session::Release(Attempts& attempts, ReaderPtr reader, Step
 }
 
 Session::Steps<void> Session::Release(Attempts& attempts, StepPtr step) {
+  if (step->pin.consumer.observes()) co_return Status();
   attempts.Concern(step->reader->stream, step->pin.step);
   const Status released =
       co_await ReleaseIn(attempts, *step->reader, step->epoch, step->pin.step, step->index);
@@ -227,6 +260,7 @@ Session::Steps<void> Session::ReleaseIn(Attempts& attempts, ReaderState& reader,
 }
 
 Session::Steps<void> Session::Unpin(Attempts& attempts, StepPtr step) {
+  if (step->pin.consumer.observes()) co_return Status();
   attempts.Concern(step->reader->stream, step->pin.step);
   auto submitted = Submit(attempts, UnpinOf(*step));
   const Result<core::Outcome> outcome = co_await submitted;
@@ -234,7 +268,7 @@ Session::Steps<void> Session::Unpin(Attempts& attempts, StepPtr step) {
 }
 
 void Session::Abandon(StepState& step) {
-  if (std::exchange(step.pinned, false)) SayGoodbye(UnpinOf(step));
+  if (std::exchange(step.pinned, false) && !step.pin.consumer.observes()) SayGoodbye(UnpinOf(step));
 }
 
 void Session::NoteTaken(ReaderState& reader, const Error& error) {

@@ -7,9 +7,18 @@
 namespace sluice::client {
 namespace {
 
+std::size_t ItemsOf(const std::vector<Attribute>& attributes) {
+  std::size_t items = attributes.size();
+  for (const Attribute& attribute : attributes) items += attribute.texts.size() / 4;
+  return items;
+}
+
 std::size_t ItemsOf(const core::Declare& declare) {
   const auto& named = declare.declaration;
-  return named && named->body ? named->body->arrays.size() : 0;
+  if (!named || !named->body) return 0;
+  std::size_t items = ItemsOf(named->body->attributes);
+  for (const ArraySpec& array : named->body->arrays) items += 1 + ItemsOf(array.attributes);
+  return items;
 }
 
 }  // namespace
@@ -35,7 +44,8 @@ Status CheckSize(std::size_t items, std::size_t encoded_bytes, const ClusterMap&
     return {};
   }
   return Fail(Code::kTooLarge,
-              "the nodes have no room to unpack its {} boxes or arrays; name fewer in one call, or "
+              "the nodes have no room to unpack its {} boxes or arrays, attributes included; name "
+              "fewer in one call, or "
               "raise the nodes' --memory or --ledger-memory",
               items);
 }

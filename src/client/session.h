@@ -94,6 +94,7 @@ struct ReaderState {
   std::list<Opening> opening{};          // Oldest first.
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
+  std::optional<std::pair<core::Attempt, Step>> newest_observed{};
 };
 
 // Whether an open's error is one that a consumer is told only once.
@@ -119,6 +120,8 @@ struct StepState {
   bool read = false;
   std::optional<Foreseen> foreseen{};
   core::Attempt attempt = 0;
+  std::uint64_t fingerprint = 0;
+  core::SharedValues shared{};
   std::optional<Digest> listed_cut{};  // If it has index lists.
 };
 
@@ -131,6 +134,7 @@ struct PutCall {
   std::optional<core::Commit> offered{};  // What a try may have committed, without its placement.
   Status valid{};                         // What was found wrong before the call reached the loop.
   std::optional<Digest> checked_cut{};    // A try found that its index lists do not overlap.
+  core::SharedValues shared{};            // Taken out of `pieces` once the schema is known.
 };
 
 class Session {
@@ -182,6 +186,11 @@ class Session {
   Steps<void> Confirm(Attempts& attempts, ReaderState& reader);
   // For an outcome that the caller never saw. What a reader tells only once, it will tell again.
   void UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen);
+
+  // With no step, the newest. With `unseen`, one that is newer than any that it has opened.
+  Steps<StepPtr> Observe(Attempts& attempts, ReaderPtr observer, std::optional<Step> step,
+                         bool unseen);
+  Steps<std::vector<Step>> ListSteps(Attempts& attempts, ReaderPtr observer);
 
   // getting.cpp
   Steps<void> Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces);
@@ -238,6 +247,8 @@ class Session {
 
   // Open, for as long as no other call changes what the reader knows.
   Steps<StepPtr> Seek(Attempts& attempts, ReaderPtr reader, std::optional<Step> step);
+  // Fills in what a gateway has said of the step. The schema is the one that the request named.
+  Status Describe(StepState& step, wire::Opened& opened);
   // Finds where the consumer left off, for a new reader or one that has met a salvage.
   Steps<core::Outcome> Resume(Attempts& attempts, ReaderState& reader);
   Steps<core::Plan> Locate(Attempts& attempts, StepState& step, const core::Layout& wanted,

@@ -6,6 +6,7 @@
 #include "client/lists/coverage.h"
 #include "client/lists/sorted_list.h"
 #include "client/session.h"
+#include "client/shared_values.h"
 #include "protocol/declaration.h"
 
 namespace sluice::client {
@@ -44,7 +45,10 @@ std::optional<wire::Parcel> ParcelOf(const WriterState& writer, const PutContent
 }
 
 // The ledger cannot see a put's lists overlap each other, and would take the put.
-Result<PutContents> CheckedContents(const WriterState& writer, const PutCall& call) {
+Result<PutContents> CheckedContents(const WriterState& writer, PutCall& call) {
+  if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) {
+    return Fail(taken.error());
+  }
   Result<PutContents> contents = ContentsOf(*call.schema, writer.participant, call.pieces);
   if (!contents || !contents->may_overlap || Knows(writer, DigestOf(Encode(contents->layout)))) {
     return contents;
@@ -132,7 +136,8 @@ Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall 
   // Sealing after a failure that the caller has not seen would turn that put's boxes into holes.
   auto unconfirmed = writer->unconfirmed.extract(call.step);
   std::set<Digest> others = unconfirmed ? unconfirmed.mapped() : std::set<Digest>();
-  if (unconfirmed) others.erase(BoxesOf(call.pieces));
+  const Digest boxes = unconfirmed ? BoxesOf(call.pieces) : Digest{};
+  others.erase(boxes);
   if (call.seal && !others.empty()) {
     co_return Fail(Code::kCancelled,
                    "rank {} did not seal, because an earlier non-blocking put of the step failed",
@@ -148,7 +153,7 @@ Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall 
   }
   if (const auto step = writer->unconfirmed.find(call.step);
       stored && step != writer->unconfirmed.end()) {
-    step->second.erase(BoxesOf(call.pieces));
+    step->second.erase(boxes);
     if (step->second.empty()) writer->unconfirmed.erase(step);
   }
   co_return stored;
@@ -175,8 +180,12 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   const auto offer = [&](std::optional<core::Named<core::Layout>> layout, const Digest& contents) {
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
     call.offered->declared = call.schema->digest().low;
+    call.offered->shared = call.shared;
   };
-  if (parcel) offer({{parcel->layout}}, parcel->contents);
+  if (parcel) {
+    parcel->shared = call.shared;
+    offer({{parcel->layout}}, parcel->contents);
+  }
   auto encoded = parcel ? nullptr : data_->EncodeAhead(sources->parts);
   auto begun = Begin(attempts, writer, call, std::move(parcel));
   const Result<wire::Grant> grant = co_await begun;
@@ -192,6 +201,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
   commit.as_of = grant->index;
   commit.declared = call.schema->digest().low;
+  commit.shared = call.shared;
   const auto disown = [this, generation = grant->generation](PutId put) {
     gateway_.Tell(wire::Disown{generation, put});
   };

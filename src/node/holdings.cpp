@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "consensus/log_file.h"
+#include "core/steps/buffers.h"
 #include "core/steps/views.h"
 #include "io/descriptor.h"
 #include "migration/migration.h"
@@ -113,6 +114,7 @@ Holdings Holdings::Of(const ClusterStatus& status) {
   Holdings holdings;
   for (const BufferStatus& buffer : status.buffers) {
     if (buffer.written_bytes == 0 && buffer.missing_count == buffer.participants) continue;
+    if (buffer.missing_count == 0 && buffer.lagging.empty()) continue;  // Kept for observers.
     if (++holdings.step_count > kMaxNamedSteps) continue;
     holdings.steps.push_back(fmt::format("step {} of {}", buffer.step, Quoted(buffer.stream)));
   }
@@ -122,9 +124,12 @@ Holdings Holdings::Of(const ClusterStatus& status) {
 Holdings Holdings::Of(const core::State& state) {
   Holdings holdings = Of(core::StatusOf(state));
   holdings.index = state.index;
-  holdings.oldest_live = state.buffers.empty()
+  const auto oldest = std::ranges::find_if(state.buffers, [](const auto& entry) {
+    return !entry.second.complete() || !core::AllReleased(entry.second);
+  });
+  holdings.oldest_live = oldest == state.buffers.end()
                              ? Generation{static_cast<std::uint64_t>(state.last_generation) + 1}
-                             : state.buffers.begin()->first;
+                             : oldest->first;
   return holdings;
 }
 

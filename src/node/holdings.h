@@ -19,7 +19,7 @@ namespace sluice::node {
 struct Holdings {
   // By the newest copy of the ledger.
   LogIndex index = 0;
-  Generation oldest_live{};          // Every older step is freed for good.
+  Generation oldest_live{};          // Every older step is released for good.
   std::uint64_t step_count = 0;      // Those that have acknowledged puts.
   std::vector<std::string> steps{};  // The first few, in words.
 

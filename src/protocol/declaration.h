@@ -16,6 +16,9 @@ namespace sluice::core {
 
 // The rest take valid declarations.
 
+[[nodiscard]] std::uint64_t ArrayBytes(const ArraySpec& array);
+// Of all its shared arrays.
+[[nodiscard]] std::uint64_t SharedBytes(const Declaration& declaration);
 // The most that the participants may put.
 [[nodiscard]] std::uint64_t ExpectedBytes(const Declaration& declaration);
 [[nodiscard]] std::optional<std::size_t> FindGroup(const Declaration& declaration,

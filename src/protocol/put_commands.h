@@ -30,6 +30,7 @@ struct Commit {
   // The low half of its declaration's digest, for when the step is no longer there to compare with.
   std::uint64_t declared = 0;
   std::optional<Digest> checked{};  // An Outcome's `to_check`, in which no overlap was found.
+  SharedValues shared{};
 };
 
 }  // namespace sluice::core

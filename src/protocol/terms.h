@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -33,6 +34,12 @@ struct Consumer {
   std::string group;
   Rank rank = 0;
   auto operator<=>(const Consumer&) const = default;
+  // An observer reads as a consumer does, but is of no group and pins nothing.
+  [[nodiscard]] bool observes() const { return group.empty(); }
 };
+
+// The bytes of shared arrays, by their numbers. They are so small that the ledger itself holds
+// them.
+using SharedValues = std::map<std::uint32_t, Bytes>;
 
 }  // namespace sluice::core

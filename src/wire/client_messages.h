@@ -33,8 +33,9 @@ struct Survey {};
 
 struct Request {
   // The ledger's own commands are answered by a core::Outcome.
-  using What = std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey,
-                            core::Barrier, core::Drain, core::Remove, Disown, Inspect>;
+  using What =
+      std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey, core::Barrier,
+                   core::Drain, core::Remove, Disown, Inspect, Observe, ListSteps>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;
@@ -44,7 +45,7 @@ struct Request {
 // changed Shunning at once. An Error with id 0 refuses the client, which then hangs up.
 struct Reply {
   using What = std::variant<Pong, Error, core::Outcome, Grant, Opened, core::Plan, ClusterStatus,
-                            ClusterMap, Shunning>;
+                            ClusterMap, Shunning, StepList>;
   std::uint64_t id = 0;
   What what;
 };

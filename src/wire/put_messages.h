@@ -14,6 +14,7 @@ struct Parcel {
   Digest layout;
   Digest contents;
   Bytes bytes;
+  core::SharedValues shared{};
 };
 
 // Waits for a step's room. Answered by a Grant.

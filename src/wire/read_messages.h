@@ -31,7 +31,26 @@ struct Opened {
   std::optional<core::Plan> plan{};  // For the expected boxes.
   // If the step has index lists. Steps with the same one have puts of the same layouts.
   std::optional<Digest> listed_cut{};
-  core::Attempt attempt = 0;  // In which the step was put.
+  core::Epoch put_in = 0;
+  core::Epoch epoch = 0;  // The stream's.
+  Generation generation{};
+  core::SharedValues shared{};
+};
+
+// Waits until a step is complete, and pins nothing. Answered by Opened.
+struct Observe {
+  std::string stream;
+  std::optional<Step> step;                             // With none, the newest complete one,
+  std::optional<std::pair<core::Attempt, Step>> after;  // once that is newer than this.
+  Digest known_declaration;
+};
+
+// Answered by a StepList.
+struct ListSteps {
+  std::string stream;
+};
+struct StepList {
+  std::vector<Step> complete;
 };
 
 // Asks where boxes of an open step are. Answered by a core::Plan.

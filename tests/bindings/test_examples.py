@@ -13,7 +13,7 @@ from harness import BUILD, EXAMPLES, HANDOFF_OUTPUT, run
 from numpy.typing import NDArray
 from PIL import Image
 
-from support import ROOT
+from support import ROOT, manual_blocks
 
 
 @pytest.mark.parametrize(
@@ -39,6 +39,19 @@ def test_the_mesh_example_prints_what_the_manual_shows() -> None:
     manual = (ROOT / "docs/index-lists.md").read_text()
     (shown,) = re.findall(r"^```text\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
     assert run(sys.executable, EXAMPLES / "mesh/sections.py") == shown
+
+
+@pytest.mark.parametrize("language", ["c", "cpp", "fortran"])
+@pytest.mark.usefixtures("cluster")
+def test_a_grid_from_any_language_is_observed_in_all(language: str) -> None:
+    run(f"publish_{language}")
+    for watcher in ("watch_c", "watch_cpp", "watch_fortran"):
+        assert run(watcher) == "Bay of Fundy: 5 15 30 of 6000\n"
+
+
+@pytest.mark.usefixtures("cluster")
+def test_the_command_observes_as_the_manual_shows() -> None:
+    assert run("sh", "-ec", *manual_blocks("sh", "observers.md")) == "hello"
 
 
 def test_the_readmes_hand_offs_run_as_written(tmp_path: Path) -> None:
@@ -79,7 +92,9 @@ def test_tidewater_matches_a_run_with_no_staging(tmp_path: Path) -> None:
     assert Image.open(tmp_path / "tidewater.png").size == (720, 480)
 
 
-@pytest.mark.parametrize("page", ["c.md", "cpp.md", "fortran.md", "index-lists.md"])
+@pytest.mark.parametrize(
+    "page", ["c.md", "cpp.md", "fortran.md", "index-lists.md", "attributes.md", "observers.md"]
+)
 def test_the_manual_quotes_tested_code(page: str) -> None:
     def unindented(text: str) -> str:
         return re.sub(r"^ +", "", text, flags=re.MULTILINE)

@@ -9,7 +9,7 @@ from support import ROOT
 LIBRARY = BUILD / "lib/libsluice.so"
 C_HEADER = (ROOT / "include/sluice/sluice.h").read_text()
 PUBLIC_CPP = re.compile(
-    r"sluice::((Client|Writer|Reader|OpenStep|Pending<(void|sluice::OpenStep|sluice::Writer)>)::~?\w+=?"
+    r"sluice::((Client|Writer|Reader|Observer|OpenStep|Pending<(void|sluice::OpenStep|sluice::Writer)>)::~?\w+=?"
     r"|IndexList::(Of|size)|Version|CodeName|StateName|SizeOf|DTypeName)"
 )
 
@@ -42,7 +42,7 @@ def numbers(pattern: str, text: str) -> dict[str, str]:
 
 
 def test_codes_and_types_have_the_same_numbers_in_every_language() -> None:
-    headers = "".join((ROOT / "include/sluice" / h).read_text() for h in ("error.h", "model.h"))
+    headers = "".join((ROOT / "include/sluice" / h).read_text() for h in ("error.h", "dtype.h"))
     cpp = numbers(r"\n  k(\w+) = (\d+),", headers) | {"ok": "0"}
     assert numbers(r"SLUICE_(\w+) = (\d+)", C_HEADER) == cpp | {"seal": "0", "more": "1"}
     assert numbers(r"sluice_(\w+) = (\d+)", (BUILD / "fortran/sluice.f90").read_text()) == cpp

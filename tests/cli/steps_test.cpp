@@ -347,6 +347,24 @@ TEST_F(Steps, NextPrintsTheFirstStepThatARewindDiscardedOnceToEachRank) {
   }
 }
 
+TEST_F(Steps, AnObserverGetsTheNewestOrAGivenStepAndLeavesThemToTheConsumer) {
+  EXPECT_TRUE(Exits(Run("get sst latest --observe --wait 0 -o -"), 75));
+  PutWhole(3, "three");
+  PutWhole(4, "four", "--consumers 1 --keep-newest");
+  const Outcome newest = Run("get sst latest --observe -o -");
+  EXPECT_EQ(newest.out + newest.err, "fourstep 4\n");
+  EXPECT_EQ(Output(Run("get sst 3 --observe --offset 1 -o -")), "hree");
+  EXPECT_TRUE(Exits(Run("get sst latest --consumer 0 -o -"), 2, {"needs --observe"}));
+  EXPECT_TRUE(Exits(Run("get sst 3 --observe --consumer 0 -o -"), 2));
+
+  EXPECT_EQ(Output(Run("next sst --consumer 0")), "3\n");
+  for (const char* step : {"3", "4"}) Do(fmt::format("release sst {} --consumer 0", step));
+  EXPECT_TRUE(Exits(Run("get sst 3 --observe -o -"), 1, {"freed"}));
+  EXPECT_EQ(Output(Run("get sst 4 --observe -o -")), "four");
+  EXPECT_THAT(Output(Run("status")), testing::HasSubstr("No step is waiting"));
+  EXPECT_TRUE(Exits(Shell(R"sh("$0" down --dir "$(dirname "$2")")sh"), 0));
+}
+
 TEST_F(Steps, StatusSaysWhoIsHoldingTheWorkflowUp) {
   PutWhole(0, "a", "--consumers 3");
   Do("release sst 0 --consumer 1");

@@ -24,6 +24,11 @@ class Mutator {
       Bytes packed = value.Packed();
       Change(packed);
       value = T::Unpack(packed).value_or(T());
+    } else if constexpr (kIs<T, std::map>) {
+      std::vector<std::pair<typename T::key_type, typename T::mapped_type>> items(value.begin(),
+                                                                                  value.end());
+      ChangeList(items);
+      value = T(items.begin(), items.end());
     } else if constexpr (codec::Collection<T>) {
       std::vector<typename T::value_type> items(value.begin(), value.end());
       ChangeList(items);

@@ -26,6 +26,50 @@ T Own(PyObject* object) {
 
 std::string Repr(py::handle value) { return py::repr(value); }
 
+// From the tuples of sluice._attributes.
+std::vector<Attribute> ToAttributes(py::handle encoded) {
+  std::vector<Attribute> attributes;
+  for (const py::handle given : encoded) {
+    Attribute& attribute = attributes.emplace_back();
+    attribute.name = ToText(given.attr("name"), "an attribute's name");
+    attribute.is_list = given.attr("is_list").cast<bool>();
+    attribute.is_text = given.attr("dtype").is_none();
+    const py::object values = given.attr("values");
+    if (attribute.is_text) {
+      for (const py::handle text : values) attribute.texts.push_back(ToText(text, "a text"));
+      continue;
+    }
+    attribute.dtype = ToDType(given.attr("dtype"), attribute.name);
+    const auto numbers = values.cast<std::string>();
+    const auto bytes = std::as_bytes(std::span(numbers));
+    attribute.numbers.assign(bytes.begin(), bytes.end());
+  }
+  return attributes;
+}
+
+py::list FromTexts(const std::vector<std::string>& texts) {
+  py::list list;
+  for (const std::string& text : texts) list.append(FromText(text));
+  return list;
+}
+
+py::bytes FromBytes(const std::vector<std::byte>& bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+py::dict FromAttributes(const std::vector<Attribute>& attributes) {
+  py::dict decoded;
+  if (attributes.empty()) return decoded;
+  const py::object decode = py::module_::import("sluice._attributes").attr("decode");
+  for (const Attribute& attribute : attributes) {
+    decoded[FromText(attribute.name)] =
+        attribute.is_text
+            ? decode(attribute.is_list, py::none(), FromTexts(attribute.texts))
+            : decode(attribute.is_list, DTypeName(attribute.dtype), FromBytes(attribute.numbers));
+  }
+  return decoded;
+}
+
 ArraySpec ToArraySpec(py::handle array) {
   ArraySpec spec{.name = ToText(array.attr("name"), "an array's name")};
   spec.dtype = ToDType(array.attr("dtype"), spec.name);
@@ -35,6 +79,8 @@ ArraySpec ToArraySpec(py::handle array) {
   spec.fill.assign(fill_bytes.begin(), fill_bytes.end());
   for (const py::handle dim : array.attr("dims")) spec.dims.push_back(ToText(dim, "a dimension"));
   spec.units = ToText(array.attr("units"), "units");
+  spec.attributes = ToAttributes(array.attr("_attributes"));
+  spec.shared = array.attr("shared").cast<bool>();
   return spec;
 }
 
@@ -121,6 +167,8 @@ Declaration ToDeclaration(py::handle declaration) {
       .participants = ToUint32(declaration.attr("participants"), "participants"),
       .fill_timeout = ToTimeout(declaration.attr("fill_timeout")),
       .queue_limit = ToUint32(declaration.attr("queue_limit"), "queue_limit"),
+      .attributes = ToAttributes(declaration.attr("_attributes")),
+      .keep_newest = declaration.attr("keep_newest").cast<bool>(),
   };
   for (const py::handle array : declaration.attr("arrays")) {
     result.arrays.push_back(ToArraySpec(array));
@@ -138,18 +186,19 @@ py::object FromDeclaration(const Declaration& declaration) {
   const py::module_ model = py::module_::import("sluice._model");
   py::list arrays;
   for (const ArraySpec& spec : declaration.arrays) {
-    py::list dims;
-    for (const std::string& dim : spec.dims) dims.append(FromText(dim));
-    const py::bytes fill(reinterpret_cast<const char*>(spec.fill.data()), spec.fill.size());
-    arrays.append(model.attr("decode_array")(FromText(spec.name), DTypeName(spec.dtype), spec.shape,
-                                             fill, dims, FromText(spec.units)));
+    arrays.append(model.attr("decode_array")(
+        FromBytes(spec.fill), FromText(spec.name), DTypeName(spec.dtype), spec.shape,
+        "dims"_a = FromTexts(spec.dims), "units"_a = FromText(spec.units),
+        "attrs"_a = FromAttributes(spec.attributes), "shared"_a = spec.shared));
   }
   py::dict consumers;
   for (const auto& [name, ranks] : declaration.consumers) consumers[FromText(name)] = ranks;
   return model.attr("Declaration")(
       arrays, "consumers"_a = consumers, "participants"_a = declaration.participants,
       "fill_timeout"_a = Seconds(declaration.fill_timeout).count(),
-      "expected_bytes"_a = declaration.expected_bytes, "queue_limit"_a = declaration.queue_limit);
+      "expected_bytes"_a = declaration.expected_bytes, "queue_limit"_a = declaration.queue_limit,
+      "attrs"_a = FromAttributes(declaration.attributes),
+      "keep_newest"_a = declaration.keep_newest);
 }
 
 py::object FromStatus(const ClusterStatus& status) {

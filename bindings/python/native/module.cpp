@@ -47,10 +47,10 @@ auto Timed(Result<T> (Class::*method)(Timeout) const) {
       [method](const Class& self, Arg timeout) { return Await(method, self, ToTimeout(timeout)); };
 }
 
-// A method of the reader that takes a step.
-template <class T>
-auto OnStep(Result<T> (Reader::*method)(Step, Timeout) const) {
-  return [method](const Reader& self, Arg step, Arg timeout) {
+// A method of a reader or an observer that takes a step.
+template <class Class, class T>
+auto OnStep(Result<T> (Class::*method)(Step, Timeout) const) {
+  return [method](const Class& self, Arg step, Arg timeout) {
     return Await(method, self, ToStep(step), ToTimeout(timeout));
   };
 }
@@ -95,6 +95,7 @@ void BindReader(const py::module_& module) {
   py::class_<OpenStep>(module, "Step")
       .def("number", &OpenStep::step)
       .def("attempt", &OpenStep::attempt)
+      .def("fingerprint", &OpenStep::fingerprint)
       .def("declaration", [](const OpenStep& self) { return FromDeclaration(self.declaration()); })
       .def("is_declared_as", [](const OpenStep& self,
                                 const Declaration& other) { return self.declaration() == other; })
@@ -120,6 +121,12 @@ void BindReader(const py::module_& module) {
       .def("next", Timed(&Reader::Next))
       .def("open", OnStep(&Reader::Open))
       .def("release", OnStep(&Reader::Release));
+
+  py::class_<Observer>(module, "Observer")
+      .def("steps", Timed(&Observer::Steps))
+      .def("open", OnStep(&Observer::Open))
+      .def("latest", Timed(&Observer::Latest))
+      .def("next", Timed(&Observer::Next));
 }
 
 void BindClient(const py::module_& module) {
@@ -138,6 +145,10 @@ void BindClient(const py::module_& module) {
            [](const Client& self, Arg stream, Arg group, Arg rank) {
              return Await(&Client::OpenReader, self, ToText(stream, "a stream"),
                           ToText(group, "a group"), ToUint32(rank, "a rank"));
+           })
+      .def("open_observer",
+           [](const Client& self, Arg stream) {
+             return Await(&Client::OpenObserver, self, ToText(stream, "a stream"));
            })
       .def("declare",
            [](const Client& self, Arg stream, Arg step, const Declaration& declaration,

@@ -12,6 +12,7 @@ from . import _native, errors, status
 from ._client import Client, connect
 from ._lists import IndexList
 from ._model import Array, Declaration, Piece
+from ._observer import Observer
 from ._reader import Reader
 from ._step import Step, Variable
 from ._writer import PendingPut, Writer
@@ -24,6 +25,7 @@ __all__ = [
     "Client",
     "Declaration",
     "IndexList",
+    "Observer",
     "PendingPut",
     "Piece",
     "Reader",

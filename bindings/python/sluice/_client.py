@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import os
+from pathlib import Path
 
 from . import _native
 from ._handle import Handle
 from ._model import DEFAULT_TIMEOUT, Declaration, compiled
+from ._observer import Observer
 from ._reader import Reader
+from ._step import Origin
 from ._writer import Writer
 from .status import ClusterStatus
 
@@ -16,7 +19,9 @@ def connect(
     cluster: str | os.PathLike[str] | None = None, *, timeout: float | None = DEFAULT_TIMEOUT
 ) -> Client:
     """Connects through a cluster file, by default $SLUICE_CLUSTER. It need not exist yet."""
-    return Client(_native.Client(os.fsencode(cluster or ""), timeout))
+    file = os.fsdecode(cluster) if cluster else os.environ.get("SLUICE_CLUSTER", "")
+    native = _native.Client(os.fsencode(file), timeout)
+    return Client(native, os.fsencode(Path(file).absolute()))
 
 
 class Client:
@@ -26,7 +31,8 @@ class Client:
     or more, so threads that each make many smaller ones should each have their own.
     """
 
-    def __init__(self, native: _native.Client) -> None:
+    def __init__(self, native: _native.Client, cluster_file: bytes) -> None:
+        self._cluster_file = cluster_file
         self._handle = Handle(native, "the client")
 
     def __enter__(self) -> Client:
@@ -55,9 +61,14 @@ class Client:
     ) -> Reader:
         """Reads a stream as one rank of a group. `timeout` bounds each of the reader's waits."""
         native = self._handle.get().open_reader(stream, group, rank)
-        return Reader(
-            Handle(native, f"reader {group}/{rank} of stream '{stream}'"), stream, timeout
-        )
+        handle = Handle(native, f"reader {group}/{rank} of stream '{stream}'")
+        return Reader(handle, Origin(self._cluster_file, stream), timeout)
+
+    def observer(self, stream: str, *, timeout: float | None = DEFAULT_TIMEOUT) -> Observer:
+        """Looks at a stream as no consumer. `timeout` bounds each of the observer's waits."""
+        native = self._handle.get().open_observer(stream)
+        handle = Handle(native, f"observer of stream '{stream}'")
+        return Observer(handle, Origin(self._cluster_file, stream), timeout)
 
     def declare(
         self,

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _native
+from ._attributes import Encoded, decode_all, encode_all
 from ._lists import Start
 from .errors import InvalidArgumentError
 
@@ -53,6 +54,9 @@ class Array:
     shape: tuple[int, ...]
     dims: tuple[str, ...]
     units: str
+    shared: bool
+    """Any number of ranks may put it, each of them whole and with the same bytes."""
+    _attributes: tuple[Encoded, ...] = field(repr=False)
     _fill: bytes = field(repr=False)  # As bytes, a NaN equals itself.
 
     def __init__(
@@ -64,6 +68,8 @@ class Array:
         fill: complex | np.number[Any] | None = None,
         dims: str | Iterable[str] = (),
         units: str = "",
+        attrs: Mapping[str, object] | None = None,
+        shared: bool = False,
     ) -> None:
         vars(self).update(
             name=name,
@@ -71,6 +77,8 @@ class Array:
             shape=tuple(shape) if isinstance(shape, Iterable) else (shape,),
             dims=(dims,) if isinstance(dims, str) else tuple(dims),
             units=units,
+            shared=bool(shared),
+            _attributes=encode_all(attrs),
         )
         vars(self)["_fill"] = b"" if fill is None else self._encode(fill)
 
@@ -78,6 +86,11 @@ class Array:
     def fill(self) -> np.number[Any] | None:
         """What holes read as."""
         return np.frombuffer(self._fill, self.dtype)[0] if self._fill else None
+
+    @property
+    def attrs(self) -> Mapping[str, Any]:
+        """Numbers, texts and lists of either, by name."""
+        return decode_all(self._attributes)
 
     def _encode(self, fill: Any) -> bytes:
         if not self._can_hold(fill):
@@ -100,11 +113,9 @@ class Array:
         return bool(np.isinf(held) == np.isinf(given) and (held == 0) == (given == 0))
 
 
-def decode_array(
-    name: str, dtype: str, shape: list[int], fill: bytes, dims: list[str], units: str
-) -> Array:
+def decode_array(fill: bytes, *arguments: Any, **options: Any) -> Array:
     """Makes an Array of what the cluster holds, for the extension."""
-    array = Array(name, dtype, shape, dims=dims, units=units)
+    array = Array(*arguments, **options)
     vars(array)["_fill"] = fill
     return array
 
@@ -127,6 +138,9 @@ class Declaration:
     """The most that will be put, where holes make that less than the arrays' size."""
     queue_limit: int
     """Puts wait while this many older steps are not yet freed. 0: no limit."""
+    keep_newest: bool
+    """Once released, the step stays for observers until a later one is declared."""
+    _attributes: tuple[Encoded, ...] = field(repr=False)
     _groups: tuple[str, ...] = field(repr=False)  # The cluster minds their order. A dict does not.
     _compiled: _native.Declaration = field(repr=False, compare=False)
 
@@ -139,6 +153,8 @@ class Declaration:
         fill_timeout: float = 30.0,
         expected_bytes: int | None = None,
         queue_limit: int = 0,
+        attrs: Mapping[str, object] | None = None,
+        keep_newest: bool = False,
     ) -> None:
         if not isinstance(consumers, Mapping):
             raise TypeError('consumers must be a dict of group sizes, such as {"analysis": 4}')
@@ -149,14 +165,21 @@ class Declaration:
             fill_timeout=fill_timeout,
             expected_bytes=expected_bytes,
             queue_limit=queue_limit,
+            keep_newest=bool(keep_newest),
+            _attributes=encode_all(attrs),
             _groups=tuple(consumers),
         )
         vars(self)["_compiled"] = _native.Declaration(self)
 
+    @property
+    def attrs(self) -> Mapping[str, Any]:
+        """Numbers, texts and lists of either, by name."""
+        return decode_all(self._attributes)
+
     def __reduce__(self) -> tuple[Callable[[], Declaration], tuple[()]]:
         """Lets one rank make it and send it to the others."""
-        arguments = vars(self) | {"consumers": dict(self.consumers)}
-        del arguments["_groups"], arguments["_compiled"]
+        arguments = vars(self) | {"consumers": dict(self.consumers), "attrs": dict(self.attrs)}
+        del arguments["_attributes"], arguments["_groups"], arguments["_compiled"]
         return partial(Declaration, **arguments), ()
 
 

@@ -6,22 +6,18 @@ from collections.abc import Iterator
 
 from . import _native
 from ._handle import Handle
-from ._model import compiled
-from ._step import Catalog, Step
+from ._step import Opener, Origin, Step
 from .errors import EndOfStreamError
 
 
-class Reader:
+class Reader(Opener):
     """One consumer of one stream, made by `Client.reader`."""
 
-    timeout: float | None
-    """How long each call of this reader and of its steps may take."""
-
-    def __init__(self, handle: Handle[_native.Reader], stream: str, timeout: float | None) -> None:
-        self.timeout = timeout
+    def __init__(
+        self, handle: Handle[_native.Reader], origin: Origin, timeout: float | None
+    ) -> None:
+        super().__init__(origin, timeout)
         self._handle = handle
-        self._stream = stream
-        self._catalog: Catalog | None = None
 
     def __repr__(self) -> str:
         return f"<sluice {self._handle.description}>"
@@ -67,10 +63,3 @@ class Reader:
     def close(self) -> None:
         """Lets go of the reader. It releases nothing, and steps already open stay usable."""
         self._handle.drop()
-
-    def _wrap(self, native: _native.Step) -> Step:
-        # Declarations repeat, and comparing two in C++ costs far less than converting one.
-        catalog = self._catalog  # Another thread may replace it.
-        if catalog is None or not native.is_declared_as(compiled(catalog.declaration)):
-            catalog = self._catalog = Catalog(native.declaration())
-        return Step(native, self._stream, catalog, self.timeout)

@@ -6,7 +6,7 @@ import math
 import operator
 from collections.abc import Callable, Iterable
 from types import EllipsisType
-from typing import Any, SupportsIndex, TypeAlias
+from typing import Any, NamedTuple, SupportsIndex, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -80,6 +80,31 @@ class Selection:
     def gather(self, get: Getter) -> None:
         """Reads a selection that skips elements, through a bounded scratch array."""
         _gather(get, self._name, self._ranges, self._view)
+
+
+class Picks(NamedTuple):
+    span: tuple[slice, ...]
+    within: tuple[Any, ...]
+
+
+def split_picks(index: Any, shape: tuple[int, ...]) -> Picks | None:
+    """For slices and one list of integers, as from dask: what to read, and what to pick of it."""
+    terms = index if isinstance(index, tuple) else (index,)
+    others = [axis for axis, term in enumerate(terms) if not isinstance(term, slice)]
+    if len(others) != 1 or len(terms) > len(shape):
+        return None
+    axis = others[0]
+    if not isinstance(terms[axis], list | np.ndarray):
+        return None
+    picks = np.asarray(terms[axis])
+    if picks.ndim != 1 or (picks.size > 0 and picks.dtype.kind not in "iu"):
+        return None
+    if picks.size > 0 and not -shape[axis] <= int(picks.min()) <= int(picks.max()) < shape[axis]:
+        raise IndexError(f"an index is out of bounds for axis {axis} of shape {shape}")
+    picks = picks.astype(np.int64) % max(shape[axis], 1)
+    first, end = (picks.min(), picks.max() + 1) if picks.size > 0 else (0, 0)
+    span = (*terms[:axis], slice(first, end), *terms[axis + 1 :])
+    return Picks(span, (*[slice(None)] * axis, picks - first))
 
 
 def _axes_of(term: Any) -> int:

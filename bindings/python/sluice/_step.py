@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import TYPE_CHECKING, Any
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -11,12 +12,19 @@ from numpy.typing import DTypeLike, NDArray
 from . import _native
 from ._handle import Handle
 from ._lists import IndexList, Start
-from ._model import Array, Declaration, Piece, Targets, flatten
-from ._selection import Index, Selection
+from ._model import Array, Declaration, Piece, Targets, compiled, flatten
+from ._selection import Index, Selection, split_picks
 from .errors import InvalidArgumentError, NoSuchArrayError
 
 if TYPE_CHECKING:
     import xarray
+
+
+class Origin(NamedTuple):
+    """Where a reader's or an observer's steps come from, for another process to find them."""
+
+    cluster_file: bytes
+    stream: str
 
 
 class Catalog:
@@ -27,10 +35,30 @@ class Catalog:
         self.arrays = {array.name: array for array in declaration.arrays}
 
 
+class Opener:
+    """What readers and observers share: they turn the extension's steps into `Step`."""
+
+    timeout: float | None
+    """How long each call of this object and of its steps may take."""
+
+    def __init__(self, origin: Origin, timeout: float | None) -> None:
+        self.timeout = timeout
+        self._origin = origin
+        self._catalog: Catalog | None = None
+
+    def _wrap(self, native: _native.Step) -> Step:
+        # Declarations repeat, and comparing two in C++ costs far less than converting one.
+        catalog = self._catalog  # Another thread may replace it.
+        if catalog is None or not native.is_declared_as(compiled(catalog.declaration)):
+            catalog = self._catalog = Catalog(native.declaration())
+        return Step(native, self._origin, catalog, self.timeout)
+
+
 class Step(Mapping[str, "Variable"]):
     """A complete step, pinned in the cluster's memory. It maps names to `Variable`.
 
-    A `with` block releases it if it ends normally, and only unpins it if it raises.
+    A `with` block releases it if it ends normally, and only unpins it if it raises. An observer's
+    step is neither pinned nor released.
     """
 
     number: int
@@ -41,7 +69,7 @@ class Step(Mapping[str, "Variable"]):
     """How long each call may take. It starts as the reader's."""
 
     def __init__(
-        self, native: _native.Step, stream: str, catalog: Catalog, timeout: float | None
+        self, native: _native.Step, origin: Origin, catalog: Catalog, timeout: float | None
     ) -> None:
         self.number = native.number()
         self.attempt = native.attempt()
@@ -49,10 +77,17 @@ class Step(Mapping[str, "Variable"]):
         self.timeout = timeout
         self._arrays = catalog.arrays
         self._was_read = False
-        self._handle = Handle(native, f"step {self.number} of stream '{stream}'")
+        self._handle = Handle(native, f"step {self.number} of stream '{origin.stream}'")
+        self._origin = origin
+        self._fingerprint = native.fingerprint()
 
     def __repr__(self) -> str:
         return f"<sluice {self._handle.description}, with {len(self)} arrays>"
+
+    @property
+    def attrs(self) -> Mapping[str, Any]:
+        """The step's own attributes."""
+        return self.declaration.attrs
 
     def __enter__(self) -> Step:
         return self
@@ -97,8 +132,13 @@ class Step(Mapping[str, "Variable"]):
         arrays: str | Iterable[str] | None = None,
         *,
         isel: Mapping[str, int | slice | IndexList] | None = None,
+        lazy: bool = False,
+        decode_times: bool = True,
     ) -> xarray.Dataset:
-        """Reads all arrays or those named, with their dimension names and units.
+        """Reads all arrays, or those named and their coordinates, as a CF dataset.
+
+        With `lazy`, only coordinates are read now, and the rest when it is used: keep the step open
+        until then. Such a dataset's `chunk` hands it to dask.
 
         `isel` selects along named dimensions, so that only that part is read. Holes come as NaN,
         and so do elements that equal a fill value other than 0. For that, integer arrays that have
@@ -106,7 +146,7 @@ class Step(Mapping[str, "Variable"]):
         """
         from ._xarray import to_dataset  # xarray is optional, and slow to import.
 
-        return to_dataset(self, self._named(arrays), isel or {})
+        return to_dataset(self, self._named(arrays), isel or {}, lazy, decode_times)
 
     def release(self) -> None:
         """Says that this consumer is done with the step, for good. Does nothing after `unpin`."""
@@ -151,6 +191,13 @@ class Step(Mapping[str, "Variable"]):
         self._was_read = True  # Also by a rank whose selection is empty.
 
 
+def _is_probe(index: tuple[object, ...], axes: int) -> bool:
+    """Whether this is how dask learns an array's type. A loop must not take that for a read."""
+    return len(index) == axes and all(
+        isinstance(term, slice) and term == slice(0, 0) for term in index
+    )
+
+
 class Variable:
     """One array of an open step. Indexing it reads just that part, as NumPy would pick it."""
 
@@ -170,12 +217,47 @@ class Variable:
     def __repr__(self) -> str:
         return f"<sluice variable '{self.name}': {self.dtype} of shape {self.shape}>"
 
-    def __getitem__(self, index: Index) -> Any:
+    @property
+    def attrs(self) -> Mapping[str, Any]:
+        """The array's attributes."""
+        return self._array.attrs
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def nbytes(self) -> int:
+        return self.size * self.dtype.itemsize
+
+    def __dask_tokenize__(self) -> tuple[str, int, str]:
+        return "sluice", self._step._fingerprint, self.name
+
+    def __reduce__(self) -> tuple[Callable[..., Variable], tuple[Any, ...]]:
+        """Another process reads this very step as an observer, for as long as it is not freed."""
+        from ._workers import observed_variable  # It imports this module.
+
+        step = self._step
+        step._was_read = True
+        place = (step._origin, step.number, step._fingerprint, step.timeout)
+        return observed_variable, (*place, self.name)
+
+    def __getitem__(self, index: Any) -> Any:
         """An array, or a NumPy scalar if the index leaves no axis."""
+        if self.ndim > 0 and isinstance(index, tuple) and _is_probe(index, self.ndim):
+            return np.empty((0,) * self.ndim, self.dtype)
+        if picks := split_picks(index, self.shape):
+            return self.read(picks.span)[picks.within]
         values = self.read(index)
         return values if values.ndim else values[()]
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        if copy is False:
+            raise ValueError(f"array '{self.name}' is in the cluster, so reading it makes a copy")
         return np.asarray(self.read(), dtype)
 
     # Python's own answers would be about this object, and silently wrong about the values.

@@ -110,8 +110,8 @@ def peak_growth(body: Callable[[], object]) -> int:
     return memory_bytes("VmHWM") - before
 
 
-def manual_blocks(language: str) -> list[str]:
-    manual = (ROOT / "docs/python.md").read_text()
+def manual_blocks(language: str, page: str = "python.md") -> list[str]:
+    manual = (ROOT / "docs" / page).read_text()
     return re.findall(f"^```{language}\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
 
 

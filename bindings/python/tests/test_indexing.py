@@ -83,13 +83,19 @@ def test_a_sparse_selection_needs_little_memory(client: Client, stream: str) -> 
         ((..., 0, ...), "single ellipsis"),
         (1.0, "not float"),
         (True, "not bool"),
-        ([0, 1], "not list"),
+        ([0.5, 1], "not list"),
+        ([0, 5], "out of bounds for axis 0"),
         (VALUES > 3, "not ndarray"),
     ],
 )
 def test_a_wrong_index_is_named(step: Step, index: Any, message: str) -> None:
     with pytest.raises(IndexError, match=message):
         step["t"][index]
+
+
+@pytest.mark.parametrize("index", [[3, 0, -1, 3], [], np.s_[::-2, np.array([6, 2], np.uint8), 1:]])
+def test_one_list_among_slices_picks_as_numpy_does(step: Step, index: Any) -> None:
+    np.testing.assert_array_equal(step["t"][index], VALUES[index], strict=True)
 
 
 @pytest.mark.parametrize("out", [np.empty(10, np.int32), np.empty(11, np.float32)])

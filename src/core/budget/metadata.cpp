@@ -35,7 +35,7 @@ std::uint64_t HeapOf(const Dims& dims) {
 }
 
 // An entry of a pool, and the block that shares the value.
-constexpr std::uint64_t kInternedDeclaration = Cost(276, 28);
+constexpr std::uint64_t kInternedDeclaration = Cost(308, 28);
 constexpr std::uint64_t kInternedLayout = Cost(164, 28);
 
 constexpr std::uint64_t kPut = Cost(69, 28);
@@ -48,12 +48,30 @@ constexpr std::uint64_t kNote = Cost(64, 16);
 constexpr std::uint64_t kWatched = 96;
 constexpr std::uint64_t kPin = Cost(112 + kWatched, 28);
 // The record itself, and what the node's keeper, warden and gateway keep about it.
-constexpr std::uint64_t kBuffer = Cost(1728, 96);
+constexpr std::uint64_t kBuffer = Cost(1776, 96);
 constexpr std::uint64_t kStream = Cost(1408, 64);
 constexpr std::uint64_t kGroup = Cost(160, 24);
 constexpr std::uint64_t kBehind = Cost(24, 5);
 
 std::uint64_t NameCost(const std::string& name) { return Cost(HeapOf(name), name.size() + 2); }
+
+std::uint64_t HeapOf(const std::vector<Attribute>& attributes) {
+  std::uint64_t heap = Vector(attributes.size(), 96);
+  for (const Attribute& attribute : attributes) {
+    heap += HeapOf(attribute.name) + Block(attribute.numbers.size()) +
+            Vector(attribute.texts.size(), 32);
+    for (const std::string& text : attribute.texts) heap += HeapOf(text);
+  }
+  return heap;
+}
+
+std::uint64_t CostOf(const SharedValues& values) {
+  std::uint64_t cost = 0;
+  for (const Bytes& value : std::views::values(values)) {
+    cost += Cost(80 + Block(value.size()), value.size() + 6);
+  }
+  return cost;
+}
 
 std::uint64_t RanksCost(std::uint64_t ranks) { return Cost(112 + Block(ranks / 4 + 8), ranks + 8); }
 
@@ -84,13 +102,14 @@ std::uint64_t MaxRequestItems(const State& state) {
 
 std::uint64_t MetadataOf(const Declaration& declaration) {
   std::uint64_t heap =
-      Vector(declaration.arrays.size(), 152) + Vector(declaration.consumers.size(), 40);
+      Vector(declaration.arrays.size(), 184) + Vector(declaration.consumers.size(), 40);
   for (const ArraySpec& array : declaration.arrays) {
     heap += HeapOf(array.name) + Vector(array.shape.size(), 8) + Block(array.fill.size()) +
-            Vector(array.dims.size(), 32) + HeapOf(array.units);
+            Vector(array.dims.size(), 32) + HeapOf(array.units) + HeapOf(array.attributes);
     for (const std::string& dim : array.dims) heap += HeapOf(dim);
   }
   for (const ConsumerGroup& group : declaration.consumers) heap += HeapOf(group.name);
+  heap += HeapOf(declaration.attributes);
   return kInternedDeclaration + Cost(heap, Encode(declaration).size());
 }
 
@@ -116,7 +135,7 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
     pin = std::max(pin, kPin + NameCost(group.name));
   }
   return EmptyBufferMetadata(buffer.declaration()) + NameCost(buffer.stream) +
-         buffer.shares.size() * kShare + buffer.fenced.size() * kNote +
+         CostOf(buffer.shared) + buffer.shares.size() * kShare + buffer.fenced.size() * kNote +
          (buffer.pins.size() + buffer.unpinned_at.size()) * pin;
 }
 

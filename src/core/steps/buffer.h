@@ -90,6 +90,7 @@ struct Buffer {
   std::uint64_t written_bytes = 0;
   std::uint64_t stored_bytes = 0;
   Lists lists;
+  SharedValues shared;
   TilingId tiling = kNoTiling;  // Has the layout of each put, and perhaps others.
   boost::container::flat_map<NodeId, Share> shares;
   std::set<PutId> fenced;

@@ -57,6 +57,12 @@ void Remember(State& state, Buffer buffer) {
   }
 }
 
+bool IsKept(const Stream& stream, const Buffer& buffer) {
+  const auto& freed = stream.freed.intervals;
+  return buffer.declaration().keep_newest && buffer.step == stream.live.rbegin()->first &&
+         (freed.empty() || freed.rbegin()->first < buffer.step);
+}
+
 }  // namespace
 
 Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
@@ -134,14 +140,27 @@ void ApplyRetirements(const Stream& stream, Buffer& buffer) {
   }
 }
 
+bool AllReleased(const Buffer& buffer) {
+  const auto released = [](const GroupProgress& group) { return group.released.full(); };
+  return std::ranges::all_of(buffer.groups, released);
+}
+
 void FreeIfReleased(State& state, Buffer& buffer) {
-  const auto all_released = [](const GroupProgress& group) { return group.released.full(); };
-  if (!std::ranges::all_of(buffer.groups, all_released)) return;
-  if (buffer.complete()) return Remember(state, TakeOut(state, buffer));
+  if (!AllReleased(buffer)) return;
+  if (buffer.complete()) {
+    if (!IsKept(state.streams.at(buffer.stream), buffer)) Remember(state, TakeOut(state, buffer));
+    return;
+  }
   // A step that everyone skipped still fills, so that its producers see nothing amiss.
   if (!buffer.expired && std::ranges::none_of(buffer.groups, &GroupProgress::gave_up)) return;
   Note(state.streams.at(buffer.stream).given_up, buffer.step);
   Discard(state, buffer);
+}
+
+void FreeIfOnlyKept(State& state, const Stream& stream, Step later) {
+  if (stream.live.empty() || stream.live.rbegin()->first > later) return;
+  Buffer& newest = state.buffers.at(stream.live.rbegin()->second);
+  if (newest.complete() && AllReleased(newest)) Remember(state, TakeOut(state, newest));
 }
 
 void Discard(State& state, Buffer& buffer) {

@@ -15,8 +15,11 @@ void RecordPut(State& state, Buffer& buffer, const Put& put, const Placement& pl
 // Counts the retired consumers as having released the buffer.
 void ApplyRetirements(const Stream& stream, Buffer& buffer);
 
+[[nodiscard]] bool AllReleased(const Buffer& buffer);
 // Frees the buffer if every consumer has released it and no more is to come.
 void FreeIfReleased(State& state, Buffer& buffer);
+// Frees the step that the stream keeps for observers, if that comes before `later`.
+void FreeIfOnlyKept(State& state, const Stream& stream, Step later);
 // Frees it regardless, and keeps nothing of it.
 void Discard(State& state, Buffer& buffer);
 void ForgetRemembered(State& state, Generation generation);

@@ -10,6 +10,7 @@
 #include "core/steps/buffers.h"
 #include "core/steps/lists.h"
 #include "core/steps/pools.h"
+#include "core/steps/shared_values.h"
 #include "core/steps/verdicts.h"
 #include "protocol/declaration.h"
 #include "protocol/listing.h"
@@ -69,6 +70,8 @@ Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) 
     if (Status valid = CheckDeclaration(*declaration); !valid) return valid;
   }
   if (Status fits = CheckEverFits(context, step, *declaration); !fits) return fits;
+  // Before the search for room, so that a step that is only kept for observers never holds it up.
+  FreeIfOnlyKept(context.state, context.stream, step);
   const std::uint64_t own = EmptyBufferMetadata(*declaration) + EmptyTilingMetadata();
   const std::uint64_t marks = SealMarksMetadata(context.stream, *declaration);
   Status room;
@@ -289,6 +292,7 @@ Result<bool> IsRepeat(const Buffer& buffer, const Commit& commit,
 
 SealMark MarkOf(const Commit& commit, std::uint64_t declared) {
   const Digest layout = commit.layout ? commit.layout->digest : Digest{};
+  if (!commit.shared.empty()) declared ^= DigestOf(Encode(commit.shared)).low;
   return HashOf(commit.step, declared, layout.low, layout.high, commit.contents.low,
                 commit.contents.high);
 }
@@ -326,6 +330,8 @@ Status Apply(StreamContext& context, Commit& commit) {
     return repeated ? Status() : Fail(found.error());
   }
   if (Status known = CheckParticipant(**found, commit.participant); !known) return known;
+  const Result<bool> shares = AddsSharedValues(**found, commit);
+  if (!shares) return Fail(shares.error());
   const std::optional<Tiling::Tile> tile =
       commit.layout ? (*found)->tiles().Find(commit.layout->digest) : std::nullopt;
   const Result<bool> repeat = IsRepeat(**found, commit, tile);
@@ -334,7 +340,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   if (*repeat && commit.placement && live != nullptr) {
     Apply(state, *live, Fence{commit.placement->put});  // A second copy only takes room.
   }
-  if (*repeat && (!commit.seal || (*found)->sealed.Has(commit.participant))) return {};
+  if (*repeat && !*shares && (!commit.seal || (*found)->sealed.Has(commit.participant))) return {};
 
   Check(live != nullptr, "only complete buffers are remembered");
   Buffer& buffer = *live;
@@ -351,6 +357,10 @@ Status Apply(StreamContext& context, Commit& commit) {
     context.to_check = UncheckedCut(context.stream, buffer, commit, std::nullopt);
   }
   if (context.to_check) return {};
+  if (*shares) {
+    buffer.shared.insert(commit.shared.begin(), commit.shared.end());
+    state.Reckon(buffer);
+  }
   Wake(state, buffer);
   if (commit.seal) {
     buffer.sealed.Add(commit.participant);

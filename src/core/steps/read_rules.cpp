@@ -59,6 +59,7 @@ Status Apply(StreamContext& context, const Pin& pin) {
   const Result<const Buffer*> readable =
       BufferToRead(context.state, context.name, context.stream, pin.step, pin.consumer);
   if (!readable) return Fail(readable.error());
+  if (pin.consumer.observes()) return Fail(Code::kInvalidArgument, "an observer pins nothing");
   Buffer& buffer = *context.state.FindLive(context.stream, pin.step);
   const auto unpinned = buffer.unpinned_at.find(pin.consumer);
   if (unpinned != buffer.unpinned_at.end() && unpinned->second > pin.as_of) return {};

@@ -144,6 +144,9 @@ Status CheckParticipant(const Buffer& buffer, Rank participant) {
 
 Result<std::size_t> GroupOf(const Buffer& buffer, const Consumer& consumer) {
   const std::optional<std::size_t> group = FindGroup(buffer.declaration(), consumer.group);
+  if (buffer.groups.empty()) {
+    return Fail(Code::kInvalidArgument, "{} has no consumers: observe it", buffer.Name());
+  }
   if (!group) {
     return Fail(Code::kInvalidArgument, "{} has no consumer group {}; its first is {}",
                 buffer.Name(), Quoted(consumer.group),
@@ -170,6 +173,7 @@ Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
     return stream.freed.Has(step) ? Gone(name, stream, step)
                                   : NothingToRead(NameOf(name, step), stream);
   }
+  if (consumer.observes()) return buffer;
   const Result<std::size_t> group = GroupOf(*buffer, consumer);
   if (!group) return Fail(group.error());
   if (buffer->groups[*group].released.Has(consumer.rank)) {
@@ -200,6 +204,22 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
     error.message += fmt::format(" (it has no consumer group {}; one that it has is {})",
                                  Quoted(consumer.group), Quoted(stream.groups.begin()->first));
   }
+  return Fail(std::move(error));
+}
+
+Result<const Buffer*> NewestToObserve(const State& state, const std::string& name,
+                                      const Stream& stream,
+                                      std::optional<std::pair<Attempt, Step>> after) {
+  const Buffer* coming = nullptr;
+  for (const auto& [step, generation] : std::views::reverse(stream.live)) {
+    const Buffer& buffer = state.buffers.at(generation);
+    if (after >= std::pair(AttemptOf(buffer.epoch), step)) break;
+    if (buffer.complete()) return &buffer;
+    if (coming == nullptr || !buffer.expired) coming = &buffer;
+  }
+  if (coming != nullptr) return coming;
+  Error error = NothingToRead(fmt::format("a new step of {}", Quoted(name)), stream).value();
+  if (!after && stream.freed_steps > 0) error.message += " (its steps so far have been freed)";
   return Fail(std::move(error));
 }
 

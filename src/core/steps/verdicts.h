@@ -36,6 +36,11 @@ namespace sluice::core {
                                                const std::set<Step>& skip,
                                                const std::set<Step>& told);
 
+// The newest complete step, if it is newer than `after`. Otherwise the one to wait for.
+[[nodiscard]] Result<const Buffer*> NewestToObserve(const State& state, const std::string& name,
+                                                    const Stream& stream,
+                                                    std::optional<std::pair<Attempt, Step>> after);
+
 // kIncomplete or kNotYet, naming the missing ranks and their hosts.
 [[nodiscard]] Error WhyUnfinished(const State& state, const Buffer& buffer);
 [[nodiscard]] std::vector<MissingRank> WithHosts(const Stream& stream,

@@ -28,6 +28,7 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffe
   core::Commit commit{buffer.step, begin.participant, parcel.seal, buffer.generation};
   commit.as_of = state_.index;
   commit.declared = buffer.declared.low;
+  commit.shared = parcel.shared;
   const auto fence = [this, generation = buffer.generation](PutId put) {
     proposer_.Propose(core::BufferCommand{generation, core::Fence{put}});
   };

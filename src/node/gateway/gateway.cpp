@@ -91,14 +91,19 @@ Error NoRoom(const core::State& state, const core::Buffer& buffer) {
 }
 
 wire::Opened OpenedOf(const core::State& state, const core::Buffer& buffer,
-                      const wire::Open& open) {
-  wire::Opened opened{buffer.step, state.index, {buffer.declared}};
-  opened.attempt = core::AttemptOf(buffer.epoch);
-  opened.listed_cut = core::ListedCutOf(buffer);
-  if (buffer.declared != open.known_declaration) {
+                      const Digest& known_declaration, const core::Layout& expected = {}) {
+  wire::Opened opened{.step = buffer.step,
+                      .index = state.index,
+                      .declaration = {buffer.declared},
+                      .listed_cut = core::ListedCutOf(buffer),
+                      .put_in = buffer.epoch,
+                      .epoch = state.streams.at(buffer.stream).epoch(),
+                      .generation = buffer.generation,
+                      .shared = buffer.shared};
+  if (buffer.declared != known_declaration) {
     opened.declaration.body = buffer.declaration();
-  } else if (!open.expected.empty() && core::Matches(open.expected, buffer.declaration())) {
-    opened.plan = core::PlanFor(buffer, open.expected);
+  } else if (!expected.empty() && core::Matches(expected, buffer.declaration())) {
+    opened.plan = core::PlanFor(buffer, expected);
   }
   return opened;
 }
@@ -196,7 +201,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       }
       if (buffer.complete()) {
         pin.Keep();
-        co_return OpenedOf(state_, buffer, open);
+        co_return OpenedOf(state_, buffer, open.known_declaration, open.expected);
       }
       if (buffer.expired) {
         const bool again = open.known_incomplete.contains(buffer.step);
@@ -215,13 +220,39 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
   }
 }
 
+Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
+  auto synced = Submit(core::Barrier{});
+  co_await synced;
+  for (;;) {
+    const Result<const core::Buffer*> found = BufferFor(observe);
+    if (found && (*found)->complete())
+      co_return OpenedOf(state_, **found, observe.known_declaration);
+    Error why = found ? core::WhyUnfinished(state_, **found) : found.error();
+    if (!IsRetryable(why.code) || self_.loop.Now() >= deadline) co_return why;
+    auto changed = Changed(observe.stream, deadline);
+    co_await changed;
+  }
+}
+
+Gateway::Answer Gateway::Serve(wire::ListSteps list, Instant /*deadline*/) {
+  auto synced = Submit(core::Barrier{});
+  co_await synced;
+  wire::StepList steps;
+  if (const core::Stream* stream = state_.FindStream(list.stream)) {
+    for (const auto& [step, generation] : stream->live) {
+      if (!stream->unfinished.contains(step)) steps.complete.push_back(step);
+    }
+  }
+  co_return steps;
+}
+
 Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
   if (state_.index < locate.index) {
     auto synced = Submit(core::Barrier{});
     co_await synced;
   }
   Result<const core::Buffer*> found = BufferFor(locate);
-  while (found && !Holds(**found, locate.pin)) {
+  while (found && !locate.pin.consumer.observes() && !Holds(**found, locate.pin)) {
     // The lease lapsed, perhaps while the client was paused. It is reading again.
     locate.pin.as_of = state_.index;
     auto pinned = Submit(core::StreamCommand{locate.stream, locate.epoch, locate.pin});
@@ -343,6 +374,13 @@ Result<const core::Buffer*> Gateway::BufferFor(const wire::Open& open) const {
                                     open.known_incomplete)
                  : core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
     });
+  });
+}
+
+Result<const core::Buffer*> Gateway::BufferFor(const wire::Observe& observe) const {
+  return WithStream(state_, observe.stream, [&](const core::Stream& stream) {
+    return observe.step ? core::BufferToRead(state_, observe.stream, stream, *observe.step, {})
+                        : core::NewestToObserve(state_, observe.stream, stream, observe.after);
   });
 }
 

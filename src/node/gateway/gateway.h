@@ -22,6 +22,8 @@ class Gateway {
   Answer Serve(core::StreamCommand command, Instant deadline);
   Answer Serve(wire::Begin begin, Instant deadline);
   Answer Serve(wire::Open open, Instant deadline);
+  Answer Serve(wire::Observe observe, Instant deadline);
+  Answer Serve(wire::ListSteps list, Instant deadline);
   Answer Serve(wire::Locate locate, Instant deadline);
   Answer Serve(wire::Inspect inspect, Instant deadline);
   Answer Serve(wire::Disown disown, Instant deadline);
@@ -51,6 +53,7 @@ class Gateway {
 
   [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Begin& begin) const;
   [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Open& open) const;
+  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Observe& observe) const;
   [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Locate& locate) const;
 
   const Self& self_;

@@ -26,6 +26,7 @@ struct Habit {
   std::size_t name_bytes = 8;
   bool wanders = false;  // Every other step moves the boxes of one rank, and the rest those of all.
   std::uint64_t box_bytes = 1;
+  std::size_t attributes = 0;  // Of each array.
 };
 
 void PrintTo(const Habit& habit, std::ostream* out) { *out << habit.name; }
@@ -43,6 +44,10 @@ Declaration DeclarationFor(const Habit& habit) {
   for (std::size_t array = 0; array < habit.arrays; ++array) {
     declaration.arrays.push_back({NameFor(habit, array), DType::kUint8, shape});
     declaration.arrays.back().dims.assign(habit.axes, NameFor(habit, array));
+    declaration.arrays.back().attributes.assign(habit.attributes, Attribute{});
+    for (std::size_t number = 0; Attribute & attribute : declaration.arrays.back().attributes) {
+      attribute = Attribute::Of(NameFor(habit, number++), std::vector{NameFor(habit, array)});
+    }
   }
   return declaration;
 }
@@ -121,6 +126,7 @@ INSTANTIATE_TEST_SUITE_P(
         Habit{.name = "wandering", .steps = 8, .ranks = 520, .wanders = true, .box_bytes = 4},
         Habit{.name = "huge_puts", .ranks = 4, .box_bytes = kGiB},
         Habit{.name = "many_arrays", .arrays = 4100, .name_bytes = 16},
+        Habit{.name = "many_attributes", .arrays = 400, .name_bytes = 16, .attributes = 20},
         Habit{.name = "many_readers", .consumers = 4100, .name_bytes = 255},
         Habit{.name = "many_streams", .streams = 500},
         Habit{.name = "long_names", .streams = 200, .ranks = 3, .name_bytes = 255}),
