@@ -45,8 +45,10 @@ Meeting Swapped(Meeting meeting) {
 }  // namespace
 
 Picks::Picks(std::vector<std::int64_t> values)
-    : size_(values.size()),
-      ascends_(std::ranges::adjacent_find(values, std::greater_equal()) == values.end()) {
+    : Picks(values, std::ranges::adjacent_find(values, std::greater_equal()) == values.end()) {}
+
+Picks::Picks(std::vector<std::int64_t>& values, bool ascends)
+    : size_(values.size()), ascends_(ascends) {
   if (values.empty()) return;
   const auto held = std::make_shared<const std::vector<std::int64_t>>(std::move(values));
   first_ = {held, held->data()};
@@ -65,13 +67,23 @@ std::size_t Picks::CountBelow(std::int64_t limit) const {
 }
 
 Bytes Picks::Packed() const {
-  Check(ascends_, "only ascending picks are packed");
   if (empty()) return {};
-  std::vector<std::uint64_t> gaps;
-  gaps.reserve(size_);
+  Check(ascends_ && values().front() >= 0, "only picks that ascend from 0 are packed");
+  // A reader packs its picks for every request, so this writes the codec's varints in one pass.
+  // Each takes a byte, and no more than one more for each 128 of its gap.
+  const std::uint64_t most_bytes = std::min<std::uint64_t>(
+      size_ * codec::kMaxVarintBytes, size_ + static_cast<std::uint64_t>(values().back()) / 0x80);
+  Bytes packed(codec::kMaxVarintBytes + most_bytes);
+  std::byte* out = packed.data();
+  const auto write = [&](std::uint64_t number) {
+    for (; number >= 0x80; number >>= 7U) *out++ = static_cast<std::byte>(number | 0x80U);
+    *out++ = static_cast<std::byte>(number);
+  };
+  write(size_);
   std::int64_t next = 0;
-  for (const std::int64_t pick : values()) gaps.push_back(pick - std::exchange(next, pick + 1));
-  return Encode(gaps);
+  for (const std::int64_t pick : values()) write(pick - std::exchange(next, pick + 1));
+  packed.resize(out - packed.data());
+  return packed;
 }
 
 std::optional<Picks> Picks::Unpack(ByteView packed) {
@@ -86,7 +98,7 @@ std::optional<Picks> Picks::Unpack(ByteView packed) {
     next += gap + 1;
   }
   if (!reader.Finished()) return std::nullopt;
-  return Picks(std::move(values));
+  return Picks(values, /*ascends=*/true);
 }
 
 Choice Choice::Of(Picks picks, std::int64_t origin) {

@@ -33,6 +33,9 @@ class Picks {
   [[nodiscard]] static std::optional<Picks> Unpack(ByteView packed);
 
  private:
+  // Takes the values.
+  Picks(std::vector<std::int64_t>& values, bool ascends);
+
   std::shared_ptr<const std::int64_t> first_;
   std::size_t size_ : 63 = 0;
   bool ascends_ : 1 = true;

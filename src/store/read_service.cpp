@@ -36,6 +36,20 @@ ReadAnswer InScratch(const wire::DataRequest& request, const ReplyPlan& plan, By
   return {.body = {reply}, .scratch = std::move(scratch)};
 }
 
+// The reader asks for each fragment alone after a failure, and that deals with its cause.
+ReadAnswer FromSeveral(FragmentIndex& index, const wire::ReadSelection& read, const ReplyPlan& plan,
+                       io::ScratchPool::Lease scratch) {
+  std::optional<RecordPin> held;
+  const FindBody find_body = [&](const FragmentId& id) -> std::pair<std::uint32_t, ByteView> {
+    auto [copies, pin] = index.Find(id);
+    if (!pin || pin->scattered()) return {};
+    return {copies.length, held.emplace(std::move(*pin)).Body().front()};
+  };
+  const ByteSpan reply = scratch->first(plan.reply_bytes());
+  if (!BuildJointReply(read, find_body, reply)) return {DataOutcome::kFailed};
+  return {.body = {reply}, .scratch = std::move(scratch)};
+}
+
 // Runs `answer` on the caller's loop, if the caller is still there.
 template <class Answerer>
 void Complete(ReadService::Caller caller, Answerer answer) {
@@ -96,7 +110,7 @@ std::variant<ReadAnswer, ReadService::Deferred> ReadService::Begin(const wire::D
 
 void ReadService::Resume(Deferred read, Caller caller) {
   auto [copies, pin] = index_.Find(read->id());
-  if (copies.length != read->plan().length) {
+  if (copies.length != read->plan().length || (read->plan().joint && !pin)) {
     CompleteWith(std::move(caller), NoCopy(read->id()));
   } else if (pin) {
     ResumeFromMemory(std::move(read), std::move(caller), std::move(*pin));
@@ -118,6 +132,10 @@ ReadAnswer ReadService::NoCopy(const FragmentId& id) const {
 
 ReadAnswer ReadService::FromMemory(const wire::DataRequest& request, const ReplyPlan& plan,
                                    const RecordPin& pin, io::ScratchPool::Lease scratch) {
+  if (plan.joint) {
+    return FromSeveral(index_, std::get<wire::ReadSelection>(request.what), plan,
+                       std::move(scratch));
+  }
   const Spans spans = pin.Body();
   ByteView body = spans.front();
   if (pin.scattered()) {

@@ -17,11 +17,13 @@ std::optional<ReplyPlan> PlanBlocks(const wire::ReadBlocks& read, std::uint32_t 
   return ReplyPlan{length, blocks, read.length, read.for_repair};
 }
 
-std::optional<ReplyPlan> PlanSelection(const wire::ReadSelection& read, std::uint32_t length) {
+using Parts = std::span<const wire::ReadSelection::Part>;
+
+std::optional<ReplyPlan> PlanParts(Parts parts, std::uint32_t length) {
   std::uint64_t selected = 0;
   std::uint64_t begin = length;
   std::uint64_t end = 0;
-  for (const auto& [pattern, from, to] : read.parts) {
+  for (const auto& [pattern, from, to] : parts) {
     if (from > to || to - from > kMaxFragmentBytes - selected) return std::nullopt;
     if (from == to) continue;
     if (!pattern.Within(from, to, length)) return std::nullopt;
@@ -35,6 +37,39 @@ std::optional<ReplyPlan> PlanSelection(const wire::ReadSelection& read, std::uin
   return ReplyPlan{length, blocks, static_cast<std::uint32_t>(selected)};
 }
 
+// The further fragments' parts are checked against their lengths only as they are read.
+std::optional<ReplyPlan> PlanSelection(const wire::ReadSelection& read, std::uint32_t length) {
+  const Parts parts = read.parts;
+  if (read.further.empty()) return PlanParts(parts, length);
+  if (!std::ranges::is_sorted(read.further, {}, &wire::ReadSelection::Further::first_part) ||
+      read.further.back().first_part > parts.size()) {
+    return std::nullopt;
+  }
+  std::optional<ReplyPlan> plan = PlanParts(parts.first(read.further.front().first_part), length);
+  if (!plan) return plan;
+  plan->joint = true;
+  for (const auto& [pattern, from, to] : parts.subspan(read.further.front().first_part)) {
+    if (from > to || to - from > kMaxFragmentBytes - plan->data_bytes) return std::nullopt;
+    plan->data_bytes += to - from;
+  }
+  return plan;
+}
+
+bool PartsMatch(Parts parts, std::uint32_t length, ByteView body) {
+  std::bitset<kMaxFragmentBytes / kBlockBytes> checked;
+  for (const auto& [pattern, from, to] : parts) {
+    for (std::uint64_t position = from; position < to;) {
+      const auto block = static_cast<std::uint32_t>(pattern.OffsetOf(position) / kBlockBytes);
+      const std::uint32_t begin = block * kBlockBytes;
+      const std::uint32_t end = std::min<std::uint32_t>(begin + kBlockBytes, length);
+      if (!checked[block] && !BlocksMatch(body, length, {begin, end})) return false;
+      checked.set(block);
+      position = pattern.PositionsBefore(end);
+    }
+  }
+  return true;
+}
+
 void CopyBlocks(const ReplyPlan& plan, ByteView body, ByteSpan reply) {
   const ByteView data = body.subspan(plan.blocks.begin, plan.blocks.bytes());
   const ByteView sums =
@@ -42,13 +77,19 @@ void CopyBlocks(const ReplyPlan& plan, ByteView body, ByteSpan reply) {
   std::ranges::copy(sums, std::ranges::copy(data, reply.begin()).out);
 }
 
-void Select(const wire::ReadSelection& read, ByteView body, ByteSpan reply) {
+// Returns how many bytes it wrote.
+std::uint64_t GatherParts(Parts parts, ByteView body, ByteSpan out) {
   std::uint64_t selected = 0;
-  for (const auto& [pattern, from, to] : read.parts) {
+  for (const auto& [pattern, from, to] : parts) {
     if (from == to) continue;
-    geometry::Gather(body.data(), pattern, from, reply.subspan(selected, to - from));
+    geometry::Gather(body.data(), pattern, from, out.subspan(selected, to - from));
     selected += to - from;
   }
+  return selected;
+}
+
+void Select(const wire::ReadSelection& read, ByteView body, ByteSpan reply) {
+  const std::uint64_t selected = GatherParts(read.parts, body, reply);
   WriteChecksums(reply.first(selected), reply.subspan(selected));
 }
 
@@ -77,18 +118,8 @@ std::optional<ReplyPlan> PlanReply(const wire::DataRequest& request, std::uint32
 bool TouchedBlocksMatch(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body) {
   const auto* read = std::get_if<wire::ReadSelection>(&request.what);
   if (read == nullptr) return BlocksMatch(body, plan.length, plan.blocks);
-  std::bitset<kMaxFragmentBytes / kBlockBytes> checked;
-  for (const auto& [pattern, from, to] : read->parts) {
-    for (std::uint64_t position = from; position < to;) {
-      const auto block = static_cast<std::uint32_t>(pattern.OffsetOf(position) / kBlockBytes);
-      const std::uint32_t begin = block * kBlockBytes;
-      const std::uint32_t end = std::min<std::uint32_t>(begin + kBlockBytes, plan.length);
-      if (!checked[block] && !BlocksMatch(body, plan.length, {begin, end})) return false;
-      checked.set(block);
-      position = pattern.PositionsBefore(end);
-    }
-  }
-  return true;
+  Check(!plan.joint, "a joint read is not answered from one fragment");
+  return PartsMatch(read->parts, plan.length, body);
 }
 
 void BuildReply(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body,
@@ -98,6 +129,23 @@ void BuildReply(const wire::DataRequest& request, const ReplyPlan& plan, ByteVie
   } else if (std::holds_alternative<wire::ReadBlocks>(request.what)) {
     CopyBlocks(plan, body, reply);
   }
+}
+
+bool BuildJointReply(const wire::ReadSelection& read, const FindBody& find_body, ByteSpan reply) {
+  FragmentId id = read.fragment;
+  std::uint64_t selected = 0;
+  for (std::size_t next = 0, first_part = 0; next <= read.further.size(); ++next) {
+    const bool last = next == read.further.size();
+    const std::size_t end = last ? read.parts.size() : read.further[next].first_part;
+    const Parts parts = Parts(read.parts).subspan(first_part, end - first_part);
+    const auto [length, body] = find_body(id);
+    if (body.empty() || !PlanParts(parts, length) || !PartsMatch(parts, length, body)) return false;
+    selected += GatherParts(parts, body, reply.subspan(selected));
+    if (!last) id = {id.generation, read.further[next].put, read.further[next].index};
+    first_part = end;
+  }
+  WriteChecksums(reply.first(selected), reply.subspan(selected));
+  return true;
 }
 
 }  // namespace sluice::store

@@ -1,6 +1,7 @@
 // What a read asks of a fragment, wherever that is kept. Pure functions.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "store/record.h"
@@ -13,6 +14,7 @@ struct ReplyPlan {
   BlockRange blocks;             // Covers all that the read touches.
   std::uint32_t data_bytes = 0;  // of the reply
   bool for_repair = false;
+  bool joint = false;  // It is of further fragments too. Only `data_bytes` takes those in.
 
   [[nodiscard]] std::uint64_t reply_bytes() const { return BodyBytes(data_bytes); }
   // Then whoever wants the rest of the fragment will soon ask.
@@ -33,5 +35,11 @@ struct ReplyPlan {
 // Fills `reply` from the fragment's body, touching only the plan's blocks and their checksums.
 void BuildReply(const wire::DataRequest& request, const ReplyPlan& plan, ByteView body,
                 ByteSpan reply);
+
+// Fills `reply` for a read whose plan is joint. `find_body` gives a fragment's length and its body
+// in one piece, which lasts until its next call, or else no bytes. False after any trouble.
+using FindBody = std::function<std::pair<std::uint32_t, ByteView>(const FragmentId&)>;
+[[nodiscard]] bool BuildJointReply(const wire::ReadSelection& read, const FindBody& find_body,
+                                   ByteSpan reply);
 
 }  // namespace sluice::store

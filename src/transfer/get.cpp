@@ -3,7 +3,7 @@
 #include <list>
 
 #include "transfer/checked_read.h"
-#include "transfer/read_bundles.h"
+#include "transfer/joint_read.h"
 #include "transfer/rebuild.h"
 
 namespace sluice::transfer {
@@ -45,6 +45,12 @@ class GetTransfer final : public Job {
     std::unique_ptr<Rebuild> rebuild;
   };
   using Reads = std::list<Read>;
+  struct Joint {
+    ReadBundles::Bundle reads;
+    Share share{};
+    std::optional<CheckedRead> call{};
+  };
+  using Joints = std::list<Joint>;
 
   void Step() override {
     if (!plan_) {
@@ -54,15 +60,52 @@ class GetTransfer final : public Job {
     if (!to_rebuild_.empty()) {
       reads_.splice(reads_.begin(), to_rebuild_, to_rebuild_.begin());
       StartRebuild(reads_.begin());
+    } else if (!unjoined_.empty()) {
+      StartRead(reads_.emplace(reads_.begin(), std::move(unjoined_.front())));
+      unjoined_.pop_front();
     } else if (!plan_->empty()) {
-      for (FragmentRead& wanted : plan_->Next(StepBytes())) {
+      ReadBundles::Bundle bundle = plan_->Next(StepBytes());
+      StartJoints(bundle);
+      for (FragmentRead& wanted : bundle) {
         StartRead(reads_.emplace(reads_.begin(), std::move(wanted)));
       }
-    } else if (reads_.empty()) {
+    } else if (AllRead()) {
       Finish({});
     } else {
       Sleep();
     }
+  }
+
+  [[nodiscard]] bool AllRead() const {
+    return reads_.empty() && to_rebuild_.empty() && joints_.empty() && unjoined_.empty() &&
+           plan_->empty();
+  }
+
+  // Takes the reads that can go together out of the bundle. After any trouble they go one by one.
+  void StartJoints(ReadBundles::Bundle& bundle) {
+    const NodeId node = bundle.front().placement->nodes[bundle.front().fragment];
+    if (context_.links.StandingOf(node) != Standing::kGood) return;
+    for (auto reads = TakeJoint(bundle); !reads.empty(); reads = TakeJoint(bundle)) {
+      const auto joint = joints_.emplace(joints_.end());
+      joint->reads = std::move(reads);
+      std::uint64_t bytes = 0;
+      for (const FragmentRead& read : joint->reads) bytes += read.selected_bytes;
+      joint->share = Take(bytes);
+      joint->call.emplace(context_, *this, node, JointSelection(job_.generation, joint->reads),
+                          [this, joint](const Answer& answer, ByteView selection) {
+                            if (!Succeeded(answer)) return Unjoin(joint);
+                            CopyFromJoint(joint->reads, selection);
+                            joints_.erase(joint);
+                            if (AllRead()) Finish({});
+                          });
+      joint->call->on_shunned = [this, joint] { Unjoin(joint); };
+    }
+  }
+
+  void Unjoin(Joints::iterator joint) {
+    unjoined_.splice(unjoined_.end(), joint->reads);
+    joints_.erase(joint);
+    Wake();
   }
 
   // The fragment, or in a mirror any copy of it, if a node in good standing has it.
@@ -150,11 +193,12 @@ class GetTransfer final : public Job {
 
   void Forget(Reads::iterator read) {
     reads_.erase(read);
-    if (reads_.empty() && to_rebuild_.empty() && plan_->empty()) Finish({});
+    if (AllRead()) Finish({});
   }
 
   void Finish(Status status) {
     reads_.clear();
+    joints_.clear();
     Report(std::move(done_), std::move(status));
   }
 
@@ -163,6 +207,8 @@ class GetTransfer final : public Job {
   DataPath::Done<void> done_;
   std::uint64_t random_;
   std::optional<ReadBundles> plan_;
+  Joints joints_;
+  ReadBundles::Bundle unjoined_;
   Reads reads_;  // under way
   Reads to_rebuild_;
 };

@@ -2,19 +2,22 @@
 
 #include <algorithm>
 
+#include "transfer/joint_read.h"
+
 namespace sluice::transfer {
 namespace {
 
 // A reply of this size fills its packets alone.
 constexpr std::uint64_t kLargeReadBytes = 128 * kKiB;
-// About ten for each node of the arc that neighbouring ranks put to.
-constexpr std::size_t kLookahead = 128;
+// About forty for each node of the arc that neighbouring ranks put to.
+constexpr std::size_t kLookahead = 512;
 // So that a large budget still draws on many nodes at once.
 constexpr std::uint64_t kMostBundleBytes = kMiB;
 // Bounds the number of requests in a bundle.
 constexpr std::uint64_t kLeastCountedBytes = 16 * kKiB;
 
 std::uint64_t CostOf(const FragmentRead& read) {
+  if (Joinable(read)) return std::max(read.selected_bytes, kBlockBytes);
   return std::max(read.Thin() ? read.selected_bytes : read.hull_bytes, kLeastCountedBytes);
 }
 

@@ -47,7 +47,11 @@ bool FragmentRead::Thin() const {
   // that is more than the ragged ends of one run.
   const std::uint64_t hull = hull_bytes;
   const std::uint64_t spared = std::min(hull / 2, std::max(hull / 10, 2 * kBlockBytes));
-  if (selected_bytes + spared >= hull || hull <= kBlockBytes) return false;
+  return selected_bytes + spared < hull && hull > kBlockBytes &&
+         RequestBytes() <= wire::kMaxDataHeadBytes;
+}
+
+std::uint64_t FragmentRead::RequestBytes() const {
   constexpr std::size_t kMaxNumberBytes = 10;
   constexpr std::size_t kFixedNumbers = 6;  // Of the request, and again of each part.
   std::size_t numbers = kFixedNumbers;
@@ -64,7 +68,7 @@ bool FragmentRead::Thin() const {
     }
   }
   constexpr std::size_t kMaxPickBytes = 3;  // Neighbours lie in one fragment.
-  return numbers * kMaxNumberBytes + picks * kMaxPickBytes <= wire::kMaxDataHeadBytes;
+  return numbers * kMaxNumberBytes + picks * kMaxPickBytes;
 }
 
 std::vector<wire::ReadSelection::Part> FragmentRead::Selection() const {

@@ -34,6 +34,8 @@ struct FragmentRead {
   // Whether to have the node gather the selection, instead of sending the hull.
   [[nodiscard]] bool Thin() const;
   [[nodiscard]] std::vector<wire::ReadSelection::Part> Selection() const;
+  // The most that asking for the selection takes.
+  [[nodiscard]] std::uint64_t RequestBytes() const;
   // Where the hull belongs, if it is best received there: it is wanted whole, in one run of memory,
   // by a get that fits in cache. Else empty.
   [[nodiscard]] ByteSpan HullTarget() const;

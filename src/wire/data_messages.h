@@ -38,8 +38,16 @@ struct ReadSelection {
     std::uint64_t from = 0;     // positions
     std::uint64_t to = 0;
   };
+  // The parts from `first_part` on are of this fragment of the same step, up to the next one's.
+  struct Further {
+    PutId put{};
+    std::uint32_t index = 0;
+    std::uint32_t first_part = 0;
+  };
   FragmentId fragment;
   std::vector<Part> parts;
+  // With any, only memory is read, and a failure says nothing of any one fragment.
+  std::vector<Further> further{};
 };
 
 // A reader found a bad checksum. The node checks its copy, and discards it for repair if it is bad.

@@ -93,6 +93,9 @@ Corpus<Requests> RequestLists() {
                             {2, wire::ReadSelection{id, {{pattern, 2, 40}}}},
                             {3, wire::CheckFragment{id}}});
   }
+  const wire::ReadSelection::Part part{{8, 4, {{4, 100}}}, 2, 14};
+  corpus.sound.push_back(
+      {{1, wire::ReadSelection{Id(2, 1), {part, part}, {{Id(2, 3).put, Id(2, 3).index, 1}}}}});
   return corpus;
 }
 

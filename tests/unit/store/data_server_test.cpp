@@ -70,7 +70,9 @@ TEST_F(DataServerTest, ReadsThatMakeNoSenseAreInvalid) {
            wire::ReadBlocks{Id(1), 0xFFFF'F000, 8192}, wire::ReadSelection{Id(1), {}},
            Every(Id(1), -1, 8, 2, 8), Every(Id(1), 0, 8, 2, 9993), Every(Id(1), 100, 8, 2, -50),
            Every(Id(1), 0, 8, 3, INT64_MAX), wire::ReadSelection{Id(1), {{{0, 8}, 5, 2}}},
-           wire::ReadSelection{Id(1), {{{0, 0}, 0, 2}}}, too_much}) {
+           wire::ReadSelection{Id(1), {{{0, 0}, 0, 2}}}, too_much,
+           wire::ReadSelection{Id(1), {{{0, 8}, 0, 8}}, {{Id(1).put, 0, 2}}},
+           wire::ReadSelection{Id(1), {{{0, 8}, 0, 8}, {{0, 8}, 5, 2}}, {{Id(1).put, 0, 1}}}}) {
     EXPECT_EQ(peer_->OutcomeOf(request), DataOutcome::kInvalid);
   }
 }

@@ -1,0 +1,63 @@
+#include "transfer/joint_read.h"
+
+#include <algorithm>
+
+namespace sluice::transfer {
+namespace {
+
+// Fewer save little, and would no longer spread over the copies of a mirror.
+constexpr std::size_t kLeastJoined = 4;
+// The reply stays in the caches of both ends.
+constexpr std::uint64_t kMostJointBytes = 256 * kKiB;
+// Copying this much costs the node less than a request does.
+constexpr std::uint64_t kMostDenseBytes = 4 * kBlockBytes;
+
+}  // namespace
+
+bool Joinable(const FragmentRead& read) {
+  return (read.hull_bytes <= kMostDenseBytes || read.Thin()) &&
+         read.selected_bytes <= kMostJointBytes / kLeastJoined &&
+         read.RequestBytes() <= wire::kMaxDataHeadBytes / kLeastJoined;
+}
+
+ReadBundles::Bundle TakeJoint(ReadBundles::Bundle& bundle) {
+  ReadBundles::Bundle joint;
+  if (bundle.size() < kLeastJoined) return joint;
+  std::uint64_t reply_bytes = 0;
+  std::uint64_t request_bytes = 0;
+  for (auto next = bundle.begin(); next != bundle.end();) {
+    const auto read = next++;
+    if (!Joinable(*read)) continue;
+    reply_bytes += read->selected_bytes;
+    request_bytes += read->RequestBytes();
+    if (reply_bytes > kMostJointBytes || request_bytes > wire::kMaxDataHeadBytes) break;
+    joint.splice(joint.end(), bundle, read);
+  }
+  if (joint.size() < kLeastJoined) bundle.splice(bundle.begin(), joint);
+  return joint;
+}
+
+wire::ReadSelection JointSelection(Generation generation, const ReadBundles::Bundle& reads) {
+  wire::ReadSelection joint;
+  joint.parts.reserve(reads.size());
+  joint.further.reserve(reads.size());
+  for (const FragmentRead& read : reads) {
+    if (&read == &reads.front()) {
+      joint.fragment = {generation, read.placement->put, read.fragment};
+    } else {
+      joint.further.push_back(
+          {read.placement->put, read.fragment, static_cast<std::uint32_t>(joint.parts.size())});
+    }
+    std::ranges::move(read.Selection(), std::back_inserter(joint.parts));
+  }
+  return joint;
+}
+
+void CopyFromJoint(const ReadBundles::Bundle& reads, ByteView selection) {
+  for (const FragmentRead& read : reads) {
+    read.CopyFromSelection(selection.first(read.selected_bytes));
+    selection = selection.subspan(read.selected_bytes);
+  }
+}
+
+}  // namespace sluice::transfer
