@@ -51,7 +51,7 @@ void AddResourceFlags(CLI::App& app, Options& options) {
   add("--memory", options.memory, "A bound on its whole process [default: a share of the machine]")
       ->transform(Size(node::kMinMemoryBytes));
   add("--ledger-memory", options.ledger_memory,
-      "The part of --memory for metadata [default: 8 MiB and a fortieth]")
+      "Fixes the part of --memory for metadata [default: what is needed]")
       ->transform(Size(1));
   add("--flash", options.flash, "Room for spilled steps [default: 0, no spilling]")
       ->transform(Size());

@@ -1,6 +1,7 @@
 // The one encoding of wire messages, log entries and snapshots. See docs/formats.md.
 //
 // A struct is its fields in order, so changing one changes the format: raise the version with it.
+// One that has Tags may gain fields.
 // Decoding checks every length against the input, and so is safe on bytes from anywhere.
 #pragma once
 
@@ -64,8 +65,31 @@ concept SelfPacking = requires(const T value) {
   T::Unpack(value.Packed());
 };
 
+// Specialised with `Visit(record, field)`, which calls `field(number, member)` for ascending
+// numbers.
+template <class T>
+struct Tags {
+  using None = void;
+};
+template <class T>
+concept Tagged = !requires {
+  typename Tags<T>::None;
+};
+
+// Such a field is left out.
+template <class T>
+bool IsEmpty(const T& field) {
+  if constexpr (Collection<T>) return field.empty();
+  if constexpr (kIs<T, std::optional>) return !field;
+  return false;
+}
+
 inline constexpr std::size_t kMaxVarintBytes = 10;
 inline constexpr std::uint64_t kTopBits = 0x8080808080808080;
+
+constexpr std::size_t VarintBytes(std::uint64_t value) {
+  return (std::bit_width(value | 1U) + 6) / 7;
+}
 
 // The low seven bits of each byte, side by side.
 constexpr std::uint64_t PackSeptets(std::uint64_t word) {
@@ -141,6 +165,13 @@ class Writer {
     } else if constexpr (kIs<T, std::variant>) {
       Varint(value.index());
       std::visit([this](const auto& held) { this->Put(held); }, value);
+    } else if constexpr (Tagged<T>) {
+      Tags<T>::Visit(value, [this](unsigned tag, const auto& field) {
+        if (IsEmpty(field)) return;
+        this->Varint(tag);
+        this->Put(field);
+      });
+      Varint(0);
     } else if constexpr (!std::is_empty_v<T> && !kIs<T, Unsaved>) {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->Put(field); });
     }
@@ -189,7 +220,7 @@ class Writer {
       ++used_;
       return;
     }
-    const std::size_t length = (std::bit_width(value) + 6) / 7;
+    const std::size_t length = VarintBytes(value);
     const std::uint64_t more = length > 8 ? kTopBits : kTopBits >> (72 - 8 * length);
     boost::endian::store_little_u64(bytes, SpreadSeptets(value) | more);
     bytes[8] = value >> 56U;  // Its top bit is the one that needs a tenth byte.
@@ -213,6 +244,7 @@ class Reader {
 
   [[nodiscard]] bool Finished() const { return ok_ && in_.empty(); }
   [[nodiscard]] bool ok() const { return ok_; }
+  [[nodiscard]] ByteView rest() const { return in_; }
 
   template <class T>
   T Next() {
@@ -272,6 +304,14 @@ class Reader {
       value = std::make_shared<Held>(Next<Held>());
     } else if constexpr (kIs<T, std::variant>) {
       ReadVariant(value);
+    } else if constexpr (Tagged<T>) {
+      std::uint64_t next = Varint();
+      Tags<T>::Visit(value, [this, &next](unsigned tag, auto& field) {
+        if (tag != next) return;
+        this->Read(field);
+        next = this->Varint();
+      });
+      ok_ = ok_ && next == 0;
     } else if constexpr (!std::is_empty_v<T> && !kIs<T, Unsaved>) {
       boost::pfr::for_each_field(value, [this](auto& field) { this->Read(field); });
     }

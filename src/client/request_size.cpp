@@ -29,8 +29,11 @@ std::size_t ItemsOf(const wire::Request::What& request) {
   if (command == nullptr) return 0;
   if (const auto* declare = std::get_if<core::Declare>(&command->action)) return ItemsOf(*declare);
   const auto* commit = std::get_if<core::Commit>(&command->action);
-  return commit != nullptr && commit->layout && commit->layout->body ? commit->layout->body->size()
-                                                                     : 0;
+  if (commit == nullptr || !commit->layout || !commit->layout->body) return 0;
+  // So many bytes of each take about as much room as an array, once they are opened.
+  std::size_t items = commit->layout->body->outline.size() / 8;
+  for (const Bytes& list : commit->layout->body->lists) items += 1 + list.size() / 32;
+  return items;
 }
 
 Status CheckSize(std::size_t items, std::size_t encoded_bytes, const ClusterMap& map) {
@@ -43,11 +46,11 @@ Status CheckSize(std::size_t items, std::size_t encoded_bytes, const ClusterMap&
   if (items == 0 || std::max(items, encoded_bytes / kBytesLikeAnItem) <= map.max_request_items) {
     return {};
   }
-  return Fail(Code::kTooLarge,
-              "the nodes have no room to unpack its {} boxes or arrays, attributes included; name "
-              "fewer in one call, or "
-              "raise the nodes' --memory or --ledger-memory",
-              items);
+  return Fail(
+      Code::kTooLarge,
+      "the nodes have no room to unpack so many boxes or arrays, attributes included; name "
+      "fewer than {}% of them in one call, or raise the nodes' --memory",
+      DivideUp(100 * map.max_request_items, std::max(items, encoded_bytes / kBytesLikeAnItem)));
 }
 
 }  // namespace sluice::client

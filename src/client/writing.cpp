@@ -38,7 +38,7 @@ bool Knows(const WriterState& writer, const Digest& layout) {
 std::optional<wire::Parcel> ParcelOf(const WriterState& writer, const PutContents& sources,
                                      bool seal, std::uint64_t max_bytes) {
   if (sources.layout.empty() || core::BytesOf(sources.layout) > max_bytes) return std::nullopt;
-  const Digest layout = DigestOf(Encode(sources.layout));
+  const Digest layout = sources.packed.digest;
   if (!Knows(writer, layout)) return std::nullopt;
   auto [bytes, contents] = transfer::Pack(sources.parts);
   return wire::Parcel{seal, layout, contents, std::move(bytes)};
@@ -50,9 +50,9 @@ Result<PutContents> CheckedContents(const WriterState& writer, PutCall& call) {
     return Fail(taken.error());
   }
   Result<PutContents> contents = ContentsOf(*call.schema, writer.participant, call.pieces);
-  if (!contents || !contents->may_overlap || Knows(writer, DigestOf(Encode(contents->layout)))) {
-    return contents;
-  }
+  if (!contents) return contents;
+  contents->packed = core::Pack(contents->layout);
+  if (!contents->may_overlap || Knows(writer, contents->packed.digest)) return contents;
   Cut own(call.schema);
   const Status apart = own.Add({}, contents->layout.back(), contents->Table()).and_then([&] {
     own.FindFamilies();
@@ -177,7 +177,8 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   if (known) sources = CheckedContents(writer, call);
   if (!sources) co_return Fail(sources.error());
   std::optional<wire::Parcel> parcel = ParcelOf(writer, *sources, call.seal, max_parcel_bytes_);
-  const auto offer = [&](std::optional<core::Named<core::Layout>> layout, const Digest& contents) {
+  const auto offer = [&](std::optional<core::Named<core::PackedLayout>> layout,
+                         const Digest& contents) {
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
     call.offered->declared = call.schema->digest().low;
     call.offered->shared = call.shared;
@@ -206,7 +207,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
     gateway_.Tell(wire::Disown{generation, put});
   };
   if (!sources->layout.empty()) {
-    commit.layout = {DigestOf(Encode(sources->layout))};
+    commit.layout = {sources->packed.digest};
     const double home =
         transfer::HomeOf(writer.participant, call.schema->declaration().participants);
     transfer::PutJob job{grant->generation, sources->parts, home, disown};
@@ -255,7 +256,7 @@ Session::Steps<void> Session::Send(transfer::PutJob& job, bool digest_only, core
   Result<transfer::StoredPut> stored = co_await done;
   if (!stored) co_return Fail(stored.error());
   commit.contents = stored->digest;
-  commit.placement = std::move(stored->placement);
+  commit.placement = core::Pack(stored->placement);
   commit.receipts = std::move(stored->receipts);
   co_return Status();
 }
@@ -265,7 +266,7 @@ Session::Steps<void> Session::Commit(Attempts& attempts, WriterState& writer, Pu
   std::vector<Digest>& known = writer.known_layouts;
   const bool is_new = commit.layout && !Knows(writer, commit.layout->digest);
   for (bool send_body = is_new;; send_body = true) {
-    if (send_body && commit.layout) commit.layout->body = contents.layout;
+    if (send_body && commit.layout) commit.layout->body = contents.packed.body;
     commit.checked = call.checked_cut;
     auto submitted = Submit(attempts, core::StreamCommand{writer.stream, writer.epoch, commit});
     const Result<core::Outcome> outcome = co_await submitted;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <boost/container/static_vector.hpp>
+
 #include "core/admission/admission.h"
 #include "core/budget/metadata.h"
 #include "core/membership/disk_copies.h"
@@ -9,6 +11,7 @@
 #include "core/membership/salvage.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
+#include "core/steps/prefetch.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/news.h"
 #include "core/streams/streams.h"
@@ -113,17 +116,24 @@ Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
   return applied;
 }
 
-// Reads a Batch one command at a time, so that each is applied while it is in cache.
+// Reads a Batch a few commands at a time, so that each is applied while it is in cache.
 void Ledger::ApplyBatch(ByteView batch, Incarnation origin, Applied& applied) {
   codec::Reader reader(batch);
   const bool own = reader.Next<decltype(Batch::origin)>() == origin;
   Answered answer{reader.Next<decltype(Batch::serial)>()};
-  for (std::size_t commands = reader.Length(); commands > 0; --commands) {
-    auto command = reader.Next<Command>();
-    if (!reader.ok()) return;
-    Outcome outcome = Execute(command, applied);
-    outcome.index = state_.index;
-    if (own) answer.outcomes.push_back(std::move(outcome));
+  constexpr std::size_t kAtOnce = 16;
+  boost::container::static_vector<Command, kAtOnce> commands;
+  for (std::size_t left = reader.Length(); left > 0 && reader.ok(); commands.clear()) {
+    for (; left > 0 && reader.ok() && commands.size() < kAtOnce; --left) {
+      reader.Read(commands.emplace_back());
+    }
+    if (!reader.ok()) commands.pop_back();
+    PrefetchCommits(state_, {commands.data(), commands.size()});
+    for (Command& command : commands) {
+      Outcome outcome = Execute(command, applied);
+      outcome.index = state_.index;
+      if (own) answer.outcomes.push_back(std::move(outcome));
+    }
   }
   if (own && reader.Finished()) applied.answered.push_back(std::move(answer));
 }
@@ -201,6 +211,7 @@ Bytes Ledger::Snapshot() const {
   Bytes snapshot{kLedgerFormat};
   // Growing would copy it, and touch twice the memory.
   snapshot.reserve(state_.metadata_bytes / kSnapshotCopies);
+  codec::Writer(snapshot).Write(state_.index);
   codec::Writer(snapshot).Write(state_);
   return snapshot;
 }
@@ -222,7 +233,9 @@ Status Ledger::Replace(ByteView snapshot) {
   }
   // There is no room for two states, so the old one waits encoded, in case the new one is bad.
   const Bytes old = Encode(std::exchange(state_, {}));
-  Result<State> state = Decode<State>(snapshot.subspan(1));
+  codec::Reader head(snapshot);
+  std::ignore = head.Next<std::pair<std::byte, LogIndex>>();
+  Result<State> state = Decode<State>(head.rest());
   state_ = state ? std::move(*state) : Decode<State>(old).value();
   RebuildLookups(state_);
   if (!state) return Fail(state.error());

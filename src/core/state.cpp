@@ -57,8 +57,11 @@ bool Buffer::MayLeaveMemory() const {
 }
 
 std::optional<std::uint32_t> Buffer::PutAt(Tiling::Slot slot) const {
-  const std::uint32_t* index = Find(lookups->by_slot, slot);
-  return index != nullptr ? std::optional(*index) : std::nullopt;
+  return lookups->by_slot.Find(slot, [&](std::uint32_t put) { return puts[put].slot == slot; });
+}
+
+void Buffer::IndexNextPut() {
+  lookups->by_slot.Add([this](std::uint32_t put) { return puts[put].slot; });
 }
 
 Share Buffer::ShareOf(NodeId node) const {
@@ -82,6 +85,7 @@ void Stream::NoteDeclaration(const Buffer& buffer) {
   participants = buffer.declaration().participants;
   expected_bytes = buffer.expected_bytes;
   fill_timeout = buffer.declaration().fill_timeout;
+  last_seals.reserve(participants);
   last_seals.resize(std::max<std::size_t>(last_seals.size(), participants));
   missed = {lost.begin(), lost.lower_bound(participants)};
   closing = false;
@@ -90,9 +94,9 @@ void Stream::NoteDeclaration(const Buffer& buffer) {
 }
 
 void Stream::ForgetWriters() {
-  writers.clear();
+  writers = {};
   predecessors.clear();
-  writers_metadata = 0;
+  predecessors_metadata = 0;
   last_seals = std::vector<SealMark>();
   lost.clear();
   missed.clear();

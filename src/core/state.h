@@ -20,7 +20,7 @@
 
 namespace sluice::core {
 
-// A declaration or a layout, kept once for all the buffers or tilings that use it.
+// A declaration or a list of boxes, kept once for all the buffers or tilings that use it.
 template <class T>
 struct Interned {
   std::shared_ptr<const T> value;
@@ -34,7 +34,7 @@ using Pool = boost::unordered_map<Digest, Interned<T>>;
 
 struct SharedTiling {
   Digest declared;
-  std::vector<Digest> layouts;  // By slot. It holds a reference to each.
+  std::shared_ptr<Tiling::Saved> saved;  // It holds a reference to each list that this names.
   std::uint64_t references = 0;
   std::uint64_t metadata_bytes = 0;
   Unsaved<std::shared_ptr<Tiling>> index;
@@ -57,6 +57,8 @@ struct State {
   std::uint64_t map_version = 0;
   std::vector<Node> nodes;               // By NodeId.
   std::uint64_t least_ledger_bytes = 0;  // Of those that are not removed.
+  std::uint64_t lendable_bytes = 0;      // By each of them. See budget/loan.h.
+  std::uint64_t loan_bytes = 0;
 
   Era era = 0;
   Era vouched_since = 0;  // The disks have vouched for every salvage since this era.
@@ -68,7 +70,7 @@ struct State {
   std::map<Generation, Buffer> buffers;
   std::map<Generation, Buffer> remembered;  // Freed, but kept to judge late retries by.
   Pool<Declaration> declarations;
-  Pool<Layout> layouts;
+  Pool<BoxList> box_lists;
   std::map<TilingId, SharedTiling> tilings;
   TilingId last_tiling = kNoTiling;
   Generation last_generation{};
@@ -76,6 +78,7 @@ struct State {
   std::uint64_t last_spill_order = 0;
   std::uint64_t metadata_bytes = 0;         // A bound on the memory that all this takes.
   std::uint64_t stream_metadata_bytes = 0;  // The streams' own part of that.
+  std::uint64_t index_bytes = 0;            // And each store's, for its index of tiny puts.
 
   // Kept in step with the above, so that an entry costs no pass over all buffers or streams.
   std::set<Generation> short_of_metadata;

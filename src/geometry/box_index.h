@@ -8,8 +8,9 @@
 
 namespace sluice::geometry {
 
-// A few static bounding-box trees of doubling size, merged as boxes arrive. Unlike an R-tree from
-// a library, it takes its number of axes at run time.
+// A few runs of boxes, of doubling size, each in the Z-order of their corners and under a tree of
+// bounds. Two runs merge in one pass. Unlike an R-tree from a library, it takes its number of axes
+// at run time.
 class BoxIndex {
  public:
   struct Range {
@@ -25,33 +26,27 @@ class BoxIndex {
   void ForEachMeeting(Ranges box, const std::function<void(std::size_t)>& visit) const;
 
  private:
-  // Covers order_[first, first + count). Node n's children are 2n + 1 and 2n + 2.
-  struct Tree {
-    std::size_t first = 0;
-    std::size_t count = 0;
-    std::vector<Range> bounds;
-  };
-  struct Subtree {
-    std::size_t node = 0;
-    std::size_t first = 0;
-    std::size_t count = 0;
-    [[nodiscard]] Subtree Left() const { return {2 * node + 1, first, count / 2}; }
-    [[nodiscard]] Subtree Right() const {
-      return {2 * node + 2, first + count / 2, count - count / 2};
-    }
+  struct Run {
+    std::vector<std::uint32_t> numbers;
+    std::vector<Range> boxes;
+    // Each level bounds the one before it, a few at a time. The first bounds the boxes.
+    std::vector<std::vector<Range>> bounds;
   };
 
   [[nodiscard]] Ranges At(const std::vector<Range>& boxes, std::size_t index) const {
-    return Ranges(boxes).subspan(index * axes_, axes_);
+    return {boxes.data() + index * axes_, axes_};
   }
-  void Build(Tree& tree, Subtree part);
-  void Search(const Tree& tree, Subtree part, Ranges box,
+  void Append(Run& run, const Run& from, std::size_t index) const;
+  [[nodiscard]] Run Sorted(const Run& run) const;
+  [[nodiscard]] Run Merged(const Run& first, const Run& second) const;
+  void Bound(Run& run) const;
+  void Search(const Run& run, std::size_t level, std::size_t first, std::size_t count, Ranges box,
               const std::function<void(std::size_t)>& visit) const;
 
   std::size_t axes_;
-  std::vector<Range> boxes_;
-  std::vector<std::uint32_t> order_;
-  std::vector<Tree> trees_;
+  std::uint32_t added_ = 0;
+  std::vector<Run> runs_;  // The longest first.
+  Run newest_;             // In no order, and with no bounds.
 };
 
 }  // namespace sluice::geometry

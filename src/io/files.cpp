@@ -216,6 +216,17 @@ class RealMapping final : public MappedFile {
     return mapped == MAP_FAILED ? errno : 0;
   }
 
+  void GiveUp(ByteSpan part) override {
+    const auto page = static_cast<std::uint64_t>(sysconf(_SC_PAGESIZE));
+    const std::uint64_t first = RoundUp(part.data() - bytes().data(), page);
+    const std::uint64_t end = (part.data() + part.size() - bytes().data()) / page * page;
+    if (first < end) madvise(bytes().data() + first, end - first, MADV_REMOVE);
+  }
+
+  bool TakeBack(ByteSpan part) override {
+    return posix_fallocate(descriptor(), part.data() - bytes().data(), std::ssize(part)) == 0;
+  }
+
   // The size is set first and at once, so a process that dies here leaves a file that can be
   // reopened.
   [[nodiscard]] int Allocate(bool is_new) const {

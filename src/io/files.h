@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "io/directory.h"
+#include "io/pages.h"
 
 namespace sluice::io {
 
@@ -16,7 +17,7 @@ enum class Caching { kBuffered, kDirect };
 
 // A shared mapping of a file that is allocated and paged in whole, so that using it cannot fail.
 // A new file is all zeros. The file is locked: a second process gets an error.
-class MappedFile {
+class MappedFile : public Pages {
  public:
   // An existing file of another size is an error.
   [[nodiscard]] static Result<std::unique_ptr<MappedFile>> Open(const std::filesystem::path& path,

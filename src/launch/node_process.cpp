@@ -290,6 +290,7 @@ class NodeProcess {
                             .pid = ::getpid(),
                             .data_dirs = {record_.memory_folder},
                             .ledger_bytes = shares_.ledger_bytes,
+                            .lends_to_ledger = !options_.ledger_memory,
                             .flash_bytes = options_.flash,
                             .flash_bytes_per_s = options_.flash_bytes_per_s,
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};

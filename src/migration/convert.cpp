@@ -44,13 +44,14 @@ core::Layout Convert(const v1::Layout& old) {
   return layout;
 }
 
-Placement PlacementOf(const v1::Buffer& buffer, std::size_t put) {
+core::PackedPlacement PlacementOf(const v1::Buffer& buffer, std::size_t put) {
   const auto& [id, striping, first_node] = buffer.placed.at(put);
   const auto nodes =
       std::span(buffer.fragment_nodes).subspan(first_node, v1::FragmentsOf(striping));
-  return {id,
-          {striping.bytes, striping.fragment_bytes, striping.data, striping.parity},
-          {nodes.begin(), nodes.end()}};
+  return core::Pack(
+      Placement{id,
+                {striping.bytes, striping.fragment_bytes, striping.data, striping.parity},
+                {nodes.begin(), nodes.end()}});
 }
 
 void AddPuts(core::State& state, core::Buffer& buffer, const v1::State& old_state,
@@ -58,12 +59,15 @@ void AddPuts(core::State& state, core::Buffer& buffer, const v1::State& old_stat
   const v1::Tiling& tiling = old_state.tilings.at(old.tiling);
   for (std::size_t index = 0; index < old.puts.size(); ++index) {
     const v1::Put& put = old.puts[index];
-    const auto layout = std::make_shared<const core::Layout>(
-        Convert(*old_state.layouts.at(tiling.layouts[put.slot]).value));
-    const Digest digest = DigestOf(Encode(*layout));
+    auto [digest, layout] =
+        core::Pack(Convert(*old_state.layouts.at(tiling.layouts[put.slot]).value));
     const auto tile = buffer.tiles().Find(digest);
-    const auto slot = tile ? tile->slot : core::AddToTiling(state, buffer, digest, layout);
-    core::RecordPut(state, buffer, {put.participant, slot, put.contents}, PlacementOf(old, index));
+    const auto slot =
+        tile ? tile->slot
+             : core::AddToTiling(state, buffer,
+                                 core::OpenLayout(state, std::move(layout.value())).value());
+    core::RecordPut(state, buffer, {put.participant, slot, put.contents.low},
+                    PlacementOf(old, index));
     core::NoteLists(state, buffer, digest, 0);
   }
 }

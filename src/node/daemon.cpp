@@ -224,6 +224,7 @@ NodeIo Daemon::Io() const {
                  .flash_loop = loops_[kFlash].get(),
                  .disk_loop = loops_[kDisk].get(),
                  .arena = arena_->bytes(),
+                 .arena_pages = arena_.get(),
                  .log = log_.get(),
                  .disk = disk_.get(),
                  .flash = flash_.get()};

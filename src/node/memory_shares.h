@@ -38,7 +38,8 @@ struct MemoryShares {
   return std::clamp(arena_bytes / 32, 2 * kMiB, 4 * kMiB);
 }
 
-// Admission does not count fragments, so the index must hold as many tiny puts as the ledger can.
+// The index holds tiny puts in this until they are committed. From then on the ledger pays for
+// them.
 [[nodiscard]] constexpr std::uint64_t LeastIndexBytes(std::uint64_t ledger_bytes) {
   return ledger_bytes / 16;
 }

@@ -42,7 +42,8 @@ Self SelfOf(const NodeConfig& config, const NodeIo& io) {
                    .data_dirs = config.data_dirs,
                    .memory_bytes = store::Store::Capacity(io.arena.size()),
                    .flash_bytes = io.flash != nullptr ? config.flash_bytes : 0,
-                   .ledger_bytes = config.ledger_bytes},
+                   .ledger_bytes = config.ledger_bytes,
+                   .lends = config.lends_to_ledger},
           .cluster = config.cluster,
           .loop = *io.control,
           .tree = config.tree};
@@ -332,7 +333,8 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, NodeIo io) {
                                    .flash_bytes = config.flash_bytes,
                                    .flash_bytes_per_s = config.flash_bytes_per_s,
                                    .least_index_bytes = LeastIndexBytes(config.ledger_bytes),
-                                   .servers_with_scratch = config.threads_with_scratch});
+                                   .servers_with_scratch = config.threads_with_scratch,
+                                   .arena_pages = io.arena_pages});
   if (!store) return Fail(store.error());
   auto node = std::make_unique<StagingNode>(config, std::move(io), std::move(*store));
   if (Status opened = node->Open(); !opened) return Fail(opened.error());

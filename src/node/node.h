@@ -8,6 +8,7 @@
 
 #include "io/directory.h"
 #include "io/loop.h"
+#include "io/pages.h"
 #include "node/descriptor_shares.h"
 #include "node/memory_shares.h"
 #include "node/replication/tree.h"
@@ -32,6 +33,7 @@ struct NodeConfig {
   std::int64_t pid = 0;
   std::vector<std::string> data_dirs;
   std::uint64_t ledger_bytes = 0;
+  bool lends_to_ledger = false;  // From the arena, when `ledger_bytes` is too little.
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
   std::size_t threads_with_scratch = 1;  // Of the data threads.
@@ -47,6 +49,7 @@ struct NodeIo {
   io::Loop* flash_loop = nullptr;
   io::Loop* disk_loop = nullptr;
   ByteSpan arena;
+  io::Pages* arena_pages = nullptr;
   io::Directory* log = nullptr;    // Buffered, beside the arena.
   io::Directory* disk = nullptr;   // Buffered, and outlives a reboot: for a copy of the ledger.
   io::Directory* flash = nullptr;  // Direct; null for none.

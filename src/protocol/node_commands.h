@@ -20,6 +20,7 @@ struct NodeInfo {
   std::uint64_t memory_bytes = 0;  // for fragments
   std::uint64_t flash_bytes = 0;
   std::uint64_t ledger_bytes = 0;
+  bool lends = false;  // The ledger may borrow from its memory for fragments.
 };
 
 // A node has started, or is back after being declared dead.

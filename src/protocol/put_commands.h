@@ -5,7 +5,8 @@
 #include <vector>
 
 #include "base/striping.h"
-#include "protocol/layout.h"
+#include "protocol/packed_layout.h"
+#include "protocol/packed_placement.h"
 #include "protocol/terms.h"
 
 namespace sluice::core {
@@ -22,9 +23,9 @@ struct Commit {
   Rank participant = 0;
   bool seal = false;
   Generation generation{};
-  std::optional<Named<Layout>> layout;  // None for an empty put.
+  std::optional<Named<PackedLayout>> layout;  // None for an empty put.
   Digest contents;
-  std::optional<Placement> placement;  // None if it only repeats an earlier put.
+  std::optional<PackedPlacement> placement;  // None if it only repeats an earlier put.
   std::vector<Receipt> receipts;
   LogIndex as_of = kWhenApplied;  // From before the attempt began.
   // The low half of its declaration's digest, for when the step is no longer there to compare with.

@@ -49,7 +49,7 @@ RecordPin::~RecordPin() {
 FragmentIndex::FragmentIndex(ByteSpan arena, std::uint64_t owner, std::uint64_t least_heap_bytes)
     : owner_(owner),
       arena_(arena, owner),
-      max_heap_bytes_(std::max(IndexBytesFor(arena.size()), least_heap_bytes) -
+      own_heap_bytes_(std::max(IndexBytesFor(arena.size()), least_heap_bytes) -
                       cache_.MaxHeapBytes()) {}
 
 Status FragmentIndex::Recover() {
@@ -282,10 +282,31 @@ void FragmentIndex::Trim(Generation generation, std::uint64_t resident_bytes) {
   }
 }
 
+std::optional<std::pair<Slot, Spans>> FragmentIndex::SetAside(std::uint32_t length) {
+  const std::scoped_lock cache_bytes(cache_bytes_mutex_);
+  const std::scoped_lock lock(mutex_);
+  cache_.MakeRoom(length);
+  const std::optional<Slot> slot = arena_.Allocate(length);
+  if (!slot) return std::nullopt;
+  aside_bytes_ += StoredBytes(length);
+  return {{*slot, arena_.Record(*slot)}};
+}
+
+void FragmentIndex::PutBack(Slot slot) {
+  const std::scoped_lock lock(mutex_);
+  arena_.Free(slot);
+  aside_bytes_ -= StoredBytes(slot.length);
+}
+
+void FragmentIndex::AllowHeap(std::uint64_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  max_heap_bytes_ = own_heap_bytes_ + bytes;
+}
+
 NodeUsage FragmentIndex::MemoryUsage() const {
   const std::scoped_lock lock(mutex_);
-  return {.memory_used = arena_.used_bytes() - cache_.stored_bytes(),
-          .memory_capacity = arena_.capacity_bytes()};
+  return {.memory_used = arena_.used_bytes() - cache_.stored_bytes() - aside_bytes_,
+          .memory_capacity = arena_.capacity_bytes() - aside_bytes_};
 }
 
 std::uint64_t FragmentIndex::refusals() const {

@@ -104,6 +104,12 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   void SetSpillOrder(std::vector<Generation> generations);
   void Trim(Generation generation, std::uint64_t resident_bytes);
 
+  // Takes the room of a record out of the arena's capacity, if it is free, and puts it back.
+  [[nodiscard]] std::optional<std::pair<Slot, Spans>> SetAside(std::uint32_t length);
+  void PutBack(Slot slot);
+  // On top of its own.
+  void AllowHeap(std::uint64_t bytes);
+
   [[nodiscard]] NodeUsage MemoryUsage() const;
   [[nodiscard]] std::uint64_t refusals() const;
 
@@ -159,7 +165,9 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   mutable PoliteMutex mutex_;
   Arena arena_;
   ReadCache cache_{arena_};
-  const std::uint64_t max_heap_bytes_;
+  const std::uint64_t own_heap_bytes_;
+  std::uint64_t max_heap_bytes_ = own_heap_bytes_;
+  std::uint64_t aside_bytes_ = 0;
   std::map<Generation, FragmentTable> tables_;
   std::uint64_t heap_bytes_ = 0;
   boost::unordered_flat_map<std::uint32_t, Pinned> pinned_;  // By first granule.

@@ -1,5 +1,6 @@
 #include "store/store.h"
 
+#include "store/loan.h"
 #include "store/served.h"
 
 namespace sluice::store {
@@ -10,6 +11,7 @@ class TieredStore final : public Store {
   explicit TieredStore(const StoreOptions& options)
       : index_(std::make_shared<FragmentIndex>(options.arena, options.owner,
                                                options.least_index_bytes)),
+        loan_(*index_, options.arena_pages),
         flash_(options.flash != nullptr ? std::make_unique<FlashTier>(options, *index_) : nullptr),
         served_{*index_, ReadService(*index_, flash_.get()), options.servers_with_scratch} {
     if (flash_) index_->OnFlashWork([this] { flash_->Wake(); });
@@ -61,6 +63,10 @@ class TieredStore final : public Store {
   void Trim(Generation generation, std::uint64_t resident_bytes) override {
     index_->Trim(generation, resident_bytes);
   }
+  void LendToLedger(std::uint64_t arena_bytes, std::uint64_t index_bytes) override {
+    index_->AllowHeap(index_bytes);
+    loan_.Set(arena_bytes);
+  }
 
   void ExpectReads(std::vector<FragmentId> fragments) override {
     if (flash_) flash_->ExpectReads(std::move(fragments));
@@ -70,6 +76,7 @@ class TieredStore final : public Store {
 
  private:
   std::shared_ptr<FragmentIndex> index_;  // Shared with pins.
+  Loan loan_;
   std::unique_ptr<FlashTier> flash_;
   Served served_;  // Destroyed first: reads that wait for scratch refer to the flash tier.
 };

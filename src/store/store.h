@@ -10,6 +10,7 @@
 #include "base/striping.h"
 #include "io/directory.h"
 #include "io/loop.h"
+#include "io/pages.h"
 #include "sluice/cluster_status.h"
 
 namespace sluice::store {
@@ -36,6 +37,7 @@ struct StoreOptions {
   std::uint64_t flash_bytes_per_s = 0;   // Reads and writes together. 0: the device's own pace.
   std::uint64_t least_index_bytes = 0;   // If more than IndexBytesFor gives.
   std::size_t servers_with_scratch = 1;  // The first so many get kLocalScratchBytes each.
+  io::Pages* arena_pages = nullptr;      // Null: a loan stays in memory.
   Duration scrub_period = 10s;           // From the end of one check of all flash to the next.
 };
 
@@ -101,6 +103,10 @@ class Store {
   // Readers are about to want these, which are of one generation. Any that are only on flash are
   // fetched as the device and the arena's free room allow.
   virtual void ExpectReads(std::vector<FragmentId> fragments) = 0;
+
+  // Keeps `arena_bytes` free of fragments and out of memory, as far as they are free now and a
+  // moment's work allows, so call it again. Lets the index of fragments take `index_bytes` more.
+  virtual void LendToLedger(std::uint64_t arena_bytes, std::uint64_t index_bytes) = 0;
 
   // For DataServer.
   [[nodiscard]] virtual Served& served() = 0;

@@ -178,24 +178,23 @@ TEST_F(Memory, TheSmallestNodesRefuseAStepCutIntoMorePiecesThanTheyCanTrack) {
   Start({.memory = kSmallestNode});
   Flow flow = NewFlow({.bytes = 8 * kMiB});
   Status put;
-  for (std::uint64_t first = 0; put && first < 200 * kPieces; first += kPieces) {
+  for (std::uint64_t first = 0; put && first < 500 * kPieces; first += kPieces) {
     put = PutSpecks(flow, 0, first, kPieces, kPatience);
   }
-  EXPECT_TRUE(FailsWith(put, Code::kTooLarge, "--ledger-memory"));
+  EXPECT_TRUE(FailsWith(put, Code::kTooLarge, "--memory"));
   ExpectNodesWithinBudget();
 }
 
 TEST_F(Memory, TheSmallestNodesRefuseCallsThatTheyHaveNoRoomToUnpack) {
   Start({.memory = kSmallestNode});
   Flow flow = NewFlow({.bytes = 8 * kMiB});
-  EXPECT_TRUE(
-      FailsWith(PutSpecks(flow, 0, 0, kMaxPieces, kPatience), Code::kTooLarge, "--ledger-memory"));
+  EXPECT_TRUE(FailsWith(PutSpecks(flow, 0, 0, kMaxPieces, kPatience), Code::kTooLarge, "--memory"));
   Declaration declaration{.consumers = {{kGroup, 1}}};
   while (declaration.arrays.size() < kMaxArrays) {
     declaration.arrays.push_back({std::to_string(declaration.arrays.size()), DType::kInt8, {1}});
   }
-  EXPECT_TRUE(FailsWith(Connect().Declare("ice", 0, declaration, kPatience), Code::kTooLarge,
-                        "--ledger-memory"));
+  EXPECT_TRUE(
+      FailsWith(Connect().Declare("ice", 0, declaration, kPatience), Code::kTooLarge, "--memory"));
   ExpectNodesWithinBudget();
 }
 

@@ -38,10 +38,14 @@ Ledger Founded() {
 }
 
 // The fuzzer cannot guess a digest, so an empty one stands for the right one.
-template <class T>
-void FillInDigest(std::optional<Named<T>>& named) {
+void FillInDigest(std::optional<Named<Declaration>>& named) {
   if (named && named->body && named->digest == Digest{}) {
     named->digest = DigestOf(Encode(*named->body));
+  }
+}
+void FillInDigest(std::optional<Named<PackedLayout>>& named) {
+  if (named && named->body && named->digest == Digest{}) {
+    named->digest = DigestOf(named->body->outline);
   }
 }
 
@@ -144,9 +148,9 @@ Commit Putting(Step step, Rank rank) {
           rank,
           true,
           Generation{step + 1},
-          Named<Layout>{{}, TileOf(rank)},
+          Named<PackedLayout>{{}, Pack(TileOf(rank)).body},
           {},
-          Placement{PutId{rank + 1}, striping, {0, 1}},
+          Pack(Placement{PutId{rank + 1}, striping, {0, 1}}),
           {ReceiptOf(0), ReceiptOf(1)}};
 }
 
@@ -228,8 +232,10 @@ Script JoinWithEndlessMemory() {
 
 Commit PutUnderAnotherLayoutsDigest() {
   Commit put = Putting(1, 0);
-  put.layout->digest = DigestOf(Encode(TileOf(0)));
-  put.layout->body->front().first_array = 99;
+  put.layout->digest = Pack(TileOf(0)).digest;
+  Layout other = TileOf(0);
+  other.front().first_array = 99;
+  put.layout->body = Pack(other).body;
   return put;
 }
 

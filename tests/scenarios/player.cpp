@@ -86,7 +86,7 @@ std::string Player::Node(Line& line) {
 
 std::string Player::Adopt(Line& line) {
   const core::Buffer& buffer = *rig_->Find(line.stream(), line.step());
-  const core::PlacementView placement = buffer.placements[0];
+  const Placement placement = buffer.placements[0].Copy();
   const auto fragment = std::ranges::find(placement.nodes, line.Number("from", 0));
   const core::Adopt adopt{rig_->ReceiptOf(line.Number("to", 0)), placement.put,
                           static_cast<std::uint32_t>(fragment - placement.nodes.begin()),

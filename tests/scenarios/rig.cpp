@@ -19,7 +19,8 @@ core::State Found(const RigOptions& options) {
                         .host = fmt::format("host{}", id),
                         .memory_bytes = options.memory_bytes,
                         .flash_bytes = options.flash_bytes,
-                        .ledger_bytes = options.ledger_bytes});
+                        .ledger_bytes = options.ledger_bytes,
+                        .lends = options.lends});
   }
   core::State state = core::Genesis({}, founders);
   state.index = 1;
@@ -84,13 +85,13 @@ core::Commit Rig::Store(const std::string& stream, const Slice& slice) {
   if (slice.first == slice.end) return commit;
   core::Layout layout;
   core::Append(layout, 0, 1, {{slice.first}, {slice.end - slice.first}});
-  commit.layout = {DigestOf(Encode(layout)), layout};
+  commit.layout = core::Pack(layout);
   commit.contents = DigestOf(Encode(slice.contents));
 
   const StripePolicy& policy = state().policy;
   const Striping striping = Striping::For(
       core::BytesOf(layout), DataFragmentsFor(policy, core::LiveDomains(state())), policy);
-  commit.placement = {PutId{++last_id_}, striping, Place(state(), striping)};
+  commit.placement = core::Pack(Placement{PutId{++last_id_}, striping, Place(state(), striping)});
   for (const core::Node& node : state().nodes) commit.receipts.push_back(ReceiptOf(node.info.id));
   return commit;
 }

@@ -16,6 +16,7 @@ struct RigOptions {
   std::uint64_t memory_bytes = 16 * kMiB;
   std::uint64_t flash_bytes = 0;
   std::uint64_t ledger_bytes = 64 * kMiB;
+  bool lends = false;
 };
 
 // A step of one array of bytes, read by the group "analysis".

@@ -46,6 +46,7 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
           .control = {machine.address, kControlPort},
           .data = {machine.address, kDataPort},
           .ledger_bytes = plan_.ledger_bytes,
+          .lends_to_ledger = plan_.nodes % 2 == 1,
           .flash_bytes = plan_.flash_bytes,
           .flash_bytes_per_s = plan_.flash_bytes_per_s,
           .tree = plan_.tree};

@@ -6,6 +6,7 @@
 
 #include "client/pieces.h"
 #include "protocol/listing.h"
+#include "protocol/packed_layout.h"
 
 namespace sluice::client {
 
@@ -33,9 +34,10 @@ struct PutContents {
   core::Layout layout;
   std::vector<transfer::PutJob::Part> parts;
 
-  std::shared_ptr<const Bytes> head{};  // Of the table, if there is one.
-  std::size_t table_parts = 0;          // They are the last.
-  bool may_overlap = false;             // An array has a piece with a list, and some other piece.
+  std::shared_ptr<const Bytes> head{};       // Of the table, if there is one.
+  std::size_t table_parts = 0;               // They are the last.
+  core::Named<core::PackedLayout> packed{};  // Of `layout`, once the put has been checked.
+  bool may_overlap = false;  // An array has a piece with a list, and some other piece.
 
   [[nodiscard]] Bytes Table() const;
 };

@@ -6,6 +6,7 @@
 #include "core/admission/claims.h"
 #include "core/admission/line.h"
 #include "core/admission/room.h"
+#include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
 #include "core/streams/order.h"
 
@@ -72,9 +73,29 @@ class Round {
  public:
   explicit Round(State& state) : state_(state) {}
 
-  bool AdmitDue(Buffer& buffer) {
+  bool AdmitDue(Buffer& buffer) { return WithLoan(buffer, &Round::FindRoomForDue); }
+  bool AdmitBacklog(Buffer& buffer) { return WithLoan(buffer, &Round::FindRoomForBacklog); }
+
+ private:
+  // A step's records and its fragments are admitted together, or neither is.
+  bool WithLoan(Buffer& buffer, bool (Round::*find_room)(Buffer&, std::int64_t)) {
     const std::int64_t need = ReservationFor(state_, buffer);
-    while (FreeRoom(state_).all < need) {
+    const std::uint64_t before = state_.loan_bytes;
+    SetLoan(state_, LoanToFill(state_, buffer, need));
+    raised_loan_ = state_.loan_bytes > before;
+    if (!(this->*find_room)(buffer, need)) {
+      SetLoan(state_, std::min(before, state_.loan_bytes));
+      return false;
+    }
+    SetReservation(state_, buffer, need);
+    claims_.reset();
+    return true;
+  }
+
+  [[nodiscard]] bool Uncovered() const { return raised_loan_ && !LoanIsCovered(state_); }
+
+  bool FindRoomForDue(Buffer& buffer, std::int64_t need) {
+    while (FreeRoom(state_).all < need || Uncovered()) {
       if (!Evict(Need::kVital) && !RevokeFor(buffer)) return false;
     }
     // Newer steps that were only declared must not fill the room of one that may come before.
@@ -85,23 +106,19 @@ class Round {
         if (IsUnused(newer)) SetReservation(state_, newer, std::nullopt);
       }
     }
-    SetReservation(state_, buffer, need);
     return true;
   }
 
-  bool AdmitBacklog(Buffer& buffer) {
+  bool FindRoomForBacklog(Buffer& buffer, std::int64_t need) {
     if (!HasMetadataRoomToFill(state_, buffer)) return false;
-    const std::int64_t need = ReservationFor(state_, buffer);
-    for (Room room = FreeRoom(state_); room.safe < need || !LeavesHeadroom(buffer, room.all - need);
+    for (Room room = FreeRoom(state_);
+         room.safe < need || !LeavesHeadroom(buffer, room.all - need) || Uncovered();
          room = FreeRoom(state_)) {
       if (!Evict(Need::kBacklog)) return false;
     }
-    SetReservation(state_, buffer, need);
-    claims_.reset();
     return true;
   }
 
- private:
   // Vital needs come first in a round, and a search that fails for one would fail for a backlog.
   bool Evict(Need need) {
     may_evict_ = may_evict_ && EvictOne(state_, need);
@@ -123,6 +140,7 @@ class Round {
   }
 
   State& state_;
+  bool raised_loan_ = false;
   bool may_evict_ = true;
   bool may_revoke_ = true;
   bool may_revoke_for_expired_ = true;

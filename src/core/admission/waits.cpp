@@ -74,7 +74,7 @@ std::string HoldersOfMemory(const State& state) {
 std::string Waits::Why(const Buffer& buffer) {
   const Step oldest = state_.streams.at(buffer.stream).live.begin()->first;
   if (buffer.short_of && oldest == buffer.step) {
-    return "the ledger is full; release other steps, or raise the nodes' --ledger-memory";
+    return "the ledger is full; release other steps, or raise the nodes' --memory";
   }
   if (OverQueueLimit(state_, buffer)) {
     return fmt::format("the queue limit of {} is reached; step {} must be released first",

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/declaration.h"
+
 namespace sluice::core {
 namespace {
 
@@ -29,18 +31,17 @@ std::uint64_t HeapOf(const std::string& text) {
   return text.size() > kInlineBytes ? Block(std::max(text.size(), 2 * kInlineBytes) + 1) : 0;
 }
 
-std::uint64_t HeapOf(const Dims& dims) {
-  constexpr std::size_t kInlineAxes = 4;
-  return dims.size() > kInlineAxes ? Block(dims.size() * 8) : 0;
-}
-
 // An entry of a pool, and the block that shares the value.
 constexpr std::uint64_t kInternedDeclaration = Cost(308, 28);
-constexpr std::uint64_t kInternedLayout = Cost(164, 28);
+constexpr std::uint64_t kInternedList = Cost(400, 30);
 
-constexpr std::uint64_t kPut = Cost(69, 28);
-constexpr std::uint64_t kPlacement = Cost(119, 28);
-constexpr std::uint64_t kSealMark = Cost(16, 10);
+// Vectors of these are at most a fifth empty, and a PlaceTable takes up to 11 bytes an item.
+constexpr std::uint64_t kPut = Cost(20 + 11, 16);
+constexpr std::uint64_t kPlacement = 5 + 11;
+constexpr std::uint64_t kLayout = 50 + 11;
+constexpr std::uint64_t kSealMark = Cost(4, 5);
+constexpr std::uint64_t kMovedPut = Cost(112, 6);
+constexpr std::uint64_t kMove = Cost(16, 7);
 constexpr std::uint64_t kShare = Cost(64, 20);
 // A step's number, an attempt's id, or the like, in a tree.
 constexpr std::uint64_t kNote = Cost(64, 16);
@@ -75,20 +76,35 @@ std::uint64_t CostOf(const SharedValues& values) {
 
 std::uint64_t RanksCost(std::uint64_t ranks) { return Cost(112 + Block(ranks / 4 + 8), ranks + 8); }
 
-std::uint64_t PutCost(const Striping& striping, std::uint64_t fragments) {
-  return kPut + kPlacement + Cost(4 * fragments, 2 * fragments + striping.width());
+// Bytes that are kept as they are encoded.
+constexpr std::uint64_t Packed(std::uint64_t bytes) { return Cost(bytes + bytes / 4, bytes); }
+
+std::uint64_t PutCost(const State& state, const Striping& striping, std::uint64_t nodes_bytes) {
+  return kPut + kPlacement + Packed(Placements::BytesOf(striping, nodes_bytes)) +
+         IndexMetadata(state, striping);
 }
 
-std::uint64_t TiledCost(std::uint64_t patches, std::uint64_t axes) {
-  constexpr std::uint64_t kLayout = Cost(191, 20);
-  // A patch's ranges, their share of the tree's bounds, and three indices.
-  constexpr std::uint64_t kAxis = 36;
-  return kLayout + patches * (axes * kAxis + 24);
+std::uint64_t TiledCost(std::uint64_t outline_bytes, const Tiling::Addition& addition,
+                        std::uint64_t axes) {
+  // A box's ranges, a seventh as much in bounds, its number, and whose it is.
+  const std::uint64_t box = 19 * axes + 4 + 10;
+  constexpr std::uint64_t kUseOfList = 200;
+  return kLayout + Packed(codec::VarintBytes(outline_bytes) + outline_bytes) +
+         addition.indexed_boxes * box + addition.uses_of_lists * kUseOfList;
+}
+
+// If the puts are of equal size, and each chooses among a few more nodes than a stripe has.
+std::uint64_t EvenPutCost(const State& state, std::uint64_t bytes, std::uint64_t puts) {
+  const Striping striping =
+      Striping::For(std::max<std::uint64_t>(bytes / puts, 1), state.policy.data, state.policy);
+  const std::uint64_t nodes_bytes =
+      striping.stripes() == 1 ? 2 * striping.width() : 32 + striping.fragments() / 2;
+  return PutCost(state, striping, 2 + nodes_bytes);
 }
 
 }  // namespace
 
-std::uint64_t MetadataBudget(const State& state) {
+std::uint64_t OwnBudget(const State& state) {
   // The rest is for the feed's recent entries, and queues to peers.
   return state.least_ledger_bytes / 4 * 3;
 }
@@ -97,7 +113,7 @@ std::uint64_t MaxRequestItems(const State& state) {
   constexpr std::uint64_t kLeastRoom = 8 * kMiB;  // Of every node's fixed share of memory.
   // A gateway holds the request, and unpacks it again from the log to check it.
   constexpr std::uint64_t kItemBytes = 640;
-  return (kLeastRoom + MetadataBudget(state) / 6) / kItemBytes;
+  return (kLeastRoom + OwnBudget(state) / 6) / kItemBytes;
 }
 
 std::uint64_t MetadataOf(const Declaration& declaration) {
@@ -113,17 +129,29 @@ std::uint64_t MetadataOf(const Declaration& declaration) {
   return kInternedDeclaration + Cost(heap, Encode(declaration).size());
 }
 
-std::uint64_t MetadataOf(const Layout& layout) {
-  std::uint64_t heap = Vector(layout.size(), 120);
-  for (const Patch& patch : layout) heap += HeapOf(patch.box.start) + HeapOf(patch.box.count);
-  return kInternedLayout + Cost(heap, Encode(layout).size());
+std::uint64_t MetadataOf(const BoxList& list) {
+  const std::uint64_t boxes = list.size();
+  return kInternedList + Block(4 * boxes) + Block(8 * boxes + 8) +
+         Cost(Block(list.packed.size()), list.packed.size());
 }
 
-std::uint64_t MetadataOf(const Placement& put) { return PutCost(put.striping, put.nodes.size()); }
-
-std::uint64_t MetadataOf(const WriterLease& writer) {
-  return Cost(112 + kWatched, 28) + NameCost(writer.host);
+std::uint64_t MetadataOf(const State& state, const PackedPlacement& put) {
+  return PutCost(state, put.striping, put.nodes.size());
 }
+
+std::uint64_t IndexMetadata(const State& state, const Striping& put) {
+  // Twice the most that one takes, since a node may get more than its part.
+  constexpr std::uint64_t kFragment = 220;
+  return put.bytes < kBlockBytes ? DivideUp(kFragment * put.width(), state.nodes.size()) : 0;
+}
+
+std::uint64_t LeasedMetadata(const Leases::Entry& entry) {
+  return Cost(30, 14 + codec::VarintBytes(entry.opened_at));
+}
+
+std::uint64_t LeasedMetadata(SessionId /*session*/) { return Cost(10 + kWatched, 10); }
+
+std::uint64_t LeasedMetadata(const std::string& host) { return 40 + NameCost(host); }
 
 std::uint64_t MetadataOf(const Predecessor& writer) {
   return Cost(128, 40) + NameCost(writer.lease.host);
@@ -135,6 +163,7 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
     pin = std::max(pin, kPin + NameCost(group.name));
   }
   return EmptyBufferMetadata(buffer.declaration()) + NameCost(buffer.stream) +
+         buffer.placements.moves.size() * kMovedPut + buffer.placements.moved * kMove +
          CostOf(buffer.shared) + buffer.shares.size() * kShare + buffer.fenced.size() * kNote +
          (buffer.pins.size() + buffer.unpinned_at.size()) * pin;
 }
@@ -147,7 +176,8 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes = kStream + 3 * NameCost(name) + notes * kNote +
                         (stream.retired.size() + stream.giving_up.size()) * kNamedNote;
-  bytes += stream.last_seals.size() * kSealMark;
+  bytes += stream.last_seals.size() * kSealMark + stream.writers.metadata_bytes +
+           stream.predecessors_metadata;
   bytes += stream.withdrawn.last.size() * kNote;
   for (const auto& [named, group] : stream.groups) {
     bytes += kGroup + NameCost(named) + group.behind.size() * kBehind;
@@ -183,26 +213,33 @@ std::uint64_t EmptyBufferMetadata(const Declaration& declaration) {
 }
 
 std::uint64_t EmptyTilingMetadata() {
-  constexpr std::uint64_t kSmallTrees = 512;
-  return Cost(312 + kSmallTrees, 32);
+  // With the index's newest boxes, which are in a vector that doubles.
+  return Cost(1536, 32);
 }
 
-std::uint64_t TiledMetadata(const Layout& layout, const Tiling& tiling) {
-  return TiledCost(layout.size(), tiling.axes());
+std::uint64_t TiledMetadata(const Boxes& boxes, const Tiling::Addition& addition,
+                            std::size_t axes) {
+  return TiledCost(boxes.outline.size(), addition, axes);
 }
 
 std::uint64_t FillingMetadata(const State& state, const Buffer& buffer) {
   const std::uint64_t puts = buffer.declaration().participants;
-  const Striping striping = Striping::For(std::max<std::uint64_t>(buffer.expected_bytes / puts, 1),
-                                          state.policy.data, state.policy);
-  return puts * PutCost(striping, striping.fragments()) + state.nodes.size() * kShare;
+  return puts * EvenPutCost(state, buffer.expected_bytes, puts) + state.nodes.size() * kShare;
 }
 
-std::uint64_t LeastMetadata(const Declaration& declaration) {
-  const std::uint64_t participant =
-      MetadataOf(Layout{{.box = {{0}, {1}}}}) + TiledCost(1, 2) + MetadataOf(WriterLease{});
+std::uint64_t LeastLayoutsMetadata(const Declaration& declaration) {
+  const std::uint64_t axes = Tiling::AxesFor(declaration);
+  // A start that tells the ranks apart, and one byte for each other number.
+  const std::uint64_t outline = 3 + 2 * axes + codec::VarintBytes(declaration.participants);
+  return declaration.participants * TiledCost(outline, {.indexed_boxes = 1}, axes);
+}
+
+std::uint64_t LeastMetadata(const State& state, const Declaration& declaration) {
+  const std::uint64_t ranks = declaration.participants;
+  const std::uint64_t put = EvenPutCost(state, ExpectedBytes(declaration), ranks);
   return MetadataOf(declaration) + EmptyBufferMetadata(declaration) +
-         declaration.participants * (participant + kPut + kPlacement + kSealMark);
+         LeastLayoutsMetadata(declaration) +
+         ranks * (put + LeasedMetadata(Leases::Entry{}) + kSealMark);
 }
 
 }  // namespace sluice::core

@@ -12,20 +12,32 @@ inline constexpr std::uint64_t kSnapshotCopies = 5;
 // A pool that empties gives its table back.
 inline constexpr std::uint64_t kMostBucketsPerEntry = 4;
 
-// The most that the records may cost, for the node with the least room.
-[[nodiscard]] std::uint64_t MetadataBudget(const State& state);
+// A page of leases, without what is on it.
+inline constexpr std::uint64_t kLeasePageMetadata = 224;
+
+// The most that the records may cost within the ledger's own share, on the node with the least,
+[[nodiscard]] std::uint64_t OwnBudget(const State& state);
+// and with what it has borrowed.
+[[nodiscard]] inline std::uint64_t MetadataBudget(const State& state) {
+  return OwnBudget(state) + state.loan_bytes;
+}
 // The most boxes or arrays that one request may name. It is unpacked outside that budget.
 [[nodiscard]] std::uint64_t MaxRequestItems(const State& state);
 
 [[nodiscard]] std::uint64_t MetadataOf(const Declaration& declaration);
-[[nodiscard]] std::uint64_t MetadataOf(const Layout& layout);
+[[nodiscard]] std::uint64_t MetadataOf(const BoxList& list);
 // A put of a live buffer, with this placement.
-[[nodiscard]] std::uint64_t MetadataOf(const Placement& put);
-[[nodiscard]] std::uint64_t MetadataOf(const WriterLease& writer);
+[[nodiscard]] std::uint64_t MetadataOf(const State& state, const PackedPlacement& put);
+// The part of that which goes to the stores, whose own indexes suffice only for whole blocks.
+[[nodiscard]] std::uint64_t IndexMetadata(const State& state, const Striping& put);
+// What a page of leases holds.
+[[nodiscard]] std::uint64_t LeasedMetadata(const Leases::Entry& entry);
+[[nodiscard]] std::uint64_t LeasedMetadata(SessionId session);
+[[nodiscard]] std::uint64_t LeasedMetadata(const std::string& host);
 [[nodiscard]] std::uint64_t MetadataOf(const Predecessor& writer);
 // Without its puts.
 [[nodiscard]] std::uint64_t MetadataOf(const Buffer& buffer);
-// Without its buffers and writers.
+// Without its buffers.
 [[nodiscard]] std::uint64_t MetadataOf(const Stream& stream, const std::string& name);
 [[nodiscard]] std::uint64_t MetadataOf(const DormantStreams& dormant);
 
@@ -36,12 +48,15 @@ inline constexpr std::uint64_t kMostBucketsPerEntry = 4;
 // A buffer of this declaration, before anything is put or pinned.
 [[nodiscard]] std::uint64_t EmptyBufferMetadata(const Declaration& declaration);
 [[nodiscard]] std::uint64_t EmptyTilingMetadata();
-// A layout's place in a tiling.
-[[nodiscard]] std::uint64_t TiledMetadata(const Layout& layout, const Tiling& tiling);
+// A layout's place in a tiling, without its lists.
+[[nodiscard]] std::uint64_t TiledMetadata(const Boxes& boxes, const Tiling::Addition& addition,
+                                          std::size_t axes);
 
 // What one put from each participant adds, if they are of equal size and their layouts known.
 [[nodiscard]] std::uint64_t FillingMetadata(const State& state, const Buffer& buffer);
+// A box for each participant.
+[[nodiscard]] std::uint64_t LeastLayoutsMetadata(const Declaration& declaration);
 // The least that a stream's first step takes: a put, a box and a lease for each participant.
-[[nodiscard]] std::uint64_t LeastMetadata(const Declaration& declaration);
+[[nodiscard]] std::uint64_t LeastMetadata(const State& state, const Declaration& declaration);
 
 }  // namespace sluice::core

@@ -27,10 +27,12 @@ NodeId DomainFor(const State& state, const NodeInfo& joining) {
 void MapChanged(State& state) {
   ++state.map_version;
   state.disk_due = state.index;  // A salvage waits for the nodes that the disks list as alive.
-  state.least_ledger_bytes = std::numeric_limits<std::uint64_t>::max();
+  state.least_ledger_bytes = state.lendable_bytes = std::numeric_limits<std::uint64_t>::max();
   for (const Node& node : state.nodes) {
     if (node.removed) continue;
     state.least_ledger_bytes = std::min(state.least_ledger_bytes, node.info.ledger_bytes);
+    const std::uint64_t lendable = node.info.lends ? node.info.memory_bytes / 4 * 3 : 0;
+    state.lendable_bytes = std::min(state.lendable_bytes, lendable);
   }
   state.changes->nodes = true;
   state.changes->room = true;
@@ -41,19 +43,23 @@ void Enrol(State& state, const NodeInfo& info) {
   Node& node = state.nodes[info.id];
   node.domain = DomainFor(state, info);
   node.info = info;
+  node.lent_bytes = state.loan_bytes;
   node.draining = node.draining && !node.removed;
   node.dead = false;
   node.removed = false;
   MapChanged(state);
 }
 
-// The nodes of the fragments that come before and after this one in its stripe.
-std::span<const NodeId> Earlier(const PlacementView& placement, std::size_t fragment) {
-  return placement.nodes.first(fragment).last(fragment % placement.striping.width());
-}
-std::span<const NodeId> Later(const PlacementView& placement, std::size_t fragment) {
-  const std::size_t end = RoundUp(fragment + 1, placement.striping.width());
-  return placement.nodes.first(end).subspan(fragment + 1);
+// If the nodes that it chose among could all be in one stripe.
+bool SurelyInPlace(const State& state, const PlacementView& placement) {
+  const PackedNodes& packed = placement.nodes.packed;
+  Stripe choices;
+  if (placement.nodes.moves != nullptr || packed.choices() > Stripe::static_capacity) return false;
+  for (std::size_t place = 0; place < packed.choices(); ++place) {
+    choices.push_back(packed.Choice(place));
+    if (Misplaced(state, choices, place)) return false;
+  }
+  return true;
 }
 
 Status Unknown(const Receipt& receipt) {
@@ -189,14 +195,27 @@ ClusterMap MapOf(const State& state) {
 }
 
 bool Misplaced(const State& state, const PlacementView& placement, std::size_t fragment) {
-  if (placement.nodes[fragment] == kNoNode) return false;
-  return !MayHold(state, state.nodes[placement.nodes[fragment]], Earlier(placement, fragment));
+  const std::size_t width = placement.striping.width();
+  return Misplaced(state, placement.StripeAt(fragment / width), fragment % width);
+}
+
+std::vector<std::uint32_t> FindMisplaced(const State& state, const PlacementView& placement) {
+  std::vector<std::uint32_t> misplaced;
+  if (SurelyInPlace(state, placement)) return misplaced;
+  for (std::uint32_t fragment = 0; fragment < placement.nodes.size();) {
+    const Stripe stripe = placement.StripeAt(fragment / placement.striping.width());
+    for (std::size_t column = 0; column < stripe.size(); ++column, ++fragment) {
+      if (Misplaced(state, stripe, column)) misplaced.push_back(fragment);
+    }
+  }
+  return misplaced;
 }
 
 bool CanAdopt(const State& state, const PlacementView& placement, std::size_t fragment,
               NodeId node) {
-  return MayHold(state, state.nodes[node], Earlier(placement, fragment)) &&
-         MayHold(state, state.nodes[node], Later(placement, fragment));
+  Stripe others = placement.StripeAt(fragment / placement.striping.width());
+  others[fragment % others.size()] = kNoNode;
+  return MayHold(state, state.nodes[node], {others.data(), others.size()});
 }
 
 NodeId AdopterOf(const State& state, const PlacementView& placement, std::size_t fragment,

@@ -32,8 +32,15 @@ namespace sluice::core {
 
 // Whether a fragment should move: its node takes no puts, or shares a failure domain with an
 // earlier fragment of the stripe.
+[[nodiscard]] inline bool Misplaced(const State& state, const Stripe& stripe, std::size_t column) {
+  return stripe[column] != kNoNode &&
+         !MayHold(state, state.nodes[stripe[column]], {stripe.data(), column});
+}
 [[nodiscard]] bool Misplaced(const State& state, const PlacementView& placement,
                              std::size_t fragment);
+// All that are. If the put's choice of nodes is sound, it takes no walk over the fragments.
+[[nodiscard]] std::vector<std::uint32_t> FindMisplaced(const State& state,
+                                                       const PlacementView& placement);
 // Whether `node` could take a misplaced fragment without doubling up in a domain.
 [[nodiscard]] bool CanAdopt(const State& state, const PlacementView& placement,
                             std::size_t fragment, NodeId node);

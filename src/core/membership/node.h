@@ -1,6 +1,7 @@
 // The ledger's record of one node.
 #pragma once
 
+#include "core/tags.h"
 #include "protocol/commands.h"
 
 namespace sluice::core {
@@ -15,13 +16,14 @@ struct Node {
   std::uint32_t times_declared_dead = 0;
   std::uint64_t stored_bytes = 0;  // Sums over the buffers' shares.
   std::uint64_t resident_bytes = 0;
+  std::uint64_t lent_bytes = 0;  // To the ledger.
   NodeInfo info;
   RepairLoad repair;  // As its present process last reported.
   LogIndex repair_reported_at = 0;
   LogIndex on_disk = 0;  // As it last reported.
 
   [[nodiscard]] std::uint64_t memory_used() const {
-    return resident_bytes + repair.unspilled_bytes;
+    return resident_bytes + lent_bytes + repair.unspilled_bytes;
   }
   [[nodiscard]] NodeState state() const {
     if (removed) return NodeState::kRemoved;

@@ -9,12 +9,12 @@
 #include <vector>
 
 #include <boost/container/flat_map.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/codec.h"
 #include "core/sets.h"
 #include "core/steps/placements.h"
 #include "core/steps/tiling.h"
+#include "core/tags.h"
 #include "protocol/commands.h"
 
 namespace sluice::core {
@@ -22,8 +22,8 @@ namespace sluice::core {
 // What tells a repeat of a put from a conflict with it.
 struct Put {
   Rank participant = 0;
-  Tiling::Slot slot = 0;  // Its layout's, in the buffer's tiling.
-  Digest contents;
+  Tiling::Slot slot = 0;       // Its layout's, in the buffer's tiling.
+  std::uint64_t contents = 0;  // Half of their digest.
 };
 
 // One node's part of one buffer, in StoredBytes: evicted <= spilled <= bytes.
@@ -59,7 +59,7 @@ struct Buffer {
   struct Lookups {
     std::shared_ptr<const Declaration> declaration;
     std::shared_ptr<const Tiling> tiling;
-    boost::unordered_flat_map<Tiling::Slot, std::uint32_t> by_slot;  // indices into `puts`
+    PlaceTable by_slot;  // Of `puts`.
   };
 
   // See core/steps/lists.h.
@@ -103,6 +103,7 @@ struct Buffer {
 
   std::uint64_t metadata_bytes = 0;  // Its own record's, without its puts.
   std::uint64_t puts_metadata = 0;   // Its puts' own records.
+  std::uint64_t index_bytes = 0;     // Its part of the state's, which is part of that.
   std::uint64_t whole_metadata = 0;  // With all that it refers to, shared or not.
   // The ledger refused a put that needed this. Others wait too, and so store nothing in vain.
   std::optional<Growth> short_of;
@@ -123,6 +124,8 @@ struct Buffer {
   [[nodiscard]] bool OfferedForEviction() const { return spill_order != 0 && !stays_in_memory; }
   // An index into `puts`.
   [[nodiscard]] std::optional<std::uint32_t> PutAt(Tiling::Slot slot) const;
+  // For each of `puts` in turn, so that PutAt finds it.
+  void IndexNextPut();
   [[nodiscard]] Share ShareOf(NodeId node) const;
   [[nodiscard]] std::string Name() const;
 };

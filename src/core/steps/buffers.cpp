@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <boost/container/small_vector.hpp>
+
+#include "base/growth.h"
 #include "core/admission/claims.h"
 #include "core/admission/line.h"
 #include "core/budget/metadata.h"
@@ -27,6 +30,7 @@ Buffer TakeOut(State& state, Buffer& buffer) {
   buffer.reservation = 0;
   buffer.short_of.reset();
   state.DropShares(buffer);
+  state.index_bytes -= std::exchange(buffer.index_bytes, 0);
   state.Reckon(buffer);
   AbandonOvergrownTiling(state, buffer);
   Stream& stream = state.streams.at(buffer.stream);
@@ -61,6 +65,19 @@ bool IsKept(const Stream& stream, const Buffer& buffer) {
   const auto& freed = stream.freed.intervals;
   return buffer.declaration().keep_newest && buffer.step == stream.live.rbegin()->first &&
          (freed.empty() || freed.rbegin()->first < buffer.step);
+}
+
+auto StoredByChoice(const Striping& striping, const PackedNodes& nodes) {
+  boost::container::small_vector<std::uint64_t, 16> stored(nodes.choices());
+  const std::size_t last_stripe = nodes.size() - striping.width();
+  for (std::size_t fragment = 0; fragment < last_stripe; ++fragment) {
+    stored[nodes.PlaceOf(fragment)] += StoredBytes(striping.fragment_bytes);
+  }
+  for (std::uint32_t column = 0; column < striping.width(); ++column) {
+    const std::uint64_t length = striping.Length(last_stripe / striping.width(), column);
+    if (length > 0) stored[nodes.PlaceOf(last_stripe + column)] += StoredBytes(length);
+  }
+  return stored;
 }
 
 }  // namespace
@@ -105,21 +122,26 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   return buffer;
 }
 
-void RecordPut(State& state, Buffer& buffer, const Put& put, const Placement& placement) {
-  const std::uint64_t metadata_bytes = MetadataOf(placement);
+void RecordPut(State& state, Buffer& buffer, const Put& put, const PackedPlacement& placement) {
+  const std::uint64_t metadata_bytes = MetadataOf(state, placement);
   buffer.puts_metadata += metadata_bytes;
   state.metadata_bytes += metadata_bytes;
-  buffer.lookups->by_slot.emplace(put.slot, buffer.puts.size());
-  buffer.puts.push_back(put);
+  const std::uint64_t index_bytes = IndexMetadata(state, placement.striping);
+  buffer.index_bytes += index_bytes;
+  state.index_bytes += index_bytes;
+  PushBack(buffer.puts, put);
+  buffer.IndexNextPut();
   buffer.placements.Add(placement);
   buffer.written_bytes += placement.striping.bytes;
 
   const std::size_t shares = buffer.shares.size();
-  ForEachFragment(placement, [&](NodeId node, std::uint64_t length, auto /*earlier*/) {
-    if (node == kNoNode) return;
-    state.GrowShare(buffer, node, StoredBytes(length));
-    buffer.stored_bytes += StoredBytes(length);
-  });
+  const PackedNodes nodes = PlacementView::Of(placement).nodes.packed;
+  const auto stored = StoredByChoice(placement.striping, nodes);
+  for (std::size_t place = 0; place < stored.size(); ++place) {
+    if (stored[place] == 0) continue;
+    state.GrowShare(buffer, nodes.Choice(place), stored[place]);
+    buffer.stored_bytes += stored[place];
+  }
   buffer.shares.size() > shares ? state.Reckon(buffer) : state.ReckonPromise(buffer);
 }
 
@@ -187,10 +209,8 @@ void RebuildLookups(State& state) {
     for (auto& [generation, buffer] : *buffers) {
       buffer.lookups->declaration = state.declarations.at(buffer.declared).value;
       buffer.lookups->tiling = state.tilings.at(buffer.tiling).index.value;
-      for (std::uint32_t put = 0; put < buffer.puts.size(); ++put) {
-        buffer.lookups->by_slot.emplace(buffer.puts[put].slot, put);
-      }
-      buffer.placements.RebuildLookup();
+      for (std::size_t put = 0; put < buffer.puts.size(); ++put) buffer.IndexNextPut();
+      buffer.placements.RebuildLookups();
     }
   }
   for (auto& [name, stream] : state.streams) {

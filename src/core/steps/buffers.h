@@ -10,7 +10,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream, Step step, const D
                      std::shared_ptr<const Declaration> declaration);
 
 // The put is valid, and no other of the buffer has its slot.
-void RecordPut(State& state, Buffer& buffer, const Put& put, const Placement& placement);
+void RecordPut(State& state, Buffer& buffer, const Put& put, const PackedPlacement& placement);
 
 // Counts the retired consumers as having released the buffer.
 void ApplyRetirements(const Stream& stream, Buffer& buffer);

@@ -2,35 +2,62 @@
 // step is freed at once, however many puts it has.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/static_vector.hpp>
 
 #include "base/codec.h"
-#include "base/striping.h"
+#include "core/steps/place_table.h"
+#include "protocol/packed_placement.h"
 
 namespace sluice::core {
 
+// By fragment: those that repair has taken to a node which their put did not choose among.
+using Moves = boost::container::flat_map<std::uint32_t, NodeId>;
+using Stripe = boost::container::static_vector<NodeId, kMaxDataFragments + kMaxParityFragments>;
+
 // A Placement that borrows its nodes. One from a buffer lasts until the buffer next changes.
 struct PlacementView {
+  struct Nodes {
+    PackedNodes packed;
+    const Moves* moves = nullptr;
+
+    [[nodiscard]] std::size_t size() const { return packed.size(); }
+    [[nodiscard]] NodeId operator[](std::size_t fragment) const {
+      if (moves == nullptr) return packed[fragment];
+      const auto moved = moves->find(fragment);
+      return moved != moves->end() ? moved->second : packed[fragment];
+    }
+  };
+
   PutId put{};
   Striping striping;
-  std::span<const NodeId> nodes;
+  Nodes nodes;
 
-  [[nodiscard]] Placement Copy() const { return {put, striping, {nodes.begin(), nodes.end()}}; }
+  // Its striping is valid, and its nodes are sound.
+  [[nodiscard]] static PlacementView Of(const PackedPlacement& placement);
+
+  [[nodiscard]] Stripe StripeAt(std::uint64_t stripe) const;
+  // False only if the node has none of its fragments. It takes no walk over them.
+  [[nodiscard]] bool MayUse(NodeId node) const;
+  [[nodiscard]] Placement Copy() const;
 };
 
 struct Placements {
-  struct Entry {
-    PutId put{};
-    Striping striping;
-    std::uint64_t first_node = 0;
+  struct Lookups {
+    std::vector<std::uint32_t> starts;  // In `packed`.
+    PlaceTable by_id;
   };
-  std::vector<Entry> entries;  // In the order of the buffer's puts.
-  std::vector<NodeId> nodes;
-  Unsaved<boost::unordered_flat_map<PutId, std::uint32_t>> by_id;
+
+  // In the order of the buffer's puts: each one's id in 8 bytes, its striping, and its nodes.
+  Bytes packed;
+  std::map<std::uint32_t, Moves> moves;  // By put.
+  std::uint64_t moved = 0;               // Fragments, in all of those.
+  Unsaved<Lookups> lookups;
 
   class Iterator {
    public:
@@ -44,29 +71,21 @@ struct Placements {
     std::size_t index_;
   };
   [[nodiscard]] Iterator begin() const { return {*this, 0}; }
-  [[nodiscard]] Iterator end() const { return {*this, entries.size()}; }
+  [[nodiscard]] Iterator end() const { return {*this, lookups->starts.size()}; }
 
   [[nodiscard]] PlacementView operator[](std::size_t index) const;
-  [[nodiscard]] bool Has(PutId put) const { return by_id->contains(put); }
+  [[nodiscard]] bool Has(PutId put) const { return IndexOf(put).has_value(); }
   [[nodiscard]] std::optional<PlacementView> Find(PutId put) const;
+  // What Add appends to `packed`.
+  [[nodiscard]] static std::size_t BytesOf(const Striping& striping, std::size_t nodes_bytes);
 
   // Its id is new here.
-  void Add(const Placement& placement);
+  void Add(const PackedPlacement& placement);
   // The put is here, and has such a fragment.
   void Move(PutId put, std::uint32_t fragment, NodeId to);
-  void RebuildLookup();
-};
+  void RebuildLookups();
 
-// Calls `visit(node, length, earlier)` for each fragment, where `earlier` are the nodes before it
-// in its stripe. The placement has a node for each fragment of a valid striping.
-void ForEachFragment(const Placement& placement, const auto& visit) {
-  const Striping striping = placement.striping;
-  std::span<const NodeId> rest = placement.nodes;
-  for (std::uint64_t stripe = 0; !rest.empty(); ++stripe, rest = rest.subspan(striping.width())) {
-    for (std::uint32_t column = 0; column < striping.width(); ++column) {
-      visit(rest[column], striping.Length(stripe, column), rest.first(column));
-    }
-  }
-}
+  [[nodiscard]] std::optional<std::uint32_t> IndexOf(PutId put) const;
+};
 
 }  // namespace sluice::core

@@ -39,7 +39,9 @@ void Refer(State& state, TilingId& reference, TilingId tiling) {
   const TilingId before = std::exchange(reference, tiling);
   if (before == kNoTiling) return;
   if (const auto unused = LetGo(state, state.tilings, before)) {
-    for (const Digest& layout : unused.mapped().layouts) LetGo(state, state.layouts, layout);
+    for (const Digest& list : unused.mapped().index.value->Lists()) {
+      LetGo(state, state.box_lists, list);
+    }
   }
 }
 
@@ -48,22 +50,21 @@ void Use(State& state, Buffer& buffer, TilingId tiling) {
   buffer.lookups->tiling = tiling == kNoTiling ? nullptr : state.tilings.at(tiling).index.value;
 }
 
-Tiling::Slot Index(Tiling& index, const Digest& digest, const Interned<Layout>& layout) {
-  return index.Add(digest, layout.value,
-                   layout.metadata_bytes + TiledMetadata(*layout.value, index));
-}
-
 // What the ledger would save, if the tiling went and its `users` kept only their own layouts.
 std::uint64_t HeldOnlyBy(const State& state, const SharedTiling& tiling,
                          const std::vector<Buffer*>& users) {
-  std::vector<bool> used(tiling.layouts.size());
+  std::set<Digest> used;
   for (const Buffer* buffer : users) {
-    for (const Put& put : buffer->puts) used[put.slot] = true;
+    for (const Put& put : buffer->puts) {
+      for (const Cutting& cutting : buffer->tiles().BoxesAt(put.slot).cuttings) {
+        if (cutting.part.list) used.insert(*cutting.part.list);
+      }
+    }
   }
   std::uint64_t bytes = tiling.metadata_bytes;
-  for (Tiling::Slot slot = 0; slot < used.size(); ++slot) {
-    const Interned<Layout>& layout = state.layouts.at(tiling.layouts[slot]);
-    if (!used[slot] && layout.references == 1) bytes += layout.metadata_bytes;
+  for (const Digest& digest : tiling.index.value->Lists()) {
+    const Interned<BoxList>& list = state.box_lists.at(digest);
+    if (!used.contains(digest) && list.references == 1) bytes += list.metadata_bytes;
   }
   return bytes;
 }
@@ -91,40 +92,80 @@ void Retile(State& state, Buffer& buffer) {
   SharedTiling& tiling = state.tilings[id];
   tiling.declared = buffer.declared;
   tiling.index.value = std::make_shared<Tiling>(buffer.declaration());
+  tiling.saved = tiling.index.value->saved();
   tiling.metadata_bytes = EmptyTilingMetadata();
   state.metadata_bytes += tiling.metadata_bytes;
   Refer(state, state.declarations.at(buffer.declared).tiling, id);
 
-  // The old tiling holds the layouts until the new one does.
+  // The old tiling holds the lists until the new one does.
   TilingId old = kNoTiling;
   Refer(state, old, buffer.tiling);
   const std::shared_ptr<const Tiling> tiles = buffer.lookups->tiling;
   Use(state, buffer, id);
-  buffer.lookups->by_slot.clear();
+  buffer.lookups->by_slot = {};
   for (Put& put : buffer.puts) {
-    put.slot = AddToTiling(state, buffer, tiles->DigestAt(put.slot), tiles->LayoutAt(put.slot));
-    buffer.lookups->by_slot.emplace(put.slot, put.slot);
+    put.slot = AddToTiling(state, buffer, tiles->BoxesAt(put.slot));
+    buffer.IndexNextPut();
   }
   Refer(state, old, kNoTiling);
 }
 
 std::uint64_t RetileMetadata(const Buffer& buffer) {
   std::uint64_t bytes = EmptyTilingMetadata();
+  std::map<Digest, int> uses;
   for (const Put& put : buffer.puts) {
-    bytes += TiledMetadata(*buffer.tiles().LayoutAt(put.slot), buffer.tiles());
+    const Boxes boxes = buffer.tiles().BoxesAt(put.slot);
+    Tiling::Addition addition;
+    for (const Cutting& cutting : boxes.cuttings) {
+      if (cutting.part.list) ++addition.uses_of_lists;
+      if (!cutting.part.list || ++uses[*cutting.part.list] <= 2) {
+        addition.indexed_boxes += cutting.boxes();
+      }
+    }
+    bytes += TiledMetadata(boxes, addition, buffer.tiles().axes());
   }
   return bytes;
 }
 
-Tiling::Slot AddToTiling(State& state, Buffer& buffer, const Digest& digest,
-                         std::shared_ptr<const Layout> layout) {
+Tiling::Slot AddToTiling(State& state, Buffer& buffer, const Boxes& boxes) {
   SharedTiling& tiling = state.tilings.at(buffer.tiling);
   Tiling& index = *tiling.index.value;
-  const std::uint64_t bytes = TiledMetadata(*layout, index);
+  const Tiling::Addition addition = index.AdditionOf(boxes);
+  const std::uint64_t bytes = TiledMetadata(boxes, addition, index.axes());
   tiling.metadata_bytes += bytes;
   state.metadata_bytes += bytes;
-  tiling.layouts.push_back(digest);
-  return Index(index, digest, Hold(state, state.layouts, digest, std::move(layout)));
+  for (const auto& [digest, list] : addition.new_lists) Hold(state, state.box_lists, digest, list);
+  return index.Add(boxes);
+}
+
+std::optional<Boxes> OpenLayout(const State& state, PackedLayout body) {
+  std::map<Digest, BoxListPtr> sent;
+  for (Bytes& list : body.lists) {
+    const Digest name = DigestOf(list);
+    if (!state.box_lists.contains(name)) sent[name] = BoxList::Open(std::move(list));
+  }
+  return Boxes::Open(std::move(body.outline), [&](const Digest& list) {
+    const auto held = state.box_lists.find(list);
+    return held != state.box_lists.end() ? held->second.value : sent[list];
+  });
+}
+
+std::optional<Boxes> FindLayout(const State& state, const Buffer& buffer, const Digest& digest) {
+  constexpr int kLiveStepsEachWay = 4;
+  const Stream& stream = state.streams.at(buffer.stream);
+  std::vector<const Buffer*> near;
+  auto live = stream.live.find(buffer.step);
+  std::ranges::advance(live, -kLiveStepsEachWay, stream.live.begin());
+  for (; live != stream.live.end() && near.size() <= 2 * kLiveStepsEachWay; ++live) {
+    near.push_back(&state.buffers.at(live->second));
+  }
+  for (const Generation generation : std::views::values(stream.remembered)) {
+    near.push_back(&state.remembered.at(generation));
+  }
+  for (const Buffer* other : near) {
+    if (const auto tile = other->tiles().Find(digest)) return other->tiles().BoxesAt(tile->slot);
+  }
+  return std::nullopt;
 }
 
 void LeaveTiling(State& state, Buffer& buffer) { Use(state, buffer, kNoTiling); }
@@ -132,7 +173,7 @@ void LeaveTiling(State& state, Buffer& buffer) { Use(state, buffer, kNoTiling); 
 void AbandonOvergrownTiling(State& state, const Buffer& buffer) {
   TilingId& newest = state.declarations.at(buffer.declared).tiling;
   const std::size_t usual = std::max(buffer.puts.size(), buffer.sealed.members.size());
-  if (newest != kNoTiling && state.tilings.at(newest).layouts.size() > 2 * usual) {
+  if (newest != kNoTiling && state.tilings.at(newest).index.value->size() > 2 * usual) {
     Refer(state, newest, kNoTiling);
   }
 }
@@ -160,11 +201,13 @@ bool PruneTilings(State& state, const Stream& stream) {
 }
 
 void RebuildTilings(State& state) {
+  for (Interned<BoxList>& list : std::views::values(state.box_lists)) {
+    list.value = BoxList::Open(list.value->packed);
+    Check(list.value != nullptr, "a snapshot's boxes were checked when they were put");
+  }
+  const auto find = [&](const Digest& list) { return state.box_lists.at(list).value; };
   for (SharedTiling& tiling : std::views::values(state.tilings)) {
-    tiling.index.value = std::make_shared<Tiling>(*state.declarations.at(tiling.declared).value);
-    for (const Digest& layout : tiling.layouts) {
-      Index(*tiling.index.value, layout, state.layouts.at(layout));
-    }
+    tiling.index.value = std::make_shared<Tiling>(tiling.saved, find);
   }
 }
 

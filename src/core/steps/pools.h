@@ -1,11 +1,12 @@
-// Declarations, layouts and tilings: kept once for all the buffers that use them, and counted.
+// Declarations, lists of boxes and tilings: kept once for all the buffers that use them, and
+// counted.
 #pragma once
 
 #include "core/state.h"
 
 namespace sluice::core {
 
-// Each Hold is matched by one LetGo. Layouts are held by tilings, and tilings by buffers.
+// Each Hold is matched by one LetGo. Lists are held by tilings, and tilings by buffers.
 const Interned<Declaration>& HoldDeclaration(State& state, const Digest& digest,
                                              std::shared_ptr<const Declaration> declaration);
 void LetGoOfDeclaration(State& state, const Digest& digest);
@@ -17,8 +18,12 @@ void Retile(State& state, Buffer& buffer);
 // The most that Retile adds to the ledger.
 [[nodiscard]] std::uint64_t RetileMetadata(const Buffer& buffer);
 // The layout overlaps none that is there.
-Tiling::Slot AddToTiling(State& state, Buffer& buffer, const Digest& digest,
-                         std::shared_ptr<const Layout> layout);
+Tiling::Slot AddToTiling(State& state, Buffer& buffer, const Boxes& boxes);
+// With the lists that the ledger already has. Nothing if it is malformed.
+[[nodiscard]] std::optional<Boxes> OpenLayout(const State& state, PackedLayout body);
+// A layout that one of the stream's steps near this one has used.
+[[nodiscard]] std::optional<Boxes> FindLayout(const State& state, const Buffer& buffer,
+                                              const Digest& digest);
 void LeaveTiling(State& state, Buffer& buffer);
 // A decomposition that wanders would grow the shared tiling without end. Later buffers start a new
 // one, if it has far more layouts than this finished buffer needed.

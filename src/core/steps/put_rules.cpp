@@ -3,26 +3,27 @@
 
 #include "base/text.h"
 #include "core/admission/room.h"
+#include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/membership/membership.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/lists.h"
+#include "core/steps/overlaps.h"
 #include "core/steps/pools.h"
 #include "core/steps/shared_values.h"
 #include "core/steps/verdicts.h"
 #include "protocol/declaration.h"
-#include "protocol/listing.h"
 
 namespace sluice::core {
 namespace {
 
 // The value behind a digest; null if the ledger lacks it and it did not come along.
-template <class T>
-std::shared_ptr<const T> Resolve(const Pool<T>& pool, Named<T>& named) {
+std::shared_ptr<const Declaration> Resolve(const Pool<Declaration>& pool,
+                                           Named<Declaration>& named) {
   if (const auto found = pool.find(named.digest); found != pool.end()) return found->second.value;
-  return named.body ? std::make_shared<const T>(std::move(*named.body)) : nullptr;
+  return named.body ? std::make_shared<const Declaration>(std::move(*named.body)) : nullptr;
 }
 
 Status AskForBody(StreamContext& context) {
@@ -51,13 +52,13 @@ Status CheckEverFits(StreamContext& context, Step step, const Declaration& decla
                 NameOf(context.name, step), FormatSize(bytes), FormatSize(need), need,
                 FormatSize(total), total);
   }
-  const std::uint64_t budget = StepMetadataLimit(state);
-  if (LeastMetadata(declaration) > budget) {
+  const std::uint64_t least = LeastMetadata(state, declaration);
+  if (least > StepMetadataLimit(state) && least > MostStepMetadata(state, need)) {
     return Fail(Code::kTooLarge,
                 "{} can never fit: tracking its {} participants and {} arrays takes {} on every "
-                "node, and they have {} for that; raise their --memory or --ledger-memory",
+                "node; {}",
                 NameOf(context.name, step), declaration.participants, declaration.arrays.size(),
-                FormatSize(LeastMetadata(declaration)), FormatSize(budget));
+                FormatSize(least), MemoryThatWouldDo(state, least, need));
   }
   return {};
 }
@@ -75,180 +76,134 @@ Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) 
   const std::uint64_t own = EmptyBufferMetadata(*declaration) + EmptyTilingMetadata();
   const std::uint64_t marks = SealMarksMetadata(context.stream, *declaration);
   Status room;
+  Growth growth;
   do {
     const auto held = context.state.declarations.find(named.digest);
     const bool is_new = held == context.state.declarations.end();
     const std::uint64_t whole =
         own + (is_new ? MetadataOf(*declaration) : held->second.metadata_bytes);
-    room = CheckMetadataRoom(context.state, context.name, context.stream, step,
-                             {marks + (is_new ? whole : own), whole});
-  } while (!room && ShedMetadata(context.state, context.stream, step));
+    growth = {marks + (is_new ? whole : own), whole};
+    room = CheckMetadataRoom(context.state, context.name, context.stream, step, growth);
+  } while (!room && FindMetadataRoom(context.state, context.stream, step, growth));
   if (room) CreateBuffer(context.state, context.name, step, named.digest, declaration);
   return room;
 }
 
-Status Conflict(const Buffer& buffer, Rank participant, std::string_view what) {
-  return Fail(Code::kConflict,
-              "{}: rank {} {}; to put other data, rewind the stream to this step first",
-              buffer.Name(), participant, what);
+// The first of the placement's nodes that may not hold what it was given.
+std::optional<NodeId> FindUnsound(const State& state, const PlacementView& placement,
+                                  const std::vector<Receipt>& receipts) {
+  const PackedNodes& nodes = placement.nodes.packed;
+  for (std::size_t place = 0; place < nodes.choices(); ++place) {
+    const NodeId id = nodes.Choice(place);
+    const auto receipt = std::ranges::find(receipts, id, &Receipt::node);
+    if (id != kNoNode && (receipt == receipts.end() || state.FindNode(*receipt) == nullptr))
+      return id;
+  }
+  const Striping& striping = placement.striping;
+  const std::uint64_t stripes = striping.stripes();
+  for (std::uint64_t index = 0; index < stripes; ++index) {
+    const Stripe stripe = placement.StripeAt(index);
+    for (std::size_t column = 0; column < stripe.size(); ++column) {
+      const bool empty = index + 1 == stripes && striping.Length(index, column) == 0;
+      if ((stripe[column] == kNoNode) != empty || Misplaced(state, stripe, column)) {
+        return stripe[column];
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 // The ledger takes no client's word that a put is protected.
 Status CheckPlacement(const State& state, const Buffer& buffer, const Commit& commit,
-                      const Placement& placement, std::uint64_t bytes) {
+                      const PackedPlacement& placement, std::uint64_t bytes) {
   const Striping& striping = placement.striping;
   if (!striping.Valid() || striping.bytes != bytes || striping.parity != state.policy.parity ||
-      placement.nodes.size() != striping.fragments() || buffer.placements.Has(placement.put)) {
+      !PackedNodes::Sound(placement.nodes, striping.fragments()) ||
+      buffer.placements.Has(placement.put)) {
     return Fail(Code::kInvalidArgument, "{}: the put is striped wrongly", buffer.Name());
   }
   if (commit.generation != buffer.generation || buffer.fenced.contains(placement.put) ||
       commit.as_of < buffer.all_fenced_at) {
     return Fail(Code::kUnavailable, "{}: the put took too long to be committed", buffer.Name());
   }
-  std::optional<NodeId> unsound;
-  ForEachFragment(placement, [&](NodeId id, std::uint64_t length, std::span<const NodeId> earlier) {
-    if (unsound || (id == kNoNode && length == 0)) return;
-    const auto receipt = std::ranges::find(commit.receipts, id, &Receipt::node);
-    const Node* node = receipt != commit.receipts.end() ? state.FindNode(*receipt) : nullptr;
-    if (node == nullptr || length == 0 || !MayHold(state, *node, earlier)) unsound = id;
-  });
+  const std::optional<NodeId> unsound =
+      FindUnsound(state, PlacementView::Of(placement), commit.receipts);
   if (!unsound) return {};
   return Fail(Code::kUnavailable, "{}: node {} restarted or left during the put", buffer.Name(),
               *unsound);
 }
 
-Status CheckDisjoint(const Buffer& buffer, Rank participant,
-                     const std::shared_ptr<const Layout>& layout) {
-  if (layout->size() < 2) return {};
-  Tiling own(buffer.declaration());
-  own.Add({}, layout);
-  for (const Patch& patch : *layout) {
-    const Patch* clash = nullptr;
-    own.ForEachOverlap(patch, [&](Tiling::Slot, const Patch& other) {
-      if (&other != &patch) clash = &other;
-    });
-    if (clash == nullptr) continue;
-    return Fail(Code::kOverlap, "{}: two pieces of rank {} overlap in {}", buffer.Name(),
-                participant, DescribeOverlap(patch, *clash, buffer.declaration()));
-  }
-  return {};
-}
-
-struct Clash {
-  std::uint32_t put = 0;
-  const Patch* patch = nullptr;
-};
-
-// How a put's layout stands to the buffer's tiling.
-enum class Fit : std::uint8_t { kThere, kNew, kDisplacesOthers };
-
 // A put's layout: as a tile if the buffer's tiling has it, and otherwise in full.
-struct Boxes {
+struct Cut {
   std::optional<Tiling::Tile> tile;
-  std::shared_ptr<const Layout> layout{};
+  std::optional<Boxes> boxes{};
 };
 
-// An error if it overlaps a put of this buffer.
-Result<Fit> FitOf(const Buffer& buffer, Rank participant, const Boxes& boxes) {
-  if (boxes.tile) return Fit::kThere;
-  const std::shared_ptr<const Layout>& layout = boxes.layout;
-  if (Status disjoint = CheckDisjoint(buffer, participant, layout); !disjoint)
-    return Fail(disjoint.error());
-  Fit fit = Fit::kNew;
-  for (const Patch& patch : *layout) {
-    // The earliest, so that the message does not depend on the order of the search.
-    std::optional<Clash> clash;
-    buffer.tiles().ForEachOverlap(patch, [&](Tiling::Slot slot, const Patch& theirs) {
-      fit = Fit::kDisplacesOthers;
-      const std::optional<std::uint32_t> put = buffer.PutAt(slot);
-      if (!put) return;
-      if (!clash ||
-          std::tuple(*put, theirs.offset) < std::tuple(clash->put, clash->patch->offset)) {
-        clash = {*put, &theirs};
-      }
-    });
-    if (!clash) continue;
-    const std::string where = DescribeOverlap(patch, *clash->patch, buffer.declaration());
-    const Rank owner = buffer.puts[clash->put].participant;
-    if (owner == participant)
-      return Fail(Conflict(buffer, participant, "has already put " + where).error());
-    return Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}", buffer.Name(), participant,
-                owner, where);
+Growth GrowthBy(const State& state, const Buffer& buffer, const Boxes& boxes, Fit fit) {
+  const Tiling::Addition addition = buffer.tiles().AdditionOf(boxes);
+  const std::uint64_t tiled = TiledMetadata(boxes, addition, buffer.tiles().axes());
+  Growth growth{tiled, tiled};
+  for (const auto& [digest, list] : addition.new_lists) {
+    growth.whole += MetadataOf(*list);
+    if (!state.box_lists.contains(digest)) growth.added += MetadataOf(*list);
   }
-  return fit;
-}
-
-Growth GrowthBy(const State& state, const Buffer& buffer, const Commit& commit, const Boxes& boxes,
-                Fit fit) {
-  const std::uint64_t own = MetadataOf(*commit.placement);
-  if (boxes.tile) return {own, own + boxes.tile->metadata_bytes};
-  const auto held = state.layouts.find(commit.layout->digest);
-  const bool is_new = held == state.layouts.end();
-  const std::uint64_t body = is_new ? MetadataOf(*boxes.layout) : held->second.metadata_bytes;
-  const std::uint64_t tiled = TiledMetadata(*boxes.layout, buffer.tiles());
-  Growth cost{own + (is_new ? body : 0) + tiled, own + body + tiled};
-  if (fit == Fit::kDisplacesOthers) cost.added += RetileMetadata(buffer);
-  return cost;
+  if (fit == Fit::kDisplacesOthers) growth.added += RetileMetadata(buffer);
+  return growth;
 }
 
 // Finds the put room in the ledger, and a place in the buffer's tiling.
 Result<Tiling::Slot> MakeRoom(StreamContext& context, Buffer& buffer, const Commit& commit,
-                              Boxes boxes) {
+                              const PackedPlacement& placement, Cut cut) {
   State& state = context.state;
-  const Digest& digest = commit.layout->digest;
+  const std::uint64_t own = MetadataOf(state, placement);
   for (;;) {
-    const Result<Fit> fit = FitOf(buffer, commit.participant, boxes);
+    const Result<Fit> fit =
+        cut.tile ? Fit::kFree : FitOf(state, buffer, commit.participant, cut.boxes.value());
     if (!fit) return Fail(fit.error());
-    const Growth cost = GrowthBy(state, buffer, commit, boxes, *fit);
-    const std::uint64_t limit = StepMetadataLimit(state);
-    if (context.stream.metadata_bytes + buffer.whole_metadata + cost.whole > limit) {
-      return Fail(Code::kTooLarge,
-                  "{} is cut into more pieces than nodes can track in {}; put fewer and larger "
-                  "boxes, or raise their --memory or --ledger-memory",
-                  buffer.Name(), FormatSize(limit));
-    }
+    Growth cost = cut.tile ? Growth{0, cut.tile->metadata_bytes}
+                           : GrowthBy(state, buffer, cut.boxes.value(), *fit);
+    cost = {cost.added + own, cost.whole + own};
     Status room = CheckMetadataRoom(state, context.name, context.stream, buffer.step, cost);
-    // Shedding may prune the layout from the tiling.
-    if (!room && boxes.tile) boxes.layout = buffer.tiles().LayoutAt(boxes.tile->slot);
-    if (!room && ShedMetadata(state, context.stream, buffer.step)) {
-      boxes.tile = buffer.tiles().Find(digest);
+    // Finding room may prune the layout from the tiling.
+    if (!room && cut.tile) cut.boxes = buffer.tiles().BoxesAt(cut.tile->slot);
+    if (!room && FindMetadataRoom(state, context.stream, buffer.step, cost)) {
+      cut.tile = buffer.tiles().Find(commit.layout.value().digest);
       continue;
     }
+    if (!room && room.error().code == Code::kTooLarge) return Fail(std::move(room.error()));
     if (!room && !TryOverdraw(state, buffer, cost)) {
       buffer.short_of = cost;
       state.Reckon(buffer);
       return Fail(std::move(room.error()));
     }
     buffer.whole_metadata += cost.whole;
-    if (boxes.tile) return boxes.tile->slot;
+    if (cut.tile) return cut.tile->slot;
     if (*fit == Fit::kDisplacesOthers) Retile(state, buffer);
-    return AddToTiling(state, buffer, digest, std::move(boxes.layout));
+    return AddToTiling(state, buffer, cut.boxes.value());
   }
-}
-
-// Whether a layout that is new to the buffer's tiling is the one named, and suits its arrays.
-bool Suits(const State& state, const Buffer& buffer, const Digest& digest, const Layout& layout) {
-  return !layout.empty() &&
-         (state.layouts.contains(digest) || DigestOf(Encode(layout)) == digest) &&
-         Matches(layout, buffer.declaration());
 }
 
 bool Completes(const Buffer& buffer, const Commit& commit) {
   return commit.seal && buffer.sealed.absent() == 1 && !buffer.sealed.Has(commit.participant);
 }
 
-Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Boxes boxes) {
+Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Cut cut) {
   State& state = context.state;
-  if (!boxes.tile) {
-    boxes.layout = Resolve(state.layouts, *commit.layout);
-    if (!boxes.layout) return AskForBody(context);
+  auto& [digest, body] = commit.layout.value();
+  if (!cut.tile) {
+    if (!body) {
+      cut.boxes = FindLayout(state, buffer, digest);
+    } else if (DigestOf(body->outline) == digest) {
+      cut.boxes = OpenLayout(state, std::move(*body));
+    }
+    if (!cut.boxes && !body) return AskForBody(context);
   }
-  if (!commit.placement ||
-      (!boxes.tile && !Suits(state, buffer, commit.layout->digest, *boxes.layout))) {
+  if (!commit.placement || (!cut.tile && !(cut.boxes && cut.boxes->Suit(buffer.declaration())))) {
     return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", buffer.Name());
   }
-  const std::uint64_t bytes = boxes.tile ? boxes.tile->bytes : BytesOf(*boxes.layout);
-  const std::uint64_t table = boxes.tile ? boxes.tile->table_bytes : TableBytesOf(*boxes.layout);
+  const PackedPlacement& placement = *commit.placement;
+  const std::uint64_t bytes = cut.tile ? cut.tile->bytes : cut.boxes->bytes;
+  const std::uint64_t table = cut.tile ? cut.tile->table_bytes : cut.boxes->table_bytes();
   const bool too_much = bytes - table > buffer.expected_bytes - buffer.written_bytes;
   if (too_much || Completes(buffer, commit)) {
     context.to_check = UncheckedCut(context.stream, buffer, commit, table);
@@ -256,18 +211,18 @@ Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Boxes boxe
   }
   if (too_much) {
     // An overlap is the likelier cause, and says more.
-    const Result<Fit> fit = FitOf(buffer, commit.participant, boxes);
+    const Result<Fit> fit =
+        cut.tile ? Fit::kFree : FitOf(state, buffer, commit.participant, *cut.boxes);
     if (!fit) return Fail(fit.error());
     return Fail(Code::kInvalidArgument, "{}: rank {} takes it past the {} bytes declared",
                 buffer.Name(), commit.participant, buffer.expected_bytes);
   }
-  if (Status sound = CheckPlacement(state, buffer, commit, *commit.placement, bytes); !sound) {
-    return sound;
-  }
-  return MakeRoom(context, buffer, commit, std::move(boxes)).map([&](Tiling::Slot slot) {
-    RecordPut(state, buffer, {commit.participant, slot, commit.contents}, *commit.placement);
-    NoteLists(state, buffer, commit.layout->digest, table);
-  });
+  if (Status sound = CheckPlacement(state, buffer, commit, placement, bytes); !sound) return sound;
+  const Result<Tiling::Slot> slot = MakeRoom(context, buffer, commit, placement, std::move(cut));
+  if (!slot) return Fail(slot.error());
+  RecordPut(state, buffer, {commit.participant, *slot, commit.contents.low}, placement);
+  NoteLists(state, buffer, digest, table);
+  return {};
 }
 
 // Whether the buffer already holds this very put. An error if it holds another in its place.
@@ -277,14 +232,15 @@ Result<bool> IsRepeat(const Buffer& buffer, const Commit& commit,
   const std::optional<std::uint32_t> found = tile ? buffer.PutAt(tile->slot) : std::nullopt;
   if (!found) {
     if (!buffer.sealed.Has(commit.participant)) return false;
-    return Fail(Conflict(buffer, commit.participant, "has sealed, with other boxes").error());
+    return Fail(Conflict(buffer, commit.participant, "has sealed, with other boxes"));
   }
   const Put& earlier = buffer.puts[*found];
-  if (earlier.participant == commit.participant && earlier.contents == commit.contents) return true;
-  const Patch& patch = buffer.tiles().LayoutAt(earlier.slot)->front();
+  if (earlier.participant == commit.participant && earlier.contents == commit.contents.low)
+    return true;
+  const Patch patch = buffer.tiles().BoxesAt(earlier.slot).FirstPatch();
   const std::string where = DescribeOverlap(patch, patch, buffer.declaration());
   if (earlier.participant == commit.participant) {
-    return Fail(Conflict(buffer, commit.participant, "put other bytes in " + where).error());
+    return Fail(Conflict(buffer, commit.participant, "put other bytes in " + where));
   }
   return Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}", buffer.Name(),
               commit.participant, earlier.participant, where);
@@ -345,7 +301,8 @@ Status Apply(StreamContext& context, Commit& commit) {
   Check(live != nullptr, "only complete buffers are remembered");
   Buffer& buffer = *live;
   if (buffer.epoch != context.stream.epoch()) {
-    return Conflict(buffer, commit.participant, "belongs to a later attempt than the step does");
+    return Fail(
+        Conflict(buffer, commit.participant, "belongs to a later attempt than the step does"));
   }
   if (!buffer.reservation) {
     return Fail(Code::kBackpressure, "{} gave its room to an older step", buffer.Name());

@@ -244,8 +244,7 @@ Error WhyUnfinished(const State& state, const Buffer& buffer) {
 std::vector<MissingRank> WithHosts(const Stream& stream, const std::vector<Rank>& ranks) {
   std::vector<MissingRank> listed;
   for (const Rank rank : ranks) {
-    const auto writer = stream.writers.find(rank);
-    listed.push_back({rank, writer != stream.writers.end() ? writer->second.host : ""});
+    listed.push_back({rank, stream.writers.Find(rank).value_or(WriterLease{}).host});
   }
   return listed;
 }

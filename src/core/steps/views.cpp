@@ -1,5 +1,7 @@
 #include "core/steps/views.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "core/admission/room.h"
 #include "core/admission/waits.h"
 #include "core/membership/membership.h"
@@ -50,9 +52,9 @@ std::vector<Placement> PlacementsOf(const Buffer& buffer, std::span<const Digest
 void AddListings(const Buffer& buffer, Plan& plan) {
   for (std::uint32_t put = 0; put < buffer.puts.size(); ++put) {
     const Tiling::Slot slot = buffer.puts[put].slot;
-    const Patch& last = buffer.tiles().LayoutAt(slot)->back();
-    if (!IsListing(last)) continue;
-    plan.matches.push_back({0, static_cast<std::uint32_t>(plan.puts.size()), last});
+    const std::optional<Patch> listing = buffer.tiles().ListingAt(slot);
+    if (!listing) continue;
+    plan.matches.push_back({0, static_cast<std::uint32_t>(plan.puts.size()), *listing});
     plan.puts.push_back(buffer.placements[put].Copy());
     plan.layouts.push_back(buffer.tiles().DigestAt(slot));
   }
@@ -72,7 +74,7 @@ Plan PlanFor(const Buffer& buffer, const Layout& wanted, std::span<const Digest>
 
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> listed;
   for (std::uint32_t index = 0; index < wanted.size(); ++index) {
-    buffer.tiles().ForEachOverlap(wanted[index], [&](Tiling::Slot slot, const Patch& stored) {
+    const auto match = [&](Tiling::Slot slot, const Patch& stored) {
       const std::optional<std::uint32_t> put = buffer.PutAt(slot);
       if (!put) return;  // Another step's.
       const auto [place, added] = listed.try_emplace(*put, plan.puts.size());
@@ -81,7 +83,11 @@ Plan PlanFor(const Buffer& buffer, const Layout& wanted, std::span<const Digest>
         plan.layouts.push_back(buffer.tiles().DigestAt(slot));
       }
       plan.matches.push_back({index, place->second, stored});
-    });
+    };
+    const Patch& patch = wanted[index];
+    if (IsListing(patch)) continue;
+    buffer.tiles().ForEachOverlap(patch.first_array, patch.first_array + patch.arrays, patch.box,
+                                  std::ref(match));
   }
   // Below this, the puts' names would cost about as much as their boxes.
   constexpr std::size_t kLeastMatchesPerPut = 4;

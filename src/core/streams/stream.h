@@ -9,17 +9,11 @@
 
 #include "core/sets.h"
 #include "core/steps/buffer.h"
+#include "core/streams/leases.h"
+#include "core/tags.h"
 #include "protocol/commands.h"
 
 namespace sluice::core {
-
-struct WriterLease {
-  Token token{};
-  SessionId session{};
-  WriterState state = WriterState::kAttached;
-  std::string host;
-  LogIndex opened_at = 0;
-};
 
 // A lease whose rank a later open took. It comes back if that open is withdrawn.
 struct Predecessor {
@@ -67,7 +61,7 @@ struct StepSize {
 };
 
 // A hash that tells a participant's sealing puts apart.
-using SealMark = std::uint64_t;
+using SealMark = std::uint32_t;
 
 struct Stream {
   std::map<Step, Generation> live;
@@ -80,7 +74,7 @@ struct Stream {
   // By step and group: who has released a step that the group gave up. The rest must be told.
   std::map<std::pair<Step, std::string>, RankSet> giving_up;
 
-  std::map<Rank, WriterLease> writers;
+  Leases writers;
   std::map<std::pair<Rank, LogIndex>, Predecessor> predecessors;  // By rank and `opened_at`.
   LogIndex opens_from = 0;  // An open that began earlier may have been withdrawn.
   // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
@@ -118,9 +112,9 @@ struct Stream {
   std::uint64_t expected_bytes = 0;
   Timeout fill_timeout = Declaration{}.fill_timeout;
 
-  std::uint64_t metadata_bytes = 0;    // Without its buffers'.
-  std::uint64_t writers_metadata = 0;  // Its writers' part of that.
-  LogIndex finished_at = 0;            // 0 while it is in use.
+  std::uint64_t metadata_bytes = 0;         // Without its buffers'.
+  std::uint64_t predecessors_metadata = 0;  // Their part of that.
+  LogIndex finished_at = 0;                 // 0 while it is in use.
   bool claim_lapsed = false;  // It has been finished for so long that no room is kept for it.
 
   // Its parts of the state's `line` and `claimed`.

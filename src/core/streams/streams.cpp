@@ -15,22 +15,20 @@ namespace {
 constexpr std::size_t kFinishedStreamsKept = 16;
 
 // For the dormant streams, and as much again for the others before any goes dormant.
-std::uint64_t ShareOfStreams(const State& state) { return MetadataBudget(state) / 8; }
+std::uint64_t ShareOfStreams(const State& state) { return OwnBudget(state) / 8; }
 
 // Keeps what its readers and a repeated put are answered by, and nothing that tells it from another
 // stream with the same history.
 void Strip(Stream& stream) {
   // One rank that readers wait for stays, so that they are still told.
-  decltype(stream.writers)::node_type missed;
-  if (!stream.missed.empty()) missed = stream.writers.extract(*stream.missed.begin());
+  const Rank rank = stream.missed.empty() ? kMaxRanks : *stream.missed.begin();
+  const std::optional<WriterLease> missed = stream.writers.Find(rank);
   const std::uint32_t participants = stream.participants;
   stream.ForgetWriters();
   stream.participants = participants;
-  if (!missed.empty()) {
-    stream.lost = stream.missed = {missed.key()};
-    stream.attached_writers = 1;
-    stream.writers_metadata = MetadataOf(missed.mapped());
-    stream.writers.insert(std::move(missed));
+  if (missed) {
+    SetLease(stream, rank, *missed);
+    stream.lost = stream.missed = {rank};
   }
   for (Rewind& rewind : stream.rewinds) rewind.token = {};
   for (Group& group : std::views::values(stream.groups)) group.declared_at = 0;
@@ -67,8 +65,7 @@ void MakeDormant(State& state, const std::string& name) {
 }  // namespace
 
 void ReckonStream(State& state, const std::string& name, Stream& stream) {
-  const std::uint64_t before =
-      std::exchange(stream.metadata_bytes, MetadataOf(stream, name) + stream.writers_metadata);
+  const std::uint64_t before = std::exchange(stream.metadata_bytes, MetadataOf(stream, name));
   state.metadata_bytes += stream.metadata_bytes - before;
   state.stream_metadata_bytes += stream.metadata_bytes - before;
   stream.claim_lapsed = stream.claim_lapsed && stream.Finished();
@@ -108,7 +105,7 @@ Status MakeRoomForNewStream(State& state) {
   }
   return Fail(Code::kTooLarge,
               "the ledger has no room for more than its {} streams; close some, or raise the "
-              "nodes' --ledger-memory (the limit is {} streams)",
+              "nodes' --memory (the limit is {} streams)",
               state.streams.size() - 1, kMaxStreams);
 }
 

@@ -24,11 +24,11 @@ void MarkLost(Stream& stream, Rank rank, bool lost) {
 }
 
 void RemoveLease(Stream& stream, Rank rank) {
-  const auto entry = stream.writers.extract(rank);
-  if (entry.empty()) return;
-  stream.attached_writers -= entry.mapped().state == WriterState::kAttached ? 1 : 0;
-  stream.closed_writers -= entry.mapped().state == WriterState::kClosed ? 1 : 0;
-  stream.writers_metadata -= MetadataOf(entry.mapped());
+  const std::optional<WriterLease> lease = stream.writers.Find(rank);
+  if (!lease) return;
+  stream.attached_writers -= lease->state == WriterState::kAttached ? 1 : 0;
+  stream.closed_writers -= lease->state == WriterState::kClosed ? 1 : 0;
+  stream.writers.Erase(rank);
   MarkLost(stream, rank, false);
 }
 
@@ -43,7 +43,7 @@ std::optional<Predecessor> TakeLastPredecessor(Stream& stream, Rank rank) {
   const auto end = stream.predecessors.lower_bound({rank + 1, 0});
   if (end == stream.predecessors.lower_bound({rank, 0})) return std::nullopt;
   const auto last = std::prev(end);
-  stream.writers_metadata -= MetadataOf(last->second);
+  stream.predecessors_metadata -= MetadataOf(last->second);
   return std::move(stream.predecessors.extract(last).mapped());
 }
 
@@ -62,7 +62,7 @@ bool MayKeepPredecessors(const StreamContext& context) {
 
 void KeepPredecessor(Stream& stream, Rank rank, const Predecessor& writer) {
   if (!stream.predecessors.try_emplace({rank, writer.lease.opened_at}, writer).second) return;
-  stream.writers_metadata += MetadataOf(writer);
+  stream.predecessors_metadata += MetadataOf(writer);
 }
 
 // Keeps what a withdrawal of this open would put back.
@@ -73,9 +73,9 @@ void PrepareWithdrawal(StreamContext& context, const SetWriter& open) {
     return stream.reopeners.clear();
   }
   if (stream.closed || !stream.reopeners.empty()) stream.reopeners.insert(open.token);
-  const auto holder = stream.writers.find(open.participant);
-  if (holder == stream.writers.end()) return;
-  KeepPredecessor(stream, holder->first, {holder->second, stream.lost.contains(holder->first)});
+  const Rank rank = open.participant;
+  const std::optional<WriterLease> holder = stream.writers.Find(rank);
+  if (holder) KeepPredecessor(stream, rank, {*holder, stream.lost.contains(rank)});
 }
 
 // For an open that arrives after a later one of its rank. It succeeds, so it is next in line if
@@ -98,8 +98,8 @@ Status CloseIfAllHave(StreamContext& context) {
   const std::size_t needed = stream.participants > 0 ? stream.participants : stream.writers.size();
   if (!stream.closing || stream.closed_writers < std::max<std::size_t>(needed, 1)) return {};
   for (Rank rank = 0; rank < stream.participants; ++rank) {
-    const auto writer = stream.writers.find(rank);
-    if (writer == stream.writers.end() || writer->second.state != WriterState::kClosed) return {};
+    const std::optional<WriterLease> writer = stream.writers.Find(rank);
+    if (!writer || writer->state != WriterState::kClosed) return {};
   }
   return Apply(context, CloseStream{context.state.index});
 }
@@ -139,8 +139,7 @@ void SetLease(Stream& stream, Rank rank, const WriterLease& lease) {
   RemoveLease(stream, rank);
   stream.attached_writers += lease.state == WriterState::kAttached ? 1 : 0;
   stream.closed_writers += lease.state == WriterState::kClosed ? 1 : 0;
-  stream.writers_metadata += MetadataOf(lease);
-  stream.writers.emplace(rank, lease);
+  stream.writers.Set(rank, lease);
 }
 
 Status Apply(StreamContext& context, const SetWriter& change) {
@@ -151,10 +150,11 @@ Status Apply(StreamContext& context, const SetWriter& change) {
     return Fail(Code::kTooLarge, "rank {} is out of range: ranks end at {}", rank, kMaxRanks - 1);
   }
   const WriterLease next{change.token, change.session, change.state, change.host, change.opened_at};
-  const auto holder = stream.writers.find(rank);
-  const bool held = holder != stream.writers.end();
-  if (held && holder->second.token == change.token) {
-    return Advances(holder->second, change) ? Record(context, change, next) : Status();
+  std::optional<WriterLease> holder = stream.writers.Find(rank);
+  if (holder && holder->token == change.token) {
+    if (Advances(*holder, change)) return Record(context, change, next);
+    if (change.dropped) stream.writers.Set(rank, *holder);
+    return {};
   }
   // A successor's lease is not this writer's to take or end. But the successor may be withdrawn.
   if (const auto earlier = FindPredecessor(stream, rank, change.opened_at, change.token);
@@ -164,7 +164,7 @@ Status Apply(StreamContext& context, const SetWriter& change) {
     stream.closing = stream.closing || change.state == WriterState::kClosed;
     return {};
   }
-  if (held && change.opened_at < holder->second.opened_at) {
+  if (holder && change.opened_at < holder->opened_at) {
     if (change.state == WriterState::kAttached) NoteOvertaken(context, rank, next);
     return {};
   }
@@ -172,7 +172,7 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   if (change.state == WriterState::kAttached && change.opened_at < stream.opens_from) {
     return Fail(Code::kUnavailable, "rank {} took too long to open; try again", rank);
   }
-  const Status room = held ? Status() : MakeRoomForWriter(context.state, stream, next);
+  const Status room = holder ? Status() : MakeRoomForWriter(context.state, stream);
   return room.and_then([&] { return Record(context, change, next); });
 }
 
@@ -182,11 +182,10 @@ Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
   stream.opens_from = std::max(stream.opens_from, std::min(opened_at, context.state.index) + 1);
   if (const auto earlier = FindPredecessor(stream, rank, opened_at, token);
       earlier != stream.predecessors.end()) {
-    stream.writers_metadata -= MetadataOf(earlier->second);
+    stream.predecessors_metadata -= MetadataOf(earlier->second);
     stream.predecessors.erase(earlier);
   }
-  if (const auto holder = stream.writers.find(rank);
-      holder != stream.writers.end() && holder->second.token == token) {
+  if (const auto holder = stream.writers.Find(rank); holder && holder->token == token) {
     RemoveLease(stream, rank);
     if (const std::optional<Predecessor> last = TakeLastPredecessor(stream, rank)) {
       SetLease(stream, rank, last->lease);
@@ -199,11 +198,9 @@ Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
 }
 
 Status Apply(StreamContext& context, const SetLost& change) {
-  const auto writer = context.stream.writers.find(change.participant);
-  if (writer == context.stream.writers.end() || writer->second.token != change.token ||
-      writer->second.state != WriterState::kAttached) {
+  const std::optional<WriterLease> writer = context.stream.writers.Find(change.participant);
+  if (!writer || writer->token != change.token || writer->state != WriterState::kAttached)
     return {};
-  }
   MarkLost(context.stream, change.participant, change.lost);
   context.Changed();
   return {};

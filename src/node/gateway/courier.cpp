@@ -53,7 +53,7 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffe
   if (stored->digest == parcel.contents) {
     commit.layout = {parcel.layout};
     commit.contents = parcel.contents;
-    commit.placement = std::move(stored->placement);
+    commit.placement = core::Pack(stored->placement);
     commit.receipts = std::move(stored->receipts);
     io::Signal<core::Outcome> applied;
     proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(commit)},

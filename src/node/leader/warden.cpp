@@ -143,28 +143,31 @@ bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
   // for another rank that is.
   const auto excused_for =
       std::max<Duration>(buffer.declaration().fill_timeout, Timeouts(state_).suspect);
-  const auto is_putting = [&](const auto& writer) {
-    const auto heard = putting_.find(writer.second.token);
-    return missing(writer.first) && heard != putting_.end() && heard->second.step <= buffer.step &&
-           now_ - heard->second.heard_at < excused_for;
-  };
-  return std::ranges::count_if(stream.writers, is_putting) < buffer.sealed.absent();
+  std::uint32_t excused = 0;
+  stream.writers.ForEachAttached([&](Rank rank, Token token, SessionId /*session*/) {
+    const auto heard = missing(rank) ? putting_.find(token) : putting_.end();
+    if (heard != putting_.end() && heard->second.step <= buffer.step &&
+        now_ - heard->second.heard_at < excused_for) {
+      ++excused;
+    }
+  });
+  return excused < buffer.sealed.absent();
 }
 
 void Warden::ReviewWriters(Commands& commands) {
   const Timeouts timeouts(state_);
-  for (const auto& [name, stream] : state_.streams) {
+  for (const auto& entry : state_.streams) {
+    const core::Stream& stream = entry.second;
     const Duration limit = std::max<Duration>(stream.fill_timeout, timeouts.writer_lease);
-    for (const auto& [rank, writer] : stream.writers) {
-      if (writer.state != core::WriterState::kAttached) continue;
-      const Lease& lease = LeaseOf(writer.session);
+    stream.writers.ForEachAttached([&](Rank rank, Token token, SessionId session) {
+      const Lease& lease = LeaseOf(session);
       const bool was_lost = stream.lost.contains(rank);
       const bool lost = was_lost ? !lease.heard || now_ - lease.since > timeouts.in_touch
                                  : now_ - lease.since > limit;
-      if (lost == was_lost) continue;
+      if (lost == was_lost) return;
       commands.emplace_back(
-          core::StreamCommand{name, stream.epoch(), core::SetLost{rank, writer.token, lost}});
-    }
+          core::StreamCommand{entry.first, stream.epoch(), core::SetLost{rank, token, lost}});
+    });
   }
 }
 

@@ -59,6 +59,12 @@ void Keeper::OnChanges(const core::Changes& changes) {
     }
   }
   for (const Generation generation : changes.evicted) Evict(state_.buffers.at(generation));
+  if (state_.loan_bytes > lent_bytes_) Lend();
+}
+
+void Keeper::Lend() {
+  store_.LendToLedger(state_.loan_bytes, state_.index_bytes);
+  lent_bytes_ = state_.loan_bytes;
 }
 
 void Keeper::RecheckAll() {
@@ -80,6 +86,7 @@ Keeper::Work& Keeper::Recheck(Generation generation) {
 void Keeper::Audit() {
   if (!Enrolled()) return;
   const Instant now = self_.loop.Now();
+  Lend();
   const store::StoreNews news = store_.TakeNews();
   for (const Generation generation : news.written) work_.try_emplace(generation);
   for (const auto* list : {&news.spilled, &news.damaged}) {
@@ -216,6 +223,7 @@ void Keeper::PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& wor
   std::vector<FragmentId> have = held.placed_here;
   std::ranges::sort(have);
   for (const core::PlacementView placement : buffer.placements) {
+    if (!placement.MayUse(self_.id())) continue;
     for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
       if (placement.nodes[index] != self_.id()) continue;
       const FragmentId id{buffer.generation, placement.put, index};
@@ -234,8 +242,8 @@ void Keeper::PlanAdoptions(const core::Buffer& buffer, Work& work) {
     work.misplaced.clear();
     std::uint32_t put = 0;
     for (const core::PlacementView placement : buffer.placements) {
-      for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
-        if (core::Misplaced(state_, placement, index)) work.misplaced.push_back({put, index});
+      for (const std::uint32_t index : core::FindMisplaced(state_, placement)) {
+        work.misplaced.push_back({put, index});
       }
       ++put;
     }

@@ -65,6 +65,7 @@ class Keeper {
 
   // Until the replica has this process's own Join, it may be too old to drop anything by.
   [[nodiscard]] bool Enrolled() const;
+  void Lend();
   void Log(const store::StoreNews& news);
   Work& Recheck(Generation generation);
   void Forget(Generation generation);
@@ -107,6 +108,7 @@ class Keeper {
   std::vector<Generation> spill_order_;
   std::set<Generation> receiving_;
   std::optional<Instant> refused_at_;
+  std::uint64_t lent_bytes_ = 0;  // As the store was last told.
   bool audited_ = false;
   bool flash_suspect_ = false;
   bool reporting_repair_ = false;

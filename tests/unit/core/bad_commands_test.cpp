@@ -37,8 +37,8 @@ TEST(BadCommands, AKnownDigestLetsNoOtherLayoutIn) {
   };
   rig.Apply("sst", outside);
   EXPECT_EQ(restored.Snapshot(), rig.ledger().Snapshot());
-  EXPECT_EQ(Encode(*rig.state().layouts.at(honest.layout.value().digest).value),
-            Encode(honest.layout.value().body.value()));
+  EXPECT_EQ(rig.Find("sst", 1)->tiles().BoxesAt(0).outline,
+            honest.layout.value().body.value().outline);
 }
 
 TEST(BadCommands, APutMustBeProtected) {
@@ -47,8 +47,9 @@ TEST(BadCommands, APutMustBeProtected) {
   const core::Commit mirrored = rig.Store("sst", {0, 0, 0, 100});
   const auto placed_on = [&](std::vector<NodeId> nodes) {
     core::Commit commit = mirrored;
-    commit.placement.value().striping.parity = nodes.size() - 1;
-    commit.placement.value().nodes = std::move(nodes);
+    Striping striping = commit.placement.value().striping;
+    striping.parity = nodes.size() - 1;
+    commit.placement = core::Pack(Placement{PutId{1}, striping, std::move(nodes)});
     return rig.Apply("sst", commit);
   };
   EXPECT_TRUE(Refused(placed_on({0}), Code::kInvalidArgument));

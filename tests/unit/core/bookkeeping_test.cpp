@@ -47,12 +47,14 @@ void ExpectSumsAgree(const core::State& state) {
 void ExpectWritersCounted(const core::Stream& stream) {
   std::map<core::WriterState, std::uint32_t> writers;
   std::uint64_t bytes = 0;
-  for (const auto& [rank, writer] : stream.writers) {
+  core::Leases afresh;
+  for (const auto& [rank, writer] : stream.writers.All()) {
     ++writers[writer.state];
-    bytes += core::MetadataOf(writer);
+    afresh.Set(rank, writer);
   }
+  EXPECT_EQ(stream.writers.metadata_bytes, afresh.metadata_bytes);
   for (const auto& [key, earlier] : stream.predecessors) bytes += core::MetadataOf(earlier);
-  EXPECT_EQ(stream.writers_metadata, bytes);
+  EXPECT_EQ(stream.predecessors_metadata, bytes);
   EXPECT_TRUE(std::ranges::includes(stream.lost, stream.missed));
   EXPECT_EQ(stream.attached_writers, writers[core::WriterState::kAttached]);
   EXPECT_EQ(stream.closed_writers, writers[core::WriterState::kClosed]);
@@ -69,7 +71,7 @@ TEST(Bookkeeping, AgreesWithARecountAndReturnsToZero) {
     };
     churn.Run(500);
     for (const char* stream : {"ocean", "ice"}) rig.Apply(stream, core::Rewind{0, Token{~seed}});
-    EXPECT_TRUE(rig.state().layouts.empty() && rig.state().declarations.empty());
+    EXPECT_TRUE(rig.state().box_lists.empty() && rig.state().declarations.empty());
     EXPECT_TRUE(rig.state().tilings.empty());
     EXPECT_EQ(rig.state().metadata_bytes, rig.state().stream_metadata_bytes);
   }

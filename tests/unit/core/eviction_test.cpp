@@ -107,8 +107,8 @@ class ReportedRepair : public testing::Test {
     rig_.Apply("sst", DeclareOf(0, StepOf(kMiB)));
     const core::Commit commit = rig_.Store("sst", {0, 0, 0, kMiB});
     rig_.Apply("sst", commit);
-    node_ = rig_.ReceiptOf(commit.placement.value().nodes[0]);
-    unspilled_ = commit.placement.value().nodes[1];
+    node_ = rig_.ReceiptOf(core::PlacementView::Of(commit.placement.value()).nodes[0]);
+    unspilled_ = core::PlacementView::Of(commit.placement.value()).nodes[1];
     const core::Buffer& buffer = *rig_.Find("sst", 0);
     rig_.Apply(core::BufferCommand{buffer.generation, core::StartSpill{}});
     rig_.Apply(core::BufferCommand{buffer.generation,

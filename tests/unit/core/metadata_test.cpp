@@ -63,7 +63,7 @@ core::Outcome Put(Rig& rig, const Habit& habit, const std::string& stream, Step 
     core::Append(layout, 0, 1, box);
   }
   core::Commit commit = rig.Store(stream, {step, rank, 0, core::BytesOf(layout)});
-  commit.layout = {DigestOf(Encode(layout)), layout};
+  commit.layout = core::Pack(layout);
   commit.placement.value().put = PutId{~static_cast<std::uint64_t>(commit.placement.value().put)};
   return rig.Apply(stream, commit);
 }
@@ -202,8 +202,8 @@ TEST(MetadataBudget, ABacklogIsAdmittedOnlyIfItsUsualPutsWillFit) {
 }
 
 TEST(MetadataBudget, TwoStepsThatFillItBetweenThemFinishInTurn) {
-  const Habit first{.ranks = 57};
-  const Habit second{.ranks = 57, .box_bytes = 2};
+  const Habit first{.ranks = 150};
+  const Habit second{.ranks = 150, .box_bytes = 2};
   Rig rig({.ledger_bytes = 192 * kKiB});
   rig.Apply("a", DeclareOf(0, DeclarationFor(first)));
   rig.Apply("b", DeclareOf(0, DeclarationFor(second)));

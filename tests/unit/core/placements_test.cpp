@@ -3,8 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
-
 #include "core/state.h"
 #include "sim/fakes/rng.h"
 
@@ -16,25 +14,27 @@ Placement AnyPlacement(sim::Rng& rng) {
                             .min_fragment_bytes = kBlockBytes,
                             .max_fragment_bytes = 4 * kBlockBytes};
   Placement placement{PutId{rng.Between(1, kGiB << 20U)},
-                      Striping::For(rng.Between(1, 300 * kKiB), rng.Between(1, 16), policy)};
-  placement.nodes.resize(placement.striping.fragments());
-  std::iota(placement.nodes.begin(), placement.nodes.end(), rng.Below(100));
+                      Striping::For(rng.Between(1, 2 * kMiB), rng.Between(1, 16), policy)};
+  // Few nodes or many, so that a fragment takes 4, 8 or 16 bits.
+  const std::uint64_t nodes = rng.OneOf({2, 12, 17, 4000});
+  while (placement.nodes.size() < placement.striping.fragments()) {
+    placement.nodes.push_back(rng.Below(nodes));
+  }
   return placement;
 }
 
-TEST(Placements, AWalkOfTheFragmentsAgreesWithTheStriping) {
-  sim::Rng rng(1);
-  for (int trial = 0; trial < 1000; ++trial) {
-    const Placement placement = AnyPlacement(rng);
-    std::size_t fragment = 0;
-    core::ForEachFragment(placement, [&](NodeId node, std::uint64_t length, auto earlier) {
-      EXPECT_EQ(node, placement.nodes.at(fragment));
-      EXPECT_EQ(earlier.size(), fragment % placement.striping.width());
-      EXPECT_EQ(earlier.data() + earlier.size(), &placement.nodes[fragment]);
-      EXPECT_EQ(length, placement.striping.Length(fragment++));
-    });
-    ASSERT_EQ(fragment, placement.nodes.size());
+TEST(Placements, AFragmentTakesFourBitsAmongADozenNodes) {
+  Placement placement{PutId{1}, Striping::For(512 * kMiB, 8, {})};
+  while (placement.nodes.size() < placement.striping.fragments()) {
+    placement.nodes.push_back(1000 + placement.nodes.size() % 12);
   }
+  const core::PackedPlacement packed = core::Pack(placement);
+  EXPECT_EQ(packed.nodes.size(), 26 + placement.nodes.size() / 2);
+  EXPECT_TRUE(core::PackedNodes::Sound(packed.nodes, placement.nodes.size()));
+  EXPECT_FALSE(core::PackedNodes::Sound(packed.nodes, placement.nodes.size() + 2));
+  Bytes stranger = packed.nodes;
+  stranger.back() = std::byte{12};
+  EXPECT_FALSE(core::PackedNodes::Sound(stranger, placement.nodes.size()));
 }
 
 TEST(Placements, GiveBackWhatWasAddedAndMoved) {
@@ -42,11 +42,13 @@ TEST(Placements, GiveBackWhatWasAddedAndMoved) {
   core::Placements placements;
   std::vector<Placement> expected;
   for (int put = 0; put < 100; ++put) {
-    placements.Add(expected.emplace_back(AnyPlacement(rng)));
+    placements.Add(core::Pack(expected.emplace_back(AnyPlacement(rng))));
     Placement& moved = expected[rng.Below(expected.size())];
     const auto fragment = static_cast<std::uint32_t>(rng.Below(moved.nodes.size()));
     placements.Move(moved.put, fragment, ++moved.nodes[fragment]);
   }
+  placements = Decode<core::Placements>(Encode(placements)).value();
+  placements.RebuildLookups();
   std::vector<Placement> listed;
   for (const core::PlacementView placement : placements) {
     listed.push_back(placements.Find(placement.put).value().Copy());

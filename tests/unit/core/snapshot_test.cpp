@@ -47,6 +47,35 @@ TEST(Snapshot, AtAnyIndexContinuesIdentically) {
   }
 }
 
+template <class Record>
+void ExpectEveryFieldTagged() {
+  const Record record{};
+  std::set<const void*> saved;
+  boost::pfr::for_each_field(record, [&]<class Field>(const Field& field) {
+    if constexpr (!codec::kIs<Field, Unsaved>) saved.insert(&field);
+  });
+  unsigned last = 0;
+  codec::Tags<Record>::Visit(record, [&](unsigned tag, const auto& field) {
+    EXPECT_GT(tag, std::exchange(last, tag));
+    EXPECT_EQ(saved.erase(&field), 1) << "field " << tag;
+  });
+  EXPECT_EQ(saved.size(), 0) << "a field has no number in core/tags.h";
+}
+
+TEST(Snapshot, HasANumberForEveryField) {
+  ExpectEveryFieldTagged<core::State>();
+  ExpectEveryFieldTagged<core::Node>();
+  ExpectEveryFieldTagged<core::Stream>();
+  ExpectEveryFieldTagged<core::Buffer>();
+}
+
+TEST(Snapshot, GivesAMissingFieldItsDefaultAndRefusesAnUnknownOne) {
+  const core::Node node = Must(Decode<core::Node>(Encode(std::array{1, 7, 0})));
+  EXPECT_EQ(node.domain, 7);
+  EXPECT_TRUE(node.removed);
+  EXPECT_FALSE(Decode<core::Node>(Encode(std::array{1, 7, 99, 0})));
+}
+
 TEST(Snapshot, NeverMovesAReplicaBack) {
   Rig rig;
   const Bytes older = rig.ledger().Snapshot();

@@ -38,6 +38,7 @@ class ListedStore final : public store::Store {
   void Drop(Generation /*generation*/) override { held.clear(); }
   void ExpectReads(std::vector<FragmentId> /*fragments*/) override {}
   void SetSpillOrder(std::vector<Generation> /*generations*/) override {}
+  void LendToLedger(std::uint64_t /*arena_bytes*/, std::uint64_t /*index_bytes*/) override {}
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
   store::Served& served() override { std::abort(); }
 
@@ -68,7 +69,7 @@ class RestingKeeper : public testing::Test {
 
   void Put(std::uint64_t at) {
     const core::Commit commit = rig_.Store("sst", {0, 0, at, at + 1, false});
-    const Placement& placement = commit.placement.value();
+    const auto placement = core::PlacementView::Of(commit.placement.value());
     for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
       if (placement.nodes[index] == self_.id()) Receive(placement.put, index);
     }

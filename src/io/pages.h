@@ -1,0 +1,19 @@
+// Memory that the process can do without for a while.
+#pragma once
+
+#include "base/basics.h"
+
+namespace sluice::io {
+
+class Pages {
+ public:
+  // Returns the whole pages among `bytes` to the system. They must not be touched,
+  virtual void GiveUp(ByteSpan bytes) = 0;
+  // until this has succeeded.
+  [[nodiscard]] virtual bool TakeBack(ByteSpan bytes) = 0;
+
+ protected:
+  ~Pages() = default;
+};
+
+}  // namespace sluice::io
