@@ -60,7 +60,7 @@ and moves the reader to the new epoch. The consumer, which has not looked yet, r
 so frees the new attempt's step of that number unread. A dropped or interrupted `Next` did the same, and so did one that
 was answered between a release's two rounds.
 
-A release now takes its epoch when it is called, and the reader lists the rewinds that its caller has yet to take.
+A release now takes its epoch when it is called, from the [news that its caller has taken](attempts.md).
 Remembering the steps that were open at the rewind would need no word from the caller's thread. But it would also refuse
 a consumer that has been told, and skips the new step on purpose.
 
@@ -71,3 +71,12 @@ destroying the handle left it. The handle now counts as pinned again when the ge
 
 `sluice put` opens a writer, puts and detaches. Repeated after `sluice close`, it changed no byte and yet left the stream open, so readers never heard of its end.
 The ledger already knew who had reopened a stream, in order to withdraw their opens. A detach now ends that claim too, and the last one closes the stream again.
+
+## Named states, and what was not removed
+
+Four interacting fields said whether a stream was closed. They are now one `Ending` with four states and a table, and a `Phase` says what
+readers and admission make of a stream. `Takeovers` holds what a withdrawal puts back.
+
+A withdrawal still does less when the ledger is nearly full, though that is now one rule after each open, and no longer a condition in two.
+Charging the record like a lease would make it uniform, but would refuse the restart of the very rank that a full ledger waits for. Having the
+client carry the old lease in its withdrawal takes no memory, but misses a `Close` by that writer in between.

@@ -51,3 +51,16 @@ The history check once saw a 26 s stall. Ranks far ahead had used the quarter of
 the late rank wanted to put the next step before it sealed that one. Reserving the missing puts of each earlier step needs an estimate
 of them, which uneven ranks defeat. Instead the nth step ahead may always take 1/(n(n+1)) of that quarter. The shares add up to one more quarter,
 which the oldest step's overdraft covers.
+
+## Streams at their queue limits
+
+With 4,000 other streams waiting at their limits, a small step took 77 ms in place of 2. Each entry made admission sort every waiting
+step, and add up every stream's claim.
+
+| Change | By itself |
+|---|---|
+| The line holds only each stream's first waiting step, and none that its queue limit holds. A running sum bounds all claims, so they are added up only when memory is nearly full | The median step was 4.5 ms with no other stream, and 5.0 with 4,000. The idle leader still used 30% of a core |
+| The leader's passes over all steps, for timeouts and spilling, come at most every 50 µs a step | The idle leader used 7 and 8%, against 3 and 4% with no stream. The medians were 1.8 and 1.8 ms in one run, and 4.7 and 4.0 in another |
+
+These are 100 steps of 800 bytes from Python, on 5 nodes built at `-O1`, on a machine with a load of 55 to 60 on 32 cores. The two halves of the
+first change were not timed apart. A pass still takes its few milliseconds in one piece, and streams that wait for memory, not at a limit, are still all looked at.

@@ -50,7 +50,8 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           if constexpr (std::is_same_v<Action, Release> || std::is_same_v<Action, Pin>) {
             step = action.step;
           } else if constexpr (std::is_same_v<Action, Unpin> ||
-                               std::is_same_v<Action, WithdrawPins>) {
+                               std::is_same_v<Action, WithdrawPins> ||
+                               std::is_same_v<Action, LapseClaim>) {
             return Apply(context, action);
           } else if constexpr (std::is_same_v<Action, Rewind>) {
             if (std::ranges::count(context.stream.rewinds, action.token, &Rewind::token)) return {};
@@ -71,7 +72,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
 
 // A stream whose only open was withdrawn is not, since it must refuse that open if it comes late.
 bool IsBlank(const Stream& stream) {
-  return stream.Unused() && stream.opens_from == 0 && stream.withdrawn.last.empty();
+  return stream.Unused() && stream.takeovers.opens_from == 0 && stream.withdrawn.last.empty();
 }
 
 Outcome OutcomeOf(Status status) {

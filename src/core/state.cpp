@@ -71,42 +71,6 @@ Share Buffer::ShareOf(NodeId node) const {
 
 std::string Buffer::Name() const { return NameOf(stream, step); }
 
-bool Stream::Unused() const {
-  return live.empty() && freed_steps == 0 && writers.empty() && attempt == 0 && !closed && !loss;
-}
-
-Step Stream::End() const {
-  return std::max(live.empty() ? 0 : live.rbegin()->first + 1,
-                  freed.intervals.empty() ? 0 : freed.intervals.rbegin()->second);
-}
-
-void Stream::NoteDeclaration(const Buffer& buffer) {
-  declared_at = buffer.declared_at;
-  participants = buffer.declaration().participants;
-  expected_bytes = buffer.expected_bytes;
-  fill_timeout = buffer.declaration().fill_timeout;
-  last_seals.reserve(participants);
-  last_seals.resize(std::max<std::size_t>(last_seals.size(), participants));
-  missed = {lost.begin(), lost.lower_bound(participants)};
-  closing = false;
-  reopeners.clear();
-  Reopen(declared_at);
-}
-
-void Stream::ForgetWriters() {
-  writers = {};
-  predecessors.clear();
-  predecessors_metadata = 0;
-  last_seals = std::vector<SealMark>();
-  lost.clear();
-  missed.clear();
-  closing = false;
-  reopeners.clear();
-  attached_writers = 0;
-  closed_writers = 0;
-  participants = 0;
-}
-
 const Stream* State::FindStream(std::string_view name) const { return Find(streams, name); }
 
 const Buffer* State::FindBuffer(Generation generation) const { return Find(buffers, generation); }

@@ -112,12 +112,12 @@ void AddWriters(core::Stream& stream, const v1::Stream& old) {
                    {lease.token, lease.session, static_cast<core::WriterState>(lease.state),
                     lease.host, lease.opened_at});
   }
-  stream.opens_from = old.opens_from;
+  stream.takeovers.opens_from = old.opens_from;
   stream.lost = old.lost;
   stream.missed = old.missed;
-  stream.closing = old.closing;
-  stream.closed = old.closed;
-  stream.reopened_at = old.reopened_at;
+  if (old.closing) stream.ending.OnWriterClosed();
+  if (old.closed) stream.ending.Close();
+  stream.ending.reopened_at = old.reopened_at;
 }
 
 void AddPast(core::Stream& stream, const v1::Stream& old) {
@@ -139,10 +139,10 @@ void AddPast(core::Stream& stream, const v1::Stream& old) {
       told.AddAll();
     }
   }
-  stream.declared_at = old.declared_at;
-  stream.participants = old.participants;
-  stream.expected_bytes = old.expected_bytes;
-  stream.fill_timeout = old.fill_timeout;
+  stream.newest.declared_at = old.declared_at;
+  stream.newest.participants = old.participants;
+  stream.newest.expected_bytes = old.expected_bytes;
+  stream.newest.fill_timeout = old.fill_timeout;
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace sluice::core {
 namespace {
 
 bool MayGoOn(const Stream& stream) {
-  return !stream.closed && stream.missed.empty() && !stream.claim_lapsed;
+  return stream.phase() == Phase::kActive || stream.phase() == Phase::kIdle;
 }
 
 }  // namespace
@@ -32,7 +32,7 @@ void Claims::AddUp() {
     sum_.step += claim.step;
     sum_.for_one += claim.for_one;
     sum_.for_two += claim.for_two;
-    some_unknown_ |= stream.participants == 0 && !stream.closed && stream.HasLiveWriter();
+    some_unknown_ |= stream.newest.participants == 0 && !stream.closed() && stream.HasLiveWriter();
   }
 }
 
@@ -51,9 +51,9 @@ std::int64_t Claims::Headroom(const Buffer& buffer) const {
 }
 
 Claim Claims::Of(const Stream& stream) const {
-  if (!MayGoOn(stream) || (stream.Finished() && !with_idle_)) return {};
-  const std::int64_t need =
-      ReservationFor(state_.policy, domains_, stream.expected_bytes, stream.participants);
+  if (!MayGoOn(stream) || (stream.phase() == Phase::kIdle && !with_idle_)) return {};
+  const std::int64_t need = ReservationFor(state_.policy, domains_, stream.newest.expected_bytes,
+                                           stream.newest.participants);
   std::int64_t before_gap = 0;
   std::int64_t after_gap = 0;
   bool gap = false;
@@ -66,11 +66,10 @@ Claim Claims::Of(const Stream& stream) const {
           std::max<std::int64_t>(2 * need - before_gap - std::min(need, after_gap), 0)};
 }
 
-bool HasIdleClaim(const Stream& stream) { return stream.Finished() && MayGoOn(stream); }
-
 void CountClaim(State& state, Stream& stream) {
-  const StepSize size =
-      MayGoOn(stream) ? StepSize{stream.expected_bytes, stream.participants} : StepSize{};
+  const StepSize size = MayGoOn(stream)
+                            ? StepSize{stream.newest.expected_bytes, stream.newest.participants}
+                            : StepSize{};
   const StepSize before = std::exchange(stream.claimed.value, size);
   state.claimed->bytes += size.bytes - before.bytes;
   state.claimed->participants += size.participants - before.participants;

@@ -1,7 +1,8 @@
 // The room that a stream's backlog must leave, for the next steps of other streams and its own.
 //
 // A stream with no step and no writer is idle. It may be a script's, between two commands, or it
-// may be over. So its claim counts only while memory holds a step of every stream, and soon lapses.
+// may be over. So its claim counts only while memory holds a step of every stream, and the leader
+// soon ends it.
 #pragma once
 
 #include "core/state.h"
@@ -36,8 +37,6 @@ class Claims {
   bool some_unknown_ = false;  // Writers have opened a stream, and declared nothing yet.
 };
 
-// The leader ends such a claim when the stream has been idle for long.
-[[nodiscard]] bool HasIdleClaim(const Stream& stream);
 // After any change to the stream: keeps the state's sum of the steps that room is claimed for.
 void CountClaim(State& state, Stream& stream);
 // No buffer's headroom is more. It takes no walk.

@@ -171,13 +171,13 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
 std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   const std::size_t notes = stream.freed.intervals.size() + stream.given_up.size() +
                             stream.aborted.size() + stream.rewinds.size() + stream.lost.size() +
-                            stream.missed.size() + stream.reopeners.size() +
+                            stream.missed.size() + stream.ending.reopeners.size() +
                             stream.checked_cuts.size();
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes = kStream + 3 * NameCost(name) + notes * kNote +
                         (stream.retired.size() + stream.giving_up.size()) * kNamedNote;
   bytes += stream.last_seals.size() * kSealMark + stream.writers.metadata_bytes +
-           stream.predecessors_metadata;
+           stream.takeovers.metadata_bytes;
   bytes += stream.withdrawn.last.size() * kNote;
   for (const auto& [named, group] : stream.groups) {
     bytes += kGroup + NameCost(named) + group.behind.size() * kBehind;

@@ -155,7 +155,8 @@ bool HasMetadataRoomToFill(const State& state, const Buffer& buffer) {
 Status MakeRoomForWriter(State& state, const Stream& stream) {
   constexpr std::uint64_t kMostForLease = 2 * kKiB;
   const auto borrow = [&] {
-    const std::int64_t need = ReservationFor(state, stream.expected_bytes, stream.participants);
+    const std::int64_t need =
+        ReservationFor(state, stream.newest.expected_bytes, stream.newest.participants);
     return Borrow(state, kMostForLease, need);
   };
   while (stream.metadata_bytes > MetadataBudget(state) / 2) {
@@ -165,7 +166,8 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
   }
   while (state.metadata_bytes + kLeasePageMetadata > MetadataBudget(state)) {
     if (ForgetSpare(state, stream, 0)) continue;
-    const bool awaited = !stream.unfinished.empty() && stream.writers.size() < stream.participants;
+    const bool awaited =
+        !stream.unfinished.empty() && stream.writers.size() < stream.newest.participants;
     if (awaited && borrow()) continue;
     return Fail(Code::kBackpressure,
                 "the ledger is full, and has no room for another writer; release some steps, or "

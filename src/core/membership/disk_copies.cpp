@@ -42,7 +42,7 @@ Status Apply(State& state, const OnDisk& report) {
 
 bool AtRest(const Stream& stream) {
   return stream.attached_writers == 0 &&
-         (stream.closed || stream.Unused() || (stream.loss && !stream.loss->resumed_at));
+         (stream.closed() || stream.Unused() || (stream.loss && !stream.loss->resumed_at));
 }
 
 void NoteOrder(State& state, Stream& stream, Step step) {

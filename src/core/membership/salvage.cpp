@@ -86,7 +86,7 @@ void SalvageRecord(const State& state, Stream& stream) {
   } else {
     NoteUnknownProgress(stream);
   }
-  stream.closed = stream.closed && !drops;
+  if (drops) stream.ending.Open();
   stream.ForgetWriters();
   stream.era = state.era;
   stream.attempt_at_era = stream.attempt;

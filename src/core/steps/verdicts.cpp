@@ -54,8 +54,9 @@ tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
 
 // Why a step that a reader wants is not there. `wanted` names it.
 tl::unexpected<Error> NothingToRead(const std::string& wanted, const Stream& stream) {
-  if (stream.closed) return Fail(Code::kEndOfStream, "{}: the stream was closed", wanted);
-  if (!stream.missed.empty()) {
+  if (stream.phase() == Phase::kClosed)
+    return Fail(Code::kEndOfStream, "{}: the stream was closed", wanted);
+  if (stream.phase() == Phase::kProducerLost) {
     return Fail(Code::kProducerLost, "{}: producer {} went silent without closing the stream",
                 wanted, ListRanks(stream, FirstMissed(stream), stream.missed.size()));
   }
@@ -200,7 +201,7 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
   Error error = NothingToRead(fmt::format("the next step of {}", Quoted(name)), stream).value();
   if (NeverNamed(stream, consumer.group)) {
     // Until the stream is closed, a later step may still name the group.
-    if (stream.closed) error.code = Code::kInvalidArgument;
+    if (stream.closed()) error.code = Code::kInvalidArgument;
     error.message += fmt::format(" (it has no consumer group {}; one that it has is {})",
                                  Quoted(consumer.group), Quoted(stream.groups.begin()->first));
   }

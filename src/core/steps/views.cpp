@@ -114,7 +114,7 @@ ClusterStatus StatusOf(const State& state) {
   Waits waits(state);
   for (const auto& [name, stream] : state.streams) {
     if (stream.Unused()) continue;
-    status.streams.push_back({name, stream.closed, WithHosts(stream, FirstMissed(stream)),
+    status.streams.push_back({name, stream.closed(), WithHosts(stream, FirstMissed(stream)),
                               stream.freed_steps, static_cast<std::uint32_t>(stream.missed.size()),
                               stream.attempt});
     bool older_waits = false;

@@ -53,7 +53,7 @@ void NoteGroups(Stream& stream, const Declaration& declaration) {
     }
     Group& group = stream.groups[named.name];
     group.ranks = std::max(group.ranks, named.ranks);
-    group.declared_at = stream.declared_at;
+    group.declared_at = stream.newest.declared_at;
   }
 }
 

@@ -9,17 +9,13 @@
 
 #include "core/sets.h"
 #include "core/steps/buffer.h"
+#include "core/streams/ending.h"
 #include "core/streams/leases.h"
+#include "core/streams/takeovers.h"
 #include "core/tags.h"
 #include "protocol/commands.h"
 
 namespace sluice::core {
-
-// A lease whose rank a later open took. It comes back if that open is withdrawn.
-struct Predecessor {
-  WriterLease lease;
-  bool lost = false;
-};
 
 constexpr std::size_t kMaxGroupsNoted = 256;
 constexpr std::size_t kMostCheckedCuts = 16;
@@ -63,6 +59,25 @@ struct StepSize {
 // A hash that tells a participant's sealing puts apart.
 using SealMark = std::uint32_t;
 
+// What the step that was declared last says of the next ones.
+struct NewestStep {
+  LogIndex declared_at = 0;
+  std::uint32_t participants = 0;  // 0 once the writers are forgotten.
+  std::uint64_t expected_bytes = 0;
+  Timeout fill_timeout = Declaration{}.fill_timeout;
+};
+
+// Whether more steps are to be expected. The first that applies:
+//
+// | Phase         | When                          | With no step, readers get | Room is kept  |
+// |---------------|-------------------------------|---------------------------|---------------|
+// | kClosed       | See ending.h                  | kEndOfStream              | no            |
+// | kProducerLost | A rank in `missed` is silent  | kProducerLost             | no            |
+// | kActive       | It has steps or a live writer | kNotYet                   | yes           |
+// | kIdle         | It has had neither, briefly   | kNotYet                   | see claims.h  |
+// | kAbandoned    | It has had neither for long   | kNotYet                   | no            |
+enum class Phase : std::uint8_t { kClosed, kProducerLost, kActive, kIdle, kAbandoned };
+
 struct Stream {
   std::map<Step, Generation> live;
   std::set<Step> unfinished;              // The live steps that are not complete.
@@ -75,8 +90,7 @@ struct Stream {
   std::map<std::pair<Step, std::string>, RankSet> giving_up;
 
   Leases writers;
-  std::map<std::pair<Rank, LogIndex>, Predecessor> predecessors;  // By rank and `opened_at`.
-  LogIndex opens_from = 0;  // An open that began earlier may have been withdrawn.
+  Takeovers takeovers;
   // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
   // again when its step is forgotten.
   std::vector<SealMark> last_seals;
@@ -84,15 +98,14 @@ struct Stream {
   // Those of them that readers wait for: all but the ranks that the newest declaration left out.
   // One that opened after that declaration may be in the next.
   std::set<Rank> missed;
-  bool closing = false;       // A writer has closed since the newest declaration.
-  bool closed = false;        // By CloseStream, or by all its writers.
-  std::set<Token> reopeners;  // The opens since it was closed, if nothing else has reopened it.
-  LogIndex reopened_at = 0;
   std::uint32_t attached_writers = 0;
   std::uint32_t closed_writers = 0;
+  Ending ending;
+
   std::map<std::string, Group> groups;  // The kMaxGroupsNoted that were named last.
   WithdrawnOpens withdrawn;
   std::set<Retiree> retired;
+
   Epoch era = 0;
   Attempt attempt = 0;
   Attempt attempt_at_era = 0;   // When the era began.
@@ -106,15 +119,10 @@ struct Stream {
   std::vector<Digest> checked_cuts;  // The last used is last.
   std::uint64_t table_bytes = 0;     // Of the step that was completed last.
 
-  // Of the newest declaration.
-  LogIndex declared_at = 0;
-  std::uint32_t participants = 0;
-  std::uint64_t expected_bytes = 0;
-  Timeout fill_timeout = Declaration{}.fill_timeout;
+  NewestStep newest;
 
-  std::uint64_t metadata_bytes = 0;         // Without its buffers'.
-  std::uint64_t predecessors_metadata = 0;  // Their part of that.
-  LogIndex finished_at = 0;                 // 0 while it is in use.
+  std::uint64_t metadata_bytes = 0;  // Without its buffers'.
+  LogIndex finished_at = 0;          // 0 while it is in use.
   bool claim_lapsed = false;  // It has been finished for so long that no room is kept for it.
 
   // Its parts of the state's `line` and `claimed`.
@@ -122,9 +130,11 @@ struct Stream {
   Unsaved<StepSize> claimed;
 
   [[nodiscard]] Epoch epoch() const { return era + attempt; }
+  [[nodiscard]] bool closed() const { return ending.state == Ending::State::kClosed; }
+  [[nodiscard]] Phase phase() const;
   [[nodiscard]] bool HasLiveWriter() const { return attached_writers > lost.size(); }
   // It has no steps, and nobody is about to put one.
-  [[nodiscard]] bool Finished() const { return live.empty() && (closed || !HasLiveWriter()); }
+  [[nodiscard]] bool Finished() const { return live.empty() && (closed() || !HasLiveWriter()); }
   [[nodiscard]] bool LastSealed(Rank participant, SealMark mark) const {
     return participant < last_seals.size() && last_seals[participant] == mark;
   }
@@ -135,9 +145,6 @@ struct Stream {
   // For a new step.
   void NoteDeclaration(const Buffer& buffer);
   void ForgetWriters();
-  void Reopen(LogIndex now) {
-    if (std::exchange(closed, false)) reopened_at = now;
-  }
 };
 
 }  // namespace sluice::core

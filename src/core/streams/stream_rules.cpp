@@ -7,9 +7,8 @@
 namespace sluice::core {
 
 Status Apply(StreamContext& context, const CloseStream& close) {
-  if (context.stream.reopened_at > close.as_of) return {};
-  context.stream.closed = true;
-  context.stream.reopeners.clear();
+  if (context.stream.ending.reopened_at > close.as_of) return {};
+  context.stream.ending.Close();
   context.Changed();
   return {};
 }
@@ -52,7 +51,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   }
   stream.ForgetWriters();
   stream.retired.clear();
-  stream.closed = false;
+  stream.ending.Open();
   if (stream.loss && stream.loss->Covers(rewind.first)) stream.loss->resumed_at = rewind.first;
   NoteRewind(stream, rewind);
   context.Changed();

@@ -23,9 +23,9 @@ void Strip(Stream& stream) {
   // One rank that readers wait for stays, so that they are still told.
   const Rank rank = stream.missed.empty() ? kMaxRanks : *stream.missed.begin();
   const std::optional<WriterLease> missed = stream.writers.Find(rank);
-  const std::uint32_t participants = stream.participants;
+  const std::uint32_t participants = stream.newest.participants;
   stream.ForgetWriters();
-  stream.participants = participants;
+  stream.newest.participants = participants;
   if (missed) {
     SetLease(stream, rank, *missed);
     stream.lost = stream.missed = {rank};
@@ -34,8 +34,9 @@ void Strip(Stream& stream) {
   for (Group& group : std::views::values(stream.groups)) group.declared_at = 0;
   stream.withdrawn = {};
   stream.checked_cuts = std::vector<Digest>();
-  stream.reopened_at = stream.opens_from = stream.declared_at = stream.finished_at = 0;
-  stream.expected_bytes = stream.metadata_bytes = stream.disk_due = 0;
+  stream.ending.reopened_at = stream.takeovers.opens_from = stream.newest.declared_at =
+      stream.finished_at = 0;
+  stream.newest.expected_bytes = stream.metadata_bytes = stream.disk_due = 0;
   stream.out_of_order_at = std::min<LogIndex>(stream.out_of_order_at, 1);
 }
 
@@ -85,7 +86,7 @@ Stream Recall(const State& state, const std::string& name) {
   if (record == nullptr) return {.era = state.era};
   Stream stream = Decode<Stream>(*record).value();
   // Nothing is left to tell a late repeat by.
-  stream.opens_from = stream.withdrawn.pins_from = state.dormant.added_at;
+  stream.takeovers.opens_from = stream.withdrawn.pins_from = state.dormant.added_at;
   stream.disk_due = state.disk_due;
   if (stream.era != state.era) SalvageRecord(state, stream);
   return stream;

@@ -1,6 +1,5 @@
 // Writers' leases: who has each rank of a stream, and whether it is alive.
 #include <algorithm>
-#include <iterator>
 
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
@@ -11,14 +10,13 @@
 namespace sluice::core {
 namespace {
 
-using Predecessors = decltype(Stream::predecessors);
-
 void MarkLost(Stream& stream, Rank rank, bool lost) {
   stream.lost.erase(rank);
   stream.missed.erase(rank);
   if (!lost) return;
   stream.lost.insert(rank);
-  if (rank < stream.participants || stream.writers.at(rank).opened_at >= stream.declared_at) {
+  if (rank < stream.newest.participants ||
+      stream.writers.at(rank).opened_at >= stream.newest.declared_at) {
     stream.missed.insert(rank);
   }
 }
@@ -32,72 +30,48 @@ void RemoveLease(Stream& stream, Rank rank) {
   MarkLost(stream, rank, false);
 }
 
-// The writer's record, if a later open has taken its rank. Otherwise the end.
-Predecessors::iterator FindPredecessor(Stream& stream, Rank rank, LogIndex opened_at, Token token) {
-  const auto found = stream.predecessors.find({rank, opened_at});
-  const bool same = found != stream.predecessors.end() && found->second.lease.token == token;
-  return same ? found : stream.predecessors.end();
-}
-
-std::optional<Predecessor> TakeLastPredecessor(Stream& stream, Rank rank) {
-  const auto end = stream.predecessors.lower_bound({rank + 1, 0});
-  if (end == stream.predecessors.lower_bound({rank, 0})) return std::nullopt;
-  const auto last = std::prev(end);
-  stream.predecessors_metadata -= MetadataOf(last->second);
-  return std::move(stream.predecessors.extract(last).mapped());
-}
-
+// For a rank whose holder's open will not be withdrawn.
 void ForgetPredecessors(Stream& stream, Rank rank) {
-  while (const std::optional<Predecessor> last = TakeLastPredecessor(stream, rank)) {
-    stream.reopeners.erase(last->lease.token);
+  while (const std::optional<Predecessor> last = stream.takeovers.TakeNewest(rank)) {
+    stream.ending.OnWriterLeft(last->lease.token);
   }
 }
 
-// False if steps may need the memory.
-bool MayKeepPredecessors(const StreamContext& context) {
+// An open is never refused for the sake of its withdrawal: the rank may be the one that a full
+// ledger waits for. So when steps may need the memory, the open becomes final.
+void KeepTakeoversAffordable(StreamContext& context, Rank rank) {
   const std::uint64_t budget = MetadataBudget(context.state);
-  return context.stream.metadata_bytes <= budget / 8 &&
-         context.state.metadata_bytes <= budget - budget / 16;
-}
-
-void KeepPredecessor(Stream& stream, Rank rank, const Predecessor& writer) {
-  if (!stream.predecessors.try_emplace({rank, writer.lease.opened_at}, writer).second) return;
-  stream.predecessors_metadata += MetadataOf(writer);
-}
-
-// Keeps what a withdrawal of this open would put back.
-void PrepareWithdrawal(StreamContext& context, const SetWriter& open) {
-  Stream& stream = context.stream;
-  if (!MayKeepPredecessors(context)) {
-    ForgetPredecessors(stream, open.participant);
-    return stream.reopeners.clear();
+  if (context.stream.metadata_bytes <= budget / 8 &&
+      context.state.metadata_bytes <= budget - budget / 16) {
+    return;
   }
-  if (stream.closed || !stream.reopeners.empty()) stream.reopeners.insert(open.token);
-  const Rank rank = open.participant;
-  const std::optional<WriterLease> holder = stream.writers.Find(rank);
-  if (holder) KeepPredecessor(stream, rank, {*holder, stream.lost.contains(rank)});
+  ForgetPredecessors(context.stream, rank);
+  context.stream.ending.ForgetReopeners();
 }
 
 // For an open that arrives after a later one of its rank. It succeeds, so it is next in line if
 // that one is withdrawn. One that is older than a predecessor is taken for a late repeat.
 void NoteOvertaken(StreamContext& context, Rank rank, const WriterLease& lease) {
   Stream& stream = context.stream;
-  const bool repeat = stream.predecessors.lower_bound({rank, lease.opened_at}) !=
-                      stream.predecessors.lower_bound({rank + 1, 0});
-  if (repeat || lease.opened_at < stream.opens_from || !MayKeepPredecessors(context) ||
+  if (stream.takeovers.HasSince(rank, lease.opened_at) ||
+      lease.opened_at < stream.takeovers.opens_from ||
       stream.writers.at(rank).state != WriterState::kAttached) {
     return;
   }
-  if (!stream.reopeners.empty()) stream.reopeners.insert(lease.token);
-  KeepPredecessor(stream, rank, {lease});
+  if (!stream.closed()) stream.ending.OnWriterOpened(lease.token, context.state.index);
+  stream.takeovers.Keep(rank, {lease});
+  KeepTakeoversAffordable(context, rank);
 }
 
 Status CloseIfAllHave(StreamContext& context) {
   const Stream& stream = context.stream;
   // Before the first declaration, only the writers themselves say how many there are.
-  const std::size_t needed = stream.participants > 0 ? stream.participants : stream.writers.size();
-  if (!stream.closing || stream.closed_writers < std::max<std::size_t>(needed, 1)) return {};
-  for (Rank rank = 0; rank < stream.participants; ++rank) {
+  const std::size_t needed =
+      stream.newest.participants > 0 ? stream.newest.participants : stream.writers.size();
+  if (stream.ending.state == Ending::State::kOpen ||
+      stream.closed_writers < std::max<std::size_t>(needed, 1))
+    return {};
+  for (Rank rank = 0; rank < stream.newest.participants; ++rank) {
     const std::optional<WriterLease> writer = stream.writers.Find(rank);
     if (!writer || writer->state != WriterState::kClosed) return {};
   }
@@ -106,8 +80,7 @@ Status CloseIfAllHave(StreamContext& context) {
 
 // For a writer that goes without having declared a step, as one that only repeats a put does.
 Status CloseIfLastReopener(StreamContext& context, Token token) {
-  std::set<Token>& reopeners = context.stream.reopeners;
-  const bool last = reopeners.erase(token) > 0 && reopeners.empty();
+  const bool last = context.stream.ending.OnWriterLeft(token);
   return last ? Apply(context, CloseStream{context.state.index}) : Status();
 }
 
@@ -117,19 +90,26 @@ bool Advances(WriterLease& lease, const SetWriter& change) {
   return change.state > lease.state;
 }
 
-// For a writer that has the rank, or takes it.
-Status Record(StreamContext& context, const SetWriter& change, const WriterLease& lease) {
+void Attach(StreamContext& context, Rank rank, const WriterLease& lease) {
   Stream& stream = context.stream;
-  if (change.state == WriterState::kAttached) {
-    PrepareWithdrawal(context, change);
-    stream.Reopen(context.state.index);
-  } else {
-    ForgetPredecessors(stream, change.participant);  // Its open has succeeded.
+  if (const std::optional<WriterLease> holder = stream.writers.Find(rank)) {
+    stream.takeovers.Keep(rank, {*holder, stream.lost.contains(rank)});
   }
-  SetLease(stream, change.participant, lease);
-  if (change.state == WriterState::kAttached) return {};
-  if (change.state == WriterState::kDetached) return CloseIfLastReopener(context, change.token);
-  stream.closing = true;
+  stream.ending.OnWriterOpened(lease.token, context.state.index);
+  SetLease(stream, rank, lease);
+  KeepTakeoversAffordable(context, rank);
+}
+
+// For a writer that has the rank, or takes it.
+Status Record(StreamContext& context, Rank rank, const WriterLease& lease) {
+  if (lease.state == WriterState::kAttached) {
+    Attach(context, rank, lease);
+    return {};
+  }
+  ForgetPredecessors(context.stream, rank);
+  SetLease(context.stream, rank, lease);
+  if (lease.state == WriterState::kDetached) return CloseIfLastReopener(context, lease.token);
+  context.stream.ending.OnWriterClosed();
   return CloseIfAllHave(context);
 }
 
@@ -152,16 +132,15 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   const WriterLease next{change.token, change.session, change.state, change.host, change.opened_at};
   std::optional<WriterLease> holder = stream.writers.Find(rank);
   if (holder && holder->token == change.token) {
-    if (Advances(*holder, change)) return Record(context, change, next);
+    if (Advances(*holder, change)) return Record(context, rank, next);
     if (change.dropped) stream.writers.Set(rank, *holder);
     return {};
   }
   // A successor's lease is not this writer's to take or end. But the successor may be withdrawn.
-  if (const auto earlier = FindPredecessor(stream, rank, change.opened_at, change.token);
-      earlier != stream.predecessors.end()) {
-    if (!Advances(earlier->second.lease, change)) return {};
-    earlier->second.lease.state = change.state;
-    stream.closing = stream.closing || change.state == WriterState::kClosed;
+  if (WriterLease* earlier = stream.takeovers.Find(rank, change.opened_at, change.token)) {
+    if (!Advances(*earlier, change)) return {};
+    earlier->state = change.state;
+    if (change.state == WriterState::kClosed) stream.ending.OnWriterClosed();
     return {};
   }
   if (holder && change.opened_at < holder->opened_at) {
@@ -169,25 +148,22 @@ Status Apply(StreamContext& context, const SetWriter& change) {
     return {};
   }
   if (change.state == WriterState::kDetached) return {};
-  if (change.state == WriterState::kAttached && change.opened_at < stream.opens_from) {
+  if (change.state == WriterState::kAttached && change.opened_at < stream.takeovers.opens_from) {
     return Fail(Code::kUnavailable, "rank {} took too long to open; try again", rank);
   }
   const Status room = holder ? Status() : MakeRoomForWriter(context.state, stream);
-  return room.and_then([&] { return Record(context, change, next); });
+  return room.and_then([&] { return Record(context, rank, next); });
 }
 
 Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
   Stream& stream = context.stream;
   const auto& [rank, token, opened_at] = withdrawal;
-  stream.opens_from = std::max(stream.opens_from, std::min(opened_at, context.state.index) + 1);
-  if (const auto earlier = FindPredecessor(stream, rank, opened_at, token);
-      earlier != stream.predecessors.end()) {
-    stream.predecessors_metadata -= MetadataOf(earlier->second);
-    stream.predecessors.erase(earlier);
-  }
+  stream.takeovers.opens_from =
+      std::max(stream.takeovers.opens_from, std::min(opened_at, context.state.index) + 1);
+  stream.takeovers.Forget(rank, opened_at, token);
   if (const auto holder = stream.writers.Find(rank); holder && holder->token == token) {
     RemoveLease(stream, rank);
-    if (const std::optional<Predecessor> last = TakeLastPredecessor(stream, rank)) {
+    if (const std::optional<Predecessor> last = stream.takeovers.TakeNewest(rank)) {
       SetLease(stream, rank, last->lease);
       MarkLost(stream, rank, last->lost && last->lease.state == WriterState::kAttached);
     }

@@ -153,13 +153,13 @@ std::vector<SpillPolicy::Lagging> SpillPolicy::WatchStreams(std::int64_t total_r
   std::vector<Lagging> lagging;
   std::map<std::string, Watch> earlier = std::exchange(streams_, {});
   for (const auto& [name, stream] : state_.streams) {
-    if (stream.live.empty() && (stream.closed || stream.attached_writers == 0)) continue;
+    if (stream.live.empty() && (stream.closed() || stream.attached_writers == 0)) continue;
     auto known = earlier.extract(name);
     Watch& watch = (known ? streams_.insert(streams_.end(), std::move(known))
                           : streams_.try_emplace(streams_.end(), name))
                        ->second;
     const auto step_bytes = static_cast<std::int64_t>(
-        std::clamp<std::uint64_t>(stream.expected_bytes, kMiB, std::uint64_t{1} << 60U));
+        std::clamp<std::uint64_t>(stream.newest.expected_bytes, kMiB, std::uint64_t{1} << 60U));
     watch.account.Note(
         {.finished_steps = stream.freed_steps + stream.live.size() - stream.unfinished.size(),
          .held = !stream.unfinished.empty() &&

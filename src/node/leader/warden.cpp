@@ -2,13 +2,17 @@
 
 #include <algorithm>
 
-#include "core/admission/claims.h"
 #include "node/timeouts.h"
 
 namespace sluice::node {
 namespace {
 
 constexpr Duration kLongestStep = 250ms;
+
+// So that passes over thousands of steps take only a small part of the leader's time.
+constexpr Duration kStepReviewPeriodPerStep = 50us;
+// Within the notice that a put gives before it times out.
+constexpr Duration kLongestStepReviewPeriod = 1s;
 
 constexpr Duration kLeaseReviewPeriod = 250ms;
 // So that a pass over very many writers takes only a small part of the leader's time.
@@ -47,6 +51,9 @@ void Warden::Advance(Duration elapsed) { now_ += std::min(elapsed, kLongestStep)
 std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& voters) {
   Commands commands;
   ReviewNodes(voters, commands);
+  if (now_ < next_step_review_) return commands;
+  next_step_review_ = now_ + std::min<Duration>(kStepReviewPeriodPerStep * state_.buffers.size(),
+                                                kLongestStepReviewPeriod);
   ReviewFills(commands);
   for (core::BufferCommand& spill : spill_policy_.Review(now_)) {
     commands.emplace_back(std::move(spill));
@@ -61,7 +68,7 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   Duration longest = Timeouts(state_).suspect;
   Duration period{};
   for (const auto& [name, stream] : state_.streams) {
-    longest = std::max<Duration>(longest, stream.fill_timeout);
+    longest = std::max<Duration>(longest, stream.newest.fill_timeout);
     period += kLeaseReviewPeriodPerWriter * stream.writers.size();
   }
   next_lease_review_ = now_ + std::max(period, kLeaseReviewPeriod);
@@ -158,7 +165,7 @@ void Warden::ReviewWriters(Commands& commands) {
   const Timeouts timeouts(state_);
   for (const auto& entry : state_.streams) {
     const core::Stream& stream = entry.second;
-    const Duration limit = std::max<Duration>(stream.fill_timeout, timeouts.writer_lease);
+    const Duration limit = std::max<Duration>(stream.newest.fill_timeout, timeouts.writer_lease);
     stream.writers.ForEachAttached([&](Rank rank, Token token, SessionId session) {
       const Lease& lease = LeaseOf(session);
       const bool was_lost = stream.lost.contains(rank);
@@ -185,10 +192,10 @@ void Warden::ReviewIdleStreams(Commands& commands) {
   std::map<LogIndex, Duration> watched;
   for (const auto& [finished_at, name] : state_.finished_streams) {
     const core::Stream& stream = state_.streams.at(name);
-    if (!core::HasIdleClaim(stream)) continue;
+    if (stream.phase() != core::Phase::kIdle) continue;
     const Duration since = idle_since_.try_emplace(finished_at, now_).first->second;
     watched.emplace(finished_at, since);
-    if (now_ - since < std::max<Duration>(stream.fill_timeout, kIdleClaimLasts)) continue;
+    if (now_ - since < std::max<Duration>(stream.newest.fill_timeout, kIdleClaimLasts)) continue;
     commands.emplace_back(core::StreamCommand{name, stream.epoch(), core::LapseClaim{finished_at}});
   }
   idle_since_ = std::move(watched);

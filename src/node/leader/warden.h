@@ -64,6 +64,7 @@ class Warden {
 
   const core::State& state_;
   Duration now_{};
+  Duration next_step_review_{};
   Duration next_lease_review_{};
   boost::unordered_flat_map<NodeId, NodeWatch> nodes_;
   std::map<Generation, Fill> fills_;

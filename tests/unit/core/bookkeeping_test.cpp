@@ -53,8 +53,9 @@ void ExpectWritersCounted(const core::Stream& stream) {
     afresh.Set(rank, writer);
   }
   EXPECT_EQ(stream.writers.metadata_bytes, afresh.metadata_bytes);
-  for (const auto& [key, earlier] : stream.predecessors) bytes += core::MetadataOf(earlier);
-  EXPECT_EQ(stream.predecessors_metadata, bytes);
+  for (const auto& [key, earlier] : stream.takeovers.predecessors)
+    bytes += core::MetadataOf(earlier);
+  EXPECT_EQ(stream.takeovers.metadata_bytes, bytes);
   EXPECT_TRUE(std::ranges::includes(stream.lost, stream.missed));
   EXPECT_EQ(stream.attached_writers, writers[core::WriterState::kAttached]);
   EXPECT_EQ(stream.closed_writers, writers[core::WriterState::kClosed]);
@@ -137,7 +138,7 @@ TEST_F(ManyStreams, FinishedOnesGoDormantOldestFirstAndNoOthers) {
   EXPECT_GE(kept, 7000);
   for (std::size_t age = 0; age < kept; ++age) {
     const core::Stream stream = StreamOf(fmt::format("run{}", core::kMaxStreams - age));
-    ASSERT_TRUE(stream.closed && stream.freed.Has(0) && stream.attempt == 1) << age;
+    ASSERT_TRUE(stream.closed() && stream.freed.Has(0) && stream.attempt == 1) << age;
   }
   EXPECT_EQ(rig_.StreamOf("computing").writers.size(), 1);
   EXPECT_NE(rig_.Find("unread", 0), nullptr);
@@ -152,7 +153,7 @@ TEST_F(ManyStreams, ADormantOneTakesNoStepTwiceAndNoOldWriterAndOwesItsNews) {
 
   EXPECT_EQ(rig_.Apply("repeated", DeclareOf(0, StepOf(100))).error.value_or(Error{}).code,
             Code::kAlreadyFreed);
-  EXPECT_TRUE(rig_.StreamOf("repeated").closed);
+  EXPECT_TRUE(rig_.StreamOf("repeated").closed());
   EXPECT_EQ(rig_.Apply("rewound", core::Sync{}).epoch, 1);
   EXPECT_EQ(rig_.Apply("rewound", core::Resume{{"analysis", 0}}).epoch, 0);
   const core::StreamCommand old_put{"rewound", 0, DeclareOf(0, StepOf(100))};
@@ -225,7 +226,7 @@ TEST_F(ManyStreams, FinishedOnesMakeWayForAStep) {
   }
   EXPECT_LE(finished_bytes, core::MetadataBudget(rig_.state()) / 8);
   EXPECT_EQ(rig_.state().FindStream("run0"), nullptr);
-  EXPECT_TRUE(StreamOf("run0").closed && StreamOf("run399").closed);
+  EXPECT_TRUE(StreamOf("run0").closed() && StreamOf("run399").closed());
 }
 
 TEST_F(ManyStreams, InUseAreRefusedPastTheBudgetUntilSomeClose) {
@@ -237,6 +238,23 @@ TEST_F(ManyStreams, InUseAreRefusedPastTheBudgetUntilSomeClose) {
     rig_.Apply(std::to_string(stream), core::CloseStream{rig_.state().index});
   }
   EXPECT_FALSE(Attach("more"));
+}
+
+TEST(Bookkeeping, StepsAtTheirQueueLimitsStayOutOfLineUntilARelease) {
+  Rig rig;
+  Declaration declaration = StepOf(100);
+  declaration.queue_limit = 1;
+  for (std::size_t stream = 0; stream < 1000; ++stream) {
+    const std::string name = std::to_string(stream);
+    for (const Step step : {0, 1})
+      ASSERT_FALSE(rig.Apply(name, DeclareOf(step, declaration)).error);
+    ASSERT_FALSE(rig.Apply(name, rig.Store(name, {0, 0, 0, 100})).error);
+  }
+  EXPECT_TRUE(rig.state().line->empty());
+  EXPECT_FALSE(rig.Find("7", 1)->reservation);
+  rig.Apply("7", core::Release{0, {"analysis", 0}});
+  EXPECT_TRUE(rig.Find("7", 1)->reservation);
+  EXPECT_FALSE(rig.Find("8", 1)->reservation);
 }
 
 TEST(StreamLimit, AsManyStreamsAsItAllowsAreAllAdmitted) {

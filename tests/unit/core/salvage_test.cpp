@@ -75,6 +75,14 @@ TEST_F(SalvageTest, AReaderThatKnowsOfALostRewindIsToldThatEveryStepIsInDoubt) {
   EXPECT_EQ(CheckEpoch("s", stream(), 1).error().step, 0);
 }
 
+TEST_F(SalvageTest, AStreamThatIsNeverResumedGivesUpItsRoom) {
+  EXPECT_FALSE(Do(0, Declaring(7)));
+  Salvage();
+  ASSERT_EQ(stream().phase(), Phase::kIdle);
+  EXPECT_FALSE(Do(stream().epoch(), LapseClaim{stream().finished_at}));
+  EXPECT_EQ(stream().phase(), Phase::kAbandoned);
+}
+
 TEST_F(SalvageTest, AStepThatWasOvertakenIsInDoubt) {
   Free({0, 1, 2, 4, 3});
   EXPECT_FALSE(Do(0, Declaring(6)));

@@ -58,7 +58,7 @@ TEST_F(Writers, TwoWithdrawnOpensLeaveNoTraceInAnyOrder) {
 
     SCOPED_TRACE(testing::PrintToString(order));
     ASSERT_EQ(stream().writers.at(0).token, dead.token);
-    ASSERT_TRUE(stream().missed.contains(0) && stream().closed);
+    ASSERT_TRUE(stream().missed.contains(0) && stream().closed());
     ASSERT_EQ(stream().metadata_bytes, metadata_bytes);
   } while (std::ranges::next_permutation(order).found);
 }
@@ -69,7 +69,7 @@ TEST_F(Writers, AWithdrawalSparesTheOpensThatSucceeded) {
   const core::SetWriter repeated = Open();
   Apply(WithdrawalOf(failed));
   EXPECT_EQ(stream().writers.at(0).token, repeated.token);
-  EXPECT_FALSE(stream().closed);
+  EXPECT_FALSE(stream().closed());
 }
 
 TEST_F(Writers, AWithdrawalSparesAnOpenThatItsOwnOvertook) {
@@ -83,7 +83,7 @@ TEST_F(Writers, AWithdrawalSparesAnOpenThatItsOwnOvertook) {
   Apply(WithdrawalOf(failed));
   EXPECT_EQ(stream().writers.at(0).token, slow.token);
   EXPECT_TRUE(stream().missed.empty());
-  EXPECT_FALSE(stream().closed);
+  EXPECT_FALSE(stream().closed());
 }
 
 TEST_F(Writers, ALateRepeatOfAnEndedWritersOpenKeepsNoStreamOpen) {
@@ -95,7 +95,7 @@ TEST_F(Writers, ALateRepeatOfAnEndedWritersOpenKeepsNoStreamOpen) {
   Apply(first);
   Apply(WithdrawalOf(failed));
   EXPECT_EQ(stream().closed_writers, 1);
-  EXPECT_TRUE(stream().closed);
+  EXPECT_TRUE(stream().closed());
 }
 
 TEST_F(Writers, ThatDetachWithoutANewStepLeaveAClosedStreamClosed) {
@@ -106,15 +106,15 @@ TEST_F(Writers, ThatDetachWithoutANewStepLeaveAClosedStreamClosed) {
   const core::SetWriter second = Open(1);
   Apply(DeclareOf(0, StepOf(100, 2)));
   Detach(first);
-  EXPECT_FALSE(stream().closed);
+  EXPECT_FALSE(stream().closed());
   Detach(second);
-  EXPECT_TRUE(stream().closed);
+  EXPECT_TRUE(stream().closed());
 
   const core::SetWriter next = Open(0);
   Apply(DeclareOf(1, StepOf(100, 2)));
   Detach(next);
   Detach(second);
-  EXPECT_FALSE(stream().closed);
+  EXPECT_FALSE(stream().closed());
 }
 
 TEST_F(Writers, AWithdrawalSparesAStepThatReopenedTheStream) {
@@ -122,7 +122,7 @@ TEST_F(Writers, AWithdrawalSparesAStepThatReopenedTheStream) {
   const core::SetWriter failed = Open();
   Apply(DeclareOf(0, StepOf(100)));
   Apply(WithdrawalOf(failed));
-  EXPECT_FALSE(stream().closed);
+  EXPECT_FALSE(stream().closed());
 }
 
 TEST_F(Writers, AnOpenThatIsFencedByAnothersWithdrawalSucceedsWhenItLooksAgain) {
@@ -138,9 +138,9 @@ TEST_F(Writers, ThatClosedWhileAFailedOpenHadARankCloseTheStream) {
   Apply(DeclareOf(0, StepOf(100, 2)));
   const core::SetWriter failed = Open(0);
   for (const core::SetWriter& writer : writers) Close(writer);
-  ASSERT_FALSE(stream().closed);
+  ASSERT_FALSE(stream().closed());
   Apply(WithdrawalOf(failed));
-  EXPECT_TRUE(stream().closed);
+  EXPECT_TRUE(stream().closed());
 }
 
 TEST_F(Writers, ThatWereDroppedAreNotRevivedByALateRepeatOfTheirOpen) {
