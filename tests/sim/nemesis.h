@@ -68,6 +68,7 @@ class Nemesis {
   Script RecoverFromSalvage();
   Script RebootMost();
   Script TemptFate();
+  void HangDisks(std::uint64_t percent, Duration span);
   DiskLoss AnyLossOfDisks();
   // Stops the machine first. `older` is a copy of its disk from before.
   void Spoil(Machine& machine, DiskLoss loss, Disk older);

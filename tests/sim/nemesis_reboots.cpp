@@ -4,6 +4,8 @@
 namespace sluice::sim {
 namespace {
 
+constexpr Duration kLongestHoard = 6s;
+
 Duration AMoment(Rng& rng) { return rng.Between(0s, rng.OneOf<Duration>({1ms, 100ms, 1s})); }
 
 }  // namespace
@@ -44,25 +46,38 @@ Script Nemesis::RebootMost() {
   co_return {};
 }
 
-// Lets a backlog leave memory, makes disks lag, and ends a step at the last moment.
+// Lets a backlog leave memory, and makes the disks lag behind that or behind its release. A step
+// may be ended at the last moment.
 Script Nemesis::TemptFate() {
-  const bool hoard = !history_.holding && rng_.Percent(60);
+  const bool hoard = !history_.holding && rng_.Percent(70);
+  const bool hang_early = hoard && rng_.Percent(35);
+  if (hang_early) HangDisks(100, kLongestHoard + 1s);
   if (hoard) {
     history_.holding = true;
-    co_await io::Sleep(loop_, rng_.Between(1s, 6s));
+    co_await io::Sleep(loop_, rng_.Between(1s, kLongestHoard));
     history_.holding = false;
   }
-  for (Machine& machine : cluster_.machines()) {
-    if (!machine.node || !rng_.Percent(30)) continue;
-    FakeLoop& disk = *machine.loops.back();
-    disk.Pause();
-    loop_.After(rng_.Between(0s, 2s), [&disk] { disk.Resume(); });
+  if (hang_early) co_return {};
+  if (rng_.Percent(50)) {
+    HangDisks(100, 3s);
+    co_await io::Sleep(loop_, rng_.Between(0s, 3s));
+    co_return {};
   }
+  HangDisks(30, rng_.Between(0s, 2s));
   co_await io::Sleep(loop_, AMoment(rng_));
-  if (rng_.Percent(60)) co_return {};
+  if (rng_.Percent(30)) co_return {};
   Script ending = rng_.Percent(50) ? Abort() : Rewind();
   co_await ending;
   co_return {};
+}
+
+void Nemesis::HangDisks(std::uint64_t percent, Duration span) {
+  for (Machine& machine : cluster_.machines()) {
+    if (!machine.node || !rng_.Percent(percent)) continue;
+    FakeLoop& disk = *machine.loops.back();
+    disk.Pause();
+    loop_.After(span, [&disk] { disk.Resume(); });
+  }
 }
 
 Nemesis::DiskLoss Nemesis::AnyLossOfDisks() {
