@@ -22,9 +22,9 @@ EXIT_CODES = {0: "ok", 3: "incomplete", 4: "end_of_stream", 5: "rewound", 75: "u
 MESSAGES = {
     "data_lost": r"\blost\b|\bis gone from\b",
     "rewound": r"\brewound\b",
+    "invalid_argument": r"\bnot declared\b",
     "aborted": r"\baborted\b",
     "already_freed": r"\balready released\b",
-    "invalid_argument": r"\bnot declared\b",
 }
 
 
