@@ -3,7 +3,17 @@
 from collections import Counter
 from statistics import median
 
-from . import discards, eviction, liveness, membership, pressure, producers, restarts, safety
+from . import (
+    discards,
+    eviction,
+    liveness,
+    membership,
+    observers,
+    pressure,
+    producers,
+    restarts,
+    safety,
+)
 from .record import Record
 
 CHECKS = (
@@ -25,6 +35,7 @@ CHECKS = (
     pressure.late_ranks_find_their_room,
     pressure.an_empty_cluster_takes_steps,
     pressure.steps_are_stored_once,
+    observers.observers_see_the_newest_step,
     discards.discards_never_mix_attempts,
     restarts.restarts_lose_nothing_in_silence,
     membership.nothing_is_deleted_unasked,

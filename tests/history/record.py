@@ -42,6 +42,7 @@ class Stream:
     scripted: bool = False  # It does so through the command line.
     hoarded: bool = False  # It leaves steps unread until some have left memory.
     listed: bool = False  # Cells are scattered along one axis, so pieces have index lists.
+    observed: bool = False  # An observer reads beside the consumers.
     mortal: bool = False  # Producers often die between steps, and stay away for long.
     slowdown: int = 1  # times the workload's pace
 
@@ -52,6 +53,7 @@ class Stream:
 
     def ranks(self) -> list[Rank]:
         sizes = {self.soloist: 1} if self.soloist else {"": self.participants, **self.groups}
+        sizes["observer"] = int(self.observed)
         return [Rank(self.name, group, n) for group, size in sizes.items() for n in range(size)]
 
 

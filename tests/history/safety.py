@@ -1,7 +1,7 @@
 """Checks that no answer is wrong. Each yields a line for every violation that the record proves."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 
 from .order import Moment
 from .record import NO_ANSWER, RETRYABLE, Call, Event, Rank, Record, domain_of
@@ -12,10 +12,12 @@ STEP_IS_GONE = frozenset({"already_freed", "aborted"})
 CANCELLED = "cancelled by the recorder"
 
 # What each call may answer besides success and a retryable error. Other checks ask for the cause.
-FINAL_ANSWERS = {
+FINAL_ANSWERS: dict[str, Set[str]] = {
     "put": {"conflict", *STEP_IS_GONE},
     "next": {"incomplete", "producer_lost", "end_of_stream"},
     "open": {"incomplete", "producer_lost", "end_of_stream", *STEP_IS_GONE},
+    "observe": {"incomplete", "producer_lost", "end_of_stream"},
+    "peek": STEP_IS_GONE,
 }
 
 
@@ -37,7 +39,7 @@ def retryable_errors_come_at_the_timeout(record: Record) -> Iterator[str]:
 
 def opens_follow_all_seals(record: Record) -> Iterator[str]:
     for call in record.calls:
-        if call.op in OPENS and call.ok:
+        if call.op in {*OPENS, "observe"} and call.ok:
             puts = [put for put in record.beside(call, "put") if record.may_explain(put, call)]
             if missing := unsealed(record, call.rank.stream, puts):
                 yield f"{call}, before participants {missing} sealed"
@@ -66,7 +68,7 @@ def gets_return_what_was_put(record: Record) -> Iterator[str]:
 
 def _step_reads_back(record: Record, stream: str, step: int) -> Iterator[str]:
     """One version of each part, an acknowledged one if any, must explain all gets of the step."""
-    gets = [get for get in record.on_step(stream, step, "get") if get.ok]
+    gets = [get for get in record.on_step(stream, step, "get", "peek") if get.ok]
     written: set[str] = set()
     for attempts in parts_of(record.on_step(stream, step, "put")):
         written.update(attempts[0].details["cells"])
@@ -79,9 +81,9 @@ def _step_reads_back(record: Record, stream: str, step: int) -> Iterator[str]:
             if not candidates:
                 yield f"{get}, with other bytes than those of {attempts[0]} and its repeats"
                 break
-    for call in record.on_step(stream, step, "get", "holes"):
+    for call in record.on_step(stream, step, "get", "peek", "holes"):
         for cell, seen in call.details.get("cells", {}).items():
-            if call.op == "get" and cell not in written and seen != "fill":
+            if call.op != "holes" and cell not in written and seen != "fill":
                 yield f"{call}, with bytes in cell {cell}, which nobody put"
             if call.op == "holes" and seen != ("none" if cell in written else "all"):
                 yield f"{call}, which cover {seen} of cell {cell}"
@@ -123,7 +125,7 @@ def freed_only_after_all_release(record: Record) -> Iterator[str]:
         if call.code not in STEP_IS_GONE:
             continue
         if call.op != "open":
-            for group in _groups_that_hold(record, call, call.step):
+            for group in groups_that_hold(record, call, call.step):
                 yield f"{call}, before group {group} released it"
         elif not any(
             record.may_explain(each, call) for each in _releases(record, call.rank, call.step)
@@ -131,7 +133,7 @@ def freed_only_after_all_release(record: Record) -> Iterator[str]:
             yield f"{call}, before this consumer released it"
 
 
-def _groups_that_hold(record: Record, call: Call, step: int | None) -> Iterator[str]:
+def groups_that_hold(record: Record, call: Call, step: int | None) -> Iterator[str]:
     """Those that cannot have been done with `step` when `call` returned."""
     releases = record.on_step(call.rank.stream, step, *RELEASES)
     for group, size in record.streams[call.rank.stream].groups.items():
@@ -151,7 +153,7 @@ def queue_limits_hold(record: Record) -> Iterator[str]:
             queued = [
                 older
                 for older in range(max(0, step - 2 * stream.queue_limit), step)
-                if any(_groups_that_hold(record, put, older))
+                if any(groups_that_hold(record, put, older))
                 and any(
                     all(record.done_before(earlier, each) for each in puts)
                     for earlier in record.on_step(name, older, "put")

@@ -49,8 +49,8 @@ _RESTARTED_STREAMS = (
     replace(_RESTARTED, name="scripted", array_bytes=128 << 10, scripted=True),
 )
 STREAMS = (
-    Stream("large", 3, {"maps": 2, "archive": 1}, 4 << 20),
-    Stream("steady", 4, ONE_GROUP, 1 << 20, queue_limit=8, steady_steps=24),
+    Stream("large", 3, {"maps": 2, "archive": 1}, 4 << 20, observed=True),
+    Stream("steady", 4, ONE_GROUP, 1 << 20, queue_limit=8, steady_steps=24, observed=True),
     Stream("tiny", 2, TWO_GROUPS, 8 << 10, queue_limit=3),
     Stream("swapped", 2, TWO_GROUPS, 2 << 20, swapped=True, slowdown=2),
     replace(_FINE, most_arrays=2, queue_limit=4, steady_steps=24),
@@ -60,7 +60,16 @@ STREAMS = (
     Stream("huge", 1, {"maps": 1}, 192 << 20, 2, most_arrays=1, steady_steps=6, slowdown=25),
     Stream("contiguous", 2, ONE_GROUP, 6 << 20, 3, most_arrays=1, contiguous=True, slowdown=2),
     Stream("wide", 2, {"maps": 3}, 32 << 20, 3, most_arrays=1, slowdown=8),
-    Stream("listed", 3, {"maps": 2}, 1 << 20, queue_limit=4, steady_steps=12, listed=True),
+    Stream(
+        "listed",
+        3,
+        {"maps": 2},
+        1 << 20,
+        queue_limit=4,
+        steady_steps=12,
+        listed=True,
+        observed=True,
+    ),
     Stream("mortal", 1, TWO_GROUPS, 8 << 10, fill_timeout_ms=3000, mortal=True),
     Stream("mortal-pair", 2, ONE_GROUP, 8 << 10, queue_limit=3, mortal=True),
     *_RESTARTED_STREAMS,

@@ -109,6 +109,8 @@ StepPlan PlanStep(const StreamPlan& stream, Step step) {
                       .consumers = stream.groups,
                       .fill_timeout = stream.fill_timeout,
                       .queue_limit = stream.queue_limit};
+  plan.declaration.attributes = {
+      Attribute::Of("lot", Dice{stream.seed, step / stream.steady_steps, 1}.Bits())};
   const std::uint64_t arrays = dice.Between(1, stream.most_arrays);
   std::uint64_t bytes = 0;
   for (std::uint64_t i = 0; i < arrays; ++i) {

@@ -21,7 +21,7 @@ inline constexpr Timeout kPatientTimeout = std::chrono::seconds(8);
 
 struct RankOptions {
   StreamPlan stream;
-  std::string group;  // Empty for a producer, or "director" or "restarter" for those roles.
+  std::string group;  // Empty for a producer, or "observer", "director" or "restarter".
   Rank rank = 0;
   Step first_step = 0;
   std::uint64_t luck = 0;         // Seeds this process's own choices.
@@ -123,6 +123,7 @@ class Process {
 // Each runs until the stream ends, or until an error that leaves no way to go on.
 Status Produce(Process& process, const Client& client);
 Status Consume(Process& process, const Client& client);
+Status Observe(Process& process, const Client& client);
 Status Direct(Process& process, const Client& client);
 Status RestartFromCheckpoints(Process& process, const Client& client);
 
