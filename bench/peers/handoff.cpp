@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -65,10 +66,11 @@ void InitBarrier(pthread_barrier_t& barrier, int processes) {
 
 }  // namespace
 
-// Ranks are numbered producers first.
+// A host's ranks are numbered from 0, producers first.
 struct Job::Board {
   pthread_barrier_t everyone;
   pthread_barrier_t producers;
+  std::array<sem_t, 2> places;  // For consumers, and for producers.
   ByRank began;
   ByRank ended;
   ByRank idle_bytes;
@@ -99,9 +101,8 @@ Shape Shape::Parse(std::span<char*> arguments) {
               .compute_ms = std::stoi(arguments[5]),
               .slice = slice_bytes / 8,
               .chunk = std::min(slice_bytes, std::stoul(Setting("CHUNK"))) / 8};
-  if (shape.producers < 1 || shape.consumers < 1 || shape.producers % shape.consumers != 0 ||
-      shape.producers + shape.consumers > kMaxRanks) {
-    Die("the consumers must divide the producers, and make at most 1024 ranks with them");
+  if (shape.producers < 1 || shape.consumers < 1 || shape.producers % shape.consumers != 0) {
+    Die("the consumers must divide the producers");
   }
   if (slice_bytes % 8 != 0 || shape.chunk == 0 || shape.slice % shape.chunk != 0) {
     Die("a slice must be whole chunks of 8-byte words");
@@ -112,6 +113,9 @@ Shape Shape::Parse(std::span<char*> arguments) {
 }
 
 Job::Job(Shape shape, bool creates) : shape_(std::move(shape)) {
+  if (shape_.consumers % hosts_.count() != 0 || producers() + consumers() > kMaxRanks) {
+    Die("the hosts must divide the consumers, and have at most 1024 ranks each");
+  }
   const int file = open("board", O_RDWR | O_CREAT, 0600);
   if (file < 0 || ftruncate(file, sizeof(Board)) != 0) Die("cannot open the board");
   void* memory = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
@@ -119,28 +123,48 @@ Job::Job(Shape shape, bool creates) : shape_(std::move(shape)) {
   close(file);
   board_ = static_cast<Board*>(memory);
   if (!creates) return;
-  InitBarrier(board_->everyone, shape_.producers + shape_.consumers);
-  InitBarrier(board_->producers, shape_.producers);
+  InitBarrier(board_->everyone, producers() + consumers());
+  InitBarrier(board_->producers, producers());
+  const char* const places = std::getenv("PLACES");
+  for (sem_t& kind : board_->places)
+    sem_init(&kind, 1, places != nullptr ? std::stoi(places) : kMaxRanks);
   board_->server_idle_bytes = ServerBytes("VmRSS:");
 }
 
+void Job::InTurn(bool producing, const std::function<void()>& work) const {
+  sem_t& places = board_->places[producing ? 1 : 0];
+  while (sem_wait(&places) != 0) {
+  }
+  work();
+  sem_post(&places);
+}
+
+void Job::Meet(pthread_barrier_t& barrier, int rank) const {
+  pthread_barrier_wait(&barrier);
+  if (hosts_.count() == 1) return;
+  if (rank == 0) std::ignore = hosts_.Most(0);
+  pthread_barrier_wait(&barrier);
+}
+
 void Job::Produce(int producer, const Transfer& put, void (*after_warm_up)()) const {
-  Loop(producer, shape_.slice, after_warm_up, [&](int step, Words data) {
+  const int rank = producer - first_producer();
+  Loop(rank, shape_.slice, after_warm_up, [&](int step, Words data) {
     std::this_thread::sleep_for(std::chrono::milliseconds(shape_.compute_ms));
     Generate(data, producer * shape_.slice, step);
     const double began = Seconds();
     put(step, data);
-    board_->stalls[step][producer] = Seconds() - began;
+    board_->stalls[step][rank] = Seconds() - began;
     // A model's ranks exchange halos. Without that they would drift apart, and never contend.
-    if (shape_.compute_ms > 0) pthread_barrier_wait(&board_->producers);
+    if (shape_.compute_ms > 0) Meet(board_->producers, rank);
   });
 }
 
 void Job::Consume(int consumer, const Transfer& get, void (*after_warm_up)()) const {
-  Loop(shape_.producers + consumer, shape_.part, after_warm_up, [&](int step, Words data) {
-    get(step, data);
-    Verify(data, consumer * shape_.part, step);
-  });
+  Loop(producers() + consumer - first_consumer(), shape_.part, after_warm_up,
+       [&](int step, Words data) {
+         get(step, data);
+         Verify(data, consumer * shape_.part, step);
+       });
 }
 
 void Job::Loop(int rank, std::size_t words, void (*after_warm_up)(),
@@ -150,31 +174,30 @@ void Job::Loop(int rank, std::size_t words, void (*after_warm_up)(),
   for (int step = 0; step < shape_.steps; ++step) {
     if (step == kWarmUpSteps) {
       // Drains the pipeline, so that no timed byte moves before the clock starts.
-      pthread_barrier_wait(&board_->everyone);
+      Meet(board_->everyone, rank);
       if (after_warm_up != nullptr) after_warm_up();
-      pthread_barrier_wait(&board_->everyone);
+      Meet(board_->everyone, rank);
       board_->began[rank] = Seconds();
     }
     run_step(step, data);
   }
   board_->ended[rank] = Seconds();
-  pthread_barrier_wait(&board_->everyone);
+  Meet(board_->everyone, rank);
   board_->peak_bytes[rank] = StatusBytes("self", "VmHWM:");
 }
 
 void Job::Report() const {
-  const auto of_producers = [&](const ByRank& all) {
-    return std::span(all).first(shape_.producers);
-  };
+  const auto of_producers = [&](const ByRank& all) { return std::span(all).first(producers()); };
   const auto sum = [](std::span<const double> values) {
     return std::accumulate(values.begin(), values.end(), 0.0);
   };
   const double seconds =
-      std::ranges::max(board_->ended) - std::ranges::min(of_producers(board_->began));
+      hosts_.Most(std::ranges::max(board_->ended) - std::ranges::min(of_producers(board_->began)));
   std::vector<double> stalls_ms;
   for (int step = kWarmUpSteps; step < shape_.steps; ++step) {
-    stalls_ms.push_back(1e3 * std::ranges::max(of_producers(board_->stalls[step])));
+    stalls_ms.push_back(1e3 * hosts_.Most(std::ranges::max(of_producers(board_->stalls[step]))));
   }
+  if (hosts_.index() > 0) return;
   std::ranges::sort(stalls_ms);
   const std::size_t timed = stalls_ms.size();
   const double steps_per_s = static_cast<double>(timed) / seconds;

@@ -1,11 +1,15 @@
 // What the peers' drivers share: the job's shape, its values, the ranks' loops and the report.
 #pragma once
 
+#include <pthread.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <span>
 #include <string>
+
+#include "hosts.h"
 
 namespace peers {
 
@@ -35,13 +39,23 @@ struct Shape {
   static Shape Parse(std::span<char*> arguments);
 };
 
-// Ranks share barriers and measurements through a file in the working folder. No field data does.
+// A host's ranks share barriers and measurements through a file in the working folder. No field
+// data does.
 class Job {
  public:
   // One process `creates` the file's contents, before any rank starts its loop.
   Job(Shape shape, bool creates);
 
   [[nodiscard]] const Shape& shape() const { return shape_; }
+
+  // This host's share of them, and the number of its first.
+  [[nodiscard]] int producers() const { return shape_.producers / hosts_.count(); }
+  [[nodiscard]] int consumers() const { return shape_.consumers / hosts_.count(); }
+  [[nodiscard]] int first_producer() const { return producers() * hosts_.index(); }
+  [[nodiscard]] int first_consumer() const { return consumers() * hosts_.index(); }
+
+  // Runs `work` when fewer than PLACES ranks of its kind on this host are at theirs.
+  void InTurn(bool producing, const std::function<void()>& work) const;
 
   // `put` returns once the slice is acknowledged and may be overwritten.
   void Produce(int producer, const Transfer& put, void (*after_warm_up)() = nullptr) const;
@@ -55,7 +69,10 @@ class Job {
 
   void Loop(int rank, std::size_t words, void (*after_warm_up)(), const Transfer& run_step) const;
 
+  void Meet(pthread_barrier_t& barrier, int rank) const;
+
   Shape shape_;
+  Hosts hosts_;
   Board* board_ = nullptr;
 };
 

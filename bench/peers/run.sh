@@ -25,7 +25,7 @@ ip link set lo up
 
 # compile DRIVER FLAG...
 compile() {
-  local program=$build/$1 sources=("$here/$1.cpp" "$here/handoff.cpp")
+  local program=$build/$1 sources=("$here/$1.cpp" "$here/handoff.cpp" "$here/hosts.cpp")
   shift
   if [ -e "$program" ] && [ -z "$(find "${sources[@]}" "$here/handoff.h" -newer "$program")" ]; then
     return
@@ -58,9 +58,9 @@ await() {
 
 run_valkey() {
   compile valkey_driver -lhiredis
-  export PORT=7100 SHARDS=${SHARDS:-8} CHUNK=${CHUNK:-1048576}
+  export CHUNK=${CHUNK:-1048576}
   local port ports replica_offset=500
-  ports=$(seq $PORT $((PORT + SHARDS - 1)))
+  ports=$(seq 7100 $((7099 + ${SHARDS:-8})))
   for port in $ports; do serve "$port"; done
   for port in $ports; do await "$port" role:master; done
   if [ "$peer" = valkey-replica ]; then
@@ -70,7 +70,8 @@ run_valkey() {
       await $((port + replica_offset)) master_link_status:up
     done
   fi
-  SERVER_PIDS=${servers[*]} "${limit[@]}" "$build/valkey_driver" "$@"
+  SERVERS=$(for port in $ports; do echo "127.0.0.1:$port"; done) SERVER_PIDS=${servers[*]} \
+    "${limit[@]}" "$build/valkey_driver" "$@"
 }
 
 run_adios() {

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <cstring>
 #include <memory>
+#include <sstream>
 #include <vector>
 
 #include "handoff.h"
@@ -28,19 +29,17 @@ using Reply = std::unique_ptr<redisReply, decltype(&freeReplyObject)>;
 
 class Shard {
  public:
-  explicit Shard(int port) : context_(redisConnect("127.0.0.1", port)) {
-    if (context_ == nullptr || context_->err != 0) Die("cannot reach port " + std::to_string(port));
-    context_->reader->maxbuf = 0;  // Keeps the read buffer between replies.
-  }
+  // HOST:PORT. It connects when first used.
+  explicit Shard(std::string address) : address_(std::move(address)) {}
 
   void Queue(const Command& command) {
     std::vector<const char*> words;
     for (const std::string& word : command) words.push_back(word.c_str());
-    redisAppendCommandArgv(context_, static_cast<int>(words.size()), words.data(), nullptr);
+    redisAppendCommandArgv(Context(), static_cast<int>(words.size()), words.data(), nullptr);
   }
 
   void Flush() {
-    for (int done = 0; done == 0;) {
+    for (int done = 0; done == 0 && context_ != nullptr;) {
       if (redisBufferWrite(context_, &done) != REDIS_OK) Die(context_->errstr);
     }
   }
@@ -61,13 +60,13 @@ class Shard {
   void SendSet(const std::string& key, Words value) {
     const std::size_t bytes = value.size_bytes();
     if (bytes < kDirectBytes) {
-      redisAppendCommand(context_, "SET %s %b", key.c_str(), value.data(), bytes);
+      redisAppendCommand(Context(), "SET %s %b", key.c_str(), value.data(), bytes);
       return;
     }
     std::string head = "*3\r\n$3\r\nSET\r\n" + Length(key.size()) + key + "\r\n" + Length(bytes);
     std::string tail = "\r\n";
     const auto parts = Frame(head, value, tail);
-    const ssize_t sent = writev(context_->fd, parts.data(), parts.size());
+    const ssize_t sent = writev(Context()->fd, parts.data(), parts.size());
     if (sent != static_cast<ssize_t>(head.size() + bytes + tail.size())) Die("short write");
   }
 
@@ -92,6 +91,16 @@ class Shard {
   }
 
  private:
+  redisContext* Context() {
+    if (context_ != nullptr) return context_;
+    const std::size_t colon = address_.rfind(':');
+    context_ =
+        redisConnect(address_.substr(0, colon).c_str(), std::stoi(address_.substr(colon + 1)));
+    if (context_ == nullptr || context_->err != 0) Die("cannot reach " + address_);
+    context_->reader->maxbuf = 0;  // Keeps the read buffer between replies.
+    return context_;
+  }
+
   static std::string Length(std::size_t bytes) { return "$" + std::to_string(bytes) + "\r\n"; }
   static std::array<iovec, 3> Frame(std::string& head, Words value, std::string& tail) {
     return {{{head.data(), head.size()},
@@ -99,19 +108,25 @@ class Shard {
              {tail.data(), tail.size()}}};
   }
 
-  redisContext* context_;
+  std::string address_;
+  redisContext* context_ = nullptr;
 };
+
+std::vector<Shard> ShardsOfSetting() {
+  std::istringstream addresses(Setting("SERVERS"));
+  std::vector<Shard> shards;
+  for (std::string address; addresses >> address;) shards.emplace_back(address);
+  return shards;
+}
 
 // Counters say when a step is complete or read, and ranks wait for that on lists.
 class Client {
  public:
-  explicit Client(const Shape& shape)
-      : shape_(shape),
-        chunks_(static_cast<int>(shape.slice / shape.chunk)),
-        shard_count_(std::stoi(Setting("SHARDS"))),
-        replicated_(shape.peer.ends_with("-replica")) {
-    for (int i = 0; i < shard_count_; ++i) shards_.emplace_back(std::stoi(Setting("PORT")) + i);
-  }
+  explicit Client(const Job& job)
+      : job_(job),
+        shape_(job.shape()),
+        chunks_(static_cast<int>(shape_.slice / shape_.chunk)),
+        replicated_(shape_.peer.ends_with("-replica")) {}
 
   void Put(int producer, int step, Words data) {
     // A small put queues behind its own wait on the server, which saves a round trip.
@@ -121,14 +136,19 @@ class Client {
     if (waits && !queued) ShardOf(producer).NextReply();
 
     // Each shard counts its own chunks, and whoever completes a shard counts it for the step.
-    const std::vector<int> sent = SendChunks(producer, step, data);
     const int all_chunks = shape_.producers * chunks_;
     int completed = 0;
-    for (int shard = 0; shard < shard_count_; ++shard) {
-      if (sent[shard] == 0) continue;
-      for (int i = queued ? -1 : 0; i < sent[shard]; ++i) shards_[shard].NextReply();
-      if (shards_[shard].NextReply()->integer == Share(all_chunks, shard)) ++completed;
-      if (replicated_ && shards_[shard].NextReply()->integer < 1) Die("not replicated");
+    std::vector<int> sent;
+    job_.InTurn(true, [&] {
+      sent = SendChunks(producer, step, data);
+      for (int shard = 0; shard < shard_count_; ++shard) {
+        if (sent[shard] == 0) continue;
+        for (int i = queued ? -1 : 0; i < sent[shard]; ++i) shards_[shard].NextReply();
+        if (shards_[shard].NextReply()->integer == Share(all_chunks, shard)) ++completed;
+      }
+    });
+    for (int shard = 0; shard < shard_count_ && replicated_; ++shard) {
+      if (sent[shard] > 0 && shards_[shard].NextReply()->integer < 1) Die("not replicated");
     }
     if (completed > 0 && Add("shards", step, completed) == std::min(all_chunks, shard_count_)) {
       Wake(Key("ready", step), shape_.consumers);
@@ -140,17 +160,19 @@ class Client {
     const int count = static_cast<int>(shape_.part / shape_.chunk);
     const int first = consumer * count;
     std::vector<Command> deletions(shard_count_, {"DEL"});
-    for (int taken = 0, asked = 0; taken < count; ++taken) {
-      if (asked - taken <= kGetsInFlight / 2) {
-        for (; asked < std::min(count, taken + kGetsInFlight); ++asked) {
-          const int chunk = first + asked;
-          deletions[chunk % shard_count_].push_back(ChunkKey(step, chunk));
-          ShardOf(chunk).Queue({"GET", deletions[chunk % shard_count_].back()});
+    job_.InTurn(false, [&] {
+      for (int taken = 0, asked = 0; taken < count; ++taken) {
+        if (asked - taken <= kGetsInFlight / 2) {
+          for (; asked < std::min(count, taken + kGetsInFlight); ++asked) {
+            const int chunk = first + asked;
+            deletions[chunk % shard_count_].push_back(ChunkKey(step, chunk));
+            ShardOf(chunk).Queue({"GET", deletions[chunk % shard_count_].back()});
+          }
+          for (Shard& shard : shards_) shard.Flush();
         }
-        for (Shard& shard : shards_) shard.Flush();
+        ShardOf(first + taken).Receive(data.subspan(taken * shape_.chunk, shape_.chunk));
       }
-      ShardOf(first + taken).Receive(data.subspan(taken * shape_.chunk, shape_.chunk));
-    }
+    });
     CallEverywhere(deletions);
     if (Add("readers", step, 1) == shape_.consumers) Wake(Key("freed", step), shape_.producers);
   }
@@ -209,19 +231,21 @@ class Client {
     }
   }
 
+  const Job& job_;
   const Shape& shape_;
   const int chunks_;  // in a slice
-  const int shard_count_;
   const bool replicated_;
-  std::vector<Shard> shards_;
+  std::vector<Shard> shards_ = ShardsOfSetting();
+  const int shard_count_ = static_cast<int>(shards_.size());
 };
 
 void RunRank(const Job& job, int rank) {
-  Client client(job.shape());
-  const int consumer = rank - job.shape().producers;
-  if (consumer < 0) {
-    job.Produce(rank, [&](int step, Words data) { client.Put(rank, step, data); });
+  Client client(job);
+  if (rank < job.producers()) {
+    const int producer = job.first_producer() + rank;
+    job.Produce(producer, [&](int step, Words data) { client.Put(producer, step, data); });
   } else {
+    const int consumer = job.first_consumer() + rank - job.producers();
     job.Consume(consumer, [&](int step, Words data) { client.Get(consumer, step, data); });
   }
 }
@@ -231,7 +255,7 @@ void RunRank(const Job& job, int rank) {
 
 int main(int argc, char** argv) {
   const peers::Job job(peers::Shape::Parse({argv + 1, argv + argc}), true);
-  for (int rank = 0; rank < job.shape().producers + job.shape().consumers; ++rank) {
+  for (int rank = 0; rank < job.producers() + job.consumers(); ++rank) {
     const pid_t child = fork();
     if (child < 0) peers::Die("cannot fork");
     if (child > 0) continue;
