@@ -60,7 +60,7 @@ void StepRecord::Merge(const StepRecord& other) {
     KeepFirst(this->*field, other.*field, std::less());
   }
   for (const auto field : {&StepRecord::put_ended, &StepRecord::stall, &StepRecord::late_stall,
-                           &StepRecord::known, &StepRecord::ended}) {
+                           &StepRecord::known, &StepRecord::released, &StepRecord::ended}) {
     KeepFirst(this->*field, other.*field, std::greater());
   }
   for (const auto field :

@@ -42,6 +42,7 @@ struct StepRecord {
   Nanos late_stall = 0;  // That of a producer that an event had kept away.
   Nanos known = 0;       // The last reader that was waiting learnt that the step is open.
   Nanos get_began = 0;   // the first
+  Nanos released = 0;    // the last
   Nanos ended = 0;       // The last consumer had released and verified.
   std::int64_t read_bytes = 0;
   std::int64_t given_up = 0;   // by how many consumers

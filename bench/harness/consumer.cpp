@@ -88,6 +88,7 @@ class Consumer {
     if (!readings) return Fail(readings.error());
     if (DiesAt(step, Moment::kGet)) DieInGet(*readings);
     if (Status read = GetAndRelease(step, *readings); !read) return read;
+    board_.Record(step, {.released = board_.Now()});
     for (const Reading& reading : *readings) {
       if (Status right = Verify(step, *reading.member); !right) {
         return Blame(job_, life_.crew, reading.member->rank, right.error());

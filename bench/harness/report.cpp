@@ -110,6 +110,7 @@ class Reporter {
       columns["put_ms"].push_back(MillisBetween(origin_, step.put_ended));
       columns["opened_ms"].push_back(MillisBetween(origin_, step.get_began));
       columns["known_ms"].push_back(MillisBetween(origin_, step.known));
+      columns["released_ms"].push_back(MillisBetween(origin_, step.released));
       columns["ended_ms"].push_back(MillisBetween(origin_, step.ended));
     }
     return columns;

@@ -103,6 +103,8 @@ void TcpChannel::ConnectToNext(int last_error) {
     untried_.pop_back();
     CloseSocket();
     socket_ = OpenSocket(endpoint);
+    // The caller speaks first, so TCP's third packet can wait for its words.
+    if (socket_) SetOption(socket_, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
     if (socket_ &&
         (connect(socket_.get(), endpoint.get(), endpoint.length) == 0 || errno == EINPROGRESS) &&
         loop_.Watch(socket_, *this)) {

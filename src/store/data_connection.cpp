@@ -85,13 +85,14 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
 
 void DataConnection::OnBody() {
   const std::unique_ptr<Arrival> arrival = std::move(arrival_);
+  const Duration body_time = server_.loop.Now() - arrival->began;
   server_.served.received_bytes.fetch_add(arrival->what.length, std::memory_order_relaxed);
-  Reply(arrival->request, FinishStore(*arrival));
+  Reply(arrival->request, FinishStore(*arrival), {}, {}, body_time);
 }
 
 io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreFragment& what) {
   arrival_ = std::make_unique<Arrival>(
-      Arrival{request, what, server_.served.index.Reserve(what.fragment, what.length)});
+      Arrival{request, what, server_.served.index.Reserve(what.fragment, what.length), server_.loop.Now()});
   server_.on_transfer();
   const std::optional<RecordPin>& room = arrival_->reservation.room;
   if (!room) return {};
@@ -179,9 +180,9 @@ void DataConnection::EndRead(std::uint32_t share, std::uint32_t body_bytes) {
 }
 
 void DataConnection::Reply(std::uint64_t request, DataOutcome outcome, io::Frame frame,
-                           Duration held) {
-  const auto held_us = static_cast<std::uint32_t>(std::min<Duration>(held, 1h) / 1us);
-  frame.head = Encode(wire::DataReply{request, outcome, server_.self, held_us});
+                           Duration held, Duration body_time) {
+  const auto micros = [](Duration time) { return static_cast<std::uint32_t>(std::min<Duration>(time, 1h) / 1us); };
+  frame.head = Encode(wire::DataReply{request, outcome, server_.self, micros(held), micros(body_time)});
   NoteSendProgress();
   channel_->Send(std::move(frame));
   last_unsent_ = channel_->UnsentBytes();

@@ -41,6 +41,7 @@ class DataConnection final : public io::Receiver,
     std::uint64_t request = 0;
     wire::StoreFragment what;
     FragmentIndex::Reservation reservation;
+    Instant began;
     io::ScratchPool::Lease staged{};  // Where the body lands, if not in the reservation.
   };
   struct WaitingRead {
@@ -61,7 +62,7 @@ class DataConnection final : public io::Receiver,
   void Answer(std::uint64_t request, ReadAnswer answer, std::uint32_t share, Duration held = {});
   void EndRead(std::uint32_t share, std::uint32_t body_bytes);
   void Reply(std::uint64_t request, wire::DataOutcome outcome, io::Frame frame = {},
-             Duration held = {});
+             Duration held = {}, Duration body_time = {});
   void NoteSendProgress();
   [[nodiscard]] bool Flooding() const;
   // Nothing may touch the connection afterwards.

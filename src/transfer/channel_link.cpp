@@ -85,6 +85,7 @@ io::Landing ChannelLink::OnHead(ByteView head, std::size_t body_bytes) {
     Deliver(*reply);
   } else {
     landing_ = *reply;
+    entry->second.reply_began = channel_->LastArrival();
     if (entry->second.call != nullptr) return entry->second.call->Land(body_bytes);
   }
   return {};
@@ -122,19 +123,25 @@ void ChannelLink::SendWaiting() {
       frame.owner = std::make_shared<std::shared_ptr<const void>>(std::move(frame.owner));
       entry.unsent_body = frame.owner;
     }
+    entry.follows = sent_.size() > 1;
     entry.sent_at.reset();
     if (Connection().ReceivedBytes() > 0) entry.sent_at = loop_.Now();
     channel_->Send(std::move(frame));
   }
 }
 
+std::optional<RoundTrip> ChannelLink::RoundTripOf(const Entry& entry, const wire::DataReply& reply) const {
+  if (!entry.sent_at) return std::nullopt;
+  const Instant ended = channel_->LastArrival();
+  const Duration whole = ended - *entry.sent_at - reply.held_us * 1us;
+  if (whole <= 0s) return std::nullopt;  // The clock was set meanwhile.
+  const Duration bodies = reply.body_us * 1us + (ended - entry.reply_began.value_or(ended));
+  return RoundTrip{whole, entry.follows ? whole : std::clamp<Duration>(bodies, 0s, whole)};
+}
+
 void ChannelLink::Deliver(const wire::DataReply& reply) {
   const Entry entry = sent_.extract(reply.id).mapped();
-  Reply answer{reply.outcome, reply.from};
-  if (entry.sent_at) {
-    const Duration took = channel_->LastArrival() - *entry.sent_at - reply.held_us * 1us;
-    if (took > 0s) answer.round_trip = took;  // The clock may have been set meanwhile.
-  }
+  const Reply answer{reply.outcome, reply.from, RoundTripOf(entry, reply)};
   if (!entry.unsent_body.expired()) Disconnect();
   observer_.OnReply(node_);
   if (entry.call != nullptr) {

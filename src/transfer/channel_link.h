@@ -16,6 +16,7 @@ class ChannelLink final : public Link, io::Receiver {
 
   void Ask(Call& call) override;
   void Tell(Request request) override;
+  void Connect() override { Connection(); }
   void Disconnect() override;
   void MoveTo(Address address) override;
   void GiveUp(const std::string& why) override;
@@ -28,6 +29,8 @@ class ChannelLink final : public Link, io::Receiver {
     Call* call = nullptr;  // Null: nobody wants the answer.
     std::weak_ptr<const void> unsent_body{};
     std::optional<Instant> sent_at{};  // If the connection was ready by then.
+    bool follows = false;  // Others were unanswered when it was sent.
+    std::optional<Instant> reply_began{};
     bool saw_close = false;
   };
   using Entries = std::map<std::uint64_t, Entry>;  // By request id.
@@ -39,6 +42,7 @@ class ChannelLink final : public Link, io::Receiver {
 
   io::Channel& Connection();
   void SendWaiting();
+  [[nodiscard]] std::optional<RoundTrip> RoundTripOf(const Entry& entry, const wire::DataReply& reply) const;
   void Deliver(const wire::DataReply& reply);
   void DropConnection();
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "io/loop.h"
+#include "transfer/round_trip.h"
 #include "wire/data_messages.h"
 
 namespace sluice::transfer {
@@ -17,9 +18,7 @@ using Request = decltype(wire::DataRequest::what);
 struct Reply {
   wire::DataOutcome outcome = wire::DataOutcome::kDone;
   Receipt from;
-  // The time on the network and in the node's queue. It leaves out waits for the node's flash and
-  // for this process to run, and is unknown for a request that had to wait for its connection.
-  std::optional<Duration> round_trip{};
+  std::optional<RoundTrip> round_trip{};  // Unknown if it had to wait for its connection.
 };
 using Answer = std::optional<Reply>;  // Empty: the node was not reached.
 
@@ -81,6 +80,8 @@ class Link {
   // For a request whose answer does not matter.
   virtual void Tell(Request request) = 0;
 
+  // Makes the connection, if there is none, ahead of any request.
+  virtual void Connect() = 0;
   // Ends the connection. Unanswered calls go again on a new one.
   virtual void Disconnect() = 0;
   virtual void MoveTo(Address address) = 0;

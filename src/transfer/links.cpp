@@ -111,10 +111,6 @@ std::string Links::Describe(NodeId node) const {
   return text;
 }
 
-void Links::Prepare(NodeId node) {
-  if (!peers_[node] || peers_[node]->last_use == 0) Tell(node, wire::DataPing{});
-}
-
 void Links::Suspect(NodeId node) {
   if (StandingOf(node) > Standing::kSlow || Use(node).busy()) return;
   OnFailure(node, "silent on its control port");

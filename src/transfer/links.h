@@ -44,7 +44,7 @@ class Links final : Link::Observer {
   void Suspect(NodeId node);
 
   // Makes the connection now, if there is none, for requests that are to come.
-  void Prepare(NodeId node);
+  void Prepare(NodeId node) { Use(node).Connect(); }
   void Ask(NodeId node, Call& call) { Use(node).Ask(call); }
   void Tell(NodeId node, Request request) { Use(node).Tell(std::move(request)); }
 

@@ -81,6 +81,7 @@ struct DataReply {
   // Addresses get reused, so the caller checks that this is the node it meant.
   Receipt from;
   std::uint32_t held_us = 0;  // How long it waited for the node's flash or scratch memory.
+  std::uint32_t body_us = 0;  // How long the request's body took to follow its head.
 };
 
 }  // namespace sluice::wire

@@ -21,7 +21,7 @@ constexpr Duration kSilenceMemory = 1s;
 // A queue that was seen at a node is taken to drain this many times slower than it could.
 constexpr int kDrainSlowness = 4;
 // The quickest round trip to a node follows a longer path after about this many answers.
-constexpr int kPathMemory = 256;
+constexpr int kPathMemory = 2048;
 
 using Word = std::atomic<std::uint64_t>;
 using SharedInstant = std::atomic<Instant>;
@@ -172,17 +172,26 @@ std::uint64_t Board::Claimed(Traffic traffic) const {
   return allotments_[static_cast<std::size_t>(traffic)].claimed;
 }
 
+// Where puts and gets share a queue, the kind that feels it more would otherwise yield it all.
 std::uint64_t Board::Budget(Traffic traffic) const {
+  const std::uint64_t own = OwnBudget(traffic);
+  if (traffic != Traffic::kPuts && traffic != Traffic::kGets) return own;
+  const Traffic other = traffic == Traffic::kPuts ? Traffic::kGets : Traffic::kPuts;
+  const bool active = std::ranges::any_of(memory_[other].taken, [](const Word& word) { return word.load(kRelaxed) != 0; });
+  return active ? std::max(own, OwnBudget(other) / 4 * 3) : own;
+}
+
+std::uint64_t Board::OwnBudget(Traffic traffic) const {
   const std::uint64_t budget = memory_[traffic].budget.load(kRelaxed);
   return budget == 0 ? kFirstBudgetBytes : std::clamp(budget, kLeastBudgetBytes, kMostBudgetBytes);
 }
 
 // Of two answers that race, one may go uncounted.
 Duration Board::Adapt(Traffic traffic, std::uint64_t bytes, Delay delay, bool scarce) {
-  const std::uint64_t before = Budget(traffic);
+  const std::uint64_t before = OwnBudget(traffic);
   const std::uint64_t after = NextBudget(before, bytes, delay);
   if (after < before || scarce) memory_[traffic].budget.store(after, kRelaxed);
-  const Duration rest = RestAfter(after, bytes, delay);
+  const Duration rest = RestAfter(Budget(traffic), bytes, delay);
   if (rest > 0s) memory_[traffic].rest_until = loop_.Now() + rest;
   return rest;
 }
@@ -193,14 +202,15 @@ void Board::NoteAsked(NodeId node) {
   if (!Within(kSilenceMemory, since.load(kRelaxed), now)) since.store(now, kRelaxed);
 }
 
-std::optional<Delay> Board::NoteAnswered(NodeId node, std::optional<Duration> round_trip) {
+std::optional<Delay> Board::NoteAnswered(NodeId node, std::optional<RoundTrip> trip) {
   SharedNode& shared = memory_.nodes[node % kMaxNodes];
   shared.silent_since.store({}, kRelaxed);
-  if (!round_trip) return std::nullopt;
+  if (!trip) return std::nullopt;
+  const Duration prompt = trip->streaming < trip->whole ? trip->whole - trip->streaming : trip->whole;
   Duration path = shared.path.load(kRelaxed);
-  if (path <= 0s || path > *round_trip) path = *round_trip;
-  const Duration queued = *round_trip - path;
-  shared.path.store(path + queued / kPathMemory, kRelaxed);
+  if (path <= 0s || path > prompt) path = prompt;
+  shared.path.store(path + (prompt - path) / kPathMemory, kRelaxed);
+  const Duration queued = QueuedIn(*trip, path);
   shared.drained_at.store(loop_.Now() + std::min<Duration>(queued * kDrainSlowness, kSilenceMemory),
                           kRelaxed);
   return Delay{path, queued};

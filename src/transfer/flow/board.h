@@ -63,7 +63,7 @@ class Board {
 
   void NoteAsked(NodeId node);
   // Splits the round trip, if that is known.
-  std::optional<Delay> NoteAnswered(NodeId node, std::optional<Duration> round_trip);
+  std::optional<Delay> NoteAnswered(NodeId node, std::optional<RoundTrip> trip);
   // How long a request to it would stand in queues, by all that this host has seen lately.
   [[nodiscard]] Duration ExpectedWait(NodeId node) const;
 
@@ -81,6 +81,7 @@ class Board {
     std::uint64_t claimed = 0;
   };
 
+  [[nodiscard]] std::uint64_t OwnBudget(Traffic traffic) const;
   void ReadQueue(Traffic traffic);
 
   io::Loop& loop_;

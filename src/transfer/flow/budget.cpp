@@ -5,17 +5,23 @@
 namespace sluice::transfer {
 namespace {
 
-constexpr Duration kLeastTarget = 10ms;
+constexpr Duration kLeastTarget = 5ms;
 constexpr std::uint64_t kUsualRequestBytes = 256 * kKiB;
 // Added to the target when the budget is one such request.
 constexpr Duration kLoneRequestAllowance = 40ms;
 constexpr Duration kLongestRest = 250ms;
 
+// TCP's window doubles from ten packets of 1,500 bytes to a usual request in this many round trips.
+constexpr int kOpeningRounds = 5;
+
 }  // namespace
 
+Duration QueuedIn(RoundTrip trip, Duration path) {
+  return std::max<Duration>(trip.whole - path - std::min(trip.streaming, kOpeningRounds * path), 0s);
+}
+
 Duration TargetFor(std::uint64_t budget, Duration path) {
-  // A connection that has been idle needs further round trips to open its window.
-  return kLeastTarget + path + kLoneRequestAllowance * kUsualRequestBytes / budget;
+  return kLeastTarget + path / 2 + kLoneRequestAllowance * kUsualRequestBytes / budget;
 }
 
 std::uint64_t NextBudget(std::uint64_t budget, std::uint64_t bytes, Delay delay) {

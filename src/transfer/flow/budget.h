@@ -6,6 +6,7 @@
 #pragma once
 
 #include "base/basics.h"
+#include "transfer/round_trip.h"
 
 namespace sluice::transfer {
 
@@ -18,6 +19,10 @@ struct Delay {
   Duration path{};    // What the quickest request to that node takes.
   Duration queued{};  // The rest.
 };
+
+// `path` is what the quickest request takes. A new or idle connection needs several round trips to
+// open its window, which is no queue, so that much of a body's time is left out.
+[[nodiscard]] Duration QueuedIn(RoundTrip trip, Duration path);
 
 // The queueing that a host aims for. It is longer for a smaller budget, so hosts that share a queue
 // come to equal budgets, and a delay that is not of a host's making cannot starve it.

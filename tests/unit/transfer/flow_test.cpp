@@ -82,6 +82,14 @@ TEST(Flow, TheBudgetFitsSlowFastAndLongLinks) {
   }
 }
 
+// As with TCP's slow start, a fragment takes several round trips although nothing queues.
+TEST(Flow, ConnectionsWithSmallWindowsDoNotShrinkTheBudget) {
+  Host host({.latency = 10ms, .bytes_per_s = kGiB, .window_bytes = 32 * kKiB});
+  const Bytes bytes = host.rig.RandomBytes(2 * kMiB);
+  for (int rank = 0; rank < 100; ++rank) host.Put(bytes);
+  EXPECT_LT(host.AwaitAll(), 1500ms);
+}
+
 TEST(Flow, AnOlderStepGoesFirst) {
   Host host;
   const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
