@@ -104,9 +104,9 @@ def test_the_manual_quotes_tested_code(page: str) -> None:
     ]
     tested = unindented("".join(file.read_text() for file in files))
     manual = (ROOT / "docs" / page).read_text()
-    blocks = re.findall(
-        r"^```(?:c|cpp|fortran|python)\n(.*?)^```", manual, re.MULTILINE | re.DOTALL
-    )
+    # The Python package's test_docs.py runs the Python of these two pages itself.
+    quoted = "c|cpp|fortran" + ("" if page in {"attributes.md", "observers.md"} else "|python")
+    blocks = re.findall(f"^```(?:{quoted})\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)
     assert blocks
     for block in blocks:
         assert unindented(block) in tested

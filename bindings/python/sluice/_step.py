@@ -239,10 +239,13 @@ class Variable:
 
     def __reduce__(self) -> tuple[Callable[..., Variable], tuple[Any, ...]]:
         """Another process reads this very step as an observer, for as long as it is not freed."""
+        self._step._was_read = True
+        return self._recipe()
+
+    def _recipe(self) -> tuple[Callable[..., Variable], tuple[Any, ...]]:
         from ._workers import observed_variable  # It imports this module.
 
         step = self._step
-        step._was_read = True
         place = (step._origin, step.number, step._fingerprint, step.timeout)
         return observed_variable, (*place, self.name)
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -75,6 +75,10 @@ class _LazyArray(BackendArray):
         as_floats = variable.fill is not None and variable.dtype.kind in "iu"
         self.dtype = np.dtype(np.float64) if as_floats else variable.dtype
 
+    def __reduce__(self) -> tuple[Callable[..., _LazyArray], tuple[Any, ...]]:
+        """Dask also pickles this merely to name it, so it does not count as reading the step."""
+        return _unpickled, self._variable._recipe()
+
     def __getitem__(self, key: Any) -> Any:
         support = indexing.IndexingSupport.BASIC
         return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
@@ -90,6 +94,10 @@ class _LazyArray(BackendArray):
                 "read it without `lazy`"
             )
         return values
+
+
+def _unpickled(make: Callable[..., Variable], arguments: tuple[Any, ...]) -> _LazyArray:
+    return _LazyArray(make(*arguments))
 
 
 def _with_coordinates(step: Step, arrays: Sequence[Array]) -> list[Array]:
