@@ -15,6 +15,8 @@ whatever comes after it. The options below were reasoned about, not built, excep
 | The ranks that opened or released a discarded step | No. Ranks of one MPI job would get different answers, and part ways at their next collective |
 | **Every rank of a group of which one rank had** | One number for each group, and two for each rank only until it has caught up |
 
+A rank that the group gains after the rewind is not told. It may join long afterwards, and would then discard what others have archived since.
+
 After a salvage, the record of how far a group got may be lost, so every group counts as having read everything.
 
 One attempt for the whole group, with a bit for each rank, would be smaller. But a second rewind would then retell the first to
