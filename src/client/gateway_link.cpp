@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/periods.h"
 #include "base/text.h"
 #include "client/request_size.h"
 
@@ -11,12 +12,11 @@ namespace {
 
 // A request that has just been made is watched closely; one that has waited long, less so.
 constexpr Duration kShortestTick = 50ms;
-constexpr Duration kLongestTick = 250ms;
-constexpr Duration kRenewalPeriod = 400ms;
+constexpr Duration kLongestTick = kLongestLeaseGap / 2;
 
 // Patience doubles with each move, so that load which slows every node does not chase clients
 // round the cluster, and halves again while all is well.
-constexpr Duration kLeastPatience = 100ms;
+constexpr Duration kLeastPatience = kLeastSilence;
 constexpr Duration kMostPatience = 4s;
 constexpr Duration kPatienceHalfLife = 2s;
 // Enough for all of a job's ranks to connect at once. A quick first answer shortens it.
@@ -217,7 +217,7 @@ void GatewayLink::Watch(Duration period) {
       patience_changed_at_ = now;
     }
     const bool waiting = !asked_.empty() && now - active_at_ >= kShortestTick / 2;
-    if (waiting || now - pinged_at_ >= kRenewalPeriod) SendPing();
+    if (waiting || now - pinged_at_ >= kLeasePeriod) SendPing();
     return;
   }
   if (silence < patience_ + slack_) {

@@ -7,6 +7,8 @@
 #include <string>
 #include <utility>
 
+#include "base/periods.h"
+
 // The header's ABI checks are not valid C++.
 #pragma push_macro("static_assert")
 #define static_assert(...) static_assert(true)  // NOLINT
@@ -22,7 +24,6 @@ static_assert(RAFT_VERSION_MAJOR == 0 && RAFT_VERSION_MINOR == 22,
 namespace sluice::consensus {
 namespace {
 
-constexpr Duration kHeartbeat = 40ms;
 constexpr Duration kMaxElectionTimeout = 3s;
 // After this long with no cause to back off, the timeout goes back to its least.
 constexpr Duration kCalm = 10s;
@@ -112,7 +113,7 @@ Libraft::Libraft(SeatId seat, Term term, const Log& log, unsigned seed, const In
   raft_seed(raft_.get(), seed);
   raft_set_pre_vote(raft_.get(), true);
   raft_set_capacity_threshold(raft_.get(), 0);
-  raft_set_heartbeat_timeout(raft_.get(), Millis(kHeartbeat));
+  raft_set_heartbeat_timeout(raft_.get(), Millis(kRaftHeartbeatPeriod));
   raft_set_max_inflight_entries(raft_.get(), kMaxEntriesInFlight);
   SetElectionTimeout(kElectionTimeout);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/periods.h"
+
 namespace sluice::consensus {
 namespace {
 
@@ -10,11 +12,10 @@ namespace {
 constexpr Duration kLoyalty = Libraft::kElectionTimeout * 3 / 4;
 // A follower silent for this long is sent only heartbeats, not the same backlog again and again.
 constexpr Duration kAbsence = 2 * Libraft::kElectionTimeout;
-// Two heartbeats.
-constexpr Duration kLeastDistrusted = 80ms;
+constexpr Duration kLeastDistrusted = 2 * kRaftHeartbeatPeriod;
 // Voters that distrust the leader campaign in turns, so as not to split the vote. They count the
 // turns from its last message, which they all got at about the same time. A turn outlasts a tick.
-constexpr Duration kCampaignTurn = 30ms;
+constexpr Duration kCampaignTurn = kTickPeriod * 3 / 2;
 // On a path too slow for such turns, the election timeout takes over.
 constexpr int kMaxEarlyCampaigns = 3;
 

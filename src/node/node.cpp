@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/ledger.h"
+#include "core/membership/membership.h"
 #include "core/steps/views.h"
 #include "migration/migration.h"
 #include "node/gateway/control_port.h"
@@ -16,6 +17,7 @@
 #include "node/replication/replica.h"
 #include "store/data_server.h"
 #include "store/served.h"
+#include "transfer/stand_in.h"
 
 namespace sluice::node {
 namespace {
@@ -72,6 +74,7 @@ class StagingNode final : public Node {
                [this] { return Pong(); },
                [this](NodeId from, auto message) { Deliver(from, std::move(message)); },
                config.descriptors}) {
+    store_->served().stand_in = std::bind_front(&transfer::StandIn::Read, &stand_in_);
     for (io::Loop* loop : io_.data) {
       data_servers_.push_back(store::DataServer::Create(*loop, *store_, self_.receipt()));
     }
@@ -277,6 +280,9 @@ class StagingNode final : public Node {
     disk_copy_.Tick(Votes());
     gateway_.Tick();
     port_.Tick();
+    if (std::exchange(stand_in_map_version_, state().map_version) != state().map_version) {
+      stand_in_.SetMap(core::MapOf(state()));
+    }
     referee_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
     if (!referee_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
     enrolment_->Tick();
@@ -291,6 +297,10 @@ class StagingNode final : public Node {
   core::Ledger ledger_{migration::Open};
   std::unique_ptr<store::Store> store_;
   std::vector<std::unique_ptr<store::DataServer>> data_servers_;
+  transfer::StandIn stand_in_{
+      *io_.repair, self_.cluster.credentials,
+      std::bind_front(&store::ReadService::TryTakeScratch, &store_->served().reads)};
+  std::uint64_t stand_in_map_version_ = 0;
   Peers peers_;
   DiskCopy disk_copy_;
   Replica replica_;

@@ -3,13 +3,13 @@
 
 #include <algorithm>
 
+#include "base/periods.h"
 #include "core/state.h"
 
 namespace sluice::node {
 
-inline constexpr Duration kTickPeriod = 20ms;
 // How long the leader heeds a watcher's complaint, unless it is repeated.
-inline constexpr Duration kComplaintLasts = 600ms;
+inline constexpr Duration kComplaintLasts = 3 * kComplaintPeriod;
 
 struct Timeouts {
   explicit Timeouts(const core::State& state)
@@ -22,23 +22,23 @@ struct Timeouts {
   Duration heartbeat_period;
 
   // Until a node goes around an upstream that is silent,
-  Duration upstream = 250ms + slack;
+  Duration upstream = 5 * kPulsePeriod + slack;
   // sends a batch again,
   Duration resend = upstream + 50ms;
   // or asks everyone itself for a survey that it had sent down the tree.
   Duration relayed_survey = upstream;
   Duration survey = relayed_survey + 750ms;
   // Until a node stops feeding one that has not renewed its subscription.
-  Duration subscription = 3s + slack;
+  Duration subscription = 6 * kSubscriptionPeriod + slack;
 
   // The longest gap in a healthy node's heartbeats when a relay fails. Then the leader summons it.
   Duration suspect = upstream + 500ms;
   // The longest gap in the news of anything healthy, even if a summons or an election is needed.
   Duration in_touch = suspect + 250ms + slack;
 
-  // Clients renew within 500 ms, and may need as long again to find another gateway.
-  Duration writer_lease = in_touch + 1s;
-  Duration pin_lease = in_touch + 2s;
+  // A client may need as long as its longest gap again, to find another gateway.
+  Duration writer_lease = in_touch + 2 * kLongestLeaseGap;
+  Duration pin_lease = in_touch + 4 * kLongestLeaseGap;
   // A batch has waited so long that clients would do better elsewhere.
   Duration stuck = 2 * in_touch + 1s;
   // Clients route around a silent node by themselves, so this only decides when repair starts, and

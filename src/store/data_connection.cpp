@@ -123,6 +123,8 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
     Close();
     return;
   }
+  if (request.routing.holder != kNoNode) return StandIn(request);
+  if (Crowded(request)) return Answer(request.id, {DataOutcome::kCrowded}, 0);
   const bool may_take_scratch = waiting_.empty() && scratch_share_ < kScratchShareBytes;
   auto begun =
       server_.served.reads.Begin(request, head, may_take_scratch, server_.for_replies.get());
@@ -135,6 +137,30 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
   waiting_.push_back(
       {request.id, std::get<ReadService::Deferred>(std::move(begun)), server_.loop.Now()});
   ResumeReads();
+}
+
+bool DataConnection::Crowded(const wire::DataRequest& request) const {
+  const std::uint64_t bytes = wire::BytesRead(request.what);
+  return !request.routing.insists && bytes >= CrowdMeter::kLeastBytes &&
+         server_.crowd.Note(ChecksumOf(Encode(request.what)), bytes, key_, server_.loop.Now());
+}
+
+void DataConnection::StandIn(const wire::DataRequest& request) {
+  if (!server_.served.stand_in) return Answer(request.id, {DataOutcome::kFailed}, 0);
+  io::Loop& loop = server_.loop;
+  const auto answer = [weak = weak_from_this(), id = request.id,
+                       asked_at = loop.Now()](const io::ScratchPool::Lease& body) {
+    const auto self = weak.lock();
+    if (!self) return;
+    if (!body) return self->Answer(id, {DataOutcome::kFailed}, 0);
+    const std::uint32_t share = ShareFor(body->size());
+    self->scratch_share_ += share;
+    self->Answer(id, {.body = {*body}, .scratch = body}, share,
+                 self->server_.loop.Now() - asked_at);
+  };
+  server_.served.stand_in(request, [&loop, answer](io::ScratchPool::Lease body) {
+    loop.Post([answer, body = std::move(body)] { answer(body); });
+  });
 }
 
 void DataConnection::ResumeReads() {

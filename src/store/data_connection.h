@@ -5,6 +5,7 @@
 #include <list>
 #include <memory>
 
+#include "store/crowd_meter.h"
 #include "store/served.h"
 
 namespace sluice::store {
@@ -22,6 +23,7 @@ class DataConnection final : public io::Receiver,
     std::unique_ptr<io::ScratchPool> for_replies = served.TakeThreadScratch();
     std::unique_ptr<io::ScratchPool> for_arrivals = served.TakeThreadScratch();
     std::shared_ptr<const Bytes> notice{};
+    mutable CrowdMeter crowd{};
   };
 
   DataConnection(const Server& server, std::uint64_t key, std::unique_ptr<io::Channel> channel)
@@ -58,6 +60,8 @@ class DataConnection final : public io::Receiver,
   [[nodiscard]] io::Landing BeginStore(std::uint64_t request, const wire::StoreFragment& what);
   [[nodiscard]] wire::DataOutcome FinishStore(Arrival& arrival);
   void BeginRead(const wire::DataRequest& request, ByteView head);
+  [[nodiscard]] bool Crowded(const wire::DataRequest& request) const;
+  void StandIn(const wire::DataRequest& request);
   void ResumeReads();
   void Answer(std::uint64_t request, ReadAnswer answer, std::uint32_t share, Duration held = {});
   void EndRead(std::uint32_t share, std::uint32_t body_bytes);

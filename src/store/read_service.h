@@ -63,6 +63,10 @@ class ReadService {
                                                          io::ScratchPool* local = nullptr);
   void Resume(Deferred read, Caller caller);
 
+  // For a reply that comes from another node, and may be kept a while. Null if there is no room.
+  [[nodiscard]] io::ScratchPool::Lease TryTakeScratch(std::uint64_t bytes) {
+    return flash_scratch_.TryTake(bytes);
+  }
   [[nodiscard]] bool ShortOfScratch() const;
 
  private:

@@ -25,6 +25,10 @@ struct Served {
   FragmentIndex& index;
   ReadService reads;
   const std::size_t servers_with_scratch;
+  // Makes a read of the node that holds the fragment, and calls back on any thread with the reply's
+  // body, or with null. To be set before any connection is served.
+  using OnBody = std::function<void(io::ScratchPool::Lease)>;
+  std::function<void(wire::DataRequest, OnBody)> stand_in{};
   std::atomic<std::size_t> thread_pools = 0;
   std::atomic<std::uint64_t> received_bytes = 0;
   std::atomic<std::uint64_t> sent_bytes = 0;

@@ -1,18 +1,24 @@
 #include "transfer/checked_read.h"
 
 namespace sluice::transfer {
+namespace {
+
+// Each takes a copy from the holder, and has room for only a few fragments.
+constexpr std::size_t kMostStandIns = 16;
+
+}  // namespace
 
 CheckedRead::CheckedRead(Context& context, Job& job, NodeId node, wire::ReadBlocks request,
                          ByteSpan into, Done done)
     : Call(request),
       context_(context),
       job_(job),
-      node_(node),
+      holder_(node),
       fragment_(request.fragment),
       length_(request.length),
       done_(std::move(done)),
       landed_{.bytes = into} {
-  context.links.Ask(node, *this);
+  Ask(node, {});
 }
 
 CheckedRead::CheckedRead(Context& context, Job& job, NodeId node,
@@ -20,11 +26,11 @@ CheckedRead::CheckedRead(Context& context, Job& job, NodeId node,
     : Call(request),
       context_(context),
       job_(job),
-      node_(node),
+      holder_(node),
       fragment_(request.fragment),
       done_(std::move(done)) {
   for (const wire::ReadSelection::Part& part : request.parts) length_ += part.to - part.from;
-  context.links.Ask(node, *this);
+  Ask(node, {});
 }
 
 Payload CheckedRead::MakePayload() {
@@ -42,15 +48,41 @@ io::Landing CheckedRead::Land(std::size_t body_bytes) {
 }
 
 void CheckedRead::OnAnswer(const Answer& answer) {
-  job_.NoteAnswer(node_, length_, answer);
+  const bool crowded = answer && answer->outcome == wire::DataOutcome::kCrowded;
+  job_.NoteAnswer(node_, crowded ? 0 : length_, answer);
+  const bool good = Succeeded(answer) && !sums_.empty() &&
+                    ChecksumsMatch(landed_.bytes, {sums_.data(), sums_.size()});
+  if (!good && node_ != holder_) return Ask(holder_, {.insists = true});
+  if (crowded) {
+    const std::optional<NodeId> stand_in = ChooseStandIn();
+    return Ask(stand_in.value_or(holder_), {true, stand_in ? holder_ : kNoNode});
+  }
+
   const Scratch landed = std::move(landed_);
   const Done done = std::move(done_);
   if (!Succeeded(answer)) return done(answer, {});
-  if (!sums_.empty() && ChecksumsMatch(landed.bytes, {sums_.data(), sums_.size()})) {
-    return done(answer, landed.bytes);
-  }
+  if (good) return done(answer, landed.bytes);
   context_.links.Tell(node_, wire::CheckFragment{fragment_});
   done(Reply{wire::DataOutcome::kFailed, answer->from}, {});
+}
+
+void CheckedRead::Ask(NodeId node, wire::Routing routing) {
+  node_ = node;
+  Route(routing);
+  context_.links.Ask(node, *this);
+}
+
+// One of the same few for all readers of the fragment. None if the choice falls on the holder.
+std::optional<NodeId> CheckedRead::ChooseStandIn() const {
+  const std::size_t nodes = context_.links.map().nodes.size();
+  const std::size_t place = HashOf(fragment_.put, fragment_.index) % nodes +
+                            context_.loop.Random() % std::min(kMostStandIns, nodes);
+  for (std::size_t next = 0; next < std::min(kMostStandIns, nodes); ++next) {
+    const NodeId node = (place + next) % nodes;
+    if (node == holder_) break;
+    if (context_.links.Prompt(node)) return node;
+  }
+  return std::nullopt;
 }
 
 }  // namespace sluice::transfer

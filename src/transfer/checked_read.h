@@ -1,4 +1,5 @@
-// One read from one node, with its checksums verified.
+// One read from one node, with its checksums verified. If the node is crowded with readers of the
+// same bytes, it goes through a stand-in, and back to the node after any trouble there.
 #pragma once
 
 #include <functional>
@@ -31,9 +32,13 @@ class CheckedRead final : Call {
   io::Landing Land(std::size_t body_bytes) override;
   void OnAnswer(const Answer& answer) override;
 
+  void Ask(NodeId node, wire::Routing routing);
+  [[nodiscard]] std::optional<NodeId> ChooseStandIn() const;
+
   Context& context_;
   Job& job_;
-  NodeId node_;
+  NodeId holder_;
+  NodeId node_ = kNoNode;  // That is being asked.
   FragmentId fragment_;
   std::size_t length_ = 0;
   Done done_;

@@ -1,6 +1,7 @@
 #include "transfer/get.h"
 
 #include <list>
+#include <set>
 
 #include "transfer/checked_read.h"
 #include "transfer/joint_read.h"
@@ -39,6 +40,7 @@ class GetTransfer final : public Job {
 
     FragmentRead wanted;
     Share share;
+    Instant asked_at;
     std::optional<CheckedRead> direct;
     std::optional<Answer> failure;  // of the direct read, from the fragment's own node
     Scratch scratch;
@@ -124,10 +126,11 @@ class GetTransfer final : public Job {
   void StartRead(Reads::iterator read) {
     FragmentRead& wanted = read->wanted;
     const std::optional<std::uint32_t> copy = ChooseCopy(wanted);
-    if (!copy) return QueueRebuild(read);
-    wanted.fragment = *copy;
-    const NodeId node = wanted.placement->nodes[*copy];
-    const FragmentId id{job_.generation, wanted.placement->put, *copy};
+    wanted.fragment = copy.value_or(wanted.fragment);
+    const NodeId node = wanted.placement->nodes[wanted.fragment];
+    if (!copy && !WorthTrying(node)) return QueueRebuild(read);
+    const FragmentId id{job_.generation, wanted.placement->put, wanted.fragment};
+    read->asked_at = context_.loop.Now();
     if (wanted.Thin()) {
       read->share = Take(wanted.selected_bytes);
       read->direct.emplace(context_, *this, node, wire::ReadSelection{id, wanted.Selection()},
@@ -145,16 +148,34 @@ class GetTransfer final : public Job {
                              OnHull(read, hull);
                            });
     }
-    read->direct->on_shunned = [this, read] { OnShunned(read); };
+    read->direct->on_shunned = [this] { lateness_.Start(); };
+    if (!copy) lateness_.Start();
   }
 
-  // Parity costs several times the bytes. So this client's own impatience is not cause enough: a
-  // node that many readers want is late, and would be replaced by several that are as late.
-  void OnShunned(Reads::iterator read) {
-    const FragmentRead& wanted = read->wanted;
-    if (!QuickerFromParity(context_.links, *wanted.placement, wanted.fragment)) return;
-    read->direct.reset();
-    QueueRebuild(read);
+  // Parity costs several times the bytes, so a slow node is given the chance to keep up.
+  [[nodiscard]] bool WorthTrying(NodeId node) const {
+    return context_.links.StandingOf(node) == Standing::kSlow &&
+           context_.links.map().nodes[node].ailment != Ailment::kSilent &&
+           !laggards_.contains(node);
+  }
+
+  // Lateness alone is no cause: a node that many readers want is late, and parity would make
+  // several nodes as late. Its peers must have found it slow too.
+  std::optional<Instant> RebuildReadsAskedBy(Instant cutoff) {
+    std::optional<Instant> oldest;
+    for (auto next = reads_.begin(); next != reads_.end();) {
+      const auto read = next++;
+      const auto& [placement, fragment] = std::pair(read->wanted.placement, read->wanted.fragment);
+      if (read->rebuild || !QuickerFromParity(context_.links, *placement, fragment)) continue;
+      if (read->asked_at > cutoff) {
+        oldest = std::min(oldest.value_or(read->asked_at), read->asked_at);
+        continue;
+      }
+      laggards_.insert(placement->nodes[fragment]);
+      read->direct.reset();
+      QueueRebuild(read);
+    }
+    return oldest;
   }
 
   void OnFailure(Reads::iterator read, const Answer& answer) {
@@ -192,6 +213,10 @@ class GetTransfer final : public Job {
   }
 
   void Forget(Reads::iterator read) {
+    const NodeId node = read->wanted.placement->nodes[read->wanted.fragment];
+    if (!read->rebuild && context_.links.StandingOf(node) == Standing::kGood) {
+      lateness_.NoteAnswer(context_.loop.Now() - read->asked_at);
+    }
     reads_.erase(read);
     if (AllRead()) Finish({});
   }
@@ -211,6 +236,8 @@ class GetTransfer final : public Job {
   ReadBundles::Bundle unjoined_;
   Reads reads_;  // under way
   Reads to_rebuild_;
+  std::set<NodeId> laggards_;  // Slow nodes that have not kept up.
+  LateWatch lateness_{context_.loop, std::bind_front(&GetTransfer::RebuildReadsAskedBy, this)};
 };
 
 class RecoverTransfer final : public Job {

@@ -13,7 +13,7 @@ namespace sluice::transfer {
 
 class Link;
 
-using Request = decltype(wire::DataRequest::what);
+using Request = wire::DataRequest::What;
 
 struct Reply {
   wire::DataOutcome outcome = wire::DataOutcome::kDone;
@@ -53,6 +53,8 @@ class Call {
 
   // It will not be answered, and may be asked again.
   void Withdraw();
+  // For the next time that it is asked.
+  void Route(wire::Routing routing) { request_.routing = routing; }
 
  private:
   friend Link;

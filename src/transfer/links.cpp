@@ -4,6 +4,7 @@
 
 #include <boost/container/flat_set.hpp>
 
+#include "base/periods.h"
 #include "base/recent_peak.h"
 #include "transfer/channel_link.h"
 
@@ -12,9 +13,8 @@ namespace {
 
 constexpr std::size_t kMaxOpenLinks = 128;
 
-constexpr Duration kTick = 20ms;
-constexpr Duration kPingAfter = 40ms;
-constexpr Duration kPatience = 150ms;
+constexpr Duration kPingAfter = 2 * kTickPeriod;
+constexpr Duration kPatience = kLeastSilence * 3 / 2;
 // When several domains fall silent together, the cause is more likely load than failure.
 constexpr Duration kCrowdPatience = 1s;
 constexpr Duration kLastResortPatience = 4s;
@@ -161,12 +161,12 @@ void Links::CloseSurplus() {
 void Links::TickLater() {
   ticking_ = true;
   last_tick_ = loop_.Now();
-  loop_.After(kTick, lifetime_.Guard([this] { Tick(); }));
+  loop_.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));
 }
 
 void Links::Tick() {
   // If this process was held up, replies may be waiting unread: that time is not the node's.
-  const Duration elapsed = std::min(loop_.Now() - last_tick_, kTick);
+  const Duration elapsed = std::min(loop_.Now() - last_tick_, kTickPeriod);
   for (Peer* peer : open_) Listen(*peer, elapsed);
 
   std::vector<Peer*> overdue;

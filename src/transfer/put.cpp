@@ -154,29 +154,14 @@ class PutTransfer final : public Job {
     context_.links.Ask(node, store);
   }
 
-  // The pause before the move lets the loop read the answers that came while it was not running.
-  void WatchForLateStores(Instant last_cutoff = {}) {
-    if (std::exchange(watching_, true)) return;
-    Duration wait = lateness_.Patience();
-    for (const auto& [index, store] : attempt_->stores) {
-      const Duration left = store.asked_at + lateness_.Patience() - context_.loop.Now();
-      if (store.asked_at > last_cutoff) wait = std::clamp<Duration>(left, 0s, wait);
-    }
-    context_.loop.After(wait, lifetime_.Guard([this] {
-      const Instant cutoff = context_.loop.Now() - lateness_.Patience();
-      context_.loop.After(1ms, lifetime_.Guard([this, cutoff] {
-        watching_ = false;
-        if (!attempt_ || attempt_->stores.empty()) return;
-        MoveStoresAskedBefore(cutoff);
-        WatchForLateStores(cutoff);
-      }));
-    }));
-  }
-
-  void MoveStoresAskedBefore(Instant cutoff) {
+  std::optional<Instant> MoveStoresAskedBy(Instant cutoff) {
+    if (!attempt_ || attempt_->stores.empty()) return std::nullopt;
+    Instant oldest = context_.loop.Now();
     for (auto& [index, store] : attempt_->stores) {
       if (store.asked_at <= cutoff) Move(store);
+      if (store.asked_at > cutoff) oldest = std::min(oldest, store.asked_at);
     }
+    return oldest;
   }
 
   // Leaving a shunned node is not rationed. If the first node stores its copy after all, it drops
@@ -222,7 +207,7 @@ class PutTransfer final : public Job {
     if (attempt_->stores.empty() && attempt_->next_fragment == attempt_->end_fragment) {
       Succeed();
     } else if (2 * lateness_.answers() > attempt_->placement.striping.width()) {
-      WatchForLateStores();
+      lateness_.Start();
     }
   }
 
@@ -263,8 +248,7 @@ class PutTransfer final : public Job {
   int failed_attempts_ = 0;
   std::vector<NodeId> troubled_;
   Code last_trouble_ = Code::kUnavailable;
-  Lateness lateness_;
-  bool watching_ = false;
+  LateWatch lateness_{context_.loop, std::bind_front(&PutTransfer::MoveStoresAskedBy, this)};
   io::Lifetime lifetime_;
 };
 

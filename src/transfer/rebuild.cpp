@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/periods.h"
+
 namespace sluice::transfer {
 namespace {
 
@@ -92,6 +94,9 @@ Rebuild::ColumnNumbers Rebuild::Candidates() {
 
 void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool sufficient) {
   reads_.clear();
+  awaited_ = 0;
+  reconsidering_.reset();
+  for (Column& column : columns_) column.awaited = false;
   sum_ = WeightedSum(out_);
   sum_is_good_ = sufficient;
   for (std::size_t i = 0; i < sources.size(); ++i) {
@@ -102,6 +107,7 @@ void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool suf
     request.fragment.index += sources[i];
     const auto on_read = [this, &column, weight = weights[i]](const Answer& answer,
                                                               ByteView bytes) {
+      column.awaited = false;
       Note(column, answer);
       sum_is_good_ = sum_is_good_ && Succeeded(answer);
       if (sum_is_good_) sum_.Add(weight, bytes);
@@ -109,8 +115,30 @@ void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool suf
       sum_is_good_ ? Finish({}) : Advance();
     };
     ++awaited_;
-    reads_.emplace_back(context_, job_, column.node, request, ByteSpan(), on_read);
+    column.awaited = true;
+    CheckedRead& read =
+        reads_.emplace_back(context_, job_, column.node, request, ByteSpan(), on_read);
+    if (!sufficient) continue;
+    read.on_shunned = [this] { ReconsiderLater(); };
+    if (StandingOf(sources[i]) != Standing::kGood) ReconsiderLater();
   }
+}
+
+void Rebuild::ReconsiderLater() {
+  context_.loop.After(kTickPeriod, reconsidering_.emplace().Guard([this] {
+    BetterSetExists() ? Advance() : ReconsiderLater();
+  }));
+}
+
+bool Rebuild::BetterSetExists() {
+  Standing awaited = Standing::kGood;
+  for (std::uint32_t column = 0; column < columns_.size(); ++column) {
+    if (columns_[column].awaited) awaited = std::max(awaited, StandingOf(column));
+  }
+  const ColumnNumbers others = Candidates();
+  const std::uint32_t data = placement_.striping.data;
+  return (!columns_[target_].now.ruled_out && StandingOf(target_) < awaited) ||
+         (others.size() >= data && StandingOf(others[data - 1]) < awaited);
 }
 
 void Rebuild::Note(Column& column, const Answer& answer) {
@@ -150,6 +178,9 @@ void Rebuild::EndRound() {
               DescribeAll(context_.links, failed)));
 }
 
-void Rebuild::Finish(Status status) { std::exchange(done_, nullptr)(std::move(status)); }
+void Rebuild::Finish(Status status) {
+  reconsidering_.reset();
+  std::exchange(done_, nullptr)(std::move(status));
+}
 
 }  // namespace sluice::transfer

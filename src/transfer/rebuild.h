@@ -20,7 +20,8 @@ namespace sluice::transfer {
 
 // Asks the most promising set of nodes, then the next, until one set delivers or none is left. That
 // is a round. A round that finds too much absent is repeated: fragments move, and only two rounds
-// show that they were all absent at one time.
+// show that they were all absent at one time. It stops waiting for a doubtful node as soon as there
+// is a more promising set.
 class Rebuild {
  public:
   // May destroy the Rebuild, and may be called from inside Start.
@@ -53,6 +54,7 @@ class Rebuild {
     NodeId node = kNoNode;
     std::uint32_t length = 0;  // To read. 0: the range is all zeros here.
     bool last_resort = false;  // It was not in good standing when last asked.
+    bool awaited = false;
     Findings now{};
     std::optional<Incarnation> was_absent_from{};  // in the round before
   };
@@ -61,6 +63,8 @@ class Rebuild {
   [[nodiscard]] Standing StandingOf(std::uint32_t column) const;
   [[nodiscard]] ColumnNumbers Candidates();
   void Ask(const ColumnNumbers& sources, const Weights& weights, bool sufficient);
+  void ReconsiderLater();
+  [[nodiscard]] bool BetterSetExists();
   static void Note(Column& column, const Answer& answer);
   void EndRound();
   void Finish(Status status);
@@ -81,6 +85,7 @@ class Rebuild {
   std::size_t awaited_ = 0;
   WeightedSum sum_;
   bool sum_is_good_ = false;
+  std::optional<io::Lifetime> reconsidering_;
 };
 
 }  // namespace sluice::transfer

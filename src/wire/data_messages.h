@@ -61,10 +61,29 @@ struct DataPing {};
 // The reply's body is the node's encoded Shunning, if it has one.
 struct ReadNotice {};
 
-struct DataRequest {
-  std::uint64_t id = 0;
-  std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment, ReadNotice> what;
+// How a read that very many readers make at once is spread over the nodes.
+struct Routing {
+  bool insists = false;     // Otherwise the answer may be kCrowded.
+  NodeId holder = kNoNode;  // If set, the node stands in for this one, or answers kFailed.
 };
+
+struct DataRequest {
+  using What =
+      std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment, ReadNotice>;
+  std::uint64_t id = 0;
+  What what;
+  Routing routing{.insists = true};
+};
+
+// The payload of a read's reply, without its checksums. 0 for another request, or too large a one.
+[[nodiscard]] inline std::uint64_t BytesRead(const DataRequest::What& what) {
+  std::uint64_t bytes = 0;
+  if (const auto* blocks = std::get_if<ReadBlocks>(&what)) bytes = blocks->length;
+  if (const auto* selection = std::get_if<ReadSelection>(&what)) {
+    for (const ReadSelection::Part& part : selection->parts) bytes += part.to - part.from;
+  }
+  return bytes <= kMaxFragmentBytes ? bytes : 0;
+}
 
 enum class DataOutcome : std::uint8_t {
   kDone,
@@ -72,6 +91,7 @@ enum class DataOutcome : std::uint8_t {
   kAbsent,   // This node has no good copy.
   kFailed,   // It has one but cannot read it now. That proves nothing.
   kInvalid,  // The request makes no sense for this fragment.
+  kCrowded,  // Too many make this same read: ask a stand-in, or insist.
 };
 
 // Replies may come in any order.

@@ -14,8 +14,9 @@ namespace sluice::wire {
 
 // Recent means.
 struct Vitals {
-  Duration lateness{};  // How long the node's own work waits for its thread to run.
-  std::uint64_t payload_bytes_per_s = 0;
+  Duration lateness{};                  // How long the node's own work waits for its thread to run.
+  std::uint64_t burst_bytes_per_s = 0;  // Its payload, over a fifth of a second
+  std::uint64_t steady_bytes_per_s = 0;  // and over two seconds.
 };
 
 struct Heartbeat {

@@ -159,6 +159,15 @@ TEST_F(OwnCluster, RidesThroughNodeFaults) {
   }
 }
 
+TEST_F(OwnCluster, ShunsASlowLeader) {
+  const json report = Verified(Bench(R"({"steps": 100, "cluster": {"nodes": 5},
+    "producers": {"compute_ms": 100}, "events": [
+    {"step": 2, "do": "slow_node", "node": "leader", "ms": 8000, "pause_ms": 490, "run_ms": 10}]})"));
+  EXPECT_EQ(report["steps_completed"], 100);
+  EXPECT_EQ(report["events"][0]["led"], true);
+  EXPECT_TRUE(report["events"][0]["shunned_after_ms"].is_number()) << report["events"];
+}
+
 TEST_F(OwnCluster, CleansUpWhenInterrupted) {
   test::Process bench(Command(R"({"producers": {"compute_ms": 600000}})"));
   ASSERT_TRUE(test::Eventually([&] { return HasFiles(); }));

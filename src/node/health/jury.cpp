@@ -109,14 +109,20 @@ wire::Verdict Jury::Weigh(NodeId node, Instant now) const {
 
 // A node that serves far more than the others is slow for a good reason. Rebuilding its fragments
 // from parity would give each of them as much to do.
+//
+// Complaints outlast a burst, so its steady rate excuses it too. That excuse is safe to keep
+// through a gap in its heartbeats: a node that was only as busy as the rest does not have it.
 bool Jury::Overworked(NodeId node, Instant now) const {
-  if (now - readings_[node].heard_at > 2 * Timeouts(state_).heartbeat_period) return false;
-  const std::uint64_t own = readings_[node].vitals.payload_bytes_per_s;
-  const auto far_less_busy = std::ranges::count_if(readings_, [&](const Reading& other) {
-    return now - other.heard_at < kComplaintLasts &&
-           kOverworkFactor * other.vitals.payload_bytes_per_s + kIdleBytesPerS < own;
-  });
-  return 2 * far_less_busy > std::ranges::count(state_.nodes, false, &core::Node::removed);
+  const auto stands_out = [&](std::uint64_t wire::Vitals::*rate, Duration freshness) {
+    const auto far_less_busy = std::ranges::count_if(readings_, [&](const Reading& other) {
+      return now - other.heard_at < kComplaintLasts &&
+             kOverworkFactor * other.vitals.*rate + kIdleBytesPerS < readings_[node].vitals.*rate;
+    });
+    return now - readings_[node].heard_at < freshness &&
+           2 * far_less_busy > std::ranges::count(state_.nodes, false, &core::Node::removed);
+  };
+  return stands_out(&wire::Vitals::burst_bytes_per_s, 2 * Timeouts(state_).heartbeat_period) ||
+         stands_out(&wire::Vitals::steady_bytes_per_s, kComplaintLasts);
 }
 
 void Jury::Convict(const wire::Verdict& finding, Instant now) {

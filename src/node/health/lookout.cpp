@@ -137,7 +137,7 @@ void Lookout::Complain(Instant now) {
   if (gist.empty() && told_.empty()) return;
   if (std::exchange(told_in_, feed_.term()) != feed_.term() || gist != told_) reminders_.Reset();
   told_ = std::move(gist);
-  if (reminders_.Due(now, kComplaintLasts / 3)) peers_.Send(feed_.leader(), std::move(complaints));
+  if (reminders_.Due(now, kComplaintPeriod)) peers_.Send(feed_.leader(), std::move(complaints));
 }
 
 }  // namespace sluice::node

@@ -4,6 +4,8 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "base/periods.h"
+
 namespace sluice::node {
 namespace {
 
@@ -17,7 +19,7 @@ constexpr int kRoundsInMean = 16;
 constexpr int kLateEvidence = 4;
 constexpr int kEnoughEvidence = 6 * kLateEvidence;
 
-constexpr Duration kLeastSilence = 100ms;
+// A node is silent after this many times the longest wait for its peers.
 constexpr int kSilenceFactor = 3;
 
 // Of two in the middle, the longer.

@@ -17,12 +17,14 @@ class VitalsMeter {
     if (elapsed <= 0s) return;
     // Work that arrives during a stall waits for half of it, and a long stall holds up more work.
     Blend(lateness_ms_, std::max(elapsed - kTickPeriod, Duration()) / 2.0ms, elapsed / 1.0s);
-    Blend(bytes_per_s_, static_cast<double>(moved) / (elapsed / 1.0s), elapsed / 200.0ms);
+    const long double bytes_per_s = static_cast<double>(moved) / (elapsed / 1.0s);
+    Blend(burst_, bytes_per_s, elapsed / 200.0ms);
+    Blend(steady_, bytes_per_s, elapsed / 2.0s);
   }
 
   [[nodiscard]] wire::Vitals vitals() const {
     return {std::chrono::duration_cast<Duration>(lateness_ms_ * 1.0ms),
-            static_cast<std::uint64_t>(bytes_per_s_)};
+            static_cast<std::uint64_t>(burst_), static_cast<std::uint64_t>(steady_)};
   }
 
  private:
@@ -33,7 +35,8 @@ class VitalsMeter {
   std::optional<Instant> ticked_at_;
   std::uint64_t payload_bytes_ = 0;
   long double lateness_ms_ = 0;
-  long double bytes_per_s_ = 0;
+  long double burst_ = 0;
+  long double steady_ = 0;
 };
 
 }  // namespace sluice::node

@@ -11,8 +11,7 @@ constexpr std::size_t kMaxEntryBytes = 256 * kKiB;
 // Every entry wakes every node, so a large cluster gets fewer and larger ones.
 constexpr Duration kEntryGapPerNode = 10us;
 
-constexpr Duration kPulsePeriod = 50ms;
-constexpr Duration kGreetingPeriod = 250ms;
+constexpr Duration kGreetingPeriod = 5 * kPulsePeriod;
 
 }  // namespace
 

@@ -7,8 +7,7 @@ namespace {
 constexpr std::size_t kWindowBytes = 256 * kKiB;
 
 constexpr Duration kDetourLasts = 10s;
-constexpr Duration kRenewalPeriod = 500ms;
-constexpr Duration kComplaintPeriod = 50ms;
+constexpr Duration kRefetchPeriod = 50ms;
 constexpr Duration kSnapshotPeriod = 1s;
 
 }  // namespace
@@ -94,7 +93,7 @@ void Feed::Receive(NodeId from, const wire::Pulse& pulse) {
   if (from == upstream_) {
     upstream_heard_at_ = now;
     upstream_route_ = pulse.route;
-    if (replica_.Applied() < pulse.sent && complaints_.Due(now, kComplaintPeriod)) Subscribe(true);
+    if (replica_.Applied() < pulse.sent && refetches_.Due(now, kRefetchPeriod)) Subscribe(true);
   }
   // Only an upstream's pulses are passed on, so that a subscriber of a starved node moves away.
   if (age <= forwarded_ || (from != upstream_ && from != self_.id())) return;
@@ -129,7 +128,7 @@ void Feed::Receive(NodeId from, const wire::Entry& entry) {
   if (entry.index == replica_.Applied() + 1 && entry.index > consensus::kGenesisIndex) {
     replica_.Apply(entry.index, entry.entry);
   } else if (entry.index > replica_.Applied() && from == upstream_ &&
-             complaints_.Due(self_.loop.Now(), kComplaintPeriod)) {
+             refetches_.Due(self_.loop.Now(), kRefetchPeriod)) {
     Subscribe(true);
   }
 }
@@ -152,7 +151,7 @@ void Feed::Tick() {
     detours_ = 0;
   }
   const bool moved = BestUpstream() != upstream_;
-  if (moved || renewals_.Due(now, kRenewalPeriod)) Subscribe(moved);
+  if (moved || renewals_.Due(now, kSubscriptionPeriod)) Subscribe(moved);
 }
 
 bool Feed::Lately(std::optional<Instant> moment) const {

@@ -87,7 +87,7 @@ class Feed {
   std::uint64_t detours_ = 0;
   Instant detour_at_;
   Pace renewals_;
-  Pace complaints_;
+  Pace refetches_;
 
   std::deque<Bytes> recent_;  // Prepared messages, up to the replica's index.
   std::size_t recent_bytes_ = 0;

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <set>
 
+#include "store/served.h"
+
 namespace sluice::transfer {
 namespace {
 
@@ -25,8 +27,8 @@ Rig::Rig(const RigOptions& options)
                           .domain = static_cast<NodeId>(id / options.nodes_per_domain),
                           .state = NodeState::kUp});
     nodes_[id].arena.resize(options.arena_bytes);
-    Start(id);
   }
+  for (std::size_t id = 0; id < options.nodes; ++id) Start(id);
   path_->SetMap(map_);
 }
 
@@ -41,6 +43,7 @@ void Rig::Crash(NodeId id) {
   Node& node = nodes_[id];
   node.process->Kill();
   node.server.reset();
+  node.stand_in.reset();
   node.store.reset();
 }
 
@@ -56,6 +59,14 @@ void Rig::Start(NodeId id, std::optional<NodeId> claimed) {
                                    .flash_bytes = kGiB,
                                    .flash_bytes_per_s = options_.flash_bytes_per_s})
                    .value();
+  if (options_.stand_ins) {
+    store::Served& served = node.store->served();
+    node.stand_in = std::make_unique<StandIn>(
+        loop, TestCredentials(),
+        std::bind_front(&store::ReadService::TryTakeScratch, &served.reads));
+    node.stand_in->SetMap(map_);
+    served.stand_in = std::bind_front(&StandIn::Read, node.stand_in.get());
+  }
   node.server = store::DataServer::Create(loop, *node.store,
                                           {claimed.value_or(id), Incarnation{loop.Random()}});
   node.process->Listen(kPort, loop, [&node, &loop](std::unique_ptr<io::Channel> channel) {
@@ -97,6 +108,11 @@ std::byte* Rig::FindInArena(NodeId id, ByteView bytes) {
 void Rig::SetState(NodeId id, NodeState state) {
   map_.nodes[id].state = state;
   ++map_.version;
+  path_->SetMap(map_);
+}
+
+void Rig::SetAilment(NodeId id, Ailment ailment) {
+  map_.nodes[id].ailment = ailment;
   path_->SetMap(map_);
 }
 

@@ -9,6 +9,7 @@
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
 #include "store/data_server.h"
+#include "transfer/stand_in.h"
 #include "transfer/transfer.h"
 
 namespace sluice::transfer {
@@ -24,6 +25,7 @@ struct RigOptions {
   std::uint64_t seed = 1;
   sim::Link link{};
   std::uint64_t flash_bytes_per_s = 0;
+  bool stand_ins = false;
 };
 
 class Rig {
@@ -34,6 +36,7 @@ class Rig {
     Bytes arena;
     sim::FakeDirectory flash{sim::FakeDirectory::Kind::kDirect};
     std::unique_ptr<store::Store> store;
+    std::unique_ptr<StandIn> stand_in;
     std::unique_ptr<store::DataServer> server;
   };
 
@@ -66,6 +69,7 @@ class Rig {
   void Corrupt(NodeId id, ByteView bytes);
   std::byte* FindInArena(NodeId id, ByteView bytes);
   void SetState(NodeId id, NodeState state);
+  void SetAilment(NodeId id, Ailment ailment);
   void SetAddress(NodeId id, Address address);
   [[nodiscard]] std::uint64_t HeldBytes(NodeId id);
   [[nodiscard]] std::uint64_t BytesSentByNodes();

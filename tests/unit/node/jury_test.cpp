@@ -1,0 +1,104 @@
+// Whose complaints get a node shunned, and what excuses it.
+#include "node/health/jury.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "core/membership/membership.h"
+#include "node/timeouts.h"
+
+namespace sluice::node {
+namespace {
+
+constexpr NodeId kAccused = 7;
+
+core::State ClusterOf(NodeId nodes, NodeId hosts) {
+  std::vector<core::NodeInfo> founders;
+  for (NodeId id = 0; id < nodes; ++id) {
+    founders.push_back(
+        {.id = id, .incarnation = Incarnation{id + 1U}, .host = std::to_string(id % hosts)});
+  }
+  return core::Genesis({}, founders);
+}
+
+TEST(WatchRing, GivesEveryNodeAsManyWatchersOnOtherHosts) {
+  for (const auto& [nodes, hosts] : {std::pair<NodeId, NodeId>{3, 3}, {4, 4}, {50, 5}, {64, 16}}) {
+    const WatchRing ring(ClusterOf(nodes, hosts));
+    for (NodeId node = 0; node < nodes; ++node) {
+      std::set<NodeId> seen{static_cast<NodeId>(node % hosts)};
+      for (const NodeId watcher : ring.WatchersOf(node)) {
+        EXPECT_EQ(std::ranges::count(ring.SubjectsOf(watcher), node), 1);
+        seen.insert(watcher % hosts);
+      }
+      EXPECT_EQ(seen.size(), std::min<std::size_t>(WatchRing::kWatchers + 1, hosts));
+    }
+  }
+}
+
+class JuryTest : public testing::Test {
+ protected:
+  JuryTest() { jury_.Review(now_); }
+
+  Ailment AfterComplaintsOf(std::size_t count, bool silent = false) {
+    const std::vector<NodeId> watchers = WatchRing(state_).WatchersOf(kAccused);
+    for (const NodeId watcher : std::span(watchers).first(count)) {
+      jury_.Hear(watcher, {{{{kAccused, Incarnation{kAccused + 1}}, silent, 40ms, 1ms}}}, now_);
+    }
+    return Verdict();
+  }
+  Ailment Verdict() {
+    jury_.Review(now_);
+    return jury_.shunning().On(kAccused).ailment;
+  }
+  void Heartbeats(const wire::Vitals& of_accused, const wire::Vitals& of_others) {
+    for (NodeId node = 0; node < 10; ++node) {
+      jury_.Hear({.node = node, .vitals = node == kAccused ? of_accused : of_others}, now_);
+    }
+  }
+
+  core::State state_ = ClusterOf(10, 10);
+  Instant now_{1h};
+  Jury jury_{state_, 1, {}, now_};
+};
+
+TEST_F(JuryTest, NeedsMostOfTheWatchers) {
+  EXPECT_EQ(AfterComplaintsOf(2), Ailment::kNone);
+  EXPECT_EQ(AfterComplaintsOf(3), Ailment::kSlowLink);
+}
+
+TEST_F(JuryTest, BlamesTheProcessorIfTheNodesOwnWorkIsLate) {
+  Heartbeats({.lateness = 20ms}, {});
+  EXPECT_EQ(AfterComplaintsOf(4), Ailment::kStarved);
+}
+
+TEST_F(JuryTest, ExcusesANodeThatIsFarBusierThanTheRest) {
+  Heartbeats({.burst_bytes_per_s = kGiB}, {.burst_bytes_per_s = 100 * kMiB});
+  EXPECT_EQ(AfterComplaintsOf(4), Ailment::kNone);
+  Heartbeats({.steady_bytes_per_s = kGiB}, {.steady_bytes_per_s = 100 * kMiB});
+  EXPECT_EQ(AfterComplaintsOf(4, true), Ailment::kNone);
+  now_ += kComplaintLasts;
+  EXPECT_EQ(AfterComplaintsOf(4, true), Ailment::kSilent);
+}
+
+TEST_F(JuryTest, DoesNotExcuseOneThatIsAsBusy) {
+  Heartbeats({{}, kGiB, kGiB}, {{}, kGiB, kGiB});
+  EXPECT_EQ(AfterComplaintsOf(4, true), Ailment::kSilent);
+}
+
+TEST_F(JuryTest, ForgetsAProcessThatHasBeenReplaced) {
+  EXPECT_EQ(AfterComplaintsOf(4), Ailment::kSlowLink);
+  state_.nodes[kAccused].info.incarnation = Incarnation{99};
+  EXPECT_EQ(Verdict(), Ailment::kNone);
+}
+
+TEST_F(JuryTest, ANewLeadersKeepsTheVerdictsUnderANewerVersion) {
+  AfterComplaintsOf(4);
+  Jury next(state_, 2, jury_.shunning(), now_);
+  EXPECT_TRUE(next.Review(now_));
+  EXPECT_GT(next.shunning().version, jury_.shunning().version);
+  EXPECT_TRUE(next.shunning().Has(kAccused));
+}
+
+}  // namespace
+}  // namespace sluice::node
