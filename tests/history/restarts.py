@@ -61,6 +61,7 @@ class Model:
         self._finished = Era(0, 0)  # of the step that was last read and released
         self._writers = self._stale_writers = Era(0, 0)
         self._rewind_is_news = False
+        self._closed = False  # A stream that is, and keeps its steps, has lost nothing.
         self._rewinds = range(1)  # One that timed out may have counted.
         self.survivors_read = 0
         self._new_reader()
@@ -89,7 +90,10 @@ class Model:
             )
         elif call.op == "abort" and step in self._steps:
             self._steps[step].owed = False
+        elif call.op == "close":
+            self._closed |= call.may_take_effect
         elif call.op == "rewind":
+            self._closed &= not call.ok
             self._rewind_is_news = True
             self._rewinds = range(self._rewinds.start + call.ok, self._rewinds.stop + 1)
 
@@ -100,7 +104,7 @@ class Model:
 
     def _lost_since(self, then: Era, era: Era) -> set[str]:
         """For a handle. It must be told if the ledger has lost what only memory held."""
-        if self._disasters.surely(then, era, "voters"):
+        if self._disasters.surely(then, era, "voters") and not self._closed:
             return {"data_lost"}
         return {"ok", "data_lost"} if self._disasters.maybe(then, era, "voters") else {"ok"}
 
@@ -119,7 +123,7 @@ class Model:
         match call.op:
             case "put" | "close" if self._has_handles:
                 return self._lost_since(self._writers, era)
-            case "put" | "attach":
+            case "put" | "attach" | "close":
                 return self._lost_since(self._resumed or Era(0, era.most), era)
             case "lost_put":  # by a writer that has been told of a loss
                 return {"data_lost"}

@@ -64,7 +64,8 @@ class Script:
             elif self._consume() == "data_lost":
                 self._write()  # That shows whether the loss is an old one.
         while True:
-            self._call("close", lambda: self._run("close"))
+            if self._call("close", lambda: self._run("close"))["code"] == "data_lost":
+                self._rewind()
             while (code := self._consume()) in {"ok", "rewound"}:
                 pass
             if code == "end_of_stream":

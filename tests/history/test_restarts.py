@@ -151,6 +151,13 @@ class RebootTest(Restarts):
             ("told", None),
         )
 
+    def test_closed_stream_that_lost_nothing_need_say_nothing(self) -> None:
+        del self.events["new reader"], self.events["told"]
+        self.events["put 3"] = call("close")
+        assert not self.violations()
+        self.events["put 3"] = call("survey", evicted=[])
+        assert self.violations()
+
     def test_evicted_step_is_lost_only_with_disks(self) -> None:
         del self.events["next 2"], self.events["get 2"], self.events["release 2"]
         self.events["told"]["step"] = 2
