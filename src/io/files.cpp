@@ -25,9 +25,9 @@ tl::unexpected<Error> Cannot(std::string_view verb, const fs::path& path, int er
   return Fail(Code::kSystem, "cannot {} {}: {}", verb, path.string(), ErrnoText(error));
 }
 
-Descriptor OpenFile(const fs::path& path, int flags) {
+Descriptor OpenFile(const fs::path& path, int flags, int folder = AT_FDCWD) {
   return Descriptor(Uninterrupted(
-      [&] { return open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, kOwnerFile); }));
+      [&] { return openat(folder, path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, kOwnerFile); }));
 }
 
 bool WriteAll(const Descriptor& file, ByteView bytes) {
@@ -80,11 +80,12 @@ class RealDirectory final : public Directory {
     const fs::path draft = path_ / fmt::format("{}{}", kDraftPrefix, drafts_++);
     const Descriptor file = Open(draft, O_WRONLY | O_CREAT | O_TRUNC);
     if (file && WriteAll(file, contents) && fdatasync(file.get()) == 0 &&
-        rename(draft.c_str(), target.c_str()) == 0 && fsync(folder_.get()) == 0) {
+        renameat(folder_.get(), Way(draft).c_str(), folder_.get(), Way(target).c_str()) == 0 &&
+        fsync(folder_.get()) == 0) {
       return {};
     }
     const int error = errno;
-    unlink(draft.c_str());
+    unlinkat(folder_.get(), Way(draft).c_str(), 0);
     Error failure = Cannot("write", target, error).value();
     if (error == ENOSPC || error == EDQUOT) failure.code = Code::kBackpressure;
     return Fail(std::move(failure));
@@ -129,7 +130,8 @@ class RealDirectory final : public Directory {
 
   Status Remove(const std::string& name) override {
     const fs::path target = path_ / name;
-    if (unlink(target.c_str()) < 0 && errno != ENOENT) return Cannot("remove", target);
+    if (unlinkat(folder_.get(), Way(target).c_str(), 0) < 0 && errno != ENOENT)
+      return Cannot("remove", target);
     return {};
   }
 
@@ -176,8 +178,14 @@ class RealDirectory final : public Directory {
     return files;
   }
 
+  // From `folder_`. The ledger's files follow a folder that is moved under a running node. Flash
+  // whose path no longer leads to it counts as unplugged.
+  [[nodiscard]] fs::path Way(const fs::path& path) const {
+    return caching_ == Caching::kBuffered ? path.filename() : path;
+  }
+
   [[nodiscard]] Descriptor Open(const fs::path& path, int flags) const {
-    Descriptor file = OpenFile(path, flags);
+    Descriptor file = OpenFile(Way(path), flags, folder_.get());
     // A memory file system refuses this, and has no second copy to avoid.
     if (file && caching_ == Caching::kDirect) fcntl(file.get(), F_SETFL, O_DIRECT);
     return file;
@@ -260,7 +268,7 @@ class RealMapping final : public MappedFile {
 Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching caching) {
   Result<Descriptor> folder = OpenFolder(path);
   if (!folder) return Fail(folder.error());
-  auto directory = std::make_unique<RealDirectory>(path, std::move(*folder), caching);
+  auto directory = std::make_unique<RealDirectory>(fs::absolute(path), std::move(*folder), caching);
   if (const Status clean = directory->RemoveDrafts(); !clean) return Fail(clean.error());
   return directory;
 }

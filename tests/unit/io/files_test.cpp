@@ -31,6 +31,16 @@ class FilesTest : public testing::Test {
   fs::path root_;
 };
 
+TEST_F(FilesTest, ABufferedFolderIsFollowedWhenItMoves) {
+  const auto folder = OpenDirectory(root_ / "here", Caching::kBuffered).value();
+  fs::rename(root_ / "here", root_ / "there");
+  ASSERT_TRUE(folder->Write("log", BytesOf("one")));
+  ASSERT_TRUE(folder->Append("log", BytesOf("two")));
+  ASSERT_TRUE(folder->Sync("log"));
+  EXPECT_EQ(fs::file_size(root_ / "there/log"), 6);
+  EXPECT_FALSE(folder->Append("missing", BytesOf("two")));
+}
+
 TEST_F(FilesTest, WritesAppendsReadsAndRemoves) {
   const auto folder = OpenDirectory(root_ / "a/b/", Caching::kBuffered).value();
   ASSERT_TRUE(folder->Write("log", BytesOf("to be replaced")));
@@ -49,10 +59,10 @@ TEST_F(FilesTest, WritesAppendsReadsAndRemoves) {
 }
 
 TEST_F(FilesTest, AFileIsLostOnlyIfItIsProvenGone) {
-  const auto folder = OpenDirectory(root_ / "a", Caching::kBuffered).value();
-  Bytes read(3);
-  ASSERT_TRUE(folder->Write("one", BytesOf("one")) && folder->Write("two", BytesOf("two")));
-  EXPECT_EQ(folder->Read("one", 1, read).error().code, Code::kDataLost);
+  const auto folder = OpenDirectory(root_ / "a", Caching::kDirect).value();
+  alignas(kDirectAlignment) std::array<std::byte, kDirectAlignment> read{};
+  ASSERT_TRUE(folder->Write("one", read) && folder->Write("two", read));
+  EXPECT_EQ(folder->Read("one", kDirectAlignment, read).error().code, Code::kDataLost);
 
   fs::rename(root_ / "a", root_ / "moved");
   EXPECT_EQ(folder->Read("one", 0, read).error().code, Code::kSystem);
@@ -64,7 +74,7 @@ TEST_F(FilesTest, AFileIsLostOnlyIfItIsProvenGone) {
   EXPECT_EQ(folder->Read("one", 0, read).error().code, Code::kDataLost);
   fs::remove_all(root_ / "a");
   EXPECT_EQ(folder->Read("two", 0, read).error().code, Code::kDataLost);
-  EXPECT_TRUE(folder->Write("new", BytesOf("new")) && folder->Read("new", 0, read));
+  EXPECT_TRUE(folder->Write("new", read) && folder->Read("new", 0, read));
 }
 
 TEST_F(FilesTest, ADirectFolderReadsBackWhatItWrote) {
