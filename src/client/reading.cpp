@@ -38,6 +38,13 @@ void LearnOfLoss(ReaderState& reader, core::Epoch resumed_in, bool of_all) {
   heard.loss = heard.loss || of_all;
 }
 
+// After a salvage that cost the stream nothing, there is no news for the caller to take.
+void GoOnIn(ReaderState& reader, core::Epoch asked_in, core::Epoch resumed_in) {
+  for (Heard* heard : {&reader.heard.value(), &reader.taken}) {
+    if (heard->epoch == asked_in) *heard = {resumed_in};
+  }
+}
+
 // A call from `epoch` says nothing of a later attempt's step of the same number.
 void ForgetOpened(ReaderState& reader, Step step, core::Epoch epoch) {
   const auto found = reader.opened.find(step);
@@ -152,6 +159,11 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
       if (answer.error().code == Code::kDataLost) {
         const Result<core::Outcome> resumed = co_await Resume(attempts, *reader);
         if (!resumed) co_return Fail(resumed.error());
+        if (!answer.error().step) {
+          GoOnIn(*reader, epoch, resumed->epoch);
+          auto seeking = Seek(attempts, reader, step);
+          co_return co_await seeking;
+        }
         LearnOfLoss(*reader, resumed->epoch, !step);
       }
       LearnFrom(*reader, epoch, answer.error());

@@ -132,7 +132,7 @@ void AddPast(core::Stream& stream, const v1::Stream& old) {
   // Version 1 did not record how far a group had read.
   for (const std::string& group : old.groups) stream.groups[group].reached = kMaxStep + 1;
   if (old.loss) {
-    stream.loss = {old.loss->first, old.loss->last_epoch, old.loss->resumed_at};
+    stream.loss = {old.loss->first, old.loss->last_epoch, old.loss->resumed_at, old.era};
     for (const std::string& group : old.loss->read_past) {
       core::RankSet& told = stream.loss->told[group];
       told.members.resize(stream.groups[group].ranks);

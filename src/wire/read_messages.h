@@ -12,6 +12,7 @@
 namespace sluice::wire {
 
 // Pins a step and waits until it is complete. Answered by Opened.
+// kDataLost with no step says only that a new era has begun, in which the reader must resume.
 struct Open {
   std::string stream;
   core::Epoch epoch = 0;

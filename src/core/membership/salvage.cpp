@@ -81,14 +81,12 @@ void Salvage(State& state, const NewEra& next) {
 
 void SalvageRecord(const State& state, Stream& stream) {
   const bool drops = !StepsToDrop(state, stream).empty();
-  if (drops || !Vouched(state, stream) || !AtRest(stream)) {
-    NoteLoss(stream, {.first = FirstInDoubt(state, stream), .last_epoch = stream.epoch()});
-  } else {
-    NoteUnknownProgress(stream);
-  }
+  const bool in_doubt = drops || !Vouched(state, stream) || !AtRest(stream);
+  const Loss loss{.first = FirstInDoubt(state, stream), .last_epoch = stream.epoch()};
+  stream.era = state.era;
+  in_doubt ? NoteLoss(stream, loss) : NoteUnknownProgress(stream);
   if (drops) stream.ending.Open();
   stream.ForgetWriters();
-  stream.era = state.era;
   stream.attempt_at_era = stream.attempt;
   stream.disk_due = state.disk_due;
 }
@@ -98,6 +96,10 @@ Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step s
   const Buffer* const buffer = state.FindLive(stream, step);
   if (buffer == nullptr || EraOf(buffer->epoch) > EraOf(epoch)) return epoch;
   return stream.era + std::min(AttemptOf(epoch), stream.attempt_at_era);
+}
+
+bool LostNothingSince(const State& state, const Stream& stream, Epoch epoch) {
+  return state.Continues(EraOf(epoch)) && (!stream.loss || stream.loss->era <= EraOf(epoch));
 }
 
 bool RevealsLoss(const State& state, const StreamCommand& command) {

@@ -24,6 +24,9 @@ void SalvageRecord(const State& state, Stream& stream);
 // is the epoch that stands for the caller's in the present era. Otherwise it is the caller's own.
 [[nodiscard]] Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step);
 
+// Whether `epoch` is of an earlier era, and the salvages since have cost the stream nothing.
+[[nodiscard]] bool LostNothingSince(const State& state, const Stream& stream, Epoch epoch);
+
 // Whether the command is from an era of which this ledger may lack even what was on disk. It shows
 // that its stream existed then, and had reached its epoch.
 [[nodiscard]] bool RevealsLoss(const State& state, const StreamCommand& command);

@@ -85,6 +85,7 @@ void NoteUnknownProgress(Stream& stream) {
 
 void NoteLoss(Stream& stream, Loss loss) {
   stream.loss = std::move(loss);
+  stream.loss->era = stream.era;
   NoteUnknownProgress(stream);
 }
 

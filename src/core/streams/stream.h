@@ -25,6 +25,7 @@ struct Loss {
   Step first = 0;                         // The first in doubt.
   Epoch last_epoch = 0;                   // That is known from before.
   std::optional<Step> resumed_at{};       // The lowest step that it has been rewound to since.
+  Era era = 0;                            // In which it was noted.
   std::map<std::string, RankSet> told{};  // By group. Each set is only as long as it needs to be.
 
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }

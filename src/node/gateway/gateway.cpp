@@ -364,6 +364,7 @@ Result<const core::Buffer*> Gateway::BufferFor(const wire::Open& open) const {
   const core::Consumer& consumer = open.pin.consumer;
   return WithStream(state_, open.stream, [&](const core::Stream& stream) {
     Status told = core::CheckEpoch(open.stream, stream, open.epoch);
+    if (core::LostNothingSince(state_, stream, open.epoch)) told.error().step.reset();
     // A loss is told before the rewinds that followed it.
     if (open.next_after && !open.knows_of_loss && (told || told.error().code == Code::kRewound)) {
       told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });
