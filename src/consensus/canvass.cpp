@@ -6,14 +6,14 @@
 
 namespace sluice::consensus {
 
-const Standing* FindStanding(const Standings& standings, SeatId seat) {
+const Testimony* FindTestimony(const Testimonies& testimonies, SeatId seat) {
   const auto found = std::ranges::find(
-      standings, NodeOf(seat), [](const Standing& standing) { return NodeOf(standing.seat); });
-  return found == standings.end() ? nullptr : &*found;
+      testimonies, NodeOf(seat), [](const Testimony& testimony) { return NodeOf(testimony.seat); });
+  return found == testimonies.end() ? nullptr : &*found;
 }
 
-bool CanYieldTo(Position last, const Standing& standing) {
-  return standing.last <= last && standing.committed <= last.index;
+bool CanYieldTo(Position last, const Testimony& testimony) {
+  return testimony.last <= last && testimony.committed <= last.index;
 }
 
 std::string NameNodes(std::vector<NodeId> nodes) {
@@ -21,12 +21,12 @@ std::string NameNodes(std::vector<NodeId> nodes) {
   return fmt::format("node{} {}", nodes.size() == 1 ? "" : "s", fmt::join(nodes, ", "));
 }
 
-Standing Canvass::OwnStanding() const {
+Testimony Canvass::OwnTestimony() const {
   const bool promised =
-      promise_.seat == replica_.seat() && promise_.ballot == file_.term() && !replica_.live();
-  return {.seat = replica_.seat(),
-          .live = replica_.live(),
-          .led = replica_.Led(),
+      promise_.seat == raft_seat_.seat() && promise_.ballot == file_.term() && !raft_seat_.live();
+  return {.seat = raft_seat_.seat(),
+          .live = raft_seat_.live(),
+          .led = raft_seat_.Led(),
           .term = file_.term(),
           .last = log_.last(),
           .committed = std::max(host_.Applied(), file_.witnessed()),
@@ -35,10 +35,10 @@ Standing Canvass::OwnStanding() const {
           .forgetful = host_.Forgetful()};
 }
 
-bool Canvass::Hear(NodeId from, const Standing& standing) {
-  const Instant asked(standing.answers.sent);
+bool Canvass::Hear(NodeId from, const Testimony& testimony) {
+  const Instant asked(testimony.answers.sent);
   if (asked < forgotten_at_ || asked > now_) return false;
-  heard_[from] = {standing, now_, now_ - asked};
+  heard_[from] = {testimony, now_, now_ - asked};
   return true;
 }
 
@@ -50,7 +50,7 @@ void Canvass::Forget() {
 std::optional<Duration> Canvass::RoundTrip() const {
   std::vector<Duration> round_trips;
   for (const auto& [node, heard] : heard_) {
-    if (now_ - heard.at < kStandingLifetime) round_trips.push_back(heard.round_trip);
+    if (now_ - heard.at < kTestimonyLifetime) round_trips.push_back(heard.round_trip);
   }
   if (round_trips.empty()) return std::nullopt;
   std::ranges::sort(round_trips);
@@ -63,60 +63,61 @@ std::set<NodeId> Canvass::Members() const {
   return nodes;
 }
 
-Standings Canvass::Survey(const std::set<NodeId>& nodes) const {
-  Standings standings;
+Testimonies Canvass::Survey(const std::set<NodeId>& nodes) const {
+  Testimonies testimonies;
   for (const NodeId node : nodes) {
     const auto heard = heard_.find(node);
     if (node == self()) {
-      standings.push_back(OwnStanding());
-    } else if (heard != heard_.end() && now_ - heard->second.at < kStandingLifetime) {
-      standings.push_back(heard->second.standing);
+      testimonies.push_back(OwnTestimony());
+    } else if (heard != heard_.end() && now_ - heard->second.at < kTestimonyLifetime) {
+      testimonies.push_back(heard->second.testimony);
     }
   }
-  return standings;
+  return testimonies;
 }
 
-Canvass::Roll Canvass::RollOf(const Standings& standings) const {
+Canvass::Roll Canvass::RollOf(const Testimonies& testimonies) const {
   const std::vector<SeatId> electorate = ElectorateOf(log_.membership());
   Roll roll{.majority = Majority(electorate.size())};
   for (const SeatId seat : electorate) {
-    const Standing* const standing = FindStanding(standings, seat);
-    if (standing == nullptr) {
+    const Testimony* const testimony = FindTestimony(testimonies, seat);
+    if (testimony == nullptr) {
       roll.silent.push_back(NodeOf(seat));
-    } else if (standing->last.index == 0) {
+    } else if (testimony->last.index == 0) {
       roll.empty.push_back(NodeOf(seat));
     }
   }
   return roll;
 }
 
-bool Canvass::Seated(const Standing& standing) const {
-  return Votes(log_.membership(), standing.seat);
+bool Canvass::Seated(const Testimony& testimony) const {
+  return Votes(log_.membership(), testimony.seat);
 }
 
-bool Canvass::Foremost(const Standings& standings) const {
-  return std::ranges::none_of(standings, [&](const Standing& standing) {
-    return standing.led || standing.last > log_.last() ||
-           (standing.last == log_.last() && standing.applied > 0 && NodeOf(standing.seat) < self());
+bool Canvass::Foremost(const Testimonies& testimonies) const {
+  return std::ranges::none_of(testimonies, [&](const Testimony& testimony) {
+    return testimony.led || testimony.last > log_.last() ||
+           (testimony.last == log_.last() && testimony.applied > 0 &&
+            NodeOf(testimony.seat) < self());
   });
 }
 
 void Canvass::Grant(NodeId coordinator, const Renounce& renounce) {
-  const Standing own = OwnStanding();
+  const Testimony own = OwnTestimony();
   const bool yields =
       StartsEra(renounce.ballot) ? own.last <= renounce.last : CanYieldTo(renounce.last, own);
   if (own.led || renounce.ballot <= own.term || !yields) return;
   file_.RaiseTerm(renounce.ballot);
-  replica_.Vacate();
-  if (file_.Save()) promise_ = {renounce.ballot, coordinator, replica_.seat()};
+  raft_seat_.Vacate();
+  if (file_.Save()) promise_ = {renounce.ballot, coordinator, raft_seat_.seat()};
 }
 
-bool Canvass::Granted(const Standing& standing) const {
-  return standing.promised_to == self() && standing.term == promise_.ballot;
+bool Canvass::Granted(const Testimony& testimony) const {
+  return testimony.promised_to == self() && testimony.term == promise_.ballot;
 }
 
-bool Canvass::Willing(const Standing& standing) const {
-  return Granted(standing) || standing.term < promise_.ballot;
+bool Canvass::Willing(const Testimony& testimony) const {
+  return Granted(testimony) || testimony.term < promise_.ballot;
 }
 
 }  // namespace sluice::consensus

@@ -9,18 +9,16 @@
 #include <vector>
 
 #include "base/era.h"
-#include "consensus/replica.h"
+#include "consensus/raft_seat.h"
 
 namespace sluice::consensus {
 
-inline constexpr Duration kStandingLifetime = 700ms;
-
-using Standings = std::vector<Standing>;
+using Testimonies = std::vector<Testimony>;
 
 // That of the seat's node, or null.
-[[nodiscard]] const Standing* FindStanding(const Standings& standings, SeatId seat);
-// Whether the standing's node loses nothing by taking a log that ends at `last`.
-[[nodiscard]] bool CanYieldTo(Position last, const Standing& standing);
+[[nodiscard]] const Testimony* FindTestimony(const Testimonies& testimonies, SeatId seat);
+// Whether the testimony's node loses nothing by taking a log that ends at `last`.
+[[nodiscard]] bool CanYieldTo(Position last, const Testimony& testimony);
 // Whether it is a salvage's ballot.
 [[nodiscard]] inline bool StartsEra(Term ballot) { return ballot == EraStart(ballot); }
 [[nodiscard]] std::string NameNodes(std::vector<NodeId> nodes);
@@ -34,14 +32,14 @@ class Canvass {
     std::vector<NodeId> empty;
   };
 
-  Canvass(Replica& replica, LogFile& file, const Host& host, const Instant& now)
-      : replica_(replica), file_(file), log_(file.log()), host_(host), now_(now) {}
+  Canvass(RaftSeat& raft_seat, LogFile& file, const Host& host, const Instant& now)
+      : raft_seat_(raft_seat), file_(file), log_(file.log()), host_(host), now_(now) {}
 
-  [[nodiscard]] NodeId self() const { return NodeOf(replica_.seat()); }
-  [[nodiscard]] Standing OwnStanding() const;
+  [[nodiscard]] NodeId self() const { return NodeOf(raft_seat_.seat()); }
+  [[nodiscard]] Testimony OwnTestimony() const;
 
   // Returns whether it was kept, which an answer to a question from before Forget is not.
-  [[nodiscard]] bool Hear(NodeId from, const Standing& standing);
+  [[nodiscard]] bool Hear(NodeId from, const Testimony& testimony);
   void Forget();
   [[nodiscard]] Instant forgotten_at() const { return forgotten_at_; }
   // Of the answers heard lately. The median, so that one stalled peer does not slow an election.
@@ -50,12 +48,12 @@ class Canvass {
   // The nodes of the log's newest membership.
   [[nodiscard]] std::set<NodeId> Members() const;
   // Of those that have been heard lately, and this one if it is among them.
-  [[nodiscard]] Standings Survey(const std::set<NodeId>& nodes) const;
-  [[nodiscard]] Roll RollOf(const Standings& standings) const;
+  [[nodiscard]] Testimonies Survey(const std::set<NodeId>& nodes) const;
+  [[nodiscard]] Roll RollOf(const Testimonies& testimonies) const;
   // Whether its seat votes in the log's newest membership.
-  [[nodiscard]] bool Seated(const Standing& standing) const;
+  [[nodiscard]] bool Seated(const Testimony& testimony) const;
   // Nobody is led, or has a better claim to coordinate.
-  [[nodiscard]] bool Foremost(const Standings& standings) const;
+  [[nodiscard]] bool Foremost(const Testimonies& testimonies) const;
 
   // Saves the ballot and vacates the seat, unless this member is led or further along.
   void Grant(NodeId coordinator, const Renounce& renounce);
@@ -64,15 +62,15 @@ class Canvass {
   void Withdraw() { promise_ = {}; }
   // The last that it granted.
   [[nodiscard]] Term ballot() const { return promise_.ballot; }
-  [[nodiscard]] bool Coordinating() const { return OwnStanding().promised_to == self(); }
+  [[nodiscard]] bool Coordinating() const { return OwnTestimony().promised_to == self(); }
   // Whether that node has granted this member's ballot,
-  [[nodiscard]] bool Granted(const Standing& standing) const;
+  [[nodiscard]] bool Granted(const Testimony& testimony) const;
   // or still could.
-  [[nodiscard]] bool Willing(const Standing& standing) const;
+  [[nodiscard]] bool Willing(const Testimony& testimony) const;
 
  private:
   struct Heard {
-    Standing standing;
+    Testimony testimony;
     Instant at;
     Duration round_trip;
   };
@@ -82,7 +80,7 @@ class Canvass {
     SeatId seat = 0;
   };
 
-  Replica& replica_;
+  RaftSeat& raft_seat_;
   LogFile& file_;
   const Log& log_;
   const Host& host_;

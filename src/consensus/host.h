@@ -10,6 +10,8 @@ namespace sluice::consensus {
 
 // The index at which a new cluster's first snapshot stands.
 inline constexpr LogIndex kGenesisIndex = 1;
+// A log may grow by this much before it is compacted, however small its snapshot.
+inline constexpr std::size_t kLogSlackBytes = kMiB;
 
 // What the log drives. Every node has one, and other nodes also feed it committed entries, so it
 // may be ahead of this member's log. No call here calls back into the member.

@@ -24,9 +24,6 @@ static_assert(RAFT_VERSION_MAJOR == 0 && RAFT_VERSION_MINOR == 22,
 namespace sluice::consensus {
 namespace {
 
-constexpr Duration kMaxElectionTimeout = 3s;
-// After this long with no cause to back off, the timeout goes back to its least.
-constexpr Duration kCalm = 10s;
 constexpr unsigned char kMessageVersion = 2;
 constexpr const char* kNoAddress = "";
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "consensus/messages.h"
+#include "consensus/timeouts.h"
 
 struct raft;
 struct raft_event;
@@ -58,7 +59,6 @@ class Libraft {
   // On the leader, how far the seat's log is known to match. Else 0.
   [[nodiscard]] LogIndex Matched(SeatId seat) const;
 
-  static constexpr Duration kElectionTimeout = 300ms;
   static constexpr LogIndex kMaxEntriesInFlight = 1024;
 
  private:

@@ -8,9 +8,6 @@ namespace sluice::consensus {
 namespace {
 
 constexpr io::RecordFormat kFormat{LogFile::kName, 0x474F4C4349554C53 /* "SLUICLOG" */, 1};
-constexpr std::size_t kMinCompactionBytes = kMiB;
-// Committed entries that compaction keeps, so that a slightly late follower needs no snapshot.
-constexpr std::size_t kTrailingBytes = 256 * kKiB;
 
 template <class Record>
 void AddRecord(const Record& record, Entries entries, Bytes& out) {
@@ -123,11 +120,12 @@ bool LogFile::Replace(Snapshot snapshot, std::vector<Entry> entries) {
 }
 
 bool LogFile::CompactIfDue() {
-  if (appended_bytes_ <= std::max(kMinCompactionBytes, state_bytes_)) return false;
+  if (appended_bytes_ <= std::max(slack_bytes_, state_bytes_)) return false;
+  // Some committed entries stay, so that a slightly late follower needs no snapshot.
   LogIndex base = std::min(log_.committed(), host_.Applied());
   for (std::size_t kept = 0; base > log_.base().index; --base) {
     kept += MemoryOf(log_.After(base - 1).front());
-    if (kept > kTrailingBytes) break;
+    if (kept > slack_bytes_ / 4) break;
   }
   if (base <= log_.base().index) return false;
   log_.DropThrough(base);

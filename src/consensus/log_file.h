@@ -18,7 +18,8 @@ class LogFile {
  public:
   static constexpr const char* kName = "ledger.log";
 
-  LogFile(io::Directory& directory, Host& host) : directory_(directory), host_(host) {}
+  LogFile(io::Directory& directory, Host& host, std::size_t slack_bytes = kLogSlackBytes)
+      : directory_(directory), host_(host), slack_bytes_(slack_bytes) {}
 
   // Restores the host too. A torn tail is dropped, and a file with other damage counts as no log.
   // Fails if the file cannot be read, or has a later release's format.
@@ -68,6 +69,7 @@ class LogFile {
 
   io::Directory& directory_;
   Host& host_;
+  std::size_t slack_bytes_;
   Log log_;
   Term term_ = 0;
   LogIndex witnessed_ = 0;

@@ -35,9 +35,9 @@ class RaftMember final : public Member {
         host_(host),
         clock_(now),
         file_(std::move(file)),
-        replica_(self, file_, host, seed, clock_.now()),
-        refounding_(replica_, file_, host, clock_.now()),
-        steering_(replica_, file_, clock_.now()) {}
+        raft_seat_(self, file_, host, seed, clock_.now()),
+        refounding_(raft_seat_, file_, host, clock_.now()),
+        steering_(raft_seat_, file_, clock_.now()) {}
 
   void Found(const std::vector<Seat>& voters, ByteView genesis, Instant now) override {
     clock_.Advance(now);
@@ -50,14 +50,14 @@ class RaftMember final : public Member {
     if (!parsed || from == self_) return;
     auto& [head, entries] = *parsed;
     if (auto* raft = std::get_if<RaftMessage>(&head)) {
-      replica_.Receive(std::move(*raft), std::move(entries));
+      raft_seat_.Receive(std::move(*raft), std::move(entries));
       if (Leading()) steering_.FollowThrough();
     } else if (auto* founding = std::get_if<Founding>(&head)) {
       refounding_.OnFounding(std::move(*founding), std::move(entries));
     } else if (const auto* renounce = std::get_if<Renounce>(&head)) {
       refounding_.OnRenounce(from, *renounce);
-    } else if (const auto* standing = std::get_if<Standing>(&head)) {
-      refounding_.OnStanding(from, *standing);
+    } else if (const auto* testimony = std::get_if<Testimony>(&head)) {
+      refounding_.OnTestimony(from, *testimony);
     } else if (std::holds_alternative<Fetch>(head)) {
       Send(host_, from, Fetched{host_.Snapshot()});
     } else if (const auto* fetched = std::get_if<Fetched>(&head)) {
@@ -67,13 +67,13 @@ class RaftMember final : public Member {
     }
   }
 
-  void ExpectDelay(Duration delay) override { replica_.ExpectRoundTrip(delay); }
+  void ExpectDelay(Duration delay) override { raft_seat_.ExpectRoundTrip(delay); }
 
-  void Distrust(NodeId leader) override { replica_.Distrust(leader); }
+  void Distrust(NodeId leader) override { raft_seat_.Distrust(leader); }
 
   void Tick(Instant now) override {
     clock_.Advance(now);
-    replica_.Tick();
+    raft_seat_.Tick();
     refounding_.Tick();
     if (clock_.now() < bring_back_at_) return;
     file_.BringBack();
@@ -83,7 +83,7 @@ class RaftMember final : public Member {
   bool Propose(ByteView entry, Instant now) override {
     clock_.Advance(now);
     if (!Leading()) return false;
-    replica_.Propose(entry);
+    raft_seat_.Propose(entry);
     return true;
   }
 
@@ -94,10 +94,10 @@ class RaftMember final : public Member {
 
   [[nodiscard]] std::optional<Error> TakeWriteError() override { return file_.TakeWriteError(); }
 
-  [[nodiscard]] Seat seat() const override { return {self_, replica_.seat()}; }
+  [[nodiscard]] Seat seat() const override { return {self_, raft_seat_.seat()}; }
   [[nodiscard]] bool HasLog() const override { return !log().empty(); }
   [[nodiscard]] std::uint64_t term() const override { return file_.term(); }
-  [[nodiscard]] bool Leading() const override { return replica_.Leading(); }
+  [[nodiscard]] bool Leading() const override { return raft_seat_.Leading(); }
   [[nodiscard]] std::size_t Uncommitted() const override {
     return log().last().index - log().committed();
   }
@@ -117,7 +117,7 @@ class RaftMember final : public Member {
   Host& host_;
   WakingClock clock_;
   LogFile file_;
-  Replica replica_;
+  RaftSeat raft_seat_;
   Refounding refounding_;
   Steering steering_;
   Instant bring_back_at_;
@@ -126,8 +126,9 @@ class RaftMember final : public Member {
 }  // namespace
 
 Result<std::unique_ptr<Member>> Member::Open(NodeId self, io::Directory& directory, Host& host,
-                                             std::uint64_t seed, Instant now) {
-  LogFile file(directory, host);
+                                             std::uint64_t seed, Instant now,
+                                             std::size_t slack_bytes) {
+  LogFile file(directory, host, slack_bytes);
   if (Status loaded = file.Load(); !loaded) return Fail(std::move(loaded.error()));
   return std::make_unique<RaftMember>(self, std::move(file), host, seed, now);
 }

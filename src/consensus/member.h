@@ -17,9 +17,9 @@ class Member {
  public:
   // Restores the host from a log that an earlier process left. That log is never voted with: it is
   // kept for refounding until a newer one replaces it. Fails as LogFile::Load does.
-  [[nodiscard]] static Result<std::unique_ptr<Member>> Open(NodeId self, io::Directory& directory,
-                                                            Host& host, std::uint64_t seed,
-                                                            Instant now);
+  [[nodiscard]] static Result<std::unique_ptr<Member>> Open(
+      NodeId self, io::Directory& directory, Host& host, std::uint64_t seed, Instant now,
+      std::size_t slack_bytes = kLogSlackBytes);
   virtual ~Member() = default;
 
   // Starts a new cluster's group. Call it on one node, one of `voters`, and only when no node has

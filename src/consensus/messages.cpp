@@ -25,9 +25,9 @@ bool Valid(const Renounce& renounce, NodeId /*from*/, Entries /*entries*/) {
   return ValidRun(renounce.last, {}, renounce.ballot);
 }
 
-bool Valid(const Standing& standing, NodeId from, Entries /*entries*/) {
-  return ValidSeat(standing.seat) && NodeOf(standing.seat) == from &&
-         (standing.term == 0 || ValidTerm(standing.term));
+bool Valid(const Testimony& testimony, NodeId from, Entries /*entries*/) {
+  return ValidSeat(testimony.seat) && NodeOf(testimony.seat) == from &&
+         (testimony.term == 0 || ValidTerm(testimony.term));
 }
 
 bool Valid(const Founding& founding, NodeId /*from*/, Entries entries) {

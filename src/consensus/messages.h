@@ -37,7 +37,7 @@ struct RaftMessage {
   std::variant<Append, AppendReply, VoteRequest, VoteReply, Snapshot, TakeOver> body;
 };
 
-// Refounding's messages go from node to node. Inquire and Renounce are answered with a Standing.
+// Refounding's messages go from node to node. Inquire and Renounce are answered with a Testimony.
 struct Inquire {
   Duration sent{};  // By the sender's clock.
 };
@@ -46,9 +46,9 @@ struct Renounce {
   Position last;  // Of the coordinator's log.
   Inquire inquire;
 };
-struct Standing {
+struct Testimony {
   SeatId seat = 0;
-  bool live = false;  // The seat has a log. Otherwise `last` is a ghost's, or zero.
+  bool live = false;  // The seat has a log. Otherwise `last` is an inherited log's, or zero.
   bool led = false;
   Term term = 0;
   Position last;
@@ -69,7 +69,7 @@ struct Fetched {
   Bytes state;
 };
 
-using Message = std::variant<RaftMessage, Inquire, Renounce, Standing, Founding, Fetch, Fetched>;
+using Message = std::variant<RaftMessage, Inquire, Renounce, Testimony, Founding, Fetch, Fetched>;
 
 void Send(Host& host, NodeId to, const Message& message, Entries entries = {});
 // Nothing unless it is well formed, in shape and in meaning.

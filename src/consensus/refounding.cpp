@@ -5,26 +5,21 @@
 namespace sluice::consensus {
 namespace {
 
-constexpr Duration kPollInterval = 50ms;
-// While others keep a leader that this member lacks, as when it was removed unawares.
-constexpr Duration kSlowPollInterval = 250ms;
-// How long seats that look like a majority get to elect a leader. They may be unable to, if they
-// know an older membership. It doubles with each refounding, in case they were merely slow.
-constexpr Duration kLeastPatience = 2s;
-constexpr Duration kMostPatience = 16s;
 constexpr int kRoundTripsToElect = 10;
 
-bool AnyLed(const Standings& standings) { return std::ranges::any_of(standings, &Standing::led); }
+bool AnyLed(const Testimonies& testimonies) {
+  return std::ranges::any_of(testimonies, &Testimony::led);
+}
 
 }  // namespace
 
-Refounding::Refounding(Replica& replica, LogFile& file, Host& host, const Instant& now)
-    : replica_(replica),
+Refounding::Refounding(RaftSeat& raft_seat, LogFile& file, Host& host, const Instant& now)
+    : raft_seat_(raft_seat),
       file_(file),
       log_(file.log()),
       host_(host),
       now_(now),
-      canvass_(replica, file, host, now),
+      canvass_(raft_seat, file, host, now),
       salvage_(canvass_, file, host, now),
       patience_(kLeastPatience) {}
 
@@ -38,27 +33,29 @@ void Refounding::Found(const std::vector<Seat>& voters, ByteView genesis) {
 }
 
 bool Refounding::Leaderless() const {
-  return (!log_.empty() || salvage_.Stranded()) && !replica_.Led();
+  return (!log_.empty() || salvage_.Stranded()) && !raft_seat_.Led();
 }
 
 // Every majority must include two logs, or one if there is nobody left to hear from. A founding
 // that was cut short may have reached no majority, and has nothing to lose.
-bool Refounding::Quorate(const Standings& standings) const {
-  const Canvass::Roll roll = canvass_.RollOf(standings);
+bool Refounding::Quorate(const Testimonies& testimonies) const {
+  const Canvass::Roll roll = canvass_.RollOf(testimonies);
   if (roll.silent.empty()) return roll.empty.size() < roll.majority || log_.Unused();
   return roll.silent.size() + roll.empty.size() + 2 <= roll.majority;
 }
 
-bool Refounding::ShouldCoordinate(const Standings& standings) const {
-  const auto yields = [&](const Standing& standing) { return CanYieldTo(log_.last(), standing); };
+bool Refounding::ShouldCoordinate(const Testimonies& testimonies) const {
+  const auto yields = [&](const Testimony& testimony) {
+    return CanYieldTo(log_.last(), testimony);
+  };
   return now_ >= outranked_until_ && canvass_.Members().contains(canvass_.self()) &&
-         canvass_.Foremost(standings) && std::ranges::all_of(standings, yields) &&
-         Quorate(standings);
+         canvass_.Foremost(testimonies) && std::ranges::all_of(testimonies, yields) &&
+         Quorate(testimonies);
 }
 
-Standings Refounding::Grants() const {
-  Standings grants = canvass_.Survey(canvass_.Members());
-  std::erase_if(grants, [&](const Standing& standing) { return !canvass_.Granted(standing); });
+Testimonies Refounding::Grants() const {
+  Testimonies grants = canvass_.Survey(canvass_.Members());
+  std::erase_if(grants, [&](const Testimony& testimony) { return !canvass_.Granted(testimony); });
   return grants;
 }
 
@@ -73,7 +70,7 @@ void Refounding::Tick() {
   }
 }
 
-// Standings from before a founding would make its seats look lost, and start another.
+// Testimonies from before a founding would make its seats look lost, and start another.
 void Refounding::Forget() {
   canvass_.Forget();
   salvage_.DismissWitnesses();
@@ -82,25 +79,25 @@ void Refounding::Forget() {
 
 void Refounding::Poll() {
   round_trip_ = canvass_.RoundTrip().value_or(round_trip_);
-  replica_.ExpectRoundTrip(round_trip_);
-  const Standings standings = canvass_.Survey(canvass_.Members());
-  const bool left_out = AnyLed(standings) && now_ - canvass_.forgotten_at() > kLeastPatience;
+  raft_seat_.ExpectRoundTrip(round_trip_);
+  const Testimonies testimonies = canvass_.Survey(canvass_.Members());
+  const bool left_out = AnyLed(testimonies) && now_ - canvass_.forgotten_at() > kLeastPatience;
   poll_due_ = now_ + (left_out ? kSlowPollInterval : kPollInterval);
-  for (const Standing& standing : standings) file_.Witness(standing.committed);
+  for (const Testimony& testimony : testimonies) file_.Witness(testimony.committed);
   if (!file_.Save()) return;
 
   std::vector<SeatId> unfounded;
-  for (const Standing& standing : standings) {
-    if (canvass_.Seated(standing) && !standing.live) unfounded.push_back(standing.seat);
+  for (const Testimony& testimony : testimonies) {
+    if (canvass_.Seated(testimony) && !testimony.live) unfounded.push_back(testimony.seat);
   }
   if (!unfounded.empty() && now_ >= offer_due_) Offer(unfounded);
 
-  if (salvage_.Lost(standings) && canvass_.Foremost(standings)) {
+  if (salvage_.Lost(testimonies) && canvass_.Foremost(testimonies)) {
     if (std::optional<Snapshot> salvaged = salvage_.Pursue()) Launch(std::move(*salvaged));
   } else {
     salvage_.DismissWitnesses();
     if (salvage_.Proposed()) canvass_.Withdraw();
-    Consider(standings);
+    Consider(testimonies);
   }
   const Inquire inquire{now_.time_since_epoch()};
   Message question = inquire;
@@ -111,65 +108,66 @@ void Refounding::Poll() {
   }
 }
 
-void Refounding::Consider(const Standings& standings) {
+void Refounding::Consider(const Testimonies& testimonies) {
   // Even with enough grants it gives way to a longer log. Two members could otherwise found in
   // turn for ever, each with seats that had just been promised to the other.
-  if (!ShouldCoordinate(standings)) {
+  if (!ShouldCoordinate(testimonies)) {
     if (canvass_.Coordinating()) canvass_.Withdraw();
     return electing_since_.reset();
   }
   if (canvass_.Coordinating()) {
-    if (const Standings grants = Grants(); Quorate(grants)) return Complete(grants);
-    Standings willing = standings;
-    std::erase_if(willing, [&](const Standing& standing) { return !canvass_.Willing(standing); });
+    if (const Testimonies grants = Grants(); Quorate(grants)) return Complete(grants);
+    Testimonies willing = testimonies;
+    std::erase_if(willing,
+                  [&](const Testimony& testimony) { return !canvass_.Willing(testimony); });
     if (Quorate(willing)) return;
     canvass_.Withdraw();
   }
 
   const auto seated =
-      std::ranges::count_if(standings, [&](auto& one) { return canvass_.Seated(one); });
+      std::ranges::count_if(testimonies, [&](auto& one) { return canvass_.Seated(one); });
   if (std::cmp_greater_equal(seated, Majority(VotersOf(log_.membership()).size()))) {
     if (!electing_since_) electing_since_ = now_;
     if (now_ - *electing_since_ < patience_ + kRoundTripsToElect * round_trip_) return;
     patience_ = std::min(2 * patience_, kMostPatience);
   }
   electing_since_.reset();
-  canvass_.Propose(std::ranges::max(standings, {}, &Standing::term).term + 1);
+  canvass_.Propose(std::ranges::max(testimonies, {}, &Testimony::term).term + 1);
 }
 
 // A member that cannot write stays silent, so that nobody waits for it to coordinate.
 void Refounding::OnInquire(NodeId from, Inquire inquire) {
   if (from < canvass_.self()) salvage_.StandBack();
   if (!file_.Save()) return;
-  Standing standing = canvass_.OwnStanding();
-  standing.answers = inquire;
-  Send(host_, from, standing);
+  Testimony testimony = canvass_.OwnTestimony();
+  testimony.answers = inquire;
+  Send(host_, from, testimony);
 }
 
 void Refounding::OnRenounce(NodeId from, const Renounce& renounce) {
   // It may be a node that this member's shorter log does not name, and so never asks.
-  if (renounce.last > log_.last()) outranked_until_ = now_ + kStandingLifetime;
+  if (renounce.last > log_.last()) outranked_until_ = now_ + kTestimonyLifetime;
   canvass_.Grant(from, renounce);
   OnInquire(from, renounce.inquire);
 }
 
-void Refounding::OnStanding(NodeId from, const Standing& standing) {
-  if (!Leaderless() || !canvass_.Hear(from, standing)) return;
+void Refounding::OnTestimony(NodeId from, const Testimony& testimony) {
+  if (!Leaderless() || !canvass_.Hear(from, testimony)) return;
   if (!canvass_.Coordinating() || salvage_.Proposed()) return;
   // With fewer than all, the rest get until the next poll.
-  const Standings grants = Grants();
+  const Testimonies grants = Grants();
   if (grants.size() == log_.membership().size() && Quorate(grants)) Complete(grants);
 }
 
 // Only the seats change. A node that did not answer keeps its place, under a seat that nobody
 // holds. Were it left out, a series of interrupted refoundings could shrink into two groups that
 // have no node in common.
-void Refounding::Complete(const Standings& grants) {
+void Refounding::Complete(const Testimonies& grants) {
   Entry founding{canvass_.ballot(), log_.membership()};
   std::vector<SeatId> seats;
   for (Server& server : founding.membership) {
-    const Standing* const grant = FindStanding(grants, server.seat);
-    server.seat = grant != nullptr ? grant->seat : replica_.DrawSeat(NodeOf(server.seat));
+    const Testimony* const grant = FindTestimony(grants, server.seat);
+    server.seat = grant != nullptr ? grant->seat : raft_seat_.DrawSeat(NodeOf(server.seat));
     if (grant != nullptr && server.votes()) seats.push_back(server.seat);
   }
   canvass_.Withdraw();
@@ -186,10 +184,10 @@ void Refounding::Launch(Snapshot snapshot) {
 
 void Refounding::Launch(Snapshot snapshot, std::vector<Entry> entries,
                         const std::vector<SeatId>& seats) {
-  if (!replica_.Start(std::move(snapshot), std::move(entries))) return;
+  if (!raft_seat_.Start(std::move(snapshot), std::move(entries))) return;
   Forget();
   Offer(seats);
-  replica_.Campaign();
+  raft_seat_.Campaign();
 }
 
 // Only a founding makes a voter of an empty seat. Such a seat has never voted or acknowledged, so
@@ -210,25 +208,26 @@ void Refounding::OnFounding(Founding founding, std::vector<Entry> entries) {
     if (!entry.membership.empty()) membership = &entry.membership;
     last = {entry.term, last.index + 1};
   }
-  if (replica_.live() || last < log_.last() || !Votes(*membership, replica_.seat())) return;
+  if (raft_seat_.live() || last < log_.last() || !Votes(*membership, raft_seat_.seat())) return;
   file_.RaiseTerm(founding.term);
-  if (!replica_.Start(std::move(founding.snapshot), std::move(entries))) return replica_.Vacate();
+  if (!raft_seat_.Start(std::move(founding.snapshot), std::move(entries)))
+    return raft_seat_.Vacate();
   Forget();
   offer_due_ = now_ + DeliveryAllowance(file_.state_bytes());
 }
 
 // Only the most advanced logs speak, since the others may know of former voters.
 std::string Refounding::Awaiting() const {
-  const Standings standings = canvass_.Survey(canvass_.Members());
-  const auto ahead = [&](const Standing& standing) { return standing.last > log_.last(); };
-  if (!Leaderless() || AnyLed(standings) || std::ranges::any_of(standings, ahead)) return {};
+  const Testimonies testimonies = canvass_.Survey(canvass_.Members());
+  const auto ahead = [&](const Testimony& testimony) { return testimony.last > log_.last(); };
+  if (!Leaderless() || AnyLed(testimonies) || std::ranges::any_of(testimonies, ahead)) return {};
   if (!salvage_.witnesses().empty()) return salvage_.Awaiting();
-  if (salvage_.Lost(standings)) return {};
-  if (Quorate(standings)) return "the ledger's voters are choosing a leader";
-  if (canvass_.RollOf(standings).silent.empty())
+  if (salvage_.Lost(testimonies)) return {};
+  if (Quorate(testimonies)) return "the ledger's voters are choosing a leader";
+  if (canvass_.RollOf(testimonies).silent.empty())
     return "a majority of the ledger's voters came back empty";
   return fmt::format("the ledger has no leader; start {} again, with or without data",
-                     NameNodes(canvass_.RollOf(standings).silent));
+                     NameNodes(canvass_.RollOf(testimonies).silent));
 }
 
 }  // namespace sluice::consensus

@@ -26,32 +26,32 @@ namespace sluice::consensus {
 
 class Refounding {
  public:
-  Refounding(Replica& replica, LogFile& file, Host& host, const Instant& now);
+  Refounding(RaftSeat& raft_seat, LogFile& file, Host& host, const Instant& now);
 
   void Found(const std::vector<Seat>& voters, ByteView genesis);
   void Tick();
   void OnInquire(NodeId from, Inquire inquire);
   void OnRenounce(NodeId from, const Renounce& renounce);
-  void OnStanding(NodeId from, const Standing& standing);
+  void OnTestimony(NodeId from, const Testimony& testimony);
   void OnFounding(Founding founding, std::vector<Entry> entries);
   [[nodiscard]] std::string Awaiting() const;
 
  private:
   [[nodiscard]] bool Leaderless() const;
-  [[nodiscard]] bool Quorate(const Standings& standings) const;
-  [[nodiscard]] bool ShouldCoordinate(const Standings& standings) const;
-  [[nodiscard]] Standings Grants() const;
+  [[nodiscard]] bool Quorate(const Testimonies& testimonies) const;
+  [[nodiscard]] bool ShouldCoordinate(const Testimonies& testimonies) const;
+  [[nodiscard]] Testimonies Grants() const;
 
   void Poll();
   void Forget();
-  void Consider(const Standings& standings);
-  void Complete(const Standings& grants);
+  void Consider(const Testimonies& testimonies);
+  void Complete(const Testimonies& grants);
   // Starts a log, and offers it to the snapshot's voters, or to `seats`.
   void Launch(Snapshot snapshot);
   void Launch(Snapshot snapshot, std::vector<Entry> entries, const std::vector<SeatId>& seats);
   void Offer(const std::vector<SeatId>& seats);
 
-  Replica& replica_;
+  RaftSeat& raft_seat_;
   LogFile& file_;
   const Log& log_;
   Host& host_;

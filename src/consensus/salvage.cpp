@@ -6,9 +6,6 @@ namespace sluice::consensus {
 namespace {
 
 constexpr std::size_t kFirstVoters = 3;
-constexpr Duration kStrandedAfter = 2s;
-// One at a time, so that an outage does not have every node ask every other.
-constexpr Duration kStrandedLaterPerNode = 50ms;
 
 }  // namespace
 
@@ -21,14 +18,14 @@ void Salvage::StandBack() {
 }
 
 // A seat that has yet to be sent its founding has lost nothing.
-bool Salvage::Lost(const Standings& standings) const {
+bool Salvage::Lost(const Testimonies& testimonies) const {
   if (host_.InTouch()) return false;
-  Standings unseated = standings;
-  std::erase_if(unseated, [&](const Standing& standing) { return canvass_.Seated(standing); });
+  Testimonies unseated = testimonies;
+  std::erase_if(unseated, [&](const Testimony& testimony) { return canvass_.Seated(testimony); });
   const Canvass::Roll roll = canvass_.RollOf(unseated);
   return log_.empty() || (roll.empty.size() >= roll.majority && !log_.Unused()) ||
-         std::ranges::any_of(standings, [&](const Standing& standing) {
-           return standing.committed > log_.last().index;
+         std::ranges::any_of(testimonies, [&](const Testimony& testimony) {
+           return testimony.committed > log_.last().index;
          });
 }
 
@@ -42,21 +39,21 @@ std::vector<ByteView> Salvage::Unapplied() const {
 }
 
 void Salvage::CallWitnesses() {
-  const std::pair as_of(host_.Applied(), log_.last());
-  if (!witnesses_.empty() && witnesses_as_of_ == as_of) return;
-  witnesses_as_of_ = as_of;
+  const std::pair basis(host_.Applied(), log_.last());
+  if (!witnesses_.empty() && witnesses_basis_ == basis) return;
+  witnesses_basis_ = basis;
   witnesses_ = host_.Roster(canvass_.Members(), Unapplied());
   witnesses_.insert(canvass_.self());
 }
 
 std::optional<Snapshot> Salvage::Pursue() {
   CallWitnesses();
-  const Standings standings = canvass_.Survey(witnesses_);
-  if (!canvass_.Foremost(standings)) {
+  const Testimonies testimonies = canvass_.Survey(witnesses_);
+  if (!canvass_.Foremost(testimonies)) {
     if (canvass_.Coordinating()) canvass_.Withdraw();
     return std::nullopt;
   }
-  const Standing furthest = std::ranges::max(standings, {}, &Standing::applied);
+  const Testimony furthest = std::ranges::max(testimonies, {}, &Testimony::applied);
   // A further state may name more witnesses, and be in a later era.
   if (furthest.applied > host_.Applied()) {
     if (now_ < fetch_due_) return std::nullopt;
@@ -64,41 +61,41 @@ std::optional<Snapshot> Salvage::Pursue() {
     fetch_due_ = now_ + DeliveryAllowance(file_.state_bytes());
     return std::nullopt;
   }
-  if (standings.size() < witnesses_.size()) return std::nullopt;
+  if (testimonies.size() < witnesses_.size()) return std::nullopt;
 
-  const auto granted = [&](const Standing& standing) { return canvass_.Granted(standing); };
-  const auto willing = [&](const Standing& standing) { return canvass_.Willing(standing); };
+  const auto granted = [&](const Testimony& testimony) { return canvass_.Granted(testimony); };
+  const auto willing = [&](const Testimony& testimony) { return canvass_.Willing(testimony); };
   if (!Proposed() || canvass_.ballot() <= host_.Applied() ||
-      !std::ranges::all_of(standings, willing)) {
-    const Term term = std::ranges::max(standings, {}, &Standing::term).term;
+      !std::ranges::all_of(testimonies, willing)) {
+    const Term term = std::ranges::max(testimonies, {}, &Testimony::term).term;
     canvass_.Propose(EraStart(std::max(term, host_.Applied())) + kEraSpan);
-  } else if (std::ranges::all_of(standings, granted)) {
-    return Complete(standings);
+  } else if (std::ranges::all_of(testimonies, granted)) {
+    return Complete(testimonies);
   }
   return std::nullopt;
 }
 
-Snapshot Salvage::Complete(const Standings& grants) {
-  const Term era = canvass_.ballot();
+Snapshot Salvage::Complete(const Testimonies& grants) {
+  const Term start = canvass_.ballot();
   canvass_.Withdraw();
-  const SeatId own = canvass_.OwnStanding().seat;
+  const SeatId own = canvass_.OwnTestimony().seat;
   // The log's voters may have left long ago. Any will do until a leader has chosen better ones.
   Membership membership{{own, Role::kVoter}};
   std::set<NodeId> forgetful;
-  for (const Standing& grant : grants) {
+  for (const Testimony& grant : grants) {
     if (grant.forgetful) forgetful.insert(NodeOf(grant.seat));
     if (grant.seat != own && membership.size() < kFirstVoters) {
       membership.push_back({grant.seat, Role::kVoter});
     }
   }
-  return {{era, era}, std::move(membership), host_.Salvage(Unapplied(), forgetful, era)};
+  return {{start, start}, std::move(membership), host_.Salvage(Unapplied(), forgetful, start)};
 }
 
 std::string Salvage::Awaiting() const {
-  const Standings standings = canvass_.Survey(witnesses_);
-  if (!canvass_.Foremost(standings)) return {};
+  const Testimonies testimonies = canvass_.Survey(witnesses_);
+  if (!canvass_.Foremost(testimonies)) return {};
   std::set<NodeId> silent = witnesses_;
-  for (const Standing& standing : standings) silent.erase(NodeOf(standing.seat));
+  for (const Testimony& testimony : testimonies) silent.erase(NodeOf(testimony.seat));
   if (!silent.empty()) {
     return fmt::format(
         "the ledger has no leader, and no log in reach is known to be whole; start {} again, "

@@ -26,7 +26,7 @@ class Salvage {
   // Somebody else is.
   void StandBack();
   // Whether this log may lack committed entries that no recovery quorum can vouch for.
-  [[nodiscard]] bool Lost(const Standings& standings) const;
+  [[nodiscard]] bool Lost(const Testimonies& testimonies) const;
 
   // One more step, for the foremost member of a lost group. In the end it gives the new log.
   [[nodiscard]] std::optional<Snapshot> Pursue();
@@ -41,7 +41,7 @@ class Salvage {
  private:
   [[nodiscard]] std::vector<ByteView> Unapplied() const;
   void CallWitnesses();
-  [[nodiscard]] Snapshot Complete(const Standings& grants);
+  [[nodiscard]] Snapshot Complete(const Testimonies& grants);
 
   Canvass& canvass_;
   const LogFile& file_;
@@ -50,7 +50,7 @@ class Salvage {
   const Instant& now_;
 
   std::set<NodeId> witnesses_;
-  std::pair<LogIndex, Position> witnesses_as_of_;
+  std::pair<LogIndex, Position> witnesses_basis_;
   Instant fetch_due_;
   Instant stranded_at_;
 };

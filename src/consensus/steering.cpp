@@ -8,8 +8,6 @@ namespace {
 
 // A lone voter would commit to one node's memory.
 constexpr std::size_t kFewestVoters = 2;
-// A few heartbeats.
-constexpr Duration kAnswerTime = 150ms;
 constexpr Duration kStandbyPatience = 2s;
 constexpr Duration kPassOverTime = 1s;
 
@@ -66,26 +64,26 @@ void Steering::FollowThrough() {
 }
 
 bool Steering::Answering(SeatId seat) const {
-  return replica_.Matched(seat) != 0 && replica_.Silence(seat) < kAnswerTime;
+  return raft_seat_.Matched(seat) != 0 && raft_seat_.Silence(seat) < kAnswerTime;
 }
 
 // A node's report can be older than its seat, so the seat must have fallen silent too.
 bool Steering::Superseded(SeatId seat, const std::vector<Candidate>& nodes) const {
   const SeatId reported = Find(seat, nodes).seat.id;
-  return reported != 0 && reported != seat && replica_.Silence(seat) >= kAnswerTime;
+  return reported != 0 && reported != seat && raft_seat_.Silence(seat) >= kAnswerTime;
 }
 
 bool Steering::HandOverIfUnfit(const std::vector<Candidate>& nodes) {
-  const Candidate own = Find(replica_.seat(), nodes);
+  const Candidate own = Find(raft_seat_.seat(), nodes);
   if (own.fit && !own.slow) return false;
   std::vector<SeatId> heirs = VotersOf(log_.membership());
   std::erase_if(heirs, [&](SeatId seat) {
     const Candidate heir = Find(seat, nodes);
     return !heir.available() || (heir.slow && own.fit) || !Answering(seat) ||
-           replica_.Matched(seat) < log_.committed();
+           raft_seat_.Matched(seat) < log_.committed();
   });
   if (heirs.empty()) return false;
-  replica_.HandOver(heirs.front());
+  raft_seat_.HandOver(heirs.front());
   return true;
 }
 
@@ -96,7 +94,7 @@ bool Steering::DismissSuperseded(const std::vector<Candidate>& nodes) {
 }
 
 void Steering::Tend(SeatId standby, const std::vector<Candidate>& nodes) {
-  const LogIndex matched = replica_.Matched(standby);
+  const LogIndex matched = raft_seat_.Matched(standby);
   if (catch_up_.seat != standby || catch_up_.term != file_.term() || catch_up_.matched != matched) {
     catch_up_ = {standby, file_.term(), matched, now_};
   }
@@ -116,7 +114,7 @@ void Steering::Tend(SeatId standby, const std::vector<Candidate>& nodes) {
 Steering::Goal Steering::GoalFor(const std::vector<Candidate>& nodes) {
   std::vector<SeatId> voters = VotersOf(log_.membership());
   std::ranges::stable_sort(voters, {}, [&](SeatId seat) {
-    return std::tuple(!Find(seat, nodes).fit, seat != replica_.seat(), !Answering(seat));
+    return std::tuple(!Find(seat, nodes).fit, seat != raft_seat_.seat(), !Answering(seat));
   });
 
   std::vector<Candidate> eligible;
@@ -154,7 +152,7 @@ bool Steering::Grow(const Goal& goal, const std::vector<Candidate>& nodes) {
   } else {
     Membership membership = log_.membership();
     membership.push_back({newcomer->id, Role::kStandby});
-    replica_.Change(std::move(membership));
+    raft_seat_.Change(std::move(membership));
   }
   return true;
 }
@@ -182,7 +180,7 @@ bool Steering::CanAdd(SeatId standby) const {
 bool Steering::CanSpare(SeatId voter) const {
   std::vector<SeatId> others = VotersOf(log_.membership());
   std::erase(others, voter);
-  return voter != replica_.seat() && others.size() >= kFewestVoters && CouldCommit(others);
+  return voter != raft_seat_.seat() && others.size() >= kFewestVoters && CouldCommit(others);
 }
 
 bool Steering::CouldCommit(const std::vector<SeatId>& voters) const {
@@ -193,13 +191,13 @@ bool Steering::CouldCommit(const std::vector<SeatId>& voters) const {
 void Steering::Assign(SeatId seat, Role role) {
   Membership membership = log_.membership();
   std::ranges::find(membership, seat, &Server::seat)->role = role;
-  replica_.Change(std::move(membership));
+  raft_seat_.Change(std::move(membership));
 }
 
 void Steering::Remove(SeatId standby) {
   Membership membership = log_.membership();
   std::erase_if(membership, [&](const Server& server) { return server.seat == standby; });
-  replica_.Change(std::move(membership));
+  raft_seat_.Change(std::move(membership));
 }
 
 }  // namespace sluice::consensus

@@ -4,17 +4,17 @@
 #include <map>
 #include <vector>
 
-#include "consensus/replica.h"
+#include "consensus/raft_seat.h"
 #include "consensus/voters.h"
 
 namespace sluice::consensus {
 
 class Steering {
  public:
-  Steering(Replica& replica, const LogFile& file, const Instant& now)
-      : replica_(replica), file_(file), log_(file.log()), now_(now) {}
+  Steering(RaftSeat& raft_seat, const LogFile& file, const Instant& now)
+      : raft_seat_(raft_seat), file_(file), log_(file.log()), now_(now) {}
 
-  // Both need Replica::Leading().
+  // Both need RaftSeat::Leading().
   void Step(const std::vector<Candidate>& nodes);
   // Moves on a server whose coming or going is decided, as soon as its last step is committed.
   void FollowThrough();
@@ -50,7 +50,7 @@ class Steering {
   [[nodiscard]] Goal GoalFor(const std::vector<Candidate>& nodes);
   void Shrink(const Goal& goal, const std::vector<Candidate>& nodes);
 
-  Replica& replica_;
+  RaftSeat& raft_seat_;
   const LogFile& file_;
   const Log& log_;
   const Instant& now_;

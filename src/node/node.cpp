@@ -58,7 +58,8 @@ class StagingNode final : public Node {
         self_(SelfOf(config, io_)),
         store_(std::move(store)),
         peers_(self_, state(), [this](auto message) { Deliver(self_.id(), std::move(message)); }),
-        disk_copy_(self_, ledger_, proposer_, *io_.disk, *io_.disk_loop, OwnerOf(config)),
+        disk_copy_(self_, ledger_, proposer_, *io_.disk, *io_.disk_loop, OwnerOf(config),
+                   config.log_slack_bytes),
         replica_(self_, ledger_, peers_, feed_,
                  {std::bind_front(&StagingNode::OnApplied, this), [this] { OnRestored(); },
                   [this] { return disk_copy_.Forgetful(); }}),
@@ -80,10 +81,10 @@ class StagingNode final : public Node {
     }
   }
 
-  Status Open() {
+  Status Open(std::size_t log_slack_bytes) {
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
-                                          self_.loop.Now());
+                                          self_.loop.Now(), log_slack_bytes);
     if (!member) return Fail(member.error());
     if (replica_.unreadable()) return Fail(*replica_.unreadable());
     member_ = std::move(*member);
@@ -347,7 +348,7 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, NodeIo io) {
                                    .arena_pages = io.arena_pages});
   if (!store) return Fail(store.error());
   auto node = std::make_unique<StagingNode>(config, std::move(io), std::move(*store));
-  if (Status opened = node->Open(); !opened) return Fail(opened.error());
+  if (Status opened = node->Open(config.log_slack_bytes); !opened) return Fail(opened.error());
   return node;
 }
 

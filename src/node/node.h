@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "consensus/host.h"
 #include "io/directory.h"
 #include "io/loop.h"
 #include "io/pages.h"
@@ -37,6 +38,7 @@ struct NodeConfig {
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
   std::size_t threads_with_scratch = 1;  // Of the data threads.
+  std::size_t log_slack_bytes = consensus::kLogSlackBytes;
   DescriptorShares descriptors{};
   TreeShape tree{};  // The same on every node.
 };

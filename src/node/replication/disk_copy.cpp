@@ -15,7 +15,6 @@ constexpr std::size_t kFirstEntries = 2;
 constexpr io::RecordFormat kFormat{DiskCopy::kName, 0x5950434349554C53 /* "SLUICCPY" */, 1};
 
 constexpr Duration kWritePeriod = 1s;
-constexpr std::size_t kLeastRoomForEntries = 256 * kKiB;
 // Of the ledger's share of memory, entries that wait for a slow disk may take one part in so many.
 constexpr std::size_t kUnwrittenShare = 32;
 // If the voters' disks hang, other nodes step in, a few at a time.
@@ -52,7 +51,8 @@ Status Store(io::Directory& directory, bool whole, const Bytes& bytes) {
 }  // namespace
 
 DiskCopy::DiskCopy(const Self& self, core::Ledger& ledger, Proposer& proposer,
-                   io::Directory& directory, io::Loop& disk_loop, std::uint64_t owner)
+                   io::Directory& directory, io::Loop& disk_loop, std::uint64_t owner,
+                   std::size_t slack_bytes)
     : self_(self),
       ledger_(ledger),
       state_(ledger.state()),
@@ -60,6 +60,7 @@ DiskCopy::DiskCopy(const Self& self, core::Ledger& ledger, Proposer& proposer,
       directory_(directory),
       disk_loop_(disk_loop),
       owner_(owner),
+      slack_bytes_(slack_bytes),
       satisfied_at_(self.loop.Now()) {}
 
 Result<core::Ledger> DiskCopy::Read(io::Directory& directory) {
@@ -148,7 +149,7 @@ Bytes DiskCopy::WholeFile() {
   const std::size_t snapshot_at = io::BeginRecord(front);
   // In place, since the ledger's memory has no room for a second copy.
   Bytes file = ledger_.Snapshot();
-  room_for_entries_ = std::max(2 * file.size(), kLeastRoomForEntries);
+  room_for_entries_ = std::max(2 * file.size(), slack_bytes_);
   file.insert(file.begin(), front.begin(), front.end());
   io::EndRecord(snapshot_at, file);
   return file;

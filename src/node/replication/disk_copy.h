@@ -22,7 +22,7 @@ class DiskCopy {
 
   // `owner` tells this cluster and node from others. `proposer` is not used until the first Tick.
   DiskCopy(const Self& self, core::Ledger& ledger, Proposer& proposer, io::Directory& directory,
-           io::Loop& disk_loop, std::uint64_t owner);
+           io::Loop& disk_loop, std::uint64_t owner, std::size_t slack_bytes);
 
   // What the file has, whoever owns it. Empty if there is none, or it cannot be used.
   [[nodiscard]] static Result<core::Ledger> Read(io::Directory& directory);
@@ -55,6 +55,7 @@ class DiskCopy {
   io::Directory& directory_;
   io::Loop& disk_loop_;
   const std::uint64_t owner_;
+  const std::size_t slack_bytes_;  // As for the log.
 
   bool forgetful_ = true;
   bool has_file_ = false;

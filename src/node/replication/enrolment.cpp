@@ -68,6 +68,12 @@ bool Enrolment::Dismissed() const {
 }
 
 std::string Enrolment::Awaiting() const {
+  if (holds_fragments_ && state_.index == 0 && !feed_.InTouch()) {
+    return fmt::format(
+        "node {} has parts of steps but no copy of the ledger; start every node, and if none has a "
+        "copy, run `sluice down --discard`",
+        self_.id());
+  }
   if (self_.id() != kFirstFounder || !Blank() || FoundedBefore()) return "";
   return fmt::format("the cluster starts once all its nodes are running; waiting for node {}",
                      fmt::join(Absent(), ", "));

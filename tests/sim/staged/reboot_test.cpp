@@ -233,16 +233,19 @@ TEST_P(RebootTest, AClosedStreamThatLostNothingIsReadToItsEnd) {
   for (Step step = 0; step < kBacklog; ++step) {
     if (!evicted.contains(step)) user().Release(Must(Open(step)));
   }
+  const User::StepPtr held = Must(Open(*evicted.begin()));
+  const User::ReaderPtr reader = held->reader;
   world().RunFor(2s);
   Reboot(All());
-  const User::ReaderPtr reader = User::OpenReader("s");
-  for (const Step step : evicted) {
+  user().Release(held);
+  for (const Step step : std::views::drop(evicted, 1)) {
     const User::StepPtr open = Must(Next(reader));
     EXPECT_EQ(open->pin.step, step);
     EXPECT_TRUE(Ok(Get(open)));
     user().Release(open);
   }
   EXPECT_TRUE(FailsWith(Next(reader), Code::kEndOfStream));
+  EXPECT_TRUE(FailsWith(Next(User::OpenReader("s")), Code::kEndOfStream));
 }
 
 TEST_P(RebootTest, NoStepIsKeptIfTheDisksThatKnewOfItsEndMayBeGone) {
@@ -253,6 +256,30 @@ TEST_P(RebootTest, NoStepIsKeptIfTheDisksThatKnewOfItsEndMayBeGone) {
   for (const NodeId node : {1, 2}) machine(node).disk.ledger.files().clear();
   PowerUp();
   for (const Step step : evicted) EXPECT_TRUE(FailsWith(Read(step), Code::kDataLost));
+}
+
+TEST_P(RebootTest, FlashWithNoLedgerLeftIsNeitherDeletedNorPassedOver) {
+  StartWithBacklog(3);
+  CutPower(All());
+  for (const NodeId node : All()) machine(node).disk.ledger.files().clear();
+  PowerUp();
+  world().RunFor(10s);
+  EXPECT_THAT(user().GetStatus().awaiting, testing::HasSubstr("no copy of the ledger"));
+  for (const NodeId node : All()) EXPECT_GT(machine(node).disk.flash.UsedBytes(), 0);
+}
+
+TEST_P(RebootTest, LogsThatAreAllPutBackAreFoundOutByTheDisks) {
+  Start(3);
+  std::vector<FakeDirectory> logs;
+  for (const NodeId node : All()) logs.push_back(machine(node).disk.log);
+  Must(Put(0));
+  world().RunFor(2s);
+  for (const NodeId node : All()) {
+    cluster().Kill(machine(node));
+    machine(node).disk.log = logs[node];
+  }
+  PowerUp();
+  EXPECT_TRUE(FailsWith(Put(1), Code::kDataLost, "from step 0 on"));
 }
 
 TEST_P(RebootTest, AStreamThatHasJustBegunIsNotForgotten) {

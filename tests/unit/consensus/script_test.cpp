@@ -141,7 +141,7 @@ TEST_F(ScriptTest, ACoordinatorStandsBackForALongerLogOnANodeThatItDoesNotKnow) 
   Wait(20ms);
   const Inquire asked = std::get<Inquire>(sent().back().head);
   for (NodeId node = 1; node < 3; ++node) {
-    Hear(node, Standing{0x20000U | node, false, false, 1, kBase, 10, kNoNode, asked});
+    Hear(node, Testimony{0x20000U | node, false, false, 1, kBase, 10, kNoNode, asked});
   }
   Wait(60ms);
   const Term ballot = std::get<Renounce>(sent().back().head).ballot;
@@ -158,7 +158,7 @@ TEST_F(ScriptTest, ARefoundingKeepsAPlaceForTheNodeThatDidNotAnswer) {
   const auto answer = [&](Term term, NodeId promised_to) {
     for (NodeId node = 1; node < 4; ++node) {
       const SeatId fresh = 0x20000U | node;
-      Hear(node, Standing{fresh, false, false, term, kBase, 10, promised_to, asked});
+      Hear(node, Testimony{fresh, false, false, term, kBase, 10, promised_to, asked});
     }
     Wait(60ms);
   };

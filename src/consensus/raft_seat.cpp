@@ -1,4 +1,4 @@
-#include "consensus/replica.h"
+#include "consensus/raft_seat.h"
 
 #include <algorithm>
 
@@ -7,12 +7,6 @@
 namespace sluice::consensus {
 namespace {
 
-// A leader heard this recently is defended against candidates. It is under the least election
-// timeout, so the first follower to time out is not turned away by the others.
-constexpr Duration kLoyalty = Libraft::kElectionTimeout * 3 / 4;
-// A follower silent for this long is sent only heartbeats, not the same backlog again and again.
-constexpr Duration kAbsence = 2 * Libraft::kElectionTimeout;
-constexpr Duration kLeastDistrusted = 2 * kRaftHeartbeatPeriod;
 // Voters that distrust the leader campaign in turns, so as not to split the vote. They count the
 // turns from its last message, which they all got at about the same time. A turn outlasts a tick.
 constexpr Duration kCampaignTurn = kTickPeriod * 3 / 2;
@@ -21,39 +15,39 @@ constexpr int kMaxEarlyCampaigns = 3;
 
 }  // namespace
 
-Replica::Replica(NodeId self, LogFile& file, Host& host, std::uint64_t seed, const Instant& now)
+RaftSeat::RaftSeat(NodeId self, LogFile& file, Host& host, std::uint64_t seed, const Instant& now)
     : self_(self), file_(file), log_(file.log()), host_(host), now_(now), random_(seed) {
   Vacate();
 }
 
-SeatId Replica::DrawSeat(NodeId node) {
+SeatId RaftSeat::DrawSeat(NodeId node) {
   return (random_() | 1U) << std::numeric_limits<NodeId>::digits | node;
 }
 
-void Replica::Vacate() {
+void RaftSeat::Vacate() {
   seat_ = DrawSeat(self_);
   Occupy(Log());
 }
 
-void Replica::Occupy(const Log& log) {
+void RaftSeat::Occupy(const Log& log) {
   live_ = !log.empty();
   raft_.emplace(seat_, file_.term(), log, static_cast<unsigned>(random_()), now_);
   followers_.clear();
 }
 
-bool Replica::Start(Snapshot snapshot, std::vector<Entry> entries) {
+bool RaftSeat::Start(Snapshot snapshot, std::vector<Entry> entries) {
   Check(!live_, "only an empty seat is given a log");
   if (!file_.Replace(std::move(snapshot), std::move(entries))) return false;
   Occupy(log_);
   return true;
 }
 
-void Replica::Campaign() {
+void RaftSeat::Campaign() {
   raft_->Hurry();
   Tick();
 }
 
-void Replica::Distrust(NodeId leader) {
+void RaftSeat::Distrust(NodeId leader) {
   const Duration silence = now_ - leader_heard_;
   if (!live_ || raft_->leader() || silence < kLeastDistrusted) return;
   distrusts_leader_ = true;
@@ -68,19 +62,19 @@ void Replica::Distrust(NodeId leader) {
   raft_->Hurry();
 }
 
-bool Replica::Led() const { return raft_->leader() || now_ - leader_heard_ < kLoyalty; }
+bool RaftSeat::Led() const { return raft_->leader() || now_ - leader_heard_ < kLoyalty; }
 
-bool Replica::Leading() const {
+bool RaftSeat::Leading() const {
   return raft_->leader() && log_.PositionOf(log_.committed()).term == raft_->term() &&
          now_ >= handing_over_until_;
 }
 
-Duration Replica::Silence(SeatId seat) const {
+Duration RaftSeat::Silence(SeatId seat) const {
   const auto follower = followers_.find(seat);
   return follower == followers_.end() ? Duration::zero() : now_ - follower->second.heard;
 }
 
-void Replica::Receive(RaftMessage message, std::vector<Entry> entries) {
+void RaftSeat::Receive(RaftMessage message, std::vector<Entry> entries) {
   if (message.to != seat_) return;
   const bool current = message.term >= raft_->term();
   auto* const append = std::get_if<Append>(&message.body);
@@ -123,7 +117,7 @@ void Replica::Receive(RaftMessage message, std::vector<Entry> entries) {
 }
 
 // What was compacted is committed, so it matches any current leader's log. False if it does not.
-bool Replica::SkipCompacted(Append& append, std::vector<Entry>& entries) const {
+bool RaftSeat::SkipCompacted(Append& append, std::vector<Entry>& entries) const {
   const Position base = log_.base();
   if (!live_ || append.previous.index >= base.index) return true;
   const std::size_t skipped = std::min(entries.size(), base.index - append.previous.index);
@@ -132,43 +126,43 @@ bool Replica::SkipCompacted(Append& append, std::vector<Entry>& entries) const {
   return entries.empty() || entries.front().term >= base.term;
 }
 
-void Replica::Install(Snapshot snapshot) {
+void RaftSeat::Install(Snapshot snapshot) {
   if (!file_.Replace(std::move(snapshot), {})) return Vacate();
   live_ = true;
   Perform(raft_->Installed(log_));
 }
 
-void Replica::Tick() {
+void RaftSeat::Tick() {
   Perform(raft_->Tick());
   Settle();
 }
 
-void Replica::Propose(ByteView data) {
+void RaftSeat::Propose(ByteView data) {
   Submit(raft_->Submit(), {.data = {data.begin(), data.end()}});
   Settle();
 }
 
-void Replica::Change(Membership membership) {
+void RaftSeat::Change(Membership membership) {
   Libraft::Effects effects = raft_->SubmitChange(membership);
   Submit(std::move(effects), {.membership = std::move(membership)});
   Settle();
 }
 
 // The message follows the last entries sent, so the successor will have them unless some are lost.
-void Replica::HandOver(SeatId successor) {
-  handing_over_until_ = now_ + Libraft::kElectionTimeout;
+void RaftSeat::HandOver(SeatId successor) {
+  handing_over_until_ = now_ + kElectionTimeout;
   Send(host_, NodeOf(successor),
        RaftMessage{seat_, successor, raft_->term(), TakeOver{log_.last()}});
 }
 
-void Replica::Submit(Libraft::Effects effects, Entry entry) {
+void RaftSeat::Submit(Libraft::Effects effects, Entry entry) {
   entry.term = raft_->term();
   file_.Append(std::move(entry));
   TrackFollowers();
   Perform(std::move(effects));
 }
 
-void Replica::Perform(Libraft::Effects effects) {
+void RaftSeat::Perform(Libraft::Effects effects) {
   file_.RaiseTerm(raft_->term());
   // A leader's messages promise nothing, so followers can be writing while it does.
   if (raft_->leader()) Transmit(std::exchange(effects.messages, {}));
@@ -177,7 +171,7 @@ void Replica::Perform(Libraft::Effects effects) {
   if (effects.append_from != 0) Transmit(raft_->Stored(log_.last().index).messages);
 }
 
-void Replica::Transmit(std::vector<Libraft::Outgoing> messages) {
+void RaftSeat::Transmit(std::vector<Libraft::Outgoing> messages) {
   for (Libraft::Outgoing& outgoing : messages) {
     RaftMessage& message = outgoing.message;
     if (std::holds_alternative<Snapshot>(message.body)) {
@@ -200,8 +194,9 @@ void Replica::Transmit(std::vector<Libraft::Outgoing> messages) {
   }
 }
 
-// It stands at the commit index, not the base, so it never has less than the ghost it replaces.
-void Replica::SendSnapshot(RaftMessage message) {
+// It stands at the commit index, not the base, so it never has less than the inherited log that it
+// replaces.
+void RaftSeat::SendSnapshot(RaftMessage message) {
   Follower& follower = followers_[message.to];
   if (now_ < follower.snapshot_due || Silence(message.to) >= kAbsence) return;
   const Snapshot& snapshot = message.body.emplace<Snapshot>(file_.SnapshotAt(log_.committed()));
@@ -210,7 +205,7 @@ void Replica::SendSnapshot(RaftMessage message) {
   Send(host_, to, std::move(message));
 }
 
-void Replica::Settle() {
+void RaftSeat::Settle() {
   if (raft_->leader()) distrusts_leader_ = false;
   if (!raft_->leader()) {
     followers_.clear();
@@ -227,7 +222,7 @@ void Replica::Settle() {
   if (file_.CompactIfDue()) raft_->Compacted(log_.base());
 }
 
-void Replica::TrackFollowers() {
+void RaftSeat::TrackFollowers() {
   if (!followers_.empty() && log_.LastChange() < log_.last().index) return;
   std::map<SeatId, Follower> followers;
   for (const Server& server : log_.membership()) {

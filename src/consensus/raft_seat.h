@@ -11,11 +11,11 @@
 
 namespace sluice::consensus {
 
-// A seat starts empty, and whatever log the file has is then a ghost: kept, but never voted with.
+// A seat starts empty, and whatever log the file has is then inherited: kept, but never voted with.
 // It becomes live with a leader's snapshot or with Start(). A failed write vacates it.
-class Replica {
+class RaftSeat {
  public:
-  Replica(NodeId self, LogFile& file, Host& host, std::uint64_t seed, const Instant& now);
+  RaftSeat(NodeId self, LogFile& file, Host& host, std::uint64_t seed, const Instant& now);
 
   // Leaves the seat for good and draws an empty one, which refuses terms below the file's.
   void Vacate();
