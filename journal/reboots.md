@@ -64,6 +64,21 @@ Maps carry the era too. A client used to keep the map with the higher version, a
 - With `--memory-dir` on a real disk, a power cut shortens every log alike, and nothing would notice. A note beside the log names the
   kernel's boot id, and a log that another boot left unfinished is removed. A clean stop syncs the log and removes the note.
 
+## What it costs
+
+`sluice bench` on an otherwise idle 32-core EPYC virtual machine, at the commit before (`945c367`) and after (`259de7d`), in five
+alternations. Medians, with ranges.
+
+| Workload | Before | After |
+|---|---|---|
+| `many`, GB/s | 6.30 (6.17 to 6.95) | 6.58 (6.21 to 6.81) |
+| `ocean`, GB/s | 4.52 (4.32 to 4.73) | 4.47 (4.06 to 4.74) |
+| `bulk`, GB/s | 8.99 (8.38 to 9.19) | 8.89 (8.51 to 9.04) |
+| `tiny`, steps/s | 192 (140 to 201) | 197 (161 to 219) |
+
+No median fell by more than 1.1%, which is well inside the spread. None of these workloads spills, and the disk was local. The waits in
+the table above each cost one sync and one more entry, and were not timed on a shared file system.
+
 ## Wrong turns
 
 - The first draft let a node with a failing disk report an entry as "on disk" by deleting its copy, so that a full quota would stop
@@ -72,3 +87,7 @@ Maps carry the era too. A client used to keep the map with the higher version, a
   history released from memory, with no wait. The tail is now used only when no step is kept.
 - A handle from before the reboot released a kept step with success and no effect, as was right while no step was ever kept. The step then
   came twice. A staged test and 31 of 3,000 simulator seeds showed this and its twin, a get that called the kept step lost.
+- A reader from before the reboot was told that a closed stream had lost everything from step 0, when all of it was kept. The simulator
+  found it once in 3,000 seeds. Such a reader now moves to the new era without a word.
+- Consumer groups were first noted on disk only with the second's entries. A test passed or failed by whether the group had got there,
+  since a forgotten group is owed no word of the rewind that follows.

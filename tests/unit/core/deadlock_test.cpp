@@ -1,4 +1,4 @@
-// Within the limits in docs/guarantees.md, no order of declarations, puts and streams deadlocks.
+// Within the limits in docs/admission.md, no order of declarations, puts and streams deadlocks.
 #include <gtest/gtest.h>
 
 #include <algorithm>
