@@ -91,8 +91,8 @@ void DataConnection::OnBody() {
 }
 
 io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreFragment& what) {
-  arrival_ = std::make_unique<Arrival>(
-      Arrival{request, what, server_.served.index.Reserve(what.fragment, what.length), server_.loop.Now()});
+  arrival_ = std::make_unique<Arrival>(Arrival{
+      request, what, server_.served.index.Reserve(what.fragment, what.length), server_.loop.Now()});
   server_.on_transfer();
   const std::optional<RecordPin>& room = arrival_->reservation.room;
   if (!room) return {};
@@ -207,8 +207,11 @@ void DataConnection::EndRead(std::uint32_t share, std::uint32_t body_bytes) {
 
 void DataConnection::Reply(std::uint64_t request, DataOutcome outcome, io::Frame frame,
                            Duration held, Duration body_time) {
-  const auto micros = [](Duration time) { return static_cast<std::uint32_t>(std::min<Duration>(time, 1h) / 1us); };
-  frame.head = Encode(wire::DataReply{request, outcome, server_.self, micros(held), micros(body_time)});
+  const auto micros = [](Duration time) {
+    return static_cast<std::uint32_t>(std::min<Duration>(time, 1h) / 1us);
+  };
+  frame.head =
+      Encode(wire::DataReply{request, outcome, server_.self, micros(held), micros(body_time)});
   NoteSendProgress();
   channel_->Send(std::move(frame));
   last_unsent_ = channel_->UnsentBytes();

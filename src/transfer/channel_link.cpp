@@ -130,7 +130,8 @@ void ChannelLink::SendWaiting() {
   }
 }
 
-std::optional<RoundTrip> ChannelLink::RoundTripOf(const Entry& entry, const wire::DataReply& reply) const {
+std::optional<RoundTrip> ChannelLink::RoundTripOf(const Entry& entry,
+                                                  const wire::DataReply& reply) const {
   if (!entry.sent_at) return std::nullopt;
   const Instant ended = channel_->LastArrival();
   const Duration whole = ended - *entry.sent_at - reply.held_us * 1us;

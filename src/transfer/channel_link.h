@@ -29,7 +29,7 @@ class ChannelLink final : public Link, io::Receiver {
     Call* call = nullptr;  // Null: nobody wants the answer.
     std::weak_ptr<const void> unsent_body{};
     std::optional<Instant> sent_at{};  // If the connection was ready by then.
-    bool follows = false;  // Others were unanswered when it was sent.
+    bool follows = false;              // Others were unanswered when it was sent.
     std::optional<Instant> reply_began{};
     bool saw_close = false;
   };
@@ -42,7 +42,8 @@ class ChannelLink final : public Link, io::Receiver {
 
   io::Channel& Connection();
   void SendWaiting();
-  [[nodiscard]] std::optional<RoundTrip> RoundTripOf(const Entry& entry, const wire::DataReply& reply) const;
+  [[nodiscard]] std::optional<RoundTrip> RoundTripOf(const Entry& entry,
+                                                     const wire::DataReply& reply) const;
   void Deliver(const wire::DataReply& reply);
   void DropConnection();
 

@@ -53,7 +53,8 @@ class Lookout::Subject final : transfer::Link::Observer {
   void OnAnswer(const transfer::Answer& answer) {
     if (!answer) return;
     const Duration waited = std::exchange(waited_, std::nullopt).value_or(Duration());
-    const Duration took = std::min(answer->round_trip.value_or(transfer::RoundTrip()).whole, waited + kTickPeriod);
+    const Duration took =
+        std::min(answer->round_trip.value_or(transfer::RoundTrip()).whole, waited + kTickPeriod);
     opinion.Note(took, true, loop_.Now());
   }
   void OnReply(NodeId /*node*/) override {}

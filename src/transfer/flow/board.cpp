@@ -177,7 +177,8 @@ std::uint64_t Board::Budget(Traffic traffic) const {
   const std::uint64_t own = OwnBudget(traffic);
   if (traffic != Traffic::kPuts && traffic != Traffic::kGets) return own;
   const Traffic other = traffic == Traffic::kPuts ? Traffic::kGets : Traffic::kPuts;
-  const bool active = std::ranges::any_of(memory_[other].taken, [](const Word& word) { return word.load(kRelaxed) != 0; });
+  const bool active = std::ranges::any_of(
+      memory_[other].taken, [](const Word& word) { return word.load(kRelaxed) != 0; });
   return active ? std::max(own, OwnBudget(other) / 4 * 3) : own;
 }
 
@@ -206,7 +207,8 @@ std::optional<Delay> Board::NoteAnswered(NodeId node, std::optional<RoundTrip> t
   SharedNode& shared = memory_.nodes[node % kMaxNodes];
   shared.silent_since.store({}, kRelaxed);
   if (!trip) return std::nullopt;
-  const Duration prompt = trip->streaming < trip->whole ? trip->whole - trip->streaming : trip->whole;
+  const Duration prompt =
+      trip->streaming < trip->whole ? trip->whole - trip->streaming : trip->whole;
   Duration path = shared.path.load(kRelaxed);
   if (path <= 0s || path > prompt) path = prompt;
   shared.path.store(path + (prompt - path) / kPathMemory, kRelaxed);

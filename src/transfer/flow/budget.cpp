@@ -17,7 +17,8 @@ constexpr int kOpeningRounds = 5;
 }  // namespace
 
 Duration QueuedIn(RoundTrip trip, Duration path) {
-  return std::max<Duration>(trip.whole - path - std::min(trip.streaming, kOpeningRounds * path), 0s);
+  return std::max<Duration>(trip.whole - path - std::min(trip.streaming, kOpeningRounds * path),
+                            0s);
 }
 
 Duration TargetFor(std::uint64_t budget, Duration path) {
