@@ -49,6 +49,7 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
           .lends_to_ledger = plan_.nodes % 2 == 1,
           .flash_bytes = plan_.flash_bytes,
           .flash_bytes_per_s = plan_.flash_bytes_per_s,
+          .log_slack_bytes = plan_.log_slack_bytes,
           .tree = plan_.tree};
 }
 

@@ -116,6 +116,8 @@ Plan Plan::Draw(Rng& rng) {
   plan.flash_bytes_per_s = plan.arena_bytes * rng.OneOf({0U, 0U, 2U, 50U});
   // Even a few nodes then relay for each other, some of them in one long chain.
   if (rng.Percent(40)) plan.tree = {.flat_nodes = 0, .fan_out = rng.Between(1, 2)};
+  // Even these short logs are then compacted, so that a node that is behind needs a snapshot.
+  if (rng.Percent(50)) plan.log_slack_bytes = rng.OneOf({256U, 4096U});
   return plan;
 }
 

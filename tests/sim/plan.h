@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/striping.h"
+#include "consensus/host.h"
 #include "node/replication/tree.h"
 #include "sim/fakes/network.h"
 #include "sluice/model.h"
@@ -62,6 +63,7 @@ struct Plan {
   StripePolicy policy;
   std::uint64_t arena_bytes = 0;
   std::uint64_t ledger_bytes = 0;
+  std::size_t log_slack_bytes = consensus::kLogSlackBytes;
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
   Link link;
