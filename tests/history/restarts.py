@@ -61,6 +61,7 @@ class Model:
         self._finished = Era(0, 0)  # of the step that was last read and released
         self._writers = self._stale_writers = Era(0, 0)
         self._rewind_is_news = False
+        self._last_rewind: Era | None = None  # until a later step is read and released
         self._closed = False  # A stream that is, and keeps its steps, has lost nothing.
         self._rewinds = range(1)  # One that timed out may have counted.
         self.survivors_read = 0
@@ -94,7 +95,9 @@ class Model:
             self._closed |= call.may_take_effect
         elif call.op == "rewind":
             self._closed &= not call.ok
-            self._rewind_is_news = True
+            self._rewind_is_news, self._last_rewind = True, era
+            for number, attempt in self._steps.items():
+                attempt.owed &= number < step
             self._rewinds = range(self._rewinds.start + call.ok, self._rewinds.stop + 1)
 
     def _may_be_lost(self, attempt: Attempt | None, era: Era) -> bool:
@@ -119,7 +122,9 @@ class Model:
     def _answers(self, call: Call, era: Era) -> set[str]:
         attempt = self._steps.get(call.details.get("step", 0))
         lost = {"data_lost"} if self._may_be_lost(attempt, era) else set()
-        rewound = {"rewound"} if self._rewind_is_news else set()
+        # That the consumer was told may be among what a disaster takes.
+        forgotten = self._last_rewind and self._disasters.maybe(self._last_rewind, era, "voters")
+        rewound = {"rewound"} if self._rewind_is_news or forgotten else set()
         match call.op:
             case "put" | "close" if self._has_handles:
                 return self._lost_since(self._writers, era)
@@ -132,6 +137,8 @@ class Model:
                 return {"rewound" if answer == "ok" else answer for answer in answers}
             case "late_put":  # by a command that began before a rewind
                 return {"rewound", *lost}
+            case "rewind" if self._disasters.maybe(era, era, "voters"):
+                return {"ok", "data_lost"}  # The disaster came during this very call.
             case "declare":
                 return {"ok", *lost}
             case "get" if self._has_handles:
@@ -231,6 +238,8 @@ class Model:
                 del self._steps[step]
                 if not self._disasters.maybe(self._opened.era, era):
                     self._finished = self._opened.era
+                    if self._last_rewind and self._last_rewind.most < era.least:
+                        self._last_rewind = None
             case "abort":
                 self._steps.pop(step, None)
             case "rewind":

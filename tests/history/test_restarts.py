@@ -106,6 +106,7 @@ class LostStepsTest(Restarts):
             ("get 1", {"code": "ok", "cells": {"a00": "fill"}}),
             ("release 1", {"code": "data_lost"}),
             ("attach too soon", {"code": "ok"}),
+            ("rewind", {"code": "data_lost"}),
             ("attach again", {"code": "data_lost"}),
             ("old put", {"code": "ok"}),
             ("old put", {"code": "rewound"}),
