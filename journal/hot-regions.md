@@ -25,3 +25,6 @@ On 64 two-core VMs, with the readers on 32 more, from the last put to the last r
 
 The first row sent 1% more than the readers asked for, with 2,000 of them. The second sent 27% more, because
 [busy nodes were taken for sick ones](sick-nodes.md#what-went-wrong).
+
+On one quiet machine of 32 cores with nine nodes, 8 MiB took 107 to 114 ms for 200 readers and 1,130 to 1,229 ms for 2,000, in three runs, with 0.3% more
+traffic at most. That is 10.1 to 11.3 times as long, so still a little worse than linear. The readers and the nodes share those cores.

@@ -36,6 +36,9 @@ The runs that start below 14 had a few stalls of 250 ms before the trouble, whos
 they kept 83 to 94%. Resending earns its place in the first seconds of a starved node, and in the relapses. Nothing here helps with a rare 80 ms pause.
 In all runs the nodes received and sent at most 0.4% more than the data and its parity.
 
+On one quiet machine of 32 cores, with 64 producers of 2 MiB at 7.1 to 7.4 GB/s and the trouble there from the start, three runs of 100 steps kept
+95 to 101% of the rate with a starved node, 87 to 102% with a starved leader, and 84 to 94% with a node paused for 50 ms in every 100. 0.1.0 kept 6% of it with a starved node.
+
 With the leader's link losing 10% and adding 30 ms, 0.1.0's median put went from 17 ms to between 340 and 560 until the link healed. Now the lead
 moves within 0.3 s, and no second's median changed: 15 to 16 ms in one run, and 18 to 21 in another.
 [The switches](alternatives/sick-nodes/switches.patch) for these runs name their base commit.
@@ -80,7 +83,7 @@ Tidewater on 64 machines with blocking puts; the other steps stalled for 906 to 
 
 Three gets lasted until the node came back. Reading the code gave one way for that: when a second node of the stripe is also suspect for a moment,
 a rebuild asks the silent one as a last resort, and waits 4 s although the other has long answered. A test shows that case, and a rebuild now looks for a
-better set every 20 ms.
+better set every 20 ms. The 64 machines have not been run again since, so it is not proven that this was their cause.
 
 ## What went wrong
 
@@ -88,7 +91,7 @@ better set every 20 ms.
   and relapsed. Hence the holds of 1, 4, 16 and 60 s. The rows above include those relapses.
 - **A node that many readers want looks sick,** and parity is the worst cure: it gives eight nodes the load of one. So a node that moves twice the
   median's payload is excused. At first the excuse ended with the burst, while the complaints lasted a second longer. With 2,000 readers of 8 MiB that
-  gave over 40 verdicts in 20 s, and 27% more traffic. The excuse now also follows a mean over 2 s.
+  gave over 40 verdicts in 20 s, and 27% more traffic. The excuse now also follows a mean over 2 s. That has a unit test, and no run on the 64 machines.
 - **Rebuilding every read of a shunned node** was the first version. With 2,000 readers on one overloaded machine it sent 28% more than
   they asked for, where 0.1.0 sent 1% more. A get now asks the node first.
 - **Three healthy nodes were shunned briefly** during the gets around a paused node, whose load is uneven. One was the leader, and handed over.

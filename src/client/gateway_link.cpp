@@ -84,7 +84,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
     if (map->version > map_.version || map->era != map_.era) hooks_.on_map(map_ = std::move(*map));
     Identify();
   } else if (auto* shunning = std::get_if<wire::Shunning>(&reply->what)) {
-    Heed(std::move(*shunning));
+    Adopt(std::move(*shunning));
   } else if (const auto asked = asked_.extract(reply->id)) {
     active_at_ = loop_.Now();
     asked.mapped().on_reply(std::move(reply->what));
@@ -113,9 +113,13 @@ void GatewayLink::OnPong(const wire::Pong& pong) {
   }
 }
 
-// It leaves only at the news, so a client that can reach no other node may come back and stay.
 void GatewayLink::Heed(wire::Shunning shunning) {
-  if (shunning.version <= shunning_.version) return;
+  if (shunning.version > shunning_.version) Adopt(std::move(shunning));
+}
+
+// The gateway's own word is taken whatever its version, so no list can outstay a cluster's restart.
+// It leaves only at the news, so a client that can reach no other node may come back and stay.
+void GatewayLink::Adopt(wire::Shunning shunning) {
   const bool leave = channel_ && node_ && shunning.Has(*node_) && !shunning_.Has(*node_);
   const bool changed = !shunning.verdicts.empty() || !shunning_.verdicts.empty();
   shunning_ = std::move(shunning);

@@ -49,7 +49,7 @@ class GatewayLink final : private io::Receiver {
   // Sends a request whose reply, or loss, does not matter.
   void Tell(wire::Request::What what);
   void MoveOn(std::string_view why);
-  // Takes news of which nodes are shunned, from any source.
+  // Takes news of which nodes are shunned, from another node.
   void Heed(wire::Shunning shunning);
 
   // Fixed once a node has answered.
@@ -67,6 +67,7 @@ class GatewayLink final : private io::Receiver {
   io::Landing OnHead(ByteView head, std::size_t body_bytes) override;
   void OnClosed(const Error& why) override;
   void OnPong(const wire::Pong& pong);
+  void Adopt(wire::Shunning shunning);
 
   Status Dial();
   Address Choose();

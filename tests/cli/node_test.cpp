@@ -362,5 +362,31 @@ TEST_F(Nodes, ServePrometheusMetrics) {
   EXPECT_THAT(page, HasSubstr("\nsluice_memory_used_bytes 0\n"));
 }
 
+TEST_F(Nodes, NameOneThatKeepsBeingPaused) {
+  Init();
+  const std::uint16_t port = FreePort(HostOf(0));
+  processes.emplace_back(ListedNode(0, fmt::format("--memory 96M --metrics-port {}", port)));
+  for (const int node : {1, 2}) processes.emplace_back(ListedNode(node));
+  cluster.Put("hello");
+  const std::string curl = fmt::format("/usr/bin/curl -s --noproxy * {}:{}/metrics", HostOf(0), port);
+  const auto shows = [&](const std::string& page, const char* text) {
+    return page.find(text) != std::string::npos;
+  };
+  {
+    const std::jthread throttle([pid = processes.back().pid()](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        ::kill(pid, SIGSTOP);
+        std::this_thread::sleep_for(490ms);
+        ::kill(pid, SIGCONT);
+        std::this_thread::sleep_for(10ms);
+      }
+    });
+    EXPECT_TRUE(Eventually([&] { return shows(Process(Line(curl)).Wait().out, "{node=\"2\",ailment="); }));
+    EXPECT_TRUE(Eventually([&] { return shows(cluster.Run("status").out, "Node 2 on "); }));
+    EXPECT_TRUE(Eventually([&] { return cluster.Status()["nodes"][2]["ailment"] != "none"; }));
+  }
+  EXPECT_TRUE(cluster.Holds("hello"));
+}
+
 }  // namespace
 }  // namespace sluice::test
