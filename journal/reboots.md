@@ -91,3 +91,6 @@ the table above each cost one sync and one more entry, and were not timed on a s
   found it once in 3,000 seeds. Such a reader now moves to the new era without a word.
 - Consumer groups were first noted on disk only with the second's entries. A test passed or failed by whether the group had got there,
   since a forgotten group is owed no word of the rewind that follows.
+- A node reported its disk only once it had caught up with the last entry due. With slow disks and a steady run of such entries it never
+  had, so nothing that waited was answered until other nodes stepped in. A test meant for something else, that those nodes stay out while
+  the voters' disks are only slow, showed it. Each finished write is now reported.

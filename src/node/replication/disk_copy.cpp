@@ -98,7 +98,8 @@ void DiskCopy::OnApplied(ByteView entry) {
 
 void DiskCopy::Tick(bool votes) {
   const Instant now = self_.loop.Now();
-  if (state_.on_disk >= state_.disk_due || !Enrolled()) satisfied_at_ = now;
+  const bool advanced = std::exchange(on_disk_, state_.on_disk) != state_.on_disk;
+  if (advanced || state_.on_disk >= state_.disk_due || !Enrolled()) satisfied_at_ = now;
   if (!Enrolled()) return;
   // This process's own Join came after all that an earlier one promised.
   forgetful_ = false;
@@ -160,6 +161,8 @@ void DiskCopy::OnWritten(LogIndex through, const Status& written) {
   if (written) {
     written_ = through;
     has_file_ = true;
+    // Also if a later entry has come due meanwhile, which on a busy ledger one always has.
+    if (Owes()) Report();
     return WriteIfOwed();
   }
   StopFollowing();

@@ -59,13 +59,14 @@ class DiskCopy {
 
   bool forgetful_ = true;
   bool has_file_ = false;
-  bool keeping_up_ = false;  // It votes, or has stepped in for voters whose disks are slow.
+  bool keeping_up_ = false;  // It votes, or has stepped in for voters whose disks hang.
   // A record begun, with the entries since the last write. None if that must be a snapshot.
   std::optional<Bytes> unwritten_;
   std::size_t room_for_entries_ = 0;  // In the file, until a new snapshot is cheaper.
   bool writing_ = false;
   Instant rests_until_;
-  Instant satisfied_at_;   // When the ledger last had nothing due.
+  Instant satisfied_at_;   // When the ledger last had nothing due, or its disks advanced.
+  LogIndex on_disk_ = 0;   // As of the last tick.
   LogIndex written_ = 0;   // The last entry that this process has synced,
   LogIndex reported_ = 0;  // and the last that it has told the ledger of.
   Pace writes_;

@@ -367,6 +367,24 @@ TEST_P(RebootTest, OtherNodesStandInForVotersWhoseDisksHang) {
   ExpectKept(evicted, {*evicted.begin()});
 }
 
+TEST_P(RebootTest, OtherNodesStayOutWhileTheVotersDisksAreOnlySlow) {
+  Start(8);
+  const Nodes voters = Voters();
+  const std::uint64_t writes = machine(voters.size()).disk.ledger.counts().writes;
+  std::vector<Call<User::WriterPtr>> opens;
+  while (opens.size() < 60) {
+    HangDisks(voters);
+    for (int each = 0; each < 2; ++each) {  // The second is due behind the write of the first.
+      opens.push_back(user().StartOpenWriter(fmt::format("new{}", opens.size())));
+      world().RunFor(100ms);
+    }
+    ResumeDisks(voters);
+    world().RunFor(1us);
+  }
+  for (const auto& open : opens) EXPECT_TRUE(Ok(user().Wait(open)));
+  EXPECT_EQ(machine(voters.size()).disk.ledger.counts().writes, writes);
+}
+
 TEST_P(RebootTest, ACopyThatIsDeletedOrRefusedIsWrittenAgain) {
   Start(3);
   for (const NodeId node : All()) machine(node).disk.ledger.files().clear();
