@@ -6,6 +6,7 @@ value. The table gives steps a second from the end of the warm-up, as the median
 
 import argparse
 import os
+import signal
 import statistics
 import subprocess
 import sys
@@ -102,6 +103,7 @@ def main() -> None:
     if unknown := set(names) - set(cases):
         parser.error(f"no case {sorted(unknown)} among {list(cases)}; E3SM's need --e3sm")
 
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is taken down.
     build = options.build.resolve()
     python = [sys.executable, str(HERE / "mesh_driver.py"), str(build / "lib/libmesh_rank.so")]
     drivers = {

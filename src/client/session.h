@@ -133,7 +133,8 @@ struct PutCall {
   bool watched = true;                    // The caller sees the result before making its next call.
   std::optional<core::Commit> offered{};  // What a try may have committed, without its placement.
   Status valid{};                         // What was found wrong before the call reached the loop.
-  std::optional<Digest> checked_cut{};    // A try found that its index lists do not overlap.
+  std::optional<Digest> checked_cut{};    // A try found that its index lists do not overlap,
+  bool lists_lost = false;                // of those that it could read.
   core::SharedValues shared{};            // Taken out of `pieces` once the schema is known.
 };
 
@@ -281,15 +282,16 @@ class Session {
   };
   struct Table;
   Steps<std::shared_ptr<KnownCut>> CutOf(Attempts& attempts, StepState& step);
-  // Checks that no index list of the step, with this put in it, overlaps anything else.
-  Steps<void> CheckLists(Attempts& attempts, const WriterState& writer, const PutCall& call,
-                         const core::Commit& commit, const PutContents& contents, LogIndex index);
+  // Checks that no index list of the step, with this put in it, overlaps anything else. Lost lists
+  // are left out, since nobody can read what was put against them either.
+  Steps<void> CheckLists(Attempts& attempts, const WriterState& writer, PutCall& call,
+                         const core::Commit& commit, const PutContents& contents,
+                         const core::Outcome& asked);
   Steps<core::Plan> Inspect(Attempts& attempts, wire::Inspect inspect, Generation generation);
-  // Adds the step's tables to `known`. With `allow_loss`, those that are lost are left out.
-  Steps<void> ReadTables(Attempts& attempts, const Lookup& lookup, bool allow_loss,
-                         KnownCut& known);
+  // Adds the step's tables to `known`, apart from those that are lost.
+  Steps<void> ReadTables(Attempts& attempts, const Lookup& lookup, KnownCut& known);
   Steps<void> FetchTables(Attempts& attempts, const Lookup& lookup, std::span<Table> tables,
-                          std::optional<Error>* lost);
+                          std::optional<Error>& lost);
   static Steps<transfer::GetJob> PrepareTables(const Lookup& lookup, std::span<Table> tables);
   static Steps<std::vector<core::Patch>> BoxesAmongLists(const Lookup& lookup, const Cut& cut);
 

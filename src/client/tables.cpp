@@ -29,7 +29,7 @@ Session::Steps<std::shared_ptr<KnownCut>> Session::CutOf(Attempts& attempts, Ste
   const Lookup lookup{step.reader->stream, step.index,
                       std::bind_front(locate, std::ref(*this), std::ref(attempts), std::ref(step))};
   auto known = std::make_shared<KnownCut>(step.schema);
-  const Status read = co_await ReadTables(attempts, lookup, /*allow_loss=*/true, *known);
+  const Status read = co_await ReadTables(attempts, lookup, *known);
   if (!read) co_return Fail(read.error());
   known->cut.FindFamilies();
   const Result<std::vector<core::Patch>> boxes = co_await BoxesAmongLists(lookup, known->cut);
@@ -45,8 +45,9 @@ Session::Steps<std::shared_ptr<KnownCut>> Session::CutOf(Attempts& attempts, Ste
 }
 
 Session::Steps<void> Session::CheckLists(Attempts& attempts, const WriterState& writer,
-                                         const PutCall& call, const core::Commit& commit,
-                                         const PutContents& contents, LogIndex index) {
+                                         PutCall& call, const core::Commit& commit,
+                                         const PutContents& contents, const core::Outcome& asked) {
+  LogIndex index = asked.index;
   const Lookup lookup{
       writer.stream, index, [&](core::Layout wanted, const auto& /*layouts*/) {
         return Inspect(attempts, {writer.stream, writer.epoch, call.step, index, std::move(wanted)},
@@ -54,7 +55,7 @@ Session::Steps<void> Session::CheckLists(Attempts& attempts, const WriterState& 
       }};
   KnownCut known(call.schema);
   Cut& cut = known.cut;
-  Status sound = co_await ReadTables(attempts, lookup, /*allow_loss=*/false, known);
+  Status sound = co_await ReadTables(attempts, lookup, known);
   // An earlier try of this put may have been committed.
   if (sound && contents.head && commit.layout &&
       std::ranges::count(cut.puts(), commit.layout->digest, &Cut::Put::layout) == 0) {
@@ -65,7 +66,10 @@ Session::Steps<void> Session::CheckLists(Attempts& attempts, const WriterState& 
   Result<std::vector<core::Patch>> boxes = co_await BoxesAmongLists(lookup, cut);
   if (!boxes) co_return Fail(boxes.error());
   boxes->insert(boxes->end(), contents.layout.begin(), contents.layout.end());
-  co_return CheckDisjoint(cut, *boxes);
+  co_return CheckDisjoint(cut, *boxes).map([&] {
+    call.checked_cut = asked.to_check;
+    call.lists_lost = known.lost.has_value();
+  });
 }
 
 Session::Steps<core::Plan> Session::Inspect(Attempts& attempts, wire::Inspect inspect,
@@ -78,7 +82,7 @@ Session::Steps<core::Plan> Session::Inspect(Attempts& attempts, wire::Inspect in
   co_return plan;
 }
 
-Session::Steps<void> Session::ReadTables(Attempts& attempts, const Lookup& lookup, bool allow_loss,
+Session::Steps<void> Session::ReadTables(Attempts& attempts, const Lookup& lookup,
                                          KnownCut& known) {
   auto located = lookup.locate(core::AllListings(), {});
   Result<core::Plan> plan = co_await located;
@@ -94,7 +98,7 @@ Session::Steps<void> Session::ReadTables(Attempts& attempts, const Lookup& looku
     tables.push_back({plan->layouts[put], stored, Bytes(listing->table_bytes)});
   }
   if (tables.empty()) co_return Status();
-  Status read = co_await FetchTables(attempts, lookup, tables, allow_loss ? &known.lost : nullptr);
+  Status read = co_await FetchTables(attempts, lookup, tables, known.lost);
   for (Table& table : tables) {
     if (!read || table.bytes.empty()) continue;
     read = known.cut.Add(table.layout, table.listing, std::exchange(table.bytes, {}));
@@ -103,17 +107,17 @@ Session::Steps<void> Session::ReadTables(Attempts& attempts, const Lookup& looku
 }
 
 Session::Steps<void> Session::FetchTables(Attempts& attempts, const Lookup& lookup,
-                                          std::span<Table> tables, std::optional<Error>* lost) {
+                                          std::span<Table> tables, std::optional<Error>& lost) {
   auto fetched =
       Fetch(attempts, lookup.stream, lookup.index, [&] { return PrepareTables(lookup, tables); });
   Status read = co_await fetched;
   // An error that names a step is the ledger's, and concerns every table.
-  if (read || lost == nullptr || read.error().code != Code::kDataLost || read.error().step) {
+  if (read || read.error().code != Code::kDataLost || read.error().step) {
     co_return read;
   }
   if (tables.size() == 1) {
     tables.front().bytes.clear();
-    *lost = read.error();
+    lost = read.error();
     co_return Status();
   }
   const std::size_t half = tables.size() / 2;

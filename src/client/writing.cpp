@@ -268,15 +268,14 @@ Session::Steps<void> Session::Commit(Attempts& attempts, WriterState& writer, Pu
   for (bool send_body = is_new;; send_body = true) {
     if (send_body && commit.layout) commit.layout->body = contents.packed.body;
     commit.checked = call.checked_cut;
+    commit.lists_lost = call.lists_lost;
     auto submitted = Submit(attempts, core::StreamCommand{writer.stream, writer.epoch, commit});
     const Result<core::Outcome> outcome = co_await submitted;
     if (!outcome) co_return Fail(outcome.error());
     if (outcome->needs_body) continue;
     if (!outcome->to_check) break;
-    const Status apart =
-        co_await CheckLists(attempts, writer, call, commit, contents, outcome->index);
+    const Status apart = co_await CheckLists(attempts, writer, call, commit, contents, *outcome);
     if (!apart) co_return apart;
-    call.checked_cut = outcome->to_check;
   }
   if (is_new) known.push_back(commit.layout->digest);
   if (known.size() > kKnownLayouts) known.erase(known.begin());

@@ -32,6 +32,7 @@ struct Commit {
   std::uint64_t declared = 0;
   std::optional<Digest> checked{};  // An Outcome's `to_check`, in which no overlap was found.
   SharedValues shared{};
+  bool lists_lost = false;  // That check lacked some lists, so it holds for this step alone.
 };
 
 }  // namespace sluice::core

@@ -243,6 +243,8 @@ TEST_F(Lists, ThatAreLostNeverPassForHolesAndTakeNothingElse) {
   TestStep step = Mesh({4000, 2}, kRanks);
   for (ArraySpec& array : step.declaration.arrays) array.fill = FillValue(kFillValue);
   Produce(step, 0);
+  TestStep filling = Mesh(step.shape, kRanks, 0, 1);
+  for (Rank rank = 1; rank < kRanks; ++rank) Must(Put(filling, 1, rank));
   AwaitStatus("all to vote", [](const ClusterStatus& now) {
     return std::ranges::all_of(now.nodes, &NodeStatus::voter);
   });
@@ -261,6 +263,11 @@ TEST_F(Lists, ThatAreLostNeverPassForHolesAndTakeNothingElse) {
   EXPECT_GT(lost, 0);
   EXPECT_LT(lost, kRanks);
   EXPECT_TRUE(FailsWith(open.Holes("a0", kPatience), Code::kDataLost));
+
+  // As with boxes, it is the readers of a step that hear of its loss, and not the model.
+  Must(Put(filling, 1, 0));
+  EXPECT_TRUE(FailsWith(Read(filling, 1), Code::kDataLost));
+  EXPECT_TRUE(Ok(Get(filling, Open(1), {Listed(step.shape, 0, *filling.puts[0][0].indices)})));
 }
 
 }  // namespace

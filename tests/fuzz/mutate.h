@@ -2,6 +2,8 @@
 // nearly always breaks a length, and so tests only the decoder.
 #pragma once
 
+#include <map>
+
 #include "base/codec.h"
 #include "sim/fakes/rng.h"
 

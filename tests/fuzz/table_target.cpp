@@ -73,9 +73,10 @@ Put PutOf(std::vector<std::int64_t> arrays, std::vector<std::int64_t> indices, s
 Corpus<Puts> Tables() {
   const Box rows{{0, 0, 0}, {2, 2, 3}};
   const Put evens = PutOf({0, 1}, {0, 2}, 1, rows, 96);
-  return {{{evens, PutOf({0, 1}, {1, 3}, 1, rows, 96)},
-           {evens, PutOf({1}, {3, 5, 10}, 2, {{1, 0}, {1, 3}}, 12)}},
+  const Put odds = PutOf({0, 1}, {1, 3}, 1, rows, 96);
+  return {{{evens, odds}, {evens, PutOf({1}, {3, 5, 10}, 2, {{1, 0}, {1, 3}}, 12)}},
           {{evens, evens},
+           {odds, odds},
            {PutOf({0, 1}, {0, 4}, 1, rows, 96)},
            {PutOf({0, 2}, {0, 2}, 1, rows, 96)},
            {PutOf({0, 3}, {0, 2}, 1, rows, 96)},

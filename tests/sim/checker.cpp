@@ -271,7 +271,10 @@ void Checker::CheckStep(const StepHistory& step, const core::Buffer& buffer) {
                   "promise 1: {} is complete before every participant has sealed", name);
   std::vector<std::uint64_t> recorded(step.producers.size());
   for (std::size_t put = 0; put < buffer.puts.size(); ++put) {
-    recorded[buffer.puts[put].participant] += buffer.placements[put].striping.bytes;
+    const core::Tiling& tiles = buffer.tiles();
+    const std::uint64_t table =
+        tiles.Find(tiles.DigestAt(buffer.puts[put].slot)).value().table_bytes;
+    recorded[buffer.puts[put].participant] += buffer.placements[put].striping.bytes - table;
   }
   for (Rank rank = 0; rank < recorded.size(); ++rank) {
     const auto [attempted, acknowledged] = step.producers[rank];

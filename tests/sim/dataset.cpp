@@ -1,5 +1,7 @@
 #include "sim/dataset.h"
 
+#include <numeric>
+
 #include "base/codec.h"
 
 namespace sluice::sim {
@@ -17,30 +19,50 @@ Box BoxToPut(const StreamPlan& stream, const ArraySpec& array, Rank rank, std::u
   return {{first, 0}, {end - first, array.shape[1]}};
 }
 
+// A share of the same size as the box, from an order of rows or points that all ranks agree on.
+TileList ListFor(const StreamPlan& stream, const StepName& step, const ArraySpec& array,
+                 const Box& box) {
+  const std::uint64_t per_row = stream.lists == Lists::kPoints ? array.shape[1] : 1;
+  std::vector<std::int64_t> order(RowsPut(stream, array) * per_row);
+  std::iota(order.begin(), order.end(), 0);
+  Rng rng(HashOf(step.step / stream.steps_per_cut, step.epoch));
+  for (std::size_t left = order.size(); left > 1; --left) {
+    std::swap(order[left - 1], order[rng.Below(left)]);
+  }
+  const auto own = std::span(order).subspan(box.start[0] * per_row, box.count[0] * per_row);
+  return {{own.begin(), own.end()}};
+}
+
 }  // namespace
 
 Tile::Tile(const StreamPlan& stream, const StepName& step, std::size_t array, Box box,
-           bool column_major)
+           bool column_major, std::optional<TileList> list)
     : array_(&stream.declaration.arrays[array]),
       salt_(ChecksumOf(Encode(std::pair(step, array)))),
       rows_put_(RowsPut(stream, *array_)),
       box_(std::move(box)),
-      row_stride_(column_major ? 1 : box_.count[1]),
+      list_(std::move(list)),
+      row_stride_(column_major ? 1 : columns()),
       column_stride_(column_major ? box_.count[0] : 1),
-      memory_(box_.count[0] * box_.count[1]) {}
+      memory_(box_.count[0] * columns()) {}
 
 void Tile::Fill() { memory_ = Expected(); }
 
 bool Tile::IsRight() const { return memory_ == Expected(); }
 
+std::uint64_t Tile::IndexAt(std::size_t axis, std::uint64_t place) const {
+  return list_ && list_->axis == axis ? list_->indices[place] : box_.start[axis] + place;
+}
+
 std::vector<std::uint32_t> Tile::Expected() const {
   std::vector<std::uint32_t> values(memory_.size());
+  const std::uint64_t width = array_->shape[1];
   for (std::uint64_t i = 0; i < box_.count[0]; ++i) {
-    const std::uint64_t row = box_.start[0] + i;
-    const std::uint64_t first = salt_ + row * array_->shape[1] + box_.start[1];
-    for (std::uint64_t j = 0; j < box_.count[1]; ++j) {
+    for (std::uint64_t j = 0; j < columns(); ++j) {
+      const std::uint64_t point =
+          box_.count.size() == 1 ? IndexAt(0, i) : IndexAt(0, i) * width + IndexAt(1, j);
       values[i * row_stride_ + j * column_stride_] =
-          row < rows_put_ ? static_cast<std::uint32_t>(Rng(first + j).Next()) : kFill;
+          point < rows_put_ * width ? static_cast<std::uint32_t>(Rng(salt_ + point).Next()) : kFill;
     }
   }
   return values;
@@ -50,8 +72,16 @@ std::vector<Tile> TilesToPut(const StreamPlan& stream, const StepName& step, Ran
                              std::uint32_t put, Rng& rng) {
   std::vector<Tile> tiles;
   for (std::size_t array = 0; array < stream.declaration.arrays.size(); ++array) {
-    Box box = BoxToPut(stream, stream.declaration.arrays[array], rank, put);
-    tiles.emplace_back(stream, step, array, std::move(box), rng.Percent(20)).Fill();
+    const ArraySpec& spec = stream.declaration.arrays[array];
+    Box box = BoxToPut(stream, spec, rank, put);
+    std::optional<TileList> list;
+    if (stream.lists != Lists::kNone && array != 1) {  // The second array stays in boxes.
+      list = ListFor(stream, step, spec, box);
+      box.start[0] = 0;
+      if (stream.lists == Lists::kPoints) box = {{0}, {list->indices.size()}};
+    }
+    tiles.emplace_back(stream, step, array, std::move(box), rng.Percent(20), std::move(list))
+        .Fill();
   }
   return tiles;
 }
@@ -65,7 +95,15 @@ std::vector<Tile> TilesToGet(const StreamPlan& stream, const StepName& step, Rng
       box.start[axis] = rng.Below(box.count[axis]);
       box.count[axis] = rng.Percent(30) ? 1 : rng.Between(0, box.count[axis] - box.start[axis]);
     }
-    tiles.emplace_back(stream, step, array, std::move(box), rng.Percent(20));
+    std::optional<TileList> list;
+    if (stream.lists != Lists::kNone && rng.Percent(30)) {
+      auto& [indices, axis] = list.emplace();
+      axis = rng.Below(2);
+      indices.resize(box.count[axis]);
+      for (auto& index : indices) index = rng.Below(stream.declaration.arrays[array].shape[axis]);
+      box.start[axis] = 0;
+    }
+    tiles.emplace_back(stream, step, array, std::move(box), rng.Percent(20), std::move(list));
   }
   return tiles;
 }

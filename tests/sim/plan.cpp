@@ -38,6 +38,9 @@ StreamPlan DrawStream(Rng& rng, std::string name, Duration storm) {
   for (std::uint64_t group = rng.Between(1, 2); group > 0; --group) {
     declaration.consumers.push_back({fmt::format("g{}", group), rng.OneOf({1U, 1U, 2U, 3U})});
   }
+  Rng aside(HashOf(Rng(rng).Next()));  // It leaves the seed's other draws as they are.
+  stream.lists = aside.OneOf({Lists::kNone, Lists::kNone, Lists::kRows, Lists::kPoints});
+  stream.steps_per_cut = aside.OneOf({1U, 3U, 100U});
   return stream;
 }
 
@@ -136,6 +139,9 @@ std::string Plan::Describe() const {
         "\n{}: {} steps of {} bytes, {} ranks x {} puts, {} groups, fill timeout {}", stream.name,
         stream.steps, core::ExpectedBytes(stream.declaration), stream.declaration.participants,
         stream.puts_per_rank, stream.declaration.consumers.size(), stream.declaration.fill_timeout);
+    if (stream.lists == Lists::kNone) continue;
+    text += fmt::format("; lists of {} that change every {} steps",
+                        stream.lists == Lists::kRows ? "rows" : "points", stream.steps_per_cut);
   }
   return text;
 }

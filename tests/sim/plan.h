@@ -13,6 +13,9 @@
 
 namespace sluice::sim {
 
+// What the producers' index lists are for, if they have any.
+enum class Lists : std::uint8_t { kNone, kRows, kPoints };
+
 struct StreamPlan {
   std::string name;
   Declaration declaration;  // Its arrays are 2-d, of uint32.
@@ -21,6 +24,8 @@ struct StreamPlan {
   std::uint64_t declare_percent = 100;  // of puts; rank 0 always declares
   std::uint64_t late_percent = 0;       // of puts, which then outwait the fill timeout
   bool holes = false;                   // The last row of each array is never put.
+  Lists lists = Lists::kNone;
+  Step steps_per_cut = 1;  // The lists change this often, and at a rewind.
   // The most that a rank computes between steps.
   Duration producer_pace{};
   Duration consumer_pace{};

@@ -233,6 +233,9 @@ Result<transfer::GetJob> ListedGet::Prepare(core::Plan of_layouts, core::Plan of
     for (std::size_t at = 0; at < covered.size(); ++at) {
       if (covered[at] == elements) continue;
       const auto [array, piece] = group.pieces[at];
+      if (covered[at] > elements) {
+        return Fail(Code::kSystem, "the puts of array {} overlap", Quoted(piece->array));
+      }
       const FillBytes& fill = cut_.array(array).fill;
       if (fill.empty() || known_->lost) return Fail(WhyUncovered(group, array, matches));
       if (!group.shuffles()) Fill(BaseOf(*piece), all, fill, out);

@@ -74,14 +74,18 @@ std::optional<Rows> RowsToShuffle(const Cut& cut, const Cut::Family& family, con
     across /= wanted.axes[axis].indices.count;
   }
   bool scattered = false;
+  std::uint64_t landing = 0;
   for (const auto& [holding, overlap] : all) {
     const Cut::Share& share = cut.ShareOf(family.holdings[holding]);
     if (share.axis != first.axis || share.axes != first.axes) return std::nullopt;
     const geometry::Choice& along = overlap.in_second[rows.spread].places;
     if (overlap.elements != across * along.count) return std::nullopt;
     scattered = scattered || !along.picks.empty();
+    landing += along.count;
   }
-  return scattered ? std::optional(rows) : std::nullopt;
+  // Lists that overlap would land past the row's end. Only a faulty writer lets such a step open.
+  const bool fits = landing * rows.run_bytes <= rows.row_bytes;
+  return scattered && fits ? std::optional(rows) : std::nullopt;
 }
 
 // Also changes where `all` go, to side by side.

@@ -11,6 +11,18 @@ Digest Sum(const Digest& a, const Digest& b) { return {a.low + b.low, a.high + b
 
 Digest CutOf(const Buffer& buffer) { return Sum(buffer.declared, buffer.lists.layouts); }
 
+// What all of a step's tables will take, going by its ranks so far or by its bytes so far. The
+// first rank may be much larger or smaller than the rest, which misleads one of the two upwards.
+std::uint64_t ForeseenTableBytes(const Buffer& buffer) {
+  const std::uint64_t tables = buffer.lists.table_bytes;
+  const auto scaled = [&](std::uint64_t all, std::uint64_t so_far) {
+    return static_cast<std::uint64_t>(std::min<__uint128_t>(
+        static_cast<__uint128_t>(tables) * all / so_far, buffer.expected_bytes));
+  };
+  return std::max(tables, std::min(scaled(buffer.declaration().participants, buffer.puts.size()),
+                                   scaled(buffer.expected_bytes, buffer.written_bytes)));
+}
+
 }  // namespace
 
 std::optional<Digest> ListedCutOf(const Buffer& buffer) {
@@ -33,15 +45,17 @@ void NoteLists(State& state, Buffer& buffer, const Digest& layout, std::uint64_t
   buffer.written_bytes -= table_bytes;
   if (lists.table_bytes <= lists.room) return;
   const std::int64_t before = ReservationFor(state, buffer);
-  lists.room = lists.table_bytes;
+  lists.room = ForeseenTableBytes(buffer);
+  std::uint64_t& for_later_steps = state.streams.at(buffer.stream).table_bytes;
+  for_later_steps = std::max(for_later_steps, lists.room);
   buffer.reservation = buffer.reservation.value_or(0) + (ReservationFor(state, buffer) - before);
   state.ReckonPromise(buffer);
 }
 
-void RememberCut(Stream& stream, const Buffer& buffer) {
+void RememberCut(Stream& stream, const Buffer& buffer, const Commit& commit) {
   stream.table_bytes = buffer.lists.table_bytes;
   const std::optional<Digest> cut = ListedCutOf(buffer);
-  if (!cut) return;
+  if (!cut || commit.lists_lost) return;
   std::vector<Digest>& cuts = stream.checked_cuts;
   std::erase(cuts, *cut);
   if (cuts.size() == kMostCheckedCuts) cuts.erase(cuts.begin());

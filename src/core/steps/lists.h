@@ -20,10 +20,11 @@ namespace sluice::core {
                                                  const Commit& commit,
                                                  std::optional<std::uint64_t> added);
 
-// For a put that has just been recorded. Its table takes room on top of the declared bytes.
+// For a put that has just been recorded. Its table takes room on top of the declared bytes, and so
+// will those of the puts and steps that are to come.
 void NoteLists(State& state, Buffer& buffer, const Digest& layout, std::uint64_t table_bytes);
 
-// For a buffer that has just become complete.
-void RememberCut(Stream& stream, const Buffer& buffer);
+// For a buffer that `commit` has just completed.
+void RememberCut(Stream& stream, const Buffer& buffer, const Commit& commit);
 
 }  // namespace sluice::core

@@ -325,7 +325,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   }
   if (!buffer.complete()) return {};
   buffer.fenced.clear();
-  RememberCut(context.stream, buffer);
+  RememberCut(context.stream, buffer, commit);
   state.Reckon(buffer);
   state.Touch(buffer);
   FreeIfReleased(state, buffer);

@@ -118,7 +118,7 @@ struct Stream {
 
   // See core/steps/lists.h.
   std::vector<Digest> checked_cuts;  // The last used is last.
-  std::uint64_t table_bytes = 0;     // Of the step that was completed last.
+  std::uint64_t table_bytes = 0;     // Of the step that was completed last, or foreseen since.
 
   NewestStep newest;
 
