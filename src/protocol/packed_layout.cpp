@@ -14,9 +14,19 @@ constexpr std::uint8_t kListing = 17;
 
 using Patches = std::span<const Patch>;
 
-void WriteBox(const Box& box, codec::Writer& writer) {
-  for (const std::uint64_t start : box.start) writer.Write(start);
-  for (const std::uint64_t count : box.count) writer.Write(count);
+// All the numbers are encoded in one go, which is several times quicker than one by one.
+Bytes Encoded(Patches patches) {
+  const std::size_t axes = patches.front().box.start.size();
+  std::vector<std::uint64_t> numbers;
+  numbers.reserve(1 + 2 * axes * patches.size());
+  numbers.push_back(axes);
+  for (const Patch& patch : patches) {
+    for (const std::uint64_t start : patch.box.start) numbers.push_back(start);
+    for (const std::uint64_t count : patch.box.count) numbers.push_back(count);
+  }
+  Bytes bytes = Encode(numbers);
+  bytes.erase(bytes.begin(), std::next(bytes.begin(), int(codec::VarintBytes(numbers.size()))));
+  return bytes;
 }
 
 // Gathers the arrays that have equal boxes, in the order in which each list is first met.
@@ -63,10 +73,7 @@ class Packer {
   };
 
   void Find(Patches patches) {
-    List list{.single = patches.size() == 1};
-    codec::Writer writer(list.boxes);
-    writer.Write(patches.front().box.start.size());
-    for (const Patch& patch : patches) WriteBox(patch.box, writer);
+    List list{.boxes = Encoded(patches), .single = patches.size() == 1};
     list.digest = DigestOf(list.boxes);
     const auto [entry, added] = places_.try_emplace(list.digest, lists_.size());
     if (added) lists_.push_back(std::move(list));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <boost/sort/spreadsort/integer_sort.hpp>
+
 namespace sluice::store {
 namespace {
 
@@ -238,14 +240,20 @@ void FragmentIndex::Drop(Generation generation) {
   std::vector<Copies> dropped;
   dropped.reserve(table.mapped().size());
   table.mapped().ForEach([&](const FragmentId&, const Copies& one) { dropped.push_back(one); });
-  // In address order each slot joins the hole before it, so the free list stays short.
-  std::ranges::sort(dropped, {}, &Copies::granule);
+  boost::sort::spreadsort::integer_sort(
+      dropped.begin(), dropped.end(),
+      [](const Copies& copies, unsigned shift) { return copies.granule >> shift; },
+      [](const Copies& a, const Copies& b) { return a.granule < b.granule; });
+  std::vector<Slot> unused;
   for (std::size_t next = 0; next < dropped.size(); mutex_.LetOthersIn()) {
     const Change change(*this);
     for (const std::size_t end = std::min(next + kBatch, dropped.size()); next < end; ++next) {
-      if (dropped[next].in_memory()) Retire(dropped[next].slot());
-      if (dropped[next].on_flash()) ReleaseSegment(dropped[next].segment);
+      const Copies& copies = dropped[next];
+      if (copies.in_memory() && Withdraw(copies.slot())) unused.push_back(copies.slot());
+      if (copies.on_flash()) ReleaseSegment(copies.segment);
     }
+    arena_.Free(unused);
+    unused.clear();
   }
 }
 
@@ -380,7 +388,9 @@ Copies FragmentIndex::Get(const FragmentId& id) const {
 }
 
 void FragmentIndex::Set(const FragmentId& id, const Copies& before, const Copies& after) {
-  if (before.in_memory() && before.granule != after.granule) Retire(before.slot());
+  if (before.in_memory() && before.granule != after.granule && Withdraw(before.slot())) {
+    arena_.Free(before.slot());
+  }
   if (before.on_flash() && before.segment != after.segment) ReleaseSegment(before.segment);
   if (after.in_memory() && !after.on_flash() && spilling_.contains(id.generation)) {
     flash_has_work_ = true;
@@ -410,13 +420,12 @@ RecordPin FragmentIndex::PinSlot(Slot slot) {
 }
 
 // The mark goes before the memory can be reused, so recovery never meets a half-written record.
-void FragmentIndex::Retire(Slot slot) {
+bool FragmentIndex::Withdraw(Slot slot) {
   arena_.Withdraw(slot);
-  if (const auto pinned = pinned_.find(slot.granule); pinned != pinned_.end()) {
-    pinned->second.retired = true;
-  } else {
-    arena_.Free(slot);
-  }
+  const auto pinned = pinned_.find(slot.granule);
+  if (pinned == pinned_.end()) return true;
+  pinned->second.retired = true;
+  return false;
 }
 
 void FragmentIndex::ReleaseSegment(SegmentNumber segment) {

@@ -152,7 +152,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] bool IndexHasRoom(Generation generation) const;
   [[nodiscard]] Storing Publish(const FragmentId& id, RecordPin room);
   [[nodiscard]] RecordPin PinSlot(Slot slot);
-  void Retire(Slot slot);
+  // Whether the caller is to free it. Otherwise its last pin will.
+  [[nodiscard]] bool Withdraw(Slot slot);
   void ReleaseSegment(SegmentNumber segment);
   [[nodiscard]] Storing Refuse();
 

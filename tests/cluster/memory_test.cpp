@@ -185,6 +185,29 @@ TEST_F(Memory, TheSmallestNodesRefuseAStepCutIntoMorePiecesThanTheyCanTrack) {
   ExpectNodesWithinBudget();
 }
 
+TEST_F(Memory, TheSmallestNodesLendTheLedgerMemoryAndTakeItBack) {
+  constexpr std::uint64_t kPieces = 10'000;
+  Start({.memory = kSmallestNode});
+  const std::uint64_t capacity = GetStatus().nodes[0].usage.memory_capacity;
+  Flow fine = NewFlow({.bytes = 4 * kMiB});
+  for (std::uint64_t first = 0; first < 16 * kPieces; first += kPieces) {
+    ASSERT_TRUE(Ok(PutSpecks(fine, 0, first, kPieces, kPatience)));
+  }
+  AwaitStatus("a loan", [&](const ClusterStatus& status) {
+    return status.nodes[0].usage.memory_capacity < capacity - 4 * kMiB;
+  });
+  ExpectNodesWithinBudget();
+  Must(Connect().Abort(fine.spec().stream, 0, kPatience));
+
+  Flow large = NewFlow({.stream = "large", .bytes = 24 * kMiB});
+  ASSERT_TRUE(Ok(large.Produce(0, 1)));
+  AwaitStatus("the loan's end", [&](const ClusterStatus& status) {
+    return status.nodes[0].usage.memory_capacity == capacity;
+  });
+  EXPECT_TRUE(Ok(large.Consume(0, 1)));
+  ExpectNodesWithinBudget();
+}
+
 TEST_F(Memory, TheSmallestNodesRefuseCallsThatTheyHaveNoRoomToUnpack) {
   Start({.memory = kSmallestNode});
   Flow flow = NewFlow({.bytes = 8 * kMiB});

@@ -31,6 +31,7 @@ constexpr Duration kStrayPatienceWhenFull = 5s;
 // An audit walks all that a node holds of a step, so a filling step is audited the less often, the
 // more of it there is. This gives audits about 1% of the thread.
 constexpr Duration kRestPerFragment = 25us;
+constexpr std::size_t kUnpackedPuts = 4096;
 // While a lost node's fragments move, every step changes with every entry. This gives their audits
 // about a tenth of the thread between them.
 constexpr Duration kRestPerMove = 3us;
@@ -167,9 +168,16 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
 
 Keeper::Holdings Keeper::Sift(const core::Buffer& buffer) {
   Holdings held;
-  for (const store::HeldFragment& fragment : store_.Inventory(buffer.generation)) {
+  const std::vector<store::HeldFragment> inventory = store_.Inventory(buffer.generation);
+  held.placed_here.reserve(inventory.size());
+  // A put has many fragments here, in no order, and its placement is slow to unpack.
+  std::vector<std::optional<core::PlacementView>> unpacked(
+      std::min(inventory.size(), kUnpackedPuts));
+  for (const store::HeldFragment& fragment : inventory) {
     const FragmentId& id = fragment.id;
-    const std::optional<core::PlacementView> put = buffer.placements.Find(id.put);
+    std::optional<core::PlacementView>& put =
+        unpacked[static_cast<std::uint64_t>(id.put) % unpacked.size()];
+    if (!put || put->put != id.put) put = buffer.placements.Find(id.put);
     if (!put && !buffer.complete() && !buffer.fenced.contains(id.put)) {
       ++held.uncommitted[id.put];
     } else if (put && id.index < put->nodes.size() && put->nodes[id.index] == self_.id()) {

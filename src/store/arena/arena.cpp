@@ -133,6 +133,20 @@ void Arena::Free(Slot slot) {
   scattered_.erase(scattered);
 }
 
+void Arena::Free(std::span<const Slot> slots) {
+  Extent run;
+  for (const Slot slot : slots) {
+    if (scattered_.contains(slot.granule)) {
+      Free(slot);
+      continue;
+    }
+    if (run.count > 0 && run.end() != slot.granule) allocator_.Free(std::exchange(run, {}));
+    if (run.count == 0) run.first = slot.granule;
+    run.count += GranulesFor(slot.length);
+  }
+  if (run.count > 0) allocator_.Free(run);
+}
+
 ByteSpan Arena::BytesOf(Extent extent) const {
   return records_.subspan(extent.first * kArenaGranuleBytes, extent.count * kArenaGranuleBytes);
 }

@@ -60,6 +60,8 @@ class Arena {
   void Withdraw(Slot slot) { marks_.Clear(slot.granule); }
   // Touches only the heap, so it is safe after the memory is unmapped.
   void Free(Slot slot);
+  // Neighbours that come in the order of their addresses are freed as one.
+  void Free(std::span<const Slot> slots);
 
  private:
   [[nodiscard]] ByteSpan BytesOf(Extent extent) const;
