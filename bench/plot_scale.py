@@ -1,4 +1,4 @@
-"""Draws step time and the leader's load against nodes and against ranks.
+"""Draws step time and a node's ledger against nodes and against ranks, for each build.
 
     python bench/plot_scale.py bench/results/scale.csv docs/images/scale.png
 
@@ -11,30 +11,32 @@ from pathlib import Path
 
 from matplotlib import pyplot as plt
 
-Row = dict[str, float]
+Row = dict[str, str]
 
-PANELS = (("nodes", "producers", 4096), ("producers", "nodes", 1000))
-LOADS = {"leader_percent": "leader", "median_node_percent": "median node"}
+PANELS = (("nodes", "producers", 32768), ("producers", "nodes", 1000))
+FIGURES = {"step_ms": ("a step, ms", (100, 10_000)), "ledger_mib": ("ledger a node, MiB", (1, 200))}
 
 
 def read_rows(path: Path) -> list[Row]:
     with path.open(newline="", encoding="utf-8-sig") as file:
-        return [{key: float(value) for key, value in row.items()} for row in csv.DictReader(file)]
+        return list(csv.DictReader(file))
 
 
 def draw(rows: list[Row], picture: Path) -> None:
     figure, grid = plt.subplots(2, 2, figsize=(9, 6), sharex="col", layout="constrained")
-    for (time, load), (varied, fixed, value) in zip(grid.T, PANELS, strict=True):
-        runs = sorted((row for row in rows if row[fixed] == value), key=lambda row: row[varied])
-        sizes = [run[varied] for run in runs]
-        time.loglog(sizes, [run["step_ms"] for run in runs], "o-")
-        time.set(title=f"{value:,} {fixed}", ylabel="step time, ms", ylim=(10, 10_000))
-        for column, label in LOADS.items():
-            load.semilogx(sizes, [run[column] for run in runs], "o-", label=label)
-        load.set(xlabel=varied, ylabel="control thread, % of a core", ylim=(0, 100))
-        load.set_xticks(sizes, [f"{size:,.0f}" for size in sizes])
-        load.minorticks_off()
-        load.legend()
+    for panels, (varied, fixed, value) in zip(grid.T, PANELS, strict=True):
+        runs = [row for row in rows if int(row[fixed]) == value]
+        sizes = sorted({int(run[varied]) for run in runs})
+        for panel, (column, (label, limits)) in zip(panels, FIGURES.items(), strict=True):
+            for build in dict.fromkeys(run["build"] for run in runs):
+                points = [(int(r[varied]), float(r[column])) for r in runs if r["build"] == build]
+                panel.loglog(*zip(*sorted(points), strict=True), "o-", label=build)
+            panel.set(ylabel=label, ylim=limits)
+            panel.set_xticks(sizes, [f"{size:,}" for size in sizes])
+            panel.minorticks_off()
+            panel.legend()
+        panels[0].set(title=f"{value:,} {fixed}")
+        panels[1].set(xlabel=varied)
     figure.savefig(picture, dpi=100)
 
 

@@ -1,5 +1,7 @@
 # Keeping the ledger inside its memory
 
+The costs here are from before the ledger was [packed](spreading-the-ledger.md), and could [borrow](ledger-loan.md).
+
 ## The problem
 
 At 131,072 producers a node of 640 MiB reached 664. The ledger's estimate of itself was low, and it only ever held back new

@@ -8,6 +8,6 @@ namespace sluice::migration {
 
 [[nodiscard]] Declaration Convert(const v1::Declaration& declaration);
 // What was kept of freed steps, to recognise a retry, is left out: no client outlives an upgrade.
-[[nodiscard]] core::State Convert(const v1::State& state);
+[[nodiscard]] core::State Convert(const v1::State& old);
 
 }  // namespace sluice::migration

@@ -1,6 +1,6 @@
 """Leaves a stopped cluster of release 0.1.0 in store-1.tar.xz. Run it only with that release:
 
-    PYTHONPATH=RELEASE/build/python python3 record_store.py RELEASE/build/bin/sluice store-1.tar.xz
+PYTHONPATH=RELEASE/build/python python3 record_store.py RELEASE/build/bin/sluice store-1.tar.xz
 """
 
 import json

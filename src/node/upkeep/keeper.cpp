@@ -60,7 +60,7 @@ void Keeper::OnChanges(const core::Changes& changes) {
     }
   }
   for (const Generation generation : changes.evicted) Evict(state_.buffers.at(generation));
-  if (state_.loan_bytes > lent_bytes_) Lend();
+  if (state_.loan_bytes != lent_bytes_) Lend();
 }
 
 void Keeper::Lend() {
@@ -85,9 +85,9 @@ Keeper::Work& Keeper::Recheck(Generation generation) {
 }
 
 void Keeper::Audit() {
+  Lend();
   if (!Enrolled()) return;
   const Instant now = self_.loop.Now();
-  Lend();
   const store::StoreNews news = store_.TakeNews();
   for (const Generation generation : news.written) work_.try_emplace(generation);
   for (const auto* list : {&news.spilled, &news.damaged}) {
