@@ -170,8 +170,9 @@ void Rebuild::EndRound() {
   }
   const std::uint32_t parity = placement_.striping.parity;
   if (absent_twice.size() > parity) {
-    return Finish(Fail(Code::kDataLost, "a stripe survives {} losses, and is gone from {}", parity,
-                       DescribeAll(context_.links, absent_twice)));
+    return Finish(Fail(Code::kDataLost,
+                       "data is lost: a stripe may lose {} of its fragments, and is gone from {}",
+                       parity, DescribeAll(context_.links, absent_twice)));
   }
   if (absent > parity && ++round_ <= kMaxRounds) return Advance();
   Finish(Fail(Code::kUnavailable, "too much of a stripe cannot be read now, on {}",
