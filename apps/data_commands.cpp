@@ -212,7 +212,7 @@ class Get {
     if (!observe_ && step_ == kLatest) throw CLI::ValidationError("`latest` needs --observe");
     // No signal may leave a draft or a pin behind.
     launch::CatchInterrupts();
-    for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
+    std::signal(SIGPIPE, SIG_IGN);
     if (Status opened = OpenOutputs(); !opened) return opened;
     if (observe_) return Observe();
     const Result<Reader> reader = consumer_.Open(connection_);

@@ -1,8 +1,11 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "base/text.h"
 #include "command.h"
+#include "io/threads.h"
 
 namespace sluice::cli {
 namespace {
@@ -46,6 +49,8 @@ void HoldClosedStandardStreams() {
 
 int Main(int count, char** arguments) {
   HoldClosedStandardStreams();
+  io::UseOwnStackSize();
+  std::signal(SIGXFSZ, SIG_IGN);  // The write then fails, and the message names the file.
   CLI::App program("Staging buffers between a simulation and its analysis.", "sluice");
   program.formatter(std::make_shared<HelpFormatter>());
   program.set_version_flag("--version", fmt::format("sluice {}", Version()));

@@ -17,6 +17,19 @@ sluice_find_c_library(isal isa-l/erasure_code.h isal)
 sluice_find_c_library(sodium sodium.h sodium)
 sluice_find_c_library(xxhash xxhash.h xxhash)
 
+# Every host has these, so no package brings them along.
+set(sluice_system_libraries "^ld-linux" "^lib(c|m|dl|rt|pthread|gcc_s|stdc..)[.]so")
+# Debian's packages whose code is in the client, or comes with it.
+set(sluice_client_packages libboost1.81-dev libexpected-dev libfmt-dev libisal2 libsodium23
+    libxxhash0 nlohmann-json3-dev)
+
+function(sluice_install_notices folder component)
+  foreach(package ${ARGN})
+    install(FILES /usr/share/doc/${package}/copyright DESTINATION ${folder} RENAME ${package}.txt
+            COMPONENT ${component} OPTIONAL)
+  endforeach()
+endfunction()
+
 if(SLUICE_CLIENT_ONLY)
   return()
 endif()
@@ -28,11 +41,14 @@ find_package(prometheus-cpp REQUIRED)
 list(APPEND CMAKE_PREFIX_PATH ${PROJECT_SOURCE_DIR}/build/deps/usr)
 sluice_find_c_library(raft raft.h libraft.a)
 file(READ ${raft_INCLUDE_DIR}/raft.h raft_header)
-string(REGEX MATCH "VERSION_MAJOR ([0-9]+)\n#define RAFT_VERSION_MINOR ([0-9]+)" found "${raft_header}")
-if(NOT found OR "${CMAKE_MATCH_1}.${CMAKE_MATCH_2}" VERSION_LESS 0.22)
+# Older releases crash. Later commits have the same version number, but other rules for who frees
+# what, so the header itself is compared, without the one line that its configure script writes.
+string(REGEX REPLACE "#define RAFT__LEGACY_[a-z]*\n" "" raft_header "${raft_header}")
+string(SHA256 raft_digest "${raft_header}")
+if(NOT raft_digest STREQUAL "f51dd5771638e485233ad38f726d060186c23a37c66509e82f0ec55205f16084")
   set(refused ${raft_INCLUDE_DIR})
   unset(raft_INCLUDE_DIR CACHE)
   unset(raft_LIBRARY CACHE)
-  message(FATAL_ERROR "The libraft in ${refused} is older than 0.22, and unsafe. Run "
-                      "scripts/fetch-libraft.sh build/deps, or add a newer one to CMAKE_PREFIX_PATH.")
+  message(FATAL_ERROR "The libraft in ${refused} is not release 0.22.1. Run "
+                      "scripts/fetch-libraft.sh build/deps, or build it as docs/install.md says.")
 endif()

@@ -29,7 +29,7 @@ install(FILES ${SLUICE_EXPECTED_HEADER} DESTINATION ${vendor_dir}/tl)
 
 # Compute nodes seldom have more than the C and C++ run-time libraries, so the rest come along.
 install(RUNTIME_DEPENDENCY_SET needed DESTINATION ${bundled_dir} COMPONENT bundled
-        PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|dl|rt|pthread|gcc_s|stdc\\+\\+)\\.so")
+        PRE_EXCLUDE_REGEXES ${sluice_system_libraries})
 
 install(EXPORT Sluice NAMESPACE Sluice:: FILE SluiceTargets.cmake DESTINATION ${package_dir})
 configure_package_config_file(${packaging}/SluiceConfig.cmake.in ${generated}/SluiceConfig.cmake
@@ -44,18 +44,15 @@ string(REGEX REPLACE "/$" "" pc_to_prefix ${pc_to_prefix})
 configure_file(${packaging}/sluice.pc.in ${generated}/sluice.pc @ONLY)
 install(FILES ${generated}/sluice.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
-install(FILES LICENSE ${packaging}/THIRD_PARTY.md DESTINATION ${doc_dir})
-install(DIRECTORY examples/handoff DESTINATION ${doc_dir}/examples)
+install(FILES LICENSE README.md CHANGELOG.md ${packaging}/THIRD_PARTY.md DESTINATION ${doc_dir})
+install(DIRECTORY docs examples DESTINATION ${doc_dir} USE_SOURCE_PERMISSIONS
+        PATTERN __pycache__ EXCLUDE)
 install(FILES /usr/share/common-licenses/GPL-3 /usr/share/common-licenses/LGPL-3
               /usr/share/common-licenses/Apache-2.0 DESTINATION ${doc_dir}/licenses OPTIONAL)
 install(FILES ${raft_INCLUDE_DIR}/../share/doc/libraft-dev/copyright
         DESTINATION ${doc_dir}/licenses RENAME libraft.txt OPTIONAL)
-foreach(package libboost1.81-dev libcivetweb1 libcli11-dev libexpected-dev libfmt-dev libisal2
-                libprometheus-cpp-core1.0 libsodium23 libspdlog-dev libxxhash0 nlohmann-json3-dev
-                zlib1g)
-  install(FILES /usr/share/doc/${package}/copyright DESTINATION ${doc_dir}/licenses
-          RENAME ${package}.txt OPTIONAL)
-endforeach()
+sluice_install_notices(${doc_dir}/licenses sluice ${sluice_client_packages} libcivetweb1
+                       libcli11-dev libprometheus-cpp-core1.0 libspdlog-dev zlib1g)
 
 set(CPACK_GENERATOR TGZ DEB)
 set(CPACK_PACKAGE_NAME sluice)

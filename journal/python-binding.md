@@ -81,6 +81,6 @@ the selection. It also halves on a hole, which may lie between the selected elem
 
 ## Packaging
 
-Debian 12 has no scikit-build-core, so a short `setup.py` calls CMake. A build from a git URL has no fetched libraft,
+Debian 12 has no scikit-build-core, so a short build backend (`packaging/wheel_backend.py`) calls CMake. A build from a git URL has no fetched libraft,
 which led to `SLUICE_CLIENT_ONLY`. One test builds a wheel from a git URL and installs that wheel, so both routes cost
 one compile. That took 4.5 CPU-minutes optimised (on Python 3.13) and 3 unoptimised, so the test builds it unoptimised.

@@ -22,7 +22,9 @@ echo "deb [signed-by=$keyring] $mirror bookworm-backports main" >sources.list
 echo "Unpacking libraft into $folder"
 apt=(apt-get -qq -o "Dir::Etc::sourcelist=$work/sources.list" -o Dir::Etc::sourceparts=-
   -o "Dir::State::lists=$work/lists" -o "Dir::Cache=$work/cache" -o "APT::Sandbox::User=$(id -un)")
-"${apt[@]}" update
-"${apt[@]}" download libraft-dev/bookworm-backports
+if ! { "${apt[@]}" update && "${apt[@]}" download 'libraft-dev=0.22.1-*'; }; then
+  echo "Debian's backports gave no libraft 0.22.1: build it as docs/install.md says." >&2
+  exit 1
+fi
 mkdir -p "$folder"
 dpkg -x libraft-dev_*.deb "$folder"

@@ -31,7 +31,7 @@ install_packages() {
 }
 
 has_libraft() {
-  printf '#include <raft.h>\n#if RAFT_VERSION_NUMBER < 2200\n#error\n#endif\n' |
+  printf '#include <raft.h>\n#if RAFT_VERSION_NUMBER != 2201\n#error\n#endif\n' |
     cc -E -I build/deps/usr/include - >/dev/null 2>&1
 }
 

@@ -1,7 +1,16 @@
 # One library a folder. Dependencies point only up this list.
-sluice_layer(base Boost::headers fmt::fmt-header-only tl::expected deps::xxhash)
+sluice_layer(base Boost::headers fmt::fmt-header-only tl::expected)
 target_include_directories(sluice_base PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(sluice_base PUBLIC SLUICE_VERSION="${PROJECT_VERSION}")
+target_include_directories(sluice_base SYSTEM PRIVATE ${xxhash_INCLUDE_DIR})
+set(xxh3 base/xxh3/plain.c base/xxh3/avx2.c base/xxh3/avx512.c)
+target_sources(sluice_base PRIVATE ${xxh3})
+# Every byte of payload goes through these, so they are fast in a debugging or sanitized build too.
+set_property(SOURCE ${xxh3} PROPERTY COMPILE_OPTIONS -O2 -fno-sanitize=all -fvisibility=hidden)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  set_property(SOURCE base/xxh3/avx2.c APPEND PROPERTY COMPILE_OPTIONS -mavx2)
+  set_property(SOURCE base/xxh3/avx512.c APPEND PROPERTY COMPILE_OPTIONS -mavx512f)
+endif()
 sluice_layer(geometry sluice_base)
 sluice_layer(protocol sluice_geometry)
 sluice_layer(io sluice_base Threads::Threads)

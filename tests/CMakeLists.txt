@@ -2,7 +2,7 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
-foreach(folder support scenarios bench cli sim cluster migration history fuzz bindings install)
+foreach(folder support scenarios bench cli sim cluster migration history fuzz bindings install slurm)
   add_subdirectory(${folder})
 endforeach()
 

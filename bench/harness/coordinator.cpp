@@ -1,5 +1,6 @@
 // The first host: it combines all hosts' levels, and collects their records.
 #include <list>
+#include <thread>
 
 #include "base/text.h"
 #include "harness/host_link.h"

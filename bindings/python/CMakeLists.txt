@@ -1,4 +1,4 @@
-# Makes the package importable from <build>/python. pip builds the same target through setup.py.
+# Makes the package importable from <build>/python. pip builds the same target.
 if(SLUICE_SANITIZER)
   return()  # An interpreter that was built without the sanitizer cannot load it.
 endif()
@@ -35,6 +35,17 @@ target_link_libraries(sluice_python PRIVATE sluice_client pybind11::headers)
 target_link_options(sluice_python PRIVATE LINKER:--version-script=${exports})
 set_target_properties(sluice_python PROPERTIES OUTPUT_NAME _native
                       LIBRARY_OUTPUT_DIRECTORY ${package} LINK_DEPENDS ${exports})
+
+# The installed package, which is also the wheel's contents, needs no library but C's and C++'s.
+set(site lib/python/sluice)
+set_target_properties(sluice_python PROPERTIES INSTALL_RPATH $ORIGIN/libs)
+target_link_options(sluice_python PRIVATE LINKER:--disable-new-dtags)
+install(TARGETS sluice_python RUNTIME_DEPENDENCY_SET needed_by_python
+        LIBRARY DESTINATION ${site} COMPONENT python)
+install(RUNTIME_DEPENDENCY_SET needed_by_python DESTINATION ${site}/libs COMPONENT python
+        PRE_EXCLUDE_REGEXES ${sluice_system_libraries})
+install(DIRECTORY sluice/ DESTINATION ${site} COMPONENT python PATTERN __pycache__ EXCLUDE)
+sluice_install_notices(${site}/libs python ${sluice_client_packages})
 
 if(BUILD_TESTING)
   file(GLOB tests CONFIGURE_DEPENDS tests/test_*.py)

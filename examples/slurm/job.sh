@@ -1,33 +1,34 @@
 #!/bin/bash
 #SBATCH --job-name=tidewater
-#SBATCH --ntasks=13
+#SBATCH --nodes=5
+#SBATCH --exclusive
 #SBATCH --time=10
+#SBATCH --no-kill
 #
-# Runs staging, the Tidewater model and its analysis in one allocation. Submit it from the top of
-# the source tree, on a file system that all hosts share, with `sluice` and `tidewater` on PATH and
-# the Python package installed:
+# Runs staging, the Tidewater model and its analysis in one allocation. Submit it from the folder
+# that holds examples/, on a file system that all hosts share, with `sluice` and `tidewater` on PATH
+# and the Python package installed:
 #
 #   sbatch examples/slurm/job.sh [OPTIONS FOR sluice node, such as --interface ib0]
 set -euo pipefail
 
-nodes=3 writers=7 readers=3
-run=$PWD/tidewater-$SLURM_JOB_ID
+nodes=4 writers=7 readers=3
+run=$PWD/tidewater-$SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}
 mkdir "$run"
 export SLUICE_CLUSTER=$run/staging/cluster.json
 
-# Each host stops its own staging nodes and removes their memory and flash, however the job ends.
-stop_staging() {
-  srun --overlap --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 sluice down --dir "$run/staging"
-}
-trap stop_staging EXIT
+# Staging has the last hosts to itself, so that losing one of them takes no rank with it.
+staging=(--nodelist="$(scontrol show hostnames | tail -n $nodes | paste -sd,)" --nodes="$nodes")
+compute=(--exclude="${staging[0]#*=}" --nodes=$((SLURM_JOB_NUM_NODES - nodes)) --overlap)
 
-# The nodes find each other through the shared folder. Spread over three hosts or more, they
-# survive the loss of a host; --no-kill keeps Slurm from ending the others when one goes.
-srun --overlap --ntasks=$nodes --distribution=cyclic --no-kill --kill-on-bad-exit=0 --wait=0 \
-  sluice node --dir "$run/staging" --nodes $nodes --memory 256MiB --flash 0 "$@" &
+# --no-kill, here and above, and the three options after it keep the rest going if a host or a node
+# is lost. The nodes delete their data when Slurm ends them, however the job ends.
+srun "${staging[@]}" --ntasks=$nodes --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none \
+  sluice node --dir "$run/staging" --nodes $nodes --memory 256MiB --discard-on-exit "$@" &
 sluice wait --dir "$run/staging"
 
-srun --overlap --ntasks=$readers "${PYTHON:-python3}" -B examples/tidewater/analyse.py "$run" $readers &
+srun "${compute[@]}" --ntasks=$readers --kill-on-bad-exit=1 --mpi=none \
+  "${PYTHON:-python3}" -B examples/tidewater/analyse.py "$run" $readers &
 analysis=$!
-srun --overlap --ntasks=$writers --kill-on-bad-exit=1 tidewater $readers
+srun "${compute[@]}" --ntasks=$writers --kill-on-bad-exit=1 tidewater $readers
 wait $analysis

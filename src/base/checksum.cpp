@@ -1,19 +1,24 @@
 #include "base/checksum.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <bit>
 #include <cstring>
 
-#ifdef __x86_64__
-#include <xxh_x86dispatch.h>  // The same functions, on the widest vectors this processor has.
-#endif
+#include "base/xxh3/variant.h"
 
 namespace sluice {
 namespace {
 
 static_assert(std::endian::native == std::endian::little, "the formats are little-endian");
+
+const Xxh3Variant& Widest() {
+#ifdef __x86_64__
+  // Called before the processor is known, as from a static initializer, it says no to both.
+  if (__builtin_cpu_supports("avx512f")) return kXxh3Avx512;
+  if (__builtin_cpu_supports("avx2")) return kXxh3Avx2;
+#endif
+  return kXxh3Plain;
+}
 
 Checksum BlockChecksum(ByteView data, std::size_t block) {
   const ByteView rest = data.subspan(block * kBlockBytes);
@@ -27,7 +32,7 @@ Checksum BlockChecksum(ByteView data, std::size_t block) {
 
 }  // namespace
 
-Checksum ChecksumOf(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+Checksum ChecksumOf(ByteView bytes) { return Widest().hash64(bytes.data(), bytes.size()); }
 
 void WriteChecksums(ByteView data, ByteSpan sums) {
   Check(sums.size() == ChecksumBytes(data.size()), "one checksum a block");
@@ -47,8 +52,8 @@ bool ChecksumsMatch(ByteView data, ByteView sums) {
 }
 
 Digest DigestOf(ByteView bytes) {
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {hash.low64, hash.high64};
+  const Xxh3Wide hash = Widest().hash128(bytes.data(), bytes.size());
+  return {hash.low, hash.high};
 }
 
 }  // namespace sluice

@@ -17,6 +17,11 @@ constexpr Duration kIdlePeriod = 250ms;
 // sending. This leaves the thread a tenth of a core that the program wants too.
 constexpr int kBackgroundNiceness = 10;
 
+// Where the program has many busy threads on its core, that thread hardly runs, and the lease
+// would lapse. The keeper then does its work for a while.
+constexpr Duration kStarvedAfter = 2 * kIdlePeriod;
+constexpr Duration kStarvedFor = 10s;
+
 std::string HostName() {
   std::array<char, kMaxNameBytes + 1> name{};
   gethostname(name.data(), kMaxNameBytes);
@@ -42,9 +47,12 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
                                    if (!dying->Forked()) delete dying;
                                  });
 
-  auto background = io::StartThread([self = driver.get()] { self->RunInBackground(); });
-  if (!background) return Fail(background.error());
-  driver->background_ = std::move(*background);
+  for (const auto& [thread, body] : {std::pair{&driver->keeper_, &Driver::KeepLeases},
+                                     {&driver->background_, &Driver::RunInBackground}}) {
+    auto started = io::Thread::Start(std::bind_front(body, driver.get()));
+    if (!started) return Fail(started.error());
+    *thread = std::move(*started);
+  }
 
   const Status status = driver->Run<void>(
       timeout, [](Session& session, Attempts& attempts) { return session.Connect(attempts); });
@@ -71,8 +79,10 @@ Driver::~Driver() {
     stopping_ = true;
   }
   background_work_.notify_one();
+  keeper_work_.notify_one();
   loop_->Post([] {});
-  if (background_.joinable()) background_.join();
+  background_.Join();
+  keeper_.Join();
   // The handles' last words: one turn to say them, and one to send them.
   loop_->RunOnce({});
   loop_->RunOnce({});
@@ -100,17 +110,19 @@ void Driver::Tell(std::function<void(Session&)> task) {
   loop_->Post([this, task = std::move(task)] { task(*session_); });
   const Lock lock(mutex_);
   told_ = true;
-  background_work_.notify_one();
+  HandOver();
 }
 
 void Driver::Launch(Mode mode, io::Task task) {
   if (mode == Mode::kBlocking) return loop_->Post(std::move(task));
+  bool starved = false;
   {
     const Lock lock(mutex_);
     ++background_calls_;
+    starved = starved_;
   }
   loop_->Post(std::move(task));
-  background_work_.notify_one();
+  (starved ? keeper_work_ : background_work_).notify_one();
 }
 
 void Driver::End(Slot& slot) {
@@ -141,7 +153,7 @@ bool Driver::Await(const Slot& slot, bool interruptible) {
     lock.lock();
   }
   --blocked_callers_;
-  if (background_calls_ > 0 || told_) background_work_.notify_one();
+  HandOver();
   return !interrupted;
 }
 
@@ -154,19 +166,42 @@ void Driver::Drive(Lock& lock, Duration limit) {
   lock.lock();
   driving_ = false;
   awaiting_pong_ = awaiting_pong;
+  turned_at_ = loop_->Now();
   progress_.notify_all();
+}
+
+void Driver::HandOver() {
+  if (background_calls_ > 0 && !starved_) return background_work_.notify_one();
+  if (background_calls_ > 0 || told_) keeper_work_.notify_one();
 }
 
 void Driver::RunInBackground() {
   io::MakeThreadNicer(kBackgroundNiceness);
   Lock lock(mutex_);
   while (!stopping_) {
-    const bool work = background_calls_ > 0 || told_ || awaiting_pong_;
+    if (background_calls_ > 0 && !starved_ && !driving_ && blocked_callers_ == 0) {
+      Drive(lock, kIdlePeriod);
+      if (background_calls_ == 0 || starved_) HandOver();
+    } else {
+      background_work_.wait(lock);
+    }
+  }
+}
+
+void Driver::KeepLeases() {
+  Lock lock(mutex_);
+  while (!stopping_) {
+    const bool work = background_calls_ > 0 ? starved_ : told_ || awaiting_pong_;
     if (work && !driving_ && blocked_callers_ == 0) {
       Drive(lock, kIdlePeriod);
-    } else if (background_work_.wait_for(lock, kIdlePeriod) == std::cv_status::timeout &&
-               !driving_) {
-      Drive(lock, {});
+      HandOver();
+    } else if (keeper_work_.wait_for(lock, kIdlePeriod) == std::cv_status::timeout) {
+      const Instant now = loop_->Now();
+      const bool unattended = background_calls_ > 0 && blocked_callers_ == 0;
+      if (unattended && now - turned_at_ > kStarvedAfter) starved_until_ = now + kStarvedFor;
+      starved_ = now < starved_until_;
+      if (!driving_ && (!unattended || starved_)) Drive(lock, {});
+      HandOver();
     }
   }
 }

@@ -1,17 +1,17 @@
 // Runs a session for the threads of somebody else's program.
 //
 // A blocked caller runs the loop itself, which saves two thread switches a call and keeps its data
-// in its own cache. The background thread runs it only for non-blocking calls, and to renew leases.
-// That thread has a low priority, so it gives the loop up to any caller that waits.
+// in its own cache. The background thread runs it only for non-blocking calls, and the keeper to
+// renew leases. The former has a low priority, so it gives the loop up to any caller that waits.
 #pragma once
 
 #include <condition_variable>
 #include <memory>
 #include <mutex>
-#include <thread>
 
 #include "client/session.h"
 #include "io/event_loop.h"
+#include "io/threads.h"
 #include "sluice/client.h"
 
 namespace sluice::client {
@@ -84,7 +84,12 @@ class Driver {
   // False if interrupted.
   bool Await(const Slot& slot, bool interruptible);
   void Drive(Lock& lock, Duration limit);
+  // Wakes the thread that has work to do, if either has. The caller has the lock.
+  void HandOver();
+  // The background thread runs non-blocking calls, at a low priority. The keeper does the little
+  // that an idle client must do on time, at the program's own.
   void RunInBackground();
+  void KeepLeases();
   // A forked child has none of the threads, and must leave the parent's connections alone.
   [[nodiscard]] bool Forked() const;
 
@@ -96,13 +101,18 @@ class Driver {
   std::mutex mutex_;
   std::condition_variable progress_;  // A call is done, or the loop is free.
   std::condition_variable background_work_;
+  std::condition_variable keeper_work_;
   bool driving_ = false;
   bool told_ = false;
   bool awaiting_pong_ = false;
   bool stopping_ = false;
   std::size_t background_calls_ = 0;
   std::size_t blocked_callers_ = 0;
-  std::thread background_;
+  Instant turned_at_;
+  bool starved_ = false;
+  Instant starved_until_;
+  io::Thread background_;
+  io::Thread keeper_;
 };
 
 }  // namespace sluice::client

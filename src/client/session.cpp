@@ -19,23 +19,32 @@ constexpr int kSurveysWithoutQuorum = 3;
 
 }  // namespace
 
-Attempts::Attempts(io::Loop& loop, Timeout timeout)
-    : loop_(loop), deadline_(io::DeadlineAfter(loop.Now(), timeout)) {}
+Attempts::Attempts(io::Loop& loop, const Suspensions& suspensions, Timeout timeout)
+    : loop_(loop),
+      suspensions_(suspensions),
+      suspended_before_(suspensions.Total(loop.Now())),
+      first_deadline_(io::DeadlineAfter(loop.Now(), timeout)) {}
+
+Duration Attempts::Suspended() const { return suspensions_.Total(loop_.Now()) - suspended_before_; }
+
+Instant Attempts::deadline() const {
+  return first_deadline_ + std::min(Suspended(), Instant::max() - first_deadline_);
+}
 
 Timeout Attempts::Left() const {
-  return std::max(std::chrono::ceil<Timeout>(deadline_ - loop_.Now()), Timeout::zero());
+  return std::max(std::chrono::ceil<Timeout>(deadline() - loop_.Now()), Timeout::zero());
 }
 
 io::Coroutine<bool> Attempts::Retry(const Error& error) {
   const Instant now = loop_.Now();
   // Another cluster may have been given a dead node's address, so a refusal is not final either.
   const bool retryable = IsRetryable(error.code) || error.code == Code::kDenied;
-  if (!retryable || now >= deadline_) co_return false;
+  if (!retryable || now >= deadline()) co_return false;
   last_error_ = error;
   const bool first = !failing_since_;
   if (first) failing_since_ = now;
   const Duration pause = std::clamp<Duration>((now - *failing_since_) / 4, 1ms, kLongestPause);
-  auto woken = io::Sleep(loop_, first ? Duration() : std::min(pause, deadline_ - now));
+  auto woken = io::Sleep(loop_, first ? Duration() : std::min(pause, deadline() - now));
   co_return co_await woken;
 }
 
@@ -176,9 +185,13 @@ void Session::AskAbout(NodeId gateway) {
 
 void Session::OnTick(Duration late) {
   const Instant now = loop_.Now();
+  suspensions_.Tick(now);
   for (Timed* operation : running_) operation->stalled += std::min(late, now - operation->began);
   const auto overdue = [now](const Timed* operation) {
-    return now - kGrace - operation->stalled > operation->attempts.deadline();
+    // A suspension counts in both.
+    const Attempts& attempts = operation->attempts;
+    const Duration stalled = std::max(operation->stalled - attempts.Suspended(), Duration());
+    return now - kGrace - stalled > attempts.deadline();
   };
   // Ending one operation may end others, so each search starts afresh.
   for (auto call = std::ranges::find_if(running_, overdue); call != running_.end();

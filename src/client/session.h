@@ -27,12 +27,33 @@ class Operation {
   virtual ~Operation() = default;
 };
 
-// One call's deadline, and its way of retrying.
+// Counts the time for which the process was suspended, from the gaps between its ticks.
+class Suspensions {
+ public:
+  explicit Suspensions(Instant now) : ticked_at_(now) {}
+
+  // It includes a gap that has not yet ended, since answers may be seen before the next tick.
+  [[nodiscard]] Duration Total(Instant now) const {
+    constexpr Duration kShortest = 2s;
+    return total_ + (now - ticked_at_ >= kShortest ? now - ticked_at_ : Duration());
+  }
+  void Tick(Instant now) {
+    total_ = Total(now);
+    ticked_at_ = now;
+  }
+
+ private:
+  Instant ticked_at_;
+  Duration total_{};
+};
+
+// One call's deadline, which suspensions put off, and its way of retrying.
 class Attempts {
  public:
-  Attempts(io::Loop& loop, Timeout timeout);
+  Attempts(io::Loop& loop, const Suspensions& suspensions, Timeout timeout);
 
-  [[nodiscard]] Instant deadline() const { return deadline_; }
+  [[nodiscard]] Instant deadline() const;
+  [[nodiscard]] Duration Suspended() const;
   [[nodiscard]] Timeout Left() const;
   // Whether to try again after `error`. If so, it has paused for a while first.
   io::Coroutine<bool> Retry(const Error& error);
@@ -45,7 +66,9 @@ class Attempts {
 
  private:
   io::Loop& loop_;
-  Instant deadline_;
+  const Suspensions& suspensions_;
+  Duration suspended_before_;
+  Instant first_deadline_;
   std::optional<Instant> failing_since_;
   std::optional<Error> last_error_;
   std::string stream_;
@@ -301,6 +324,7 @@ class Session {
   void OnTick(Duration late);
 
   io::Loop& loop_;
+  Suspensions suspensions_{loop_.Now()};
   std::string host_;
   SessionId id_;
   std::list<Timed*> running_;
@@ -336,7 +360,7 @@ class Session::Withdrawal {
 class Session::Timed : public Operation {
  public:
   Timed(Session& session, Timeout timeout)
-      : attempts(session.loop_, timeout),
+      : attempts(session.loop_, session.suspensions_, timeout),
         began(session.loop_.Now()),
         session_(session),
         place_(session.running_.insert(session.running_.end(), this)) {}

@@ -9,6 +9,8 @@
 
 #include <filesystem>
 
+#include "io/file_size_limit.h"
+
 namespace sluice::io {
 namespace {
 
@@ -41,6 +43,7 @@ void RemoveLeftovers() {
 
 // Empty if this process cannot share it. It never waits for a lock, whose holder may be stopped.
 Descriptor Join(const std::filesystem::path& path, std::size_t bytes) {
+  if (bytes > LargestFileBytes()) return {};
   for (int tries = 0; tries < kMostTries; ++tries, sched_yield()) {
     Descriptor file = Open(path, O_CREAT);
     struct stat info {};

@@ -54,9 +54,9 @@ Endpoints Resolve(const Address& address) { return LookUp(address, 0); }
 void ResolveInBackground(const Address& address, std::function<void(Endpoints)> done) {
   if (Endpoints numeric = LookUp(address, AI_NUMERICHOST)) return done(std::move(numeric));
 
-  auto thread = StartThread([address, done] { done(Resolve(address)); });
-  if (thread) return thread->detach();
-  done(Fail(Code::kUnavailable, "cannot resolve the name: {}", thread.error().message));
+  const Status started = Thread::StartDetached([address, done] { done(Resolve(address)); });
+  if (started) return;
+  done(Fail(Code::kUnavailable, "cannot resolve the name: {}", started.error().message));
 }
 
 Address LocalAddress(const Descriptor& socket) { return AddressFrom(&getsockname, socket); }

@@ -284,8 +284,9 @@ Awaited LocalCluster::Running() const {
 }
 
 Error LocalCluster::FailedToStart(NodeId node) const {
-  return {Code::kSystem, fmt::format("node {} stopped as it was starting: {}", node,
-                                     LastWords(CrashOutput(node)))};
+  std::string why = LastWords(CrashOutput(node));
+  if (why.empty()) why = "it said nothing, as when it is killed for lack of memory";
+  return {Code::kSystem, fmt::format("node {} stopped as it was starting: {}", node, why)};
 }
 
 Status LocalCluster::Signal(NodeId node, int signal) const {

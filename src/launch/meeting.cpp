@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "base/text.h"
+#include "launch/addresses.h"
 #include "launch/node_folder.h"
 
 namespace sluice::launch {
@@ -42,7 +43,15 @@ Status Meeting::AwaitReady(Timeout timeout) const {
     }
     return awaited;
   };
-  return AwaitCluster(folder_ / kClusterFileName, listed, timeout);
+  return AwaitCluster(folder_ / kClusterFileName, listed, timeout).map_error([&](Error error) {
+    const auto cluster = Founded();
+    if (!cluster || !IsRetryable(error.code)) return error;
+    error.message += fmt::format(
+        ". Every founder has started, at addresses such as {} and {}. If the hosts cannot reach "
+        "each other there, give the nodes --interface",
+        FormatAddress(cluster->founders.front()), FormatAddress(cluster->founders.back()));
+    return error;
+  });
 }
 
 std::string Meeting::IdPrefix() const {
@@ -58,16 +67,22 @@ Result<wire::ClusterFile> Meeting::Founded() const {
 
 Result<std::vector<Address>> Meeting::Roll(std::uint32_t founders) const {
   std::vector<Address> addresses;
+  std::vector<Whereabouts> whereabouts;
   std::vector<NodeId> absent;
   for (std::uint32_t node = 0; node < founders; ++node) {
     const auto record = NodeFolder::In(folder_, node).Read();
     if (record && record->run == run_) {
       addresses.push_back(record->control);
+      whereabouts.push_back({record->machine, record->control.host, record->networks});
     } else {
       absent.push_back(node);
     }
   }
-  if (absent.empty()) return addresses;
+  if (absent.empty()) {
+    const std::vector<std::string> hosts = ChooseHosts(whereabouts);
+    for (std::uint32_t node = 0; node < founders; ++node) addresses[node].host = hosts[node];
+    return addresses;
+  }
   return Fail(Code::kUnavailable, "still waiting for {} of run {} to start in {}",
               NameNodes(absent), Quoted(run_), Quoted(folder_.native()));
 }

@@ -21,9 +21,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holdings, index, oldest_live, step_count, ste
 
 namespace launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, id, machine, home, control, run,
-                                                founders, cluster_id, memory, memory_folder,
-                                                flash_folder, removed, stopped, holdings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, id, machine, home, control, networks,
+                                                run, founders, cluster_id, memory, memory_folder,
+                                                flash_folder, removed, has_left, stopped, holdings)
 
 namespace {
 
@@ -132,6 +132,7 @@ Status NodeFolder::SetRemoved(bool removed) const {
   return Claim().and_then([&](const io::Descriptor& /*lock*/) {
     auto record = Read();
     if (!record) return Status();
+    record->has_left = true;
     record->removed = removed;
     return Write(*record);
   });

@@ -25,6 +25,7 @@ struct NodeRecord {
   std::string machine;  // Where the process ran, whatever its failure domain is called.
   std::string home;     // The path of the node's folder then.
   Address control;
+  std::vector<std::string> networks;  // As in Whereabouts.
   std::string run;  // With `founders`: the meeting in a shared folder that it came to, if any.
   std::uint32_t founders = 0;
   std::string cluster_id;  // Empty until the meeting has ended, as is the rest.
@@ -32,7 +33,8 @@ struct NodeRecord {
   std::string memory_folder;
   std::string flash_folder;
   bool removed = false;
-  bool stopped = false;  // Its last process ended in good order, and left `holdings`.
+  bool has_left = false;  // It was removed once, so its cluster has certainly been founded.
+  bool stopped = false;   // Its last process ended in good order, and left `holdings`.
   node::Holdings holdings;
 
   // Those that are recorded, whether they exist or not.

@@ -10,7 +10,9 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "io/file_size_limit.h"
 #include "io/threads.h"
+#include "launch/addresses.h"
 #include "launch/leftovers.h"
 #include "launch/machine.h"
 #include "launch/meeting.h"
@@ -43,6 +45,7 @@ class NodeProcess {
     const auto ending = Recall()
                             .and_then([&] { return Bind(); })
                             .and_then([&] { return Meet(); })
+                            .map([&] { ChooseHost(); })
                             .and_then([&] { return OpenMemory(); })
                             .and_then([&] { return daemon_->OpenDisk(folder_.ledger_folder()); })
                             .and_then([&] { return OpenFlash(); })
@@ -154,6 +157,7 @@ class NodeProcess {
     if (!daemon) return Fail(Code::kSystem, "{}", daemon.error().message);
     daemon_.emplace(std::move(*daemon));
     record_.control = {control.host, daemon_->control_port()};
+    record_.networks = options_.interface.empty() ? OwnNetworks() : std::vector<std::string>();
     return {};
   }
 
@@ -180,6 +184,14 @@ class NodeProcess {
     }
     cluster_ = std::move(*cluster);
     return {};
+  }
+
+  void ChooseHost() {
+    if (!options_.interface.empty()) return;
+    std::vector<Address> members;
+    for (const auto& [node, address] : cluster_.Contacts()) members.push_back(address);
+    record_.control.host = IsFounder() ? cluster_.founders[options_.id].host
+                                       : AddressTowards(members).value_or(record_.control.host);
   }
 
   Status OpenMemory() {
@@ -214,6 +226,12 @@ class NodeProcess {
       return Fail(Code::kConflict,
                   "this node holds data under another --ledger-memory, or from another release: "
                   "start it as before, and drain it first");
+    }
+    if (io::LargestFileBytes() < shares_.arena_bytes) {
+      return Fail(
+          Code::kTooLarge,
+          "its arena is a file of {}, and `ulimit -f` allows {}: raise that, or lower --memory",
+          FormatSize(shares_.arena_bytes), FormatSize(io::LargestFileBytes()));
     }
     if (kept && arena_bytes != 0) return OpenMemoryIn(parent);
     return CheckRoom(parent, room).and_then([&] { return OpenMemoryIn(parent); });
@@ -294,6 +312,7 @@ class NodeProcess {
                             .flash_bytes = options_.flash,
                             .flash_bytes_per_s = options_.flash_bytes_per_s,
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};
+    config.has_left = record_.has_left;
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
     const std::size_t threads =
         options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, NodesHere());
@@ -309,6 +328,7 @@ class NodeProcess {
 
   Status Leave(const Daemon::Ending& ending) {
     record_.removed = ending.why == Daemon::Exit::kRemoved;
+    record_.has_left |= record_.removed;
     const bool discards = options_.discard_on_exit || ending.why == Daemon::Exit::kOrphaned ||
                           (record_.removed && !ending.needed);
     if (record_.removed && !discards) {

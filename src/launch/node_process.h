@@ -26,7 +26,7 @@ struct NodeOptions {
   std::filesystem::path cluster_file;
   std::filesystem::path state_dir;
 
-  std::string interface;           // See InterfaceAddress. Empty: all, reached by the host's name.
+  std::string interface;           // See InterfaceAddress. Empty: all, reached as in addresses.h.
   std::string host;                // The failure domain. Empty: the host's name.
   std::uint16_t control_port = 0;  // 0: the cluster file's, else the last run's, else a free one.
   std::uint16_t data_port = 0;     // 0: a free one.

@@ -59,7 +59,11 @@ Result<pid_t> Spawn(std::vector<std::string> command, const Redirects& redirects
                                      0600);
   ::posix_spawn_file_actions_addopen(&files, STDERR_FILENO, redirects.errors.c_str(), kAppend,
                                      0600);
-  ::posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  // One by one, since glibc has no call for that before 2.34.
+  for (const auto& open : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(open.path().filename());
+    if (descriptor > STDERR_FILENO) ::posix_spawn_file_actions_addclose(&files, descriptor);
+  }
 
   sigset_t all;
   sigset_t none;

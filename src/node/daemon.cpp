@@ -39,10 +39,11 @@ rlimit DescriptorLimit() {
   return limit;
 }
 
-void RaiseDescriptorLimit() {
-  rlimit limit = DescriptorLimit();
+void RaiseToHardLimit(int resource) {
+  rlimit limit{};
+  if (::getrlimit(resource, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
+  ::setrlimit(resource, &limit);
 }
 
 // By default glibc raises its thresholds after any large free. Freed memory would then stay
@@ -117,7 +118,8 @@ class LoopThreads {
 }  // namespace
 
 void PrepareProcess() {
-  RaiseDescriptorLimit();
+  RaiseToHardLimit(RLIMIT_NOFILE);
+  RaiseToHardLimit(RLIMIT_FSIZE);
   BoundAllocator();
   std::signal(SIGPIPE, SIG_IGN);
 }

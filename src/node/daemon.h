@@ -13,7 +13,7 @@
 
 namespace sluice::node {
 
-// Readies the whole process for a node: descriptor limit, allocator and SIGPIPE. Call it first.
+// Readies the whole process for a node: limits on files, allocator and SIGPIPE. Call it first.
 void PrepareProcess();
 
 // Each step comes apart from the next because a node must know its port to meet its peers, and

@@ -81,15 +81,15 @@ class StagingNode final : public Node {
     }
   }
 
-  Status Open(std::size_t log_slack_bytes) {
+  Status Open(const NodeConfig& config) {
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
-                                          self_.loop.Now(), log_slack_bytes);
+                                          self_.loop.Now(), config.log_slack_bytes);
     if (!member) return Fail(member.error());
     if (replica_.unreadable()) return Fail(*replica_.unreadable());
     member_ = std::move(*member);
     enrolment_.emplace(self_, state(), peers_, feed_, *member_, proposer_, keeper_,
-                       !store_->Generations().empty());
+                       config.has_left || !store_->Generations().empty());
     self_.loop.Post(lifetime_.Guard([this] { Tick(); }));
     return {};
   }
@@ -348,7 +348,7 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, NodeIo io) {
                                    .arena_pages = io.arena_pages});
   if (!store) return Fail(store.error());
   auto node = std::make_unique<StagingNode>(config, std::move(io), std::move(*store));
-  if (Status opened = node->Open(config.log_slack_bytes); !opened) return Fail(opened.error());
+  if (Status opened = node->Open(config); !opened) return Fail(opened.error());
   return node;
 }
 

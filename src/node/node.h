@@ -40,7 +40,8 @@ struct NodeConfig {
   std::size_t threads_with_scratch = 1;  // Of the data threads.
   std::size_t log_slack_bytes = consensus::kLogSlackBytes;
   DescriptorShares descriptors{};
-  TreeShape tree{};  // The same on every node.
+  TreeShape tree{};       // The same on every node.
+  bool has_left = false;  // An earlier process was removed from this cluster, and so saw it.
 };
 
 // All of it outlives the node, and the loops have stopped before the node is destroyed.

@@ -48,7 +48,7 @@ Result<std::unique_ptr<Lane>> Lane::Create(io::Loop& home, wire::Credentials cre
   auto loop = io::EventLoop::Create();
   if (!loop) return Fail(loop.error());
   auto lane = std::make_unique<Lane>(home, std::move(*loop), std::move(credentials));
-  auto thread = io::StartThread([loop = lane->loop_.get()] { loop->Run(); });
+  auto thread = io::Thread::Start([loop = lane->loop_.get()] { loop->Run(); });
   if (!thread) return Fail(thread.error());
   lane->thread_ = std::move(*thread);
   return lane;
@@ -61,7 +61,7 @@ Lane::Lane(io::Loop& home, std::unique_ptr<io::EventLoop> loop, wire::Credential
 
 Lane::~Lane() {
   loop_->Stop();
-  if (thread_.joinable()) thread_.join();
+  thread_.Join();
 }
 
 void Lane::SetMap(const ClusterMap& map) {

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <memory>
-#include <thread>
 
 #include "io/event_loop.h"
+#include "io/threads.h"
 #include "transfer/transfer.h"
 
 namespace sluice::transfer {
@@ -35,7 +35,7 @@ class Lane {
   io::Loop& home_;
   std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<DataPath> path_;  // on loop_
-  std::thread thread_;
+  io::Thread thread_;
 };
 
 }  // namespace sluice::transfer

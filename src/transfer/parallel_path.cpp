@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <thread>
 
 #include "io/threads.h"
 #include "transfer/lane.h"

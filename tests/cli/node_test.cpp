@@ -302,6 +302,20 @@ TEST_F(Nodes, JoinAClusterWhoseFoundersHaveAllLeft) {
   EXPECT_TRUE(cluster.Holds("hello"));
 }
 
+TEST_F(Nodes, ThatHaveAllLeftFoundNoSecondClusterFromTheOldFile) {
+  Init();
+  const std::string old_file = cluster.scratch().Read(cluster.cluster_file());
+  for (const int node : {0, 1, 2, 3, 4, 5}) processes.emplace_back(ListedNode(node));
+  ASSERT_TRUE(Eventually([&] { return cluster.Status().at("nodes").size() == 6; }));
+  for (const int founder : {0, 1, 2}) Output(cluster.Run(fmt::format("drain {}", founder)));
+  processes.clear();
+
+  cluster.scratch().Write(cluster.cluster_file(), old_file);
+  for (const int founder : {0, 1, 2}) processes.emplace_back(ListedNode(founder));
+  ASSERT_TRUE(Eventually([&] { return cluster.Run("status").exit_code == 0; }));
+  EXPECT_TRUE(Exits(cluster.Run("wait --wait 3s"), 75));
+}
+
 TEST_F(Nodes, RefuseTheFolderOfAnotherCluster) {
   Init();
   Process first(ListedNode(0));

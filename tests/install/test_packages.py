@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 import tempfile
 from collections.abc import Iterator
 from functools import partial
@@ -82,13 +83,22 @@ def test_the_manuals_check_of_an_installation_runs(prefix: Path, home: Path) -> 
 def test_the_tarball_needs_only_the_c_and_cpp_runtimes(home: Path) -> None:
     run("tar", "-xf", package("TGZ", "*.tar.gz", home), "-C", home)
     (prefix,) = home.glob("sluice-*/")
-    for binary in (prefix / "bin/sluice", *prefix.glob("lib*/libsluice.so")):
+    (extension,) = prefix.glob("lib/python/sluice/_native.*.so")
+    for binary in (prefix / "bin/sluice", *prefix.glob("lib*/libsluice.so"), extension):
         libraries = re.findall(r"(\S+?)\.so\S* => (\S+)", run("ldd", binary))
         outside = {name for name, path in libraries if not path.startswith(str(prefix))}
         assert outside <= {"libc", "libm", "libgcc_s", "libstdc++"}
     assert (prefix / "share/doc/sluice/licenses/libisal2.txt").exists()
+    assert (prefix / "share/doc/sluice/docs/slurm.md").exists()
+    assert (prefix / "share/doc/sluice/examples/slurm/job.sh").exists()
     build_with_pkg_config(prefix, home)
     assert_hands_off(prefix, home, "consume_cpp")
+    consumer = examples_of(prefix) / "consume.py"
+    (home / "consume_py").write_text(
+        f"#!/bin/sh\nPYTHONPATH={prefix}/lib/python exec {sys.executable} -B {consumer}"
+    )
+    (home / "consume_py").chmod(0o755)
+    assert_hands_off(prefix, home, "consume_py")
 
 
 def test_the_deb_depends_on_debians_libraries(home: Path) -> None:

@@ -1,5 +1,6 @@
 """pip builds a wheel from a git URL, and it works in an environment that has only NumPy."""
 
+import re
 import subprocess
 import sys
 import venv
@@ -31,7 +32,7 @@ def test_a_wheel_from_a_git_url_hands_steps_over(
     monkeypatch.delenv("PYTHONPATH", raising=False)
     monkeypatch.setenv("CMAKE_BUILD_TYPE", "None")  # Unoptimised, it compiles sooner.
     pip = [sys.executable, "-m", "pip", "--isolated"]
-    offline = ["--no-index", "--no-deps", "--no-build-isolation", "--no-cache-dir"]
+    offline = ["--no-index", "--no-deps", "--no-cache-dir"]
     commit_sources(tmp_path / "sluice")
     run(*pip, "wheel", *offline, "--wheel-dir", tmp_path, f"git+file://{tmp_path}/sluice")
     (wheel,) = tmp_path.glob(f"sluice-{sluice.__version__}-*.whl")
@@ -51,4 +52,7 @@ def test_a_wheel_from_a_git_url_hands_steps_over(
     (extension,) = packages.glob("sluice/_native.*.so")
     exports = run("nm", "--dynamic", "--defined-only", "--format=just-symbols", extension)
     assert exports.split() == ["PyInit__native"]
-    assert "mpi" not in run("ldd", extension).replace(str(tmp_path), "")
+    libraries = re.findall(r"(\S+?)\.so\S* => (\S+)", run("ldd", extension))
+    outside = {name for name, path in libraries if not path.startswith(str(packages))}
+    assert outside <= {"libc", "libm", "libgcc_s", "libstdc++"}
+    assert "libxxhash" not in dict(libraries), "another build of it may have been loaded first"

@@ -20,7 +20,7 @@ constexpr Duration kSeekLasts = 3s;
 
 Enrolment::Enrolment(const Self& self, const core::State& state, Peers& peers, Feed& feed,
                      consensus::Member& member, Proposer& proposer, const Keeper& keeper,
-                     bool holds_fragments)
+                     bool saw_cluster)
     : self_(self),
       state_(state),
       peers_(peers),
@@ -28,7 +28,7 @@ Enrolment::Enrolment(const Self& self, const core::State& state, Peers& peers, F
       member_(member),
       proposer_(proposer),
       keeper_(keeper),
-      holds_fragments_(holds_fragments) {
+      saw_cluster_(saw_cluster) {
   for (const auto& [node, address] : self.cluster.Contacts()) contacts_.push_back(node);
   for (const auto& [node, address] : self.cluster.nodes) peers.Learn(node, address);
 }
@@ -79,9 +79,7 @@ std::string Enrolment::Awaiting() const {
                      fmt::join(Absent(), ", "));
 }
 
-bool Enrolment::Blank() const {
-  return state_.index == 0 && !member_.HasLog() && !holds_fragments_;
-}
+bool Enrolment::Blank() const { return state_.index == 0 && !member_.HasLog() && !saw_cluster_; }
 
 bool Enrolment::Fresh(const Seeker& seeker) const {
   return self_.loop.Now() - seeker.heard_at <= kSeekLasts;

@@ -11,10 +11,9 @@ namespace sluice::node {
 
 class Enrolment {
  public:
-  // `holds_fragments`: an earlier process left some in the store.
+  // `saw_cluster`: an earlier process left fragments in the store, or was removed.
   Enrolment(const Self& self, const core::State& state, Peers& peers, Feed& feed,
-            consensus::Member& member, Proposer& proposer, const Keeper& keeper,
-            bool holds_fragments);
+            consensus::Member& member, Proposer& proposer, const Keeper& keeper, bool saw_cluster);
 
   void Receive(NodeId from, wire::Seek seek);
   void Tick();
@@ -47,7 +46,7 @@ class Enrolment {
   consensus::Member& member_;
   Proposer& proposer_;
   const Keeper& keeper_;
-  bool holds_fragments_;
+  bool saw_cluster_;
 
   std::map<NodeId, Seeker> seekers_;  // On node 0.
   std::vector<NodeId> contacts_;

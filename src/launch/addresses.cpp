@@ -1,0 +1,133 @@
+#include "launch/addresses.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <bit>
+#include <fstream>
+#include <map>
+#include <memory>
+#include <set>
+
+#include <boost/asio/ip/address.hpp>
+#include <boost/asio/ip/network_v4.hpp>
+
+#include "io/sockets.h"
+
+namespace sluice::launch {
+namespace {
+
+namespace ip = boost::asio::ip;
+using Networks = std::vector<ip::network_v4>;
+
+ip::address_v4 AddressOf(const sockaddr* address) {
+  return ip::address_v4(ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr));
+}
+
+std::string DefaultRouteInterface() {
+  std::ifstream routes("/proc/net/route");
+  std::string name;
+  std::string destination;
+  for (std::string rest; routes >> name >> destination && std::getline(routes, rest);) {
+    if (destination == "00000000") return name;
+  }
+  return {};
+}
+
+// Each founder's, without those that another machine has too.
+std::vector<Networks> UniqueNetworks(std::span<const Whereabouts> founders) {
+  std::map<std::string, std::set<std::string>> owners;
+  for (const Whereabouts& founder : founders) {
+    for (const std::string& network : founder.networks) owners[network].insert(founder.machine);
+  }
+  std::vector<Networks> unique;
+  for (const Whereabouts& founder : founders) {
+    Networks& own = unique.emplace_back();
+    for (const std::string& text : founder.networks) {
+      boost::system::error_code malformed;
+      const ip::network_v4 network = ip::make_network_v4(text, malformed);
+      if (!malformed && owners[text].size() == 1) own.push_back(network);
+    }
+  }
+  return unique;
+}
+
+bool ResolvesInto(const std::string& name, const Networks& networks) {
+  const auto leads_there = [&](const io::Endpoint& endpoint) {
+    return endpoint.storage.ss_family == AF_INET &&
+           std::ranges::any_of(networks, [&](const ip::network_v4& network) {
+             return network.address() == AddressOf(endpoint.get());
+           });
+  };
+  return std::ranges::any_of(io::Resolve({name, 0}).value_or(std::vector<io::Endpoint>()),
+                             leads_there);
+}
+
+const ip::network_v4* Within(const Networks& networks, const ip::network_v4& subnet) {
+  const auto found = std::ranges::find_if(
+      networks, [&](const ip::network_v4& one) { return one.canonical() == subnet.canonical(); });
+  return found != networks.end() ? &*found : nullptr;
+}
+
+std::optional<ip::network_v4> SharedSubnet(const std::vector<Networks>& all) {
+  const auto first = std::ranges::find_if_not(all, &Networks::empty);
+  if (first == all.end()) return std::nullopt;
+  for (const ip::network_v4& subnet : *first) {
+    const auto shares = [&](const Networks& own) { return own.empty() || Within(own, subnet); };
+    if (std::ranges::all_of(all, shares)) return subnet;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<std::string> OwnNetworks() {
+  ifaddrs* list = nullptr;
+  if (::getifaddrs(&list) != 0) return {};
+  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(list, &::freeifaddrs);
+  const std::string preferred = DefaultRouteInterface();
+  std::vector<std::string> networks;
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET ||
+        (entry->ifa_flags & (IFF_RUNNING | IFF_LOOPBACK)) != IFF_RUNNING) {
+      continue;
+    }
+    networks.insert(entry->ifa_name == preferred ? networks.begin() : networks.end(),
+                    fmt::format("{}/{}", AddressOf(entry->ifa_addr).to_string(),
+                                std::popcount(AddressOf(entry->ifa_netmask).to_uint())));
+  }
+  return networks;
+}
+
+std::vector<std::string> ChooseHosts(std::span<const Whereabouts> founders) {
+  const std::vector<Networks> networks = UniqueNetworks(founders);
+  std::vector<std::string> hosts;
+  bool by_name = true;
+  for (std::size_t node = 0; node < founders.size(); ++node) {
+    hosts.push_back(founders[node].host);
+    by_name = by_name && (networks[node].empty() || ResolvesInto(hosts.back(), networks[node]));
+  }
+  if (by_name) return hosts;
+  const std::optional<ip::network_v4> subnet = SharedSubnet(networks);
+  for (std::size_t node = 0; node < founders.size(); ++node) {
+    const Networks& own = networks[node];
+    if (!own.empty()) hosts[node] = (subnet ? *Within(own, *subnet) : own[0]).address().to_string();
+  }
+  return hosts;
+}
+
+std::optional<std::string> AddressTowards(std::span<const Address> members) {
+  for (const Address& member : members) {
+    for (const io::Endpoint& endpoint : io::Resolve(member).value_or(std::vector<io::Endpoint>())) {
+      const io::Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+      if (::connect(socket.get(), endpoint.get(), endpoint.length) != 0) continue;
+      std::string own = io::LocalAddress(socket).host;
+      if (!ip::make_address(own).is_loopback()) return own;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace sluice::launch

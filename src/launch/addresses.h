@@ -1,0 +1,34 @@
+// By which address a node is reached when nobody has said. Host names do not resolve everywhere,
+// and a host may have addresses that lead nowhere, such as a container bridge's.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/striping.h"
+
+namespace sluice::launch {
+
+// What a founder tells the others of itself.
+struct Whereabouts {
+  std::string machine;
+  std::string host;  // As it was told, or else the machine's name.
+  // The machine's addresses, as 10.1.0.7/16, if the founder was told none.
+  std::vector<std::string> networks{};
+};
+
+// This machine's IPv4 addresses but loopback, in that form. The default route's comes first.
+[[nodiscard]] std::vector<std::string> OwnNetworks();
+
+// A host for each founder: their names if each resolves here to an address of its machine, else
+// their addresses in a subnet that all share, else each one's first. It passes over addresses that
+// several machines have.
+[[nodiscard]] std::vector<std::string> ChooseHosts(std::span<const Whereabouts> founders);
+
+// For a node that joins: the IPv4 address from which this machine would call the first of `members`
+// that resolves to anything but loopback. It sends nothing.
+[[nodiscard]] std::optional<std::string> AddressTowards(std::span<const Address> members);
+
+}  // namespace sluice::launch

@@ -1,0 +1,3 @@
+if(TARGET tidewater_to_files)
+  sluice_python_tests(slurm)
+endif()

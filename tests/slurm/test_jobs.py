@@ -1,0 +1,187 @@
+"""The manual's job scripts, as written, on a private Slurm with six pretend hosts."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import EXAMPLES, run
+
+from support import ROOT
+
+HOSTS = 6
+NAMESPACES = ["unshare", "--net", "--uts", "--mount-proc", "--pid", "--kill-child"]
+ENDED = {"COMPLETED", "FAILED", "CANCELLED", "NODE_FAIL", "TIMEOUT"}
+AWAIT_GO = "until [ -e go ]; do sleep 0.1; done"
+
+
+def await_that(what: str, holds: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 180
+    while not holds():
+        assert time.monotonic() < deadline, f"waited in vain for {what}"
+        time.sleep(0.1)
+
+
+def write_script(name: str, text: str) -> str:
+    Path(name).write_text(text if text.startswith("#!") else f"#!/bin/bash -e\n{text}\n")
+    Path(name).chmod(0o755)
+    return str(Path(name).absolute())
+
+
+def example(page: str, index: int = 0) -> str:
+    text = (ROOT / "docs" / page).read_text()
+    return str(re.findall(r"^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL)[index])
+
+
+class Site:
+    """Runs commands on the login host of site.sh."""
+
+    def __init__(self, first_process: str) -> None:
+        self._enter = ["nsenter", "--target", first_process, "--all", f"--wdns={Path.cwd()}"]
+
+    def run(self, *command: object) -> str:
+        return run(*self._enter, *command)
+
+    def submit(self, *arguments: object) -> str:
+        return self.run("sbatch", "--parsable", *arguments).strip()
+
+    def state(self, job: str) -> str:
+        return self.run("squeue", "-h", "--states=all", "--format=%T", f"--jobs={job}").strip()
+
+    def outcome(self, job: str) -> str:
+        await_that("the job's end", lambda: self.state(job) in ENDED)
+        return self.state(job)
+
+    def await_a_step(self, cluster: str) -> Any:
+        """Returns the cluster's status once it has a complete step."""
+
+        def status() -> Any:
+            return json.loads(self.run("sluice", "status", "--json", "--cluster", cluster))
+
+        await_that("the cluster", Path(cluster, "cluster.json").exists)
+        await_that("a step", lambda: any(step["state"] == "ready" for step in status()["buffers"]))
+        return status()
+
+    def lose(self, host: str) -> None:
+        """Tells Slurm too, which would take minutes to notice."""
+        self.run("ip", "link", "set", host, "down")
+        self.run("kill", "-KILL", Path(f"{host}.pid").read_text().strip())
+        self.run("scontrol", "update", f"nodename={host}", "state=down", "reason=lost")
+
+    def leftovers(self, lost: str = "") -> list[str]:
+        """What nodes have left in memory, or in the folder nvme."""
+        places = [f"host{n}.shm" for n in range(1, HOSTS + 1) if f"host{n}" != lost]
+        Path("nvme").mkdir(exist_ok=True)
+        return self.run("find", *places, "nvme", "-name", "sluice-*").split()
+
+
+@pytest.fixture
+def site(monkeypatch: pytest.MonkeyPatch) -> Iterator[Site]:
+    if os.geteuid() != 0 or shutil.which("slurmd") is None:
+        pytest.skip("a private Slurm needs root and slurmd")
+    if subprocess.run([*NAMESPACES, "true"], check=False).returncode != 0:
+        pytest.skip("this machine gives no namespaces")
+    monkeypatch.setenv("SLURM_CONF", str(Path.cwd() / "slurm.conf"))
+    monkeypatch.setenv("SHARED", str(Path.cwd() / "staging"))
+    monkeypatch.setenv("NVME", str(Path.cwd() / "nvme"))
+    # The analysis reads nothing until a test lets it.
+    held_back = write_script("python", f'{AWAIT_GO}; exec {sys.executable} "$@"')
+    monkeypatch.setenv("PYTHON", held_back)
+    Path("examples").symlink_to(EXAMPLES)
+    command = [*NAMESPACES, str(Path(__file__).with_name("site.sh")), str(HOSTS)]
+    with subprocess.Popen(command) as outer:
+        try:
+            await_that("Slurm", lambda: Path("started").exists() or outer.poll() is not None)
+            site = Site(Path(f"/proc/{outer.pid}/task/{outer.pid}/children").read_text().strip())
+            await_that("its hosts", lambda: site.run("sinfo", "-ho%D %t") == f"{HOSTS} idle\n")
+            yield site
+        finally:
+            outer.send_signal(signal.SIGKILL)
+            for log in sorted(Path().glob("slurm-*.out")):
+                print(log.read_text())
+
+
+@pytest.fixture(scope="session")
+def expected(tmp_path_factory: pytest.TempPathFactory) -> Callable[[], dict[str, Any]]:
+    """The results of a local run, which is made when a test first asks."""
+    folder = tmp_path_factory.mktemp("local")
+
+    def results() -> dict[str, Any]:
+        if not (folder / "tidewater.npz").exists():
+            run("env", f"PYTHON={sys.executable}", EXAMPLES / "tidewater/run.sh", folder)
+        return dict(np.load(folder / "tidewater.npz"))
+
+    return results
+
+
+def test_the_example_job_outlives_a_staging_host(site: Site, expected: Callable[[], Any]) -> None:
+    job = site.submit("examples/slurm/job.sh")
+    status = site.await_a_step(f"tidewater-{job}.0/staging")
+    assert status["failure_domain"] == "host"
+    (leader,) = (node["host"] for node in status["nodes"] if node["leader"])
+    site.lose(leader)
+    Path("go").touch()
+    assert site.outcome(job) == "COMPLETED"
+    np.testing.assert_equal(dict(np.load(f"tidewater-{job}.0/tidewater.npz")), expected())
+    assert site.leftovers(lost=leader) == []
+
+
+def test_it_starts_afresh_when_it_is_requeued(site: Site, expected: Callable[[], Any]) -> None:
+    job = site.submit("examples/slurm/job.sh")
+    site.await_a_step(f"tidewater-{job}.0/staging")
+    site.lose("host3")
+    site.run("scontrol", "requeue", job)
+    await_that("the requeue", lambda: site.state(job) == "PENDING")
+    assert site.leftovers(lost="host3") == []
+    site.run("scontrol", "update", f"jobid={job}", "starttime=now")
+    Path("go").touch()
+    assert site.outcome(job) == "COMPLETED"
+    np.testing.assert_equal(dict(np.load(f"tidewater-{job}.1/tidewater.npz")), expected())
+
+
+def test_it_leaves_nothing_when_it_is_cancelled(site: Site) -> None:
+    job = site.submit("examples/slurm/job.sh", "--flash", "1G", "--flash-dir", "nvme")
+    site.await_a_step(f"tidewater-{job}.0/staging")
+    assert len(site.leftovers()) == 8
+    site.run("scancel", job)
+    assert site.outcome(job) == "CANCELLED"
+    assert site.leftovers() == []
+
+
+def write_model_and_analysis() -> None:
+    write_script(
+        "model",
+        'sluice declare ocean 0 --bytes "$SLURM_NTASKS" --participants "$SLURM_NTASKS" '
+        '--consumers "$SLURM_NTASKS"\n'
+        'printf $SLURM_PROCID | sluice put ocean 0 - --{participant,offset}="$SLURM_PROCID"',
+    )
+    write_script(
+        "analysis",
+        f"{AWAIT_GO}\n"
+        'sluice get ocean 0 --consumer "$SLURM_PROCID" -o "got-$SLURM_PROCID"\n'
+        'sluice release ocean 0 --consumer "$SLURM_PROCID"',
+    )
+
+
+@pytest.mark.parametrize("cancel", [False, True])
+def test_the_recipe_that_shares_hosts_with_the_model(site: Site, cancel: bool) -> None:
+    write_model_and_analysis()
+    job = site.submit("--nodes=4", "--ntasks=8", write_script("job", example("cluster.md")))
+    site.await_a_step("staging")
+    if cancel:
+        site.run("scancel", job)
+        assert site.outcome(job) == "CANCELLED"
+    else:
+        Path("go").touch()
+        assert site.outcome(job) == "COMPLETED"
+        assert [file.read_text() for file in Path().glob("got-*")] == ["01234567"] * 8
+    assert site.leftovers() == []
