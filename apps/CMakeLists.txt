@@ -2,4 +2,4 @@ find_package(CLI11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
 add_executable(sluice ${sources})
-target_link_libraries(sluice PRIVATE sluice_launch sluice_bench CLI11::CLI11)
+target_link_libraries(sluice PRIVATE sluice_archive sluice_launch sluice_bench CLI11::CLI11)

@@ -52,6 +52,7 @@ void AddClusterCommands(const CommandGroup& group);
 void AddNodeCommands(const CommandGroup& group);
 void AddDataCommands(const CommandGroup& group);
 void AddStreamCommands(const CommandGroup& group);
+void AddArchiveCommands(const CommandGroup& group);
 void AddStatusCommands(const CommandGroup& group);
 void AddBenchCommand(const CommandGroup& group);
 

@@ -13,12 +13,12 @@ void Connection::Define(CLI::App& app) {
 
 std::string Connection::cluster_file() const { return FindClusterFile(cluster_file_); }
 
-Result<Client> Connection::Connect() {
+ClientOptions Connection::Start() {
   launch::CatchInterrupts();
   RestartClock();
-  return Client::Connect({.cluster_file = cluster_file(),
-                          .connect_timeout = Patience(),
-                          .interrupted = launch::Interrupted});
+  return {.cluster_file = cluster_file(),
+          .connect_timeout = Patience(),
+          .interrupted = launch::Interrupted};
 }
 
 Timeout Connection::Remaining(std::uint64_t bytes) const {

@@ -16,7 +16,8 @@ class Connection {
   [[nodiscard]] std::string cluster_file() const;
 
   // Starts the clock, and lets interrupts cancel calls, so that commands can tidy up.
-  [[nodiscard]] Result<Client> Connect();
+  [[nodiscard]] ClientOptions Start();
+  [[nodiscard]] Result<Client> Connect() { return Client::Connect(Start()); }
   // For after a wait that was not for the cluster.
   void RestartClock() { start_ = std::chrono::steady_clock::now(); }
   // What is left of --wait, plus time to move `bytes`. Always enough for a few round trips.

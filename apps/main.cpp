@@ -64,6 +64,7 @@ int Main(int count, char** arguments) {
   AddNodeCommands({program, "A cluster on many", exit_code});
   AddDataCommands({program, "Steps", exit_code});
   AddStreamCommands({program, "Ends of streams, and ways out of a backlog", exit_code});
+  AddArchiveCommands({program, "Steps that outlive their cluster", exit_code});
   const CommandGroup watching(program, "Watching and measuring", exit_code);
   AddStatusCommands(watching);
   AddBenchCommand(watching);

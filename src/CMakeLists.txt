@@ -26,4 +26,5 @@ if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(node sluice_migration sluice_consensus sluice_store sluice_transfer spdlog::spdlog_header_only
                prometheus-cpp::pull)
   sluice_layer(launch sluice_node sluice_client)
+  sluice_layer(archive sluice_launch)
 endif()

@@ -1,7 +1,7 @@
 // A host other than the first.
-#include "base/text.h"
-
 #include <thread>
+
+#include "base/text.h"
 #include "harness/host_link.h"
 #include "io/event_loop.h"
 #include "launch/interrupt.h"

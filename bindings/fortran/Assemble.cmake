@@ -33,5 +33,8 @@ function(sluice_assemble output)
     sluice_repeat_for_types("${CMAKE_MATCH_1}" copies)
     string(REPLACE "${CMAKE_MATCH_0}" "${copies}" text "${text}")
   endwhile()
+  # Under -fno-automatic, which old models need, any other procedure's locals would be static.
+  string(REGEX REPLACE "\n  (([a-z][a-z0-9_()]* )*(function|subroutine) [a-z0-9_]+\\()"
+         "\n  recursive \\1" text "${text}")
   file(CONFIGURE OUTPUT ${output} CONTENT "${text}" @ONLY)
 endfunction()

@@ -1,4 +1,7 @@
 ! The C functions and structures of sluice/sluice.h that the Fortran client uses.
+!
+! Models compile these modules with their own flags. So no assignment allocates (-fno-realloc-lhs),
+! and structures spell out C's padding (-fpack-derived).
 module sluice_c_api
   use, intrinsic :: iso_c_binding
   implicit none
@@ -15,6 +18,7 @@ module sluice_c_api
   type, bind(c) :: c_attribute
     type(c_ptr) :: name = c_null_ptr
     logical(c_bool) :: is_text = .false., is_list = .false.
+    integer(c_int16_t) :: padding = 0
     integer(c_int) :: dtype = 0
     integer(c_size_t) :: count = 0
     type(c_ptr) :: values = c_null_ptr
@@ -29,7 +33,7 @@ module sluice_c_api
 
   type, bind(c) :: c_along
     type(c_ptr) :: list = c_null_ptr
-    integer(c_int) :: axis = 0
+    integer(c_int) :: axis = 0, padding = 0
   end type
 
   abstract interface
@@ -337,7 +341,7 @@ contains
     character(kind=c_char), pointer :: letters(:)
     call c_f_pointer(pointer, letters, [c_strlen(pointer)])
     allocate (character(size(letters)) :: text)
-    if (size(letters) > 0) text = transfer(letters, text)
+    if (size(letters) > 0) text(:) = transfer(letters, text)
   end subroutine
 
 end module

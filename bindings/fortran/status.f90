@@ -38,8 +38,10 @@ contains
     type(sluice_status), intent(out) :: status
     integer(c_int), intent(in) :: code
     status%code = code
-    status%message = ""
-    if (code == sluice_ok) return
+    if (code == sluice_ok) then
+      allocate (character(0) :: status%message)
+      return
+    end if
     call from_c(c_error_message(), status%message)
     status%step = c_error_step()
   end subroutine
@@ -49,7 +51,7 @@ contains
     type(sluice_status), intent(out) :: status
     character(*), intent(in) :: message
     status%code = sluice_invalid_argument
-    status%message = message
+    allocate (status%message, source=message)
   end subroutine
 
 end module

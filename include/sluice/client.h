@@ -103,6 +103,9 @@ class SLUICE_API OpenStep {
   // Tells this step from any other, also from one of its number in another attempt or cluster.
   [[nodiscard]] std::uint64_t fingerprint() const;
   [[nodiscard]] const Declaration& declaration() const;
+  // For each consumer group, the ranks that had released it when an observer opened it. It is empty
+  // for a consumer.
+  [[nodiscard]] const std::vector<std::vector<Rank>>& released() const;
 
   // Fills `pieces` with exactly what was put. After an error their contents are unspecified.
   [[nodiscard]] Status Get(std::span<const Target> pieces, Timeout timeout = kDefaultTimeout) const;

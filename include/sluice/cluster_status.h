@@ -98,6 +98,11 @@ struct BufferStatus {
   std::uint32_t attempt = 0;  // The stream's, when the step was declared.
 };
 
+// Whether any put of it has been acknowledged.
+inline bool HasPuts(const BufferStatus& buffer) {
+  return buffer.written_bytes > 0 || buffer.missing_count < buffer.participants;
+}
+
 struct StreamStatus {
   std::string name;
   bool closed = false;

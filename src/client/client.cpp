@@ -173,6 +173,9 @@ Status Writer::Detach(Timeout timeout) const {
 Step OpenStep::step() const { return handle_->state->pin.step; }
 std::uint32_t OpenStep::attempt() const { return handle_->state->attempt; }
 std::uint64_t OpenStep::fingerprint() const { return handle_->state->fingerprint; }
+const std::vector<std::vector<Rank>>& OpenStep::released() const {
+  return handle_->state->released;
+}
 const Declaration& OpenStep::declaration() const { return handle_->state->schema->declaration(); }
 Status OpenStep::Get(std::span<const Target> pieces, Timeout timeout) const {
   return client::StartGet(handle_, Mode::kBlocking, pieces, timeout).Wait();

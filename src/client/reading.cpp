@@ -211,6 +211,7 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
   step.attempt = core::AttemptOf(opened.put_in);
   step.listed_cut = opened.listed_cut;
   step.shared = std::move(opened.shared);
+  step.released = std::move(opened.released);
   const Digest cluster = DigestOf(std::as_bytes(std::span(gateway_.credentials().cluster_id)));
   step.fingerprint =
       HashOf(cluster.low, opened.put_in, static_cast<std::uint64_t>(opened.generation));

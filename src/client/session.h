@@ -144,6 +144,7 @@ struct StepState {
   std::optional<Foreseen> foreseen{};
   core::Attempt attempt = 0;
   std::uint64_t fingerprint = 0;
+  std::vector<std::vector<Rank>> released{};
   core::SharedValues shared{};
   std::optional<Digest> listed_cut{};  // If it has index lists.
 };

@@ -14,6 +14,14 @@ void RankSet::AddAll() {
   count = members.size();
 }
 
+std::vector<Rank> RankSet::Members() const {
+  std::vector<Rank> ranks;
+  for (Rank rank = 0; ranks.size() < count; ++rank) {
+    if (Has(rank)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
 std::vector<Rank> RankSet::FirstAbsent() const {
   std::vector<Rank> ranks;
   for (Rank rank = 0; rank < members.size() && ranks.size() < kMaxListedRanks; ++rank) {

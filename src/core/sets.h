@@ -17,6 +17,7 @@ struct RankSet {
   [[nodiscard]] bool full() const { return absent() == 0; }
   void Add(Rank rank);
   void AddAll();
+  [[nodiscard]] std::vector<Rank> Members() const;
   // The first kMaxListedRanks that are not in the set.
   [[nodiscard]] std::vector<Rank> FirstAbsent() const;
 };

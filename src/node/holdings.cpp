@@ -113,7 +113,7 @@ Holdings InArena(const fs::path& path, std::uint64_t bytes) {
 Holdings Holdings::Of(const ClusterStatus& status) {
   Holdings holdings;
   for (const BufferStatus& buffer : status.buffers) {
-    if (buffer.written_bytes == 0 && buffer.missing_count == buffer.participants) continue;
+    if (!HasPuts(buffer)) continue;
     if (buffer.missing_count == 0 && buffer.lagging.empty()) continue;  // Kept for observers.
     if (++holdings.step_count > kMaxNamedSteps) continue;
     holdings.steps.push_back(fmt::format("step {} of {}", buffer.step, Quoted(buffer.stream)));

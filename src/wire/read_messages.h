@@ -36,6 +36,7 @@ struct Opened {
   core::Epoch epoch = 0;  // The stream's.
   Generation generation{};
   core::SharedValues shared{};
+  std::vector<std::vector<Rank>> released{};  // Only for an observer: by group.
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

@@ -19,6 +19,22 @@ COMPILERS = {
     ],
     "flang": ["flang-22", "-O2"],
 }
+# What old models are built with. Only the module gets these, since the tests are modern Fortran.
+OLD_FLAGS = {
+    "gfortran-old": [
+        *("-std=legacy", "-cpp", "-fdec", "-ffree-line-length-none", "-fallow-argument-mismatch"),
+        *("-fno-realloc-lhs", "-fno-automatic", "-fno-range-check", "-fconvert=big-endian"),
+        *("-finit-real=snan", "-finit-integer=-99", "-fcheck=bounds"),
+    ],
+    "gfortran-fast": ["-Ofast", "-funroll-loops", "-fstack-arrays", "-fopenmp"],
+    "flang-old": ["-fno-realloc-lhs", "-fno-automatic", "-fconvert=big-endian", "-cpp"],
+}
+# These change how types are laid out or symbols named, so every file gets them.
+COMPILERS |= {
+    "gfortran-old": ["gfortran", "-O1", "-fpack-derived", "-fsecond-underscore"],
+    "gfortran-fast": ["gfortran"],
+    "flang-old": ["flang-22"],
+}
 
 Build = Callable[[Path], Path]
 
@@ -31,7 +47,8 @@ def build(
     folder = tmp_path_factory.mktemp("fortran")
     compiler = COMPILERS[request.param]
     module = pkg_config(prefix, "--variable=fortran_source")
-    run(*compiler, "-c", *module, SOURCES / "checks.f90", cwd=folder)
+    run(*compiler, *OLD_FLAGS.get(request.param, []), "-c", *module, cwd=folder)
+    run(*compiler, "-c", SOURCES / "checks.f90", cwd=folder)
     libraries = ["sluice.o", "checks.o", *pkg_config(prefix, "--libs")]
 
     def build_program(source: Path) -> Path:

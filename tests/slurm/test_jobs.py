@@ -185,3 +185,21 @@ def test_the_recipe_that_shares_hosts_with_the_model(site: Site, cancel: bool) -
         assert site.outcome(job) == "COMPLETED"
         assert [file.read_text() for file in Path().glob("got-*")] == ["01234567"] * 8
     assert site.leftovers() == []
+
+
+def test_steps_are_saved_at_the_time_limit_and_read_by_the_next_job(site: Site) -> None:
+    write_model_and_analysis()
+    script = write_script("job", example("slurm.md"))
+    first = site.submit("--nodes=4", "--ntasks=4", script)
+    site.await_a_step(f"run-{first}.0/staging")
+    site.run("scancel", "--batch", "--signal=USR1", first)  # As Slurm does before the limit.
+    assert site.outcome(first) == "FAILED"
+    assert site.leftovers() == []
+
+    write_script("model", "true")
+    Path("go").touch()
+    second = site.submit(
+        "--nodes=3", "--ntasks=4", "--exclude=host1", script, f"run-{first}.0/saved"
+    )
+    assert site.outcome(second) == "COMPLETED"
+    assert [file.read_text() for file in Path().glob("got-*")] == ["0123"] * 4

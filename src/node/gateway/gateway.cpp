@@ -225,8 +225,13 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
   co_await synced;
   for (;;) {
     const Result<const core::Buffer*> found = BufferFor(observe);
-    if (found && (*found)->complete())
-      co_return OpenedOf(state_, **found, observe.known_declaration);
+    if (found && (*found)->complete()) {
+      wire::Opened opened = OpenedOf(state_, **found, observe.known_declaration);
+      for (const core::GroupProgress& group : (*found)->groups) {
+        opened.released.push_back(group.released.Members());
+      }
+      co_return opened;
+    }
     Error why = found ? core::WhyUnfinished(state_, **found) : found.error();
     if (!IsRetryable(why.code) || self_.loop.Now() >= deadline) co_return why;
     auto changed = Changed(observe.stream, deadline);

@@ -68,9 +68,10 @@ bool Enrolment::Dismissed() const {
 }
 
 std::string Enrolment::Awaiting() const {
-  if (holds_fragments_ && state_.index == 0 && !feed_.InTouch()) {
+  if (saw_cluster_ && state_.index == 0 && !feed_.InTouch()) {
     return fmt::format(
-        "node {} has parts of steps but no copy of the ledger; start every node, and if none has a "
+        "node {} has served before but has no copy of the ledger; start every node, and if none "
+        "has a "
         "copy, run `sluice down --discard`",
         self_.id());
   }

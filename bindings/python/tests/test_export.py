@@ -1,0 +1,127 @@
+"""Arrays of every kind go through `sluice export` and `import`, and Zarr's own tools read them."""
+
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray
+import zarr
+
+import sluice
+from support import Values, declaration_of, declare, running_cluster
+
+TYPES = ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f4", "f8", "c8", "c16"]
+
+
+class Move:
+    """From the module's cluster to one of another size."""
+
+    def __init__(self, source: Path, target: Path, folder: Path) -> None:
+        self.source, self.target, self.folder = source, target, folder
+
+    def __call__(self, stream: str) -> sluice.Client:
+        for words in (
+            ["export", "--cluster", str(self.source), "--to"],
+            ["import", "--cluster", str(self.target), "--from"],
+        ):
+            subprocess.run(["sluice", *words, self.folder, "--", stream], check=True)
+        return sluice.connect(self.target)
+
+
+@pytest.fixture
+def move(cluster: Path, tmp_path: Path) -> Iterator[Move]:
+    with running_cluster(tmp_path / "target", nodes=5, memory="128MiB") as target:
+        yield Move(cluster, target, tmp_path / "saved")
+
+
+def mask_of(step: sluice.Step, name: str) -> Values:
+    mask = np.zeros(step[name].shape, bool)
+    for hole in step[name].holes():
+        mask[hole] = True
+    return mask
+
+
+def test_every_type_and_shape_comes_back_and_opens_in_zarr(
+    client: sluice.Client, stream: str, move: Move
+) -> None:
+    random = np.random.default_rng(1)
+    arrays = {code: random.integers(0, 100, (3, 5)).astype(code) for code in TYPES} | {
+        "scalar": np.array(np.pi),
+        "empty": np.zeros((4, 0)),
+        "eight axes": random.random((2, 1, 3, 1, 2, 2, 1, 3)),
+        "uneven chunks": random.random((7, 1501, 1001), np.float32),
+        "température": np.array([np.nan, -np.inf, -0.0]),
+    }
+    with client.writer(stream) as writer:
+        writer.put(3, arrays, declaration_of(arrays))
+    (step,) = (step.read() for step in move(stream).reader(stream, "analysis"))
+    group = zarr.open_group(str(move.folder), mode="r")[f"{stream}/3"]
+    assert set(step) == set(group) == set(arrays)
+    for name, values in arrays.items():
+        for copy in (step[name], np.asarray(group[name][...])):
+            assert (copy.dtype, copy.shape) == (values.dtype, values.shape)
+            assert copy.tobytes() == values.tobytes()
+
+
+def test_holes_and_descriptions_come_back_and_open_in_xarray(
+    client: sluice.Client, stream: str, move: Move
+) -> None:
+    dims = ("y", "x")
+    layout = declare(
+        sluice.Array("temp", "f4", (6, 8), fill=1e20, dims=dims, units="K", attrs={"scale": 2}),
+        sluice.Array("eta", "f8", (6, 8), fill=0, dims=dims),
+        sluice.Array("bare", "f8", (6, 8), dims=dims),
+        sluice.Array("vast", "i2", (1 << 24, 1 << 24), fill=-1, dims=("a", "b")),
+        sluice.Array("time", "f8", shared=True),
+        attrs={"title": "bay", "levels": np.array([1.5, 2], "f4"), "names": ["a", "b"]},
+        expected_bytes=1000,
+    )
+    tile = np.arange(12).reshape(3, 4)
+    with client.writer(stream) as writer:
+        pieces = {array.name: tile.astype(array.dtype) for array in layout.arrays[:4]}
+        writer.put(0, pieces, layout, start=(2, 3), seal=False)
+        writer.put(0, {"time": np.array(9.0)}, layout)
+    before = client.reader(stream, "analysis").next()
+    after = move(stream).reader(stream, "analysis").next()
+    names = ["temp", "eta", "time"]
+    xarray.testing.assert_identical(after.to_xarray(names), before.to_xarray(names))
+    np.testing.assert_array_equal(mask_of(after, "bare"), mask_of(before, "bare"))
+    np.testing.assert_array_equal(after["vast"][:9, :9], before["vast"][:9, :9])
+    assert after.attrs["levels"].dtype == np.float32
+
+    opened = xarray.open_dataset(move.folder / stream / "0", engine="zarr", consolidated=False)
+    xarray.testing.assert_equal(opened[names], before.to_xarray(names))
+    np.testing.assert_array_equal(opened["bare"], opened["eta"])
+    assert opened["temp"].attrs == {"units": "K", "scale": 2}
+    assert opened.attrs == {"title": "bay", "levels": [1.5, 2], "names": ["a", "b"]}
+
+
+def test_a_mesh_with_scattered_holes_fits_a_small_ledger(
+    client: sluice.Client, stream: str, move: Move
+) -> None:
+    cells = 300_000
+    wet = np.random.default_rng(2).permutation(cells)[: cells // 2]
+    layout = declare(sluice.Array("salt", "f4", (cells, 20), fill=-1), participants=2)
+    expected = np.full((cells, 20), -1, "f4")
+    expected[wet] = wet[:, None] + np.arange(20)
+    for rank, own in enumerate(np.array_split(wet, 2)):
+        with client.writer(stream, rank) as writer:
+            writer.put(0, {"salt": expected[own]}, layout, start=(sluice.IndexList(own), 0))
+    step = move(stream).reader(stream, "analysis").next()
+    np.testing.assert_array_equal(step["salt"][...], expected)
+    np.testing.assert_array_equal(mask_of(step, "salt"), expected == -1)
+    np.testing.assert_array_equal(zarr.open(str(move.folder / stream / "0/salt"), "r"), expected)
+
+
+def test_a_grid_that_is_kept_for_observers_comes_back(
+    client: sluice.Client, stream: str, move: Move
+) -> None:
+    arrays = {"depth": np.arange(5.0)}
+    with client.writer(stream) as writer:
+        writer.put(0, arrays, declaration_of(arrays, keep_newest=True))
+    client.reader(stream, "analysis").next().release()
+    target = move(stream)
+    np.testing.assert_array_equal(target.observer(stream).latest()["depth"], arrays["depth"])
+    assert list(target.reader(stream, "analysis")) == []

@@ -1,0 +1,37 @@
+# Carrying steps to another cluster
+
+An allocation can end with steps unread, and its flash is then wiped. **An export is a Zarr store, written by an observer through the
+public client, and an import is a producer.** Neither touches stored fragments, so the two clusters need have nothing in common.
+The options that were not chosen were rejected by reasoning, and not built.
+
+## The format
+
+| Option | Trouble |
+|---|---|
+| Each node copies its fragments | The quickest, but only a cluster with the same nodes could take them, and no tool could open them |
+| HDF5 or netCDF | One file a step needs MPI-IO or a lock for several writers, and a library that the command does not otherwise need |
+| **Zarr, version 2, uncompressed** | Chosen. A chunk is a raw file and the metadata is JSON, so it needs no library. Debian 12's zarr reads only version 2 |
+
+Zarr cannot say where an array has holes, who has released a step, or what type an attribute has. A record beside it does, and an import
+reads only that record and the chunks. So editing `.zattrs` for an archive's sake does not change what is imported.
+
+Chunks are blocks, made by halving the longest axis. Slabs would be simpler, but one level of an ocean field meets every rank's tile, and
+each meeting is a box in the importing cluster's ledger. A chunk that still has over 64 boxes moves as one index list instead.
+
+xarray masks whatever equals Zarr's fill value. With a declared fill of 0 that would turn every calm sea into NaN, so an array without
+holes gets no fill value, and a float array with holes gets NaN.
+
+## Telling a gap from an end
+
+The list of steps is written before the steps, with each one's fingerprint. An import of an interrupted export therefore knows what is
+missing, and cannot take an older attempt's folder for the step. It stops at a gap, since a reader's `Next` would pass over one in silence.
+
+Exporting twice to one folder raised the question of which steps are still due. Within one cluster the cluster knows. Across two, the
+folder cannot tell whether the second had imported the first's steps, and either guess loses or repeats a step. So that is refused.
+
+## Releases come before puts
+
+If a step were put and then released for those who had it already, a running consumer could get it twice in between. A release of a filling
+step counts for that rank alone, so the import releases first. But a release of a step that has timed out gives it up for the whole group,
+which an interrupted import would run into. So imported steps have a fill timeout of about a year. Its last digits come from the
+step's fingerprint, so that only a repeat of the same import has an equal declaration. Otherwise a second export's releases would land on the first's step.

@@ -1,0 +1,24 @@
+// Carries unreleased steps from one cluster to another, through a folder that is a Zarr store.
+// Both calls may be interrupted and repeated. With no `streams`, they take every stream.
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <string>
+
+#include "archive/crew.h"
+
+namespace sluice::archive {
+
+// Saves all that it can, changes nothing in the cluster, and fails if any step is not saved.
+[[nodiscard]] Status Export(const std::filesystem::path& folder,
+                            const std::set<std::string>& streams, const Options& options);
+
+enum class AtGap : bool { kStop, kGoOn };
+
+// Puts the steps in order, released by those who had released them. Fails if any is not put.
+[[nodiscard]] Status Import(const std::filesystem::path& folder,
+                            const std::set<std::string>& streams, AtGap at_gap,
+                            const Options& options);
+
+}  // namespace sluice::archive

@@ -1,0 +1,36 @@
+// How a step's arrays are cut into files. It follows from the manifest alone, and is part of the
+// format.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "archive/records.h"
+
+namespace sluice::archive {
+
+// Blocks, rather than slabs, meet few of the boxes in which the step was put.
+[[nodiscard]] Dims ChunkShapeOf(const ArraySpec& array);
+
+struct Chunk {
+  std::size_t array = 0;
+  Box box;                 // At the array's far edges it sticks out.
+  std::string path;        // From the step's folder.
+  std::size_t bytes = 0;   // Of the whole box.
+  std::size_t offset = 0;  // In its batch's buffer.
+  std::size_t number = 0;  // In the step.
+};
+
+// What one get or put moves.
+using Batch = std::vector<Chunk>;
+inline constexpr std::size_t kBatchBytes = 32 * kMiB;
+
+// Every chunk of which anything was put.
+[[nodiscard]] std::vector<Batch> BatchesOf(const Manifest& manifest);
+[[nodiscard]] std::size_t CountChunks(const std::vector<Batch>& batches);
+
+// What was put of the batch's chunks, each of which is in C order at its offset in `buffer`.
+[[nodiscard]] Result<std::vector<Target>> PiecesOf(const Manifest& manifest, const Batch& batch,
+                                                   ByteSpan buffer);
+
+}  // namespace sluice::archive

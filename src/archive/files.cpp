@@ -1,0 +1,83 @@
+#include "archive/files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "io/descriptor.h"
+#include "wire/settings_file.h"
+
+namespace sluice::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Repeats pread or pwrite until all of `bytes` has moved.
+template <class Span, class Move>
+bool MoveAll(int file, Span bytes, std::size_t offset, Move move) {
+  for (std::size_t done = 0; done < bytes.size();) {
+    const ssize_t moved = TEMP_FAILURE_RETRY(
+        move(file, bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done)));
+    if (moved == 0) errno = EIO;
+    if (moved <= 0) return false;
+    done += moved;
+  }
+  return true;
+}
+
+bool HasSize(int file, std::size_t bytes) {
+  return std::cmp_equal(::lseek(file, 0, SEEK_END), bytes);
+}
+
+// Reads past the page cache, and leaves nothing in it, since the host's memory is the node's.
+bool Holds(const fs::path& path, ByteView contents) {
+  const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || !HasSize(file.get(), contents.size())) return false;
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  Bytes block(std::min<std::size_t>(contents.size(), kMiB));
+  for (std::size_t at = 0; at < contents.size(); at += block.size()) {
+    const ByteSpan part = ByteSpan(block).first(std::min(block.size(), contents.size() - at));
+    if (!MoveAll(file.get(), part, at, ::pread)) return false;
+    if (std::memcmp(part.data(), &contents[at], part.size()) != 0) return false;
+  }
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  return true;
+}
+
+}  // namespace
+
+Status Save(const fs::path& path, ByteView contents) {
+  if (Holds(path, contents)) return {};
+  const fs::path draft = path.parent_path() / (".draft-" + path.filename().native());
+  const io::Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
+  if (!file || !MoveAll(file.get(), contents, 0, ::pwrite) || ::fdatasync(file.get()) != 0 ||
+      ::rename(draft.c_str(), path.c_str()) != 0) {
+    const Error error = wire::FileError("write", path, errno);
+    ::unlink(draft.c_str());
+    return Fail(error);
+  }
+  if (Holds(path, contents)) return {};
+  return Fail(Code::kSystem, "{} does not read back as it was written", Quoted(path.native()));
+}
+
+Status SyncFolder(const fs::path& folder) {
+  const io::Descriptor file(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // Some network file systems make names last by themselves, and refuse the call.
+  if (file && (::fsync(file.get()) == 0 || errno == EINVAL)) return {};
+  return Fail(wire::FileError("sync", folder, errno));
+}
+
+Status Load(const fs::path& path, ByteSpan into) {
+  const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file && !HasSize(file.get(), into.size())) {
+    return Fail(Code::kDataLost, "{} is damaged: it should have {} bytes", Quoted(path.native()),
+                into.size());
+  }
+  if (file && MoveAll(file.get(), into, 0, ::pread)) return {};
+  if (errno == ENOENT) return Fail(Code::kDataLost, "{} is missing", Quoted(path.native()));
+  return Fail(wire::FileError("read", path, errno));
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,21 @@
+// Files that are on their disk, and have been read back from it, when the call returns.
+#pragma once
+
+#include <filesystem>
+
+#include "base/basics.h"
+
+namespace sluice::archive {
+
+// Leaves a file alone that has these contents already. Another is replaced whole or not at all.
+// Its name lasts once its folder is synced.
+[[nodiscard]] Status Save(const std::filesystem::path& path, ByteView contents);
+[[nodiscard]] inline Status SaveText(const std::filesystem::path& path, std::string_view text) {
+  return Save(path, as_bytes(std::span(text)));
+}
+[[nodiscard]] Status SyncFolder(const std::filesystem::path& folder);
+
+// The file must be just as long as `into`.
+[[nodiscard]] Status Load(const std::filesystem::path& path, ByteSpan into);
+
+}  // namespace sluice::archive

@@ -1,0 +1,59 @@
+// What an export says about itself, beside what Zarr's own files say. See docs/export.md.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/checksum.h"
+#include "sluice/model.h"
+
+namespace sluice::archive {
+
+// The steps that an import must bring back. It is written before they are, so a gap shows.
+struct Index {
+  struct Entry {
+    std::optional<std::uint64_t> fingerprint{};  // None if the step was still filling.
+    std::vector<std::vector<Rank>> released{};   // For each of its consumer groups.
+  };
+  struct Stream {
+    std::string cluster_id;
+    bool closed = false;
+    std::map<Step, Entry> steps{};
+  };
+
+  std::map<std::string, Stream> streams;
+
+  // kUnavailable if the folder has none.
+  [[nodiscard]] static Result<Index> Read(const std::filesystem::path& folder);
+  [[nodiscard]] Status Write(const std::filesystem::path& folder) const;
+};
+
+// One step, exactly.
+struct Manifest {
+  std::uint64_t fingerprint = 0;
+  Declaration declaration;
+  // Sets of disjoint boxes. Each array has the number of the one that is just what was put of it.
+  std::vector<std::vector<Box>> coverages{};
+  std::vector<std::size_t> coverage_of{};
+  std::vector<Checksum> checksums{};  // Of the files of ChunksOf.
+
+  [[nodiscard]] const std::vector<Box>& Filled(std::size_t array) const {
+    return coverages[coverage_of[array]];
+  }
+  [[nodiscard]] std::uint64_t FilledBytes(std::size_t array) const;
+  [[nodiscard]] std::uint64_t FilledBytes() const;
+
+  // What it returns is a valid declaration, with boxes that lie inside their arrays.
+  [[nodiscard]] static Result<Manifest> Read(const std::filesystem::path& step_folder);
+  [[nodiscard]] Status Write(const std::filesystem::path& step_folder) const;
+};
+
+// The name itself if that is safe in a path, and otherwise one that no other name has.
+[[nodiscard]] std::string FileNameFor(const std::string& name);
+[[nodiscard]] std::filesystem::path FolderOf(const std::filesystem::path& folder,
+                                             const std::string& stream, Step step);
+
+}  // namespace sluice::archive

@@ -1,0 +1,130 @@
+#include "archive/zarr.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <limits>
+
+#include <nlohmann/json.hpp>
+
+#include "archive/chunks.h"
+#include "archive/files.h"
+#include "launch/data_folder.h"
+#include "protocol/declaration.h"
+
+namespace sluice::archive {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+
+static_assert(std::endian::native == std::endian::little);
+
+// Calls `use` with a zero of the type.
+template <class Use>
+auto WithType(DType dtype, Use use) {
+  decltype(use(0)) result;
+  const auto among = [&](auto... zeros) {
+    ((DTypeOf<decltype(zeros)>() == dtype ? void(result = use(zeros)) : void()), ...);
+  };
+  among(std::int8_t{}, std::uint8_t{}, std::int16_t{}, std::uint16_t{}, std::int32_t{},
+        std::uint32_t{}, std::int64_t{}, std::uint64_t{}, float{}, double{}, std::complex<float>{},
+        std::complex<double>{});
+  return result;
+}
+
+Json NumberJson(std::integral auto value) { return value; }
+
+Json NumberJson(std::floating_point auto value) {
+  if (std::isfinite(value)) return value;
+  if (std::isnan(value)) return "NaN";
+  return value > 0 ? "Infinity" : "-Infinity";
+}
+
+template <class Part>
+Json NumberJson(std::complex<Part> value) {
+  return Json::array({NumberJson(value.real()), NumberJson(value.imag())});
+}
+
+Json NumbersJson(DType dtype, ByteView packed) {
+  return WithType(dtype, [&](auto value) {
+    Json numbers = Json::array();
+    for (std::size_t at = 0; at < packed.size(); at += sizeof value) {
+      std::memcpy(static_cast<void*>(&value), &packed[at], sizeof value);
+      numbers.push_back(NumberJson(value));
+    }
+    return numbers;
+  });
+}
+
+Json AttributesJson(std::span<const Attribute> attributes) {
+  Json all = Json::object();
+  for (const Attribute& attribute : attributes) {
+    const Json values =
+        attribute.is_text ? Json(attribute.texts) : NumbersJson(attribute.dtype, attribute.numbers);
+    all[attribute.name] = attribute.is_list ? values : values.at(0);
+  }
+  return all;
+}
+
+// As NumPy writes it: "<f4". Its kind is the first letter of its name.
+std::string TypeCode(DType dtype) {
+  return fmt::format("{}{}{}", SizeOf(dtype) == 1 ? '|' : '<', DTypeName(dtype).front(),
+                     SizeOf(dtype));
+}
+
+Status WriteNode(const fs::path& folder, const char* kind, Json description,
+                 const Json& attributes) {
+  const auto save = [&](const char* name, const Json& json) {
+    return SaveText(folder / name, json.dump(2, ' ', true, Json::error_handler_t::replace) + "\n");
+  };
+  description["zarr_format"] = 2;
+  return launch::CreateFolders(folder)
+      .and_then([&] { return attributes.empty() ? Status() : save(".zattrs", attributes); })
+      .and_then([&] { return save(kind, description); })
+      .and_then([&] { return SyncFolder(folder); });
+}
+
+}  // namespace
+
+std::vector<std::byte> BackgroundOf(const Manifest& manifest, std::size_t array) {
+  const ArraySpec& spec = manifest.declaration.arrays[array];
+  // xarray masks every element that equals Zarr's fill value, and a zero may well be data.
+  if (std::ranges::any_of(spec.fill, [](std::byte part) { return part != std::byte{}; })) {
+    return spec.fill;
+  }
+  if (manifest.FilledBytes(array) == core::ArrayBytes(spec)) return {};
+  return WithType(spec.dtype, [](auto value) -> std::vector<std::byte> {
+    if constexpr (!std::integral<decltype(value)>) value = std::numeric_limits<float>::quiet_NaN();
+    return FillValue(value);
+  });
+}
+
+Status WriteGroup(const fs::path& folder, std::span<const Attribute> attributes) {
+  return WriteNode(folder, ".zgroup", Json::object(), AttributesJson(attributes));
+}
+
+Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array) {
+  const ArraySpec& spec = manifest.declaration.arrays[array];
+  Json attributes = AttributesJson(spec.attributes);
+  if (!spec.units.empty()) attributes["units"] = spec.units;
+  std::vector<std::string> dims = spec.dims;
+  while (dims.size() < spec.shape.size()) {
+    dims.push_back(fmt::format("{}_dim_{}", spec.name, dims.size()));
+  }
+  attributes["_ARRAY_DIMENSIONS"] = dims;
+  const Dims chunks = ChunkShapeOf(spec);
+  const Json background = NumbersJson(spec.dtype, BackgroundOf(manifest, array));
+  return WriteNode(step_folder / FileNameFor(spec.name), ".zarray",
+                   {{"shape", spec.shape},
+                    {"chunks", std::vector(chunks.begin(), chunks.end())},
+                    {"dtype", TypeCode(spec.dtype)},
+                    {"fill_value", background.empty() ? Json() : background[0]},
+                    {"order", "C"},
+                    {"compressor", nullptr},
+                    {"filters", nullptr}},
+                   attributes);
+}
+
+}  // namespace sluice::archive
