@@ -57,6 +57,7 @@ void Checker::LookAtLedger(const Machine& machine, const core::Ledger& ledger) {
   const LogIndex index = ledger.state().index;
   const Era era = ledger.state().era;
   if (index == 0) return;
+  if (ledger.state().loan_bytes > 0 && index > index_) report_.Count("reached: ledger borrows");
   if (index % kCompareEvery == 0) {
     const Digest digest = DigestOf(ledger.Snapshot());
     report_.Require(digests_.try_emplace({era, index}, digest).first->second == digest,
