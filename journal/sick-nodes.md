@@ -95,3 +95,7 @@ better set every 20 ms. The 64 machines have not been run again since, so it is 
 - **Rebuilding every read of a shunned node** was the first version. With 2,000 readers on one overloaded machine it sent 28% more than
   they asked for, where 0.1.0 sent 1% more. A get now asks the node first.
 - **Three healthy nodes were shunned briefly** during the gets around a paused node, whose load is uneven. One was the leader, and handed over.
+- **1,000 nodes on 200 two-core machines got about 1,150 verdicts in two runs of `headroom.json`,** up to 121 in a second, and on 142 of the machines. The median was 24 ms
+  against the peers' 4.6. Four watchers with three comparisons each cannot see that a cluster's waits are widely spread, and the leader can. So when more domains are
+  accused than could well be sick, a node must be three times worse than the first one too many. The leader also weighs the complaints once a tick, no longer at each message.
+  Replaying the logged verdicts through that rule leaves 48 of 1132 for slowness; 20 more were for silence. Those machines have not been run again.

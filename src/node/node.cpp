@@ -165,7 +165,6 @@ class StagingNode final : public Node {
       leader_ ? leader_->Receive(std::move(message)) : uplink_.Relay(from, std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Complaints>) {
       if (leader_) leader_->Receive(from, std::move(message));
-      FollowFeed();
     } else if constexpr (std::is_same_v<Message, wire::Summons>) {
       if (feed_.InTouch()) peers_.Send(from, wire::Upward{.heartbeats = {TakeHeartbeat()}});
       feed_.Detour();

@@ -382,7 +382,8 @@ TEST_F(Nodes, NameOneThatKeepsBeingPaused) {
   processes.emplace_back(ListedNode(0, fmt::format("--memory 96M --metrics-port {}", port)));
   for (const int node : {1, 2}) processes.emplace_back(ListedNode(node));
   cluster.Put("hello");
-  const std::string curl = fmt::format("/usr/bin/curl -s --noproxy * {}:{}/metrics", HostOf(0), port);
+  const std::string curl =
+      fmt::format("/usr/bin/curl -s --noproxy * {}:{}/metrics", HostOf(0), port);
   const auto shows = [&](const std::string& page, const char* text) {
     return page.find(text) != std::string::npos;
   };
@@ -395,7 +396,8 @@ TEST_F(Nodes, NameOneThatKeepsBeingPaused) {
         std::this_thread::sleep_for(10ms);
       }
     });
-    EXPECT_TRUE(Eventually([&] { return shows(Process(Line(curl)).Wait().out, "{node=\"2\",ailment="); }));
+    EXPECT_TRUE(
+        Eventually([&] { return shows(Process(Line(curl)).Wait().out, "{node=\"2\",ailment="); }));
     EXPECT_TRUE(Eventually([&] { return shows(cluster.Run("status").out, "Node 2 on "); }));
     EXPECT_TRUE(Eventually([&] { return cluster.Status()["nodes"][2]["ailment"] != "none"; }));
   }

@@ -21,6 +21,10 @@ constexpr Duration kProbation = 30s;
 constexpr int kStarvedPart = 8;
 constexpr std::uint64_t kOverworkFactor = 2;
 constexpr std::uint64_t kIdleBytesPerS = 8 * kMiB;
+// How many domains may well be sick at once: this many, and one more for each so many.
+constexpr std::size_t kLeastPlausibleSick = 3;
+constexpr std::size_t kDomainsPerSickOne = 64;
+constexpr int kStandOutFactor = 3;
 
 Duration HoldOf(const wire::Verdict& verdict) {
   return kHolds[std::min<std::size_t>(verdict.relapses, kHolds.size() - 1)];
@@ -58,9 +62,19 @@ bool Jury::Review(Instant now) {
   for (const auto& [watcher, testimony] : testimonies_) {
     for (const wire::Complaint& one : testimony.complaints) accused.insert(one.node.node);
   }
+  std::vector<wire::Verdict> slow;
   for (const NodeId node : accused) {
     const wire::Verdict finding = Weigh(node, now);
-    if (finding.ailment != Ailment::kNone) Convict(finding, now);
+    if (finding.ailment == Ailment::kSilent) {
+      Convict(finding, now);
+    } else if (finding.ailment != Ailment::kNone) {
+      slow.push_back(finding);
+      waits_[state_.nodes[node].domain].Note(finding.wait, now);
+    }
+  }
+  const Duration bar = slow.empty() ? Duration() : BarAmongTheAccused(now);
+  for (const wire::Verdict& finding : slow) {
+    if (finding.wait >= bar) Convict(finding, now);
   }
 
   // A new process starts with a clean record, and a dead node is avoided anyway.
@@ -123,6 +137,20 @@ bool Jury::Overworked(NodeId node, Instant now) const {
   };
   return stands_out(&wire::Vitals::burst_bytes_per_s, 2 * Timeouts(state_).heartbeat_period) ||
          stands_out(&wire::Vitals::steady_bytes_per_s, kComplaintLasts);
+}
+
+// Sickness is rare. When many domains have lately been found slow, the cause is load on machines
+// that are not quite alike, and a node must stand out even among those.
+Duration Jury::BarAmongTheAccused(Instant now) const {
+  std::set<NodeId> domains;
+  for (const core::Node& node : state_.nodes) {
+    if (!node.removed) domains.insert(node.domain);
+  }
+  const std::size_t plausible = kLeastPlausibleSick + domains.size() / kDomainsPerSickOne;
+  std::vector<Duration> waits;
+  for (const auto& [domain, peak] : waits_) waits.push_back(peak.At(now));
+  std::ranges::sort(waits, std::greater());
+  return waits.size() > plausible ? kStandOutFactor * waits[plausible] : Duration();
 }
 
 void Jury::Convict(const wire::Verdict& finding, Instant now) {

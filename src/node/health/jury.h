@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "base/recent_peak.h"
 #include "node/health/watch_ring.h"
 #include "wire/health_messages.h"
 #include "wire/shunning.h"
@@ -41,6 +42,7 @@ class Jury {
   // What the complaints against the node amount to. Ailment::kNone if they are too few.
   [[nodiscard]] wire::Verdict Weigh(NodeId node, Instant now) const;
   [[nodiscard]] bool Overworked(NodeId node, Instant now) const;
+  [[nodiscard]] Duration BarAmongTheAccused(Instant now) const;
   void Convict(const wire::Verdict& finding, Instant now);
   bool Publish();
 
@@ -50,6 +52,7 @@ class Jury {
   std::uint64_t ring_version_;
   std::map<NodeId, Testimony> testimonies_;  // By watcher.
   std::vector<Reading> readings_;            // By node.
+  std::map<NodeId, RecentPeak> waits_;       // By domain: those of its nodes that were found slow.
   std::map<NodeId, Record> records_;         // Of nodes that are shunned, or lately were.
   wire::Shunning shunning_;
 };

@@ -43,7 +43,6 @@ void Leader::Receive(wire::Upward upward) {
 
 void Leader::Receive(NodeId watcher, wire::Complaints complaints) {
   jury_.Hear(watcher, std::move(complaints), self_.loop.Now());
-  ReviewHealth();
 }
 
 void Leader::Take(wire::Propose proposal) {

@@ -86,6 +86,25 @@ TEST_F(JuryTest, DoesNotExcuseOneThatIsAsBusy) {
   EXPECT_EQ(AfterComplaintsOf(4, true), Ailment::kSilent);
 }
 
+TEST_F(JuryTest, TakesManySlowNodesForLoadAndShunsOnlyOneThatStandsOut) {
+  const auto shunned_when = [&](std::map<NodeId, Duration> waits) {
+    for (NodeId watcher = 0; watcher < 10; ++watcher) {
+      wire::Complaints complaints;
+      for (const auto& [node, wait] : waits) {
+        complaints.all.push_back({{node, Incarnation{node + 1U}}, false, wait, 1ms});
+      }
+      jury_.Hear(watcher, complaints, now_);
+    }
+    jury_.Review(now_);
+    return jury_.shunning().verdicts.size();
+  };
+  EXPECT_EQ(shunned_when({{1, 20ms}, {2, 25ms}, {3, 30ms}, {4, 20ms}}), 0);
+  EXPECT_EQ(shunned_when({{1, 20ms}, {kAccused, 200ms}}), 1);
+  EXPECT_TRUE(jury_.shunning().Has(kAccused));
+  now_ += 20s;
+  EXPECT_EQ(shunned_when({{1, 20ms}, {2, 25ms}, {kAccused, 30ms}}), 3);
+}
+
 TEST_F(JuryTest, ForgetsAProcessThatHasBeenReplaced) {
   EXPECT_EQ(AfterComplaintsOf(4), Ailment::kSlowLink);
   state_.nodes[kAccused].info.incarnation = Incarnation{99};
