@@ -99,3 +99,6 @@ better set every 20 ms. The 64 machines have not been run again since, so it is 
   against the peers' 4.6. Four watchers with three comparisons each cannot see that a cluster's waits are widely spread, and the leader can. So when more domains are
   accused than could well be sick, a node must be three times worse than the first one too many. The leader also weighs the complaints once a tick, no longer at each message.
   Replaying the logged verdicts through that rule leaves 48 of 1132 for slowness; 20 more were for silence. Those machines have not been run again.
+- **On 64 healthy nodes the lead moved six times in 9 s** while readers drained a backlog, with some 15 verdicts at 9 to 35 ms. That run predates the rule above.
+- **Nodes that had left their place in the tree missed the news** when their new relay vanished, and waited out the old timeout: 1.04 s among 1,000 simulated nodes.
+  The leader now also tells those that up to three detours would put below that relay.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 namespace sluice::node {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr std::size_t kMaxEntryBytes = 256 * kKiB;
 // Every entry wakes every node, so a large cluster gets fewer and larger ones.
 constexpr Duration kEntryGapPerNode = 10us;
 
+// The leader does not know which nodes have left their place in the tree, or how often.
+constexpr unsigned kLikelyDetours = 3;
 constexpr Duration kGreetingPeriod = 5 * kPulsePeriod;
 
 }  // namespace
@@ -101,7 +105,10 @@ void Leader::ReviewHealth() {
   const Tree before = feed_.tree();
   feed_.Pulse(term_, jury_.shunning());
   for (NodeId node = 0; node < state_.nodes.size(); ++node) {
-    if (jury_.shunning().Has(before.Above(node))) feed_.Greet(node);
+    const auto orphaned = [&](std::uint64_t detours) {
+      return jury_.shunning().Has(before.Above(node, detours));
+    };
+    if (std::ranges::any_of(std::views::iota(0U, kLikelyDetours + 1), orphaned)) feed_.Greet(node);
   }
   if (jury_.shunning().Has(self_.id())) Steer();
 }
