@@ -32,7 +32,7 @@ a rewind, and `down` deleting a node's unreleased steps.
 | The release of a kept step that had been opened before the reboot succeeded and did nothing. The step came twice, or was never freed | The simulator. With the next row, 31 seeds of 3,000 | Fixed before it was merged |
 | A get through such a handle said `data_lost`, though the step was kept | The same | The same |
 | A closed stream that had lost nothing told a reader from before that all was lost from step 0 | Reading the log of a seed that failed for another reason. No rule saw it | Fixed in b769844 |
-| `sluice get` of a step lost past the parity did not say that it was lost, so the script never released it | The history check | The script now knows the words of that message |
+| `sluice get` of a step lost past the parity did not say that it was lost, so the script never released it | The history check | Fixed in c7bc76e |
 
 ## Planted bugs
 

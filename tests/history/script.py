@@ -20,7 +20,7 @@ MOST_UNREAD = 4
 EXIT_CODES = {0: "ok", 3: "incomplete", 4: "end_of_stream", 5: "rewound", 75: "unavailable"}
 # The other errors share an exit code, so a script knows them by their words.
 MESSAGES = {
-    "data_lost": r"\blost\b|\bis gone from\b",
+    "data_lost": r"\blost\b",
     "rewound": r"\brewound\b",
     "invalid_argument": r"\bnot declared\b",
     "aborted": r"\baborted\b",
