@@ -79,6 +79,25 @@ alternations. Medians, with ranges.
 No median fell by more than 1.1%, which is well inside the spread. None of these workloads spills, and the disk was local. The waits in
 the table above each cost one sync and one more entry, and were not timed on a shared file system.
 
+## Real power loss
+
+Five virtual machines ran a node each at `3dba2a6`, with `--memory 64MiB --flash 1GiB`. A sixth put steps of 3 MiB from the command line,
+kept a backlog on flash, and released or aborted evicted steps at random. All five lost power four times in 75 s: their processes died,
+their unsynced writes were dropped, and their memory folders were deleted. After each cut, the client read every unreleased step.
+
+| Outcome, summed over the four cuts | Steps |
+|---|---|
+| Kept, with the right bytes | 58 |
+| Had left memory, and was not kept | 0 |
+| Was not on flash, and was reported `data_lost` | 78 |
+| Had been ended, and stayed ended | 131 |
+| Had been ended, and came back | 0 |
+
+The writer was told `data_lost` each time, about 4 s after the cut, of which 1 s was the outage and 2 s the wait before a salvage.
+
+As a control, one run made `fsync` do nothing. Its client failed to read an evicted step and had not finished 30 s later. The nodes' logs
+were not kept, so that does not show which of the missing syncs mattered.
+
 ## Wrong turns
 
 - The first draft let a node with a failing disk report an entry as "on disk" by deleting its copy, so that a full quota would stop
