@@ -54,3 +54,15 @@ disk queue or on four cores. **Which test failed is not known.** Repeating found
 | `umask 077` | Another user could not run what the install tests had built | Test | They set their own |
 
 The first guess was a disk still writing back the fresh build, and the second a property test's random seed. Neither showed anything.
+
+## A hang that left no name
+
+The command-line tests once hung for eight minutes. It did not happen again, and **its cause is not known.** Reading found two waits
+with no end, and both now have one.
+
+| Wait | Change |
+|---|---|
+| `up`, `add` and `down` waited for a folder's turn for as long as another process held it | They give up at `--wait`, with exit code 75 |
+| A signal that came between a look at the flag and a blocking call, such as a write to a full pipe, was never acted on | From the first signal on, a timer breaks off every blocked call |
+
+A test's child that has not ended after 450 s is now killed, and the failure gives its command line and where each thread waits.

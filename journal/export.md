@@ -35,3 +35,9 @@ If a step were put and then released for those who had it already, a running con
 step counts for that rank alone, so the import releases first. But a release of a step that has timed out gives it up for the whole group,
 which an interrupted import would run into. So imported steps have a fill timeout of about a year. Its last digits come from the
 step's fingerprint, so that only a repeat of the same import has an equal declaration. Otherwise a second export's releases would land on the first's step.
+
+## Speed
+
+The disk sets the pace. Exporting 1 GiB from five local nodes took 1.06, 1.40 and 2.29 s, in 290 MiB of memory. `dd`, writing the same bytes
+directly, syncing them and reading them back, took 1.43, 1.53 and 2.28 s. The runs alternated, on a shared machine, with a build at `-O1`.
+One host's link bounds an export of terabytes. Dividing a step among hosts was not built.
