@@ -66,7 +66,7 @@ Placer::Placer(io::Loop& loop, const Links& links, const Flow& flow)
     : loop_(loop),
       links_(links),
       flow_(flow),
-      scatter_(loop.Random() % kMaxNodes),
+      scatter_(static_cast<double>(loop.Random() % kMaxNodes) / kMaxNodes),
       rotation_(loop.Random() % kMaxNodes) {}
 
 void Placer::OnNewMap() {
@@ -130,8 +130,11 @@ Placer::Route Placer::ArcFor(const PutJob& job, const Striping& striping) const 
   const bool huge = striping.bytes >= kHugeBytesPerNode * ring_.size();
   const std::size_t size = huge ? ring_.size() : StickyArcSize(Heavy(striping));
   if (size == ring_.size()) return {home, size};
-  const std::size_t scatter = Heavy(striping) ? scatter_ % std::min(kMostScatter, ring_.size()) : 0;
-  return {home + scatter + striped_bytes_ / kDriftBytes, size};
+  // Each part is a share of the ring, so when a node leaves it no arc moves far. Otherwise every
+  // rank would need new connections in that one step.
+  const std::size_t scatter =
+      Heavy(striping) ? PlaceOf(scatter_, std::min(kMostScatter, ring_.size())) : 0;
+  return {home + scatter + PlaceOf(drift_, ring_.size()), size};
 }
 
 std::vector<NodeId> Placer::LikelyNodes(const PutJob& job, std::uint64_t bytes) const {
@@ -158,7 +161,8 @@ Placer::Route Placer::NextRoute(const PutJob& job, const Striping& striping) {
   while (std::gcd(step, route.arc_size) != 1) ++step;
   route.start = rotation_ += step;
   if (route.arc_size < ring_.size()) {
-    striped_bytes_ += std::uint64_t{striping.fragment_bytes} * striping.data;
+    drift_ += static_cast<double>(std::uint64_t{striping.fragment_bytes} * striping.data) /
+              static_cast<double>(kDriftBytes * ring_.size());
   }
   return route;
 }

@@ -63,9 +63,9 @@ class Placer {
   std::uint32_t max_data_ = 0;
   std::vector<Instant> full_until_;  // By NodeId.
 
-  std::size_t scatter_;
+  double scatter_;  // From 0 to 1.
   std::size_t rotation_;
-  std::uint64_t striped_bytes_ = 0;
+  double drift_ = 0;  // In turns of the ring.
   Generation tiny_generation_{};
   std::uint64_t tiny_bytes_ = 0;  // in that generation
 };

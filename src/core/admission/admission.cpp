@@ -19,7 +19,7 @@ enum class Need : std::uint8_t { kBacklog, kVital };
 // Takes the buffer that will be read last out of memory, on the nodes that have it on flash.
 bool EvictOne(State& state, Need need) {
   Buffer* victim = nullptr;
-  std::pair<bool, bool> best;
+  std::tuple<bool, bool, bool> best;
   for (auto& [generation, buffer] : state.buffers) {
     const auto shares = std::views::values(buffer.shares);
     const bool offered =
@@ -29,9 +29,10 @@ bool EvictOne(State& state, Need need) {
       continue;
     }
     // Stripes need room on nearly every node, so half a buffer is of little use. An incomplete
-    // buffer may never be read at all.
+    // buffer may never be read at all, and one that some nodes have evicted is slow to read anyway.
     const auto copied = [](const Share& share) { return share.spilled == share.bytes; };
-    const std::pair merit(std::ranges::all_of(shares, copied), !buffer.complete());
+    const std::tuple merit(std::ranges::all_of(shares, copied), !buffer.complete(),
+                           buffer.evicted());
     if (merit >= best) std::tie(victim, best) = std::pair(&buffer, merit);
   }
   if (victim == nullptr) return false;

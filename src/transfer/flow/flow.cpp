@@ -16,6 +16,9 @@ constexpr std::uint64_t kRingBytes = kMiB;
 constexpr std::uint64_t kLeastShareBytes = 32 * kKiB;
 // After this much work the loop gets to see to replies and control messages.
 constexpr std::uint64_t kSpellBytes = 2 * kMiB;
+// Repair aims for a queue this many times shorter than ranks do, so it gives way while they put or
+// get, and fills the time in between. See journal/repair-under-load.md.
+constexpr int kRepairDeference = 6;
 
 // Bounds a client's memory. On a long path it is what one thread can move in a round trip.
 std::uint64_t MostInFlight(Duration path) {
@@ -164,9 +167,10 @@ void Job::NoteAsked(NodeId node) {
 
 void Job::NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer) {
   if (!seat_ || !answer) return;
-  const std::optional<Delay> delay = flow_.board_->NoteAnswered(node, answer->round_trip);
+  std::optional<Delay> delay = flow_.board_->NoteAnswered(node, answer->round_trip);
   if (!delay) return;
   group_.path = delay->path;
+  if (seat_->traffic == Traffic::kRepairs) delay->queued *= kRepairDeference;
   const Duration rest =
       flow_.board_->Adapt(seat_->traffic, std::max(bytes, kLeastShareBytes), *delay, group_.scarce);
   if (rest == 0s) return;

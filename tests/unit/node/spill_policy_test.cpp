@@ -137,6 +137,21 @@ TEST_F(Lag, LeavesTheDeviceToReadersThatCatchUp) {
   EXPECT_LE(Evicted() - before, 10);
 }
 
+TEST_F(Lag, EvictsTheRestOfAStepBeforeAnyOfAnother) {
+  const auto buffers = std::views::values(rig_.state().buffers);
+  const auto partly_evicted = [](const core::Buffer& buffer) {
+    return buffer.evicted() &&
+           std::ranges::any_of(std::views::values(buffer.shares), &core::Share::resident);
+  };
+  rig_.slow_to_spill = {1};
+  while (Evicted() == 0) RunModel(100ms);
+  ASSERT_TRUE(std::ranges::any_of(buffers, partly_evicted));
+  rig_.slow_to_spill.clear();
+  const std::int64_t before = Evicted();
+  while (Evicted() == before) RunModel(100ms);
+  EXPECT_FALSE(std::ranges::any_of(buffers, partly_evicted));
+}
+
 TEST_F(Lag, KeepsTheStepThatIsReadNextWhileOneNodeIsBehindWithItsCopies) {
   TakeForAStep(100ms);
   rig_.slow_to_spill = {1, 2};

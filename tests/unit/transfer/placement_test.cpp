@@ -68,6 +68,18 @@ TEST(Placement, EachRankSticksToAFewNodesAndTogetherTheyLoadAllEvenly) {
   EXPECT_LT(Imbalance(rig), 1.15);
 }
 
+TEST(Placement, ARankKeepsMostOfItsNodesWhenAnotherDies) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Rig rig({.nodes = 64, .seed = seed});
+    const Bytes contents = rig.RandomBytes(768 * kKiB);
+    std::set<NodeId> used = NodesOf(rig.MustPut(contents));
+    const std::size_t before = used.size();
+    rig.SetState((*used.begin() + 32) % 64, NodeState::kDead);
+    used.merge(NodesOf(rig.MustPut(contents)));
+    EXPECT_LE(used.size(), before + 3) << seed;
+  }
+}
+
 TEST(Placement, ALoneRankMovesOnAsItWritesMore) {
   Rig rig({.nodes = 20, .policy = {.data = 2}, .arena_bytes = 8 * kMiB});
   const Bytes contents = rig.RandomBytes(8 * kMiB);
