@@ -45,6 +45,13 @@ install_ruff() {
   micromamba create -q -y -p "$PWD/build/deps/ruff" -c conda-forge 'ruff=0.16'
 }
 
+# Debian 12 has no ADIOS2. Without it, its plugin is not tested.
+install_adios2() {
+  if [[ -x build/deps/adios2/bin/mpiexec ]] || ! command -v micromamba >/dev/null; then return; fi
+  micromamba create -q -y -p "$PWD/build/deps/adios2" -c conda-forge 'libadios2=2.12.*=mpi_openmpi*' openmpi
+}
+
 install_packages
 has_libraft || scripts/fetch-libraft.sh build/deps
 if [[ $1 == lint ]]; then install_ruff; fi
+if [[ $1 == test || $1 == lint ]]; then install_adios2; fi

@@ -1,0 +1,30 @@
+# The ADIOS2 engine. It is a project of its own, since it must use the MPI that ADIOS2 does, and one
+# build can have only one. See docs/adios2.md.
+cmake_minimum_required(VERSION 3.25)
+project(SluiceAdios2 LANGUAGES C CXX)
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(root ${PROJECT_SOURCE_DIR}/../..)
+
+list(APPEND CMAKE_PROGRAM_PATH ${ADIOS2_ROOT}/bin) # A conda environment has its own MPI.
+find_package(ADIOS2 2.12 REQUIRED)
+set(SLUICE_CLIENT_ONLY ON CACHE BOOL "" FORCE)
+add_subdirectory(${root} sluice EXCLUDE_FROM_ALL)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi)
+
+add_library(sluice_adios2 MODULE catalog.cpp engine.cpp internals.cpp settings.cpp step_reader.cpp
+                                 step_writer.cpp)
+target_link_libraries(sluice_adios2 PRIVATE sluice_client adios2::cxx adios2::core)
+target_link_options(sluice_adios2 PRIVATE LINKER:--exclude-libs,ALL)
+if(ADIOS2_HAVE_MPI)
+  target_sources(sluice_adios2 PRIVATE ranks_mpi.cpp)
+  target_link_libraries(sluice_adios2 PRIVATE adios2::core_mpi)
+
+  add_executable(adios2_program EXCLUDE_FROM_ALL ${root}/tests/adios2/program.cpp)
+  target_link_libraries(adios2_program PRIVATE adios2::cxx_mpi)
+  # ADIOS2 may have been built with a later C++ library, which it brings along.
+  target_link_options(adios2_program PRIVATE LINKER:--allow-shlib-undefined)
+else()
+  target_sources(sluice_adios2 PRIVATE ranks_serial.cpp)
+endif()

@@ -1,0 +1,89 @@
+#include "catalog.h"
+
+#include <functional>
+#include <numeric>
+#include <ranges>
+
+namespace sluice::adios {
+
+DType DTypeFor(const std::string& type) {
+  return WithType(type, []<class T> {
+    if constexpr (std::is_same_v<T, std::string>) {
+      return DType::kUint8;
+    } else if constexpr (std::is_same_v<T, long double>) {
+      static_assert(sizeof(T) == 16, "it travels as another type of its size");
+      return DType::kComplex128;
+    } else {
+      return DTypeOf<T>();
+    }
+  });
+}
+
+std::uint64_t ElementsIn(const Dims& count) {
+  return std::reduce(count.begin(), count.end(), std::uint64_t{1}, std::multiplies());
+}
+
+std::vector<Attribute> AttributesOf(adios2::IO io) {
+  std::vector<Attribute> attributes;
+  for (const auto& [name, about] : io.AvailableAttributes()) {
+    Attribute& attribute = attributes.emplace_back(Attribute{name, about.at("Type")});
+    WithType(attribute.type, [&]<class T> {
+      const adios2::Attribute<T> found = io.InquireAttribute<T>(attribute.name);
+      attribute.is_value = found.IsValue();
+      const std::vector<T> values = found.Data();
+      if constexpr (std::is_same_v<T, std::string>) {
+        attribute.strings = values;
+      } else {
+        const ByteView bytes = std::as_bytes(std::span(values));
+        attribute.numbers.assign(bytes.begin(), bytes.end());
+      }
+    });
+  }
+  return attributes;
+}
+
+void Define(const Attribute& attribute, adios2::IO io) {
+  WithType(attribute.type, [&]<class T> {
+    std::vector<T> values;
+    if constexpr (std::is_same_v<T, std::string>) {
+      values = attribute.strings;
+    } else {
+      for (ByteView rest = attribute.numbers; rest.size() >= sizeof(T);
+           rest = rest.subspan(sizeof(T))) {
+        values.push_back(ElementOf<T>(rest));
+      }
+    }
+    if (!io.AttributeType(attribute.name).empty()) {
+      // A handle to one that has not changed stays valid.
+      const adios2::Attribute<T> known = io.InquireAttribute<T>(attribute.name);
+      if (known && known.Data() == values) return;
+      io.RemoveAttribute(attribute.name);
+    }
+    if (attribute.is_value) {
+      io.DefineAttribute<T>(attribute.name, values.at(0));
+    } else {
+      io.DefineAttribute<T>(attribute.name, values.data(), values.size());
+    }
+  });
+}
+
+Memory MemoryOf(const Dims& count, const Box& larger, std::size_t element_bytes) {
+  const Box within = larger.count.empty() ? Box{Dims(count.size()), count} : larger;
+  if (within.start.size() != count.size() || within.count.size() != count.size()) {
+    Refuse("a memory selection has {} axes, and its variable {}", within.count.size(),
+           count.size());
+  }
+  Memory memory{.strides = std::vector<std::int64_t>(count.size())};
+  auto stride = static_cast<std::int64_t>(element_bytes);
+  for (std::size_t axis = count.size(); axis-- > 0;) {
+    if (within.start[axis] + count[axis] > within.count[axis]) {
+      Refuse("a selection does not fit in its memory selection");
+    }
+    memory.strides[axis] = stride;
+    memory.offset += stride * static_cast<std::int64_t>(within.start[axis]);
+    stride *= static_cast<std::int64_t>(within.count[axis]);
+  }
+  return memory;
+}
+
+}  // namespace sluice::adios

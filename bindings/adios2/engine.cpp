@@ -1,0 +1,318 @@
+// The ADIOS2 engine: turns ADIOS2's calls and objects into those of a StepWriter or a StepReader.
+#include <adios2/plugin/PluginEngineInterface.h>
+
+#include <list>
+#include <mutex>
+#include <set>
+
+#include "base/text.h"
+#include "internals.h"
+#include "step_reader.h"
+#include "step_writer.h"
+
+namespace sluice::adios {
+namespace {
+
+class Engine final : public adios2::plugin::PluginEngineInterface {
+ public:
+  Engine(adios2::IO io, const std::string& name, adios2::Mode mode)
+      : PluginEngineInterface(io, name, mode),
+        settings_(io.Parameters()),
+        client_(Must(Client::Connect({settings_.cluster_file, settings_.open_timeout}))) {
+    CheckLayout(io);
+    if (mode == adios2::Mode::Append && !settings_.first_step) {
+      Refuse("to append, set the parameter FirstStep to the step that comes next");
+    }
+    const std::scoped_lock lock(mutex);
+    for (Engine* earlier : engines) {
+      if (std::bit_cast<void*>(earlier->m_IO) == std::bit_cast<void*>(io)) earlier->FindHost();
+    }
+    older_hosts_ = Host::AllOf(io);
+    engines.insert(this);
+  }
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+  ~Engine() override {
+    const std::scoped_lock lock(mutex);
+    engines.erase(this);
+  }
+
+  adios2::StepStatus BeginStep(adios2::StepMode /*mode*/, float timeout_seconds) override {
+    Start();
+    if (writer_) {
+      writer_->BeginStep();
+      return adios2::StepStatus::OK;
+    }
+    constexpr float kYears = 1e9;
+    const adios2::StepStatus status = reader_->BeginStep(
+        timeout_seconds < 0 || timeout_seconds > kYears
+            ? kForever
+            : std::chrono::ceil<Timeout>(std::chrono::duration<float>(timeout_seconds)));
+    if (status == adios2::StepStatus::OK) Show(reader_->header());
+    return status;
+  }
+
+  void EndStep() override {
+    Start();
+    writer_ ? writer_->EndStep(AttributesOf(m_IO)) : reader_->EndStep();
+  }
+  [[nodiscard]] std::size_t CurrentStep() const override {
+    if (reader_) return reader_->step();
+    return writer_ ? writer_->step() : settings_.first_step.value_or(0);
+  }
+  void PerformPuts() override {
+    if (writer_) writer_->CopyBorrowed();
+  }
+  void PerformGets() override {
+    if (reader_) reader_->PerformGets();
+  }
+
+  void DoClose(int /*transport*/) override {
+    Start();
+    if (writer_ ? writer_->in_step() : reader_->in_step()) EndStep();
+    if (writer_) writer_->Close();
+    Hide();
+  }
+
+  [[nodiscard]] adios2::MinVarInfo* MinBlocksInfo(const std::string& name,
+                                                  std::size_t /*step*/) const override;
+
+  // NOLINTBEGIN(bugprone-macro-parentheses)
+#define SLUICE_PUT_AND_GET(T)                                                                    \
+  void DoPutSync(adios2::Variable<T> variable, const T* data) override {                         \
+    Put(variable, data, true);                                                                   \
+  }                                                                                              \
+  void DoPutDeferred(adios2::Variable<T> variable, const T* data) override {                     \
+    Put(variable, data, false);                                                                  \
+  }                                                                                              \
+  void DoGetSync(adios2::Variable<T> variable, T* data) override {                               \
+    DoGetDeferred(variable, data);                                                               \
+    PerformGets();                                                                               \
+  }                                                                                              \
+  void DoGetDeferred(adios2::Variable<T> variable, T* data) override {                           \
+    adios2::core::Selection selection = SelectionOf(variable);                                   \
+    Get(variable, data, selection, true);                                                        \
+  }                                                                                              \
+  void DoGetSync(adios2::Variable<T> variable, T* data, const adios2::core::Selection& part)     \
+      override {                                                                                 \
+    Get(variable, data, part, false);                                                            \
+    PerformGets();                                                                               \
+  }                                                                                              \
+  void DoGetDeferred(adios2::Variable<T> variable, T* data, const adios2::core::Selection& part) \
+      override {                                                                                 \
+    Get(variable, data, part, false);                                                            \
+  }
+  ADIOS2_FOREACH_STDTYPE_1ARG(SLUICE_PUT_AND_GET)
+#undef SLUICE_PUT_AND_GET
+
+#define SLUICE_NO_SPAN(T)                                                                         \
+  void DoPut(adios2::Variable<T> variable, adios2::Variable<T>::Span& /*span*/,                   \
+             bool /*initialize*/, const T& /*value*/) override {                                  \
+    Refuse("variable {} is put through a span, which is not supported", Quoted(variable.Name())); \
+  }
+  ADIOS2_FOREACH_PRIMITIVE_STDTYPE_1ARG(SLUICE_NO_SPAN)
+#undef SLUICE_NO_SPAN
+  // NOLINTEND(bugprone-macro-parentheses)
+
+ private:
+  // The IO lists an engine only once Open has returned. So this is done at the first call, or
+  // before another is opened, when the one that is new must be this one's.
+  void FindHost() {
+    if (host_) return;
+    for (const Host& host : Host::AllOf(m_IO)) {
+      const bool claimed =
+          std::ranges::any_of(engines, [&](Engine* other) { return other->host_ == host; });
+      if (!claimed && std::ranges::count(older_hosts_, host) == 0) host_ = host;
+    }
+  }
+
+  void Start() {
+    if (writer_ || reader_) return;
+    {
+      const std::scoped_lock lock(mutex);
+      FindHost();
+    }
+    const Host& host = host_.value();
+    if (m_OpenMode == adios2::Mode::Write || m_OpenMode == adios2::Mode::Append) {
+      writer_.emplace(client_, host.name(), host.ranks(), settings_);
+    } else {
+      reader_.emplace(client_, host.name(), host.ranks(), settings_);
+    }
+  }
+
+  [[nodiscard]] Dims Turn(Dims dims) const { return Turned(std::move(dims), IsColumnMajor(m_IO)); }
+  [[nodiscard]] Box LargerMemoryOf(const adios2::core::Selection& selection) const {
+    return {Turn(selection.GetMemoryStart()), Turn(selection.GetMemoryCount())};
+  }
+
+  template <class T>
+  void Put(adios2::Variable<T> variable, const T* data, bool copy) {
+    Start();
+    Variable about{variable.Name(), adios2::GetType<T>(), Kind::kGlobalValue, {}};
+    const adios2::ShapeID shape = variable.ShapeID();
+    if constexpr (std::is_same_v<T, std::string>) {
+      if (shape != adios2::ShapeID::GlobalValue) {
+        Refuse("the string {} is local, which is not supported", Quoted(about.name));
+      }
+      about.shape = {data->size()};
+      return writer_->Put(about, {{0}, {data->size()}}, {}, data->data(), true);
+    }
+    const Dims count = Turn(variable.Count());
+    Box box;
+    if (shape == adios2::ShapeID::GlobalArray) {
+      about.kind = Kind::kGlobalArray;
+      about.shape = Turn(variable.Shape());
+      box = {Turn(variable.Start()), count};
+    } else if (shape == adios2::ShapeID::LocalArray) {
+      about.kind = Kind::kLocalArray;
+      about.shape = Dims(count.size());
+      box = {about.shape, count};
+    } else if (shape == adios2::ShapeID::LocalValue) {
+      about.kind = Kind::kLocalValue;
+    } else if (shape != adios2::ShapeID::GlobalValue) {
+      Refuse("variable {} is a joined array, which is not supported", Quoted(about.name));
+    }
+    const bool is_value = box.count.empty();
+    writer_->Put(std::move(about), std::move(box), LargerMemoryOf(SelectionOf(variable)), data,
+                 copy || is_value);
+  }
+
+  // A global variable keeps the number of a block that its box has since replaced.
+  template <class T>
+  void Get(adios2::Variable<T> variable, T* data, const adios2::core::Selection& selection,
+           bool box_replaces_block) {
+    Start();
+    const std::size_t index = reader_->Find(variable.Name());
+    const Variable& about = reader_->header().catalog.variables[index];
+    if (about.type != adios2::GetType<T>()) {
+      Refuse("variable {} is of type {}", Quoted(about.name), about.type);
+    }
+    if (selection.GetStepStart() != 0 || selection.GetStepCount() != 1) {
+      Refuse("variable {} has a step selection, but a stream is read a step at a time",
+             Quoted(about.name));
+    }
+    if (about.kind == Kind::kGlobalValue) {
+      *data = ValueOf<T>(index);
+      return;
+    }
+    StepReader::Wanted wanted{{}, {}, LargerMemoryOf(selection)};
+    if (selection.GetSelectionType() == adios2::SelectionType::BoundingBox) {
+      wanted.box = {Turn(selection.GetStart()), Turn(selection.GetCount())};
+    }
+    const bool replaced = box_replaces_block && wanted.box && about.kind != Kind::kLocalArray;
+    if (selection.HasBlockSelection() && !replaced) wanted.block = selection.GetBlockID();
+    reader_->Get(index, wanted, data);
+  }
+
+  template <class T>
+  [[nodiscard]] T ValueOf(std::size_t index) const {
+    const std::string& value = reader_->ValueOf(index);
+    if constexpr (std::is_same_v<T, std::string>) return value;
+    return value.size() < sizeof(T) ? T() : ElementOf<T>(std::as_bytes(std::span(value)));
+  }
+
+  // Defines the step's variables and attributes in the IO.
+  void Show(const Header& header) {
+    Hide();
+    for (std::size_t index = 0; const Variable& about : header.catalog.variables) {
+      adios2::Dims shape;
+      adios2::Dims count;
+      if (about.kind == Kind::kLocalArray) {
+        count = Turn(reader_->BlocksOf(index).at(0).box.count);
+      } else if (about.kind != Kind::kGlobalValue) {
+        shape = count = Turn(reader_->ShapeOf(index));
+      }
+      WithType(about.type, [&]<class T> {
+        const Extremes& extremes = header.extremes[index];
+        host_->Adopt(m_IO.DefineVariable<T>(about.name, shape, adios2::Dims(shape.size()), count),
+                     ElementOf<T>(extremes.least), ElementOf<T>(extremes.most), ValueOf<T>(index));
+      });
+      shown_.push_back(about.name);
+      ++index;
+    }
+    for (const Attribute& attribute : header.catalog.attributes) Define(attribute, m_IO);
+  }
+
+  void Hide() {
+    for (const std::string& name : std::exchange(shown_, {})) m_IO.RemoveVariable(name);
+    lent_.clear();
+  }
+
+  // What ADIOS2's description of a variable's blocks points to, until the next step.
+  struct Lent {
+    Dims shape;
+    std::list<Box> boxes;
+    const char* string = nullptr;
+    adios2::MinVarInfo info{0, nullptr};
+  };
+  void Describe(std::size_t index, Lent& lent) const;
+
+  // NOLINTBEGIN(*-avoid-non-const-global-variables, readability-identifier-naming)
+  static inline std::mutex mutex;
+  static inline std::set<Engine*> engines;
+  // NOLINTEND(*-avoid-non-const-global-variables, readability-identifier-naming)
+
+  const Settings settings_;
+  const Client client_;
+  std::vector<Host> older_hosts_;
+  std::optional<Host> host_;
+  std::optional<StepWriter> writer_;
+  mutable std::optional<StepReader> reader_;  // It reads the blocks when they are first wanted.
+  std::vector<std::string> shown_;
+  mutable std::map<std::string, Lent> lent_;
+};
+
+adios2::MinVarInfo* Engine::MinBlocksInfo(const std::string& name, std::size_t /*step*/) const {
+  if (!reader_) Refuse("only a reader can list the blocks of {}, inside a step", Quoted(name));
+  const std::size_t index = reader_->Find(name);
+  const auto [lent, is_new] = lent_.try_emplace(name);
+  if (is_new) Describe(index, lent->second);
+  return new adios2::MinVarInfo(lent->second.info);  // NOLINT(*-owning-memory): the caller's.
+}
+
+void Engine::Describe(std::size_t index, Lent& lent) const {
+  const Variable& about = reader_->header().catalog.variables[index];
+  const bool is_value = about.kind == Kind::kGlobalValue;
+  if (!is_value)
+    lent.shape = Turn(about.kind == Kind::kLocalArray ? about.shape : reader_->ShapeOf(index));
+  const bool has_shape = !is_value && about.kind != Kind::kLocalArray;
+  adios2::MinVarInfo& info = lent.info;
+  info.Dims = static_cast<int>(lent.shape.size());
+  info.Shape = has_shape ? lent.shape.data() : nullptr;
+  info.Step = reader_->step();
+  info.WasLocalValue = false;
+  info.IsValue = is_value;
+  lent.string = reader_->ValueOf(index).c_str();
+  for (const StepReader::Found& found : reader_->BlocksOf(index)) {
+    const Box& box = lent.boxes.emplace_back(
+        about.kind == Kind::kLocalValue ? Box{{found.first}, {1}}
+                                        : Box{Turn(found.box.start), Turn(found.box.count)});
+    adios2::MinBlockInfo block{static_cast<int>(found.writer),
+                               info.BlocksInfo.size(),
+                               box.start.data(),
+                               box.count.data(),
+                               {}};
+    block.MinMax.MinUnion = ElementOf<adios2::PrimitiveStdtypeUnion>(found.extremes.least);
+    block.MinMax.MaxUnion = ElementOf<adios2::PrimitiveStdtypeUnion>(found.extremes.most);
+    // NOLINTNEXTLINE(*-const-cast): ADIOS2 only reads it.
+    block.BufferP =
+        about.IsString() ? static_cast<void*>(&lent.string) : const_cast<char*>(lent.string);
+    info.BlocksInfo.push_back(block);
+  }
+}
+
+}  // namespace
+}  // namespace sluice::adios
+
+extern "C" {
+
+SLUICE_API adios2::plugin::PluginEngineInterface* EngineCreate(adios2::IO io,
+                                                               const std::string& name,
+                                                               adios2::Mode mode) {
+  return new sluice::adios::Engine(io, name, mode);  // NOLINT(*-owning-memory)
+}
+
+SLUICE_API void EngineDestroy(adios2::plugin::PluginEngineInterface* engine) {
+  delete engine;  // NOLINT(*-owning-memory)
+}
+}

@@ -1,0 +1,138 @@
+#include "internals.h"
+
+#include <map>
+#include <memory>
+#include <set>
+#include <stdexcept>
+#include <unordered_map>
+
+#include "base/basics.h"
+
+static_assert(ADIOS2_VERSION_MAJOR == 2 && ADIOS2_VERSION_MINOR == 12);
+#if defined(ADIOS2_HAVE_KOKKOS) || defined(ADIOS2_HAVE_GPU_SUPPORT)
+#error "The plugin does not support an ADIOS2 that was built for GPUs"
+#endif
+
+#ifdef ADIOS2_HAVE_MPI
+namespace adios2::helper {
+class Comm;
+MPI_Comm CommAsMPI(const Comm& comm);
+}  // namespace adios2::helper
+#endif
+
+namespace sluice::adios {
+namespace {
+
+// Only the size and alignment of members that are not named for their use matter.
+template <class... Members>
+struct Skipped {
+  static constexpr std::size_t kBytes = (sizeof(Members) + ...);
+  alignas(void*) std::byte bytes[kBytes];
+};
+using Dims = adios2::Dims;
+using Word = std::size_t;
+using Tree = std::map<int, int>;
+using Table = std::unordered_map<int, int>;
+
+// The start of adios2::core::IO.
+struct IoLayout {
+  Skipped<Word, std::shared_ptr<void>> owners;
+  std::string name;
+  Skipped<std::string> language;
+  adios2::ArrayOrdering order;
+  Skipped<Tree, std::vector<int>> parameters;
+  std::string engine_type;
+  Skipped<Word, Word, Table, Word, Table> variables;
+#ifdef ADIOS2_HAVE_DERIVED_VARIABLE
+  Skipped<Table> derived_variables;
+#endif
+  std::map<std::string, std::unique_ptr<std::byte>> attributes;
+  std::map<std::string, std::shared_ptr<void>> engines;
+};
+
+// The start of adios2::core::Engine.
+struct EngineLayout {
+  Skipped<Word> virtual_table;
+  std::string type;
+  const IoLayout* io;
+  std::string name;
+  Skipped<Word> mode;
+  Skipped<Word> communicator;
+};
+
+// adios2::core::Variable, up to its minimum, maximum and value.
+struct VariableLayout {
+  Skipped<Word> virtual_table;
+  std::string name;
+  Skipped<Word, Word, Word, Word, Word, Word> kind;
+  Dims shape;
+  Skipped<Dims, Dims, Dims, Dims, Word, Dims, Word> selection;
+  std::size_t available_steps;
+  std::size_t first_selected_step;
+  std::size_t selected_steps;
+  Skipped<Word, Word> joining;
+  void* engine;
+  Skipped<adios2::Accuracy, adios2::Accuracy, Tree, Tree, Tree, Tree, Word, Word> rest;
+};
+
+const IoLayout& LayoutOf(adios2::IO io) { return *std::bit_cast<const IoLayout*>(io); }
+
+void Require(bool as_expected) {
+  if (as_expected) return;
+  throw std::runtime_error("sluice: the plugin was built for ADIOS2 " ADIOS2_VERSION_STR
+                           ", and this is another build; build the plugin against it");
+}
+
+}  // namespace
+
+void CheckLayout(adios2::IO io) {
+  const IoLayout& layout = LayoutOf(io);
+  Require(layout.name.size() == io.Name().size() &&
+          layout.engine_type.size() == io.EngineType().size() &&
+          layout.attributes.size() == io.AvailableAttributes().size());
+
+  const std::string name = "sluice:probe";
+  adios2::Variable<std::int64_t> probe = io.DefineVariable<std::int64_t>(name, {7, 5, 3});
+  auto& variable = *std::bit_cast<VariableLayout*>(probe);
+  probe.SetStepSelection({11, 13});
+  const bool found = variable.shape.size() == 3 && variable.first_selected_step == 11 &&
+                     variable.selected_steps == 13 && variable.engine == nullptr;
+  if (found) *reinterpret_cast<std::int64_t*>(&variable + 1) = 17;
+  const bool right = found && probe.Min() == 17;
+  io.RemoveVariable(name);
+  Require(right);
+}
+
+bool IsColumnMajor(adios2::IO io) {
+  return LayoutOf(io).order == adios2::ArrayOrdering::ColumnMajor;
+}
+
+std::vector<Host> Host::AllOf(adios2::IO io) {
+  std::vector<Host> hosts;
+  for (const auto& [name, engine] : LayoutOf(io).engines) {
+    const auto& layout = *static_cast<const EngineLayout*>(engine.get());
+    Require(layout.io == &LayoutOf(io));
+    if (layout.type == "Plugin") hosts.push_back(Host(engine.get()));
+  }
+  return hosts;
+}
+
+const std::string& Host::name() const { return static_cast<const EngineLayout*>(engine_)->name; }
+
+Ranks Host::ranks() const {
+#ifdef ADIOS2_HAVE_MPI
+  const void* communicator = &static_cast<const EngineLayout*>(engine_)->communicator;
+  return Ranks(adios2::helper::CommAsMPI(*static_cast<const adios2::helper::Comm*>(communicator)));
+#else
+  return {};
+#endif
+}
+
+void* Host::Adopt(void* variable, std::size_t alignment) const {
+  auto& layout = *static_cast<VariableLayout*>(variable);
+  layout.engine = engine_;
+  layout.available_steps = 1;
+  return static_cast<std::byte*>(variable) + RoundUp(sizeof layout, alignment);
+}
+
+}  // namespace sluice::adios

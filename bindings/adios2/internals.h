@@ -1,0 +1,57 @@
+// What ADIOS2's plugin interface withholds, though an engine cannot do without it: the name and the
+// communicator that were given to Open, and a reader's variables' link to their engine.
+//
+// ADIOS2 does not install the headers that describe these objects. So their layout in release 2.12
+// is stated here and in internals.cpp, nowhere else, and is checked before anything relies on it.
+// See journal/adios2-plugin.md.
+#pragma once
+
+#include <adios2.h>
+#include <adios2/common/Selection.h>
+
+#include <bit>
+#include <string>
+
+#include "ranks.h"
+
+namespace sluice::adios {
+
+// Throws if the ADIOS2 that is running is not laid out as expected. It leaves `io` as it was.
+void CheckLayout(adios2::IO io);
+
+// As in Fortran, whose axes are Sluice's in reverse.
+[[nodiscard]] bool IsColumnMajor(adios2::IO io);
+
+// ADIOS2's engine around a plugin.
+class Host {
+ public:
+  // Those whose Open has returned.
+  [[nodiscard]] static std::vector<Host> AllOf(adios2::IO io);
+
+  bool operator==(const Host&) const = default;
+  [[nodiscard]] const std::string& name() const;
+  [[nodiscard]] Ranks ranks() const;
+
+  // Makes a reader's variable answer as one of this engine's. The three are of its element type.
+  template <class T>
+  void Adopt(adios2::Variable<T> variable, const T& least, const T& most, const T& value) const {
+    T* const extremes = static_cast<T*>(Adopt(std::bit_cast<void*>(variable), alignof(T)));
+    extremes[0] = least;
+    extremes[1] = most;
+    extremes[2] = value;
+  }
+
+ private:
+  explicit Host(void* engine) : engine_(engine) {}
+  [[nodiscard]] void* Adopt(void* variable, std::size_t alignment) const;
+
+  void* engine_;
+};
+
+// What has been set on a variable: its box, block, steps and memory.
+template <class T>
+[[nodiscard]] adios2::core::Selection SelectionOf(adios2::Variable<T> variable) {
+  return adios2::core::InferSelection(*std::bit_cast<const adios2::core::VariableBase*>(variable));
+}
+
+}  // namespace sluice::adios

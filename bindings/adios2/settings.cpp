@@ -1,0 +1,50 @@
+#include "settings.h"
+
+#include <charconv>
+
+#include <boost/algorithm/string.hpp>
+
+#include "base/text.h"
+#include "catalog.h"
+
+namespace sluice::adios {
+namespace {
+
+template <class Number>
+Number NumberOf(const std::string& name, const std::string& text) {
+  Number number{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size() || !(number >= Number())) {
+    Refuse("the parameter {} is {}, and must be a number of 0 or more", name, Quoted(text));
+  }
+  return number;
+}
+
+}  // namespace
+
+Settings::Settings(const adios2::Params& parameters) {
+  for (const auto& parameter : parameters) {
+    const std::string& name = parameter.first;
+    const std::string value = boost::trim_copy(parameter.second);
+    const auto is = [&](std::string_view known) { return boost::iequals(name, known); };
+    if (is("Cluster")) {
+      cluster_file = value;
+    } else if (is("Group")) {
+      boost::split(groups, value, boost::is_any_of(", "), boost::token_compress_on);
+    } else if (is("QueueLimit")) {
+      queue_limit = NumberOf<std::uint32_t>(name, value);
+    } else if (is("FirstStep")) {
+      first_step = NumberOf<Step>(name, value);
+    } else if (is("OpenTimeoutSecs")) {
+      constexpr double kYears = 1e9;
+      const std::chrono::duration<double> time(std::min(NumberOf<double>(name, value), kYears));
+      open_timeout = std::chrono::ceil<Timeout>(time);
+    } else if (is("StatsLevel")) {
+      extremes = NumberOf<unsigned>(name, value) > 0;
+    } else if (is("QueueFullPolicy") && !boost::iequals(value, "Block")) {
+      Refuse("QueueFullPolicy can only be Block, since no step is ever dropped");
+    }
+  }
+}
+
+}  // namespace sluice::adios

@@ -1,0 +1,26 @@
+// The engine's parameters. See docs/adios2.md.
+#pragma once
+
+#include <adios2.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sluice/model.h"
+
+namespace sluice::adios {
+
+struct Settings {
+  // Names are in any case. Those of other engines are ignored, unless they ask for other behaviour.
+  explicit Settings(const adios2::Params& parameters);
+
+  std::string cluster_file;
+  std::vector<std::string> groups{"adios2"};
+  std::uint32_t queue_limit = 0;
+  std::optional<Step> first_step;
+  Timeout open_timeout = kDefaultTimeout;
+  bool extremes = true;
+};
+
+}  // namespace sluice::adios

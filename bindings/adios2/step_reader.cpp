@@ -1,0 +1,219 @@
+#include "step_reader.h"
+
+#include <thread>
+
+#include "base/codec.h"
+#include "base/text.h"
+#include "geometry/strided.h"
+
+namespace sluice::adios {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+struct Choice {
+  std::optional<Code> failure;
+  std::string why;
+  Step step = 0;
+};
+
+const std::string& OnlyGroup(const Settings& settings) {
+  if (settings.groups.size() != 1) Refuse("a reader's parameter Group must name one group");
+  return settings.groups.front();
+}
+
+// For a step that was put without ADIOS2.
+Header HeaderFor(const Declaration& declaration) {
+  Header header;
+  for (const ArraySpec& array : declaration.arrays) {
+    std::string type;
+#define SLUICE_TRY_TYPE(T)                                                                \
+  if (!std::is_same_v<T, long double> && DTypeFor(adios2::GetType<T>()) == array.dtype) { \
+    type = adios2::GetType<T>();                                                          \
+  }
+    ADIOS2_FOREACH_PRIMITIVE_STDTYPE_1ARG(SLUICE_TRY_TYPE)
+#undef SLUICE_TRY_TYPE
+    header.catalog.variables.push_back(
+        {array.name, type, array.shape.empty() ? Kind::kGlobalValue : Kind::kGlobalArray,
+         array.shape});
+  }
+  header.extremes.resize(declaration.arrays.size());
+  return header;
+}
+
+void CheckWithin(const Variable& variable, const Box& box, const Dims& shape) {
+  bool within = box.start.size() == shape.size() && box.count.size() == shape.size();
+  for (std::size_t axis = 0; within && axis < shape.size(); ++axis) {
+    within = box.start[axis] <= shape[axis] && box.count[axis] <= shape[axis] - box.start[axis];
+  }
+  if (!within) Refuse("the selection lies outside variable {} or its block", Quoted(variable.name));
+}
+
+}  // namespace
+
+StepReader::StepReader(const Client& client, const std::string& stream, Ranks ranks,
+                       const Settings& settings)
+    : ranks_(ranks),
+      reader_(Must(client.OpenReader(stream, OnlyGroup(settings), 0))),
+      writer_due_(Clock::now() + settings.open_timeout) {}
+
+adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
+  if (open_) Refuse("BeginStep was called inside a step");
+  Choice choice;
+  if (ranks_.rank() == 0) {
+    Result<OpenStep> next = Next(timeout);
+    choice = next ? Choice{{}, {}, next->step()} : Choice{next.error().code, next.error().message};
+    if (next) open_ = std::move(*next);
+  }
+  choice = Must(Decode<Choice>(ranks_.Broadcast(Encode(choice))));
+  if (choice.failure == Code::kEndOfStream) return adios2::StepStatus::EndOfStream;
+  if (choice.failure && IsRetryable(*choice.failure)) return adios2::StepStatus::NotReady;
+  if (choice.failure) throw std::runtime_error("sluice: " + choice.why);
+
+  while (!open_) {
+    Result<OpenStep> same = reader_.Open(choice.step, kForever);
+    if (same || has_read_ || same.error().code != Code::kRewound) open_ = Must(std::move(same));
+  }
+  step_ = choice.step;
+  has_read_ = true;
+  ReadHeader();
+  return adios2::StepStatus::OK;
+}
+
+// Each run of a writer begins with a rewind, and may begin after its reader.
+Result<OpenStep> StepReader::Next(Timeout timeout) const {
+  const Instant began = Clock::now();
+  for (;;) {
+    const auto spent = std::chrono::floor<Timeout>(Clock::now() - began);
+    const Timeout left = timeout == kForever ? kForever : std::max(timeout - spent, Timeout());
+    Result<OpenStep> next = reader_.Next(left);
+    if (next || has_read_) return next;
+    const Code code = next.error().code;
+    if (code == Code::kRewound) continue;
+    const bool ended = code == Code::kEndOfStream || code == Code::kProducerLost;
+    if (!ended || Clock::now() >= writer_due_) return next;
+    if (left == Timeout()) return Fail(Code::kNotYet, "the writer has not begun");
+    std::this_thread::sleep_for(std::min<Timeout>(left, 50ms));
+  }
+}
+
+void StepReader::ReadHeader() {
+  const std::optional<Bytes> bytes = ReadBytes(kHeaderArray);
+  header_ = bytes ? Must(Decode<Header>(*bytes)) : HeaderFor(open_->declaration());
+  const std::vector<Variable>& variables = header_.catalog.variables;
+  header_.extremes.resize(variables.size());
+  places_.clear();
+  for (const Variable& variable : variables) places_.emplace(variable.name, places_.size());
+  shapes_.assign(variables.size(), {});
+  values_.assign(variables.size(), {});
+  blocks_.reset();
+
+  for (const ArraySpec& array : open_->declaration().arrays) {
+    const auto place = places_.find(array.name);
+    if (place == places_.end()) continue;
+    const Dims& shape = shapes_[place->second] = array.shape;
+    if (variables[place->second].kind != Kind::kGlobalValue) continue;
+    std::string& value = values_[place->second];
+    value.resize(ElementsIn(shape) * SizeOf(array.dtype));
+    targets_.push_back({array.name, {Dims(shape.size()), shape}, array.dtype, value.data()});
+  }
+  PerformGets();
+}
+
+std::optional<Bytes> StepReader::ReadBytes(std::string_view array) const {
+  const std::vector<ArraySpec>& arrays = open_->declaration().arrays;
+  const auto found = std::ranges::find(arrays, array, &ArraySpec::name);
+  if (found == arrays.end()) return std::nullopt;
+  Bytes bytes(ElementsIn(found->shape));
+  const Target all{found->name, {{0}, {bytes.size()}}, DType::kUint8, bytes.data()};
+  Must(open_->Get({&all, 1}));
+  return bytes;
+}
+
+std::size_t StepReader::Find(const std::string& name) const {
+  if (!open_) Refuse("a stream can be read only between BeginStep and EndStep");
+  const auto place = places_.find(name);
+  if (place == places_.end()) Refuse("step {} has no variable {}", step_, Quoted(name));
+  return place->second;
+}
+
+const std::vector<StepReader::Found>& StepReader::BlocksOf(std::size_t variable) {
+  if (blocks_) return blocks_->at(variable);
+  std::vector<std::vector<Found>> blocks(shapes_.size());
+  const std::optional<Bytes> bytes = ReadBytes(kBlocksArray);
+  for (std::uint32_t index = 0; !bytes && index < shapes_.size(); ++index) {
+    blocks[index].push_back({{index, {Dims(shapes_[index].size()), shapes_[index]}, {}}});
+  }
+  ByteView rest = bytes ? ByteView(*bytes) : ByteView();
+  for (std::uint32_t writer = 0; rest.size() >= sizeof(std::uint64_t); ++writer) {
+    const ByteView after_length = rest.subspan(sizeof(std::uint64_t));
+    const std::size_t length = std::min(ElementOf<std::uint64_t>(rest), after_length.size());
+    for (Block& block : Must(Decode<std::vector<Block>>(after_length.first(length)))) {
+      std::vector<Found>& earlier = blocks.at(block.variable);
+      const std::uint64_t first =
+          earlier.empty() ? 0 : earlier.back().first + ElementsIn(earlier.back().box.count);
+      earlier.push_back({std::move(block), writer, first});
+    }
+    rest = after_length.subspan(length);
+  }
+  return blocks_.emplace(std::move(blocks)).at(variable);
+}
+
+void StepReader::Get(std::size_t variable, const Wanted& wanted, void* data) {
+  const Variable& about = header_.catalog.variables[variable];
+  Box whole{Dims(shapes_[variable].size()), shapes_[variable]};
+  const Found* block = nullptr;
+  if (wanted.block || about.kind == Kind::kLocalArray) {
+    const std::vector<Found>& blocks = BlocksOf(variable);
+    if (wanted.block.value_or(0) >= blocks.size()) {
+      Refuse("variable {} has {} blocks, and so no block {}", Quoted(about.name), blocks.size(),
+             wanted.block.value_or(0));
+    }
+    block = &blocks[wanted.block.value_or(0)];
+    whole = about.kind == Kind::kLocalValue ? Box{{block->first}, {1}} : block->box;
+  }
+  Box box = wanted.box.value_or(Box{Dims(whole.count.size()), whole.count});
+  CheckWithin(about, box, whole.count);
+  if (ElementsIn(box.count) == 0) return;
+  if (about.kind == Kind::kLocalArray) {
+    return GetFromLocal(about, *block, box, wanted.larger_memory, data);
+  }
+  for (std::size_t axis = 0; axis < box.start.size(); ++axis) box.start[axis] += whole.start[axis];
+  const DType dtype = DTypeFor(about.type);
+  const Memory memory = MemoryOf(box.count, wanted.larger_memory, SizeOf(dtype));
+  targets_.push_back({about.name, std::move(box), dtype,
+                      static_cast<std::byte*>(data) + memory.offset, memory.strides});
+}
+
+void StepReader::GetFromLocal(const Variable& variable, const Found& block, const Box& box,
+                              const Box& larger_memory, void* data) {
+  const DType dtype = DTypeFor(variable.type);
+  Target target{variable.name, {{block.first}, {ElementsIn(block.box.count)}}, dtype, data};
+  if (box.count == block.box.count && larger_memory.count.empty()) {
+    return targets_.push_back(std::move(target));
+  }
+  const Memory from = MemoryOf(box.count, {box.start, block.box.count}, SizeOf(dtype));
+  const Memory to = MemoryOf(box.count, larger_memory, SizeOf(dtype));
+  Bytes all(ElementsIn(block.box.count) * SizeOf(dtype));
+  target.data = all.data();
+  Must(open_->Get({&target, 1}));
+  Bytes part(ElementsIn(box.count) * SizeOf(dtype));
+  geometry::Gather(all.data() + from.offset,
+                   geometry::Strided::Of(box.count, from.strides, SizeOf(dtype)), 0, part);
+  geometry::Scatter(part, static_cast<std::byte*>(data) + to.offset,
+                    geometry::Strided::Of(box.count, to.strides, SizeOf(dtype)), 0);
+}
+
+void StepReader::PerformGets() {
+  if (!targets_.empty()) Must(open_->Get(std::exchange(targets_, {}), kForever));
+}
+
+void StepReader::EndStep() {
+  if (!open_) Refuse("EndStep was called outside a step");
+  PerformGets();
+  ranks_.Barrier();
+  const std::optional<OpenStep> done = std::exchange(open_, std::nullopt);
+  if (ranks_.rank() == 0) Must(done->Release());
+}
+
+}  // namespace sluice::adios

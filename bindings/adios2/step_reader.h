@@ -1,0 +1,69 @@
+// One rank of an ADIOS2 reader. All of a program's ranks are one consumer, so that the writer need
+// not know how many there are: rank 0 picks each step, and releases it once all are done.
+#pragma once
+
+#include <map>
+
+#include "catalog.h"
+#include "ranks.h"
+#include "settings.h"
+#include "sluice/client.h"
+
+namespace sluice::adios {
+
+// BeginStep and EndStep are collective. The rest need a step.
+class StepReader {
+ public:
+  struct Found : Block {
+    std::uint32_t writer = 0;
+    std::uint64_t first = 0;  // The elements in the variable's earlier blocks.
+  };
+  struct Wanted {
+    std::optional<std::size_t> block;
+    std::optional<Box> box;  // Within the block, if there is one.
+    Box larger_memory;
+  };
+
+  StepReader(const Client& client, const std::string& stream, Ranks ranks,
+             const Settings& settings);
+
+  [[nodiscard]] Step step() const { return step_; }
+  [[nodiscard]] bool in_step() const { return open_.has_value(); }
+  [[nodiscard]] const Header& header() const { return header_; }
+
+  [[nodiscard]] adios2::StepStatus BeginStep(Timeout timeout);
+  // The variable's place in the header.
+  [[nodiscard]] std::size_t Find(const std::string& name) const;
+  // As its Sluice array has it.
+  [[nodiscard]] const Dims& ShapeOf(std::size_t variable) const { return shapes_[variable]; }
+  // Of a global value.
+  [[nodiscard]] const std::string& ValueOf(std::size_t variable) const { return values_[variable]; }
+  [[nodiscard]] const std::vector<Found>& BlocksOf(std::size_t variable);
+  // Of an array. `data` is filled by PerformGets or EndStep at the latest.
+  void Get(std::size_t variable, const Wanted& wanted, void* data);
+  void PerformGets();
+  void EndStep();
+
+ private:
+  [[nodiscard]] Result<OpenStep> Next(Timeout timeout) const;
+  void ReadHeader();
+  [[nodiscard]] std::optional<Bytes> ReadBytes(std::string_view array) const;
+  void GetFromLocal(const Variable& variable, const Found& block, const Box& box,
+                    const Box& larger_memory, void* data);
+
+  Ranks ranks_;
+  Reader reader_;
+  Instant writer_due_;  // Until then, a stream that has ended may be one of an earlier run.
+  bool has_read_ = false;
+
+  Step step_ = 0;
+  std::optional<OpenStep> open_;
+  Header header_;
+  std::map<std::string, std::size_t> places_;
+  std::vector<Dims> shapes_;
+  std::vector<std::string> values_;
+  std::optional<std::vector<std::vector<Found>>> blocks_;
+  std::vector<Target> targets_;
+};
+
+}  // namespace sluice::adios

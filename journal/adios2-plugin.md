@@ -1,0 +1,54 @@
+# ADIOS2 programs, unchanged
+
+**Problem.** Programs written for ADIOS2 should run on Sluice by a change to their XML. A first plugin of 88 lines showed that it
+could work, but only for one stream, named in the XML, on all of `MPI_COMM_WORLD`, with a number of readers that the writer knew.
+
+**Choice.** The plugin states the layout of three private classes of ADIOS2 2.12, in one file, and checks it at run time. All
+ranks of a reader are one consumer.
+
+## What the interface withholds
+
+| Needed | Why it is missing | Without it |
+|---|---|---|
+| The name given to `Open` | A plugin is given `PluginName` | An IO could open only one stream |
+| The communicator | It is passed only if ADIOS2's core was compiled for MPI, and conda-forge's MPI build passes none | A writer and a reader under one `mpiexec` would hang |
+| A variable's link to its engine | Only built-in engines set it | After `SetBlockSelection`, `Count` is that of another block, and `Get` into a vector overruns it |
+
+| Option | Verdict |
+|---|---|
+| Parameters for the stream and the ranks, and no local arrays (on paper) | Safe, but few programs would run unchanged |
+| Build against ADIOS2's source tree (on paper) | Packaged builds do not install those headers, and users seldom have the matching tree |
+| **State the layouts** | Tied to 2.12. An engine checks sizes and a probe variable before it trusts them. The communicator's place cannot be checked |
+
+ADIOS2 lists an engine only after `Open` returns, so the stream is opened at the first call after that.
+
+## Any number of readers
+
+A step names its consumers before it is put, and an ADIOS2 writer knows nothing of its readers. Several readers may hold one
+consumer's step open, so a reader program is one consumer: its rank 0 picks the step, and releases it after a barrier.
+
+## Agreeing on a step
+
+Ranks may put different variables, and the declaration must name them all. Gathering every rank's list on every rank grows with the
+square of their number. Instead rank 0 broadcasts its own, and the others add only what it lacks. Each rank's blocks go into the step
+itself, as one piece, and a reader fetches them only for a local array or a block selection.
+
+`Min` and `Max` cannot be made to fail, since ADIOS2 answers them from the variable. So they are computed by default.
+
+## One MPI to a build
+
+The plugin began inside the main build. CMake keeps one `libmpi` for all languages, so conda-forge's MPI for the plugin broke
+Debian's for the Fortran example. It is now a project of its own.
+
+## Checks
+
+The tests compare all that a reader sees with what it sees through BP5. These were run once besides, with ADIOS2 2.12.1:
+
+| Program | Result |
+|---|---|
+| ADIOS2's gray-scott on 4 ranks, with memory selections, into pdf-calc on 2, under one `mpiexec` | The output of all 5 steps equals that through BP5 |
+| Python's `adios2.Stream` | The same values, local blocks and `available_variables` |
+| openPMD 0.17.1, without MPI: a mesh and particles | The same values and chunks |
+
+Computing `Min` and `Max` cost less than the noise: 67 ms a step of 128 MiB against 65 without. Small steps are slower than SST's, which
+makes one hop to Sluice's two. How much of that is the reader's extra get, for the step's header, was not measured.
