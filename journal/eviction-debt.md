@@ -21,6 +21,9 @@ Three signs show that waiting is not what a run without flash would do, and lift
 reader that waits for the very step that has no room, and a put that is about to time out. Without the third, a model with the default
 timeout of 60 s would have failed with its flash empty, whenever analysis was down for a minute.
 
+At first that sign was a put within 3 s of its own timeout. In `slow-flash.json` the account then paid for a step about every 50 s, so no put
+ever got that far, and a run of 100 s was at step 13 of 20 after 330. The time now counts from the first put that the lag held.
+
 ## Options
 
 | Option | Verdict |

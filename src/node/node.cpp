@@ -249,7 +249,7 @@ class StagingNode final : public Node {
     heartbeat.pulse = feed_.newest_pulse();
     heartbeat.vitals = vitals_.vitals();
     heartbeat.receiving = keeper_.TakeReceiving();
-    heartbeat.impatient = gateway_.TakeImpatient();
+    heartbeat.patience = gateway_.TakePatience();
     heartbeat.flash_speed = store_->flash_speed();
     return heartbeat;
   }

@@ -29,7 +29,8 @@ struct Heartbeat {
   std::vector<SessionId> sessions{};
   std::vector<std::pair<Token, Step>> putting{};
   std::vector<Generation> receiving{};
-  std::vector<Generation> impatient{};  // A put that waits for their room is about to time out.
+  // How much longer the puts that wait for each step's room can safely be kept waiting.
+  std::vector<std::pair<Generation, Timeout>> patience{};
 
   std::optional<FlashSpeed> flash_speed{};
   Vitals vitals{};

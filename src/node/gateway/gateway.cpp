@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kLongestSleep = 1s;
 // Time enough for the leader to hear that a put is about to time out, and to make room for it.
 constexpr Duration kLastChance = 3s;
+constexpr Duration kAsGoodAsForever = 24h * 365;
 // Even a call that will not wait for room is given the time for a sync.
 constexpr Duration kLeastDiskPatience = 400ms;
 // In place of a stream's name, which is never empty.
@@ -167,9 +168,12 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
     if (waits) {
       if (self_.loop.Now() >= deadline) co_return agreed ? NoRoom(state_, **found) : found.error();
       const Instant last_chance = deadline - kLastChance;
-      const bool impatient = self_.loop.Now() >= last_chance;
-      if (agreed && impatient) impatient_.insert((*found)->generation);
-      auto changed = Changed(begin.stream, impatient ? deadline : last_chance);
+      if (agreed && last_chance - self_.loop.Now() < kAsGoodAsForever) {
+        Instant& first = last_chances_.try_emplace((*found)->generation, last_chance).first->second;
+        first = std::min(first, last_chance);
+      }
+      // A new leader has not heard of it, so it is told again when the time comes.
+      auto changed = Changed(begin.stream, self_.loop.Now() < last_chance ? last_chance : deadline);
       co_await changed;
       continue;
     }
@@ -320,9 +324,13 @@ void Gateway::Tick() {
   for (const std::string& stream : streams) Wake(stream);
 }
 
-std::vector<Generation> Gateway::TakeImpatient() {
-  const std::set<Generation> taken = std::exchange(impatient_, {});
-  return {taken.begin(), taken.end()};
+std::vector<std::pair<Generation, Timeout>> Gateway::TakePatience() {
+  std::vector<std::pair<Generation, Timeout>> patience;
+  for (const auto& [generation, last_chance] : std::exchange(last_chances_, {})) {
+    const Duration left = std::max(last_chance - self_.loop.Now(), Duration::zero());
+    patience.emplace_back(generation, std::chrono::floor<Timeout>(left));
+  }
+  return patience;
 }
 
 io::Signal<core::Outcome> Gateway::Submit(core::Command command) {

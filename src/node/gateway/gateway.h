@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <tuple>
 
 #include "io/coroutine.h"
@@ -35,7 +34,7 @@ class Gateway {
   // Wakes the requests whose deadlines have passed.
   void Tick();
   // As in wire::Heartbeat.
-  [[nodiscard]] std::vector<Generation> TakeImpatient();
+  [[nodiscard]] std::vector<std::pair<Generation, Timeout>> TakePatience();
 
  private:
   struct Sleeper {
@@ -62,7 +61,7 @@ class Gateway {
   Courier courier_;
   std::map<std::string, std::vector<Sleeper>> sleepers_;
   std::map<DeclareKey, std::vector<Proposer::Done>> declaring_;
-  std::set<Generation> impatient_;
+  std::map<Generation, Instant> last_chances_;
 };
 
 }  // namespace sluice::node

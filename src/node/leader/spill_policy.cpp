@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kLagAfter = 500ms;
 // A node that is this far behind the others with a copy may have failed flash.
 constexpr Duration kSlowerNodePatience = 5s;
+constexpr Timeout kLongestPatience = 24h * 365;
 // While nobody waits, small buffers gather until each node has about this much to write.
 constexpr std::int64_t kWorthwhileBytes = kMiB;
 
@@ -107,28 +108,37 @@ std::int64_t WorthwhileBytes(const core::State& state, std::int64_t total_room) 
 
 }  // namespace
 
-void SpillPolicy::Hear(const wire::Heartbeat& heartbeat) {
+void SpillPolicy::Hear(const wire::Heartbeat& heartbeat, Duration now) {
   if (heartbeat.flash_speed) speeds_[heartbeat.node] = *heartbeat.flash_speed;
-  impatient_.insert(heartbeat.impatient.begin(), heartbeat.impatient.end());
+  for (const auto& [generation, patience] : heartbeat.patience) {
+    Duration& ends = patience_ends_.try_emplace(generation, Duration::max()).first->second;
+    ends = std::min(ends, now + std::clamp<Timeout>(patience, Timeout(), kLongestPatience));
+  }
 }
 
 std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
-  const bool put_would_fail =
-      std::ranges::any_of(std::exchange(impatient_, {}), [this](Generation generation) {
-        const core::Buffer* buffer = state_.FindBuffer(generation);
-        return buffer != nullptr && !buffer->reservation && !core::OverQueueLimit(state_, *buffer);
-      });
+  std::erase_if(patience_ends_, [this](const auto& entry) {
+    const core::Buffer* buffer = state_.FindBuffer(entry.first);
+    return buffer == nullptr || buffer->reservation;
+  });
   const std::int64_t total_room = core::TotalRoom(state_);
   std::vector<Lagging> lagging = WatchStreams(total_room, now);
   if (lagging.empty() || !FindCandidates(lagging, total_room, now)) return {};
 
+  Duration patience_ends = Duration::max();
+  for (const auto& [generation, ends] : patience_ends_) {
+    if (ends < patience_ends && !core::OverQueueLimit(state_, state_.buffers.at(generation))) {
+      patience_ends = ends;
+    }
+  }
   const std::optional<FlashSpeed> speed = Speed();
   const bool for_repair = core::RepairIsCramped(state_);
   std::vector<core::BufferCommand> commands;
   for (const auto& [stream, watch, candidates] : lagging) {
-    watch->at_any_cost = watch->at_any_cost || put_would_fail;
+    watch->patience_ends = std::min(watch->patience_ends, patience_ends);
     if (candidates.empty()) continue;
-    const bool needed = for_repair || watch->at_any_cost || ReadersMayNeedMore(state_, *stream);
+    const bool needed =
+        for_repair || now >= watch->patience_ends || ReadersMayNeedMore(state_, *stream);
     const bool catching_up = CatchingUp(state_, *stream);
     // A little is copied even so. That times the devices, and is ready should the need arise.
     std::int64_t to_copy_ahead = WorthwhileBytes(state_, total_room);
@@ -171,7 +181,7 @@ std::vector<SpillPolicy::Lagging> SpillPolicy::WatchStreams(std::int64_t total_r
     const bool readable = std::ranges::any_of(std::views::values(stream.live), finished);
     if (freed || !readable) {
       watch.freeing_due_since.reset();
-      watch.at_any_cost = false;
+      watch.patience_ends = Duration::max();
     }
     if (readable && !watch.freeing_due_since) watch.freeing_due_since = now;
     if (readable && now - *watch.freeing_due_since >= kLagAfter)

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -18,7 +17,7 @@ class SpillPolicy {
  public:
   explicit SpillPolicy(const core::State& state) : state_(state) {}
 
-  void Hear(const wire::Heartbeat& heartbeat);
+  void Hear(const wire::Heartbeat& heartbeat, Duration now);
   // In the order in which to copy. Call it regularly: it times the readers and the producers.
   [[nodiscard]] std::vector<core::BufferCommand> Review(Duration now);
 
@@ -26,7 +25,8 @@ class SpillPolicy {
   struct Watch {
     std::uint64_t freed_steps = 0;
     std::optional<Duration> freeing_due_since;  // When a step was last freed, or became ready.
-    bool at_any_cost = false;                   // Until the next step is freed.
+    // When a put that this lag has held would have failed, had there been no flash.
+    Duration patience_ends = Duration::max();
     EvictionAccount account;
   };
   struct Lagging {
@@ -45,7 +45,7 @@ class SpillPolicy {
   const core::State& state_;
   std::map<std::string, Watch> streams_;
   std::map<NodeId, FlashSpeed> speeds_;
-  std::set<Generation> impatient_;  // Since the last review.
+  std::map<Generation, Duration> patience_ends_;  // Of the steps that wait for room.
   std::uint64_t spilled_bytes_ = 0;
   Duration spilled_at_{};  // When that last changed.
   Pace warnings_;

@@ -43,7 +43,7 @@ void Warden::Hear(const wire::Heartbeat& heartbeat) {
   for (const Generation generation : heartbeat.receiving) {
     if (const auto fill = fills_.find(generation); fill != fills_.end()) fill->second.since = now_;
   }
-  spill_policy_.Hear(heartbeat);
+  spill_policy_.Hear(heartbeat, now_);
 }
 
 void Warden::Advance(Duration elapsed) { now_ += std::min(elapsed, kLongestStep); }

@@ -93,13 +93,27 @@ TEST_F(Lag, CopiesOneStepAheadAndEvictsItForAPutThatWouldTimeOut) {
                                   [](const auto& buffer) { return buffer.spill_order != 0; }),
             1);
 
-  rig_.clients.impatient = {rig_.Find("sst", next_)->generation};
+  rig_.clients.patience = {{rig_.Find("sst", next_)->generation, 0s}};
   RunModel(200ms);
-  rig_.clients.impatient.clear();
+  rig_.clients.patience.clear();
   EXPECT_EQ(RunModel(10s), 0s) << "the rest of the lag goes to flash too";
 
   Release(Oldest());
   EXPECT_GT(RunModel(20s), 10s) << "and the next lag is weighed afresh";
+}
+
+TEST_F(Lag, IsNotWeighedOnceItHasOutlastedAPutsTimeoutThoughThatPutGotIn) {
+  TakeForAStep(3s);
+  ReadTheFirstSteps();
+  ASSERT_GT(RunModel(10s), 0s);
+  const Step held = next_;
+  rig_.clients.patience = {{rig_.Find("sst", held)->generation, 57s}};
+  RunModel(100ms);
+  rig_.clients.patience.clear();
+  EXPECT_GT(RunModel(56s), 50s);
+  ASSERT_GT(next_, held);
+  RunModel(2s);
+  EXPECT_EQ(RunModel(10s), 0s);
 }
 
 TEST_F(Lag, IsNotWeighedBeforeAnyReaderHasCome) {
