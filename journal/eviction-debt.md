@@ -58,7 +58,10 @@ quarters of p count. That run is 2% shorter than without flash, and the worst of
 ## What it costs
 
 - Readers that wait for the model by some means of their own, on flash that is slower than the model, hold it until a put is
-  near its timeout. With no timeout, flash takes steps at about a sixteenth of its speed. `slow-flash.json` is such a workload.
+  near its timeout. With no timeout, flash takes steps at about a sixteenth of its speed. `slow-flash.json` is such a workload, and went from about 100 s to 151.
+- While a backlog is read from flash that cannot both write and read at the model's pace, puts wait in one long stall instead of
+  many short ones. That is the likely reason why the last step of a run on 64 nodes waited 9 to 12 s. No later step was left to
+  pay for another eviction, but the policy cannot know where a run ends.
 - A reader that is always slower than the model gains nothing from flash, though the model finishes sooner. The run is then longer
   by whatever part of f [reading ahead](read-back.md) cannot hide, which needs free room for a step. This is not weighed.
 
