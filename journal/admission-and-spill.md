@@ -1,5 +1,12 @@
 # Admission, and when to spill
 
+Since then, a step is evicted only if that saves time: see [eviction-debt.md](eviction-debt.md).
+
+**Problem.** Newer steps must never take a late rank's room, and a model must not wait for flash when its analysis falls behind.
+
+**Choice.** A step is admitted whole, against the room in each failure domain. Once a stream has freed nothing for 500 ms and
+memory is half used, its newest steps are copied to flash, and they leave memory only when the room is wanted.
+
 ## Admission
 
 A step is admitted whole, so that newer steps can never take a late rank's room. What took thought
@@ -39,7 +46,7 @@ would keep that.
 
 ## When to spill
 
-The design says to copy as soon as readers lag. Taken as "two complete steps exist", that fires
+The first plan was to copy as soon as readers lag. Taken as "two complete steps exist", that fires
 constantly at full throttle, when readers free a step every 100 ms and flash could only slow them.
 Lag is therefore a time: the stream has freed nothing for 500 ms, and memory is half used.
 

@@ -1,5 +1,12 @@
 # The arena and the flash tier
 
+Since then, nodes read ahead: see [read-back.md](read-back.md).
+
+**Problem.** A node must hold exactly what the ledger counted, through crashes and bad devices.
+
+**Choice.** Records may be scattered over the arena, so fragmentation refuses nothing. One bit commits each record. Whatever
+goes to flash is read back and compared before its memory is given up.
+
 The store has four jobs that pull against each other: admit exactly what the ledger counted, survive
 `kill -9` at any instruction, stay inside `--memory`, and lose nothing to a bad flash device.
 

@@ -1,5 +1,9 @@
 # The baseline
 
+**Problem.** Tuning needs a fixed build to be measured against.
+
+**Choice.** The first commit at which the whole system ran and verified its values.
+
 The baseline is commit `280226db583a2e628b2a10b7c5bdfcfd77297fc4`: the whole system, verified,
 before any tuning on a quiet machine. These are three runs of
 `sluice bench bench/workloads/NAME.json --json` on the machine of

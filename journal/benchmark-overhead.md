@@ -1,5 +1,10 @@
 # Keeping the benchmark out of its own figures
 
+**Problem.** The benchmark's own work is charged to the system that it times.
+
+**Choice.** Values are generated in overlapping 64-byte blocks, and the barrier wakes ranks as a tree, with a futex word for
+each generation.
+
 The ranks of `sluice bench` share their cores with the system they time, and the peers' drivers have no
 barrier between steps. So whatever the benchmark spends on values and barriers is charged to Sluice. We
 timed both apart from the system, on a 32-core machine with a load average of 70 to 140: rough figures.

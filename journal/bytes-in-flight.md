@@ -1,5 +1,9 @@
 # How much a client may have in flight
 
+**Superseded** by [flow-control.md](flow-control.md): one budget for each host replaced the window and the turns.
+
+**Choice.** A window for each rank that follows queueing delay, and nodes that call writers in turn.
+
 ## The problem
 
 On loopback a fixed window of 8 MiB a client was fine. On 64 two-core machines, with Tidewater's ranks

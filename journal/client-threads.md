@@ -1,5 +1,10 @@
 # The client's threads
 
+**Problem.** The client runs inside a model's process, and must not slow the model.
+
+**Choice.** A blocked caller runs the event loop itself. The background thread has a low priority. A huge transfer is divided
+among up to four threads.
+
 The client is one event loop inside somebody else's program. Three things had to be decided: which
 thread runs the loop, at what priority, and what to do when one thread is too few. Figures are from a
 32-core EPYC virtual machine that other work shared, so runs alternate and ranges are given.
@@ -50,7 +55,7 @@ readers set the pace, each copying 128 MiB.
 
 | Design | Outcome |
 |---|---|
-| Helpers make only the system calls | Not built: two wake-ups a fragment, and the checksum runs on another core than the copy |
+| Extra threads make only the system calls | Not built: two wake-ups a fragment, and the checksum runs on another core than the copy |
 | Several puts in the ledger | Not built: a put would no longer take effect whole |
 | **Sections, each on a data path of its own** | Nothing is shared until the end, and the simulator still runs the data path as it is |
 

@@ -1,5 +1,9 @@
 # Testing on real processes without timing assumptions
 
+**Problem.** Tests on real processes must pass on slow and loaded machines, and still catch a wrong answer.
+
+**Choice.** They ask the cluster for its state instead of waiting for a timeout, and repeat a call only after silence.
+
 The tests in `tests/cluster` have to show that something does not happen (a step does not open, a put is refused) and
 still pass on two cores and under sanitizers. A short timeout cannot tell "refused" from "not answered yet".
 

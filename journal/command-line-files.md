@@ -1,5 +1,9 @@
 # Files under `put` and `get`
 
+**Problem.** `put` and `get` could exit with 0 and wrong bytes, when a file changed or an output was unusual.
+
+**Choice.** `put` seals only after it has checked that its files are unchanged. `get` checks its outputs before it writes any.
+
 Found by following the manual on a five-node cluster, with inputs and outputs that misbehave.
 
 ## A file that changes during its put

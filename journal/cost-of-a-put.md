@@ -1,5 +1,9 @@
 # What a put costs a replica, and what holds its thread
 
+Since then, the records are packed further: see [spreading-the-ledger.md](spreading-the-ledger.md).
+
+**Choice.** A step's puts are held in flat arrays, and from 30 nodes up clients avoid the voters, which pause to save snapshots.
+
 ## The problem
 
 At 1,000 nodes and 131,072 producers, one step in twenty took over a second from its last seal to its last reader

@@ -1,5 +1,10 @@
 # The cost per byte and per box
 
+**Problem.** Large steps, and steps of many boxes, cost too much CPU.
+
+**Choice.** Checksums prefetch the next block, the arena is in huge pages, and readers keep their plans from step to step.
+Socket options and scheduling policies gained nothing.
+
 [The first round](speed.md) left `bulk` and `many` at about 2.1 times Valkey with a replica, a third of
 the cores idle, and `scattered` at 57% of `many`. This round ran on a 32-core EPYC virtual machine about
 1.8 times as fast, which builds and simulations shared. One binary gave `bulk` from 9.7 to 13.3 steps a

@@ -1,5 +1,12 @@
 # The data path
 
+Since then, a client's window has become [a budget for each host](flow-control.md), and nodes [judge each other](sick-nodes.md).
+
+**Problem.** Moving bytes must be fast, take little of the client's memory, and go around a silent node.
+
+**Choice.** A fragment is let go as soon as it is sent, and made again if it must be resent. Patience with a node follows how
+its peers answer. A client keeps to a few nodes at a time.
+
 `src/transfer` stores and reads puts. It has to move bytes as fast as the bare trial in
 `parity.md`, in bounded client memory, while a crashed or paused node costs a fraction of a second,
 once. Figures are from one 32-core EPYC machine (1 MiB of L2 a core) that other work shared. Only

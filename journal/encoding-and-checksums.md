@@ -1,6 +1,13 @@
 # One codec for everything, and XXH3 for blocks
 
-Both depart from the starting design, which named FlatBuffers and CRC32C. Neither alternative was
+Since then, the fields of stored records have numbered tags: see [formats](../docs/formats.md).
+
+**Problem.** Messages, log entries and snapshots need an encoding, and blocks need a checksum that can also tell a retry from a
+conflict.
+
+**Choice.** One codec that walks plain structs, and XXH3.
+
+The first plan was to use FlatBuffers and CRC32C. Neither alternative was
 built, so this entry has reasons and no timings.
 
 ## Encoding

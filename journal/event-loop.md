@@ -1,10 +1,13 @@
 # The event loop: epoll directly, not Asio
 
+**Choice.** A small loop of our own on epoll. It makes two system calls a message where Asio makes three, and destroying a
+channel stops all use of the caller's memory at once.
+
 ## The problem
 
 A node moves 256 KiB bodies and, for thousands of ranks, very many tiny frames. For the tiny ones the
 cost is system calls. The loop also runs inside other people's programs, and every blocking client
-call turns it. The design chose Asio on epoll.
+call turns it. The first plan was Asio on epoll.
 
 ## What was compared
 

@@ -1,5 +1,12 @@
 # Calls that fail, and calls that overlap
 
+Since then, the ledger holds what a consumer is still to be told: see [attempts.md](attempts.md).
+
+**Problem.** An open that failed or was cancelled could still take effect, and calls that overlapped on one reader could lose an
+error.
+
+**Choice.** A failed open is withdrawn, and the ledger keeps what it replaced so that it can be put back.
+
 The staged tests fail an open at every 40 µs of its course, in
 four ways: cancelled, timed out, and cancelled while its gateway stalls or dies. All 20 cases failed at first.
 No option was timed: none of this is on the path of a put or a get.

@@ -1,5 +1,8 @@
 # Passing Fortran arrays without a copy, under any compiler
 
+**Choice.** Typed dummy arguments, generated for each element type, with strides measured in standard Fortran. One `class(*)`
+procedure gave wrong values under gfortran 12.
+
 ## The problem
 
 A model puts `t(1:ni, 1:nj, :)`, the inside of an array with halos. The client needs its address,

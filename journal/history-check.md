@@ -1,5 +1,10 @@
 # Checking the promises from outside
 
+**Problem.** The simulator cannot see faults in real sockets, disks and processes.
+
+**Choice.** Real clients record a hash of every cell that they put or get while nodes fail, and a separate checker holds that
+history to the promises.
+
 The simulator fakes sockets, disks and processes, and its checks share the authors' assumptions. The
 [history checker](../tests/history/README.md) was first written without reading the implementation: only the promises, the
 public headers and the manual.

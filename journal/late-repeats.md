@@ -1,5 +1,9 @@
 # Commands that arrive late
 
+**Problem.** A command can reach the log long after its caller has had another answer.
+
+**Choice.** The client looks first, and the command names the state that it saw.
+
 A gateway that was paused, or whose batch was delayed, can put a command in the log long after its caller has had an
 answer from another gateway. Commands that succeed were written to be harmless twice. Reading them again showed four
 that were not safe after a *refusal* or an undoing: `Retire`, `Drain`, `Remove`, and a `Pin` after its `Unpin`. No run had

@@ -1,5 +1,9 @@
 # A healthy cluster that was reported unprotected
 
+**Problem.** `status` called a healthy cluster unprotected when a crowded link delayed one node's answer.
+
+**Choice.** A survey asks again each second, for as long as the leader would wait for that node.
+
 In the first step of two runs on capped links, `status` said "not protected" for 2.6 and 4.2 s, with no fault
 ([pacing-replies.md](pacing-replies.md#at-full-size)).
 

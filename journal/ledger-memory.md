@@ -1,5 +1,8 @@
 # Keeping the ledger inside its memory
 
+**Choice.** Every replica counts the ledger's size in the same way, and steps that run ahead of an unfinished one share a
+quarter of the budget.
+
 The costs here are from before the ledger was [packed](spreading-the-ledger.md), and could [borrow](ledger-loan.md).
 
 ## The problem

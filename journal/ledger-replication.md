@@ -1,5 +1,10 @@
 # Replicating the ledger
 
+**Problem.** Raft assumes that a server never forgets, but the log is in memory.
+
+**Choice.** libraft through `raft_step`. Every process takes a new Raft id, and a group that restarts leave without a quorum is
+founded anew from its most advanced log.
+
 The ledger's log lives in memory beside the arena, so that a spill burst cannot delay a commit. A node may
 therefore come back with its old log, an older one or none, and killing every process at once must lose nothing.
 Plain Raft allows neither: it assumes that a server never forgets.

@@ -1,5 +1,7 @@
 # A replica on every node
 
+**Choice.** Every node holds a replica, fed by a tree. Only 3 to 5 vote.
+
 ## The problem
 
 Raft gives five nodes the ledger. All the others need parts of it: to wake waiting producers and

@@ -1,5 +1,8 @@
 # Lending the producer's pages
 
+**Choice.** A producer lends its pages to the socket with `vmsplice`. The checksums are copied, and the node checks each
+fragment before it keeps it.
+
 ## The problem
 
 `bulk` stood at 2.1 to 2.35 times Valkey with a replica and `many` at 1.9, against a target of 2.5. A byte
@@ -24,7 +27,7 @@ leaves references in a socket, and the caller then overwrites the pages.
 | **Copy the checksums, and have the node check the body before it keeps it** | Changed pages are refused. A node also stops acknowledging what the network damaged |
 
 The price is that such a node may be *sent* up to a window of the caller's later bytes. It is a node that
-the caller trusts with its data, and it discards them. The starting design had the rule that no send from
+the caller trusts with its data, and it discards them. The first plan had the rule that no send from
 the caller's memory outlives the put; this replaces it with "no node keeps one".
 
 Scratch is never lent, because it is reused as soon as it is sent: holding it until the answer would

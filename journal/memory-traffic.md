@@ -1,5 +1,10 @@
 # Memory traffic, packets and two locks
 
+**Problem.** A busy machine is limited by passes over cold memory, by packets and by locks.
+
+**Choice.** A data thread receives into one warm buffer, a large get writes with non-temporal stores, and the replies to
+requests that came together leave together.
+
 `thin-section` ran at 0.95 of the baseline for no known reason, `ocean` and `transposed` were the slowest
 shapes, and `many` and `bulk` fell short of 2.5 times Valkey. This round ran on a 32-core EPYC virtual machine
 with 1 MiB of L2 a core. Its speed fell by a quarter in the course of an hour.

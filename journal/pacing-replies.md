@@ -1,5 +1,10 @@
 # Pacing replies
 
+**Superseded** by [flow-control.md](flow-control.md): one budget for each host replaced the pacer. Nodes still gather.
+
+**Choice.** Each node bounds the bytes of large replies that are not yet acknowledged, and gathers a read's bytes when that
+spares a tenth of them.
+
 ## The problem
 
 [Turns](bytes-in-flight.md) keep the queue into a node short. The queue out of it was as long as readers

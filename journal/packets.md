@@ -1,5 +1,9 @@
 # Counting packets
 
+**Problem.** With thousands of ranks, a step's cost lies in its packets, which a profile does not show.
+
+**Choice.** Small reads for one node leave together, up to 1 MiB at a time.
+
 `tidewater-one-machine` stood at 68% of `ocean`, against a target of 70, and three profiles had been
 [flat](scale.md#tidewater-on-one-machine). A profile charges a packet to twenty functions. So this time I counted them, by the kind of
 connection, from the kernel's counters for each socket over 25 steps ([census.py](alternatives/packets/census.py)).

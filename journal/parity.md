@@ -1,5 +1,8 @@
 # How a put is protected: parity inside each put
 
+**Choice.** Each put is cut into stripes with their own parity, 8+1 by default. That stores 1.125 bytes for each byte, and was
+faster than a mirror.
+
 ## The problem
 
 An acknowledged put must survive a node's loss, and flash is too slow to be on the put's path. The

@@ -1,5 +1,9 @@
 # Binding the client to Python
 
+**Problem.** Python should move arrays about as fast as C++, with any version of NumPy.
+
+**Choice.** The extension reaches arrays through `memoryview`. A loop over a reader releases a step when it asks for the next.
+
 The goal was 90% of C++'s rate on large arrays and 50% on 400 small ones, in little code. All figures are from one
 32-core machine under heavy other load (load average 50 to 450), so trust only their order of size.
 

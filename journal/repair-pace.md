@@ -1,5 +1,11 @@
 # Why repair was slow
 
+Since then, repair yields to puts: see [repair-under-load.md](repair-under-load.md).
+
+**Problem.** Repair could leave a cluster unprotected for over half a minute.
+
+**Choice.** Up to 64 fragments are rebuilt at a time, and repair's reads of flash go ahead of consumers'.
+
 The [history check](history-check.md#the-two-long-unprotected-spells) twice saw a cluster stay unprotected for over half
 a minute, after a disk was lost with a backlog on flash. In one, a wiped node rebuilt 7 MiB/s over links of 20 ms. The
 guesses were the limit of four rebuilds at a time, the reply pacer, a full arena, and thrashing of the read cache.

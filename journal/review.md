@@ -1,5 +1,9 @@
 # Reading the client and the ledger whole
 
+**Problem.** Reading changes one at a time misses faults that lie between them.
+
+**Choice.** Read the client, the ledger, the node and the bindings from end to end, and write a failing test before each fix.
+
 Earlier reviews read changes. This one read the ledger, the client, the node and the bindings from end to end, and
 looked for wrong answers and silent waits. It found none in the ledger or the node. All that it found lay where the
 simulator does not go: in the handles, and in the bindings. Each had a failing test before its fix.

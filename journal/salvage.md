@@ -1,10 +1,17 @@
 # Going on after most of the ledger's logs are lost
 
+**Partly superseded** by [reboots.md](reboots.md): a salvage now keeps the steps on flash.
+
+**Problem.** A cluster that lost most of its ledger's logs refused every call for ever.
+
+**Choice.** It goes on from the most advanced copy, and reports `data_lost` on each stream in doubt until that stream is
+rewound.
+
 Past the parity, a get should say what is lost and the cluster should go on with new steps. That failed when the wiped
 nodes were most of the voters: nodes 0, 1 and 2 of nine, or any two of three. The cluster refused for ever, because
 [what is left may lack acknowledged calls](ledger-replication.md#when-a-majority-of-the-logs-is-gone).
 
-Since then, steps on flash are kept, eras are drawn at random, and `ledger.seen` is gone: see [reboots](reboots.md).
+Eras are now drawn at random, and `ledger.seen` is gone.
 
 ## What to keep
 

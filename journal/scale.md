@@ -1,5 +1,9 @@
 # A thousand nodes
 
+**Problem.** With 131,072 producers on 1,000 nodes, traffic to the leader brought down one leader after another.
+
+**Choice.** Nothing goes straight to the leader. Entries go down a tree, and batches and heartbeats come up it.
+
 The current figures are in [performance](../docs/performance.md#headroom). This is how it got there.
 
 ## The collapse

@@ -1,5 +1,10 @@
 # Small steps: where five milliseconds go
 
+**Problem.** A step of tiny puts is a chain of round trips, so its rate is set by latency.
+
+**Choice.** A reader's usual plan comes with its open, clients leave the leader, a busy control thread polls briefly, and two
+threads send its bursts of replies.
+
 `tiny` is 256 puts of 4 KiB and 32 gets a step. [The first round](speed.md#tiny-puts-half-a-success)
 left it at about 200 steps a second, level with Valkey and half the target, with a guess at the cause.
 This time I traced it first. The trace and every variant are in

@@ -1,5 +1,12 @@
 # Speed on one machine
 
+Since then, two options that are rejected here were taken: [producers lend their pages](lending.md), and the arena is in [huge
+pages](cost-per-byte.md).
+
+**Problem.** On a quiet machine the first build was slower than ADIOS2 SST on large steps, and than both peers on tiny ones.
+
+**Choice.** Nodes lend the arena's pages to the socket, and a tiny put rides in its request for room. No default changed.
+
 The system was correct before anyone had timed it on a quiet machine. The first such run, next to the
 peers, showed where it stood. Final figures are in [docs/performance.md](../docs/performance.md).
 

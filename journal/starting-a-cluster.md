@@ -1,5 +1,9 @@
 # Starting and stopping a cluster
 
+**Problem.** Job scripts start and stop clusters on shared machines, among the leftovers of killed runs.
+
+**Choice.** A local cluster gets a loopback address of its own, a node is known by the lock that it holds, and a run has a name.
+
 The users start Sluice from job scripts, on shared machines, after earlier runs were killed. Four things had to hold:
 ports survive a node's restart, two deployments never clash, `down` touches only its own, and leftovers mislead nobody.
 The options that were not chosen below were rejected by reasoning, and not built.

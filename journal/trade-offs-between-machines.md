@@ -1,5 +1,9 @@
 # The trade-offs, between machines
 
+**Problem.** Defaults that were chosen on loopback might be wrong on a network.
+
+**Choice.** Each rank keeps to its own ten nodes, and does not share them with its neighbours. The other defaults held.
+
 [speed.md](speed.md) settled the defaults on loopback, which flatters wasteful designs. These are the same
 questions on 20 two-core nodes and 20 four-core rank machines, whose network is a tunnel on those cores.
 One build had switches for the variants. Every run is listed, and each was verified. The hosts are shared,

@@ -1,0 +1,115 @@
+# Journal
+
+Why Sluice works as it does. Each entry gives a problem, the options with their numbers, the wrong guesses and the choice. It describes
+the code of its time, and [Architecture](../docs/architecture.md) describes today's, with a [glossary](../docs/architecture.md#glossary).
+Names such as `bulk` and `tidewater` are [workloads](../docs/benchmarks.md#the-workloads-in-benchworkloads). Compare figures only
+within one table.
+
+To begin, read [the main job](main-job.md), [parity](parity.md), [the ledger's shape](ledger-shape.md) and
+[flow control](flow-control.md). Options that were built and lost are in [alternatives](alternatives/README.md), and the programs
+that measured things are in [trials](trials).
+
+## What to build
+
+| Decision | Outcome |
+|---|---|
+| [Which job to design for](main-job.md) | The hand-off of a step, judged first by how long the slowest producer is held |
+| [How to protect a put](parity.md) | Parity inside each put: 1.125 times its bytes, where a mirror takes 2 |
+| [Encoding and checksums](encoding-and-checksums.md) | One codec over plain structs, and XXH3, not CRC32C |
+| [The event loop](event-loop.md) | epoll directly, not Asio |
+
+## The ledger
+
+| Decision | Outcome |
+|---|---|
+| [Who holds it](ledger-shape.md) | Every node, fed by a tree. Only 3 to 5 vote |
+| [How it is replicated](ledger-replication.md) | libraft, with a new Raft id for every process, and refounding after restarts |
+| [A thousand nodes](scale.md) | All traffic with the leader goes through the tree |
+| [What a put costs a replica](cost-of-a-put.md) | Flat arrays for a step, and clients kept off the voters |
+| [Whether to shard it](spreading-the-ledger.md) | Not sharded. Its records are packed to a third |
+| [How its memory is bounded](ledger-memory.md) | A count that every replica shares, with room kept for the oldest step. The costs there predate packing |
+| [Where more memory comes from](ledger-loan.md) | It borrows from the arena, so `--ledger-memory` is not needed |
+| [Replicas that differ](comparing-replicas.md) | They compare hashes, and the odd one reloads |
+| [Commands that arrive late](late-repeats.md) | Each names the state that its client saw |
+| [Opening an older release's ledger](migration.md) | Its log is replayed by the old rules, and then converted |
+
+## Steps and streams
+
+| Decision | Outcome |
+|---|---|
+| [Which step gets room, and when to spill](admission-and-spill.md) | Whole steps are admitted. The newest are copied to flash early |
+| [Thousands of streams](many-streams.md) | Admission keeps running sums, and finished streams go dormant |
+| [Calls that fail or overlap](failed-and-concurrent-calls.md) | A failed open is withdrawn. [Attempts](attempts.md) later changed how readers are told |
+| [Telling consumers of a rewind](attempts.md) | The ledger owes the news to the consumer, not to its process |
+| [Unstructured meshes](index-lists.md) | Index lists travel as payload, and the ledger holds only their digest |
+| [Observers and shared values](observers-and-attributes.md) | An observer pins nothing. Small shared arrays ride in the commit |
+
+## Moving bytes
+
+| Decision | Outcome |
+|---|---|
+| [The data path](data-path.md) | Fragments are made again instead of kept, and patience with a node follows its peers |
+| [Flow control](flow-control.md) | One budget of bytes in flight for each host, in shared memory |
+| [A window for each rank](bytes-in-flight.md) | Superseded by [flow control](flow-control.md) |
+| [Pacing replies](pacing-replies.md) | Superseded by [flow control](flow-control.md) |
+| [The client's threads](client-threads.md) | A blocked caller runs the loop, and a huge transfer gets up to four threads |
+| [Many readers of one fragment](hot-regions.md) | Other nodes stand in for its holder |
+
+## Speed
+
+| Decision | Outcome |
+|---|---|
+| [What to compare with](baseline.md) | Commit 280226d, before any tuning |
+| [The first profile](speed.md) | Nodes lend their pages, and tiny puts ride in their request. Two of its rejections were later reversed |
+| [The defaults, between machines](trade-offs-between-machines.md) | Only placement changed |
+| [Small steps](small-steps.md) | Fewer round trips, brief polling, and threads for replies |
+| [The cost per byte and per box](cost-per-byte.md) | Prefetching, huge pages and kept plans |
+| [The producer's copy](lending.md) | Producers lend their pages, and nodes check what arrives |
+| [Memory traffic](memory-traffic.md) | Warm buffers, non-temporal stores and corked replies |
+| [Packets](packets.md) | Small reads for one node leave together |
+
+## Memory and flash
+
+| Decision | Outcome |
+|---|---|
+| [The arena and the flash tier](arena-and-flash.md) | Scattered records give an exact capacity, and every spill is read back |
+| [When to evict](eviction-debt.md) | Only when it saves time, or a put would otherwise fail |
+| [Reading a backlog back](read-back.md) | Nodes read ahead into free memory |
+| [Finding rot](scrubbing.md) | A gentle scrubber, which runs flat out after any bad copy |
+
+## Faults
+
+| Decision | Outcome |
+|---|---|
+| [Slow nodes](sick-nodes.md) | Nodes judge each other, and all work avoids the ones that are shunned |
+| [When to report "not protected"](late-reports.md) | A survey waits for a node as long as the leader would |
+| [How fast to repair](repair-pace.md) | Up to 64 fragments at a time, ahead of other reads of flash |
+| [Repair at full load](repair-under-load.md) | It aims for a shorter queue than ranks do, and so yields to them |
+| [Losing most of the logs](salvage.md) | Go on from the best copy, and report the doubt. Partly superseded by [reboots](reboots.md) |
+| [Rebooting every host](reboots.md) | A copy of the ledger on disk keeps the steps that are on flash |
+| [Running out of descriptors](descriptors.md) | The limit is shared out at the start |
+
+## Commands, sites and languages
+
+| Decision | Outcome |
+|---|---|
+| [Starting and stopping a cluster](starting-a-cluster.md) | Its own address, locks instead of pids, and named runs |
+| [When files may be deleted](unreleased-steps.md) | Commands ask what the data is, and refuse in doubt |
+| [Files under `put` and `get`](command-line-files.md) | `put` seals only if its files did not change |
+| [Slurm, and hosts as they are](site-limits.md) | Nodes clean up for themselves, and find their own addresses |
+| [Carrying steps to another cluster](export.md) | A Zarr store, written and read through the public client |
+| [Fortran arrays](fortran-binding.md) | Typed dummy arguments, with strides measured in Fortran |
+| [Python arrays](python-binding.md) | The buffer protocol, with no tie to NumPy's version |
+| [ADIOS2 programs](adios2-plugin.md) | A plugin that states ADIOS2's private layouts, and checks them at run time |
+
+## Checking
+
+| Decision | Outcome |
+|---|---|
+| [The simulator](simulator.md) | The real logic on a fake network, disk and clock, from a seed |
+| [Tests on real processes](cluster-tests.md) | They ask for states, and assume no timing |
+| [The history check](history-check.md) | Clients record hashes under faults, and a separate program judges them |
+| [Checking past the promises](checking-reboots.md) | After any disaster, no loss in silence and none without need |
+| [Fuzzing](fuzzing.md) | libFuzzer, with mutations of fields as well as bytes |
+| [Reading the code whole](review.md) | It found faults in the handles and bindings, where the simulator does not go |
+| [The benchmark's own cost](benchmark-overhead.md) | Cheap values and a cheap barrier |

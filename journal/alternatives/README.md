@@ -1,0 +1,49 @@
+# Alternatives
+
+Options that were built and lost, and the switches with which they were measured. The code is rough, and each patch applies to one
+old commit:
+
+```sh
+git worktree add ../trial 0fdcd93
+git -C ../trial apply "$PWD/journal/alternatives/flow/credit-from-nodes.patch"
+```
+
+Each base below passes `git apply --check`. That does not show that the result builds, or that the figures were taken at that very commit.
+
+| Patch | Base | Entry |
+|---|---|---|
+| [cost-per-byte/always-hand-off.patch](cost-per-byte/always-hand-off.patch) | `e0efc64` | [client-threads](../client-threads.md) |
+| [cost-per-byte/kept-and-larger-pipes.patch](cost-per-byte/kept-and-larger-pipes.patch) | `2b188c7` | [lending](../lending.md) |
+| [cost-per-byte/sockets-windows-and-scheduling.patch](cost-per-byte/sockets-windows-and-scheduling.patch) | `c18fcce` | [cost-per-byte](../cost-per-byte.md) |
+| [evict-least-recently-used.patch](evict-least-recently-used.patch) | `0fc8624` | [admission-and-spill](../admission-and-spill.md) |
+| [flow/credit-from-nodes.patch](flow/credit-from-nodes.patch) | `0fdcd93` | [flow-control](../flow-control.md) |
+| [gap-between-batches.patch](gap-between-batches.patch) | `7c6b064` | [scale](../scale.md) |
+| [index-lists/no-shuffle.patch](index-lists/no-shuffle.patch) | `945c367` | [index-lists](../index-lists.md) |
+| [latency/gaps.patch](latency/gaps.patch) | `5a41afc` | [scale](../scale.md) |
+| [latency/join-neighbours.patch](latency/join-neighbours.patch) | `b6945d5` | [small-steps](../small-steps.md) |
+| [latency/one-machine-switches.patch](latency/one-machine-switches.patch) | `e8c8d0f` | [scale](../scale.md) |
+| [latency/porter.patch](latency/porter.patch) | `6a7151e` | [small-steps](../small-steps.md) |
+| [latency/second-round.patch](latency/second-round.patch) | `a33247d` | [small-steps](../small-steps.md) |
+| [latency/three-chains.patch](latency/three-chains.patch) | `faa3dac` | [small-steps](../small-steps.md) |
+| [latency/variants.patch](latency/variants.patch) | `6a76611` | [small-steps](../small-steps.md) |
+| [memory-traffic/first-switches.patch](memory-traffic/first-switches.patch) | `faa3dac` | [memory-traffic](../memory-traffic.md) |
+| [memory-traffic/lent-ring-and-bursts.patch](memory-traffic/lent-ring-and-bursts.patch) | `aab385a` | [memory-traffic](../memory-traffic.md) |
+| [memory-traffic/second-switches.patch](memory-traffic/second-switches.patch) | `f9b0991` | [memory-traffic](../memory-traffic.md) |
+| [memory-traffic/staging-switches.patch](memory-traffic/staging-switches.patch) | `bf80423` | [memory-traffic](../memory-traffic.md) |
+| [network/discount-late-grants.patch](network/discount-late-grants.patch) | `b686b71` | [bytes-in-flight](../bytes-in-flight.md) |
+| [network/pacing-and-packet-switches.patch](network/pacing-and-packet-switches.patch) | `2b188c7` | [pacing-replies](../pacing-replies.md) |
+| [network/shun-slow-nodes-or-ask-for-each-fragment.patch](network/shun-slow-nodes-or-ask-for-each-fragment.patch) | `fa97238` | [bytes-in-flight](../bytes-in-flight.md) |
+| [packets/switches.patch](packets/switches.patch) | `4f2f9fb` | [packets](../packets.md) |
+| [sick-nodes/switches.patch](sick-nodes/switches.patch) | `5f6b1a8` | [sick-nodes](../sick-nodes.md) |
+| [speed/corking-placement-and-batch-wait.patch](speed/corking-placement-and-batch-wait.patch) | `31c6bf1` | [speed](../speed.md) |
+| [speed/flush-order-and-early-open.patch](speed/flush-order-and-early-open.patch) | `b00cfc9` | [speed](../speed.md) |
+| [speed/keep-clients-off-the-leader.patch](speed/keep-clients-off-the-leader.patch) | `0a5fc0b` | [speed](../speed.md) |
+| [speed/lending-huge-pages-and-scheduling.patch](speed/lending-huge-pages-and-scheduling.patch) | `95155be` | [speed](../speed.md) |
+| [spill-only-when-full.patch](spill-only-when-full.patch) | `0fc8624` | [admission-and-spill](../admission-and-spill.md) |
+| [../trials/control-holds.patch](../trials/control-holds.patch) | `854fdfd` | [spreading-the-ledger](../spreading-the-ledger.md) |
+
+- `latency/variants.patch` needs `--exclude=src/client/reading.cpp`. One of its switches there is for a change that came after its base.
+- `speed/flush-order-and-early-open.patch` also needs [`speed/knob.h`](speed/knob.h), copied to `src/base`.
+- The other files are programs and scripts that stand alone: [`asio_echo.cpp`](asio_echo.cpp) for [the event loop](../event-loop.md),
+  [`python-array-access`](python-array-access) for [the Python binding](../python-binding.md), and those beside the patches in
+  [`memory-traffic`](memory-traffic) and [`packets`](packets).
