@@ -60,7 +60,7 @@ that measured things are in [trials](trials).
 | Decision | Outcome |
 |---|---|
 | [What to compare with](baseline.md) | Commit 280226d, before any tuning |
-| [The first profile](speed.md) | Nodes lend their pages, and tiny puts ride in their request. Two of its rejections were later reversed |
+| [The first profile](speed.md) | Nodes lend their pages, and tiny puts ride in their request. Some options that it rejected were taken later |
 | [The defaults, between machines](trade-offs-between-machines.md) | Only placement changed |
 | [Small steps](small-steps.md) | Fewer round trips, brief polling, and threads for replies |
 | [The cost per byte and per box](cost-per-byte.md) | Prefetching, huge pages and kept plans |

@@ -1,6 +1,6 @@
 # One codec for everything, and XXH3 for blocks
 
-Since then, the fields of stored records have numbered tags: see [formats](../docs/formats.md).
+Since then, the fields of the ledger's main records have numbered tags: see [formats](../docs/formats.md).
 
 **Problem.** Messages, log entries and snapshots need an encoding, and blocks need a checksum that can also tell a retry from a
 conflict.

@@ -3,7 +3,7 @@
 Since then, two options that are rejected here were taken: [producers lend their pages](lending.md), and the arena is in [huge
 pages](cost-per-byte.md).
 
-**Problem.** On a quiet machine the first build was slower than ADIOS2 SST on large steps, and than both peers on tiny ones.
+**Problem.** On a quiet machine the first build was slower than ADIOS2 SST on `bulk`, and than both peers on `tiny`.
 
 **Choice.** Nodes lend the arena's pages to the socket, and a tiny put rides in its request for room. No default changed.
 
