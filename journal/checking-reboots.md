@@ -65,15 +65,20 @@ Each phase ran once.
 
 | Phase | Faults | Calls | Outcome |
 |---|---|---|---|
-| Disasters, 110 s | Five power cuts of every host, one with a lost disk and two with disks capped at 200 operations a second. Five and two hosts rebooted. Two, five and all were wiped | 11,965 | 78 gets of steps that had outlived the voters' logs. Two violations, both the rule's |
+| Disasters, 110 s | Five power cuts of every host, one with a lost disk and two with disks capped at 200 operations a second. Five and two hosts rebooted. Two, five and all were wiped | 11,965 | 78 gets of steps that had outlived the voters' logs. Two violations: one the rule's, and one the cluster's |
 | Covered faults, 135 s | Power cuts of one host, partitions, a lossy link, a limping node, an old and an empty disk, rotten and deleted flash, `down`, a drain, a destroyed machine | 105,458 | No violation |
 
 After a power cut of every host the status was protected again in 2 to 9 s from the nodes' start.
 
-The two violations were answers that the rule had not foreseen, and neither hides anything:
+At first both violations were taken for the rule's, and it was made to allow them. That was right for one:
 
-- A consumer heard of one rewind twice. The power failed just after it was told, and the note of that was not yet on disk. Any later
-  release that reaches a disk takes the note with it, so the repeat can only concern steps that are in doubt anyway.
-- A rewind that was under way while every node was wiped answered `data_lost`, and succeeded when it was repeated.
+- A rewind that was under way while every node was wiped answered `data_lost`, and succeeded when it was repeated. The answer is
+  true, since the ledger has no trace of that rewind. The rule allows it, and only during the disaster.
+- A consumer heard of one rewind twice. The power failed just after it was told, and the note of that was not yet on disk. The argument
+  for allowing this was that the repeat can only concern steps that are in doubt anyway. But a consumer may keep what it has read of a
+  step in doubt, while `rewound` tells it to discard that. If the model went on from a later checkpoint, those results were gone for
+  good, and without need. A staged reboot showed it on all three seeds.
 
-The rule now allows both, and only across a disaster. The same record then passes.
+Now the note makes its entry due, so the stream's next release waits until it is on disk. That is one wait for each consumer and rewind.
+The rule allows the repeat only if the consumer has released nothing since, or if more disks were lost than the parity covers.
+The record from the separate machines was not checked against this rule.

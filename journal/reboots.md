@@ -19,6 +19,7 @@ complete steps that were sent to flash. Eras are drawn at random, so that a clus
 | A stream that was closed or unknown comes into use | The writers that open it | After a reboot the stream looks unused, and nobody is told |
 | A stream's first step out of order | That step's admission, once in the stream's life | The first step in doubt is too high, and `Next` passes over a late step |
 | A stream names a consumer group for the first time | Releases, until it is on disk | The group is not told of the rewind that follows a reboot, and archives steps twice |
+| A consumer confirms that it has been told of a rewind or a loss | Releases, until it is on disk | It is told of the rewind again, and discards results of steps that never come again |
 
 A put, and the release of a step that stayed in memory, wait for nothing. Syncing is done on a thread of its own.
 

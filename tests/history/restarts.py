@@ -61,7 +61,8 @@ class Model:
         self._finished = Era(0, 0)  # of the step that was last read and released
         self._writers = self._stale_writers = Era(0, 0)
         self._rewind_is_news = False
-        self._last_rewind: Era | None = None  # until a later step is read and released
+        self._last_rewind: Era | None = None
+        self._released_since_rewind = False  # a step that was opened since
         self._closed = False  # A stream that is, and keeps its steps, has lost nothing.
         self._rewinds = range(1)  # One that timed out may have counted.
         self.survivors_read = 0
@@ -96,6 +97,7 @@ class Model:
         elif call.op == "rewind":
             self._closed &= not call.ok
             self._rewind_is_news, self._last_rewind = True, era
+            self._released_since_rewind = False
             for number, attempt in self._steps.items():
                 attempt.owed &= number < step
             self._rewinds = range(self._rewinds.start + call.ok, self._rewinds.stop + 1)
@@ -122,8 +124,11 @@ class Model:
     def _answers(self, call: Call, era: Era) -> set[str]:
         attempt = self._steps.get(call.details.get("step", 0))
         lost = {"data_lost"} if self._may_be_lost(attempt, era) else set()
-        # That the consumer was told may be among what a disaster takes.
-        forgotten = self._last_rewind and self._disasters.maybe(self._last_rewind, era, "voters")
+        # That the consumer was told is on disk once it has released a step.
+        holders = ("voters", "disks") if self._released_since_rewind else ("voters",)
+        forgotten = self._last_rewind and all(
+            self._disasters.maybe(self._last_rewind, era, holder) for holder in holders
+        )
         rewound = {"rewound"} if self._rewind_is_news or forgotten else set()
         match call.op:
             case "put" | "close" if self._has_handles:
@@ -238,6 +243,7 @@ class Model:
                 del self._steps[step]
                 if not self._disasters.maybe(self._opened.era, era):
                     self._finished = self._opened.era
+                    self._released_since_rewind = not self._rewind_is_news
                     if self._last_rewind and self._last_rewind.most < era.least:
                         self._last_rewind = None
             case "abort":

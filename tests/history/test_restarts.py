@@ -196,6 +196,21 @@ class RestartedConsumerTest(Restarts):
             ("end", {"code": "rewound"}),
         )
 
+    def test_only_lost_disks_repeat_a_rewind_after_a_release(self) -> None:
+        del self.events["end"]
+        self.events |= {
+            "disaster": {"type": "disaster", "loses": ["voters"]},
+            "recovered": {"type": "recovered"},
+            "lost": call("next", "data_lost"),
+            "told again": call("next", "rewound"),
+        }
+        assert self.violations()
+        self.events["disaster"]["loses"] = ["voters", "disks"]
+        assert not self.violations()
+        self.events["disaster"]["loses"] = ["voters"]
+        del self.events["release again"]
+        assert not self.violations()
+
 
 class ScriptTest(Restarts):
     """The stream is rewound between a script's get and its release, and under a waiting put."""

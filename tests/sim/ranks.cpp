@@ -164,7 +164,8 @@ Script Consumer::Run() {
       co_await OnOpened(reader, *opened, asked_at);
     } else if (opened.error().code == Code::kRewound) {
       // A consumer that restarts is told again what it had not confirmed.
-      stage().report.Require(epoch() > 0, "unexpected error: {}", Doing());
+      stage().report.Require(epoch() > released_in_,
+                             "told to discard what it had released since the rewind: {}", Doing());
     } else if (!caller().Again(opened, false)) {
       co_await OnRefused(reader, opened.error());
     }
@@ -267,6 +268,7 @@ Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
     return open ? session().Release(a, open) : session().Release(a, reader, step);
   };
   const Status released = co_await caller().Insist<void>("release", release);
+  if (released && open) released_in_ = epoch();
   if (Expect(released) && step == resume_at()) ResumeAt(step + 1);
   co_return {};
 }

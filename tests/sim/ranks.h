@@ -103,7 +103,8 @@ class Consumer final : public RankProcess {
   std::size_t group_;
   bool uses_next_;
   Step told_lost_from_ = kMaxStep;
-  bool ended_ = false;  // It has been told that the stream has, or that it is retired.
+  core::Epoch released_in_ = 0;  // When it last released a step that it had opened.
+  bool ended_ = false;           // It has been told that the stream has, or that it is retired.
 };
 
 }  // namespace sluice::sim

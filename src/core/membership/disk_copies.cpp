@@ -57,7 +57,8 @@ bool MustLast(const State& state, const Stream& stream, const StreamCommand::Act
   };
   if (const auto* release = std::get_if<Release>(&action)) return lasting(release->step);
   if (const auto* abort = std::get_if<Abort>(&action)) return lasting(abort->step);
-  return IsOneOf<Rewind, Retire>(action);
+  // A consumer that was told of a rewind again would discard what it has read since.
+  return IsOneOf<Rewind, Retire, Confirm>(action);
 }
 
 LogIndex DiskAwaitedBy(const State& state, const std::string& stream) {

@@ -303,6 +303,32 @@ TEST_P(RebootTest, AStepThatWasWrittenLateIsNotPassedOverInSilence) {
   EXPECT_TRUE(FailsWith(Next(User::OpenReader("s")), Code::kDataLost, "from step 1 on"));
 }
 
+TEST_P(RebootTest, AConsumerIsNotToldToDiscardWhatItHasReleasedSinceARewind) {
+  Start(3);
+  const auto restart_model_at = [&](Step step) {
+    user().Administer("s", core::Rewind{step});
+    ++attempt_;
+    writer_ = user().OpenWriter("s");
+    Must(Put(step));
+  };
+  Must(Put(0));
+  user().Release(Must(Open(0)));
+  restart_model_at(0);
+  user().Release(Must(Open(0)));
+  Reboot(All());
+  restart_model_at(1);
+
+  const User::ReaderPtr reader = User::OpenReader("s");
+  Result<User::StepPtr> next = Next(reader);
+  for (; !next && client::IsNews(next.error()); next = Next(reader)) {
+    if (next.error().code == Code::kRewound) {
+      EXPECT_EQ(next.error().step, 1) << "step 0 will not come again";
+    }
+    client::Session::NoteTaken(*reader, next.error());
+  }
+  EXPECT_EQ(Must(next)->pin.step, 1);
+}
+
 TEST_P(RebootTest, HandlesFromBeforeAreToldEvenIfEveryDiskIsEmpty) {
   Start(3);
   Must(Put(0));

@@ -99,6 +99,17 @@ TEST_F(LogFileTest, AnyDamagedByteBeforeTheLastRecordMeansNoLog) {
   }
 }
 
+// It cannot be told from a write that a power loss tore.
+TEST_F(LogFileTest, AnyDamagedByteInTheLastRecordLosesExactlyThatRecord) {
+  const std::size_t before_last = contents().size();
+  ASSERT_TRUE(Add(file, 2));
+  for (std::byte& byte : std::span(contents()).subspan(before_last)) {
+    byte ^= std::byte{0x10};
+    EXPECT_EQ(Reopen().log().last(), (Position{2, 12}));
+    byte ^= std::byte{0x10};
+  }
+}
+
 TEST_F(LogFileTest, AFileThatCannotBeReadIsAnErrorAndNotAnEmptyLog) {
   disk.faults().read_failure_percent = 100;
   const Status loaded = LogFile(disk, *this).Load();
