@@ -19,7 +19,9 @@ Chunks are blocks, made by halving the longest axis. Slabs would be simpler, but
 each meeting is a box in the importing cluster's ledger. A chunk that still has over 64 boxes moves as one index list instead.
 
 xarray masks whatever equals Zarr's fill value. With a declared fill of 0 that would turn every calm sea into NaN, so an array without
-holes gets no fill value, and a float array with holes gets NaN.
+holes gets no fill value, and a float array with holes gets NaN. An integer array with holes first got 0, which masked its real zeros. It now
+gets a value that it lacks, for a second read of the array. Leaving the fill value out would not do, since Zarr then does not define a chunk
+that has no file.
 
 ## Telling a gap from an end
 
@@ -28,6 +30,10 @@ missing, and cannot take an older attempt's folder for the step. It stops at a g
 
 Exporting twice to one folder raised the question of which steps are still due. Within one cluster the cluster knows. Across two, the
 folder cannot tell whether the second had imported the first's steps, and either guess loses or repeats a step. So that is refused.
+
+An import first took every freed step for its own. But the ledger forgets a freed step's declaration three steps later, so another step of that
+number passed for a repeat. The import now leaves a receipt after each step, before it begins the next. If it is killed in between, the ledger
+normally still knows the step. With neither proof it fails.
 
 ## Releases come before puts
 

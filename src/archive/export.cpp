@@ -1,7 +1,9 @@
 #include <algorithm>
 #include <cstring>
+#include <mutex>
 
 #include "archive/archive.h"
+#include "archive/backgrounds.h"
 #include "archive/chunks.h"
 #include "archive/files.h"
 #include "archive/zarr.h"
@@ -88,13 +90,41 @@ class StepExport {
     });
   }
 
+  // By array. Those for which it depends on the values are read one more time.
+  Result<std::vector<Bytes>> ChooseBackgrounds(std::vector<Batch> batches, Crew& crew) const {
+    std::vector<Background> backgrounds;
+    for (std::size_t array = 0; array < manifest_.coverage_of.size(); ++array) {
+      backgrounds.emplace_back(manifest_, array);
+    }
+    for (Batch& batch : batches) {
+      std::erase_if(batch,
+                    [&](const Chunk& one) { return !backgrounds[one.array].DependsOnValues(); });
+    }
+    std::erase_if(batches, std::mem_fn(&Batch::empty));
+    std::mutex mutex;
+    const auto look = [&](std::size_t number, const Client& client, ByteSpan buffer) {
+      const Batch& batch = batches[number];
+      for (const Chunk& chunk : batch) FillWith({}, buffer.subspan(chunk.offset, chunk.bytes));
+      return GetBatch(batch, client, buffer).map([&] {
+        const std::scoped_lock lock(mutex);
+        for (const Chunk& chunk : batch) {
+          backgrounds[chunk.array].Avoid(buffer.subspan(chunk.offset, chunk.bytes));
+        }
+      });
+    };
+    return crew.Run(batches.size(), look).map([&] {
+      std::vector<Bytes> elements(backgrounds.size());
+      std::ranges::transform(backgrounds, elements.begin(), &Background::Element);
+      return elements;
+    });
+  }
+
   Status SaveContents(Crew& crew) {
     const std::vector<Batch> batches = BatchesOf(manifest_);
     manifest_.checksums.resize(CountChunks(batches));
-    std::vector<std::vector<std::byte>> backgrounds;
-    for (std::size_t array = 0; array < manifest_.coverage_of.size(); ++array) {
-      backgrounds.push_back(BackgroundOf(manifest_, array));
-    }
+    const Result<std::vector<Bytes>> chosen = ChooseBackgrounds(batches, crew);
+    if (!chosen) return Fail(chosen.error());
+    const std::vector<Bytes>& backgrounds = *chosen;
     const auto save_batch = [&](std::size_t number, const Client& client, ByteSpan buffer) {
       for (const Chunk& chunk : batches[number]) {
         FillWith(backgrounds[chunk.array], buffer.subspan(chunk.offset, chunk.bytes));
@@ -102,7 +132,7 @@ class StepExport {
       return SaveBatch(batches[number], client, buffer);
     };
     const auto describe_array = [&](std::size_t array, const Client&, ByteSpan) {
-      return WriteArray(place_, manifest_, array);
+      return WriteArray(place_, manifest_, array, backgrounds[array]);
     };
     return crew.Run(batches.size(), save_batch)
         .and_then([&] { return crew.Run(backgrounds.size(), describe_array); })
@@ -110,11 +140,15 @@ class StepExport {
         .and_then([&] { return WriteGroup(place_, manifest_.declaration.attributes); });
   }
 
-  Status SaveBatch(const Batch& batch, const Client& client, ByteSpan buffer) {
-    Status status = PiecesOf(manifest_, batch, buffer).and_then([&](const auto& pieces) {
+  [[nodiscard]] Status GetBatch(const Batch& batch, const Client& client, ByteSpan buffer) const {
+    return PiecesOf(manifest_, batch, buffer).and_then([&](const auto& pieces) {
       return Open(client).and_then(
           [&](const OpenStep& step) { return step.Get(pieces, patience_); });
     });
+  }
+
+  Status SaveBatch(const Batch& batch, const Client& client, ByteSpan buffer) {
+    Status status = GetBatch(batch, client, buffer);
     for (auto chunk = batch.begin(); status && chunk != batch.end(); ++chunk) {
       const ByteView bytes = buffer.subspan(chunk->offset, chunk->bytes);
       const fs::path path = place_ / chunk->path;

@@ -5,6 +5,7 @@
 #include "archive/files.h"
 #include "base/text.h"
 #include "protocol/declaration.h"
+#include "wire/cluster_file.h"
 
 namespace sluice::archive {
 namespace {
@@ -55,9 +56,11 @@ class StepImport {
     const auto all_released = [](const std::vector<Rank>& ranks, const ConsumerGroup& group) {
       return ranks.size() == group.ranks;
     };
-    return std::ranges::equal(entry.released, declaration.consumers, all_released)
-               ? declared.and_then(put).and_then(release)
-               : declared.and_then(release).and_then(put);
+    const Status done = std::ranges::equal(entry.released, declaration.consumers, all_released)
+                            ? declared.and_then(put).and_then(release)
+                            : declared.and_then(release).and_then(put);
+    // The step had this declaration, so an earlier import completed it, and it was read meanwhile.
+    return declared && !done && done.error().code == Code::kAlreadyFreed ? Status() : done;
   }
 
  private:
@@ -115,13 +118,36 @@ class StepImport {
   const Timeout patience_;
 };
 
+// A cluster soon forgets what a freed step was. So a file beside the step records that a cluster
+// has had all of it, and tells a repeat from another step of that number.
+class Receipt {
+ public:
+  Receipt(const fs::path& place, const std::string& cluster_id, std::uint64_t fingerprint)
+      : path_(place / (".imported-" + FileNameFor(cluster_id))),
+        text_(fmt::format("{:016x}\n", fingerprint)) {}
+
+  [[nodiscard]] Status Write() const {
+    return SaveText(path_, text_).and_then([&] { return SyncFolder(path_.parent_path()); });
+  }
+  [[nodiscard]] bool Exists() const {
+    std::string found(text_.size(), '\0');
+    return Load(path_, as_writable_bytes(std::span(found))) && found == text_;
+  }
+
+ private:
+  const fs::path path_;
+  const std::string text_;
+};
+
 class Importer {
  public:
-  Importer(const fs::path& folder, AtGap at_gap, const Options& options, Client client)
+  Importer(const fs::path& folder, AtGap at_gap, const Options& options, Client client,
+           std::string cluster_id)
       : folder_(folder),
         at_gap_(at_gap),
         options_(options),
         client_(std::move(client)),
+        cluster_id_(std::move(cluster_id)),
         crew_(options) {}
 
   // Readers take steps in order, so one that is left out would go unnoticed by them.
@@ -159,10 +185,20 @@ class Importer {
     Status status = StepImport(place, stream, step, std::move(*manifest), options_.patience)
                         .Run(entry, client_, crew_);
     const std::string name = core::NameOf(stream, step);
-    if (status) options_.tell(fmt::format("Imported {}: {}", name, FormatSize(bytes)));
-    if (status) return {};
+    const Receipt receipt(place, cluster_id_, *entry.fingerprint);
+    if (status) {
+      const Status noted = receipt.Write();
+      options_.tell(fmt::format("Imported {}: {}{}", name, FormatSize(bytes),
+                                noted ? "" : ", with no receipt: " + noted.error().message));
+      return {};
+    }
     if (status.error().code == Code::kAlreadyFreed) {
-      options_.tell(fmt::format("Skipped {}: this cluster's consumers have released it", name));
+      if (!receipt.Exists()) {
+        return Fail(Code::kConflict,
+                    "the cluster has freed a step of that number, and the folder has no receipt to "
+                    "show that it was this one; to put it anyway, rewind the stream");
+      }
+      options_.tell(fmt::format("Skipped {}: it was imported before, and has been freed", name));
       return {};
     }
     // Readers would wait for the rest of a damaged step. Another failure may be another's step.
@@ -176,6 +212,7 @@ class Importer {
   const AtGap at_gap_;
   const Options& options_;
   const Client client_;
+  const std::string cluster_id_;
   Crew crew_;
   Shortfall shortfall_;
 };
@@ -197,7 +234,9 @@ Status Import(const fs::path& folder, const std::set<std::string>& streams, AtGa
   }
   const Result<Client> client = Client::Connect(options.client);
   if (!client) return Fail(client.error());
-  Importer importer(folder, at_gap, options, *client);
+  const auto cluster = wire::ReadClusterFile(options.client.cluster_file);
+  if (!cluster) return Fail(cluster.error());
+  Importer importer(folder, at_gap, options, *client, cluster->credentials.cluster_id);
   for (const auto& [name, stream] : index->streams) {
     if (!streams.empty() && !streams.contains(name)) continue;
     if (Status imported = importer.ImportStream(name, stream); !imported) return imported;

@@ -1,15 +1,14 @@
 #include "archive/zarr.h"
 
-#include <algorithm>
 #include <bit>
 #include <cmath>
 #include <cstring>
-#include <limits>
 
 #include <nlohmann/json.hpp>
 
 #include "archive/chunks.h"
 #include "archive/files.h"
+#include "archive/with_type.h"
 #include "launch/data_folder.h"
 #include "protocol/declaration.h"
 
@@ -20,19 +19,6 @@ namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
 static_assert(std::endian::native == std::endian::little);
-
-// Calls `use` with a zero of the type.
-template <class Use>
-auto WithType(DType dtype, Use use) {
-  decltype(use(0)) result;
-  const auto among = [&](auto... zeros) {
-    ((DTypeOf<decltype(zeros)>() == dtype ? void(result = use(zeros)) : void()), ...);
-  };
-  among(std::int8_t{}, std::uint8_t{}, std::int16_t{}, std::uint16_t{}, std::int32_t{},
-        std::uint32_t{}, std::int64_t{}, std::uint64_t{}, float{}, double{}, std::complex<float>{},
-        std::complex<double>{});
-  return result;
-}
 
 Json NumberJson(std::integral auto value) { return value; }
 
@@ -88,24 +74,12 @@ Status WriteNode(const fs::path& folder, const char* kind, Json description,
 
 }  // namespace
 
-std::vector<std::byte> BackgroundOf(const Manifest& manifest, std::size_t array) {
-  const ArraySpec& spec = manifest.declaration.arrays[array];
-  // xarray masks every element that equals Zarr's fill value, and a zero may well be data.
-  if (std::ranges::any_of(spec.fill, [](std::byte part) { return part != std::byte{}; })) {
-    return spec.fill;
-  }
-  if (manifest.FilledBytes(array) == core::ArrayBytes(spec)) return {};
-  return WithType(spec.dtype, [](auto value) -> std::vector<std::byte> {
-    if constexpr (!std::integral<decltype(value)>) value = std::numeric_limits<float>::quiet_NaN();
-    return FillValue(value);
-  });
-}
-
 Status WriteGroup(const fs::path& folder, std::span<const Attribute> attributes) {
   return WriteNode(folder, ".zgroup", Json::object(), AttributesJson(attributes));
 }
 
-Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array) {
+Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array,
+                  ByteView background) {
   const ArraySpec& spec = manifest.declaration.arrays[array];
   Json attributes = AttributesJson(spec.attributes);
   if (!spec.units.empty()) attributes["units"] = spec.units;
@@ -115,15 +89,23 @@ Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::si
   }
   attributes["_ARRAY_DIMENSIONS"] = dims;
   const Dims chunks = ChunkShapeOf(spec);
-  const Json background = NumbersJson(spec.dtype, BackgroundOf(manifest, array));
-  return WriteNode(step_folder / FileNameFor(spec.name), ".zarray",
-                   {{"shape", spec.shape},
-                    {"chunks", std::vector(chunks.begin(), chunks.end())},
-                    {"dtype", TypeCode(spec.dtype)},
-                    {"fill_value", background.empty() ? Json() : background[0]},
-                    {"order", "C"},
-                    {"compressor", nullptr},
-                    {"filters", nullptr}},
+  Json description{{"shape", spec.shape},
+                   {"chunks", std::vector(chunks.begin(), chunks.end())},
+                   {"dtype", TypeCode(spec.dtype)},
+                   {"fill_value", nullptr},
+                   {"order", "C"},
+                   {"compressor", nullptr},
+                   {"filters", nullptr}};
+  if (!background.empty()) {
+    description["fill_value"] = NumbersJson(spec.dtype, background)[0];
+  } else if (manifest.FilledBytes(array) != core::ArrayBytes(spec)) {
+    // Without a fill value, a chunk that has no file is undefined. Only a wider type has one left.
+    description["filters"].push_back(
+        {{"id", "astype"}, {"encode_dtype", TypeCode(spec.dtype)}, {"decode_dtype", "<f8"}});
+    description["dtype"] = "<f8";
+    description["fill_value"] = "NaN";
+  }
+  return WriteNode(step_folder / FileNameFor(spec.name), ".zarray", std::move(description),
                    attributes);
 }
 

@@ -148,6 +148,33 @@ TEST_F(Export, AndImportNeverReplaceAnotherClustersStep) {
   EXPECT_EQ(source.scratch().Read(saved / "ocean/0/bytes/0"), "first");
 }
 
+// A stream remembers what its last three freed steps were.
+TEST_F(Export, AndImportFailWhereAnotherStepOfThatNumberWasFreedLongAgo) {
+  for (const int step : {0, 9}) source.Put("first", step);
+  Output(Save());
+  for (const int step : {0, 1, 2, 3, 4}) {
+    target.Put("other", step);
+    target.Release(step);
+  }
+  EXPECT_TRUE(Exits(Load(), 1, {"2 steps were not imported", "step 0", "no receipt"}));
+  EXPECT_TRUE(Exits(Load(" --skip-gaps"), 1, {"1 step was not imported", "step 0"}));
+  EXPECT_TRUE(target.Holds("first", 9));
+}
+
+TEST_F(Export, AndImportMayBeRepeatedLongAfterTheStepsWereFreed) {
+  const std::vector steps{0, 1, 2, 3, 4, 5};
+  for (const int step : steps) source.Put("first", step);
+  Output(Save());
+  Output(Load());
+  for (const int step : steps) target.Release(step);
+  Output(Load());
+  EXPECT_THAT(CompleteInTarget(), testing::IsEmpty());
+
+  for (const int step : steps) source.Release(step);
+  EXPECT_TRUE(Exits(source.Run("import --from " + saved.native()), 1, {"no receipt"}))
+      << "a receipt speaks for one cluster";
+}
+
 TEST_F(Export, OfAnotherAttemptNeitherMixesWithAnImportedStepNorReleasesIt) {
   const auto put = [&](const char* bytes) {
     Output(source.Run("declare ocean 0 --bytes 3 --participants 1 --consumers 2"));

@@ -98,6 +98,29 @@ def test_holes_and_descriptions_come_back_and_open_in_xarray(
     assert opened.attrs == {"title": "bay", "levels": [1.5, 2], "names": ["a", "b"]}
 
 
+@pytest.mark.parametrize("fill", [None, 0])
+def test_xarray_masks_the_holes_of_integers_and_nothing_that_was_put(
+    client: sluice.Client, stream: str, move: Move, fill: int | None
+) -> None:
+    pieces = {}
+    for code in TYPES[:8]:
+        least, most = np.iinfo(code).min, np.iinfo(code).max
+        exact = min(most, 2**53 - 1)
+        pieces[code] = np.array([0, 1, least, most, most - 1, exact, exact - 1], code)
+    pieces["every byte"] = np.arange(256, dtype="u1")
+    pieces["all but one"] = np.arange(-127, 128, dtype="i1")
+    arrays = [sluice.Array(name, put.dtype, (1 << 23,), fill=fill) for name, put in pieces.items()]
+    with client.writer(stream) as writer:
+        writer.put(0, pieces, declare(*arrays, expected_bytes=1000), start=(0,))
+    after = move(stream).reader(stream, "analysis").next()
+    opened = xarray.open_dataset(move.folder / stream / "0", engine="zarr", consolidated=False)
+    for name, put in pieces.items():
+        np.testing.assert_array_equal(after[name][: len(put)], put)
+        np.testing.assert_array_equal(opened[name][: len(put)], put.astype("f8"))
+        np.testing.assert_array_equal(opened[name][len(put)], 0 if name == "every byte" else np.nan)
+        assert np.isnan(opened[name][-1]), "its chunk has no file"
+
+
 def test_a_mesh_with_scattered_holes_fits_a_small_ledger(
     client: sluice.Client, stream: str, move: Move
 ) -> None:

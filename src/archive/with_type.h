@@ -1,0 +1,23 @@
+// From an element type's name to the type.
+#pragma once
+
+#include <complex>
+
+#include "sluice/model.h"
+
+namespace sluice::archive {
+
+// Calls `use` with a zero of the type.
+template <class Use>
+auto WithType(DType dtype, Use use) {
+  decltype(use(0)) result;
+  const auto among = [&](auto... zeros) {
+    ((DTypeOf<decltype(zeros)>() == dtype ? void(result = use(zeros)) : void()), ...);
+  };
+  among(std::int8_t{}, std::uint8_t{}, std::int16_t{}, std::uint16_t{}, std::int32_t{},
+        std::uint32_t{}, std::int64_t{}, std::uint64_t{}, float{}, double{}, std::complex<float>{},
+        std::complex<double>{});
+  return result;
+}
+
+}  // namespace sluice::archive
