@@ -33,7 +33,8 @@ Ranks may put different variables, and the declaration must name them all. Gathe
 square of their number. Instead rank 0 broadcasts its own, and the others add only what it lacks. Each rank's blocks go into the step
 itself, as one piece, and a reader fetches them only for a local array or a block selection.
 
-`Min` and `Max` cannot be made to fail, since ADIOS2 answers them from the variable. So they are computed by default.
+`Min` and `Max` cannot be made to fail, since ADIOS2 answers them from the variable. So they are computed by default: by the writer, or
+by the reader if the step was put without ADIOS2. The reader cannot wait until they are asked for, so it reads such a step twice.
 
 ## One MPI to a build
 

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/text.h"
+#include "extremes.h"
 #include "geometry/strided.h"
 
 namespace sluice::adios {
@@ -37,7 +38,6 @@ Header HeaderFor(const Declaration& declaration) {
         {array.name, type, array.shape.empty() ? Kind::kGlobalValue : Kind::kGlobalArray,
          array.shape});
   }
-  header.extremes.resize(declaration.arrays.size());
   return header;
 }
 
@@ -55,6 +55,7 @@ StepReader::StepReader(const Client& client, const std::string& stream, Ranks ra
                        const Settings& settings)
     : ranks_(ranks),
       reader_(Must(client.OpenReader(stream, OnlyGroup(settings), 0))),
+      wants_extremes_(settings.extremes),
       writer_due_(Clock::now() + settings.open_timeout) {}
 
 adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
@@ -101,6 +102,9 @@ void StepReader::ReadHeader() {
   const std::optional<Bytes> bytes = ReadBytes(kHeaderArray);
   header_ = bytes ? Must(Decode<Header>(*bytes)) : HeaderFor(open_->declaration());
   const std::vector<Variable>& variables = header_.catalog.variables;
+  // ADIOS2 answers Min and Max without asking the engine, so they cannot wait until they are
+  // wanted.
+  if (!bytes && wants_extremes_) header_.extremes = ReadExtremes(*open_, variables, ranks_);
   header_.extremes.resize(variables.size());
   places_.clear();
   for (const Variable& variable : variables) places_.emplace(variable.name, places_.size());
@@ -142,7 +146,8 @@ const std::vector<StepReader::Found>& StepReader::BlocksOf(std::size_t variable)
   std::vector<std::vector<Found>> blocks(shapes_.size());
   const std::optional<Bytes> bytes = ReadBytes(kBlocksArray);
   for (std::uint32_t index = 0; !bytes && index < shapes_.size(); ++index) {
-    blocks[index].push_back({{index, {Dims(shapes_[index].size()), shapes_[index]}, {}}});
+    blocks[index].push_back(
+        {{index, {Dims(shapes_[index].size()), shapes_[index]}, header_.extremes[index]}});
   }
   ByteView rest = bytes ? ByteView(*bytes) : ByteView();
   for (std::uint32_t writer = 0; rest.size() >= sizeof(std::uint64_t); ++writer) {

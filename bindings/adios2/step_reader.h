@@ -53,6 +53,7 @@ class StepReader {
 
   Ranks ranks_;
   Reader reader_;
+  bool wants_extremes_;
   Instant writer_due_;  // Until then, a stream that has ended may be one of an earlier run.
   bool has_read_ = false;
 

@@ -1,16 +1,14 @@
 #include "step_writer.h"
 
-#include <limits>
 #include <ranges>
 
 #include "base/codec.h"
 #include "base/text.h"
+#include "extremes.h"
 #include "geometry/strided.h"
 
 namespace sluice::adios {
 namespace {
-
-constexpr long double kInfinity = std::numeric_limits<long double>::infinity();
 
 // Rank 0 makes way for the new run, and all learn how that went.
 Writer Open(const Client& client, const std::string& stream, const Ranks& ranks,
@@ -30,61 +28,6 @@ Writer Open(const Client& client, const std::string& stream, const Ranks& ranks,
       Must(Decode<std::string>(ranks.Broadcast(Encode(ready ? "" : ready.error().message))));
   if (!trouble.empty()) throw std::runtime_error("sluice: " + trouble);
   return Must(client.OpenWriter(stream, ranks.rank()));
-}
-
-// The least value, and the most negated, so that one reduction finds both. NaN is passed over.
-using Range = std::pair<long double, long double>;
-
-template <class T>
-Range RangeOfRun(const std::byte* run, std::size_t count) {
-  // Lanes that are independent can be vectorised without a licence to reorder.
-  constexpr std::size_t kLanes = 16;
-  using Limits = std::numeric_limits<T>;
-  std::array<T, kLanes> least{};
-  std::array<T, kLanes> most{};
-  least.fill(Limits::has_infinity ? Limits::infinity() : Limits::max());
-  most.fill(Limits::has_infinity ? -Limits::infinity() : Limits::lowest());
-  const T* values = reinterpret_cast<const T*>(run);
-  const auto take = [&](std::size_t lane, T value) {
-    least[lane] = value < least[lane] ? value : least[lane];
-    most[lane] = value > most[lane] ? value : most[lane];
-  };
-  std::size_t at = 0;
-  for (; at + kLanes <= count; at += kLanes) {
-#pragma GCC unroll 1
-    for (std::size_t lane = 0; lane < kLanes; ++lane) take(lane, values[at + lane]);
-  }
-  for (; at < count; ++at) take(0, values[at]);
-  return {std::ranges::min(least), -static_cast<long double>(std::ranges::max(most))};
-}
-
-void Widen(Range& range, const Range& by) {
-  range = {std::min(range.first, by.first), std::min(range.second, by.second)};
-}
-
-Range RangeOf(const std::string& type, const std::byte* data, const geometry::Strided& pattern) {
-  return WithType(type, [&]<class T> {
-    Range range(kInfinity, kInfinity);
-    if constexpr (std::is_arithmetic_v<T>) {
-      for (std::uint64_t at = 0; at < pattern.bytes(); at += pattern.run_bytes) {
-        Widen(range, RangeOfRun<T>(data + pattern.OffsetOf(at), pattern.run_bytes / sizeof(T)));
-      }
-    }
-    return range;
-  });
-}
-
-Extremes ExtremesOf(const std::string& type, const Range& range) {
-  Extremes extremes;
-  WithType(type, [&]<class T> {
-    if constexpr (std::is_arithmetic_v<T>) {
-      if (range.first > -range.second) return;
-      const std::array both = {static_cast<T>(range.first), static_cast<T>(-range.second)};
-      std::memcpy(extremes.least.data(), both.data(), sizeof(T));
-      std::memcpy(extremes.most.data(), &both[1], sizeof(T));
-    }
-  });
-  return extremes;
 }
 
 template <class Item>

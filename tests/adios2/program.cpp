@@ -113,6 +113,7 @@ void ReadVariable(const Program& program, adios2::Engine& engine, adios2::Variab
     const Dims shape = variable.Shape();
     Print(out, "shape", shape);
     if constexpr (std::is_arithmetic_v<T>) Print<T>(out, "range", {variable.Min(), variable.Max()});
+    if (program.Has("ranges")) return;
     Dims start(shape.size());
     Dims count = shape;
     start.back() = shape.back() * program.rank / program.ranks;

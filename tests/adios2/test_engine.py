@@ -132,6 +132,33 @@ def test_each_side_may_use_sluice_itself() -> None:
     assert "my part: 0 1 2" in seen("out")[0]
 
 
+@pytest.mark.parametrize("readers", [1, 3])
+def test_min_and_max_of_a_step_without_statistics_are_of_what_was_put(readers: int) -> None:
+    wide = np.full((3, 3_000_000), 5, "f4")  # More than one get.
+    wide[0, 0], wide[1, 7], wide[2, -1] = np.nan, -2.5, 8
+    pieces = {"holed": np.array([[4, 9, 6]], "i8"), "wide": wide}
+    arrays = [
+        sluice.Array("holed", "i8", (2, 3), fill=-1),
+        sluice.Array("wide", "f4", wide.shape),
+        sluice.Array("zero", "f4", (0, 3)),
+    ]
+    with sluice.connect() as client, client.writer("native") as writer:
+        layout = sluice.Declaration(arrays, consumers={"adios2": 1})
+        writer.put(0, pieces, layout, start=(0, 0))
+    launch(*program(config(), readers, "read", "native", "out", "ranges"))
+    for text in seen("out"):
+        assert re.findall(r"range: (.*)", text) == ["4 9", "-2.5 8", "0 0"]
+
+
+def test_without_statistics_programs_see_what_files_show() -> None:
+    off = '<engine type="BP5"><parameter key="StatsLevel" value="0"/></engine>'
+    files = FILES.replace('<engine type="BP5"/>', off)
+    for xml, name in ((files, "file.bp"), (config(StatsLevel=0), "s")):
+        launch(*program(xml, 2, "write", name))
+        launch(*program(xml, 1, "read", name, name + "-out"))
+    assert seen("s-out") == seen("file.bp-out")
+
+
 @pytest.mark.parametrize(
     ("mistake", "message"),
     [
