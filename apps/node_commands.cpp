@@ -211,9 +211,9 @@ class Dismiss {
   static constexpr bool kDrains = kHow == Dismissal::kDrain;
 
   // For a node that does not answer.
-  [[nodiscard]] node::Holdings StepsOnNode(ClusterStatus status, bool only_stranded) const {
+  [[nodiscard]] node::Holdings StepsOnNode(ClusterStatus status) const {
     std::erase_if(status.buffers, [&](const BufferStatus& step) {
-      return std::ranges::count(step.absent_nodes, node_) == 0 || (only_stranded && !step.stranded);
+      return std::ranges::count(step.absent_nodes, node_) == 0;
     });
     return node::Holdings::Of(status);
   }
@@ -237,13 +237,7 @@ class Dismiss {
     if (node->state != NodeState::kDead) {
       return Fail(Code::kNotYet, "node {} is silent, but not yet declared dead", node_);
     }
-    const node::Holdings stranded = StepsOnNode(status, /*only_stranded=*/true);
-    if (!stranded.Unreleased() || unreleased_ == launch::Unreleased::kDiscard) return {};
-    return Fail(Code::kConflict,
-                "node {} may have the last copy of part of {}, so it was not removed: start it or "
-                "the other nodes that `sluice status` names, or abort the steps. --discard gives "
-                "them up",
-                node_, stranded.Describe());
+    return {};
   }
 
   // Whoever is told that a drain is done may wipe the host.
@@ -258,8 +252,10 @@ class Dismiss {
   }
 
   [[nodiscard]] Status Request(const Client& client) const {
-    return kDrains ? client.DrainNode(node_, connection_.Remaining())
-                   : client.RemoveNode(node_, connection_.Remaining());
+    const Timeout left = connection_.Remaining();
+    if (kDrains) return client.DrainNode(node_, left);
+    return unreleased_ == launch::Unreleased::kDiscard ? client.DiscardNode(node_, left)
+                                                       : client.RemoveNode(node_, left);
   }
 
   [[nodiscard]] Status UpdateClusterFile(const Client& client) const {
@@ -280,7 +276,7 @@ class Dismiss {
       if (!status.has_quorum) return Fail(Code::kUnavailable, "{}", status.awaiting);
       const auto node = std::ranges::find(status.nodes, node_, &NodeStatus::id);
       if (node == status.nodes.end()) {
-        left_behind_ = StepsOnNode(status, /*only_stranded=*/false);
+        left_behind_ = StepsOnNode(status);
         return {};
       }
       // It may have left, been started again and joined anew, all since the last look.

@@ -229,8 +229,11 @@ class SLUICE_API Client {
   [[nodiscard]] Result<ClusterStatus> GetStatus(Timeout timeout = kDefaultTimeout) const;
   // Starts moving a node's fragments and vote away. It is removed when nothing is left.
   [[nodiscard]] Status DrainNode(std::uint32_t node, Timeout timeout = kDefaultTimeout) const;
-  // Declares that a dead node will never return, so that what only it held counts as lost.
+  // Declares that a dead node will never return. Fails with kConflict while an unreleased step may
+  // be unreadable without it.
   [[nodiscard]] Status RemoveNode(std::uint32_t node, Timeout timeout = kDefaultTimeout) const;
+  // The same without that refusal, so that what only the node held counts as lost.
+  [[nodiscard]] Status DiscardNode(std::uint32_t node, Timeout timeout = kDefaultTimeout) const;
 
  private:
   explicit Client(std::shared_ptr<client::Driver> driver) : driver_(std::move(driver)) {}

@@ -345,7 +345,8 @@ sluice_code sluice_rewind(const sluice_client* client, const char* stream, uint6
 sluice_code sluice_status_json(const sluice_client* client, int64_t timeout_ms, char** json);
 // Starts moving a node's fragments and vote away.
 sluice_code sluice_drain_node(const sluice_client* client, uint32_t node, int64_t timeout_ms);
-// Declares that a dead node will never return.
+// Declares that a dead node will never return. Fails with SLUICE_CONFLICT while an unreleased step
+// may be unreadable without it.
 sluice_code sluice_remove_node(const sluice_client* client, uint32_t node, int64_t timeout_ms);
 
 #pragma GCC visibility pop

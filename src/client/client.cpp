@@ -296,6 +296,11 @@ Status Client::DrainNode(std::uint32_t node, Timeout timeout) const {
   return client::Dismiss(*driver_, node, true, timeout);
 }
 Status Client::RemoveNode(std::uint32_t node, Timeout timeout) const {
+  return driver_->Run<void>(timeout, [&](Session& session, Attempts& attempts) {
+    return session.RemoveUnlessNeeded(attempts, node);
+  });
+}
+Status Client::DiscardNode(std::uint32_t node, Timeout timeout) const {
   return client::Dismiss(*driver_, node, false, timeout);
 }
 

@@ -17,6 +17,28 @@ constexpr Duration kRefusalPatience = 1s;
 constexpr std::uint64_t kMaxParcelBytes = 8 * kKiB;
 constexpr int kSurveysWithoutQuorum = 3;
 
+Status CheckNotNeeded(const ClusterStatus& status, std::uint32_t id) {
+  if (!status.has_quorum) return Fail(Code::kUnavailable, "{}", status.awaiting);
+  const auto node = std::ranges::find(status.nodes, id, &NodeStatus::id);
+  if (node == status.nodes.end()) return {};
+  if (node->up) {
+    return Fail(Code::kInvalidArgument, "node {} answers, so it is not dead; drain it instead", id);
+  }
+  const auto needs_it = [&](const BufferStatus& step) {
+    const bool only_for_observers = step.missing_count == 0 && step.lagging.empty();
+    return step.stranded && !only_for_observers && std::ranges::count(step.absent_nodes, id) > 0;
+  };
+  const auto first = std::ranges::find_if(status.buffers, needs_it);
+  if (first == status.buffers.end()) return {};
+  const auto more = std::ranges::count_if(status.buffers, needs_it) - 1;
+  return Fail(Code::kConflict,
+              "node {} may have the last copy of part of step {} of {}{}, so it was not removed: "
+              "start it or the other nodes that `sluice status` names, or abort the steps. "
+              "`sluice remove --discard` gives them up",
+              id, first->step, Quoted(first->stream),
+              more > 0 ? fmt::format(" and of {} more", more) : "");
+}
+
 }  // namespace
 
 Attempts::Attempts(io::Loop& loop, const Suspensions& suspensions, Timeout timeout)
@@ -117,6 +139,21 @@ Session::Steps<void> Session::Dismiss(Attempts& attempts, std::uint32_t node, bo
     if (drain) return core::Drain{node, gateway_.map_version()};
     return core::Remove{node, gateway_.map_version()};
   });
+}
+
+Session::Steps<void> Session::RemoveUnlessNeeded(Attempts& attempts, std::uint32_t node) {
+  for (;;) {
+    auto surveyed = GetStatus(attempts);
+    const Result<ClusterStatus> status = co_await surveyed;
+    if (!status) co_return Fail(status.error());
+    const Status spare = CheckNotNeeded(*status, node);
+    if (spare) break;
+    if (!IsRetryable(spare.error().code)) co_return spare;
+    const bool again = co_await attempts.Retry(spare.error());
+    if (!again) co_return spare;
+  }
+  auto dismissed = Dismiss(attempts, node, /*drain=*/false);
+  co_return co_await dismissed;
 }
 
 Session::Steps<void> Session::Decide(Attempts& attempts, wire::Request::What look,

@@ -226,6 +226,7 @@ class Session {
   Steps<void> Administer(Attempts& attempts, const std::string& stream,
                          core::StreamCommand::Action action);
   Steps<void> Dismiss(Attempts& attempts, std::uint32_t node, bool drain);
+  Steps<void> RemoveUnlessNeeded(Attempts& attempts, std::uint32_t node);
   Steps<ClusterStatus> GetStatus(Attempts& attempts);
 
   // Whether the loop must keep running for the gateway's health to be judged fairly.

@@ -326,11 +326,22 @@ TEST_F(PastTheParity, TheLedgerOutlivesHalfOfFourNodes) {
   ExpectLossAndThenNewSteps();
 }
 
+TEST_F(PastTheParity, ANodeIsRemovedOnlyOnceNoStepNeedsIt) {
+  LoseTwoOf(5);
+  for (const NodeId node : {1, 3}) AwaitNode(node, NodeState::kDead);
+  for (const NodeId node : {1, 3}) {
+    EXPECT_TRUE(FailsWith(flow().client().RemoveNode(node, kPatience), Code::kConflict, "step 0"));
+  }
+  Must(cluster().Start(3));
+  EXPECT_TRUE(Eventually([&] { return flow().client().RemoveNode(1, kPatience).has_value(); }));
+  EXPECT_TRUE(Ok(flow().Consume(0)));
+}
+
 TEST_F(PastTheParity, RemovedNodesProveTheLossAndNewStepsGoOn) {
   LoseTwoOf(5);
   for (const NodeId node : {1, 3}) {
     AwaitNode(node, NodeState::kDead);
-    Must(flow().client().RemoveNode(node, kPatience));
+    Must(flow().client().DiscardNode(node, kPatience));
   }
   ExpectLossAndThenNewSteps();
 

@@ -116,5 +116,8 @@ class Client:
         self._handle.get().drain_node(node, timeout)
 
     def remove_node(self, node: int, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
-        """Declares that a dead node will never return, so that what only it held counts as lost."""
+        """Declares that a dead node will never return.
+
+        Raises ConflictError while an unreleased step may be unreadable without it.
+        """
         self._handle.get().remove_node(node, timeout)
