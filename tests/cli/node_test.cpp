@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <list>
+#include <thread>
 
 #include "cli/command_line.h"
 #include "io/event_loop.h"
