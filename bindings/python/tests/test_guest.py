@@ -84,7 +84,7 @@ def test_threads_that_share_a_reader_each_see_their_own_steps_arrays(
             writer.put(step, arrays, declaration_of(arrays))
     reader = client.reader(stream, "analysis")
     reader.open(0)
-    monkeypatch.setattr("sluice._reader.compiled", compiled_after_a_thread_switch)
+    monkeypatch.setattr("sluice._step.compiled", compiled_after_a_thread_switch)
     assert_array_equal(reader.open(0)["t"][:], np.arange(5))
 
 
