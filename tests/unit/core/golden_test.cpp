@@ -1,5 +1,5 @@
-// Fails when an encoding changes and its version does not. A version is held to its files from its
-// release on. Until then it has none, and its tests here are skipped. To release one, run
+// Fails when an encoding changes and its version does not. For a version that is not yet released,
+// write its files again with
 //   SLUICE_WRITE_GOLDEN=1 build/bin/core_test --gtest_filter='Golden.*'
 #include <gtest/gtest.h>
 
@@ -36,10 +36,7 @@ Lines Golden(const std::string& name, unsigned version, const Lines& present) {
     std::ofstream(path) << fmt::format("{}\n", fmt::join(present, "\n"));
   }
   std::ifstream file(path);
-  if (!file) {
-    [&] { GTEST_SKIP() << name << " " << version << " is not released"; }();
-    return present;
-  }
+  EXPECT_TRUE(file.is_open()) << path << " is missing";
   return {std::istream_iterator<std::string>(file), {}};
 }
 
