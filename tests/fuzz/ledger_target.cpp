@@ -86,7 +86,7 @@ class Replicas {
   }
 
   bool operator()(RestoreReplica /*restore*/) {
-    second_ = {};
+    second_ = core::Ledger();
     const Result<bool> restored = second_.Restore(first_.Snapshot());
     Check(restored.has_value(), "a snapshot can be restored");
     if (!*restored) second_ = Founded();

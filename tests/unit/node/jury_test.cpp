@@ -87,7 +87,7 @@ TEST_F(JuryTest, DoesNotExcuseOneThatIsAsBusy) {
 }
 
 TEST_F(JuryTest, TakesManySlowNodesForLoadAndShunsOnlyOneThatStandsOut) {
-  const auto shunned_when = [&](std::map<NodeId, Duration> waits) {
+  const auto shunned_when = [&](const std::map<NodeId, Duration>& waits) {
     for (NodeId watcher = 0; watcher < 10; ++watcher) {
       wire::Complaints complaints;
       for (const auto& [node, wait] : waits) {
