@@ -114,7 +114,7 @@ times, and together reported 3.4 GB/s on links of 2.
 
 At full size, capped links went from 3.06 to 4.2 GB/s. But a mirror gained more, from 1.92 to 2.78, so the
 ratio *fell*, from 1.59 to 1.51. The old ratio had flattered parity, since a mirror lost more to timeouts. 16+2
-lost its lead too (3.86), so 8+1 stays the default. [The figures](../docs/performance.md#tidewater) give the
+lost its lead too (3.86), so 8+1 stays the default. [The figures](figures-of-0.1.0.md#tidewater) give the
 shares: most of the gap is reads, which fill the outbound links that calls and commits must cross. Turns for
 replies, so that a node keeps that queue short, came next: see [pacing replies](pacing-replies.md),
 which also shortened the turns, and found that packets matter less than the next paragraph supposes.

@@ -94,7 +94,7 @@ each host never showed it, since its connections stay warm.
 |---|---|
 | Delay is the whole round trip | No step in 32 s |
 | Up to five round trips of a body's own time are not counted | 2,095, 1,295, 1,638 |
-| Nor, within that bound, the bodies ahead of it on its connection | See [performance](../docs/performance.md) |
+| Nor, within that bound, the bodies ahead of it on its connection | 2,224, 1,984 and 2,012 in three runs, on slower machines where the bare put took 1,570 |
 
 Counting only the first byte would be simpler. But a host that queues each connection separately, as `fq_codel` does, lets every first
 byte through, so the budget would grow without end. The bound of five paths keeps the signal on short paths.
@@ -111,9 +111,37 @@ byte through, so the budget would grow without end. The bound of five paths keep
   of the first step against the second puts the difference in the kernel's TCP, then page faults. Connecting without a ping, and letting TCP's third packet
   carry the greeting, gave 1,842 ms against 1,982. What is left can only be moved earlier: a writer does not know its size or its nodes until its first put.
 
+## Beside Valkey
+
+A primary and a replica on each of the 64 machines, `WAIT 1`, and 4,096 + 512 ranks. To be fair it got this entry's main idea too: a semaphore that lets
+only some of a host's ranks move bytes. One run each, of two timed steps, on the machines of "The designs":
+
+| Value size | Ranks at a time | GB/s | Stall, s |
+|---|---|---|---|
+| 930 KiB | All | 1.74 | 7.8 |
+| 930 KiB | 24 | 1.86 | 7.3 |
+| 930 KiB | 8 | 1.82 | 8.9 |
+| 248 KiB | 8 | 2.31 | 7.4 |
+
+On the final machines 124 KiB gave 2.45 against 2.20, so smaller values might gain a little more. The turns hardly help it. Our guess, not tested, is that
+its limit is the replication stream: all of a shard's bytes cross one connection, and the bare step showed how badly this tunnel serves few connections.
+
+## What is left
+
+The final runs are in [performance](../docs/performance.md). The stall and the reads are at the floor. These are not:
+
+- **The first step** takes 1.7 to 2.1 times the bare put, and at a model's pace it was a fifth slower than the release's. See "Smaller things".
+- **Capacity** is 69 to 87% of the bare step, which is three steps with a rest between them, measured two minutes earlier. Sluice's checksums, gathers and
+  verification share four cores with the tunnel. Nodes were also shunned 23 times in 13 minutes, mostly the same five; we did not measure with that turned off.
+- **Reads from capped nodes** took 1.3 times the bare get, against 1.07 on another set of machines. We suspected the change for slow start, or second
+  requests. Neither: nodes sent 1.4% more than was read, and the build that had given 1.07 took 3.18 and 3.51 s here, around today's 3.27. The
+  next suspect is that choosing ready nodes fills some more than others, which a capped link then has to repay.
+- **At an MTU of 1,500 and at 20 ms** the stall is 1.4 and 1.3 times the bare put, of which the heaviest host explains about 1.2.
+- **The prototype was better than the release** at this scale: a stall of 1.8 s against 3.2. The window and the turns, tuned on fewer machines, had made it worse.
+
 ## The roofline
 
-A rank host spends 6 s of CPU on a step that takes 2.7 s to put and get (the heaviest host, with 720 MB out and 490 in): 1.2 s in user code, of
+A rank host spends 6 s of CPU on a step that takes 2.7 s to put and get (the heaviest host, with 700 MB out and 490 in): 1.2 s in user code, of
 which generating and verifying the values is a part, and 4.9 s in the kernel, of which the tunnel's process is 1.8. That is 1 ns a byte for Sluice and the
 benchmark together, against 4 for moving it. A fragment is five packets at this MTU, and one reply. No host uses all its cores, and the bare step, which does no
 work at all, is no faster, so the limit here is the tunnel. On a real network the client's own work, a gather, a checksum and a parity
