@@ -114,3 +114,6 @@ were not kept, so that does not show which of the missing syncs mattered.
 - A node reported its disk only once it had caught up with the last entry due. With slow disks and a steady run of such entries it never
   had, so nothing that waited was answered until other nodes stepped in. A test meant for something else, that those nodes stay out while
   the voters' disks are only slow, showed it. Each finished write is now reported.
+- Only the caller of a release waited for the disks. If it was killed meanwhile, its successor's `Next` saw the release and went on to the next step. After a
+  reboot the release was gone, and the earlier step came after the later one. Seeds 3459 and 10633 showed it. A new reader's first `Next` now waits
+  too. Making every `Next` wait would have been simpler, but would stop running readers whenever the disks hang.

@@ -128,19 +128,24 @@ Gateway::Answer Gateway::SubmitToLast(core::StreamCommand command, Instant deadl
   const std::string stream = command.stream;
   auto applied = Submit(std::move(command));
   core::Outcome outcome = co_await applied;
-  const LogIndex awaited = outcome.error ? 0 : core::DiskAwaitedBy(state_, stream);
+  auto written = AwaitDisk(outcome.error ? 0 : core::DiskAwaitedBy(state_, stream), deadline);
+  if (Status saved = co_await written; !saved) co_return saved.error();
+  if (EraStart(outcome.index) == EraStart(state_.index)) co_return outcome;
+  co_return Error{Code::kUnavailable, "the ledger was salvaged during the call; try again"};
+}
+
+io::Coroutine<Status> Gateway::AwaitDisk(LogIndex entry, Instant deadline) {
   const Instant give_up_at = std::max(deadline, self_.loop.Now() + kLeastDiskPatience);
-  while (state_.on_disk < awaited) {
+  while (state_.on_disk < entry) {
     if (self_.loop.Now() >= give_up_at) {
-      co_return Error{Code::kUnavailable,
-                      "the call waits for the nodes to write the ledger to their own folders; if "
-                      "it goes on, see their logs for a full or failing disk"};
+      co_return Fail(Code::kUnavailable,
+                     "the call waits for the nodes to write the ledger to their own folders; if "
+                     "it goes on, see their logs for a full or failing disk");
     }
     auto written = Changed(kDiskSleepers, give_up_at);
     co_await written;
   }
-  if (EraStart(outcome.index) == EraStart(state_.index)) co_return outcome;
-  co_return Error{Code::kUnavailable, "the ledger was salvaged during the call; try again"};
+  co_return Status();
 }
 
 Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline) {
@@ -188,8 +193,19 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
 Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
   TentativePin pin(proposer_);
   const Instant began = self_.loop.Now();
+  // A new reader's first step tells it what its predecessor released, perhaps unacknowledged. So
+  // that must be on disk first, or a reboot would bring an earlier step after this one.
+  const bool resumes = open.next_after && open.known_declaration == Digest();
+  std::optional<Generation> saved_for;
   for (bool current = false;;) {
     const Result<const core::Buffer*> found = BufferFor(open);
+    const Generation candidate = found ? (*found)->generation : Generation();
+    const bool tells = resumes && (found || found.error().code == Code::kEndOfStream);
+    if (tells && std::exchange(saved_for, candidate) != candidate) {
+      auto written = AwaitDisk(core::DiskAwaitedBy(state_, open.stream), deadline);
+      if (Status saved = co_await written; !saved) co_return saved.error();
+      continue;
+    }
     Instant give_up_at = found || IsRetryable(found.error().code) ? deadline : began;
     if (found) {
       // Pinning ahead of the last seal takes the log off the path from that seal to the reader.

@@ -44,6 +44,7 @@ class Gateway {
   using DeclareKey = std::tuple<std::string, core::Epoch, Step, Digest, bool>;
 
   Answer SubmitToLast(core::StreamCommand command, Instant deadline);
+  io::Coroutine<Status> AwaitDisk(LogIndex entry, Instant deadline);
   Answer AwaitRoom(const wire::Begin& begin, Instant deadline);
   io::Signal<core::Outcome> Submit(core::Command command);
   // Many ranks declare the same step at once; the log gets one command for them all.

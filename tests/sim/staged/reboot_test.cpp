@@ -385,6 +385,18 @@ TEST_P(RebootTest, EvictionsAndTheEndsOfEvictedStepsWaitForTheDisks) {
   EXPECT_TRUE(Ok(Put(step)));
 }
 
+TEST_P(RebootTest, ANewReaderIsNotShownAReleaseThatARebootCouldUndo) {
+  const Steps evicted = StartWithBacklog(3);
+  const Step first = *evicted.begin();
+  for (Step step = 0; step < first; ++step) user().Release(Must(Open(step)));
+  HangDisks({0, 1});
+  EXPECT_FALSE(user().Wait(StartRelease(Must(Open(first)), 1s)));
+  EXPECT_TRUE(FailsWith(Next(User::OpenReader("s")), Code::kUnavailable, "disk"));
+
+  ResumeDisks({0});
+  EXPECT_EQ(Must(Next(User::OpenReader("s")))->pin.step, first + 1);
+}
+
 TEST_P(RebootTest, OtherNodesStandInForVotersWhoseDisksHang) {
   const Steps evicted = StartWithBacklog(8);
   HangDisks(Voters());
