@@ -117,3 +117,8 @@ were not kept, so that does not show which of the missing syncs mattered.
 - Only the caller of a release waited for the disks. If it was killed meanwhile, its successor's `Next` saw the release and went on to the next step. After a
   reboot the release was gone, and the earlier step came after the later one. Seeds 3459 and 10633 showed it. A new reader's first `Next` now waits
   too. Making every `Next` wait would have been simpler, but would stop running readers whenever the disks hang.
+- A salvage's era was in use before it was on disk. A second power cut then salvaged the same copies again, into another random era at the
+  same index. In seed 19766 a reader's handle was from the higher of the two, so a kept step read as `data_lost`. In seed 19038 a node whose
+  join had been lost, and that kept its power, applied the second era's entries to the first one's snapshot. Readers, and nodes that a salvage
+  would not ask, now wait until the era's first entry is on disk. The price is that kept steps cannot be read after a reboot while the nodes'
+  folders are full.

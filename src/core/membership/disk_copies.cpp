@@ -73,6 +73,10 @@ bool AwaitsDisk(const StreamCommand::Action& action) {
   return IsOneOf<Release, Abort, Rewind, Retire>(action);
 }
 
+LogIndex DiskAwaitedByEra(const State& state) {
+  return std::min(EraStart(state.index), state.disk_due);
+}
+
 bool DisksVouch(const State& state, const std::set<NodeId>& forgetful) {
   std::set<NodeId> domains;
   std::size_t strangers = 0;  // They may have joined in the entries that are lost.

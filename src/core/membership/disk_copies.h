@@ -10,6 +10,7 @@
 //   a consumer confirms that it has been told        the stream's releases
 //   a stream that was at rest comes into use         the writers that open it
 //   a stream's first step that comes out of order    that step's admission
+//   the ledger is salvaged                           readers, and nodes that it does not list
 #pragma once
 
 #include <set>
@@ -32,6 +33,9 @@ void NoteOrder(State& state, Stream& stream, Step step);
 [[nodiscard]] LogIndex DiskAwaitedBy(const State& state, const std::string& stream);
 // Whether the command's caller is ever made to wait for that.
 [[nodiscard]] bool AwaitsDisk(const StreamCommand::Action& action);
+// Until this entry is on disk, another reboot leads to another salvage of the same copies. That
+// begins a different era at the same index, so whatever may outlive the reboot must not enter this.
+[[nodiscard]] LogIndex DiskAwaitedByEra(const State& state);
 
 // Whether the furthest of the nodes' states has every entry that was reported on disk, given the
 // nodes that may have lost theirs.

@@ -120,15 +120,20 @@ Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
 }
 
 Gateway::Answer Gateway::Serve(core::StreamCommand command, Instant deadline) {
-  if (core::AwaitsDisk(command.action)) return SubmitToLast(std::move(command), deadline);
+  if (core::AwaitsDisk(command.action) || std::holds_alternative<core::Resume>(command.action)) {
+    return SubmitToLast(std::move(command), deadline);
+  }
   return Serve(core::Command(std::move(command)), deadline);
 }
 
 Gateway::Answer Gateway::SubmitToLast(core::StreamCommand command, Instant deadline) {
   const std::string stream = command.stream;
+  const bool only_era = !core::AwaitsDisk(command.action);
   auto applied = Submit(std::move(command));
   core::Outcome outcome = co_await applied;
-  auto written = AwaitDisk(outcome.error ? 0 : core::DiskAwaitedBy(state_, stream), deadline);
+  const LogIndex awaited =
+      only_era ? core::DiskAwaitedByEra(state_) : core::DiskAwaitedBy(state_, stream);
+  auto written = AwaitDisk(outcome.error ? 0 : awaited, deadline);
   if (Status saved = co_await written; !saved) co_return saved.error();
   if (EraStart(outcome.index) == EraStart(state_.index)) co_return outcome;
   co_return Error{Code::kUnavailable, "the ledger was salvaged during the call; try again"};
@@ -244,6 +249,11 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
   auto synced = Submit(core::Barrier{});
   co_await synced;
   for (;;) {
+    if (state_.on_disk < core::DiskAwaitedByEra(state_)) {
+      auto written = AwaitDisk(core::DiskAwaitedByEra(state_), deadline);
+      if (Status saved = co_await written; !saved) co_return saved.error();
+      continue;
+    }
     const Result<const core::Buffer*> found = BufferFor(observe);
     if (found && (*found)->complete()) {
       wire::Opened opened = OpenedOf(state_, **found, observe.known_declaration);

@@ -397,6 +397,40 @@ TEST_P(RebootTest, ANewReaderIsNotShownAReleaseThatARebootCouldUndo) {
   EXPECT_EQ(Must(Next(User::OpenReader("s")))->pin.step, first + 1);
 }
 
+TEST_P(RebootTest, NoReaderEntersAnEraThatAnotherRebootCouldUndo) {
+  const Steps evicted = StartWithBacklog(3);
+  CutPower(All());
+  for (const NodeId node : All()) machine(node).disk.ledger.faults().capacity_bytes = 0;
+  PowerUp();
+  EXPECT_TRUE(FailsWith(Open(*evicted.begin()), Code::kUnavailable, "disk"));
+
+  for (const NodeId node : All()) machine(node).disk.ledger.faults() = {};
+  const User::StepPtr open = Must(Open(*evicted.begin()));
+  Reboot(All());
+  EXPECT_TRUE(Ok(Get(open)));
+}
+
+TEST_P(RebootTest, ANodeWhoseJoinWasLostEntersNoEraThatAnotherRebootCouldUndo) {
+  Start(5);  // The sixth gets no vote, so only the ledger knows of it.
+  const Nodes founders = All();
+  for (const NodeId node : founders) machine(node).disk.ledger.faults().capacity_bytes = 0;
+  Machine& late = cluster().Add("late");
+  cluster().Start(late);
+  world().RunFor(5s);
+  const auto era_of = [](const Machine& each) { return each.node->ledger().state().era; };
+  const Era first = era_of(late);
+  Reboot(founders);
+  world().RunFor(10s);
+  ASSERT_NE(era_of(machine(0)), first);
+  EXPECT_EQ(era_of(late), first);
+
+  CutPower(founders);
+  for (const NodeId node : founders) machine(node).disk.ledger.faults() = {};
+  PowerUp();
+  world().RunFor(10s);
+  EXPECT_EQ(era_of(late), era_of(machine(0)));
+}
+
 TEST_P(RebootTest, OtherNodesStandInForVotersWhoseDisksHang) {
   const Steps evicted = StartWithBacklog(8);
   HangDisks(Voters());
