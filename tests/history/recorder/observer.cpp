@@ -24,9 +24,11 @@ void Peek(Process& process, const OpenStep& open) {
   std::vector<Block> blocks = BlocksToGet(plan, /*whole=*/false, process.dice(), process.dice());
   const Timeout timeout = process.Invoke("peek", {{"step", open.step()}});
   const Status got = open.Get(TargetsOf(blocks, stream), timeout);
+  const std::int64_t returned = MonotonicNs();  // Checking the bytes is not part of the call.
   const bool strayed = !std::ranges::all_of(blocks, &Block::GapsAreClear);
-  std::ignore =
-      process.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}}, {"strayed", strayed}});
+  std::ignore = process.Return(
+      got,
+      {{"ns", returned}, {"cells", got ? HashesOf(blocks) : CellHashes{}}, {"strayed", strayed}});
 }
 
 }  // namespace
