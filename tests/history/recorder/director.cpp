@@ -90,7 +90,9 @@ class Director {
                 std::string_view op = "get") {
     Process::RecordInvocation(op, kPatientTimeout, {{"step", open.step()}});
     const Status got = get.Wait();
-    return process_.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}},
+    const std::int64_t returned = MonotonicNs();
+    return process_.Return(got, {{"ns", returned},
+                                 {"cells", got ? HashesOf(blocks) : CellHashes{}},
                                  {"strayed", !std::ranges::all_of(blocks, &Block::GapsAreClear)}});
   }
 

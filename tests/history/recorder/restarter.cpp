@@ -106,7 +106,9 @@ class Restarter {
     Status read = Persist([&] {
       const Timeout timeout = process_.Invoke("get", {{"step", open.step()}});
       const Status got = open.Get(TargetsOf(blocks, stream()), timeout);
-      return process_.Return(got, {{"cells", got ? HashesOf(blocks) : CellHashes{}}});
+      const std::int64_t returned = MonotonicNs();
+      return process_.Return(got,
+                             {{"ns", returned}, {"cells", got ? HashesOf(blocks) : CellHashes{}}});
     });
     if (!read && !Failed(read, Code::kDataLost)) return read;
     read_ = std::max(read_, open.step() + 1);
