@@ -122,3 +122,10 @@ were not kept, so that does not show which of the missing syncs mattered.
   join had been lost, and that kept its power, applied the second era's entries to the first one's snapshot. Readers, and nodes that a salvage
   would not ask, now wait until the era's first entry is on disk. The price is that kept steps cannot be read after a reboot while the nodes'
   folders are full.
+
+## Open: a lost step holds its room
+
+`python3 -m history local --seed 3 --seconds 60 --disaster-seconds 50 --nodes 3` did not finish. Two of three nodes rebooted while three steps were half
+spilled. The salvage kept them, repair proved them lost, and they went on holding 19 MiB, which the next step needed. That workload's one process
+repeats its put and never reads, so it never learnt of the loss. No answer was wrong. The fix would be for the ledger to record a proven loss, free the
+step's room and show it in `status`. It is not built.
