@@ -127,5 +127,9 @@ were not kept, so that does not show which of the missing syncs mattered.
 
 `python3 -m history local --seed 3 --seconds 60 --disaster-seconds 50 --nodes 3` did not finish. Two of three nodes rebooted while three steps were half
 spilled. The salvage kept them, repair proved them lost, and they went on holding 19 MiB, which the next step needed. That workload's one process
-repeats its put and never reads, so it never learnt of the loss. No answer was wrong. The fix would be for the ledger to record a proven loss, free the
+repeats its put and never reads, so it never released them. No answer was wrong. The fix would be for the ledger to record a proven loss, free the
 step's room and show it in `status`. It is not built.
+
+Seed 1 with five nodes later hung the same way, behind the room that is kept for a gap. A process that is its own only consumer, and never reads while it
+is refused, asks for more than promise 4 gives. So while it has steps from before a loss, or a step is stranded, the recorder now reads its backlog after a put has waited 8 s. No rule
+changed, and otherwise it still relies on flash alone.

@@ -33,7 +33,8 @@ Status Writers::Close() {
   });
 }
 
-Status Writers::Put(Rank rank, Step step, const StepPlan& plan, std::string_view op) {
+Status Writers::Put(Rank rank, Step step, const StepPlan& plan, std::string_view op,
+                    const std::function<void()>& on_no_room) {
   std::vector<Block> blocks;
   for (const ArrayPlan& array : plan.arrays) {
     for (const Tile& tile : array.tiles) {
@@ -42,14 +43,21 @@ Status Writers::Put(Rank rank, Step step, const StepPlan& plan, std::string_view
     }
   }
   const std::vector<Source> pieces = SourcesOf(blocks, stream());
-  return process_->Do(op, {{"step", step}, {"cells", HashesOf(blocks)}}, [&](Timeout timeout) {
-    return writers_[rank].Put(step, plan.declaration, pieces, {.timeout = timeout});
+  const Json details{{"step", step}, {"cells", HashesOf(blocks)}};
+  return Persist([&] {
+    const Timeout timeout = process_->Invoke(op, details);
+    Status put =
+        process_->Return(writers_[rank].Put(step, plan.declaration, pieces, {.timeout = timeout}));
+    if (on_no_room && timeout == kPatientTimeout && Failed(put, Code::kBackpressure)) on_no_room();
+    return put;
   });
 }
 
-Status Writers::PutAll(Step step, const StepPlan& plan) {
+Status Writers::PutAll(Step step, const StepPlan& plan, const std::function<void()>& on_no_room) {
   Status put;
-  for (Rank rank = 0; put && rank < stream().participants; ++rank) put = Put(rank, step, plan);
+  for (Rank rank = 0; put && rank < stream().participants; ++rank) {
+    put = Put(rank, step, plan, "put", on_no_room);
+  }
   return put;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string_view>
 #include <vector>
 
@@ -18,8 +19,10 @@ class Writers {
   Status Attach(const Client& client);
   Status Close();
   // Puts fresh noise in the rank's tiles, and seals.
-  Status Put(Rank rank, Step step, const StepPlan& plan, std::string_view op = "put");
-  Status PutAll(Step step, const StepPlan& plan);
+  Status Put(Rank rank, Step step, const StepPlan& plan, std::string_view op = "put",
+             const std::function<void()>& on_no_room = {});
+  // `on_no_room` is called after a put has waited for room for a whole patient timeout.
+  Status PutAll(Step step, const StepPlan& plan, const std::function<void()>& on_no_room = {});
 
  private:
   [[nodiscard]] const StreamPlan& stream() const { return process_->options().stream; }
