@@ -133,3 +133,9 @@ step's room and show it in `status`. It is not built.
 Seed 1 with five nodes later hung the same way, behind the room that is kept for a gap. A process that is its own only consumer, and never reads while it
 is refused, asks for more than promise 4 gives. So while it has steps from before a loss, or a step is stranded, the recorder now reads its backlog after a put has waited 8 s. No rule
 changed, and otherwise it still relies on flash alone.
+
+## Open: `rewound` after two quick disasters
+
+One history run in 14 (`--seed 3 --seconds 1 --disaster-seconds 50 --nodes 3`) broke `restarts_lose_nothing_in_silence`. A reader was told `data_lost`
+from step 23. Two nodes rebooted again 0.6 s later, before anything had been put. After the rewind the reader got `rewound`, where the rule wanted a second
+`data_lost`. The second disaster lost nothing, so the rule is probably too strict. It has not been changed, and the cause is not established.
