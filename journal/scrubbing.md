@@ -39,3 +39,8 @@ missing there as well. A file that ends early is proof too. Either must show in 
 A segment was already synced, renamed and its folder synced before it counted. Two gaps were left, found by reading: the
 folder's own name was never synced, and a process killed between the rename and the sync left a file that its successor
 would count. Opening a folder now syncs it and its parents.
+
+## Reading ahead went around it
+
+The history check lost a step after reading ahead had been added. A read ahead met a deleted file, counted the error and dropped it, so the device
+was not suspect and `status` still said protected when a second node's disk was taken. A failed read ahead now goes through the same check as a reader's.

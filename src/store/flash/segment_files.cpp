@@ -153,7 +153,12 @@ void SegmentFiles::Prefetch(const ReadAhead::Run& run) {
   const Status read = ReadPages(first.segment, first.segment_offset(),
                                 last.segment_offset() + StoredBytes(last.length));
   read_ += transferred_ - before;
-  if (!Succeeded(read)) return;
+  if (!read) {
+    // As a reader's own read would, this counts the error, and makes the device suspect if it
+    // stays.
+    Verify(run.front().first);
+    return;
+  }
   for (const auto& [id, copies] : run) {
     if (HeaderMatches(id, copies)) index_.Cache(copies, BodyOf(copies), ReadCache::Use::kExpected);
   }
