@@ -43,4 +43,5 @@ would count. Opening a folder now syncs it and its parents.
 ## Reading ahead went around it
 
 The history check lost a step after reading ahead had been added. A read ahead met a deleted file, counted the error and dropped it, so the device
-was not suspect and `status` still said protected when a second node's disk was taken. A failed read ahead now goes through the same check as a reader's.
+was not suspect and `status` still said protected when a second node's disk was taken. Mending that one caller was not enough: a spill's read-back then did the same. Now any
+proof of a missing or short file makes the device suspect, whoever meets it.

@@ -153,12 +153,7 @@ void SegmentFiles::Prefetch(const ReadAhead::Run& run) {
   const Status read = ReadPages(first.segment, first.segment_offset(),
                                 last.segment_offset() + StoredBytes(last.length));
   read_ += transferred_ - before;
-  if (!read) {
-    // As a reader's own read would, this counts the error, and makes the device suspect if it
-    // stays.
-    Verify(run.front().first);
-    return;
-  }
+  if (!Succeeded(read)) return;
   for (const auto& [id, copies] : run) {
     if (HeaderMatches(id, copies)) index_.Cache(copies, BodyOf(copies), ReadCache::Use::kExpected);
   }
@@ -275,9 +270,11 @@ Status SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::
 
 Status SegmentFiles::ReadFile(const std::string& name, std::uint64_t offset, ByteSpan into) {
   const Instant started = loop_.Now();
-  return directory_.Read(name, offset, into).map([&] {
-    reading_.Note(into.size(), loop_.Now() - started);
-  });
+  Status read = directory_.Read(name, offset, into);
+  if (read) reading_.Note(into.size(), loop_.Now() - started);
+  // A file is missing or short. Whoever met it, a read ahead or a spill too, others may be as well.
+  if (!read && read.error().code == Code::kDataLost) ++bad_copies_;
+  return read;
 }
 
 bool SegmentFiles::HasGarbage() {
