@@ -105,8 +105,8 @@ byte through, so the budget would grow without end. The bound of five paths keep
   did for the network. Time that a node waits for flash is subtracted for the same reason.
 - **A job reserves 2 MiB beyond what it has in flight,** and leaves the rest to those behind it. So a fast link gets as many senders as it needs.
 - **A crash.** One rank in 60,000 died with a segmentation fault at its first put, once ranks began to make twelve connections at once. Each
-  connection looks its name up in a detached thread, and glibc's `pthread_detach` is known to race with a thread that is exiting. The thread now
-  outlives the call. That cause is inferred, not shown: a million detaches in a loop did not reproduce it, and there was no core file.
+  connection looks its name up in a detached thread, and glibc's `pthread_detach` is known to race with a thread that is exiting. The thread is now
+  created detached. That cause is inferred, not shown: a million detaches in a loop did not reproduce it, and there was no core file.
 - **The first step** costs 1,536 handshakes a host, of about six packets each, which is half as many packets again as the step's own. A profile
   of the first step against the second puts the difference in the kernel's TCP, then page faults. Connecting without a ping, and letting TCP's third packet
   carry the greeting, gave 1,842 ms against 1,982. What is left can only be moved earlier: a writer does not know its size or its nodes until its first put.

@@ -56,7 +56,7 @@ class SegmentFiles {
 
   void AddUsage(NodeUsage& usage) const;
   [[nodiscard]] std::optional<FlashSpeed> speed() const;
-  // How many have been discarded or have turned unreadable.
+  // Counts copies discarded or turned unreadable, and reads that found a file missing or short.
   [[nodiscard]] std::uint64_t bad_copies() const { return bad_copies_; }
   [[nodiscard]] std::optional<Error> TakeError();
 
