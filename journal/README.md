@@ -2,7 +2,7 @@
 
 Why Sluice works as it does. Each entry gives a problem, the options with their numbers, the wrong guesses and the choice. It describes
 the code of its time, and [Architecture](../docs/architecture.md) describes today's, with a [glossary](../docs/architecture.md#glossary).
-Names such as `bulk` and `tidewater` are [workloads](../docs/benchmarks.md#the-workloads-in-benchworkloads). Compare figures only
+Names such as `bulk` and `tidewater` are [workloads](../bench/README.md#the-workloads). Compare figures only
 within one table.
 
 To begin, read [the main job](main-job.md), [parity](parity.md), [the ledger's shape](ledger-shape.md) and

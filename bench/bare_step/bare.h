@@ -1,5 +1,5 @@
 // The floor of a step between machines: the same bytes behind the same barrier, with no checksums,
-// parity arithmetic or ledger. See docs/benchmarks.md.
+// parity arithmetic or ledger. See bench/README.md.
 #pragma once
 
 #include <string>

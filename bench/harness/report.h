@@ -20,7 +20,7 @@ struct Measurements {
 
 using Report = nlohmann::ordered_json;
 
-// The fields are listed in docs/benchmarks.md. "verified" is left to the caller.
+// The fields are listed in bench/README.md. "verified" is left to the caller.
 [[nodiscard]] Report MakeReport(const Workload& workload, const Decomposition& decomposition,
                                 const Measurements& measured);
 

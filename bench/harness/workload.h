@@ -1,4 +1,4 @@
-// A workload: a cluster, the ranks that use it, and what befalls them. See docs/benchmarks.md.
+// A workload: a cluster, the ranks that use it, and what befalls them. See bench/README.md.
 #pragma once
 
 #include <algorithm>

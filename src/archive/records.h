@@ -1,4 +1,4 @@
-// What an export says about itself, beside what Zarr's own files say. See docs/export.md.
+// What an export says about itself, beside what Zarr's own files say. See docs/formats.md.
 #pragma once
 
 #include <filesystem>

@@ -1,6 +1,11 @@
 // The nodes that work is steered away from, because they answer far more slowly than their peers.
 //
 // This is advice, and is kept out of the ledger: a list that is stale or wrong costs only time.
+//
+//   Puts        Go elsewhere, also those under way, unless the stripe would get too narrow.
+//   Gets        Rebuild from parity once a slow node is late, and skip a silent one.
+//   Clients     Move to another gateway.
+//   The ledger  The node relays for no other, and gives up leading. It keeps its vote.
 #pragma once
 
 #include <algorithm>

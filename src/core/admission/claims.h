@@ -3,6 +3,9 @@
 // A stream with no step and no writer is idle. It may be a script's, between two commands, or it
 // may be over. So its claim counts only while memory holds a step of every stream, and the leader
 // soon ends it.
+//
+// Streams whose writers have declared nothing yet share the room of one of the backlog's steps. A
+// stream that nobody has opened has no claim: its first step gets the reserve for a node's loss.
 #pragma once
 
 #include "core/state.h"

@@ -1,4 +1,14 @@
 // Keeps the ledger within its budget, so that the step that is read next can always be finished.
+//
+// The budget is three quarters of the ledger's share of memory, plus the loan. Who may use what:
+//
+//   One step, with its stream's writers  The loan, and three quarters of the rest.
+//   A stream's oldest step               All that is left: see also TryOverdraw.
+//   A backlog                            Until seven eighths are used, or half if an earlier step
+//                                        may still be declared.
+//   Steps ahead of an unfinished one     A quarter between them, without the loan. Past that, the
+//                                        first may take an eighth, the second a 24th, the third a
+//                                        48th, and so on.
 #pragma once
 
 #include "core/state.h"
