@@ -134,8 +134,19 @@ Seed 1 with five nodes later hung the same way, behind the room that is kept for
 is refused, asks for more than promise 4 gives. So while it has steps from before a loss, or a step is stranded, the recorder now reads its backlog after a put has waited 8 s. No rule
 changed, and otherwise it still relies on flash alone.
 
-## Open: `rewound` after two quick disasters
+## A second reboot that is no news
 
-One history run in 14 (`--seed 3 --seconds 1 --disaster-seconds 50 --nodes 3`) broke `restarts_lose_nothing_in_silence`. A reader was told `data_lost`
-from step 23. Two nodes rebooted again 0.6 s later, before anything had been put. After the rewind the reader got `rewound`, where the rule wanted a second
-`data_lost`. The second disaster lost nothing, so the rule is probably too strict. It has not been changed, and the cause is not established.
+The history check failed now and then, once in 14 runs of `--seed 3 --seconds 1 --disaster-seconds 50 --nodes 3` and once in CI. Both records show the
+same calls. A reader is told `data_lost`. The hosts reboot again before the stream is rewound. After the rewind the reader gets `rewound`, where the rule
+wanted a second `data_lost`.
+
+The rule was wrong. From a salvage until its rewind a stream refuses every put, and holds only steps on flash. A salvage that the disks vouch for
+keeps those, so the second one cost the stream nothing, and the reader's first step in doubt was still right. The rule asked for word of every disaster.
+
+| Suspect | Ruled out by |
+|---|---|
+| A cancelled `Next` just before had swallowed the news | `ASecondRebootIsNewsOnlyIfTheStreamHadGoneOn` gives the same answers with no cancellation |
+| The rule's guess at the era of a `data_lost` | In CI's record, the reader's era ended before the last disaster began, whatever the guess |
+| Wrong bytes, which 27 further violations in CI's record suggested | The rule did not take in an answer that it rejected, so it compared each later get with an earlier step. With only that changed, the record has one violation, and every get has the bytes that were put |
+
+The rule now excuses a disaster only if the reader needs no word of an earlier one, the stream has taken no rewind since, and the disks were spared.

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from .record import NO_ANSWER, RETRYABLE, Call, Event, Record
 
 UNKNOWN = frozenset({NO_ANSWER, *RETRYABLE})
+FATAL = frozenset({"voters", "disks"})  # Even to the steps on flash.
 
 
 class Era(NamedTuple):
@@ -43,6 +44,11 @@ class Disasters:
     def surely(self, then: Era, now: Era, loses: str | None = None) -> bool:
         return self._any(self._events[then.most : now.least], loses)
 
+    def spare_disks_until(self, first: int, end: int) -> int:
+        """The first era of that range whose disaster takes voters and disks at once, or its end."""
+        fatal = (era for era in range(first, end) if FATAL <= set(self._events[era]["loses"]))
+        return next(fatal, max(first, end))
+
     @staticmethod
     def _any(events: list[Event], loses: str | None) -> bool:
         return any(loses is None or loses in event["loses"] for event in events)
@@ -58,6 +64,7 @@ class Model:
         self._archive: dict[int, Attempt] = {}  # what the consumer has read and not thrown away
         self._opened = Attempt(Era(0, 0))
         self._resumed: Era | None = None  # the first write, or the last rewind
+        self._in_use = Era(0, 0)  # when it last took a writer, a put or a rewind
         self._finished = Era(0, 0)  # of the step that was last read and released
         self._writers = self._stale_writers = Era(0, 0)
         self._rewind_is_news = False
@@ -73,15 +80,26 @@ class Model:
         self._must_hear_of_rewind = False
 
     def follow(self, call: Call, era: Era) -> Iterator[str]:
+        self._stand_still(era)
         self._begin(call, era)
         if call.code in UNKNOWN:
             return
         if call.code not in (allowed := self._answers(call, era)):
             yield f"{call}, in place of {' or '.join(sorted(allowed))}"
-        elif call.ok:
+        # Even a wrong answer is taken in, so that the later calls are judged by what happened.
+        if call.ok:
             yield from self._succeed(call, era)
         elif call.op in {"next", "open", "get", "release"}:
             yield from self._hear(call, era)
+
+    def _stand_still(self, era: Era) -> None:
+        """A stream that has lost its last calls takes no step until it is rewound. Meanwhile it
+        holds only steps on flash, so a disaster that spares those may be no news to a reader that
+        needs no word of the first."""
+        reader = self._reader
+        if reader and self._disasters.maybe(self._in_use, reader, "voters"):
+            most = self._disasters.spare_disks_until(reader.most, era.most)
+            self._reader = Era(reader.least, most)
 
     def _begin(self, call: Call, era: Era) -> None:
         """What a call may have done, whatever its answer."""
@@ -216,6 +234,8 @@ class Model:
 
     def _succeed(self, call: Call, era: Era) -> Iterator[str]:
         step = call.details.get("step", 0)
+        if call.op in {"attach", "put", "rewind"}:
+            self._in_use = era
         match call.op:
             case "new_reader":
                 self._new_reader()

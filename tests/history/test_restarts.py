@@ -167,6 +167,71 @@ class RebootTest(Restarts):
         assert not self.violations()
 
 
+class SecondDisasterTest(Restarts):
+    """The reader has been told that step 0 is lost. The hosts reboot again before the rewind."""
+
+    def setUp(self) -> None:
+        self.events = {
+            "attach": call("attach"),
+            "put 0": call("put", value="zero"),
+            "next 0": call("next"),
+            "disaster": {"type": "disaster", "loses": ["voters"]},
+            "recovered": {"type": "recovered"},
+            "told": call("next", "data_lost"),
+            "meanwhile": call("next", "unavailable"),
+            "second": {"type": "disaster", "loses": ["voters"]},
+            "recovered again": {"type": "recovered"},
+            "rewind": call("rewind", step=1),
+            "attach again": call("attach"),
+            "put 1": call("put", step=1, value="one"),
+            "told again": call("next", "unavailable"),
+            "told of the rewind": call("next", "rewound", 1),
+            "next 1": call("next", step=1),
+            "get 1": call("get", step=1, value="one"),
+        }
+
+    def assert_must_be_told_again(self) -> None:
+        assert self.violations()
+        self.events["told again"] = call("next", "data_lost")
+        assert not self.violations()
+
+    def test_it_need_not_be_told_again_but_may(self) -> None:
+        assert not self.violations()
+        self.events["told again"] = call("next", "data_lost")
+        assert not self.violations()
+
+    def test_it_must_be_told_once(self) -> None:
+        self.assert_rejects(("told", None), ("told", {"step": 1}), ("told of the rewind", None))
+
+    def test_it_must_be_told_again_if_disks_were_lost(self) -> None:
+        self.events["second"]["loses"] = ["voters", "disks"]
+        self.assert_must_be_told_again()
+
+    def test_it_must_be_told_again_if_the_stream_had_been_rewound(self) -> None:
+        self.events["meanwhile"] = call("rewind", step=1)
+        self.assert_must_be_told_again()
+
+    def test_word_of_the_first_that_comes_after_the_rewind_does_not_cover_the_second(self) -> None:
+        self.events["told"] = call("rewind", step=1)
+        self.events["meanwhile"] = call("next", "data_lost")
+        self.assert_must_be_told_again()
+
+    def test_it_must_be_told_of_a_third_after_the_rewind(self) -> None:
+        self.events |= {
+            "third": {"type": "disaster", "loses": ["voters"]},
+            "recovered at last": {"type": "recovered"},
+            "last rewind": call("rewind", step=2),
+            "last word": call("next", "rewound", 2),
+        }
+        assert self.violations()
+        self.events["last word"] = call("next", "data_lost", 1)
+        assert not self.violations()
+
+    def test_a_wrong_answer_is_one_violation(self) -> None:
+        del self.events["told of the rewind"]
+        assert len(self.violations()) == 1
+
+
 class RestartedConsumerTest(Restarts):
     """It has archived step 0, and restarts along with the model, which puts that step again."""
 
