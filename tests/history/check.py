@@ -87,6 +87,8 @@ def summary(record: Record) -> list[str]:
     strided = Counter(call.op for call in moved if call.details.get("strided"))
     delays = sorted(producers.delays_of_the_news(record))
     excess = pressure.storage_excess(record)
+    latest = max(map(liveness.lateness, record.every_call), default=0)
+    stalled = sum(end - start for each in record.machines for start, end in record.stalls(each))
     return [
         f"{len(record.every_call)} calls by {len(record.processes)} processes, "
         f"{put_bytes / 1e9:.2f} GB acknowledged, {len(read)} steps read, "
@@ -97,6 +99,8 @@ def summary(record: Record) -> list[str]:
         f"{strided['put']} puts and {strided['get']} gets with transposed, spaced or reversed rows",
         f"{len(delays)} waits ended in producer_lost while the cluster was healthy"
         + (f", {delays[0]:+.2f} to {delays[-1]:+.2f} s from the lease's end" if delays else ""),
+        f"the latest return came {latest:.2f} s after its timeout, apart from {stalled:.1f} s "
+        "in which a machine was stalled",
         f"the largest resident size was {membership.peak_resident_bytes(record) / 2**20:.1f} MiB",
         f"{len(excess)} steps of large puts took {median(excess or [0]):.2f} times full stripes",
         f"{restarts.survivors_read(record)} gets of steps that had outlived most voters' logs",

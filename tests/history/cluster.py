@@ -1,6 +1,7 @@
 """A cluster on this machine, and what can be done to its nodes."""
 
 import os
+import re
 import select
 import shutil
 import signal
@@ -79,12 +80,21 @@ class LocalCluster:
         return output_of(run_sluice(self.sluice, verb, *options))
 
 
+def open_process(node: Event) -> int:
+    """On a busy machine, the id of a process that has ended goes to another within seconds."""
+    with suppress(OSError):
+        command = Path(f"/proc/{node['pid']}/cmdline").read_bytes()
+        if re.search(rb"\0node\0.*--id[=\0]%d\0" % node["id"], command):
+            return os.pidfd_open(node["pid"])
+    raise ProcessLookupError(f"node {node['id']} no longer runs as process {node['pid']}")
+
+
 def kill(nodes: list[Event], leaving: int | None = None) -> None:
     """Returns when the processes are gone. Only one that is `leaving` may have gone already."""
     handles = []
     for node in nodes:
         with suppress(*([ProcessLookupError] if node["id"] == leaving else [])):
-            handle = os.pidfd_open(node["pid"])
+            handle = open_process(node)
             handles.append(handle)
             signal.pidfd_send_signal(handle, signal.SIGKILL)
     for handle in handles:
@@ -196,9 +206,7 @@ def remains_of(node: Event) -> list[str]:
 
 def is_running(node: Event) -> bool:
     try:
-        handle = os.pidfd_open(node["pid"])
+        os.close(open_process(node))
     except ProcessLookupError:
         return False
-    ended, _, _ = select.select([handle], [], [], 0)
-    os.close(handle)
-    return not ended
+    return True

@@ -29,12 +29,15 @@ class History:
         self.cover["data_fragments"] = 8
         self.calls: dict[str, Event] = {}
         self.exit_codes = dict.fromkeys(PRODUCERS + CONSUMERS, 0)
-        self.node = {"id": 0, "up": True, "state": "up", "leader": True}
+        self.node = {"id": 0, "pid": 100, "up": True, "state": "up", "leader": True}
         self.node |= {"memory_used": 0, "flash_used": 0, "peak_rss_bytes": 1000}
         self.buffers: dict[int, list[Event]] = {}
         self.unprotected: set[int] = set()
         self.beacons = True
         self.ends: dict[str, float] = {}  # of processes that do not last
+        self.unwatched: set[str] = set()  # Their ends are only when their deaths were noticed.
+        self.unsampled: set[int] = set()
+        self.stalls: list[tuple[float, float]] = []
         self.notes: list[Event] = []
 
     def call(self, name: str, who: str, op: str, at: float, code: str = "ok", **more: Any) -> None:
@@ -65,9 +68,13 @@ class History:
         for rank, name in enumerate((PRODUCERS, CONSUMERS)[machine]):
             log.append({"type": "started", "process": name, "stream": asdict(self.stream)})
             log[-1] |= {"group": "g" * machine, "rank": rank}
-            log.append({"type": "ended", "process": name, "exit_code": self.exit_codes[name]})
-            log[-1] |= {"ns": ns(machine, self.ends.get(name, LAST_SECOND))}
-        for second in range(LAST_SECOND + 1):
+            end = {"process": name, "ns": ns(machine, self.ends.get(name, LAST_SECOND))}
+            if name not in self.unwatched:
+                log.append({"type": "hung", **end})
+            log.append({"type": "ended", "exit_code": self.exit_codes[name], **end})
+        for start, stop in self.stalls:
+            log.append({"type": "stall", "since_ns": ns(machine, start), "ns": ns(machine, stop)})
+        for second in sorted(set(range(LAST_SECOND + 1)) - self.unsampled):
             log.append({"type": "status", "ns": ns(machine, second + 0.5), "quorum": True})
             log[-1] |= {"protected": second not in self.unprotected, "nodes": [self.node]}
             log[-1] |= {"asked_ns": ns(machine, second + 0.4)}

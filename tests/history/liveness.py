@@ -2,14 +2,16 @@
 
 import signal
 from collections import defaultdict
-from collections.abc import Iterator
-from itertools import groupby
+from collections.abc import Callable, Iterator
+from itertools import groupby, pairwise
 from math import inf
 
+from .order import Moment
 from .record import Call, Event, Rank, Record
 from .safety import OPENS, RELEASES, unsealed
 
 SLACK_SECONDS = 3.0  # for scheduling delays on a busy machine
+BLIND_SECONDS = 1.5  # Samples of the status that are further apart say nothing of the time between.
 
 Interval = tuple[float, float]
 
@@ -25,7 +27,8 @@ def is_empty(status: Event) -> bool:
 
 
 def span_of(call: Call) -> Interval:
-    return call.invoked.seconds, min(call.returned.seconds, call.process.ended)
+    """For how long it certainly lasted."""
+    return call.invoked.seconds, min(call.returned.seconds, call.process.last_alive)
 
 
 def gaps(window: Interval, intervals: list[Interval]) -> list[Interval]:
@@ -45,26 +48,38 @@ def longest_gap(window: Interval, excused: list[Interval]) -> float:
 
 def calls_keep_their_timeouts(record: Record) -> Iterator[str]:
     for call in record.every_call:
-        took = longest_gap(span_of(call), call.process.pauses)
-        if took > call.details["timeout_ms"] / 1000 + SLACK_SECONDS:
-            yield f"{call}, after {took:.1f} s, with a timeout of {call.details['timeout_ms']} ms"
+        if (late := lateness(call)) > SLACK_SECONDS:
+            yield f"{call}, {late:.1f} s after its timeout of {call.details['timeout_ms']} ms"
+
+
+def lateness(call: Call) -> float:
+    timeout: float = call.details["timeout_ms"] / 1000
+    return longest_gap(span_of(call), call.process.pauses) - timeout
+
+
+def stretches(
+    record: Record, machine: int, look: Callable[[Event], object]
+) -> Iterator[tuple[object, Interval]]:
+    """When close samples of a healthy cluster all looked the same, and how."""
+
+    def view(sample: Event) -> object:
+        return sample["type"] == "status" and is_healthy(sample) and look(sample)
+
+    samples = [each for each in record.machines[machine] if each["type"] in {"status", "no_status"}]
+    for seen, run in groupby(samples, view):
+        times = [sample["ns"] / 1e9 for sample in run]
+        blind = [(start, end) for start, end in pairwise(times) if end - start > BLIND_SECONDS]
+        if seen:
+            yield from ((seen, stretch) for stretch in gaps((times[0], times[-1]), blind))
 
 
 def troubled_times(record: Record, machine: int) -> list[Interval]:
-    """All times but those between samples that show a healthy cluster under one leader."""
+    """All times but those at which the cluster was healthy, with one leader and no restart."""
 
-    def steady_leader(sample: Event) -> list[int] | None:
-        healthy = sample["type"] == "status" and is_healthy(sample)
-        return [node["id"] for node in sample["nodes"] if node["leader"]] if healthy else None
+    def processes(status: Event) -> list[tuple[int, bool]]:
+        return [(node["pid"], node["leader"]) for node in status["nodes"]]
 
-    samples = [each for each in record.machines[machine] if each["type"] in {"status", "no_status"}]
-    troubled, since = [], -inf
-    for leader, run in groupby(samples, steady_leader):
-        if leader:
-            times = [sample["ns"] / 1e9 for sample in run]
-            troubled.append((since, times[0]))
-            since = times[-1]
-    return [*troubled, (since, inf)]
+    return gaps((-inf, inf), [stretch for _, stretch in stretches(record, machine, processes)])
 
 
 def waits(record: Record) -> Iterator[tuple[Call, int]]:
@@ -104,7 +119,9 @@ def _excuses(record: Record, call: Call, step: int) -> Iterator[Interval]:
     )
     yield -inf, min((order.latest(put.returned, machine) for put in puts if put.ok), default=inf)
     for count, put in enumerate(puts, 1):
-        over = order.latest(put.returned._replace(seconds=span_of(put)[1]), machine)
+        over = order.latest(
+            min(put.returned, Moment(put.process.machine, put.process.ended)), machine
+        )
         complete = not unsealed(record, call.rank.stream, puts[:count])
         yield order.earliest(put.invoked, machine), inf if complete else over
 

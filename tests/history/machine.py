@@ -1,9 +1,10 @@
-"""One client machine's own log, and the two things it listens to: the cluster and its peers."""
+"""One client machine's own log, and what it watches: the cluster, its peers and its own load."""
 
 import json
 import socket
 import struct
 import subprocess
+import sys
 import threading
 import time
 from contextlib import suppress
@@ -14,6 +15,9 @@ from .record import Event
 
 BEACON = struct.Struct("<iq")  # the sender's number and its clock
 BEACON_SECONDS = 0.005
+IDLE_PROGRAM = (sys.executable, "-I", "-S", "-c", "")  # It takes about 10 ms.
+PROBE_SECONDS = 0.2
+STALL_SECONDS = 0.1
 NODE_FIELDS = ("id", "host", "pid", "up", "state", "leader", "voter")
 NODE_SIZES = ("memory_used", "flash_used", "peak_rss_bytes")
 BUFFER_FIELDS = ("stream", "step", "state", "written_bytes", "memory_bytes", "flash_bytes")
@@ -59,6 +63,17 @@ def log_status(log: MachineLog, status: Event | None, asked_ns: int) -> None:
         nodes=[{name: node[name] for name in NODE_FIELDS + NODE_SIZES} for node in status["nodes"]],
         buffers=[{name: each[name] for name in BUFFER_FIELDS} for each in status["buffers"]],
     )
+
+
+def log_stalls(log: MachineLog, stop: threading.Event) -> None:
+    """Logs when a program that does nothing, and so cannot wait for Sluice, ran far too slowly."""
+    since_ns = time.monotonic_ns()
+    while not stop.wait(PROBE_SECONDS):
+        subprocess.run(IDLE_PROGRAM, check=True)
+        now_ns = time.monotonic_ns()
+        if (now_ns - since_ns) / 1e9 > PROBE_SECONDS + STALL_SECONDS:
+            log.write("stall", since_ns=since_ns)
+        since_ns = now_ns
 
 
 def exchange_beacons(log: MachineLog, peers: list[tuple[str, int]], stop: threading.Event) -> None:

@@ -1,10 +1,9 @@
 """Checks who is made to wait for room, and how much room a step takes."""
 
 from collections.abc import Iterator
-from itertools import groupby
 from statistics import median
 
-from .liveness import SLACK_SECONDS, is_healthy, longest_gap, span_of, troubled_times
+from .liveness import SLACK_SECONDS, is_healthy, longest_gap, span_of, stretches, troubled_times
 from .record import Event, Record
 from .safety import parts_of
 
@@ -31,17 +30,15 @@ def late_ranks_find_their_room(record: Record) -> Iterator[str]:
 
 
 def an_empty_cluster_takes_steps(record: Record) -> Iterator[str]:
-    def waiting_for_nothing(sample: Event) -> list[tuple[str, int]]:
-        buffers = sample["buffers"] if sample["type"] == "status" and is_healthy(sample) else []
-        all_wait = all(buffer["state"] == "waiting" for buffer in buffers)
-        return [(buffer["stream"], buffer["step"]) for buffer in buffers[:1] if all_wait]
+    def waiting_for_nothing(status: Event) -> tuple[str, int] | None:
+        buffers = status["buffers"]
+        all_wait = buffers and all(buffer["state"] == "waiting" for buffer in buffers)
+        return (buffers[0]["stream"], buffers[0]["step"]) if all_wait else None
 
-    for events in record.machines.values():
-        samples = [each for each in events if each["type"] in {"status", "no_status"}]
-        for step, run in groupby(samples, waiting_for_nothing):
-            times = [sample["ns"] / 1e9 for sample in run]
-            if step and times[-1] - times[0] > SLACK_SECONDS:
-                yield f"{step[0]} waited for {times[-1] - times[0]:.1f} s in an empty cluster"
+    for machine in record.machines:
+        for step, (start, end) in stretches(record, machine, waiting_for_nothing):
+            if end - start > SLACK_SECONDS:
+                yield f"{step} waited for {end - start:.1f} s in an empty cluster"
 
 
 def steps_are_stored_once(record: Record) -> Iterator[str]:

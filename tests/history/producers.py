@@ -41,7 +41,7 @@ class Producer:
             attached |= call.ok
             closing |= call.op == "close"
             if call.ok:
-                end = inf if call.op == "close" else min(until, call.process.ended)
+                end = inf if call.op == "close" else min(until, call.process.last_alive)
                 held.append((call.returned.seconds, end))
             if attached and not closing and call.process.ended < until:
                 self._deaths.append((call.process.ended, until))

@@ -63,7 +63,10 @@ class Process:
     rank: Rank
     machine: int
     exit_code: int | None = None
+    # It died between these two. A busy machine may take seconds to notice.
+    last_alive: float = -inf
     ended: float = inf
+    # When it was stopped, or its machine had no time for it.
     pauses: list[tuple[float, float]] = field(default_factory=list)
 
 
@@ -129,6 +132,10 @@ class Record:
         for machine, events in machines.items():
             for event in events:
                 self._follow_processes(event, machine)
+        for name, process in self.processes.items():
+            process.pauses += self.stalls(process.machine)
+            for last in logs[name][-1:]:
+                process.last_alive = max(process.last_alive, last["ns"] / 1e9)
         self.order = Order(
             (Moment(event["sender"], event["sent_ns"] / 1e9), heard)
             for heard, event in self.events("beacon")
@@ -158,6 +165,10 @@ class Record:
         for machine, events in self.machines.items():
             yield from ((moment_of(each, machine), each) for each in events if each["type"] == kind)
 
+    def stalls(self, machine: int) -> list[tuple[float, float]]:
+        stalls = (each for each in self.machines[machine] if each["type"] == "stall")
+        return [(stall["since_ns"] / 1e9, stall["ns"] / 1e9) for stall in stalls]
+
     def steps(self, stream: str) -> list[int]:
         return sorted(step for name, step in self._by_step if name == stream and step is not None)
 
@@ -182,6 +193,8 @@ class Record:
                 stream = self.streams[event["stream"]["name"]] = Stream(**event["stream"])
                 rank = Rank(stream.name, event["group"], event["rank"])
                 self.processes[event["process"]] = Process(event["process"], rank, machine)
+            case "hung":
+                self.processes[event["process"]].last_alive = event["ns"] / 1e9
             case "ended":
                 process = self.processes[event["process"]]
                 process.exit_code, process.ended = event["exit_code"], event["ns"] / 1e9

@@ -46,7 +46,7 @@ class Disasters:
 
     def spare_disks_until(self, first: int, end: int) -> int:
         """The first era of that range whose disaster takes voters and disks at once, or its end."""
-        fatal = (era for era in range(first, end) if FATAL <= set(self._events[era]["loses"]))
+        fatal = (era for era in range(first, end) if FATAL.issubset(self._events[era]["loses"]))
         return next(fatal, max(first, end))
 
     @staticmethod
@@ -170,7 +170,7 @@ class Model:
                 return {"ok", "already_freed", "aborted", *lost, *rewound}
             case "open" | "get":
                 return {"ok", *lost, *rewound}
-            case "abort" if lost:
+            case "abort" if lost or self._disasters.maybe(era, era, "voters"):
                 return {"ok", "data_lost", "invalid_argument"}
             case "release" if not self._has_handles:
                 return {"ok", *rewound}

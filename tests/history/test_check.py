@@ -185,6 +185,13 @@ class CheckTest(DoctoredHistory):
         self.history.notes.append(pause)
         self.assert_violates()
 
+    def test_a_stall_excuses_only_its_own_time(self) -> None:
+        self.calls["c0 end"] |= {"timeout_ms": 10, "took": 5}
+        self.history.stalls = [(49, 51)]
+        self.assert_violates("calls_keep_their_timeouts")
+        self.history.stalls = [(49, 53)]
+        self.assert_violates()
+
     def test_call_that_never_returns(self) -> None:
         self.calls["c0 end"] |= {"timeout_ms": 10, "code": "no_answer"}
         self.history.exit_codes["c0"] = -9

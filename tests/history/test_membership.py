@@ -12,7 +12,7 @@ COMMAND |= {"kept": True, "names_the_step": True}
 
 def status(*nodes: int, **more: Any) -> Event:
     listed = [
-        {"id": node, "up": True, "state": "up", "leader": False, "peak_rss_bytes": 900}
+        {"id": node, "pid": 1, "up": True, "state": "up", "leader": False, "peak_rss_bytes": 900}
         | {"memory_used": 0, "flash_used": 0}
         for node in nodes
     ]

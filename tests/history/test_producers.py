@@ -58,6 +58,14 @@ class LostProducerTest(DoctoredHistory):
         self.history.unprotected = {32, 33}
         self.assert_violates()
 
+    def test_death_that_is_noticed_late(self) -> None:
+        self.history.ends["p1"] = 36
+        self.assert_violates("only_silent_producers_are_lost")
+        self.history.unwatched = {"p1"}
+        self.assert_violates()
+        self.history.put("alive after all", "p1", 35, 1, "dd", "aborted")
+        self.assert_violates("only_silent_producers_are_lost")
+
     def test_paused_producer_is_lost_only_until_it_wakes(self) -> None:
         del self.history.ends["p1"]
         pause = {"type": "resumed", "process": "p1", "paused_ns": ns(0, 32), "ns": ns(0, 35)}
@@ -70,6 +78,8 @@ class LostProducerTest(DoctoredHistory):
         self.calls["told"]["took"] = 7
         self.assert_violates("readers_hear_of_lost_producers")
         self.history.unprotected = {34}
+        self.assert_violates()
+        self.history.unprotected, self.history.unsampled = set(), {34}
         self.assert_violates()
 
     def test_word_that_is_taken_back(self) -> None:

@@ -15,7 +15,7 @@ from pathlib import Path
 from random import Random
 
 from .liveness import is_empty, is_healthy
-from .machine import MachineLog, exchange_beacons, fetch_status, log_status
+from .machine import MachineLog, exchange_beacons, fetch_status, log_stalls, log_status
 from .record import Stream, read_events
 
 # The longest outlasts the fill timeout and the checker's slack, so that silence would show.
@@ -103,11 +103,11 @@ class Workload:
         ]
         own = ranks[self._log.machine :: len(self._settings.peers) or 1]
         stop = threading.Event()
-        with ThreadPoolExecutor(len(own) + 1) as pool:
+        with ThreadPoolExecutor(len(own) + 2) as pool:
+            watches = [pool.submit(log_stalls, self._log, stop)]
+            if peers := self._settings.peers:
+                watches.append(pool.submit(exchange_beacons, self._log, peers, stop))
             tasks = [pool.submit(self._run_rank, *rank) for rank in own]
-            beacons = self._settings.peers and pool.submit(
-                exchange_beacons, self._log, self._settings.peers, stop
-            )
             try:
                 while time.monotonic() < self._deadline:
                     done = all(task.done() for task in tasks)
@@ -116,7 +116,7 @@ class Workload:
                     time.sleep(STATUS_SECONDS)
             finally:
                 stop.set()
-        for task in [*tasks, beacons] if beacons else tasks:
+        for task in [*tasks, *watches]:
             task.result()
 
     def _sample_shows_rest(self) -> bool:
@@ -166,6 +166,7 @@ class Workload:
                     return process.wait(timeout=0.5)
                 if random.randrange(150) == 0 and time.monotonic() < self._wind_down:
                     self._pause(process, path.stem, random.uniform(0.2, 4))
+            self._log.write("hung", process=path.stem)
             process.kill()
             return process.wait()
 
