@@ -13,6 +13,7 @@ namespace {
 constexpr Step kMostUnread = 4;
 constexpr std::size_t kHoardedOnFlash = 4;
 constexpr Timeout kBriefly{500};  // for a Next that may have no step to wait for
+constexpr Timeout kReaderFarewell{3000};  // how long destroying a reader may wait for the cluster
 
 class Restarter {
  public:
@@ -94,10 +95,9 @@ class Restarter {
   }
 
   Status OpenReader() {
-    return process_.Do("new_reader", Json::object(), [&](Timeout /*timeout*/) {
-      return reading_.OpenReader(stream().name, stream().groups[0].name, 0)
-          .map([&](const Reader& reader) { reader_ = reader; });
-    });
+    Process::RecordInvocation("new_reader", kReaderFarewell, Json::object());
+    return process_.Return(reading_.OpenReader(stream().name, stream().groups[0].name, 0)
+                               .map([&](const Reader& reader) { reader_ = reader; }));
   }
 
   Status Open(std::string_view op, std::optional<Step> step = std::nullopt) {
