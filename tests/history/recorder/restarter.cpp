@@ -12,7 +12,7 @@ namespace {
 
 constexpr Step kMostUnread = 4;
 constexpr std::size_t kHoardedOnFlash = 4;
-constexpr Timeout kBriefly{500};  // for a Next that may have no step to wait for
+constexpr Timeout kBriefly{500};          // for a Next that may have no step to wait for
 constexpr Timeout kReaderFarewell{3000};  // how long destroying a reader may wait for the cluster
 
 class Restarter {
