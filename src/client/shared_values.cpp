@@ -1,36 +1,12 @@
 #include "client/shared_values.h"
 
-#include <cstring>
-
 #include "base/text.h"
+#include "client/lists/sorted_list.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
 
 namespace sluice::client {
 namespace {
-
-// Calls `visit` with each element's offset in the packed array, and its offset in the piece's
-// memory.
-template <class P, class Visit>
-void ForEachElement(const P& piece, const ArraySpec& array, Visit visit) {
-  const std::size_t element_bytes = SizeOf(array.dtype);
-  const std::uint64_t elements = geometry::Elements(piece.box.count);
-  for (std::uint64_t element = 0; element < elements; ++element) {
-    std::uint64_t rest = element;
-    std::uint64_t in_array = 0;
-    std::uint64_t array_stride = element_bytes;
-    std::int64_t in_memory = 0;
-    for (std::size_t axis = array.shape.size(); axis-- > 0; rest /= piece.box.count[axis]) {
-      const std::uint64_t index = rest % piece.box.count[axis];
-      in_array += (piece.box.start[axis] + index) * array_stride;
-      array_stride *= array.shape[axis];
-      if (!piece.strides.empty())
-        in_memory += static_cast<std::int64_t>(index) * piece.strides[axis];
-    }
-    visit(in_array,
-          piece.strides.empty() ? static_cast<std::int64_t>(element * element_bytes) : in_memory);
-  }
-}
 
 tl::unexpected<Error> Refuse(const ArraySpec& array, std::string_view why) {
   return Fail(Code::kInvalidArgument, "array {} is shared, so {}", Quoted(array.name), why);
@@ -42,26 +18,35 @@ Status Take(const Source& piece, const ArraySpec& array, Bytes& value) {
     return Refuse(array, "it must be put whole, and with no index list");
   }
   value.resize(core::ArrayBytes(array));
-  ForEachElement(piece, array, [&](std::uint64_t in_array, std::int64_t in_memory) {
-    std::memcpy(&value[in_array], static_cast<const std::byte*>(piece.data) + in_memory,
-                SizeOf(array.dtype));
-  });
+  geometry::Gather(static_cast<const std::byte*>(piece.data),
+                   geometry::Strided::Of(piece.box.count, piece.strides, SizeOf(array.dtype)), 0,
+                   value);
   return {};
 }
 
 // `value` is null if nobody put it.
 Status Get(const Target& piece, const ArraySpec& array, const Bytes* value) {
-  if (piece.list) return Refuse(array, "it cannot be read with an index list");
   if (value == nullptr && array.fill.empty()) {
     return Fail(Code::kHole, "nobody put array {}, and it has no fill value", Quoted(array.name));
   }
   if (value != nullptr && value->size() != core::ArrayBytes(array)) {
     return Fail(Code::kSystem, "a node sent array {} with the wrong size", Quoted(array.name));
   }
-  ForEachElement(piece, array, [&](std::uint64_t in_array, std::int64_t in_memory) {
-    std::memcpy(static_cast<std::byte*>(piece.data) + in_memory,
-                value != nullptr ? &(*value)[in_array] : array.fill.data(), SizeOf(array.dtype));
-  });
+  auto* const base = static_cast<std::byte*>(piece.data);
+  const std::size_t element_bytes = SizeOf(array.dtype);
+  const geometry::Selection wanted = SelectionOf(piece, array.shape);
+  const geometry::Strided target = PatternOf(wanted.spreads(), element_bytes);
+  if (value == nullptr) {
+    Fill(base, target, array.fill, geometry::Scatterer(0));
+  } else {
+    const auto whole =
+        geometry::Selection::Of(array.shape, geometry::Whole(array.shape), {}, element_bytes);
+    Bytes picked(target.bytes());
+    geometry::Gather(value->data(), PatternOf(Meet(whole, wanted).value().in_first, element_bytes),
+                     0, picked);
+    geometry::Scatter(picked, base, target, 0);
+  }
+  CopyRepeats(piece, wanted);
   return {};
 }
 

@@ -6,7 +6,7 @@ import math
 import operator
 from collections.abc import Callable, Iterable
 from types import EllipsisType
-from typing import Any, NamedTuple, SupportsIndex, TypeAlias
+from typing import Any, SupportsIndex, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -49,7 +49,8 @@ class Selection:
                 self._ranges.append(picked[direction])
                 shape.append(len(picked))
                 view.append(direction)
-        if out is None and any(each._skips for each in self._lists.values()):
+        self._skips = any(each._skips for each in self._lists.values())
+        if out is None and self._skips:
             raise InvalidArgumentError(
                 f"array '{array.name}': the index list skips entries (-1), which would be left "
                 "unset; pass `out`"
@@ -70,8 +71,6 @@ class Selection:
             return Piece(self._name, self._view, self._start([0] * len(self._ranges)))
         if self._view.shape == _extent(self._ranges):
             return Piece(self._name, self._view, self._start(axis.start for axis in self._ranges))
-        if self._lists:
-            raise IndexError(f"array '{self._name}': slices beside an index list take no steps")
         return None
 
     def _start(self, numbers: Iterable[int]) -> list[int | IndexList]:
@@ -79,32 +78,49 @@ class Selection:
 
     def gather(self, get: Getter) -> None:
         """Reads a selection that skips elements, through a bounded scratch array."""
-        _gather(get, self._name, self._ranges, self._view)
+        self._gather(get, self._ranges, self._view)
+
+    def _gather(self, get: Getter, ranges: list[range], out: NDArray[Any]) -> None:
+        """Reads the enclosing box and picks from it, or halves a selection whose box won't do."""
+        start, extent = self._start(axis.start for axis in ranges), _extent(ranges)
+        if extent == out.shape:
+            get([Piece(self._name, out, start)])
+            return
+        if math.prod(extent) * out.itemsize <= SCRATCH_BYTES:
+            box = np.empty(extent, out.dtype)
+            picked = tuple(slice(None, None, axis.step) for axis in ranges)
+            if self._skips:
+                box[picked] = out
+            try:
+                get([Piece(self._name, box, start)])
+            except HoleError:
+                del box  # The hole may lie between the selected elements.
+            else:
+                out[...] = box[picked]
+                return
+        cut = next(at for at, axis in enumerate(ranges) if len(axis) > 1 and at not in self._lists)
+        middle = len(ranges[cut]) // 2
+        for half in slice(middle), slice(middle, None):
+            part = [*ranges[:cut], ranges[cut][half], *ranges[cut + 1 :]]
+            self._gather(get, part, out[(slice(None),) * cut + (half,)])
 
 
-class Picks(NamedTuple):
-    span: tuple[slice, ...]
-    within: tuple[Any, ...]
-
-
-def split_picks(index: Any, shape: tuple[int, ...]) -> Picks | None:
-    """For slices and one list of integers, as from dask: what to read, and what to pick of it."""
+def with_index_list(index: Any, shape: tuple[int, ...]) -> Any:
+    """Among slices, turns NumPy's one list of integers into an IndexList, and nothing else."""
     terms = index if isinstance(index, tuple) else (index,)
     others = [axis for axis, term in enumerate(terms) if not isinstance(term, slice)]
     if len(others) != 1 or len(terms) > len(shape):
-        return None
+        return index
     axis = others[0]
     if not isinstance(terms[axis], list | np.ndarray):
-        return None
+        return index
     picks = np.asarray(terms[axis])
     if picks.ndim != 1 or (picks.size > 0 and picks.dtype.kind not in "iu"):
-        return None
+        return index
     if picks.size > 0 and not -shape[axis] <= int(picks.min()) <= int(picks.max()) < shape[axis]:
         raise IndexError(f"an index is out of bounds for axis {axis} of shape {shape}")
-    picks = picks.astype(np.int64) % max(shape[axis], 1)
-    first, end = (picks.min(), picks.max() + 1) if picks.size > 0 else (0, 0)
-    span = (*terms[:axis], slice(first, end), *terms[axis + 1 :])
-    return Picks(span, (*[slice(None)] * axis, picks - first))
+    listed = IndexList(picks.astype(np.int64) % max(shape[axis], 1))
+    return (*terms[:axis], listed, *terms[axis + 1 :])
 
 
 def _axes_of(term: Any) -> int:
@@ -145,25 +161,3 @@ def _pick(term: Any, array: Array, axis: int) -> int | range:
 
 def _extent(ranges: list[range]) -> tuple[int, ...]:
     return tuple(axis[-1] - axis[0] + 1 for axis in ranges)
-
-
-def _gather(get: Getter, name: str, ranges: list[range], out: NDArray[Any]) -> None:
-    """Reads the enclosing box and picks from it, or halves a selection whose box won't do."""
-    start, extent = [axis.start for axis in ranges], _extent(ranges)
-    if extent == out.shape:
-        get([Piece(name, out, start)])
-        return
-    if math.prod(extent) * out.itemsize <= SCRATCH_BYTES:
-        box = np.empty(extent, out.dtype)
-        try:
-            get([Piece(name, box, start)])
-        except HoleError:
-            del box  # The hole may lie between the selected elements.
-        else:
-            out[...] = box[tuple(slice(None, None, axis.step) for axis in ranges)]
-            return
-    cut = next(at for at, axis in enumerate(ranges) if len(axis) > 1)
-    middle = len(ranges[cut]) // 2
-    for half in slice(middle), slice(middle, None):
-        part = [*ranges[:cut], ranges[cut][half], *ranges[cut + 1 :]]
-        _gather(get, name, part, out[(slice(None),) * cut + (half,)])

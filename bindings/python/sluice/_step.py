@@ -13,7 +13,7 @@ from . import _native
 from ._handle import Handle
 from ._lists import IndexList, Start
 from ._model import Array, Declaration, Piece, Targets, compiled, flatten
-from ._selection import Index, Selection, split_picks
+from ._selection import Index, Selection, with_index_list
 from .errors import InvalidArgumentError, NoSuchArrayError
 
 if TYPE_CHECKING:
@@ -253,9 +253,7 @@ class Variable:
         """An array, or a NumPy scalar if the index leaves no axis."""
         if self.ndim > 0 and isinstance(index, tuple) and _is_probe(index, self.ndim):
             return np.empty((0,) * self.ndim, self.dtype)
-        if picks := split_picks(index, self.shape):
-            return self.read(picks.span)[picks.within]
-        values = self.read(index)
+        values = self.read(with_index_list(index, self.shape))
         return values if values.ndim else values[()]
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:

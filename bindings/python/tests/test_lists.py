@@ -34,6 +34,7 @@ def test_an_index_list_takes_the_place_of_a_slice(step: sluice.Step) -> None:
     assert_array_equal(t[0, :, IndexList([4, 0])], VALUES[0][:, [4, 0]])
     assert_array_equal(t[..., IndexList(picked, axes=2)], VALUES.reshape(3, -1)[:, picked])
     assert_array_equal(t[IndexList([599, 0], axes=3)], [599, 0])
+    assert_array_equal(t[::2, IndexList(picked), ::-3], VALUES[::2, picked, ::-3])
     assert t[:, IndexList([])].shape == (3, 0, 5)
     assert t[3:, IndexList(picked, axes=2)].shape == (0, 4)
 
@@ -42,6 +43,10 @@ def test_skipped_entries_leave_the_callers_memory_alone(step: sluice.Step) -> No
     cells, out = IndexList([7, -1, 3]), np.full((1, 3, 1), -5, np.float32)
     step.read_into([Piece("t", out, (0, cells, 0))])
     assert_array_equal(out.ravel(), [35, -5, 15])
+    assert_array_equal(
+        step["t"].read(np.s_[0, cells, ::4], out=np.full((3, 2), -5, np.float32)),
+        [[35, 39], [-5, -5], [15, 19]],
+    )
     with pytest.raises(errors.InvalidArgumentError, match="pass `out`"):
         step["t"][0, cells]
 
@@ -55,6 +60,34 @@ def test_a_section_goes_to_xarray_with_its_holes_masked(client: sluice.Client, s
     )
     assert dataset["h"].dims == ("cell",)
     assert_array_equal(dataset["h"], [7, np.nan, 0])
+
+
+def test_a_section_comes_with_its_shared_coordinates(client: sluice.Client, stream: str) -> None:
+    depth, h = np.arange(10.0).reshape(5, 2), np.arange(5.0)
+    layout = declare(
+        sluice.Array("depth", "f8", (5, 2), dims=("cell", "side"), shared=True),
+        sluice.Array("unset", "i2", 5, dims="cell", fill=9, shared=True),
+        sluice.Array("h", "f8", 5, dims="cell", attrs={"coordinates": "depth"}),
+    )
+    with client.writer(stream) as writer:
+        writer.put(0, {"depth": np.asfortranarray(depth), "h": h}, layout)
+    step, picked = client.reader(stream, "analysis").next(), [4, 1, 4]
+    section = step.to_xarray("h", isel={"cell": IndexList(picked)})
+    assert_array_equal(section["depth"], depth[picked])
+    assert_array_equal(step["depth"][IndexList([9, 0, 3], axes=2)], [9, 0, 3])
+    assert_array_equal(step["depth"][picked, ::-1], depth[picked, ::-1])
+    out = np.zeros(4, "i2")
+    assert_array_equal(step["unset"].read(IndexList([2, -1, 2, 0]), out=out), [9, 0, 9, 9])
+
+
+def test_a_list_of_integers_reads_nothing_between_them(client: sluice.Client, stream: str) -> None:
+    far = 1 << 40
+    layout = declare(sluice.Array("sparse", "u1", (far + 1, 3)), expected_bytes=6)
+    with client.writer(stream) as writer:
+        rows = np.arange(6, dtype="u1").reshape(2, 3)
+        writer.put(0, {"sparse": rows}, layout, start=(IndexList([0, far]), 0))
+    sparse = client.reader(stream, "analysis").next()["sparse"]
+    assert_array_equal(sparse[[-1, 0], ::2], [[3, 5], [0, 2]])
 
 
 def test_a_put_makes_no_copy_of_its_array(client: sluice.Client, stream: str) -> None:
@@ -95,7 +128,5 @@ def test_a_wrong_use_is_named(step: sluice.Step) -> None:
     cells = IndexList([1, 2])
     with pytest.raises(errors.InvalidArgumentError, match="two index lists"):
         step["t"][cells, cells]
-    with pytest.raises(IndexError, match="take no steps"):
-        step["t"][::2, cells]
     with pytest.raises(errors.InvalidArgumentError, match="has the index 40"):
         step["t"][0, IndexList([40])]

@@ -36,24 +36,6 @@ Key KeyOf(const Cut& cut, const Numbered<Target>& each, bool may_shuffle) {
   return key;
 }
 
-// Gives the entries of a list that repeat an index the values that were read for it.
-void CopyRepeats(const Target& piece, const geometry::Selection& selection) {
-  const SortedList& list = piece.list.sorted();
-  const auto pattern_at = [&](const geometry::Picks& places) {
-    geometry::Spreads spreads = selection.spreads();
-    spreads[piece.axis].places = Choice::Of(places);
-    return PatternOf(spreads, SizeOf(piece.dtype));
-  };
-  const geometry::Strided from = pattern_at(list.originals);
-  const geometry::Strided to = pattern_at(list.repeats);
-  Bytes chunk(std::min(from.bytes(), 64 * kKiB));
-  for (std::uint64_t done = 0; done < from.bytes(); done += chunk.size()) {
-    const ByteSpan some = ByteSpan(chunk).first(std::min(chunk.size(), from.bytes() - done));
-    geometry::Gather(BaseOf(piece), from, done, some);
-    geometry::Scatter(some, BaseOf(piece), to, done);
-  }
-}
-
 Matches OwnMatches(Matches matches, std::uint32_t first, std::uint32_t end) {
   return {std::ranges::lower_bound(matches, first, {}, &core::Plan::Match::wanted),
           std::ranges::lower_bound(matches, end, {}, &core::Plan::Match::wanted)};
@@ -251,7 +233,7 @@ void ListedGet::Finish() const {
       if (group.shuffles()) {
         group.plan->shuffle->Apply(BaseOf(*piece), cut_.array(array).fill, scratch);
       }
-      if (piece->list && piece->list.sorted().repeated_index) CopyRepeats(*piece, group.selection);
+      CopyRepeats(*piece, group.selection);
     }
   }
 }

@@ -103,6 +103,25 @@ geometry::Selection SelectionOf(const P& piece, std::span<const std::uint64_t> s
   return geometry::Selection::Of(shape, piece.box, piece.strides, SizeOf(piece.dtype), along);
 }
 
+void CopyRepeats(const Target& piece, const geometry::Selection& selection) {
+  if (!piece.list || !piece.list.sorted().repeated_index) return;
+  auto* const base = static_cast<std::byte*>(piece.data);
+  const SortedList& list = piece.list.sorted();
+  const auto pattern_at = [&](const geometry::Picks& places) {
+    geometry::Spreads spreads = selection.spreads();
+    spreads[piece.axis].places = geometry::Choice::Of(places);
+    return PatternOf(spreads, SizeOf(piece.dtype));
+  };
+  const geometry::Strided from = pattern_at(list.originals);
+  const geometry::Strided to = pattern_at(list.repeats);
+  Bytes chunk(std::min(from.bytes(), 64 * kKiB));
+  for (std::uint64_t done = 0; done < from.bytes(); done += chunk.size()) {
+    const ByteSpan some = ByteSpan(chunk).first(std::min(chunk.size(), from.bytes() - done));
+    geometry::Gather(base, from, done, some);
+    geometry::Scatter(some, base, to, done);
+  }
+}
+
 template Status CheckListed(const Source&, std::span<const std::uint64_t>);
 template Status CheckListed(const Target&, std::span<const std::uint64_t>);
 template geometry::Selection SelectionOf(const Source&, std::span<const std::uint64_t>);

@@ -36,6 +36,10 @@ template <class P>
 template <class P>
 [[nodiscard]] geometry::Selection SelectionOf(const P& piece, std::span<const std::uint64_t> shape);
 
+// A selection has each index once. This gives the entries of the piece's list that repeat an index,
+// if there are any, the values that were read for it.
+void CopyRepeats(const Target& piece, const geometry::Selection& selection);
+
 // Whether `box` could go with a list for `axes` axes from `axis` whose greatest index is
 // `last_index`, in an array of this shape. Safe on any values.
 [[nodiscard]] bool FitsList(const Box& box, std::uint64_t axis, std::uint64_t axes,
