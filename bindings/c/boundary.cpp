@@ -4,6 +4,8 @@
 #include <new>
 #include <utility>
 
+#include "base/text.h"
+
 namespace sluice::c {
 namespace {
 
@@ -20,7 +22,7 @@ Error& LastError() {
 std::size_t ToAxes(int axes, std::string_view array) {
   if (axes < 0 || axes > SLUICE_MAX_AXES) {
     throw std::invalid_argument(
-        fmt::format("array '{}' has {} axes; the limit is {}", array, axes, kMaxAxes));
+        fmt::format("array {} has {} axes; the limit is {}", Quoted(array), axes, kMaxAxes));
   }
   return static_cast<std::size_t>(axes);
 }
@@ -61,8 +63,8 @@ auto ToPieceList(const CPiece* given, const sluice_along* along, std::size_t cou
   for (std::size_t at = 0; along != nullptr && at < count; ++at) {
     if (along[at].list == nullptr) continue;
     if (along[at].axis < 0) {
-      throw std::invalid_argument(fmt::format("array '{}': the axis of its index list is {}",
-                                              pieces[at].array, along[at].axis));
+      throw std::invalid_argument(fmt::format("array {}: the axis of its index list is {}",
+                                              Quoted(pieces[at].array), along[at].axis));
     }
     pieces[at].list = along[at].list->list;
     pieces[at].axis = along[at].axis;
@@ -102,7 +104,7 @@ Timeout ToTimeout(std::int64_t timeout_ms) {
 
 DType ToDType(sluice_dtype dtype, std::string_view name) {
   if (dtype < SLUICE_INT8 || dtype > SLUICE_COMPLEX128) {
-    throw std::invalid_argument(fmt::format("'{}': {} is not an element type", name, dtype));
+    throw std::invalid_argument(fmt::format("{}: {} is not an element type", Quoted(name), dtype));
   }
   return static_cast<DType>(dtype);
 }

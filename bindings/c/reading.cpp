@@ -1,6 +1,7 @@
 // Opening, describing, getting and releasing steps.
 #include <utility>
 
+#include "base/text.h"
 #include "boundary.h"
 
 using namespace sluice;
@@ -49,7 +50,7 @@ void AddAttributes(sluice_step& step, const std::vector<Attribute>& attributes) 
 Result<std::size_t> IndexOf(const sluice_step* step, const char* array) {
   const auto found = Required(step, "step")->index_of.find(Required(array, "array's name"));
   if (found != step->index_of.end()) return found->second;
-  return Fail(Code::kNoSuchArray, "step {} has no array '{}'", step->step.step(), array);
+  return Fail(Code::kNoSuchArray, "step {} has no array {}", step->step.step(), Quoted(array));
 }
 
 Result<std::span<const sluice_attribute>> AttributesOf(const sluice_step* step, const char* array) {
@@ -148,8 +149,8 @@ sluice_code sluice_step_find_attribute(const sluice_step* step, const char* arra
     return AttributesOf(step, array).and_then([&](std::span<const sluice_attribute> all) -> Status {
       const auto found = std::ranges::find(all, wanted, &sluice_attribute::name);
       if (found == all.end()) {
-        return Fail(Code::kNoSuchArray, "step {} has no attribute '{}'{}", step->step.step(),
-                    wanted, array != nullptr ? fmt::format(" on array '{}'", array) : "");
+        return Fail(Code::kNoSuchArray, "step {} has no attribute {}{}", step->step.step(),
+                    Quoted(wanted), array != nullptr ? " on array " + Quoted(array) : "");
       }
       *Required(attribute, "place for the attribute") = *found;
       return {};

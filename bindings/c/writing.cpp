@@ -1,6 +1,7 @@
 // Declarations and puts.
 #include <utility>
 
+#include "base/text.h"
 #include "boundary.h"
 
 using namespace sluice;
@@ -29,7 +30,7 @@ PutOptions ToOptions(int flags, std::int64_t timeout_ms) {
 ArraySpec& ArrayNamed(sluice_declaration& declaration, const char* name) {
   const auto found = declaration.index_of.find(Required(name, "array's name"));
   if (found == declaration.index_of.end()) {
-    throw std::invalid_argument(fmt::format("the declaration has no array '{}' yet", name));
+    throw std::invalid_argument(fmt::format("the declaration has no array {} yet", Quoted(name)));
   }
   return declaration.declaration.arrays[found->second];
 }
@@ -37,8 +38,8 @@ ArraySpec& ArrayNamed(sluice_declaration& declaration, const char* name) {
 Attribute ToAttribute(const sluice_attribute& given) {
   Attribute attribute{Required(given.name, "attribute's name"), given.is_text, given.is_list};
   if (given.count > kMaxAttributeBytes) {
-    throw std::invalid_argument(fmt::format("attribute '{}' has {} values; the limit is {}",
-                                            given.name, given.count, kMaxAttributeBytes));
+    throw std::invalid_argument(fmt::format("attribute {} has {} values; the limit is {}",
+                                            Quoted(given.name), given.count, kMaxAttributeBytes));
   }
   if (given.count > 0) Required(given.values, "pointer to an attribute's values");
   if (given.is_text) {
