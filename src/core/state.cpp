@@ -89,13 +89,13 @@ const Buffer* State::FindRemembered(const Stream& stream, Step step) const {
   return generation != nullptr ? &remembered.at(*generation) : nullptr;
 }
 
-const Node* State::FindNode(const Receipt& receipt) const {
+const Node* Overview::FindNode(const Receipt& receipt) const {
   const bool current = receipt.node < nodes.size() && receipt.incarnation != Incarnation{} &&
                        nodes[receipt.node].info.incarnation == receipt.incarnation;
   return current ? &nodes[receipt.node] : nullptr;
 }
 
-Node* State::FindNode(const Receipt& receipt) {
+Node* Overview::FindNode(const Receipt& receipt) {
   return const_cast<Node*>(std::as_const(*this).FindNode(receipt));
 }
 

@@ -11,8 +11,7 @@
 #include <boost/unordered/unordered_map.hpp>
 
 #include "base/codec.h"
-#include "base/era.h"
-#include "core/membership/node.h"
+#include "core/overview.h"
 #include "core/steps/buffer.h"
 #include "core/streams/dormant_streams.h"
 #include "core/streams/stream.h"
@@ -50,21 +49,8 @@ struct Changes {
   bool room = false;  // Admission is worth another look.
 };
 
-struct State {
-  LogIndex index = 0;
-  StripePolicy policy;
-  bool domains_are_hosts = false;
-  std::uint64_t map_version = 0;
-  std::vector<Node> nodes;               // By NodeId.
-  std::uint64_t least_ledger_bytes = 0;  // Of those that are not removed.
-  std::uint64_t lendable_bytes = 0;      // By each of them. See budget/loan.h.
-  std::uint64_t loan_bytes = 0;
-
-  Era era = 0;
-  Era vouched_since = 0;  // The disks have vouched for every salvage since this era.
-  LogIndex disk_due = 0;  // The last entry that must reach disk. See disk_copies.h.
-  LogIndex on_disk = 0;   // The last that is known to have.
-
+// The part of the ledger that grows with its use.
+struct Records {
   std::map<std::string, Stream, std::less<>> streams;
   DormantStreams dormant;
   std::map<Generation, Buffer> buffers;
@@ -76,9 +62,7 @@ struct State {
   Generation last_generation{};
   Generation overdrawn_by{};  // The last buffer that was let past the metadata budget.
   std::uint64_t last_spill_order = 0;
-  std::uint64_t metadata_bytes = 0;         // A bound on the memory that all this takes.
-  std::uint64_t stream_metadata_bytes = 0;  // The streams' own part of that.
-  std::uint64_t index_bytes = 0;            // And each store's, for its index of tiny puts.
+  std::uint64_t stream_metadata_bytes = 0;  // The streams' own part of `metadata_bytes`.
 
   // Kept in step with the above, so that an entry costs no pass over all buffers or streams.
   std::set<Generation> short_of_metadata;
@@ -88,19 +72,14 @@ struct State {
   Unsaved<StepSize> claimed;           // See admission/claims.h.
 
   Unsaved<Changes> changes;
+};
 
-  // Whether it is an earlier era, of which this ledger has all that was reported on disk.
-  [[nodiscard]] bool Continues(Era earlier) const {
-    return vouched_since <= earlier && earlier < era;
-  }
+struct State : Overview, Records {
   [[nodiscard]] const Stream* FindStream(std::string_view name) const;
   [[nodiscard]] const Buffer* FindBuffer(Generation generation) const;
   [[nodiscard]] const Buffer* FindLive(const Stream& stream, Step step) const;
   [[nodiscard]] Buffer* FindLive(const Stream& stream, Step step);
   [[nodiscard]] const Buffer* FindRemembered(const Stream& stream, Step step) const;
-  // Null unless the receipt is from the node's present incarnation.
-  [[nodiscard]] const Node* FindNode(const Receipt& receipt) const;
-  [[nodiscard]] Node* FindNode(const Receipt& receipt);
 
   void Touch(const Buffer& buffer);
   // After any change to the buffer's reservation, completeness, pins or lists.

@@ -163,10 +163,10 @@ Declaration Convert(const v1::Declaration& declaration) {
 
 core::State Convert(const v1::State& old) {
   const auto& [data, parity, min_fragment_bytes, max_fragment_bytes] = old.policy;
-  core::State state{.policy = {data, parity, min_fragment_bytes, max_fragment_bytes},
-                    .domains_are_hosts = old.domains_are_hosts,
-                    .map_version = old.map_version,
-                    .least_ledger_bytes = old.least_ledger_bytes};
+  core::State state{{.policy = {data, parity, min_fragment_bytes, max_fragment_bytes},
+                     .domains_are_hosts = old.domains_are_hosts,
+                     .map_version = old.map_version,
+                     .least_ledger_bytes = old.least_ledger_bytes}};
   for (const v1::Node& node : old.nodes) state.nodes.push_back(Convert(node));
   for (const v1::Buffer& freed : std::views::values(old.remembered)) {
     core::NoteGroups(state.streams[freed.stream], Convert(freed.declaration()));

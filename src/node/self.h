@@ -1,7 +1,7 @@
 // What every part of a node knows about the node.
 #pragma once
 
-#include "core/state.h"
+#include "core/overview.h"
 #include "io/loop.h"
 #include "node/pacing.h"
 #include "node/replication/tree.h"

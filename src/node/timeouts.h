@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "base/periods.h"
-#include "core/state.h"
+#include "core/overview.h"
 
 namespace sluice::node {
 
@@ -12,7 +12,7 @@ namespace sluice::node {
 inline constexpr Duration kComplaintLasts = 3 * kComplaintPeriod;
 
 struct Timeouts {
-  explicit Timeouts(const core::State& state)
+  explicit Timeouts(const core::Overview& state)
       : slack(1ms * state.nodes.size() + 5ms * (state.metadata_bytes / kMiB)),
         heartbeat_period(std::max<Duration>(100ms, 250us * state.nodes.size())) {}
 

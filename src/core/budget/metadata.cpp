@@ -104,12 +104,12 @@ std::uint64_t EvenPutCost(const State& state, std::uint64_t bytes, std::uint64_t
 
 }  // namespace
 
-std::uint64_t OwnBudget(const State& state) {
+std::uint64_t OwnBudget(const Overview& state) {
   // The rest is for the feed's recent entries, and queues to peers.
   return state.least_ledger_bytes / 4 * 3;
 }
 
-std::uint64_t MaxRequestItems(const State& state) {
+std::uint64_t MaxRequestItems(const Overview& state) {
   constexpr std::uint64_t kLeastRoom = 8 * kMiB;  // Of every node's fixed share of memory.
   // A gateway holds the request, and unpacks it again from the log to check it.
   constexpr std::uint64_t kItemBytes = 640;

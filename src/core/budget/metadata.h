@@ -16,13 +16,13 @@ inline constexpr std::uint64_t kMostBucketsPerEntry = 4;
 inline constexpr std::uint64_t kLeasePageMetadata = 224;
 
 // The most that the records may cost within the ledger's own share, on the node with the least,
-[[nodiscard]] std::uint64_t OwnBudget(const State& state);
+[[nodiscard]] std::uint64_t OwnBudget(const Overview& state);
 // and with what it has borrowed.
 [[nodiscard]] inline std::uint64_t MetadataBudget(const State& state) {
   return OwnBudget(state) + state.loan_bytes;
 }
 // The most boxes or arrays that one request may name. It is unpacked outside that budget.
-[[nodiscard]] std::uint64_t MaxRequestItems(const State& state);
+[[nodiscard]] std::uint64_t MaxRequestItems(const Overview& state);
 
 [[nodiscard]] std::uint64_t MetadataOf(const Declaration& declaration);
 [[nodiscard]] std::uint64_t MetadataOf(const BoxList& list);

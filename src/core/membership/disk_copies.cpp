@@ -73,7 +73,7 @@ bool AwaitsDisk(const StreamCommand::Action& action) {
   return IsOneOf<Release, Abort, Rewind, Retire>(action);
 }
 
-LogIndex DiskAwaitedByEra(const State& state) {
+LogIndex DiskAwaitedByEra(const Overview& state) {
   return std::min(EraStart(state.index), state.disk_due);
 }
 

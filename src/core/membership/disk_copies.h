@@ -35,7 +35,7 @@ void NoteOrder(State& state, Stream& stream, Step step);
 [[nodiscard]] bool AwaitsDisk(const StreamCommand::Action& action);
 // Until this entry is on disk, another reboot leads to another salvage of the same copies. That
 // begins a different era at the same index, so whatever may outlive the reboot must not enter this.
-[[nodiscard]] LogIndex DiskAwaitedByEra(const State& state);
+[[nodiscard]] LogIndex DiskAwaitedByEra(const Overview& state);
 
 // Whether the furthest of the nodes' states has every entry that was reported on disk, given the
 // nodes that may have lost theirs.

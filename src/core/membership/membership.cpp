@@ -51,7 +51,7 @@ void Enrol(State& state, const NodeInfo& info) {
 }
 
 // If the nodes that it chose among could all be in one stripe.
-bool SurelyInPlace(const State& state, const PlacementView& placement) {
+bool SurelyInPlace(const Overview& state, const PlacementView& placement) {
   const PackedNodes& packed = placement.nodes.packed;
   Stripe choices;
   if (placement.nodes.moves != nullptr || packed.choices() > Stripe::static_capacity) return false;
@@ -82,7 +82,7 @@ Result<Node*> NodeToDismiss(State& state, std::uint32_t id, std::uint64_t map_ve
 State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders) {
   std::set<std::string> hosts;
   for (const NodeInfo& founder : founders) hosts.insert(founder.host);
-  State state{.policy = policy, .domains_are_hosts = hosts.size() >= kMinHostDomains};
+  State state{{.policy = policy, .domains_are_hosts = hosts.size() >= kMinHostDomains}};
   for (const NodeInfo& founder : founders) Enrol(state, founder);
   return state;
 }
@@ -173,7 +173,7 @@ Status Apply(State& state, const ReportRepair& report) {
   return {};
 }
 
-std::uint32_t LossesCovered(const State& state) {
+std::uint32_t LossesCovered(const Overview& state) {
   std::set<NodeId> domains;
   for (const Node& node : state.nodes) {
     if (!node.removed) domains.insert(node.domain);
@@ -183,7 +183,7 @@ std::uint32_t LossesCovered(const State& state) {
   return domains.size() > 2 * parity ? parity : std::min(parity, 1U);
 }
 
-ClusterMap MapOf(const State& state) {
+ClusterMap MapOf(const Overview& state) {
   ClusterMap map{.version = state.map_version,
                  .policy = state.policy,
                  .max_request_items = MaxRequestItems(state),
@@ -194,12 +194,12 @@ ClusterMap MapOf(const State& state) {
   return map;
 }
 
-bool Misplaced(const State& state, const PlacementView& placement, std::size_t fragment) {
+bool Misplaced(const Overview& state, const PlacementView& placement, std::size_t fragment) {
   const std::size_t width = placement.striping.width();
   return Misplaced(state, placement.StripeAt(fragment / width), fragment % width);
 }
 
-std::vector<std::uint32_t> FindMisplaced(const State& state, const PlacementView& placement) {
+std::vector<std::uint32_t> FindMisplaced(const Overview& state, const PlacementView& placement) {
   std::vector<std::uint32_t> misplaced;
   if (SurelyInPlace(state, placement)) return misplaced;
   for (std::uint32_t fragment = 0; fragment < placement.nodes.size();) {
@@ -211,14 +211,14 @@ std::vector<std::uint32_t> FindMisplaced(const State& state, const PlacementView
   return misplaced;
 }
 
-bool CanAdopt(const State& state, const PlacementView& placement, std::size_t fragment,
+bool CanAdopt(const Overview& state, const PlacementView& placement, std::size_t fragment,
               NodeId node) {
   Stripe others = placement.StripeAt(fragment / placement.striping.width());
   others[fragment % others.size()] = kNoNode;
   return MayHold(state, state.nodes[node], {others.data(), others.size()});
 }
 
-NodeId AdopterOf(const State& state, const PlacementView& placement, std::size_t fragment,
+NodeId AdopterOf(const Overview& state, const PlacementView& placement, std::size_t fragment,
                  std::uint64_t round) {
   // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
   constexpr std::uint64_t kGuesses = 32;

@@ -17,13 +17,13 @@ namespace sluice::core {
 
 // How many failure domains the cluster is meant to be able to lose at once. A dead node still
 // counts: only an operator, by removing it, settles for less.
-[[nodiscard]] std::uint32_t LossesCovered(const State& state);
+[[nodiscard]] std::uint32_t LossesCovered(const Overview& state);
 
-[[nodiscard]] ClusterMap MapOf(const State& state);
+[[nodiscard]] ClusterMap MapOf(const Overview& state);
 
 // Whether a node may hold a fragment of a stripe that `others` hold too: it takes puts, and shares
 // a failure domain with none of them. They are nodes of the ledger, or kNoNode.
-[[nodiscard]] inline bool MayHold(const State& state, const Node& node,
+[[nodiscard]] inline bool MayHold(const Overview& state, const Node& node,
                                   std::span<const NodeId> others) {
   return TakesPuts(node.state()) && std::ranges::none_of(others, [&](NodeId other) {
            return other != kNoNode && state.nodes[other].domain == node.domain;
@@ -32,21 +32,22 @@ namespace sluice::core {
 
 // Whether a fragment should move: its node takes no puts, or shares a failure domain with an
 // earlier fragment of the stripe.
-[[nodiscard]] inline bool Misplaced(const State& state, const Stripe& stripe, std::size_t column) {
+[[nodiscard]] inline bool Misplaced(const Overview& state, const Stripe& stripe,
+                                    std::size_t column) {
   return stripe[column] != kNoNode &&
          !MayHold(state, state.nodes[stripe[column]], {stripe.data(), column});
 }
-[[nodiscard]] bool Misplaced(const State& state, const PlacementView& placement,
+[[nodiscard]] bool Misplaced(const Overview& state, const PlacementView& placement,
                              std::size_t fragment);
 // All that are. If the put's choice of nodes is sound, it takes no walk over the fragments.
-[[nodiscard]] std::vector<std::uint32_t> FindMisplaced(const State& state,
+[[nodiscard]] std::vector<std::uint32_t> FindMisplaced(const Overview& state,
                                                        const PlacementView& placement);
 // Whether `node` could take a misplaced fragment without doubling up in a domain.
-[[nodiscard]] bool CanAdopt(const State& state, const PlacementView& placement,
+[[nodiscard]] bool CanAdopt(const Overview& state, const PlacementView& placement,
                             std::size_t fragment, NodeId node);
 // The one node that should take it, the same on every replica; kNoNode if none that can has
 // room. Each round draws afresh.
-[[nodiscard]] NodeId AdopterOf(const State& state, const PlacementView& placement,
+[[nodiscard]] NodeId AdopterOf(const Overview& state, const PlacementView& placement,
                                std::size_t fragment, std::uint64_t round);
 
 }  // namespace sluice::core

@@ -16,7 +16,7 @@ class ControlPort {
  public:
   struct Parts {
     const Self& self;
-    const core::State& state;
+    const core::Overview& state;
     Peers& peers;
     const Feed& feed;
     Gateway& gateway;

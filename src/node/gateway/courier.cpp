@@ -9,7 +9,8 @@ constexpr std::size_t kMaxHeldBytes = kMiB;
 
 }  // namespace
 
-Courier::Courier(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed)
+Courier::Courier(const Self& self, const core::Overview& state, Proposer& proposer,
+                 const Feed& feed)
     : self_(self),
       state_(state),
       proposer_(proposer),

@@ -17,7 +17,7 @@ class Courier {
   // Room for one parcel, until it is destroyed.
   using Room = std::shared_ptr<const void>;
 
-  Courier(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed);
+  Courier(const Self& self, const core::Overview& state, Proposer& proposer, const Feed& feed);
 
   // Null if parcels take too much of this node's memory already.
   [[nodiscard]] Room MakeRoom(const wire::Parcel& parcel);
@@ -28,7 +28,7 @@ class Courier {
 
  private:
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
   Proposer& proposer_;
   const Feed& feed_;
   std::unique_ptr<transfer::DataPath> path_;

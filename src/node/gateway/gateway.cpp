@@ -2,13 +2,8 @@
 
 #include <algorithm>
 
-#include "core/admission/waits.h"
 #include "core/membership/disk_copies.h"
-#include "core/membership/salvage.h"
-#include "core/steps/lists.h"
-#include "core/steps/verdicts.h"
 #include "core/steps/views.h"
-#include "core/streams/streams.h"
 
 namespace sluice::node {
 namespace {
@@ -52,67 +47,14 @@ bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
   return found != buffer.pins.end() && found->second.attempt >= pin.attempt;
 }
 
-// Searches a stream, also one that is dormant or to which nothing has happened.
-template <class Search>
-Result<const core::Buffer*> WithStream(const core::State& state, const std::string& name,
-                                       Search search) {
-  if (const core::Stream* stream = state.FindStream(name)) return search(*stream);
-  return search(core::Recall(state, name));
-}
-
-// The same on behalf of a caller in `epoch`; `step` is as for CheckEpoch.
-template <class Search>
-Result<const core::Buffer*> SearchStream(const core::State& state, const std::string& name,
-                                         core::Epoch epoch, std::optional<Step> step,
-                                         Search search) {
-  return WithStream(state, name, [&](const core::Stream& stream) {
-    if (step) epoch = core::EpochForStep(state, stream, epoch, *step);
-    return core::CheckEpoch(name, stream, epoch, step).and_then([&] { return search(stream); });
-  });
-}
-
-// The answer to a Begin, if the buffer allows one now.
-std::optional<wire::Reply::What> GrantFor(const core::State& state, const core::Buffer& buffer,
-                                          const wire::Begin& begin) {
-  if (Status known = core::CheckParticipant(buffer, begin.participant); !known) {
-    return std::move(known.error());
-  }
-  wire::Grant grant{
-      .repeat_only = buffer.sealed.Has(begin.participant) || buffer.epoch != begin.epoch,
-      .generation = buffer.generation,
-      .index = state.index};
-  if (!grant.repeat_only && (buffer.expired || !buffer.has_room())) return std::nullopt;
-  if (!begin.declare.declaration) grant.declaration = buffer.declaration();
-  return grant;
-}
-
-Error NoRoom(const core::State& state, const core::Buffer& buffer) {
-  return {Code::kBackpressure, fmt::format("{} has no room yet: {}; try again later", buffer.Name(),
-                                           core::Waits(state).Why(buffer))};
-}
-
-wire::Opened OpenedOf(const core::State& state, const core::Buffer& buffer,
-                      const Digest& known_declaration, const core::Layout& expected = {}) {
-  wire::Opened opened{.step = buffer.step,
-                      .index = state.index,
-                      .declaration = {buffer.declared},
-                      .listed_cut = core::ListedCutOf(buffer),
-                      .put_in = buffer.epoch,
-                      .epoch = state.streams.at(buffer.stream).epoch(),
-                      .generation = buffer.generation,
-                      .shared = buffer.shared};
-  if (buffer.declared != known_declaration) {
-    opened.declaration.body = buffer.declaration();
-  } else if (!expected.empty() && core::Matches(expected, buffer.declaration())) {
-    opened.plan = core::PlanFor(buffer, expected);
-  }
-  return opened;
-}
-
 }  // namespace
 
 Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed)
-    : self_(self), state_(state), proposer_(proposer), courier_(self, state, proposer, feed) {}
+    : self_(self),
+      state_(state),
+      lookups_(state),
+      proposer_(proposer),
+      courier_(self, state, proposer, feed) {}
 
 Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
   auto applied = Submit(std::move(command));
@@ -132,7 +74,7 @@ Gateway::Answer Gateway::SubmitToLast(core::StreamCommand command, Instant deadl
   auto applied = Submit(std::move(command));
   core::Outcome outcome = co_await applied;
   const LogIndex awaited =
-      only_era ? core::DiskAwaitedByEra(state_) : core::DiskAwaitedBy(state_, stream);
+      only_era ? core::DiskAwaitedByEra(state_) : lookups_.DiskAwaitedBy(stream);
   auto written = AwaitDisk(outcome.error ? 0 : awaited, deadline);
   if (Status saved = co_await written; !saved) co_return saved.error();
   if (EraStart(outcome.index) == EraStart(state_.index)) co_return outcome;
@@ -159,7 +101,7 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline) {
   wire::Reply::What answer = co_await AwaitRoom(begin, deadline);
   auto* grant = std::get_if<wire::Grant>(&answer);
   if (begin.parcel && grant != nullptr && !grant->needs_body && !grant->repeat_only) {
-    grant->committed = co_await courier_.Deliver(begin, state_.buffers.at(grant->generation));
+    grant->committed = co_await courier_.Deliver(begin, *lookups_.FindLive(grant->generation));
   }
   co_return answer;
 }
@@ -168,15 +110,15 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
   const std::optional<core::Named<Declaration>>& declaration = begin.declare.declaration;
   for (bool asked_ledger = false;;) {
     // A stale grant is harmless, because the commit goes through the log.
-    const Result<const core::Buffer*> found = BufferFor(begin);
+    const Result<const core::Buffer*> found = lookups_.BufferFor(begin);
     const bool agreed = found && (!declaration || declaration->digest == (*found)->declared);
-    if (auto answer = agreed ? GrantFor(state_, **found, begin) : std::nullopt)
+    if (auto answer = agreed ? lookups_.GrantFor(**found, begin) : std::nullopt)
       co_return std::move(*answer);
 
     const bool waits = agreed ? !(*found)->has_room()
                               : !declaration && asked_ledger && found.error().code == Code::kNotYet;
     if (waits) {
-      if (self_.loop.Now() >= deadline) co_return agreed ? NoRoom(state_, **found) : found.error();
+      if (self_.loop.Now() >= deadline) co_return agreed ? lookups_.NoRoom(**found) : found.error();
       const Instant last_chance = deadline - kLastChance;
       if (agreed && last_chance - self_.loop.Now() < kAsGoodAsForever) {
         Instant& first = last_chances_.try_emplace((*found)->generation, last_chance).first->second;
@@ -203,11 +145,11 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
   const bool resumes = open.next_after && open.known_declaration == Digest();
   std::optional<Generation> saved_for;
   for (bool current = false;;) {
-    const Result<const core::Buffer*> found = BufferFor(open);
+    const Result<const core::Buffer*> found = lookups_.BufferFor(open);
     const Generation candidate = found ? (*found)->generation : Generation();
     const bool tells = resumes && (found || found.error().code == Code::kEndOfStream);
     if (tells && std::exchange(saved_for, candidate) != candidate) {
-      auto written = AwaitDisk(core::DiskAwaitedBy(state_, open.stream), deadline);
+      auto written = AwaitDisk(lookups_.DiskAwaitedBy(open.stream), deadline);
       if (Status saved = co_await written; !saved) co_return saved.error();
       continue;
     }
@@ -226,7 +168,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       }
       if (buffer.complete()) {
         pin.Keep();
-        co_return OpenedOf(state_, buffer, open.known_declaration, open.expected);
+        co_return lookups_.OpenedOf(buffer, open.known_declaration, open.expected);
       }
       if (buffer.expired) {
         const bool again = open.known_incomplete.contains(buffer.step);
@@ -240,7 +182,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       auto synced = Submit(core::Barrier{});
       co_await synced;
     } else {
-      co_return found ? core::WhyUnfinished(state_, **found) : found.error();
+      co_return found ? lookups_.WhyUnfinished(**found) : found.error();
     }
   }
 }
@@ -254,15 +196,15 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
       if (Status saved = co_await written; !saved) co_return saved.error();
       continue;
     }
-    const Result<const core::Buffer*> found = BufferFor(observe);
+    const Result<const core::Buffer*> found = lookups_.BufferFor(observe);
     if (found && (*found)->complete()) {
-      wire::Opened opened = OpenedOf(state_, **found, observe.known_declaration);
+      wire::Opened opened = lookups_.OpenedOf(**found, observe.known_declaration);
       for (const core::GroupProgress& group : (*found)->groups) {
         opened.released.push_back(group.released.Members());
       }
       co_return opened;
     }
-    Error why = found ? core::WhyUnfinished(state_, **found) : found.error();
+    Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
     if (!IsRetryable(why.code) || self_.loop.Now() >= deadline) co_return why;
     auto changed = Changed(observe.stream, deadline);
     co_await changed;
@@ -272,13 +214,7 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
 Gateway::Answer Gateway::Serve(wire::ListSteps list, Instant /*deadline*/) {
   auto synced = Submit(core::Barrier{});
   co_await synced;
-  wire::StepList steps;
-  if (const core::Stream* stream = state_.FindStream(list.stream)) {
-    for (const auto& [step, generation] : stream->live) {
-      if (!stream->unfinished.contains(step)) steps.complete.push_back(step);
-    }
-  }
-  co_return steps;
+  co_return lookups_.CompleteSteps(list.stream);
 }
 
 Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
@@ -286,14 +222,14 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
     auto synced = Submit(core::Barrier{});
     co_await synced;
   }
-  Result<const core::Buffer*> found = BufferFor(locate);
+  Result<const core::Buffer*> found = lookups_.BufferFor(locate);
   while (found && !locate.pin.consumer.observes() && !Holds(**found, locate.pin)) {
     // The lease lapsed, perhaps while the client was paused. It is reading again.
     locate.pin.as_of = state_.index;
     auto pinned = Submit(core::StreamCommand{locate.stream, locate.epoch, locate.pin});
     core::Outcome outcome = co_await pinned;
     if (outcome.error && outcome.error->code == Code::kCancelled) co_return *outcome.error;
-    found = BufferFor(locate);
+    found = lookups_.BufferFor(locate);
   }
   if (!found) co_return std::move(found.error());
   if (!(*found)->complete() || !core::Matches(locate.wanted, (*found)->declaration())) {
@@ -308,9 +244,9 @@ Gateway::Answer Gateway::Serve(wire::Inspect inspect, Instant /*deadline*/) {
     co_await synced;
   }
   const wire::Begin begin{inspect.stream, inspect.epoch, {inspect.step}};
-  Result<const core::Buffer*> found = BufferFor(begin);
+  Result<const core::Buffer*> found = lookups_.BufferFor(begin);
   if (!found) co_return std::move(found.error());
-  if (state_.FindBuffer((*found)->generation) == nullptr) {
+  if (lookups_.FindLive((*found)->generation) == nullptr) {
     co_return Error{Code::kUnavailable,
                     (*found)->Name() + " was freed during a check of its lists"};
   }
@@ -368,7 +304,7 @@ io::Signal<core::Outcome> Gateway::Submit(core::Command command) {
 io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {
   const auto& declaration = begin.declare.declaration;
   const Digest digest = declaration ? declaration->digest : Digest{};
-  const bool with_body = declaration && declaration->body && !state_.declarations.contains(digest);
+  const bool with_body = declaration && declaration->body && !lookups_.HasDeclaration(digest);
   const DeclareKey key{begin.stream, begin.epoch, begin.declare.step, digest, with_body};
   io::Signal<core::Outcome> applied;
   std::vector<Proposer::Done>& waiting = declaring_[key];
@@ -391,44 +327,6 @@ io::Signal<bool> Gateway::Changed(const std::string& stream, Instant deadline) {
   sleepers_[stream].push_back(
       {std::min(deadline, self_.loop.Now() + kLongestSleep), changed.Setter()});
   return changed;
-}
-
-Result<const core::Buffer*> Gateway::BufferFor(const wire::Begin& begin) const {
-  return SearchStream(state_, begin.stream, begin.epoch, {}, [&](const core::Stream& stream) {
-    return core::BufferToWrite(state_, begin.stream, stream, begin.declare.step);
-  });
-}
-
-Result<const core::Buffer*> Gateway::BufferFor(const wire::Open& open) const {
-  const core::Consumer& consumer = open.pin.consumer;
-  return WithStream(state_, open.stream, [&](const core::Stream& stream) {
-    Status told = core::CheckEpoch(open.stream, stream, open.epoch);
-    if (core::LostNothingSince(state_, stream, open.epoch)) told.error().step.reset();
-    // A loss is told before the rewinds that followed it.
-    if (open.next_after && !open.knows_of_loss && (told || told.error().code == Code::kRewound)) {
-      told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });
-    }
-    return told.and_then([&] {
-      return open.next_after
-                 ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
-                                    open.known_incomplete)
-                 : core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
-    });
-  });
-}
-
-Result<const core::Buffer*> Gateway::BufferFor(const wire::Observe& observe) const {
-  return WithStream(state_, observe.stream, [&](const core::Stream& stream) {
-    return observe.step ? core::BufferToRead(state_, observe.stream, stream, *observe.step, {})
-                        : core::NewestToObserve(state_, observe.stream, stream, observe.after);
-  });
-}
-
-Result<const core::Buffer*> Gateway::BufferFor(const wire::Locate& locate) const {
-  const core::Pin& pin = locate.pin;
-  return SearchStream(state_, locate.stream, locate.epoch, pin.step, [&](const auto& stream) {
-    return core::BufferToRead(state_, locate.stream, stream, pin.step, pin.consumer);
-  });
 }
 
 }  // namespace sluice::node

@@ -7,6 +7,7 @@
 
 #include "io/coroutine.h"
 #include "node/gateway/courier.h"
+#include "node/gateway/lookups.h"
 #include "node/replication/proposer.h"
 
 namespace sluice::node {
@@ -51,13 +52,9 @@ class Gateway {
   io::Signal<core::Outcome> Declare(const wire::Begin& begin);
   io::Signal<bool> Changed(const std::string& stream, Instant deadline);
 
-  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Begin& begin) const;
-  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Open& open) const;
-  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Observe& observe) const;
-  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Locate& locate) const;
-
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
+  Lookups lookups_;
   Proposer& proposer_;
   Courier courier_;
   std::map<std::string, std::vector<Sleeper>> sleepers_;

@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "core/membership/membership.h"
-#include "core/steps/views.h"
-#include "node/gateway/absences.h"
 
 namespace sluice::node {
 namespace {
@@ -25,7 +23,7 @@ std::size_t VotersAfterLosses(std::map<NodeId, std::size_t> by_domain, std::size
 
 Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
                    Proposer& proposer)
-    : self_(self), state_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
+    : self_(self), state_(state), steps_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
 
 io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline) {
   const Timeouts timeouts(state_);
@@ -117,7 +115,7 @@ bool Surveyor::Protected(const Reports& reports) const {
 }
 
 ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const {
-  ClusterStatus status = core::StatusOf(state_);
+  ClusterStatus status = steps_.Describe();
   status.has_quorum = has_quorum;
   feed_.shunning().Mark(status);
   status.is_protected = has_quorum && Protected(reports);
@@ -131,7 +129,7 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
     node.voter = std::ranges::count(leader->second.voters, node.id,
                                     &std::pair<NodeId, std::uint64_t>::first) > 0;
   }
-  NoteAbsences(state_, status);
+  steps_.NoteAbsences(status);
   if (has_quorum) return status;
   const auto explains = [](const auto& report) { return !report.second.awaiting.empty(); };
   const auto explained = std::ranges::find_if(reports, explains);

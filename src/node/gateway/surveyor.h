@@ -6,6 +6,7 @@
 
 #include "io/coroutine.h"
 #include "node/replication/proposer.h"
+#include "node/steps.h"
 
 namespace sluice::node {
 
@@ -30,7 +31,8 @@ class Surveyor {
   [[nodiscard]] ClusterStatus Summarise(const Reports& reports, bool has_quorum) const;
 
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
+  Steps steps_;
   Peers& peers_;
   const Feed& feed_;
   Proposer& proposer_;

@@ -32,7 +32,7 @@ Duration HoldOf(const wire::Verdict& verdict) {
 
 }  // namespace
 
-Jury::Jury(const core::State& state, std::uint64_t term, wire::Shunning earlier, Instant now)
+Jury::Jury(const core::Overview& state, std::uint64_t term, wire::Shunning earlier, Instant now)
     : state_(state),
       term_(term),
       ring_(state),

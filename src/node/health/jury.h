@@ -16,7 +16,7 @@ namespace sluice::node {
 class Jury {
  public:
   // It goes on from the last leader's verdicts.
-  Jury(const core::State& state, std::uint64_t term, wire::Shunning earlier, Instant now);
+  Jury(const core::Overview& state, std::uint64_t term, wire::Shunning earlier, Instant now);
 
   void Hear(NodeId watcher, wire::Complaints complaints, Instant now);
   void Hear(const wire::Heartbeat& heartbeat, Instant now);
@@ -46,7 +46,7 @@ class Jury {
   void Convict(const wire::Verdict& finding, Instant now);
   bool Publish();
 
-  const core::State& state_;
+  const core::Overview& state_;
   std::uint64_t term_;
   WatchRing ring_;
   std::uint64_t ring_version_;

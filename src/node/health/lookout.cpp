@@ -68,7 +68,7 @@ class Lookout::Subject final : transfer::Link::Observer {
   Pace redials_;
 };
 
-Lookout::Lookout(const Self& self, const core::State& state, Peers& peers, const Feed& feed)
+Lookout::Lookout(const Self& self, const core::Overview& state, Peers& peers, const Feed& feed)
     : self_(self), state_(state), peers_(peers), feed_(feed) {}
 
 Lookout::~Lookout() = default;

@@ -13,7 +13,7 @@ namespace sluice::node {
 
 class Lookout {
  public:
-  Lookout(const Self& self, const core::State& state, Peers& peers, const Feed& feed);
+  Lookout(const Self& self, const core::Overview& state, Peers& peers, const Feed& feed);
   ~Lookout();
 
   // Call it every kTickPeriod. A node that `votes` watches the leader too.
@@ -29,7 +29,7 @@ class Lookout {
   void Complain(Instant now);
 
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
   Peers& peers_;
   const Feed& feed_;
 

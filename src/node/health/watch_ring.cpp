@@ -4,7 +4,7 @@
 
 namespace sluice::node {
 
-WatchRing::WatchRing(const core::State& state) {
+WatchRing::WatchRing(const core::Overview& state) {
   for (const core::Node& node : state.nodes) {
     if (!node.removed) ring_.push_back(node.info.id);
   }

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "core/state.h"
+#include "core/overview.h"
 
 namespace sluice::node {
 
@@ -13,7 +13,7 @@ class WatchRing {
   static constexpr std::size_t kWatchers = 4;
 
   // Dead nodes keep their places, so that a death does not change who watches whom.
-  explicit WatchRing(const core::State& state);
+  explicit WatchRing(const core::Overview& state);
 
   // Both are empty for a node that is not in the cluster.
   [[nodiscard]] std::vector<NodeId> SubjectsOf(NodeId watcher) const;

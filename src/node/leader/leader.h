@@ -34,7 +34,7 @@ class Leader {
   void Steer();
 
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
   consensus::Member& member_;
   Peers& peers_;
   Feed& feed_;

@@ -50,7 +50,7 @@ class DiskCopy {
 
   const Self& self_;
   core::Ledger& ledger_;
-  const core::State& state_;
+  const core::Overview& state_;
   Proposer& proposer_;
   io::Directory& directory_;
   io::Loop& disk_loop_;

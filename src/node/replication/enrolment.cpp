@@ -18,7 +18,7 @@ constexpr Duration kSeekLasts = 3s;
 
 }  // namespace
 
-Enrolment::Enrolment(const Self& self, const core::State& state, Peers& peers, Feed& feed,
+Enrolment::Enrolment(const Self& self, const core::Overview& state, Peers& peers, Feed& feed,
                      consensus::Member& member, Proposer& proposer, const Keeper& keeper,
                      bool saw_cluster)
     : self_(self),

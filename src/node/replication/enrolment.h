@@ -12,7 +12,7 @@ namespace sluice::node {
 class Enrolment {
  public:
   // `saw_cluster`: an earlier process left fragments in the store, or was removed.
-  Enrolment(const Self& self, const core::State& state, Peers& peers, Feed& feed,
+  Enrolment(const Self& self, const core::Overview& state, Peers& peers, Feed& feed,
             consensus::Member& member, Proposer& proposer, const Keeper& keeper, bool saw_cluster);
 
   void Receive(NodeId from, wire::Seek seek);
@@ -40,7 +40,7 @@ class Enrolment {
   void Propose(core::Command command);
 
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
   Peers& peers_;
   Feed& feed_;
   consensus::Member& member_;

@@ -13,14 +13,14 @@ constexpr Duration kRefetchPeriod = 50ms;
 constexpr Duration kSnapshotPeriod = 1s;
 
 // Whether another salvage could go on without asking the node, and leave it in an era of its own.
-bool MayBeLeftBehind(const core::State& state, NodeId node) {
+bool MayBeLeftBehind(const core::Overview& state, NodeId node) {
   return state.on_disk < core::DiskAwaitedByEra(state) &&
          (node >= state.nodes.size() || state.nodes[node].removed || state.nodes[node].dead);
 }
 
 }  // namespace
 
-Feed::Feed(const Self& self, const core::State& state, Peers& peers, consensus::Host& replica)
+Feed::Feed(const Self& self, const core::Overview& state, Peers& peers, consensus::Host& replica)
     : self_(self),
       state_(state),
       peers_(peers),

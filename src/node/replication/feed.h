@@ -13,7 +13,7 @@ namespace sluice::node {
 class Feed {
  public:
   // Received entries and snapshots go to `replica`.
-  Feed(const Self& self, const core::State& state, Peers& peers, consensus::Host& replica);
+  Feed(const Self& self, const core::Overview& state, Peers& peers, consensus::Host& replica);
 
   // kNoNode until one is heard of.
   [[nodiscard]] NodeId leader() const { return pulse_.leader; }
@@ -68,7 +68,7 @@ class Feed {
   void CatchUp(NodeId node, Subscriber& subscriber, LogIndex applied);
 
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
   Peers& peers_;
   consensus::Host& replica_;
 

@@ -45,7 +45,7 @@ class Peers::Link final : public io::Receiver {
   io::Loop& loop_;
 };
 
-Peers::Peers(const Self& self, const core::State& state,
+Peers::Peers(const Self& self, const core::Overview& state,
              std::function<void(wire::PeerMessage)> deliver_to_self)
     : self_(self), state_(state), deliver_to_self_(std::move(deliver_to_self)) {}
 

@@ -7,7 +7,7 @@
 #include <set>
 #include <utility>
 
-#include "core/state.h"
+#include "core/overview.h"
 #include "node/self.h"
 #include "wire/control_messages.h"
 
@@ -16,7 +16,7 @@ namespace sluice::node {
 class Peers {
  public:
   // `deliver_to_self` is called from a task of its own.
-  Peers(const Self& self, const core::State& state,
+  Peers(const Self& self, const core::Overview& state,
         std::function<void(wire::PeerMessage)> deliver_to_self);
   ~Peers();
 
@@ -51,7 +51,7 @@ class Peers {
   [[nodiscard]] std::optional<Address> AddressOf(NodeId node, const Link& link) const;
 
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
   std::function<void(wire::PeerMessage)> deliver_to_self_;
   std::map<NodeId, std::unique_ptr<Link>> links_;
   std::set<NodeId> unreached_;

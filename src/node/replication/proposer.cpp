@@ -11,7 +11,7 @@ constexpr std::size_t kMaxBatchCommands = 1024;
 
 }  // namespace
 
-Proposer::Proposer(const Self& self, const core::State& state, Uplink& uplink, const Feed& feed)
+Proposer::Proposer(const Self& self, const core::Overview& state, Uplink& uplink, const Feed& feed)
     : self_(self),
       state_(state),
       uplink_(uplink),

@@ -15,7 +15,7 @@ class Proposer {
  public:
   using Done = std::function<void(core::Outcome)>;
 
-  Proposer(const Self& self, const core::State& state, Uplink& uplink, const Feed& feed);
+  Proposer(const Self& self, const core::Overview& state, Uplink& uplink, const Feed& feed);
 
   // `done` is called once the local replica has applied the command, and never inside this call.
   void Propose(core::Command command, Done done = nullptr);
@@ -41,7 +41,7 @@ class Proposer {
   void Send(InFlight& flight);
 
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
   Uplink& uplink_;
   const Feed& feed_;
   std::size_t most_in_flight_;

@@ -66,7 +66,7 @@ void Referee::Judge(bool over) {
 void Referee::Tick(bool leads, std::size_t voters) {
   voters_ = voters;
   const Instant now = self_.loop.Now();
-  const core::State& state = ledger_.state();
+  const core::Overview& state = ledger_.state();
   if (early_ && early_->index <= state.index) Receive(*std::exchange(early_, std::nullopt));
   if (differs() && !early_ && requests_.Due(now, kRequestPeriod + Timeouts(state).slack)) {
     peers_.Send(sources_[self_.loop.Random() % sources_.size()], wire::Reload{});

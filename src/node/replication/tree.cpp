@@ -4,7 +4,7 @@
 
 namespace sluice::node {
 
-Tree::Tree(const core::State& state, std::size_t founders, TreeShape shape,
+Tree::Tree(const core::Overview& state, std::size_t founders, TreeShape shape,
            const wire::Shunning& shunning) {
   const std::size_t nodes = std::max(state.nodes.size(), founders);
   if (nodes <= shape.flat_nodes) return;

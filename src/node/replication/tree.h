@@ -8,7 +8,7 @@
 
 #include <vector>
 
-#include "core/state.h"
+#include "core/overview.h"
 #include "wire/shunning.h"
 
 namespace sluice::node {
@@ -22,7 +22,7 @@ class Tree {
  public:
   // Founders that `state` does not list yet count as domains of their own. Shunned nodes relay for
   // no other.
-  Tree(const core::State& state, std::size_t founders, TreeShape shape,
+  Tree(const core::Overview& state, std::size_t founders, TreeShape shape,
        const wire::Shunning& shunning);
 
   [[nodiscard]] bool flat() const { return places_.empty(); }

@@ -14,7 +14,7 @@ void MoveAll(std::vector<T>& from, std::vector<T>& to) {
 
 }  // namespace
 
-Uplink::Uplink(const Self& self, const core::State& state, Peers& peers, const Feed& feed)
+Uplink::Uplink(const Self& self, const core::Overview& state, Peers& peers, const Feed& feed)
     : self_(self), state_(state), peers_(peers), feed_(feed), flusher_(self.loop, [this] {
         Flush();
       }) {}

@@ -8,7 +8,7 @@ namespace sluice::node {
 
 class Uplink {
  public:
-  Uplink(const Self& self, const core::State& state, Peers& peers, const Feed& feed);
+  Uplink(const Self& self, const core::Overview& state, Peers& peers, const Feed& feed);
 
   // Batches leave as soon as they may. All else goes along with them, or at the next Tick.
   void Send(wire::Propose batch);
@@ -21,7 +21,7 @@ class Uplink {
   void Flush();
 
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
   Peers& peers_;
   const Feed& feed_;
   wire::Upward waiting_;

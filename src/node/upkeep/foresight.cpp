@@ -14,14 +14,12 @@ void Foresight::Look(const core::Buffer& buffer) {
     return;
   }
   Tell(buffer);
-  const auto& live = state_.streams.at(buffer.stream).live;
   std::uint64_t bytes = 0;
-  int steps = 0;
-  for (auto next = live.upper_bound(buffer.step);
-       next != live.end() && bytes < kEnoughBytes && steps < kMostSteps; ++next, ++steps) {
-    const core::Buffer& later = state_.buffers.at(next->second);
-    bytes += later.ShareOf(self_.id()).bytes;
-    Tell(later);
+  const core::Buffer* later = steps_.After(buffer);
+  for (int step = 0; later != nullptr && bytes < kEnoughBytes && step < kMostSteps; ++step) {
+    bytes += later->ShareOf(self_.id()).bytes;
+    Tell(*later);
+    later = steps_.After(*later);
   }
 }
 

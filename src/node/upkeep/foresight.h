@@ -4,16 +4,16 @@
 
 #include <set>
 
-#include "core/state.h"
 #include "node/self.h"
+#include "node/steps.h"
 #include "store/store.h"
 
 namespace sluice::node {
 
 class Foresight {
  public:
-  Foresight(const Self& self, const core::State& state, store::Store& store)
-      : self_(self), state_(state), store_(store) {}
+  Foresight(const Self& self, Steps steps, store::Store& store)
+      : self_(self), steps_(steps), store_(store) {}
 
   // Whenever the buffer has changed.
   void Look(const core::Buffer& buffer);
@@ -23,7 +23,7 @@ class Foresight {
   void Tell(const core::Buffer& buffer);
 
   const Self& self_;
-  const core::State& state_;
+  Steps steps_;
   store::Store& store_;
   std::set<Generation> told_;
 };

@@ -43,6 +43,7 @@ Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, 
                Proposer& proposer, Repairer& repairer)
     : self_(self),
       state_(state),
+      steps_(state),
       store_(store),
       feed_(feed),
       proposer_(proposer),
@@ -52,14 +53,14 @@ void Keeper::OnChanges(const core::Changes& changes) {
   if (!Enrolled()) return;
   if (changes.nodes) RecheckAll();
   for (const Generation generation : changes.buffers) {
-    if (const core::Buffer* buffer = state_.FindBuffer(generation)) {
+    if (const core::Buffer* buffer = steps_.Find(generation)) {
       Recheck(generation);
       foresight_.Look(*buffer);
     } else {
       Forget(generation);
     }
   }
-  for (const Generation generation : changes.evicted) Evict(state_.buffers.at(generation));
+  for (const Generation generation : changes.evicted) Evict(*steps_.Find(generation));
   if (state_.loan_bytes != lent_bytes_) Lend();
 }
 
@@ -71,7 +72,7 @@ void Keeper::Lend() {
 void Keeper::RecheckAll() {
   audited_ = false;
   for (const Generation generation : store_.Generations()) Recheck(generation);
-  for (const Generation generation : std::views::keys(state_.buffers)) {
+  for (const Generation generation : steps_.Generations()) {
     Work& work = Recheck(generation);
     work.check_placements = true;
     work.repairs_until = {};
@@ -100,11 +101,11 @@ void Keeper::Audit() {
 
   for (auto entry = work_.begin(); entry != work_.end();) {
     const auto current = entry++;
-    if (const core::Buffer* buffer = state_.FindBuffer(current->first)) {
+    if (const core::Buffer* buffer = steps_.Find(current->first)) {
       Work& work = current->second;
       const bool due = now >= std::max(work.rests_until, work.repairs_until);
       if (due && !Audit(*buffer, work)) work_.erase(current);
-    } else if (current->first <= state_.last_generation) {
+    } else if (steps_.HeardOf(current->first)) {
       Forget(current->first);
     }
   }
@@ -158,7 +159,7 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   FenceStrays(buffer, held, work);
   PlanRepairs(buffer, held, work);
   Spill(buffer, held, work);
-  const std::size_t moving = work.misplaced.size() * state_.buffers.size();
+  const std::size_t moving = work.misplaced.size() * steps_.size();
   work.repairs_until =
       self_.loop.Now() + std::min<Duration>(kRestPerMove * moving, kLongestRepairRest);
   if (!work.sound || work.reporting_spill) return true;
@@ -331,7 +332,7 @@ void Keeper::StartRepairs() {
   for (const bool from_flash : {false, true}) {
     for (auto& [generation, work] : std::views::reverse(work_)) {
       if (!MayStartRepair()) return;
-      const core::Buffer* buffer = state_.FindBuffer(generation);
+      const core::Buffer* buffer = steps_.Find(generation);
       if (buffer != nullptr && work.from_flash == from_flash) StartRepairs(*buffer, work);
     }
   }
@@ -388,7 +389,7 @@ void Keeper::OnRebuilt(const FragmentId& id, const Status& rebuilt) {
     rebuilding_.erase(id);
     Recheck(id.generation);
   };
-  const core::Buffer* buffer = state_.FindBuffer(id.generation);
+  const core::Buffer* buffer = steps_.Find(id.generation);
   if (buffer != nullptr && !rebuilt) OnNotRebuilt(*buffer, id, rebuilt.error());
   if (buffer != nullptr && rebuilt &&
       buffer->placements.Find(id.put).value().nodes[id.index] != self_.id()) {

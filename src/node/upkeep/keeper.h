@@ -90,12 +90,13 @@ class Keeper {
   void OnRebuilt(const FragmentId& id, const Status& rebuilt);
 
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
+  Steps steps_;
   store::Store& store_;
   const Feed& feed_;
   Proposer& proposer_;
   Repairer& repairer_;
-  Foresight foresight_{self_, state_, store_};
+  Foresight foresight_{self_, steps_, store_};
 
   std::map<Generation, Work> work_;
   std::set<FragmentId> rebuilding_;  // Until the ledger has had its say on them.

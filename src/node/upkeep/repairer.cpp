@@ -4,7 +4,8 @@
 
 namespace sluice::node {
 
-Repairer::Repairer(const Self& self, const core::State& state, io::Loop& loop, store::Store& store)
+Repairer::Repairer(const Self& self, const core::Overview& state, io::Loop& loop,
+                   store::Store& store)
     : self_(self),
       state_(state),
       loop_(loop),

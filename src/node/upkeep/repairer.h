@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "core/state.h"
+#include "core/overview.h"
 #include "node/self.h"
 #include "store/store.h"
 #include "transfer/transfer.h"
@@ -14,7 +14,7 @@ namespace sluice::node {
 
 class Repairer {
  public:
-  Repairer(const Self& self, const core::State& state, io::Loop& loop, store::Store& store);
+  Repairer(const Self& self, const core::Overview& state, io::Loop& loop, store::Store& store);
 
   // Called on the control loop, as `done` is.
   void Rebuild(const FragmentId& id, const Placement& placement, std::function<void(Status)> done);
@@ -26,7 +26,7 @@ class Repairer {
   Status Keep(const FragmentId& id, std::uint32_t length, Result<ByteView> body);
 
   const Self& self_;
-  const core::State& state_;
+  const core::Overview& state_;
   std::uint64_t map_version_ = 0;
   std::atomic<std::uint64_t> repaired_bytes_ = 0;
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "core/state.h"
 
 namespace sluice::test {
 
@@ -55,6 +56,14 @@ class Examples {
     }
   }
 
+  // Gives `use` a function that picks each field.
+  template <class T>
+  static void ForEachField(const auto& use) {
+    boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<T>>>([&](auto field) {
+      use([](T & value) -> auto& { return boost::pfr::get<decltype(field)::value>(value); });
+    });
+  }
+
   // As many as its richest field has.
   template <class T>
   std::vector<T> OfStruct() {
@@ -69,11 +78,11 @@ class Examples {
     if constexpr (codec::kIs<T, std::pair>) {
       fill([](T & pair) -> auto& { return pair.first; });
       fill([](T & pair) -> auto& { return pair.second; });
+    } else if constexpr (std::is_same_v<T, core::State>) {
+      ForEachField<core::Overview>(fill);
+      ForEachField<core::Records>(fill);
     } else if constexpr (!std::is_empty_v<T> && !codec::kIs<T, Unsaved>) {
-      boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<T>>>(
-          [&](auto field) {
-            fill([](T & value) -> auto& { return boost::pfr::get<decltype(field)::value>(value); });
-          });
+      ForEachField<T>(fill);
     }
     return examples;
   }

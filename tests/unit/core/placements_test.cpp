@@ -60,7 +60,7 @@ TEST(Placements, GiveBackWhatWasAddedAndMoved) {
 TEST(Shares, AreFoundWhateverNodesAreLeftOut) {
   sim::Rng rng(3);
   for (int trial = 0; trial < 200; ++trial) {
-    core::State state{.nodes = std::vector<core::Node>(rng.Between(1, 40))};
+    core::State state{{.nodes = std::vector<core::Node>(rng.Between(1, 40))}};
     core::Buffer buffer;
     for (int change = 0; change < 100; ++change) {
       const auto node = static_cast<NodeId>(rng.Below(state.nodes.size()));

@@ -47,13 +47,15 @@ TEST(Snapshot, AtAnyIndexContinuesIdentically) {
   }
 }
 
-template <class Record>
+template <class Record, class Part = Record, class... OtherParts>
 void ExpectEveryFieldTagged() {
   const Record record{};
   std::set<const void*> saved;
-  boost::pfr::for_each_field(record, [&]<class Field>(const Field& field) {
+  const auto note = [&]<class Field>(const Field& field) {
     if constexpr (!codec::kIs<Field, Unsaved>) saved.insert(&field);
-  });
+  };
+  boost::pfr::for_each_field(static_cast<const Part&>(record), note);
+  (boost::pfr::for_each_field(static_cast<const OtherParts&>(record), note), ...);
   unsigned last = 0;
   codec::Tags<Record>::Visit(record, [&](unsigned tag, const auto& field) {
     EXPECT_GT(tag, std::exchange(last, tag));
@@ -63,7 +65,7 @@ void ExpectEveryFieldTagged() {
 }
 
 TEST(Snapshot, HasANumberForEveryField) {
-  ExpectEveryFieldTagged<core::State>();
+  ExpectEveryFieldTagged<core::State, core::Overview, core::Records>();
   ExpectEveryFieldTagged<core::Node>();
   ExpectEveryFieldTagged<core::Stream>();
   ExpectEveryFieldTagged<core::Buffer>();

@@ -1,6 +1,8 @@
-#include "node/gateway/absences.h"
+#include "node/steps.h"
 
 #include <vector>
+
+#include "core/steps/views.h"
 
 namespace sluice::node {
 namespace {
@@ -20,19 +22,27 @@ bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& pr
 
 }  // namespace
 
-void NoteAbsences(const core::State& state, ClusterStatus& status) {
-  std::vector<bool> present(state.nodes.size());
+const core::Buffer* Steps::After(const core::Buffer& buffer) const {
+  const auto& live = state_.streams.at(buffer.stream).live;
+  const auto next = live.upper_bound(buffer.step);
+  return next != live.end() ? Find(next->second) : nullptr;
+}
+
+ClusterStatus Steps::Describe() const { return core::StatusOf(state_); }
+
+void Steps::NoteAbsences(ClusterStatus& status) const {
+  std::vector<bool> present(state_.nodes.size());
   for (const NodeStatus& node : status.nodes) {
-    present[node.id] = node.up && !state.nodes[node.id].recovering;
+    present[node.id] = node.up && !state_.nodes[node.id].recovering;
   }
   for (BufferStatus& step : status.buffers) {
-    const core::Buffer& buffer = *state.FindLive(*state.FindStream(step.stream), step.step);
+    const core::Buffer& buffer = *state_.FindLive(*state_.FindStream(step.stream), step.step);
     for (const auto& [node, share] : buffer.shares) {
       if (share.bytes > 0 && !present[node]) step.absent_nodes.push_back(node);
     }
     // The first test spares a healthy cluster a walk over every stripe.
     step.stranded =
-        step.absent_nodes.size() > state.policy.parity && LacksMoreThanParity(buffer, present);
+        step.absent_nodes.size() > state_.policy.parity && LacksMoreThanParity(buffer, present);
   }
 }
 

@@ -1,0 +1,39 @@
+// The part of the ledger that does not grow with streams, steps or ranks. Most parts of a node need
+// no more of it.
+#pragma once
+
+#include <vector>
+
+#include "base/era.h"
+#include "core/membership/node.h"
+
+namespace sluice::core {
+
+struct Overview {
+  LogIndex index = 0;
+  StripePolicy policy;
+  bool domains_are_hosts = false;
+  std::uint64_t map_version = 0;
+  std::vector<Node> nodes;               // By NodeId.
+  std::uint64_t least_ledger_bytes = 0;  // Of those that are not removed.
+  std::uint64_t lendable_bytes = 0;      // By each of them. See budget/loan.h.
+  std::uint64_t loan_bytes = 0;
+
+  Era era = 0;
+  Era vouched_since = 0;  // The disks have vouched for every salvage since this era.
+  LogIndex disk_due = 0;  // The last entry that must reach disk. See disk_copies.h.
+  LogIndex on_disk = 0;   // The last that is known to have.
+
+  std::uint64_t metadata_bytes = 0;  // A bound on the memory that the whole ledger takes.
+  std::uint64_t index_bytes = 0;     // The part of that for each store's index of tiny puts.
+
+  // Whether it is an earlier era, of which this ledger has all that was reported on disk.
+  [[nodiscard]] bool Continues(Era earlier) const {
+    return vouched_since <= earlier && earlier < era;
+  }
+  // Null unless the receipt is from the node's present incarnation.
+  [[nodiscard]] const Node* FindNode(const Receipt& receipt) const;
+  [[nodiscard]] Node* FindNode(const Receipt& receipt);
+};
+
+}  // namespace sluice::core

@@ -1,0 +1,128 @@
+#include "node/gateway/lookups.h"
+
+#include "core/admission/waits.h"
+#include "core/membership/disk_copies.h"
+#include "core/membership/salvage.h"
+#include "core/steps/lists.h"
+#include "core/steps/verdicts.h"
+#include "core/steps/views.h"
+#include "core/streams/streams.h"
+
+namespace sluice::node {
+namespace {
+
+// Searches a stream, also one that is dormant or to which nothing has happened.
+template <class Search>
+Result<const core::Buffer*> WithStream(const core::State& state, const std::string& name,
+                                       Search search) {
+  if (const core::Stream* stream = state.FindStream(name)) return search(*stream);
+  return search(core::Recall(state, name));
+}
+
+// The same on behalf of a caller in `epoch`; `step` is as for CheckEpoch.
+template <class Search>
+Result<const core::Buffer*> SearchStream(const core::State& state, const std::string& name,
+                                         core::Epoch epoch, std::optional<Step> step,
+                                         Search search) {
+  return WithStream(state, name, [&](const core::Stream& stream) {
+    if (step) epoch = core::EpochForStep(state, stream, epoch, *step);
+    return core::CheckEpoch(name, stream, epoch, step).and_then([&] { return search(stream); });
+  });
+}
+
+}  // namespace
+
+Result<const core::Buffer*> Lookups::BufferFor(const wire::Begin& begin) const {
+  return SearchStream(state_, begin.stream, begin.epoch, {}, [&](const core::Stream& stream) {
+    return core::BufferToWrite(state_, begin.stream, stream, begin.declare.step);
+  });
+}
+
+Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
+  const core::Consumer& consumer = open.pin.consumer;
+  return WithStream(state_, open.stream, [&](const core::Stream& stream) {
+    Status told = core::CheckEpoch(open.stream, stream, open.epoch);
+    if (core::LostNothingSince(state_, stream, open.epoch)) told.error().step.reset();
+    // A loss is told before the rewinds that followed it.
+    if (open.next_after && !open.knows_of_loss && (told || told.error().code == Code::kRewound)) {
+      told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });
+    }
+    return told.and_then([&] {
+      return open.next_after
+                 ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
+                                    open.known_incomplete)
+                 : core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
+    });
+  });
+}
+
+Result<const core::Buffer*> Lookups::BufferFor(const wire::Observe& observe) const {
+  return WithStream(state_, observe.stream, [&](const core::Stream& stream) {
+    return observe.step ? core::BufferToRead(state_, observe.stream, stream, *observe.step, {})
+                        : core::NewestToObserve(state_, observe.stream, stream, observe.after);
+  });
+}
+
+Result<const core::Buffer*> Lookups::BufferFor(const wire::Locate& locate) const {
+  const core::Pin& pin = locate.pin;
+  return SearchStream(state_, locate.stream, locate.epoch, pin.step, [&](const auto& stream) {
+    return core::BufferToRead(state_, locate.stream, stream, pin.step, pin.consumer);
+  });
+}
+
+std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
+                                                   const wire::Begin& begin) const {
+  if (Status known = core::CheckParticipant(buffer, begin.participant); !known) {
+    return std::move(known.error());
+  }
+  wire::Grant grant{
+      .repeat_only = buffer.sealed.Has(begin.participant) || buffer.epoch != begin.epoch,
+      .generation = buffer.generation,
+      .index = state_.index};
+  if (!grant.repeat_only && (buffer.expired || !buffer.has_room())) return std::nullopt;
+  if (!begin.declare.declaration) grant.declaration = buffer.declaration();
+  return grant;
+}
+
+Error Lookups::NoRoom(const core::Buffer& buffer) const {
+  return {Code::kBackpressure, fmt::format("{} has no room yet: {}; try again later", buffer.Name(),
+                                           core::Waits(state_).Why(buffer))};
+}
+
+wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_declaration,
+                               const core::Layout& expected) const {
+  wire::Opened opened{.step = buffer.step,
+                      .index = state_.index,
+                      .declaration = {buffer.declared},
+                      .listed_cut = core::ListedCutOf(buffer),
+                      .put_in = buffer.epoch,
+                      .epoch = state_.streams.at(buffer.stream).epoch(),
+                      .generation = buffer.generation,
+                      .shared = buffer.shared};
+  if (buffer.declared != known_declaration) {
+    opened.declaration.body = buffer.declaration();
+  } else if (!expected.empty() && core::Matches(expected, buffer.declaration())) {
+    opened.plan = core::PlanFor(buffer, expected);
+  }
+  return opened;
+}
+
+Error Lookups::WhyUnfinished(const core::Buffer& buffer) const {
+  return core::WhyUnfinished(state_, buffer);
+}
+
+wire::StepList Lookups::CompleteSteps(const std::string& name) const {
+  wire::StepList steps;
+  if (const core::Stream* stream = state_.FindStream(name)) {
+    for (const auto& [step, generation] : stream->live) {
+      if (!stream->unfinished.contains(step)) steps.complete.push_back(step);
+    }
+  }
+  return steps;
+}
+
+LogIndex Lookups::DiskAwaitedBy(const std::string& stream) const {
+  return core::DiskAwaitedBy(state_, stream);
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,46 @@
+// What a gateway may ask the ledger about streams and steps. Nothing here waits.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/state.h"
+#include "wire/control_messages.h"
+
+namespace sluice::node {
+
+// A buffer that it gives lasts until the ledger next changes.
+class Lookups {
+ public:
+  explicit Lookups(const core::State& state) : state_(state) {}
+
+  // The step that a request is about, or why there is none. It may have been freed.
+  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Begin& begin) const;
+  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Open& open) const;
+  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Observe& observe) const;
+  [[nodiscard]] Result<const core::Buffer*> BufferFor(const wire::Locate& locate) const;
+  // Null if it has been freed.
+  [[nodiscard]] const core::Buffer* FindLive(Generation generation) const {
+    return state_.FindBuffer(generation);
+  }
+
+  // The answer to a Begin, if the buffer allows one now.
+  [[nodiscard]] std::optional<wire::Reply::What> GrantFor(const core::Buffer& buffer,
+                                                          const wire::Begin& begin) const;
+  [[nodiscard]] Error NoRoom(const core::Buffer& buffer) const;
+  [[nodiscard]] wire::Opened OpenedOf(const core::Buffer& buffer, const Digest& known_declaration,
+                                      const core::Layout& expected = {}) const;
+  [[nodiscard]] Error WhyUnfinished(const core::Buffer& buffer) const;
+
+  [[nodiscard]] wire::StepList CompleteSteps(const std::string& name) const;
+  [[nodiscard]] bool HasDeclaration(const Digest& digest) const {
+    return state_.declarations.contains(digest);
+  }
+  // See core/membership/disk_copies.h.
+  [[nodiscard]] LogIndex DiskAwaitedBy(const std::string& stream) const;
+
+ private:
+  const core::State& state_;
+};
+
+}  // namespace sluice::node

@@ -1,0 +1,36 @@
+// What a node's upkeep and surveys may ask the ledger about the steps that it holds.
+#pragma once
+
+#include <ranges>
+
+#include "core/state.h"
+
+namespace sluice::node {
+
+// Its answers last until the ledger next changes.
+class Steps {
+ public:
+  explicit Steps(const core::State& state) : state_(state) {}
+
+  [[nodiscard]] std::size_t size() const { return state_.buffers.size(); }
+  [[nodiscard]] auto Generations() const { return std::views::keys(state_.buffers); }
+  // Null if the step has been freed, or this replica has yet to hear of it.
+  [[nodiscard]] const core::Buffer* Find(Generation generation) const {
+    return state_.FindBuffer(generation);
+  }
+  [[nodiscard]] bool HeardOf(Generation generation) const {
+    return generation <= state_.last_generation;
+  }
+  // The next of its stream, if there is one.
+  [[nodiscard]] const core::Buffer* After(const core::Buffer& buffer) const;
+
+  // All that the ledger alone knows.
+  [[nodiscard]] ClusterStatus Describe() const;
+  // Sets each step's `absent_nodes` and `stranded`. `status` is from Describe, with nodes' `up`.
+  void NoteAbsences(ClusterStatus& status) const;
+
+ private:
+  const core::State& state_;
+};
+
+}  // namespace sluice::node
