@@ -11,6 +11,9 @@
 
 namespace sluice::adios {
 
+// How often an engine looks again for what it awaits, for up to `open_timeout`.
+inline constexpr Timeout kPollPeriod{50};
+
 struct Settings {
   // Names are in any case. Those of other engines are ignored, unless they ask for other behaviour.
   explicit Settings(const adios2::Params& parameters);

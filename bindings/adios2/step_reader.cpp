@@ -16,6 +16,7 @@ struct Choice {
   std::optional<Code> failure;
   std::string why;
   Step step = 0;
+  std::uint64_t fingerprint = 0;
 };
 
 const std::string& OnlyGroup(const Settings& settings) {
@@ -63,7 +64,8 @@ adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
   Choice choice;
   if (ranks_.rank() == 0) {
     Result<OpenStep> next = Next(timeout);
-    choice = next ? Choice{{}, {}, next->step()} : Choice{next.error().code, next.error().message};
+    choice = next ? Choice{{}, {}, next->step(), next->fingerprint()}
+                  : Choice{next.error().code, next.error().message};
     if (next) open_ = std::move(*next);
   }
   choice = Must(Decode<Choice>(ranks_.Broadcast(Encode(choice))));
@@ -74,6 +76,10 @@ adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
   while (!open_) {
     Result<OpenStep> same = reader_.Open(choice.step, kForever);
     if (same || has_read_ || same.error().code != Code::kRewound) open_ = Must(std::move(same));
+  }
+  if (open_->fingerprint() != choice.fingerprint) {
+    throw std::runtime_error(
+        fmt::format("sluice: the writer restarted while step {} was being opened", choice.step));
   }
   step_ = choice.step;
   has_read_ = true;
@@ -94,7 +100,7 @@ Result<OpenStep> StepReader::Next(Timeout timeout) const {
     const bool ended = code == Code::kEndOfStream || code == Code::kProducerLost;
     if (!ended || Clock::now() >= writer_due_) return next;
     if (left == Timeout()) return Fail(Code::kNotYet, "the writer has not begun");
-    std::this_thread::sleep_for(std::min<Timeout>(left, 50ms));
+    std::this_thread::sleep_for(std::min(left, kPollPeriod));
   }
 }
 

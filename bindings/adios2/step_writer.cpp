@@ -1,6 +1,7 @@
 #include "step_writer.h"
 
 #include <ranges>
+#include <thread>
 
 #include "base/codec.h"
 #include "base/text.h"
@@ -9,6 +10,19 @@
 
 namespace sluice::adios {
 namespace {
+
+// A node without a quorum may know nothing of steps that the cluster holds.
+Result<ClusterStatus> CurrentStatus(const Client& client, Timeout patience) {
+  const Instant deadline = std::chrono::steady_clock::now() + patience;
+  for (;;) {
+    Result<ClusterStatus> status = client.GetStatus();
+    if (!status || status->has_quorum) return status;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return Fail(Code::kUnavailable, "the cluster has no quorum: {}", status->awaiting);
+    }
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+}
 
 // Rank 0 makes way for the new run, and all learn how that went.
 Writer Open(const Client& client, const std::string& stream, const Ranks& ranks,
@@ -23,7 +37,9 @@ Writer Open(const Client& client, const std::string& stream, const Ranks& ranks,
     }
     return client.Rewind(stream, settings.first_step.value_or(0));
   };
-  const Status ready = ranks.rank() == 0 ? client.GetStatus().and_then(make_way) : Status();
+  const Status ready = ranks.rank() == 0
+                           ? CurrentStatus(client, settings.open_timeout).and_then(make_way)
+                           : Status();
   const auto trouble =
       Must(Decode<std::string>(ranks.Broadcast(Encode(ready ? "" : ready.error().message))));
   if (!trouble.empty()) throw std::runtime_error("sluice: " + trouble);

@@ -1,6 +1,8 @@
 """ADIOS2 programs see through Sluice what they see through ADIOS2's own files."""
 
+import os
 import re
+import signal
 import subprocess
 from pathlib import Path
 
@@ -102,6 +104,14 @@ def test_a_rerun_discards_unread_steps_only_if_told_to() -> None:
     launch(*program(config(FirstStep=2), 2, "write", "s", "append"))
     launch(*program(config(), 1, "read", "s", "out"))
     assert re.findall(r"^step (\d)", seen("out")[0], re.MULTILINE) == list("012345")
+
+
+def test_a_rerun_discards_nothing_on_the_word_of_a_node_without_a_quorum() -> None:
+    with sluice.connect() as client:
+        pids = [node.pid for node in client.status().nodes]
+    for pid in pids[1:]:
+        os.kill(pid, signal.SIGKILL)
+    assert "no quorum" in failure(*program(config(OpenTimeoutSecs=10), 1, "write", "s"))
 
 
 def test_a_reader_that_starts_before_a_rerun_waits_for_it() -> None:
