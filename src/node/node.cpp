@@ -125,6 +125,7 @@ class StagingNode final : public Node {
   void OnApplied(ByteView entry, core::Applied applied) {
     disk_copy_.OnApplied(entry);
     referee_.OnApplied(applied);
+    step_timer_.OnChanges(applied.changes, self_.loop.Now());
     // Room is given back before anyone hears that there is room.
     if (!referee_.differs()) keeper_.OnChanges(applied.changes);
     for (core::Answered& batch : applied.answered) proposer_.OnApplied(std::move(batch));
@@ -136,6 +137,7 @@ class StagingNode final : public Node {
   void OnRestored() {
     disk_copy_.OnRestored();
     proposer_.OnSkipped();
+    step_timer_.OnRestored(self_.loop.Now());
     keeper_.RecheckAll();
     gateway_.WakeAll();
   }
@@ -220,7 +222,7 @@ class StagingNode final : public Node {
   void FollowLeadership() {
     if (leader_ && (!member_->Leading() || leader_->term() != member_->term())) leader_.reset();
     if (leader_ || !member_->Leading()) return;
-    leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_).Tick();
+    leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_, step_timer_).Tick();
     FollowFeed();
   }
 
@@ -314,6 +316,7 @@ class StagingNode final : public Node {
   Surveyor surveyor_;
   Lookout lookout_;
   VitalsMeter vitals_;
+  StepTimer step_timer_{state()};  // Every node keeps one, so that a new leader knows the times.
   std::unique_ptr<consensus::Member> member_;
   std::optional<Enrolment> enrolment_;
   std::optional<Leader> leader_;

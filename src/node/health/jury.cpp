@@ -19,7 +19,12 @@ constexpr auto kHolds = std::to_array<Duration>({1s, 4s, 16s, 60s});
 constexpr Duration kProbation = 30s;
 // The node's own threads are to blame if they wait for at least this part of what its answers take.
 constexpr int kStarvedPart = 8;
+// A delay is harmless up to this part of the time that a step takes, since a step waits for the
+// node only a few times in a row. See journal/sick-nodes.md.
+constexpr int kHarmlessPart = 16;
+constexpr Duration kLongestHarmless = 250ms;
 constexpr std::uint64_t kOverworkFactor = 2;
+constexpr std::uint64_t kBehindFactor = 4;
 constexpr std::uint64_t kIdleBytesPerS = 8 * kMiB;
 // How many domains may well be sick at once: this many, and one more for each so many.
 constexpr std::size_t kLeastPlausibleSick = 3;
@@ -51,7 +56,7 @@ void Jury::Hear(const wire::Heartbeat& heartbeat, Instant now) {
   if (heartbeat.node < readings_.size()) readings_[heartbeat.node] = {heartbeat.vitals, now};
 }
 
-bool Jury::Review(Instant now) {
+bool Jury::Review(const StepTimes& steps, Instant now) {
   readings_.resize(state_.nodes.size());
   if (std::exchange(ring_version_, state_.map_version) != state_.map_version) {
     ring_ = WatchRing(state_);
@@ -65,9 +70,13 @@ bool Jury::Review(Instant now) {
   std::vector<wire::Verdict> slow;
   for (const NodeId node : accused) {
     const wire::Verdict finding = Weigh(node, now);
+    if (finding.ailment == Ailment::kNone ||
+        finding.wait - finding.usual < LeastHarmfulDelay(node, steps, now)) {
+      continue;
+    }
     if (finding.ailment == Ailment::kSilent) {
       Convict(finding, now);
-    } else if (finding.ailment != Ailment::kNone) {
+    } else {
       slow.push_back(finding);
       waits_[state_.nodes[node].domain].Note(finding.wait, now);
     }
@@ -105,20 +114,32 @@ wire::Verdict Jury::Weigh(NodeId node, Instant now) const {
     const auto complaint = std::ranges::find_if(all, [&](const wire::Complaint& one) {
       return one.node.node == node && state_.FindNode(one.node) != nullptr;
     });
-    if (complaint != all.end()) complaints.push_back(*complaint);
+    if (complaint == all.end()) continue;
+    complaints.push_back(*complaint);
+    // A watcher would have said at once if the silence had ended.
+    if (complaint->silent) complaints.back().wait += now - testimony->second.heard_at;
   }
   const std::size_t needed = std::max(watchers / 2 + 1, kLeastComplaints);
   if (complaints.size() < needed || state_.nodes[node].dead || Overworked(node, now)) return {};
 
-  std::ranges::sort(complaints, {}, &wire::Complaint::wait);
-  const wire::Complaint& middle = complaints[complaints.size() / 2];
-  const bool starved = kStarvedPart * readings_[node].vitals.lateness >= middle.wait;
+  std::ranges::sort(complaints, std::greater(), &wire::Complaint::wait);
+  const wire::Complaint& agreed = complaints[needed - 1];
+  const bool starved = kStarvedPart * readings_[node].vitals.lateness >= agreed.wait;
   Ailment ailment = starved ? Ailment::kStarved : Ailment::kSlowLink;
   if (std::cmp_greater_equal(std::ranges::count(complaints, true, &wire::Complaint::silent),
                              needed)) {
     ailment = Ailment::kSilent;
   }
-  return {middle.node, ailment, middle.wait, middle.usual};
+  return {agreed.node, ailment, agreed.wait, agreed.usual};
+}
+
+// Under load, a machine that is a little slower than the rest has far longer queues, and yet does
+// its share. Analysis may hold a step open while it computes, so only payload shows that it reads.
+Duration Jury::LeastHarmfulDelay(NodeId node, const StepTimes& steps, Instant now) const {
+  if (FallsBehind(node, now)) return {};
+  const bool busy = readings_[node].vitals.steady_bytes_per_s > kIdleBytesPerS;
+  const Duration step = std::max(steps.filling, busy ? steps.reading : Duration());
+  return std::min(step / kHarmlessPart, kLongestHarmless);
 }
 
 // A node that serves far more than the others is slow for a good reason. Rebuilding its fragments
@@ -128,15 +149,29 @@ wire::Verdict Jury::Weigh(NodeId node, Instant now) const {
 // through a gap in its heartbeats: a node that was only as busy as the rest does not have it.
 bool Jury::Overworked(NodeId node, Instant now) const {
   const auto stands_out = [&](std::uint64_t wire::Vitals::*rate, Duration freshness) {
-    const auto far_less_busy = std::ranges::count_if(readings_, [&](const Reading& other) {
-      return now - other.heard_at < kComplaintLasts &&
-             kOverworkFactor * other.vitals.*rate + kIdleBytesPerS < readings_[node].vitals.*rate;
-    });
-    return now - readings_[node].heard_at < freshness &&
-           2 * far_less_busy > std::ranges::count(state_.nodes, false, &core::Node::removed);
+    const auto far_less_busy = [&](const wire::Vitals& other) {
+      return kOverworkFactor * other.*rate + kIdleBytesPerS < readings_[node].vitals.*rate;
+    };
+    return now - readings_[node].heard_at < freshness && Most(far_less_busy, now);
   };
   return stands_out(&wire::Vitals::burst_bytes_per_s, 2 * Timeouts(state_).heartbeat_period) ||
          stands_out(&wire::Vitals::steady_bytes_per_s, kComplaintLasts);
+}
+
+// A lossy link loses far more in throughput than its delay suggests.
+bool Jury::FallsBehind(NodeId node, Instant now) const {
+  const auto far_busier = [&own = readings_[node].vitals](const wire::Vitals& other) {
+    return other.burst_bytes_per_s > kBehindFactor * own.burst_bytes_per_s + kIdleBytesPerS &&
+           other.steady_bytes_per_s > kBehindFactor * own.steady_bytes_per_s + kIdleBytesPerS;
+  };
+  return Most(far_busier, now);
+}
+
+bool Jury::Most(const std::function<bool(const wire::Vitals&)>& holds, Instant now) const {
+  const auto count = std::ranges::count_if(readings_, [&](const Reading& reading) {
+    return now - reading.heard_at < kComplaintLasts && holds(reading.vitals);
+  });
+  return 2 * count > std::ranges::count(state_.nodes, false, &core::Node::removed);
 }
 
 // Sickness is rare. When many domains have lately been found slow, the cause is load on machines

@@ -1,12 +1,15 @@
-// The leader's decision on which nodes to shun: those that most of their watchers complain of.
+// The leader's decision on which nodes to shun: those that most of their watchers complain of, if
+// avoiding them pays. It costs their clients new connections, and readers several times the bytes.
 //
 // A node that is spared its load may look well again at once. So it stays shunned for a while after
 // the complaints end, and for longer each time that it relapses.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/recent_peak.h"
+#include "node/health/step_timer.h"
 #include "node/health/watch_ring.h"
 #include "wire/health_messages.h"
 #include "wire/shunning.h"
@@ -21,7 +24,7 @@ class Jury {
   void Hear(NodeId watcher, wire::Complaints complaints, Instant now);
   void Hear(const wire::Heartbeat& heartbeat, Instant now);
   // Returns whether the shunning has a new version.
-  bool Review(Instant now);
+  bool Review(const StepTimes& steps, Instant now);
 
   [[nodiscard]] const wire::Shunning& shunning() const { return shunning_; }
 
@@ -41,7 +44,11 @@ class Jury {
 
   // What the complaints against the node amount to. Ailment::kNone if they are too few.
   [[nodiscard]] wire::Verdict Weigh(NodeId node, Instant now) const;
+  [[nodiscard]] Duration LeastHarmfulDelay(NodeId node, const StepTimes& steps, Instant now) const;
   [[nodiscard]] bool Overworked(NodeId node, Instant now) const;
+  [[nodiscard]] bool FallsBehind(NodeId node, Instant now) const;
+  // Whether that holds for the vitals of over half of the nodes.
+  [[nodiscard]] bool Most(const std::function<bool(const wire::Vitals&)>& holds, Instant now) const;
   [[nodiscard]] Duration BarAmongTheAccused(Instant now) const;
   void Convict(const wire::Verdict& finding, Instant now);
   bool Publish();

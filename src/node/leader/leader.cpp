@@ -20,13 +20,14 @@ constexpr Duration kGreetingPeriod = 5 * kPulsePeriod;
 }  // namespace
 
 Leader::Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
-               Feed& feed, Proposer& proposer)
+               Feed& feed, Proposer& proposer, const StepTimer& step_timer)
     : self_(self),
       state_(state),
       member_(member),
       peers_(peers),
       feed_(feed),
       proposer_(proposer),
+      step_timer_(step_timer),
       term_(member.term()),
       warden_(state),
       jury_(state, term_, feed.shunning(), self.loop.Now()),
@@ -101,7 +102,8 @@ void Leader::CallOnTheSilent() {
 
 // The nodes below a relay that has fallen sick would be the last to hear of it.
 void Leader::ReviewHealth() {
-  if (!jury_.Review(self_.loop.Now())) return;
+  const Instant now = self_.loop.Now();
+  if (!jury_.Review(step_timer_.At(now), now)) return;
   const Tree before = feed_.tree();
   feed_.Pulse(term_, jury_.shunning());
   for (NodeId node = 0; node < state_.nodes.size(); ++node) {

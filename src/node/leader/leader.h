@@ -15,7 +15,7 @@ namespace sluice::node {
 class Leader {
  public:
   Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
-         Feed& feed, Proposer& proposer);
+         Feed& feed, Proposer& proposer, const StepTimer& step_timer);
 
   [[nodiscard]] std::uint64_t term() const { return term_; }
 
@@ -39,6 +39,7 @@ class Leader {
   Peers& peers_;
   Feed& feed_;
   Proposer& proposer_;
+  const StepTimer& step_timer_;
   std::uint64_t term_;
   Warden warden_;
   Jury jury_;

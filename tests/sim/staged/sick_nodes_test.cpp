@@ -20,8 +20,8 @@ Plan BusyPlan(std::uint32_t nodes) {
 
 class Ward {
  public:
-  Ward(Plan plan, std::uint64_t seed) : rig(std::move(plan), seed) {
-    EXPECT_TRUE(Await([&] { return rig.StepsRead() >= 20; }, 30s));
+  Ward(Plan plan, std::uint64_t seed, Step warm_up = 20) : rig(std::move(plan), seed) {
+    EXPECT_TRUE(Await([&] { return rig.StepsRead() >= warm_up; }, 30s));
   }
 
   // The ranks check what they read. Looking at every node after every event would take too long.
@@ -150,6 +150,20 @@ TEST(EqualTrouble, GetsNobodyShunned) {
     }
   }
   EXPECT_EQ(ward.rig.Leader().id, leader);
+}
+
+// The ranks of a step arrive over seconds.
+TEST(ASlowerMachine, IsShunnedOnlyIfThatPaysBesideTheLengthOfAStep) {
+  Plan plan = BusyPlan(10);
+  plan.streams.front().producer_pace = 4s;
+  Ward ward(plan, 1, 2);
+  const auto shunned_with = [&](Duration latency) {
+    ward.rig.world.network().SetLink(ward.Last().address, {.latency = latency});
+    return ward.rig.world.RunUntil([&] { return ward.AnyShunned(); }, 15s);
+  };
+  EXPECT_FALSE(shunned_with(10ms));
+  EXPECT_TRUE(shunned_with(150ms));
+  EXPECT_EQ(ward.rig.report.failure, "");
 }
 
 // The most that it adds to the wait for a step. Then the machine returns.

@@ -38,7 +38,7 @@ TEST(WatchRing, GivesEveryNodeAsManyWatchersOnOtherHosts) {
 
 class JuryTest : public testing::Test {
  protected:
-  JuryTest() { jury_.Review(now_); }
+  JuryTest() { jury_.Review(steps_, now_); }
 
   Ailment AfterComplaintsOf(std::size_t count, bool silent = false) {
     const std::vector<NodeId> watchers = WatchRing(state_).WatchersOf(kAccused);
@@ -48,7 +48,7 @@ class JuryTest : public testing::Test {
     return Verdict();
   }
   Ailment Verdict() {
-    jury_.Review(now_);
+    jury_.Review(steps_, now_);
     return jury_.shunning().On(kAccused).ailment;
   }
   void Heartbeats(const wire::Vitals& of_accused, const wire::Vitals& of_others) {
@@ -59,6 +59,7 @@ class JuryTest : public testing::Test {
 
   core::State state_ = ClusterOf(10, 10);
   Instant now_{1h};
+  StepTimes steps_;
   Jury jury_{state_, 1, {}, now_};
 };
 
@@ -95,7 +96,7 @@ TEST_F(JuryTest, TakesManySlowNodesForLoadAndShunsOnlyOneThatStandsOut) {
       }
       jury_.Hear(watcher, complaints, now_);
     }
-    jury_.Review(now_);
+    jury_.Review(steps_, now_);
     return jury_.shunning().verdicts.size();
   };
   EXPECT_EQ(shunned_when({{1, 20ms}, {2, 25ms}, {3, 30ms}, {4, 20ms}}), 0);
@@ -103,6 +104,36 @@ TEST_F(JuryTest, TakesManySlowNodesForLoadAndShunsOnlyOneThatStandsOut) {
   EXPECT_TRUE(jury_.shunning().Has(kAccused));
   now_ += 20s;
   EXPECT_EQ(shunned_when({{1, 20ms}, {2, 25ms}, {kAccused, 30ms}}), 3);
+}
+
+TEST_F(JuryTest, ToleratesADelayThatIsSmallBesideAStep) {
+  Heartbeats({{}, kGiB / 2, kGiB / 2}, {{}, kGiB, kGiB});
+  for (const StepTimes steps : {StepTimes{1s, 0s}, {10ms, 1s}, {Duration::max(), 0s}}) {
+    steps_ = steps;
+    EXPECT_EQ(AfterComplaintsOf(4), Ailment::kNone);
+  }
+  steps_ = {500ms, 500ms};
+  EXPECT_EQ(AfterComplaintsOf(4), Ailment::kSlowLink);
+}
+
+TEST_F(JuryTest, DoesNotTakeAStepThatIsHeldOpenForLoad) {
+  steps_ = {10ms, 1min};
+  EXPECT_EQ(AfterComplaintsOf(4), Ailment::kSlowLink);
+}
+
+TEST_F(JuryTest, ToleratesNoDelayOfANodeThatFallsBehind) {
+  steps_ = {1min, 1min};
+  Heartbeats({{}, 0, kGiB / 2}, {{}, kGiB, kGiB});
+  EXPECT_EQ(AfterComplaintsOf(4), Ailment::kNone);
+  Heartbeats({{}, 0, kGiB / 8}, {{}, kGiB, kGiB});
+  EXPECT_EQ(AfterComplaintsOf(4), Ailment::kSlowLink);
+}
+
+TEST_F(JuryTest, ToleratesSilenceOnlyBrieflyHoweverLongStepsTake) {
+  steps_ = {1h, 1h};
+  EXPECT_EQ(AfterComplaintsOf(4, true), Ailment::kNone);
+  now_ += 220ms;
+  EXPECT_EQ(Verdict(), Ailment::kSilent);
 }
 
 TEST_F(JuryTest, ForgetsAProcessThatHasBeenReplaced) {
@@ -114,7 +145,7 @@ TEST_F(JuryTest, ForgetsAProcessThatHasBeenReplaced) {
 TEST_F(JuryTest, ANewLeadersKeepsTheVerdictsUnderANewerVersion) {
   AfterComplaintsOf(4);
   Jury next(state_, 2, jury_.shunning(), now_);
-  EXPECT_TRUE(next.Review(now_));
+  EXPECT_TRUE(next.Review(steps_, now_));
   EXPECT_GT(next.shunning().version, jury_.shunning().version);
   EXPECT_TRUE(next.shunning().Has(kAccused));
 }

@@ -1,0 +1,53 @@
+#include "node/health/step_timer.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace sluice::node {
+namespace {
+
+// Complaints outlast the load that caused them.
+constexpr Duration kAftermath = 2s;
+
+}  // namespace
+
+void StepTimer::OnChanges(const core::Changes& changes, Instant now) {
+  for (const Generation generation : changes.buffers) Follow(generation, now);
+}
+
+void StepTimer::OnRestored(Instant now) {
+  for (const auto& [generation, spell] : std::exchange(spells_, {})) --spell.history->under_way;
+  for (const auto& [generation, buffer] : state_.buffers) Follow(generation, now);
+}
+
+void StepTimer::Follow(Generation generation, Instant now) {
+  const core::Buffer* buffer = state_.FindBuffer(generation);
+  const BufferState phase = buffer != nullptr ? buffer->state() : BufferState::kReady;
+  if (const auto spell = spells_.find(generation); spell != spells_.end()) {
+    if (phase == spell->second.phase) return;
+    History& history = *spell->second.history;
+    history.times.push_back(now - spell->second.since);
+    --history.under_way;
+    history.left_at = now;
+    spells_.erase(spell);
+  }
+  if (phase != BufferState::kFilling && phase != BufferState::kReading) return;
+  Histories& histories = phase == BufferState::kFilling ? filling_ : reading_;
+  History& history = histories[static_cast<int>(std::bit_width(buffer->expected_bytes))];
+  ++history.under_way;
+  spells_[generation] = {phase, &history, now};
+}
+
+StepTimes StepTimer::At(Instant now) const {
+  return {OfTheLargest(filling_, now), OfTheLargest(reading_, now)};
+}
+
+Duration StepTimer::OfTheLargest(const Histories& histories, Instant now) {
+  for (const auto& [size, history] : histories) {
+    if (history.under_way == 0 && now - history.left_at > kAftermath) continue;
+    return history.times.empty() ? Duration::max() : std::ranges::min(history.times);
+  }
+  return {};
+}
+
+}  // namespace sluice::node
