@@ -52,7 +52,7 @@ void CheckedRead::OnAnswer(const Answer& answer) {
   job_.NoteAnswer(node_, crowded ? 0 : length_, answer);
   const bool good = Succeeded(answer) && !sums_.empty() &&
                     ChecksumsMatch(landed_.bytes, {sums_.data(), sums_.size()});
-  if (!good && node_ != holder_) return Ask(holder_, {.insists = true});
+  if (!good && node_ != holder_) return ReturnToHolder();
   if (crowded) {
     const std::optional<NodeId> stand_in = ChooseStandIn();
     return Ask(stand_in.value_or(holder_), {true, stand_in ? holder_ : kNoNode});
@@ -64,6 +64,18 @@ void CheckedRead::OnAnswer(const Answer& answer) {
   if (good) return done(answer, landed.bytes);
   context_.links.Tell(node_, wire::CheckFragment{fragment_});
   done(Reply{wire::DataOutcome::kFailed, answer->from}, {});
+}
+
+void CheckedRead::OnShunned() {
+  if (node_ != holder_) return ReturnToHolder();
+  if (const auto callback = on_shunned) callback();
+}
+
+// Any news of the holder came while this read was not waiting for it.
+void CheckedRead::ReturnToHolder() {
+  Withdraw();
+  Ask(holder_, {.insists = true});
+  if (context_.links.StandingOf(holder_) != Standing::kGood) OnShunned();
 }
 
 void CheckedRead::Ask(NodeId node, wire::Routing routing) {

@@ -21,17 +21,16 @@ class CheckedRead final : Call {
   CheckedRead(Context& context, Job& job, NodeId node, const wire::ReadSelection& request,
               Done done);
 
-  // Called if the node is found slow meanwhile. It may destroy this.
+  // Called if the fragment's own node loses its good standing meanwhile. It may destroy this.
   std::function<void()> on_shunned;
 
  private:
-  void OnShunned() override {
-    if (const auto callback = on_shunned) callback();
-  }
+  void OnShunned() override;
   Payload MakePayload() override;
   io::Landing Land(std::size_t body_bytes) override;
   void OnAnswer(const Answer& answer) override;
 
+  void ReturnToHolder();
   void Ask(NodeId node, wire::Routing routing);
   [[nodiscard]] std::optional<NodeId> ChooseStandIn() const;
 

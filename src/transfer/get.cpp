@@ -148,15 +148,15 @@ class GetTransfer final : public Job {
                              OnHull(read, hull);
                            });
     }
-    read->direct->on_shunned = [this] { lateness_.Start(); };
+    read->direct->on_shunned = [this, read, node] {
+      WorthTrying(node) ? lateness_.Start() : QueueRebuild(read);
+    };
     if (!copy) lateness_.Start();
   }
 
   // Parity costs several times the bytes, so a slow node is given the chance to keep up.
   [[nodiscard]] bool WorthTrying(NodeId node) const {
-    return context_.links.StandingOf(node) == Standing::kSlow &&
-           context_.links.map().nodes[node].ailment != Ailment::kSilent &&
-           !laggards_.contains(node);
+    return context_.links.StandingOf(node) <= Standing::kSlow && !laggards_.contains(node);
   }
 
   // Lateness alone is no cause: a node that many readers want is late, and parity would make
@@ -172,7 +172,6 @@ class GetTransfer final : public Job {
         continue;
       }
       laggards_.insert(placement->nodes[fragment]);
-      read->direct.reset();
       QueueRebuild(read);
     }
     return oldest;
@@ -185,6 +184,7 @@ class GetTransfer final : public Job {
 
   // A rebuild moves several times the bytes, so it waits for room again.
   void QueueRebuild(Reads::iterator read) {
+    read->direct.reset();
     read->share = {};
     to_rebuild_.splice(to_rebuild_.end(), reads_, read);
     Wake();

@@ -60,7 +60,8 @@ void Links::SetMap(const ClusterMap& map) {
     const ClusterMap::Node& before = old.nodes[peer->node];
     if (now.data != before.data) peer->link.MoveTo(now.data);
     if (now.data != before.data || now.state != before.state) peer->suspected_for.reset();
-    if (now.ailment != before.ailment && StandingOf(peer->node) == Standing::kSlow) {
+    if ((now.ailment != before.ailment || now.state != before.state) &&
+        StandingOf(peer->node) != Standing::kGood) {
       loop_.Post(lifetime_.Guard([&link = peer->link] { link.Shun(); }));
     }
   }
@@ -74,6 +75,7 @@ Standing Links::StandingOf(NodeId node) const {
   if (peers_[node] && peers_[node]->suspected_for) return Standing::kSuspect;
   if (state == NodeState::kDead) return Standing::kDead;
   const Ailment ailment = map_.nodes[node].ailment;
+  if (ailment == Ailment::kSilent) return Standing::kSilent;
   return ailment == Ailment::kNone || ailment == Ailment::kMending ? Standing::kGood
                                                                    : Standing::kSlow;
 }
@@ -112,7 +114,7 @@ std::string Links::Describe(NodeId node) const {
 }
 
 void Links::Suspect(NodeId node) {
-  if (StandingOf(node) > Standing::kSlow || Use(node).busy()) return;
+  if (StandingOf(node) > Standing::kSilent || Use(node).busy()) return;
   OnFailure(node, "silent on its control port");
 }
 
@@ -174,7 +176,7 @@ void Links::Tick() {
     if (peer->silence >= kPatience && peer->silence >= PatienceWith(*peer)) overdue.push_back(peer);
   }
   for (Peer* peer : overdue) {
-    if (StandingOf(peer->node) <= Standing::kSlow) peer->cut.Note(peer->silence, loop_.Now());
+    if (StandingOf(peer->node) <= Standing::kSilent) peer->cut.Note(peer->silence, loop_.Now());
     peer->link.GiveUp(fmt::format("silent for {} ms", peer->silence / 1ms));
   }
 
@@ -198,7 +200,7 @@ void Links::Listen(Peer& peer, Duration elapsed) {
 }
 
 Duration Links::PatienceWith(const Peer& peer) const {
-  if (StandingOf(peer.node) > Standing::kSlow) return kLastResortPatience;
+  if (StandingOf(peer.node) > Standing::kSilent) return kLastResortPatience;
   const Instant now = loop_.Now();
   Duration patience = std::max(kPatience, 2 * peer.cut.At(now));
   boost::container::flat_set<NodeId> silent_domains;

@@ -13,7 +13,8 @@ namespace sluice::transfer {
 // Best first.
 enum class Standing : std::uint8_t {
   kGood,
-  kSlow,     // Its peers find it slow or silent.
+  kSlow,     // So its peers find.
+  kSilent,   // Likewise.
   kDead,     // So the map says, but it may yet answer.
   kSuspect,  // It failed us, and has not answered since.
   kUnknown,  // It is newer than the map, so it cannot be asked.
@@ -22,7 +23,7 @@ enum class Standing : std::uint8_t {
 
 // Every call is answered in the end: a node that falls silent is cut off and becomes suspect, until
 // it answers a ping. Asking a dead or suspect node is a last resort, so it is given seconds.
-// When a node becomes slow, the calls that wait for it are told so.
+// When a node is shunned or declared dead, the calls that wait for it are told so.
 class Links final : Link::Observer {
  public:
   Links(io::Loop& loop, wire::Credentials credentials);

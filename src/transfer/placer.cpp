@@ -207,7 +207,7 @@ std::vector<NodeId> Placer::Suspects() const {
   return Those(ring_, [this](NodeId node) { return !Reachable(node); });
 }
 
-bool Placer::Reachable(NodeId node) const { return links_.StandingOf(node) <= Standing::kSlow; }
+bool Placer::Reachable(NodeId node) const { return links_.StandingOf(node) <= Standing::kSilent; }
 
 bool Placer::Shunned(NodeId node) const {
   return links_.map().nodes[node].ailment != Ailment::kNone;

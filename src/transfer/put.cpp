@@ -170,7 +170,7 @@ class PutTransfer final : public Job {
     const NodeId from = attempt_->placement.nodes[store.index];
     const std::optional<NodeId> to = context_.placer.Pick(store.route, StripeOf(store.index));
     if (!to || !context_.links.Prompt(*to)) return;
-    if (context_.links.StandingOf(from) != Standing::kSlow && !context_.repeats.Spend()) return;
+    if (context_.links.StandingOf(from) == Standing::kGood && !context_.repeats.Spend()) return;
     store.Withdraw();
     SendTo(*to, store);
   }

@@ -10,6 +10,8 @@ namespace {
 constexpr int kMaxRounds = 3;
 // For a node that keeps answering pings and failing reads.
 constexpr int kMaxTimesUnreached = 3;
+// Of the pause before another try. The longest outlasts any wait for a silent node.
+constexpr int kMostDoublings = 9;
 
 }  // namespace
 
@@ -102,7 +104,7 @@ void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool suf
   for (std::size_t i = 0; i < sources.size(); ++i) {
     Column& column = columns_[sources[i]];
     if (column.length == 0) continue;
-    column.last_resort = StandingOf(sources[i]) > Standing::kSlow;
+    column.last_resort = StandingOf(sources[i]) > Standing::kSilent;
     wire::ReadBlocks request{stripe_start_, offset_, column.length, for_repair_};
     request.fragment.index += sources[i];
     const auto on_read = [this, &column, weight = weights[i]](const Answer& answer,
@@ -118,7 +120,6 @@ void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool suf
     column.awaited = true;
     CheckedRead& read =
         reads_.emplace_back(context_, job_, column.node, request, ByteSpan(), on_read);
-    if (!sufficient) continue;
     read.on_shunned = [this] { ReconsiderLater(); };
     if (StandingOf(sources[i]) != Standing::kGood) ReconsiderLater();
   }
@@ -135,23 +136,40 @@ bool Rebuild::BetterSetExists() {
   for (std::uint32_t column = 0; column < columns_.size(); ++column) {
     if (columns_[column].awaited) awaited = std::max(awaited, StandingOf(column));
   }
+  if (awaited > Standing::kSlow) Forgive();
   const ColumnNumbers others = Candidates();
   const std::uint32_t data = placement_.striping.data;
   return (!columns_[target_].now.ruled_out && StandingOf(target_) < awaited) ||
          (others.size() >= data && StandingOf(others[data - 1]) < awaited);
 }
 
+// A node that was restarting or short of memory may well deliver before a silent one returns.
+void Rebuild::Forgive() {
+  for (std::uint32_t column = 0; column < columns_.size(); ++column) {
+    Findings& findings = columns_[column].now;
+    const Duration pause = kTickPeriod * (1 << std::min(findings.failures, kMostDoublings));
+    if (!findings.absent_from && StandingOf(column) <= Standing::kSlow &&
+        context_.loop.Now() >= findings.failed_at + pause) {
+      findings.ruled_out = false;
+    }
+  }
+}
+
 void Rebuild::Note(Column& column, const Answer& answer) {
   Findings& findings = column.now;
   if (Succeeded(answer)) {
     findings.delivered = true;
-  } else if (answer) {
+    return;
+  }
+  ++findings.failures;
+  findings.failed_at = context_.loop.Now();
+  if (answer) {
     findings.ruled_out = true;
     if (answer->outcome == wire::DataOutcome::kAbsent) {
       findings.absent_from = answer->from.incarnation;
     }
   } else {
-    findings.ruled_out = column.last_resort || ++findings.times_unreached == kMaxTimesUnreached;
+    findings.ruled_out = column.last_resort || findings.failures >= kMaxTimesUnreached;
   }
 }
 

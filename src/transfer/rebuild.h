@@ -21,7 +21,7 @@ namespace sluice::transfer {
 // Asks the most promising set of nodes, then the next, until one set delivers or none is left. That
 // is a round. A round that finds too much absent is repeated: fragments move, and only two rounds
 // show that they were all absent at one time. It stops waiting for a doubtful node as soon as there
-// is a more promising set.
+// is a more promising set, and meanwhile gives nodes that failed it another try.
 class Rebuild {
  public:
   // May destroy the Rebuild, and may be called from inside Start.
@@ -47,7 +47,8 @@ class Rebuild {
   struct Findings {
     bool delivered = false;
     bool ruled_out = false;
-    int times_unreached = 0;
+    int failures = 0;
+    Instant failed_at;
     std::optional<Incarnation> absent_from;
   };
   struct Column {
@@ -65,7 +66,8 @@ class Rebuild {
   void Ask(const ColumnNumbers& sources, const Weights& weights, bool sufficient);
   void ReconsiderLater();
   [[nodiscard]] bool BetterSetExists();
-  static void Note(Column& column, const Answer& answer);
+  void Forgive();
+  void Note(Column& column, const Answer& answer);
   void EndRound();
   void Finish(Status status);
 

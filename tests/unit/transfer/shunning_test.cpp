@@ -1,6 +1,7 @@
 // Puts and gets around nodes that their peers have found slow.
 #include <algorithm>
 
+#include "sim/fakes/rng.h"
 #include "unit/transfer/rig.h"
 
 namespace sluice::transfer {
@@ -83,6 +84,88 @@ TEST_F(Shunning, ASecondNodesHiccupDoesNotTieAGetToTheSilentOne) {
   rig.path().Suspect(2);
   EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
   EXPECT_LT(rig.took(), 400ms);
+}
+
+// After long waits a client is patient for seconds, so only the news can free it.
+class SilentNode : public Shunning {
+ protected:
+  SilentNode() {
+    for (NodeId node = 0; node < rig.map().nodes.size(); ++node) PauseFor(node, 900ms);
+    EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
+    rig.node(1).process->Pause();
+  }
+  void PauseFor(NodeId node, Duration span) {
+    rig.node(node).process->Pause();
+    rig.world().After(span, [this, node] { rig.node(node).process->Resume(); });
+  }
+  void At(Duration delay, NodeId node, Ailment ailment) {
+    rig.world().After(delay, [=, this] { rig.SetAilment(node, ailment); });
+  }
+  Duration TimeOfGet() {
+    EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
+    return rig.took();
+  }
+
+  const Placement placement = rig.MustPut(contents);
+};
+
+TEST_F(SilentNode, IsNotAskedInPlaceOfASlowOne) {
+  rig.SetAilment(1, Ailment::kSilent);
+  rig.SetAilment(2, Ailment::kStarved);
+  EXPECT_LT(TimeOfGet(), 50ms);
+}
+
+TEST_F(SilentNode, IsLeftAtTheNewsThoughAnotherIsSlow) {
+  rig.SetAilment(2, Ailment::kStarved);
+  At(100ms, 1, Ailment::kSilent);
+  EXPECT_LT(TimeOfGet(), 150ms);
+}
+
+TEST_F(SilentNode, IsLeftOnceASecondOneAnswersAgain) {
+  PauseFor(2, 200ms);
+  At(50ms, 2, Ailment::kSilent);
+  At(100ms, 1, Ailment::kSilent);
+  At(250ms, 2, Ailment::kMending);
+  EXPECT_LT(TimeOfGet(), 300ms);
+}
+
+TEST_F(SilentNode, IsLeftWhenItIsDeclaredDead) {
+  rig.world().After(100ms, [this] { rig.SetState(1, NodeState::kDead); });
+  EXPECT_LT(TimeOfGet(), 150ms);
+}
+
+TEST_F(SilentNode, IsLeftOnceANodeThatRefusedHasRestarted) {
+  rig.SetAilment(1, Ailment::kSilent);
+  rig.path().Suspect(1);
+  rig.Crash(2);
+  rig.world().After(200ms, [this] { rig.Start(2); });
+  EXPECT_LT(TimeOfGet(), 500ms);
+}
+
+// A second node of the stripes has troubles and verdicts of every kind, for half a second.
+TEST(SilentNodeAndAnother, HoldAGetOnlyWhileBothAreAway) {
+  constexpr auto kAilments = std::to_array(
+      {Ailment::kNone, Ailment::kStarved, Ailment::kSilent, Ailment::kMending});
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Rig rig({.seed = seed});
+    sim::Rng rng(seed);
+    const auto draw = [&](Duration most) { return rng.Between(0s, most); };
+    const Bytes contents = rig.RandomBytes(256 * kKiB);
+    const Placement placement = rig.MustPut(contents);
+    rig.node(1).process->Pause();
+    if (rng.Percent(50)) rig.path().Suspect(1);
+    rig.world().After(draw(300ms), [&] { rig.SetAilment(1, Ailment::kSilent); });
+
+    const bool crashes = rng.Percent(50);
+    crashes ? rig.Crash(2) : rig.node(2).process->Pause();
+    rig.world().After(draw(500ms), [&] { crashes ? rig.Start(2) : rig.node(2).process->Resume(); });
+    if (rng.Percent(50)) rig.path().Suspect(2);
+    rig.world().After(draw(500ms), [&] { rig.SetAilment(2, kAilments[rng.Below(4)]); });
+    rig.world().After(500ms, [&] { rig.SetAilment(2, kAilments[rng.Below(2)]); });
+
+    EXPECT_TRUE(Holds(rig.GetAll(placement), contents)) << "seed " << seed;
+    EXPECT_LT(rig.took(), 800ms) << "seed " << seed;
+  }
 }
 
 TEST_F(Shunning, TwoSlowNodesOfAStripeAreStillRead) {
