@@ -1,41 +1,41 @@
-// Tells when most of what a data thread sends is one and the same read, for many readers.
+// Notices the reads that very many readers make at once, and deals those out among stand-ins.
 #pragma once
 
-#include <algorithm>
+#include <array>
+#include <optional>
 
-#include "base/basics.h"
+#include "wire/data_messages.h"
 
 namespace sluice::store {
 
+// One for each data thread.
 class CrowdMeter {
  public:
   // Sending a smaller read elsewhere would cost this node about as much as serving it.
   static constexpr std::uint64_t kLeastBytes = 32 * kKiB;
 
-  // `read` and `reader` are hashes or keys. Returns whether other nodes should share this read.
-  // Where several reads are popular, the striping has spread the region already, and it says no.
-  bool Note(std::uint64_t read, std::uint64_t bytes, std::uint64_t reader, Instant now) {
-    if (now - std::exchange(noted_at_, now) > kLull) lead_bytes_ = 0;
-    if (lead_bytes_ == 0) leader_ = read;
-    if (read != leader_) {
-      lead_bytes_ -= std::min(lead_bytes_, 2 * bytes);
-      return false;
-    }
-    if (std::exchange(last_reader_, reader) != reader) {
-      lead_bytes_ = std::min(lead_bytes_ + bytes, 2 * kCrowdBytes);
-    }
-    return lead_bytes_ > kCrowdBytes;
-  }
+  // `read` and `reader` are hashes or keys, and `stand_ins` is as in wire::Routing. Returns the
+  // number of the stand-in to ask, or nothing if this node should serve the read.
+  std::optional<std::uint8_t> Note(std::uint64_t read, std::uint64_t bytes, std::uint64_t reader,
+                                   std::uint8_t stand_ins, Instant now);
 
  private:
-  static constexpr std::uint64_t kCrowdBytes = 8 * kMiB;
-  // Readers that come further apart than this do not wait for each other.
-  static constexpr Duration kLull = 100ms;
+  static constexpr std::size_t kMostCrowds = 16;
 
-  std::uint64_t leader_ = 0;
-  std::uint64_t lead_bytes_ = 0;  // Its bytes, less twice those of other reads.
-  std::uint64_t last_reader_ = 0;
-  Instant noted_at_;
+  struct Crowd {
+    std::uint64_t read = 0;
+    std::uint64_t bytes = 0;  // Of one reply.
+    std::uint64_t readers = 0;
+    std::uint64_t last_reader = 0;
+    std::uint64_t asked_before = 0;  // `asked_bytes_` when it began.
+    Instant noted_at;
+  };
+
+  // Its part of all that was asked for since it began.
+  [[nodiscard]] double ShareOf(const Crowd& crowd) const;
+
+  std::array<Crowd, kMostCrowds> crowds_;
+  std::uint64_t asked_bytes_ = 0;
 };
 
 }  // namespace sluice::store

@@ -124,7 +124,10 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
     return;
   }
   if (request.routing.holder != kNoNode) return StandIn(request);
-  if (Crowded(request)) return Answer(request.id, {DataOutcome::kCrowded}, 0);
+  if (const std::optional<std::uint8_t> stand_in = StandInFor(request)) {
+    EndRead(0, 0);
+    return Send({request.id, DataOutcome::kCrowded, server_.self, 0, 0, *stand_in}, {});
+  }
   const bool may_take_scratch = waiting_.empty() && scratch_share_ < kScratchShareBytes;
   auto begun =
       server_.served.reads.Begin(request, head, may_take_scratch, server_.for_replies.get());
@@ -139,10 +142,11 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
   ResumeReads();
 }
 
-bool DataConnection::Crowded(const wire::DataRequest& request) const {
+std::optional<std::uint8_t> DataConnection::StandInFor(const wire::DataRequest& request) const {
   const std::uint64_t bytes = wire::BytesRead(request.what);
-  return !request.routing.insists && bytes >= CrowdMeter::kLeastBytes &&
-         server_.crowd.Note(ChecksumOf(Encode(request.what)), bytes, key_, server_.loop.Now());
+  if (request.routing.insists || bytes < CrowdMeter::kLeastBytes) return std::nullopt;
+  return server_.crowd.Note(ChecksumOf(Encode(request.what)), bytes, key_,
+                            request.routing.stand_ins, server_.loop.Now());
 }
 
 void DataConnection::StandIn(const wire::DataRequest& request) {
@@ -210,8 +214,11 @@ void DataConnection::Reply(std::uint64_t request, DataOutcome outcome, io::Frame
   const auto micros = [](Duration time) {
     return static_cast<std::uint32_t>(std::min<Duration>(time, 1h) / 1us);
   };
-  frame.head =
-      Encode(wire::DataReply{request, outcome, server_.self, micros(held), micros(body_time)});
+  Send({request, outcome, server_.self, micros(held), micros(body_time)}, std::move(frame));
+}
+
+void DataConnection::Send(const wire::DataReply& reply, io::Frame frame) {
+  frame.head = Encode(reply);
   NoteSendProgress();
   channel_->Send(std::move(frame));
   last_unsent_ = channel_->UnsentBytes();

@@ -60,13 +60,14 @@ class DataConnection final : public io::Receiver,
   [[nodiscard]] io::Landing BeginStore(std::uint64_t request, const wire::StoreFragment& what);
   [[nodiscard]] wire::DataOutcome FinishStore(Arrival& arrival);
   void BeginRead(const wire::DataRequest& request, ByteView head);
-  [[nodiscard]] bool Crowded(const wire::DataRequest& request) const;
+  [[nodiscard]] std::optional<std::uint8_t> StandInFor(const wire::DataRequest& request) const;
   void StandIn(const wire::DataRequest& request);
   void ResumeReads();
   void Answer(std::uint64_t request, ReadAnswer answer, std::uint32_t share, Duration held = {});
   void EndRead(std::uint32_t share, std::uint32_t body_bytes);
   void Reply(std::uint64_t request, wire::DataOutcome outcome, io::Frame frame = {},
              Duration held = {}, Duration body_time = {});
+  void Send(const wire::DataReply& reply, io::Frame frame);
   void NoteSendProgress();
   [[nodiscard]] bool Flooding() const;
   // Nothing may touch the connection afterwards.

@@ -142,7 +142,7 @@ std::optional<RoundTrip> ChannelLink::RoundTripOf(const Entry& entry,
 
 void ChannelLink::Deliver(const wire::DataReply& reply) {
   const Entry entry = sent_.extract(reply.id).mapped();
-  const Reply answer{reply.outcome, reply.from, RoundTripOf(entry, reply)};
+  const Reply answer{reply.outcome, reply.from, RoundTripOf(entry, reply), reply.stand_in};
   if (!entry.unsent_body.expired()) Disconnect();
   observer_.OnReply(node_);
   if (entry.call != nullptr) {

@@ -3,8 +3,13 @@
 namespace sluice::transfer {
 namespace {
 
-// Each takes a copy from the holder, and has room for only a few fragments.
-constexpr std::size_t kMostStandIns = 16;
+// The stand-ins are drawn at random, so their room cannot be filled to the brim.
+wire::Routing FirstRouting(const Context& context, const Job& job) {
+  const std::uint64_t nodes = context.links.map().nodes.size();
+  const std::uint64_t copies = nodes * wire::kStandInBytes * 3 / 4 / (job.total_bytes() + 1);
+  return {.stand_ins = static_cast<std::uint8_t>(
+              std::min<std::uint64_t>({copies, nodes - 1, wire::kMostStandIns}))};
+}
 
 }  // namespace
 
@@ -18,7 +23,7 @@ CheckedRead::CheckedRead(Context& context, Job& job, NodeId node, wire::ReadBloc
       length_(request.length),
       done_(std::move(done)),
       landed_{.bytes = into} {
-  Ask(node, {});
+  Ask(node, FirstRouting(context, job));
 }
 
 CheckedRead::CheckedRead(Context& context, Job& job, NodeId node,
@@ -30,7 +35,7 @@ CheckedRead::CheckedRead(Context& context, Job& job, NodeId node,
       fragment_(request.fragment),
       done_(std::move(done)) {
   for (const wire::ReadSelection::Part& part : request.parts) length_ += part.to - part.from;
-  Ask(node, {});
+  Ask(node, FirstRouting(context, job));
 }
 
 Payload CheckedRead::MakePayload() {
@@ -54,7 +59,7 @@ void CheckedRead::OnAnswer(const Answer& answer) {
                     ChecksumsMatch(landed_.bytes, {sums_.data(), sums_.size()});
   if (!good && node_ != holder_) return ReturnToHolder();
   if (crowded) {
-    const std::optional<NodeId> stand_in = ChooseStandIn();
+    const std::optional<NodeId> stand_in = FindStandIn(answer->stand_in);
     return Ask(stand_in.value_or(holder_), {true, stand_in ? holder_ : kNoNode});
   }
 
@@ -84,14 +89,12 @@ void CheckedRead::Ask(NodeId node, wire::Routing routing) {
   context_.links.Ask(node, *this);
 }
 
-// One of the same few for all readers of the fragment. None if the choice falls on the holder.
-std::optional<NodeId> CheckedRead::ChooseStandIn() const {
+// All readers of the fragment number them alike. The holder, which has had its share, is not one.
+std::optional<NodeId> CheckedRead::FindStandIn(std::uint8_t number) const {
   const std::size_t nodes = context_.links.map().nodes.size();
-  const std::size_t place = HashOf(fragment_.put, fragment_.index) % nodes +
-                            context_.loop.Random() % std::min(kMostStandIns, nodes);
-  for (std::size_t next = 0; next < std::min(kMostStandIns, nodes); ++next) {
-    const NodeId node = (place + next) % nodes;
-    if (node == holder_) break;
+  const std::size_t first = HashOf(fragment_.put, fragment_.index) % nodes + number;
+  for (std::size_t next = 0; next < std::min<std::size_t>(wire::kMostStandIns, nodes - 1); ++next) {
+    const NodeId node = (holder_ + 1 + (first + next) % (nodes - 1)) % nodes;
     if (context_.links.Prompt(node)) return node;
   }
   return std::nullopt;

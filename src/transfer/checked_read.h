@@ -32,7 +32,7 @@ class CheckedRead final : Call {
 
   void ReturnToHolder();
   void Ask(NodeId node, wire::Routing routing);
-  [[nodiscard]] std::optional<NodeId> ChooseStandIn() const;
+  [[nodiscard]] std::optional<NodeId> FindStandIn(std::uint8_t number) const;
 
   Context& context_;
   Job& job_;

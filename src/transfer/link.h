@@ -19,6 +19,7 @@ struct Reply {
   wire::DataOutcome outcome = wire::DataOutcome::kDone;
   Receipt from;
   std::optional<RoundTrip> round_trip{};  // Unknown if it had to wait for its connection.
+  std::uint8_t stand_in = 0;              // As in wire::DataReply.
 };
 using Answer = std::optional<Reply>;  // Empty: the node was not reached.
 

@@ -5,11 +5,9 @@
 namespace sluice::transfer {
 namespace {
 
-// One of the largest replies, or four of the usual size.
-constexpr std::uint64_t kMaxKeptBytes = wire::kMaxDataBodyBytes;
 constexpr std::size_t kMaxCopies = 32;
 // A copy that is in use stays, and the newcomer is refused: taking turns would double the traffic.
-constexpr Duration kInUseFor = 20ms;
+constexpr Duration kInUseFor = 100ms;
 constexpr Duration kKeptFor = 250ms;
 
 }  // namespace
@@ -61,8 +59,8 @@ void StandIn::Serve(const wire::DataRequest& request, std::function<void(Body)> 
   std::uint64_t kept = 0;
   for (const auto& [read, copy] : copies_) kept += copy->body ? copy->body->size() : 0;
   const NodeId holder = request.routing.holder;
-  const bool able = length > 0 && kept + bytes <= kMaxKeptBytes && copies_.size() < kMaxCopies &&
-                    links_.StandingOf(holder) == Standing::kGood;
+  const bool able = length > 0 && kept + bytes <= wire::kStandInBytes &&
+                    copies_.size() < kMaxCopies && links_.StandingOf(holder) == Standing::kGood;
   Body room = able ? try_take_(bytes) : nullptr;
   if (!room) return done(nullptr);
 

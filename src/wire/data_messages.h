@@ -61,10 +61,17 @@ struct DataPing {};
 // The reply's body is the node's encoded Shunning, if it has one.
 struct ReadNotice {};
 
+// A stand-in keeps this much: one of the largest replies, or four of the usual size.
+inline constexpr std::uint64_t kStandInBytes = kMaxDataBodyBytes;
+// For one read. Each takes a copy from the holder.
+inline constexpr std::uint8_t kMostStandIns = 16;
+
 // How a read that very many readers make at once is spread over the nodes.
 struct Routing {
   bool insists = false;     // Otherwise the answer may be kCrowded.
   NodeId holder = kNoNode;  // If set, the node stands in for this one, or answers kFailed.
+  // How many stand-ins the cluster has room for, if every read of this get has as many.
+  std::uint8_t stand_ins = 0;
 };
 
 struct DataRequest {
@@ -102,6 +109,7 @@ struct DataReply {
   Receipt from;
   std::uint32_t held_us = 0;  // How long it waited for the node's flash or scratch memory.
   std::uint32_t body_us = 0;  // How long the request's body took to follow its head.
+  std::uint8_t stand_in = 0;  // With kCrowded: which of the read's stand-ins to ask.
 };
 
 }  // namespace sluice::wire

@@ -129,6 +129,7 @@ Job::Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes
       seat_(flow.Sit(traffic, generation, bytes)),
       group_(seat_ ? flow.seated_[static_cast<std::size_t>(traffic)] : flow.unseated_),
       place_(generation, flow.next_serial_++),
+      total_bytes_(bytes),
       left_bytes_(bytes),
       moved_at_(flow.loop_.Now()) {
   group_.jobs.emplace(place_, this);

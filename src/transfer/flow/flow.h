@@ -88,6 +88,9 @@ class Job : public Transfer {
   Job& operator=(const Job&) = delete;
   ~Job() override { Retire(); }
 
+  // About as many as it moves in all.
+  [[nodiscard]] std::uint64_t total_bytes() const { return total_bytes_; }
+
   // For each request that it makes. `bytes` are those that the request and its answer carried.
   void NoteAsked(NodeId node);
   void NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer);
@@ -130,6 +133,7 @@ class Job : public Transfer {
   std::optional<Board::Seat> seat_;
   Flow::Group& group_;
   std::pair<Generation, std::uint64_t> place_;  // in the group
+  std::uint64_t total_bytes_;
   std::uint64_t left_bytes_;
   std::uint64_t in_flight_bytes_ = 0;
   Instant moved_at_;

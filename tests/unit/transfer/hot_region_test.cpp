@@ -1,4 +1,4 @@
-// Many readers of one fragment.
+// Many readers of the same few fragments.
 #include <algorithm>
 
 #include "unit/transfer/rig.h"
@@ -11,20 +11,25 @@ constexpr std::size_t kReadersPerHost = 50;
 
 class HotRegion : public testing::Test {
  protected:
-  // All at once. Returns how long that took.
-  Duration ReadFirstFragment(std::size_t readers) {
+  explicit HotRegion(std::size_t nodes = 10, std::size_t fragments = 8)
+      : rig({.nodes = nodes, .policy = {}, .link = {.bytes_per_s = kGiB}, .stand_ins = true}),
+        contents(rig.RandomBytes(fragments * kFragmentBytes)) {}
+
+  // The first so many, by all readers at once. Returns how long that took.
+  Duration ReadFragments(std::size_t readers, std::size_t fragments = 1) {
+    const std::size_t bytes = fragments * kFragmentBytes;
     std::deque<Rig::Client> clients;
     std::deque<Bytes> copies;
     std::vector<std::unique_ptr<Transfer>> gets;
     std::size_t right = 0;
     for (std::size_t reader = 0; reader < readers; ++reader) {
       clients.push_back(rig.NewClient(fmt::format("reader{}", reader / kReadersPerHost)));
-      Bytes& copy = copies.emplace_back(kFragmentBytes);
-      const geometry::Strided run{.run_bytes = kFragmentBytes};
+      Bytes& copy = copies.emplace_back(bytes);
+      const geometry::Strided run{.run_bytes = bytes};
       gets.push_back(clients.back().path->Get(
           {kGeneration, {placement}, {{0, run, copy.data(), run}}}, [&](const Status& status) {
             EXPECT_TRUE(status) << status.error().message;
-            right += std::ranges::equal(copy, std::span(contents).first(kFragmentBytes)) ? 1 : 0;
+            right += std::ranges::equal(copy, std::span(contents).first(bytes)) ? 1 : 0;
           }));
     }
     const Instant began = rig.world().Now();
@@ -37,39 +42,64 @@ class HotRegion : public testing::Test {
     return rig.node(node).store->Usage().sent_bytes / kFragmentBytes;
   }
 
-  Rig rig{{.nodes = 10, .policy = {}, .link = {.bytes_per_s = kGiB}, .stand_ins = true}};
-  const Bytes contents = rig.RandomBytes(8 * kFragmentBytes);
+  std::uint64_t SentByAll() {
+    std::uint64_t total = 0;
+    for (NodeId node = 0; node < rig.map().nodes.size(); ++node) total += SentBy(node);
+    return total;
+  }
+
+  Rig rig;
+  const Bytes contents;
   const Placement placement = rig.MustPut(contents);
   const NodeId holder = placement.nodes.front();
 };
 
 TEST_F(HotRegion, IsServedByAllTheNodes) {
   constexpr std::size_t kReaders = 600;
-  const Duration took = ReadFirstFragment(kReaders);
-  std::uint64_t total = 0;
-  for (NodeId node = 0; node < 10; ++node) {
-    EXPECT_LT(SentBy(node), kReaders / 4) << "node " << node;
-    total += SentBy(node);
-  }
-  EXPECT_LE(total, kReaders + kReaders / 50);
+  const Duration took = ReadFragments(kReaders);
+  for (NodeId node = 0; node < 10; ++node) EXPECT_LT(SentBy(node), kReaders / 4) << "node " << node;
+  EXPECT_LE(SentByAll(), kReaders + kReaders / 50);
   EXPECT_LT(took, Duration(1s) * kReaders * kFragmentBytes / kGiB / 2);
 }
 
 TEST_F(HotRegion, AFewReadersStayWithTheHolder) {
-  ReadFirstFragment(20);
+  ReadFragments(20);
   EXPECT_EQ(SentBy(holder), 20);
+}
+
+TEST_F(HotRegion, ASmallCrowdAddsLittleTraffic) {
+  ReadFragments(200);
+  EXPECT_LT(SentBy(holder), 100);
+  EXPECT_LE(SentByAll(), 204);
+}
+
+// One put lies on a dozen nodes, however many there are.
+class HotPut : public HotRegion {
+ protected:
+  HotPut() : HotRegion(40, 16) {}
+};
+
+TEST_F(HotPut, IsServedByNodesThatDoNotHoldIt) {
+  constexpr std::size_t kReaders = 250;
+  ReadFragments(kReaders, 16);
+  std::uint64_t by_others = 0;
+  for (NodeId node = 0; node < 40; ++node) {
+    if (std::ranges::count(placement.nodes, node) == 0) by_others += SentBy(node);
+  }
+  EXPECT_GT(by_others, 16 * kReaders / 3);
+  EXPECT_LE(SentByAll(), 16 * kReaders * 102 / 100);
 }
 
 TEST_F(HotRegion, IsReadRightWhenStandInsFail) {
   rig.Crash((holder + 1) % 10);
   rig.node((holder + 2) % 10).process->Pause();
   rig.world().network().Cut(Rig::HostOf((holder + 3) % 10), Rig::HostOf(holder));
-  ReadFirstFragment(200);
+  ReadFragments(700);
 }
 
 TEST_F(HotRegion, IsRebuiltIfTheHoldersCopyIsBad) {
   rig.Corrupt(holder, std::span(contents).first(64));
-  ReadFirstFragment(200);
+  ReadFragments(200);
 }
 
 }  // namespace

@@ -144,8 +144,8 @@ TEST_F(SilentNode, IsLeftOnceANodeThatRefusedHasRestarted) {
 
 // A second node of the stripes has troubles and verdicts of every kind, for half a second.
 TEST(SilentNodeAndAnother, HoldAGetOnlyWhileBothAreAway) {
-  constexpr auto kAilments = std::to_array(
-      {Ailment::kNone, Ailment::kStarved, Ailment::kSilent, Ailment::kMending});
+  constexpr auto kAilments =
+      std::to_array({Ailment::kNone, Ailment::kStarved, Ailment::kSilent, Ailment::kMending});
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     Rig rig({.seed = seed});
     sim::Rng rng(seed);
