@@ -11,17 +11,17 @@ namespace {
 constexpr std::uint64_t kIndexLimit = std::uint64_t{1} << 62U;
 
 // `range` is consecutive.
-Meeting MeetRange(const Choice& any, const Choice& range) {
+SharedIndices MeetRange(const Choice& any, const Choice& range) {
   const std::uint64_t from = any.CountBelow(range.first);
   const std::uint64_t count =
       any.CountBelow(range.first + static_cast<std::int64_t>(range.count)) - from;
-  Meeting shared{{static_cast<std::int64_t>(from), count}, any.Slice(from, count)};
+  SharedIndices shared{{static_cast<std::int64_t>(from), count}, any.Slice(from, count)};
   shared.in_second.first -= range.first;
   return shared;
 }
 
 // Searches the longer in steps that double, so a short list costs little against a long one.
-Meeting MeetLists(const Choice& shorter, const Choice& longer) {
+SharedIndices MeetLists(const Choice& shorter, const Choice& longer) {
   std::vector<std::int64_t> in_shorter;
   std::vector<std::int64_t> in_longer;
   const std::span<const std::int64_t> values = longer.picks.values();
@@ -38,7 +38,7 @@ Meeting MeetLists(const Choice& shorter, const Choice& longer) {
   return {Choice::Of(Picks(std::move(in_shorter))), Choice::Of(Picks(std::move(in_longer)))};
 }
 
-Meeting Swapped(Meeting meeting) {
+SharedIndices Swapped(SharedIndices meeting) {
   return {std::move(meeting.in_second), std::move(meeting.in_first)};
 }
 
@@ -121,7 +121,7 @@ std::uint64_t Choice::CountBelow(std::int64_t limit) const {
   return picks.CountBelow(limit - first + picks[0]);
 }
 
-Meeting Meet(const Choice& first, const Choice& second) {
+SharedIndices Meet(const Choice& first, const Choice& second) {
   if (second.picks.empty()) return MeetRange(first, second);
   if (first.picks.empty()) return Swapped(MeetRange(second, first));
   return first.count <= second.count ? MeetLists(first, second) : Swapped(MeetLists(second, first));

@@ -59,12 +59,12 @@ struct Choice {
 };
 
 // The indices that two ascending choices share, in ascending order, by their places in each.
-struct Meeting {
+struct SharedIndices {
   Choice in_first;
   Choice in_second;
 };
 // It takes a search if either is consecutive, and otherwise a walk along both.
-[[nodiscard]] Meeting Meet(const Choice& first, const Choice& second);
+[[nodiscard]] SharedIndices Meet(const Choice& first, const Choice& second);
 // outer[inner[i]] for each i.
 [[nodiscard]] Choice Compose(const Choice& outer, const Choice& inner);
 

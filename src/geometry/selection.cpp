@@ -106,7 +106,7 @@ std::optional<Shared> MeetAlong(Axes first, Axes second) {
   }
   if (first.size() > 1) return Probe(Fuse(first), second);
   if (second.size() > 1) return Probe(first[0], second);
-  const Meeting met = Meet(first[0].indices, second[0].indices);
+  const SharedIndices met = Meet(first[0].indices, second[0].indices);
   if (met.in_first.count == 0) return std::nullopt;
   return Shared{{Compose(first[0].places, met.in_first), first[0].stride},
                 {Compose(second[0].places, met.in_second), second[0].stride},

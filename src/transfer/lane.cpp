@@ -8,11 +8,11 @@ namespace sluice::transfer {
 
 // Stands in, on the home loop, for a transfer on the lane's.
 template <class T>
-class Lane::Errand final : public Transfer {
+class Lane::Crossing final : public Transfer {
  public:
   // `start(done)` runs on the lane, and returns the transfer.
   template <class Start>
-  Errand(Lane& lane, Start start, Done<T> done) : lane_(lane), done_(std::move(done)) {
+  Crossing(Lane& lane, Start start, Done<T> done) : lane_(lane), done_(std::move(done)) {
     auto report = lifetime_.Guard(
         [this](Result<T> result) { std::exchange(done_, nullptr)(std::move(result)); });
     lane.loop_->Post([this, start = std::move(start), report]() mutable {
@@ -23,10 +23,10 @@ class Lane::Errand final : public Transfer {
       });
     });
   }
-  Errand(const Errand&) = delete;
-  Errand& operator=(const Errand&) = delete;
+  Crossing(const Crossing&) = delete;
+  Crossing& operator=(const Crossing&) = delete;
 
-  ~Errand() override {
+  ~Crossing() override {
     if (!done_) return;
     const auto stopped = std::make_shared<std::promise<void>>();
     const std::future<void> seen = stopped->get_future();
@@ -76,14 +76,14 @@ std::unique_ptr<Transfer> Lane::Put(PutJob job, Done<StoredPut> done) {
   auto start = [this, job = std::move(job)](Done<StoredPut> ended) mutable {
     return path_->Put(std::move(job), std::move(ended));
   };
-  return std::make_unique<Errand<StoredPut>>(*this, std::move(start), std::move(done));
+  return std::make_unique<Crossing<StoredPut>>(*this, std::move(start), std::move(done));
 }
 
 std::unique_ptr<Transfer> Lane::Get(GetJob job, Done<void> done) {
   auto start = [this, job = std::move(job)](Done<void> ended) mutable {
     return path_->Get(std::move(job), std::move(ended));
   };
-  return std::make_unique<Errand<void>>(*this, std::move(start), std::move(done));
+  return std::make_unique<Crossing<void>>(*this, std::move(start), std::move(done));
 }
 
 }  // namespace sluice::transfer

@@ -30,7 +30,7 @@ class Lane {
 
  private:
   template <class T>
-  class Errand;
+  class Crossing;
 
   io::Loop& home_;
   std::unique_ptr<io::EventLoop> loop_;

@@ -16,27 +16,27 @@ namespace {
 
 // A holding with its list unpacked.
 struct Held {
-  const Cut::Share* share = nullptr;
+  const Cut::Portion* portion = nullptr;
   Rank participant = 0;
   geometry::Selection selection;
 
   [[nodiscard]] const geometry::Choice& indices() const {
-    return selection.axes[share->axis].indices;
+    return selection.axes[portion->axis].indices;
   }
 };
 using Helds = std::vector<Held>;
 
-// The family's holdings, grouped by `key_of` their shares.
+// The family's holdings, grouped by `key_of` their portions.
 template <class KeyOf>
 std::vector<Helds> Unpack(const Cut& cut, const Cut::Family& family, KeyOf key_of) {
-  std::map<std::invoke_result_t<KeyOf, const Cut::Share&>, std::size_t> numbers;
+  std::map<std::invoke_result_t<KeyOf, const Cut::Portion&>, std::size_t> numbers;
   std::vector<Helds> groups;
   for (const Cut::Holding& holding : family.holdings) {
-    const Cut::Share& share = cut.ShareOf(holding);
-    const auto [number, is_new] = numbers.try_emplace(key_of(share), groups.size());
+    const Cut::Portion& portion = cut.PortionOf(holding);
+    const auto [number, is_new] = numbers.try_emplace(key_of(portion), groups.size());
     if (is_new) groups.emplace_back();
     groups[number->second].push_back(
-        {&share, cut.puts()[holding.put].participant, cut.SelectionOf(holding)});
+        {&portion, cut.puts()[holding.put].participant, cut.SelectionOf(holding)});
   }
   return groups;
 }
@@ -74,10 +74,10 @@ Status CheckPair(const ArraySpec& array, const Held& a, const Held& b) {
 // Holdings whose lists share an index may still be apart along other axes, such as the levels.
 Status CheckSharers(const ArraySpec& array, const Helds& group,
                     std::span<const std::size_t> sharers) {
-  std::vector<geometry::BoxIndex::Range> ranges(group.front().share->box.count.size());
+  std::vector<geometry::BoxIndex::Range> ranges(group.front().portion->box.count.size());
   geometry::BoxIndex earlier(ranges.size());
   for (const std::size_t sharer : sharers) {
-    const auto& [start, count] = group[sharer].share->box;
+    const auto& [start, count] = group[sharer].portion->box;
     for (std::size_t axis = 0; axis < ranges.size(); ++axis) {
       ranges[axis] = {start[axis], start[axis] + count[axis]};
     }
@@ -157,18 +157,18 @@ void AddRun(std::span<const std::uint64_t> shape, std::size_t axis, std::size_t 
 
 // For holdings that differ only in their lists. Joined, those make few runs.
 void AddCovers(std::span<const std::uint64_t> shape, const Helds& group, std::vector<Box>& covers) {
-  const Cut::Share& share = *group.front().share;
+  const Cut::Portion& portion = *group.front().portion;
   Box box = geometry::Whole(shape);
-  for (std::size_t axis = 0; axis < share.box.count.size(); ++axis) {
-    if (axis == share.axis) continue;
-    const std::size_t in_array = axis < share.axis ? axis : axis + share.axes - 1;
-    box.start[in_array] = share.box.start[axis];
-    box.count[in_array] = share.box.count[axis];
+  for (std::size_t axis = 0; axis < portion.box.count.size(); ++axis) {
+    if (axis == portion.axis) continue;
+    const std::size_t in_array = axis < portion.axis ? axis : axis + portion.axes - 1;
+    box.start[in_array] = portion.box.start[axis];
+    box.count[in_array] = portion.box.count[axis];
   }
   const std::vector<std::int64_t> all = AllIndices(group);
   for (std::size_t from = 0, to = 1; from < all.size(); from = to++) {
     while (to < all.size() && all[to] == all[to - 1] + 1) ++to;
-    AddRun(shape, share.axis, share.axes, all[from], all[to - 1] + 1, box, covers);
+    AddRun(shape, portion.axis, portion.axes, all[from], all[to - 1] + 1, box, covers);
   }
 }
 
@@ -192,8 +192,8 @@ Status CheckDisjoint(const Cut& cut, std::span<const core::Patch> boxes) {
     }
   }
   for (const Work& work : std::views::values(by_decomposition)) {
-    const std::vector<Helds> groups = Unpack(cut, *work.family, [](const Cut::Share& share) {
-      return std::pair(share.axis, share.axes);
+    const std::vector<Helds> groups = Unpack(cut, *work.family, [](const Cut::Portion& portion) {
+      return std::pair(portion.axis, portion.axes);
     });
     if (Status apart = CheckLists(cut.array(work.family->first_array), groups); !apart)
       return apart;
@@ -209,9 +209,9 @@ Status CheckDisjoint(const Cut& cut, std::span<const core::Patch> boxes) {
 std::vector<Box> HolesOf(const Cut& cut, std::uint32_t array, std::vector<Box> covers) {
   const std::vector<std::uint64_t>& shape = cut.array(array).shape;
   if (const Cut::Family* family = cut.FamilyOf(array)) {
-    const auto without_list = [](Cut::Share share) {
-      share.list = share.array_bytes = share.box.count[share.axis] = 0;
-      return Encode(share);
+    const auto without_list = [](Cut::Portion portion) {
+      portion.list = portion.array_bytes = portion.box.count[portion.axis] = 0;
+      return Encode(portion);
     };
     for (const Helds& group : Unpack(cut, *family, without_list)) AddCovers(shape, group, covers);
   }

@@ -34,17 +34,18 @@ std::optional<std::uint32_t> Cut::AddSet(const geometry::Picks& arrays) {
   return std::ranges::all_of(arrays.values(), like_first) ? std::optional(number) : std::nullopt;
 }
 
-std::optional<std::uint32_t> Cut::AddShare(const TableEntry& entry, std::uint32_t list) {
+std::optional<std::uint32_t> Cut::AddPortion(const TableEntry& entry, std::uint32_t list) {
   const ArraySpec& spec = array(entry.arrays[0]);
   const List& indices = lists_.values[list];
   if (!FitsList(entry.box, entry.axis, entry.axes, indices.last, spec.shape) ||
       entry.box.count[entry.axis] != indices.count || geometry::Elements(entry.box.count) == 0) {
     return std::nullopt;
   }
-  const Share share{list, entry.axis, entry.axes, entry.box,
-                    geometry::Elements(entry.box.count) * SizeOf(spec.dtype)};
-  const auto [number, is_new] = shares_.Add(DigestOf(Encode(std::pair(share, spec.shape))), share);
-  if (is_new) bytes_ += sizeof(Share) + sizeof(Digest);
+  const Portion portion{list, entry.axis, entry.axes, entry.box,
+                        geometry::Elements(entry.box.count) * SizeOf(spec.dtype)};
+  const auto [number, is_new] =
+      portions_.Add(DigestOf(Encode(std::pair(portion, spec.shape))), portion);
+  if (is_new) bytes_ += sizeof(Portion) + sizeof(Digest);
   return number;
 }
 
@@ -68,13 +69,13 @@ Status Cut::Add(const Digest& layout, const core::Patch& listing, ByteView table
   std::uint64_t used = 0;
   for (const TableEntry& entry : head.entries) {
     const std::optional<std::uint32_t> set = AddSet(entry.arrays);
-    const std::optional<std::uint32_t> share =
-        set && entry.list < lists.size() ? AddShare(entry, lists[entry.list]) : std::nullopt;
-    if (!set || !share) return nonsense();
-    const std::uint64_t each = shares_.values[*share].array_bytes;
+    const std::optional<std::uint32_t> portion =
+        set && entry.list < lists.size() ? AddPortion(entry, lists[entry.list]) : std::nullopt;
+    if (!set || !portion) return nonsense();
+    const std::uint64_t each = portions_.values[*portion].array_bytes;
     if (each > (array_bytes - used) / entry.arrays.size()) return nonsense();
     by_set_[*set].push_back(
-        {*share, static_cast<std::uint32_t>(puts_.size()), *set, listing.offset + used});
+        {*portion, static_cast<std::uint32_t>(puts_.size()), *set, listing.offset + used});
     used += each * entry.arrays.size();
   }
   if (!reader.Finished() || used != array_bytes) return nonsense();
@@ -99,10 +100,10 @@ void Cut::FindFamilies() {
     for (const std::uint32_t set : sets_of[array]) {
       family.holdings.insert(family.holdings.end(), by_set_[set].begin(), by_set_[set].end());
     }
-    std::ranges::stable_sort(family.holdings, {}, &Holding::share);
-    std::vector<std::uint32_t> shares(family.holdings.size());
-    std::ranges::transform(family.holdings, shares.begin(), &Holding::share);
-    family.decomposition = DigestOf(std::as_bytes(std::span(shares)));
+    std::ranges::stable_sort(family.holdings, {}, &Holding::portion);
+    std::vector<std::uint32_t> portions(family.holdings.size());
+    std::ranges::transform(family.holdings, portions.begin(), &Holding::portion);
+    family.decomposition = DigestOf(std::as_bytes(std::span(portions)));
     bytes_ += family.holdings.size() * sizeof(Holding);
   }
   by_set_ = {};
@@ -114,13 +115,13 @@ const Cut::Family* Cut::FamilyOf(std::uint32_t array) const {
 }
 
 geometry::Selection Cut::SelectionOf(const Holding& holding) const {
-  const Share& share = ShareOf(holding);
-  const List& list = lists_.values[share.list];
+  const Portion& portion = PortionOf(holding);
+  const List& list = lists_.values[portion.list];
   const ArraySpec& spec = array(ArraysOf(holding)[0]);
   const geometry::Picks indices = geometry::Picks::Unpack(list.packed).value_or(geometry::Picks());
   return geometry::Selection::Of(
-      spec.shape, share.box, {}, SizeOf(spec.dtype),
-      {{share.axis, share.axes, geometry::Choice::Of(indices), {0, list.count}}});
+      spec.shape, portion.box, {}, SizeOf(spec.dtype),
+      {{portion.axis, portion.axes, geometry::Choice::Of(indices), {0, list.count}}});
 }
 
 core::Layout Cut::ListedArrays() const {

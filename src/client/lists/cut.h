@@ -17,13 +17,13 @@ class Cut {
   };
   // Elements that a put holds of each array in a set, one array after the other from `offset`.
   struct Holding {
-    std::uint32_t share = 0;
+    std::uint32_t portion = 0;
     std::uint32_t put = 0;
     std::uint32_t set = 0;
     std::uint64_t offset = 0;
   };
   // Which elements those are, as in a TableEntry.
-  struct Share {
+  struct Portion {
     std::uint32_t list = 0;
     std::uint32_t axis = 0;
     std::uint32_t axes = 1;
@@ -33,8 +33,8 @@ class Cut {
   // Arrays that are in all the same holdings. A model's hundreds of arrays make a few families.
   struct Family {
     std::uint32_t first_array = 0;
-    std::vector<Holding> holdings;  // In order of share.
-    Digest decomposition;           // Equal in the families of a cut that have the same shares.
+    std::vector<Holding> holdings;  // In order of portion.
+    Digest decomposition;           // Equal in the families of a cut that have the same portions.
   };
 
   explicit Cut(std::shared_ptr<const Schema> schema) : schema_(std::move(schema)) {}
@@ -53,8 +53,8 @@ class Cut {
   [[nodiscard]] const std::vector<Family>& families() const { return families_; }
   // Null if no list has any of the array.
   [[nodiscard]] const Family* FamilyOf(std::uint32_t array) const;
-  [[nodiscard]] const Share& ShareOf(const Holding& holding) const {
-    return shares_.values[holding.share];
+  [[nodiscard]] const Portion& PortionOf(const Holding& holding) const {
+    return portions_.values[holding.portion];
   }
   [[nodiscard]] const geometry::Picks& ArraysOf(const Holding& holding) const {
     return sets_.values[holding.set];
@@ -88,13 +88,14 @@ class Cut {
 
   [[nodiscard]] std::optional<std::uint32_t> AddList(ByteView packed);
   [[nodiscard]] std::optional<std::uint32_t> AddSet(const geometry::Picks& arrays);
-  [[nodiscard]] std::optional<std::uint32_t> AddShare(const TableEntry& entry, std::uint32_t list);
+  [[nodiscard]] std::optional<std::uint32_t> AddPortion(const TableEntry& entry,
+                                                        std::uint32_t list);
 
   std::shared_ptr<const Schema> schema_;
   std::vector<Put> puts_;
   Pool<List> lists_;
   Pool<geometry::Picks> sets_;
-  Pool<Share> shares_;
+  Pool<Portion> portions_;
   std::vector<std::vector<Holding>> by_set_;
   std::vector<Family> families_;
   std::vector<std::optional<std::uint32_t>> family_of_;  // By array.

@@ -141,7 +141,7 @@ void ListedGet::AddListed(const Group& group, transfer::GetJob& job) const {
         layout_of_put_.at(holding.put), route.source, BaseOf(group.first()), route.target});
     part.source.offset += static_cast<std::int64_t>(holding.offset);
     part.source.Repeat(places->second,
-                       static_cast<std::int64_t>(cut_.ShareOf(holding).array_bytes));
+                       static_cast<std::int64_t>(cut_.PortionOf(holding).array_bytes));
     part.target.Repeat(bases, 1);
   }
 }

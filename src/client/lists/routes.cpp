@@ -45,7 +45,7 @@ struct Rows {
 std::optional<Rows> RowsToShuffle(const Cut& cut, const Cut::Family& family, const Target& piece,
                                   const geometry::Selection& wanted, std::span<const Met> all) {
   if (all.size() < 2) return std::nullopt;
-  const Cut::Share& first = cut.ShareOf(family.holdings[all.front().holding]);
+  const Cut::Portion& first = cut.PortionOf(family.holdings[all.front().holding]);
   const geometry::Overlap& usual = all.front().overlap;
   Rows rows;
   while (rows.spread + 1 < usual.in_first.size() &&
@@ -76,8 +76,8 @@ std::optional<Rows> RowsToShuffle(const Cut& cut, const Cut::Family& family, con
   bool scattered = false;
   std::uint64_t landing = 0;
   for (const auto& [holding, overlap] : all) {
-    const Cut::Share& share = cut.ShareOf(family.holdings[holding]);
-    if (share.axis != first.axis || share.axes != first.axes) return std::nullopt;
+    const Cut::Portion& portion = cut.PortionOf(family.holdings[holding]);
+    if (portion.axis != first.axis || portion.axes != first.axes) return std::nullopt;
     const geometry::Choice& along = overlap.in_second[rows.spread].places;
     if (overlap.elements != across * along.count) return std::nullopt;
     scattered = scattered || !along.picks.empty();

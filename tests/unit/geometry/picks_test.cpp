@@ -74,7 +74,7 @@ TEST(Picks, ChoicesMeetInWhatTheyShare) {
     std::ranges::set_intersection(first, second, std::back_inserter(shared));
     const Choice a = Choice::Of(Picks(first));
     const Choice b = Choice::Of(Picks(second));
-    const Meeting meeting = Meet(a, b);
+    const SharedIndices meeting = Meet(a, b);
     RC_ASSERT(ValuesOf(Compose(a, meeting.in_first)) == shared);
     RC_ASSERT(ValuesOf(Compose(b, meeting.in_second)) == shared);
   }));
