@@ -29,6 +29,7 @@ ExitCode Report(const Status& status) {
   fmt::print(stderr, "sluice: {}\n", Escaped(error.message));
   if (IsRetryable(error.code)) return kRetryLater;
   if (error.code == Code::kIncomplete) return kIncompleteBuffer;
+  if (error.code == Code::kDataLost) return kDataLost;
   return kFailed;
 }
 

@@ -19,6 +19,7 @@ enum ExitCode : int {
   kIncompleteBuffer = 3,
   kNoMoreSteps = 4,
   kRewound = 5,
+  kDataLost = 6,
   kRetryLater = 75,
 };
 

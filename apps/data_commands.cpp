@@ -19,13 +19,16 @@ namespace {
 // For giving up a lease or a pin, which would otherwise lapse by itself.
 constexpr Timeout kGoodbyeTimeout = 3s;
 
-// A consumer's script must tell a rewind from a failure. The reader is to be alive still, since the
-// consumer counts as told once that has gone.
-Status ExitIfRewound(Status status) {
-  if (status || status.error().code != Code::kRewound) return status;
+// A script cannot call again on the same reader, so its consumer counts as told of a rewind or a
+// loss once the command has said so.
+Status ExitIfNews(const Reader& reader, Status status) {
+  if (status) return status;
+  const Code code = status.error().code;
+  if (code != Code::kRewound && code != Code::kDataLost) return status;
   std::fflush(stdout);
-  std::ignore = Report(status);
-  throw CLI::RuntimeError(kRewound);
+  const ExitCode reported = Report(status);
+  std::ignore = reader.Confirm(kGoodbyeTimeout);
+  throw CLI::RuntimeError(code == Code::kRewound ? kRewound : reported);
 }
 
 class Declare {
@@ -217,8 +220,8 @@ class Get {
     if (observe_) return Observe();
     const Result<Reader> reader = consumer_.Open(connection_);
     if (!reader) return Fail(reader.error());
-    return ExitIfRewound(
-        reader->Open(step_, connection_.Remaining()).and_then([&](const OpenStep& step) {
+    return ExitIfNews(
+        *reader, reader->Open(step_, connection_.Remaining()).and_then([&](const OpenStep& step) {
           return Write(step);
         }));
   }
@@ -354,7 +357,7 @@ class Release {
 
   Status Run() {
     return consumer_.Open(connection_).and_then([&](const Reader& reader) {
-      return ExitIfRewound(reader.Release(step_, connection_.Remaining()));
+      return ExitIfNews(reader, reader.Release(step_, connection_.Remaining()));
     });
   }
 
@@ -382,9 +385,10 @@ class Next {
     }
     const Error& error = step.error();
     if (error.code == Code::kEndOfStream) throw CLI::RuntimeError(kNoMoreSteps);
-    const bool names_step = error.code == Code::kIncomplete || error.code == Code::kRewound;
+    const bool names_step = error.code == Code::kIncomplete || error.code == Code::kRewound ||
+                            error.code == Code::kDataLost;
     if (names_step && error.step) fmt::print("{}\n", *error.step);
-    return ExitIfRewound(Fail(error));
+    return ExitIfNews(*reader, Fail(error));
   }
 
  private:

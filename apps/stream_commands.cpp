@@ -1,4 +1,4 @@
-// close, abort, retire and rewind.
+// close, abort, retire, rewind and forget.
 
 #include <optional>
 
@@ -69,6 +69,19 @@ class Retire {
   std::optional<Rank> rank_;
 };
 
+class Forget {
+ public:
+  void Define(CLI::App& app) { connection_.Define(app); }
+
+  Status Run() {
+    return connection_.Connect().and_then(
+        [&](const Client& client) { return client.ForgetStreams(connection_.Remaining()); });
+  }
+
+ private:
+  Connection connection_;
+};
+
 }  // namespace
 
 void AddStreamCommands(const CommandGroup& group) {
@@ -77,6 +90,7 @@ void AddStreamCommands(const CommandGroup& group) {
   group.Add<Retire>("retire", "Stop waiting for a consumer, or a whole group, for good");
   group.Add<Discard<&Client::Rewind>>("rewind",
                                       "Discard a step and all later ones, to put them again");
+  group.Add<Forget>("forget", "Forget the streams that finished long ago, so their names are new");
 }
 
 }  // namespace sluice::cli

@@ -40,6 +40,7 @@ that measured things are in [trials](trials).
 | [Which step gets room, and when to spill](admission-and-spill.md) | Whole steps are admitted. The newest are copied to flash early |
 | [Thousands of streams](many-streams.md) | Admission keeps running sums, and finished streams go dormant |
 | [Calls that fail or overlap](failed-and-concurrent-calls.md) | A failed open is withdrawn. [Attempts](attempts.md) later changed how readers are told |
+| [Calling a live producer lost](leases.md) | Only silence that the leader could have heard through counts |
 | [Telling consumers of a rewind](attempts.md) | The ledger owes the news to the consumer, not to its process |
 | [Unstructured meshes](index-lists.md) | Index lists travel as payload, and the ledger holds only their digest |
 | [Observers and shared values](observers-and-attributes.md) | An observer pins nothing. Small shared arrays ride in the commit |

@@ -32,8 +32,31 @@ ordinary back-pressure, and forgetting 3 KiB bought nothing.
 
 Forgetting a finished stream let a repeated put be delivered twice, and keeping every rewound one filled the ledger for good.
 Both now go dormant: a hash of the name, and the stream's own record without its ranks, encoded. Members of an ensemble end
-alike and share a record, so each costs 77 bytes of the budget, against about 3 KiB. A Bloom filter would never have to forget, but
-would refuse new streams at random. Memory is bounded, so the oldest are still forgotten in the end.
+alike and share a record, so each costs 128 bytes of the budget, against about 3 KiB.
+
+The first version kept them in an eighth of the budget and then forgot the oldest, which only moved the fault: after 7,000 streams on the
+smallest ledger, a repeated put came twice again. Bounded memory cannot know endless names, so something must give, and it must not be silent.
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| A Bloom filter of forgotten names | No. It refuses new streams at random, more often as it fills, and cannot tell a new step of an old stream from a repeat |
+| Forget after some days | No. The ledger has no clock, and a requeued job may come at any time |
+| Refuse writers that are older than the last forgotten stream | No. A restarted producer, or any `sluice put`, is a new writer |
+| Keep the table on disk | No. The ledger does no I/O, and every replica must decide alike |
+| **Borrow from the arenas, then refuse new names until an operator forgets the old** | An eighth of each arena at most, and nothing until the ledger's own eighth is full |
+
+That loan is kept apart from the steps' loan and from the budget. The budget's rules are fractions, such as seven eighths for a backlog, and a table
+twenty times its size would have left a backlog nothing. The table was a list that was searched from end to end. It is now 256 sorted pages, which
+encode in order, so a snapshot needs no sort. The hash grew from 64 to 96 bits, since 4 million names would collide in one cluster of 2 million.
+
+| Dormant streams that ended alike | Adding one | Finding one | Their part of a snapshot | Encoding and hashing that |
+|---|---|---|---|---|
+| 35,000 | 0.2 µs | 0.1 µs | 0.7 MB | 0.7 ms |
+| 1,000,000 | 0.8 µs | 0.4 µs | 19 MB | 19 ms |
+| 4,194,304 | 6 µs | 1.1 µs | 82 MB | 83 ms |
+
+These are CPU times of the table alone at `-O3`, one run on a busy machine. The loan counts in the nodes' slack and in the period of their comparisons, as the rest of the ledger does.
 
 ## Idle streams
 

@@ -129,9 +129,8 @@ class SLUICE_API OpenStep {
 // One consumer of one stream: a rank of a declared group.
 //
 // Open and Next report each rewind once, with kRewound. A consumer counts as told when it calls
-// again or destroys this reader, which then waits up to 3 s for the cluster. If it dies before
-// that, or was not running, its next reader is told, provided that its group had reached a
-// discarded step.
+// again, on this reader or a later one of the same client. If it ends before that, or was not
+// running, its next process is told, provided that its group had reached a discarded step.
 class SLUICE_API Reader {
  public:
   explicit Reader(std::shared_ptr<client::ReaderHandle> handle) : handle_(std::move(handle)) {}
@@ -153,6 +152,10 @@ class SLUICE_API Reader {
   // rewind discarded gets kRewound, until Open or Next has reported that rewind. A later
   // reader of that consumer must also have called one of them.
   [[nodiscard]] Status Release(Step step, Timeout timeout = kDefaultTimeout) const;
+
+  // Says that this consumer has dealt with the kRewound or kDataLost that it was given. Every other
+  // call says so too, so this is only for a process that ends instead.
+  [[nodiscard]] Status Confirm(Timeout timeout = kDefaultTimeout) const;
 
  private:
   std::shared_ptr<client::ReaderHandle> handle_;
@@ -224,6 +227,9 @@ class SLUICE_API Client {
   // opened so far. Call it from one process, before the restarted model opens its writers.
   [[nodiscard]] Status Rewind(std::string_view stream, Step first,
                               Timeout timeout = kDefaultTimeout) const;
+  // Makes room for new names, by forgetting the finished streams that GetStatus no longer lists. A
+  // put to one of those that is repeated afterwards is delivered again.
+  [[nodiscard]] Status ForgetStreams(Timeout timeout = kDefaultTimeout) const;
 
   // Answers even without a quorum, as long as one node does.
   [[nodiscard]] Result<ClusterStatus> GetStatus(Timeout timeout = kDefaultTimeout) const;

@@ -20,6 +20,8 @@ inline constexpr Duration kComplaintPeriod = 200ms;
 // A client's to its gateway. It looks at its clock less often when idle, hence the longer gap.
 inline constexpr Duration kLeasePeriod = 400ms;
 inline constexpr Duration kLongestLeaseGap = 500ms;
+// A client that has had to move often waits this long for a silent gateway.
+inline constexpr Duration kMostGatewayPatience = 4s;
 
 // However quick its peers are, a node is not called silent sooner than this.
 inline constexpr Duration kLeastSilence = 100ms;

@@ -219,6 +219,11 @@ Status Reader::Release(Step step, Timeout timeout) const {
     return session.Release(attempts, handle_->state, step);
   });
 }
+Status Reader::Confirm(Timeout timeout) const {
+  return handle_->driver->Run<void>(timeout, [&](Session& session, Attempts& attempts) {
+    return session.Confirm(attempts, *handle_->state);
+  });
+}
 
 Result<std::vector<Step>> Observer::Steps(Timeout timeout) const {
   return handle_->driver->Run<std::vector<Step>>(
@@ -286,6 +291,11 @@ Status Client::Retire(std::string_view stream, std::string_view group, std::opti
 }
 Status Client::Rewind(std::string_view stream, Step first, Timeout timeout) const {
   return client::Administer(*driver_, stream, core::Rewind{first}, timeout);
+}
+Status Client::ForgetStreams(Timeout timeout) const {
+  return driver_->Run<void>(timeout, [](Session& session, Attempts& attempts) {
+    return session.ForgetStreams(attempts);
+  });
 }
 
 Result<ClusterStatus> Client::GetStatus(Timeout timeout) const {

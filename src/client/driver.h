@@ -62,12 +62,6 @@ class Driver {
     return std::move(slot->result);
   }
 
-  // For a destructor: nothing interrupts it, and its result is of no use.
-  template <class Make>
-  void RunToEnd(Timeout timeout, Make make) {
-    if (!Forked()) Await(*Start<void>(Mode::kBlocking, timeout, std::move(make)), false);
-  }
-
   [[nodiscard]] bool Done(const Slot& slot);
   // If the program interrupts the wait, it cancels the call and returns false.
   bool Wait(const std::shared_ptr<Slot>& slot);

@@ -17,7 +17,6 @@ constexpr Duration kLongestTick = kLongestLeaseGap / 2;
 // Patience doubles with each move, so that load which slows every node does not chase clients
 // round the cluster, and halves again while all is well.
 constexpr Duration kLeastPatience = kLeastSilence;
-constexpr Duration kMostPatience = 4s;
 constexpr Duration kPatienceHalfLife = 2s;
 // Enough for all of a job's ranks to connect at once. A quick first answer shortens it.
 constexpr Duration kFirstPatience = 1s;
@@ -228,7 +227,7 @@ void GatewayLink::Watch(Duration period) {
     if (node_ && silence >= kShortestTick / 2) hooks_.on_doubt(*node_);
     return;
   }
-  patience_ = std::min(2 * patience_, kMostPatience);
+  patience_ = std::min(2 * patience_, kMostGatewayPatience);
   patience_changed_at_ = now;
   if (node_) hooks_.on_silent(*node_);
   MoveOn("does not answer");

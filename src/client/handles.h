@@ -30,13 +30,8 @@ struct ReaderHandle {
       : driver(std::move(driver)), state(std::move(state)) {}
   ReaderHandle(const ReaderHandle&) = delete;
   ReaderHandle& operator=(const ReaderHandle&) = delete;
-  // Otherwise a program that answers news by making a new reader would be told for ever.
   ~ReaderHandle() {
-    constexpr Timeout kConfirmTimeout = 3s;
-    if (!had_news) return;
-    driver->RunToEnd(kConfirmTimeout, [this](Session& session, Attempts& attempts) {
-      return session.Confirm(attempts, *state);
-    });
+    if (had_news) driver->Tell([state = state](Session& session) { session.Abandon(*state); });
   }
 
   std::shared_ptr<Driver> driver;

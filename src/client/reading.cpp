@@ -17,6 +17,10 @@ core::StreamCommand UnpinOf(const StepState& step) {
   return {step.reader->stream, step.epoch, std::move(unpin)};
 }
 
+core::StreamCommand ConfirmationOf(const ReaderState& reader, const Heard& taken) {
+  return {reader.stream, taken.epoch, core::Confirm{reader.consumer, taken.loss}};
+}
+
 void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
   if (error.code == Code::kIncomplete && error.step) reader.incomplete.insert(*error.step);
   if (error.code != Code::kRewound) return;
@@ -90,6 +94,13 @@ class Place {
 }  // namespace
 
 Session::Steps<core::Outcome> Session::Resume(Attempts& attempts, ReaderState& reader) {
+  const std::pair consumer(reader.stream, reader.consumer);
+  if (!reader.heard && unconfirmed_.contains(consumer)) {
+    auto confirming = Submit(attempts, ConfirmationOf(reader, unconfirmed_.at(consumer)));
+    const Result<core::Outcome> confirmed = co_await confirming;
+    if (!confirmed) co_return confirmed;
+    unconfirmed_.erase(consumer);
+  }
   const core::StreamCommand resume{reader.stream, reader.heard.value_or(Heard{}).epoch,
                                    core::Resume{reader.consumer, !reader.heard}};
   auto submitted = Submit(attempts, resume);
@@ -101,9 +112,7 @@ Session::Steps<core::Outcome> Session::Resume(Attempts& attempts, ReaderState& r
 Session::Steps<void> Session::Confirm(Attempts& attempts, ReaderState& reader) {
   const Heard taken = reader.taken;
   if (taken == reader.confirmed) co_return Status();
-  const core::StreamCommand confirm{reader.stream, taken.epoch,
-                                    core::Confirm{reader.consumer, taken.loss}};
-  auto submitted = Submit(attempts, confirm);
+  auto submitted = Submit(attempts, ConfirmationOf(reader, taken));
   const Result<core::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) { reader.confirmed = taken; });
 }
@@ -282,6 +291,11 @@ Session::Steps<void> Session::Unpin(Attempts& attempts, StepPtr step) {
 
 void Session::Abandon(StepState& step) {
   if (std::exchange(step.pinned, false) && !step.pin.consumer.observes()) SayGoodbye(UnpinOf(step));
+}
+
+void Session::Abandon(const ReaderState& reader) {
+  if (reader.taken != reader.confirmed)
+    unconfirmed_[{reader.stream, reader.consumer}] = reader.taken;
 }
 
 void Session::NoteTaken(ReaderState& reader, const Error& error) {

@@ -134,6 +134,11 @@ Session::Steps<void> Session::Administer(Attempts& attempts, const std::string& 
   });
 }
 
+Session::Steps<void> Session::ForgetStreams(Attempts& attempts) {
+  return Decide(attempts, core::Barrier{},
+                [](const core::Outcome& now) { return core::ForgetStreams{now.index}; });
+}
+
 Session::Steps<void> Session::Dismiss(Attempts& attempts, std::uint32_t node, bool drain) {
   return Decide(attempts, core::Barrier{}, [this, node, drain](const auto&) -> wire::Request::What {
     if (drain) return core::Drain{node, gateway_.map_version()};

@@ -209,6 +209,10 @@ class Session {
   static void NoteTaken(ReaderState& reader, const Error& error);
   // Tells the ledger of the news that the caller has taken. Opens and releases begin with it.
   Steps<void> Confirm(Attempts& attempts, ReaderState& reader);
+  // The caller may be dying of the reader's news, so that is not confirmed. But the consumer's next
+  // reader in this session confirms it, or a program that makes one after each error would never
+  // get past it.
+  void Abandon(const ReaderState& reader);
   // For an outcome that the caller never saw. What a reader tells only once, it will tell again.
   void UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen);
 
@@ -225,6 +229,7 @@ class Session {
   // `as_of` is filled in here.
   Steps<void> Administer(Attempts& attempts, const std::string& stream,
                          core::StreamCommand::Action action);
+  Steps<void> ForgetStreams(Attempts& attempts);
   Steps<void> Dismiss(Attempts& attempts, std::uint32_t node, bool drain);
   Steps<void> RemoveUnlessNeeded(Attempts& attempts, std::uint32_t node);
   Steps<ClusterStatus> GetStatus(Attempts& attempts);
@@ -337,6 +342,8 @@ class Session {
   std::uint64_t max_parcel_bytes_ = 0;
   KnownCuts known_cuts_;
   Instant decided_at_;  // When Decide last had an answer.
+  // The news that readers which have gone had given their callers. By stream and consumer.
+  std::map<std::pair<std::string, core::Consumer>, Heard> unconfirmed_;
   GatewayLink gateway_;
   std::list<std::unique_ptr<Operation>> goodbyes_;
   io::Lifetime lifetime_;

@@ -1,6 +1,7 @@
 #include "core/ledger.h"
 
 #include <algorithm>
+#include <bit>
 
 #include <boost/container/static_vector.hpp>
 
@@ -79,6 +80,20 @@ Outcome OutcomeOf(Status status) {
   return status ? Outcome{} : Outcome{.error = std::move(status.error())};
 }
 
+// One multiplication, since every node does this for every put. No later outcome can cancel a
+// difference, except by differing too.
+std::uint64_t Fold(std::uint64_t hash, const Outcome& outcome) {
+  const std::uint64_t code = outcome.error ? static_cast<std::uint64_t>(outcome.error->code) : 0;
+  const std::uint64_t answer = 4 * code + (outcome.needs_body ? 2 : 0) + (outcome.to_check ? 1 : 0);
+  return std::rotl((hash ^ outcome.epoch ^ (answer << 32U)) * 0x9E3779B97F4A7C15, 29);
+}
+
+// What was admitted, recorded or freed shows in these sums.
+std::uint64_t FoldSums(const State& state) {
+  return HashOf(state.outcomes_hash, state.metadata_bytes, state.promised_bytes,
+                state.buffers.size(), state.last_generation, state.lent_bytes(), state.map_version);
+}
+
 }  // namespace
 
 Bytes EntryOf(std::vector<Bytes> batches) {
@@ -112,6 +127,7 @@ Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
     ApplyBatch(reader.View(), origin, applied);
   }
   if (state_.changes->room) Admit(state_);
+  if (applied.had_commands) state_.outcomes_hash = FoldSums(state_);
   applied.changes = std::exchange(state_.changes.value, {});
   if (applied.hash) applied.hash = ChecksumOf(Snapshot());
   return applied;
@@ -133,6 +149,7 @@ void Ledger::ApplyBatch(ByteView batch, Incarnation origin, Applied& applied) {
     for (Command& command : commands) {
       Outcome outcome = Execute(command, applied);
       outcome.index = state_.index;
+      state_.outcomes_hash = Fold(state_.outcomes_hash, outcome);
       if (own) answer.outcomes.push_back(std::move(outcome));
     }
   }
@@ -180,8 +197,8 @@ Outcome Ledger::Execute(StreamCommand& command) {
   const auto* resume = std::get_if<Resume>(&command.action);
   const bool reveals = RevealsLoss(state_, command);
   const bool acts = reveals || (resume == nullptr && !std::holds_alternative<Sync>(command.action));
-  const bool unknown = added && context.stream.Unused();
-  const Status room = added && acts ? MakeRoomForNewStream(state_) : Status();
+  const bool dormant = added && state_.dormant.Find(command.stream) != nullptr;
+  const Status room = added && acts ? MakeRoomForNewStream(state_, dormant) : Status();
   if (room && reveals) NoteRevealedLoss(context.stream, command.epoch);
   const bool rested = AtRest(context.stream);
   const bool must_last = MustLast(state_, context.stream, command.action);
@@ -197,7 +214,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
     state_.streams.erase(entry);
     return outcome;
   }
-  if (added && !unknown) EndDormancy(state_, entry->first);
+  if (dormant) EndDormancy(state_, entry->first);
   ReckonStream(state_, entry->first, entry->second);
   return outcome;
 }
@@ -211,7 +228,7 @@ Bytes Ledger::Snapshot() const {
   if (earlier_) return earlier_->Snapshot();
   Bytes snapshot{kLedgerFormat};
   // Growing would copy it, and touch twice the memory.
-  snapshot.reserve(state_.metadata_bytes / kSnapshotCopies);
+  snapshot.reserve(state_.whole_bytes() / kSnapshotCopies);
   codec::Writer(snapshot).Write(state_.index);
   codec::Writer(snapshot).Write(state_);
   return snapshot;

@@ -48,6 +48,8 @@ struct Tags<core::State> {
     field(27, state.short_of_metadata);
     field(28, state.promised_bytes);
     field(29, state.finished_streams);
+    field(30, state.dormant_loan_bytes);
+    field(31, state.outcomes_hash);
   }
 };
 
@@ -105,6 +107,7 @@ struct Tags<core::Stream> {
     field(30, stream.metadata_bytes);
     field(31, stream.finished_at);
     field(32, stream.claim_lapsed);
+    field(33, stream.dropped_groups_reached);
   }
 };
 

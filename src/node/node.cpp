@@ -172,6 +172,11 @@ class StagingNode final : public Node {
       feed_.Detour();
       summoned_before_ = std::exchange(summoned_at_, self_.loop.Now());
     } else {
+      if constexpr (std::is_same_v<Message, wire::Entry>) {
+        referee_.Compare(message.index - 1, message.outcomes_hash);
+      } else if constexpr (std::is_same_v<Message, wire::Pulse>) {
+        referee_.Compare(message.index, message.outcomes_hash);
+      }
       feed_.Receive(from, message);
       FollowFeed();
     }

@@ -13,7 +13,7 @@ inline constexpr Duration kComplaintLasts = 3 * kComplaintPeriod;
 
 struct Timeouts {
   explicit Timeouts(const core::Overview& state)
-      : slack(1ms * state.nodes.size() + 5ms * (state.metadata_bytes / kMiB)),
+      : slack(1ms * state.nodes.size() + 5ms * (state.whole_bytes() / kMiB)),
         heartbeat_period(std::max<Duration>(100ms, 250us * state.nodes.size())) {}
 
   // How late a healthy node may be. A large ledger holds its control thread up, and a large
@@ -39,6 +39,8 @@ struct Timeouts {
   // A client may need as long as its longest gap again, to find another gateway.
   Duration writer_lease = in_touch + 2 * kLongestLeaseGap;
   Duration pin_lease = in_touch + 4 * kLongestLeaseGap;
+  // What a lease gains while some node is silent, since its client may be waiting for that one.
+  Duration lease_grace = kMostGatewayPatience + slack;
   // A batch has waited so long that clients would do better elsewhere.
   Duration stuck = 2 * in_touch + 1s;
   // Clients route around a silent node by themselves, so this only decides when repair starts, and

@@ -36,6 +36,11 @@ struct LapseClaim {
   LogIndex finished_at = 0;
 };
 
+// From an operator: the names of all dormant streams count as unused.
+struct ForgetStreams {
+  LogIndex as_of = kWhenApplied;  // Does nothing if they have been forgotten since.
+};
+
 // What a caller from before a rewind is told.
 [[nodiscard]] Error Rewound(const std::string& name, Step first);
 

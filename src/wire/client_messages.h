@@ -33,9 +33,9 @@ struct Survey {};
 
 struct Request {
   // The ledger's own commands are answered by a core::Outcome.
-  using What =
-      std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey, core::Barrier,
-                   core::Drain, core::Remove, Disown, Inspect, Observe, ListSteps>;
+  using What = std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey,
+                            core::Barrier, core::Drain, core::Remove, Disown, Inspect, Observe,
+                            ListSteps, core::ForgetStreams>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;

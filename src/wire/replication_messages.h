@@ -22,6 +22,7 @@ struct Pulse {
   LogIndex sent = 0;        // The last entry that went ahead of this to the same subscriber.
   std::uint64_t route = 0;  // Changes with the way from its sender to the leader.
   Shunning shunning{};
+  std::uint64_t outcomes_hash = 0;  // The leader's, at `index`.
 };
 // From a node that knows of no leader. Answered by a Pulse, if there is one.
 struct Seek {
@@ -46,6 +47,7 @@ struct Subscribe {
 struct Entry {
   LogIndex index = 0;
   Bytes entry;
+  std::uint64_t outcomes_hash = 0;  // The sender's, before it applied this entry.
 };
 struct Snapshot {
   Bytes snapshot;

@@ -292,6 +292,9 @@ class PastTheParity : public FlowTest {
   void ExpectLossAndThenNewSteps() {
     const Status got = flow().Read(0);
     ASSERT_TRUE(FailsWith(got, Code::kDataLost, "step 0"));
+    const Outcome command =
+        Sluice({"get", flow().stream(), "0", "--observe", "--array", kArray, "-o", "/dev/null"});
+    EXPECT_EQ(command.exit_code, 6) << command;
     EXPECT_TRUE(Ok(flow().Produce(1, 4)));
     EXPECT_TRUE(Ok(flow().Consume(1, 4)));
     EXPECT_FALSE(GetStatus().is_protected);

@@ -175,13 +175,56 @@ TEST_F(Streams, AConsumerThatRestartsWithTheModelIsToldOfTheRewindOnce) {
   }
   Must(NewFlow({.attempt = 1}).Produce(3, 6));
 
-  const Result<OpenStep> told = NewFlow({.attempt = 1}).reader().Next(kPatience);
-  ASSERT_TRUE(FailsWith(told, Code::kRewound));
-  EXPECT_EQ(told.error().step, 3);
+  // The first dies of the error, and destroys its reader on the way out.
+  ASSERT_TRUE(FailsWith(NewFlow({.attempt = 1}).reader().Next(kPatience), Code::kRewound));
+  {
+    Flow second = NewFlow({.attempt = 1});
+    const Result<OpenStep> told = second.reader().Next(kPatience);
+    ASSERT_TRUE(FailsWith(told, Code::kRewound));
+    EXPECT_EQ(told.error().step, 3);
+    Must(second.reader().Confirm(kPatience));
+  }
   Flow restarted = NewFlow({.attempt = 1});
   EXPECT_EQ(Must(restarted.reader().Open(3, kPatience)).attempt(), 1);
   EXPECT_TRUE(Ok(restarted.Consume(3, 6)));
   EXPECT_EQ(GetStatus().streams.at(0).attempt, 1);
+}
+
+TEST_F(Streams, AConsumerThatMakesANewReaderAfterEachErrorIsToldOfARewindOnce) {
+  Flow old = NewFlow();
+  Must(old.Produce(0, 2));
+  Must(Follow(old, 0, 2));
+  Must(old.client().Rewind(old.stream(), 1));
+  Flow flow = NewFlow({.attempt = 1});
+  Must(flow.Produce(1, 2));
+  const auto next = [&] {
+    return Must(flow.client().OpenReader(flow.stream(), kGroup, 0)).Next(kPatience);
+  };
+  EXPECT_TRUE(FailsWith(next(), Code::kRewound));
+  EXPECT_EQ(Must(next()).attempt(), 1);
+}
+
+TEST_F(Streams, OneThatFinishedLongAgoIsRememberedUntilAnOperatorForgetsIt) {
+  Flow flow = NewFlow();
+  Must(flow.Produce(0, 1));
+  Must(Follow(flow, 0, 1));
+  Must(flow.client().CloseStream(flow.stream(), kPatience));
+  int others = 0;
+  const auto push_out = [&] {
+    while (std::ranges::count(GetStatus().streams, flow.stream(), &StreamStatus::name) > 0) {
+      do {
+        Must(flow.client().CloseStream(std::to_string(++others), kPatience));
+      } while (others % 100 != 0);
+    }
+  };
+  const auto declare = [&] {
+    return flow.client().Declare(flow.stream(), 0, flow.spec().declaration(), kPatience);
+  };
+  push_out();
+  EXPECT_TRUE(FailsWith(declare(), Code::kAlreadyFreed));
+  push_out();
+  EXPECT_EQ(Sluice({"forget"}).exit_code, 0);
+  EXPECT_TRUE(Ok(declare()));
 }
 
 TEST_F(Streams, ARestartWithoutARewindIsNeverAcknowledged) {

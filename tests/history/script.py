@@ -17,10 +17,16 @@ from .record import RETRYABLE, Event
 WAIT_SECONDS = 8.0
 BRIEF_SECONDS = 0.5  # for a call that may have no step to wait for
 MOST_UNREAD = 4
-EXIT_CODES = {0: "ok", 3: "incomplete", 4: "end_of_stream", 5: "rewound", 75: "unavailable"}
+EXIT_CODES = {
+    0: "ok",
+    3: "incomplete",
+    4: "end_of_stream",
+    5: "rewound",
+    6: "data_lost",
+    75: "unavailable",
+}
 # The other errors share an exit code, so a script knows them by their words.
 MESSAGES = {
-    "data_lost": r"\blost\b",
     "rewound": r"\brewound\b",
     "invalid_argument": r"\bnot declared\b",
     "aborted": r"\baborted\b",

@@ -23,7 +23,7 @@ std::vector<Domain> Domains(const State& state, Counts counts, bool empty) {
   for (const Node& node : state.nodes) {
     if (!counts(node)) continue;
     const std::uint64_t usable = node.info.memory_bytes - node.info.memory_bytes / kSlack;
-    const std::uint64_t used = empty ? 0 : node.memory_used();
+    const std::uint64_t used = empty ? state.dormant_loan_bytes : node.memory_used();
     if (node.domain >= by_id.size()) by_id.resize(node.domain + 1);
     Domain domain = by_id[node.domain].value_or(Domain{});
     domain.free += static_cast<std::int64_t>(usable - std::min(usable, used));

@@ -10,9 +10,11 @@
 namespace sluice::core {
 namespace {
 
-std::uint64_t Excess(std::uint64_t bytes, std::uint64_t limit) {
-  return bytes - std::min(bytes, limit);
+void TellNodes(State& state) {
+  for (Node& node : state.nodes) node.lent_bytes = state.lent_bytes();
 }
+
+bool IsAffordable(const State& state) { return FreeRoom(state).all >= 0 && LoanIsCovered(state); }
 
 // By how much the ledger's own share falls short.
 std::uint64_t Shortfall(const State& state, const Buffer& buffer) {
@@ -60,8 +62,17 @@ std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need) 
 }
 
 void SetLoan(State& state, std::uint64_t bytes) {
-  if (std::exchange(state.loan_bytes, bytes) == bytes) return;
-  for (Node& node : state.nodes) node.lent_bytes = bytes;
+  if (std::exchange(state.loan_bytes, bytes) != bytes) TellNodes(state);
+}
+
+std::uint64_t MostDormantLoan(const State& state) { return state.lendable_bytes / 6; }
+
+void TrySetDormantLoan(State& state, std::uint64_t bytes) {
+  const std::uint64_t before = std::exchange(state.dormant_loan_bytes, bytes);
+  TellNodes(state);
+  if (bytes <= before || IsAffordable(state)) return;
+  state.dormant_loan_bytes = before;
+  TellNodes(state);
 }
 
 bool LoanIsCovered(const State& state) {
@@ -77,7 +88,7 @@ bool Borrow(State& state, std::uint64_t bytes, std::int64_t need) {
   for (const std::uint64_t more : {std::max(bytes, MetadataBudget(state) / 16), bytes}) {
     if (before + more > most) continue;
     SetLoan(state, before + more);
-    if (FreeRoom(state).all >= 0 && LoanIsCovered(state)) return true;
+    if (IsAffordable(state)) return true;
   }
   SetLoan(state, before);
   return false;

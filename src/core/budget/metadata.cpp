@@ -51,7 +51,7 @@ constexpr std::uint64_t kPin = Cost(112 + kWatched, 28);
 // The record itself, and what the node's keeper, warden and gateway keep about it.
 constexpr std::uint64_t kBuffer = Cost(1776, 96);
 constexpr std::uint64_t kStream = Cost(1408, 64);
-constexpr std::uint64_t kGroup = Cost(160, 24);
+constexpr std::uint64_t kGroup = Cost(224, 32);
 constexpr std::uint64_t kBehind = Cost(24, 5);
 
 std::uint64_t NameCost(const std::string& name) { return Cost(HeapOf(name), name.size() + 2); }
@@ -181,6 +181,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   bytes += stream.withdrawn.last.size() * kNote;
   for (const auto& [named, group] : stream.groups) {
     bytes += kGroup + NameCost(named) + group.behind.size() * kBehind;
+    if (group.newcomers) bytes += group.newcomers->heard.size() * kNote;
   }
   if (stream.loss) {
     for (const auto& [named, told] : stream.loss->told) {
@@ -194,7 +195,8 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
 }
 
 std::uint64_t MetadataOf(const DormantStreams& dormant) {
-  return dormant.entries.size() * Cost(17, 12) + dormant.records.size() * Cost(96, 4) +
+  return dormant.streams * Cost(28, 20) + dormant.pages.size() * Cost(112, 5) +
+         dormant.records.size() * Cost(112, 12) +
          Cost(dormant.encoded_bytes, dormant.encoded_bytes);
 }
 

@@ -43,7 +43,7 @@ void Enrol(State& state, const NodeInfo& info) {
   Node& node = state.nodes[info.id];
   node.domain = DomainFor(state, info);
   node.info = info;
-  node.lent_bytes = state.loan_bytes;
+  node.lent_bytes = state.lent_bytes();
   node.draining = node.draining && !node.removed;
   node.dead = false;
   node.removed = false;

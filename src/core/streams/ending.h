@@ -1,12 +1,12 @@
 // Whether a stream is closed, and what would close it.
 //
-// | State     | A writer opens | A writer closes | A reopener leaves        | A new step | Close |
-// |-----------|----------------|-----------------|--------------------------|------------|---------|
-// | kOpen     |                | kClosing        |                          |            | kClosed
-// | | kClosing  |                |                 |                          | kOpen      |
-// kClosed | | kClosed   | kReopened      |                 |                          | kOpen | |
-// | kReopened | it is added    |                 | kClosed, if it was last  | kOpen      | kClosed
-// |
+// | State     | On                       | Becomes   |
+// |-----------|--------------------------|-----------|
+// | any       | Close                    | kClosed   |
+// | any       | A new step, or a rewind  | kOpen     |
+// | kOpen     | A writer closes          | kClosing  |
+// | kClosed   | A writer opens           | kReopened |
+// | kReopened | The last reopener leaves | kClosed   |
 //
 // Outside kOpen, the last of the participants to close makes a Close.
 #pragma once

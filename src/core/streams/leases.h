@@ -50,12 +50,12 @@ struct Leases {
   [[nodiscard]] bool empty() const { return leases == 0; }
   [[nodiscard]] std::optional<WriterLease> Find(Rank rank) const;
   [[nodiscard]] WriterLease at(Rank rank) const { return Find(rank).value(); }
-  // Calls `visit(rank, token, session)` for each writer that is attached.
+  // Calls `visit(rank, entry, session)` for each writer that is attached.
   void ForEachAttached(const auto& visit) const {
     for (const auto& [first, page] : pages) {
       for (const Entry& entry : page.entries) {
         if (entry.state != WriterState::kAttached) continue;
-        visit(first + entry.place, entry.token, page.sessions[entry.session]);
+        visit(first + entry.place, entry, page.sessions[entry.session]);
       }
     }
   }

@@ -9,11 +9,17 @@ namespace {
 
 constexpr std::size_t kKeptRewinds = 256;
 
-const Behind* FindBehind(const Stream& stream, const Consumer& consumer) {
+std::optional<Behind> WhereBehind(const Group& group, Rank rank) {
+  if (rank < group.ranks) return rank < group.behind.size() ? group.behind[rank] : std::nullopt;
+  if (!group.newcomers) return std::nullopt;
+  const auto& [read, heard] = *group.newcomers;
+  const auto confirmed = heard.find(rank);
+  return Behind{confirmed != heard.end() ? std::max(confirmed->second, read) : read, read};
+}
+
+std::optional<Behind> WhereBehind(const Stream& stream, const Consumer& consumer) {
   const auto group = stream.groups.find(consumer.group);
-  if (group == stream.groups.end() || consumer.rank >= group->second.behind.size()) return nullptr;
-  const std::optional<Behind>& behind = group->second.behind[consumer.rank];
-  return behind ? &*behind : nullptr;
+  return group != stream.groups.end() ? WhereBehind(group->second, consumer.rank) : std::nullopt;
 }
 
 void LeaveBehind(Group& group, Attempt ending) {
@@ -23,6 +29,31 @@ void LeaveBehind(Group& group, Attempt ending) {
     behind = {ending, ending};
     ++group.ranks_behind;
   }
+  if (!group.newcomers) group.newcomers = {ending};
+}
+
+void Grow(Group& group, std::uint32_t ranks) {
+  if (ranks <= group.ranks) return;
+  if (group.newcomers) {
+    group.behind.resize(ranks);
+    for (Rank rank = group.ranks; rank < ranks; ++rank) {
+      group.behind[rank] = WhereBehind(group, rank);
+      group.newcomers->heard.erase(rank);
+    }
+    group.ranks_behind += ranks - group.ranks;
+  }
+  group.ranks = ranks;
+}
+
+void MakeRoomForGroup(Stream& stream) {
+  auto spare = stream.groups |
+               std::views::filter([](const auto& entry) { return !entry.second.IsOwedNews(); });
+  if (std::ranges::distance(spare) < std::ptrdiff_t{kMaxGroupsNoted}) return;
+  const auto declared_at = [](const auto& entry) { return entry.second.declared_at; };
+  const auto oldest = std::ranges::min_element(spare, {}, declared_at).base();
+  stream.dropped_groups_reached =
+      std::max(stream.dropped_groups_reached, std::min(oldest->second.reached, stream.End()));
+  stream.groups.erase(oldest);
 }
 
 void CatchUp(Group& group, Rank rank, const Behind& to, Attempt present) {
@@ -47,22 +78,26 @@ void NoteTold(Loss& loss, const Consumer& consumer) {
 
 void NoteGroups(Stream& stream, const Declaration& declaration) {
   for (const ConsumerGroup& named : declaration.consumers) {
-    if (stream.groups.size() == kMaxGroupsNoted && !stream.groups.contains(named.name)) {
-      const auto declared_at = [](const auto& entry) { return entry.second.declared_at; };
-      stream.groups.erase(std::ranges::min_element(stream.groups, {}, declared_at));
-    }
+    if (!stream.groups.contains(named.name)) MakeRoomForGroup(stream);
     Group& group = stream.groups[named.name];
-    group.ranks = std::max(group.ranks, named.ranks);
+    Grow(group, named.ranks);
     group.declared_at = stream.newest.declared_at;
   }
 }
 
 void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer) {
   const auto found = stream.groups.find(consumer.group);
-  if (found == stream.groups.end()) return;
+  if (found == stream.groups.end()) {
+    stream.dropped_groups_reached = std::max(stream.dropped_groups_reached, buffer.step + 1);
+    return;
+  }
   Group& group = found->second;
   group.reached = std::max(group.reached, buffer.step + 1);
-  CatchUp(group, consumer.rank, {.read = AttemptOf(buffer.epoch)}, stream.attempt);
+  const Attempt read = AttemptOf(buffer.epoch);
+  CatchUp(group, consumer.rank, {.read = read}, stream.attempt);
+  // A rank that joined later still, and was told, might discard what the others have read since.
+  if (read == stream.attempt) group.newcomers.reset();
+  if (group.newcomers) group.newcomers->group_read = std::max(group.newcomers->group_read, read);
 }
 
 void NoteRewind(Stream& stream, const Rewind& rewind) {
@@ -91,9 +126,14 @@ void NoteLoss(Stream& stream, Loss loss) {
 
 void NoteConfirmed(Stream& stream, Epoch epoch, const Confirm& confirm) {
   if (EraOf(epoch) != stream.era || epoch > stream.epoch()) return;
-  const auto group = stream.groups.find(confirm.consumer.group);
-  if (group != stream.groups.end()) {
-    CatchUp(group->second, confirm.consumer.rank, {.heard = AttemptOf(epoch)}, stream.attempt);
+  if (const auto found = stream.groups.find(confirm.consumer.group); found != stream.groups.end()) {
+    Group& group = found->second;
+    const Rank rank = confirm.consumer.rank;
+    CatchUp(group, rank, {.heard = AttemptOf(epoch)}, stream.attempt);
+    if (group.newcomers && group.ranks <= rank && rank < kMaxRanks) {
+      Attempt& heard = group.newcomers->heard[rank];
+      heard = std::max(heard, AttemptOf(epoch));
+    }
   }
   if (confirm.loss && stream.loss) NoteTold(*stream.loss, confirm.consumer);
 }
@@ -104,14 +144,14 @@ Step FirstDiscardedSince(const Stream& stream, Attempt attempt) {
 }
 
 std::optional<Attempt> LastReadIn(const Stream& stream, const Consumer& consumer) {
-  const Behind* behind = FindBehind(stream, consumer);
-  return behind != nullptr ? std::optional(behind->read) : std::nullopt;
+  const std::optional<Behind> behind = WhereBehind(stream, consumer);
+  return behind ? std::optional(behind->read) : std::nullopt;
 }
 
 Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume) {
   if (resume.is_new) {
-    const Behind* behind = FindBehind(stream, resume.consumer);
-    return behind != nullptr ? stream.era + behind->heard : stream.epoch();
+    const std::optional<Behind> behind = WhereBehind(stream, resume.consumer);
+    return behind ? stream.era + behind->heard : stream.epoch();
   }
   if (EraOf(epoch) == stream.era) return epoch;
   // Rewinds that only the reader knows of went with the salvage.

@@ -12,7 +12,8 @@ namespace sluice::core {
 void NoteGroups(Stream& stream, const Declaration& declaration);
 // The consumer is opening or releasing the step, and so its group may keep results of it.
 void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer);
-// Begins the next attempt. Every rank of a group that had reached a discarded step is owed word.
+// Begins the next attempt. Every rank of a group that had reached a discarded step is owed word,
+// and so is each that it gains before it reads on.
 void NoteRewind(Stream& stream, const Rewind& rewind);
 // For a loss that is new, or wider than before. Every consumer is owed word.
 void NoteLoss(Stream& stream, Loss loss);

@@ -37,6 +37,13 @@ struct Behind {
   Attempt read = 0;   // It has opened or released no step of a later one.
 };
 
+// The ranks that a group may gain, as when its job restarts larger. They are told what the others
+// are, until one of those has read on.
+struct Newcomers {
+  Attempt group_read = 0;           // No rank of the group has read in a later attempt.
+  std::map<Rank, Attempt> heard{};  // Those that have confirmed more, before a step named them.
+};
+
 // A consumer group that some step has named. See news.h.
 struct Group {
   std::uint32_t ranks = 0;   // The most that any step gave it.
@@ -44,6 +51,9 @@ struct Group {
   Step reached = 0;          // Its ranks have opened or released only steps before this one.
   std::vector<std::optional<Behind>> behind{};  // By rank. Empty when none is.
   std::uint32_t ranks_behind = 0;
+  std::optional<Newcomers> newcomers{};
+
+  [[nodiscard]] bool IsOwedNews() const { return ranks_behind > 0 || newcomers; }
 };
 
 // The opens of steps that their callers gave up on, and whose pins may yet arrive.
@@ -103,7 +113,9 @@ struct Stream {
   std::uint32_t closed_writers = 0;
   Ending ending;
 
-  std::map<std::string, Group> groups;  // The kMaxGroupsNoted that were named last.
+  // Those that are owed news, and the kMaxGroupsNoted others that were named last.
+  std::map<std::string, Group> groups;
+  Step dropped_groups_reached = 0;  // They could not be told of a rewind to an earlier step.
   WithdrawnOpens withdrawn;
   std::set<Retiree> retired;
 

@@ -1,4 +1,5 @@
 // The ends of a stream, and of its steps.
+#include "base/text.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/streams/news.h"
@@ -31,6 +32,12 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   if (stream.attempt + 1 == kAttemptsPerEra) {
     return Fail(Code::kTooLarge, "a stream can be rewound {} times; go on under another name",
                 stream.attempt);
+  }
+  if (rewind.first < stream.dropped_groups_reached) {
+    return Fail(Code::kTooLarge,
+                "stream {} has had more than {} consumer groups, and could not tell the oldest; "
+                "rewind to step {} or later, or go on under another name",
+                Quoted(context.name), kMaxGroupsNoted, stream.dropped_groups_reached);
   }
   for (const auto& [step, generation] : std::map(stream.live)) {
     Buffer& buffer = state.buffers.at(generation);

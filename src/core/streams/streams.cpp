@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/admission/claims.h"
+#include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/membership/salvage.h"
 #include "core/steps/buffers.h"
@@ -16,6 +17,41 @@ constexpr std::size_t kFinishedStreamsKept = 16;
 
 // For the dormant streams, and as much again for the others before any goes dormant.
 std::uint64_t ShareOfStreams(const State& state) { return OwnBudget(state) / 8; }
+
+// The dormant streams' part of the state's `metadata_bytes`.
+std::uint64_t DormantInBudget(const State& state) {
+  return Excess(MetadataOf(state.dormant), state.dormant_loan_bytes);
+}
+
+// For a change to the dormant streams or their loan.
+void ChangeDormant(State& state, const auto& change) {
+  state.metadata_bytes -= DormantInBudget(state);
+  change();
+  state.metadata_bytes += DormantInBudget(state);
+}
+
+// Half a share ahead, since a look at the room walks all nodes.
+void BorrowForDormant(State& state) {
+  if (DormantInBudget(state) <= ShareOfStreams(state)) return;
+  const std::uint64_t wanted =
+      std::min(MetadataOf(state.dormant) - ShareOfStreams(state) / 2, MostDormantLoan(state));
+  if (wanted <= state.dormant_loan_bytes) return;
+  ChangeDormant(state, [&] { TrySetDormantLoan(state, wanted); });
+}
+
+Status CheckRoomForName(const State& state) {
+  const std::uint64_t loan = std::max(MostDormantLoan(state), state.dormant_loan_bytes);
+  if (state.dormant.streams >= kMaxDormantStreams ||
+      MetadataOf(state.dormant) > ShareOfStreams(state) + loan) {
+    return Fail(Code::kTooLarge,
+                "the ledger remembers {} finished streams, and has no room for another name. Use "
+                "an old name again, or run `sluice forget` once none of their puts can be repeated",
+                state.dormant.streams);
+  }
+  if (DormantInBudget(state) <= 2 * ShareOfStreams(state)) return {};
+  return Fail(Code::kBackpressure,
+              "a new stream must wait: steps hold the memory that its name needs; release some");
+}
 
 // Keeps what its readers and a repeated put are answered by, and nothing that tells it from another
 // stream with the same history.
@@ -46,19 +82,14 @@ void MakeDormant(State& state, const std::string& name) {
   while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
   stream.claim_lapsed = true;
   CountClaim(state, stream);
-  state.metadata_bytes -= stream.metadata_bytes + MetadataOf(state.dormant);
+  state.metadata_bytes -= stream.metadata_bytes;
   state.stream_metadata_bytes -= stream.metadata_bytes;
   state.finished_streams.erase({stream.finished_at, entry->first});
 
   Strip(stream);
-  DormantStreams& dormant = state.dormant;
-  if (!stream.Unused()) dormant.Add(entry->first, Encode(stream));
-  dormant.added_at = state.index;
-  while (dormant.entries.size() > kMaxDormantStreams ||
-         MetadataOf(dormant) > ShareOfStreams(state)) {
-    dormant.RemoveOldest();
-  }
-  state.metadata_bytes += MetadataOf(dormant);
+  if (!stream.Unused())
+    ChangeDormant(state, [&] { state.dormant.Add(entry->first, Encode(stream)); });
+  state.dormant.added_at = state.index;
   state.streams.erase(entry);
   state.changes->room = true;
 }
@@ -92,13 +123,15 @@ Stream Recall(const State& state, const std::string& name) {
   return stream;
 }
 
-Status MakeRoomForNewStream(State& state) {
+Status MakeRoomForNewStream(State& state, bool dormant) {
   const auto past = [&](std::uint64_t bytes) {
     return state.streams.size() > kMaxStreams || state.stream_metadata_bytes > bytes;
   };
   while (past(ShareOfStreams(state)) && state.finished_streams.size() > kFinishedStreamsKept) {
     MakeDormant(state, state.finished_streams.begin()->second);
   }
+  BorrowForDormant(state);
+  if (Status named = dormant ? Status() : CheckRoomForName(state); !named) return named;
   const std::uint64_t budget = MetadataBudget(state);
   if (!past(budget - budget / 8)) {
     if (state.metadata_bytes <= budget) return {};
@@ -111,14 +144,22 @@ Status MakeRoomForNewStream(State& state) {
 }
 
 void EndDormancy(State& state, const std::string& name) {
-  state.metadata_bytes -= MetadataOf(state.dormant);
-  state.dormant.Remove(name);
-  state.metadata_bytes += MetadataOf(state.dormant);
+  ChangeDormant(state, [&] { state.dormant.Remove(name); });
+}
+
+Status Apply(State& state, const ForgetStreams& forget) {
+  if (state.dormant.forgotten_at > forget.as_of) return {};
+  ChangeDormant(state, [&] {
+    state.dormant = {.forgotten_at = state.index};
+    TrySetDormantLoan(state, 0);
+  });
+  state.changes->room = true;
+  return {};
 }
 
 bool ShedFinishedStreams(State& state, const Stream& spared) {
   const auto too_much = [&](std::uint64_t bytes) {
-    return bytes + MetadataOf(state.dormant) > ShareOfStreams(state);
+    return bytes + DormantInBudget(state) > ShareOfStreams(state);
   };
   if (!too_much(state.stream_metadata_bytes)) return false;  // Spares a full ledger the walk.
   std::vector<decltype(state.streams)::iterator> finished;

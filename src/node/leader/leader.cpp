@@ -116,21 +116,27 @@ void Leader::ReviewHealth() {
 }
 
 void Leader::Review() {
-  if (!review_in_flight_) {
-    std::vector<core::Command> commands = warden_.Review(member_.Voters());
-    review_in_flight_ = !commands.empty();
-    for (core::Command& command : commands) {
-      if (const auto* death = std::get_if<core::DeclareDead>(&command)) {
-        spdlog::warn("node {} is silent; its fragments will be rebuilt", death->node.node);
-      }
-      Proposer::Done done;
-      if (&command == &commands.back()) {
-        done = lifetime_.Guard([this](const core::Outcome&) { review_in_flight_ = false; });
-      }
-      proposer_.Propose(std::move(command), std::move(done));
+  if (!review_in_flight_) Log(warden_.Review(member_.Voters()));
+  Steer();
+}
+
+// Not through the proposer, which would hand them to the next leader. By then a client or a node
+// that they blame may long be back.
+void Leader::Log(std::vector<core::Command> verdicts) {
+  if (verdicts.empty()) return;
+  core::Batch batch;
+  for (core::Command& verdict : verdicts) {
+    if (const auto* death = std::get_if<core::DeclareDead>(&verdict)) {
+      spdlog::warn("node {} is silent; its fragments will be rebuilt", death->node.node);
+    }
+    batch.commands.push_back(std::move(verdict));
+    if (batch.commands.size() == kMaxBatchCommands || &verdict == &verdicts.back()) {
+      batches_.push_back(Encode(std::exchange(batch, {})));
     }
   }
-  Steer();
+  review_in_flight_ = true;
+  proposer_.Propose(core::Barrier{},
+                    lifetime_.Guard([this](const core::Outcome&) { review_in_flight_ = false; }));
 }
 
 void Leader::Steer() {

@@ -31,6 +31,7 @@ class Leader {
   void CallOnTheSilent();
   void ReviewHealth();
   void Review();
+  void Log(std::vector<core::Command> verdicts);
   void Steer();
 
   const Self& self_;

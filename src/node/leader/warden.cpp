@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "node/timeouts.h"
-
 namespace sluice::node {
 namespace {
 
@@ -114,6 +112,7 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
     if (!node.dead && now_ - watch.since > Timeouts(state_).dead) {
       commands.emplace_back(core::DeclareDead{receipt});
     }
+    if (!node.dead && SilenceOf(receipt.node) > Timeouts(state_).resend) node_silent_at_ = now_;
     // A dead voter keeps its seat while no other node can take it, which may be for ever.
     const bool votes =
         !node.dead && std::ranges::count(voters, receipt.node, &consensus::Seat::node) > 0;
@@ -151,8 +150,8 @@ bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
   const auto excused_for =
       std::max<Duration>(buffer.declaration().fill_timeout, Timeouts(state_).suspect);
   std::uint32_t excused = 0;
-  stream.writers.ForEachAttached([&](Rank rank, Token token, SessionId /*session*/) {
-    const auto heard = missing(rank) ? putting_.find(token) : putting_.end();
+  stream.writers.ForEachAttached([&](Rank rank, const auto& writer, SessionId /*session*/) {
+    const auto heard = missing(rank) ? putting_.find(writer.token) : putting_.end();
     if (heard != putting_.end() && heard->second.step <= buffer.step &&
         now_ - heard->second.heard_at < excused_for) {
       ++excused;
@@ -165,24 +164,28 @@ void Warden::ReviewWriters(Commands& commands) {
   const Timeouts timeouts(state_);
   for (const auto& entry : state_.streams) {
     const core::Stream& stream = entry.second;
-    const Duration limit = std::max<Duration>(stream.newest.fill_timeout, timeouts.writer_lease);
-    stream.writers.ForEachAttached([&](Rank rank, Token token, SessionId session) {
-      const Lease& lease = LeaseOf(session);
+    stream.writers.ForEachAttached([&](Rank rank, const auto& writer, SessionId session) {
+      Lease& lease = LeaseOf(session);
+      // An open is a sign of life too, and may overtake the renewal that went before it.
+      if (writer.opened_at > lease.newest_open)
+        lease = {.since = now_, .newest_open = writer.opened_at, .needed = true};
+      const Duration silence = now_ - lease.since;
       const bool was_lost = stream.lost.contains(rank);
-      const bool lost = was_lost ? !lease.heard || now_ - lease.since > timeouts.in_touch
-                                 : now_ - lease.since > limit;
+      const bool lost = was_lost ? !lease.heard || silence > timeouts.in_touch
+                                 : silence > stream.newest.fill_timeout &&
+                                       HasLapsed(lease, timeouts.writer_lease, timeouts);
       if (lost == was_lost) return;
-      commands.emplace_back(
-          core::StreamCommand{entry.first, stream.epoch(), core::SetLost{rank, token, lost}});
+      commands.emplace_back(core::StreamCommand{entry.first, stream.epoch(),
+                                                core::SetLost{rank, writer.token, lost}});
     });
   }
 }
 
 void Warden::ReviewPins(Commands& commands) {
-  const Duration pin_lease = Timeouts(state_).pin_lease;
+  const Timeouts timeouts(state_);
   for (const auto& [generation, buffer] : state_.buffers) {
     for (const auto& [key, holder] : buffer.pins) {
-      if (now_ - LeaseOf(holder.session).since <= pin_lease) continue;
+      if (!HasLapsed(LeaseOf(holder.session), timeouts.pin_lease, timeouts)) continue;
       commands.emplace_back(core::BufferCommand{generation, core::EndPins{holder.session}});
     }
   }
@@ -201,7 +204,14 @@ void Warden::ReviewIdleStreams(Commands& commands) {
   idle_since_ = std::move(watched);
 }
 
-const Warden::Lease& Warden::LeaseOf(SessionId session) {
+// Renewals come through the nodes. So while one is silent, a client's silence proves nothing until
+// it has had the time to leave that node.
+bool Warden::HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const {
+  return now_ - std::max(lease.since, node_silent_at_) > period ||
+         now_ - lease.since > period + timeouts.lease_grace;
+}
+
+Warden::Lease& Warden::LeaseOf(SessionId session) {
   Lease& lease = leases_.try_emplace(session, Lease{.since = now_}).first->second;
   lease.needed = true;
   return lease;

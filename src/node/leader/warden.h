@@ -10,6 +10,7 @@
 #include "consensus/member.h"
 #include "core/state.h"
 #include "node/leader/spill_policy.h"
+#include "node/timeouts.h"
 #include "wire/control_messages.h"
 
 namespace sluice::node {
@@ -42,7 +43,8 @@ class Warden {
   };
   struct Lease {
     Duration since{};
-    bool heard = false;  // Otherwise `since` is when it was first needed.
+    LogIndex newest_open = 0;  // Of its writers.
+    bool heard = false;        // Otherwise `since` is when it was first needed, or opened a writer.
     bool needed = false;
   };
   struct Putting {
@@ -60,10 +62,12 @@ class Warden {
   void ReviewPins(Commands& commands);
   void ReviewIdleStreams(Commands& commands);
   [[nodiscard]] bool Overdue(const core::Buffer& buffer, Fill& fill) const;
-  const Lease& LeaseOf(SessionId session);
+  [[nodiscard]] bool HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const;
+  Lease& LeaseOf(SessionId session);
 
   const core::State& state_;
   Duration now_{};
+  Duration node_silent_at_{};  // When a node that is not dead was last found silent.
   Duration next_step_review_{};
   Duration next_lease_review_{};
   boost::unordered_flat_map<NodeId, NodeWatch> nodes_;

@@ -28,7 +28,8 @@ Feed::Feed(const Self& self, const core::Overview& state, Peers& peers, consensu
       tree_(state, self.cluster.founders.size(), self.tree, {}) {}
 
 void Feed::Publish(LogIndex index, ByteView entry) {
-  recent_.push_back(Peers::Prepare(wire::Entry{index, {entry.begin(), entry.end()}}));
+  recent_.push_back(
+      Peers::Prepare(wire::Entry{index, {entry.begin(), entry.end()}, state_.outcomes_hash}));
   recent_bytes_ += recent_.back().capacity();
   for (auto& [node, subscriber] : subscribers_) CatchUp(node, subscriber, index);
   while (recent_bytes_ > self_.info.ledger_bytes / 8) {
@@ -61,7 +62,8 @@ void Feed::Pulse(std::uint64_t term, const wire::Shunning& shunning) {
                        .leader = self_.id(),
                        .address = self_.info.control,
                        .index = replica_.Applied(),
-                       .shunning = shunning});
+                       .shunning = shunning,
+                       .outcomes_hash = state_.outcomes_hash});
 }
 
 void Feed::Greet(NodeId node) {

@@ -35,7 +35,7 @@ class Feed {
 
   // Those up to the replica's index, if all are still kept.
   [[nodiscard]] std::optional<std::vector<Bytes>> EntriesAfter(LogIndex index) const;
-  // To be called for every entry that the replica applies, wherever it came from.
+  // To be called before the replica applies an entry, wherever that came from.
   void Publish(LogIndex index, ByteView entry);
   // To be called when the replica has jumped to a snapshot.
   void Restart();

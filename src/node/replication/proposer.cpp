@@ -7,7 +7,6 @@ namespace {
 // The nodes share this many, so that a large cluster does not swamp its leader.
 constexpr std::size_t kBatchesInFlight = 72;
 constexpr std::size_t kLeastBatchesPerNode = 2;
-constexpr std::size_t kMaxBatchCommands = 1024;
 
 }  // namespace
 

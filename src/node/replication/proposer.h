@@ -11,6 +11,8 @@
 
 namespace sluice::node {
 
+inline constexpr std::size_t kMaxBatchCommands = 1024;
+
 class Proposer {
  public:
   using Done = std::function<void(core::Outcome)>;

@@ -12,6 +12,10 @@ constexpr Duration kLeastPeriod = 1s;
 constexpr Duration kPeriodPerMiB = 100ms;
 constexpr Duration kRequestPeriod = 500ms;
 
+Duration PeriodOf(const core::Overview& state) {
+  return kLeastPeriod + kPeriodPerMiB * (state.whole_bytes() / kMiB);
+}
+
 }  // namespace
 
 Referee::Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
@@ -22,6 +26,24 @@ Referee::Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Fee
       feed_(feed),
       proposer_(proposer),
       on_reloaded_(std::move(on_reloaded)) {}
+
+// If the other is the odd one, it goes on differing until it has reloaded. That must not keep this
+// replica from answering, hence the pace.
+void Referee::Compare(LogIndex index, std::uint64_t outcomes_hash) {
+  const core::State& state = ledger_.state();
+  if (index != state.index || outcomes_hash == state.outcomes_hash || differs() ||
+      !doubts_.Due(self_.loop.Now(), PeriodOf(state))) {
+    return;
+  }
+  doubted_at_ = index;
+  std::ignore = rounds_.Due(self_.loop.Now(), {});  // So that no second round cuts this one short.
+  CallRound();
+}
+
+void Referee::CallRound() {
+  if (std::exchange(proposing_, true)) return;
+  proposer_.Propose(core::HashState{}, [this](const core::Outcome&) { proposing_ = false; });
+}
 
 void Referee::OnApplied(const core::Applied& applied) {
   unchecked_ = unchecked_ || applied.had_commands;
@@ -52,6 +74,7 @@ void Referee::Judge(bool over) {
   // A tie goes to the first in the log, which is the same for every replica.
   const core::StateHash best = std::ranges::max(votes, {}, backers);
   if ((over ? votes.size() : backers(best)) <= best.voters / 2) return;
+  if (doubted_at_ < round_->index) doubted_at_.reset();
   sources_.clear();
   if (best.hash != round_->own_hash) {
     spdlog::error("this node's ledger differs from the others' at entry {}; reloading it",
@@ -68,23 +91,21 @@ void Referee::Tick(bool leads, std::size_t voters) {
   const Instant now = self_.loop.Now();
   const core::Overview& state = ledger_.state();
   if (early_ && early_->index <= state.index) Receive(*std::exchange(early_, std::nullopt));
-  if (differs() && !early_ && requests_.Due(now, kRequestPeriod + Timeouts(state).slack)) {
+  if (reloading() && !early_ && requests_.Due(now, kRequestPeriod + Timeouts(state).slack)) {
     peers_.Send(sources_[self_.loop.Random() % sources_.size()], wire::Reload{});
   }
-  const Duration period = kLeastPeriod + kPeriodPerMiB * (state.metadata_bytes / kMiB);
-  if (!leads || proposing_ || !(unchecked_ || round_) || !rounds_.Due(now, period)) return;
-  proposing_ = true;
-  proposer_.Propose(core::HashState{}, [this](const core::Outcome&) { proposing_ = false; });
+  const bool wanted = doubted_at_ || (leads && (unchecked_ || round_));
+  if (wanted && !proposing_ && rounds_.Due(now, PeriodOf(state))) CallRound();
 }
 
 void Referee::Receive(NodeId from, wire::Reload /*request*/) {
-  if (differs() || peers_.UnsentBytes(from) > 0) return;
+  if (reloading() || peers_.UnsentBytes(from) > 0) return;
   peers_.Send(from, wire::Reloaded{ledger_.state().index, ledger_.Snapshot()});
 }
 
 // The replica never moves back, or ahead of the entries that its subscribers have been sent.
 void Referee::Receive(const wire::Reloaded& reply) {
-  if (!differs()) return;
+  if (!reloading()) return;
   if (reply.index > ledger_.state().index) {
     early_ = reply;
     return;

@@ -4,6 +4,9 @@
 // log. So each node learns what most voters have, and the leader's copy counts for no more than
 // another's. One that differs fetches a snapshot from such a voter, and applies the newer entries
 // again.
+//
+// That is too dear to do often. So entries and pulses also carry their sender's running hash of its
+// decisions. A replica that has another stops answering, and calls for a comparison at once.
 #pragma once
 
 #include <functional>
@@ -20,9 +23,11 @@ class Referee {
   Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
           Proposer& proposer, std::function<void()> on_reloaded);
 
-  // While it does, nothing may be answered or dropped by this replica's word.
-  [[nodiscard]] bool differs() const { return !sources_.empty(); }
+  // While it does, or may, nothing is answered or dropped by this replica's word.
+  [[nodiscard]] bool differs() const { return reloading() || doubted_at_.has_value(); }
 
+  // Another replica had this `outcomes_hash` at that entry.
+  void Compare(LogIndex index, std::uint64_t outcomes_hash);
   void OnApplied(const core::Applied& applied);
   // `voters` is 0 on a node that has no vote.
   void Tick(bool leads, std::size_t voters);
@@ -36,6 +41,8 @@ class Referee {
     std::vector<core::StateHash> votes{};
   };
 
+  [[nodiscard]] bool reloading() const { return !sources_.empty(); }
+  void CallRound();
   void Count(const core::StateHash& vote);
   // Ends the round if a majority has voted and, unless it is `over`, has voted alike.
   void Judge(bool over);
@@ -48,12 +55,14 @@ class Referee {
   std::function<void()> on_reloaded_;
 
   std::optional<Round> round_;
-  bool unchecked_ = false;  // Commands have been applied since the last round began.
+  std::optional<LogIndex> doubted_at_;  // Until a round at a later entry has ended.
+  bool unchecked_ = false;              // Commands have been applied since the last round began.
   std::size_t voters_ = 0;
   std::vector<NodeId> sources_;  // The voters that had the right hash, if this replica had not.
   std::optional<wire::Reloaded> early_;  // Until the replica has come as far.
   bool proposing_ = false;
   Pace rounds_;
+  Pace doubts_;
   Pace requests_;
 };
 

@@ -61,12 +61,12 @@ void Keeper::OnChanges(const core::Changes& changes) {
     }
   }
   for (const Generation generation : changes.evicted) Evict(*steps_.Find(generation));
-  if (state_.loan_bytes != lent_bytes_) Lend();
+  if (state_.lent_bytes() != lent_bytes_) Lend();
 }
 
 void Keeper::Lend() {
-  store_.LendToLedger(state_.loan_bytes, state_.index_bytes);
-  lent_bytes_ = state_.loan_bytes;
+  store_.LendToLedger(state_.lent_bytes(), state_.index_bytes);
+  lent_bytes_ = state_.lent_bytes();
 }
 
 void Keeper::RecheckAll() {

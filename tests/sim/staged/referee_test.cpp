@@ -1,6 +1,7 @@
 // A replica whose state has come to differ from the others', as a bad build or bad memory would do.
 #include <gtest/gtest.h>
 
+#include "base/periods.h"
 #include "sim/staged/user.h"
 
 namespace sluice::sim {
@@ -53,6 +54,27 @@ TEST(Referee, AnIdleClusterStopsComparing) {
   const LogIndex index = state.index;
   users.Pass(10s);
   EXPECT_EQ(state.index, index);
+}
+
+// It takes a step for freed, so it refuses a declaration that the others accept.
+TEST(Referee, AReplicaThatDecidesDifferentlyStopsAnsweringWithinAPulse) {
+  for (NodeId odd = 0; odd < 6; ++odd) {
+    Users users(1, PlanFor(6, 0));
+    User user = users.Connect("user");
+    const User::WriterPtr writer = user.OpenWriter("s");
+    users.Pass(3s);
+    // The leader compares after this put, and then not for a second.
+    user.Put(writer, 0);
+    users.Pass(100ms);
+    const Machine& machine = users.cluster.machines()[odd];
+    StateOf(machine).streams.at("s").freed.Add(1);
+    const auto declared = user.Start(User::kPatience, &client::Session::Administer, "s",
+                                     core::Declare{1, {{writer->schema->digest()}}});
+    const auto answers = [&] { return machine.node->View().has_quorum; };
+    ASSERT_TRUE(users.world.RunUntil([&] { return !answers(); }, 2 * kPulsePeriod)) << odd;
+    ASSERT_TRUE(users.world.RunUntil(answers, 500ms)) << odd;
+    EXPECT_TRUE(StateOf(machine).streams.at("s").live.contains(1)) << odd;
+  }
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ class User {
   ~User() { process_.Kill(); }
 
   [[nodiscard]] client::Session& session() { return session_; }
+  [[nodiscard]] Process& process() { return process_; }
   [[nodiscard]] const std::string& host() const { return process_.host(); }
 
   template <class T, class... Parameters>

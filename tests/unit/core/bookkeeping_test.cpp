@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "core/admission/line.h"
+#include "core/admission/room.h"
 #include "core/budget/metadata.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/streams.h"
@@ -119,10 +120,10 @@ class ManyStreams : public testing::Test {
     return stream != nullptr ? *stream : core::Recall(rig_.state(), name);
   }
 
-  Rig rig_{{.ledger_bytes = 6 * kMiB}};
+  Rig rig_{{.ledger_bytes = 6 * kMiB, .lends = true}};
 };
 
-TEST_F(ManyStreams, FinishedOnesGoDormantOldestFirstAndNoOthers) {
+TEST_F(ManyStreams, FinishedOnesGoDormantAndNoOthers) {
   ASSERT_FALSE(Attach("computing"));
   rig_.Apply("unread", DeclareOf(0, StepOf(100)));
   rig_.Apply("unread", core::CloseStream{rig_.state().index});
@@ -132,16 +133,53 @@ TEST_F(ManyStreams, FinishedOnesGoDormantOldestFirstAndNoOthers) {
     ASSERT_NO_FATAL_FAILURE(UseAndClose(name));
     ASSERT_LT(rig_.state().metadata_bytes, core::MetadataBudget(rig_.state()));
   }
-  // The newest are kept, and as many as their share of the budget holds.
-  const std::size_t kept =
-      rig_.state().finished_streams.size() + rig_.state().dormant.entries.size();
-  EXPECT_GE(kept, 7000);
-  for (std::size_t age = 0; age < kept; ++age) {
-    const core::Stream stream = StreamOf(fmt::format("run{}", core::kMaxStreams - age));
-    ASSERT_TRUE(stream.closed() && stream.freed.Has(0) && stream.attempt == 1) << age;
+  EXPECT_NE(rig_.state().FindStream(fmt::format("run{}", core::kMaxStreams)), nullptr);
+  for (std::size_t run = 0; run <= core::kMaxStreams; ++run) {
+    const core::Stream stream = StreamOf(fmt::format("run{}", run));
+    ASSERT_TRUE(stream.closed() && stream.freed.Has(0) && stream.attempt == 1) << run;
   }
   EXPECT_EQ(rig_.StreamOf("computing").writers.size(), 1);
   EXPECT_NE(rig_.Find("unread", 0), nullptr);
+}
+
+TEST_F(ManyStreams, PastTheLimitNewNamesAreRefusedUntilAnOperatorForgetsTheOld) {
+  const std::int64_t room = core::TotalRoom(rig_.state());
+  std::size_t runs = 0;
+  for (; !Attach(std::to_string(runs)); ++runs) UseAndClose(std::to_string(runs));
+  EXPECT_GT(runs, 20'000);
+  const Error refusal = Attach("new").value_or(Error{});
+  EXPECT_EQ(refusal.code, Code::kTooLarge);
+  EXPECT_NE(refusal.message.find("sluice forget"), std::string::npos);
+  EXPECT_LT(rig_.state().metadata_bytes, core::MetadataBudget(rig_.state()) / 2);
+  EXPECT_LT(core::TotalRoom(rig_.state()), room);
+  EXPECT_GT(core::TotalRoom(rig_.state()), room / 7 * 6);
+
+  EXPECT_EQ(rig_.Apply("0", DeclareOf(0, StepOf(100))).error.value_or(Error{}).code,
+            Code::kAlreadyFreed);
+  EXPECT_FALSE(rig_.Apply("1", DeclareOf(1, StepOf(100))).error);
+
+  const core::ForgetStreams forget{rig_.state().index};
+  rig_.Apply(forget);
+  EXPECT_EQ(core::TotalRoom(rig_.state()), room);
+  EXPECT_TRUE(StreamOf("2").Unused());
+  for (std::size_t run = 0; run < 1000; ++run) UseAndClose(fmt::format("new{}", run));
+  ASSERT_EQ(rig_.state().FindStream("new0"), nullptr);
+  rig_.Apply(forget);  // A late copy.
+  EXPECT_TRUE(StreamOf("new0").freed.Has(0));
+}
+
+TEST_F(ManyStreams, NewNamesWaitWhileStepsHoldTheMemoryThatTheyWouldBorrow) {
+  for (const core::Node& node : rig_.state().nodes) {
+    const core::RepairLoad load{.unspilled_bytes = node.info.memory_bytes - 256 * kKiB};
+    rig_.Apply(core::ReportRepair{rig_.ReceiptOf(node.info.id), load});
+  }
+  std::size_t runs = 0;
+  for (; !Attach(std::to_string(runs)); ++runs) UseAndClose(std::to_string(runs));
+  EXPECT_EQ(Attach("new").value_or(Error{}).code, Code::kBackpressure);
+  for (NodeId node = 0; node < rig_.state().nodes.size(); ++node) {
+    rig_.Apply(core::ReportRepair{rig_.ReceiptOf(node)});
+  }
+  EXPECT_FALSE(Attach("new"));
 }
 
 TEST_F(ManyStreams, ADormantOneTakesNoStepTwiceAndNoOldWriterAndOwesItsNews) {

@@ -132,6 +132,19 @@ INSTANTIATE_TEST_SUITE_P(
         Habit{.name = "long_names", .streams = 200, .ranks = 3, .name_bytes = 255}),
     testing::PrintToStringParamName());
 
+TEST(DormantMetadata, CoversTheHeapAndTheSnapshots) {
+  for (const std::size_t kinds : {1, 50'000}) {
+    const std::uint64_t heap_at_start = HeapInUse();
+    if (heap_at_start == 0) GTEST_SKIP() << "a sanitizer has replaced the allocator";
+    core::DormantStreams dormant;
+    for (std::size_t stream = 0; stream < 50'000; ++stream) {
+      dormant.Add(std::to_string(stream), Encode(fmt::format("{:100}", stream % kinds)));
+    }
+    const std::uint64_t heap = HeapInUse() - heap_at_start;
+    EXPECT_GE(core::MetadataOf(dormant), heap + core::kSnapshotCopies * Encode(dormant).size());
+  }
+}
+
 // Ranks of very different speeds write finely cut steps, and one reader takes them in order.
 class Race {
  public:

@@ -10,8 +10,8 @@ class News : public testing::Test {
  protected:
   News() { Write({0, 1, 2}); }
 
-  void Write(std::initializer_list<Step> steps) {
-    Declaration declaration = StepOf(100, 1, 2);
+  void Write(std::initializer_list<Step> steps, std::uint32_t consumers = 2) {
+    Declaration declaration = StepOf(100, 1, consumers);
     declaration.consumers.push_back({"maps", 1});
     for (const Step step : steps) {
       ASSERT_FALSE(rig_.Apply("sst", DeclareOf(step, declaration)).error);
@@ -85,6 +85,47 @@ TEST_F(News, TakesNoRoomOnceEveryRankHasCaughtUp) {
     Open(1, consumer);
   }
   EXPECT_TRUE(rig_.StreamOf("sst").groups.at("analysis").behind.empty());
+}
+
+TEST_F(News, IsOwedToRanksThatTheGroupGainsBeforeItReadsOn) {
+  const core::Consumer early{"analysis", 2};
+  const core::Consumer late{"analysis", 3};
+  Open(1, first_);
+  Rewind(1);
+  EXPECT_EQ(ResumesIn(early), 0);
+  Confirm(early, 1);
+  EXPECT_EQ(ResumesIn(early), 1);
+  Write({1}, 4);
+  Open(1, first_);
+  EXPECT_EQ(ResumesIn(early), 1);
+  EXPECT_EQ(ResumesIn(late), 0);
+  Confirm(late, 1);
+  EXPECT_EQ(ResumesIn(late), 1);
+}
+
+TEST_F(News, IsNotOwedToRanksThatTheGroupGainsAfterItHasReadOn) {
+  Open(1, first_);
+  Rewind(1);
+  Write({1});
+  Open(1, first_);
+  Write({2}, 3);
+  EXPECT_EQ(ResumesIn({"analysis", 2}), 1);
+}
+
+TEST_F(News, OutlastsAnyNumberOfOtherGroupsAndARewindThatCouldNotBeToldIsRefused) {
+  Open(0, maps_);
+  Open(1, first_);
+  Rewind(1);
+  for (Step step = 1; step <= 2 * core::kMaxGroupsNoted; ++step) {
+    Declaration declaration = StepOf(100);
+    declaration.consumers = {{std::to_string(step), 1}};
+    ASSERT_FALSE(rig_.Apply("sst", DeclareOf(step, declaration)).error);
+  }
+  EXPECT_EQ(rig_.StreamOf("sst").groups.size(), core::kMaxGroupsNoted + 1);
+  EXPECT_EQ(ResumesIn(first_), 0);
+  EXPECT_EQ(rig_.Apply("sst", core::Rewind{0, Token{1}}).error.value_or(Error{}).code,
+            Code::kTooLarge);
+  EXPECT_FALSE(rig_.Apply("sst", core::Rewind{1, Token{2}}).error);
 }
 
 }  // namespace
