@@ -12,7 +12,7 @@ which took no status sample for over 3 s then, logged its end 2.4 s later, and t
 
 ## The three faults
 
-Each has a test in `tests/sim/staged/leases_test.cpp`. REPRO
+Each has a test in `tests/sim/staged/leases_test.cpp`.
 
 | Fault | Fix |
 |---|---|

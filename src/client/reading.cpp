@@ -201,8 +201,9 @@ Session::Steps<Session::StepPtr> Session::Observe(Attempts& attempts, ReaderPtr 
   if (!answer) co_return Fail(answer.error());
   opened->epoch = answer->epoch;
   if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
-  const std::pair place(opened->attempt, answer->step);
-  if (observer->newest_observed < place) observer->newest_observed = place;
+  auto& newest = observer->newest_observed;
+  const std::pair place(answer->put_in, answer->step);
+  if (newest < place || core::EraOf(newest->first) > core::EraOf(answer->epoch)) newest = place;
   co_return opened;
 }
 

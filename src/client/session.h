@@ -117,7 +117,7 @@ struct ReaderState {
   std::list<Opening> opening{};          // Oldest first.
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
-  std::optional<std::pair<core::Attempt, Step>> newest_observed{};
+  std::optional<std::pair<core::Epoch, Step>> newest_observed{};
 };
 
 // Whether an open's error is one that a consumer is told only once.

@@ -42,8 +42,8 @@ struct Opened {
 // Waits until a step is complete, and pins nothing. Answered by Opened.
 struct Observe {
   std::string stream;
-  std::optional<Step> step;                             // With none, the newest complete one,
-  std::optional<std::pair<core::Attempt, Step>> after;  // once that is newer than this.
+  std::optional<Step> step;                           // With none, the newest complete one,
+  std::optional<std::pair<core::Epoch, Step>> after;  // once that is newer than this.
   Digest known_declaration;
 };
 

@@ -88,9 +88,9 @@ TEST_F(Export, ThatFailedShowsAsAGapWhichAnImportDoesNotPassUnasked) {
   limited.insert(limited.begin(), {"/usr/bin/prlimit", "--fsize=100000"});
   EXPECT_TRUE(
       Exits(Process(limited).Wait(), 1, {"1 step was not exported", "step 1", "too large"}));
-  EXPECT_TRUE(Exits(Load(), 1, {"2 steps were not imported", "not finished", "--skip-gaps"}));
+  EXPECT_TRUE(Exits(Load(), 6, {"2 steps were not imported", "not finished", "--skip-gaps"}));
   EXPECT_THAT(CompleteInTarget(), testing::ElementsAre(0));
-  EXPECT_TRUE(Exits(Load(" --skip-gaps"), 1, {"1 step was not imported"}));
+  EXPECT_TRUE(Exits(Load(" --skip-gaps"), 6, {"1 step was not imported"}));
   EXPECT_THAT(CompleteInTarget(), testing::ElementsAre(0, 2));
 }
 
@@ -105,7 +105,7 @@ TEST_F(Export, WithAnyDamageIsRefusedUntilARepeatMendsIt) {
       [&] { fs::resize_file(saved / "ocean/0/.sluice.json", 100); }};
   for (const auto& mishap : mishaps) {
     mishap();
-    EXPECT_TRUE(Exits(Load(), 1, {saved / "ocean/0"}));
+    EXPECT_TRUE(Exits(Load(), 6, {saved / "ocean/0"}));
     EXPECT_THAT(CompleteInTarget(), testing::IsEmpty());
     Output(Save());
   }

@@ -210,11 +210,13 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
 
 Result<const Buffer*> NewestToObserve(const State& state, const std::string& name,
                                       const Stream& stream,
-                                      std::optional<std::pair<Attempt, Step>> after) {
+                                      std::optional<std::pair<Epoch, Step>> after) {
+  // A cluster that was founded anew may have drawn a lower era.
+  if (after && EraOf(after->first) > stream.era) after.reset();
   const Buffer* coming = nullptr;
   for (const auto& [step, generation] : std::views::reverse(stream.live)) {
     const Buffer& buffer = state.buffers.at(generation);
-    if (after >= std::pair(AttemptOf(buffer.epoch), step)) break;
+    if (after >= std::pair(buffer.epoch, step)) break;
     if (buffer.complete()) return &buffer;
     if (coming == nullptr || !buffer.expired) coming = &buffer;
   }

@@ -39,7 +39,7 @@ namespace sluice::core {
 // The newest complete step, if it is newer than `after`. Otherwise the one to wait for.
 [[nodiscard]] Result<const Buffer*> NewestToObserve(const State& state, const std::string& name,
                                                     const Stream& stream,
-                                                    std::optional<std::pair<Attempt, Step>> after);
+                                                    std::optional<std::pair<Epoch, Step>> after);
 
 // kIncomplete or kNotYet, naming the missing ranks and their hosts.
 [[nodiscard]] Error WhyUnfinished(const State& state, const Buffer& buffer);

@@ -129,8 +129,9 @@ void Leader::Log(std::vector<core::Command> verdicts) {
     if (const auto* death = std::get_if<core::DeclareDead>(&verdict)) {
       spdlog::warn("node {} is silent; its fragments will be rebuilt", death->node.node);
     }
+    const bool last = &verdict == &verdicts.back();
     batch.commands.push_back(std::move(verdict));
-    if (batch.commands.size() == kMaxBatchCommands || &verdict == &verdicts.back()) {
+    if (batch.commands.size() == kMaxBatchCommands || last) {
       batches_.push_back(Encode(std::exchange(batch, {})));
     }
   }

@@ -350,6 +350,23 @@ TEST_P(RebootTest, HandlesFromBeforeAreToldEvenIfEveryDiskIsEmpty) {
   EXPECT_TRUE(FailsWith(Put(1), Code::kDataLost));
 }
 
+TEST_P(RebootTest, AnObserverFromBeforeSeesTheStepsOfAClusterThatBeganAnew) {
+  Start(3);
+  const auto observer = std::make_shared<client::ReaderState>(client::ReaderState{"s", {}});
+  const auto next = [&] {
+    return user().Wait(user().Start(5s, &client::Session::Observe, observer, std::nullopt, true));
+  };
+  for (int founding = 0; founding < 4; ++founding) {
+    Must(Put(0));
+    EXPECT_EQ(Must(next())->pin.step, 0);
+    EXPECT_FALSE(next());
+    CutPower(All());
+    for (const NodeId node : All()) machine(node).disk = cluster().BlankDisk();
+    PowerUp();
+    writer_ = user().OpenWriter("s");
+  }
+}
+
 TEST_P(RebootTest, AnOldWriterTellsAnEmptyClusterWhatItHasLost) {
   Start(3);
   Must(Put(0));
