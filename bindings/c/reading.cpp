@@ -99,6 +99,10 @@ sluice_code sluice_reader_release(const sluice_reader* reader, uint64_t number,
   return Guard([&] { return Unwrap(reader).Release(number, ToTimeout(timeout_ms)); });
 }
 
+sluice_code sluice_reader_confirm(const sluice_reader* reader, int64_t timeout_ms) {
+  return Guard([&] { return Unwrap(reader).Confirm(ToTimeout(timeout_ms)); });
+}
+
 uint64_t sluice_step_number(const sluice_step* step) {
   return step != nullptr ? step->step.step() : 0;
 }

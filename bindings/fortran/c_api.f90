@@ -219,6 +219,11 @@ module sluice_c_api
       type(c_ptr), value :: reader
       integer(c_int64_t), value :: number, timeout
     end function
+    integer(c_int) function c_reader_confirm(reader, timeout) bind(c, name="sluice_reader_confirm")
+      import
+      type(c_ptr), value :: reader
+      integer(c_int64_t), value :: timeout
+    end function
     integer(c_int64_t) function c_step_number(step) bind(c, name="sluice_step_number")
       import
       type(c_ptr), value :: step

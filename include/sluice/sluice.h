@@ -260,6 +260,9 @@ sluice_code sluice_start_next(const sluice_reader* reader, int64_t timeout_ms, s
 // Releases a step, opened or not. An incomplete one is given up for the whole group. One that a
 // rewind discarded gets SLUICE_REWOUND, until an open or a next has reported that rewind.
 sluice_code sluice_reader_release(const sluice_reader* reader, uint64_t number, int64_t timeout_ms);
+// Says that this consumer has dealt with the SLUICE_REWOUND or SLUICE_DATA_LOST that it was given.
+// Every other call says so too, so this is only for a process that ends instead.
+sluice_code sluice_reader_confirm(const sluice_reader* reader, int64_t timeout_ms);
 
 uint64_t sluice_step_number(const sluice_step* step);
 // How many times the stream had been rewound when the step was put.

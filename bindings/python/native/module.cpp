@@ -120,7 +120,8 @@ void BindReader(const py::module_& module) {
   py::class_<Reader>(module, "Reader")
       .def("next", Timed(&Reader::Next))
       .def("open", OnStep(&Reader::Open))
-      .def("release", OnStep(&Reader::Release));
+      .def("release", OnStep(&Reader::Release))
+      .def("confirm", Timed(&Reader::Confirm));
 
   py::class_<Observer>(module, "Observer")
       .def("steps", Timed(&Observer::Steps))

@@ -60,6 +60,13 @@ class Reader(Opener):
         """
         self._handle.get().release(step, self.timeout)
 
+    def confirm(self) -> None:
+        """Says that this consumer has dealt with its RewoundError or DataLostError.
+
+        Every other call says so too, so this is only for a process that ends instead.
+        """
+        self._handle.get().confirm(self.timeout)
+
     def close(self) -> None:
         """Lets go of the reader. It releases nothing, and steps already open stay usable."""
         self._handle.drop()

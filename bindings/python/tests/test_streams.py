@@ -222,6 +222,22 @@ def test_a_rewind_starts_a_new_attempt(client: Client, stream: str) -> None:
     assert [list(step["t"][:]) for step in reader] == [[-n] * 6 for n in range(10, 17)]
 
 
+def test_a_consumer_that_ends_on_a_rewind_is_told_until_it_confirms(
+    cluster: Path, client: Client, stream: str
+) -> None:
+    put_steps(client.writer(stream), range(1))
+    client.reader(stream, "analysis").next().release()
+    client.rewind(stream, 0)
+    put_steps(client.writer(stream), range(1))
+    for confirms in False, True:
+        with sluice.connect(cluster) as restarted, restarted.reader(stream, "analysis") as reader:
+            with pytest.raises(errors.RewoundError):
+                reader.next()
+            if confirms:
+                reader.confirm()
+    assert client.reader(stream, "analysis").next().attempt == 1
+
+
 def test_a_model_may_restart_on_fewer_ranks(client: Client, stream: str) -> None:
     reader = client.reader(stream, "analysis")
     wide = declaration_of({"n": np.zeros(2, int)}, participants=2, fill_timeout=FILL_TIMEOUT)

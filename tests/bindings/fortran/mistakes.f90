@@ -76,6 +76,9 @@ program mistakes
   call reader%next(step, status)
   call refused(sluice_rewound, "ocean")
   call expect(status%step == 0, "a rewind names its first discarded step")
+  call reader%confirm(status); call ok()
+  call client%connect(status); call ok()  ! As a restarted process would.
+  call client%open_reader("ocean", "analysis", 0, reader, status); call ok()
   call client%open_writer("ocean", 0, writer, status); call ok()
   call writer%put(1, "t", t, status, declaration=layout); call ok()
   call reader%next(step, status); call ok()
