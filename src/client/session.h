@@ -272,7 +272,6 @@ class Session {
   Steps<wire::Grant> Begin(Attempts& attempts, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
   Steps<void> Store(Attempts& attempts, WriterState& writer, PutCall& call);
-  Steps<void> Send(transfer::PutJob& job, bool digest_only, core::Commit& commit);
   Steps<void> Commit(Attempts& attempts, WriterState& writer, PutCall& call, core::Commit& commit,
                      const PutContents& contents);
 

@@ -8,6 +8,7 @@
 #include "client/session.h"
 #include "client/shared_values.h"
 #include "protocol/declaration.h"
+#include "transfer/commit.h"
 
 namespace sluice::client {
 namespace {
@@ -59,6 +60,15 @@ Result<PutContents> CheckedContents(const WriterState& writer, PutCall& call) {
     return CheckDisjoint(own, contents->layout);
   });
   return apart ? std::move(contents) : Fail(apart.error());
+}
+
+// In place of StoreFor, for a put that can only be a repeat.
+Session::Steps<void> DigestFor(core::Commit& commit, transfer::DataPath& path,
+                               transfer::PutJob job) {
+  io::Signal<Result<Digest>> done;
+  const auto transfer = path.DigestOnly(std::move(job), done.Setter());
+  const Result<Digest> digest = co_await done;
+  co_return digest.map([&](const Digest& contents) { commit.contents = contents; });
 }
 
 core::StreamCommand SetWriter(const WriterState& writer, core::WriterState state, SessionId session,
@@ -212,7 +222,9 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
         transfer::HomeOf(writer.participant, call.schema->declaration().participants);
     transfer::PutJob job{grant->generation, sources->parts, home, disown};
     job.encoded = std::move(encoded);
-    const Status sent = co_await Send(job, grant->repeat_only, commit);
+    auto sending =
+        (grant->repeat_only ? DigestFor : transfer::StoreFor)(commit, *data_, std::move(job));
+    const Status sent = co_await sending;
     if (!sent) co_return sent;
   }
   offer(commit.layout, commit.contents);
@@ -242,23 +254,6 @@ Session::Steps<wire::Grant> Session::Begin(Attempts& attempts, WriterState& writ
     writer.schema = call.schema;
     co_return grant;
   }
-}
-
-Session::Steps<void> Session::Send(transfer::PutJob& job, bool digest_only, core::Commit& commit) {
-  if (digest_only) {
-    io::Signal<Result<Digest>> done;
-    const auto transfer = data_->DigestOnly(std::move(job), done.Setter());
-    const Result<Digest> digest = co_await done;
-    co_return digest.map([&](const Digest& contents) { commit.contents = contents; });
-  }
-  io::Signal<Result<transfer::StoredPut>> done;
-  const auto transfer = data_->Put(std::move(job), done.Setter());
-  Result<transfer::StoredPut> stored = co_await done;
-  if (!stored) co_return Fail(stored.error());
-  commit.contents = stored->digest;
-  commit.placement = core::Pack(stored->placement);
-  commit.receipts = std::move(stored->receipts);
-  co_return Status();
 }
 
 Session::Steps<void> Session::Commit(Attempts& attempts, WriterState& writer, PutCall& call,

@@ -1,6 +1,7 @@
 #include "node/gateway/courier.h"
 
 #include "core/membership/membership.h"
+#include "transfer/commit.h"
 
 namespace sluice::node {
 namespace {
@@ -39,23 +40,18 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffe
     feed_.shunning().Mark(map);
     path_->SetMap(map);
   }
-  io::Signal<Result<transfer::StoredPut>> sent;
-  const auto transfer =
-      path_->Put({buffer.generation,
-                  {{parcel.bytes.data(), {.run_bytes = parcel.bytes.size()}}},
-                  transfer::HomeOf(begin.participant, buffer.declaration().participants),
-                  fence},
-                 sent.Setter());
-  Result<transfer::StoredPut> stored = co_await sent;
+  transfer::PutJob job{buffer.generation,
+                       {{parcel.bytes.data(), {.run_bytes = parcel.bytes.size()}}},
+                       transfer::HomeOf(begin.participant, buffer.declaration().participants),
+                       fence};
+  auto storing = transfer::StoreFor(commit, *path_, std::move(job));
+  const Status stored = co_await storing;
   if (!stored) co_return false;
 
-  const PutId put = stored->placement.put;
+  const PutId put = commit.placement.value().put;
   // The stored checksums were computed here. The digest ties them to the bytes that the client had.
-  if (stored->digest == parcel.contents) {
+  if (commit.contents == parcel.contents) {
     commit.layout = {parcel.layout};
-    commit.contents = parcel.contents;
-    commit.placement = core::Pack(stored->placement);
-    commit.receipts = std::move(stored->receipts);
     io::Signal<core::Outcome> applied;
     proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(commit)},
                       applied.Setter());
