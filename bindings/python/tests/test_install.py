@@ -44,8 +44,8 @@ def test_a_wheel_from_a_git_url_hands_steps_over(
         (packages / part.name).symlink_to(part)
     run(*pip, "--python", python, "install", "--no-index", wheel)
 
-    hand_off = "".join(manual_blocks("python")[:2])
-    assert run_program(python, hand_off, cluster) == manual_blocks("text")[0]
+    hand_off = "".join(manual_blocks("python", "handoff.md"))
+    assert run_program(python, hand_off, cluster) == "".join(manual_blocks("text", "handoff.md"))
     assert (packages / "sluice/py.typed").exists()
     assert (packages / "sluice/_native.pyi").exists()
 

@@ -12,8 +12,7 @@ namespace {
 
 constexpr Step kMostUnread = 4;
 constexpr std::size_t kHoardedOnFlash = 4;
-constexpr Timeout kBriefly{500};          // for a Next that may have no step to wait for
-constexpr Timeout kReaderFarewell{3000};  // how long destroying a reader may wait for the cluster
+constexpr Timeout kBriefly{500};  // for a Next that may have no step to wait for
 
 class Restarter {
  public:
@@ -95,7 +94,7 @@ class Restarter {
   }
 
   Status OpenReader() {
-    Process::RecordInvocation("new_reader", kReaderFarewell, Json::object());
+    Process::RecordInvocation("new_reader", Timeout::zero(), Json::object());
     return process_.Return(reading_.OpenReader(stream().name, stream().groups[0].name, 0)
                                .map([&](const Reader& reader) { reader_ = reader; }));
   }
