@@ -1,11 +1,40 @@
 // export and import.
 
+#include <charconv>
+#include <cstdlib>
+
+#include <boost/algorithm/string/erase.hpp>
+
 #include "archive/archive.h"
 #include "base/text.h"
 #include "connection.h"
 
 namespace sluice::cli {
 namespace {
+
+// "I/N", or "slurm" for this task of an srun.
+archive::Part ParsePart(const std::string& typed) {
+  std::string text = boost::erase_all_copy(typed, " ");
+  if (text == "slurm") {
+    const char* const task = std::getenv("SLURM_PROCID");
+    const char* const tasks = std::getenv("SLURM_STEP_NUM_TASKS");
+    if (task == nullptr || tasks == nullptr) {
+      throw CLI::ValidationError("--part slurm needs a command that srun started");
+    }
+    text = fmt::format("{}/{}", task, tasks);
+  }
+  archive::Part part{.count = 0};
+  const char* const end = text.data() + text.size();
+  const auto [slash, error] = std::from_chars(text.data(), end, part.index);
+  if (error == std::errc() && *slash == '/' &&
+      std::from_chars(slash + 1, end, part.count).ptr == end && part.index < part.count &&
+      part.count <= kMaxRanks) {
+    return part;
+  }
+  throw CLI::ValidationError(
+      fmt::format("--part: {} is neither slurm nor I/N, with I from 0 to N - 1 and N at most {}",
+                  Quoted(typed), kMaxRanks));
+}
 
 // What the two have in common.
 struct Transfer {
@@ -15,6 +44,10 @@ struct Transfer {
     app.add_option("--threads", threads, "Each moves 32 MiB at a time")
         ->capture_default_str()
         ->transform(Number(1, 64));
+    app.add_option_function<std::string>(
+           "--part", [this](const std::string& typed) { part = ParsePart(typed); },
+           "Share the work: I/N for the Ith of N processes, from 0, or slurm for those of an srun")
+        ->type_name("PART");
     connection.Define(app);
   }
 
@@ -22,13 +55,14 @@ struct Transfer {
     return {connection.Start(), threads, connection.Patience(), [](const std::string& line) {
               fmt::print("{}\n", Escaped(line));
               std::fflush(stdout);
-            }};
+            }, part};
   }
 
   Connection connection;
   std::string folder;
   std::set<std::string> streams;
   std::size_t threads = archive::Options{}.threads;
+  archive::Part part;
 };
 
 class Export {

@@ -1,5 +1,6 @@
 // Carries unreleased steps from one cluster to another, through a folder that is a Zarr store.
 // Both calls may be interrupted and repeated. With no `streams`, they take every stream.
+// Each of several parts succeeds only once the whole work is done.
 #pragma once
 
 #include <filesystem>

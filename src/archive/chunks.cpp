@@ -9,7 +9,7 @@
 namespace sluice::archive {
 namespace {
 
-// A chunk's index list then takes no more memory than a batch.
+// A chunk's index list then takes no more memory than a batch, and nor do its widened integers.
 constexpr std::uint64_t kMaxChunkElements = kBatchBytes / sizeof(std::int64_t);
 // Boxes take room in every node's ledger, and a list does not.
 constexpr std::size_t kMaxBoxesInChunk = 64;
@@ -52,15 +52,29 @@ std::set<Dims> ChunksThatMeet(const std::vector<Box>& boxes, const Dims& shape) 
   return places;
 }
 
-Result<IndexList> ListOf(const std::vector<Box>& boxes, const Box& chunk, const Box& array) {
-  std::vector<std::int64_t> indices(geometry::Elements(chunk.count), IndexList::kSkip);
+std::vector<Box> FilledIn(const Manifest& manifest, const Chunk& chunk) {
+  std::vector<Box> boxes;
+  for (const Box& filled : manifest.Filled(chunk.array)) {
+    if (auto part = geometry::Intersect(filled, chunk.box)) boxes.push_back(std::move(*part));
+  }
+  return boxes;
+}
+
+// Visits each run along the last axis, with its first point and its length.
+template <class Visit>
+void ForEachRow(const std::vector<Box>& boxes, Visit visit) {
   for (Box rows : boxes) {
     const std::uint64_t length = std::exchange(rows.count[rows.count.size() - 1], 1);
-    ForEachPoint(rows, [&](const Dims& first) {
-      const auto row = std::span(indices).subspan(PlaceOf(first, chunk), length);
-      std::iota(row.begin(), row.end(), static_cast<std::int64_t>(PlaceOf(first, array)));
-    });
+    ForEachPoint(rows, [&](const Dims& first) { visit(first, length); });
   }
+}
+
+Result<IndexList> ListOf(const std::vector<Box>& boxes, const Box& chunk, const Box& array) {
+  std::vector<std::int64_t> indices(geometry::Elements(chunk.count), IndexList::kSkip);
+  ForEachRow(boxes, [&](const Dims& first, std::uint64_t length) {
+    const auto row = std::span(indices).subspan(PlaceOf(first, chunk), length);
+    std::iota(row.begin(), row.end(), static_cast<std::int64_t>(PlaceOf(first, array)));
+  });
   return IndexList::Of(indices, array.count.size());
 }
 
@@ -84,7 +98,8 @@ std::vector<Batch> BatchesOf(const Manifest& manifest) {
   for (std::size_t index = 0; index < manifest.declaration.arrays.size(); ++index) {
     const ArraySpec& array = manifest.declaration.arrays[index];
     const Dims shape = ChunkShapeOf(array);
-    const std::size_t bytes = geometry::Elements(shape) * SizeOf(array.dtype);
+    const auto storage = std::make_shared<const Storage>(manifest, index);
+    const std::size_t bytes = geometry::Elements(shape) * SizeOf(storage->dtype());
     for (const Dims& place : ChunksThatMeet(manifest.Filled(index), shape)) {
       if (batches.empty() || used + bytes > kBatchBytes ||
           batches.back().size() == kMaxChunksInBatch) {
@@ -95,7 +110,7 @@ std::vector<Batch> BatchesOf(const Manifest& manifest) {
       std::ranges::transform(place, shape, box.start.begin(), std::multiplies());
       const std::string key = place.empty() ? "0" : fmt::to_string(fmt::join(place, "."));
       batches.back().push_back(
-          {index, std::move(box), FileNameFor(array.name) + "/" + key, bytes, used, number++});
+          {index, std::move(box), FileNameFor(array.name) + "/" + key, bytes, used, number++, storage});
       used += RoundUp(bytes, alignof(std::max_align_t));
     }
   }
@@ -106,6 +121,15 @@ std::size_t CountChunks(const std::vector<Batch>& batches) {
   return batches.empty() ? 0 : batches.back().back().number + 1;
 }
 
+std::vector<bool> WhatWasPut(const Manifest& manifest, const Chunk& chunk) {
+  std::vector<bool> put(geometry::Elements(chunk.box.count));
+  ForEachRow(FilledIn(manifest, chunk), [&](const Dims& first, std::uint64_t length) {
+    const auto place = static_cast<std::ptrdiff_t>(PlaceOf(first, chunk.box));
+    std::fill_n(put.begin() + place, length, true);
+  });
+  return put;
+}
+
 Result<std::vector<Target>> PiecesOf(const Manifest& manifest, const Batch& batch,
                                      ByteSpan buffer) {
   std::vector<Target> pieces;
@@ -113,10 +137,7 @@ Result<std::vector<Target>> PiecesOf(const Manifest& manifest, const Batch& batc
     const ArraySpec& array = manifest.declaration.arrays[chunk.array];
     const std::size_t element = SizeOf(array.dtype);
     std::byte* const data = buffer.data() + chunk.offset;
-    std::vector<Box> boxes;
-    for (const Box& filled : manifest.Filled(chunk.array)) {
-      if (auto part = geometry::Intersect(filled, chunk.box)) boxes.push_back(std::move(*part));
-    }
+    std::vector<Box> boxes = FilledIn(manifest, chunk);
     if (boxes.size() > kMaxBoxesInChunk) {
       const Result<IndexList> list = ListOf(boxes, chunk.box, geometry::Whole(array.shape));
       if (!list) return Fail(list.error());

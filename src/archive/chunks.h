@@ -2,10 +2,12 @@
 // format.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "archive/records.h"
+#include "archive/storage.h"
 
 namespace sluice::archive {
 
@@ -19,6 +21,9 @@ struct Chunk {
   std::size_t bytes = 0;   // Of the whole box.
   std::size_t offset = 0;  // In its batch's buffer.
   std::size_t number = 0;  // In the step.
+  std::shared_ptr<const Storage> storage;
+
+  [[nodiscard]] ByteSpan In(ByteSpan buffer) const { return buffer.subspan(offset, bytes); }
 };
 
 // What one get or put moves.
@@ -28,6 +33,9 @@ inline constexpr std::size_t kBatchBytes = 32 * kMiB;
 // Every chunk of which anything was put.
 [[nodiscard]] std::vector<Batch> BatchesOf(const Manifest& manifest);
 [[nodiscard]] std::size_t CountChunks(const std::vector<Batch>& batches);
+
+// For each of the chunk's elements, in C order, whether it was put.
+[[nodiscard]] std::vector<bool> WhatWasPut(const Manifest& manifest, const Chunk& chunk);
 
 // What was put of the batch's chunks, each of which is in C order at its offset in `buffer`.
 [[nodiscard]] Result<std::vector<Target>> PiecesOf(const Manifest& manifest, const Batch& batch,

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "archive/part.h"
 #include "base/basics.h"
 #include "sluice/client.h"
 
@@ -16,6 +17,7 @@ struct Options {
   std::size_t threads = 8;
   Timeout patience = kDefaultTimeout;            // For each call to the cluster.
   std::function<void(const std::string&)> tell;  // Gets a line for each step that is done.
+  Part part{};
 };
 
 class Crew {

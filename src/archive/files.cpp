@@ -1,6 +1,7 @@
 #include "archive/files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -51,10 +52,13 @@ bool Holds(const fs::path& path, ByteView contents) {
 Status Save(const fs::path& path, ByteView contents) {
   if (Holds(path, contents)) return {};
   const fs::path draft = path.parent_path() / (".draft-" + path.filename().native());
-  const io::Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
-  if (!file || !MoveAll(file.get(), contents, 0, ::pwrite) || ::fdatasync(file.get()) != 0 ||
+  // The draft is never emptied, so that two who save the same contents do not undo each other.
+  const io::Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+  if (!file || !MoveAll(file.get(), contents, 0, ::pwrite) ||
+      ::ftruncate(file.get(), std::ssize(contents)) != 0 || ::fdatasync(file.get()) != 0 ||
       ::rename(draft.c_str(), path.c_str()) != 0) {
     const Error error = wire::FileError("write", path, errno);
+    if (Holds(path, contents)) return {};
     ::unlink(draft.c_str());
     return Fail(error);
   }
@@ -67,6 +71,16 @@ Status SyncFolder(const fs::path& folder) {
   // Some network file systems make names last by themselves, and refuse the call.
   if (file && (::fsync(file.get()) == 0 || errno == EINVAL)) return {};
   return Fail(wire::FileError("sync", folder, errno));
+}
+
+void Touch(const fs::path& folder) { ::utimensat(AT_FDCWD, folder.c_str(), nullptr, 0); }
+
+std::uint64_t LastTouched(const fs::path& folder) {
+  // Opening it makes a network file system ask its server.
+  const io::Descriptor file(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  struct stat about {};
+  if (!file || ::fstat(file.get(), &about) != 0) return 0;
+  return about.st_mtim.tv_sec * std::nano::den + about.st_mtim.tv_nsec;
 }
 
 Status Load(const fs::path& path, ByteSpan into) {

@@ -8,12 +8,16 @@
 namespace sluice::archive {
 
 // Leaves a file alone that has these contents already. Another is replaced whole or not at all.
-// Its name lasts once its folder is synced.
+// Its name lasts once its folder is synced. Two processes may save the same contents at once.
 [[nodiscard]] Status Save(const std::filesystem::path& path, ByteView contents);
 [[nodiscard]] inline Status SaveText(const std::filesystem::path& path, std::string_view text) {
   return Save(path, as_bytes(std::span(text)));
 }
 [[nodiscard]] Status SyncFolder(const std::filesystem::path& folder);
+
+// A sign of life that other hosts can see.
+void Touch(const std::filesystem::path& folder);
+[[nodiscard]] std::uint64_t LastTouched(const std::filesystem::path& folder);
 
 // The file must be just as long as `into`.
 [[nodiscard]] Status Load(const std::filesystem::path& path, ByteSpan into);

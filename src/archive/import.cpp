@@ -12,23 +12,25 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A repeat must make the same puts, so this does not follow the number of threads.
-constexpr std::size_t kMaxParticipants = 16;
+// A repeat must make the same puts, so this does not follow the number of threads or parts.
+constexpr std::size_t kMaxParticipants = 256;
 // A release of a step that has timed out would give it up for the whole group.
 constexpr Timeout kFillTimeout = std::chrono::hours(24 * 365);
 constexpr Timeout kGoodbyeTimeout = 3s;
+constexpr Timeout kLookTimeout = 1s;
 
 // One step's way into the cluster.
 class StepImport {
  public:
   StepImport(fs::path place, const std::string& stream, Step step, Manifest manifest,
-             Timeout patience)
+             const Options& options)
       : place_(std::move(place)),
         stream_(stream),
         step_(step),
         manifest_(std::move(manifest)),
         batches_(BatchesOf(manifest_)),
-        patience_(patience) {
+        patience_(options.patience),
+        part_(options.part) {
     Declaration& declaration = manifest_.declaration;
     declaration.participants = std::clamp<std::size_t>(batches_.size(), 1, kMaxParticipants);
     // Only a repeat then has an equal declaration, so another export's step is never touched.
@@ -38,15 +40,14 @@ class StepImport {
 
   Status Run(const Index::Entry& entry, const Client& client, Crew& crew) const {
     const Declaration& declaration = manifest_.declaration;
-    if (CountChunks(batches_) != manifest_.checksums.size() ||
+    if (CountChunks(batches_) != manifest_.findings.checksums.size() ||
         entry.released.size() != declaration.consumers.size()) {
       return Fail(Code::kInvalidArgument, "the records of {} do not agree",
                   Quoted(place_.native()));
     }
-    const auto put = [&] {
-      return crew.Run(declaration.participants, std::bind_front(&StepImport::PutShare, this));
-    };
-    const auto release = [&] { return Release(entry, crew); };
+    const auto put = [&] { return Put(crew).and_then([&] { return AwaitOtherParts(client); }); };
+    // The leading part has rank 0, so the step cannot be complete until that part is ready.
+    const auto release = [&] { return part_.Leads() ? Release(entry, crew) : Status(); };
     const Status declared = client.Declare(stream_, step_, declaration, patience_);
     if (!declared && declared.error().code == Code::kConflict) {
       return Fail(Code::kConflict, "the cluster has another step of that number");
@@ -77,6 +78,39 @@ class StepImport {
     });
   }
 
+  Status Put(Crew& crew) const {
+    std::vector<Rank> ranks;
+    for (Rank rank = 0; rank < manifest_.declaration.participants; ++rank) {
+      if (part_.Has(rank)) ranks.push_back(rank);
+    }
+    return crew.Run(ranks.size(), [&](std::size_t number, const Client& client, ByteSpan buffer) {
+      return PutShare(ranks[number], client, buffer);
+    });
+  }
+
+  // No part goes on to the next step before this one is whole, since it may turn out to be a gap.
+  [[nodiscard]] Status AwaitOtherParts(const Client& client) const {
+    if (part_.count == 1) return {};
+    const auto is_whole = [&] {
+      return client.OpenObserver(stream_)
+          .and_then([&](const Observer& observer) { return observer.Open(step_, kLookTimeout); })
+          .map([](const OpenStep&) {});
+    };
+    const auto bytes_put = [&]() -> std::uint64_t {
+      const Result<ClusterStatus> status = client.GetStatus(patience_);
+      if (!status) return 0;
+      const auto own = std::ranges::find_if(status->buffers, [&](const BufferStatus& buffer) {
+        return buffer.stream == stream_ && buffer.step == step_;
+      });
+      return own == status->buffers.end() ? 0 : own->written_bytes;
+    };
+    if (Status at_once = is_whole(); at_once || !IsRetryable(at_once.error().code)) return at_once;
+    return AwaitParts(patience_, is_whole, bytes_put).map_error([](Error error) {
+      if (IsRetryable(error.code)) error.message += "; another part of the import has stopped";
+      return error;
+    });
+  }
+
   Status PutShare(std::size_t rank, const Client& client, ByteSpan buffer) const {
     const Result<Writer> writer = client.OpenWriter(stream_, rank, patience_);
     if (!writer) return Fail(writer.error());
@@ -94,11 +128,13 @@ class StepImport {
 
   [[nodiscard]] Result<std::vector<Source>> LoadBatch(const Batch& batch, ByteSpan buffer) const {
     for (const Chunk& chunk : batch) {
-      const ByteSpan bytes = buffer.subspan(chunk.offset, chunk.bytes);
+      const ByteSpan bytes = chunk.In(buffer);
       const fs::path path = place_ / chunk.path;
       if (const Status loaded = Load(path, bytes); !loaded) return Fail(loaded.error());
-      if (ChecksumOf(bytes) == manifest_.checksums[chunk.number]) continue;
-      return Fail(Code::kDataLost, "{} is damaged: its checksum is wrong", Quoted(path.native()));
+      if (ChecksumOf(bytes) != manifest_.findings.checksums[chunk.number]) {
+        return Fail(Code::kDataLost, "{} is damaged: its checksum is wrong", Quoted(path.native()));
+      }
+      chunk.storage->Decode(bytes);
     }
     return PiecesOf(manifest_, batch, buffer).map([](const std::vector<Target>& targets) {
       std::vector<Source> sources;
@@ -116,6 +152,7 @@ class StepImport {
   Manifest manifest_;
   const std::vector<Batch> batches_;
   const Timeout patience_;
+  const Part part_;
 };
 
 // A cluster soon forgets what a freed step was. So a file beside the step records that a cluster
@@ -167,7 +204,8 @@ class Importer {
       shortfall_.Note(name, step, imported.error());
       stopped = at_gap_ == AtGap::kStop;
     }
-    return stream.closed && !stopped ? client_.CloseStream(name, options_.patience) : Status();
+    const bool closes = stream.closed && !stopped && options_.part.Leads();
+    return closes ? client_.CloseStream(name, options_.patience) : Status();
   }
 
   [[nodiscard]] Status Verdict() const { return shortfall_.Verdict("imported"); }
@@ -182,10 +220,11 @@ class Importer {
       return Fail(Code::kDataLost, "its export was not finished");
     }
     const std::uint64_t bytes = manifest->FilledBytes();
-    Status status = StepImport(place, stream, step, std::move(*manifest), options_.patience)
+    Status status = StepImport(place, stream, step, std::move(*manifest), options_)
                         .Run(entry, client_, crew_);
     const std::string name = core::NameOf(stream, step);
     const Receipt receipt(place, cluster_id_, *entry.fingerprint);
+    if (status && !options_.part.Leads()) return {};
     if (status) {
       const Status noted = receipt.Write();
       options_.tell(fmt::format("Imported {}: {}{}", name, FormatSize(bytes),
@@ -198,6 +237,7 @@ class Importer {
                     "the cluster has freed a step of that number, and the folder has no receipt to "
                     "show that it was this one; to put it anyway, rewind the stream");
       }
+      if (!options_.part.Leads()) return {};
       options_.tell(fmt::format("Skipped {}: it was imported before, and has been freed", name));
       return {};
     }

@@ -128,6 +128,12 @@ Box BoxFrom(const Json& json) {
   return {{numbers.begin(), middle}, {middle, numbers.end()}};
 }
 
+Json FindingsJson(const Findings& findings) {
+  return {{"checksums", findings.checksums}, {"clashes", findings.clashes}};
+}
+
+Findings FindingsFrom(const Json& json) { return {json.at("checksums"), json.at("clashes")}; }
+
 Status WriteRecord(const fs::path& folder, const Json& contents) {
   const Json record{
       {"format", kFormat}, {"checksum", ChecksumOfText(contents.dump())}, {"contents", contents}};
@@ -168,6 +174,10 @@ void CheckSound(const Manifest& manifest) {
       throw std::runtime_error("a box lies outside its array");
     }
   }
+  const std::set<std::size_t>& clashes = manifest.findings.clashes;
+  if (clashes.lower_bound(manifest.declaration.arrays.size()) != clashes.end()) {
+    throw std::runtime_error("it names an array that it lacks");
+  }
 }
 
 }  // namespace
@@ -203,6 +213,12 @@ Status Index::Write(const fs::path& folder) const {
   return WriteRecord(folder, {{"streams", Each(streams, stream_json)}});
 }
 
+Result<Findings> Findings::Read(const fs::path& folder) { return ReadRecord(folder, FindingsFrom); }
+
+Status Findings::Write(const fs::path& folder) const {
+  return WriteRecord(folder, FindingsJson(*this));
+}
+
 std::uint64_t Manifest::FilledBytes(std::size_t array) const {
   std::uint64_t elements = 0;
   for (const Box& box : Filled(array)) elements += geometry::Elements(box.count);
@@ -222,7 +238,7 @@ Result<Manifest> Manifest::Read(const fs::path& step_folder) {
     Manifest manifest{contents.at("fingerprint"), DeclarationFrom(contents.at("declaration")),
                       Each(contents.at("coverages"), [](auto& all) { return Each(all, BoxFrom); })};
     contents.at("coverage_of").get_to(manifest.coverage_of);
-    contents.at("checksums").get_to(manifest.checksums);
+    manifest.findings = FindingsFrom(contents.at("findings"));
     CheckSound(manifest);
     return manifest;
   });
@@ -234,7 +250,7 @@ Status Manifest::Write(const fs::path& step_folder) const {
                       {"declaration", DeclarationJson(declaration)},
                       {"coverages", Each(coverages, [](auto& all) { return Each(all, BoxJson); })},
                       {"coverage_of", coverage_of},
-                      {"checksums", checksums}});
+                      {"findings", FindingsJson(findings)}});
 }
 
 std::string FileNameFor(const std::string& name) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,16 @@ struct Index {
   [[nodiscard]] Status Write(const std::filesystem::path& folder) const;
 };
 
+// What is learnt of a step by reading its elements. Each part of an export reports its share.
+struct Findings {
+  std::vector<Checksum> checksums{};  // Of the chunks' files, by their number.
+  std::set<std::size_t> clashes{};    // The arrays in which data equals the mark of their holes.
+
+  // kUnavailable if the folder has none.
+  [[nodiscard]] static Result<Findings> Read(const std::filesystem::path& folder);
+  [[nodiscard]] Status Write(const std::filesystem::path& folder) const;
+};
+
 // One step, exactly.
 struct Manifest {
   std::uint64_t fingerprint = 0;
@@ -38,7 +49,7 @@ struct Manifest {
   // Sets of disjoint boxes. Each array has the number of the one that is just what was put of it.
   std::vector<std::vector<Box>> coverages{};
   std::vector<std::size_t> coverage_of{};
-  std::vector<Checksum> checksums{};  // Of the files of ChunksOf.
+  Findings findings{};
 
   [[nodiscard]] const std::vector<Box>& Filled(std::size_t array) const {
     return coverages[coverage_of[array]];

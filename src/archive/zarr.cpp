@@ -10,7 +10,6 @@
 #include "archive/files.h"
 #include "archive/with_type.h"
 #include "launch/data_folder.h"
-#include "protocol/declaration.h"
 
 namespace sluice::archive {
 namespace {
@@ -78,9 +77,11 @@ Status WriteGroup(const fs::path& folder, std::span<const Attribute> attributes)
   return WriteNode(folder, ".zgroup", Json::object(), AttributesJson(attributes));
 }
 
-Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array,
-                  ByteView background) {
+Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::size_t array) {
   const ArraySpec& spec = manifest.declaration.arrays[array];
+  const fs::path folder = step_folder / FileNameFor(spec.name);
+  if (manifest.findings.clashes.contains(array)) return SyncFolder(folder);
+  const Storage storage(manifest, array);
   Json attributes = AttributesJson(spec.attributes);
   if (!spec.units.empty()) attributes["units"] = spec.units;
   std::vector<std::string> dims = spec.dims;
@@ -91,22 +92,15 @@ Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::si
   const Dims chunks = ChunkShapeOf(spec);
   Json description{{"shape", spec.shape},
                    {"chunks", std::vector(chunks.begin(), chunks.end())},
-                   {"dtype", TypeCode(spec.dtype)},
+                   {"dtype", TypeCode(storage.dtype())},
                    {"fill_value", nullptr},
                    {"order", "C"},
                    {"compressor", nullptr},
                    {"filters", nullptr}};
-  if (!background.empty()) {
-    description["fill_value"] = NumbersJson(spec.dtype, background)[0];
-  } else if (manifest.FilledBytes(array) != core::ArrayBytes(spec)) {
-    // Without a fill value, a chunk that has no file is undefined. Only a wider type has one left.
-    description["filters"].push_back(
-        {{"id", "astype"}, {"encode_dtype", TypeCode(spec.dtype)}, {"decode_dtype", "<f8"}});
-    description["dtype"] = "<f8";
-    description["fill_value"] = "NaN";
+  if (!storage.fill().empty()) {
+    description["fill_value"] = NumbersJson(storage.dtype(), storage.fill())[0];
   }
-  return WriteNode(step_folder / FileNameFor(spec.name), ".zarray", std::move(description),
-                   attributes);
+  return WriteNode(folder, ".zarray", std::move(description), attributes);
 }
 
 }  // namespace sluice::archive

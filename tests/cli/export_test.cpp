@@ -1,5 +1,6 @@
 // export and import. The Python tests have the kinds of array.
 
+#include <deque>
 #include <fstream>
 
 #include "cli/command_line.h"
@@ -8,6 +9,9 @@ namespace sluice::test {
 namespace {
 
 namespace fs = std::filesystem;
+
+MATCHER_P2(ExitsWith, code, phrase, "") { return Exits(arg, code, {phrase}); }
+MATCHER(Succeeds, "") { return Exits(arg, 0); }
 
 class Export : public testing::Test {
  protected:
@@ -21,6 +25,18 @@ class Export : public testing::Test {
   }
   [[nodiscard]] Outcome Load(const std::string& more = "") const {
     return target.Run("import --from " + saved.native() + more);
+  }
+  // Runs the parts that are named, of three, all at once.
+  [[nodiscard]] std::vector<Outcome> InParts(const Deployment& cluster, const std::string& line,
+                                             const std::vector<int>& parts = {0, 1, 2}) const {
+    std::deque<Process> running;
+    for (const int part : parts) {
+      running.emplace_back(SluiceCommand(Line(
+          line, {saved, "--part", fmt::format("{}/3", part), "--cluster", cluster.cluster_file()})));
+    }
+    std::vector<Outcome> outcomes;
+    for (Process& part : running) outcomes.push_back(part.Wait());
+    return outcomes;
   }
   [[nodiscard]] std::vector<int> CompleteInTarget() const {
     std::vector<int> steps;
@@ -79,6 +95,64 @@ TEST_F(Export, AndImportAreFinishedByARepeatAfterAKill) {
   for (const int step : {0, 1, 2, 3}) EXPECT_TRUE(target.Holds(data, step));
   for (const auto& entry : fs::recursive_directory_iterator(saved)) {
     EXPECT_THAT(entry.path().native(), Not(HasSubstr("draft")));
+  }
+}
+
+TEST_F(Export, AndImportAreSharedByParts) {
+  const std::vector<std::string> steps{Noise(70 * kMiB), "a", "b", "c"};
+  for (int step = 0; step < std::ssize(steps); ++step) source.Put(steps[step], step);
+  Output(source.Run("close ocean"));
+  const std::vector<Outcome> first = InParts(source, "export --to");
+  EXPECT_THAT(first, Each(Succeeds()));
+  EXPECT_THAT(first[0].out, Not(HasSubstr("part 0 did")));
+  Damage(saved / "ocean/1/bytes/0", 0);
+  EXPECT_THAT(InParts(source, "export --to"), Each(Succeeds()));
+
+  EXPECT_THAT(InParts(target, "import --from"), Each(Succeeds()));
+  for (int step = 0; step < std::ssize(steps); ++step) {
+    EXPECT_TRUE(target.Holds(steps[step], step));
+    target.Release(step);
+  }
+  EXPECT_THAT(InParts(target, "import --from"), Each(Succeeds()));
+  EXPECT_TRUE(Exits(target.Run("next ocean --consumer 0"), 4));
+}
+
+TEST_F(Export, SavesTheShareOfAPartThatIsLost) {
+  for (const int step : {0, 1, 2}) source.Put(std::to_string(step), step);
+  EXPECT_THAT(Output(Save(" --part 0/3 --wait 5s")),
+              testing::AllOf(HasSubstr("Part 1 has not"), HasSubstr("Part 2 has not")));
+  EXPECT_THAT(InParts(source, "export --to", {1, 2}), Each(Succeeds())) << "they may come late";
+  Output(Load());
+  for (const int step : {0, 1, 2}) EXPECT_TRUE(target.Holds(std::to_string(step), step));
+}
+
+TEST_F(Export, WithoutItsFirstPartFailsAndARepeatTrustsOnlyFilesThatAreThere) {
+  for (const int step : {1, 2}) source.Put(std::to_string(step), step);
+  EXPECT_THAT(InParts(source, "export --wait 4s --to", {1, 2}), Each(ExitsWith(75, "part 0")));
+  EXPECT_THAT(saved / "ocean", Not(Exists()));
+  fs::remove_all(fs::directory_iterator(saved / ".drafts")->path() / "bytes");
+  const std::vector<Outcome> again = InParts(source, "export --to");
+  EXPECT_THAT(again, Each(Succeeds()));
+  EXPECT_THAT(again[0].out, HasSubstr("part 0 did"));
+  Output(Load());
+  for (const int step : {1, 2}) EXPECT_TRUE(target.Holds(std::to_string(step), step));
+}
+
+TEST_F(Export, AndAnImportThatLacksAPartFailsUntilAnyRepeat) {
+  const std::string data = Noise(40 * kMiB);
+  source.Put(data);
+  source.Put("later", 1);
+  Output(Save());
+  EXPECT_THAT(InParts(target, "import --wait 2s --from", {0, 2}), Each(ExitsWith(75, "")));
+  EXPECT_THAT(CompleteInTarget(), testing::IsEmpty());
+  Output(Load());
+  EXPECT_TRUE(target.Holds(data));
+  EXPECT_TRUE(target.Holds("later", 1));
+}
+
+TEST_F(Export, RefusesAPartThatCannotBe) {
+  for (const char* part : {"3/3", "1", "1/", "/2", "0/0", "-1/2", "1/2x", "0/99999999999"}) {
+    EXPECT_TRUE(Exits(Save(fmt::format(" --part={}", part)), 2, {"I/N"})) << part;
   }
 }
 

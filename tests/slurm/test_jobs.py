@@ -187,14 +187,17 @@ def test_the_recipe_that_shares_hosts_with_the_model(site: Site, cancel: bool) -
     assert site.leftovers() == []
 
 
-def test_steps_are_saved_at_the_time_limit_and_read_by_the_next_job(site: Site) -> None:
+@pytest.mark.parametrize("lost", ["", "host4"])
+def test_steps_are_saved_at_the_time_limit_and_read_by_the_next_job(site: Site, lost: str) -> None:
     write_model_and_analysis()
     script = write_script("job", example("slurm.md"))
     first = site.submit("--nodes=4", "--ntasks=4", script)
     site.await_a_step(f"run-{first}.0/staging")
+    if lost:
+        site.lose(lost)
     site.run("scancel", "--batch", "--signal=USR1", first)  # As Slurm does before the limit.
     assert site.outcome(first) == "FAILED"
-    assert site.leftovers() == []
+    assert site.leftovers(lost) == []
 
     write_script("model", "true")
     Path("go").touch()

@@ -108,34 +108,55 @@ def test_xarray_masks_the_holes_of_integers_and_nothing_that_was_put(
         exact = min(most, 2**53 - 1)
         pieces[code] = np.array([0, 1, least, most, most - 1, exact, exact - 1], code)
     pieces["every byte"] = np.arange(256, dtype="u1")
-    pieces["all but one"] = np.arange(-127, 128, dtype="i1")
+    pieces["every short"] = np.arange(-(1 << 15), 1 << 15, dtype="i2")
+    pieces["the highest"] = np.arange((1 << 32) - (1 << 17), 1 << 32, dtype="u4")
     arrays = [sluice.Array(name, put.dtype, (1 << 23,), fill=fill) for name, put in pieces.items()]
     with client.writer(stream) as writer:
-        writer.put(0, pieces, declare(*arrays, expected_bytes=1000), start=(0,))
+        writer.put(0, pieces, declare(*arrays, expected_bytes=1 << 20), start=(0,))
     after = move(stream).reader(stream, "analysis").next()
     opened = xarray.open_dataset(move.folder / stream / "0", engine="zarr", consolidated=False)
     for name, put in pieces.items():
         np.testing.assert_array_equal(after[name][: len(put)], put)
         np.testing.assert_array_equal(opened[name][: len(put)], put.astype("f8"))
-        np.testing.assert_array_equal(opened[name][len(put)], 0 if name == "every byte" else np.nan)
+        assert np.isnan(opened[name][len(put)])
         assert np.isnan(opened[name][-1]), "its chunk has no file"
+        assert after[name].holes() == [(slice(len(put), 1 << 23),)]
+        stored = zarr.open(str(move.folder / stream / "0" / name), "r")
+        assert stored[: len(put) + 1].tolist() == [*put.tolist(), stored.fill_value]
 
 
+def test_zarr_does_not_see_an_array_whose_data_would_pass_for_holes(
+    client: sluice.Client, stream: str, move: Move, capfd: pytest.CaptureFixture[str]
+) -> None:
+    mark = 8_765_432_101_234_567
+    pieces = {"clash": np.array([mark]), "near": np.array([mark - 1])}
+    with client.writer(stream) as writer:
+        writer.put(0, pieces, declare(*(sluice.Array(n, "i8", (2,)) for n in pieces)), start=(0,))
+    after = move(stream).reader(stream, "analysis").next()
+    assert "do not see array 'clash'" in capfd.readouterr().out
+    assert (after["clash"][0], mask_of(after, "clash").tolist()) == (mark, [False, True])
+    opened = xarray.open_dataset(move.folder / stream / "0", engine="zarr", consolidated=False)
+    assert list(opened) == ["near"]
+    np.testing.assert_array_equal(opened["near"], [mark - 1, np.nan])
+
+
+@pytest.mark.parametrize(("dtype", "fill"), [("f4", -1), ("i4", 0)])
 def test_a_mesh_with_scattered_holes_fits_a_small_ledger(
-    client: sluice.Client, stream: str, move: Move
+    client: sluice.Client, stream: str, move: Move, dtype: str, fill: int
 ) -> None:
     cells = 300_000
     wet = np.random.default_rng(2).permutation(cells)[: cells // 2]
-    layout = declare(sluice.Array("salt", "f4", (cells, 20), fill=-1), participants=2)
-    expected = np.full((cells, 20), -1, "f4")
-    expected[wet] = wet[:, None] + np.arange(20)
+    layout = declare(sluice.Array("salt", dtype, (cells, 20), fill=fill), participants=2)
+    expected = np.full((cells, 20), fill, dtype)
+    expected[wet] = wet[:, None] + np.arange(1, 21)
     for rank, own in enumerate(np.array_split(wet, 2)):
         with client.writer(stream, rank) as writer:
             writer.put(0, {"salt": expected[own]}, layout, start=(sluice.IndexList(own), 0))
     step = move(stream).reader(stream, "analysis").next()
     np.testing.assert_array_equal(step["salt"][...], expected)
-    np.testing.assert_array_equal(mask_of(step, "salt"), expected == -1)
-    np.testing.assert_array_equal(zarr.open(str(move.folder / stream / "0/salt"), "r"), expected)
+    np.testing.assert_array_equal(mask_of(step, "salt"), expected == fill)
+    stored = zarr.open(str(move.folder / stream / "0/salt"), "r")
+    np.testing.assert_array_equal(stored, np.where(expected == fill, stored.fill_value, expected))
 
 
 def test_a_grid_that_is_kept_for_observers_comes_back(

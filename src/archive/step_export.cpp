@@ -1,0 +1,238 @@
+#include "archive/step_export.h"
+
+#include <algorithm>
+#include <set>
+
+#include "archive/files.h"
+#include "archive/storage.h"
+#include "archive/zarr.h"
+#include "base/text.h"
+#include "geometry/box.h"
+#include "launch/data_folder.h"
+#include "protocol/declaration.h"
+#include "wire/settings_file.h"
+
+namespace sluice::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kDrafts = ".drafts";
+constexpr const char* kReports = ".reports";
+
+Status Remove(const fs::path& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  return error ? Fail(wire::FileError("remove", path, error.value())) : Status();
+}
+
+}  // namespace
+
+bool IsSaved(const fs::path& folder, const LiveStep& live) {
+  const auto manifest = Manifest::Read(FolderOf(folder, live.stream, live.step));
+  return manifest && manifest->fingerprint == live.fingerprint;
+}
+
+void DiscardDrafts(const fs::path& folder) { std::ignore = Remove(folder / kDrafts); }
+
+StepExport::StepExport(Context& context, LiveStep live)
+    : context_(context),
+      options_(context.options),
+      live_(std::move(live)),
+      home_(FolderOf(context.folder, live_.stream, live_.step)),
+      place_(context.folder / kDrafts / fmt::format("{:016x}", live_.fingerprint)) {}
+
+Status StepExport::Lead() {
+  Status status = Begin().and_then([&] { return SaveShare(options_.part); });
+  const bool is_draft = place_ != home_;
+  for (Part part{1, options_.part.count}; status && is_draft && part.index < part.count;
+       ++part.index) {
+    status = CollectOrSave(part);
+  }
+  return status.and_then([&] { return WriteRecords(); })
+      .and_then([&] { return is_draft ? Publish() : Status(); })
+      .map([&] {
+        const std::string name = core::NameOf(live_.stream, live_.step);
+        options_.tell(fmt::format("Exported {}: {}", name, FormatSize(manifest_.FilledBytes())));
+        for (const std::size_t array : manifest_.findings.clashes) {
+          options_.tell(fmt::format(
+              "Zarr's tools do not see array {} of {}: it holds the number that marks its holes",
+              Quoted(manifest_.declaration.arrays[array].name), name));
+        }
+      });
+}
+
+Status StepExport::Help() {
+  // Once an earlier run has reported this share, the leader may rename the draft at any time.
+  if (Findings::Read(ReportOf(options_.part))) return {};
+  Status status = Begin().and_then([&] { return SaveShare(options_.part); });
+  if (place_ == home_) return status;
+  if (status && !ShareOf(options_.part).empty()) status = Report();
+  // The leader may have saved this share itself, and taken the draft away.
+  return status || IsSaved(context_.folder, live_) ? Status() : status;
+}
+
+Status StepExport::AwaitLeader() const {
+  // The leader may itself be waiting for a part that is lost.
+  return Await(3 * options_.patience, [&]() -> Status {
+    if (IsSaved(context_.folder, live_)) return {};
+    return Open(context_.client).and_then([](const OpenStep&) -> Status {
+      return Fail(Code::kNotYet, "part 0 has not saved it, and no part is at work");
+    });
+  });
+}
+
+Result<OpenStep> StepExport::Open(const Client& client) const {
+  return client.OpenObserver(live_.stream)
+      .and_then([&](const Observer& observer) {
+        return observer.Open(live_.step, options_.patience);
+      })
+      .and_then([&](OpenStep step) -> Result<OpenStep> {
+        if (step.fingerprint() == live_.fingerprint) return step;
+        return Fail(Code::kRewound, "it was put anew");
+      });
+}
+
+Status StepExport::Begin() {
+  Result<Manifest> saved = Manifest::Read(home_);
+  if (saved && saved->fingerprint == live_.fingerprint) {
+    manifest_ = std::move(*saved);
+    place_ = home_;
+  } else if (Status described = Describe(); !described) {
+    return described;
+  }
+  batches_ = BatchesOf(manifest_);
+  manifest_.findings.checksums.resize(CountChunks(batches_));
+  return {};
+}
+
+Status StepExport::Describe() {
+  const Result<OpenStep> step = Open(context_.client);
+  if (!step) return Fail(step.error());
+  manifest_ = {live_.fingerprint, step->declaration()};
+  std::vector<std::vector<Box>>& known = manifest_.coverages;
+  for (const ArraySpec& array : manifest_.declaration.arrays) {
+    Result<std::vector<Box>> holes = step->Holes(array.name, options_.patience);
+    if (!holes) return Fail(holes.error());
+    std::vector<Box> filled = geometry::Uncovered(geometry::Whole(array.shape), std::move(*holes));
+    manifest_.coverage_of.push_back(std::ranges::find(known, filled) - known.begin());
+    if (manifest_.coverage_of.back() == known.size()) known.push_back(std::move(filled));
+  }
+  return {};
+}
+
+// Steps start at different parts, so that small ones are spread too.
+std::vector<const Batch*> StepExport::ShareOf(const Part& part) const {
+  std::vector<const Batch*> share;
+  for (std::size_t number = 0; number < batches_.size(); ++number) {
+    if (part.Has(live_.step + number)) share.push_back(&batches_[number]);
+  }
+  return share;
+}
+
+Status StepExport::SaveShare(const Part& part) {
+  const std::vector<const Batch*> share = ShareOf(part);
+  // Folders are made only here, so that no share is split between a renamed draft and a new one.
+  std::set<fs::path> folders;
+  for (const Batch* batch : share) {
+    for (const Chunk& chunk : *batch) folders.insert((place_ / chunk.path).parent_path());
+  }
+  for (const fs::path& folder : folders) {
+    if (Status created = launch::CreateFolders(folder); !created) return created;
+  }
+  return context_.crew.Run(share.size(),
+                           [&](std::size_t number, const Client& client, ByteSpan buffer) {
+                             return SaveBatch(*share[number], client, buffer);
+                           });
+}
+
+Status StepExport::SaveBatch(const Batch& batch, const Client& client, ByteSpan buffer) {
+  for (const Chunk& chunk : batch) chunk.storage->Prepare(chunk.In(buffer));
+  Status status = PiecesOf(manifest_, batch, buffer).and_then([&](const auto& pieces) {
+    return Open(client).and_then(
+        [&](const OpenStep& step) { return step.Get(pieces, options_.patience); });
+  });
+  for (auto chunk = batch.begin(); status && chunk != batch.end(); ++chunk) {
+    const ByteSpan bytes = chunk->In(buffer);
+    if (!chunk->storage->Encode(bytes, [&] { return WhatWasPut(manifest_, *chunk); })) {
+      const std::scoped_lock lock(clashes_mutex_);
+      manifest_.findings.clashes.insert(chunk->array);
+    }
+    manifest_.findings.checksums[chunk->number] = ChecksumOf(bytes);
+    status = Save(place_ / chunk->path, bytes);
+  }
+  Touch(context_.folder);
+  return status;
+}
+
+fs::path StepExport::ReportOf(const Part& part) const {
+  return place_ / kReports / fmt::format("{}-of-{}", part.index, part.count);
+}
+
+Status StepExport::Report() const {
+  const fs::path report = ReportOf(options_.part);
+  return launch::CreateFolders(report).and_then([&] { return manifest_.findings.Write(report); });
+}
+
+// A report may have outlived its files, in a draft that was being deleted or on a host that lost
+// power. So they are looked for.
+Status StepExport::Collect(const Part& part) {
+  const Result<Findings> report = Findings::Read(ReportOf(part));
+  if (!report) return Fail(report.error());
+  Findings& all = manifest_.findings;
+  if (report->checksums.size() != all.checksums.size()) return Fail(Code::kDataLost, "bad report");
+  all.clashes.insert(report->clashes.begin(), report->clashes.end());
+  const std::vector<const Batch*> share = ShareOf(part);
+  return context_.crew.Run(share.size(), [&](std::size_t number, const Client&, ByteSpan) -> Status {
+    for (const Chunk& chunk : *share[number]) {
+      std::error_code missing;
+      if (fs::file_size(place_ / chunk.path, missing) != chunk.bytes) {
+        return Fail(Code::kDataLost, "a chunk is missing");
+      }
+      all.checksums[chunk.number] = report->checksums[chunk.number];
+    }
+    return {};
+  });
+}
+
+Status StepExport::CollectOrSave(const Part& part) {
+  if (ShareOf(part).empty()) return {};
+  Status collected = Await(options_.patience, [&] { return Collect(part); });
+  if (collected || collected.error().code == Code::kCancelled) return collected;
+  return SaveShare(part).map([&] {
+    options_.tell(fmt::format("Part {} has not saved its share of {}, so part 0 did", part.index,
+                              core::NameOf(live_.stream, live_.step)));
+  });
+}
+
+Status StepExport::WriteRecords() {
+  const auto describe_array = [&](std::size_t array, const Client&, ByteSpan) {
+    Touch(context_.folder);
+    return WriteArray(place_, manifest_, array);
+  };
+  return WriteGroup(home_.parent_path())
+      .and_then([&] { return context_.crew.Run(manifest_.coverage_of.size(), describe_array); })
+      .and_then([&] { return WriteGroup(place_, manifest_.declaration.attributes); })
+      .and_then([&] { return manifest_.Write(place_); });
+}
+
+// The index has the stream as this cluster's, so what is there is of an attempt that it discarded.
+// The reports go last, since a part that finds neither its report nor the step starts anew.
+Status StepExport::Publish() const {
+  if (Status removed = Remove(home_); !removed) return removed;
+  if (::rename(place_.c_str(), home_.c_str()) != 0) {
+    return Fail(wire::FileError("create", home_, errno));
+  }
+  std::ignore = Remove(home_ / kReports);
+  return SyncFolder(home_.parent_path()).and_then([&] { return SyncFolder(context_.folder); });
+}
+
+// Every part touches the export's folder as it works.
+Status StepExport::Await(Timeout patience, const std::function<Status()>& attempt) const {
+  if (!context_.waits_for_parts) return attempt();
+  Status status = AwaitParts(patience, attempt, [&] { return LastTouched(context_.folder); });
+  context_.waits_for_parts = status || !IsRetryable(status.error().code);
+  return status;
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,96 @@
+#include "archive/storage.h"
+
+#include <algorithm>
+#include <cstring>
+#include <limits>
+
+#include <boost/integer.hpp>
+
+#include "archive/with_type.h"
+#include "protocol/declaration.h"
+
+namespace sluice::archive {
+namespace {
+
+template <std::integral T>
+constexpr int kWideBits = std::min<int>(16 * sizeof(T), 64);
+template <std::integral T>
+using Wide = std::conditional_t<std::is_signed_v<T>, typename boost::int_t<kWideBits<T>>::exact,
+                                typename boost::uint_t<kWideBits<T>>::exact>;
+
+// Data is unlikely to hold this number. It is below 2^53, because xarray compares as float64.
+constexpr std::uint64_t kWidestMark = 8'765'432'101'234'567;
+template <std::integral T>
+constexpr Wide<T> kMark = std::min<std::uint64_t>(std::numeric_limits<Wide<T>>::max(), kWidestMark);
+
+template <class T>
+T ElementOf(ByteView chunk, std::size_t index) {
+  T value;
+  std::memcpy(&value, &chunk[index * sizeof value], sizeof value);
+  return value;
+}
+
+template <class T>
+void SetElement(ByteSpan chunk, std::size_t index, T value) {
+  std::memcpy(&chunk[index * sizeof value], &value, sizeof value);
+}
+
+}  // namespace
+
+Storage::Storage(const Manifest& manifest, std::size_t array)
+    : declared_(manifest.declaration.arrays[array].dtype), stored_(declared_) {
+  const ArraySpec& spec = manifest.declaration.arrays[array];
+  // A declared fill value marks what is missing, unless it is zero, which may well be data.
+  if (std::ranges::any_of(spec.fill, [](std::byte part) { return part != std::byte{}; })) {
+    fill_ = spec.fill;
+  } else if (manifest.FilledBytes(array) != core::ArrayBytes(spec)) {
+    fill_ = WithType(declared_, [&]<class T>(T) {
+      if constexpr (std::integral<T>) {
+        stored_ = DTypeOf<Wide<T>>();
+        marked_ = true;
+        return FillValue(kMark<T>);
+      } else {
+        return FillValue(T(std::numeric_limits<float>::quiet_NaN()));
+      }
+    });
+  }
+}
+
+void Storage::Prepare(ByteSpan chunk) const {
+  if (fill_.empty()) return void(std::memset(chunk.data(), 0, chunk.size()));
+  std::ranges::copy(fill_, chunk.begin());
+  for (std::size_t done = fill_.size(); done < chunk.size(); done *= 2) {
+    std::memcpy(&chunk[done], chunk.data(), std::min(done, chunk.size() - done));
+  }
+}
+
+bool Storage::Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& put) const {
+  if (!marked_) return true;
+  const std::vector<bool> is_data = put();
+  return WithType(declared_, [&]<class T>(T) {
+    bool distinct = true;
+    if constexpr (std::integral<T>) {
+      // From the end, so that no element is overwritten before it is read.
+      for (std::size_t index = is_data.size(); index-- > 0;) {
+        const Wide<T> value = is_data[index] ? Wide<T>{ElementOf<T>(chunk, index)} : kMark<T>;
+        if (is_data[index] && value == kMark<T>) distinct = false;
+        SetElement(chunk, index, value);
+      }
+    }
+    return distinct;
+  });
+}
+
+void Storage::Decode(ByteSpan chunk) const {
+  if (stored_ == declared_) return;
+  WithType(declared_, [&]<class T>(T) {
+    if constexpr (std::integral<T>) {
+      for (std::size_t index = 0; index < chunk.size() / sizeof(Wide<T>); ++index) {
+        SetElement(chunk, index, static_cast<T>(ElementOf<Wide<T>>(chunk, index)));
+      }
+    }
+    return true;
+  });
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,38 @@
+// How an array's elements, and its holes, stand in its chunks' files.
+//
+// Zarr has no holes, only a fill value, and readers such as xarray mask whatever equals that. So it
+// must not be a value that is data. Integers have no NaN and may use every value of their type, so
+// an integer array with holes is stored twice as wide, which leaves a value over to mark them.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "archive/records.h"
+
+namespace sluice::archive {
+
+class Storage {
+ public:
+  Storage(const Manifest& manifest, std::size_t array);
+
+  [[nodiscard]] DType dtype() const { return stored_; }
+  // One element. It is empty if the array has no holes and declares none but zero.
+  [[nodiscard]] const Bytes& fill() const { return fill_; }
+
+  // A chunk is saved in three moves: Prepare it, get its elements into its start, and Encode it.
+  void Prepare(ByteSpan chunk) const;
+  // `put` says, when called, which elements are no holes. False if one of those equals the holes'
+  // mark, which only 64-bit integers can, since there is no wider type.
+  [[nodiscard]] bool Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& put) const;
+  // Leaves the elements at the chunk's start again, in the array's own type.
+  void Decode(ByteSpan chunk) const;
+
+ private:
+  DType declared_;
+  DType stored_;
+  Bytes fill_;
+  bool marked_ = false;
+};
+
+}  // namespace sluice::archive
