@@ -25,6 +25,14 @@ void AddStartTimeout(CLI::App& app, Timeout& wait) {
   AddDuration(app, "--wait", wait, "How long the nodes may take to start");
 }
 
+// Takes the time that it waits off `wait`.
+Result<io::Descriptor> TakeTurnWithin(const std::string& folder, Timeout& wait) {
+  const Instant start = std::chrono::steady_clock::now();
+  Result<io::Descriptor> turn = launch::TakeTurn(folder, wait);
+  wait -= std::min(wait, duration_cast<Timeout>(std::chrono::steady_clock::now() - start));
+  return turn;
+}
+
 class Up {
  public:
   void Define(CLI::App& app) {
@@ -44,7 +52,7 @@ class Up {
     if (!launch::IsLocalCluster(folder_)) {
       if (Status prepared = PrepareToFound(); !prepared) return prepared;
     }
-    const auto turn = launch::TakeTurn(folder_, wait_);
+    const auto turn = TakeTurnWithin(folder_, wait_);
     if (!turn) return Fail(turn.error());
     auto cluster = LocalCluster::Open(ThisProgram(), folder_);
     if (cluster) return Resume(*cluster).map([&] { Announce(*cluster); });
@@ -134,7 +142,7 @@ class Add {
   }
 
   Status Run() {
-    const auto turn = launch::TakeTurn(folder_, wait_);
+    const auto turn = TakeTurnWithin(folder_, wait_);
     if (!turn) return Fail(turn.error());
     auto cluster = LocalCluster::Open(ThisProgram(), folder_);
     if (!cluster) {

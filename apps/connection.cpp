@@ -5,6 +5,11 @@
 #include "launch/interrupt.h"
 
 namespace sluice::cli {
+namespace {
+
+constexpr Timeout kLeastPatience = 2s;
+
+}  // namespace
 
 void Connection::Define(CLI::App& app) {
   app.add_option("--cluster", cluster_file_, "The cluster's file [default: $SLUICE_CLUSTER]");
@@ -15,7 +20,7 @@ std::string Connection::cluster_file() const { return FindClusterFile(cluster_fi
 
 ClientOptions Connection::Start() {
   launch::CatchInterrupts();
-  RestartClock();
+  start_ = std::chrono::steady_clock::now();
   return {.cluster_file = cluster_file(),
           .connect_timeout = Patience(),
           .interrupted = launch::Interrupted};
@@ -27,7 +32,9 @@ Timeout Connection::Remaining(std::uint64_t bytes) const {
   return std::max<Timeout>(wait_ - elapsed, 300ms) + Timeout(bytes / kSlowBytesPerMillisecond);
 }
 
-Timeout Connection::Patience() const { return std::max<Timeout>(wait_, 2s); }
+Timeout Connection::Rest() const { return std::max(Remaining(), kLeastPatience); }
+
+Timeout Connection::Patience() const { return std::max(wait_, kLeastPatience); }
 
 std::string FindClusterFile(const std::string& given) {
   const char* const inherited = std::getenv("SLUICE_CLUSTER");

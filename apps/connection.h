@@ -18,11 +18,13 @@ class Connection {
   // Starts the clock, and lets interrupts cancel calls, so that commands can tidy up.
   [[nodiscard]] ClientOptions Start();
   [[nodiscard]] Result<Client> Connect() { return Client::Connect(Start()); }
-  // For after a wait that was not for the cluster.
-  void RestartClock() { start_ = std::chrono::steady_clock::now(); }
+  // Leaves out a wait that was not for the cluster.
+  void Excuse(Duration waited) { start_ += waited; }
   // What is left of --wait, plus time to move `bytes`. Always enough for a few round trips.
   [[nodiscard]] Timeout Remaining(std::uint64_t bytes = 0) const;
-  // All of --wait, for calls that come after the waiting is over.
+  // What is left, but enough for a call that is worth finishing.
+  [[nodiscard]] Timeout Rest() const;
+  // All of --wait, for each of many calls that make progress.
   [[nodiscard]] Timeout Patience() const;
 
  private:

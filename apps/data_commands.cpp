@@ -116,7 +116,8 @@ class Put {
     std::optional<Result<std::uint64_t>> size;
     std::uint64_t earlier = 0;
     for (InputFile& input : inputs) {
-      Status drained = input.Drain([&](std::uint64_t bytes) -> Status {
+      Status drained = input.Drain([&](std::uint64_t bytes, Duration waited) -> Status {
+        connection_.Excuse(waited);
         if (earlier + bytes < kUnaskedBytes) return {};
         if (!size) size = DeclaredBytes(writer);
         if (!*size) return Fail(size->error());
@@ -127,13 +128,12 @@ class Put {
       });
       if (!drained) return drained;
       earlier += input.bytes;
-      if (!input.opened_as) connection_.RestartClock();
     }
     return {};
   }
 
   [[nodiscard]] Result<std::uint64_t> DeclaredBytes(const Writer& writer) const {
-    return writer.AwaitRoom(step_, connection_.Patience())
+    return writer.AwaitRoom(step_, connection_.Rest())
         .and_then([&](const Declaration& declaration) -> Result<std::uint64_t> {
           const auto array = std::ranges::find(declaration.arrays, kPlainArray, &ArraySpec::name);
           if (array != declaration.arrays.end()) return geometry::Elements(array->shape);
@@ -170,7 +170,7 @@ class Put {
           Quoted(changed->path.native()), step_, Quoted(stream_));
     }
     if (more_to_come_) return {};
-    return writer.Put(step_, std::span<const Source>(), {.timeout = connection_.Patience()});
+    return writer.Put(step_, std::span<const Source>(), {.timeout = connection_.Rest()});
   }
 
   Connection connection_;

@@ -78,8 +78,9 @@ Result<InputFile> InputFile::Open(const fs::path& path) {
   return Map(file.get(), input).map([&] { return input; });
 }
 
-Status InputFile::Drain(const std::function<Status(std::uint64_t)>& may_go_on) {
+Status InputFile::Drain(const std::function<Status(std::uint64_t, Duration)>& may_go_on) {
   if (opened_as) return {};
+  Instant since = std::chrono::steady_clock::now();
   const File named(path == "-" ? nullptr : std::fopen(path.c_str(), "re"), &std::fclose);
   std::FILE* const source = path == "-" ? stdin : named.get();
   if (source == nullptr) return Fail(FileError("open", path, errno));
@@ -94,9 +95,9 @@ Status InputFile::Drain(const std::function<Status(std::uint64_t)>& may_go_on) {
       return Fail(FileError("buffer", path, errno));
     }
     bytes += count;
-    if (Status allowed = count == chunk.size() ? may_go_on(bytes) : Status(); !allowed) {
-      return allowed;
-    }
+    Status allowed = may_go_on(bytes, std::chrono::steady_clock::now() - since);
+    if (!allowed) return allowed;
+    since = std::chrono::steady_clock::now();
   }
   return Map(::fileno(copy.get()), *this);
 }

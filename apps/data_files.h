@@ -18,8 +18,9 @@ namespace sluice::cli {
 struct InputFile {
   // Maps a regular file. Anything else, such as a pipe, has no bytes until it is drained.
   [[nodiscard]] static Result<InputFile> Open(const std::filesystem::path& path);
-  // Copies what Open did not map into memory. `may_go_on` is told the size so far at each MiB.
-  [[nodiscard]] Status Drain(const std::function<Status(std::uint64_t)>& may_go_on);
+  // Copies what Open did not map into memory. At each MiB and at the end, `may_go_on` is told the
+  // size so far, and how long that part took to come.
+  [[nodiscard]] Status Drain(const std::function<Status(std::uint64_t, Duration)>& may_go_on);
 
   // Whether somebody may have written to the file since Open, and so to `data`.
   [[nodiscard]] bool Changed() const;

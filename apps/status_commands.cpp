@@ -26,7 +26,7 @@ class ShowStatus {
 
   Status Run() {
     return connection_.Connect()
-        .and_then([&](const Client& client) { return client.GetStatus(connection_.Patience()); })
+        .and_then([&](const Client& client) { return client.GetStatus(connection_.Rest()); })
         .map([&](const ClusterStatus& status) {
           fmt::print("{}", json_ ? wire::StatusJson(status) + "\n" : StatusText(status));
         });

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include <boost/algorithm/string/trim.hpp>
@@ -29,14 +30,37 @@ std::uint64_t StatusNumber(pid_t pid, std::string_view label) {
   return std::strtoull(StatusField(pid, label).c_str(), nullptr, 10);
 }
 
-bool SignalAndWait(std::span<const pid_t> pids, int signal, Duration patience) {
-  for (const pid_t pid : pids) {
-    if (!IsAlive(pid)) continue;
-    ::kill(pid, signal);
-    ::kill(pid, SIGCONT);  // A paused process acts on no other signal than SIGKILL.
+// An id is given out again, at times within seconds. With its start time it names one process.
+class Victim {
+ public:
+  explicit Victim(pid_t pid) : pid_(pid), started_(StartTime()) {}
+
+  [[nodiscard]] bool Runs() const { return IsAlive(pid_) && StartTime() == started_; }
+  void Signal(int signal) const {
+    if (!Runs()) return;
+    ::kill(pid_, signal);
+    ::kill(pid_, SIGCONT);  // A paused process acts on no other signal than SIGKILL.
   }
+
+ private:
+  // The 20th field after the program's name, which may itself hold blanks and brackets.
+  [[nodiscard]] std::string StartTime() const {
+    std::string line;
+    std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid_)), line, '\0');
+    std::istringstream fields(line.substr(line.rfind(')') + 1));
+    std::string field;
+    for (int count = 0; count < 20; ++count) fields >> field;
+    return field;
+  }
+
+  pid_t pid_;
+  std::string started_;
+};
+
+bool SignalAndWait(std::span<const Victim> victims, int signal, Duration patience) {
+  for (const Victim& victim : victims) victim.Signal(signal);
   const Instant deadline = std::chrono::steady_clock::now() + patience;
-  while (std::ranges::any_of(pids, IsAlive)) {
+  while (std::ranges::any_of(victims, &Victim::Runs)) {
     if (std::chrono::steady_clock::now() > deadline) return false;
     std::this_thread::sleep_for(1ms);
   }
@@ -94,7 +118,8 @@ bool IsAlive(pid_t pid) {
 std::uint64_t PeakRssBytes(pid_t pid) { return StatusNumber(pid, "VmHWM:") * kKiB; }
 
 Status EndProcesses(std::span<const pid_t> pids, int signal) {
-  if (SignalAndWait(pids, signal, 10s) || SignalAndWait(pids, SIGKILL, 60s)) return {};
+  const std::vector<Victim> victims(pids.begin(), pids.end());
+  if (SignalAndWait(victims, signal, 10s) || SignalAndWait(victims, SIGKILL, 60s)) return {};
   return Fail(Code::kSystem, "not all of the processes {} could be ended", fmt::join(pids, ", "));
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "launch/interrupt.h"
 #include "sluice/client.h"
 
 namespace sluice::launch {
@@ -30,8 +31,9 @@ Status Retry(Timeout timeout, const std::function<Status()>& attempt) {
     Status status = attempt();
     const auto waited = duration_cast<Timeout>(std::chrono::steady_clock::now() - start);
     if (status || !IsRetryable(status.error().code) || waited >= timeout) return status;
+    if (Interrupted()) return Fail(Code::kCancelled, "interrupted");
     // Quick when the wait is short, and gentle on a shared file system when it is long.
-    std::this_thread::sleep_for(std::clamp(waited / 10, Timeout(10), Timeout(500)));
+    std::this_thread::sleep_for(std::min(std::clamp(waited / 10, Timeout(10), Timeout(500)), timeout - waited));
   }
 }
 
