@@ -52,10 +52,12 @@ struct Transfer {
   }
 
   [[nodiscard]] archive::Options Start() {
-    return {connection.Start(), threads, connection.Patience(), [](const std::string& line) {
+    return {connection.Start(), threads, connection.Patience(),
+            [](const std::string& line) {
               fmt::print("{}\n", Escaped(line));
               std::fflush(stdout);
-            }, part};
+            },
+            part};
   }
 
   Connection connection;

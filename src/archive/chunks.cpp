@@ -109,8 +109,8 @@ std::vector<Batch> BatchesOf(const Manifest& manifest) {
       Box box{place, shape};
       std::ranges::transform(place, shape, box.start.begin(), std::multiplies());
       const std::string key = place.empty() ? "0" : fmt::to_string(fmt::join(place, "."));
-      batches.back().push_back(
-          {index, std::move(box), FileNameFor(array.name) + "/" + key, bytes, used, number++, storage});
+      batches.back().push_back({index, std::move(box), FileNameFor(array.name) + "/" + key, bytes,
+                                used, number++, storage});
       used += RoundUp(bytes, alignof(std::max_align_t));
     }
   }

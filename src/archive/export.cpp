@@ -191,7 +191,7 @@ Status Export(const fs::path& folder, const std::set<std::string>& streams,
   if (!cluster) return Fail(cluster.error());
   return launch::CreateFolders(folder)
       .and_then([&] { return SyncFolder(folder / ".."); })
-      .and_then([&] { 
+      .and_then([&] {
         return options.part.Leads() ? launch::TakeTurn(folder, options.patience) : io::Descriptor();
       })
       .and_then([&](const io::Descriptor& /*turn*/) {

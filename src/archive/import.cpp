@@ -220,8 +220,8 @@ class Importer {
       return Fail(Code::kDataLost, "its export was not finished");
     }
     const std::uint64_t bytes = manifest->FilledBytes();
-    Status status = StepImport(place, stream, step, std::move(*manifest), options_)
-                        .Run(entry, client_, crew_);
+    Status status =
+        StepImport(place, stream, step, std::move(*manifest), options_).Run(entry, client_, crew_);
     const std::string name = core::NameOf(stream, step);
     const Receipt receipt(place, cluster_id_, *entry.fingerprint);
     if (status && !options_.part.Leads()) return {};

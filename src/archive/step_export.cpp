@@ -84,9 +84,8 @@ Status StepExport::AwaitLeader() const {
 
 Result<OpenStep> StepExport::Open(const Client& client) const {
   return client.OpenObserver(live_.stream)
-      .and_then([&](const Observer& observer) {
-        return observer.Open(live_.step, options_.patience);
-      })
+      .and_then(
+          [&](const Observer& observer) { return observer.Open(live_.step, options_.patience); })
       .and_then([&](OpenStep step) -> Result<OpenStep> {
         if (step.fingerprint() == live_.fingerprint) return step;
         return Fail(Code::kRewound, "it was put anew");
@@ -183,16 +182,17 @@ Status StepExport::Collect(const Part& part) {
   if (report->checksums.size() != all.checksums.size()) return Fail(Code::kDataLost, "bad report");
   all.clashes.insert(report->clashes.begin(), report->clashes.end());
   const std::vector<const Batch*> share = ShareOf(part);
-  return context_.crew.Run(share.size(), [&](std::size_t number, const Client&, ByteSpan) -> Status {
-    for (const Chunk& chunk : *share[number]) {
-      std::error_code missing;
-      if (fs::file_size(place_ / chunk.path, missing) != chunk.bytes) {
-        return Fail(Code::kDataLost, "a chunk is missing");
-      }
-      all.checksums[chunk.number] = report->checksums[chunk.number];
-    }
-    return {};
-  });
+  return context_.crew.Run(share.size(),
+                           [&](std::size_t number, const Client&, ByteSpan) -> Status {
+                             for (const Chunk& chunk : *share[number]) {
+                               std::error_code missing;
+                               if (fs::file_size(place_ / chunk.path, missing) != chunk.bytes) {
+                                 return Fail(Code::kDataLost, "a chunk is missing");
+                               }
+                               all.checksums[chunk.number] = report->checksums[chunk.number];
+                             }
+                             return {};
+                           });
 }
 
 Status StepExport::CollectOrSave(const Part& part) {

@@ -10,7 +10,7 @@ namespace sluice::archive {
 // Calls `use` with a zero of the type.
 template <class Use>
 auto WithType(DType dtype, Use use) {
-  decltype(use(0)) result;
+  decltype(use(0)) result{};
   const auto among = [&](auto... zeros) {
     ((DTypeOf<decltype(zeros)>() == dtype ? void(result = use(zeros)) : void()), ...);
   };

@@ -33,7 +33,8 @@ Status Retry(Timeout timeout, const std::function<Status()>& attempt) {
     if (status || !IsRetryable(status.error().code) || waited >= timeout) return status;
     if (Interrupted()) return Fail(Code::kCancelled, "interrupted");
     // Quick when the wait is short, and gentle on a shared file system when it is long.
-    std::this_thread::sleep_for(std::min(std::clamp(waited / 10, Timeout(10), Timeout(500)), timeout - waited));
+    std::this_thread::sleep_for(
+        std::min(std::clamp(waited / 10, Timeout(10), Timeout(500)), timeout - waited));
   }
 }
 

@@ -31,8 +31,8 @@ class Export : public testing::Test {
                                              const std::vector<int>& parts = {0, 1, 2}) const {
     std::deque<Process> running;
     for (const int part : parts) {
-      running.emplace_back(SluiceCommand(Line(
-          line, {saved, "--part", fmt::format("{}/3", part), "--cluster", cluster.cluster_file()})));
+      running.emplace_back(SluiceCommand(Line(line, {saved, "--part", fmt::format("{}/3", part),
+                                                     "--cluster", cluster.cluster_file()})));
     }
     std::vector<Outcome> outcomes;
     for (Process& part : running) outcomes.push_back(part.Wait());
