@@ -99,7 +99,7 @@ that measured things are in [trials](trials).
 | [When files may be deleted](unreleased-steps.md) | Commands ask what the data is, and refuse in doubt |
 | [Files under `put` and `get`](command-line-files.md) | `put` seals only if its files did not change |
 | [Slurm, and hosts as they are](site-limits.md) | Nodes clean up for themselves, and find their own addresses |
-| [Carrying steps to another cluster](export.md) | A Zarr store, written and read through the public client |
+| [Carrying steps to another cluster](export.md) | A Zarr store, written and read through the public client, by any number of hosts |
 | [Fortran arrays](fortran-binding.md) | Typed dummy arguments, with strides measured in Fortran |
 | [Python arrays](python-binding.md) | The buffer protocol, with no tie to NumPy's version |
 | [ADIOS2 programs](adios2-plugin.md) | A plugin that states ADIOS2's private layouts, and checks them at run time |

@@ -19,9 +19,20 @@ Chunks are blocks, made by halving the longest axis. Slabs would be simpler, but
 each meeting is a box in the importing cluster's ledger. A chunk that still has over 64 boxes moves as one index list instead.
 
 xarray masks whatever equals Zarr's fill value. With a declared fill of 0 that would turn every calm sea into NaN, so an array without
-holes gets no fill value, and a float array with holes gets NaN. An integer array with holes first got 0, which masked its real zeros. It now
-gets a value that it lacks, for a second read of the array. Leaving the fill value out would not do, since Zarr then does not define a chunk
-that has no file.
+holes gets no fill value, and a float array with holes gets NaN.
+
+Integers have no NaN, and took three tries:
+
+| Holes in an integer array | Outcome |
+|---|---|
+| Fill value 0 | It masked the real zeros |
+| A value that the array lacks, found by reading it twice | A byte array may well use all 256, and its holes then read as 0. Several hosts would also have to agree on the value |
+| A second array as a mask (on paper) | A reader that does not know of it is misled in silence |
+| Floats with NaN (on paper) | Four times the disk for bytes, and not exact for 64 bits |
+| **Stored twice as wide** | Chosen. It costs twice the disk, only for such arrays, and the second read is gone |
+
+Nothing is wider than 64 bits, so those get a fixed, unlikely number, and every element is compared with it. An array that holds it is still saved and
+imported, but is hidden from Zarr, and the export says so. Failing the step would lose it at the end of a job, for the sake of a view of it.
 
 ## Telling a gap from an end
 
@@ -46,4 +57,31 @@ step's fingerprint, so that only a repeat of the same import has an equal declar
 
 The disk sets the pace. Exporting 1 GiB from five local nodes took 1.06, 1.40 and 2.29 s, in 290 MiB of memory. `dd`, writing the same bytes
 directly, syncing them and reading them back, took 1.43, 1.53 and 2.28 s. The runs alternated, on a shared machine, with a build at `-O1`.
-One host's link bounds an export of terabytes. Dividing a step among hosts was not built.
+
+## Several hosts
+
+One host's link bounds an export of terabytes, and there may be only three steps, so the parts divide each step, by batches of 32 MiB.
+
+| How parts agree | Verdict |
+|---|---|
+| Each claims batches through lock files (on paper) | The claims of a killed run look like those of a slow one |
+| All are equal, and the last to finish publishes (on paper) | If one is lost, all the others would save its share at once |
+| **Fixed shares, and part 0 collects the others' reports** | Chosen. An export often has no second try, so part 0 saves a silent part's share itself |
+
+Two processes may then write one file. They write the same bytes, so it is enough that neither empties the draft. The other parts wait for
+the step's name to appear, or `export && down --discard` on one of them would take the cluster away from the rest. `--part slurm` is not the default
+under `srun`, since one rank of a model may call the command alone.
+
+An import's parts are groups of participants, and go from step to step together, so that none passes a gap.
+
+`trials/shared_export.sh`, at `-O1` on a shared machine: a step of 1 GiB on five nodes, a folder in memory, and each part behind its own link of 1 Gbit/s.
+Medians of three, in s; every import was compared with the original.
+
+| Parts | Export | The links' floor | Import | The floor, with 4+1 parity |
+|---|---|---|---|---|
+| 1 | 8.87 | 8.59 | 11.74 | 10.74 |
+| 2 | 4.61 | 4.29 | 6.04 | 5.37 |
+| 4 | 2.69 | 2.15 | 3.51 | 2.68 |
+| 8 | 1.67 | 1.07 | 1.99 | 1.34 |
+
+It was not run on a parallel file system.
