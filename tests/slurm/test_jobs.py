@@ -142,7 +142,9 @@ def test_it_starts_afresh_when_it_is_requeued(site: Site, expected: Callable[[],
     site.run("scontrol", "requeue", job)
     await_that("the requeue", lambda: site.state(job) == "PENDING")
     assert site.leftovers(lost="host3") == []
-    site.run("scontrol", "update", f"jobid={job}", "starttime=now")
+    # Slurm would hold it for two minutes. A start in the second of the requeue is refused, because
+    # its credential then counts among those that the requeue revoked.
+    site.run("scontrol", "update", f"jobid={job}", "starttime=now+2seconds")
     Path("go").touch()
     assert site.outcome(job) == "COMPLETED"
     np.testing.assert_equal(dict(np.load(f"tidewater-{job}.1/tidewater.npz")), expected())
