@@ -19,6 +19,7 @@ add_compile_options($<$<COMPILE_LANGUAGE:C,CXX>:-Wall> $<$<COMPILE_LANGUAGE:C,CX
 add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-restrict;-Wno-stringop-overread>")
 
 option(SLUICE_CLIENT_ONLY "Build only the client libraries, which need fewer dependencies" OFF)
+option(SLUICE_PORTABLE "Build only what is installed, and need no libstdc++ of the host" OFF)
 
 include(CTest)
 include(cmake/Sanitizers.cmake)
@@ -30,8 +31,8 @@ add_subdirectory(src)
 set(folders bench/harness apps bindings examples bench)
 if(SLUICE_CLIENT_ONLY)
   set(folders bindings)
-elseif(SLUICE_SANITIZER)
-  # The rest would need Python and MPI built with the sanitizer too.
+elseif(SLUICE_SANITIZER OR SLUICE_PORTABLE)
+  # The rest would need an MPI that was built in the same way.
   set(folders bench/harness apps bindings)
 endif()
 if(BUILD_TESTING AND NOT SLUICE_CLIENT_ONLY)

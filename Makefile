@@ -7,6 +7,7 @@
 #   make fuzz        each parser under libFuzzer, for FUZZ_SECONDS; FUZZ_TARGETS picks some
 #   make lint        clang-format, clang-tidy, ruff, mypy and shellcheck
 #   make install     into PREFIX
+#   make portable    a tarball and a wheel for glibc 2.28 and later, and for PYTHON_VERSION
 
 PREFIX ?= /usr/local
 CMAKE_FLAGS ?=
@@ -27,7 +28,7 @@ cmake --build $(1)
 ctest --test-dir $(1) -j $(TEST_JOBS) --output-on-failure --no-tests=error --output-junit junit.xml
 endef
 
-.PHONY: all demo tidewater test test-asan test-tsan fuzz lint install clean
+.PHONY: all demo tidewater test test-asan test-tsan fuzz lint install portable clean
 .NOTPARALLEL:
 
 all:
@@ -68,5 +69,9 @@ lint:
 install: all
 	cmake --install build --prefix "$(PREFIX)"
 
+portable:
+	@scripts/set-up.sh build
+	scripts/portable.sh
+
 clean:
-	rm -rf build build-asan build-tsan build-fuzz
+	rm -rf build build-asan build-tsan build-fuzz build-portable

@@ -18,10 +18,16 @@ sluice_find_c_library(sodium sodium.h sodium)
 sluice_find_c_library(xxhash xxhash.h xxhash)
 
 # Every host has these, so no package brings them along.
-set(sluice_system_libraries "^ld-linux" "^lib(c|m|dl|rt|pthread|gcc_s|stdc..)[.]so")
+set(sluice_system_libraries "^ld-linux" "^lib(c|m|dl|rt|pthread|gcc_s)[.]so")
+if(SLUICE_PORTABLE)
+  # The command brings libstdc++ along. A library cannot, as its program may have loaded an older one.
+  add_link_options($<$<NOT:$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>>:-static-libstdc++>)
+else()
+  list(APPEND sluice_system_libraries "^libstdc..[.]so")
+endif()
 # Debian's packages whose code is in the client, or comes with it.
 set(sluice_client_packages libboost1.81-dev libexpected-dev libfmt-dev libisal2 libsodium23
-    libxxhash0 nlohmann-json3-dev)
+    libstdc++6 libxxhash0 nlohmann-json3-dev)
 
 function(sluice_install_notices folder component)
   foreach(package ${ARGN})

@@ -29,8 +29,22 @@ share is a three-hundredth, and a user's rank was reported missing. Giving up th
 thread cannot take niceness back. So a second thread, at the program's priority, keeps the leases, and takes over the calls too if the loop has
 not turned for half a second.
 
-I could not make the old client lose its lease on Linux 7.3, with 32 or 128 busy threads, so that half rests on the report and on reasoning.
-What did show was a non-blocking put of 32 MiB beside 32 of them: 4.2 and 7.3 s before, and 1.1 s after (single runs, on a shared machine).
+My first tries did not make the old client lose its lease, even with 128 busy threads. The guess was wrong: an idle thread needs so little that it is
+run at once, and a lease lasts as long as the fill timeout, which was 30 s. It takes a non-blocking put, whose work uses up the thread's share, and a short fill
+timeout. With `trials/starved_rank.cpp`, on Linux 7.3 and a shared machine, beside 32 busy threads, the runs of about 10 s in which the rank was reported missing:
+
+| The rank | Fill timeout | Release 0.1.0 | Now |
+|---|---|---|---|
+| Is idle | 1 s | 0 of 1 | 0 of 1 |
+| Puts 64 MiB in 13,000 strided boxes; the threads are its own | 1 s | 6 of 7 | 0 of 6 |
+| The same; the threads are another process's | 2 s | 2 of 6 | 0 of 6 |
+| Is idle, and nicer by 9 than the threads | 1 s | 1 of 1 | 0 of 1 |
+| Puts 64 MiB, and is nicer by 9 | 2 or 5 s | 3 of 3 | **3 of 3** |
+| The same, for 45 s | 30 s | | 0 of 1 |
+
+In the third row the old client finished no step, and the new one 5 to 7. In the fifth, the whole rank has a 240th of the core. Blocking puts
+passed there, 3 of 3, so the likely cause is that the nicer thread loses the core in the middle of a turn, where the keeper cannot take the loop from it. That
+would cost one time slice times the ratio of the weights, about 6 s. Curing it needs a second connection for every client's lease, which was not built.
 
 ## Suspension
 
@@ -44,3 +58,16 @@ Debian's library has entry points that choose the widest vectors, and conda's ha
 serves the process, so bundling ours would not help. Debian's static library lacks those entry points too: a trial link failed.
 xxHash is now compiled in from its header, once for each vector width. On blocks of 4 KiB in cache, with AVX-512, it does 63 GB/s
 against the library's 62 (medians of nine, alternated, on a shared machine).
+
+## An old glibc
+
+A binary needs the glibc that it was linked against, and Debian 12's is 2.36. Linking it statically would not serve the libraries, and a container
+of RHEL 8 needs an engine and has no C++20 compiler of its own. `make portable` uses conda-forge's GCC 12 with its system root of glibc 2.28. The source needed no change.
+
+- The command brings libstdc++ along, since prometheus-cpp needs a later one than RHEL 8 has. The libraries cannot, because their program may have loaded the
+  host's first. They link it statically, and hide it.
+- conda-forge's compiler writes its own folder into every binary's search path, through its specs file. The built-in specs replace that.
+- CMake leaves that folder out of the build's search path, and then looked for the libraries to bundle among Debian's. So it is named.
+
+The highest symbol version is 2.27. The check runs everything under bubblewrap, with that glibc and GCC 8's libraries, and it refuses the ordinary build. It ran on a recent kernel,
+not on RHEL 8's 4.18. The build takes 22 minutes of processor time, so it is not part of `.ci/run`.
