@@ -116,12 +116,14 @@ Status LocalCluster::Up(Timeout timeout) {
   std::set<NodeId> started;
   // Looks each time, since a node that was killed just now may still have seemed to be running.
   const auto start_missing = [&]() -> Result<Awaited> {
+    Awaited running = Running();
     for (std::uint32_t node = 0; node < options_.nodes; ++node) {
-      if (Pid(node) || Folder(node).WasRemoved()) continue;
+      if (running.contains(node) || Folder(node).WasRemoved()) continue;
       if (!started.insert(node).second) return Fail(FailedToStart(node));
       if (Status spawned = Start(node); !spawned) return Fail(spawned.error());
+      running[node] = Pid(node).value_or(0);  // No node reports 0, so one that has ended is awaited.
     }
-    return Running();
+    return running;
   };
   return AwaitCluster(cluster_file(), start_missing, timeout);
 }

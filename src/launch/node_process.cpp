@@ -58,6 +58,10 @@ class NodeProcess {
   [[nodiscard]] bool Meets() const { return !options_.shared_dir.empty(); }
   [[nodiscard]] bool IsFounder() const { return options_.id < cluster_.founders.size(); }
 
+  [[nodiscard]] fs::path MemoryPlace() const {
+    return fs::absolute(options_.memory_dir.empty() ? kSharedMemory : options_.memory_dir);
+  }
+
   [[nodiscard]] std::size_t NodesHere() const {
     const auto count = std::ranges::count(cluster_.founders, record_.control.host, &Address::host);
     return std::max<std::size_t>(count, 1);
@@ -88,13 +92,24 @@ class NodeProcess {
     const auto last = folder_.Read();
     if (!last && last.error().code != Code::kUnavailable) return Fail(last.error());
     if (last && (!Meets() || last->run == options_.run)) return Resume(*last);
-    if (Status free = last ? CheckEarlierRun(*last) : Status(); !free) return free;
+    if (Status free = last ? CheckEarlierRun(*last) : CheckNobodyWrites(); !free) return free;
     record_.id = options_.id;
     record_.machine = HostName();
     record_.home = folder_.path();
     record_.run = options_.run;
     record_.founders = options_.founders;
     return folder_.IsHere() ? folder_.RemoveData() : folder_.RemoveData({});
+  }
+
+  // A node whose folder was deleted has lost its lock there, but still writes its ledger there.
+  [[nodiscard]] Status CheckNobodyWrites() const {
+    for (const DataFolder& memory : DataFolder::FindIn(MemoryPlace())) {
+      if (memory.Signer() != folder_.path() || !NodeFolder(memory.path).Pid()) continue;
+      return Fail(Code::kConflict,
+                  "a node is already running in {}, which was deleted: stop it with `sluice down`",
+                  Quoted(folder_.path().native()));
+    }
+    return {};
   }
 
   // After a requeue, or outside its Slurm job, the command that restarts a node names another run.
@@ -200,8 +215,7 @@ class NodeProcess {
     const std::uint64_t arena_bytes =
         fs::file_size(fs::path(record_.memory_folder) / "arena", unreadable);
     const bool kept = !record_.memory_folder.empty() && !unreadable;
-    fs::path parent = options_.memory_dir.empty() ? kSharedMemory : options_.memory_dir;
-    parent = kept ? fs::path(record_.memory_folder).parent_path() : fs::absolute(parent);
+    const fs::path parent = kept ? fs::path(record_.memory_folder).parent_path() : MemoryPlace();
     if (Meets()) {
       ReclaimEarlierClusters(options_.shared_dir, parent, record_.cluster_id, options_.earlier_run);
     }

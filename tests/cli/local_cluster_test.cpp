@@ -214,7 +214,7 @@ TEST(Down, StopsTheNodesOfAFolderThatWasDeleted) {
   const Deployment cluster;
   Output(cluster.InFolder(kUp));
   const std::vector<pid_t> pids = cluster.Pids();
-  fs::remove_all(cluster.folder());
+  DeleteUnderRunningNodes(cluster.folder());
   Output(cluster.InFolder("down"));
   EXPECT_TRUE(std::ranges::none_of(pids, launch::IsAlive));
   Kill(pids);

@@ -180,8 +180,8 @@ TEST_F(Nodes, SpareTheMemoryOfARunningNodeWhoseFolderWasDeleted) {
   StartJob("100");
   StartTask(3, "100");
   ASSERT_TRUE(Eventually([&] { return cluster.Status().at("nodes").size() == 4; }));
-  std::filesystem::remove_all(cluster.folder() + "/node-3");
-  EXPECT_TRUE(Exits(StartTask(3, "100").Wait(), 1, {"already running"}));
+  DeleteUnderRunningNodes(cluster.folder() + "/node-3");
+  EXPECT_TRUE(Exits(StartTask(3, "100").Wait(), 1, {"already running", "was deleted"}));
   EXPECT_TRUE(std::filesystem::exists(cluster.Status().at("nodes").at(3).at("data_dirs").at(0)));
 }
 
