@@ -121,7 +121,8 @@ Status LocalCluster::Up(Timeout timeout) {
       if (running.contains(node) || Folder(node).WasRemoved()) continue;
       if (!started.insert(node).second) return Fail(FailedToStart(node));
       if (Status spawned = Start(node); !spawned) return Fail(spawned.error());
-      running[node] = Pid(node).value_or(0);  // No node reports 0, so one that has ended is awaited.
+      running[node] =
+          Pid(node).value_or(0);  // No node reports 0, so one that has ended is awaited.
     }
     return running;
   };
