@@ -62,6 +62,10 @@ std::string NameConsumers(const std::vector<LaggingGroup>& groups) {
 }
 
 std::string WhyHeld(const BufferStatus& buffer) {
+  if (buffer.state == BufferState::kLost) {
+    return "has lost more than its parity covers: read what is left, and release it or `sluice "
+           "abort` it";
+  }
   if (buffer.stranded) {
     return fmt::format(
         "may be unreadable: its parity does not cover the silent or recovering nodes {}",
@@ -91,7 +95,8 @@ std::string Holdups(const ClusterStatus& status) {
   std::set<std::pair<std::string_view, BufferState>> named;
   for (const BufferStatus& buffer : status.buffers) {
     if (buffer.missing_count == 0 && buffer.lagging.empty()) continue;  // Kept for observers.
-    const BufferState state = std::min(buffer.state, BufferState::kReady);
+    const BufferState state =
+        buffer.state == BufferState::kReading ? BufferState::kReady : buffer.state;
     if (!named.emplace(buffer.stream, state).second) continue;
     text += fmt::format("Step {} of {} {}.\n", buffer.step, Quoted(buffer.stream), WhyHeld(buffer));
   }

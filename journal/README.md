@@ -89,6 +89,8 @@ that measured things are in [trials](trials).
 | [Repair at full load](repair-under-load.md) | It aims for a shorter queue than ranks do, and so yields to them |
 | [Losing most of the logs](salvage.md) | Go on from the best copy, and report the doubt. Partly superseded by [reboots](reboots.md) |
 | [Rebooting every host](reboots.md) | A copy of the ledger on disk keeps the steps that are on flash |
+| [Trusting the disks](trusting-disks.md) | A disk that loses anything gets a new id, and nothing relies on a node that no disk names |
+| [Lost steps](lost-steps.md) | A node writes off what it has proven lost, and the rest of the step goes on as usual |
 | [Running out of descriptors](descriptors.md) | The limit is shared out at the start |
 
 ## Commands, sites and languages

@@ -40,7 +40,7 @@ Only the chosen one was built. The others fell to an argument, which is given in
 Voters append each second, and at once when an entry is due. Any other node writes one snapshot when it has none, so that it can say
 later that its disk is intact, and steps in if an entry has been due for 2 s. With 1,000 nodes on one shared folder, five files grow.
 
-A node that comes back with no copy, or a damaged one, says that it is *forgetful*. An entry counts as on disk once `parity + 1`
+A node that comes back with less than it had written is [*forgetful*](trusting-disks.md). An entry counts as on disk once `parity + 1`
 domains report it, so if at most `parity` domains are forgetful, the furthest copy has it. Otherwise the salvage keeps no step, as before.
 Reports from nodes that are declared dead are ignored, since a salvage does not wait for those.
 
@@ -119,20 +119,9 @@ were not kept, so that does not show which of the missing syncs mattered.
   too. Making every `Next` wait would have been simpler, but would stop running readers whenever the disks hang.
 - A salvage's era was in use before it was on disk. A second power cut then salvaged the same copies again, into another random era at the
   same index. In seed 19766 a reader's handle was from the higher of the two, so a kept step read as `data_lost`. In seed 19038 a node whose
-  join had been lost, and that kept its power, applied the second era's entries to the first one's snapshot. Readers, and nodes that a salvage
-  would not ask, now wait until the era's first entry is on disk. The price is that kept steps cannot be read after a reboot while the nodes'
+  join had been lost, and that kept its power, applied the second era's entries to the first one's snapshot. Readers now wait until the era's first entry is on disk, and
+  the salvage [waits for its ballot](trusting-disks.md#one-start-for-each-era). The price is that kept steps cannot be read after a reboot while the nodes'
   folders are full.
-
-## Open: a lost step holds its room
-
-`python3 -m history local --seed 3 --seconds 60 --disaster-seconds 50 --nodes 3` did not finish. Two of three nodes rebooted while three steps were half
-spilled. The salvage kept them, repair proved them lost, and they went on holding 19 MiB, which the next step needed. That workload's one process
-repeats its put and never reads, so it never released them. No answer was wrong. The fix would be for the ledger to record a proven loss, free the
-step's room and show it in `status`. It is not built.
-
-Seed 1 with five nodes later hung the same way, behind the room that is kept for a gap. A process that is its own only consumer, and never reads while it
-is refused, asks for more than promise 4 gives. So while it has steps from before a loss, or a step is stranded, the recorder now reads its backlog after a put has waited 8 s. No rule
-changed, and otherwise it still relies on flash alone.
 
 ## A second reboot that is no news
 

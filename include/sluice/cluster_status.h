@@ -10,7 +10,14 @@
 
 namespace sluice {
 
-enum class BufferState : std::uint8_t { kWaiting, kFilling, kIncomplete, kReady, kReading };
+enum class BufferState : std::uint8_t {
+  kWaiting,
+  kFilling,
+  kIncomplete,
+  kReady,
+  kReading,
+  kLost,  // Complete, but more of it is gone than parity covers. Gets of the rest succeed.
+};
 
 enum class NodeState : std::uint8_t {
   kUp,

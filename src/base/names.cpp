@@ -105,6 +105,8 @@ std::string_view StateName(BufferState state) {
       return "ready";
     case BufferState::kReading:
       return "reading";
+    case BufferState::kLost:
+      return "lost";
   }
   return "unknown";
 }

@@ -77,6 +77,8 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
         std::clamp(kFirstAnswerMargin * (loop_.Now() - dialled_at_), kLeastPatience, patience_);
   }
   failures_ = 0;
+  const core::Landmark& landmark = reply->landmark;
+  if (landmark.index > (landmark.era == seen_.era ? seen_.index : 0)) seen_ = landmark;
   if (auto* map = std::get_if<ClusterMap>(&reply->what)) {
     if (map->era != map_.era) shunning_ = {};  // Terms may be counted anew too.
     shunning_.Mark(*map);
@@ -185,6 +187,7 @@ Status GatewayLink::Send(std::uint64_t id, Timeout patience, wire::Request::What
 void GatewayLink::SendPing() {
   wire::Ping ping = hooks_.ping();
   ping.attached = ever_answered_;
+  ping.seen = seen_;
   (void)Send(kUnasked, {}, std::move(ping));
   pinged_at_ = loop_.Now();
   awaiting_pong_ = true;

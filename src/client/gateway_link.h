@@ -85,6 +85,7 @@ class GatewayLink final : private io::Receiver {
   wire::ClusterFile cluster_;
   ClusterMap map_;
   wire::Shunning shunning_;
+  core::Landmark seen_;
   bool ever_answered_ = false;
   std::size_t failures_ = 0;  // In a row.
 

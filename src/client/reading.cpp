@@ -18,7 +18,7 @@ core::StreamCommand UnpinOf(const StepState& step) {
 }
 
 core::StreamCommand ConfirmationOf(const ReaderState& reader, const Heard& taken) {
-  return {reader.stream, taken.epoch, core::Confirm{reader.consumer, taken.loss}};
+  return {reader.stream, taken.epoch, core::Confirm{reader.consumer, taken.lost_from}};
 }
 
 void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
@@ -32,14 +32,14 @@ void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
 }
 
 // An Open is told of its own step, and only Next of all that were lost.
-void LearnOfLoss(ReaderState& reader, core::Epoch resumed_in, bool of_all) {
+void LearnOfLoss(ReaderState& reader, core::Epoch resumed_in, std::optional<Step> lost_from) {
   Heard& heard = reader.heard.value();
   if (resumed_in != heard.epoch) {
     heard = {resumed_in};
     reader.opened.clear();
     reader.incomplete.clear();
   }
-  heard.loss = heard.loss || of_all;
+  if (lost_from) heard.lost_from = lost_from;
 }
 
 // After a salvage that cost the stream nothing, there is no news for the caller to take.
@@ -148,6 +148,9 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
       reader->stream, epoch, {step.value_or(0), reader->consumer, Draw<Token>(), 0, id_}};
   // A gateway ends the pin of an open that it refuses. One that gave no answer may have left it.
   Withdrawal withdrawal(*this);
+  // Word of a loss covers no later era than the one that it came from. So the reader finds out its
+  // new epoch first, and then asks again.
+  std::optional<core::Epoch> resumed_in;
   for (bool unanswered = false;; ++open.pin.attempt) {
     auto opened =
         std::make_shared<StepState>(StepState{reader, epoch, open.pin, 0, reader->schema});
@@ -156,7 +159,8 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
     open.known_incomplete = reader->incomplete;
     open.known_declaration = opened->schema ? opened->schema->digest() : Digest{};
     open.expected = reader->past_plans.usual();
-    open.knows_of_loss = reader->heard.value().loss;
+    open.lost_from = reader->heard.value().lost_from;
+    open.resumes = !step && !reader->resumed;
     withdrawal.command = {open.stream, epoch, core::WithdrawPins{reader->consumer, open.pin.token}};
     auto asked = Ask<wire::Opened>(attempts.Left(), open);
     Result<wire::Opened> answer = co_await asked;
@@ -166,14 +170,18 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
       const bool again = co_await attempts.Retry(answer.error());
       if (again) continue;
       if (answer.error().code == Code::kDataLost) {
-        const Result<core::Outcome> resumed = co_await Resume(attempts, *reader);
-        if (!resumed) co_return Fail(resumed.error());
+        if (!resumed_in) {
+          const Result<core::Outcome> resumed = co_await Resume(attempts, *reader);
+          if (!resumed) co_return Fail(resumed.error());
+          resumed_in = resumed->epoch;
+          continue;
+        }
         if (!answer.error().step) {
-          GoOnIn(*reader, epoch, resumed->epoch);
+          GoOnIn(*reader, epoch, *resumed_in);
           auto seeking = Seek(attempts, reader, step);
           co_return co_await seeking;
         }
-        LearnOfLoss(*reader, resumed->epoch, !step);
+        LearnOfLoss(*reader, *resumed_in, step ? std::nullopt : answer.error().step);
       }
       LearnFrom(*reader, epoch, answer.error());
       co_return Fail(answer.error());
@@ -181,6 +189,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
     if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan), loop_.Now()};
     if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
     reader->incomplete.erase(answer->step);
+    reader->resumed = reader->resumed || !step;
     opened->first_open = reader->opened.try_emplace(answer->step, epoch).second;
     withdrawal.command.reset();
     if (opened->first_open || step) co_return opened;

@@ -99,7 +99,7 @@ struct Opening {
 // How much of a stream's news somebody has. The ledger tells whatever comes after it.
 struct Heard {
   core::Epoch epoch = 0;
-  bool loss = false;  // Of the steps that were lost as the epoch's era began.
+  std::optional<Step> lost_from{};  // That steps from there on were lost as the epoch's era began.
   bool operator==(const Heard&) const = default;
 };
 
@@ -112,6 +112,7 @@ struct ReaderState {
   Heard confirmed{};
   std::size_t news_in_calls = 0;         // Results that the caller has yet to take or drop.
   bool blind = true;                     // No open has been called.
+  bool resumed = false;                  // Next has given it a step.
   std::map<Step, core::Epoch> opened{};  // And not released.
   std::set<Step> incomplete{};           // Reported as such, and not opened or released since.
   std::list<Opening> opening{};          // Oldest first.

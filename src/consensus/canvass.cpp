@@ -32,7 +32,7 @@ Testimony Canvass::OwnTestimony() const {
           .committed = std::max(host_.Applied(), file_.witnessed()),
           .promised_to = promised ? promise_.coordinator : kNoNode,
           .applied = host_.Applied(),
-          .forgetful = host_.Forgetful()};
+          .disk = host_.OnDisk()};
 }
 
 bool Canvass::Hear(NodeId from, const Testimony& testimony) {
@@ -109,6 +109,7 @@ void Canvass::Grant(NodeId coordinator, const Renounce& renounce) {
   if (own.led || renounce.ballot <= own.term || !yields) return;
   file_.RaiseTerm(renounce.ballot);
   raft_seat_.Vacate();
+  if (StartsEra(renounce.ballot)) host_.Pledge(renounce.ballot);
   if (file_.Save()) promise_ = {renounce.ballot, coordinator, raft_seat_.seat()};
 }
 

@@ -32,7 +32,7 @@ class Canvass {
     std::vector<NodeId> empty;
   };
 
-  Canvass(RaftSeat& raft_seat, LogFile& file, const Host& host, const Instant& now)
+  Canvass(RaftSeat& raft_seat, LogFile& file, Host& host, const Instant& now)
       : raft_seat_(raft_seat), file_(file), log_(file.log()), host_(host), now_(now) {}
 
   [[nodiscard]] NodeId self() const { return NodeOf(raft_seat_.seat()); }
@@ -83,7 +83,7 @@ class Canvass {
   RaftSeat& raft_seat_;
   LogFile& file_;
   const Log& log_;
-  const Host& host_;
+  Host& host_;
   const Instant& now_;
 
   std::map<NodeId, Heard> heard_;

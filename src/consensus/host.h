@@ -1,6 +1,7 @@
 // What a member needs of the node that it runs in.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -12,6 +13,12 @@ namespace sluice::consensus {
 inline constexpr LogIndex kGenesisIndex = 1;
 // A log may grow by this much before it is compacted, however small its snapshot.
 inline constexpr std::size_t kLogSlackBytes = kMiB;
+
+// What a node's disk has kept through its reboots.
+struct Disk {
+  std::uint64_t id = 0;       // Another, if it has lost anything.
+  std::uint64_t pledged = 0;  // The highest ballot of a salvage that the node has granted.
+};
 
 // What the log drives. Every node has one, and other nodes also feed it committed entries, so it
 // may be ahead of this member's log. No call here calls back into the member.
@@ -29,16 +36,20 @@ class Host {
 
   // Whether those other nodes have lately brought word of a leader.
   [[nodiscard]] virtual bool InTouch() const = 0;
-  // Whether the state may lack entries that an earlier process had promised to keep on disk.
-  [[nodiscard]] virtual bool Forgetful() const = 0;
+  [[nodiscard]] virtual Disk OnDisk() const = 0;
+  // Starts writing the ballot to it.
+  virtual void Pledge(std::uint64_t ballot) = 0;
+  // Whether a later salvage is sure to hear of a ballot that these nodes have on disk.
+  [[nodiscard]] virtual bool OutlastLosses(const std::set<NodeId>& nodes) const = 0;
   // These two work on a copy of the state, with `unapplied` applied to it.
   // The nodes that may hold a later log or state: the `members` that have not left, and others.
   [[nodiscard]] virtual std::set<NodeId> Roster(const std::set<NodeId>& members,
                                                 std::span<const ByteView> unapplied) = 0;
   // A snapshot at `first_index` that is safe to go on from, whatever entries are missing. No node
-  // of the roster has a later state, and those that are `forgetful` have said so.
+  // of the roster has a later state, and these are their `disks`.
   [[nodiscard]] virtual Bytes Salvage(std::span<const ByteView> unapplied,
-                                      const std::set<NodeId>& forgetful, LogIndex first_index) = 0;
+                                      const std::map<NodeId, std::uint64_t>& disks,
+                                      LogIndex first_index) = 0;
 
  protected:
   ~Host() = default;

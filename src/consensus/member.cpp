@@ -130,6 +130,7 @@ Result<std::unique_ptr<Member>> Member::Open(NodeId self, io::Directory& directo
                                              std::size_t slack_bytes) {
   LogFile file(directory, host, slack_bytes);
   if (Status loaded = file.Load(); !loaded) return Fail(std::move(loaded.error()));
+  file.RaiseTerm(host.OnDisk().pledged);
   return std::make_unique<RaftMember>(self, std::move(file), host, seed, now);
 }
 

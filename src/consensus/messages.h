@@ -56,7 +56,7 @@ struct Testimony {
   NodeId promised_to = kNoNode;  // The coordinator for whose ballot, `term`, the seat was drawn.
   Inquire answers;
   LogIndex applied = 0;
-  bool forgetful = false;  // See Host.
+  Disk disk{};
 };
 // With its entries, a whole log for a voter that has none yet.
 struct Founding {

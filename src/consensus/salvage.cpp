@@ -69,10 +69,18 @@ std::optional<Snapshot> Salvage::Pursue() {
       !std::ranges::all_of(testimonies, willing)) {
     const Term term = std::ranges::max(testimonies, {}, &Testimony::term).term;
     canvass_.Propose(EraStart(std::max(term, host_.Applied())) + kEraSpan);
-  } else if (std::ranges::all_of(testimonies, granted)) {
+  } else if (std::ranges::all_of(testimonies, granted) && Pledged(testimonies)) {
     return Complete(testimonies);
   }
   return std::nullopt;
+}
+
+bool Salvage::Pledged(const Testimonies& grants) const {
+  std::set<NodeId> pledgers;
+  for (const Testimony& grant : grants) {
+    if (grant.disk.pledged >= canvass_.ballot()) pledgers.insert(NodeOf(grant.seat));
+  }
+  return pledgers.size() == grants.size() || host_.OutlastLosses(pledgers);
 }
 
 Snapshot Salvage::Complete(const Testimonies& grants) {
@@ -81,14 +89,14 @@ Snapshot Salvage::Complete(const Testimonies& grants) {
   const SeatId own = canvass_.OwnTestimony().seat;
   // The log's voters may have left long ago. Any will do until a leader has chosen better ones.
   Membership membership{{own, Role::kVoter}};
-  std::set<NodeId> forgetful;
+  std::map<NodeId, std::uint64_t> disks;
   for (const Testimony& grant : grants) {
-    if (grant.forgetful) forgetful.insert(NodeOf(grant.seat));
+    disks[NodeOf(grant.seat)] = grant.disk.id;
     if (grant.seat != own && membership.size() < kFirstVoters) {
       membership.push_back({grant.seat, Role::kVoter});
     }
   }
-  return {{start, start}, std::move(membership), host_.Salvage(Unapplied(), forgetful, start)};
+  return {{start, start}, std::move(membership), host_.Salvage(Unapplied(), disks, start)};
 }
 
 std::string Salvage::Awaiting() const {
@@ -102,7 +110,10 @@ std::string Salvage::Awaiting() const {
         "with or without data",
         NameNodes({silent.begin(), silent.end()}));
   }
-  return "the ledger's last entries are lost, and it is being salvaged";
+  return fmt::format("the ledger's last entries are lost, and it is being salvaged{}",
+                     Proposed() && !Pledged(testimonies)
+                         ? "; if that goes on, see the nodes' logs for a full or failing disk"
+                         : "");
 }
 
 }  // namespace sluice::consensus

@@ -4,6 +4,9 @@
 // starts an era, every node of the cluster must grant it, and the new log is a single snapshot that
 // the host makes from the most advanced of their states. With no log left, as after a reboot of
 // every voter, the first node that has a state does so.
+//
+// Enough of the grants must be on disk first. Another reboot would otherwise start a second era at
+// the same index, and a node that had kept its power would take the one's entries for the other's.
 #pragma once
 
 #include <optional>
@@ -41,6 +44,7 @@ class Salvage {
  private:
   [[nodiscard]] std::vector<ByteView> Unapplied() const;
   void CallWitnesses();
+  [[nodiscard]] bool Pledged(const Testimonies& grants) const;
   [[nodiscard]] Snapshot Complete(const Testimonies& grants);
 
   Canvass& canvass_;

@@ -32,6 +32,13 @@ bool KeepsBalance(SeatId seat, const std::vector<SeatId>& voters,
   return votes.size() == kSmallSet && votes[Find(seat, nodes).domain] == 1;
 }
 
+bool KeepsUnlistedInMinority(SeatId seat, const std::vector<SeatId>& voters,
+                             const std::vector<Candidate>& nodes) {
+  const auto unlisted = [&](SeatId voter) { return !Find(voter, nodes).listed; };
+  return !unlisted(seat) && std::cmp_greater_equal(std::ranges::count_if(voters, unlisted),
+                                                   Majority(voters.size() - 1));
+}
+
 }  // namespace
 
 void Steering::Step(const std::vector<Candidate>& nodes) {
@@ -166,7 +173,11 @@ void Steering::Shrink(const Goal& goal, const std::vector<Candidate>& nodes) {
 }
 
 bool Steering::Dismiss(SeatId voter, const std::vector<Candidate>& nodes) {
-  if (KeepsBalance(voter, VotersOf(log_.membership()), nodes) || !CanSpare(voter)) return false;
+  const std::vector<SeatId> voters = VotersOf(log_.membership());
+  if (KeepsBalance(voter, voters, nodes) || KeepsUnlistedInMinority(voter, voters, nodes) ||
+      !CanSpare(voter)) {
+    return false;
+  }
   Assign(voter, Role::kLeaving);
   return true;
 }

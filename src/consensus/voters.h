@@ -20,8 +20,11 @@ struct Candidate {
   // that is responsive is draining, and goes even with no replacement.
   bool removed = false;  // It will not return, so it also goes with no replacement.
   bool slow = false;     // It may vote, since a commit waits only for a majority, but not lead.
+  // A salvage would ask it. Nodes that it would not must never have a majority of the votes, or
+  // they could go on beside it.
+  bool listed = true;
 
-  [[nodiscard]] bool available() const { return fit && responsive && seat.id != 0; }
+  [[nodiscard]] bool available() const { return fit && responsive && listed && seat.id != 0; }
   [[nodiscard]] bool leaving() const { return removed || (!fit && responsive); }
 };
 

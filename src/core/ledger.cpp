@@ -8,6 +8,7 @@
 #include "core/admission/admission.h"
 #include "core/budget/metadata.h"
 #include "core/membership/disk_copies.h"
+#include "core/membership/lineage.h"
 #include "core/membership/membership.h"
 #include "core/membership/salvage.h"
 #include "core/rules.h"
@@ -126,6 +127,7 @@ Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
   for (std::size_t batches = reader.Length(); batches > 0; --batches) {
     ApplyBatch(reader.View(), origin, applied);
   }
+  if (!entry.empty()) ExtendReign(state_);
   if (state_.changes->room) Admit(state_);
   if (applied.had_commands) state_.outcomes_hash = FoldSums(state_);
   applied.changes = std::exchange(state_.changes.value, {});

@@ -9,6 +9,13 @@
 
 namespace sluice::core {
 
+// A stretch of the log under one leader. See membership/lineage.h.
+struct Reign {
+  std::uint64_t id = 0;
+  LogIndex last = 0;
+  bool cut_short = false;  // By a salvage, which may lack its later entries.
+};
+
 struct Overview {
   LogIndex index = 0;
   // Of every decision so far, so that replicas can be compared at each entry for next to nothing.
@@ -23,9 +30,11 @@ struct Overview {
   std::uint64_t dormant_loan_bytes = 0;  // and for dormant streams.
 
   Era era = 0;
-  Era vouched_since = 0;  // The disks have vouched for every salvage since this era.
-  LogIndex disk_due = 0;  // The last entry that must reach disk. See disk_copies.h.
-  LogIndex on_disk = 0;   // The last that is known to have.
+  LogIndex era_began_at = 0;
+  Era vouched_since = 0;      // The disks have vouched for every salvage since this era.
+  LogIndex disk_due = 0;      // The last entry that must reach disk. See disk_copies.h.
+  LogIndex on_disk = 0;       // The last that is known to have.
+  std::vector<Reign> reigns;  // The last few, oldest first.
 
   std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
   std::uint64_t index_bytes = 0;     // The part of that for each store's index of tiny puts.

@@ -50,5 +50,6 @@ void Apply(State& state, Buffer& buffer, const CopyAhead& copy);
 void Apply(State& state, Buffer& buffer, const Spilled& spilled);
 void Apply(State& state, Buffer& buffer, const Adopt& adopt);
 void Apply(State& state, Buffer& buffer, const Fence& fence);
+void Apply(State& state, Buffer& buffer, const WriteOff& loss);
 
 }  // namespace sluice::core

@@ -50,6 +50,8 @@ struct Tags<core::State> {
     field(29, state.finished_streams);
     field(30, state.dormant_loan_bytes);
     field(31, state.outcomes_hash);
+    field(32, state.era_began_at);
+    field(33, state.reigns);
   }
 };
 
@@ -69,6 +71,8 @@ struct Tags<core::Node> {
     field(11, node.repair);
     field(12, node.repair_reported_at);
     field(13, node.on_disk);
+    field(14, node.joined_at);
+    field(15, node.listed_at);
   }
 };
 
@@ -147,6 +151,8 @@ struct Tags<core::Buffer> {
     field(31, buffer.whole_metadata);
     field(32, buffer.short_of);
     field(33, buffer.shared);
+    field(34, buffer.moved_at);
+    field(35, buffer.lost);
   }
 };
 

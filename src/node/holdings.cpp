@@ -65,12 +65,17 @@ struct Onlooker final : consensus::Host {
   [[nodiscard]] Bytes Snapshot() const override { return {}; }
   void Restore(ByteView snapshot) override { restored = ledger.Restore(snapshot); }
   [[nodiscard]] bool InTouch() const override { return false; }
-  [[nodiscard]] bool Forgetful() const override { return true; }
+  [[nodiscard]] consensus::Disk OnDisk() const override { return {}; }
+  void Pledge(std::uint64_t /*ballot*/) override {}
+  [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& /*nodes*/) const override {
+    return true;
+  }
   std::set<NodeId> Roster(const std::set<NodeId>& members,
                           std::span<const ByteView> /*unapplied*/) override {
     return members;
   }
-  Bytes Salvage(std::span<const ByteView> /*unapplied*/, const std::set<NodeId>& /*forgetful*/,
+  Bytes Salvage(std::span<const ByteView> /*unapplied*/,
+                const std::map<NodeId, std::uint64_t>& /*disks*/,
                 LogIndex /*first_index*/) override {
     return {};
   }

@@ -62,7 +62,8 @@ class StagingNode final : public Node {
                    config.log_slack_bytes),
         replica_(self_, ledger_, peers_, feed_,
                  {std::bind_front(&StagingNode::OnApplied, this), [this] { OnRestored(); },
-                  [this] { return disk_copy_.Forgetful(); }}),
+                  [this] { return disk_copy_.disk(); },
+                  std::bind_front(&DiskCopy::Pledge, &disk_copy_)}),
         feed_(self_, state(), peers_, replica_),
         uplink_(self_, state(), peers_, feed_),
         proposer_(self_, state(), uplink_, feed_),
@@ -83,6 +84,7 @@ class StagingNode final : public Node {
 
   Status Open(const NodeConfig& config) {
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
+    self_.info.disk = disk_copy_.disk().id;
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
                                           self_.loop.Now(), config.log_slack_bytes);
     if (!member) return Fail(member.error());

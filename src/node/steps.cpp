@@ -40,9 +40,11 @@ void Steps::NoteAbsences(ClusterStatus& status) const {
     for (const auto& [node, share] : buffer.shares) {
       if (share.bytes > 0 && !present[node]) step.absent_nodes.push_back(node);
     }
-    // The first test spares a healthy cluster a walk over every stripe.
-    step.stranded =
-        step.absent_nodes.size() > state_.policy.parity && LacksMoreThanParity(buffer, present);
+    // A lost step's parity is spent. The test of the count spares a walk over every stripe.
+    const std::size_t absent = step.absent_nodes.size();
+    step.stranded = buffer.lost
+                        ? absent > 0
+                        : absent > state_.policy.parity && LacksMoreThanParity(buffer, present);
   }
 }
 

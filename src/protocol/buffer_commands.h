@@ -35,9 +35,18 @@ struct Adopt {
 struct Fence {
   PutId put{};
 };
+// The node has found a stripe that lacks more fragments than its parity covers. Does nothing if a
+// fragment has moved since `as_of`, as it may then have been sought in the wrong place.
+struct WriteOff {
+  Receipt node;
+  LogIndex as_of = 0;
+  std::uint64_t share_bytes = 0;  // The node's share, which if it is still this,
+  std::uint64_t left_bytes = 0;   // becomes this.
+};
 
 struct BufferCommand {
-  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead>;
+  using Action =
+      std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead, WriteOff>;
   Generation generation{};
   Action action;
 };

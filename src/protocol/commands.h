@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "protocol/buffer_commands.h"
+#include "protocol/history_commands.h"
 #include "protocol/node_commands.h"
 #include "protocol/put_commands.h"
 #include "protocol/read_commands.h"
@@ -47,7 +48,7 @@ struct StateHash {
 
 using Command =
     std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead, Drain, Remove,
-                 ReportRepair, HashState, StateHash, OnDisk, ForgetStreams>;
+                 ReportRepair, HashState, StateHash, OnDisk, ForgetStreams, BeginReign, Attest>;
 
 // One node's commands, combined. A log entry is a list of encoded batches: see core::EntryOf.
 struct Batch {

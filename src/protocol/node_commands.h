@@ -21,6 +21,8 @@ struct NodeInfo {
   std::uint64_t flash_bytes = 0;
   std::uint64_t ledger_bytes = 0;
   bool lends = false;  // The ledger may borrow from its memory for fragments.
+  // Drawn anew whenever the node finds that its disk lacks what an earlier process reported on it.
+  std::uint64_t disk = 0;
 };
 
 // A node has started, or is back after being declared dead.

@@ -1,6 +1,8 @@
 // Commands with which consumers hold and release steps.
 #pragma once
 
+#include <optional>
+
 #include "protocol/terms.h"
 
 namespace sluice::core {
@@ -43,7 +45,7 @@ struct Resume {
 // The consumer's program has been told of every rewind up to the command's epoch.
 struct Confirm {
   Consumer consumer;
-  bool loss = false;  // And of the steps that were lost as that epoch's era began.
+  std::optional<Step> lost_from{};  // And that steps from there on were lost as its era began.
 };
 
 }  // namespace sluice::core

@@ -18,6 +18,7 @@ struct Ping {
   // Writers that are inside a put of a step, and so are not late for it or for later ones.
   std::vector<std::pair<Token, Step>> putting;
   bool attached = false;  // A node of the cluster has taken it as a client before.
+  core::Landmark seen{};  // The furthest. A gateway heeds only a connection's first.
 };
 struct Pong {
   bool healthy = false;  // In touch with the leader.
@@ -48,6 +49,7 @@ struct Reply {
                             ClusterMap, Shunning, StepList>;
   std::uint64_t id = 0;
   What what;
+  core::Landmark landmark{};  // As of the answer to a request.
 };
 
 }  // namespace sluice::wire

@@ -22,8 +22,9 @@ struct Open {
   // Already reported: each is worth another fill timeout's wait, unless it has been given up.
   std::set<Step> known_incomplete;
   Digest known_declaration;
-  core::Layout expected{};     // What the consumer will probably get, under that declaration.
-  bool knows_of_loss = false;  // It has been told of the steps that a salvage lost.
+  core::Layout expected{};          // What the consumer will probably get, under that declaration.
+  std::optional<Step> lost_from{};  // It has been told that a salvage lost steps from there on.
+  bool resumes = false;             // A Next, of a reader to which none has yet given a step.
 };
 struct Opened {
   Step step = 0;

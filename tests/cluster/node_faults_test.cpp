@@ -319,6 +319,9 @@ TEST_F(PastTheParity, WipedNodesProveTheLossAndNewStepsGoOn) {
   LoseTwoOf(5);
   for (const NodeId node : {1, 3}) Must(cluster().Wipe(node));
   Must(cluster().Up());
+  for (const NodeId node : {1, 3}) AwaitNode(node, NodeState::kUp);
+  AwaitStatus("the loss",
+              [](const auto& now) { return now.buffers.at(0).state == BufferState::kLost; });
   ExpectLossAndThenNewSteps();
 }
 

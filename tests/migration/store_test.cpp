@@ -111,12 +111,7 @@ TEST_F(Version1Store, IsStillProtectedAfterAnotherRestart) {
 TEST_F(Version1Store, KeepsItsStepsOnFlashThroughALaterReboot) {
   Resume(folder);
   const BufferStatus evicted = GetStatus().buffers.at(2);
-  Must(Connect().OpenWriter("ocean", 0, kPatience));  // It returns once two disks have the ledger.
-  for (NodeId node = 0; node < cluster().options().nodes; ++node) {
-    // A node that has yet to write its first copy counts as one whose disk is lost.
-    const auto copy = folder / fmt::format("node-{}", node) / "ledger" / "ledger.copy";
-    ASSERT_TRUE(Eventually([&] { return exists(copy); }));
-  }
+  AwaitProtected();
   Must(cluster().StopAll());
   for (NodeId node = 0; node < 3; ++node) std::filesystem::remove_all(cluster().DataDirs(node)[0]);
   Must(cluster().Up(kPatience));

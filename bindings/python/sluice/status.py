@@ -67,7 +67,7 @@ class BufferStatus:
 
     stream: str
     step: int
-    state: Literal["waiting", "filling", "incomplete", "ready", "reading"]
+    state: Literal["waiting", "filling", "incomplete", "ready", "reading", "lost"]
     written_bytes: int
     memory_bytes: int
     flash_bytes: int

@@ -1,6 +1,7 @@
 #include "core/membership/disk_copies.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "core/membership/membership.h"
@@ -14,7 +15,7 @@ bool IsOneOf(const StreamCommand::Action& action) {
 }
 
 // In failure domains. With no parity it is still one, since the ledger outlives a node.
-std::size_t DisksThatMayBeLost(const State& state) { return std::max(LossesCovered(state), 1U); }
+std::size_t DisksThatMayBeLost(const Overview& state) { return std::max(LossesCovered(state), 1U); }
 
 }  // namespace
 
@@ -25,16 +26,19 @@ Status Apply(State& state, const OnDisk& report) {
   reporter->on_disk = std::max(reporter->on_disk, report.through);
 
   std::map<NodeId, LogIndex> by_domain;
+  LogIndex by_the_known = 0;
   for (const Node& node : state.nodes) {
     if (node.on_disk <= state.on_disk || node.dead || node.removed) continue;
     by_domain[node.domain] = std::max(by_domain[node.domain], node.on_disk);
+    if (node.joined_at <= state.on_disk) by_the_known = std::max(by_the_known, node.on_disk);
   }
   const std::size_t spare = DisksThatMayBeLost(state);
-  if (by_domain.size() <= spare) return {};
+  // Nodes that no disk names are never enough, since a salvage may not hear of them.
+  if (by_domain.size() <= spare || by_the_known == 0) return {};
   std::vector<LogIndex> furthest;
   std::ranges::copy(std::views::values(by_domain), std::back_inserter(furthest));
   std::ranges::sort(furthest, std::greater());
-  state.on_disk = furthest[spare];
+  state.on_disk = std::min(furthest[spare], by_the_known);
   state.changes->on_disk = true;
   state.changes->room = true;
   return {};
@@ -61,23 +65,48 @@ bool MustLast(const State& state, const Stream& stream, const StreamCommand::Act
   return IsOneOf<Rewind, Retire, Confirm>(action);
 }
 
-LogIndex DiskAwaitedBy(const State& state, const std::string& stream) {
+Awaits AwaitedBy(const StreamCommand::Action& action) {
+  const auto* writer = std::get_if<SetWriter>(&action);
+  const bool opens = writer != nullptr && writer->state == WriterState::kAttached;
+  if (opens || IsOneOf<Release, Abort, Rewind, Retire>(action)) return Awaits::kStream;
+  return IsOneOf<Resume>(action) ? Awaits::kEra : Awaits::kNothing;
+}
+
+Awaits AwaitedByReader(std::optional<Code> refusal, bool resumes) {
+  constexpr std::array kEnds{Code::kAlreadyFreed, Code::kAborted, Code::kRewound,
+                             Code::kEndOfStream};
+  const bool tells_of_an_end = refusal ? std::ranges::count(kEnds, *refusal) > 0 : resumes;
+  return tells_of_an_end ? Awaits::kStream : Awaits::kEra;
+}
+
+LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awaits) {
+  if (awaits != Awaits::kStream) return awaits == Awaits::kEra ? state.era_began_at : 0;
   const Stream* const known = state.FindStream(stream);
-  return known != nullptr ? known->disk_due : state.disk_due;
+  return std::max(state.era_began_at, known != nullptr ? known->disk_due : state.disk_due);
 }
 
-bool AwaitsDisk(const StreamCommand::Action& action) {
-  if (const auto* writer = std::get_if<SetWriter>(&action)) {
-    return writer->state == WriterState::kAttached;
+bool Listed(const Overview& state, const Node& node) {
+  return !node.removed && !node.dead && node.listed_at <= state.on_disk;
+}
+
+bool OutlastLosses(const Overview& state, const std::set<NodeId>& nodes) {
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (nodes.contains(node.info.id) && Listed(state, node)) domains.insert(node.domain);
   }
-  return IsOneOf<Release, Abort, Rewind, Retire>(action);
+  return domains.size() > DisksThatMayBeLost(state);
 }
 
-LogIndex DiskAwaitedByEra(const Overview& state) {
-  return std::min(EraStart(state.index), state.disk_due);
+std::set<NodeId> Forgetful(const Overview& state, const std::map<NodeId, std::uint64_t>& disks) {
+  std::set<NodeId> forgetful;
+  for (const auto& [id, disk] : disks) {
+    const bool known = id < state.nodes.size() && !state.nodes[id].removed;
+    if (!known || state.nodes[id].info.disk != disk) forgetful.insert(id);
+  }
+  return forgetful;
 }
 
-bool DisksVouch(const State& state, const std::set<NodeId>& forgetful) {
+bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful) {
   std::set<NodeId> domains;
   std::size_t strangers = 0;  // They may have joined in the entries that are lost.
   for (const NodeId id : forgetful) {
@@ -87,7 +116,7 @@ bool DisksVouch(const State& state, const std::set<NodeId>& forgetful) {
       ++strangers;
     }
   }
-  return domains.size() + strangers <= DisksThatMayBeLost(state);
+  return domains.empty() || domains.size() + strangers <= DisksThatMayBeLost(state);
 }
 
 }  // namespace sluice::core

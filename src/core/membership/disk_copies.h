@@ -10,9 +10,12 @@
 //   a consumer confirms that it has been told        the stream's releases
 //   a stream that was at rest comes into use         the writers that open it
 //   a stream's first step that comes out of order    that step's admission
-//   the ledger is salvaged                           readers, and nodes that it does not list
+//   the ledger is salvaged                           readers
+//   a node joins, returns or has a new disk          its vote
 #pragma once
 
+#include <map>
+#include <optional>
 #include <set>
 
 #include "core/state.h"
@@ -28,17 +31,29 @@ void NoteOrder(State& state, Stream& stream, Step step);
 // Whether the command, if it succeeds, must never be undone by a reboot.
 [[nodiscard]] bool MustLast(const State& state, const Stream& stream,
                             const StreamCommand::Action& action);
-// The entry that must be on disk before the applied command is answered. A repeat waits as long as
-// the original does.
-[[nodiscard]] LogIndex DiskAwaitedBy(const State& state, const std::string& stream);
-// Whether the command's caller is ever made to wait for that.
-[[nodiscard]] bool AwaitsDisk(const StreamCommand::Action& action);
-// Until this entry is on disk, another reboot leads to another salvage of the same copies. That
-// begins a different era at the same index, so whatever may outlive the reboot must not enter this.
-[[nodiscard]] LogIndex DiskAwaitedByEra(const Overview& state);
 
-// Whether the furthest of the nodes' states has every entry that was reported on disk, given the
-// nodes that may have lost theirs.
-[[nodiscard]] bool DisksVouch(const State& state, const std::set<NodeId>& forgetful);
+// What must be on disk before an answer is sent.
+enum class Awaits : std::uint8_t {
+  kNothing,
+  kEra,     // Until then another reboot would begin another in its place.
+  kStream,  // All of its entries that are due, so that a repeat waits as long as the original.
+};
+// For a command that has succeeded.
+[[nodiscard]] Awaits AwaitedBy(const StreamCommand::Action& action);
+// A reader is told nothing that a reboot could take back: not of an era, and not that a step is
+// over. A `refusal` may say the latter. So does the first step of a reader that `resumes`, which
+// shows what its predecessor has released.
+[[nodiscard]] Awaits AwaitedByReader(std::optional<Code> refusal, bool resumes);
+[[nodiscard]] LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awaits);
+
+// Whether every salvage will ask the node, and knows its present disk.
+[[nodiscard]] bool Listed(const Overview& state, const Node& node);
+// Whether some disk of these nodes is sure to be found by the next salvage.
+[[nodiscard]] bool OutlastLosses(const Overview& state, const std::set<NodeId>& nodes);
+// Of these nodes, those whose disk is not the one that the state knows.
+[[nodiscard]] std::set<NodeId> Forgetful(const Overview& state,
+                                         const std::map<NodeId, std::uint64_t>& disks);
+// Whether the furthest of the nodes' states has every entry that was reported on disk.
+[[nodiscard]] bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful);
 
 }  // namespace sluice::core

@@ -42,6 +42,8 @@ void Enrol(State& state, const NodeInfo& info) {
   if (info.id >= state.nodes.size()) state.nodes.resize(info.id + 1);
   Node& node = state.nodes[info.id];
   node.domain = DomainFor(state, info);
+  if (node.removed) node.joined_at = state.index;
+  if (node.removed || node.dead || node.info.disk != info.disk) node.listed_at = state.index;
   node.info = info;
   node.lent_bytes = state.lent_bytes();
   node.draining = node.draining && !node.removed;

@@ -20,7 +20,9 @@ struct Node {
   NodeInfo info;
   RepairLoad repair;  // As its present process last reported.
   LogIndex repair_reported_at = 0;
-  LogIndex on_disk = 0;  // As it last reported.
+  LogIndex on_disk = 0;    // As it last reported.
+  LogIndex joined_at = 0;  // For the first time, or after its removal.
+  LogIndex listed_at = 0;  // Since when it has been alive, with its present disk.
 
   [[nodiscard]] std::uint64_t memory_used() const {
     return resident_bytes + lent_bytes + repair.unspilled_bytes;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/membership/disk_copies.h"
+#include "core/membership/lineage.h"
 #include "core/steps/buffers.h"
 #include "core/streams/news.h"
 #include "core/streams/streams.h"
@@ -67,7 +68,8 @@ std::optional<Step> LowestStep(const Stream& stream) {
 }  // namespace
 
 void Salvage(State& state, const NewEra& next) {
-  state.index = state.disk_due = state.map_version = next.first_index;
+  CutReignShort(state);
+  state.index = state.era_began_at = state.disk_due = state.map_version = next.first_index;
   state.last_generation = Generation{next.first_index};
   state.era = next.era;
   if (!next.vouched) state.vouched_since = next.era;
@@ -76,6 +78,19 @@ void Salvage(State& state, const NewEra& next) {
     SalvageRecord(state, stream);
     Drop(state, stream, dropped);
     ReckonStream(state, name, stream);
+  }
+}
+
+void PutAllInDoubt(State& state, Era era) {
+  state.era = state.vouched_since = era;
+  state.era_began_at = state.disk_due = state.index;
+  ++state.map_version;
+  state.changes->nodes = true;
+  for (auto& [name, stream] : state.streams) {
+    SalvageRecord(state, stream);
+    Drop(state, stream, {stream.unfinished.begin(), stream.unfinished.end()});
+    ReckonStream(state, name, stream);
+    state.changes->streams.insert(name);
   }
 }
 

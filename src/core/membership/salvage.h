@@ -17,7 +17,10 @@ struct NewEra {
 };
 
 void Salvage(State& state, const NewEra& next);
-// Its effect on one stream's own record. A dormant stream has it when it is recalled.
+// For a ledger that turns out to lack calls that it had vouched for. It may have been serving other
+// clients meanwhile, so its complete steps stay.
+void PutAllInDoubt(State& state, Era era);
+// Their effect on one stream's own record. A dormant stream has it when it is recalled.
 void SalvageRecord(const State& state, Stream& stream);
 
 // For a caller in `epoch` who has the step open. If salvages since have kept that very step, this

@@ -95,6 +95,8 @@ struct Buffer {
   boost::container::flat_map<NodeId, Share> shares;
   std::set<PutId> fenced;
   LogIndex all_fenced_at = 0;  // So is every attempt that began before this.
+  LogIndex moved_at = 0;       // When a fragment was last adopted.
+  bool lost = false;           // In part at least. Its shares leave out what is gone: see WriteOff.
 
   RankSet sealed;
   std::vector<GroupProgress> groups;  // As in the declaration.

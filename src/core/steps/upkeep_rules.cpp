@@ -66,10 +66,11 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
   }
   const NodeId from = placement.nodes[adopt.fragment];
   buffer.placements.Move(adopt.put, adopt.fragment, adopt.node.node);
+  buffer.moved_at = state.index;
   const std::uint64_t bytes = StoredBytes(placement.striping.Length(adopt.fragment));
 
   const Share left = buffer.ShareOf(from);
-  const std::uint64_t rest = left.bytes - bytes;
+  const std::uint64_t rest = left.bytes - std::min(left.bytes, bytes);
   state.SetShare(buffer, from, {rest, std::min(left.spilled, rest), std::min(left.evicted, rest)});
   // What was evicted has no memory waiting for it: its new node passes it on to flash, if it can.
   const bool passes_on = HasFlashFor(state, adopt.node.node, bytes);
@@ -94,6 +95,21 @@ void Apply(State& state, Buffer& buffer, const Fence& fence) {
   buffer.fenced.insert(fence.put);
   state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
+}
+
+// What is left stays readable, and so keeps its room. But it can now be spilled and evicted like
+// any other step, since no node waits for the rest.
+void Apply(State& state, Buffer& buffer, const WriteOff& loss) {
+  if (state.FindNode(loss.node) == nullptr || buffer.moved_at > loss.as_of) return;
+  buffer.lost = true;
+  const Share share = buffer.ShareOf(loss.node.node);
+  if (share.bytes == loss.share_bytes && loss.left_bytes <= buffer.stored_bytes) {
+    const std::uint64_t left = loss.left_bytes;
+    state.SetShare(buffer, loss.node.node,
+                   {left, std::min(share.spilled, left), std::min(share.evicted, left)});
+  }
+  state.Reckon(buffer);
+  state.Touch(buffer);
 }
 
 }  // namespace sluice::core

@@ -12,13 +12,14 @@ namespace sluice::core {
 namespace {
 
 BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, bool explain_wait) {
-  BufferStatus status{.stream = buffer.stream,
-                      .step = buffer.step,
-                      .state = buffer.state(),
-                      .written_bytes = buffer.written_bytes,
-                      .participants = buffer.declaration().participants,
-                      .missing_count = buffer.sealed.absent(),
-                      .attempt = AttemptOf(buffer.epoch)};
+  BufferStatus status{
+      .stream = buffer.stream,
+      .step = buffer.step,
+      .state = buffer.lost && buffer.complete() ? BufferState::kLost : buffer.state(),
+      .written_bytes = buffer.written_bytes,
+      .participants = buffer.declaration().participants,
+      .missing_count = buffer.sealed.absent(),
+      .attempt = AttemptOf(buffer.epoch)};
   if (!buffer.complete()) status.missing = WithHosts(stream, buffer.sealed.FirstAbsent());
   for (const auto& [node, share] : buffer.shares) {
     status.memory_bytes += share.resident();

@@ -135,7 +135,8 @@ void NoteConfirmed(Stream& stream, Epoch epoch, const Confirm& confirm) {
       heard = std::max(heard, AttemptOf(epoch));
     }
   }
-  if (confirm.loss && stream.loss) NoteTold(*stream.loss, confirm.consumer);
+  if (stream.loss && stream.loss->ToldBy(confirm.lost_from))
+    NoteTold(*stream.loss, confirm.consumer);
 }
 
 Step FirstDiscardedSince(const Stream& stream, Attempt attempt) {

@@ -29,6 +29,10 @@ struct Loss {
   std::map<std::string, RankSet> told{};  // By group. Each set is only as long as it needs to be.
 
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
+  // An old handle may show that more was lost than a consumer has been told.
+  [[nodiscard]] bool ToldBy(std::optional<Step> lost_from) const {
+    return lost_from && *lost_from <= first;
+  }
 };
 
 // Where a consumer stands, after a rewind of steps that its group had reached.

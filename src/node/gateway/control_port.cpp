@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/membership/lineage.h"
 #include "core/membership/membership.h"
 #include "node/memory_shares.h"
 
@@ -91,6 +92,7 @@ class ControlPort::Connection final : public io::Receiver {
     refused_ = refusal.has_value();
     client_ = !refused_;
     if (client_) ++port_.clients_;
+    if (ping != nullptr) unattested_ = ping->seen;
     if (refused_) channel_->Send({Encode(wire::Reply{0, std::move(*refusal)})});
     return client_;
   }
@@ -119,7 +121,17 @@ class ControlPort::Connection final : public io::Receiver {
 
   template <class What>
   void Serve(std::uint64_t id, What what, Instant deadline) {
-    Start(id, parts_.gateway.Serve(std::move(what), deadline));
+    if (unattested_ && core::HasPassed(parts_.state, *unattested_)) unattested_.reset();
+    Gateway::Answer answer = parts_.gateway.Serve(std::move(what), deadline);
+    Start(id, unattested_ ? Attested(std::move(answer), deadline) : std::move(answer));
+  }
+
+  Gateway::Answer Attested(Gateway::Answer answer, Instant deadline) {
+    auto attesting = parts_.gateway.Serve(core::Attest{unattested_.value()}, deadline);
+    wire::Reply::What attested = co_await attesting;
+    if (std::holds_alternative<Error>(attested)) co_return attested;
+    unattested_.reset();
+    co_return co_await answer;
   }
 
   void Start(std::uint64_t id, Gateway::Answer answer) {
@@ -145,7 +157,9 @@ class ControlPort::Connection final : public io::Receiver {
 
   void Reply(std::uint64_t id, wire::Reply::What what) {
     Update();
-    channel_->Send({Encode(wire::Reply{id, std::move(what)})});
+    const bool marks = id != 0 && !unattested_;
+    channel_->Send({Encode(wire::Reply{
+        id, std::move(what), marks ? core::LandmarkOf(parts_.state) : core::Landmark()})});
   }
 
   ControlPort& port_;
@@ -156,6 +170,8 @@ class ControlPort::Connection final : public io::Receiver {
   NodeId peer_ = kNoNode;
   bool client_ = false;
   bool refused_ = false;
+  // What the client has seen of the ledger, until this one is known to have taken that in.
+  std::optional<core::Landmark> unattested_;
   std::uint64_t map_version_ = 0;
   decltype(wire::Shunning::version) shunning_version_;
   std::map<std::uint64_t, Gateway::Answer> open_;

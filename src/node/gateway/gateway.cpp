@@ -62,37 +62,48 @@ Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
 }
 
 Gateway::Answer Gateway::Serve(core::StreamCommand command, Instant deadline) {
-  if (core::AwaitsDisk(command.action) || std::holds_alternative<core::Resume>(command.action)) {
-    return SubmitToLast(std::move(command), deadline);
-  }
-  return Serve(core::Command(std::move(command)), deadline);
+  const core::Awaits awaits = core::AwaitedBy(command.action);
+  if (awaits == core::Awaits::kNothing) return Serve(core::Command(std::move(command)), deadline);
+  std::string stream = command.stream;
+  return SubmitToLast(std::move(command), std::move(stream), awaits, deadline);
 }
 
-Gateway::Answer Gateway::SubmitToLast(core::StreamCommand command, Instant deadline) {
-  const std::string stream = command.stream;
-  const bool only_era = !core::AwaitsDisk(command.action);
+Gateway::Answer Gateway::Serve(core::Attest attest, Instant deadline) {
+  return SubmitToLast(attest, {}, core::Awaits::kEra, deadline);
+}
+
+Gateway::Answer Gateway::SubmitToLast(core::Command command, std::string stream,
+                                      core::Awaits awaits, Instant deadline) {
   auto applied = Submit(std::move(command));
-  core::Outcome outcome = co_await applied;
-  const LogIndex awaited =
-      only_era ? core::DiskAwaitedByEra(state_) : lookups_.DiskAwaitedBy(stream);
-  auto written = AwaitDisk(outcome.error ? 0 : awaited, deadline);
-  if (Status saved = co_await written; !saved) co_return saved.error();
-  if (EraStart(outcome.index) == EraStart(state_.index)) co_return outcome;
-  co_return Error{Code::kUnavailable, "the ledger was salvaged during the call; try again"};
+  const core::Outcome outcome = co_await applied;
+  const LogIndex entry = outcome.error ? 0 : lookups_.EntryAwaited(stream, awaits);
+  auto lasting = OnceOnDisk(entry, outcome, outcome.index, deadline);
+  co_return co_await lasting;
 }
 
-io::Coroutine<Status> Gateway::AwaitDisk(LogIndex entry, Instant deadline) {
+Gateway::Answer Gateway::TellReader(const std::string& stream, wire::Reply::What answer,
+                                    Instant deadline, bool resumes) {
+  const auto* error = std::get_if<Error>(&answer);
+  const core::Awaits awaits =
+      core::AwaitedByReader(error != nullptr ? std::optional(error->code) : std::nullopt, resumes);
+  return OnceOnDisk(lookups_.EntryAwaited(stream, awaits), std::move(answer), state_.index,
+                    deadline);
+}
+
+Gateway::Answer Gateway::OnceOnDisk(LogIndex entry, wire::Reply::What answer, LogIndex as_of,
+                                    Instant deadline) {
   const Instant give_up_at = std::max(deadline, self_.loop.Now() + kLeastDiskPatience);
   while (state_.on_disk < entry) {
     if (self_.loop.Now() >= give_up_at) {
-      co_return Fail(Code::kUnavailable,
-                     "the call waits for the nodes to write the ledger to their own folders; if "
-                     "it goes on, see their logs for a full or failing disk");
+      co_return Error{Code::kUnavailable,
+                      "the call waits for the nodes to write the ledger to their own folders; if "
+                      "it goes on, see their logs for a full or failing disk"};
     }
     auto written = Changed(kDiskSleepers, give_up_at);
     co_await written;
   }
-  co_return Status();
+  if (state_.era_began_at <= as_of) co_return answer;
+  co_return Error{Code::kUnavailable, "the ledger was salvaged during the call; try again"};
 }
 
 Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline) {
@@ -140,19 +151,8 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
 Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
   TentativePin pin(proposer_);
   const Instant began = self_.loop.Now();
-  // A new reader's first step tells it what its predecessor released, perhaps unacknowledged. So
-  // that must be on disk first, or a reboot would bring an earlier step after this one.
-  const bool resumes = open.next_after && open.known_declaration == Digest();
-  std::optional<Generation> saved_for;
   for (bool current = false;;) {
     const Result<const core::Buffer*> found = lookups_.BufferFor(open);
-    const Generation candidate = found ? (*found)->generation : Generation();
-    const bool tells = resumes && (found || found.error().code == Code::kEndOfStream);
-    if (tells && std::exchange(saved_for, candidate) != candidate) {
-      auto written = AwaitDisk(lookups_.DiskAwaitedBy(open.stream), deadline);
-      if (Status saved = co_await written; !saved) co_return saved.error();
-      continue;
-    }
     Instant give_up_at = found || IsRetryable(found.error().code) ? deadline : began;
     if (found) {
       // Pinning ahead of the last seal takes the log off the path from that seal to the reader.
@@ -167,8 +167,12 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
         continue;
       }
       if (buffer.complete()) {
-        pin.Keep();
-        co_return lookups_.OpenedOf(buffer, open.known_declaration, open.expected);
+        auto telling = TellReader(open.stream,
+                                  lookups_.OpenedOf(buffer, open.known_declaration, open.expected),
+                                  deadline, open.resumes);
+        wire::Reply::What answer = co_await telling;
+        if (std::holds_alternative<wire::Opened>(answer)) pin.Keep();
+        co_return answer;
       }
       if (buffer.expired) {
         const bool again = open.known_incomplete.contains(buffer.step);
@@ -182,7 +186,9 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       auto synced = Submit(core::Barrier{});
       co_await synced;
     } else {
-      co_return found ? lookups_.WhyUnfinished(**found) : found.error();
+      auto telling = TellReader(open.stream,
+                                found ? lookups_.WhyUnfinished(**found) : found.error(), deadline);
+      co_return co_await telling;
     }
   }
 }
@@ -191,21 +197,20 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
   auto synced = Submit(core::Barrier{});
   co_await synced;
   for (;;) {
-    if (state_.on_disk < core::DiskAwaitedByEra(state_)) {
-      auto written = AwaitDisk(core::DiskAwaitedByEra(state_), deadline);
-      if (Status saved = co_await written; !saved) co_return saved.error();
-      continue;
-    }
     const Result<const core::Buffer*> found = lookups_.BufferFor(observe);
     if (found && (*found)->complete()) {
       wire::Opened opened = lookups_.OpenedOf(**found, observe.known_declaration);
       for (const core::GroupProgress& group : (*found)->groups) {
         opened.released.push_back(group.released.Members());
       }
-      co_return opened;
+      auto telling = TellReader(observe.stream, std::move(opened), deadline);
+      co_return co_await telling;
     }
     Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
-    if (!IsRetryable(why.code) || self_.loop.Now() >= deadline) co_return why;
+    if (!IsRetryable(why.code) || self_.loop.Now() >= deadline) {
+      auto telling = TellReader(observe.stream, std::move(why), deadline);
+      co_return co_await telling;
+    }
     auto changed = Changed(observe.stream, deadline);
     co_await changed;
   }
@@ -217,7 +222,7 @@ Gateway::Answer Gateway::Serve(wire::ListSteps list, Instant /*deadline*/) {
   co_return lookups_.CompleteSteps(list.stream);
 }
 
-Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
+Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
   if (state_.index < locate.index) {
     auto synced = Submit(core::Barrier{});
     co_await synced;
@@ -231,7 +236,10 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant /*deadline*/) {
     if (outcome.error && outcome.error->code == Code::kCancelled) co_return *outcome.error;
     found = lookups_.BufferFor(locate);
   }
-  if (!found) co_return std::move(found.error());
+  if (!found) {
+    auto telling = TellReader(locate.stream, std::move(found.error()), deadline);
+    co_return co_await telling;
+  }
   if (!(*found)->complete() || !core::Matches(locate.wanted, (*found)->declaration())) {
     co_return Error{Code::kInvalidArgument, (*found)->Name() + ": the get does not match it"};
   }

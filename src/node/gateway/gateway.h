@@ -27,6 +27,7 @@ class Gateway {
   Answer Serve(wire::Locate locate, Instant deadline);
   Answer Serve(wire::Inspect inspect, Instant deadline);
   Answer Serve(wire::Disown disown, Instant deadline);
+  Answer Serve(core::Attest attest, Instant deadline);
 
   void Wake(const std::string& stream);
   void WakeAll();
@@ -44,8 +45,12 @@ class Gateway {
   };
   using DeclareKey = std::tuple<std::string, core::Epoch, Step, Digest, bool>;
 
-  Answer SubmitToLast(core::StreamCommand command, Instant deadline);
-  io::Coroutine<Status> AwaitDisk(LogIndex entry, Instant deadline);
+  Answer SubmitToLast(core::Command command, std::string stream, core::Awaits awaits,
+                      Instant deadline);
+  Answer TellReader(const std::string& stream, wire::Reply::What answer, Instant deadline,
+                    bool resumes = false);
+  // Gives the answer, which was true `as_of` that entry, once `entry` is on disk.
+  Answer OnceOnDisk(LogIndex entry, wire::Reply::What answer, LogIndex as_of, Instant deadline);
   Answer AwaitRoom(const wire::Begin& begin, Instant deadline);
   io::Signal<core::Outcome> Submit(core::Command command);
   // Many ranks declare the same step at once; the log gets one command for them all.

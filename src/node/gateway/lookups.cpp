@@ -1,7 +1,6 @@
 #include "node/gateway/lookups.h"
 
 #include "core/admission/waits.h"
-#include "core/membership/disk_copies.h"
 #include "core/membership/salvage.h"
 #include "core/steps/lists.h"
 #include "core/steps/verdicts.h"
@@ -42,9 +41,10 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
   const core::Consumer& consumer = open.pin.consumer;
   return WithStream(state_, open.stream, [&](const core::Stream& stream) {
     Status told = core::CheckEpoch(open.stream, stream, open.epoch);
-    if (core::LostNothingSince(state_, stream, open.epoch)) told.error().step.reset();
+    if (!told && core::LostNothingSince(state_, stream, open.epoch)) told.error().step.reset();
+    const bool knows = stream.loss && stream.loss->ToldBy(open.lost_from);
     // A loss is told before the rewinds that followed it.
-    if (open.next_after && !open.knows_of_loss && (told || told.error().code == Code::kRewound)) {
+    if (open.next_after && !knows && (told || told.error().code == Code::kRewound)) {
       told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });
     }
     return told.and_then([&] {
@@ -119,10 +119,6 @@ wire::StepList Lookups::CompleteSteps(const std::string& name) const {
     }
   }
   return steps;
-}
-
-LogIndex Lookups::DiskAwaitedBy(const std::string& stream) const {
-  return core::DiskAwaitedBy(state_, stream);
 }
 
 }  // namespace sluice::node

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "core/membership/disk_copies.h"
 #include "core/state.h"
 #include "wire/control_messages.h"
 
@@ -36,8 +37,9 @@ class Lookups {
   [[nodiscard]] bool HasDeclaration(const Digest& digest) const {
     return state_.declarations.contains(digest);
   }
-  // See core/membership/disk_copies.h.
-  [[nodiscard]] LogIndex DiskAwaitedBy(const std::string& stream) const;
+  [[nodiscard]] LogIndex EntryAwaited(const std::string& stream, core::Awaits awaits) const {
+    return core::EntryAwaited(state_, stream, awaits);
+  }
 
  private:
   const core::State& state_;

@@ -1,7 +1,9 @@
 #include "node/gateway/surveyor.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "core/membership/disk_copies.h"
 #include "core/membership/membership.h"
 
 namespace sluice::node {
@@ -17,6 +19,11 @@ std::size_t VotersAfterLosses(std::map<NodeId, std::size_t> by_domain, std::size
   std::size_t left = 0;
   for (const auto& [domain, voters] : by_domain) left += voters;
   return left;
+}
+
+// A restarted voter's new process has no vote until the leader gives it one.
+bool Seated(const wire::Report& report, const decltype(wire::Report::voters)& voters) {
+  return std::ranges::count(voters, std::pair(report.node, report.seat)) > 0;
 }
 
 }  // namespace
@@ -98,7 +105,7 @@ bool Surveyor::Protected(const Reports& reports) const {
     }
     const auto report = reports.find(node.info.id);
     if (report == reports.end() || report->second.incarnation != node.info.incarnation ||
-        !report->second.sound || node.recovering) {
+        !report->second.sound || node.recovering || !core::Listed(state_, node)) {
       return false;
     }
   }
@@ -106,10 +113,8 @@ bool Surveyor::Protected(const Reports& reports) const {
   if (leader == reports.end() || state_.policy.parity == 0) return false;
   const auto& voters = leader->second.voters;
   std::map<NodeId, std::size_t> seated;  // By domain.
-  for (const auto& [node, seat] : voters) {
-    const auto report = reports.find(node);
-    if (report == reports.end() || report->second.seat != seat) continue;
-    if (node < state_.nodes.size()) ++seated[state_.nodes[node].domain];
+  for (const auto& [node, report] : reports) {
+    if (node < state_.nodes.size() && Seated(report, voters)) ++seated[state_.nodes[node].domain];
   }
   return VotersAfterLosses(std::move(seated), core::LossesCovered(state_)) > voters.size() / 2;
 }
@@ -118,7 +123,9 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
   ClusterStatus status = steps_.Describe();
   status.has_quorum = has_quorum;
   feed_.shunning().Mark(status);
-  status.is_protected = has_quorum && Protected(reports);
+  status.is_protected =
+      has_quorum && Protected(reports) &&
+      std::ranges::count(status.buffers, BufferState::kLost, &BufferStatus::state) == 0;
   const auto leader = has_quorum ? reports.find(feed_.leader()) : reports.end();
   for (NodeStatus& node : status.nodes) {
     const auto report = reports.find(node.id);
@@ -126,8 +133,9 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
     if (node.up) node.usage = report->second.usage;
     if (leader == reports.end()) continue;
     node.leader = node.id == leader->first;
-    node.voter = std::ranges::count(leader->second.voters, node.id,
-                                    &std::pair<NodeId, std::uint64_t>::first) > 0;
+    const auto& voters = leader->second.voters;
+    node.voter = node.up ? Seated(report->second, voters)
+                         : std::ranges::count(std::views::keys(voters), node.id) > 0;
   }
   steps_.NoteAbsences(status);
   if (has_quorum) return status;

@@ -34,6 +34,7 @@ Leader::Leader(const Self& self, const core::State& state, consensus::Member& me
       flusher_(self.loop, [this] { Flush(); }),
       ticked_at_(self.loop.Now()) {
   spdlog::info("node {} leads in term {}", self.id(), term_);
+  batches_.push_back(Encode(core::Batch{.commands = {core::BeginReign{self.loop.Random()}}}));
 }
 
 void Leader::Receive(wire::Upward upward) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/membership/disk_copies.h"
+
 namespace sluice::node {
 namespace {
 
@@ -84,7 +86,8 @@ std::vector<consensus::Candidate> Warden::Candidates() const {
                           .domain = node.domain,
                           .fit = TakesPuts(node.state()),
                           .responsive = !node.dead && HeardWithin(id, Timeouts(state_).in_touch),
-                          .removed = node.removed});
+                          .removed = node.removed,
+                          .listed = core::Listed(state_, node)});
   }
   return candidates;
 }

@@ -13,6 +13,8 @@ namespace {
 // The first record is the owner, and the second a snapshot. Each later one is some encoded entries.
 constexpr std::size_t kFirstEntries = 2;
 constexpr io::RecordFormat kFormat{DiskCopy::kName, 0x5950434349554C53 /* "SLUICCPY" */, 1};
+// Each record is a Note, and the last one counts.
+constexpr io::RecordFormat kNoteFormat{DiskCopy::kNoteName, 0x544F4E4349554C53 /* "SLUICNOT" */, 1};
 
 constexpr Duration kWritePeriod = 1s;
 // Of the ledger's share of memory, entries that wait for a slow disk may take one part in so many.
@@ -40,12 +42,21 @@ Status Replay(const io::RecordFile& file, core::Ledger& ledger) {
   return {};
 }
 
-// On the disk's loop.
-Status Store(io::Directory& directory, bool whole, const Bytes& bytes) {
-  if (whole) return directory.Write(DiskCopy::kName, bytes);
-  return directory.Append(DiskCopy::kName, bytes).and_then([&] {
-    return directory.Sync(DiskCopy::kName);
-  });
+Bytes WithRecord(Bytes front, const auto& payload) {
+  const std::size_t start = io::BeginRecord(front);
+  codec::Writer(front).Write(payload);
+  io::EndRecord(start, front);
+  return front;
+}
+
+Status Store(io::Directory& directory, const char* name, bool whole, const Bytes& bytes) {
+  if (whole) return directory.Write(name, bytes);
+  return directory.Append(name, bytes).and_then([&] { return directory.Sync(name); });
+}
+
+Status StoreNote(io::Directory& directory, bool whole, const auto& note) {
+  const Bytes bytes = WithRecord(whole ? io::StartRecordFile(kNoteFormat) : Bytes(), note);
+  return Store(directory, DiskCopy::kNoteName, whole, bytes);
 }
 
 }  // namespace
@@ -71,15 +82,38 @@ Result<core::Ledger> DiskCopy::Read(io::Directory& directory) {
 }
 
 Status DiskCopy::Load() {
+  return LoadCopy().and_then([this] { return LoadNote(); });
+}
+
+Status DiskCopy::LoadCopy() {
   const Result<io::RecordFile> file = io::ReadRecordFile(directory_, kFormat);
   if (!file) return Fail(file.error());
-  if (file->payloads.size() < kFirstEntries || Decode<std::uint64_t>(file->payloads[0]) != owner_) {
-    return {};
-  }
-  // Each write is synced before the next begins, so a torn tail was never reported.
-  has_file_ = file->end != io::RecordFile::End::kDamaged;
-  forgetful_ = !has_file_;
-  return Replay(*file, ledger_);
+  has_file_ =
+      file->payloads.size() >= kFirstEntries && Decode<std::uint64_t>(file->payloads[0]) == owner_;
+  return has_file_ ? Replay(*file, ledger_) : Status();
+}
+
+// A new id is on disk before the node joins with it, so a node that has yet to write a copy is not
+// taken for one that has lost it.
+Status DiskCopy::LoadNote() {
+  const Result<io::RecordFile> file = io::ReadRecordFile(directory_, kNoteFormat);
+  if (!file) return Fail(file.error());
+  const Note last =
+      file->payloads.empty() ? Note() : Decode<Note>(file->payloads.back()).value_or(Note());
+  if (last.owner == owner_) note_ = last;
+  ballot_ = note_.disk.pledged;
+  const bool intact = last.owner == owner_ && file->end != io::RecordFile::End::kDamaged &&
+                      state_.index >= note_.through;
+  if (intact) return {};
+  has_file_ = false;
+  note_ = {owner_, {self_.loop.Random(), ballot_}};
+  if (Status written = StoreNote(directory_, true, note_); !written) Warn(written.error());
+  return {};
+}
+
+void DiskCopy::Pledge(std::uint64_t ballot) {
+  ballot_ = std::max(ballot_, ballot);
+  Write();
 }
 
 void DiskCopy::OnApplied(ByteView entry) {
@@ -100,9 +134,8 @@ void DiskCopy::Tick(bool votes) {
   const Instant now = self_.loop.Now();
   const bool advanced = std::exchange(on_disk_, state_.on_disk) != state_.on_disk;
   if (advanced || state_.on_disk >= state_.disk_due || !Enrolled()) satisfied_at_ = now;
+  if (note_.disk.pledged < ballot_) Write();
   if (!Enrolled()) return;
-  // This process's own Join came after all that an earlier one promised.
-  forgetful_ = false;
   keeping_up_ = votes || now - satisfied_at_ > kStepInAfter + self_.id() * kStepInLaterPerNode;
   if (!keeping_up_) StopFollowing();
   const bool behind = !has_file_ || (votes && written_ < state_.index);
@@ -111,7 +144,7 @@ void DiskCopy::Tick(bool votes) {
 }
 
 bool DiskCopy::Owes() const {
-  return keeping_up_ && state_.disk_due > std::max(state_.on_disk, reported_);
+  return keeping_up_ && Enrolled() && state_.disk_due > std::max(state_.on_disk, reported_);
 }
 
 void DiskCopy::StopFollowing() { unwritten_.reset(); }
@@ -124,13 +157,20 @@ void DiskCopy::WriteIfOwed() {
 void DiskCopy::Write() {
   if (writing_ || self_.loop.Now() < rests_until_) return;
   writing_ = true;
-  const bool whole = !unwritten_;
-  Bytes bytes = whole ? WholeFile() : TakeEntries();
-  unwritten_ = BegunRecord();
-  auto done = lifetime_.Guard(std::bind_front(&DiskCopy::OnWritten, this, state_.index));
-  disk_loop_.Post([&directory = directory_, &loop = self_.loop, whole, bytes = std::move(bytes),
-                   done]() mutable {
-    Status written = Store(directory, whole, std::exchange(bytes, {}));
+  // A pledge needs only a note, and may come before this process has joined.
+  const bool copies = Enrolled() && note_.disk.pledged >= ballot_;
+  const bool whole = !copies || !unwritten_;
+  const Note note{owner_, {note_.disk.id, ballot_}, copies ? state_.index : note_.through};
+  Bytes bytes;
+  if (copies) {
+    bytes = whole ? WholeFile() : TakeEntries();
+    unwritten_ = BegunRecord();
+  }
+  auto done = lifetime_.Guard(std::bind_front(&DiskCopy::OnWritten, this, note, copies));
+  disk_loop_.Post([&directory = directory_, &loop = self_.loop, copies, whole, note,
+                   bytes = std::move(bytes), done]() mutable {
+    Status written = copies ? Store(directory, kName, whole, std::exchange(bytes, {})) : Status();
+    if (written) written = StoreNote(directory, whole, note);
     loop.Post([done = std::move(done), written = std::move(written)]() mutable { done(written); });
   });
 }
@@ -143,10 +183,7 @@ Bytes DiskCopy::TakeEntries() {
 }
 
 Bytes DiskCopy::WholeFile() {
-  Bytes front = io::StartRecordFile(kFormat);
-  const std::size_t owner_at = io::BeginRecord(front);
-  codec::Writer(front).Write(owner_);
-  io::EndRecord(owner_at, front);
+  Bytes front = WithRecord(io::StartRecordFile(kFormat), owner_);
   const std::size_t snapshot_at = io::BeginRecord(front);
   // In place, since the ledger's memory has no room for a second copy.
   Bytes file = ledger_.Snapshot();
@@ -156,19 +193,25 @@ Bytes DiskCopy::WholeFile() {
   return file;
 }
 
-void DiskCopy::OnWritten(LogIndex through, const Status& written) {
+void DiskCopy::OnWritten(const Note& note, bool copied, const Status& written) {
   writing_ = false;
-  if (written) {
-    written_ = through;
-    has_file_ = true;
-    // Also if a later entry has come due meanwhile, which on a busy ledger one always has.
-    if (Owes()) Report();
-    return WriteIfOwed();
+  if (!written) {
+    StopFollowing();
+    rests_until_ = self_.loop.Now() + kWritePeriod;
+    return Warn(written.error());
   }
-  StopFollowing();
-  rests_until_ = self_.loop.Now() + kWritePeriod;
+  note_ = note;
+  if (!copied) return;
+  written_ = note.through;
+  has_file_ = true;
+  // Also if a later entry has come due meanwhile, which on a busy ledger one always has.
+  if (Owes()) Report();
+  WriteIfOwed();
+}
+
+void DiskCopy::Warn(const Error& error) {
   if (warnings_.Due(self_.loop.Now(), kWarningPeriod)) {
-    spdlog::error("this node cannot keep the ledger on disk: {}", written.error().message);
+    spdlog::error("this node cannot keep the ledger on disk: {}", error.message);
   }
 }
 

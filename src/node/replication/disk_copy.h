@@ -5,11 +5,13 @@
 // entry due (core/membership/disk_copies.h). All writing is done on the disk's own loop.
 //
 // A node that reports an entry on disk promises that its next process will either have that entry,
-// or say that it is forgetful.
+// or give its disk another id. A copy that has lost its end looks like one whose last append was
+// torn, so after each write a second, small file notes how far the copy goes.
 #pragma once
 
 #include <optional>
 
+#include "consensus/host.h"
 #include "core/ledger.h"
 #include "io/directory.h"
 #include "node/replication/proposer.h"
@@ -19,6 +21,7 @@ namespace sluice::node {
 class DiskCopy {
  public:
   static constexpr const char* kName = "ledger.copy";
+  static constexpr const char* kNoteName = "ledger.note";
 
   // `owner` tells this cluster and node from others. `proposer` is not used until the first Tick.
   DiskCopy(const Self& self, core::Ledger& ledger, Proposer& proposer, io::Directory& directory,
@@ -30,7 +33,8 @@ class DiskCopy {
   // Gives the empty ledger what the file has. Fails if it cannot be read, or is of a later release.
   [[nodiscard]] Status Load();
   // See consensus::Host.
-  [[nodiscard]] bool Forgetful() const { return forgetful_; }
+  [[nodiscard]] consensus::Disk disk() const { return note_.disk; }
+  void Pledge(std::uint64_t ballot);
 
   // After the ledger has applied an entry, or jumped to a snapshot.
   void OnApplied(ByteView entry);
@@ -38,6 +42,14 @@ class DiskCopy {
   void Tick(bool votes);
 
  private:
+  struct Note {
+    std::uint64_t owner = 0;
+    consensus::Disk disk;
+    LogIndex through = 0;
+  };
+
+  [[nodiscard]] Status LoadCopy();
+  [[nodiscard]] Status LoadNote();
   [[nodiscard]] bool Enrolled() const { return state_.FindNode(self_.receipt()) != nullptr; }
   [[nodiscard]] bool Owes() const;
   void StopFollowing();
@@ -45,7 +57,8 @@ class DiskCopy {
   void Write();
   [[nodiscard]] Bytes TakeEntries();
   [[nodiscard]] Bytes WholeFile();
-  void OnWritten(LogIndex through, const Status& written);
+  void OnWritten(const Note& note, bool copied, const Status& written);
+  void Warn(const Error& error);
   void Report();
 
   const Self& self_;
@@ -57,7 +70,8 @@ class DiskCopy {
   const std::uint64_t owner_;
   const std::size_t slack_bytes_;  // As for the log.
 
-  bool forgetful_ = true;
+  Note note_;                 // The last that was synced.
+  std::uint64_t ballot_ = 0;  // For the next one.
   bool has_file_ = false;
   bool keeping_up_ = false;  // It votes, or has stepped in for voters whose disks hang.
   // A record begun, with the entries since the last write. None if that must be a snapshot.

@@ -1,7 +1,5 @@
 #include "node/replication/feed.h"
 
-#include "core/membership/disk_copies.h"
-
 namespace sluice::node {
 namespace {
 
@@ -11,12 +9,6 @@ constexpr std::size_t kWindowBytes = 256 * kKiB;
 constexpr Duration kDetourLasts = 10s;
 constexpr Duration kRefetchPeriod = 50ms;
 constexpr Duration kSnapshotPeriod = 1s;
-
-// Whether another salvage could go on without asking the node, and leave it in an era of its own.
-bool MayBeLeftBehind(const core::Overview& state, NodeId node) {
-  return state.on_disk < core::DiskAwaitedByEra(state) &&
-         (node >= state.nodes.size() || state.nodes[node].removed || state.nodes[node].dead);
-}
 
 }  // namespace
 
@@ -199,7 +191,7 @@ void Feed::NoteProgress(LogIndex applied) {
 
 void Feed::CatchUp(NodeId node, Subscriber& subscriber, LogIndex applied) {
   const LogIndex end = applied + 1;
-  if (subscriber.next >= end || MayBeLeftBehind(state_, node)) return;
+  if (subscriber.next >= end) return;
   if (end - subscriber.next <= recent_.size()) {
     for (; subscriber.next < end && peers_.UnsentBytes(node) < kWindowBytes; ++subscriber.next) {
       peers_.SendPrepared(node, recent_[recent_.size() - (end - subscriber.next)]);

@@ -39,6 +39,10 @@ core::Ledger Replica::CopyWith(std::span<const ByteView> entries) const {
   return copy;
 }
 
+bool Replica::OutlastLosses(const std::set<NodeId>& nodes) const {
+  return core::OutlastLosses(state(), nodes);
+}
+
 // A node that was declared dead may never return, so it is waited for only if it had a vote.
 std::set<NodeId> Replica::Roster(const std::set<NodeId>& members,
                                  std::span<const ByteView> unapplied) {
@@ -58,8 +62,9 @@ std::set<NodeId> Replica::Roster(const std::set<NodeId>& members,
 
 // Entries that were never applied may never have been committed. They only narrow what is in doubt,
 // and are left out if steps are kept.
-Bytes Replica::Salvage(std::span<const ByteView> unapplied, const std::set<NodeId>& forgetful,
-                       LogIndex first_index) {
+Bytes Replica::Salvage(std::span<const ByteView> unapplied,
+                       const std::map<NodeId, std::uint64_t>& disks, LogIndex first_index) {
+  const std::set<NodeId> forgetful = core::Forgetful(state(), disks);
   const bool vouched = core::DisksVouch(state(), forgetful);
   core::Ledger copy = CopyWith(unapplied.first(vouched ? 0 : unapplied.size()));
   const std::size_t known = copy.state().buffers.size();

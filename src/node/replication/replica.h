@@ -14,7 +14,8 @@ class Replica final : public consensus::Host {
   struct Hooks {
     std::function<void(ByteView entry, core::Applied)> on_applied;
     std::function<void()> on_restored;  // The ledger has jumped ahead, to a snapshot.
-    std::function<bool()> forgetful;
+    std::function<consensus::Disk()> disk;
+    std::function<void(std::uint64_t ballot)> pledge;
   };
 
   // `feed` is not used until the first entry or snapshot.
@@ -29,11 +30,14 @@ class Replica final : public consensus::Host {
   [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
   void Restore(ByteView snapshot) override;
   [[nodiscard]] bool InTouch() const override { return feed_.InTouch(); }
-  [[nodiscard]] bool Forgetful() const override { return hooks_.forgetful(); }
+  [[nodiscard]] consensus::Disk OnDisk() const override { return hooks_.disk(); }
+  void Pledge(std::uint64_t ballot) override { hooks_.pledge(ballot); }
+  [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& nodes) const override;
   [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
                                         std::span<const ByteView> unapplied) override;
   [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied,
-                              const std::set<NodeId>& forgetful, LogIndex first_index) override;
+                              const std::map<NodeId, std::uint64_t>& disks,
+                              LogIndex first_index) override;
 
  private:
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }

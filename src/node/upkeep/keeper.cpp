@@ -210,7 +210,11 @@ void Keeper::FenceStrays(const core::Buffer& buffer, const Holdings& held, Work&
 }
 
 void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work) {
-  work.lacking = held.bytes < buffer.ShareOf(self_.id()).bytes;
+  const std::uint64_t share_bytes = buffer.ShareOf(self_.id()).bytes;
+  std::erase_if(work.lost, [&](const auto& proof) { return proof.second < buffer.moved_at; });
+  // Spill files that were written off may be put back.
+  if (buffer.lost && held.bytes > share_bytes) WriteOff(buffer, held.bytes, work);
+  work.lacking = held.bytes < share_bytes;
   work.sound = !work.lacking;
   work.to_rebuild.clear();
   if (!work.lacking && !work.check_placements && work.misplaced.empty()) return;
@@ -231,13 +235,37 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
 void Keeper::PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& work) {
   std::vector<FragmentId> have = held.placed_here;
   std::ranges::sort(have);
+  bool all_lost = true;
   for (const core::PlacementView placement : buffer.placements) {
     if (!placement.MayUse(self_.id())) continue;
     for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
       if (placement.nodes[index] != self_.id()) continue;
       const FragmentId id{buffer.generation, placement.put, index};
-      if (!std::ranges::binary_search(have, id)) Plan(id, work);
+      if (std::ranges::binary_search(have, id) || work.lost.contains(id)) continue;
+      all_lost = false;
+      Plan(id, work);
     }
+  }
+  if (all_lost && !work.lost.empty()) WriteOff(buffer, held.bytes, work);
+}
+
+void Keeper::WriteOff(const core::Buffer& buffer, std::uint64_t left_bytes, Work& work) {
+  if (std::exchange(work.writing_off, true)) return;
+  const core::WriteOff loss{self_.receipt(), buffer.moved_at, buffer.ShareOf(self_.id()).bytes,
+                            left_bytes};
+  proposer_.Propose(
+      core::BufferCommand{buffer.generation, loss},
+      [this, generation = buffer.generation](const auto&) { OnWrittenOff(generation); });
+}
+
+// A step that others have freed looks lost too, so only the ledger can say.
+void Keeper::OnWrittenOff(Generation generation) {
+  Work& work = Recheck(generation);
+  work.writing_off = false;
+  const core::Buffer* buffer = steps_.Find(generation);
+  if (buffer == nullptr || !buffer->lost || work.why_lost.empty()) return;
+  if (warnings_.Due(self_.loop.Now(), kWarningPeriod)) {
+    spdlog::warn("cannot rebuild part of {}: {}", buffer->Name(), work.why_lost);
   }
 }
 
@@ -352,11 +380,12 @@ void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
     rebuilding_.insert(id);
     ++transfers_;
     transfer_bytes_ += bytes;
-    repairer_.Rebuild(id, placement.Copy(), [this, id, bytes](const Status& rebuilt) {
-      --transfers_;
-      transfer_bytes_ -= bytes;
-      OnRebuilt(id, rebuilt);
-    });
+    repairer_.Rebuild(id, placement.Copy(),
+                      [this, id, bytes, as_of = state_.index](const Status& rebuilt) {
+                        --transfers_;
+                        transfer_bytes_ -= bytes;
+                        OnRebuilt(id, as_of, rebuilt);
+                      });
   }
 }
 
@@ -372,25 +401,25 @@ void Keeper::ReportRepair() {
                     [this](const auto&) { reporting_repair_ = false; });
 }
 
-void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, const Error& error) {
+void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, LogIndex as_of,
+                          const Error& error) {
   const Instant now = self_.loop.Now();
   const bool lost = error.code == Code::kDataLost;
   Work& work = work_[id.generation];
   work.retry_at[id] = now + (lost ? kLostRetry : kRepairRetry);
-  // A step that others have freed looks lost too, until this replica hears of it.
-  if (!lost || work.seemed_lost.insert(id).second || !feed_.Current()) return;
-  if (warnings_.Due(now, kWarningPeriod)) {
-    spdlog::warn("cannot rebuild part of {}: {}", buffer.Name(), error.message);
-  }
+  if (!lost || as_of < buffer.moved_at) return;
+  work.lost[id] = as_of;
+  work.why_lost = error.message;
+  if (!buffer.lost) WriteOff(buffer, buffer.ShareOf(self_.id()).bytes, work);
 }
 
-void Keeper::OnRebuilt(const FragmentId& id, const Status& rebuilt) {
+void Keeper::OnRebuilt(const FragmentId& id, LogIndex as_of, const Status& rebuilt) {
   const auto finish = [this, id](const core::Outcome& /*outcome*/ = {}) {
     rebuilding_.erase(id);
     Recheck(id.generation);
   };
   const core::Buffer* buffer = steps_.Find(id.generation);
-  if (buffer != nullptr && !rebuilt) OnNotRebuilt(*buffer, id, rebuilt.error());
+  if (buffer != nullptr && !rebuilt) OnNotRebuilt(*buffer, id, as_of, rebuilt.error());
   if (buffer != nullptr && rebuilt &&
       buffer->placements.Find(id.put).value().nodes[id.index] != self_.id()) {
     const core::Adopt adopt{self_.receipt(), id.put, id.index, state_.map_version};

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <string>
 
 #include "node/replication/proposer.h"
 #include "node/upkeep/foresight.h"
@@ -54,7 +55,10 @@ class Keeper {
     Instant rests_until;  // Only strays are left to watch, and new fragments can only add to those.
     std::deque<FragmentId> to_rebuild;
     std::map<FragmentId, Instant> retry_at;
-    std::set<FragmentId> seemed_lost;
+    // Could not be rebuilt, with every fragment sought where it was as of that entry.
+    std::map<FragmentId, LogIndex> lost;
+    std::string why_lost;
+    bool writing_off = false;
   };
   struct Holdings {
     std::vector<FragmentId> placed_here;
@@ -76,6 +80,8 @@ class Keeper {
   void PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanAdoptions(const core::Buffer& buffer, Work& work);
+  void WriteOff(const core::Buffer& buffer, std::uint64_t left_bytes, Work& work);
+  void OnWrittenOff(Generation generation);
   void Plan(const FragmentId& id, Work& work) const;
   [[nodiscard]] bool Adopts(const core::PlacementView& placement, std::uint32_t fragment,
                             std::uint64_t round) const;
@@ -86,8 +92,9 @@ class Keeper {
   void StartRepairs();
   void StartRepairs(const core::Buffer& buffer, Work& work);
   void ReportRepair();
-  void OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, const Error& error);
-  void OnRebuilt(const FragmentId& id, const Status& rebuilt);
+  void OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, LogIndex as_of,
+                    const Error& error);
+  void OnRebuilt(const FragmentId& id, LogIndex as_of, const Status& rebuilt);
 
   const Self& self_;
   const core::Overview& state_;

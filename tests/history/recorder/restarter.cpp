@@ -65,7 +65,9 @@ class Restarter {
   // released, and this process is its own only consumer. Otherwise flash must make the room.
   void MakeRoom() {
     const Result<ClusterStatus> status = writing_.GetStatus(kPatientTimeout);
-    const bool stranded = status && std::ranges::any_of(status->buffers, &BufferStatus::stranded);
+    const bool stranded = status && std::ranges::any_of(status->buffers, [](const auto& step) {
+                            return step.stranded || step.state == BufferState::kLost;
+                          });
     if (!stranded && (!written_at_loss_ || read_ > *written_at_loss_)) return;
     constexpr Step kNews = 2;  // A loss and a rewind.
     for (Step tries = written_ - read_ + kNews; tries > 0 && read_ < written_; --tries) {

@@ -8,13 +8,18 @@ namespace sluice::sim {
 class LoneHost : public consensus::Host {
  public:
   [[nodiscard]] bool InTouch() const override { return false; }
-  [[nodiscard]] bool Forgetful() const override { return true; }
+  [[nodiscard]] consensus::Disk OnDisk() const override { return {}; }
+  void Pledge(std::uint64_t /*ballot*/) override {}
+  [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& /*nodes*/) const override {
+    return true;
+  }
   [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
                                         std::span<const ByteView> /*unapplied*/) override {
     return members;
   }
   [[nodiscard]] Bytes Salvage(std::span<const ByteView> /*unapplied*/,
-                              const std::set<NodeId>& /*forgetful*/, LogIndex /*era*/) override {
+                              const std::map<NodeId, std::uint64_t>& /*disks*/,
+                              LogIndex /*era*/) override {
     Panic("nothing is salvaged");
   }
 

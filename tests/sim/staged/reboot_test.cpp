@@ -1,157 +1,10 @@
 // Hosts lose their power, and with it their memory and whatever their disks had not synced.
-#include <gmock/gmock.h>
-
-#include <ranges>
-
-#include "sim/staged/user.h"
+#include "sim/staged/backlog.h"
 
 namespace sluice::sim {
 namespace {
 
-using test::FailsWith;
-using test::Must;
-using test::Ok;
-using Nodes = std::vector<NodeId>;
-using Steps = std::set<Step>;
-
-constexpr std::uint64_t kValuesPerNode = 24'000;  // Memory holds about six steps.
-constexpr Step kBacklog = 14;
-
-class RebootTest : public testing::TestWithParam<std::uint64_t> {
- protected:
-  void Start(std::uint32_t nodes) {
-    Plan plan = PlanFor(nodes, 0);
-    plan.flash_bytes = 8 * kMiB;
-    users_.emplace(GetParam(), std::move(plan));
-    user_.emplace(world(), cluster(), "user");
-    values_ = kValuesPerNode * nodes;
-    writer_ = user().OpenWriter("s");
-  }
-  // Returns the steps that have left memory.
-  Steps StartWithBacklog(std::uint32_t nodes) {
-    Start(nodes);
-    for (Step step = 0; step < kBacklog; ++step) Must(Put(step));
-    Steps evicted = Evicted();
-    Check(evicted.size() >= 4, "the backlog outgrows memory");
-    return evicted;
-  }
-
-  World& world() { return users_->world; }
-  Cluster& cluster() { return users_->cluster; }
-  User& user() { return *user_; }
-  Machine& machine(NodeId node) { return cluster().machines()[node]; }
-  Nodes All() {
-    Nodes all;
-    for (const Machine& machine : cluster().machines()) all.push_back(machine.id);
-    return all;
-  }
-  Nodes Voters() {
-    Nodes voters;
-    for (const NodeStatus& node : user().GetStatus().nodes) {
-      if (node.voter) voters.push_back(node.id);
-    }
-    return voters;
-  }
-  // In any replica's view.
-  Steps Evicted() {
-    Steps evicted;
-    for (const Machine& machine : cluster().machines()) {
-      for (const auto& [generation, buffer] : machine.node->ledger().state().buffers) {
-        const auto copied = [](const core::Share& share) { return share.spilled == share.bytes; };
-        if (buffer.evicted() && std::ranges::all_of(std::views::values(buffer.shares), copied)) {
-          evicted.insert(buffer.step);
-        }
-      }
-    }
-    return evicted;
-  }
-
-  void CutPower(const Nodes& nodes) {
-    for (const NodeId node : nodes) cluster().CutPower(machine(node));
-  }
-  void PowerUp() {
-    Nodes nodes = All();
-    while (!nodes.empty()) {
-      std::swap(world().rng().Pick(nodes), nodes.back());
-      cluster().Start(machine(nodes.back()));
-      nodes.pop_back();
-      world().RunFor(world().rng().Between(0ms, 300ms));
-    }
-  }
-  void Reboot(const Nodes& nodes) {
-    CutPower(nodes);
-    PowerUp();
-  }
-  void HangDisks(const Nodes& nodes) {
-    for (const NodeId node : nodes) machine(node).loops.back()->Pause();
-  }
-  void ResumeDisks(const Nodes& nodes) {
-    for (const NodeId node : nodes) machine(node).loops.back()->Resume();
-  }
-
-  [[nodiscard]] std::vector<std::uint32_t> ValuesOf(Step step) const {
-    std::vector<std::uint32_t> values(values_);
-    for (std::size_t at = 0; at < values_; ++at) values[at] = HashOf(step, attempt_, at);
-    return values;
-  }
-  Status Put(Step step, Timeout timeout = User::kPatience) {
-    const Declaration declaration{.arrays = {{"a", DType::kUint32, {values_}}},
-                                  .consumers = {{"g", 1}}};
-    const std::vector<std::uint32_t> values = ValuesOf(step);
-    const client::PutCall put{step,
-                              client::Schema::Of(declaration).value(),
-                              {{"a", {{0}, {values_}}, DType::kUint32, values.data()}}};
-    return user().Wait(user().Start(timeout, &client::Session::Put, writer_, put));
-  }
-  Status Get(const User::StepPtr& open) {
-    std::vector<std::uint32_t> values(values_);
-    const std::vector<Target> whole{{"a", {{0}, {values_}}, DType::kUint32, values.data()}};
-    Status got = user().Wait(user().Start(User::kPatience, &client::Session::Get, open, whole));
-    if (got && values != ValuesOf(open->pin.step)) return Fail(Code::kSystem, "wrong values");
-    return got;
-  }
-  // As a new reader, which passes over the news of a rewind.
-  Result<User::StepPtr> Open(Step step) {
-    const User::ReaderPtr reader = User::OpenReader("s");
-    Result<User::StepPtr> open = user().Wait(user().StartOpen(reader, step));
-    if (open || open.error().code != Code::kRewound) return open;
-    client::Session::NoteTaken(*reader, open.error());
-    return user().Wait(user().StartOpen(reader, step));
-  }
-  Status Read(Step step) {
-    return Open(step).and_then([&](const User::StepPtr& open) {
-      Status got = Get(open);
-      user().session().Abandon(*open);
-      return got;
-    });
-  }
-  Call<void> StartRelease(const User::StepPtr& open, Timeout timeout = User::kPatience) {
-    return user().Start<void, User::StepPtr>(timeout, &client::Session::Release, open);
-  }
-  Result<User::StepPtr> Next(const User::ReaderPtr& reader) {
-    return user().Wait(user().StartOpen(reader));
-  }
-
-  // The kept steps read right. Each of the others does too, or is reported lost.
-  void ExpectKept(const Steps& kept, const Steps& ended = {}) {
-    for (Step step = 0; step < kBacklog; ++step) {
-      const Status read = Read(step);
-      if (ended.contains(step)) {
-        EXPECT_FALSE(read) << "step " << step << " has come back";
-      } else if (kept.contains(step)) {
-        EXPECT_TRUE(Ok(read)) << "step " << step;
-      } else if (!read) {
-        EXPECT_TRUE(FailsWith(read, Code::kDataLost)) << "step " << step;
-      }
-    }
-  }
-
-  std::optional<Users> users_;
-  std::optional<User> user_;
-  User::WriterPtr writer_;
-  std::uint64_t values_ = 0;
-  std::uint64_t attempt_ = 0;
-};
+class RebootTest : public Backlog {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RebootTest, testing::Range<std::uint64_t>(1, 4));
 
@@ -225,6 +78,62 @@ TEST_P(RebootTest, AReaderIsToldOfTheLossAndThenGetsWhatWasKept) {
     }
     user().Release(open);
   }
+}
+
+TEST_P(RebootTest, ASecondRebootIsNewsOnlyIfTheStreamHadGoneOn) {
+  Start(3);
+  Must(Put(0));
+  const User::ReaderPtr reader = Must(Open(0))->reader;
+  Reboot(All());
+  EXPECT_TRUE(FailsWith(Hear(reader), Code::kDataLost, "from step 0 on"));
+  EXPECT_TRUE(FailsWith(Hear(reader, 1s), Code::kNotYet));
+  world().RunFor(2s);
+
+  Reboot(All());
+  EXPECT_TRUE(FailsWith(Put(1), Code::kDataLost, "from step 0 on"));
+  RestartModelAt(1);
+  EXPECT_TRUE(FailsWith(Hear(reader), Code::kRewound));
+  EXPECT_TRUE(Ok(Get(Must(Hear(reader)))));
+
+  Reboot(All());
+  RestartModelAt(2);
+  EXPECT_TRUE(FailsWith(Hear(reader), Code::kDataLost, "from step 1 on"));
+}
+
+TEST_P(RebootTest, WordOfOneLossDoesNotStandForALaterOne) {
+  Start(3);
+  Must(Put(0));
+  user().Release(Must(Open(0)));
+  world().RunFor(2s);
+  Must(Put(1));
+  const User::ReaderPtr reader = Must(Open(1))->reader;
+  CutPower(All());
+  LeaveRoomForNotesOnly(All());
+  PowerUp();
+  const Call<User::StepPtr> next = user().StartOpen(reader);
+  world().RunFor(8s);
+
+  CutPower(All());
+  for (const NodeId node : All()) machine(node).disk = cluster().BlankDisk();
+  PowerUp();
+  EXPECT_TRUE(FailsWith(user().Wait(next), Code::kDataLost, "from step 0 on"));
+}
+
+TEST_P(RebootTest, AReaderIsToldAgainWhenAnOldWriterShowsThatARewindWasLost) {
+  Start(3);
+  Must(Put(0));
+  const User::StepPtr first = Must(Open(0));
+  user().Release(first);
+  world().RunFor(2s);
+  const FakeDirectory before = machine(0).disk.ledger;
+  RestartModelAt(0);
+  CutPower(All());
+  for (const NodeId node : All()) machine(node).disk = cluster().BlankDisk();
+  machine(0).disk.ledger = before;
+  PowerUp();
+  EXPECT_TRUE(FailsWith(Hear(first->reader), Code::kDataLost, "from step 1 on"));
+  EXPECT_TRUE(FailsWith(Put(1), Code::kDataLost, "from step 0 on"));
+  EXPECT_TRUE(FailsWith(Hear(first->reader, 1s), Code::kDataLost, "from step 0 on"));
 }
 
 TEST_P(RebootTest, AClosedStreamThatLostNothingIsReadToItsEnd) {
@@ -305,18 +214,12 @@ TEST_P(RebootTest, AStepThatWasWrittenLateIsNotPassedOverInSilence) {
 
 TEST_P(RebootTest, AConsumerIsNotToldToDiscardWhatItHasReleasedSinceARewind) {
   Start(3);
-  const auto restart_model_at = [&](Step step) {
-    user().Administer("s", core::Rewind{step});
-    ++attempt_;
-    writer_ = user().OpenWriter("s");
-    Must(Put(step));
-  };
   Must(Put(0));
   user().Release(Must(Open(0)));
-  restart_model_at(0);
+  RestartModelAt(0);
   user().Release(Must(Open(0)));
   Reboot(All());
-  restart_model_at(1);
+  RestartModelAt(1);
 
   const User::ReaderPtr reader = User::OpenReader("s");
   Result<User::StepPtr> next = Next(reader);
@@ -414,38 +317,41 @@ TEST_P(RebootTest, ANewReaderIsNotShownAReleaseThatARebootCouldUndo) {
   EXPECT_EQ(Must(Next(User::OpenReader("s")))->pin.step, first + 1);
 }
 
+TEST_P(RebootTest, NoReaderIsToldThatAStepIsOverUntilThatIsOnDisk) {
+  const Steps evicted = StartWithBacklog(3);
+  const Step released = *evicted.begin();
+  const Step aborted = *evicted.rbegin();
+  const User::StepPtr open = Must(Open(aborted));
+  const auto observe = [&](Step step) {
+    return user().Wait(user().Start(1s, &client::Session::Observe, User::OpenReader("s"),
+                                    std::optional(step), false));
+  };
+  HangDisks({0, 1});
+  EXPECT_FALSE(user().Wait(StartRelease(Must(Open(released)), 1s)));
+  EXPECT_FALSE(user().Wait(user().Start(1s, &client::Session::Administer, "s",
+                                        core::StreamCommand::Action(core::Abort{aborted}))));
+  EXPECT_TRUE(FailsWith(Open(released), Code::kUnavailable, "disk"));
+  EXPECT_TRUE(FailsWith(observe(released), Code::kUnavailable, "disk"));
+  EXPECT_TRUE(FailsWith(Get(open), Code::kUnavailable, "disk"));
+  EXPECT_TRUE(FailsWith(Next(open->reader), Code::kUnavailable, "disk"));
+
+  ResumeDisks({0});
+  EXPECT_TRUE(FailsWith(Open(released), Code::kAlreadyFreed));
+  EXPECT_TRUE(FailsWith(observe(released), Code::kAlreadyFreed));
+  EXPECT_TRUE(FailsWith(Get(open), Code::kAborted));
+}
+
 TEST_P(RebootTest, NoReaderEntersAnEraThatAnotherRebootCouldUndo) {
   const Steps evicted = StartWithBacklog(3);
   CutPower(All());
-  for (const NodeId node : All()) machine(node).disk.ledger.faults().capacity_bytes = 0;
+  LeaveRoomForNotesOnly(All());
   PowerUp();
   EXPECT_TRUE(FailsWith(Open(*evicted.begin()), Code::kUnavailable, "disk"));
 
-  for (const NodeId node : All()) machine(node).disk.ledger.faults() = {};
+  MendDisks(All());
   const User::StepPtr open = Must(Open(*evicted.begin()));
   Reboot(All());
   EXPECT_TRUE(Ok(Get(open)));
-}
-
-TEST_P(RebootTest, ANodeWhoseJoinWasLostEntersNoEraThatAnotherRebootCouldUndo) {
-  Start(5);  // The sixth gets no vote, so only the ledger knows of it.
-  const Nodes founders = All();
-  for (const NodeId node : founders) machine(node).disk.ledger.faults().capacity_bytes = 0;
-  Machine& late = cluster().Add("late");
-  cluster().Start(late);
-  world().RunFor(5s);
-  const auto era_of = [](const Machine& each) { return each.node->ledger().state().era; };
-  const Era first = era_of(late);
-  Reboot(founders);
-  world().RunFor(10s);
-  ASSERT_NE(era_of(machine(0)), first);
-  EXPECT_EQ(era_of(late), first);
-
-  CutPower(founders);
-  for (const NodeId node : founders) machine(node).disk.ledger.faults() = {};
-  PowerUp();
-  world().RunFor(10s);
-  EXPECT_EQ(era_of(late), era_of(machine(0)));
 }
 
 TEST_P(RebootTest, OtherNodesStandInForVotersWhoseDisksHang) {

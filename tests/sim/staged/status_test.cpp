@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/operator.h"
-#include "sim/staged/rig.h"
+#include "sim/staged/user.h"
 
 namespace sluice::sim {
 namespace {
@@ -105,6 +105,27 @@ TEST_F(StatusTest, NamesTheNodeThatASalvageAwaits) {
   rig_.cluster.Start(machine(4));
   Do(operator_.AwaitProtection());
   EXPECT_GT(rig_.checker.era(), 0);
+}
+
+TEST(VoterStatus, ARestartedNodeIsNoVoterUntilItHasItsVoteAgain) {
+  Users users;
+  User user = users.Connect("user");
+  Machine& follower = *std::ranges::find_if(
+      users.cluster.machines(), [](const Machine& machine) { return !machine.node->Leading(); });
+  // With no disk to note its new one, it is given no vote.
+  for (Machine& machine : users.cluster.machines()) machine.loops.back()->Pause();
+  users.cluster.Kill(follower);
+  follower.disk = users.cluster.BlankDisk();
+  users.cluster.Start(follower);
+  const auto shown = [&] { return user.GetStatus().nodes.at(follower.id); };
+  for (int looks = 0; looks < 20; ++looks) {
+    const NodeStatus node = shown();
+    EXPECT_FALSE(node.up && node.voter);
+    users.Pass(10ms);
+  }
+  for (Machine& machine : users.cluster.machines()) machine.loops.back()->Resume();
+  users.Pass(5s);
+  EXPECT_TRUE(shown().voter);
 }
 
 }  // namespace

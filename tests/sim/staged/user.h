@@ -35,6 +35,8 @@ class User {
   [[nodiscard]] client::Session& session() { return session_; }
   [[nodiscard]] Process& process() { return process_; }
   [[nodiscard]] const std::string& host() const { return process_.host(); }
+  void Pause() { process_.loop().Pause(); }
+  void Resume() { process_.loop().Resume(); }
 
   template <class T, class... Parameters>
   Call<T> Start(Timeout timeout,
@@ -112,10 +114,10 @@ class User {
 };
 
 struct Users {
-  explicit Users(std::uint64_t seed = 1, Plan drawn = PlanFor(3, 0))
+  explicit Users(std::uint64_t seed = 1, Plan drawn = PlanFor(3, 0), Duration head_start = 2s)
       : plan(std::move(drawn)), world(seed, plan.link) {
     spdlog::set_level(spdlog::level::off);
-    Pass(2s);
+    Pass(head_start);
   }
 
   User Connect(const std::string& host) { return {world, cluster, host}; }

@@ -42,7 +42,7 @@ std::set<NodeId> Group::Node::Roster(const std::set<NodeId>& /*members*/,
 }
 
 Bytes Group::Node::Salvage(std::span<const ByteView> /*unapplied*/,
-                           const std::set<NodeId>& /*forgetful*/, LogIndex /*era*/) {
+                           const std::map<NodeId, std::uint64_t>& /*disks*/, LogIndex /*era*/) {
   group_.violation_ = "the log was salvaged";
   return Snapshot();
 }

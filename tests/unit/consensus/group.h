@@ -41,11 +41,16 @@ class Group {
     [[nodiscard]] Bytes Snapshot() const override;
     void Restore(ByteView snapshot) override;
     [[nodiscard]] bool InTouch() const override { return false; }
-    [[nodiscard]] bool Forgetful() const override { return true; }
+    [[nodiscard]] consensus::Disk OnDisk() const override { return {}; }
+    void Pledge(std::uint64_t /*ballot*/) override {}
+    [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& /*nodes*/) const override {
+      return true;
+    }
     [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
                                           std::span<const ByteView> unapplied) override;
     [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied,
-                                const std::set<NodeId>& forgetful, LogIndex era) override;
+                                const std::map<NodeId, std::uint64_t>& disks,
+                                LogIndex era) override;
 
     std::unique_ptr<Member> member;  // Null while it is down.
     sim::FakeDirectory disk;

@@ -1,0 +1,88 @@
+// More of a step is gone than its parity covers, while the ledger is whole.
+#include "sim/staged/backlog.h"
+
+namespace sluice::sim {
+namespace {
+
+class LostStepsTest : public Backlog {
+ protected:
+  // Steps 0 to 2 are only in memory, when two of five hosts reboot.
+  void LoseSteps() {
+    Start(5);
+    for (Step step = 0; step < kLost; ++step) Must(Put(step));
+    Reboot({3, 4});
+    world().RunFor(10s);
+  }
+
+  static constexpr Step kLost = 3;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostStepsTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(LostStepsTest, TheyShowAsLostAndTheNodesRecover) {
+  LoseSteps();
+  const ClusterStatus status = user().GetStatus();
+  EXPECT_THAT(status.nodes, testing::Each(testing::Field(&NodeStatus::state, NodeState::kUp)));
+  ASSERT_EQ(status.buffers.size(), kLost);
+  EXPECT_THAT(status.buffers,
+              testing::Each(testing::Field(&BufferStatus::state, BufferState::kLost)));
+  EXPECT_FALSE(status.is_protected);
+
+  for (Step step = 0; step < kLost; ++step) {
+    EXPECT_TRUE(FailsWith(Read(step), Code::kDataLost));
+    user().Release(Must(Open(step)));
+  }
+  world().RunFor(1s);
+  EXPECT_TRUE(user().GetStatus().is_protected);
+}
+
+TEST_P(LostStepsTest, WhatIsLeftOfThemStrandsWithOneMoreNode) {
+  LoseSteps();
+  EXPECT_FALSE(user().GetStatus().buffers.at(0).stranded);
+  cluster().Kill(machine(2));
+  world().RunFor(2s);
+  EXPECT_TRUE(user().GetStatus().buffers.at(0).stranded);
+}
+
+TEST_P(LostStepsTest, TheyLeaveMemoryAndWhatIsLeftStaysReadable) {
+  LoseSteps();
+  const auto readable_values = [&] {
+    const User::StepPtr open = Must(Open(kLost - 1));
+    const std::vector<std::uint32_t> put = ValuesOf(kLost - 1);
+    std::vector<std::uint64_t> readable;
+    for (std::uint64_t at = 0; at < values_; at += values_ / 23) {
+      std::uint32_t value = 0;
+      const std::vector<Target> one{{"a", {{at}, {1}}, DType::kUint32, &value}};
+      const Status got = user().Wait(user().Start(20s, &client::Session::Get, open, one));
+      EXPECT_TRUE(got ? value == put[at] : got.error().code == Code::kDataLost) << at;
+      if (got) readable.push_back(at);
+    }
+    user().session().Abandon(*open);
+    return readable;
+  };
+  const std::vector<std::uint64_t> before = readable_values();
+  EXPECT_FALSE(before.empty());
+  for (Step step = kLost; step < 2 * kBacklog; ++step) ASSERT_TRUE(Ok(Put(step)));
+  EXPECT_EQ(readable_values(), before);
+}
+
+TEST_P(LostStepsTest, StepsThatARebootCaughtOnTheirWayToFlashDoNotStopTheCluster) {
+  Start(3);
+  for (const NodeId node : All()) machine(node).loops[3]->Pause();
+  Step step = 0;
+  while (Put(step, 3s)) ++step;
+  world().RunFor(2s);
+  Reboot(All());
+  world().RunFor(10s);
+  const ClusterStatus status = user().GetStatus();
+  ASSERT_FALSE(status.buffers.empty());
+  for (const BufferStatus& kept : status.buffers) {
+    EXPECT_EQ(kept.state, BufferState::kLost);
+    EXPECT_EQ(kept.memory_bytes, 0);
+  }
+  RestartModelAt(step);
+  for (const Step end = step + kBacklog; ++step < end;) ASSERT_TRUE(Ok(Put(step)));
+}
+
+}  // namespace
+}  // namespace sluice::sim
