@@ -3,4 +3,4 @@ add_subdirectory(meshes)
 
 find_package(CLI11 REQUIRED)
 add_executable(bare_step bare_step/load.cpp bare_step/main.cpp bare_step/serve.cpp)
-target_link_libraries(bare_step PRIVATE sluice_io CLI11::CLI11)
+target_link_libraries(bare_step PRIVATE sluice_bench CLI11::CLI11)

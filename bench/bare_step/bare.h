@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "harness/crews.h"
 #include "io/sockets.h"
 
 namespace sluice::bare {
@@ -29,10 +30,10 @@ struct Request {
 
 struct LoadOptions {
   std::vector<Address> nodes;
-  std::size_t hosts = 1;
-  std::size_t host_index = 0;
+  std::uint32_t hosts = 1;
+  std::uint32_t host_index = 0;
   Address coordinator;
-  double megabytes = 0;  // Of each host, in each direction, before parity.
+  bench::HostBytes bytes;  // Of this host, before parity.
   std::size_t steps = 5;
   std::vector<std::string> plans;
 };

@@ -15,17 +15,19 @@ namespace sluice::bare {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-constexpr double kWithParity = 9.0 / 8;
+
+constexpr std::uint64_t WithParity(std::uint64_t bytes) { return bytes + bytes / 8; }
 
 // One direction of a plan: put|get,SENDERS,LINKS,KIB,WINDOW,ACTIVE,equal|ready.
 struct Flow {
-  Flow(const std::smatch& words, double host_bytes)
+  Flow(const std::smatch& words, const bench::HostBytes& bytes)
       : request{words[1] == "get", static_cast<std::uint32_t>(std::stoul(words[4]) * kKiB)},
         senders(std::stol(words[2])),
         links(std::stol(words[3])),
         window(std::stoul(words[5])),
         to_the_ready(words[7] == "ready"),
-        requests(std::lround(host_bytes * (request.is_get != 0 ? 1 : kWithParity) / request.bytes)),
+        requests(static_cast<std::int64_t>(
+            DivideUp(request.is_get != 0 ? bytes.got : WithParity(bytes.put), request.bytes))),
         places(std::stol(words[6])) {}
 
   Request request;
@@ -204,7 +206,7 @@ Status Load(const LoadOptions& options) {
                     "4096",
                     part);
       }
-      flows.emplace_back(words, options.megabytes * 1e6);
+      flows.emplace_back(words, options.bytes);
     }
     const std::vector<std::int64_t> times = Time(flows, options, meeting);
     if (options.host_index > 0) continue;

@@ -9,6 +9,7 @@
 #include <CLI/CLI.hpp>
 
 #include "bare.h"
+#include "wire/settings_file.h"
 
 namespace sluice::bare {
 namespace {
@@ -19,6 +20,15 @@ std::pair<io::Descriptor, io::Endpoint> SocketFor(const Address& address) {
   io::Descriptor socket = io::OpenSocket(endpoints->front());
   fcntl(socket.get(), F_SETFL, 0);
   return {std::move(socket), endpoints->front()};
+}
+
+Result<bench::HostBytes> ShareOf(const std::string& workload_file, const LoadOptions& options) {
+  return wire::ReadText(workload_file)
+      .and_then(bench::ParseWorkload)
+      .map([&](const bench::Workload& workload) {
+        return bench::BytesOfHost(workload, bench::Decomposition(workload),
+                                  {.hosts = options.hosts, .host_index = options.host_index});
+      });
 }
 
 }  // namespace
@@ -72,7 +82,11 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   load->add_option("--hosts", options.hosts)->check(CLI::PositiveNumber);
   load->add_option("--host-index", options.host_index);
   load->add_option("--coordinator", options.coordinator.host, "The name of host 0")->required();
-  load->add_option("--megabytes", options.megabytes, "Of one host in a step")->required();
+  std::uint64_t megabytes = 0;
+  std::string workload_file;
+  CLI::App* bytes = load->add_option_group("Bytes")->require_option(1);
+  bytes->add_option("--megabytes", megabytes, "Of every host in a step");
+  bytes->add_option("--workload", workload_file, "Each host moves what its ranks there would");
   load->add_option("--steps", options.steps, "After an untimed one");
   load->add_option("PLAN", options.plans)->required();
   CLI11_PARSE(app, argc, argv);
@@ -86,7 +100,12 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
 
   for (const std::string& node : nodes) options.nodes.push_back({node, port});
   options.coordinator.port = port + 1;
-  const sluice::Status done = Load(options);
+  sluice::Result<sluice::bench::HostBytes> share = {{megabytes * 1'000'000, megabytes * 1'000'000}};
+  if (!workload_file.empty()) share = ShareOf(workload_file, options);
+  const sluice::Status done = share.and_then([&](const auto& own) {
+    options.bytes = own;
+    return Load(options);
+  });
   if (!done) fmt::print(stderr, "{}\n", done.error().message);
   return done ? 0 : 2;
 }

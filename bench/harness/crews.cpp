@@ -72,6 +72,32 @@ std::vector<Process> DealRanks(const Workload& workload, const Spread& spread) {
   return processes;
 }
 
+HostBytes BytesOfHost(const Workload& workload, const Decomposition& decomposition,
+                      const Spread& spread) {
+  const auto bytes_in = [&](std::size_t array, const Box& box) {
+    return Product(box.count) * SizeOf(workload.arrays[array].dtype);
+  };
+  HostBytes bytes;
+  for (const Crew& crew : LocalRanks(workload, spread)) {
+    const Rank rank = crew.ranks.front();
+    if (!crew.group) {
+      for (std::size_t array = 0; array < workload.arrays.size(); ++array) {
+        for (const Box& box : decomposition.Written(rank, array)) bytes.put += bytes_in(array, box);
+      }
+      continue;
+    }
+    const Group& group = workload.groups[*crew.group];
+    for (const std::size_t array : group.arrays) {
+      const std::optional<Box> read = decomposition.Read(group, rank, array);
+      if (!read) continue;
+      for (const Patch& patch : decomposition.Patches(array, *read)) {
+        if (!patch.hole) bytes.got += bytes_in(array, patch.box);
+      }
+    }
+  }
+  return bytes;
+}
+
 std::string RankName(const Workload& workload, const Crew& crew, Rank rank) {
   if (!crew.group) return fmt::format("producer {}", rank);
   return fmt::format("consumer {} of {}", rank, Quoted(workload.groups[*crew.group].name));

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "harness/decomposition.h"
 #include "harness/workload.h"
 
 namespace sluice::bench {
@@ -28,6 +29,14 @@ struct Spread {
 
 // This host's processes. A rank that an event aims at has one to itself.
 [[nodiscard]] std::vector<Process> DealRanks(const Workload& workload, const Spread& spread);
+
+// What this host's ranks put and get in the first step.
+struct HostBytes {
+  std::uint64_t put = 0;
+  std::uint64_t got = 0;
+};
+[[nodiscard]] HostBytes BytesOfHost(const Workload& workload, const Decomposition& decomposition,
+                                    const Spread& spread);
 
 // "producer 7", or "consumer 3 of 'maps'".
 [[nodiscard]] std::string RankName(const Workload& workload, const Crew& crew, Rank rank);
