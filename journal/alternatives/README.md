@@ -17,6 +17,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [cost-per-byte/sockets-windows-and-scheduling.patch](cost-per-byte/sockets-windows-and-scheduling.patch) | `c18fcce` | [cost-per-byte](../cost-per-byte.md) |
 | [evict-least-recently-used.patch](evict-least-recently-used.patch) | `0fc8624` | [admission-and-spill](../admission-and-spill.md) |
 | [flow/credit-from-nodes.patch](flow/credit-from-nodes.patch) | `0fdcd93` | [flow-control](../flow-control.md) |
+| [flow/first-step-switches.patch](flow/first-step-switches.patch) | `768703e` | [first-step](../first-step.md) |
 | [gap-between-batches.patch](gap-between-batches.patch) | `7c6b064` | [scale](../scale.md) |
 | [index-lists/no-shuffle.patch](index-lists/no-shuffle.patch) | `945c367` | [index-lists](../index-lists.md) |
 | [latency/gaps.patch](latency/gaps.patch) | `5a41afc` | [scale](../scale.md) |

@@ -58,6 +58,8 @@ class Channel {
   [[nodiscard]] virtual Instant LastArrival() const = 0;
   // Grows whenever bytes arrive, so that a slow link can be told from a silent peer.
   [[nodiscard]] virtual std::uint64_t ReceivedBytes() const = 0;
+  // Its numeric address, once connected.
+  [[nodiscard]] virtual Address Peer() const = 0;
 };
 
 using Task = std::function<void()>;

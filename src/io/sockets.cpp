@@ -15,6 +15,7 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 10;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kGiveUpMilliseconds = 30'000;
+constexpr int kFirstWindowBytes = kMiB;
 
 Endpoints LookUp(const Address& address, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
@@ -47,6 +48,15 @@ Address AddressFrom(decltype(&getsockname) query, const Descriptor& socket) {
   return {host.data(), static_cast<std::uint16_t>(std::stoi(port.data()))};
 }
 
+// A connection's window would start at 64 KiB, so its first fragment would take three round trips.
+// SO_RCVBUF is capped by the system's settings, and stops the buffer from growing. A low-water mark
+// enlarges it with neither drawback, but also bounds the window until that is undone.
+void WidenFirstWindow(const Descriptor& socket) {
+  SetOption(socket, SOL_SOCKET, SO_RCVLOWAT, kFirstWindowBytes);
+  SetOption(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+  SetOption(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, 0);
+}
+
 }  // namespace
 
 Endpoints Resolve(const Address& address) { return LookUp(address, 0); }
@@ -75,6 +85,7 @@ Descriptor OpenSocket(const Endpoint& endpoint) {
   // Flow control bounds the queues. A default such as BBR would only spend CPU on pacing, from
   // rates that bursts of one fragment cannot measure. Any process may choose Reno.
   SetOption(opened, IPPROTO_TCP, TCP_CONGESTION, std::to_array("reno"));
+  WidenFirstWindow(opened);
   return opened;
 }
 

@@ -22,6 +22,7 @@ class TcpChannel : public Channel, private Watcher {
   [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
   [[nodiscard]] Instant LastArrival() const override;
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return received_bytes_; }
+  [[nodiscard]] Address Peer() const override { return PeerAddress(socket_); }
 
  protected:
   // Closes the socket. The receiver is told in a later turn.

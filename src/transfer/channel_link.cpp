@@ -47,6 +47,7 @@ void ChannelLink::GiveUp(const std::string& why) {
   DropConnection();
   failed_.merge(waiting_);
   silence_.End();
+  observer_.addresses().Forget(node_);
   observer_.OnFailure(node_, why);
   while (!failed_.empty()) {
     Call& call = *failed_.extract(failed_.begin()).mapped().call;
@@ -106,7 +107,9 @@ void ChannelLink::OnClosed(const Error& why) {
 
 io::Channel& ChannelLink::Connection() {
   if (!channel_) {
-    channel_ = wire::Dial(loop_, address_, credentials_);
+    const Address address = observer_.addresses().Find(node_, address_);
+    unnoted_ = address == address_;
+    channel_ = wire::Dial(loop_, address, credentials_);
     channel_->Limit(wire::kMaxDataHeadBytes, wire::kMaxDataBodyBytes);
     channel_->Start(*this);
   }
@@ -143,6 +146,7 @@ std::optional<RoundTrip> ChannelLink::RoundTripOf(const Entry& entry,
 void ChannelLink::Deliver(const wire::DataReply& reply) {
   const Entry entry = sent_.extract(reply.id).mapped();
   const Reply answer{reply.outcome, reply.from, RoundTripOf(entry, reply), reply.stand_in};
+  if (std::exchange(unnoted_, false)) observer_.addresses().Note(node_, address_, channel_->Peer());
   if (!entry.unsent_body.expired()) Disconnect();
   observer_.OnReply(node_);
   if (entry.call != nullptr) {

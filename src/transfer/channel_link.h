@@ -54,6 +54,7 @@ class ChannelLink final : public Link, io::Receiver {
   Address address_;
 
   std::unique_ptr<io::Channel> channel_;
+  bool unnoted_ = false;  // It was dialled by name, and the address book has yet to hear where to.
   std::uint64_t next_id_ = 1;
   Entries waiting_;
   Entries sent_;

@@ -14,7 +14,7 @@ struct Context {
       : loop(on),
         scratch(on),
         flow(on, credentials),
-        links(on, std::move(credentials)),
+        links(on, std::move(credentials), &flow),
         placer(on, links, flow) {}
 
   io::Loop& loop;

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "io/loop.h"
+#include "transfer/flow/address_book.h"
 #include "transfer/round_trip.h"
 #include "wire/data_messages.h"
 
@@ -72,6 +73,7 @@ class Link {
     virtual void OnReply(NodeId node) = 0;
     // Comes before the link's calls learn of it.
     virtual void OnFailure(NodeId node, const std::string& why) = 0;
+    [[nodiscard]] virtual AddressBook addresses() const { return {}; }
 
    protected:
     ~Observer() = default;

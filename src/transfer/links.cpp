@@ -41,10 +41,14 @@ struct Links::Peer {
   bool probing = false;
 };
 
-Links::Links(io::Loop& loop, wire::Credentials credentials)
-    : loop_(loop), credentials_(std::move(credentials)) {}
+Links::Links(io::Loop& loop, wire::Credentials credentials, const Flow* flow)
+    : loop_(loop), credentials_(std::move(credentials)), flow_(flow) {}
 
 Links::~Links() = default;
+
+AddressBook Links::addresses() const {
+  return flow_ != nullptr ? flow_->addresses() : AddressBook();
+}
 
 void Links::SetMap(const ClusterMap& map) {
   const ClusterMap old = std::exchange(map_, map);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "transfer/flow/flow.h"
 #include "transfer/link.h"
 #include "wire/handshake.h"
 
@@ -26,7 +27,8 @@ enum class Standing : std::uint8_t {
 // When a node is shunned or declared dead, the calls that wait for it are told so.
 class Links final : Link::Observer {
  public:
-  Links(io::Loop& loop, wire::Credentials credentials);
+  // With a `flow`, it shares the host's address book.
+  Links(io::Loop& loop, wire::Credentials credentials, const Flow* flow = nullptr);
   ~Links();
 
   void SetMap(const ClusterMap& map);
@@ -54,6 +56,7 @@ class Links final : Link::Observer {
 
   void OnReply(NodeId node) override;
   void OnFailure(NodeId node, const std::string& why) override;
+  [[nodiscard]] AddressBook addresses() const override;
 
   Link& Use(NodeId node);
   void CloseSurplus();
@@ -66,6 +69,7 @@ class Links final : Link::Observer {
 
   io::Loop& loop_;
   wire::Credentials credentials_;
+  const Flow* flow_;
   ClusterMap map_;
   std::vector<std::unique_ptr<Peer>> peers_;  // By NodeId; null until first used.
   std::vector<Peer*> open_;                   // Those that may have a connection.

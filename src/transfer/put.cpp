@@ -29,12 +29,7 @@ class PutTransfer final : public Job {
         context_(context),
         job_(std::move(job)),
         bytes_(job_.parts, context.scratch),
-        done_(std::move(done)) {
-    // While it waits for its turn.
-    for (const NodeId node : context.placer.LikelyNodes(job_, bytes_.size())) {
-      context.links.Prepare(node);
-    }
-  }
+        done_(std::move(done)) {}
   ~PutTransfer() override { Abandon(); }
 
  private:
@@ -67,6 +62,12 @@ class PutTransfer final : public Job {
     std::map<std::uint32_t, Store> stores{};  // By fragment.
     std::map<NodeId, Incarnation> receipts{};
   };
+
+  void Prepare() override {
+    for (const NodeId node : context_.placer.LikelyNodes(job_, bytes_.size())) {
+      context_.links.Prepare(node);
+    }
+  }
 
   void Step() override {
     if (!attempt_) return Begin();

@@ -9,7 +9,7 @@ namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Board::Memory.
-constexpr int kLayoutVersion = 1;
+constexpr int kLayoutVersion = 2;
 constexpr std::size_t kSeats = 512;
 constexpr std::size_t kWordBits = 64;
 constexpr Duration kSeatLapse = 2s;
@@ -66,6 +66,7 @@ bool Within(Duration span, Instant then, Instant now) {
 struct Board::Memory {
   std::array<SharedQueue, kTrafficKinds> queues;
   std::array<SharedNode, kMaxNodes> nodes;
+  AddressBook::Entries addresses;
 
   SharedQueue& operator[](Traffic traffic) { return queues[static_cast<std::size_t>(traffic)]; }
 };
@@ -145,12 +146,13 @@ void Board::Allot(Traffic traffic) {
   const std::uint64_t budget = resting ? 0 : Budget(traffic);
 
   Allotment& allotment = allotments_[static_cast<std::size_t>(traffic)];
-  allotment.allowances.resize(kSeats);
+  allotment.ahead.resize(kSeats);
+  allotment.budget = budget;
   allotment.claimed = 0;
   std::array<std::uint64_t, kSizeClasses> ahead_of{};  // By size class.
   for (const Entry& entry : queue_) {
     const std::uint64_t allowance = budget - std::min(budget, ahead_of[entry.size_class]);
-    allotment.allowances[entry.index] = allowance;
+    allotment.ahead[entry.index] = ahead_of[entry.size_class];
     allotment.claimed += entry.claimed;
     const std::uint32_t smallest = entry.size_class - std::min(entry.size_class, kClassesAbove);
     for (std::uint64_t& ahead : std::span(ahead_of).subspan(smallest)) ahead += entry.claimed;
@@ -164,8 +166,13 @@ void Board::Allot(Traffic traffic) {
 }
 
 std::uint64_t Board::AllowanceOf(const Seat& seat) const {
+  const std::uint64_t budget = allotments_[static_cast<std::size_t>(seat.traffic)].budget;
+  return budget - std::min(budget, ClaimedAhead(seat));
+}
+
+std::uint64_t Board::ClaimedAhead(const Seat& seat) const {
   const Allotment& allotment = allotments_[static_cast<std::size_t>(seat.traffic)];
-  return allotment.allowances.empty() ? 0 : allotment.allowances[seat.index];
+  return allotment.ahead.empty() ? 0 : allotment.ahead[seat.index];
 }
 
 std::uint64_t Board::Claimed(Traffic traffic) const {
@@ -231,5 +238,7 @@ Duration Board::ExpectedWait(NodeId node) const {
   }
   return wait;
 }
+
+AddressBook Board::addresses() const { return AddressBook(memory_.addresses); }
 
 }  // namespace sluice::transfer

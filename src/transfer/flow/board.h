@@ -1,5 +1,5 @@
 // What the transfers of one host share, across its processes: a budget of bytes in flight for each
-// kind of traffic, the queue for it, and how promptly each node has been answering.
+// kind of traffic, the queue for it, where each node is, and how promptly it has been answering.
 //
 // Each transfer writes only its own seat, and works its allowance out from everybody's. So nothing
 // is locked or lent, and one that stops is simply passed over. All of it is advice: whatever the
@@ -11,6 +11,7 @@
 
 #include "base/striping.h"
 #include "io/loop.h"
+#include "transfer/flow/address_book.h"
 #include "transfer/flow/budget.h"
 
 namespace sluice::transfer {
@@ -54,6 +55,8 @@ class Board {
   void Allot(Traffic traffic);
   // What it may have in flight, as of the last Allot.
   [[nodiscard]] std::uint64_t AllowanceOf(const Seat& seat) const;
+  // What those that it waits for have claimed, as of the last Allot.
+  [[nodiscard]] std::uint64_t ClaimedAhead(const Seat& seat) const;
   // The sum of the claims, as of the last Allot.
   [[nodiscard]] std::uint64_t Claimed(Traffic traffic) const;
 
@@ -67,6 +70,8 @@ class Board {
   // How long a request to it would stand in queues, by all that this host has seen lately.
   [[nodiscard]] Duration ExpectedWait(NodeId node) const;
 
+  [[nodiscard]] AddressBook addresses() const;
+
  private:
   struct Memory;
   struct Entry {
@@ -77,7 +82,8 @@ class Board {
     std::uint32_t size_class = 0;
   };
   struct Allotment {
-    std::vector<std::uint64_t> allowances;  // By seat.
+    std::vector<std::uint64_t> ahead;  // By seat.
+    std::uint64_t budget = 0;
     std::uint64_t claimed = 0;
   };
 

@@ -12,6 +12,9 @@ namespace {
 constexpr std::uint64_t kMostReservedBytes = 2 * kMiB;
 // A job that still awaits answers is woken for no less room than this.
 constexpr std::uint64_t kRingBytes = kMiB;
+// A job prepares when the claims ahead of it are down to two budgets and this. If all prepared at
+// once, their handshakes would hold up the first ones' bytes.
+constexpr std::uint64_t kNearBytes = 8 * kMostReservedBytes;
 // Small requests count as this much, which bounds their number, and so the busy connections.
 constexpr std::uint64_t kLeastShareBytes = 32 * kKiB;
 // After this much work the loop gets to see to replies and control messages.
@@ -41,6 +44,8 @@ Flow::Flow(io::Loop& loop, const wire::Credentials& credentials)
 Duration Flow::ExpectedWait(NodeId node) const {
   return board_ ? board_->ExpectedWait(node) : Duration();
 }
+
+AddressBook Flow::addresses() const { return board_ ? board_->addresses() : AddressBook(); }
 
 std::optional<Board::Seat> Flow::Sit(Traffic traffic, Generation generation, std::uint64_t bytes) {
   if (bytes < least_seated_bytes_) return std::nullopt;
@@ -73,6 +78,10 @@ void Flow::Work(Group& group) {
   const std::uint64_t most = MostInFlight(group.path);
   for (const auto& [place, job] : group.jobs) {
     const std::uint64_t allowance = seated ? board_->AllowanceOf(*job->seat_) : most;
+    if (!job->prepared_ && NearItsTurn(*job)) {
+      job->prepared_ = true;
+      job->Prepare();
+    }
     while (job->awake_ && job->in_flight_bytes_ < allowance && group.in_flight_bytes < most &&
            spent_bytes_ < kSpellBytes) {
       job->Step();
@@ -83,6 +92,11 @@ void Flow::Work(Group& group) {
   }
   group.due = false;
   if (spent_bytes_ >= kSpellBytes) Schedule(group);
+}
+
+bool Flow::NearItsTurn(const Job& job) const {
+  return !job.seat_ ||
+         board_->ClaimedAhead(*job.seat_) < 2 * board_->Budget(job.seat_->traffic) + kNearBytes;
 }
 
 void Flow::Publish(Job& job, bool waiting) {

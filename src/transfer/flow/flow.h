@@ -31,6 +31,8 @@ class Flow {
 
   // See Board::ExpectedWait. Zero until there has been a job large enough to queue.
   [[nodiscard]] Duration ExpectedWait(NodeId node) const;
+  // The host's. Until then it is one that keeps nothing.
+  [[nodiscard]] AddressBook addresses() const;
 
  private:
   friend Job;
@@ -50,6 +52,7 @@ class Flow {
   void Schedule(Group& group);
   void ScheduleSeated();
   void Work(Group& group);
+  [[nodiscard]] bool NearItsTurn(const Job& job) const;
   void Publish(Job& job, bool waiting);
   void RenewLater();
 
@@ -126,6 +129,8 @@ class Job : public Transfer {
 
   // Starts about one fragment's worth of work, or goes to sleep. It destroys no job.
   virtual void Step() = 0;
+  // Called once, shortly before its first Step.
+  virtual void Prepare() {}
 
   void Retire();
 
@@ -138,6 +143,7 @@ class Job : public Transfer {
   std::uint64_t in_flight_bytes_ = 0;
   Instant moved_at_;
   bool awake_ = false;
+  bool prepared_ = false;
   io::Lifetime lifetime_;
 };
 

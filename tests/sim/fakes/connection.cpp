@@ -41,6 +41,9 @@ class Connection::Handle final : public io::Channel {
   [[nodiscard]] std::size_t UnsentBytes() const override { return end_.unsent_bytes; }
   [[nodiscard]] Instant LastArrival() const override { return end_.last_arrival; }
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return end_.received_bytes; }
+  [[nodiscard]] Address Peer() const override {
+    return {connection_->PeerOf(end_).site.host->number, connection_->address_.port};
+  }
 
  private:
   std::shared_ptr<Connection> connection_;

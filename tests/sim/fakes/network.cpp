@@ -25,7 +25,14 @@ std::size_t Network::OpenConnections(const std::string& host) {
 }
 
 Host& Network::HostNamed(const std::string& name) {
-  return hosts_.try_emplace(name, Host{.name = name, .link = default_link_}).first->second;
+  const auto [host, is_new] = hosts_.try_emplace(name, Host{name, {}, default_link_});
+  if (is_new) Number(host->second);
+  return host->second;
+}
+
+void Network::Number(Host& host) {
+  host.number = fmt::format("10.0.{}.{}", by_number_.size() / 256, by_number_.size() % 256);
+  by_number_.emplace(host.number, &host);
 }
 
 bool Network::Passes(const Host& from, const Host& to) const {
@@ -46,7 +53,13 @@ const Network::Listener* Network::ListenerAt(const Host& host, std::uint16_t por
 }
 
 std::unique_ptr<io::Channel> Network::Connect(Site from, const Address& address) {
-  auto connection = std::make_shared<Connection>(*this, from, address);
+  Address named = address;
+  if (const auto known = by_number_.find(address.host); known == by_number_.end()) {
+    ++from.host->lookups;
+  } else if (known->second->number == address.host) {
+    named.host = known->second->name;
+  }
+  auto connection = std::make_shared<Connection>(*this, from, named);
   connections_.push_back(connection);
   return connection->Dial();
 }

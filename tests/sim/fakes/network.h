@@ -25,10 +25,12 @@ inline constexpr Duration kGiveUpAfter = 30s;
 
 struct Host {
   std::string name;
+  std::string number;  // Its IPv4 address.
   Link link;
   Instant sending_until{};
   bool powered = true;
   bool isolated = false;
+  std::uint64_t lookups = 0;  // Connections that it has made by name.
   // By host, and by the port that the connection was made to.
   std::map<std::string, std::map<std::uint16_t, std::uint64_t>> messages_to{};
 };
@@ -68,6 +70,9 @@ class Network {
                                        std::uint16_t port) {
     return HostNamed(from).messages_to[to][port];
   }
+  [[nodiscard]] std::uint64_t Lookups(const std::string& host) { return HostNamed(host).lookups; }
+  // The host's old address leads nowhere from now on.
+  void Renumber(const std::string& host) { Number(HostNamed(host)); }
   // Connections whose end on this host is open.
   [[nodiscard]] std::size_t OpenConnections(const std::string& host);
 
@@ -78,6 +83,7 @@ class Network {
   friend class World;
 
   Host& HostNamed(const std::string& name);
+  void Number(Host& host);
   [[nodiscard]] bool Passes(const Host& from, const Host& to) const;
   void Listen(std::uint16_t port, Listener listener);
   [[nodiscard]] const Listener* ListenerAt(const Host& host, std::uint16_t port) const;
@@ -90,6 +96,7 @@ class Network {
   Scheduler& scheduler_;
   Link default_link_;
   std::map<std::string, Host> hosts_;
+  std::map<std::string, const Host*> by_number_;
   std::map<std::string, std::uint64_t> sent_bytes_;
   std::set<std::pair<std::string, std::string>> cuts_;
   std::map<std::pair<std::string, std::uint16_t>, Listener> listeners_;

@@ -102,6 +102,15 @@ TYPED_TEST(ChannelTest, FramesOfEverySizeArriveWholeAndInOrder) {
   EXPECT_EQ(this->client_.channel->UnsentBytes(), 0);
 }
 
+TYPED_TEST(ChannelTest, ThePeersAddressLeadsToItAgain) {
+  this->client_.channel->Send({BytesOf("first")});
+  this->AwaitHeads(1);
+  this->client_.Adopt(this->io_.loop().Connect(this->client_.channel->Peer()));
+  this->client_.channel->Send({BytesOf("second")});
+  this->AwaitHeads(2);
+  EXPECT_THAT(this->server_.heads, ElementsAre("first", "second"));
+}
+
 TYPED_TEST(ChannelTest, ABodyMayHaveManyParts) {
   const Bytes body = Pattern(5000);
   Frame frame{BytesOf("many")};

@@ -67,6 +67,30 @@ TEST(Flow, RanksGoInOrderOfArrivalAndKeepTheLinkBusy) {
   EXPECT_LT(host.Await(host.ranks[15]), TimeFor(19 * bytes.size()));
 }
 
+TEST(Flow, RanksConnectShortlyBeforeTheirTurnAndShareTheirLookups) {
+  Host host;
+  sim::Network& network = host.rig.world().network();
+  const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
+  for (int rank = 0; rank < 64; ++rank) host.Put(bytes);
+  host.Await(host.ranks[0]);
+  EXPECT_GT(network.OpenConnections(Rig::kClientHost), 4 * 9);
+  EXPECT_LT(network.OpenConnections(Rig::kClientHost), 20 * 9);
+  host.AwaitAll();
+  EXPECT_EQ(network.OpenConnections(Rig::kClientHost), 64 * 9);
+  EXPECT_LT(network.Lookups(Rig::kClientHost), 20 * 9);
+}
+
+TEST(Flow, ANodeIsFoundByItsNameAgainWhenItsAddressHasChanged) {
+  Host host;
+  const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
+  host.Await(host.Put(bytes));
+  host.rig.world().network().Renumber(Rig::HostOf(3));
+  host.Await(host.Put(bytes));
+  const std::uint64_t held = host.rig.HeldBytes(3);
+  host.Await(host.Put(bytes));
+  EXPECT_GT(host.rig.HeldBytes(3), held);
+}
+
 TEST(Flow, TheBudgetFitsSlowFastAndLongLinks) {
   for (const auto& [bytes_per_s, latency] :
        {std::pair<std::uint64_t, Duration>{10 * kMiB, 50us}, {12 * kGiB, 50us}, {kGiB, 10ms}}) {

@@ -1,0 +1,37 @@
+#include "transfer/flow/address_book.h"
+
+#include <arpa/inet.h>
+
+#include "base/checksum.h"
+
+namespace sluice::transfer {
+namespace {
+
+constexpr std::uint64_t kAddressBits = UINT32_MAX;
+
+// Never 0.
+std::uint64_t TagOf(const Address& named) {
+  return (DigestOf(std::as_bytes(std::span(named.host))).low & ~kAddressBits) | (kAddressBits + 1);
+}
+
+}  // namespace
+
+Address AddressBook::Find(NodeId node, const Address& named) const {
+  const std::uint64_t entry = entries_ == nullptr ? 0 : (*entries_)[node % kMaxNodes].load();
+  if ((entry & ~kAddressBits) != TagOf(named)) return named;
+  const in_addr number{static_cast<in_addr_t>(entry)};
+  std::array<char, INET_ADDRSTRLEN> text{};
+  return {inet_ntop(AF_INET, &number, text.data(), text.size()), named.port};
+}
+
+void AddressBook::Note(NodeId node, const Address& named, const Address& numeric) const {
+  in_addr number{};
+  if (entries_ == nullptr || inet_pton(AF_INET, numeric.host.c_str(), &number) != 1) return;
+  (*entries_)[node % kMaxNodes] = TagOf(named) | number.s_addr;
+}
+
+void AddressBook::Forget(NodeId node) const {
+  if (entries_ != nullptr) (*entries_)[node % kMaxNodes] = 0;
+}
+
+}  // namespace sluice::transfer
