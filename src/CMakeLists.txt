@@ -23,7 +23,8 @@ if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(migration sluice_core)
   sluice_layer(consensus sluice_io deps::raft)
   sluice_layer(store sluice_wire)
-  sluice_layer(node sluice_migration sluice_consensus sluice_store sluice_transfer spdlog::spdlog_header_only
+  sluice_layer(port sluice_store)
+  sluice_layer(node sluice_migration sluice_consensus sluice_port sluice_transfer spdlog::spdlog_header_only
                prometheus-cpp::pull)
   sluice_layer(launch sluice_node sluice_client)
   sluice_layer(archive sluice_launch)

@@ -15,7 +15,7 @@
 #include "node/replication/enrolment.h"
 #include "node/replication/referee.h"
 #include "node/replication/replica.h"
-#include "store/data_server.h"
+#include "port/data_server.h"
 #include "store/served.h"
 #include "transfer/stand_in.h"
 
@@ -78,7 +78,7 @@ class StagingNode final : public Node {
                config.descriptors}) {
     store_->served().stand_in = std::bind_front(&transfer::StandIn::Read, &stand_in_);
     for (io::Loop* loop : io_.data) {
-      data_servers_.push_back(store::DataServer::Create(*loop, *store_, self_.receipt()));
+      data_servers_.push_back(port::DataServer::Create(*loop, *store_, self_.receipt()));
     }
   }
 
@@ -305,7 +305,7 @@ class StagingNode final : public Node {
   Self self_;
   core::Ledger ledger_{migration::Open};
   std::unique_ptr<store::Store> store_;
-  std::vector<std::unique_ptr<store::DataServer>> data_servers_;
+  std::vector<std::unique_ptr<port::DataServer>> data_servers_;
   transfer::StandIn stand_in_{
       *io_.repair, self_.cluster.credentials,
       std::bind_front(&store::ReadService::TryTakeScratch, &store_->served().reads)};

@@ -3,7 +3,7 @@
 #include "fuzz/target.h"
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
-#include "store/data_server.h"
+#include "port/data_server.h"
 #include "store/flash/segment.h"
 #include "unit/store/fragments.h"
 #include "wire/data_messages.h"
@@ -33,7 +33,7 @@ class Server {
 
   // Whether all were done.
   bool Serve(const Requests& requests) {
-    server_ = DataServer::Create(process_.loop(), store(), {});
+    server_ = port::DataServer::Create(process_.loop(), store(), {});
     process_.Listen(1, process_.loop(),
                     [this](auto channel) { server_->Serve(std::move(channel)); });
     Endpoint client(process_.loop().Connect({"host", 1}));
@@ -54,7 +54,7 @@ class Server {
   sim::World world_{1};
   sim::Process& process_ = world_.Spawn("host");
   Result<std::unique_ptr<Store>> store_;
-  std::unique_ptr<DataServer> server_;
+  std::unique_ptr<port::DataServer> server_;
 };
 
 // Generation 1 is on flash, 2 is in small pieces, and 3 is scattered between those.

@@ -8,7 +8,7 @@
 #include "node/replication/replica.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/world.h"
-#include "store/data_server.h"
+#include "port/data_server.h"
 
 namespace sluice::node {
 namespace {
@@ -22,7 +22,7 @@ class Holder {
   Holder(sim::World& world, const core::NodeInfo& node, const wire::Credentials& credentials) {
     sim::Process& process = world.Spawn(node.data.host);
     sim::FakeLoop& loop = process.loop();
-    server_ = store::DataServer::Create(loop, *store_, {node.id, node.incarnation});
+    server_ = port::DataServer::Create(loop, *store_, {node.id, node.incarnation});
     process.Listen(kDataPort, loop, [this, &loop, credentials](auto channel) {
       server_->Serve(wire::Admit(loop, std::move(channel), credentials));
     });
@@ -31,7 +31,7 @@ class Holder {
  private:
   Bytes arena_ = Bytes(kMiB);
   std::unique_ptr<store::Store> store_ = store::Store::Open({.arena = arena_}).value();
-  std::unique_ptr<store::DataServer> server_;
+  std::unique_ptr<port::DataServer> server_;
 };
 
 // Node 0 leads, so its batches come to itself. The test decides when the ledger applies them.

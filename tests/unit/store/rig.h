@@ -8,7 +8,7 @@
 #include "base/codec.h"
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
-#include "store/data_server.h"
+#include "port/data_server.h"
 #include "unit/store/fragments.h"
 #include "wire/data_messages.h"
 
@@ -126,7 +126,7 @@ class Rig : public testing::Test {
                           .flash_bytes_per_s = flash_rate_,
                           .scrub_period = scrub_period_})
                  .value();
-    server_ = DataServer::Create(node_->loop(), *store_, kSelf);
+    server_ = port::DataServer::Create(node_->loop(), *store_, kSelf);
     node_->Listen(address_.port, node_->loop(), [this](std::unique_ptr<io::Channel> channel) {
       server_->Serve(std::move(channel));
     });
@@ -175,7 +175,7 @@ class Rig : public testing::Test {
   sim::Process* node_ = nullptr;
   sim::FakeLoop* flash_loop_ = nullptr;
   std::unique_ptr<Store> store_;
-  std::unique_ptr<DataServer> server_;
+  std::unique_ptr<port::DataServer> server_;
   std::unique_ptr<Peer> peer_;
 };
 

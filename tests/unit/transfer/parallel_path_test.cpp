@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "io/event_loop.h"
-#include "store/data_server.h"
+#include "port/data_server.h"
 
 namespace sluice::transfer {
 namespace {
@@ -27,7 +27,7 @@ class Node {
  public:
   Node(io::EventLoop& loop, NodeId id)
       : store_(store::Store::Open({.arena = arena_, .owner = id + 1U}).value()),
-        server_(store::DataServer::Create(loop, *store_, {id, Incarnation{1}})),
+        server_(port::DataServer::Create(loop, *store_, {id, Incarnation{1}})),
         listener_(io::Listener::Bind({&loop}, {"127.0.0.1", 0}).value()) {
     listener_->Start([this, &loop](std::size_t /*index*/, std::unique_ptr<io::Channel> channel) {
       if (server_) server_->Serve(wire::Admit(loop, std::move(channel), Credentials()));
@@ -41,7 +41,7 @@ class Node {
  private:
   Bytes arena_ = Bytes(16 * kMiB);
   std::unique_ptr<store::Store> store_;
-  std::unique_ptr<store::DataServer> server_;
+  std::unique_ptr<port::DataServer> server_;
   std::unique_ptr<io::Listener> listener_;
 };
 

@@ -8,7 +8,7 @@
 
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
-#include "store/data_server.h"
+#include "port/data_server.h"
 #include "transfer/stand_in.h"
 #include "transfer/transfer.h"
 
@@ -37,7 +37,7 @@ class Rig {
     sim::FakeDirectory flash{sim::FakeDirectory::Kind::kDirect};
     std::unique_ptr<store::Store> store;
     std::unique_ptr<StandIn> stand_in;
-    std::unique_ptr<store::DataServer> server;
+    std::unique_ptr<port::DataServer> server;
   };
 
   struct Client {

@@ -1,11 +1,11 @@
-#include "store/data_connection.h"
+#include "port/data_connection.h"
 
 #include <algorithm>
 
 #include "base/codec.h"
 #include "geometry/strided.h"
 
-namespace sluice::store {
+namespace sluice::port {
 namespace {
 
 using wire::DataOutcome;
@@ -28,7 +28,7 @@ std::uint32_t ShareFor(std::uint64_t reply_bytes) {
 // Owns a reply's body until the channel is done with it.
 class DataConnection::UnsentRead {
  public:
-  UnsentRead(std::weak_ptr<DataConnection> connection, ReadAnswer answer, std::uint32_t share,
+  UnsentRead(std::weak_ptr<DataConnection> connection, store::ReadAnswer answer, std::uint32_t share,
              std::uint32_t body_bytes)
       : connection_(std::move(connection)),
         answer_(std::move(answer)),
@@ -40,11 +40,11 @@ class DataConnection::UnsentRead {
     if (const auto connection = connection_.lock()) connection->EndRead(share_, body_bytes_);
   }
 
-  [[nodiscard]] const Spans& body() const { return answer_.body; }
+  [[nodiscard]] const store::Spans& body() const { return answer_.body; }
 
  private:
   std::weak_ptr<DataConnection> connection_;
-  ReadAnswer answer_;
+  store::ReadAnswer answer_;
   std::uint32_t share_;
   std::uint32_t body_bytes_;
 };
@@ -67,13 +67,13 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
   const Result<wire::DataRequest> request = Decode<wire::DataRequest>(head);
   const auto* store = request ? std::get_if<wire::StoreFragment>(&request->what) : nullptr;
   const bool well_formed =
-      store != nullptr ? IsFragmentLength(store->length) && body_bytes == BodyBytes(store->length)
+      store != nullptr ? store::IsFragmentLength(store->length) && body_bytes == store::BodyBytes(store->length)
                        : request && body_bytes == 0;
   if (!well_formed || Flooding()) {
     Close();
   } else if (store != nullptr) {
     return BeginStore(request->id, *store);
-  } else if (FragmentToRead(*request) != nullptr) {
+  } else if (store::FragmentToRead(*request) != nullptr) {
     BeginRead(*request, head);
   } else if (std::holds_alternative<wire::ReadNotice>(request->what) && server_.notice) {
     Reply(request->id, DataOutcome::kDone, {.body = {*server_.notice}, .owner = server_.notice});
@@ -94,28 +94,28 @@ io::Landing DataConnection::BeginStore(std::uint64_t request, const wire::StoreF
   arrival_ = std::make_unique<Arrival>(Arrival{
       request, what, server_.served.index.Reserve(what.fragment, what.length), server_.loop.Now()});
   server_.on_transfer();
-  const std::optional<RecordPin>& room = arrival_->reservation.room;
+  const std::optional<store::RecordPin>& room = arrival_->reservation.room;
   if (!room) return {};
   // The kernel reads the memory that it receives into, and the arena's is cold.
   if (server_.for_arrivals && what.length >= kLeastStagedBytes &&
       geometry::Scatterer::Streams(geometry::Scatterer::kEndless)) {
-    arrival_->staged = server_.for_arrivals->TryTake(BodyBytes(what.length));
+    arrival_->staged = server_.for_arrivals->TryTake(store::BodyBytes(what.length));
   }
   return arrival_->staged ? io::Landing{*arrival_->staged} : room->Body();
 }
 
 DataOutcome DataConnection::FinishStore(Arrival& arrival) {
-  FragmentIndex& index = server_.served.index;
+  store::FragmentIndex& index = server_.served.index;
   const auto& [id, length] = arrival.what;
   auto& [state, room] = arrival.reservation;
   if (room) {
     state = arrival.staged ? index.Commit(id, std::move(*room), *arrival.staged)
                            : index.Commit(id, std::move(*room));
-  } else if (state == Storing::kHeld && index.Find(id).copies.length != length) {
+  } else if (state == store::Storing::kHeld && index.Find(id).copies.length != length) {
     return DataOutcome::kFailed;  // The copy that made this one needless has gone since.
   }
-  if (state == Storing::kHeld) return DataOutcome::kDone;
-  return state == Storing::kFull ? DataOutcome::kFull : DataOutcome::kInvalid;
+  if (state == store::Storing::kHeld) return DataOutcome::kDone;
+  return state == store::Storing::kFull ? DataOutcome::kFull : DataOutcome::kInvalid;
 }
 
 void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) {
@@ -131,14 +131,14 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
   const bool may_take_scratch = waiting_.empty() && scratch_share_ < kScratchShareBytes;
   auto begun =
       server_.served.reads.Begin(request, head, may_take_scratch, server_.for_replies.get());
-  if (auto* answer = std::get_if<ReadAnswer>(&begun)) {
+  if (auto* answer = std::get_if<store::ReadAnswer>(&begun)) {
     const std::uint32_t share = answer->scratch ? ShareFor(answer->scratch->size()) : 0;
     scratch_share_ += share;
     Answer(request.id, std::move(*answer), share);
     return;
   }
   waiting_.push_back(
-      {request.id, std::get<ReadService::Deferred>(std::move(begun)), server_.loop.Now()});
+      {request.id, std::get<store::ReadService::Deferred>(std::move(begun)), server_.loop.Now()});
   ResumeReads();
 }
 
@@ -175,13 +175,13 @@ void DataConnection::ResumeReads() {
     server_.served.reads.Resume(
         std::move(next.read),
         {&server_.loop, weak_from_this(),
-         [this, request = next.request, share, asked_at = next.asked_at](ReadAnswer answer) {
+         [this, request = next.request, share, asked_at = next.asked_at](store::ReadAnswer answer) {
            Answer(request, std::move(answer), share, server_.loop.Now() - asked_at);
          }});
   }
 }
 
-void DataConnection::Answer(std::uint64_t request, ReadAnswer answer, std::uint32_t share,
+void DataConnection::Answer(std::uint64_t request, store::ReadAnswer answer, std::uint32_t share,
                             Duration held) {
   std::uint32_t body_bytes = 0;
   for (const ByteSpan span : answer.body) body_bytes += static_cast<std::uint32_t>(span.size());
@@ -233,4 +233,4 @@ bool DataConnection::Flooding() const {
   return channel_->UnsentBytes() > unsent_body_bytes_ + kMaxUnsentHeadBytes;
 }
 
-}  // namespace sluice::store
+}  // namespace sluice::port

@@ -5,10 +5,10 @@
 #include <list>
 #include <memory>
 
-#include "store/crowd_meter.h"
+#include "port/crowd_meter.h"
 #include "store/served.h"
 
-namespace sluice::store {
+namespace sluice::port {
 
 class DataConnection final : public io::Receiver,
                              public std::enable_shared_from_this<DataConnection> {
@@ -16,7 +16,7 @@ class DataConnection final : public io::Receiver,
   // What the connections of one server share.
   struct Server {
     io::Loop& loop;
-    Served& served;
+    store::Served& served;
     Receipt self;
     std::function<void()> on_transfer;             // One has begun to hold the store's memory.
     std::function<void(std::uint64_t key)> close;  // Destroys one.
@@ -42,13 +42,13 @@ class DataConnection final : public io::Receiver,
   struct Arrival {
     std::uint64_t request = 0;
     wire::StoreFragment what;
-    FragmentIndex::Reservation reservation;
+    store::FragmentIndex::Reservation reservation;
     Instant began;
     io::ScratchPool::Lease staged{};  // Where the body lands, if not in the reservation.
   };
   struct WaitingRead {
     std::uint64_t request = 0;
-    ReadService::Deferred read;
+    store::ReadService::Deferred read;
     Instant asked_at;
   };
   class UnsentRead;
@@ -63,7 +63,7 @@ class DataConnection final : public io::Receiver,
   [[nodiscard]] std::optional<std::uint8_t> StandInFor(const wire::DataRequest& request) const;
   void StandIn(const wire::DataRequest& request);
   void ResumeReads();
-  void Answer(std::uint64_t request, ReadAnswer answer, std::uint32_t share, Duration held = {});
+  void Answer(std::uint64_t request, store::ReadAnswer answer, std::uint32_t share, Duration held = {});
   void EndRead(std::uint32_t share, std::uint32_t body_bytes);
   void Reply(std::uint64_t request, wire::DataOutcome outcome, io::Frame frame = {},
              Duration held = {}, Duration body_time = {});
@@ -86,4 +86,4 @@ class DataConnection final : public io::Receiver,
   std::unique_ptr<io::Channel> channel_;  // Destroyed first, while its landing is still reserved.
 };
 
-}  // namespace sluice::store
+}  // namespace sluice::port

@@ -6,12 +6,12 @@
 #include "io/loop.h"
 #include "store/store.h"
 
-namespace sluice::store {
+namespace sluice::port {
 
 // One for each data thread, and used only on its loop.
 class DataServer {
  public:
-  [[nodiscard]] static std::unique_ptr<DataServer> Create(io::Loop& loop, Store& store,
+  [[nodiscard]] static std::unique_ptr<DataServer> Create(io::Loop& loop, store::Store& store,
                                                           Receipt self);
   virtual ~DataServer() = default;
 
@@ -21,4 +21,4 @@ class DataServer {
   virtual void SetNotice(std::shared_ptr<const Bytes> notice) = 0;
 };
 
-}  // namespace sluice::store
+}  // namespace sluice::port

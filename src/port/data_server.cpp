@@ -1,10 +1,10 @@
-#include "store/data_server.h"
+#include "port/data_server.h"
 
 #include <map>
 
-#include "store/data_connection.h"
+#include "port/data_connection.h"
 
-namespace sluice::store {
+namespace sluice::port {
 namespace {
 
 // A stalled peer holds memory that the ledger counts as free, or scratch that others need. Stalls
@@ -15,7 +15,7 @@ constexpr std::uint32_t kSweepsAtMost = 30s / kSweepInterval;
 
 class SweepingServer final : public DataServer {
  public:
-  SweepingServer(io::Loop& loop, Store& store, Receipt self)
+  SweepingServer(io::Loop& loop, store::Store& store, Receipt self)
       : shared_{loop, store.served(), self, [this] { ScheduleSweep(); },
                 [this](std::uint64_t key) { connections_.erase(key); }} {}
 
@@ -61,8 +61,8 @@ class SweepingServer final : public DataServer {
 
 }  // namespace
 
-std::unique_ptr<DataServer> DataServer::Create(io::Loop& loop, Store& store, Receipt self) {
+std::unique_ptr<DataServer> DataServer::Create(io::Loop& loop, store::Store& store, Receipt self) {
   return std::make_unique<SweepingServer>(loop, store, self);
 }
 
-}  // namespace sluice::store
+}  // namespace sluice::port

@@ -6,7 +6,7 @@
 
 #include "wire/data_messages.h"
 
-namespace sluice::store {
+namespace sluice::port {
 
 // One for each data thread.
 class CrowdMeter {
@@ -38,4 +38,4 @@ class CrowdMeter {
   std::uint64_t asked_bytes_ = 0;
 };
 
-}  // namespace sluice::store
+}  // namespace sluice::port

@@ -1,8 +1,8 @@
-#include "store/crowd_meter.h"
+#include "port/crowd_meter.h"
 
 #include <algorithm>
 
-namespace sluice::store {
+namespace sluice::port {
 namespace {
 
 // Readers that come further apart than this do not wait for each other.
@@ -54,4 +54,4 @@ double CrowdMeter::ShareOf(const Crowd& crowd) const {
          static_cast<double>(asked_bytes_ - crowd.asked_before);
 }
 
-}  // namespace sluice::store
+}  // namespace sluice::port
