@@ -148,6 +148,7 @@ Job::Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes
       moved_at_(flow.loop_.Now()) {
   group_.jobs.emplace(place_, this);
   Wake();
+  if (seat_) flow.Publish(*this, false);  // At once, or those who arrive next would pass it.
 }
 
 void Job::Retire() {

@@ -86,6 +86,7 @@ TEST(Flow, ANodeIsFoundByItsNameAgainWhenItsAddressHasChanged) {
   host.Await(host.Put(bytes));
   host.rig.world().network().Renumber(Rig::HostOf(3));
   host.Await(host.Put(bytes));
+  host.rig.world().RunFor(2s);
   const std::uint64_t held = host.rig.HeldBytes(3);
   host.Await(host.Put(bytes));
   EXPECT_GT(host.rig.HeldBytes(3), held);
