@@ -24,6 +24,9 @@ A stream notes only 256 groups, and an older one was silently not told. Telling 
 that never come again. Refusing the 257th group would stop a stream that names a new one at each step. So a group that is owed news stays, and a
 rewind that a dropped group should hear of is refused.
 
+A stream keeps 256 rewinds, and the oldest stands for all before it. A consumer that slept through that many was told the lowest step of any rewind ever,
+often 0, and would discard its whole archive. Keeping them all would grow without end under a model that rewinds at each step. So each rank that is behind notes its own lowest step.
+
 After a salvage, the record of how far a group got may be lost, so every group counts as having read everything.
 
 One attempt for the whole group, with a bit for each rank, would be smaller. But a second rewind would then retell the first to

@@ -12,7 +12,8 @@ which took no status sample for over 3 s then, logged its end 2.4 s later, and t
 
 ## The three faults
 
-Each has a test in `tests/sim/staged/leases_test.cpp`.
+Each has a test in `tests/sim/staged/leases_test.cpp`, which fails when that fix alone is taken out. The first was hard to provoke. A single stalled
+gateway never did it, and nor did 11 of 16 stalling at once. It took 27 of 32.
 
 | Fault | Fix |
 |---|---|

@@ -13,7 +13,7 @@ constexpr Duration kForeseenLasts = 20ms;
 
 core::StreamCommand UnpinOf(const StepState& step) {
   core::Unpin unpin{step.pin};
-  unpin.pin.attempt = std::numeric_limits<std::uint32_t>::max();
+  unpin.pin.serial = std::numeric_limits<std::uint32_t>::max();
   return {step.reader->stream, step.epoch, std::move(unpin)};
 }
 
@@ -151,7 +151,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
   // Word of a loss covers no later era than the one that it came from. So the reader finds out its
   // new epoch first, and then asks again.
   std::optional<core::Epoch> resumed_in;
-  for (bool unanswered = false;; ++open.pin.attempt) {
+  for (bool unanswered = false;; ++open.pin.serial) {
     auto opened =
         std::make_shared<StepState>(StepState{reader, epoch, open.pin, 0, reader->schema});
     const auto skipped = std::views::keys(reader->opened);

@@ -7,13 +7,13 @@
 
 namespace sluice::core {
 
-// A call that moves between gateways pins again under a higher `attempt`, so that the gateway it
+// A call that moves between gateways pins again under a higher `serial`, so that the gateway it
 // left cannot take the new pin away.
 struct Pin {
   Step step = 0;
   Consumer consumer;
   Token token{};
-  std::uint32_t attempt = 0;
+  std::uint32_t serial = 0;
   SessionId session{};
   LogIndex as_of = kWhenApplied;  // Does nothing if the consumer has unpinned the step since.
 };

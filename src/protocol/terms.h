@@ -1,4 +1,18 @@
 // What commands of every kind are made of.
+//
+// A command may arrive late or twice, so it says what it means in one of three ways:
+//
+// | It names         | By                           | And does nothing if                      |
+// |------------------|------------------------------|------------------------------------------|
+// | What it is about | An Epoch, for a stream       | That was rewound or salvaged since       |
+// |                  | A Generation, for a buffer   | That was freed                           |
+// |                  | An Incarnation, for a node   | That has restarted                       |
+// | Who sent it      | A Token, drawn for one call  | That call was applied or withdrawn       |
+// | When it was sent | `as_of`, a LogIndex          | What it would end or undo began later    |
+//
+// A writer's `opened_at` is the `as_of` of its open. A few commands are judged by more than any one
+// record shows, and name a counter of changes instead: the `map_version` of all nodes, or a
+// buffer's `progress`.
 #pragma once
 
 #include <limits>

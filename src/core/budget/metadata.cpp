@@ -52,7 +52,7 @@ constexpr std::uint64_t kPin = Cost(112 + kWatched, 28);
 constexpr std::uint64_t kBuffer = Cost(1776, 96);
 constexpr std::uint64_t kStream = Cost(1408, 64);
 constexpr std::uint64_t kGroup = Cost(224, 32);
-constexpr std::uint64_t kBehind = Cost(24, 5);
+constexpr std::uint64_t kBehind = Cost(48, 12);
 
 std::uint64_t NameCost(const std::string& name) { return Cost(HeapOf(name), name.size() + 2); }
 

@@ -43,7 +43,7 @@ struct GroupProgress {
 
 struct PinHolder {
   SessionId session{};
-  std::uint32_t attempt = 0;
+  std::uint32_t serial = 0;  // The Pin's.
 };
 
 // In the ledger's own memory.

@@ -66,7 +66,7 @@ Status Apply(StreamContext& context, const Pin& pin) {
   if (buffer.state() == BufferState::kReady) context.state.Touch(buffer);
   if (!buffer.has_room()) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
-  holder = {pin.session, std::max(holder.attempt, pin.attempt)};
+  holder = {pin.session, std::max(holder.serial, pin.serial)};
   NoteReached(context.stream, pin.consumer, buffer);
   context.state.Reckon(buffer);
   return {};
@@ -77,7 +77,7 @@ Status Apply(StreamContext& context, const Unpin& unpin) {
   if (buffer == nullptr || !GroupOf(*buffer, unpin.pin.consumer)) return {};
   buffer->unpinned_at[unpin.pin.consumer] = context.state.index;
   const auto found = buffer->pins.find({unpin.pin.consumer, unpin.pin.token});
-  if (found != buffer->pins.end() && found->second.attempt <= unpin.pin.attempt) {
+  if (found != buffer->pins.end() && found->second.serial <= unpin.pin.serial) {
     buffer->pins.erase(found);
     if (buffer->pins.empty()) context.state.Touch(*buffer);
   }

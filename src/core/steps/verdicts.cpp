@@ -111,6 +111,13 @@ Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
   return Fail(Rewound(name, first));
 }
 
+Status CheckHeard(const std::string& name, const Stream& stream, Epoch epoch,
+                  const Consumer& consumer) {
+  Status current = CheckEpoch(name, stream, epoch);
+  if (current || current.error().code != Code::kRewound) return current;
+  return Fail(Rewound(name, FirstToDiscard(stream, AttemptOf(epoch), consumer)));
+}
+
 Status CheckResumed(const std::string& name, const Stream& stream) {
   if (stream.loss && !stream.loss->resumed_at) return Lost(name, stream);
   return {};

@@ -10,6 +10,9 @@ namespace sluice::core {
 // and one from before a salvage.
 [[nodiscard]] Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
                                 std::optional<Step> step = std::nullopt);
+// The same for a consumer's open, whose error says what to discard.
+[[nodiscard]] Status CheckHeard(const std::string& name, const Stream& stream, Epoch epoch,
+                                const Consumer& consumer);
 // Refuses a stream that has not been rewound since the ledger was salvaged.
 [[nodiscard]] Status CheckResumed(const std::string& name, const Stream& stream);
 // Whether the step went with a salvaged ledger, if there was such a step.

@@ -25,9 +25,12 @@ std::optional<Behind> WhereBehind(const Stream& stream, const Consumer& consumer
 void LeaveBehind(Group& group, Attempt ending) {
   group.behind.resize(group.ranks);
   for (std::optional<Behind>& behind : group.behind) {
-    if (behind) continue;
-    behind = {ending, ending};
-    ++group.ranks_behind;
+    if (!behind) {
+      behind = {ending, ending};
+      ++group.ranks_behind;
+    }
+    behind->first =
+        behind->heard == ending ? group.reached : std::min(behind->first, group.reached);
   }
   if (!group.newcomers) group.newcomers = {ending};
 }
@@ -60,7 +63,8 @@ void CatchUp(Group& group, Rank rank, const Behind& to, Attempt present) {
   if (rank >= group.behind.size()) return;
   std::optional<Behind>& behind = group.behind[rank];
   if (!behind) return;
-  behind = {std::max(behind->heard, to.heard), std::max(behind->read, to.read)};
+  behind->heard = std::max(behind->heard, to.heard);
+  behind->read = std::max(behind->read, to.read);
   if (std::min(behind->heard, behind->read) < present) return;
   behind.reset();
   if (--group.ranks_behind == 0) group.behind = decltype(group.behind)();
@@ -142,6 +146,15 @@ void NoteConfirmed(Stream& stream, Epoch epoch, const Confirm& confirm) {
 Step FirstDiscardedSince(const Stream& stream, Attempt attempt) {
   const std::size_t since = std::min<std::size_t>(stream.attempt - attempt, stream.rewinds.size());
   return std::ranges::min(std::span(stream.rewinds).last(since), {}, &Rewind::first).first;
+}
+
+Step FirstToDiscard(const Stream& stream, Attempt attempt, const Consumer& consumer) {
+  const Step first = FirstDiscardedSince(stream, attempt);
+  const auto group = stream.groups.find(consumer.group);
+  if (stream.attempt - attempt < kKeptRewinds || group == stream.groups.end()) return first;
+  // The oldest rewind that is kept also stands for those that the consumer heard of long ago.
+  const std::optional<Behind> behind = WhereBehind(group->second, consumer.rank);
+  return std::max(first, std::min(group->second.reached, behind ? behind->first : stream.End()));
 }
 
 std::optional<Attempt> LastReadIn(const Stream& stream, const Consumer& consumer) {

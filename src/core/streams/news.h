@@ -24,6 +24,8 @@ void NoteConfirmed(Stream& stream, Epoch epoch, const Confirm& confirm);
 
 // The first step that has been discarded since `attempt`, which is over.
 [[nodiscard]] Step FirstDiscardedSince(const Stream& stream, Attempt attempt);
+// The same for a consumer, who must not discard a result that no rewind since has touched.
+[[nodiscard]] Step FirstToDiscard(const Stream& stream, Attempt attempt, const Consumer& consumer);
 // The attempt that the consumer last read in, if it may take a later one's steps for that one's.
 [[nodiscard]] std::optional<Attempt> LastReadIn(const Stream& stream, const Consumer& consumer);
 [[nodiscard]] Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume);

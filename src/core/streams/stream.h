@@ -39,6 +39,7 @@ struct Loss {
 struct Behind {
   Attempt heard = 0;  // Its program knows of every rewind up to this attempt.
   Attempt read = 0;   // It has opened or released no step of a later one.
+  Step first = 0;     // Its results of earlier steps stand, whatever it has yet to hear.
 };
 
 // The ranks that a group may gain, as when its job restarts larger. They are told what the others

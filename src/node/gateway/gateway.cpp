@@ -44,7 +44,7 @@ class TentativePin {
 
 bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
   const auto found = buffer.pins.find({pin.consumer, pin.token});
-  return found != buffer.pins.end() && found->second.attempt >= pin.attempt;
+  return found != buffer.pins.end() && found->second.serial >= pin.serial;
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Begin& begin) const {
 Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
   const core::Consumer& consumer = open.pin.consumer;
   return WithStream(state_, open.stream, [&](const core::Stream& stream) {
-    Status told = core::CheckEpoch(open.stream, stream, open.epoch);
+    Status told = core::CheckHeard(open.stream, stream, open.epoch, consumer);
     if (!told && core::LostNothingSince(state_, stream, open.epoch)) told.error().step.reset();
     const bool knows = stream.loss && stream.loss->ToldBy(open.lost_from);
     // A loss is told before the rewinds that followed it.

@@ -18,20 +18,21 @@ bool LostWithin(Users& users, Duration duration) {
   return users.world.RunUntil([&] { return Lost(users); }, duration);
 }
 
-// As on an overloaded machine. Nodes stall one at a time, and the client grows patient with them.
-TEST(Leases, OutlastGatewaysThatStallOneAfterAnother) {
+// As on an overloaded machine. The client goes from one to the next, and waits longer for each.
+TEST(Leases, OutlastAStallOfMostGateways) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    Users users(seed, PlanFor(5, 0));
+    Users users(seed, PlanFor(32, 0));
     User user = users.Connect("user");
     const User::WriterPtr writer = user.OpenWriter("s");
     user.Put(writer, 0);
-    for (int stall = 0; stall < 8; ++stall) {
-      Process& gateway = *user.Gateway().process;
-      gateway.Pause();
-      ASSERT_FALSE(LostWithin(users, std::min<Duration>(300ms * (1 << stall), 3s))) << seed;
-      gateway.Resume();
-      ASSERT_FALSE(LostWithin(users, 300ms)) << seed;
+    std::vector<Process*> stalled;
+    for (const NodeStatus& node : user.GetStatus().nodes) {
+      if (!node.voter) stalled.push_back(users.cluster.machines()[node.id].process);
     }
+    std::ranges::for_each(stalled, &Process::Pause);
+    ASSERT_FALSE(LostWithin(users, 3s)) << seed;
+    std::ranges::for_each(stalled, &Process::Resume);
+    ASSERT_FALSE(LostWithin(users, 3s)) << seed;
   }
 }
 

@@ -1,6 +1,7 @@
 // Which consumers the ledger owes word of a rewind, and until when.
 #include <gtest/gtest.h>
 
+#include "core/steps/verdicts.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {
@@ -126,6 +127,21 @@ TEST_F(News, OutlastsAnyNumberOfOtherGroupsAndARewindThatCouldNotBeToldIsRefused
   EXPECT_EQ(rig_.Apply("sst", core::Rewind{0, Token{1}}).error.value_or(Error{}).code,
             Code::kTooLarge);
   EXPECT_FALSE(rig_.Apply("sst", core::Rewind{1, Token{2}}).error);
+}
+
+TEST_F(News, NamesOnlyWhatWasDiscardedSinceHoweverManyRewindsAgoThatWas) {
+  Rewind(0);
+  Write({0, 1, 2});
+  Open(2, first_);
+  Open(0, maps_);
+  for (Step first = 2; first < 1000; ++first) Rewind(first);
+  const auto told = [&](const core::Consumer& consumer, core::Epoch epoch) {
+    return core::CheckHeard("sst", rig_.StreamOf("sst"), epoch, consumer).error().step;
+  };
+  EXPECT_EQ(told(first_, ResumesIn(first_)), 2);
+  Confirm(first_, 2);
+  EXPECT_EQ(told(first_, 2), 2);
+  EXPECT_EQ(told(maps_, 1), 1);
 }
 
 }  // namespace
