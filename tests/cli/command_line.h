@@ -105,15 +105,6 @@ class Deployment {
 
 inline void Kill(const std::vector<pid_t>& pids) { Must(launch::EndProcesses(pids, SIGKILL)); }
 
-// A running node may add a file to a folder that is being emptied.
-inline void DeleteUnderRunningNodes(const std::filesystem::path& folder) {
-  ASSERT_TRUE(Eventually([&] {
-    std::error_code refilled;
-    std::filesystem::remove_all(folder, refilled);
-    return !refilled;
-  }));
-}
-
 MATCHER(Exists, "") { return std::filesystem::exists(arg); }
 
 }  // namespace sluice::test

@@ -158,7 +158,7 @@ TEST(Add, FailsIfItsNodeCannotStart) {
   const std::string flash = cluster.scratch() / "flash";
   Output(RunSluice(Line(kUp, {"--flash-dir", flash, "--dir", cluster.folder()})));
   Output(cluster.Run("drain 3 --wait 90s"));
-  fs::remove_all(flash);
+  DeleteUnderRunningNodes(flash);
   cluster.scratch().Write("flash", "");
   EXPECT_TRUE(Exits(cluster.InFolder("add"), 1, {"node 3", flash}));
 }
@@ -233,7 +233,7 @@ TEST(Down, AndDrainDoWhatTheyCanWhenFlashCannotBeRemoved) {
   const std::string flash = cluster.scratch() / "flash";
   Output(RunSluice(Line(kUp, {"--flash-dir", flash, "--dir", cluster.folder()})));
   const std::vector<fs::path> data = cluster.DataDirs();
-  fs::remove_all(flash);
+  DeleteUnderRunningNodes(flash);
   fs::create_symlink(flash, flash);  // A loop stops even root.
 
   Output(cluster.Run("drain 3 --wait 90s"));

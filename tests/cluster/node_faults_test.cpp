@@ -269,7 +269,7 @@ TEST_F(VanishedLog, IsReportedAndWrittenAgain) {
   Start();
   AwaitProtected();
   const std::filesystem::path folder = cluster().DataDirs(1).front() / "log";
-  std::filesystem::remove_all(folder);
+  DeleteUnderRunningNodes(folder);
   const Writer writer = Must(Connect().OpenWriter("ocean", 0));
   EXPECT_TRUE(Eventually([&] { return cluster().Log(1).find(folder) != std::string::npos; }));
   EXPECT_TRUE(Eventually([&] { return std::filesystem::exists(folder / "ledger.log"); }));

@@ -183,7 +183,7 @@ TEST_F(Reboots, AreNotNeededWhenMemoryFoldersAreDeletedUnderRunningNodes) {
   Start();
   Flow flow = NewFlow();
   Must(flow.Produce(0));
-  for (const NodeId node : All()) fs::remove_all(MemoryOf(node));
+  for (const NodeId node : All()) DeleteUnderRunningNodes(MemoryOf(node));
   EXPECT_TRUE(Ok(flow.Produce(1)));
   AwaitProtected();
   Must(cluster().Restart(Leader()));

@@ -12,6 +12,14 @@ bool Eventually(const std::function<bool()>& holds) {
   return launch::Retry(kPatience, attempt).has_value();
 }
 
+void DeleteUnderRunningNodes(const std::filesystem::path& folder) {
+  ASSERT_TRUE(Eventually([&] {
+    std::error_code refilled;
+    std::filesystem::remove_all(folder, refilled);
+    return !refilled;
+  }));
+}
+
 void ClusterTest::Start(launch::LocalOptions options) {
   options.temporary = true;
   cluster_ = Must(launch::LocalCluster::Create(SluiceProgram(), scratch_ / "cluster", options));

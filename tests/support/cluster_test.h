@@ -20,6 +20,9 @@ inline constexpr Timeout kPatience = std::chrono::seconds(90);
 // Polls until `holds` is true, or for kPatience.
 [[nodiscard]] bool Eventually(const std::function<bool()>& holds);
 
+// A running node may add or delete a file in a folder that is being emptied.
+void DeleteUnderRunningNodes(const std::filesystem::path& folder);
+
 // A test calls Start first. Afterwards it fails if any node crashed or a sanitizer spoke, and
 // a failed test prints the nodes' logs. Whatever cannot go on throws, which ends the test.
 class ClusterTest : public testing::Test {
