@@ -28,8 +28,8 @@ std::uint32_t ShareFor(std::uint64_t reply_bytes) {
 // Owns a reply's body until the channel is done with it.
 class DataConnection::UnsentRead {
  public:
-  UnsentRead(std::weak_ptr<DataConnection> connection, store::ReadAnswer answer, std::uint32_t share,
-             std::uint32_t body_bytes)
+  UnsentRead(std::weak_ptr<DataConnection> connection, store::ReadAnswer answer,
+             std::uint32_t share, std::uint32_t body_bytes)
       : connection_(std::move(connection)),
         answer_(std::move(answer)),
         share_(share),
@@ -66,9 +66,9 @@ std::uint32_t DataConnection::CountStall() {
 io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
   const Result<wire::DataRequest> request = Decode<wire::DataRequest>(head);
   const auto* store = request ? std::get_if<wire::StoreFragment>(&request->what) : nullptr;
-  const bool well_formed =
-      store != nullptr ? store::IsFragmentLength(store->length) && body_bytes == store::BodyBytes(store->length)
-                       : request && body_bytes == 0;
+  const bool well_formed = store != nullptr ? store::IsFragmentLength(store->length) &&
+                                                  body_bytes == store::BodyBytes(store->length)
+                                            : request && body_bytes == 0;
   if (!well_formed || Flooding()) {
     Close();
   } else if (store != nullptr) {

@@ -63,7 +63,8 @@ class DataConnection final : public io::Receiver,
   [[nodiscard]] std::optional<std::uint8_t> StandInFor(const wire::DataRequest& request) const;
   void StandIn(const wire::DataRequest& request);
   void ResumeReads();
-  void Answer(std::uint64_t request, store::ReadAnswer answer, std::uint32_t share, Duration held = {});
+  void Answer(std::uint64_t request, store::ReadAnswer answer, std::uint32_t share,
+              Duration held = {});
   void EndRead(std::uint32_t share, std::uint32_t body_bytes);
   void Reply(std::uint64_t request, wire::DataOutcome outcome, io::Frame frame = {},
              Duration held = {}, Duration body_time = {});

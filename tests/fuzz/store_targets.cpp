@@ -1,9 +1,9 @@
 // Requests to a store's data port, and recovery from a damaged arena and flash.
 #include "fuzz/endpoint.h"
 #include "fuzz/target.h"
+#include "port/data_server.h"
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
-#include "port/data_server.h"
 #include "store/flash/segment.h"
 #include "unit/store/fragments.h"
 #include "wire/data_messages.h"

@@ -1,5 +1,5 @@
-// The IPv4 addresses that a host's ranks have found behind nodes' names, so that the host looks each
-// name up about once, and not once for every rank. See journal/first-step.md.
+// The IPv4 addresses that a host's ranks have found behind nodes' names, so that the host looks
+// each name up about once, and not once for every rank. See journal/first-step.md.
 //
 // A wrong entry costs one failed connection: the handshake and each reply say who is answering.
 #pragma once

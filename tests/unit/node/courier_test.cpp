@@ -6,9 +6,9 @@
 #include <deque>
 
 #include "node/replication/replica.h"
+#include "port/data_server.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/world.h"
-#include "port/data_server.h"
 
 namespace sluice::node {
 namespace {

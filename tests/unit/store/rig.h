@@ -6,9 +6,9 @@
 #include <map>
 
 #include "base/codec.h"
+#include "port/data_server.h"
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
-#include "port/data_server.h"
 #include "unit/store/fragments.h"
 #include "wire/data_messages.h"
 

@@ -68,7 +68,7 @@ void Rig::Start(NodeId id, std::optional<NodeId> claimed) {
     served.stand_in = std::bind_front(&StandIn::Read, node.stand_in.get());
   }
   node.server = port::DataServer::Create(loop, *node.store,
-                                          {claimed.value_or(id), Incarnation{loop.Random()}});
+                                         {claimed.value_or(id), Incarnation{loop.Random()}});
   node.process->Listen(kPort, loop, [&node, &loop](std::unique_ptr<io::Channel> channel) {
     node.server->Serve(wire::Admit(loop, std::move(channel), TestCredentials()));
   });

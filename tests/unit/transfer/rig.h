@@ -6,9 +6,9 @@
 #include <deque>
 #include <optional>
 
+#include "port/data_server.h"
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
-#include "port/data_server.h"
 #include "transfer/stand_in.h"
 #include "transfer/transfer.h"
 
