@@ -20,3 +20,7 @@ proof from before the step's last move. Readers never look at the mark, so a wro
 again.
 
 The cluster is not `protected` while it holds a lost step, since what is left of a broken stripe would not survive another loss.
+
+One wait is left, by design. The steps that a salvage dropped are a gap that a writer may still fill, so room is kept for one until the steps before it are released.
+A run of the history check hung behind that room. Its one process is its own only consumer, and never read while it was refused, which asks for more
+than promise 4 gives. So after a loss that process now reads its backlog once a put has waited 8 s.

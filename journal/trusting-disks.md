@@ -6,7 +6,7 @@ something relied on a fact that no disk had yet, or that a disk could lose witho
 **Choice.** Each disk has an id that changes when it loses anything, and the ledger records it. A node counts, for votes and for `protected`, only once
 that record is on disk. A salvage's ballot is on disk before its era starts. One rule says what a reader waits for.
 
-Only the chosen options were built. The others fell to the arguments given. `DisksTest` and `RebootTest` stage each case.
+Only the chosen options were built. The others fell to the arguments given. `DisksTest` and `RebootTest` stage each case, and fail with its fix taken out.
 
 ## A disk's id
 
@@ -49,8 +49,9 @@ The gateway decided in three places whether a reader waits, and none covered `Op
 reboot then undid. A reader that opened by number first also skipped the wait of its first `Next`. Now every answer to a reader passes one rule, in
 `disk_copies.h`. A step for a running reader still waits for nothing.
 
-Reading that code showed one more fault. A reader that was told of a loss then asked for the present epoch, and took the loss as told for that epoch. If
-another salvage came between the two, and lost more, the reader never heard. It now asks for the epoch first, and for the loss again.
+Reading that code showed one more fault. A reader remembered only *that* it had been told of its era's loss. But an old writer can show that a rewind was
+lost too, and a second salvage can fall between the word and the reader's move to the new era. Either makes the loss wider. The reader now remembers the
+step that it was told, and is told again of a lower one. The first fix had it ask twice, around the move. That covered only the second case, and was removed.
 
 ## A cluster that is put back
 

@@ -148,9 +148,6 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
       reader->stream, epoch, {step.value_or(0), reader->consumer, Draw<Token>(), 0, id_}};
   // A gateway ends the pin of an open that it refuses. One that gave no answer may have left it.
   Withdrawal withdrawal(*this);
-  // Word of a loss covers no later era than the one that it came from. So the reader finds out its
-  // new epoch first, and then asks again.
-  std::optional<core::Epoch> resumed_in;
   for (bool unanswered = false;; ++open.pin.serial) {
     auto opened =
         std::make_shared<StepState>(StepState{reader, epoch, open.pin, 0, reader->schema});
@@ -170,18 +167,14 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
       const bool again = co_await attempts.Retry(answer.error());
       if (again) continue;
       if (answer.error().code == Code::kDataLost) {
-        if (!resumed_in) {
-          const Result<core::Outcome> resumed = co_await Resume(attempts, *reader);
-          if (!resumed) co_return Fail(resumed.error());
-          resumed_in = resumed->epoch;
-          continue;
-        }
+        const Result<core::Outcome> resumed = co_await Resume(attempts, *reader);
+        if (!resumed) co_return Fail(resumed.error());
         if (!answer.error().step) {
-          GoOnIn(*reader, epoch, *resumed_in);
+          GoOnIn(*reader, epoch, resumed->epoch);
           auto seeking = Seek(attempts, reader, step);
           co_return co_await seeking;
         }
-        LearnOfLoss(*reader, *resumed_in, step ? std::nullopt : answer.error().step);
+        LearnOfLoss(*reader, resumed->epoch, step ? std::nullopt : answer.error().step);
       }
       LearnFrom(*reader, epoch, answer.error());
       co_return Fail(answer.error());

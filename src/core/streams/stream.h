@@ -29,7 +29,7 @@ struct Loss {
   std::map<std::string, RankSet> told{};  // By group. Each set is only as long as it needs to be.
 
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
-  // An old handle may show that more was lost than a consumer has been told.
+  // An old handle, or another salvage, may show that more is lost than a consumer has been told.
   [[nodiscard]] bool ToldBy(std::optional<Step> lost_from) const {
     return lost_from && *lost_from <= first;
   }

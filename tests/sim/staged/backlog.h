@@ -24,6 +24,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   void Start(std::uint32_t nodes, const Nodes& hung = {}) {
     Plan plan = PlanFor(nodes, 0);
     plan.flash_bytes = 8 * kMiB;
+    user_.reset();
     users_.emplace(GetParam(), std::move(plan), 0s);
     for (const NodeId node : hung) cluster().Start(machine(node));
     HangDisks(hung);

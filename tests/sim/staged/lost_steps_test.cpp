@@ -63,6 +63,7 @@ TEST_P(LostStepsTest, TheyLeaveMemoryAndWhatIsLeftStaysReadable) {
   const std::vector<std::uint64_t> before = readable_values();
   EXPECT_FALSE(before.empty());
   for (Step step = kLost; step < 2 * kBacklog; ++step) ASSERT_TRUE(Ok(Put(step)));
+  EXPECT_TRUE(Evicted().contains(kLost - 1));
   EXPECT_EQ(readable_values(), before);
 }
 

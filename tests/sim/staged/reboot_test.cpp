@@ -100,23 +100,32 @@ TEST_P(RebootTest, ASecondRebootIsNewsOnlyIfTheStreamHadGoneOn) {
   EXPECT_TRUE(FailsWith(Hear(reader), Code::kDataLost, "from step 1 on"));
 }
 
-TEST_P(RebootTest, WordOfOneLossDoesNotStandForALaterOne) {
-  Start(3);
-  Must(Put(0));
-  user().Release(Must(Open(0)));
-  world().RunFor(2s);
-  Must(Put(1));
-  const User::ReaderPtr reader = Must(Open(1))->reader;
-  CutPower(All());
-  LeaveRoomForNotesOnly(All());
-  PowerUp();
-  const Call<User::StepPtr> next = user().StartOpen(reader);
-  world().RunFor(8s);
+TEST_P(RebootTest, WordOfOneLossDoesNotStandForAWiderOneDuringTheSameCall) {
+  for (std::uint64_t requests = 1; requests <= 4; ++requests) {
+    Start(3);
+    Must(Put(0));
+    const User::StepPtr first = Must(Open(0));
+    user().Release(first);
+    world().RunFor(2s);
+    Reboot(All());
+    world().RunFor(5s);
 
-  CutPower(All());
-  for (const NodeId node : All()) machine(node).disk = cluster().BlankDisk();
-  PowerUp();
-  EXPECT_TRUE(FailsWith(user().Wait(next), Code::kDataLost, "from step 0 on"));
+    const Machine& gateway = user().Gateway();
+    const auto sent = [&] {
+      return world().network().Messages(user().host(), gateway.address, kControlPort);
+    };
+    const std::uint64_t before = sent();
+    const Call<User::StepPtr> next = user().StartOpen(first->reader);
+    ASSERT_TRUE(world().RunUntil([&] { return sent() >= before + requests; }, 5s));
+    CutPower(All());
+    for (const NodeId node : All()) machine(node).disk = cluster().BlankDisk();
+    PowerUp();
+    Result<User::StepPtr> told = user().Wait(next);
+    ASSERT_TRUE(FailsWith(told, Code::kDataLost));
+    client::Session::NoteTaken(*first->reader, told.error());
+    if (told.error().step != 0) told = Hear(first->reader, 5s);
+    EXPECT_TRUE(FailsWith(told, Code::kDataLost, "from step 0 on")) << requests;
+  }
 }
 
 TEST_P(RebootTest, AReaderIsToldAgainWhenAnOldWriterShowsThatARewindWasLost) {
