@@ -13,6 +13,7 @@
 #include "client/gateway_link.h"
 #include "client/lists/known_cuts.h"
 #include "client/past_plans.h"
+#include "client/past_put.h"
 #include "client/pieces.h"
 #include "io/coroutine.h"
 #include "transfer/transfer.h"
@@ -87,6 +88,7 @@ struct WriterState {
   std::map<Step, std::set<Digest>> unconfirmed;
   std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
   std::vector<Digest> known_layouts;
+  PastPut past_put{};
 };
 
 // An Open or a Next in progress.
@@ -161,6 +163,7 @@ struct PutCall {
   std::optional<Digest> checked_cut{};    // A try found that its index lists do not overlap,
   bool lists_lost = false;                // of those that it could read.
   core::SharedValues shared{};            // Taken out of `pieces` once the schema is known.
+  PastPut::Contents contents{};           // Of the other pieces, once they have been checked.
 };
 
 class Session {

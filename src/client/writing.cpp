@@ -46,20 +46,27 @@ std::optional<wire::Parcel> ParcelOf(const WriterState& writer, const PutContent
 }
 
 // The ledger cannot see a put's lists overlap each other, and would take the put.
-Result<PutContents> CheckedContents(const WriterState& writer, PutCall& call) {
-  if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) {
-    return Fail(taken.error());
-  }
-  Result<PutContents> contents = ContentsOf(*call.schema, writer.participant, call.pieces);
-  if (!contents) return contents;
-  contents->packed = core::Pack(contents->layout);
-  if (!contents->may_overlap || Knows(writer, contents->packed.digest)) return contents;
+Status CheckOwnLists(const WriterState& writer, const PutCall& call, const PutContents& contents) {
+  if (!contents.may_overlap || Knows(writer, contents.packed.digest)) return {};
   Cut own(call.schema);
-  const Status apart = own.Add({}, contents->layout.back(), contents->Table()).and_then([&] {
+  return own.Add({}, contents.layout.back(), contents.Table()).and_then([&] {
     own.FindFamilies();
-    return CheckDisjoint(own, contents->layout);
+    return CheckDisjoint(own, contents.layout);
   });
-  return apart ? std::move(contents) : Fail(apart.error());
+}
+
+// Sets the call's contents, if it has none and its schema is known.
+Status CheckContents(const WriterState& writer, PutCall& call) {
+  if (call.contents || !call.schema) return {};
+  if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) return taken;
+  call.contents = writer.past_put.Find(*call.schema, call.pieces);
+  if (call.contents) return {};
+  Result<PutContents> contents = ContentsOf(*call.schema, writer.participant, call.pieces);
+  if (!contents) return Fail(contents.error());
+  contents->packed = core::Pack(contents->layout);
+  return CheckOwnLists(writer, call, *contents).map([&] {
+    call.contents = std::make_shared<const PutContents>(*std::move(contents));
+  });
 }
 
 // In place of StoreFor, for a put that can only be a repeat.
@@ -166,6 +173,7 @@ Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall 
     step->second.erase(boxes);
     if (step->second.empty()) writer->unconfirmed.erase(step);
   }
+  if (stored) writer->past_put.Keep(*call.schema, std::move(call.pieces), call.contents);
   co_return stored;
 }
 
@@ -182,11 +190,10 @@ Session::Steps<Declaration> Session::AwaitRoom(Attempts& attempts, WriterPtr wri
 
 Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, PutCall& call) {
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
-  Result<PutContents> sources;
-  const bool known = call.schema != nullptr;
-  if (known) sources = CheckedContents(writer, call);
-  if (!sources) co_return Fail(sources.error());
-  std::optional<wire::Parcel> parcel = ParcelOf(writer, *sources, call.seal, max_parcel_bytes_);
+  if (Status checked = CheckContents(writer, call); !checked) co_return checked;
+  const PastPut::Contents& sources = call.contents;
+  std::optional<wire::Parcel> parcel;
+  if (sources) parcel = ParcelOf(writer, *sources, call.seal, max_parcel_bytes_);
   const auto offer = [&](std::optional<core::Named<core::PackedLayout>> layout,
                          const Digest& contents) {
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
@@ -197,7 +204,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
     parcel->shared = call.shared;
     offer({{parcel->layout}}, parcel->contents);
   }
-  auto encoded = parcel ? nullptr : data_->EncodeAhead(sources->parts);
+  auto encoded = parcel || !sources ? nullptr : data_->EncodeAhead(sources->parts);
   auto begun = Begin(attempts, writer, call, std::move(parcel));
   const Result<wire::Grant> grant = co_await begun;
   if (!grant && grant.error().code == Code::kAlreadyFreed && call.offered) {
@@ -206,8 +213,7 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
   }
   if (!grant) co_return Fail(grant.error());
   if (grant->committed) co_return Status();
-  if (!known) sources = CheckedContents(writer, call);
-  if (!sources) co_return Fail(sources.error());
+  if (Status checked = CheckContents(writer, call); !checked) co_return checked;
 
   core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
   commit.as_of = grant->index;

@@ -121,6 +121,43 @@ TEST_F(Arrays, OfScatteredRunsAreRightWhetherOrNotTheirCutRepeats) {
   }
 }
 
+TEST_F(Arrays, OfManyPiecesFollowAnyOneChangeToThem) {
+  constexpr std::uint64_t kLength = 400;
+  Declaration declaration = StepOf({Doubles("t", {kLength}), Doubles("u", {kLength})});
+  for (ArraySpec& array : declaration.arrays) array.fill = FillValue(-7.0);
+  Values values(kLength);
+  std::vector<Source> pieces;
+  for (std::uint64_t at = 0; at < kLength; at += 4) {
+    pieces.push_back({"t", {{at}, {2}}, DType::kFloat64, &values[at], {kDouble}});
+  }
+  Source& one = pieces[50];
+  const std::vector<std::function<void()>> changes{
+      [] {},
+      [] {},
+      [&] { one.data = &values[3]; },
+      [&] { one.strides = {3 * kDouble}; },
+      [&] { ++one.box.start[0]; },
+      [&] { ++one.box.count[0]; },
+      [&] { one.array = "u"; },
+      [&] { std::swap(declaration.arrays[0], declaration.arrays[1]); }};
+  for (Step step = 0; step < changes.size(); ++step) {
+    changes[step]();
+    std::iota(values.begin(), values.end(), static_cast<double>(step * kLength));
+    std::map<std::string, Values> expected{{"t", Values(kLength, -7)}, {"u", Values(kLength, -7)}};
+    for (const Source& piece : pieces) {
+      for (std::uint64_t i = 0; i < piece.box.count[0]; ++i) {
+        expected[piece.array][piece.box.start[0] + i] =
+            static_cast<const double*>(piece.data)[i * piece.strides[0] / kDouble];
+      }
+    }
+    Put(declaration, 0, pieces, step);
+    const OpenStep open = Open(step);
+    for (const auto& [array, wanted] : expected) {
+      EXPECT_EQ(Must(Fetch(open, array, {{0}, {kLength}})), wanted) << array << step;
+    }
+  }
+}
+
 TEST_F(Arrays, GiveAnyBoxOfALargeField) {
   const std::vector<std::uint64_t> shape{20, 192, 256};
   const Declaration declaration = StepOf({Doubles("t", shape)}, 6);
