@@ -23,11 +23,11 @@ Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, S
                options.seal,
                mode == Mode::kBlocking};
   if (!schema) call.valid = Fail(schema.error());
-  return Call<void>::Start(writer, mode, options.timeout,
-                           [state = writer->state, call = std::move(call)](
-                               Session& session, Attempts& attempts) mutable {
-                             return session.Put(attempts, state, std::move(call));
-                           });
+  return Call<void>::Start(
+      writer, mode, options.timeout,
+      [state = writer->state, call = std::move(call)](Session& session, Tries& tries) mutable {
+        return session.Put(tries, state, std::move(call));
+      });
 }
 
 Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode,
@@ -35,8 +35,8 @@ Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode
   return Call<Writer>::Start(
       nullptr, driver, mode, timeout,
       [named = core::CheckName("stream", stream), stream = std::string(stream), participant](
-          Session& session, Attempts& attempts) {
-        return named ? session.OpenWriter(attempts, stream, participant)
+          Session& session, Tries& tries) {
+        return named ? session.OpenWriter(tries, stream, participant)
                      : Refuse<Session::WriterPtr>(named.error());
       },
       {.undo = [](Session& session, const Result<Session::WriterPtr>& unseen) {
@@ -45,10 +45,10 @@ Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode
 }
 
 Pending<void> StartEndWriter(const std::shared_ptr<WriterHandle>& writer, Mode mode,
-                             core::WriterState how, Timeout timeout) {
+                             core::Attachment how, Timeout timeout) {
   return Call<void>::Start(writer, mode, timeout,
-                           [state = writer->state, how](Session& session, Attempts& attempts) {
-                             return session.EndWriter(attempts, state, how);
+                           [state = writer->state, how](Session& session, Tries& tries) {
+                             return session.EndWriter(tries, state, how);
                            });
 }
 
@@ -64,8 +64,8 @@ Pending<OpenStep> StartOpen(const std::shared_ptr<ReaderHandle>& reader, Mode mo
     driver.Tell([state = handle->state, error](Session&) { Session::NoteTaken(*state, error); });
   };
   return Call<OpenStep>::Start(reader, mode, timeout,
-                               [state = reader->state, step](Session& session, Attempts& attempts) {
-                                 return session.Open(attempts, state, step);
+                               [state = reader->state, step](Session& session, Tries& tries) {
+                                 return session.Open(tries, state, step);
                                },
                                {undo, on_error});
 }
@@ -74,8 +74,8 @@ Result<OpenStep> Observe(const ReaderHandle& observer, std::optional<Step> step,
                          Timeout timeout) {
   return observer.driver
       ->Run<Session::StepPtr>(timeout,
-                              [&](Session& session, Attempts& attempts) {
-                                return session.Observe(attempts, observer.state, step, unseen);
+                              [&](Session& session, Tries& tries) {
+                                return session.Observe(tries, observer.state, step, unseen);
                               })
       .map([&](const Session::StepPtr& opened) {
         return OpenStep(std::make_shared<StepHandle>(observer.driver, opened));
@@ -86,37 +86,36 @@ Pending<void> StartGet(const std::shared_ptr<StepHandle>& step, Mode mode,
                        std::span<const Target> pieces, Timeout timeout) {
   return Call<void>::Start(step, mode, timeout,
                            [state = step->state, copy = std::vector(pieces.begin(), pieces.end())](
-                               Session& session, Attempts& attempts) mutable {
-                             return session.Get(attempts, state, std::move(copy));
+                               Session& session, Tries& tries) mutable {
+                             return session.Get(tries, state, std::move(copy));
                            });
 }
 
 Pending<void> StartRelease(const std::shared_ptr<StepHandle>& step, Mode mode, Timeout timeout) {
   return Call<void>::Start(step, mode, timeout,
-                           [state = step->state](Session& session, Attempts& attempts) {
-                             return session.Release(attempts, state);
+                           [state = step->state](Session& session, Tries& tries) {
+                             return session.Release(tries, state);
                            });
 }
 
 Status Administer(Driver& driver, std::string_view stream, core::StreamCommand::Action action,
                   Timeout timeout) {
-  return driver.Run<void>(timeout, [&](Session& session, Attempts& attempts) {
-    return session.Administer(attempts, std::string(stream), std::move(action));
+  return driver.Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.Administer(tries, std::string(stream), std::move(action));
   });
 }
 
 Status Dismiss(Driver& driver, std::uint32_t node, bool drain, Timeout timeout) {
-  return driver.Run<void>(timeout, [&](Session& session, Attempts& attempts) {
-    return session.Dismiss(attempts, node, drain);
-  });
+  return driver.Run<void>(
+      timeout, [&](Session& session, Tries& tries) { return session.Dismiss(tries, node, drain); });
 }
 
 }  // namespace
 }  // namespace client
 
-using client::Attempts;
 using client::Mode;
 using client::Session;
+using client::Tries;
 
 template <class T>
 Pending<T>::Pending(std::unique_ptr<client::Call<T>> call) : call_(std::move(call)) {}
@@ -154,19 +153,19 @@ Pending<void> Writer::StartPut(Step step, std::span<const Source> pieces,
   return client::StartPut(handle_, Mode::kBackground, step, nullptr, pieces, options);
 }
 Result<Declaration> Writer::AwaitRoom(Step step, Timeout timeout) const {
-  return handle_->driver->Run<Declaration>(timeout, [&](Session& session, Attempts& attempts) {
-    return session.AwaitRoom(attempts, handle_->state, step);
+  return handle_->driver->Run<Declaration>(timeout, [&](Session& session, Tries& tries) {
+    return session.AwaitRoom(tries, handle_->state, step);
   });
 }
 Status Writer::Close(Timeout timeout) const {
-  return client::StartEndWriter(handle_, Mode::kBlocking, core::WriterState::kClosed, timeout)
+  return client::StartEndWriter(handle_, Mode::kBlocking, core::Attachment::kClosed, timeout)
       .Wait();
 }
 Pending<void> Writer::StartClose(Timeout timeout) const {
-  return client::StartEndWriter(handle_, Mode::kBackground, core::WriterState::kClosed, timeout);
+  return client::StartEndWriter(handle_, Mode::kBackground, core::Attachment::kClosed, timeout);
 }
 Status Writer::Detach(Timeout timeout) const {
-  return client::StartEndWriter(handle_, Mode::kBlocking, core::WriterState::kDetached, timeout)
+  return client::StartEndWriter(handle_, Mode::kBlocking, core::Attachment::kDetached, timeout)
       .Wait();
 }
 
@@ -184,8 +183,8 @@ Pending<void> OpenStep::StartGet(std::span<const Target> pieces, Timeout timeout
   return client::StartGet(handle_, Mode::kBackground, pieces, timeout);
 }
 Result<std::vector<Box>> OpenStep::Holes(std::string_view array, Timeout timeout) const {
-  return handle_->driver->Run<std::vector<Box>>(timeout, [&](Session& session, Attempts& attempts) {
-    return session.Holes(attempts, handle_->state, std::string(array));
+  return handle_->driver->Run<std::vector<Box>>(timeout, [&](Session& session, Tries& tries) {
+    return session.Holes(tries, handle_->state, std::string(array));
   });
 }
 Status OpenStep::Release(Timeout timeout) const {
@@ -197,8 +196,8 @@ Pending<void> OpenStep::StartRelease(Timeout timeout) const {
   return client::StartRelease(handle_, Mode::kBackground, timeout);
 }
 Status OpenStep::Unpin(Timeout timeout) const {
-  return handle_->driver->Run<void>(timeout, [&](Session& session, Attempts& attempts) {
-    return session.Unpin(attempts, handle_->state);
+  return handle_->driver->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.Unpin(tries, handle_->state);
   });
 }
 
@@ -215,21 +214,20 @@ Pending<OpenStep> Reader::StartNext(Timeout timeout) const {
   return client::StartOpen(handle_, Mode::kBackground, std::nullopt, timeout);
 }
 Status Reader::Release(Step step, Timeout timeout) const {
-  return handle_->driver->Run<void>(timeout, [&](Session& session, Attempts& attempts) {
-    return session.Release(attempts, handle_->state, step);
+  return handle_->driver->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.Release(tries, handle_->state, step);
   });
 }
 Status Reader::Confirm(Timeout timeout) const {
-  return handle_->driver->Run<void>(timeout, [&](Session& session, Attempts& attempts) {
-    return session.Confirm(attempts, *handle_->state);
+  return handle_->driver->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.Confirm(tries, *handle_->state);
   });
 }
 
 Result<std::vector<Step>> Observer::Steps(Timeout timeout) const {
-  return handle_->driver->Run<std::vector<Step>>(
-      timeout, [&](Session& session, Attempts& attempts) {
-        return session.ListSteps(attempts, handle_->state);
-      });
+  return handle_->driver->Run<std::vector<Step>>(timeout, [&](Session& session, Tries& tries) {
+    return session.ListSteps(tries, handle_->state);
+  });
 }
 Result<OpenStep> Observer::Open(Step step, Timeout timeout) const {
   return client::Observe(*handle_, step, /*unseen=*/false, timeout);
@@ -293,21 +291,20 @@ Status Client::Rewind(std::string_view stream, Step first, Timeout timeout) cons
   return client::Administer(*driver_, stream, core::Rewind{first}, timeout);
 }
 Status Client::ForgetStreams(Timeout timeout) const {
-  return driver_->Run<void>(timeout, [](Session& session, Attempts& attempts) {
-    return session.ForgetStreams(attempts);
-  });
+  return driver_->Run<void>(
+      timeout, [](Session& session, Tries& tries) { return session.ForgetStreams(tries); });
 }
 
 Result<ClusterStatus> Client::GetStatus(Timeout timeout) const {
   return driver_->Run<ClusterStatus>(
-      timeout, [](Session& session, Attempts& attempts) { return session.GetStatus(attempts); });
+      timeout, [](Session& session, Tries& tries) { return session.GetStatus(tries); });
 }
 Status Client::DrainNode(std::uint32_t node, Timeout timeout) const {
   return client::Dismiss(*driver_, node, true, timeout);
 }
 Status Client::RemoveNode(std::uint32_t node, Timeout timeout) const {
-  return driver_->Run<void>(timeout, [&](Session& session, Attempts& attempts) {
-    return session.RemoveUnlessNeeded(attempts, node);
+  return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.RemoveUnlessNeeded(tries, node);
   });
 }
 Status Client::DiscardNode(std::uint32_t node, Timeout timeout) const {

@@ -55,7 +55,7 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
   }
 
   const Status status = driver->Run<void>(
-      timeout, [](Session& session, Attempts& attempts) { return session.Connect(attempts); });
+      timeout, [](Session& session, Tries& tries) { return session.Connect(tries); });
   if (status) return driver;
   return Fail(status.error().code, "cannot use the cluster of {}: {}", file,
               status.error().message);

@@ -38,14 +38,14 @@ class Driver {
   Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options);
   ~Driver();
 
-  // `make(session, attempts)` runs on the loop, and returns one of the session's calls.
+  // `make(session, tries)` runs on the loop, and returns one of the session's calls.
   template <class T, class Make>
   std::shared_ptr<Outcome<T>> Start(Mode mode, Timeout timeout, Make make) {
     auto slot = std::make_shared<Outcome<T>>();
     slot->mode = mode;
     Launch(mode, [this, slot, timeout, make = std::move(make)]() mutable {
       auto operation = session_->Run<T>(
-          timeout, [&](Attempts& attempts) { return make(*session_, attempts); },
+          timeout, [&](Tries& tries) { return make(*session_, tries); },
           [this, slot](Result<T> result) {
             slot->result = std::move(result);
             End(*slot);

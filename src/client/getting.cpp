@@ -10,28 +10,28 @@
 
 namespace sluice::client {
 
-Session::Steps<void> Session::Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces) {
-  attempts.Concern(step->reader->stream, step->pin.step);
+Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target> pieces) {
+  tries.Concern(step->reader->stream, step->pin.step);
   Result<std::vector<Numbered<Target>>> boxes = CheckPieces(*step->schema, pieces);
   if (!boxes) co_return Fail(boxes.error());
   const Status shared = GetShared(*step->schema, step->shared, *boxes);
   if (!shared || boxes->empty()) co_return shared;
   const auto has_list = [](const Numbered<Target>& each) { return bool{each.piece->list}; };
   if (!step->listed_cut && std::ranges::none_of(*boxes, has_list)) {
-    co_return co_await GetBoxes(attempts, step, *boxes);
+    co_return co_await GetBoxes(tries, step, *boxes);
   }
 
-  const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(attempts, *step);
+  const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(tries, *step);
   if (!known) co_return Fail(known.error());
   const std::vector<Numbered<Target>> listed = TakeOut(
       *boxes, [&](const Numbered<Target>& each) { return ListedGet::Takes(**known, each); });
   Status got;
-  if (!boxes->empty()) got = co_await GetBoxes(attempts, step, *boxes);
-  if (got && !listed.empty()) got = co_await GetListed(attempts, step, *known, listed);
+  if (!boxes->empty()) got = co_await GetBoxes(tries, step, *boxes);
+  if (got && !listed.empty()) got = co_await GetListed(tries, step, *known, listed);
   co_return got;
 }
 
-Session::Steps<void> Session::GetInParts(Attempts& attempts, const StepPtr& step, Targets pieces) {
+Session::Steps<void> Session::GetInParts(Tries& tries, const StepPtr& step, Targets pieces) {
   Status got;
   while (got && !pieces.empty()) {
     std::vector<Target> part;
@@ -39,27 +39,27 @@ Session::Steps<void> Session::GetInParts(Attempts& attempts, const StepPtr& step
          pieces = pieces.subspan(1)) {
       part.push_back(*pieces.front().piece);
     }
-    auto getting = Get(attempts, step, std::move(part));
+    auto getting = Get(tries, step, std::move(part));
     got = co_await getting;
   }
   co_return got;
 }
 
-Session::Steps<void> Session::GetBoxes(Attempts& attempts, const StepPtr& step, Targets pieces) {
+Session::Steps<void> Session::GetBoxes(Tries& tries, const StepPtr& step, Targets pieces) {
   const Arranged<Target> targets = Arrange(pieces);
   if (targets.layout.size() > gateway_.max_request_items()) {
-    co_return co_await GetInParts(attempts, step, pieces);
+    co_return co_await GetInParts(tries, step, pieces);
   }
-  auto fetched = Fetch(attempts, step->reader->stream, step->index,
-                       [&] { return PrepareBoxes(attempts, *step, targets); });
+  auto fetched = Fetch(tries, step->reader->stream, step->index,
+                       [&] { return PrepareBoxes(tries, *step, targets); });
   co_return co_await fetched;
 }
 
-Session::Steps<transfer::GetJob> Session::PrepareBoxes(Attempts& attempts, StepState& step,
+Session::Steps<transfer::GetJob> Session::PrepareBoxes(Tries& tries, StepState& step,
                                                        const Arranged<Target>& targets) {
   PastPlans& past_plans = step.reader->past_plans;
   const auto past = past_plans.Find(*step.schema, targets.layout);
-  auto located = Locate(attempts, step, targets.layout, past->layouts);
+  auto located = Locate(tries, step, targets.layout, past->layouts);
   const Result<core::Plan> plan = co_await located;
   if (!plan) co_return Fail(plan.error());
   if (!std::exchange(step.read, true)) past_plans.NoteFirstGet(targets.layout, *plan);
@@ -69,26 +69,26 @@ Session::Steps<transfer::GetJob> Session::PrepareBoxes(Attempts& attempts, StepS
   co_return job;
 }
 
-Session::Steps<void> Session::GetListed(Attempts& attempts, const StepPtr& step,
+Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
                                         std::shared_ptr<KnownCut> known, Targets pieces) {
   const ListedGet get(std::move(known), pieces);
   if (get.boxes().size() > gateway_.max_request_items()) {
-    co_return co_await GetInParts(attempts, step, pieces);
+    co_return co_await GetInParts(tries, step, pieces);
   }
-  auto fetched = Fetch(attempts, step->reader->stream, step->index,
-                       [&] { return PrepareListed(attempts, *step, get); });
+  auto fetched = Fetch(tries, step->reader->stream, step->index,
+                       [&] { return PrepareListed(tries, *step, get); });
   const Status got = co_await fetched;
   if (got) get.Finish();
   co_return got;
 }
 
-Session::Steps<transfer::GetJob> Session::PrepareListed(Attempts& attempts, StepState& step,
+Session::Steps<transfer::GetJob> Session::PrepareListed(Tries& tries, StepState& step,
                                                         const ListedGet& get) {
   Result<core::Plan> of_layouts;
   Result<core::Plan> of_boxes;
   if (!get.layouts().empty()) {
     const core::Layout listings = core::AllListings();
-    auto located = Locate(attempts, step, listings, get.layouts());
+    auto located = Locate(tries, step, listings, get.layouts());
     of_layouts = co_await located;
     if (!of_layouts) co_return Fail(of_layouts.error());
     if (!of_layouts->as_before || of_layouts->puts.size() != get.layouts().size()) {
@@ -96,14 +96,14 @@ Session::Steps<transfer::GetJob> Session::PrepareListed(Attempts& attempts, Step
     }
   }
   if (!get.boxes().empty()) {
-    auto located = Locate(attempts, step, get.boxes());
+    auto located = Locate(tries, step, get.boxes());
     of_boxes = co_await located;
     if (!of_boxes) co_return Fail(of_boxes.error());
   }
   co_return get.Prepare(std::move(*of_layouts), std::move(*of_boxes));
 }
 
-Session::Steps<void> Session::Fetch(Attempts& attempts, const std::string& stream, LogIndex& index,
+Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, LogIndex& index,
                                     std::function<Steps<transfer::GetJob>()> prepare) {
   Status outcome;
   // Fragments also go missing because they have moved. They are lost only if the ledger, asked
@@ -122,30 +122,29 @@ Session::Steps<void> Session::Fetch(Attempts& attempts, const std::string& strea
     if (outcome) co_return outcome;
     if (outcome.error().code == Code::kDataLost) {
       missed = std::move(sought);
-      const Result<core::Outcome> synced = co_await Sync(attempts, stream);
+      const Result<core::Outcome> synced = co_await Sync(tries, stream);
       if (!synced) co_return Fail(synced.error());
       index = synced->index;
     } else {
-      const bool again = co_await attempts.Retry(outcome.error());
+      const bool again = co_await tries.Retry(outcome.error());
       if (!again) co_return outcome;
     }
   }
 }
 
-Session::Steps<std::vector<Box>> Session::Holes(Attempts& attempts, StepPtr step,
-                                                std::string array) {
-  attempts.Concern(step->reader->stream, step->pin.step);
+Session::Steps<std::vector<Box>> Session::Holes(Tries& tries, StepPtr step, std::string array) {
+  tries.Concern(step->reader->stream, step->pin.step);
   const Result<std::uint32_t> index = step->schema->Find(array);
   if (!index) co_return Fail(index.error());
   const ArraySpec& spec = step->schema->declaration().arrays[*index];
   if (geometry::Elements(spec.shape) == 0 || step->shared.contains(*index)) {
     co_return std::vector<Box>();
   }
-  const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(attempts, *step);
+  const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(tries, *step);
   if (!known) co_return Fail(known.error());
   core::Layout wanted;
   core::Append(wanted, *index, SizeOf(spec.dtype), geometry::Whole(spec.shape));
-  auto located = Locate(attempts, *step, wanted);
+  auto located = Locate(tries, *step, wanted);
   Result<core::Plan> plan = co_await located;
   if (!plan) co_return Fail(plan.error());
   if (Status sound = CheckPlan(*step->schema, wanted, *plan, plan->matches); !sound)

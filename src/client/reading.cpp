@@ -93,39 +93,39 @@ class Place {
 
 }  // namespace
 
-Session::Steps<core::Outcome> Session::Resume(Attempts& attempts, ReaderState& reader) {
+Session::Steps<core::Outcome> Session::Resume(Tries& tries, ReaderState& reader) {
   const std::pair consumer(reader.stream, reader.consumer);
   if (!reader.heard && unconfirmed_.contains(consumer)) {
-    auto confirming = Submit(attempts, ConfirmationOf(reader, unconfirmed_.at(consumer)));
+    auto confirming = Submit(tries, ConfirmationOf(reader, unconfirmed_.at(consumer)));
     const Result<core::Outcome> confirmed = co_await confirming;
     if (!confirmed) co_return confirmed;
     unconfirmed_.erase(consumer);
   }
   const core::StreamCommand resume{reader.stream, reader.heard.value_or(Heard{}).epoch,
                                    core::Resume{reader.consumer, !reader.heard}};
-  auto submitted = Submit(attempts, resume);
+  auto submitted = Submit(tries, resume);
   const Result<core::Outcome> outcome = co_await submitted;
   if (outcome && !reader.heard) reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
   co_return outcome;
 }
 
-Session::Steps<void> Session::Confirm(Attempts& attempts, ReaderState& reader) {
+Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
   const Heard taken = reader.taken;
   if (taken == reader.confirmed) co_return Status();
-  auto submitted = Submit(attempts, ConfirmationOf(reader, taken));
+  auto submitted = Submit(tries, ConfirmationOf(reader, taken));
   const Result<core::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) { reader.confirmed = taken; });
 }
 
-Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr reader,
+Session::Steps<Session::StepPtr> Session::Open(Tries& tries, ReaderPtr reader,
                                                std::optional<Step> step) {
-  attempts.Concern(reader->stream, step);
+  tries.Concern(reader->stream, step);
   reader->blind = false;
   Place place(*reader, !step);
   while (!place.news()) {
     io::Signal<std::optional<Result<StepPtr>>> ended;
     place.OnRestart([end = ended.Setter()] { end(std::nullopt); });
-    auto seeking = Seek(attempts, reader, step);
+    auto seeking = Seek(tries, reader, step);
     seeking.Start(ended.Setter());
     std::optional<Result<StepPtr>> found = co_await ended;
     if (!found) continue;
@@ -135,13 +135,13 @@ Session::Steps<Session::StepPtr> Session::Open(Attempts& attempts, ReaderPtr rea
   co_return Fail(place.news().value());
 }
 
-Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr reader,
+Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
                                                std::optional<Step> step) {
   if (!reader->heard) {
-    const Result<core::Outcome> resumed = co_await Resume(attempts, *reader);
+    const Result<core::Outcome> resumed = co_await Resume(tries, *reader);
     if (!resumed) co_return Fail(resumed.error());
   }
-  const Status confirmed = co_await Confirm(attempts, *reader);
+  const Status confirmed = co_await Confirm(tries, *reader);
   if (!confirmed) co_return Fail(confirmed.error());
   const core::Epoch epoch = reader->heard.value().epoch;
   wire::Open open{
@@ -159,19 +159,19 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
     open.lost_from = reader->heard.value().lost_from;
     open.resumes = !step && !reader->resumed;
     withdrawal.command = {open.stream, epoch, core::WithdrawPins{reader->consumer, open.pin.token}};
-    auto asked = Ask<wire::Opened>(attempts.Left(), open);
+    auto asked = Ask<wire::Opened>(tries.Left(), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
       unanswered = unanswered || answer.error().code == Code::kUnavailable;
       if (!unanswered) withdrawal.command.reset();
-      const bool again = co_await attempts.Retry(answer.error());
+      const bool again = co_await tries.Retry(answer.error());
       if (again) continue;
       if (answer.error().code == Code::kDataLost) {
-        const Result<core::Outcome> resumed = co_await Resume(attempts, *reader);
+        const Result<core::Outcome> resumed = co_await Resume(tries, *reader);
         if (!resumed) co_return Fail(resumed.error());
         if (!answer.error().step) {
           GoOnIn(*reader, epoch, resumed->epoch);
-          auto seeking = Seek(attempts, reader, step);
+          auto seeking = Seek(tries, reader, step);
           co_return co_await seeking;
         }
         LearnOfLoss(*reader, resumed->epoch, step ? std::nullopt : answer.error().step);
@@ -190,15 +190,15 @@ Session::Steps<Session::StepPtr> Session::Seek(Attempts& attempts, ReaderPtr rea
   }
 }
 
-Session::Steps<Session::StepPtr> Session::Observe(Attempts& attempts, ReaderPtr observer,
+Session::Steps<Session::StepPtr> Session::Observe(Tries& tries, ReaderPtr observer,
                                                   std::optional<Step> step, bool unseen) {
-  attempts.Concern(observer->stream, step);
+  tries.Concern(observer->stream, step);
   auto opened = std::make_shared<StepState>(
       StepState{.reader = observer, .schema = observer->schema, .pinned = false});
   const wire::Observe observe{observer->stream, step,
                               unseen ? observer->newest_observed : std::nullopt,
                               opened->schema ? opened->schema->digest() : Digest{}};
-  auto asked = Insist<wire::Opened>(attempts, observe);
+  auto asked = Insist<wire::Opened>(tries, observe);
   Result<wire::Opened> answer = co_await asked;
   if (!answer) co_return Fail(answer.error());
   opened->epoch = answer->epoch;
@@ -209,10 +209,10 @@ Session::Steps<Session::StepPtr> Session::Observe(Attempts& attempts, ReaderPtr 
   co_return opened;
 }
 
-Session::Steps<std::vector<Step>> Session::ListSteps(Attempts& attempts, ReaderPtr observer) {
-  attempts.Concern(observer->stream);
+Session::Steps<std::vector<Step>> Session::ListSteps(Tries& tries, ReaderPtr observer) {
+  tries.Concern(observer->stream);
   const wire::ListSteps list{observer->stream};
-  auto asked = Insist<wire::StepList>(attempts, list);
+  auto asked = Insist<wire::StepList>(tries, list);
   Result<wire::StepList> steps = co_await asked;
   co_return steps.map([](wire::StepList& all) { return std::move(all.complete); });
 }
@@ -232,7 +232,7 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
       .map([&](const auto& schema) { step.reader->schema = step.schema = schema; });
 }
 
-Session::Steps<core::Plan> Session::Locate(Attempts& attempts, StepState& step,
+Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
                                            const core::Layout& wanted,
                                            std::vector<Digest> past_layouts) {
   std::optional<Foreseen> foreseen = std::exchange(step.foreseen, std::nullopt);
@@ -243,40 +243,39 @@ Session::Steps<core::Plan> Session::Locate(Attempts& attempts, StepState& step,
     co_return std::move(foreseen->plan);
   }
   step.pinned = true;  // The gateway restores a pin that has ended.
-  auto asked =
-      Insist<core::Plan>(attempts, wire::Locate{step.reader->stream, step.epoch, step.pin,
-                                                step.index, wanted, std::move(past_layouts)});
+  auto asked = Insist<core::Plan>(tries, wire::Locate{step.reader->stream, step.epoch, step.pin,
+                                                      step.index, wanted, std::move(past_layouts)});
   Result<core::Plan> plan = co_await asked;
   step.pinned = true;  // Also if an Unpin has been answered meanwhile.
   co_return plan;
 }
 
-Session::Steps<void> Session::Release(Attempts& attempts, ReaderPtr reader, Step step) {
-  attempts.Concern(reader->stream, step);
+Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step) {
+  tries.Concern(reader->stream, step);
   // The caller may take news of a rewind meanwhile.
   const auto called_in = reader->heard ? std::optional(reader->taken.epoch) : std::nullopt;
-  const Result<core::Outcome> now = co_await Resume(attempts, *reader);
+  const Result<core::Outcome> now = co_await Resume(tries, *reader);
   if (!now) co_return Fail(now.error());
-  co_return co_await ReleaseIn(attempts, *reader, called_in.value_or(now->epoch), step, now->index);
+  co_return co_await ReleaseIn(tries, *reader, called_in.value_or(now->epoch), step, now->index);
 }
 
-Session::Steps<void> Session::Release(Attempts& attempts, StepPtr step) {
+Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {
   if (step->pin.consumer.observes()) co_return Status();
-  attempts.Concern(step->reader->stream, step->pin.step);
+  tries.Concern(step->reader->stream, step->pin.step);
   const Status released =
-      co_await ReleaseIn(attempts, *step->reader, step->epoch, step->pin.step, step->index);
+      co_await ReleaseIn(tries, *step->reader, step->epoch, step->pin.step, step->index);
   if (released) step->pinned = false;
   co_return released;
 }
 
-Session::Steps<void> Session::ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch,
+Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch,
                                         Step step, LogIndex as_of) {
   const core::Release release{step, reader.consumer, reader.incomplete.contains(step), as_of,
                               reader.blind};
   // A consumer that was told of the rewind again would throw away a step that never comes back.
-  const Status confirmed = co_await Confirm(attempts, reader);
+  const Status confirmed = co_await Confirm(tries, reader);
   if (!confirmed) co_return confirmed;
-  auto submitted = Submit(attempts, core::StreamCommand{reader.stream, epoch, release});
+  auto submitted = Submit(tries, core::StreamCommand{reader.stream, epoch, release});
   const Result<core::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) {
     ForgetOpened(reader, step, epoch);
@@ -284,10 +283,10 @@ Session::Steps<void> Session::ReleaseIn(Attempts& attempts, ReaderState& reader,
   });
 }
 
-Session::Steps<void> Session::Unpin(Attempts& attempts, StepPtr step) {
+Session::Steps<void> Session::Unpin(Tries& tries, StepPtr step) {
   if (step->pin.consumer.observes()) co_return Status();
-  attempts.Concern(step->reader->stream, step->pin.step);
-  auto submitted = Submit(attempts, UnpinOf(*step));
+  tries.Concern(step->reader->stream, step->pin.step);
+  auto submitted = Submit(tries, UnpinOf(*step));
   const Result<core::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) { step->pinned = false; });
 }

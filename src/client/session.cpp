@@ -3,12 +3,10 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "protocol/declaration.h"
 
 namespace sluice::client {
 namespace {
 
-constexpr Duration kLongestPause = 500ms;
 // A gateway answers at the deadline with the reason for the wait, which is worth waiting for.
 constexpr Duration kGrace = 500ms;
 // A stale cluster file may name a port that a new cluster has, just before it replaces the file.
@@ -41,47 +39,6 @@ Status CheckNotNeeded(const ClusterStatus& status, std::uint32_t id) {
 
 }  // namespace
 
-Attempts::Attempts(io::Loop& loop, const Suspensions& suspensions, Timeout timeout)
-    : loop_(loop),
-      suspensions_(suspensions),
-      suspended_before_(suspensions.Total(loop.Now())),
-      first_deadline_(io::DeadlineAfter(loop.Now(), timeout)) {}
-
-Duration Attempts::Suspended() const { return suspensions_.Total(loop_.Now()) - suspended_before_; }
-
-Instant Attempts::deadline() const {
-  return first_deadline_ + std::min(Suspended(), Instant::max() - first_deadline_);
-}
-
-Timeout Attempts::Left() const {
-  return std::max(std::chrono::ceil<Timeout>(deadline() - loop_.Now()), Timeout::zero());
-}
-
-io::Coroutine<bool> Attempts::Retry(const Error& error) {
-  const Instant now = loop_.Now();
-  // Another cluster may have been given a dead node's address, so a refusal is not final either.
-  const bool retryable = IsRetryable(error.code) || error.code == Code::kDenied;
-  if (!retryable || now >= deadline()) co_return false;
-  last_error_ = error;
-  const bool first = !failing_since_;
-  if (first) failing_since_ = now;
-  const Duration pause = std::clamp<Duration>((now - *failing_since_) / 4, 1ms, kLongestPause);
-  auto woken = io::Sleep(loop_, first ? Duration() : std::min(pause, deadline() - now));
-  co_return co_await woken;
-}
-
-void Attempts::Concern(const std::string& stream, std::optional<Step> step) {
-  stream_ = stream;
-  step_ = step;
-}
-
-Error Attempts::Explain(Error error) const {
-  if (stream_.empty() || error.message.find(Quoted(stream_)) != std::string::npos) return error;
-  const std::string subject = step_ ? core::NameOf(stream_, *step_) : "stream " + Quoted(stream_);
-  error.message = fmt::format("{}: {}", subject, error.message);
-  return error;
-}
-
 Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePath make_path)
     : loop_(loop),
       host_(std::move(host)),
@@ -98,11 +55,11 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePat
                 .suspected = [this](NodeId node) { return data_->Suspected(node); },
                 .on_doubt = [this](NodeId node) { AskAbout(node); }}) {}
 
-Session::Steps<void> Session::Connect(Attempts& attempts) {
+Session::Steps<void> Session::Connect(Tries& tries) {
   bool moved = false;
   std::optional<Error> no_room;  // It says more than a full node's silence at a later try would.
   for (std::optional<Instant> refused_at;;) {
-    auto asked = Ask<wire::Pong>(attempts.Left(), wire::Ping{id_});
+    auto asked = Ask<wire::Pong>(tries.Left(), wire::Ping{id_});
     Result<wire::Pong> pong = co_await asked;
     if (pong && (!pong->busy || std::exchange(moved, true))) co_return Status();
     if (pong) {
@@ -115,16 +72,16 @@ Session::Steps<void> Session::Connect(Attempts& attempts) {
     }
     if (pong.error().code == Code::kBackpressure) no_room = pong.error();
     const Error error = no_room.value_or(pong.error());
-    const bool again = co_await attempts.Retry(error);
+    const bool again = co_await tries.Retry(error);
     if (!again) co_return Fail(error);
   }
 }
 
-Session::Steps<void> Session::Administer(Attempts& attempts, const std::string& stream,
+Session::Steps<void> Session::Administer(Tries& tries, const std::string& stream,
                                          core::StreamCommand::Action action) {
-  attempts.Concern(stream);
+  tries.Concern(stream);
   if (auto* rewind = std::get_if<core::Rewind>(&action)) rewind->token = Draw<Token>();
-  return Decide(attempts, SyncOf(stream), [stream, action](const core::Outcome& now) mutable {
+  return Decide(tries, SyncOf(stream), [stream, action](const core::Outcome& now) mutable {
     std::visit(
         [&](auto& held) {
           if constexpr (requires { held.as_of; }) held.as_of = now.index;
@@ -134,63 +91,62 @@ Session::Steps<void> Session::Administer(Attempts& attempts, const std::string& 
   });
 }
 
-Session::Steps<void> Session::ForgetStreams(Attempts& attempts) {
-  return Decide(attempts, core::Barrier{},
+Session::Steps<void> Session::ForgetStreams(Tries& tries) {
+  return Decide(tries, core::Barrier{},
                 [](const core::Outcome& now) { return core::ForgetStreams{now.index}; });
 }
 
-Session::Steps<void> Session::Dismiss(Attempts& attempts, std::uint32_t node, bool drain) {
-  return Decide(attempts, core::Barrier{}, [this, node, drain](const auto&) -> wire::Request::What {
+Session::Steps<void> Session::Dismiss(Tries& tries, std::uint32_t node, bool drain) {
+  return Decide(tries, core::Barrier{}, [this, node, drain](const auto&) -> wire::Request::What {
     if (drain) return core::Drain{node, gateway_.map_version()};
     return core::Remove{node, gateway_.map_version()};
   });
 }
 
-Session::Steps<void> Session::RemoveUnlessNeeded(Attempts& attempts, std::uint32_t node) {
+Session::Steps<void> Session::RemoveUnlessNeeded(Tries& tries, std::uint32_t node) {
   for (;;) {
-    auto surveyed = GetStatus(attempts);
+    auto surveyed = GetStatus(tries);
     const Result<ClusterStatus> status = co_await surveyed;
     if (!status) co_return Fail(status.error());
     const Status spare = CheckNotNeeded(*status, node);
     if (spare) break;
     if (!IsRetryable(spare.error().code)) co_return spare;
-    const bool again = co_await attempts.Retry(spare.error());
+    const bool again = co_await tries.Retry(spare.error());
     if (!again) co_return spare;
   }
-  auto dismissed = Dismiss(attempts, node, /*drain=*/false);
+  auto dismissed = Dismiss(tries, node, /*drain=*/false);
   co_return co_await dismissed;
 }
 
-Session::Steps<void> Session::Decide(Attempts& attempts, wire::Request::What look,
-                                     Decision decision) {
+Session::Steps<void> Session::Decide(Tries& tries, wire::Request::What look, Decision decision) {
   for (;;) {
-    auto looked = Submit(attempts, look);
+    auto looked = Submit(tries, look);
     Result<core::Outcome> outcome = co_await looked;
     if (!outcome) co_return Fail(outcome.error());
-    auto submitted = Submit(attempts, decision(*outcome));
+    auto submitted = Submit(tries, decision(*outcome));
     outcome = co_await submitted;
     decided_at_ = loop_.Now();
     if (outcome) co_return Status();
     if (!IsRetryable(outcome.error().code)) co_return Fail(outcome.error());
-    const bool again = co_await attempts.Retry(outcome.error());
+    const bool again = co_await tries.Retry(outcome.error());
     if (!again) co_return Fail(outcome.error());
   }
 }
 
-Session::Steps<ClusterStatus> Session::GetStatus(Attempts& attempts) {
+Session::Steps<ClusterStatus> Session::GetStatus(Tries& tries) {
   for (int surveys = 1;; ++surveys) {
-    auto asked = Insist<ClusterStatus>(attempts, wire::Survey{});
+    auto asked = Insist<ClusterStatus>(tries, wire::Survey{});
     Result<ClusterStatus> status = co_await asked;
     // It may be this one node that is cut off.
-    if (!status || status->has_quorum || surveys == kSurveysWithoutQuorum || attempts.Left() < 3s) {
+    if (!status || status->has_quorum || surveys == kSurveysWithoutQuorum || tries.Left() < 3s) {
       co_return status;
     }
     gateway_.MoveOn("has no leader");
   }
 }
 
-Session::Steps<core::Outcome> Session::Submit(Attempts& attempts, wire::Request::What what) {
-  auto asked = Insist<core::Outcome>(attempts, std::move(what));
+Session::Steps<core::Outcome> Session::Submit(Tries& tries, wire::Request::What what) {
+  auto asked = Insist<core::Outcome>(tries, std::move(what));
   Result<core::Outcome> outcome = co_await asked;
   if (outcome && outcome->error) co_return Fail(std::move(*outcome->error));
   co_return outcome;
@@ -200,14 +156,14 @@ void Session::SayGoodbye(core::StreamCommand command) {
   // It may end before Run returns, so its place is given up by a task of its own.
   const auto place = goodbyes_.emplace(goodbyes_.end());
   *place = Run<core::Outcome>(
-      kForever, [&](Attempts& attempts) { return Submit(attempts, std::move(command)); },
+      kForever, [&](Tries& tries) { return Submit(tries, std::move(command)); },
       [this, place](const auto&) {
         loop_.Post(lifetime_.Guard([this, place] { goodbyes_.erase(place); }));
       });
 }
 
-Session::Steps<core::Outcome> Session::Sync(Attempts& attempts, const std::string& stream) {
-  return Submit(attempts, SyncOf(stream));
+Session::Steps<core::Outcome> Session::Sync(Tries& tries, const std::string& stream) {
+  return Submit(tries, SyncOf(stream));
 }
 
 void Session::OnMap(const ClusterMap& map) {
@@ -231,15 +187,15 @@ void Session::OnTick(Duration late) {
   for (Timed* operation : running_) operation->stalled += std::min(late, now - operation->began);
   const auto overdue = [now](const Timed* operation) {
     // A suspension counts in both.
-    const Attempts& attempts = operation->attempts;
-    const Duration stalled = std::max(operation->stalled - attempts.Suspended(), Duration());
-    return now - kGrace - stalled > attempts.deadline();
+    const Tries& tries = operation->tries;
+    const Duration stalled = std::max(operation->stalled - tries.Suspended(), Duration());
+    return now - kGrace - stalled > tries.deadline();
   };
   // Ending one operation may end others, so each search starts afresh.
   for (auto call = std::ranges::find_if(running_, overdue); call != running_.end();
        call = std::ranges::find_if(running_, overdue)) {
     const Error silence{Code::kUnavailable, "the call did not finish in time; try again later"};
-    (*call)->CutShort((*call)->attempts.last_error().value_or(silence));
+    (*call)->CutShort((*call)->tries.last_error().value_or(silence));
   }
 }
 

@@ -6,15 +6,13 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "client/gateway_link.h"
 #include "client/lists/known_cuts.h"
-#include "client/past_plans.h"
-#include "client/past_put.h"
-#include "client/pieces.h"
+#include "client/states.h"
+#include "client/tries.h"
 #include "io/coroutine.h"
 #include "transfer/transfer.h"
 
@@ -26,144 +24,6 @@ class ListedGet;
 class Operation {
  public:
   virtual ~Operation() = default;
-};
-
-// Counts the time for which the process was suspended, from the gaps between its ticks.
-class Suspensions {
- public:
-  explicit Suspensions(Instant now) : ticked_at_(now) {}
-
-  // It includes a gap that has not yet ended, since answers may be seen before the next tick.
-  [[nodiscard]] Duration Total(Instant now) const {
-    constexpr Duration kShortest = 2s;
-    return total_ + (now - ticked_at_ >= kShortest ? now - ticked_at_ : Duration());
-  }
-  void Tick(Instant now) {
-    total_ = Total(now);
-    ticked_at_ = now;
-  }
-
- private:
-  Instant ticked_at_;
-  Duration total_{};
-};
-
-// One call's deadline, which suspensions put off, and its way of retrying.
-class Attempts {
- public:
-  Attempts(io::Loop& loop, const Suspensions& suspensions, Timeout timeout);
-
-  [[nodiscard]] Instant deadline() const;
-  [[nodiscard]] Duration Suspended() const;
-  [[nodiscard]] Timeout Left() const;
-  // Whether to try again after `error`. If so, it has paused for a while first.
-  io::Coroutine<bool> Retry(const Error& error);
-  // What to tell the caller if the call is cut short.
-  [[nodiscard]] const std::optional<Error>& last_error() const { return last_error_; }
-
-  // Explain makes sure that an error names what the call concerned.
-  void Concern(const std::string& stream, std::optional<Step> step = std::nullopt);
-  [[nodiscard]] Error Explain(Error error) const;
-
- private:
-  io::Loop& loop_;
-  const Suspensions& suspensions_;
-  Duration suspended_before_;
-  Instant first_deadline_;
-  std::optional<Instant> failing_since_;
-  std::optional<Error> last_error_;
-  std::string stream_;
-  std::optional<Step> step_;
-};
-
-struct WriterState {
-  std::string stream;
-  Rank participant = 0;
-  core::Epoch epoch = 0;
-  Token token{};
-  LogIndex opened_at = 0;
-  bool ended = false;
-  std::list<std::function<void(bool)>> queue;  // Calls waiting their turn, after the running one.
-  // Layouts of non-blocking puts that have not succeeded. Their step must not be sealed blindly.
-  std::map<Step, std::set<Digest>> unconfirmed;
-  std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
-  std::vector<Digest> known_layouts;
-  PastPut past_put{};
-};
-
-// An Open or a Next in progress.
-struct Opening {
-  bool next = false;
-  std::function<void()> restart{};
-  std::optional<Error> news{};  // It ends with this instead.
-};
-
-// How much of a stream's news somebody has. The ledger tells whatever comes after it.
-struct Heard {
-  core::Epoch epoch = 0;
-  std::optional<Step> lost_from{};  // That steps from there on were lost as the epoch's era began.
-  bool operator==(const Heard&) const = default;
-};
-
-struct ReaderState {
-  std::string stream;
-  core::Consumer consumer;
-  // News passes from the ledger to a call, from that to its caller, and is then confirmed.
-  std::optional<Heard> heard{};
-  Heard taken{};
-  Heard confirmed{};
-  std::size_t news_in_calls = 0;         // Results that the caller has yet to take or drop.
-  bool blind = true;                     // No open has been called.
-  bool resumed = false;                  // Next has given it a step.
-  std::map<Step, core::Epoch> opened{};  // And not released.
-  std::set<Step> incomplete{};           // Reported as such, and not opened or released since.
-  std::list<Opening> opening{};          // Oldest first.
-  std::shared_ptr<const Schema> schema{};
-  PastPlans past_plans{};
-  std::optional<std::pair<core::Epoch, Step>> newest_observed{};
-};
-
-// Whether an open's error is one that a consumer is told only once.
-[[nodiscard]] inline bool IsNews(const Error& error) {
-  return error.code == Code::kRewound || error.code == Code::kDataLost;
-}
-
-// A plan that came with the opening of a step, so that the usual get need not ask for it.
-struct Foreseen {
-  core::Layout wanted;
-  core::Plan plan;
-  Instant at;
-};
-
-struct StepState {
-  std::shared_ptr<ReaderState> reader;
-  core::Epoch epoch = 0;
-  core::Pin pin;
-  LogIndex index = 0;
-  std::shared_ptr<const Schema> schema;
-  bool pinned = true;
-  bool first_open = false;  // Its reader had not opened the step before.
-  bool read = false;
-  std::optional<Foreseen> foreseen{};
-  core::Attempt attempt = 0;
-  std::uint64_t fingerprint = 0;
-  std::vector<std::vector<Rank>> released{};
-  core::SharedValues shared{};
-  std::optional<Digest> listed_cut{};  // If it has index lists.
-};
-
-struct PutCall {
-  Step step = 0;
-  std::shared_ptr<const Schema> schema;  // Null if somebody else declares the step.
-  std::vector<Source> pieces;
-  bool seal = true;
-  bool watched = true;                    // The caller sees the result before making its next call.
-  std::optional<core::Commit> offered{};  // What a try may have committed, without its placement.
-  Status valid{};                         // What was found wrong before the call reached the loop.
-  std::optional<Digest> checked_cut{};    // A try found that its index lists do not overlap,
-  bool lists_lost = false;                // of those that it could read.
-  core::SharedValues shared{};            // Taken out of `pieces` once the schema is known.
-  PastPut::Contents contents{};           // Of the other pieces, once they have been checked.
 };
 
 class Session {
@@ -180,7 +40,7 @@ class Session {
           MakePath make_path = transfer::DataPath::Create);
 
   // Runs one of the calls below, for example
-  //   session.Run<void>(10s, [&](Attempts& a) { return session.Put(a, writer, call); }, done);
+  //   session.Run<void>(10s, [&](Tries& a) { return session.Put(a, writer, call); }, done);
   // `make` is called at once. `done` is called once, perhaps before Run returns, and may destroy
   // the operation. The session outlives its operations.
   template <class T, class Make>
@@ -188,31 +48,31 @@ class Session {
                                                std::function<void(Result<T>)> done);
 
   // Must succeed before any other call.
-  Steps<void> Connect(Attempts& attempts);
+  Steps<void> Connect(Tries& tries);
 
   // writing.cpp
-  Steps<WriterPtr> OpenWriter(Attempts& attempts, std::string stream, Rank participant);
-  Steps<void> Put(Attempts& attempts, WriterPtr writer, PutCall call);
-  Steps<Declaration> AwaitRoom(Attempts& attempts, WriterPtr writer, Step step);
+  Steps<WriterPtr> OpenWriter(Tries& tries, std::string stream, Rank participant);
+  Steps<void> Put(Tries& tries, WriterPtr writer, PutCall call);
+  Steps<Declaration> AwaitRoom(Tries& tries, WriterPtr writer, Step step);
   // `state` is kClosed or kDetached.
-  Steps<void> EndWriter(Attempts& attempts, WriterPtr writer, core::WriterState state);
+  Steps<void> EndWriter(Tries& tries, WriterPtr writer, core::Attachment state);
   // Sees to it, without waiting, that the cluster hears of a writer that went without being ended.
   void Abandon(WriterState& writer);
   // For a writer that the caller never saw. Its rank goes back to how the open found it.
   void UndoOpen(WriterState& unseen);
 
   // reading.cpp. With no step, Open is Reader::Next.
-  Steps<StepPtr> Open(Attempts& attempts, ReaderPtr reader, std::optional<Step> step);
-  Steps<void> Release(Attempts& attempts, ReaderPtr reader, Step step);
-  Steps<void> Release(Attempts& attempts, StepPtr step);
-  Steps<void> Unpin(Attempts& attempts, StepPtr step);
+  Steps<StepPtr> Open(Tries& tries, ReaderPtr reader, std::optional<Step> step);
+  Steps<void> Release(Tries& tries, ReaderPtr reader, Step step);
+  Steps<void> Release(Tries& tries, StepPtr step);
+  Steps<void> Unpin(Tries& tries, StepPtr step);
   // Ends the pin without waiting.
   void Abandon(StepState& step);
   // For an open's error, once the caller has it. Until then, the step numbers that the caller gives
   // are those of the old attempt.
   static void NoteTaken(ReaderState& reader, const Error& error);
   // Tells the ledger of the news that the caller has taken. Opens and releases begin with it.
-  Steps<void> Confirm(Attempts& attempts, ReaderState& reader);
+  Steps<void> Confirm(Tries& tries, ReaderState& reader);
   // The caller may be dying of the reader's news, so that is not confirmed. But the consumer's next
   // reader in this session confirms it, or a program that makes one after each error would never
   // get past it.
@@ -221,22 +81,21 @@ class Session {
   void UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen);
 
   // With no step, the newest. With `unseen`, one that is newer than any that it has opened.
-  Steps<StepPtr> Observe(Attempts& attempts, ReaderPtr observer, std::optional<Step> step,
-                         bool unseen);
-  Steps<std::vector<Step>> ListSteps(Attempts& attempts, ReaderPtr observer);
+  Steps<StepPtr> Observe(Tries& tries, ReaderPtr observer, std::optional<Step> step, bool unseen);
+  Steps<std::vector<Step>> ListSteps(Tries& tries, ReaderPtr observer);
 
   // getting.cpp
-  Steps<void> Get(Attempts& attempts, StepPtr step, std::vector<Target> pieces);
-  Steps<std::vector<Box>> Holes(Attempts& attempts, StepPtr step, std::string array);
+  Steps<void> Get(Tries& tries, StepPtr step, std::vector<Target> pieces);
+  Steps<std::vector<Box>> Holes(Tries& tries, StepPtr step, std::string array);
 
   // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind; its token or
   // `as_of` is filled in here.
-  Steps<void> Administer(Attempts& attempts, const std::string& stream,
+  Steps<void> Administer(Tries& tries, const std::string& stream,
                          core::StreamCommand::Action action);
-  Steps<void> ForgetStreams(Attempts& attempts);
-  Steps<void> Dismiss(Attempts& attempts, std::uint32_t node, bool drain);
-  Steps<void> RemoveUnlessNeeded(Attempts& attempts, std::uint32_t node);
-  Steps<ClusterStatus> GetStatus(Attempts& attempts);
+  Steps<void> ForgetStreams(Tries& tries);
+  Steps<void> Dismiss(Tries& tries, std::uint32_t node, bool drain);
+  Steps<void> RemoveUnlessNeeded(Tries& tries, std::uint32_t node);
+  Steps<ClusterStatus> GetStatus(Tries& tries);
 
   // Whether the loop must keep running for the gateway's health to be judged fairly.
   [[nodiscard]] bool AwaitingPong() const { return gateway_.awaiting_pong(); }
@@ -258,51 +117,51 @@ class Session {
   Steps<Answer> Ask(Timeout patience, wire::Request::What what);
   // Tries until the deadline.
   template <class Answer>
-  Steps<Answer> Insist(Attempts& attempts, wire::Request::What what);
+  Steps<Answer> Insist(Tries& tries, wire::Request::What what);
   // Tries until the ledger has applied it. An outcome with an error is returned as that error.
-  Steps<core::Outcome> Submit(Attempts& attempts, wire::Request::What what);
+  Steps<core::Outcome> Submit(Tries& tries, wire::Request::What what);
   // Submits with nobody waiting, for as long as the session lasts. While it does, it renews the
   // lease that the command would end.
   void SayGoodbye(core::StreamCommand command);
   static core::StreamCommand SyncOf(const std::string& stream) { return {stream, 0, core::Sync{}}; }
   // Waits for the gateway to catch up with the ledger.
-  Steps<core::Outcome> Sync(Attempts& attempts, const std::string& stream);
+  Steps<core::Outcome> Sync(Tries& tries, const std::string& stream);
 
   // Submits `look`, and then the command made from its outcome. Starts again if that is outdated,
   // or the ledger has no room for it.
   using Decision = std::function<wire::Request::What(const core::Outcome& now)>;
-  Steps<void> Decide(Attempts& attempts, wire::Request::What look, Decision decision);
+  Steps<void> Decide(Tries& tries, wire::Request::What look, Decision decision);
 
-  Steps<wire::Grant> Begin(Attempts& attempts, WriterState& writer, PutCall& call,
+  Steps<wire::Grant> Begin(Tries& tries, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
-  Steps<void> Store(Attempts& attempts, WriterState& writer, PutCall& call);
-  Steps<void> Commit(Attempts& attempts, WriterState& writer, PutCall& call, core::Commit& commit,
+  Steps<void> Store(Tries& tries, WriterState& writer, PutCall& call);
+  Steps<void> Commit(Tries& tries, WriterState& writer, PutCall& call, core::Commit& commit,
                      const PutContents& contents);
 
   // Open, for as long as no other call changes what the reader knows.
-  Steps<StepPtr> Seek(Attempts& attempts, ReaderPtr reader, std::optional<Step> step);
+  Steps<StepPtr> Seek(Tries& tries, ReaderPtr reader, std::optional<Step> step);
   // Fills in what a gateway has said of the step. The schema is the one that the request named.
   Status Describe(StepState& step, wire::Opened& opened);
   // Finds where the consumer left off, for a new reader or one that has met a salvage.
-  Steps<core::Outcome> Resume(Attempts& attempts, ReaderState& reader);
-  Steps<core::Plan> Locate(Attempts& attempts, StepState& step, const core::Layout& wanted,
+  Steps<core::Outcome> Resume(Tries& tries, ReaderState& reader);
+  Steps<core::Plan> Locate(Tries& tries, StepState& step, const core::Layout& wanted,
                            std::vector<Digest> past_layouts = {});
-  Steps<void> ReleaseIn(Attempts& attempts, ReaderState& reader, core::Epoch epoch, Step step,
+  Steps<void> ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch, Step step,
                         LogIndex as_of);
 
   // getting.cpp
   using Targets = std::span<const Numbered<Target>>;
   // For more boxes than a node has room to look up at once.
-  Steps<void> GetInParts(Attempts& attempts, const StepPtr& step, Targets pieces);
-  Steps<void> GetBoxes(Attempts& attempts, const StepPtr& step, Targets pieces);
-  Steps<transfer::GetJob> PrepareBoxes(Attempts& attempts, StepState& step,
+  Steps<void> GetInParts(Tries& tries, const StepPtr& step, Targets pieces);
+  Steps<void> GetBoxes(Tries& tries, const StepPtr& step, Targets pieces);
+  Steps<transfer::GetJob> PrepareBoxes(Tries& tries, StepState& step,
                                        const Arranged<Target>& targets);
-  Steps<void> GetListed(Attempts& attempts, const StepPtr& step, std::shared_ptr<KnownCut> known,
+  Steps<void> GetListed(Tries& tries, const StepPtr& step, std::shared_ptr<KnownCut> known,
                         Targets pieces);
-  Steps<transfer::GetJob> PrepareListed(Attempts& attempts, StepState& step, const ListedGet& get);
+  Steps<transfer::GetJob> PrepareListed(Tries& tries, StepState& step, const ListedGet& get);
   // Runs the job that `prepare` makes, and a fresh one if that fails. `prepare` asks the ledger as
   // of `index`, which this advances.
-  Steps<void> Fetch(Attempts& attempts, const std::string& stream, LogIndex& index,
+  Steps<void> Fetch(Tries& tries, const std::string& stream, LogIndex& index,
                     std::function<Steps<transfer::GetJob>()> prepare);
 
   // tables.cpp
@@ -314,23 +173,23 @@ class Session {
     std::function<Steps<core::Plan>(core::Layout wanted, std::vector<Digest> layouts)> locate;
   };
   struct Table;
-  Steps<std::shared_ptr<KnownCut>> CutOf(Attempts& attempts, StepState& step);
+  Steps<std::shared_ptr<KnownCut>> CutOf(Tries& tries, StepState& step);
   // Checks that no index list of the step, with this put in it, overlaps anything else. Lost lists
   // are left out, since nobody can read what was put against them either.
-  Steps<void> CheckLists(Attempts& attempts, const WriterState& writer, PutCall& call,
+  Steps<void> CheckLists(Tries& tries, const WriterState& writer, PutCall& call,
                          const core::Commit& commit, const PutContents& contents,
                          const core::Outcome& asked);
-  Steps<core::Plan> Inspect(Attempts& attempts, wire::Inspect inspect, Generation generation);
+  Steps<core::Plan> Inspect(Tries& tries, wire::Inspect inspect, Generation generation);
   // Adds the step's tables to `known`, apart from those that are lost.
-  Steps<void> ReadTables(Attempts& attempts, const Lookup& lookup, KnownCut& known);
-  Steps<void> FetchTables(Attempts& attempts, const Lookup& lookup, std::span<Table> tables,
+  Steps<void> ReadTables(Tries& tries, const Lookup& lookup, KnownCut& known);
+  Steps<void> FetchTables(Tries& tries, const Lookup& lookup, std::span<Table> tables,
                           std::optional<Error>& lost);
   static Steps<transfer::GetJob> PrepareTables(const Lookup& lookup, std::span<Table> tables);
   static Steps<std::vector<core::Patch>> BoxesAmongLists(const Lookup& lookup, const Cut& cut);
 
   void OnMap(const ClusterMap& map);
-  // Cuts short the calls that are well past their deadlines.
   void AskAbout(NodeId gateway);
+  // Cuts short the calls that are well past their deadlines.
   void OnTick(Duration late);
 
   io::Loop& loop_;
@@ -372,7 +231,7 @@ class Session::Withdrawal {
 class Session::Timed : public Operation {
  public:
   Timed(Session& session, Timeout timeout)
-      : attempts(session.loop_, session.suspensions_, timeout),
+      : tries(session.loop_, session.suspensions_, timeout),
         began(session.loop_.Now()),
         session_(session),
         place_(session.running_.insert(session.running_.end(), this)) {}
@@ -380,10 +239,10 @@ class Session::Timed : public Operation {
 
   virtual void CutShort(Error why) = 0;
 
-  Attempts attempts;
+  Tries tries;
   Instant began;
-  Duration
-      stalled{};  // This process did not run, so the gateway's answer is awaited that much longer.
+  // How long this process did not run. The gateway's answer is awaited that much longer.
+  Duration stalled{};
 
  protected:
   void Delist() {
@@ -410,7 +269,7 @@ class Session::Running final : public Timed {
   void End(Result<T> result) {
     Delist();
     steps_.reset();
-    if (!result) result.error() = attempts.Explain(std::move(result.error()));
+    if (!result) result.error() = tries.Explain(std::move(result.error()));
     std::exchange(done_, nullptr)(std::move(result));
   }
 
@@ -422,7 +281,7 @@ template <class T, class Make>
 std::unique_ptr<Operation> Session::Run(Timeout timeout, Make make,
                                         std::function<void(Result<T>)> done) {
   auto running = std::make_unique<Running<T>>(*this, timeout);
-  running->Start(make(running->attempts), std::move(done));
+  running->Start(make(running->tries), std::move(done));
   return running;
 }
 
@@ -437,12 +296,12 @@ Session::Steps<Answer> Session::Ask(Timeout patience, wire::Request::What what) 
 }
 
 template <class Answer>
-Session::Steps<Answer> Session::Insist(Attempts& attempts, wire::Request::What what) {
+Session::Steps<Answer> Session::Insist(Tries& tries, wire::Request::What what) {
   for (;;) {
-    auto asked = Ask<Answer>(attempts.Left(), what);
+    auto asked = Ask<Answer>(tries.Left(), what);
     Result<Answer> answer = co_await asked;
     if (answer) co_return answer;
-    const bool again = co_await attempts.Retry(answer.error());
+    const bool again = co_await tries.Retry(answer.error());
     if (!again) co_return answer;
   }
 }

@@ -18,18 +18,18 @@ struct Session::Table {
   Bytes bytes;  // None if it is lost.
 };
 
-Session::Steps<std::shared_ptr<KnownCut>> Session::CutOf(Attempts& attempts, StepState& step) {
+Session::Steps<std::shared_ptr<KnownCut>> Session::CutOf(Tries& tries, StepState& step) {
   if (!step.listed_cut) co_return std::make_shared<KnownCut>(step.schema);
   if (std::shared_ptr<KnownCut> known = known_cuts_.Find(*step.listed_cut)) co_return known;
 
-  const auto locate = [](Session& session, Attempts& attempts, StepState& step, core::Layout wanted,
+  const auto locate = [](Session& session, Tries& tries, StepState& step, core::Layout wanted,
                          std::vector<Digest> layouts) -> Steps<core::Plan> {
-    co_return co_await session.Locate(attempts, step, wanted, std::move(layouts));
+    co_return co_await session.Locate(tries, step, wanted, std::move(layouts));
   };
   const Lookup lookup{step.reader->stream, step.index,
-                      std::bind_front(locate, std::ref(*this), std::ref(attempts), std::ref(step))};
+                      std::bind_front(locate, std::ref(*this), std::ref(tries), std::ref(step))};
   auto known = std::make_shared<KnownCut>(step.schema);
-  const Status read = co_await ReadTables(attempts, lookup, *known);
+  const Status read = co_await ReadTables(tries, lookup, *known);
   if (!read) co_return Fail(read.error());
   known->cut.FindFamilies();
   const Result<std::vector<core::Patch>> boxes = co_await BoxesAmongLists(lookup, known->cut);
@@ -44,18 +44,18 @@ Session::Steps<std::shared_ptr<KnownCut>> Session::CutOf(Attempts& attempts, Ste
   co_return known;
 }
 
-Session::Steps<void> Session::CheckLists(Attempts& attempts, const WriterState& writer,
-                                         PutCall& call, const core::Commit& commit,
-                                         const PutContents& contents, const core::Outcome& asked) {
+Session::Steps<void> Session::CheckLists(Tries& tries, const WriterState& writer, PutCall& call,
+                                         const core::Commit& commit, const PutContents& contents,
+                                         const core::Outcome& asked) {
   LogIndex index = asked.index;
   const Lookup lookup{
       writer.stream, index, [&](core::Layout wanted, const auto& /*layouts*/) {
-        return Inspect(attempts, {writer.stream, writer.epoch, call.step, index, std::move(wanted)},
+        return Inspect(tries, {writer.stream, writer.epoch, call.step, index, std::move(wanted)},
                        commit.generation);
       }};
   KnownCut known(call.schema);
   Cut& cut = known.cut;
-  Status sound = co_await ReadTables(attempts, lookup, known);
+  Status sound = co_await ReadTables(tries, lookup, known);
   // An earlier try of this put may have been committed.
   if (sound && contents.head && commit.layout &&
       std::ranges::count(cut.puts(), commit.layout->digest, &Cut::Put::layout) == 0) {
@@ -72,9 +72,9 @@ Session::Steps<void> Session::CheckLists(Attempts& attempts, const WriterState& 
   });
 }
 
-Session::Steps<core::Plan> Session::Inspect(Attempts& attempts, wire::Inspect inspect,
+Session::Steps<core::Plan> Session::Inspect(Tries& tries, wire::Inspect inspect,
                                             Generation generation) {
-  auto asked = Ask<core::Plan>(attempts.Left(), std::move(inspect));
+  auto asked = Ask<core::Plan>(tries.Left(), std::move(inspect));
   Result<core::Plan> plan = co_await asked;
   if (plan && plan->generation != generation) {
     co_return Fail(Code::kUnavailable, "it was declared afresh during a check of its index lists");
@@ -82,8 +82,7 @@ Session::Steps<core::Plan> Session::Inspect(Attempts& attempts, wire::Inspect in
   co_return plan;
 }
 
-Session::Steps<void> Session::ReadTables(Attempts& attempts, const Lookup& lookup,
-                                         KnownCut& known) {
+Session::Steps<void> Session::ReadTables(Tries& tries, const Lookup& lookup, KnownCut& known) {
   auto located = lookup.locate(core::AllListings(), {});
   Result<core::Plan> plan = co_await located;
   if (!plan) co_return Fail(plan.error());
@@ -98,7 +97,7 @@ Session::Steps<void> Session::ReadTables(Attempts& attempts, const Lookup& looku
     tables.push_back({plan->layouts[put], stored, Bytes(listing->table_bytes)});
   }
   if (tables.empty()) co_return Status();
-  Status read = co_await FetchTables(attempts, lookup, tables, known.lost);
+  Status read = co_await FetchTables(tries, lookup, tables, known.lost);
   for (Table& table : tables) {
     if (!read || table.bytes.empty()) continue;
     read = known.cut.Add(table.layout, table.listing, std::exchange(table.bytes, {}));
@@ -106,10 +105,10 @@ Session::Steps<void> Session::ReadTables(Attempts& attempts, const Lookup& looku
   co_return read;
 }
 
-Session::Steps<void> Session::FetchTables(Attempts& attempts, const Lookup& lookup,
+Session::Steps<void> Session::FetchTables(Tries& tries, const Lookup& lookup,
                                           std::span<Table> tables, std::optional<Error>& lost) {
   auto fetched =
-      Fetch(attempts, lookup.stream, lookup.index, [&] { return PrepareTables(lookup, tables); });
+      Fetch(tries, lookup.stream, lookup.index, [&] { return PrepareTables(lookup, tables); });
   Status read = co_await fetched;
   // An error that names a step is the ledger's, and concerns every table.
   if (read || read.error().code != Code::kDataLost || read.error().step) {
@@ -121,10 +120,10 @@ Session::Steps<void> Session::FetchTables(Attempts& attempts, const Lookup& look
     co_return Status();
   }
   const std::size_t half = tables.size() / 2;
-  auto first = FetchTables(attempts, lookup, tables.first(half), lost);
+  auto first = FetchTables(tries, lookup, tables.first(half), lost);
   read = co_await first;
   if (!read) co_return read;
-  auto second = FetchTables(attempts, lookup, tables.subspan(half), lost);
+  auto second = FetchTables(tries, lookup, tables.subspan(half), lost);
   co_return co_await second;
 }
 

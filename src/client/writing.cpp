@@ -78,7 +78,7 @@ Session::Steps<void> DigestFor(core::Commit& commit, transfer::DataPath& path,
   co_return digest.map([&](const Digest& contents) { commit.contents = contents; });
 }
 
-core::StreamCommand SetWriter(const WriterState& writer, core::WriterState state, SessionId session,
+core::StreamCommand SetWriter(const WriterState& writer, core::Attachment state, SessionId session,
                               const std::string& host, bool dropped = false) {
   return {writer.stream, writer.epoch,
           core::SetWriter{writer.participant, writer.token, session, state, host, writer.opened_at,
@@ -121,17 +121,17 @@ class Session::Turn {
   std::list<std::function<void(bool)>>::iterator place_;
 };
 
-Session::Steps<Session::WriterPtr> Session::OpenWriter(Attempts& attempts, std::string stream,
+Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string stream,
                                                        Rank participant) {
-  attempts.Concern(stream);
+  tries.Concern(stream);
   auto writer = std::make_shared<WriterState>(
       WriterState{.stream = stream, .participant = participant, .token = Draw<Token>()});
   Withdrawal withdrawal(*this);
-  auto attaching = Decide(attempts, SyncOf(stream), [&](const core::Outcome& now) {
+  auto attaching = Decide(tries, SyncOf(stream), [&](const core::Outcome& now) {
     writer->epoch = now.epoch;
     writer->opened_at = now.index;
     withdrawal.command = WithdrawalOf(*writer);
-    return SetWriter(*writer, core::WriterState::kAttached, id_, host_);
+    return SetWriter(*writer, core::Attachment::kAttached, id_, host_);
   });
   const Status attached = co_await attaching;
   if (!attached) co_return Fail(attached.error());
@@ -141,8 +141,8 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Attempts& attempts, std::
 
 void Session::UndoOpen(WriterState& unseen) { SayGoodbye(WithdrawalOf(unseen)); }
 
-Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall call) {
-  attempts.Concern(writer->stream, call.step);
+Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) {
+  tries.Concern(writer->stream, call.step);
   if (!call.seal && !call.watched) writer->unconfirmed[call.step].insert(BoxesOf(call.pieces));
   if (!call.valid) co_return call.valid;
   Turn turn(*this, *writer);
@@ -164,9 +164,9 @@ Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall 
 
   Status stored;
   for (bool again = true; again;) {
-    stored = co_await Store(attempts, *writer, call);
+    stored = co_await Store(tries, *writer, call);
     if (stored) break;
-    again = co_await attempts.Retry(stored.error());
+    again = co_await tries.Retry(stored.error());
   }
   if (const auto step = writer->unconfirmed.find(call.step);
       stored && step != writer->unconfirmed.end()) {
@@ -177,18 +177,18 @@ Session::Steps<void> Session::Put(Attempts& attempts, WriterPtr writer, PutCall 
   co_return stored;
 }
 
-Session::Steps<Declaration> Session::AwaitRoom(Attempts& attempts, WriterPtr writer, Step step) {
-  attempts.Concern(writer->stream, step);
+Session::Steps<Declaration> Session::AwaitRoom(Tries& tries, WriterPtr writer, Step step) {
+  tries.Concern(writer->stream, step);
   for (PutCall call{step};;) {
-    auto begun = Begin(attempts, *writer, call, std::nullopt);
+    auto begun = Begin(tries, *writer, call, std::nullopt);
     const Result<wire::Grant> grant = co_await begun;
     if (grant) co_return call.schema->declaration();
-    const bool again = co_await attempts.Retry(grant.error());
+    const bool again = co_await tries.Retry(grant.error());
     if (!again) co_return Fail(grant.error());
   }
 }
 
-Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, PutCall& call) {
+Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& call) {
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
   if (Status checked = CheckContents(writer, call); !checked) co_return checked;
   const PastPut::Contents& sources = call.contents;
@@ -205,11 +205,11 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
     offer({{parcel->layout}}, parcel->contents);
   }
   auto encoded = parcel || !sources ? nullptr : data_->EncodeAhead(sources->parts);
-  auto begun = Begin(attempts, writer, call, std::move(parcel));
+  auto begun = Begin(tries, writer, call, std::move(parcel));
   const Result<wire::Grant> grant = co_await begun;
   if (!grant && grant.error().code == Code::kAlreadyFreed && call.offered) {
     // It may be this very put that completed the step, through a gateway that never said so.
-    co_return co_await Commit(attempts, writer, call, *call.offered, *sources);
+    co_return co_await Commit(tries, writer, call, *call.offered, *sources);
   }
   if (!grant) co_return Fail(grant.error());
   if (grant->committed) co_return Status();
@@ -234,12 +234,12 @@ Session::Steps<void> Session::Store(Attempts& attempts, WriterState& writer, Put
     if (!sent) co_return sent;
   }
   offer(commit.layout, commit.contents);
-  const Status committed = co_await Commit(attempts, writer, call, commit, *sources);
+  const Status committed = co_await Commit(tries, writer, call, commit, *sources);
   if (!committed && commit.placement) disown(commit.placement->put);
   co_return committed;
 }
 
-Session::Steps<wire::Grant> Session::Begin(Attempts& attempts, WriterState& writer, PutCall& call,
+Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, PutCall& call,
                                            std::optional<wire::Parcel> parcel) {
   wire::Begin begin{
       writer.stream, writer.epoch, {call.step}, writer.participant, std::move(parcel)};
@@ -248,7 +248,7 @@ Session::Steps<wire::Grant> Session::Begin(Attempts& attempts, WriterState& writ
   for (;; send_body = true) {
     if (call.schema) begin.declare.declaration = {call.schema->digest()};
     if (send_body) begin.declare.declaration->body = call.schema->declaration();
-    auto asked = Ask<wire::Grant>(attempts.Left(), begin);
+    auto asked = Ask<wire::Grant>(tries.Left(), begin);
     Result<wire::Grant> grant = co_await asked;
     if (!grant) co_return grant;
     if (call.schema && grant->needs_body) continue;
@@ -262,7 +262,7 @@ Session::Steps<wire::Grant> Session::Begin(Attempts& attempts, WriterState& writ
   }
 }
 
-Session::Steps<void> Session::Commit(Attempts& attempts, WriterState& writer, PutCall& call,
+Session::Steps<void> Session::Commit(Tries& tries, WriterState& writer, PutCall& call,
                                      core::Commit& commit, const PutContents& contents) {
   std::vector<Digest>& known = writer.known_layouts;
   const bool is_new = commit.layout && !Knows(writer, commit.layout->digest);
@@ -270,12 +270,12 @@ Session::Steps<void> Session::Commit(Attempts& attempts, WriterState& writer, Pu
     if (send_body && commit.layout) commit.layout->body = contents.packed.body;
     commit.checked = call.checked_cut;
     commit.lists_lost = call.lists_lost;
-    auto submitted = Submit(attempts, core::StreamCommand{writer.stream, writer.epoch, commit});
+    auto submitted = Submit(tries, core::StreamCommand{writer.stream, writer.epoch, commit});
     const Result<core::Outcome> outcome = co_await submitted;
     if (!outcome) co_return Fail(outcome.error());
     if (outcome->needs_body) continue;
     if (!outcome->to_check) break;
-    const Status apart = co_await CheckLists(attempts, writer, call, commit, contents, *outcome);
+    const Status apart = co_await CheckLists(tries, writer, call, commit, contents, *outcome);
     if (!apart) co_return apart;
   }
   if (is_new) known.push_back(commit.layout->digest);
@@ -283,12 +283,11 @@ Session::Steps<void> Session::Commit(Attempts& attempts, WriterState& writer, Pu
   co_return Status();
 }
 
-Session::Steps<void> Session::EndWriter(Attempts& attempts, WriterPtr writer,
-                                        core::WriterState state) {
-  attempts.Concern(writer->stream);
+Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, core::Attachment state) {
+  tries.Concern(writer->stream);
   Turn turn(*this, *writer);
   co_await turn.reached;
-  auto submitted = Submit(attempts, SetWriter(*writer, state, id_, host_));
+  auto submitted = Submit(tries, SetWriter(*writer, state, id_, host_));
   const Result<core::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) { writer->ended = true; });
 }
@@ -297,7 +296,7 @@ void Session::Abandon(WriterState& writer) {
   // Its lease passes to a session that will never renew it.
   if (std::exchange(writer.ended, true)) return;
   SayGoodbye(
-      SetWriter(writer, core::WriterState::kAttached, Draw<SessionId>(), host_, /*dropped=*/true));
+      SetWriter(writer, core::Attachment::kAttached, Draw<SessionId>(), host_, /*dropped=*/true));
 }
 
 }  // namespace sluice::client

@@ -109,7 +109,7 @@ void AddBuffer(core::State& state, const v1::State& old_state, const v1::Buffer&
 void AddWriters(core::Stream& stream, const v1::Stream& old) {
   for (const auto& [rank, lease] : old.writers) {
     core::SetLease(stream, rank,
-                   {lease.token, lease.session, static_cast<core::WriterState>(lease.state),
+                   {lease.token, lease.session, static_cast<core::Attachment>(lease.state),
                     lease.host, lease.opened_at});
   }
   stream.takeovers.opens_from = old.opens_from;

@@ -7,13 +7,13 @@
 
 namespace sluice::core {
 
-enum class WriterState : std::uint8_t { kAttached, kDetached, kClosed };
+enum class Attachment : std::uint8_t { kAttached, kDetached, kClosed };
 
 struct SetWriter {
   Rank participant = 0;
   Token token{};
   SessionId session{};
-  WriterState state = WriterState::kAttached;
+  Attachment state = Attachment::kAttached;
   std::string host;
   LogIndex opened_at = 0;  // When the writer began to open, which tells the newer of two.
   bool dropped = false;    // It went without ending, and `session` is one that nobody renews.

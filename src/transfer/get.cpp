@@ -39,7 +39,7 @@ class GetTransfer final : public Job {
     explicit Read(FragmentRead what) : wanted(std::move(what)) {}
 
     FragmentRead wanted;
-    Share share;
+    InFlight in_flight;
     Instant asked_at;
     std::optional<CheckedRead> direct;
     std::optional<Answer> failure;  // of the direct read, from the fragment's own node
@@ -49,7 +49,7 @@ class GetTransfer final : public Job {
   using Reads = std::list<Read>;
   struct Joint {
     ReadBundles::Bundle reads;
-    Share share{};
+    InFlight in_flight{};
     std::optional<CheckedRead> call{};
   };
   using Joints = std::list<Joint>;
@@ -92,7 +92,7 @@ class GetTransfer final : public Job {
       joint->reads = std::move(reads);
       std::uint64_t bytes = 0;
       for (const FragmentRead& read : joint->reads) bytes += read.selected_bytes;
-      joint->share = Take(bytes);
+      joint->in_flight = Take(bytes);
       joint->call.emplace(context_, *this, node, JointSelection(job_.generation, joint->reads),
                           [this, joint](const Answer& answer, ByteView selection) {
                             if (!Succeeded(answer)) return Unjoin(joint);
@@ -132,7 +132,7 @@ class GetTransfer final : public Job {
     const FragmentId id{job_.generation, wanted.placement->put, wanted.fragment};
     read->asked_at = context_.loop.Now();
     if (wanted.Thin()) {
-      read->share = Take(wanted.selected_bytes);
+      read->in_flight = Take(wanted.selected_bytes);
       read->direct.emplace(context_, *this, node, wire::ReadSelection{id, wanted.Selection()},
                            [this, read](const Answer& answer, ByteView selection) {
                              if (!Succeeded(answer)) return OnFailure(read, answer);
@@ -140,7 +140,7 @@ class GetTransfer final : public Job {
                              Forget(read);
                            });
     } else {
-      read->share = Take(wanted.hull_bytes);
+      read->in_flight = Take(wanted.hull_bytes);
       read->direct.emplace(context_, *this, node,
                            wire::ReadBlocks{id, wanted.hull_offset, wanted.hull_bytes},
                            wanted.HullTarget(), [this, read](const Answer& answer, ByteView hull) {
@@ -185,7 +185,7 @@ class GetTransfer final : public Job {
   // A rebuild moves several times the bytes, so it waits for room again.
   void QueueRebuild(Reads::iterator read) {
     read->direct.reset();
-    read->share = {};
+    read->in_flight = {};
     to_rebuild_.splice(to_rebuild_.end(), reads_, read);
     Wake();
   }
@@ -199,7 +199,7 @@ class GetTransfer final : public Job {
     }
     read->rebuild = std::make_unique<Rebuild>(context_, *this, job_.generation, *wanted.placement,
                                               wanted.fragment, wanted.hull_offset, hull);
-    read->share = Take(read->rebuild->cost());
+    read->in_flight = Take(read->rebuild->cost());
     if (read->failure) read->rebuild->NoteFailure(*read->failure);
     read->rebuild->Start([this, read, hull](Status status) {
       if (!status) return Finish(std::move(status));
@@ -270,9 +270,9 @@ class RecoverTransfer final : public Job {
     rebuild_.emplace(context_, *this, generation_, placement_, fragment_, 0,
                      body.bytes.first(length));
     rebuild_->MarkAsRepair();
-    share_ = Take(rebuild_->cost());
+    in_flight_ = Take(rebuild_->cost());
     rebuild_->Start([this, body, length](const Status& status) {
-      share_ = {};
+      in_flight_ = {};
       if (!status) return Report(std::move(done_), Fail(status.error()));
       WriteChecksums(body.bytes.first(length), body.bytes.subspan(length));
       // The callback holds the bytes, because it may destroy this transfer.
@@ -286,7 +286,7 @@ class RecoverTransfer final : public Job {
   Placement placement_;
   std::uint32_t fragment_;
   DataPath::Done<ByteView> done_;
-  Share share_;
+  InFlight in_flight_;
   std::optional<Rebuild> rebuild_;
 };
 

@@ -25,7 +25,7 @@ struct Sections : Transfer {
   std::size_t ended = 0;
 };
 
-// One attempt in sections. If any of them fails, the put starts again in one piece, on the path
+// One try in sections. If any of them fails, the put starts again in one piece, on the path
 // that knows how to narrow its stripes and when to give up.
 class DividedPut final : public Sections {
  public:
@@ -41,7 +41,7 @@ class DividedPut final : public Sections {
     }
     if (!stored_) stored_ = std::move(*section);
     if (!EndOne()) return;
-    put_.reset();  // The attempt is now the caller's to commit or abandon.
+    put_.reset();  // The try is now the caller's to commit or abandon.
     std::exchange(done_, nullptr)(std::move(*stored_));
   }
 

@@ -10,7 +10,7 @@ namespace sluice::transfer {
 namespace {
 
 // Each one that fails leaves fragments behind, until the ledger has them dropped.
-constexpr int kMaxAttempts = 8;
+constexpr int kMaxTries = 8;
 constexpr int kMaxNodesPerFragment = 32;
 
 std::uint64_t BytesToSend(const Context& context, const PutJob& job) {
@@ -46,13 +46,13 @@ class PutTransfer final : public Job {
     std::uint32_t index;
     Placer::Route route;
     SharedFragment unsent;
-    Share share;
+    InFlight in_flight;
     int nodes_tried = 0;
     Instant asked_at;
   };
 
   // Everything under one PutId.
-  struct Attempt {
+  struct Try {
     Placement placement;
     std::uint32_t next_fragment = 0;
     std::uint32_t end_fragment = 0;
@@ -70,18 +70,18 @@ class PutTransfer final : public Job {
   }
 
   void Step() override {
-    if (!attempt_) return Begin();
-    if (attempt_->next_fragment < attempt_->end_fragment) return SendNext();
+    if (!try_) return Begin();
+    if (try_->next_fragment < try_->end_fragment) return SendNext();
     Sleep();
-    if (attempt_->stores.empty()) Succeed();
+    if (try_->stores.empty()) Succeed();
   }
 
   void Begin() {
-    if (job_.section) return BeginAttempt(*job_.section);
+    if (job_.section) return BeginTry(*job_.section);
     const Result<Striping> striping = context_.placer.Plan(bytes_.size());
     if (striping) {
       roll_call_.reset();
-      BeginAttempt({PutId{context_.loop.Random()}, *striping, 0, striping->stripes()});
+      BeginTry({PutId{context_.loop.Random()}, *striping, 0, striping->stripes()});
     } else if (striping.error().code == Code::kUnavailable && !roll_call_) {
       AwaitSuspects();
     } else if (roll_call_ && !roll_call_->finished()) {
@@ -92,11 +92,11 @@ class PutTransfer final : public Job {
     }
   }
 
-  void BeginAttempt(const PutJob::Section& section) {
+  void BeginTry(const PutJob::Section& section) {
     const auto& [put, striping, first, end] = section;
-    attempt_.emplace(Attempt{{put, striping, std::vector<NodeId>(striping.fragments(), kNoNode)},
-                             static_cast<std::uint32_t>(first * striping.width()),
-                             static_cast<std::uint32_t>(end * striping.width())});
+    try_.emplace(Try{{put, striping, std::vector<NodeId>(striping.fragments(), kNoNode)},
+                     static_cast<std::uint32_t>(first * striping.width()),
+                     static_cast<std::uint32_t>(end * striping.width())});
   }
 
   // With too few nodes left there is no way around the suspects, so they get time to answer.
@@ -106,59 +106,59 @@ class PutTransfer final : public Job {
   }
 
   void BeginStripe() {
-    Attempt& attempt = *attempt_;
-    const Striping& striping = attempt.placement.striping;
-    attempt.route = context_.placer.NextRoute(job_, striping);
-    attempt.encoder.emplace(bytes_, striping, attempt.next_fragment / striping.width(),
+    Try& current = *try_;
+    const Striping& striping = current.placement.striping;
+    current.route = context_.placer.NextRoute(job_, striping);
+    current.encoder.emplace(bytes_, striping, current.next_fragment / striping.width(),
                             context_.scratch, std::move(job_.encoded));
   }
 
   void SendNext() {
-    Attempt& attempt = *attempt_;
-    const Striping& striping = attempt.placement.striping;
-    if (!attempt.encoder) BeginStripe();
-    const std::uint32_t index = attempt.next_fragment++;
+    Try& current = *try_;
+    const Striping& striping = current.placement.striping;
+    if (!current.encoder) BeginStripe();
+    const std::uint32_t index = current.next_fragment++;
     const std::uint32_t column = index % striping.width();
-    SharedFragment fragment = attempt.encoder->Next();
-    if (column + 1 == striping.width()) attempt.encoder.reset();
+    SharedFragment fragment = current.encoder->Next();
+    if (column + 1 == striping.width()) current.encoder.reset();
     if (!fragment) return;
     if (column < striping.data) {
-      attempt.digest = Combine(attempt.digest, fragment->DigestAt(striping.OffsetOf(index)));
+      current.digest = Combine(current.digest, fragment->DigestAt(striping.OffsetOf(index)));
     }
 
-    const wire::StoreFragment request{{job_.generation, attempt.placement.put, index},
+    const wire::StoreFragment request{{job_.generation, current.placement.put, index},
                                       striping.Length(index)};
-    Store& store = attempt.stores.try_emplace(index, *this, request).first->second;
-    store.route = attempt.route;
-    store.share = Take(request.length);
+    Store& store = current.stores.try_emplace(index, *this, request).first->second;
+    store.route = current.route;
+    store.in_flight = Take(request.length);
     store.unsent = std::move(fragment);
     context_.repeats.NoteRequest();
     Place(store);
   }
 
   [[nodiscard]] std::span<const NodeId> StripeOf(std::uint32_t fragment) const {
-    const std::uint32_t width = attempt_->placement.striping.width();
-    return std::span(attempt_->placement.nodes).subspan(fragment - fragment % width, width);
+    const std::uint32_t width = try_->placement.striping.width();
+    return std::span(try_->placement.nodes).subspan(fragment - fragment % width, width);
   }
 
   void Place(Store& store) {
-    attempt_->placement.nodes[store.index] = kNoNode;
+    try_->placement.nodes[store.index] = kNoNode;
     const std::optional<NodeId> node = context_.placer.Pick(store.route, StripeOf(store.index));
     if (!node || ++store.nodes_tried > kMaxNodesPerFragment) return Restart();
     SendTo(*node, store);
   }
 
   void SendTo(NodeId node, Store& store) {
-    attempt_->placement.nodes[store.index] = node;
+    try_->placement.nodes[store.index] = node;
     store.asked_at = context_.loop.Now();
     NoteAsked(node);
     context_.links.Ask(node, store);
   }
 
   std::optional<Instant> MoveStoresAskedBy(Instant cutoff) {
-    if (!attempt_ || attempt_->stores.empty()) return std::nullopt;
+    if (!try_ || try_->stores.empty()) return std::nullopt;
     Instant oldest = context_.loop.Now();
-    for (auto& [index, store] : attempt_->stores) {
+    for (auto& [index, store] : try_->stores) {
       if (store.asked_at <= cutoff) Move(store);
       if (store.asked_at > cutoff) oldest = std::min(oldest, store.asked_at);
     }
@@ -168,7 +168,7 @@ class PutTransfer final : public Job {
   // Leaving a shunned node is not rationed. If the first node stores its copy after all, it drops
   // that once the put is committed.
   void Move(Store& store) {
-    const NodeId from = attempt_->placement.nodes[store.index];
+    const NodeId from = try_->placement.nodes[store.index];
     const std::optional<NodeId> to = context_.placer.Pick(store.route, StripeOf(store.index));
     if (!to || !context_.links.Prompt(*to)) return;
     if (context_.links.StandingOf(from) == Standing::kGood && !context_.repeats.Spend()) return;
@@ -177,7 +177,7 @@ class PutTransfer final : public Job {
   }
 
   Payload PayloadOf(Store& store) {
-    const Placement& placement = attempt_->placement;
+    const Placement& placement = try_->placement;
     SharedFragment fragment = std::move(store.unsent);
     if (!fragment) {
       fragment = EncodeFragment(bytes_, placement.striping, store.index, context_.scratch);
@@ -190,8 +190,8 @@ class PutTransfer final : public Job {
   }
 
   void OnAnswer(Store& store, const Answer& answer) {
-    const NodeId node = attempt_->placement.nodes[store.index];
-    NoteAnswer(node, attempt_->placement.striping.Length(store.index), answer);
+    const NodeId node = try_->placement.nodes[store.index];
+    NoteAnswer(node, try_->placement.striping.Length(store.index), answer);
     if (!Succeeded(answer)) {
       const bool full = answer && answer->outcome == wire::DataOutcome::kFull;
       if (full) context_.placer.NoteFull(node);
@@ -199,15 +199,15 @@ class PutTransfer final : public Job {
       return Place(store);
     }
     const Incarnation incarnation = answer->from.incarnation;
-    if (attempt_->receipts.emplace(node, incarnation).first->second != incarnation) {
+    if (try_->receipts.emplace(node, incarnation).first->second != incarnation) {
       NoteTrouble(node, Code::kUnavailable);
       return Restart();  // The node has restarted, and may have lost what it took before.
     }
     lateness_.NoteAnswer(context_.loop.Now() - store.asked_at);
-    attempt_->stores.erase(std::uint32_t{store.index});
-    if (attempt_->stores.empty() && attempt_->next_fragment == attempt_->end_fragment) {
+    try_->stores.erase(std::uint32_t{store.index});
+    if (try_->stores.empty() && try_->next_fragment == try_->end_fragment) {
       Succeed();
-    } else if (2 * lateness_.answers() > attempt_->placement.striping.width()) {
+    } else if (2 * lateness_.answers() > try_->placement.striping.width()) {
       lateness_.Start();
     }
   }
@@ -218,25 +218,25 @@ class PutTransfer final : public Job {
   }
 
   void Abandon() {
-    if (attempt_ && !attempt_->receipts.empty() && job_.on_abandoned) {
-      job_.on_abandoned(attempt_->placement.put);
+    if (try_ && !try_->receipts.empty() && job_.on_abandoned) {
+      job_.on_abandoned(try_->placement.put);
     }
-    attempt_.reset();
+    try_.reset();
   }
 
   void Restart() {
     Abandon();
-    if (++failed_attempts_ < kMaxAttempts && !job_.section) return Wake();
-    Report(std::move(done_), Fail(last_trouble_, "a put failed {} times, on {}", failed_attempts_,
+    if (++failed_tries_ < kMaxTries && !job_.section) return Wake();
+    Report(std::move(done_), Fail(last_trouble_, "a put failed {} times, on {}", failed_tries_,
                                   DescribeAll(context_.links, troubled_)));
   }
 
   void Succeed() {
-    StoredPut stored{std::move(attempt_->placement), {}, attempt_->digest};
-    for (const auto& [node, incarnation] : attempt_->receipts) {
+    StoredPut stored{std::move(try_->placement), {}, try_->digest};
+    for (const auto& [node, incarnation] : try_->receipts) {
       stored.receipts.push_back({node, incarnation});
     }
-    attempt_->receipts.clear();  // The attempt is now the caller's to commit or abandon.
+    try_->receipts.clear();  // The try is now the caller's to commit or abandon.
     Report(std::move(done_), std::move(stored));
   }
 
@@ -244,9 +244,9 @@ class PutTransfer final : public Job {
   PutJob job_;
   PutBytes bytes_;
   DataPath::Done<StoredPut> done_;
-  std::optional<Attempt> attempt_;
+  std::optional<Try> try_;
   std::optional<RollCall> roll_call_;
-  int failed_attempts_ = 0;
+  int failed_tries_ = 0;
   std::vector<NodeId> troubled_;
   Code last_trouble_ = Code::kUnavailable;
   LateWatch lateness_{context_.loop, std::bind_front(&PutTransfer::MoveStoresAskedBy, this)};

@@ -11,7 +11,7 @@ namespace sluice::transfer {
 // parts of few puts, so that hardly a fragment is read by two.
 [[nodiscard]] std::vector<GetJob> Divide(const GetJob& job, std::size_t count);
 
-// At most `count` runs of stripes, of one attempt. None of them reports that it is abandoned.
+// At most `count` runs of stripes, of one try. None of them reports that it is abandoned.
 [[nodiscard]] std::vector<PutJob> Divide(const PutJob& job, PutId put, const Striping& striping,
                                          std::size_t count);
 

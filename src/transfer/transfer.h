@@ -33,7 +33,7 @@ struct PutJob {
     const std::byte* base = nullptr;
     geometry::Strided pattern;
   };
-  // Stripes [first, end) of an attempt whose others are stored elsewhere: see sections.h.
+  // Stripes [first, end) of a try whose others are stored elsewhere: see sections.h.
   struct Section {
     PutId put{};
     Striping striping;
@@ -45,9 +45,9 @@ struct PutJob {
   // Where in the cluster this rank sticks, as a fraction of the way through the participants.
   // Neighbours share nodes, so that a reader of neighbouring small puts asks few nodes.
   double home = 0;
-  // Told of each attempt that is given up, or cancelled, after nodes have taken some of it.
+  // Told of each try that is given up, or cancelled, after nodes have taken some of it.
   std::function<void(PutId)> on_abandoned{};
-  // If set, only this is stored, in one attempt.
+  // If set, only this is stored, in one try.
   std::optional<Section> section{};
   // What DataPath::EncodeAhead made of these parts.
   std::shared_ptr<const EncodedPut> encoded{};

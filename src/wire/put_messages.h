@@ -45,8 +45,8 @@ struct Inspect {
   core::Layout wanted;
 };
 
-// An attempt will never be committed. Left to linger, its fragments would take the room that was
-// reserved for the next attempt. Answered by a core::Outcome.
+// A try will never be committed. Left to linger, its fragments would take the room that was
+// reserved for the next try. Answered by a core::Outcome.
 struct Disown {
   Generation generation{};
   PutId put{};

@@ -38,7 +38,7 @@ Caller::Caller(const Stage& stage, FakeLoop& loop, std::string name)
           loop, [&stage]() -> Result<wire::ClusterFile> { return stage.cluster_file; }, name_) {}
 
 Script Caller::Connect() {
-  const auto connect = [this](client::Attempts& attempts) { return session_.Connect(attempts); };
+  const auto connect = [this](client::Tries& tries) { return session_.Connect(tries); };
   if (connected_) co_return {};
   Status connected;
   do {

@@ -40,7 +40,7 @@ class Caller {
   // Unless it has already.
   Script Connect();
 
-  // `make` starts a call of the session's, given its Attempts.
+  // `make` starts a call of the session's, given its Tries.
   template <class T, class Make>
   io::Coroutine<Result<T>> Try(const char* what, Make make, Timeout timeout) {
     Begin(what);

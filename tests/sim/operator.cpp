@@ -70,8 +70,8 @@ Script Operator::Retire(std::string stream, core::Retiree who) {
 
 io::Coroutine<Status> Operator::Administer(const char* what, std::string stream,
                                            core::StreamCommand::Action action) {
-  const auto ask = [&](client::Attempts& attempts) {
-    return caller_.session().Administer(attempts, stream, action);
+  const auto ask = [&](client::Tries& tries) {
+    return caller_.session().Administer(tries, stream, action);
   };
   co_await caller_.Connect();
   Status done;
@@ -82,9 +82,7 @@ io::Coroutine<Status> Operator::Administer(const char* what, std::string stream,
 }
 
 Script Operator::AwaitStatus(std::string what, std::function<bool(const ClusterStatus&)> good) {
-  const auto ask = [this](client::Attempts& attempts) {
-    return caller_.session().GetStatus(attempts);
-  };
+  const auto ask = [this](client::Tries& tries) { return caller_.session().GetStatus(tries); };
   co_await caller_.Connect();
   while (true) {
     const Result<ClusterStatus> status =
@@ -98,8 +96,8 @@ Script Operator::AwaitStatus(std::string what, std::function<bool(const ClusterS
 }
 
 io::Coroutine<Status> Operator::Dismiss(NodeId node, bool drain) {
-  const auto dismiss = [this, node, drain](client::Attempts& attempts) {
-    return caller_.session().Dismiss(attempts, node, drain);
+  const auto dismiss = [this, node, drain](client::Tries& tries) {
+    return caller_.session().Dismiss(tries, node, drain);
   };
   return caller_.Try<void>(drain ? "drain" : "remove", dismiss, kPatience);
 }

@@ -6,7 +6,7 @@
 
 namespace sluice::sim {
 
-using client::Attempts;
+using client::Tries;
 
 namespace {
 
@@ -51,7 +51,7 @@ bool RankProcess::Expect(const Status& status) {
 Script Producer::Run() {
   co_await caller().Connect();
   stage().history.writers.erase({stream().name, rank()});
-  const auto attach = [&](Attempts& a) { return session().OpenWriter(a, stream().name, rank()); };
+  const auto attach = [&](Tries& a) { return session().OpenWriter(a, stream().name, rank()); };
   const auto writer = co_await caller().Insist<client::Session::WriterPtr>("attach", attach);
   if (!Expect(writer.map([](const auto&) {}))) co_return {};
   Enter((*writer)->epoch);
@@ -72,8 +72,8 @@ Script Producer::Run() {
     if (rng().Percent(60)) ResumeAt(step + 1);
   }
 
-  const auto close = [&](Attempts& a) {
-    return session().EndWriter(a, *writer, core::WriterState::kClosed);
+  const auto close = [&](Tries& a) {
+    return session().EndWriter(a, *writer, core::Attachment::kClosed);
   };
   const Status closed = co_await caller().Insist<void>("close", close);
   Expect(closed);
@@ -109,7 +109,7 @@ io::Coroutine<Status> Producer::TryPut(WriterPtr writer, Step step, std::uint32_
     call.schema = client::Schema::Of(stream().declaration).value();
   }
   for (const Tile& tile : tiles) call.pieces.push_back(tile.AsSource());
-  const auto start = [&](Attempts& a) { return session().Put(a, writer, call); };
+  const auto start = [&](Tries& a) { return session().Put(a, writer, call); };
 
   raise(HistoryOf(step).producers[rank()].attempted);
   const Timeout timeout = stage().plan.call_timeout;
@@ -145,7 +145,7 @@ Script Consumer::Run() {
   const auto reader = std::make_shared<client::ReaderState>();
   reader->stream = stream().name;
   reader->consumer = {stream().declaration.consumers[group_].name, rank()};
-  const auto open = [&](Attempts& a) {
+  const auto open = [&](Tries& a) {
     return session().Open(a, reader, uses_next_ ? std::nullopt : std::optional(resume_at()));
   };
 
@@ -240,7 +240,7 @@ Script Consumer::Read(StepPtr open) {
     std::vector<Tile> tiles = TilesToGet(stream(), NameOf(step), rng());
     std::vector<Target> pieces;
     std::ranges::transform(tiles, std::back_inserter(pieces), &Tile::AsTarget);
-    const auto start = [&](Attempts& a) { return session().Get(a, open, pieces); };
+    const auto start = [&](Tries& a) { return session().Get(a, open, pieces); };
     result = co_await caller().Try<void>("get", start, stage().plan.call_timeout);
     stage().report.Require(!result || std::ranges::all_of(tiles, &Tile::IsRight),
                            "promise 1: wrong bytes: {}", Doing());
@@ -264,7 +264,7 @@ Script Consumer::Read(StepPtr open) {
 Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
   while (stage().history.holding) co_await caller().Sleep(100ms);
   HistoryOf(step).groups[group_].releasing.insert(rank());
-  const auto release = [&](Attempts& a) {
+  const auto release = [&](Tries& a) {
     return open ? session().Release(a, open) : session().Release(a, reader, step);
   };
   const Status released = co_await caller().Insist<void>("release", release);

@@ -67,7 +67,7 @@ bool MustLast(const State& state, const Stream& stream, const StreamCommand::Act
 
 Awaits AwaitedBy(const StreamCommand::Action& action) {
   const auto* writer = std::get_if<SetWriter>(&action);
-  const bool opens = writer != nullptr && writer->state == WriterState::kAttached;
+  const bool opens = writer != nullptr && writer->state == Attachment::kAttached;
   if (opens || IsOneOf<Release, Abort, Rewind, Retire>(action)) return Awaits::kStream;
   return IsOneOf<Resume>(action) ? Awaits::kEra : Awaits::kNothing;
 }

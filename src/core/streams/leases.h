@@ -14,7 +14,7 @@ namespace sluice::core {
 struct WriterLease {
   Token token{};
   SessionId session{};
-  WriterState state = WriterState::kAttached;
+  Attachment state = Attachment::kAttached;
   std::string host;
   LogIndex opened_at = 0;
 };
@@ -29,7 +29,7 @@ struct Leases {
     std::uint8_t place = 0;  // Its rank's, in the page.
     std::uint8_t session = 0;
     std::uint8_t host = 0;
-    WriterState state = WriterState::kAttached;
+    Attachment state = Attachment::kAttached;
   };
   struct Page {
     std::vector<Entry> entries;  // In the order of their ranks.
@@ -54,7 +54,7 @@ struct Leases {
   void ForEachAttached(const auto& visit) const {
     for (const auto& [first, page] : pages) {
       for (const Entry& entry : page.entries) {
-        if (entry.state != WriterState::kAttached) continue;
+        if (entry.state != Attachment::kAttached) continue;
         visit(first + entry.place, entry, page.sessions[entry.session]);
       }
     }

@@ -24,8 +24,8 @@ void MarkLost(Stream& stream, Rank rank, bool lost) {
 void RemoveLease(Stream& stream, Rank rank) {
   const std::optional<WriterLease> lease = stream.writers.Find(rank);
   if (!lease) return;
-  stream.attached_writers -= lease->state == WriterState::kAttached ? 1 : 0;
-  stream.closed_writers -= lease->state == WriterState::kClosed ? 1 : 0;
+  stream.attached_writers -= lease->state == Attachment::kAttached ? 1 : 0;
+  stream.closed_writers -= lease->state == Attachment::kClosed ? 1 : 0;
   stream.writers.Erase(rank);
   MarkLost(stream, rank, false);
 }
@@ -55,7 +55,7 @@ void NoteOvertaken(StreamContext& context, Rank rank, const WriterLease& lease) 
   Stream& stream = context.stream;
   if (stream.takeovers.HasSince(rank, lease.opened_at) ||
       lease.opened_at < stream.takeovers.opens_from ||
-      stream.writers.at(rank).state != WriterState::kAttached) {
+      stream.writers.at(rank).state != Attachment::kAttached) {
     return;
   }
   if (!stream.closed()) stream.ending.OnWriterOpened(lease.token, context.state.index);
@@ -73,7 +73,7 @@ Status CloseIfAllHave(StreamContext& context) {
     return {};
   for (Rank rank = 0; rank < stream.newest.participants; ++rank) {
     const std::optional<WriterLease> writer = stream.writers.Find(rank);
-    if (!writer || writer->state != WriterState::kClosed) return {};
+    if (!writer || writer->state != Attachment::kClosed) return {};
   }
   return Apply(context, CloseStream{context.state.index});
 }
@@ -102,13 +102,13 @@ void Attach(StreamContext& context, Rank rank, const WriterLease& lease) {
 
 // For a writer that has the rank, or takes it.
 Status Record(StreamContext& context, Rank rank, const WriterLease& lease) {
-  if (lease.state == WriterState::kAttached) {
+  if (lease.state == Attachment::kAttached) {
     Attach(context, rank, lease);
     return {};
   }
   ForgetPredecessors(context.stream, rank);
   SetLease(context.stream, rank, lease);
-  if (lease.state == WriterState::kDetached) return CloseIfLastReopener(context, lease.token);
+  if (lease.state == Attachment::kDetached) return CloseIfLastReopener(context, lease.token);
   context.stream.ending.OnWriterClosed();
   return CloseIfAllHave(context);
 }
@@ -117,8 +117,8 @@ Status Record(StreamContext& context, Rank rank, const WriterLease& lease) {
 
 void SetLease(Stream& stream, Rank rank, const WriterLease& lease) {
   RemoveLease(stream, rank);
-  stream.attached_writers += lease.state == WriterState::kAttached ? 1 : 0;
-  stream.closed_writers += lease.state == WriterState::kClosed ? 1 : 0;
+  stream.attached_writers += lease.state == Attachment::kAttached ? 1 : 0;
+  stream.closed_writers += lease.state == Attachment::kClosed ? 1 : 0;
   stream.writers.Set(rank, lease);
 }
 
@@ -126,7 +126,7 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   Stream& stream = context.stream;
   const Rank rank = change.participant;
   if (rank >= kMaxRanks || change.host.size() > kMaxNameBytes ||
-      change.state > WriterState::kClosed) {
+      change.state > Attachment::kClosed) {
     return Fail(Code::kTooLarge, "rank {} is out of range: ranks end at {}", rank, kMaxRanks - 1);
   }
   const WriterLease next{change.token, change.session, change.state, change.host, change.opened_at};
@@ -140,15 +140,15 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   if (WriterLease* earlier = stream.takeovers.Find(rank, change.opened_at, change.token)) {
     if (!Advances(*earlier, change)) return {};
     earlier->state = change.state;
-    if (change.state == WriterState::kClosed) stream.ending.OnWriterClosed();
+    if (change.state == Attachment::kClosed) stream.ending.OnWriterClosed();
     return {};
   }
   if (holder && change.opened_at < holder->opened_at) {
-    if (change.state == WriterState::kAttached) NoteOvertaken(context, rank, next);
+    if (change.state == Attachment::kAttached) NoteOvertaken(context, rank, next);
     return {};
   }
-  if (change.state == WriterState::kDetached) return {};
-  if (change.state == WriterState::kAttached && change.opened_at < stream.takeovers.opens_from) {
+  if (change.state == Attachment::kDetached) return {};
+  if (change.state == Attachment::kAttached && change.opened_at < stream.takeovers.opens_from) {
     return Fail(Code::kUnavailable, "rank {} took too long to open; try again", rank);
   }
   const Status room = holder ? Status() : MakeRoomForWriter(context.state, stream);
@@ -165,7 +165,7 @@ Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
     RemoveLease(stream, rank);
     if (const std::optional<Predecessor> last = stream.takeovers.TakeNewest(rank)) {
       SetLease(stream, rank, last->lease);
-      MarkLost(stream, rank, last->lost && last->lease.state == WriterState::kAttached);
+      MarkLost(stream, rank, last->lost && last->lease.state == Attachment::kAttached);
     }
     context.Changed();
     if (Status closed = CloseIfAllHave(context); !closed) return closed;
@@ -175,8 +175,7 @@ Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
 
 Status Apply(StreamContext& context, const SetLost& change) {
   const std::optional<WriterLease> writer = context.stream.writers.Find(change.participant);
-  if (!writer || writer->token != change.token || writer->state != WriterState::kAttached)
-    return {};
+  if (!writer || writer->token != change.token || writer->state != Attachment::kAttached) return {};
   MarkLost(context.stream, change.participant, change.lost);
   context.Changed();
   return {};

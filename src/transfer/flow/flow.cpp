@@ -124,13 +124,13 @@ void Flow::RenewLater() {
   }));
 }
 
-Job::Share& Job::Share::operator=(Share&& other) noexcept {
+Job::InFlight& Job::InFlight::operator=(InFlight&& other) noexcept {
   std::swap(job_, other.job_);
   std::swap(bytes_, other.bytes_);
   return *this;
 }
 
-Job::Share::~Share() {
+Job::InFlight::~InFlight() {
   if (job_ == nullptr) return;
   job_->in_flight_bytes_ -= bytes_;
   job_->group_.in_flight_bytes -= bytes_;
@@ -163,7 +163,7 @@ void Job::Wake() {
   flow_.Schedule(group_);
 }
 
-Job::Share Job::Take(std::uint64_t bytes) {
+Job::InFlight Job::Take(std::uint64_t bytes) {
   left_bytes_ -= std::min(left_bytes_, bytes);
   bytes = std::max(bytes, kLeastShareBytes);
   in_flight_bytes_ += bytes;

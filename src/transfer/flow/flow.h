@@ -72,16 +72,16 @@ class Flow {
 class Job : public Transfer {
  public:
   // Bytes in flight, until destroyed. It must not outlive its job.
-  class Share {
+  class InFlight {
    public:
-    Share() = default;
-    Share(Share&& other) noexcept { *this = std::move(other); }
-    Share& operator=(Share&& other) noexcept;
-    ~Share();
+    InFlight() = default;
+    InFlight(InFlight&& other) noexcept { *this = std::move(other); }
+    InFlight& operator=(InFlight&& other) noexcept;
+    ~InFlight();
 
    private:
     friend Job;
-    Share(Job& job, std::uint64_t bytes) : job_(&job), bytes_(bytes) {}
+    InFlight(Job& job, std::uint64_t bytes) : job_(&job), bytes_(bytes) {}
 
     Job* job_ = nullptr;
     std::uint64_t bytes_ = 0;
@@ -106,7 +106,7 @@ class Job : public Transfer {
   void Sleep() { awake_ = false; }
 
   // For Step. It never refuses, so the last step within an allowance may overshoot it.
-  [[nodiscard]] Share Take(std::uint64_t bytes);
+  [[nodiscard]] InFlight Take(std::uint64_t bytes);
   // For a Step that works on bytes without sending them.
   void Spend(std::uint64_t bytes) { flow_.spent_bytes_ += bytes; }
   // The most that one Step should take.

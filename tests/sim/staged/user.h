@@ -40,12 +40,11 @@ class User {
 
   template <class T, class... Parameters>
   Call<T> Start(Timeout timeout,
-                client::Session::Steps<T> (client::Session::*method)(client::Attempts&,
-                                                                     Parameters...),
+                client::Session::Steps<T> (client::Session::*method)(client::Tries&, Parameters...),
                 std::type_identity_t<Parameters>... arguments) {
     Call<T> call;
     call.operation = session_.Run<T>(
-        timeout, [&](client::Attempts& a) { return (session_.*method)(a, arguments...); },
+        timeout, [&](client::Tries& a) { return (session_.*method)(a, arguments...); },
         [result = call.result](Result<T> ended) { *result = std::move(ended); });
     return call;
   }
@@ -71,7 +70,7 @@ class User {
   }
   void Close(const WriterPtr& writer) {
     test::Must(
-        Wait(Start(kPatience, &client::Session::EndWriter, writer, core::WriterState::kClosed)));
+        Wait(Start(kPatience, &client::Session::EndWriter, writer, core::Attachment::kClosed)));
   }
   void Administer(const std::string& stream, const core::StreamCommand::Action& action) {
     test::Must(Wait(Start(kPatience, &client::Session::Administer, stream, action)));

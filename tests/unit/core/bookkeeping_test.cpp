@@ -46,7 +46,7 @@ void ExpectSumsAgree(const core::State& state) {
 }
 
 void ExpectWritersCounted(const core::Stream& stream) {
-  std::map<core::WriterState, std::uint32_t> writers;
+  std::map<core::Attachment, std::uint32_t> writers;
   std::uint64_t bytes = 0;
   core::Leases afresh;
   for (const auto& [rank, writer] : stream.writers.All()) {
@@ -58,8 +58,8 @@ void ExpectWritersCounted(const core::Stream& stream) {
     bytes += core::MetadataOf(earlier);
   EXPECT_EQ(stream.takeovers.metadata_bytes, bytes);
   EXPECT_TRUE(std::ranges::includes(stream.lost, stream.missed));
-  EXPECT_EQ(stream.attached_writers, writers[core::WriterState::kAttached]);
-  EXPECT_EQ(stream.closed_writers, writers[core::WriterState::kClosed]);
+  EXPECT_EQ(stream.attached_writers, writers[core::Attachment::kAttached]);
+  EXPECT_EQ(stream.closed_writers, writers[core::Attachment::kClosed]);
 }
 
 TEST(Bookkeeping, AgreesWithARecountAndReturnsToZero) {
@@ -245,7 +245,7 @@ TEST_F(ManyStreams, OneWhoseProducerKeepsDyingOutlivesAFullLedger) {
     const LogIndex now = rig_.state().index;
     token = Token{now};
     rig_.Apply("ocean",
-               core::SetWriter{0, token, SessionId{1}, core::WriterState::kAttached, "", now});
+               core::SetWriter{0, token, SessionId{1}, core::Attachment::kAttached, "", now});
   }
   rig_.Apply("ocean", core::SetLost{0, token, true});
   std::size_t others = 0;

@@ -60,7 +60,7 @@ core::StreamCommand::Action Churn::InventForWriter(const std::string& stream, St
     return core::SetWriter{rank,
                            Token{rng_.Between(1, 2)},
                            rng_.Pick(rig_.clients.sessions),
-                           static_cast<core::WriterState>(rng_.Below(3)),
+                           static_cast<core::Attachment>(rng_.Below(3)),
                            "compute",
                            rig_.state().index};
   }

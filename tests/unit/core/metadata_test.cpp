@@ -73,7 +73,7 @@ void Play(Rig& rig, const Habit& habit, const std::string& stream) {
   const core::Declare declare = DeclareOf(0, DeclarationFor(habit));
   for (Rank rank = 0; rank < habit.ranks; ++rank) {
     rig.Apply(stream, core::SetWriter{rank, Token{kLongId}, SessionId{kLongId},
-                                      core::WriterState::kAttached, NameFor(habit, rank)});
+                                      core::Attachment::kAttached, NameFor(habit, rank)});
   }
   for (Step step = 0; step < habit.steps; ++step) {
     ASSERT_FALSE(rig.Apply(stream, core::Declare{step, declare.declaration}).error);

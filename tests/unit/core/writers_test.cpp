@@ -9,14 +9,14 @@
 namespace sluice::test {
 namespace {
 
-using core::WriterState;
+using core::Attachment;
 
 class Writers : public testing::Test {
  protected:
   // An open that has had its look at the ledger.
   core::SetWriter Begin(Rank rank = 0) {
     const LogIndex now = Apply(core::Sync{}).index;
-    return {rank, Token{now}, SessionId{now}, WriterState::kAttached, "compute", now};
+    return {rank, Token{now}, SessionId{now}, Attachment::kAttached, "compute", now};
   }
   core::SetWriter Open(Rank rank = 0) {
     const core::SetWriter writer = Begin(rank);
@@ -24,11 +24,11 @@ class Writers : public testing::Test {
     return writer;
   }
   void Close(core::SetWriter writer) {
-    writer.state = WriterState::kClosed;
+    writer.state = Attachment::kClosed;
     EXPECT_FALSE(Apply(writer).error);
   }
   void Detach(core::SetWriter writer) {
-    writer.state = WriterState::kDetached;
+    writer.state = Attachment::kDetached;
     EXPECT_FALSE(Apply(writer).error);
   }
   static core::WithdrawWriter WithdrawalOf(const core::SetWriter& writer) {

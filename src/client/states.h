@@ -1,0 +1,109 @@
+// What a session knows of each writer, reader, open step and put. Used only on its loop.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/past_plans.h"
+#include "client/past_put.h"
+#include "client/pieces.h"
+#include "protocol/commands.h"
+
+namespace sluice::client {
+
+struct WriterState {
+  std::string stream;
+  Rank participant = 0;
+  core::Epoch epoch = 0;
+  Token token{};
+  LogIndex opened_at = 0;
+  bool ended = false;
+  std::list<std::function<void(bool)>> queue;  // Calls waiting their turn, after the running one.
+  // Layouts of non-blocking puts that have not succeeded. Their step must not be sealed blindly.
+  std::map<Step, std::set<Digest>> unconfirmed;
+  std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
+  std::vector<Digest> known_layouts;
+  PastPut past_put{};
+};
+
+// An Open or a Next in progress.
+struct Opening {
+  bool next = false;
+  std::function<void()> restart{};
+  std::optional<Error> news{};  // It ends with this instead.
+};
+
+// How much of a stream's news somebody has. The ledger tells whatever comes after it.
+struct Heard {
+  core::Epoch epoch = 0;
+  std::optional<Step> lost_from{};  // That steps from there on were lost as the epoch's era began.
+  bool operator==(const Heard&) const = default;
+};
+
+struct ReaderState {
+  std::string stream;
+  core::Consumer consumer;
+  // News passes from the ledger to a call, from that to its caller, and is then confirmed.
+  std::optional<Heard> heard{};
+  Heard taken{};
+  Heard confirmed{};
+  std::size_t news_in_calls = 0;         // Results that the caller has yet to take or drop.
+  bool blind = true;                     // No open has been called.
+  bool resumed = false;                  // Next has given it a step.
+  std::map<Step, core::Epoch> opened{};  // And not released.
+  std::set<Step> incomplete{};           // Reported as such, and not opened or released since.
+  std::list<Opening> opening{};          // Oldest first.
+  std::shared_ptr<const Schema> schema{};
+  PastPlans past_plans{};
+  std::optional<std::pair<core::Epoch, Step>> newest_observed{};
+};
+
+// Whether an open's error is one that a consumer is told only once.
+[[nodiscard]] inline bool IsNews(const Error& error) {
+  return error.code == Code::kRewound || error.code == Code::kDataLost;
+}
+
+// A plan that came with the opening of a step, so that the usual get need not ask for it.
+struct Foreseen {
+  core::Layout wanted;
+  core::Plan plan;
+  Instant at;
+};
+
+struct StepState {
+  std::shared_ptr<ReaderState> reader;
+  core::Epoch epoch = 0;
+  core::Pin pin;
+  LogIndex index = 0;
+  std::shared_ptr<const Schema> schema;
+  bool pinned = true;
+  bool first_open = false;  // Its reader had not opened the step before.
+  bool read = false;
+  std::optional<Foreseen> foreseen{};
+  core::Attempt attempt = 0;
+  std::uint64_t fingerprint = 0;
+  std::vector<std::vector<Rank>> released{};
+  core::SharedValues shared{};
+  std::optional<Digest> listed_cut{};  // If it has index lists.
+};
+
+struct PutCall {
+  Step step = 0;
+  std::shared_ptr<const Schema> schema;  // Null if somebody else declares the step.
+  std::vector<Source> pieces;
+  bool seal = true;
+  bool watched = true;                    // The caller sees the result before making its next call.
+  std::optional<core::Commit> offered{};  // What a try may have committed, without its placement.
+  Status valid{};                         // What was found wrong before the call reached the loop.
+  std::optional<Digest> checked_cut{};    // A try found that its index lists do not overlap,
+  bool lists_lost = false;                // of those that it could read.
+  core::SharedValues shared{};            // Taken out of `pieces` once the schema is known.
+  PastPut::Contents contents{};           // Of the other pieces, once they have been checked.
+};
+
+}  // namespace sluice::client

@@ -1,0 +1,56 @@
+#include "client/tries.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "protocol/declaration.h"
+
+namespace sluice::client {
+namespace {
+
+constexpr Duration kLongestPause = 500ms;
+
+}  // namespace
+
+Tries::Tries(io::Loop& loop, const Suspensions& suspensions, Timeout timeout)
+    : loop_(loop),
+      suspensions_(suspensions),
+      suspended_before_(suspensions.Total(loop.Now())),
+      first_deadline_(io::DeadlineAfter(loop.Now(), timeout)) {}
+
+Duration Tries::Suspended() const { return suspensions_.Total(loop_.Now()) - suspended_before_; }
+
+Instant Tries::deadline() const {
+  return first_deadline_ + std::min(Suspended(), Instant::max() - first_deadline_);
+}
+
+Timeout Tries::Left() const {
+  return std::max(std::chrono::ceil<Timeout>(deadline() - loop_.Now()), Timeout::zero());
+}
+
+io::Coroutine<bool> Tries::Retry(const Error& error) {
+  const Instant now = loop_.Now();
+  // Another cluster may have been given a dead node's address, so a refusal is not final either.
+  const bool retryable = IsRetryable(error.code) || error.code == Code::kDenied;
+  if (!retryable || now >= deadline()) co_return false;
+  last_error_ = error;
+  const bool first = !failing_since_;
+  if (first) failing_since_ = now;
+  const Duration pause = std::clamp<Duration>((now - *failing_since_) / 4, 1ms, kLongestPause);
+  auto woken = io::Sleep(loop_, first ? Duration() : std::min(pause, deadline() - now));
+  co_return co_await woken;
+}
+
+void Tries::Concern(const std::string& stream, std::optional<Step> step) {
+  stream_ = stream;
+  step_ = step;
+}
+
+Error Tries::Explain(Error error) const {
+  if (stream_.empty() || error.message.find(Quoted(stream_)) != std::string::npos) return error;
+  const std::string subject = step_ ? core::NameOf(stream_, *step_) : "stream " + Quoted(stream_);
+  error.message = fmt::format("{}: {}", subject, error.message);
+  return error;
+}
+
+}  // namespace sluice::client

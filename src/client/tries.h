@@ -1,0 +1,60 @@
+// How long a call goes on trying.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "io/coroutine.h"
+#include "sluice/model.h"
+
+namespace sluice::client {
+
+// Counts the time for which the process was suspended, from the gaps between its ticks.
+class Suspensions {
+ public:
+  explicit Suspensions(Instant now) : ticked_at_(now) {}
+
+  // It includes a gap that has not yet ended, since answers may be seen before the next tick.
+  [[nodiscard]] Duration Total(Instant now) const {
+    constexpr Duration kShortest = 2s;
+    return total_ + (now - ticked_at_ >= kShortest ? now - ticked_at_ : Duration());
+  }
+  void Tick(Instant now) {
+    total_ = Total(now);
+    ticked_at_ = now;
+  }
+
+ private:
+  Instant ticked_at_;
+  Duration total_{};
+};
+
+// One call's deadline, which suspensions put off, and its way of retrying.
+class Tries {
+ public:
+  Tries(io::Loop& loop, const Suspensions& suspensions, Timeout timeout);
+
+  [[nodiscard]] Instant deadline() const;
+  [[nodiscard]] Duration Suspended() const;
+  [[nodiscard]] Timeout Left() const;
+  // Whether to try again after `error`. If so, it has paused for a while first.
+  io::Coroutine<bool> Retry(const Error& error);
+  // What to tell the caller if the call is cut short.
+  [[nodiscard]] const std::optional<Error>& last_error() const { return last_error_; }
+
+  // Explain makes sure that an error names what the call concerned.
+  void Concern(const std::string& stream, std::optional<Step> step = std::nullopt);
+  [[nodiscard]] Error Explain(Error error) const;
+
+ private:
+  io::Loop& loop_;
+  const Suspensions& suspensions_;
+  Duration suspended_before_;
+  Instant first_deadline_;
+  std::optional<Instant> failing_since_;
+  std::optional<Error> last_error_;
+  std::string stream_;
+  std::optional<Step> step_;
+};
+
+}  // namespace sluice::client
