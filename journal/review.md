@@ -71,3 +71,23 @@ Left as they are:
   a note in every live step, since the withdrawal does not know which.
 - A `drain` that is still waiting when someone gives its node up with `remove` deletes that node's data.
 - A stream whose ranks were shed forgets which had closed. Ending it on the closes that it still sees could end it early.
+
+## After index lists, observers and the ADIOS2 plugin
+
+I read the client with its lists, the geometry, the bindings, the export and most of the data path and the store. I expected the faults in the
+arithmetic of lists and shuffles, and found none there. A throwaway Python program then compared 895 random steps with NumPy, after the first two fixes below:
+lists over one to four axes, holes, skipped and repeated entries, views and shared arrays. It found nothing either. The faults were where two features meet.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| Shared arrays had a copy loop of their own, which knew no lists | A section through `to_xarray` failed if a coordinate was shared | They use the same selections as other arrays |
+| Python read a NumPy list of integers as its whole span | It failed on a hole between them, and took memory for all of it | It becomes an index list |
+| The ADIOS2 writer rewinds to step 0 if the status shows no unread step, and did not ask whether that status had a quorum | A node that is cut off or has just restarted may show none, and the rewind would then discard them | It waits for a quorum |
+
+The third was found by reading. Its test shows the refusal, and I did not reproduce the loss. The list is also quicker than the span. In a `float64` array of 1,000 by
+4,000 on a shared machine, as the client's CPU time in the best of five reads:
+
+| Picked at random | 3 rows | 100 | 900 | 3 columns | 100 | 900 |
+|---|--:|--:|--:|--:|--:|--:|
+| By span, ms | 1.6 | 6.3 | 7.8 | 3.5 | 5.2 | 7.1 |
+| By list, ms | 0.2 | 1.2 | 6.9 | 0.4 | 1.1 | 2.5 |
