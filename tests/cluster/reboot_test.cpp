@@ -1,6 +1,7 @@
 // Hosts reboot: their processes die and their memory folders go, but their disks stay.
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <numeric>
 
 #include "cluster/harness/flow_test.h"
@@ -85,6 +86,34 @@ TEST_F(Reboots, ThatEmptyEveryDiskNeverLeaveHalfAStepToBeRead) {
   Must(cluster().Up());
   EXPECT_TRUE(FailsWith(before.Put(0, 1), Code::kDataLost));
   EXPECT_TRUE(FailsWith(NewFlow().Read(0), Code::kDataLost));
+}
+
+TEST_F(Reboots, FromEarlierCopiesOfTheFoldersAreFoundOutByAClient) {
+  Start({.nodes = 3, .memory = kSmallestNode});
+  Flow model = NewFlow();
+  Must(model.Produce(0));
+  KillAtOnce(All());
+  std::map<fs::path, fs::path> copies;
+  for (const NodeId node : All()) {
+    const fs::path own = cluster().folder() / fmt::format("node-{}", node);
+    for (const fs::path& folder : {MemoryOf(node), own / "ledger"}) {
+      copies[folder] = cluster().folder() / fmt::format("copy-{}", copies.size());
+      fs::copy(folder, copies[folder], fs::copy_options::recursive);
+    }
+  }
+  Must(cluster().Up());
+  Must(model.Produce(1));
+
+  KillAtOnce(All());
+  for (const auto& [folder, copy] : copies) {
+    fs::remove_all(folder);
+    fs::copy(copy, folder, fs::copy_options::recursive);
+  }
+  Must(cluster().Up());
+  EXPECT_TRUE(FailsWith(model.Put(2, 0), Code::kDataLost));
+  Flow newcomer = NewFlow();
+  EXPECT_TRUE(FailsWith(newcomer.reader().Next(kPatience), Code::kDataLost));
+  EXPECT_TRUE(Ok(newcomer.Read(0)));
 }
 
 TEST_F(Reboots, LeaveAClientAbleToFindNodesOnOtherPorts) {
