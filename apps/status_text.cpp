@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/text.h"
+#include "launch/readiness.h"
 
 namespace sluice::cli {
 namespace {
@@ -124,6 +125,14 @@ std::string Health(const ClusterStatus& status) {
     text += fmt::format(
         "Node {} on {} is shunned: {}.\n", node.id, Escaped(node.host),
         DescribeAilment(node.ailment, node.answer_us * 1us, node.peers_answer_us * 1us));
+  }
+  std::vector<NodeId> troubled;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.usage.flash_errors > 0) troubled.emplace_back(node.id);
+  }
+  if (!troubled.empty()) {
+    text += fmt::format("Flash has given errors on {}, as a full disk does: see the logs.\n",
+                        launch::NameNodes(troubled));
   }
   if (!status.has_quorum) {
     text +=

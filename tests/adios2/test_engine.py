@@ -32,7 +32,6 @@ def _plugin(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("ADIOS2_PLUGIN_PATH", str(PLUGIN))
     monkeypatch.setenv("OMPI_MCA_pml", "ob1")
     monkeypatch.setenv("OMPI_MCA_osc", "^ucx")
-    monkeypatch.setenv("OMPI_MCA_mpi_yield_when_idle", "1")
 
 
 def config(**parameters: object) -> str:

@@ -59,6 +59,22 @@ TEST_F(Site, AMemoryThatCannotFitIsRefused) {
   EXPECT_TRUE(std::filesystem::is_empty(scratch / "c"));
 }
 
+TEST_F(Site, AFullSpillDiskIsNamedInTheLogAndTheStatus) {
+  EXPECT_THAT(Output(Shell(R"(
+    mount -t tmpfs none /dev/shm
+    mkdir nvme && mount -t tmpfs -o size=1M none nvme
+    sluice up --dir c --nodes 3 --memory 64M --flash 1G --flash-dir nvme
+    head -c 12M /dev/zero >data
+    for step in 0 1 2 3; do
+      sluice declare s $step --bytes 12MiB --participants 1 --consumers 1
+      sluice put s $step --participant 0 --offset 0 --wait 1h data &
+    done
+    until sluice status | grep 'Flash has given errors'; do sleep 0.1; done
+    until grep 'flash is full' c/node-*/node.log; do sleep 0.1; done
+  )")),
+              HasSubstr("No space left on device"));
+}
+
 constexpr const char* kHandOff = R"(
   sluice declare s 0 --bytes 5 --participants 1 --consumers 1
   printf hello | sluice put s 0 --participant 0 --offset 0 -
