@@ -19,6 +19,12 @@ namespace {
 // For giving up a lease or a pin, which would otherwise lapse by itself.
 constexpr Timeout kGoodbyeTimeout = 3s;
 
+// A cluster that has been out of reach until --wait ran out is not waited for again.
+Timeout GoodbyeAfter(const Status& work, const Connection& connection) {
+  const bool unreachable = !work && work.error().code == Code::kUnavailable;
+  return unreachable ? std::min(kGoodbyeTimeout, connection.Remaining()) : kGoodbyeTimeout;
+}
+
 // A script cannot call again on the same reader, so its consumer counts as told of a rewind or a
 // loss once the command has said so.
 Status ExitIfNews(const Reader& reader, Status status) {
@@ -105,7 +111,7 @@ class Put {
     });
     if (!writer) return Fail(writer.error());
     Status put = DrainPipes(*writer, inputs).and_then([&] { return Send(*writer, inputs); });
-    std::ignore = writer->Detach(kGoodbyeTimeout);
+    std::ignore = writer->Detach(GoodbyeAfter(put, connection_));
     return put;
   }
 
@@ -260,7 +266,7 @@ class Get {
     Status done = ExtractsOf(step.declaration()).and_then([&](const auto& extracts) {
       return CopyOut(step, extracts, connection_.Patience());
     });
-    std::ignore = step.Unpin(kGoodbyeTimeout);
+    std::ignore = step.Unpin(GoodbyeAfter(done, connection_));
     // A network file system may report a full disk only at the close.
     for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Close(); });
     for (OutputFile& output : outputs_) done = done.and_then([&] { return output.Publish(); });
