@@ -68,3 +68,9 @@ stream that now ended at 50.
 A client shows that landmark on each new connection. A replica that has passed it serves at once, and any other asks through the log. A ledger that
 never was there begins a new era in place, with every stream in doubt. It keeps its complete steps, unlike a salvage with lost disks: somebody restored
 them on purpose, and one forgotten client should not delete them. The ledger keeps 64 reigns, and believes a landmark that is older.
+
+## Founding again
+
+Once the history check really deleted every copy of the ledger, it found that the cluster could stay down for ever. Only node 0 founded, with every
+founder, and some of those had been drained. Now the first node that `cluster.json` lists founds, when all that it lists are blank. That is the same rule
+until a node leaves. A node that had left, and still has its folder, is never blank, so an outdated list founds no second cluster.

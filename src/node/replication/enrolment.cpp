@@ -11,7 +11,6 @@
 namespace sluice::node {
 namespace {
 
-constexpr NodeId kFirstFounder = 0;
 constexpr Duration kSeekPeriod = 50ms;
 constexpr std::size_t kNeighboursAsked = 8;
 constexpr Duration kSeekLasts = 3s;
@@ -38,10 +37,10 @@ void Enrolment::Receive(NodeId from, wire::Seek seek) {
   for (const NodeId node : seek.unreached) {
     if (auto address = peers_.Learned(node)) peers_.Send(from, wire::Whereabouts{node, *address});
   }
-  if (self_.id() != kFirstFounder || !Blank()) return;
+  if (self_.id() != contacts_.front() || !Blank()) return;
   seek.node.id = from;
   seekers_[from] = {std::move(seek), self_.loop.Now()};
-  if (seekers_.size() >= self_.cluster.founders.size() && MayFound()) Found();
+  if (seekers_.size() >= contacts_.size() && MayFound()) Found();
 }
 
 void Enrolment::Tick() {
@@ -75,7 +74,7 @@ std::string Enrolment::Awaiting() const {
         "copy, run `sluice down --discard`",
         self_.id());
   }
-  if (self_.id() != kFirstFounder || !Blank() || FoundedBefore()) return "";
+  if (self_.id() != contacts_.front() || !Blank() || FoundedBefore()) return "";
   return fmt::format("the cluster starts once all its nodes are running; waiting for node {}",
                      fmt::join(Absent(), ", "));
 }
@@ -95,7 +94,6 @@ bool Enrolment::FoundedBefore() const {
 
 std::set<NodeId> Enrolment::Absent() const {
   std::set<NodeId> absent(contacts_.begin(), contacts_.end());
-  for (NodeId node = 0; node < self_.cluster.founders.size(); ++node) absent.insert(node);
   for (const auto& [node, seeker] : seekers_) {
     if (Fresh(seeker)) absent.erase(node);
   }
@@ -108,7 +106,7 @@ bool Enrolment::MayFound() const { return !FoundedBefore() && Absent().empty(); 
 
 void Enrolment::Seek() {
   const wire::Seek seek{self_.info, member_.seat().id, Blank(), peers_.TakeUnreached()};
-  if (seek.blank) peers_.Send(kFirstFounder, seek);
+  if (seek.blank) peers_.Send(contacts_.front(), seek);
   // Asking everyone in turn finds a leader at last, but must not connect all nodes to all while a
   // large cluster starts.
   const bool starting = seek.blank && self_.id() < self_.cluster.founders.size();
@@ -120,16 +118,15 @@ void Enrolment::Seek() {
 void Enrolment::Found() {
   const auto founders = std::exchange(seekers_, {});
   std::vector<core::NodeInfo> nodes;
-  for (NodeId id = 0; id < self_.cluster.founders.size(); ++id) {
-    nodes.push_back(founders.at(id).seek.node);
-  }
+  nodes.reserve(contacts_.size());
+  for (const NodeId id : contacts_) nodes.push_back(founders.at(id).seek.node);
   core::State genesis = core::Genesis(self_.cluster.policy, nodes);
   genesis.index = consensus::kGenesisIndex;
   genesis.era = genesis.vouched_since = FirstEra(self_.loop.Random());
   std::vector<consensus::Candidate> candidates;
-  for (const core::Node& node : genesis.nodes) {
-    const NodeId id = node.info.id;
-    candidates.push_back({{id, founders.at(id).seek.seat}, node.domain, true, true});
+  candidates.reserve(contacts_.size());
+  for (const NodeId id : contacts_) {
+    candidates.push_back({{id, founders.at(id).seek.seat}, genesis.nodes[id].domain, true, true});
   }
   spdlog::info("founding a cluster of {} nodes", nodes.size());
   member_.Found(consensus::ChooseVoters(candidates), core::Ledger(std::move(genesis)).Snapshot(),

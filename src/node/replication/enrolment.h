@@ -31,7 +31,7 @@ class Enrolment {
 
   [[nodiscard]] bool Blank() const;
   [[nodiscard]] bool Fresh(const Seeker& seeker) const;
-  // These three are for node 0, while it is blank.
+  // These three are for the first node in the cluster file, while it is blank.
   [[nodiscard]] bool FoundedBefore() const;
   [[nodiscard]] std::set<NodeId> Absent() const;
   [[nodiscard]] bool MayFound() const;
@@ -48,7 +48,7 @@ class Enrolment {
   const Keeper& keeper_;
   bool saw_cluster_;
 
-  std::map<NodeId, Seeker> seekers_;  // On node 0.
+  std::map<NodeId, Seeker> seekers_;  // On that node.
   std::vector<NodeId> contacts_;
   std::size_t next_to_ask_ = 0;
   bool proposing_ = false;

@@ -156,6 +156,24 @@ TEST_P(DisksTest, AReaderIsToldOfAStreamThatTheRestoredDisksNeverKnew) {
   EXPECT_TRUE(FailsWith(Next(reader), Code::kDataLost));
 }
 
+TEST_P(DisksTest, AClusterThatHasLostEveryDiskStartsAgainWithoutAFounderThatHadLeft) {
+  Start(3);
+  Must(Put(0));
+  const NodeId late = AddNode();
+  world().RunFor(5s);
+  cluster().Kill(machine(0));
+  machine(0).gone = true;
+  cluster().ListInstead(machine(0), machine(late));
+  CutPower(All());
+  for (const NodeId node : All()) machine(node).disk = cluster().BlankDisk();
+  PowerUp();
+  EXPECT_TRUE(FailsWith(Put(1), Code::kDataLost));
+  RestartModelAt(0);
+  EXPECT_TRUE(Ok(Read(0)));
+  world().RunFor(5s);
+  EXPECT_TRUE(user().GetStatus().is_protected);
+}
+
 TEST_P(DisksTest, AClusterThatWasOnlyMovedOpensWhole) {
   const Steps evicted = StartWithBacklog(3);
   for (const NodeId node : All()) cluster().Kill(machine(node));
