@@ -33,7 +33,8 @@ struct LoadOptions {
   std::uint32_t hosts = 1;
   std::uint32_t host_index = 0;
   Address coordinator;
-  bench::HostBytes bytes;  // Of this host, before parity.
+  bench::HostBytes bytes;       // Of this host, before parity.
+  unsigned data_fragments = 8;  // For each one of parity.
   std::size_t steps = 5;
   std::vector<std::string> plans;
 };

@@ -16,18 +16,20 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr std::uint64_t WithParity(std::uint64_t bytes) { return bytes + bytes / 8; }
+std::uint64_t PutBytes(const LoadOptions& options) {
+  return options.bytes.put + options.bytes.put / options.data_fragments;
+}
 
 // One direction of a plan: put|get,SENDERS,LINKS,KIB,WINDOW,ACTIVE,equal|ready.
 struct Flow {
-  Flow(const std::smatch& words, const bench::HostBytes& bytes)
+  Flow(const std::smatch& words, const LoadOptions& options)
       : request{words[1] == "get", static_cast<std::uint32_t>(std::stoul(words[4]) * kKiB)},
         senders(std::stol(words[2])),
         links(std::stol(words[3])),
         window(std::stoul(words[5])),
         to_the_ready(words[7] == "ready"),
         requests(static_cast<std::int64_t>(
-            DivideUp(request.is_get != 0 ? bytes.got : WithParity(bytes.put), request.bytes))),
+            DivideUp(request.is_get != 0 ? options.bytes.got : PutBytes(options), request.bytes))),
         places(std::stol(words[6])) {}
 
   Request request;
@@ -206,7 +208,7 @@ Status Load(const LoadOptions& options) {
                     "4096",
                     part);
       }
-      flows.emplace_back(words, options.bytes);
+      flows.emplace_back(words, options);
     }
     const std::vector<std::int64_t> times = Time(flows, options, meeting);
     if (options.host_index > 0) continue;

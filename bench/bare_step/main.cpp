@@ -87,6 +87,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App* bytes = load->add_option_group("Bytes")->require_option(1);
   bytes->add_option("--megabytes", megabytes, "Of every host in a step");
   bytes->add_option("--workload", workload_file, "Each host moves what its ranks there would");
+  load->add_option("--data-fragments", options.data_fragments, "For each of parity: 1 is a mirror")
+      ->check(CLI::PositiveNumber);
   load->add_option("--steps", options.steps, "After an untimed one");
   load->add_option("PLAN", options.plans)->required();
   CLI11_PARSE(app, argc, argv);
