@@ -60,12 +60,12 @@ Session::Steps<transfer::GetJob> Session::PrepareBoxes(Tries& tries, StepState& 
   PastPlans& past_plans = step.reader->past_plans;
   const auto past = past_plans.Find(*step.schema, targets.layout);
   auto located = Locate(tries, step, targets.layout, past->layouts);
-  const Result<core::Plan> plan = co_await located;
+  Result<core::Plan> plan = co_await located;
   if (!plan) co_return Fail(plan.error());
   if (!std::exchange(step.read, true)) past_plans.NoteFirstGet(targets.layout, *plan);
   Result<transfer::GetJob> job =
-      PrepareGet(*step.schema, targets, *plan, plan->as_before ? past->matches : plan->matches);
-  if (job) past_plans.Keep(*step.schema, targets.layout, *plan, job->bytes());
+      PrepareGet(*step.schema, targets, *plan, plan->as_before ? past->Reuse() : plan->matches);
+  if (job) past_plans.Keep(*step.schema, targets.layout, std::move(*plan), job->bytes());
   co_return job;
 }
 

@@ -18,20 +18,29 @@ std::uint64_t BytesToKeep(const core::Layout& wanted, const core::Plan& plan) {
 
 }  // namespace
 
+Matches PastPlan::Reuse() {
+  if (!std::exchange(sorted, true)) {
+    std::ranges::sort(matches, {}, [](const core::Plan::Match& match) {
+      return std::tuple(match.wanted, match.put, match.stored.offset);
+    });
+  }
+  return matches;
+}
+
 void PastPlans::NoteFirstGet(const core::Layout& wanted, const core::Plan& plan) {
   const bool small =
       !plan.as_before && std::max(wanted.size(), plan.matches.size()) <= kMostUsualPieces;
   usual_ = small ? wanted : core::Layout();
 }
 
-std::shared_ptr<const PastPlan> PastPlans::Find(const Schema& schema, const core::Layout& wanted) {
+std::shared_ptr<PastPlan> PastPlans::Find(const Schema& schema, const core::Layout& wanted) {
   const auto place = PlaceOf(schema, wanted);
-  if (place == kept_.end()) return std::make_shared<const PastPlan>();
+  if (place == kept_.end()) return std::make_shared<PastPlan>();
   kept_.splice(kept_.begin(), kept_, place);
   return place->plan;
 }
 
-void PastPlans::Keep(const Schema& schema, const core::Layout& wanted, const core::Plan& plan,
+void PastPlans::Keep(const Schema& schema, const core::Layout& wanted, core::Plan plan,
                      std::uint64_t covered_bytes) {
   if (plan.layouts.empty() || covered_bytes != core::BytesOf(wanted)) return;
   if (const auto place = PlaceOf(schema, wanted); place != kept_.end()) Forget(place);
@@ -39,11 +48,8 @@ void PastPlans::Keep(const Schema& schema, const core::Layout& wanted, const cor
   if (bytes > kMostBytes) return;
   while (kept_.size() == kMostPlans || bytes_ + bytes > kMostBytes) Forget(std::prev(kept_.end()));
 
-  PastPlan past{schema.digest(), wanted, plan.layouts, plan.matches};
-  std::ranges::sort(past.matches, {}, [](const core::Plan::Match& match) {
-    return std::tuple(match.wanted, match.put, match.stored.offset);
-  });
-  kept_.push_front({std::make_shared<const PastPlan>(std::move(past)), bytes});
+  PastPlan past{schema.digest(), wanted, std::move(plan.layouts), std::move(plan.matches)};
+  kept_.push_front({std::make_shared<PastPlan>(std::move(past)), bytes});
   bytes_ += bytes;
 }
 

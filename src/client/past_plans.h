@@ -17,7 +17,11 @@ struct PastPlan {
   Digest declaration;
   core::Layout wanted;
   std::vector<Digest> layouts;
-  std::vector<core::Plan::Match> matches;  // For each wanted patch, in the order of reading.
+  std::vector<core::Plan::Match> matches;
+  bool sorted = false;
+
+  // For each wanted patch, in the order of reading. Only a plan that is used again is sorted.
+  [[nodiscard]] Matches Reuse();
 };
 
 class PastPlans {
@@ -31,15 +35,14 @@ class PastPlans {
   void NoteFirstGet(const core::Layout& wanted, const core::Plan& plan);
 
   // Has no layouts if nothing is known of such a get.
-  [[nodiscard]] std::shared_ptr<const PastPlan> Find(const Schema& schema,
-                                                     const core::Layout& wanted);
+  [[nodiscard]] std::shared_ptr<PastPlan> Find(const Schema& schema, const core::Layout& wanted);
   // Keeps a checked plan, if it names its layouts and leaves no hole.
-  void Keep(const Schema& schema, const core::Layout& wanted, const core::Plan& plan,
+  void Keep(const Schema& schema, const core::Layout& wanted, core::Plan plan,
             std::uint64_t covered_bytes);
 
  private:
   struct Kept {
-    std::shared_ptr<const PastPlan> plan;
+    std::shared_ptr<PastPlan> plan;
     std::uint64_t bytes = 0;
   };
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include <boost/container/static_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/growth.h"
 #include "core/budget/metadata.h"
@@ -151,16 +152,19 @@ void Tiling::IndexUse(const Cutting& cutting, Slot slot) {
 
 void Tiling::ForEachOverlap(std::uint32_t first, std::uint32_t end, const Box& box,
                             const Visit& visit) const {
-  const auto visit_part = [&](Slot slot, std::uint32_t at, std::uint32_t index) {
-    CuttingAt(slot, at).ForEachPatch(index, first, end,
-                                     [&](const Patch& patch) { visit(slot, patch); });
-  };
+  boost::unordered_flat_map<const Use*, Cutting> opened;  // A list is met once for each box.
   const Ranges ranges = RangesOf(first, end, box, axes());
   index_.ForEachMeeting({ranges.data(), ranges.size()}, [&](std::size_t number) {
     const Indexed found = indexed_[number];
-    if (found.of_list == 0) return visit_part(found.owner, found.at, 0);
+    const auto visit_box = [&](Slot slot, const Cutting& cutting, std::uint32_t index) {
+      cutting.ForEachPatch(index, first, end, [&](const Patch& patch) { visit(slot, patch); });
+    };
+    if (found.of_list == 0) return visit_box(found.owner, CuttingAt(found.owner, found.at), 0);
     for (const Use& use : users_[found.owner]) {
-      if (use.first_array < end && first < use.end_array) visit_part(use.slot, use.at, found.at);
+      if (use.first_array >= end || first >= use.end_array) continue;
+      const auto [cutting, added] = opened.try_emplace(&use);
+      if (added) cutting->second = CuttingAt(use.slot, use.at);
+      visit_box(use.slot, cutting->second, found.at);
     }
   });
 }
