@@ -206,15 +206,25 @@ std::vector<Generation> FragmentIndex::Generations() const {
   return generations;
 }
 
-std::vector<HeldFragment> FragmentIndex::Inventory(Generation generation) const {
+void FragmentIndex::Walk(Generation generation, const FragmentVisitor& visit) const {
   const std::scoped_lock lock(mutex_);
-  std::vector<HeldFragment> held;
   const auto table = tables_.find(generation);
-  if (table == tables_.end()) return held;
-  held.reserve(table->second.size());
+  if (table == tables_.end()) return;
   table->second.ForEach([&](const FragmentId& id, const Copies& copies) {
-    held.push_back({id, copies.length, copies.in_memory(), copies.on_flash(), copies.unreadable});
+    visit({id, copies.length, copies.in_memory(), copies.on_flash(), copies.unreadable});
   });
+}
+
+std::size_t FragmentIndex::Count(Generation generation) const {
+  const std::scoped_lock lock(mutex_);
+  const auto table = tables_.find(generation);
+  return table == tables_.end() ? 0 : table->second.size();
+}
+
+std::vector<HeldFragment> FragmentIndex::Inventory(Generation generation) const {
+  std::vector<HeldFragment> held;
+  held.reserve(Count(generation));
+  Walk(generation, [&](const HeldFragment& fragment) { held.push_back(fragment); });
   return held;
 }
 

@@ -96,6 +96,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
 
   // As in Store.
   [[nodiscard]] std::vector<Generation> Generations() const;
+  void Walk(Generation generation, const FragmentVisitor& visit) const;
+  [[nodiscard]] std::size_t Count(Generation generation) const;
   [[nodiscard]] std::vector<HeldFragment> Inventory(Generation generation) const;
   [[nodiscard]] bool Holds(Generation generation) const;
   StoreNews TakeNews();

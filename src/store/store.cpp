@@ -30,8 +30,9 @@ class TieredStore final : public Store {
   }
 
   std::vector<Generation> Generations() const override { return index_->Generations(); }
-  std::vector<HeldFragment> Inventory(Generation generation) const override {
-    return index_->Inventory(generation);
+  std::size_t Count(Generation generation) const override { return index_->Count(generation); }
+  void Walk(Generation generation, const FragmentVisitor& visit) const override {
+    index_->Walk(generation, visit);
   }
   bool Scanning(Generation generation) const override { return index_->Scanning(generation); }
   StoreNews TakeNews() override {
@@ -89,6 +90,12 @@ Result<std::unique_ptr<Store>> Store::Open(const StoreOptions& options) {
   if (Status recovered = store->Recover(); !recovered) return Fail(recovered.error());
   store->TakeNews();  // What was already there is no news.
   return store;
+}
+
+std::vector<HeldFragment> Store::Inventory(Generation generation) const {
+  std::vector<HeldFragment> held;
+  Walk(generation, [&](const HeldFragment& fragment) { held.push_back(fragment); });
+  return held;
 }
 
 std::uint64_t Store::Capacity(std::uint64_t arena_bytes) {

@@ -50,6 +50,7 @@ struct HeldFragment {
   // fragment is worth rebuilding: storing it again replaces that copy.
   bool unreadable = false;
 };
+using FragmentVisitor = std::function<void(const HeldFragment&)>;
 
 // What happened since the last look.
 struct StoreNews {
@@ -80,7 +81,11 @@ class Store {
   [[nodiscard]] virtual bool Insert(const FragmentId& id, std::uint32_t length, ByteView body) = 0;
 
   [[nodiscard]] virtual std::vector<Generation> Generations() const = 0;
-  [[nodiscard]] virtual std::vector<HeldFragment> Inventory(Generation generation) const = 0;
+  // Shows `visit` each fragment, in no order. It must not call the store, which is locked
+  // meanwhile.
+  virtual void Walk(Generation generation, const FragmentVisitor& visit) const = 0;
+  [[nodiscard]] std::vector<HeldFragment> Inventory(Generation generation) const;
+  [[nodiscard]] virtual std::size_t Count(Generation generation) const = 0;
   // Whether flash that may hold more of it is still being taken back, with no error just now.
   [[nodiscard]] virtual bool Scanning(Generation generation) const = 0;
   virtual StoreNews TakeNews() = 0;

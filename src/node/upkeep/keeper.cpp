@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "core/membership/membership.h"
@@ -32,6 +33,8 @@ constexpr Duration kStrayPatienceWhenFull = 5s;
 // more of it there is. This gives audits about 1% of the thread.
 constexpr Duration kRestPerFragment = 25us;
 constexpr std::size_t kUnpackedPuts = 4096;
+// A few milliseconds' work. A step with more fragments here is dropped on the repairer's thread.
+constexpr std::size_t kDroppedAtOnce = 16384;
 // While a lost node's fragments move, every step changes with every entry. This gives their audits
 // about a tenth of the thread between them.
 constexpr Duration kRestPerMove = 3us;
@@ -147,7 +150,7 @@ std::vector<Generation> Keeper::TakeReceiving() {
 bool Keeper::Enrolled() const { return state_.FindNode(self_.receipt()) != nullptr; }
 
 void Keeper::Forget(Generation generation) {
-  store_.Drop(generation);
+  store_.Count(generation) > kDroppedAtOnce ? repairer_.Drop(generation) : store_.Drop(generation);
   work_.erase(generation);
   to_spill_.erase(generation);
   uncounted_.erase(generation);
@@ -155,7 +158,9 @@ void Keeper::Forget(Generation generation) {
 }
 
 bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
-  const Holdings held = Sift(buffer);
+  // Only a search for what is missing needs a list, which takes as long again.
+  Holdings held = Sift(buffer, work.lacking);
+  if (!work.lacking && held.bytes < buffer.ShareOf(self_.id()).bytes) held = Sift(buffer, true);
   FenceStrays(buffer, held, work);
   PlanRepairs(buffer, held, work);
   Spill(buffer, held, work);
@@ -163,33 +168,34 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   work.repairs_until =
       self_.loop.Now() + std::min<Duration>(kRestPerMove * moving, kLongestRepairRest);
   if (!work.sound || work.reporting_spill) return true;
-  work.rests_until = self_.loop.Now() + kRestPerFragment * held.placed_here.size();
+  work.rests_until = self_.loop.Now() + kRestPerFragment * held.fragments;
   return !work.strays.empty();
 }
 
-Keeper::Holdings Keeper::Sift(const core::Buffer& buffer) {
+Keeper::Holdings Keeper::Sift(const core::Buffer& buffer, bool list) {
   Holdings held;
-  const std::vector<store::HeldFragment> inventory = store_.Inventory(buffer.generation);
-  held.placed_here.reserve(inventory.size());
+  std::vector<FragmentId> unwanted;
   // A put has many fragments here, in no order, and its placement is slow to unpack.
   std::vector<std::optional<core::PlacementView>> unpacked(
-      std::min(inventory.size(), kUnpackedPuts));
-  for (const store::HeldFragment& fragment : inventory) {
+      std::bit_ceil(std::min(store_.Count(buffer.generation), kUnpackedPuts)));
+  store_.Walk(buffer.generation, [&](const store::HeldFragment& fragment) {
     const FragmentId& id = fragment.id;
     std::optional<core::PlacementView>& put =
-        unpacked[static_cast<std::uint64_t>(id.put) % unpacked.size()];
+        unpacked[static_cast<std::uint64_t>(id.put) & (unpacked.size() - 1)];
     if (!put || put->put != id.put) put = buffer.placements.Find(id.put);
     if (!put && !buffer.complete() && !buffer.fenced.contains(id.put)) {
       ++held.uncommitted[id.put];
     } else if (put && id.index < put->nodes.size() && put->nodes[id.index] == self_.id()) {
-      if (fragment.unreadable) continue;  // Rebuilt like a missing one.
-      held.placed_here.push_back(id);
+      if (fragment.unreadable) return;  // Rebuilt like a missing one.
+      if (list) held.placed_here.push_back(id);
+      ++held.fragments;
       held.bytes += StoredBytes(fragment.length);
       if (!fragment.on_flash) held.unspilled_bytes += StoredBytes(fragment.length);
     } else if (!rebuilding_.contains(id)) {
-      store_.Drop(id);
+      unwanted.push_back(id);
     }
-  }
+  });
+  for (const FragmentId& id : unwanted) store_.Drop(id);
   return held;
 }
 

@@ -18,7 +18,7 @@ class Keeper {
   Keeper(const Self& self, const core::State& state, store::Store& store, const Feed& feed,
          Proposer& proposer, Repairer& repairer);
 
-  // After each entry. Frees and evictions take effect before this returns.
+  // After each entry. Evictions, and all but the largest frees, take effect before this returns.
   void OnChanges(const core::Changes& changes);
   // After a snapshot, when anything may have changed.
   void RecheckAll();
@@ -61,7 +61,8 @@ class Keeper {
     bool writing_off = false;
   };
   struct Holdings {
-    std::vector<FragmentId> placed_here;
+    std::size_t fragments = 0;
+    std::vector<FragmentId> placed_here;  // Only if they were asked for.
     std::uint64_t bytes = 0;
     std::uint64_t unspilled_bytes = 0;
     std::map<PutId, std::size_t> uncommitted;
@@ -75,7 +76,7 @@ class Keeper {
   void Forget(Generation generation);
   // Returns whether the buffer needs looking at again.
   bool Audit(const core::Buffer& buffer, Work& work);
-  Holdings Sift(const core::Buffer& buffer);
+  Holdings Sift(const core::Buffer& buffer, bool list);
   void FenceStrays(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& work);

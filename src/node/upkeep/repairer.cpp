@@ -27,6 +27,10 @@ void Repairer::Rebuild(const FragmentId& id, const Placement& placement,
   });
 }
 
+void Repairer::Drop(Generation generation) {
+  loop_.Post([this, generation] { store_.Drop(generation); });
+}
+
 Status Repairer::Keep(const FragmentId& id, std::uint32_t length, Result<ByteView> body) {
   if (!body) return Fail(std::move(body.error()));
   if (!store_.Insert(id, length, *body)) return Fail(Code::kBackpressure, "the arena is full");

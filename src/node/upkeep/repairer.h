@@ -1,4 +1,4 @@
-// Rebuilds fragments into the store, on a loop of its own.
+// Rebuilds fragments into the store, and drops large steps from it, on a loop of its own.
 #pragma once
 
 #include <atomic>
@@ -18,6 +18,7 @@ class Repairer {
 
   // Called on the control loop, as `done` is.
   void Rebuild(const FragmentId& id, const Placement& placement, std::function<void(Status)> done);
+  void Drop(Generation generation);
 
   // From any thread.
   [[nodiscard]] std::uint64_t repaired_bytes() const { return repaired_bytes_; }

@@ -18,10 +18,11 @@ using testing::IsEmpty;
 // Lists the fragments of one generation, and holds no bytes.
 class ListedStore final : public store::Store {
  public:
-  std::vector<store::HeldFragment> Inventory(Generation /*generation*/) const override {
+  void Walk(Generation /*generation*/, const store::FragmentVisitor& visit) const override {
     ++walks;
-    return held;
+    std::ranges::for_each(held, visit);
   }
+  std::size_t Count(Generation /*generation*/) const override { return held.size(); }
   store::StoreNews TakeNews() override { return std::exchange(news, {}); }
   void Drop(const FragmentId& id) override {
     std::erase_if(held, [&](const store::HeldFragment& fragment) { return fragment.id == id; });
@@ -118,8 +119,9 @@ TEST_F(RestingKeeper, WakesForDamageAndThenTakesNoRest) {
   store_.news.damaged = {generation_};
   keeper_.Audit();
   EXPECT_FALSE(keeper_.Whole());
+  store_.walks = 0;
   keeper_.Audit();
-  EXPECT_EQ(store_.walks, 2);
+  EXPECT_EQ(store_.walks, 1);
 }
 
 TEST_F(RestingKeeper, IsNotSoundWhileFlashIsSuspect) {
@@ -153,6 +155,19 @@ TEST_F(RestingKeeper, WakesWhenAnotherNodeRestarts) {
   rig_.Apply(rig_.Restart(1));
   keeper_.Audit();
   EXPECT_EQ(store_.walks, 1);
+}
+
+TEST_F(RestingKeeper, DropsAFreedStepAtOnce) {
+  rig_.Apply("sst", core::Abort{0});
+  EXPECT_THAT(store_.held, IsEmpty());
+}
+
+TEST_F(RestingKeeper, LeavesTheDropOfAVeryLargeStepToAnotherLoop) {
+  store_.held.resize(4 * kFragments);
+  rig_.Apply("sst", core::Abort{0});
+  EXPECT_EQ(store_.held.size(), 4 * kFragments);
+  world_.RunFor(1ms);
+  EXPECT_THAT(store_.held, IsEmpty());
 }
 
 // The step is ready, and node 0 has its share on flash.
