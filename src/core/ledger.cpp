@@ -17,6 +17,7 @@
 #include "core/steps/verdicts.h"
 #include "core/streams/news.h"
 #include "core/streams/streams.h"
+#include "protocol/combined_commits.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -142,11 +143,7 @@ void Ledger::ApplyBatch(ByteView batch, Incarnation origin, Applied& applied) {
   Answered answer{reader.Next<decltype(Batch::serial)>()};
   constexpr std::size_t kAtOnce = 16;
   boost::container::static_vector<Command, kAtOnce> commands;
-  for (std::size_t left = reader.Length(); left > 0 && reader.ok(); commands.clear()) {
-    for (; left > 0 && reader.ok() && commands.size() < kAtOnce; --left) {
-      reader.Read(commands.emplace_back());
-    }
-    if (!reader.ok()) commands.pop_back();
+  const auto execute = [&] {
     PrefetchCommits(state_, {commands.data(), commands.size()});
     for (Command& command : commands) {
       Outcome outcome = Execute(command, applied);
@@ -154,7 +151,22 @@ void Ledger::ApplyBatch(ByteView batch, Incarnation origin, Applied& applied) {
       state_.outcomes_hash = Fold(state_.outcomes_hash, outcome);
       if (own) answer.outcomes.push_back(std::move(outcome));
     }
+    commands.clear();
+  };
+  const auto add = [&](auto&& command) {
+    commands.emplace_back(std::forward<decltype(command)>(command));
+    if (commands.size() == kAtOnce) execute();
+  };
+  for (std::size_t left = reader.Length(); left > 0; --left) {
+    auto command = reader.Next<Command>();
+    if (!reader.ok()) break;
+    if (auto* combined = std::get_if<CombinedCommits>(&command)) {
+      for (CombinedCommits::Put& put : combined->puts) add(Separate(*combined, std::move(put)));
+    } else {
+      add(std::move(command));
+    }
   }
+  execute();
   if (own && reader.Finished()) applied.answered.push_back(std::move(answer));
 }
 
@@ -165,6 +177,8 @@ Outcome Ledger::Execute(Command& command, Applied& applied) {
             !std::is_same_v<Kind, HashState> && !std::is_same_v<Kind, StateHash>;
         if constexpr (std::is_same_v<Kind, Barrier>) {
           return {};
+        } else if constexpr (std::is_same_v<Kind, CombinedCommits>) {
+          Panic("commits are separated before they are applied");
         } else if constexpr (std::is_same_v<Kind, HashState>) {
           applied.hash = 0;
           return {};

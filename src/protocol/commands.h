@@ -46,9 +46,9 @@ struct StateHash {
   std::uint64_t voters = 0;
 };
 
-using Command =
-    std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead, Drain, Remove,
-                 ReportRepair, HashState, StateHash, OnDisk, ForgetStreams, BeginReign, Attest>;
+using Command = std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead,
+                             Drain, Remove, ReportRepair, HashState, StateHash, OnDisk,
+                             ForgetStreams, BeginReign, Attest, CombinedCommits>;
 
 // One node's commands, combined. A log entry is a list of encoded batches: see core::EntryOf.
 struct Batch {

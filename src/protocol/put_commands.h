@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/striping.h"
@@ -33,6 +34,27 @@ struct Commit {
   std::optional<Digest> checked{};  // An Outcome's `to_check`, in which no overlap was found.
   SharedValues shared{};
   bool lists_lost = false;  // That check lacked some lists, so it holds for this step alone.
+};
+
+// A gateway's commits to one step, with what they have in common said once. It stands for those
+// commands, each with an outcome of its own. See combined_commits.h.
+struct CombinedCommits {
+  struct Put {
+    Rank participant = 0;
+    bool seal = false;
+    Named<PackedLayout> layout;
+    Digest contents;
+    PackedPlacement placement;
+    std::vector<std::uint32_t> receipts{};  // Places in the common list.
+  };
+  std::string stream;
+  Epoch epoch = 0;
+  Step step = 0;
+  Generation generation{};
+  LogIndex as_of = 0;
+  std::uint64_t declared = 0;
+  std::vector<Receipt> receipts{};
+  std::vector<Put> puts{};
 };
 
 }  // namespace sluice::core

@@ -1,5 +1,7 @@
 #include "node/replication/proposer.h"
 
+#include "protocol/combined_commits.h"
+
 namespace sluice::node {
 namespace {
 
@@ -61,6 +63,7 @@ void Proposer::Flush() {
     batch.commands.push_back(std::move(queue_.front().first));
     flight.callbacks.push_back(std::move(queue_.front().second));
   }
+  batch.commands = core::Combine(std::move(batch.commands));
   flight.proposal = {self_.id(), Token{self_.loop.Random()}, Encode(batch)};
   flight.first_sent_at = self_.loop.Now();
   Send(flight);
