@@ -26,7 +26,8 @@ that measured things are in [trials](trials).
 | [How it is replicated](ledger-replication.md) | libraft, with a new Raft id for every process, and refounding after restarts |
 | [A thousand nodes](scale.md) | All traffic with the leader goes through the tree |
 | [What a put costs a replica](cost-of-a-put.md) | Flat arrays for a step, and clients kept off the voters |
-| [Whether to shard it](spreading-the-ledger.md) | Not sharded. Its records are packed to a third |
+| [Whether to shard it](spreading-the-ledger.md) | Not sharded, though groups and excerpts were built. Its records are packed, and commits combined |
+| [What a step of 131,072 ranks waits for](headroom-step.md) | The log's bytes, now halved, and then its own |
 | [How its memory is bounded](ledger-memory.md) | A count that every replica shares, with room kept for the oldest step. The costs there predate packing |
 | [Where more memory comes from](ledger-loan.md) | It borrows from the arena, so `--ledger-memory` is not needed |
 | [Replicas that differ](comparing-replicas.md) | They compare hashes, and the odd one reloads |

@@ -8,10 +8,76 @@ metadata and work to fall as nodes are added.
 
 ## The choice
 
-The ledger is still whole on every node, so **that aim is not met**. Its records are packed to about a third, and it
-[borrows](ledger-loan.md) from the arena. Both workloads now run with default settings.
+The ledger is still whole on every node, so **that aim is not met**. Its records are packed to about a third, it
+[borrows](ledger-loan.md) from the arena, and each gateway's commits are combined. Both workloads now run with default settings.
+
+Two designs in which most nodes hold a small part were built far enough to run, though not to survive faults. They do cut a node's
+metadata and work, by three times or more. But a step gains only 6 to 10% over combined commits, with five nodes on two cores, because
+[the bytes then set its pace](headroom-step.md). On one crowded machine it gains up to 20%. Each would need a new protocol for recovery, and one would weaken a promise.
+
+## The designs, on running clusters
+
+| Design | How it works |
+|---|---|
+| Whole | Every node applies every commit |
+| **Combined** (chosen) | A gateway says the stream, the step and each receipt once for a run of commits. It is 70 bytes a put in the log, not 143 |
+| [Groups](alternatives/spreading/2-table-in-groups.patch) | Each three nodes hold the puts of one range of ranks. Their head checks a commit, copies it to the others, and has the ledger count a tally. The ledger has a step's summary, with each group's bounding box. A reader's gateway asks the groups that its boxes meet |
+| [Excerpts](alternatives/spreading/3-excerpts.patch) | The voters and a tenth of the nodes stay whole, and those others are the only gateways. The rest are sent each step's summary and the placements that name them |
+
+Between machines, 250 nodes ran five to a machine on 50 machines of two cores, with the ranks on 14 of four. That is a quarter of
+`headroom.json`'s machines and bytes, but with all its 131,072 producers, each putting 20 KiB. Each figure is one run of 6 steps, all
+verified, on two sets of machines. A node's figures are from the first set.
+
+| Between machines | A step, s | The first, to put | To its last read | A node's control thread, ms a step: median, most | Its heap, MiB: median, most |
+|---|---|---|---|---|---|
+| Whole | 2.64, 2.48, 2.78 | 4.6, 4.7, 4.5 | 6.9, 7.2, 6.8 | 242, 553 | 57, 112 |
+| **Combined** | 2.46, 2.43, 2.20 | 4.1, 4.9, 4.3 | 6.0, 6.2, 6.4 | 207, 394 | 56, 92 |
+| Groups | 2.07, 2.37 | 1.6, 2.0 | 3.8, 4.1 | 72, 231 | 16, 23 |
+| Excerpts | 2.16, 2.10 | 2.8, 2.5 | 5.0, 4.5 | 35, 532 | 2, 99 |
+
+On one quiet machine of 32 cores, `crowd.json` ran 6 steps on its 128 nodes, the four in turn. With excerpts, 21 nodes were whole.
+
+| One machine | A step, s | The first, to put | CPU of a run, s |
+|---|---|---|---|
+| Whole | 6.3, 6.3, 5.8 | 6.4, 5.6, 5.1 | 974, 857, 808 |
+| **Combined** | 6.4, 6.0, 5.5 | 5.7, 5.0, 4.6 | 860, 815, 771 |
+| Groups | 4.9, 4.8, 4.5 | 2.9, 2.9, 2.6 | 526, 513, 483 |
+| Excerpts | 5.1, 4.7, 5.2 | 3.4, 2.9, 2.8 | 498, 443, 468 |
+
+Both tables flatter the last two designs, since several replicas share each core, and since those leave out the work below. A replica
+takes 0.17 s of one core for a step of 131,072 puts, and 0.65 s for the first. Where a node has a machine to itself, that is about all the CPU
+there is to save.
+
+| Design | What it lacks |
+|---|---|
+| Groups | Overlap between two groups' ranks is not checked. A keeper knows no placements, so nothing is repaired and no stray is dropped. A group has no election, no copy on disk and no salvage, and a repeated commit is not judged. Leases are still on every node |
+| Excerpts | A thin node cannot become a voter or a gateway, does not adopt or spill, and shows no streams in its metrics. It could not witness a salvage either. Today any one surviving node's state lets a cluster go on; with excerpts it would have to be a whole one. The loan would still be taken from every node, since any may be promoted |
+
+Groups are the only design in which no node holds everything, and they halve the first step. They are where to start if the ranks grow
+tenfold again. Excerpts are much nearer to safe, but the whole nodes are as large and as busy as before, and each commit waits for them.
+
+The combined runs used [a first version](alternatives/spreading/1-combined-and-checked-once.patch), in which a replica also checked the stream once for
+all of a combination. It applied a step in 155 ms, against 174. The version that was kept separates the commits again and has a few bytes more for each,
+so that no rule is written twice.
+
+## A placement as a cycle
+
+A placement takes 4 bits a fragment, so its size grows with its put. [The alternative](alternatives/spreading/4-placement-as-a-cycle.patch) keeps a put on one arc of
+nodes, and stores one turn of its stripes and then the exceptions, if that is shorter. On 50 machines with a node each, 56 ranks put 209 MB each for 4 steps:
+
+| Nodes of a put of 900 fragments, bytes | Least | Median | 90th percentile | A step, s |
+|---|--:|--:|--:|--:|
+| Four bits a fragment, as counted | 478 | 478 | 478 | |
+| A cycle, with each fragment sent to a node that is ready | 298 | 478 | 478 | 4.9 |
+| A cycle, and no choice of ready nodes | 103 | 120 | 392 | 4.7 |
+
+Under load, nine puts in ten had so many exceptions that the cycle was no shorter. It is short only if a put ignores which nodes are ready. That cost nothing in
+this one run, but the choice [is worth 5 to 20%](flow-control.md) of a put's time elsewhere, and late fragments still move. With the cycle, decoding also took two fifths
+of a keeper's audit. So four bits stay: 4.3 MB for the real step, or two millionths of its bytes.
 
 ## How I measured
+
+Packing came before all that.
 
 [A program](trials/ledger_scale.cpp) feeds one real replica the entries of six steps, with the ranks in random order, and no network.
 It builds at 08ccc9f too. Times are the thread's CPU time, the median of three runs on a machine that was busy with other work. Single
@@ -24,29 +90,11 @@ runs differed by up to half. Memory is for two live steps.
 | Packed, and holding an eighth of the ranks | 47 | 11 | 8 | 5.3 | 14 | 1.7 MiB |
 | Packed, and holding a 64th | 4.2 | 1.5 | 4 | 0.7 | 2.1 | 0.3 MiB |
 
-## Option: a summary everywhere, and the table of puts in groups
+The last two rows apply the real rules to one group's ranks. They were my model of groups before those were built.
 
-The last two rows are a model of it: the real rules, applied to one group's ranks. They leave out the summary, and everything that
-makes the design hard. It was not built, because these were unsolved:
-
-- A put is refused at once if it overlaps another rank's. With tables split by rank, no group sees both.
-- The acknowledgement would need two commits, the group's and the summary's, or else a seal could be counted whose put is lost.
-- A keeper must know every fragment that is placed on its node, and a reader's boxes cross groups. Both would need a protocol of their own.
-- Each group needs its own recovery, salvage and copy on disk.
-
-The model says what it would buy. Memory falls with the number of groups, which nothing else here does. Time falls by at most 131 ms
-for each node, in a step that took 2.7 s [between machines](#between-machines). With five nodes on two cores that is about an eighth
-of a staging machine. It would not bring that step near the bare one by itself.
-
-## Option: commits combined for each gateway
-
-A gateway's batch is already one message and one item of the log. What is left is each put's own record: a random id, a digest of its
-contents and one of its layout, and two receipts, or about 105 bytes. Combining cannot shrink those much, and each put still needs its
-four look-ups. A profile showed that waiting for those was the largest cost. So a replica now decodes 16 commands, prefetches for
-all of them, and then applies them.
-
-Its gain by itself is not established. Three alternations gave 113, 117 and 108 ms without it, and 117, 118 and 75 with. My first
-version did nothing at all: GCC removed the loops, since a prefetch has no effect.
+A profile showed that waiting for a put's four look-ups was its largest cost. So a replica decodes 16 commands, prefetches for
+all of them, and then applies them. Its gain by itself is not established. Three alternations gave 113, 117 and 108 ms without it, and
+117, 118 and 75 with. My first version did nothing at all: GCC removed the loops, since a prefetch has no effect.
 
 ## What packing is
 
@@ -68,10 +116,7 @@ These went in together, so each row below is the case that isolates one of them 
 | 65,536 boxes that change at each step | 118 ms | 36 ms |
 | 262,144 such boxes | 609 ms | 170 ms |
 
-A placement's size still grows with its fragments. A seed with exceptions was not built, because a put skips nodes that are not
-ready, so under load exceptions are the rule. Four bits cost 4.3 MB for the real step.
-
-## Between machines
+## Packing, between machines
 
 There were 200 staging machines of two cores and 56 rank machines of four, with 2 ms between them. The build was this ledger on top of
 259de7d. Each figure is one run of 8 steps, all verified.
@@ -87,7 +132,7 @@ mirrored. An earlier set of machines ran the same workload in 1.7 s [with the ol
 
 Over 8 s of the longer run, a node's control thread took 9 to 11% of a core, and the busiest that I looked at 23%. The machines' own
 network tunnels took more than their five nodes together, and a rank machine was 70% idle. From outside, the median machine was 75% busy
-and the busiest 94%. So no thread was saturated, and I do not know what chain of waits makes up the step. The nodes also shunned each
+and the busiest 94%. So no thread was saturated. [A timeline](headroom-step.md) later showed what the step waits for. The nodes also shunned each
 other about a thousand times in these runs, though none was sick. Some steps took twice the usual time, and that may be why.
 
 ## 8.6 million fragments
@@ -99,7 +144,12 @@ and the longest 79. By the clock, on two busy cores, 352 did. The target was non
 A replica by itself never took over 7 ms for an entry of this size. A profile on one machine pointed at the node's own 134,000
 fragments: the store's drop of a step, and the keeper's audit. The drop now sorts by radix and frees neighbours as one, and the audit
 unpacks each put's placement once. With as many fragments a node on one machine, the twelve longest turns fell from 20 to 28 ms to
-13 to 21, in one run each. It was not run again between machines. Both still take time in proportion to the fragments.
+13 to 21, in one run each.
+
+Timed apart on one machine, the drop and the audit then took up to 23 ms each, in a build with cyclic placements, and one turn can have both. So a step with over 16,384
+fragments on a node is now dropped on the repairer's thread, and an audit walks the store's index in place, with no copy and no list.
+On 50 machines with 134,000 fragments a node, the longest turn of three steps took 44 ms of CPU, and the longest audit 39, with a median of 9 among those over 5.
+The audit still grows with a node's fragments. I did not slice it, because its sums must be of one moment of the ledger.
 
 ## Cuts that change at every step
 

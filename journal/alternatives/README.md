@@ -42,9 +42,16 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [speed/keep-clients-off-the-leader.patch](speed/keep-clients-off-the-leader.patch) | `0a5fc0b` | [speed](../speed.md) |
 | [speed/lending-huge-pages-and-scheduling.patch](speed/lending-huge-pages-and-scheduling.patch) | `95155be` | [speed](../speed.md) |
 | [spill-only-when-full.patch](spill-only-when-full.patch) | `0fc8624` | [admission-and-spill](../admission-and-spill.md) |
+| [spreading/1-combined-and-checked-once.patch](spreading/1-combined-and-checked-once.patch) | `8269f1c` | [spreading-the-ledger](../spreading-the-ledger.md) |
+| [spreading/2-table-in-groups.patch](spreading/2-table-in-groups.patch) | `8269f1c` | [spreading-the-ledger](../spreading-the-ledger.md) |
+| [spreading/3-excerpts.patch](spreading/3-excerpts.patch) | `8269f1c` | [spreading-the-ledger](../spreading-the-ledger.md) |
+| [spreading/4-placement-as-a-cycle.patch](spreading/4-placement-as-a-cycle.patch) | `8269f1c` | [spreading-the-ledger](../spreading-the-ledger.md) |
+| [wider-log-windows.patch](wider-log-windows.patch) | `8269f1c` | [headroom-step](../headroom-step.md) |
+| [../trials/tracing.patch](../trials/tracing.patch) | `8269f1c` | [headroom-step](../headroom-step.md) |
 | [../trials/control-holds.patch](../trials/control-holds.patch) | `854fdfd` | [spreading-the-ledger](../spreading-the-ledger.md) |
 
 - `latency/variants.patch` needs `--exclude=src/client/reading.cpp`. One of its switches there is for a change that came after its base.
+- Those in `spreading` apply in order, after `../trials/tracing.patch`. `wider-log-windows.patch` follows the first of them.
 - `speed/flush-order-and-early-open.patch` also needs [`speed/knob.h`](speed/knob.h), copied to `src/base`.
 - The other files are programs and scripts that stand alone: [`asio_echo.cpp`](asio_echo.cpp) for [the event loop](../event-loop.md),
   [`python-array-access`](python-array-access) for [the Python binding](../python-binding.md), and those beside the patches in
