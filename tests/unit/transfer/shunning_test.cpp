@@ -86,6 +86,16 @@ TEST_F(Shunning, ASecondNodesHiccupDoesNotTieAGetToTheSilentOne) {
   EXPECT_LT(rig.took(), 400ms);
 }
 
+TEST_F(Shunning, ANodeThatRefusedIsAskedAgainWhileAnotherIsSilent) {
+  const Placement placement = rig.MustPut(contents);
+  rig.node(1).process->Pause();
+  rig.path().Suspect(1);
+  rig.Crash(2);
+  rig.world().After(200ms, [this] { rig.Start(2); });
+  EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
+  EXPECT_LT(rig.took(), 500ms);
+}
+
 // After long waits a client is patient for seconds, so only the news can free it.
 class SilentNode : public Shunning {
  protected:
@@ -132,14 +142,6 @@ TEST_F(SilentNode, IsLeftOnceASecondOneAnswersAgain) {
 TEST_F(SilentNode, IsLeftWhenItIsDeclaredDead) {
   rig.world().After(100ms, [this] { rig.SetState(1, NodeState::kDead); });
   EXPECT_LT(TimeOfGet(), 150ms);
-}
-
-TEST_F(SilentNode, IsLeftOnceANodeThatRefusedHasRestarted) {
-  rig.SetAilment(1, Ailment::kSilent);
-  rig.path().Suspect(1);
-  rig.Crash(2);
-  rig.world().After(200ms, [this] { rig.Start(2); });
-  EXPECT_LT(TimeOfGet(), 500ms);
 }
 
 // A second node of the stripes has troubles and verdicts of every kind, for half a second.
