@@ -9,6 +9,13 @@ namespace {
 // Complaints outlast the load that caused them.
 constexpr Duration kAftermath = 2s;
 
+std::uint64_t RanksIn(BufferState phase, const core::Buffer& buffer) {
+  if (phase == BufferState::kFilling) return buffer.declaration().participants;
+  std::uint64_t ranks = 0;
+  for (const ConsumerGroup& group : buffer.declaration().consumers) ranks += group.ranks;
+  return ranks;
+}
+
 }  // namespace
 
 void StepTimer::OnChanges(const core::Changes& changes, Instant now) {
@@ -33,7 +40,8 @@ void StepTimer::Follow(Generation generation, Instant now) {
   }
   if (phase != BufferState::kFilling && phase != BufferState::kReading) return;
   Histories& histories = phase == BufferState::kFilling ? filling_ : reading_;
-  History& history = histories[static_cast<int>(std::bit_width(buffer->expected_bytes))];
+  History& history =
+      histories[{std::bit_width(buffer->expected_bytes), std::bit_width(RanksIn(phase, *buffer))}];
   ++history.under_way;
   spells_[generation] = {phase, &history, now};
 }

@@ -32,13 +32,14 @@ class StepTimer {
  private:
   static constexpr std::size_t kRememberedSteps = 8;
 
-  // Of the steps of about one size, in one phase.
+  // Of the steps of about one size and number of ranks, in one phase.
   struct History {
     boost::circular_buffer<Duration> times{kRememberedSteps};
     std::size_t under_way = 0;
     Instant left_at;
   };
-  using Histories = std::map<int, History, std::greater<>>;  // By the size's logarithm.
+  // By the logarithms of the bytes and of the ranks.
+  using Histories = std::map<std::pair<int, int>, History, std::greater<>>;
   struct Spell {
     BufferState phase{};
     History* history = nullptr;
