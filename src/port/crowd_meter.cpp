@@ -11,10 +11,12 @@ constexpr Duration kLull = 100ms;
 // add under 2% to the traffic, however small the crowd is.
 constexpr std::uint64_t kLeastBatchReaders = 64;
 constexpr std::uint64_t kLeastBatchBytes = 8 * kMiB;
-// With room for fewer stand-ins than this, the striping has spread the get well enough,
-constexpr std::uint8_t kLeastStandIns = 3;
-// unless one of its reads is this much of the node's work.
+// A read that is less of the node's work than this is one of several that the striping has spread.
 constexpr double kDominantShare = 2.0 / 3;
+// Spreading those further costs every reader many new connections. It pays only if there is room
+// for this many stand-ins, and the crowd outlasts this many more batches.
+constexpr std::uint8_t kLeastStandIns = 3;
+constexpr std::uint64_t kBatchesOfGrace = 3;
 
 }  // namespace
 
@@ -37,12 +39,14 @@ std::optional<std::uint8_t> CrowdMeter::Note(std::uint64_t read, std::uint64_t b
   if (std::exchange(crowd->last_reader, reader) == reader) return std::nullopt;
 
   const std::uint64_t place = crowd->readers++;
-  const std::uint64_t batch = place / std::max(kLeastBatchReaders, kLeastBatchBytes / bytes);
-  if (batch == 0) return std::nullopt;
-  if (stand_ins < kLeastStandIns) {
-    if (ShareOf(*crowd) < kDominantShare) return std::nullopt;
+  std::uint64_t batch = place / std::max(kLeastBatchReaders, kLeastBatchBytes / bytes);
+  if (ShareOf(*crowd) < kDominantShare) {
+    if (stand_ins < kLeastStandIns) return std::nullopt;
+    batch -= std::min(batch, kBatchesOfGrace);
+  } else if (stand_ins < kLeastStandIns) {
     stand_ins = wire::kMostStandIns;
   }
+  if (batch == 0) return std::nullopt;
   if (batch > stand_ins) return place % stand_ins;
   // The two that joined last take turns, so that each node gets one batch in all.
   if (place % 2 == 0) return batch - 1;

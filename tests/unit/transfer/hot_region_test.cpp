@@ -80,8 +80,9 @@ class HotPut : public HotRegion {
 };
 
 TEST_F(HotPut, IsServedByNodesThatDoNotHoldIt) {
-  constexpr std::size_t kReaders = 250;
-  ReadFragments(kReaders, 16);
+  constexpr std::size_t kReaders = 600;
+  constexpr std::size_t kAtOnce = 100;
+  for (std::size_t done = 0; done < kReaders; done += kAtOnce) ReadFragments(kAtOnce, 16);
   std::uint64_t by_others = 0;
   for (NodeId node = 0; node < 40; ++node) {
     if (std::ranges::count(placement.nodes, node) == 0) by_others += SentBy(node);
