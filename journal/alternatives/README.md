@@ -36,6 +36,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [network/shun-slow-nodes-or-ask-for-each-fragment.patch](network/shun-slow-nodes-or-ask-for-each-fragment.patch) | `fa97238` | [bytes-in-flight](../bytes-in-flight.md) |
 | [packets/switches.patch](packets/switches.patch) | `4f2f9fb` | [packets](../packets.md) |
 | [pause-repair-for-puts.patch](pause-repair-for-puts.patch) | `f054b8f` | [repair-under-load](../repair-under-load.md) |
+| [sick-nodes/hedging.patch](sick-nodes/hedging.patch) | `5b61e37` | [sick-nodes](../sick-nodes.md), [hot-regions](../hot-regions.md) |
 | [sick-nodes/switches.patch](sick-nodes/switches.patch) | `5f6b1a8` | [sick-nodes](../sick-nodes.md) |
 | [speed/corking-placement-and-batch-wait.patch](speed/corking-placement-and-batch-wait.patch) | `31c6bf1` | [speed](../speed.md) |
 | [speed/flush-order-and-early-open.patch](speed/flush-order-and-early-open.patch) | `b00cfc9` | [speed](../speed.md) |

@@ -17,6 +17,12 @@ constexpr Duration kEntryGapPerNode = 10us;
 constexpr unsigned kLikelyDetours = 3;
 constexpr Duration kGreetingPeriod = 5 * kPulsePeriod;
 
+// Whether that holds for any upstream that the node may well have. kNoNode stands for the leader.
+bool AnyUpstream(const Tree& tree, NodeId node, const std::function<bool(NodeId)>& holds) {
+  return std::ranges::any_of(std::views::iota(0U, kLikelyDetours + 1),
+                             [&](unsigned detours) { return holds(tree.Above(node, detours)); });
+}
+
 }  // namespace
 
 Leader::Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
@@ -85,9 +91,9 @@ void Leader::Tick() {
   FlushSoon();
 }
 
-// The top of the tree must be told who leads, and so must the voters, as the last leader is one of
-// them. Any other node may be silent only because a relay has failed, so it is reached directly,
-// long before it would be declared dead.
+// The top of the tree must be told who leads, as must those whom a detour has taken there, and the
+// voters, since the last leader is one of them. Any other node may be silent only because a relay
+// has failed, so it is reached directly, long before it would be declared dead.
 void Leader::CallOnTheSilent() {
   const Timeouts timeouts(state_);
   const std::vector<consensus::Seat> voters = member_.Voters();
@@ -96,7 +102,8 @@ void Leader::CallOnTheSilent() {
     if (node.removed || warden_.HeardWithin(id, timeouts.resend)) continue;
     const bool suspect = warden_.SilenceOf(id) > timeouts.suspect;
     const bool votes = std::ranges::count(voters, id, &consensus::Seat::node) > 0;
-    if (suspect || votes || feed_.tree().Above(id) == kNoNode) feed_.Greet(id);
+    const auto is_leader = [](NodeId above) { return above == kNoNode; };
+    if (suspect || votes || AnyUpstream(feed_.tree(), id, is_leader)) feed_.Greet(id);
     if (suspect) peers_.Send(id, wire::Summons{});
   }
 }
@@ -108,10 +115,8 @@ void Leader::ReviewHealth() {
   const Tree before = feed_.tree();
   feed_.Pulse(term_, jury_.shunning());
   for (NodeId node = 0; node < state_.nodes.size(); ++node) {
-    const auto orphaned = [&](std::uint64_t detours) {
-      return jury_.shunning().Has(before.Above(node, detours));
-    };
-    if (std::ranges::any_of(std::views::iota(0U, kLikelyDetours + 1), orphaned)) feed_.Greet(node);
+    const auto shunned = [this](NodeId above) { return jury_.shunning().Has(above); };
+    if (AnyUpstream(before, node, shunned)) feed_.Greet(node);
   }
   if (jury_.shunning().Has(self_.id())) Steer();
 }

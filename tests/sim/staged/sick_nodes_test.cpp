@@ -194,6 +194,25 @@ TEST(VanishedMachine, CostsLittleAmong64) {
   }
 }
 
+// When pulses stop for a while, every node leaves its place in the tree, and a few end up at its
+// top.
+TEST(VanishedMachine, IsKnownAtOnceToNodesThatADetourTookToIt) {
+  Ward ward(BusyPlan(400), 1);
+  for (Machine& machine : ward.rig.cluster.machines()) machine.process->Pause();
+  ward.rig.world.RunFor(660ms);
+  const Machine& leader = ward.rig.Leader();
+  for (Machine& machine : ward.rig.cluster.machines()) machine.process->Resume();
+  ward.StepsIn(200ms);
+  ASSERT_EQ(ward.rig.Leader().id, leader.id);
+
+  ward.rig.world.network().Isolate(leader.address);
+  ward.rig.world.RunFor(550ms);
+  for (const Machine& machine : ward.rig.cluster.machines()) {
+    if (machine.id == leader.id) continue;
+    EXPECT_EQ(machine.node->View().nodes.at(leader.id).ailment, Ailment::kSilent) << machine.id;
+  }
+}
+
 TEST(VanishedMachine, CostsLittleAmong1000) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "it would take minutes, and runs the same code as with 64 nodes";
