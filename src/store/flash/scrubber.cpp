@@ -25,12 +25,12 @@ std::optional<Instant> Scrubber::DueAt(Instant now) {
 
 void Scrubber::Scrub() {
   // What a gentle pass has been through may have rotted since.
-  if (!pass_ || (Suspect() && pass_->bad_copies == cleared_through_)) {
-    pass_ = Pass{files_.bad_copies()};
+  if (!pass_ || (Suspect() && pass_->signs_of_loss == cleared_through_)) {
+    pass_ = Pass{files_.signs_of_loss()};
   }
   for (std::uint64_t bytes = 0; bytes < kBytesAtOnce; pass_->queue.pop_back()) {
     if (!Refill(*pass_)) {
-      cleared_through_ = pass_->bad_copies;
+      cleared_through_ = pass_->signs_of_loss;
       pass_.reset();
       return;
     }

@@ -9,8 +9,8 @@
 
 namespace sluice::store {
 
-// A pass checks every fragment, oldest step first. Passes are gentle until a copy is found bad, by
-// anyone. From then on the device is suspect, and passes run flat out until one finds nothing new.
+// A pass checks every fragment, oldest step first. Passes are gentle until anyone meets a sign of
+// loss. From then on the device is suspect, and passes run flat out until one finds nothing new.
 // Used only on the flash loop, but for Suspect.
 class Scrubber {
  public:
@@ -18,7 +18,7 @@ class Scrubber {
       : index_(index), files_(files), period_(period) {}
 
   // Thread-safe.
-  [[nodiscard]] bool Suspect() const { return files_.bad_copies() != cleared_through_; }
+  [[nodiscard]] bool Suspect() const { return files_.signs_of_loss() != cleared_through_; }
 
   // Nothing if there is nothing to check.
   [[nodiscard]] std::optional<Instant> DueAt(Instant now);
@@ -29,7 +29,7 @@ class Scrubber {
 
  private:
   struct Pass {
-    std::uint64_t bad_copies = 0;  // As it began.
+    std::uint64_t signs_of_loss = 0;  // As it began.
     std::optional<Generation> generation{};
     std::vector<FragmentId> queue{};  // Of that generation. The next is at the back.
   };
@@ -42,7 +42,7 @@ class Scrubber {
   const Duration period_;
   std::optional<Pass> pass_;
   std::optional<Instant> due_at_;                   // While the device is not suspect.
-  std::atomic<std::uint64_t> cleared_through_ = 0;  // A count of bad copies.
+  std::atomic<std::uint64_t> cleared_through_ = 0;  // A count of signs of loss.
 };
 
 }  // namespace sluice::store

@@ -61,7 +61,7 @@ bool SegmentFiles::List() {
       unread_.push_back(*name);
       last_number_ = std::max(last_number_, name->number);
     } else {
-      garbage_.push_back(file);
+      garbage_.push_back({file});
     }
   }
   // The last written is the one that would show a later release's format.
@@ -112,6 +112,8 @@ bool SegmentFiles::Write(SegmentBuilder& segment) {
   used_ += file.bytes;
   transferred_ += file.bytes;
 
+  // A write creates a deleted folder again, and so would hide the loss.
+  if (!files_.empty()) LookFor(files_.rbegin()->second);
   // The read-back is part of the write: it is neither paced nor counted as a read.
   const Instant started = loop_.Now();
   Status written = directory_.Write(file.name, contents);
@@ -119,8 +121,11 @@ bool SegmentFiles::Write(SegmentBuilder& segment) {
   if (written && ChecksumOf(contents) != expected) {
     written = Fail(Code::kSystem, "{} does not read back as it was written", file.name);
   }
+  // A lasting fault counts once, or a device that takes no more writes would be checked for ever.
+  const bool faulty = !written && written.error().code != Code::kBackpressure;
+  if (!std::exchange(write_was_faulty_, faulty) && faulty) ++signs_of_loss_;
   if (!Succeeded(written)) {
-    garbage_.push_back(std::move(file));
+    garbage_.push_back({std::move(file), false});
     return false;
   }
   writing_.Note(file.bytes, loop_.Now() - started);
@@ -153,9 +158,14 @@ void SegmentFiles::Prefetch(const ReadAhead::Run& run) {
   const Status read = ReadPages(first.segment, first.segment_offset(),
                                 last.segment_offset() + StoredBytes(last.length));
   read_ += transferred_ - before;
-  if (!Succeeded(read)) return;
+  const bool delivered = Succeeded(read);
   for (const auto& [id, copies] : run) {
-    if (HeaderMatches(id, copies)) index_.Cache(copies, BodyOf(copies), ReadCache::Use::kExpected);
+    if (!(delivered && Matches(id, copies, {0, copies.length}))) {
+      // This may overwrite the next records in the buffer, so their readers will fetch them.
+      Verify(id);
+      return;
+    }
+    index_.Cache(copies, BodyOf(copies), ReadCache::Use::kExpected);
   }
 }
 
@@ -194,10 +204,10 @@ bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange 
     cache_.Clear();
   }
   if (proofs >= 2) {
-    ++bad_copies_;
+    ++signs_of_loss_;
     index_.DiscardFromFlash(id, copies.segment);
   } else if (!copies.unreadable) {
-    ++bad_copies_;
+    ++signs_of_loss_;
     index_.NoteFlashRead(id, copies.segment, false);
   }
   return false;
@@ -205,14 +215,15 @@ bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange 
 
 Status SegmentFiles::TryFetch(const FragmentId& id, const Copies& copies, BlockRange range) {
   if (Status read = ReadRecord(copies, range); !read) return read;
-  if (HeaderMatches(id, copies) && BlocksMatch(BodyOf(copies), copies.length, range)) return {};
+  if (Matches(id, copies, range)) return {};
   return Fail(Code::kDataLost, "a record in {} fails its checksums",
               files_.at(copies.segment).name);
 }
 
-bool SegmentFiles::HeaderMatches(const FragmentId& id, const Copies& copies) const {
+bool SegmentFiles::Matches(const FragmentId& id, const Copies& copies, BlockRange range) const {
   const RecordHeader expected{.owner = owner_, .id = id, .length = copies.length};
-  return ParseHeader(buffer_.bytes().subspan(copies.segment_offset())) == expected;
+  return ParseHeader(buffer_.bytes().subspan(copies.segment_offset())) == expected &&
+         BlocksMatch(BodyOf(copies), copies.length, range);
 }
 
 ByteSpan SegmentFiles::BodyOf(const Copies& copies) const {
@@ -271,25 +282,27 @@ Status SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::
 Status SegmentFiles::ReadFile(const std::string& name, std::uint64_t offset, ByteSpan into) {
   const Instant started = loop_.Now();
   Status read = directory_.Read(name, offset, into);
-  if (read) reading_.Note(into.size(), loop_.Now() - started);
-  // A file is missing or short. Whoever met it, a read ahead or a spill too, others may be as well.
-  if (!read && read.error().code == Code::kDataLost) ++bad_copies_;
+  if (read && !into.empty()) reading_.Note(into.size(), loop_.Now() - started);
+  if (!read && read.error().code == Code::kDataLost) ++signs_of_loss_;
   return read;
 }
+
+void SegmentFiles::LookFor(const File& file) { std::ignore = ReadFile(file.name, 0, {}); }
 
 bool SegmentFiles::HasGarbage() {
   for (const SegmentNumber dead : index_.TakeDeadSegments()) {
     index_.Uncache(dead);
-    garbage_.push_back(std::move(files_.extract(dead).mapped()));
+    garbage_.push_back({std::move(files_.extract(dead).mapped())});
   }
   return !garbage_.empty();
 }
 
 bool SegmentFiles::RemoveGarbage() {
-  File file = std::move(garbage_.front());
+  auto [file, expected] = std::move(garbage_.front());
   garbage_.pop_front();
+  if (expected) LookFor(file);
   if (!Succeeded(directory_.Remove(file.name))) {
-    garbage_.push_back(std::move(file));
+    garbage_.push_back({std::move(file), false});
     return false;
   }
   used_ -= file.bytes;

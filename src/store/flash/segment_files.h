@@ -38,7 +38,7 @@ class SegmentFiles {
   // The fragment's body, of which only the plan's blocks and checksums are filled in, and
   // verified. Nothing if the device failed, or if the copy was bad and has been discarded.
   [[nodiscard]] std::optional<ByteView> Read(const FragmentId& id, const ReplyPlan& plan);
-  // Caches the records, in one read. Whatever is wrong with one is left for a reader to find.
+  // Caches the records, in one read, up to the first that is bad. That one is dealt with as in Read.
   void Prefetch(const ReadAhead::Run& run);
   // Reads the fragment's copy on flash only to check it, and returns its length, or 0 for none.
   // Pages that were read since the last ForgetPages may not be read again.
@@ -56,12 +56,17 @@ class SegmentFiles {
 
   void AddUsage(NodeUsage& usage) const;
   [[nodiscard]] std::optional<FlashSpeed> speed() const;
-  // Counts copies discarded or turned unreadable, and reads that found a file missing or short.
-  [[nodiscard]] std::uint64_t bad_copies() const { return bad_copies_; }
+  // Counts the reasons to doubt everything on the device: a copy that is discarded or turns
+  // unreadable, a file that is missing or short, and writes that begin to fail.
+  [[nodiscard]] std::uint64_t signs_of_loss() const { return signs_of_loss_; }
   [[nodiscard]] std::optional<Error> TakeError();
 
  private:
   using File = io::Directory::File;
+  struct Garbage {
+    File file;
+    bool expected = true;  // To be there still. A failed write may or may not have left a file.
+  };
 
   [[nodiscard]] bool List();
   // Whether the device delivered it.
@@ -73,11 +78,13 @@ class SegmentFiles {
   bool Fetch(const FragmentId& id, const Copies& copies, BlockRange range);
   // Fails with kDataLost if the bytes are gone, or are not those that were written.
   [[nodiscard]] Status TryFetch(const FragmentId& id, const Copies& copies, BlockRange range);
-  [[nodiscard]] bool HeaderMatches(const FragmentId& id, const Copies& copies) const;
+  [[nodiscard]] bool Matches(const FragmentId& id, const Copies& copies, BlockRange range) const;
   [[nodiscard]] ByteSpan BodyOf(const Copies& copies) const;
   [[nodiscard]] Status ReadRecord(const Copies& copies, BlockRange range);
   [[nodiscard]] Status ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);
   [[nodiscard]] Status ReadFile(const std::string& name, std::uint64_t offset, ByteSpan into);
+  // Only opens it, to note whether it is missing.
+  void LookFor(const File& file);
   void NoteError(const Error& error);
   template <class T>
   [[nodiscard]] bool Succeeded(const Result<T>& result) {
@@ -100,14 +107,15 @@ class SegmentFiles {
   SegmentNumber last_number_ = 0;
   std::map<SegmentNumber, File> files_;
   std::deque<SegmentName> unread_;
-  std::deque<File> garbage_;
+  std::deque<Garbage> garbage_;
+  bool write_was_faulty_ = false;
   std::uint64_t transferred_ = 0;
 
   std::atomic<std::uint64_t> used_ = 0;  // Garbage counts until it is gone.
   std::atomic<std::uint64_t> spilled_ = 0;
   std::atomic<std::uint64_t> read_ = 0;
   std::atomic<std::uint64_t> errors_ = 0;
-  std::atomic<std::uint64_t> bad_copies_ = 0;
+  std::atomic<std::uint64_t> signs_of_loss_ = 0;
   std::mutex error_mutex_;
   std::optional<Error> last_error_;
 };

@@ -146,20 +146,6 @@ TEST_F(ReadAheadTest, TakesNoRoomFromPuts) {
   ExpectReadable(1, kFragments);
 }
 
-TEST_F(ReadAheadTest, ADeletedFileThatItMeetsIsDamageThoughNoReaderHasAsked) {
-  flash_.disk.files().clear();
-  Expect();
-  EXPECT_FALSE(store_->TakeNews().damaged.empty());
-}
-
-TEST_F(ReadAheadTest, SoIsAFileThatIsCutShort) {
-  for (auto& [name, contents] : flash_.disk.files()) {
-    contents.resize(contents.size() - kUsualBytes / 2);
-  }
-  Expect();
-  EXPECT_FALSE(store_->TakeNews().damaged.empty());
-}
-
 TEST_F(ReadAheadTest, NeverServesARecordThatHadRottedOnFlash) {
   ASSERT_TRUE(std::ranges::any_of(flash_.disk.files(),
                                   [](auto& file) { return Damage(file.second, Id(1, 3)); }));

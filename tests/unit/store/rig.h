@@ -86,13 +86,14 @@ class LyingDirectory final : public io::Directory {
   Status Write(const std::string& name, ByteView contents) override {
     return disk.Write(name, contents).map([&] {
       if (corrupt_writes) disk.files()[name][contents.size() / 2] ^= std::byte{1};
+      if (lose_writes) disk.files().erase(name);
     });
   }
   Status Append(const std::string& name, ByteView more) override { return disk.Append(name, more); }
   Status Sync(const std::string& name) override { return disk.Sync(name); }
   Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
     return disk.Read(name, offset, into).map([&] {
-      if (std::exchange(garble_next_read, false)) into[into.size() / 2] ^= std::byte{1};
+      if (!into.empty() && std::exchange(garble_next_read, false)) into[into.size() / 2] ^= std::byte{1};
     });
   }
   Status Remove(const std::string& name) override {
@@ -102,6 +103,7 @@ class LyingDirectory final : public io::Directory {
 
   sim::FakeDirectory disk{sim::FakeDirectory::Kind::kDirect};
   bool corrupt_writes = false;
+  bool lose_writes = false;
   bool garble_next_read = false;
   bool unreachable = false;  // For List and Remove.
 };
