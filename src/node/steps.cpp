@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/admission/room.h"
 #include "core/steps/views.h"
 
 namespace sluice::node {
@@ -21,6 +22,8 @@ bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& pr
 }
 
 }  // namespace
+
+bool Steps::RoomIsWanted() const { return !state_.line->empty() || core::RepairIsCramped(state_); }
 
 const core::Buffer* Steps::After(const core::Buffer& buffer) const {
   const auto& live = state_.streams.at(buffer.stream).live;

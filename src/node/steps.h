@@ -23,6 +23,8 @@ class Steps {
   }
   // The next of its stream, if there is one.
   [[nodiscard]] const core::Buffer* After(const core::Buffer& buffer) const;
+  // Whether a step or a repair waits for memory.
+  [[nodiscard]] bool RoomIsWanted() const;
 
   // All that the ledger alone knows.
   [[nodiscard]] ClusterStatus Describe() const;

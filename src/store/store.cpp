@@ -61,6 +61,9 @@ class TieredStore final : public Store {
   void SetSpillOrder(std::vector<Generation> generations) override {
     index_->SetSpillOrder(std::move(generations));
   }
+  void HurrySpills(bool hurry) override {
+    if (flash_) flash_->HurrySpills(hurry);
+  }
   void Trim(Generation generation, std::uint64_t resident_bytes) override {
     index_->Trim(generation, resident_bytes);
   }

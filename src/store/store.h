@@ -58,8 +58,7 @@ struct StoreNews {
   std::vector<Generation> spilled;  // Fragments reached flash.
   std::vector<Generation> damaged;  // A bad copy was discarded, or one became unreadable.
   bool refused = false;             // The arena had no room for a fragment.
-  // A bad copy was found on flash, and the rest has yet to be checked. Every look says so until
-  // then.
+  // Flash has shown a sign of loss, and has yet to be checked. Every look says so until then.
   bool flash_suspect = false;
   std::optional<Error> flash_error{};  // The last.
 };
@@ -101,6 +100,8 @@ class Store {
   // Replaces the list of what to copy to flash, first to last. Fragments of these generations that
   // arrive later are copied too, and none twice. Failures are retried, at a gentle pace.
   virtual void SetSpillOrder(std::vector<Generation> generations) = 0;
+  // Spills take the device only when no read wants it. While they are hurried they get a quarter.
+  virtual void HurrySpills(bool hurry) = 0;
   // Gives up memory, of fragments that are synced on flash only, until the generation has at most
   // `resident_bytes` (in StoredBytes) left in the arena.
   virtual void Trim(Generation generation, std::uint64_t resident_bytes) = 0;

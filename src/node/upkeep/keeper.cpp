@@ -118,6 +118,7 @@ void Keeper::Audit() {
   std::ranges::copy(std::views::keys(to_spill_), std::back_inserter(order));
   std::ranges::sort(order, {}, [this](Generation generation) { return to_spill_.at(generation); });
   if (order != spill_order_) store_.SetSpillOrder(spill_order_ = std::move(order));
+  store_.HurrySpills(SpillsAreAwaited());
   StartRepairs();
   ReportRepair();
 }
@@ -351,6 +352,15 @@ void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, Work& work)
         [this, generation = buffer.generation](const auto&) { spill_reports_.erase(generation); });
   }
   if (share.evicted > 0) store_.Trim(buffer.generation, share.resident());
+}
+
+bool Keeper::SpillsAreAwaited() const {
+  const auto would_leave = [this](Generation generation) {
+    const core::Buffer* buffer = steps_.Find(generation);
+    return buffer != nullptr && buffer->OfferedForEviction();
+  };
+  return !uncounted_.empty() ||
+         (std::ranges::any_of(spill_order_, would_leave) && steps_.RoomIsWanted());
 }
 
 void Keeper::Evict(const core::Buffer& buffer) {

@@ -89,6 +89,7 @@ class Keeper {
   [[nodiscard]] std::uint64_t FreeBytes() const;
   [[nodiscard]] bool MayStartRepair() const;
   void Spill(const core::Buffer& buffer, const Holdings& held, Work& work);
+  [[nodiscard]] bool SpillsAreAwaited() const;
   void Evict(const core::Buffer& buffer);
   void StartRepairs();
   void StartRepairs(const core::Buffer& buffer, Work& work);

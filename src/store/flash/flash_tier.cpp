@@ -5,7 +5,7 @@
 namespace sluice::store {
 namespace {
 
-// Reads go first, but after this many bytes of them a segment is written: when both are
+// Reads go first, but after this many bytes of them a hurried spill writes a segment: when both are
 // backlogged, reads get three quarters of the device.
 constexpr std::uint64_t kReadBytesPerSpill = 3 * kMaxSegmentBytes;
 // A read takes in neighbouring records until it lasts this long, which dwarfs the cost of a
@@ -72,7 +72,7 @@ bool FlashTier::RemoveGarbage() {
 
 bool FlashTier::Transfer() {
   if (!Reached(pacer_.ready_at())) return false;
-  const bool spill_first = read_since_spill_ >= kReadBytesPerSpill;
+  const bool spill_first = hurried_ && read_since_spill_ >= kReadBytesPerSpill;
   if ((survey_lead_ == 0 && Survey()) || (spill_first && Spill()) || ServeRead()) return true;
   // The scan may find on flash what a spill would write again.
   if (RecoverMore()) return true;

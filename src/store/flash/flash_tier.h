@@ -25,6 +25,7 @@ class FlashTier {
   void Enqueue(const FragmentId& id, const ReplyPlan& plan, Reader reader);
   // As in Store.
   void ExpectReads(std::vector<FragmentId> fragments);
+  void HurrySpills(bool hurry) { hurried_ = hurry; }
   // A reader has been served from the cache, which may have made room to read further ahead.
   void NoteCacheHit();
   // There may be something new to spill or remove.
@@ -76,6 +77,7 @@ class FlashTier {
 
   std::atomic<bool> awake_ = true;  // A step is posted, or recovery is still going on.
   std::atomic<bool> reading_ahead_ = false;
+  std::atomic<bool> hurried_ = false;
   std::mutex mutex_;
   ReadQueue<Read> readers_;
   io::Lifetime lifetime_;

@@ -39,6 +39,7 @@ class ListedStore final : public store::Store {
   void Drop(Generation /*generation*/) override { held.clear(); }
   void ExpectReads(std::vector<FragmentId> /*fragments*/) override {}
   void SetSpillOrder(std::vector<Generation> /*generations*/) override {}
+  void HurrySpills(bool /*hurry*/) override {}
   void LendToLedger(std::uint64_t /*arena_bytes*/, std::uint64_t /*index_bytes*/) override {}
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
   store::Served& served() override { std::abort(); }

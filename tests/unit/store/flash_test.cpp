@@ -130,9 +130,26 @@ TEST_F(FlashTest, SpillKeepsToTheRateAndReachesIt) {
   EXPECT_NEAR(10.0 * 40 * kUsualBytes / took.count() / flash_rate_, 1, 0.04);
 }
 
-TEST_F(FlashTest, ReadsComeFirstButSpillsGoOn) {
+TEST_F(FlashTest, ASpillThatNobodyWaitsForLeavesTheDeviceToReads) {
   flash_rate_ = 10 * kMiB;
   StartWithEvicted(48);
+  Fill(2, 48);
+  world_.RunFor(1s);
+  std::uint64_t last = 0;
+  for (std::uint32_t read = 0; read < 48; ++read) {
+    last = peer_->Send(wire::ReadBlocks{Id(1, read), 0, kUsualBytes});
+  }
+  peer_->Await(last - 47);
+  store_->SetSpillOrder({kSecond});
+  peer_->Await(last);
+  EXPECT_LE(Count(2, &HeldFragment::on_flash), 8) << "one segment, after the last read";
+  EXPECT_TRUE(world_.RunUntil([&] { return Spilled(2); }, 2s));
+}
+
+TEST_F(FlashTest, ReadsComeFirstButHurriedSpillsGoOn) {
+  flash_rate_ = 10 * kMiB;
+  StartWithEvicted(48);
+  store_->HurrySpills(true);
   Fill(2, 48);
   store_->SetSpillOrder({kSecond});
   const std::uint64_t spilled_before = usage().spilled_bytes;
