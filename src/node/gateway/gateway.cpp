@@ -180,6 +180,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       }
     }
     if (self_.loop.Now() < give_up_at) {
+      if (const auto awaited = lookups_.RoomAwaitedBy(open)) last_chances_[*awaited] = began;
       auto changed = Changed(open.stream, give_up_at);
       co_await changed;
     } else if (!std::exchange(current, true)) {

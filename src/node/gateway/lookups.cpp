@@ -56,6 +56,16 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
   });
 }
 
+std::optional<Generation> Lookups::RoomAwaitedBy(const wire::Open& open) const {
+  const core::Stream* stream = state_.FindStream(open.stream);
+  if (stream == nullptr || !stream->in_line.value) return std::nullopt;
+  const Step oldest = stream->live.begin()->first;
+  const bool awaited = state_.buffers.at(*stream->in_line.value).step <= open.pin.step &&
+                       oldest < open.pin.step &&
+                       core::BufferToRead(state_, open.stream, *stream, oldest, open.pin.consumer);
+  return awaited ? stream->in_line.value : std::nullopt;
+}
+
 Result<const core::Buffer*> Lookups::BufferFor(const wire::Observe& observe) const {
   return WithStream(state_, observe.stream, [&](const core::Stream& stream) {
     return observe.step ? core::BufferToRead(state_, observe.stream, stream, *observe.step, {})

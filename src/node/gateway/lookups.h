@@ -24,6 +24,9 @@ class Lookups {
   [[nodiscard]] const core::Buffer* FindLive(Generation generation) const {
     return state_.FindBuffer(generation);
   }
+  // The step that must get room before this open can end, if its reader has yet to release the
+  // oldest. Waiting for that reader to make the room would then be in vain.
+  [[nodiscard]] std::optional<Generation> RoomAwaitedBy(const wire::Open& open) const;
 
   // The answer to a Begin, if the buffer allows one now.
   [[nodiscard]] std::optional<wire::Reply::What> GrantFor(const core::Buffer& buffer,

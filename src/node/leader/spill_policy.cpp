@@ -57,12 +57,11 @@ bool CatchingUp(const core::State& state, const core::Stream& stream) {
   return oldest.state() == BufferState::kReading && oldest.evicted();
 }
 
-// A pause in reading ends by itself. But readers that have never come, or that wait for a step to
-// be finished, may do nothing until the producers get further.
+// A pause in reading ends by itself. But readers that have never come, or that wait for the oldest
+// step to be finished, may do nothing until the producers get further.
 bool ReadersMayNeedMore(const core::State& state, const core::Stream& stream) {
   const core::Buffer& oldest = state.buffers.at(stream.live.begin()->second);
   if (!oldest.complete()) return true;
-  const std::vector<ConsumerGroup>& groups = oldest.declaration().consumers;
   std::vector<bool> seen;
   for (const core::GroupProgress& group : oldest.groups) {
     seen.push_back(stream.freed_steps > 0 || group.released.count > 0);
@@ -73,16 +72,7 @@ bool ReadersMayNeedMore(const core::State& state, const core::Stream& stream) {
   };
   for (const auto& holder : std::views::keys(oldest.pins)) see(holder.first);
   std::ranges::for_each(std::views::keys(oldest.unpinned_at), see);
-  if (std::ranges::count(seen, false) > 0) return true;
-
-  if (stream.unfinished.empty()) return false;
-  const core::Buffer& next = state.buffers.at(stream.live.at(*stream.unfinished.begin()));
-  return !next.reservation &&
-         std::ranges::any_of(std::views::keys(next.pins), [&](const auto& holder) {
-           const auto group = core::FindGroup(oldest.declaration(), holder.first.group);
-           return group && holder.first.rank < groups[*group].ranks &&
-                  !oldest.groups[*group].released.Has(holder.first.rank);
-         });
+  return std::ranges::count(seen, false) > 0;
 }
 
 Duration TimeFor(std::uint64_t bytes, std::uint64_t bytes_per_s) {

@@ -4,7 +4,7 @@
 
 #include "core/admission/room.h"
 #include "core/steps/views.h"
-#include "sim/staged/rig.h"
+#include "sim/staged/user.h"
 #include "store/store.h"
 
 namespace sluice::sim {
@@ -128,6 +128,63 @@ TEST(ABreak, CostsUnderATenthMoreWithAnyFlashAndLessWithQuickFlash) {
           << rate << " bytes a second, and a break of " << pause / 1s << " s";
     }
   }
+}
+
+// The reader has read step 0, and flash is far slower than the model, whose puts can wait long.
+class AWaitingReader : public testing::Test {
+ protected:
+  static constexpr Step kBeyondMemory = 20;
+
+  static Plan Slow() {
+    Plan plan = WithBacklog();
+    plan.flash_bytes_per_s = 16 * kKiB;
+    plan.streams.clear();
+    return plan;
+  }
+  void SetUp() override {
+    ASSERT_TRUE(PutThrough(0));
+    analysis_.Release(test::Must(analysis_.Wait(analysis_.StartOpen(reader_, 0))));
+  }
+
+  // False if it takes over a minute, which is twice as long as flash takes to write them all.
+  bool PutThrough(Step last) {
+    const Instant deadline = users_.world.Now() + 1min;
+    const Declaration declaration{.arrays = {{"a", DType::kUint8, {bytes_.size()}}},
+                                  .consumers = {{"g", 1}}};
+    for (; next_ <= last; ++next_) {
+      const client::PutCall call{next_,
+                                 client::Schema::Of(declaration).value(),
+                                 {{"a", {{0}, {bytes_.size()}}, DType::kUint8, bytes_.data()}}};
+      put_ = model_.Start(1h, &client::Session::Put, writer_, call);
+      if (!users_.world.RunUntil([&] { return put_.done(); }, deadline - users_.world.Now())) return false;
+      test::Must(put_.result->value());
+    }
+    return true;
+  }
+
+  const Bytes bytes_ = Bytes(64 * kKiB);
+  Users users_{1, Slow()};
+  User model_ = users_.Connect("model");
+  User analysis_ = users_.Connect("analysis");
+  User::WriterPtr writer_ = model_.OpenWriter("s");
+  User::ReaderPtr reader_ = User::OpenReader("s");
+  Step next_ = 0;
+  Call<void> put_;
+};
+
+TEST_F(AWaitingReader, IsTakenToBeOnABreakIfItOpensNothing) {
+  EXPECT_FALSE(PutThrough(kBeyondMemory));
+}
+
+TEST_F(AWaitingReader, GetsTheStepThatItHasOpenedHoweverFarAhead) {
+  const auto open = analysis_.StartOpen(reader_, kBeyondMemory, 1h);
+  ASSERT_TRUE(PutThrough(kBeyondMemory));
+  EXPECT_TRUE(analysis_.Wait(open));
+}
+
+TEST_F(AWaitingReader, GetsTheStepThatIsAlreadyWaitingForRoom) {
+  ASSERT_FALSE(PutThrough(kBeyondMemory));
+  EXPECT_TRUE(analysis_.Wait(analysis_.StartOpen(reader_, next_, 3s)));
 }
 
 }  // namespace

@@ -121,14 +121,6 @@ TEST_F(Lag, IsNotWeighedBeforeAnyReaderHasCome) {
   EXPECT_EQ(RunModel(20s), 0s);
 }
 
-TEST_F(Lag, IsNotWeighedIfTheReaderWaitsForTheStepThatHasNoRoom) {
-  TakeForAStep(100s);
-  ReadTheFirstSteps();
-  ASSERT_GT(RunModel(20s), 10s);
-  Open(next_);
-  EXPECT_LT(RunModel(1s), 300ms);
-}
-
 TEST_F(Lag, IsNotWeighedForTheFirstStepOfAnotherStream) {
   TakeForAStep(100s);
   ReadTheFirstSteps();
