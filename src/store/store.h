@@ -58,7 +58,7 @@ struct StoreNews {
   std::vector<Generation> spilled;  // Fragments reached flash.
   std::vector<Generation> damaged;  // A bad copy was discarded, or one became unreadable.
   bool refused = false;             // The arena had no room for a fragment.
-  // Flash has shown a sign of loss, and has yet to be checked. Every look says so until then.
+  // Flash has shown a sign of loss and has yet to be checked, or it hangs. Every look says so.
   bool flash_suspect = false;
   std::optional<Error> flash_error{};  // The last.
 };

@@ -11,6 +11,8 @@ constexpr std::uint64_t kReadBytesPerSpill = 3 * kMaxSegmentBytes;
 // A read takes in neighbouring records until it lasts this long, which dwarfs the cost of a
 // request.
 constexpr Duration kRunTime = 2ms;
+// No operation moves more than a segment, so a working device never takes this long.
+constexpr Duration kHungAfter = 10s;
 
 }  // namespace
 
@@ -56,6 +58,15 @@ void FlashTier::Wake() {
     awake_ = false;
     Step();
   }));
+}
+
+bool FlashTier::Hung() {
+  if (files_.used_bytes() == 0) return false;
+  const Instant now = loop_.Now();
+  Instant since = Instant::max();
+  if (!unanswered_since_.compare_exchange_strong(since, now)) return now - since >= kHungAfter;
+  loop_.Post(lifetime_.Guard([this] { unanswered_since_ = Instant::max(); }));
+  return false;
 }
 
 void FlashTier::Step() {

@@ -33,7 +33,7 @@ class FlashTier {
   void AddUsage(NodeUsage& usage) const { files_.AddUsage(usage); }
   [[nodiscard]] std::optional<FlashSpeed> speed() const { return files_.speed(); }
   // As in StoreNews.
-  [[nodiscard]] bool Suspect() const { return scrubber_.Suspect(); }
+  [[nodiscard]] bool Suspect() { return scrubber_.Suspect() || Hung(); }
   [[nodiscard]] std::optional<Error> TakeError() { return files_.TakeError(); }
 
  private:
@@ -43,6 +43,8 @@ class FlashTier {
     Reader reader;
   };
 
+  // Whether the loop is stuck in the device. Each call asks it again, once it has answered.
+  [[nodiscard]] bool Hung();
   void Step();
   // Each of these returns whether it did something. If it can later, it has set the alarm.
   [[nodiscard]] bool RemoveGarbage();
@@ -76,6 +78,7 @@ class FlashTier {
   std::optional<Instant> alarm_;
 
   std::atomic<bool> awake_ = true;  // A step is posted, or recovery is still going on.
+  std::atomic<Instant> unanswered_since_ = Instant::max();
   std::atomic<bool> reading_ahead_ = false;
   std::atomic<bool> hurried_ = false;
   std::mutex mutex_;

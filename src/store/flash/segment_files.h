@@ -14,7 +14,7 @@
 
 namespace sluice::store {
 
-// Every call but the last four may block, and is made by one thread at a time. They share one
+// Every call before AddUsage may block, and is made by one thread at a time. They share one
 // buffer, so each call ends the life of the last one's view or builder.
 class SegmentFiles {
  public:
@@ -55,6 +55,7 @@ class SegmentFiles {
   [[nodiscard]] std::uint64_t TakeTransferredBytes() { return std::exchange(transferred_, 0); }
 
   void AddUsage(NodeUsage& usage) const;
+  [[nodiscard]] std::uint64_t used_bytes() const { return used_; }
   [[nodiscard]] std::optional<FlashSpeed> speed() const;
   // Counts the reasons to doubt everything on the device: a copy that is discarded or turns
   // unreadable, a file that is missing or short, and writes that begin to fail.

@@ -127,6 +127,16 @@ TEST_F(SuspectFlash, WritesThatKeepFailingBringOneCheck) {
   EXPECT_TRUE(world_.RunUntil([&] { return Suspect(); }, 5s)) << "a missing file always counts";
 }
 
+TEST_F(SuspectFlash, ForAsLongAsTheDeviceHangs) {
+  flash_loop_->Pause();
+  EXPECT_FALSE(Suspect());
+  world_.RunFor(1min);
+  EXPECT_TRUE(Suspect());
+  flash_loop_->Resume();
+  world_.RunFor(1s);
+  EXPECT_FALSE(Suspect());
+}
+
 TEST_F(SuspectFlash, AFullDiskAndOrdinaryWorkBringNone) {
   faults().capacity_bytes = 0;
   Spill();
