@@ -214,10 +214,11 @@ class StagingNode final : public Node {
 
   wire::Report ReportFor(const wire::Probe& probe) {
     if (!referee_.differs()) keeper_.Audit();
+    const bool sound = !referee_.differs() && keeper_.Sound();
     // A voter that has yet to get its first log protects nothing.
     const std::uint64_t seat = member_->HasLog() ? member_->seat().id : 0;
     wire::Report report{probe,           self_.id(), self_.info.incarnation, seat,
-                        keeper_.Sound(), Usage(),    member_->Awaiting()};
+                        sound, Usage(),    member_->Awaiting()};
     if (report.awaiting.empty()) report.awaiting = enrolment_->Awaiting();
     if (!leader_) return report;
     for (const consensus::Seat& voter : member_->Voters()) {
