@@ -152,6 +152,10 @@ bool Keeper::Enrolled() const { return state_.FindNode(self_.receipt()) != nullp
 
 void Keeper::Forget(Generation generation) {
   store_.Count(generation) > kDroppedAtOnce ? repairer_.Drop(generation) : store_.Drop(generation);
+  // Its rebuilds would find the other fragments gone, and hold up the rest to wait for a dead node.
+  if (std::ranges::count(rebuilding_, generation, &FragmentId::generation) > 0) {
+    repairer_.Cancel(generation);
+  }
   work_.erase(generation);
   to_spill_.erase(generation);
   uncounted_.erase(generation);

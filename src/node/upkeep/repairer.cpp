@@ -19,16 +19,29 @@ void Repairer::Rebuild(const FragmentId& id, const Placement& placement,
   }
   loop_.Post([this, id, placement, done = std::move(done)] {
     const std::uint32_t length = placement.striping.Length(id.index);
-    const auto recovered = [this, id, length, done](Result<ByteView> body) {
-      self_.loop.Post([done, kept = Keep(id, length, std::move(body))] { done(kept); });
-      transfers_.erase(FragmentId(id));
+    const auto recovered = [this, id, length](Result<ByteView> body) {
+      End(id, Keep(id, length, std::move(body)));
     };
-    transfers_[id] = path_->Recover(id.generation, placement, id.index, recovered);
+    rebuilding_[id] = {done, path_->Recover(id.generation, placement, id.index, recovered)};
   });
 }
 
 void Repairer::Drop(Generation generation) {
   loop_.Post([this, generation] { store_.Drop(generation); });
+}
+
+void Repairer::Cancel(Generation generation) {
+  loop_.Post([this, generation] {
+    for (auto next = rebuilding_.begin(); next != rebuilding_.end();) {
+      const FragmentId id = (next++)->first;
+      if (id.generation == generation) End(id, Fail(Code::kCancelled, "the step is freed"));
+    }
+  });
+}
+
+void Repairer::End(FragmentId id, Status status) {
+  auto ended = rebuilding_.extract(id);
+  self_.loop.Post(std::bind_front(std::move(ended.mapped().done), std::move(status)));
 }
 
 Status Repairer::Keep(const FragmentId& id, std::uint32_t length, Result<ByteView> body) {

@@ -19,11 +19,19 @@ class Repairer {
   // Called on the control loop, as `done` is.
   void Rebuild(const FragmentId& id, const Placement& placement, std::function<void(Status)> done);
   void Drop(Generation generation);
+  // Ends the step's rebuilds with kCancelled.
+  void Cancel(Generation generation);
 
   // From any thread.
   [[nodiscard]] std::uint64_t repaired_bytes() const { return repaired_bytes_; }
 
  private:
+  struct Rebuilding {
+    std::function<void(Status)> done;
+    std::unique_ptr<transfer::Transfer> transfer;
+  };
+
+  void End(FragmentId id, Status status);
   Status Keep(const FragmentId& id, std::uint32_t length, Result<ByteView> body);
 
   const Self& self_;
@@ -35,7 +43,7 @@ class Repairer {
   io::Loop& loop_;
   store::Store& store_;
   std::unique_ptr<transfer::DataPath> path_;
-  std::map<FragmentId, std::unique_ptr<transfer::Transfer>> transfers_;
+  std::map<FragmentId, Rebuilding> rebuilding_;
 };
 
 }  // namespace sluice::node

@@ -2,7 +2,7 @@
 // simulator's, and so exact.
 #include <ranges>
 
-#include "sim/staged/rig.h"
+#include "sim/staged/user.h"
 #include "store/store.h"
 
 namespace sluice::sim {
@@ -115,6 +115,38 @@ TEST(RepairPace, ADeadNodesStepsAreProtectedNewestFirstAndAllWithinASecond) {
   ASSERT_TRUE(rig.Await([&] { return std::ranges::all_of(newest, moved); }, 1s));
   EXPECT_FALSE(std::ranges::all_of(state.buffers | std::views::take(4), moved));
   EXPECT_TRUE(rig.Await([&] { return std::ranges::all_of(state.buffers, moved); }, 1s));
+}
+
+// Each node has more of the newer step to rebuild than it does at once, and starts with that.
+TEST(RepairPace, AStepThatIsFreedMeanwhileHoldsUpNoOther) {
+  Plan plan = PlanFor(5, 0);
+  plan.streams.clear();
+  plan.policy.data = 2;
+  plan.arena_bytes = 8 * kMiB;
+  plan.link.latency = 5ms;
+  Users users(1, plan);
+  User user = users.Connect("rank");
+  const User::WriterPtr writer = user.OpenWriter("s");
+  for (const Step step : {0, 1}) {
+    const Bytes bytes(step == 0 ? 256 * kKiB : 12 * kMiB);
+    const Declaration declaration{.arrays = {{"a", DType::kUint8, {bytes.size()}}},
+                                  .consumers = {{"g", 1}}};
+    const client::PutCall put{step,
+                              client::Schema::Of(declaration).value(),
+                              {{"a", {{0}, {bytes.size()}}, DType::kUint8, bytes.data()}}};
+    test::Must(user.Wait(user.Start(User::kPatience, &client::Session::Put, writer, put)));
+  }
+  const User::StepPtr newer = test::Must(user.Wait(user.StartOpen(User::OpenReader("s"), 1)));
+
+  auto& machines = users.cluster.machines();
+  const NodeId gateway = user.Gateway().id;
+  const Machine& victim = machines[gateway == 4 ? 3 : 4];
+  const node::Node& witness = *machines[gateway].node;
+  victim.process->Pause();
+  ASSERT_TRUE(users.world.RunUntil([&] { return witness.Usage().repaired_bytes > 0; }, 20s));
+  user.Release(newer);
+  EXPECT_TRUE(users.world.RunUntil(
+      [&] { return witness.ledger().state().nodes[victim.id].stored_bytes == 0; }, 1s));
 }
 
 }  // namespace
