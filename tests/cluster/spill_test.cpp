@@ -48,6 +48,15 @@ class Spill : public FlowTest {
     });
   }
 
+  // Frees these steps unread, so that none of them is read ahead.
+  void Skip(Step first, Step end) {
+    for (Step step = first; step < end; ++step) {
+      for (Rank rank = 0; rank < flow().spec().consumers; ++rank) {
+        Must(flow().reader(rank).Release(step));
+      }
+    }
+  }
+
   Step Evicted() {
     return std::ranges::min(GetStatus().buffers, {}, &BufferStatus::memory_bytes).step;
   }
@@ -94,6 +103,7 @@ TEST_F(Spill, KeepsInMemoryTheStepThatIsReadNext) {
   StartWith();
   Must(flow().Produce(0, kBacklog));
   EXPECT_GT(BufferOf(flow(), 0).memory_bytes, flow().spec().bytes);
+  Skip(1, kBacklog);
   Must(flow().Consume(0));
   EXPECT_EQ(TotalNow(&NodeUsage::flash_read_bytes), 0);
 }
@@ -127,17 +137,18 @@ TEST_F(Spill, FetchesAnOpenStepAndTheNextBeforeTheyAreAskedForWithoutTheirParity
   StartWith();
   Must(flow().Produce(0, kBacklog));
   AwaitSettled();
-  Must(flow().Consume(0));
-  Step first = 1;
-  for (; BufferOf(flow(), first).memory_bytes > 0; ++first) Must(flow().Consume(first));
+  Step first = 0;
+  while (BufferOf(flow(), first).memory_bytes > 0) ++first;
   ASSERT_EQ(BufferOf(flow(), first + 1).memory_bytes, 0);
-  const std::uint64_t before = TotalNow(&NodeUsage::flash_read_bytes);
+  Skip(0, first);
+  Skip(first + 2, kBacklog);
+  ASSERT_EQ(TotalNow(&NodeUsage::flash_read_bytes), 0);
   const OpenStep open = Must(flow().reader().Open(first));
   AwaitStatus("two steps to be fetched", [&](const ClusterStatus& status) {
     return Total(status, &NodeUsage::flash_read_bytes) >= 2 * flow().spec().bytes;
   });
   Must(flow().Get(open, 0));
-  EXPECT_LT(TotalNow(&NodeUsage::flash_read_bytes) - before, flow().spec().bytes * 5 / 2);
+  EXPECT_LT(TotalNow(&NodeUsage::flash_read_bytes), flow().spec().bytes * 5 / 2);
 }
 
 TEST_F(Spill, NeverEvictsAStepThatIsFillingOrBeingRead) {
@@ -156,6 +167,7 @@ TEST_F(Spill, NeverEvictsAStepThatIsFillingOrBeingRead) {
     ASSERT_EQ(BufferOf(flow(), 3).memory_bytes, reading);
   }
   for (Rank rank = 1; rank < 4; ++rank) Must(flow().Put(2, rank));
+  Skip(4, kBacklog);
   EXPECT_TRUE(Ok(flow().Consume(2, 4)));
   EXPECT_EQ(TotalNow(&NodeUsage::flash_read_bytes), 0);
 }

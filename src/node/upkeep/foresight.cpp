@@ -3,20 +3,20 @@
 namespace sluice::node {
 namespace {
 
-// It looks one step ahead, or further while that is less than this much of a node's flash.
-constexpr std::uint64_t kEnoughBytes = 2 * kMiB;
-constexpr int kMostSteps = 32;
+// It looks one step ahead, or further while that is less than this much of a node's flash. That is
+// several segments, so that a spill which takes an idle device does not leave the readers waiting.
+constexpr std::uint64_t kEnoughBytes = 8 * kMiB;
+constexpr int kMostSteps = 64;
 
 }  // namespace
 
 void Foresight::Look(const core::Buffer& buffer) {
-  if (buffer.spill_order == 0 || buffer.state() != BufferState::kReading || !buffer.evicted()) {
-    return;
-  }
+  if (buffer.state() != BufferState::kReading) return;
   Tell(buffer);
   std::uint64_t bytes = 0;
   const core::Buffer* later = steps_.After(buffer);
   for (int step = 0; later != nullptr && bytes < kEnoughBytes && step < kMostSteps; ++step) {
+    if (later->spill_order == 0) break;
     bytes += later->ShareOf(self_.id()).bytes;
     Tell(*later);
     later = steps_.After(*later);
@@ -24,7 +24,7 @@ void Foresight::Look(const core::Buffer& buffer) {
 }
 
 void Foresight::Tell(const core::Buffer& buffer) {
-  if (!buffer.complete() || buffer.ShareOf(self_.id()).evicted == 0 ||
+  if (buffer.spill_order == 0 || !buffer.complete() || buffer.ShareOf(self_.id()).evicted == 0 ||
       !told_.insert(buffer.generation).second) {
     return;
   }
