@@ -217,7 +217,7 @@ class StagingNode final : public Node {
     const bool sound = !referee_.differs() && keeper_.Sound();
     // A voter that has yet to get its first log protects nothing.
     const std::uint64_t seat = member_->HasLog() ? member_->seat().id : 0;
-    wire::Report report{probe,           self_.id(), self_.info.incarnation, seat,
+    wire::Report report{probe, self_.id(), self_.info.incarnation, seat,
                         sound, Usage(),    member_->Awaiting()};
     if (report.awaiting.empty()) report.awaiting = enrolment_->Awaiting();
     if (!leader_) return report;

@@ -68,6 +68,15 @@ bool RevokeOneFor(State& state, const Buffer& claimant) {
   return false;
 }
 
+// Once readers have got as far as an evicted step, the nodes need free room to fetch one while they
+// work on another. A cluster that holds under three steps cannot spare it.
+std::int64_t RoomToReadAhead(const State& state, const Stream& stream) {
+  const Buffer& oldest = state.buffers.at(stream.live.begin()->second);
+  if (stream.freed_steps == 0 || !oldest.lasting() || !oldest.evicted()) return 0;
+  const auto bytes = static_cast<std::int64_t>(oldest.written_bytes);
+  return 3 * bytes < EmptyRoom(state).all ? bytes : 0;
+}
+
 // Offers room to the waiting buffers in turn. What it learns from a search of the whole ledger
 // holds for the rest of them, so thousands may wait at little cost.
 class Round {
@@ -133,8 +142,9 @@ class Round {
     return may_revoke;
   }
 
-  // Whether `spare` is enough for the steps that would come before a backlog's buffer.
+  // Whether `spare` is enough for what would come before a backlog's buffer.
   bool LeavesHeadroom(const Buffer& buffer, std::int64_t spare) {
+    if (spare < RoomToReadAhead(state_, state_.streams.at(buffer.stream))) return false;
     if (spare >= MostHeadroom(state_)) return true;
     if (!claims_) claims_.emplace(state_);
     return spare >= claims_->Headroom(buffer);

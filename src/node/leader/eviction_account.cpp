@@ -32,17 +32,18 @@ void EvictionAccount::Note(const Look& look, Duration now) {
   }
 
   // What is saved up while all goes well is only what the producers would never feel: after a lag
-  // they fill memory again while the readers fetch from flash.
+  // they fill memory again while the readers fetch from flash. More is for readers that may be
+  // waiting for the model, which those who have just freed a step were not.
   const Duration unfelt = StepTime() * look.steps_in_memory;
   const Duration earned = credit_ + elapsed / kTimePerLoss;
-  credit_ = look.held ? earned : std::min(earned, unfelt);
+  credit_ = look.held && !look.freed ? earned : std::min(earned, unfelt);
 }
 
-bool EvictionAccount::Pay(Duration delay) {
+bool EvictionAccount::Pay(Duration delay, bool paused) {
   // Both times are rough, and an error here would be repeated for every step of a long lag.
   const Duration saving = StepTime() * 3 / 4;
   const Duration loss = std::max(delay - saving, Duration::zero());
-  if (loss > credit_) return false;
+  if (loss > (paused ? credit_ : Duration::zero())) return false;
   credit_ -= loss;
   return true;
 }

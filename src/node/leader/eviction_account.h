@@ -20,14 +20,15 @@ class EvictionAccount {
   struct Look {
     std::uint64_t finished_steps = 0;  // So far.
     bool held = false;                 // The producers wait for room.
+    bool freed = false;                // The readers have freed a step since the last look.
     std::int64_t steps_in_memory = 0;  // As many as would fit.
   };
 
   // Call it regularly: it times the producers.
   void Note(const Look& look, Duration now);
   // Whether a step may be evicted that would hold its readers up for `delay`. If so, it is paid
-  // for.
-  [[nodiscard]] bool Pay(Duration delay);
+  // for. Readers that have not `paused` are not waiting for the model, so no time is lost for them.
+  [[nodiscard]] bool Pay(Duration delay, bool paused);
 
  private:
   static constexpr std::size_t kTimedSteps = 5;

@@ -81,15 +81,30 @@ Duration TimeFor(std::uint64_t bytes, std::uint64_t bytes_per_s) {
   return std::chrono::ceil<Duration>(std::min<std::chrono::duration<double>>(time, 24h));
 }
 
-// How much later the readers would get through the buffer if it were evicted. They wait for the
-// node that has most of it, and read no parity.
-Duration DelayOf(const core::Buffer& buffer, const FlashSpeed& speed, bool catching_up) {
+struct DeviceTimes {
+  Duration write;
+  Duration read;
+};
+
+// Those of the node that has most of the buffer, for which readers wait. They read no parity.
+DeviceTimes TimesOf(const core::Buffer& buffer, const FlashSpeed& speed) {
   const std::uint64_t most =
       std::ranges::max(std::views::values(buffer.shares), {}, &core::Share::bytes).bytes;
   const double data_share =
       static_cast<double>(buffer.written_bytes) / static_cast<double>(buffer.stored_bytes);
-  return std::chrono::ceil<Duration>(TimeFor(most, speed.read_bytes_per_s) * data_share) +
-         TimeFor(catching_up ? most : 0, speed.write_bytes_per_s);
+  return {TimeFor(most, speed.write_bytes_per_s),
+          std::chrono::ceil<Duration>(TimeFor(most, speed.read_bytes_per_s) * data_share)};
+}
+
+// For how long the stream's readers leave the device to a step's write and read.
+Duration SpareTime(const core::State& state, const core::Stream& stream, Duration between_frees) {
+  if (!state.buffers.at(stream.live.begin()->second).evicted()) return Duration::max();
+  return CatchingUp(state, stream) ? Duration::zero() : between_frees * 3 / 4;
+}
+
+// How much later the readers would get through a buffer if it were evicted.
+Duration DelayOf(DeviceTimes times, Duration spare) {
+  return times.write + times.read <= spare ? times.read : times.write + times.read;
 }
 
 std::int64_t WorthwhileBytes(const core::State& state, std::int64_t total_room) {
@@ -129,11 +144,14 @@ std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
     if (candidates.empty()) continue;
     const bool needed =
         for_repair || now >= watch->patience_ends || ReadersMayNeedMore(state_, *stream);
-    const bool catching_up = CatchingUp(state_, *stream);
+    const Duration since_freed = now - watch->freed_at.value_or(now);
+    const bool paused = since_freed > 2 * watch->between_frees;
+    const Duration spare = SpareTime(state_, *stream, std::max(watch->between_frees, since_freed));
     // A little is copied even so. That times the devices, and is ready should the need arise.
     std::int64_t to_copy_ahead = WorthwhileBytes(state_, total_room);
     for (const core::Buffer* buffer : candidates) {
-      if (needed || (speed && watch->account.Pay(DelayOf(*buffer, *speed, catching_up)))) {
+      if (needed ||
+          (speed && watch->account.Pay(DelayOf(TimesOf(*buffer, *speed), spare), paused))) {
         commands.push_back({buffer->generation, core::StartSpill{}});
         continue;
       }
@@ -160,14 +178,18 @@ std::vector<SpillPolicy::Lagging> SpillPolicy::WatchStreams(std::int64_t total_r
                        ->second;
     const auto step_bytes = static_cast<std::int64_t>(
         std::clamp<std::uint64_t>(stream.newest.expected_bytes, kMiB, std::uint64_t{1} << 60U));
+    const bool freed = std::exchange(watch.freed_steps, stream.freed_steps) != stream.freed_steps;
+    if (freed || !watch.freed_at) {
+      watch.between_frees = now - std::exchange(watch.freed_at, now).value_or(now);
+    }
     watch.account.Note(
         {.finished_steps = stream.freed_steps + stream.live.size() - stream.unfinished.size(),
          .held = !stream.unfinished.empty() &&
                  !state_.buffers.at(stream.live.at(*stream.unfinished.begin())).reservation,
+         .freed = freed,
          .steps_in_memory = total_room / step_bytes},
         now);
 
-    const bool freed = std::exchange(watch.freed_steps, stream.freed_steps) != stream.freed_steps;
     const bool readable = std::ranges::any_of(std::views::values(stream.live), finished);
     if (freed || !readable) {
       watch.freeing_due_since.reset();

@@ -24,6 +24,8 @@ class SpillPolicy {
  private:
   struct Watch {
     std::uint64_t freed_steps = 0;
+    std::optional<Duration> freed_at;
+    Duration between_frees{};                   // The last such gap.
     std::optional<Duration> freeing_due_since;  // When a step was last freed, or became ready.
     // When a put that this lag has held would have failed, had there been no flash.
     Duration patience_ends = Duration::max();

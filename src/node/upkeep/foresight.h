@@ -1,5 +1,5 @@
-// Tells the store what readers will want from its flash: whatever is evicted of a step that they have
-// opened, and of the steps that come next.
+// Tells the store what readers will want from its flash: whatever is evicted of a step that they
+// have opened, and of the steps that come next.
 #pragma once
 
 #include <set>

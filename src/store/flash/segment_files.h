@@ -38,7 +38,8 @@ class SegmentFiles {
   // The fragment's body, of which only the plan's blocks and checksums are filled in, and
   // verified. Nothing if the device failed, or if the copy was bad and has been discarded.
   [[nodiscard]] std::optional<ByteView> Read(const FragmentId& id, const ReplyPlan& plan);
-  // Caches the records, in one read, up to the first that is bad. That one is dealt with as in Read.
+  // Caches the records, in one read, up to the first that is bad. That one is dealt with as in
+  // Read.
   void Prefetch(const ReadAhead::Run& run);
   // Reads the fragment's copy on flash only to check it, and returns its length, or 0 for none.
   // Pages that were read since the last ForgetPages may not be read again.

@@ -156,7 +156,8 @@ class AWaitingReader : public testing::Test {
                                  client::Schema::Of(declaration).value(),
                                  {{"a", {{0}, {bytes_.size()}}, DType::kUint8, bytes_.data()}}};
       put_ = model_.Start(1h, &client::Session::Put, writer_, call);
-      if (!users_.world.RunUntil([&] { return put_.done(); }, deadline - users_.world.Now())) return false;
+      if (!users_.world.RunUntil([&] { return put_.done(); }, deadline - users_.world.Now()))
+        return false;
       test::Must(put_.result->value());
     }
     return true;

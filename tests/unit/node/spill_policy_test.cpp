@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/admission/room.h"
 #include "scenarios/rig.h"
 
 namespace sluice::node {
@@ -84,6 +85,16 @@ TEST_F(Lag, RunsUpNoDebtOverATenthOfItsLength) {
   EXPECT_GT(Evicted(), 1) << "readers that wait for the model must get it in the end";
 }
 
+TEST_F(Lag, RunsUpNoDebtForReadersThatKeepFreeingSteps) {
+  TakeForAStep(10s);
+  ReadTheFirstSteps();
+  for (int step = 0; step < 40; ++step) {
+    RunModel(10s);
+    ASSERT_EQ(Evicted(), 0);
+    Release(Oldest());
+  }
+}
+
 TEST_F(Lag, CopiesOneStepAheadAndEvictsItForAPutThatWouldTimeOut) {
   TakeForAStep(100s);
   ReadTheFirstSteps();
@@ -141,6 +152,45 @@ TEST_F(Lag, LeavesTheDeviceToReadersThatCatchUp) {
   const std::int64_t before = Evicted();
   EXPECT_GT(RunModel(20s), 0s);
   EXPECT_LE(Evicted() - before, 10);
+}
+
+// They have each step open only for a moment, but it is read ahead while they compute.
+TEST_F(Lag, LeavesTheDeviceToReadersThatComputeUnlessItHasTimeForBoth) {
+  TakeForAStep(550ms);
+  ReadTheFirstSteps();
+  RunModel(60s);
+  const auto held_with_a_step_every = [&](Duration period, int steps) {
+    Duration held{};
+    for (; steps > 0; --steps) {
+      Release(Oldest());
+      held += RunModel(period);
+    }
+    return held;
+  };
+  EXPECT_EQ(held_with_a_step_every(3s, 10), 0s);
+  EXPECT_GT(held_with_a_step_every(1s, 40), 5s);
+}
+
+TEST(ACatchUp, LeavesAStepsRoomFreeForReadingAhead) {
+  // Among this many nodes, the reserve for repair is far less than a step.
+  constexpr std::uint64_t kBytes = 64 * kMiB;
+  test::Rig rig({.nodes = 32, .memory_bytes = 12 * kMiB, .flash_bytes = kGiB});
+  rig.clients.flash_speed = {100 * kGiB, 100 * kGiB};
+  Step next = 0;
+  const auto put = [&] {
+    rig.Apply("sst", test::DeclareOf(next, test::StepOf(kBytes)));
+    rig.Advance(2s);
+    ASSERT_FALSE(rig.Apply("sst", rig.Store("sst", {next++, 0, 0, kBytes})).error);
+  };
+  while (next < 12) put();
+  for (Step step = 0; step == 0 || !rig.Find("sst", step)->evicted(); ++step) {
+    rig.Apply("sst",
+              core::Release{.step = step, .consumer = {"analysis", 0}, .as_of = rig.state().index});
+  }
+  while (next < 24) {
+    put();
+    ASSERT_GE(core::FreeRoom(rig.state()).all, kBytes);
+  }
 }
 
 TEST_F(Lag, EvictsTheRestOfAStepBeforeAnyOfAnother) {

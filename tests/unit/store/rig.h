@@ -93,7 +93,8 @@ class LyingDirectory final : public io::Directory {
   Status Sync(const std::string& name) override { return disk.Sync(name); }
   Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
     return disk.Read(name, offset, into).map([&] {
-      if (!into.empty() && std::exchange(garble_next_read, false)) into[into.size() / 2] ^= std::byte{1};
+      if (!into.empty() && std::exchange(garble_next_read, false))
+        into[into.size() / 2] ^= std::byte{1};
     });
   }
   Status Remove(const std::string& name) override {
