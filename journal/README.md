@@ -79,7 +79,7 @@ that measured things are in [trials](trials).
 | [The arena and the flash tier](arena-and-flash.md) | Scattered records give an exact capacity, and every spill is read back |
 | [When to evict](eviction-debt.md) | Only when it saves time, or a put would otherwise fail |
 | [Reading a backlog back](read-back.md) | Nodes read ahead into free memory |
-| [Finding rot](scrubbing.md) | A gentle scrubber, which runs flat out after any bad copy |
+| [Finding rot](scrubbing.md) | A gentle scrubber, which runs flat out after any sign of loss |
 
 ## Faults
 

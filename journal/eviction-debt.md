@@ -18,7 +18,7 @@ never more than 10% worse than no flash may lose at most a tenth of the time tha
 each eviction pays its loss from that. The rest of the tenth is left for errors in f and p.
 
 Three signs show that waiting is not what a run without flash would do, and lift the limit: a group that has never opened a step, a
-reader that waits for the very step that has no room, and a put that is about to time out. Without the third, a model with the default
+reader that has opened the step that has no room, or a later one, and a put that is about to time out. Without the third, a model with the default
 timeout of 60 s would have failed with its flash empty, whenever analysis was down for a minute.
 
 At first that sign was a put within 3 s of its own timeout. In `slow-flash.json` the account then paid for a step about every 50 s, so no put
@@ -55,15 +55,55 @@ found one run 14% longer than without flash. The policy had put f at 62 ms, from
 took about 90, and it made that error 24 times at no charge. Now f is that of the node with the largest share, and only three
 quarters of p count. That run is 2% shorter than without flash, and the worst of the 27 is 8% longer.
 
+## Readers that wait for the model
+
+`slow-flash.json` holds its readers until the model is ten steps ahead, by a means that the cluster cannot see. It took 100 s when flash was
+always used, and 151 s under this policy. I looked for a rule that gives it back its 100 s and keeps the tenth for breaks. There is none. The
+same workload with a break of 45 s in place of the hold does exactly the same until the readers return, so a policy must treat the two alike
+until then. All that it can choose is how long puts wait before flash is used at any speed. One run each, in seconds:
+
+| Puts wait for | Readers that wait for the model | A break of 45 s |
+|---|---|---|
+| Ever: no flash | Until 135 puts time out, which ends the hold early: 85 | 64 |
+| No time | 101 | 126 |
+| [15 s](alternatives/evict-after-15-s.patch) | 110 | 110 |
+| **Their timeout, less 3 s** | 135 | 65 |
+
+Any run that succeeds without flash has breaks shorter than the timeout, so the last row is the earliest that keeps the tenth for all of them. What
+is left is to let the reader say which it is. An `Open` of a later step says so, but it counted only for the very step that had no room, since
+an undeclared step has nothing to pin. The gateway now reports it as a put with no patience left. With the hold made that way, the run took 91 s.
+Its floor is about 89: nine steps are written in 4.6 s each and read in 4.1, and 11 s are the model's own.
+
+Those runs also [copied all of memory ahead](alternatives/copy-all-ahead.patch) while puts waited. That saved 5 s of 140, and I took it out: in the
+simulator two breaks became 20 and 30% longer than without flash, and they were within the tenth again without it.
+
+My first attempt at that break stopped one rank of the 24, and evicting at once then won, by 58 s to 65. The other ranks had read each step
+before it left memory, so only a small part came back. The policy still charges for the whole step, since it cannot know what a rank will read.
+
+## Readers that compute
+
+The sweep above had quick readers. With slow ones flash made a run up to 24% longer, and so I ran [a grid](../docs/pressure.md#a-reader-pauses) of
+readers' paces, breaks and speeds. Its worst cases after each change, as the run's length over that without flash, one run each:
+
+| | A reader of 0.65 s with a break, 9.6 MiB/s | 1.15 s, 9.6 | 1.15 s, 5.2 | 1.8 s, 5.2 |
+|---|---|---|---|---|
+| Before | | 1.24 | 1.10 | |
+| A step is read ahead also when the one before is in memory; a free caps the account; all is copied ahead | 1.21 | 1.17 | 1.09 | 1.03 |
+| And a step's room is kept free for reading ahead | 1.08 | 1.17 | | |
+| And the write counts whenever both do not fit between two frees; one step is copied ahead | 1.02 | 1.09 | 1.03 | 1.12 |
+| **And the account pays only for readers that have paused** | 1.00 | 1.07 | 1.00 | 1.00 |
+
+A reader that computes has a step open only for a moment, so it had not seemed to be catching up, and writes had seemed free while they took the
+device from its read-ahead. And a slow reader frees nothing for 500 ms at every step, so it had seemed to lag, and drew the allowance that is
+meant for readers who may be waiting. The worst of all 28 cases is now 1.07.
+
 ## What it costs
 
 - Readers that wait for the model by some means of their own, on flash that is slower than the model, hold it until a put is
-  near its timeout. With no timeout, flash takes steps at about a sixteenth of its speed. `slow-flash.json` is such a workload, and went from about 100 s to 151.
-- While a backlog is read from flash that cannot both write and read at the model's pace, puts wait in one long stall instead of
-  many short ones. That is the likely reason why the last step of a run on 64 nodes waited 9 to 12 s. No later step was left to
-  pay for another eviction, but the policy cannot know where a run ends.
-- A reader that is always slower than the model gains nothing from flash, though the model finishes sooner. The run is then longer
-  by whatever part of f [reading ahead](read-back.md) cannot hide, which needs free room for a step. This is not weighed.
+  near its timeout. With no timeout, flash takes steps at about a sixteenth of its speed.
+- While a backlog is read from flash that cannot both write and read at the readers' pace, puts wait in one long stall instead of
+  many short ones. The last change above made that commoner: one case's total stall went from 1.1 s to 16.0, against 18.6 without flash, and
+  another had one stall of 32 s after a break of 15, in a total of 34 against 36. I chose the bound on the run over those.
 
 ## The step that is read next
 

@@ -40,9 +40,19 @@ node's limit on a fast device was not measured. It still has one request in flig
 | 16 MiB from 256 writers, 16 readers | 73% | 74% | 73% |
 | 256 MiB in tiles, 15 readers | 90% | | 87% |
 
-Steps of 256 KiB are near another limit at this cap of 250 MiB/s: uncapped they reach only 287, at 0.9 ms for each open, get and release.
-The fourth row did not move, and was the same on all three machines. The likely cause is that a step waits for the node with the
-largest share, but that was not checked.
+## Why three quarters
+
+I had guessed that the 73% was a wait for the node with the largest share. But a device ten times slower gave 77%, and `status` showed every node reading
+the same bytes, and also still writing. Copies that had been ordered during the lag went on with their quarter of the device, though no put needed
+their room. A spill now has that share only while a put or a repair waits for it. One run each, on a quiet machine, at 20 and 50 MiB/s a node:
+
+| | Before | Spills give way | And 8 MiB are read ahead, not 2 |
+|---|---|---|---|
+| 16 MiB from 256 writers | 73%, 73% | 98%, 98% | 98%, 98% |
+| 1 MiB from 64 writers | 63%, 75% | 70%, 96% | 97%, 96% |
+| 256 KiB | 74%, 66% | 95%, 59% | 96%, 64% |
+
+The last figure would need a step every millisecond. One reader's open, get and release take 1.1 to 1.2 ms from memory, and 1.6 to 1.9 from uncapped flash.
 
 ## What it can waste
 

@@ -45,8 +45,24 @@ On 64 nodes with both changes, the three steps that met a repair stalled for 1,3
 it. That agrees with the guess, but the arcs were not measured alone: the run that was meant to froze two nodes by mistake, which is
 past the parity. Readers then waited until the nodes were thawed, as they should.
 
-## What is still slow
+## The long tail
 
-Steps in memory took 5.9 s to protect in that run. With readers taking a backlog at full speed they took 7 to 13.5 s, since the links
-were then never idle. The stall of that step was 3 to 4 s over the usual, with repair giving way, so the readers are the likely cause.
-Repair should perhaps give way to puts only. A node cannot tell whose queue it meets, but the pause above can, and it was not tried in this case.
+With readers taking a backlog, protection took 7 to 13.5 s. I blamed repair's giving way, since the links were then never idle, and tried it without.
+These runs had 32 nodes again, so each had twice as much to rebuild as among 64. One run each:
+
+| The verdict comes as readers start on four steps | Protected after, s | All but 3% rebuilt after, s | The next two stalls, s |
+|---|---|---|---|
+| No fault | | | 3.2, 3.0 |
+| Repair gives way | 7.6 | 4.5 | 3.6, 3.6 |
+| It aims for the same queue as ranks | 8.5 | 4.3 | 3.6, 4.6 |
+| It gives way to puts, and otherwise aims for five times their queue | 11.1 | 5.7 | 4.6, 3.9 |
+
+So that guess was wrong. A count on each node showed some that stood still for 4 s at a time, with up to 20 rebuilds out, from the moment that the readers
+freed a step. That step's rebuilds found their sources gone, and then asked the dead node as a last resort, which has 4 s to answer. They were the oldest,
+so they held repair's whole window. The keeper now cancels them. Where no step was freed, protection had taken 3.6 s, with the stall unchanged.
+
+## The stall during a catch-up
+
+A put that followed a long lag had waited 8.6 and 12.5 s, and I had put that down to flash. In a trace of such a run on 32 nodes the put took 5.1 s,
+of which under 1 s was a wait for room. The rest was its own transfer, beside the readers' on the same hosts. With nothing on flash at all, the first row
+above shows the same: 3.2 s against the usual 1.6, which is what equal shares of a host give.

@@ -4,7 +4,7 @@
 repaired the one step that it read, and the status went back to protected. Rot on a second node 30 s later then lost the
 other steps. Separately, deleted spill files counted as a failing device, so gets past the parity said "try again" for ever.
 
-**Choice.** One scrubber with two paces. It is gentle until anyone finds a bad copy. Then it runs flat out, and the node
+**Choice.** One scrubber with two paces. It is gentle until anyone meets a sign of loss. Then it runs flat out, and the node
 reports itself unsound, until a whole pass finds nothing new.
 
 ## What to walk
@@ -45,3 +45,16 @@ would count. Opening a folder now syncs it and its parents.
 The history check lost a step after reading ahead had been added. A read ahead met a deleted file, counted the error and dropped it, so the device
 was not suspect and `status` still said protected when a second node's disk was taken. Mending that one caller was not enough: a spill's read-back then did the same. Now any
 proof of a missing or short file makes the device suspect, whoever meets it.
+
+A review then went through every call to the folder, and found more that saw trouble and told nobody:
+
+| Who | What it saw | Now |
+|---|---|---|
+| A read ahead | A read error, or a record of zeros | It checks each record, and hands a bad one to the reader's path |
+| A spill | A write error, or other bytes on reading back | The first failure in a row counts. If each did, a read-only disk would be checked for ever |
+| A spill | A deleted folder, which it created again | It first opens the last file that it wrote |
+| The removal of a freed step's file | That it was gone already | It opens the file first |
+| Nobody | A device that hangs, which stops the scrubber too | The node asks its flash thread for a sign of life, and waits 10 s |
+
+A full disk is no sign of loss. A suspect node still evicts steps that it copied earlier, and so may give up memory for a file that is gone.
+Parity covers that on one node. Holding memory until the check ends would stop its puts for half an hour after one bad block.

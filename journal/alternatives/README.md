@@ -12,9 +12,11 @@ Each base below passes `git apply --check`. That does not show that the result b
 
 | Patch | Base | Entry |
 |---|---|---|
+| [copy-all-ahead.patch](copy-all-ahead.patch) | `768703e` | [eviction-debt](../eviction-debt.md) |
 | [cost-per-byte/always-hand-off.patch](cost-per-byte/always-hand-off.patch) | `e0efc64` | [client-threads](../client-threads.md) |
 | [cost-per-byte/kept-and-larger-pipes.patch](cost-per-byte/kept-and-larger-pipes.patch) | `2b188c7` | [lending](../lending.md) |
 | [cost-per-byte/sockets-windows-and-scheduling.patch](cost-per-byte/sockets-windows-and-scheduling.patch) | `c18fcce` | [cost-per-byte](../cost-per-byte.md) |
+| [evict-after-15-s.patch](evict-after-15-s.patch) | `768703e` | [eviction-debt](../eviction-debt.md) |
 | [evict-least-recently-used.patch](evict-least-recently-used.patch) | `0fc8624` | [admission-and-spill](../admission-and-spill.md) |
 | [flow/credit-from-nodes.patch](flow/credit-from-nodes.patch) | `0fdcd93` | [flow-control](../flow-control.md) |
 | [flow/first-step-switches.patch](flow/first-step-switches.patch) | `768703e` | [first-step](../first-step.md) |
