@@ -93,6 +93,8 @@ def site(monkeypatch: pytest.MonkeyPatch) -> Iterator[Site]:
     monkeypatch.setenv("SLURM_CONF", str(Path.cwd() / "slurm.conf"))
     monkeypatch.setenv("SHARED", str(Path.cwd() / "staging"))
     monkeypatch.setenv("NVME", str(Path.cwd() / "nvme"))
+    # The pretend hosts claim more cores than there are, so MPI would spin while it waits.
+    monkeypatch.setenv("OMPI_MCA_mpi_yield_when_idle", "1")
     # The analysis reads nothing until a test lets it.
     held_back = write_script("python", f'{AWAIT_GO}; exec {sys.executable} "$@"')
     monkeypatch.setenv("PYTHON", held_back)
