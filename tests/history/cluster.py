@@ -67,6 +67,8 @@ class LocalCluster:
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
             if (status := fetch_status(self.sluice, self.file)) and wanted(status):
+                for node in status["nodes"]:  # A disk holds the copy of the ledger too.
+                    node["data_dirs"].append(str(self.folder / f"node-{node['id']}/ledger"))
                 return status
             time.sleep(0.05)
         return None

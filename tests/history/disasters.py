@@ -106,6 +106,8 @@ class Disasters:
         self._nemesis.log.write("disaster", loses=loses, nodes=[node["id"] for node in rebooted])
         reboot(rebooted)
         wipe(wiped)
+        for node in wiped if happens["everything"] else []:
+            (self._cluster.folder / f"node-{node['id']}/node.json").unlink()
         self._nemesis.restart()
         self._cluster.await_health()
         self._nemesis.log.write("recovered")
