@@ -232,6 +232,28 @@ class SecondDisasterTest(Restarts):
         assert len(self.violations()) == 1
 
 
+class EmptyDisksTest(Restarts):
+    def setUp(self) -> None:
+        self.events = {
+            "attach": call("attach"),
+            "put": call("put", value="zero"),
+            "disaster": {"type": "disaster", "loses": ["voters", "disks", "everything"]},
+            "recovered": {"type": "recovered"},
+            "old put": call("put", "data_lost"),
+            "rewind": call("rewind"),
+            "attach again": call("attach"),
+            "put again": call("put", value="one"),
+        }
+
+    def test_old_writer_is_told_and_the_stream_goes_on(self) -> None:
+        self.assert_rejects(("old put", {"code": "ok"}), ("put again", {"code": "data_lost"}))
+
+    def test_newcomer_is_put_in_doubt_by_a_later_call_of_an_old_handle(self) -> None:
+        del self.events["old put"]
+        self.events["put again"]["code"] = "data_lost"
+        assert not self.violations()
+
+
 class RestartedConsumerTest(Restarts):
     """It has archived step 0, and restarts along with the model, which puts that step again."""
 
