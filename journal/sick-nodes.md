@@ -163,3 +163,5 @@ whose get ended before the node came back. Gets were too slow there to prove muc
   The leader now also tells those that up to three detours would put below that relay.
 - **A new leader greeted only the top of the tree,** and not the few nodes that a detour had put directly below the last one. They waited 1.1 s among 1,000 simulated nodes.
   It now allows for three detours too.
+- **A node that the leader could not hear took a detour at random,** often back under the relay at fault, and each try cost a second. With over half of 48 simulated nodes below
+  such a relay, a step waited over 2 s in 19 seeds of 60. The detour now leaves that whole branch of the tree, and none of 120 seeds does.

@@ -171,7 +171,7 @@ class StagingNode final : public Node {
       if (leader_) leader_->Receive(from, std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Summons>) {
       if (feed_.InTouch()) peers_.Send(from, wire::Upward{.heartbeats = {TakeHeartbeat()}});
-      feed_.Detour();
+      feed_.LeaveBranch();
       summoned_before_ = std::exchange(summoned_at_, self_.loop.Now());
     } else {
       if constexpr (std::is_same_v<Message, wire::Entry>) {

@@ -70,8 +70,10 @@ void Feed::SendToSubscribers(const wire::PeerMessage& message) {
   for (const auto& [node, subscriber] : subscribers_) peers_.Send(node, message);
 }
 
-void Feed::Detour() {
-  ++detours_;
+void Feed::LeaveBranch() { Detour(tree_.DetourOffBranch(self_.id(), detours_)); }
+
+void Feed::Detour(std::uint64_t detours) {
+  detours_ = detours;
   detour_at_ = upstream_heard_at_ = self_.loop.Now();
 }
 
@@ -148,7 +150,7 @@ void Feed::Tick() {
   for (auto& [node, subscriber] : subscribers_) CatchUp(node, subscriber, replica_.Applied());
   if (tree_version_ != state_.map_version) Replant();
   if (now - upstream_heard_at_ > timeouts.upstream || peers_.FailedSince(upstream_, now)) {
-    Detour();
+    Detour(detours_ + 1);
   } else if (now - detour_at_ > kDetourLasts) {
     detours_ = 0;
   }

@@ -44,8 +44,9 @@ class Feed {
   // Tells a node who leads, if that is known.
   void Greet(NodeId node);
   void SendToSubscribers(const wire::PeerMessage& message);
-  // Looks for another way to the leader, from the next Tick on.
-  void Detour();
+  // For when the leader does not hear this node. The fault may lie with any relay above it, so it
+  // takes a way that has none of them, from the next Tick on.
+  void LeaveBranch();
 
   void Receive(NodeId from, const wire::Pulse& pulse);
   void Receive(NodeId from, const wire::Subscribe& subscription);
@@ -62,6 +63,7 @@ class Feed {
 
   [[nodiscard]] bool Lately(std::optional<Instant> moment) const;
   [[nodiscard]] NodeId BestUpstream() const;
+  void Detour(std::uint64_t detours);
   void Replant();
   void Subscribe(bool missed_some);
   void NoteProgress(LogIndex applied);

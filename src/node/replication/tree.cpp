@@ -39,4 +39,17 @@ NodeId Tree::Above(NodeId node, std::uint64_t detours) const {
   }
 }
 
+std::uint64_t Tree::DetourOffBranch(NodeId node, std::uint64_t detours) const {
+  constexpr std::uint64_t kMostTries = 16;
+  const auto top_after = [&](std::uint64_t count) {
+    NodeId top = Above(node, count);
+    while (Above(top) != kNoNode) top = Above(top);
+    return top;
+  };
+  for (std::uint64_t next = detours + 1; next <= detours + kMostTries; ++next) {
+    if (top_after(next) != top_after(detours)) return next;
+  }
+  return detours + 1;
+}
+
 }  // namespace sluice::node

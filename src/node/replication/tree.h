@@ -29,6 +29,9 @@ class Tree {
   // The upstream of `node` once `detours` others have failed it. kNoNode stands for the leader.
   [[nodiscard]] NodeId Above(NodeId node, std::uint64_t detours = 0) const;
 
+  // The next number of detours that puts the node below another of the tree's top nodes.
+  [[nodiscard]] std::uint64_t DetourOffBranch(NodeId node, std::uint64_t detours) const;
+
  private:
   struct Place {
     NodeId parent = kNoNode;

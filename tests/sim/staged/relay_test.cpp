@@ -21,6 +21,8 @@ Plan LargePlan() {
 
 class Relays : public testing::Test {
  protected:
+  explicit Relays(std::uint64_t seed = 1) : rig_(LargePlan(), seed) {}
+
   void SetUp() override {
     ASSERT_TRUE(rig_.Await([&] { return rig_.StepsRead() >= 3; }, 10s));
   }
@@ -70,7 +72,7 @@ class Relays : public testing::Test {
     }
   }
 
-  Rig rig_{LargePlan(), 1};
+  Rig rig_;
   Operator operator_{rig_.stage, rig_.world.Spawn("operator").loop()};
 };
 
@@ -110,7 +112,14 @@ TEST_F(Relays, APausedOneIsGoneAroundSoon) {
 }
 
 // It still passes pulses down, so only the leader can tell that anything is wrong.
-TEST_F(Relays, OneThatCannotBeHeardTakesNoOtherNodeWithIt) {
+// Where the detours lead is a matter of chance, hence several seeds.
+class RelaysBySeed : public Relays, public testing::WithParamInterface<int> {
+ protected:
+  RelaysBySeed() : Relays(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RelaysBySeed, testing::Range(1, 7));
+
+TEST_P(RelaysBySeed, OneThatCannotBeHeardTakesNoOtherNodeWithIt) {
   rig_.world.network().Cut(At(kTopRelay).address, rig_.Leader().address);
   EXPECT_LT(LongestWaitIn(6s), 2s);
   ExpectNoDeathsBut(kTopRelay);
