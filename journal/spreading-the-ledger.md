@@ -164,5 +164,10 @@ steps every run of particles has another length, and so do the arrays. Each figu
 
 The aim was at most twice, which the last row misses. Its boxes are 256 bytes each. I did not find out why its fixed steps are slower.
 
+A profile of that row showed the reader copying and sorting each plan for a reuse that never came. It now keeps the plan as it is, and sorts it at its first
+reuse. The gateway also decodes a list's outline once for a search, not once for each box. On a quiet machine of 32 cores the two together took a changing step from
+98 ms to 82, as medians of 6 and 9 streams, beside 43 for a fixed one. That is 1.9 times, and single streams ranged from 1.7 to 2.2. I left out
+three runs in which the machine's host was short of CPU.
+
 `scattered.json` was measured 5 to 14% slower after packing. Packing wrote each number of each box by a call of its own, which I have
 since mended. The machine was then too busy to show whether that was all.
