@@ -1,6 +1,7 @@
 """Checks the nodes themselves. It needs the record of whoever started, added and drained them."""
 
 from collections.abc import Iterator
+from math import inf
 
 from .record import Event, Record
 
@@ -13,7 +14,7 @@ def nodes_come_and_go_as_asked(record: Record) -> Iterator[str]:
 def _follow_members(events: list[Event]) -> Iterator[str]:
     members: set[int] | None = None
     leaving: set[int] = set()
-    joining, changed_ns = 0, 0
+    joining, changed_ns = 0, 0.0
     for event in events:
         if event["type"] == "founded":
             members = set(event["nodes"])
@@ -33,6 +34,11 @@ def _follow_members(events: list[Event]) -> Iterator[str]:
                 changed_ns = event["ns"]
                 members.remove(event["node"])
                 leaving.remove(event["node"])
+            # The cluster is founded anew by the nodes in its file, and the others then join.
+            case "disaster" if "everything" in event["loses"]:
+                changed_ns = inf
+            case "recovered" if changed_ns == inf:
+                changed_ns = event["ns"]
             case "status" if event["protected"] and event["asked_ns"] > changed_ns:
                 listed = {node["id"] for node in event["nodes"]}
                 if not listed >= members - leaving or len(listed - members) > joining:
