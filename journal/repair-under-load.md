@@ -65,4 +65,4 @@ so they held repair's whole window. The keeper now cancels them. Where no step w
 
 A put that followed a long lag had waited 8.6 and 12.5 s, and I had put that down to flash. In a trace of such a run on 32 nodes the put took 5.1 s,
 of which under 1 s was a wait for room. The rest was its own transfer, beside the readers' on the same hosts. With nothing on flash at all, the first row
-above shows the same: 3.2 s against the usual 1.6, which is what equal shares of a host give.
+above shows the same: 3.2 s against the usual 1.6, which is what equal shares of a host give. Having a backlog's gets give way to their host's puts has not been tried.
