@@ -1,7 +1,8 @@
 # One library a folder. Dependencies point only up this list.
 sluice_layer(base Boost::headers fmt::fmt-header-only tl::expected)
 target_include_directories(sluice_base PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
-target_compile_definitions(sluice_base PUBLIC SLUICE_VERSION="${PROJECT_VERSION}")
+set_property(SOURCE base/names.cpp wire/cluster_file.cpp
+             PROPERTY COMPILE_DEFINITIONS SLUICE_VERSION="${PROJECT_VERSION}")
 target_include_directories(sluice_base SYSTEM PRIVATE ${xxhash_INCLUDE_DIR})
 set(xxh3 base/xxh3/plain.c base/xxh3/avx2.c base/xxh3/avx512.c)
 target_sources(sluice_base PRIVATE ${xxh3})
