@@ -29,7 +29,7 @@ share is a three-hundredth, and a user's rank was reported missing. Giving up th
 thread cannot take niceness back. So a second thread, at the program's priority, keeps the leases, and takes over the calls too if the loop has
 not turned for half a second.
 
-My first tries did not make the old client lose its lease, even with 128 busy threads. The guess was wrong: an idle thread needs so little that it is
+My first tries did not make the old client lose its lease, even with 128 busy threads. They tried the wrong thing: an idle thread needs so little that it is
 run at once, and a lease lasts as long as the fill timeout, which was 30 s. It takes a non-blocking put, whose work uses up the thread's share, and a short fill
 timeout. With `trials/starved_rank.cpp`, on Linux 7.3 and a shared machine, beside 32 busy threads, the runs of about 10 s in which the rank was reported missing:
 
@@ -52,6 +52,20 @@ A call already allowed for a stall before cutting itself short, but an answer th
 and was final. The deadline itself now moves, by every gap of 2 s or more between the client's ticks, including the gap that it is in.
 Shorter gaps do not count, or a timeout on a crowded core would never come.
 
+## Commands that overran `--wait`
+
+Reading every wait in the command found these. None is proven to be the hang that the command-line tests once had.
+
+| Command | Fault |
+|---|---|
+| `put` from a pipe | It restarted its clock after the pipe, and so forgot the time spent connecting. Now only the pipe's own time is left out |
+| `up`, `add`, `status` | Two waits in a row each had all of `--wait` |
+| `put`, `get` | The goodbye waited 3 s more for a cluster that had just been given up |
+| Any that polls, once it catches signals | It went on polling after one |
+| `down` | It knew a node by its process id alone. If another process got that id, it waited 10 s and killed it. It now compares start times, since RHEL 8's kernel predates `pidfd_open` |
+
+A process that gets no processor for 2 s counts as suspended, so on an overloaded machine a command may still overrun, by design.
+
 ## xxHash
 
 Debian's library has entry points that choose the widest vectors, and conda's has not, under the same file name. Whichever is loaded first
@@ -70,4 +84,4 @@ of RHEL 8 needs an engine and has no C++20 compiler of its own. `make portable` 
 - CMake leaves that folder out of the build's search path, and then looked for the libraries to bundle among Debian's. So it is named.
 
 The highest symbol version is 2.27. The check runs everything under bubblewrap, with that glibc and GCC 8's libraries, and it refuses the ordinary build. It ran on a recent kernel,
-not on RHEL 8's 4.18. The build takes 22 minutes of processor time, so it is not part of `.ci/run`.
+not on RHEL 8's 4.18. The build takes about 25 minutes of processor time, so it is not part of `.ci/run`.
