@@ -36,11 +36,13 @@ Duration MedianOf(Opinion::Peers peers, Measure measure) {
 void Opinion::Note(Duration wait, bool answered, Instant now) {
   wait_ = wait;
   answered_ = answered;
+  if (answered) last_answer_ = wait;
   peak_.Note(wait, now);
 }
 
 void Opinion::JudgeSpeed(Peers peers) {
-  mean_ += (wait_ - mean_) / kRoundsInMean;
+  // A ping that is under way has, on average, taken only half of what it will.
+  mean_ += (std::max(wait_, last_answer_) - mean_) / kRoundsInMean;
   bool late = false;
   if (!peers.empty()) {
     usual_ = MedianOf(peers, [](const Opinion& peer) { return std::max(peer.mean_, peer.wait_); });

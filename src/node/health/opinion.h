@@ -36,6 +36,7 @@ class Opinion {
  private:
   Duration wait_{};
   bool answered_ = true;
+  Duration last_answer_{};
   Duration mean_{};
   RecentPeak peak_;
   Duration usual_{};

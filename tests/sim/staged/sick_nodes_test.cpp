@@ -22,6 +22,9 @@ class Ward {
  public:
   Ward(Plan plan, std::uint64_t seed, Step warm_up = 20) : rig(std::move(plan), seed) {
     EXPECT_TRUE(Await([&] { return rig.StepsRead() >= warm_up; }, 30s));
+    // A reader whose gateway leads is a quarter quicker, which no rate after a new leader matches.
+    const std::string& reader = rig.workload.ranks().back()->address();
+    if (GatewayOf(reader).id == rig.Leader().id) rig.world.network().Reset(reader);
   }
 
   // The ranks check what they read. Looking at every node after every event would take too long.
@@ -32,6 +35,13 @@ class Ward {
   Machine& At(NodeId node) { return rig.cluster.machines()[node]; }
   // The gateway of a rank, where there are few nodes, and the top relay where there are many.
   Machine& Last() { return rig.cluster.machines().back(); }
+
+  // The one that the rank has used most.
+  Machine& GatewayOf(const std::string& rank) {
+    return *std::ranges::max_element(rig.cluster.machines(), {}, [&](const Machine& machine) {
+      return rig.world.network().Messages(rank, machine.address, kControlPort);
+    });
+  }
 
   NodeStatus StatusOf(const Machine& machine) {
     return At(machine.id == 1 ? 2 : 1).node->View().nodes.at(machine.id);
@@ -179,10 +189,7 @@ Machine& Leader(Ward& ward) { return ward.rig.Leader(); }
 Machine& TopRelay(Ward& ward) { return ward.Last(); }
 // Of the first producer.
 Machine& Gateway(Ward& ward) {
-  const std::string& rank = ward.rig.workload.ranks().front()->address();
-  return *std::ranges::max_element(ward.rig.cluster.machines(), {}, [&](const Machine& machine) {
-    return ward.rig.world.network().Messages(rank, machine.address, kControlPort);
-  });
+  return ward.GatewayOf(ward.rig.workload.ranks().front()->address());
 }
 
 TEST(VanishedMachine, CostsLittleAmong64) {
