@@ -218,7 +218,8 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
     for (const auto& [step, generation] : std::views::reverse(stream->live)) {
       const core::Buffer& buffer = state_.buffers.at(generation);
       const auto bytes = static_cast<std::int64_t>(buffer.stored_bytes);
-      if (buffer.OfferedForEviction() || !buffer.MayLeaveMemory() || bytes == 0) continue;
+      if (buffer.OfferedForEviction() || !buffer.MayLeaveMemory()) continue;
+      if (bytes == 0 || buffer.shares.empty()) continue;  // It was empty, or is wholly lost.
       if (!buffer.stays_in_memory) {
         if (bytes > pressure.flash_free) {
           if (pressure.has_flash && pressure.someone_waits && !pressure.relief_coming &&

@@ -127,6 +127,21 @@ TEST_F(Lag, IsNotWeighedOnceItHasOutlastedAPutsTimeoutThoughThatPutGotIn) {
   EXPECT_EQ(RunModel(10s), 0s);
 }
 
+TEST_F(Lag, PassesOverAStepOfWhichNothingIsLeft) {
+  TakeForAStep(100s);
+  ReadTheFirstSteps();
+  RunModel(2s);
+  const core::Buffer& lost = *rig_.Find("sst", next_ - 1);
+  for (NodeId node = 0; node < kNodes; ++node) {
+    const core::WriteOff all{rig_.ReceiptOf(node), rig_.state().index, lost.ShareOf(node).bytes, 0};
+    rig_.Apply(core::BufferCommand{lost.generation, all});
+  }
+  ASSERT_TRUE(lost.shares.empty());
+  rig_.clients.flash_speed = FlashSpeed{kGiB, kGiB};
+  EXPECT_EQ(RunModel(20s), 0s);
+  EXPECT_EQ(lost.spill_order, 0);
+}
+
 TEST_F(Lag, IsNotWeighedBeforeAnyReaderHasCome) {
   TakeForAStep(100s);
   EXPECT_EQ(RunModel(20s), 0s);
