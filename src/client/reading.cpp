@@ -101,10 +101,11 @@ Session::Steps<core::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
     if (!confirmed) co_return confirmed;
     unconfirmed_.erase(consumer);
   }
-  const core::StreamCommand resume{reader.stream, reader.heard.value_or(Heard{}).epoch,
+  const core::StreamCommand resume{reader.stream, reader.heard ? reader.heard->epoch : LastEpochOf(reader.stream),
                                    core::Resume{reader.consumer, !reader.heard}};
   auto submitted = Submit(tries, resume);
   const Result<core::Outcome> outcome = co_await submitted;
+  if (outcome) last_epochs_[reader.stream] = outcome->epoch;
   if (outcome && !reader.heard) reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
   co_return outcome;
 }

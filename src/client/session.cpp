@@ -123,6 +123,9 @@ Session::Steps<void> Session::Decide(Tries& tries, wire::Request::What look, Dec
     auto looked = Submit(tries, look);
     Result<core::Outcome> outcome = co_await looked;
     if (!outcome) co_return Fail(outcome.error());
+    if (auto* sync = std::get_if<core::StreamCommand>(&look)) {
+      last_epochs_[sync->stream] = sync->epoch = outcome->epoch;
+    }
     auto submitted = Submit(tries, decision(*outcome));
     outcome = co_await submitted;
     decided_at_ = loop_.Now();
@@ -160,6 +163,11 @@ void Session::SayGoodbye(core::StreamCommand command) {
       [this, place](const auto&) {
         loop_.Post(lifetime_.Guard([this, place] { goodbyes_.erase(place); }));
       });
+}
+
+core::Epoch Session::LastEpochOf(const std::string& stream) const {
+  const auto found = last_epochs_.find(stream);
+  return found != last_epochs_.end() ? found->second : 0;
 }
 
 Session::Steps<core::Outcome> Session::Sync(Tries& tries, const std::string& stream) {

@@ -123,7 +123,10 @@ class Session {
   // Submits with nobody waiting, for as long as the session lasts. While it does, it renews the
   // lease that the command would end.
   void SayGoodbye(core::StreamCommand command);
-  static core::StreamCommand SyncOf(const std::string& stream) { return {stream, 0, core::Sync{}}; }
+  [[nodiscard]] core::Epoch LastEpochOf(const std::string& stream) const;
+  [[nodiscard]] core::StreamCommand SyncOf(const std::string& stream) const {
+    return {stream, LastEpochOf(stream), core::Sync{}};
+  }
   // Waits for the gateway to catch up with the ledger.
   Steps<core::Outcome> Sync(Tries& tries, const std::string& stream);
 
@@ -206,6 +209,8 @@ class Session {
   Instant decided_at_;  // When Decide last had an answer.
   // The news that readers which have gone had given their callers. By stream and consumer.
   std::map<std::pair<std::string, core::Consumer>, Heard> unconfirmed_;
+  // By stream. They outlast the handles, to show a cluster that has lost its disks what it had.
+  std::map<std::string, core::Epoch> last_epochs_;
   GatewayLink gateway_;
   std::list<std::unique_ptr<Operation>> goodbyes_;
   io::Lifetime lifetime_;

@@ -21,7 +21,7 @@
 
 namespace sluice::core {
 
-// Changes nothing. Its outcome tells the stream's epoch.
+// Its outcome tells the stream's epoch. The command's is the last that its client was told, or 0.
 struct Sync {};
 
 // From a client, about one stream.

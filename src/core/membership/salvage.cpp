@@ -119,9 +119,11 @@ bool LostNothingSince(const State& state, const Stream& stream, Epoch epoch) {
 
 bool RevealsLoss(const State& state, const StreamCommand& command) {
   if (EraOf(command.epoch) == state.era || state.Continues(EraOf(command.epoch))) return false;
-  if (const auto* resume = std::get_if<Resume>(&command.action)) return !resume->is_new;
-  return !std::holds_alternative<Sync>(command.action) &&
-         !std::holds_alternative<WithdrawPins>(command.action);
+  const auto* resume = std::get_if<Resume>(&command.action);
+  if (std::holds_alternative<Sync>(command.action) || (resume != nullptr && resume->is_new)) {
+    return command.epoch != 0;  // Otherwise its client has never met the stream.
+  }
+  return !std::holds_alternative<WithdrawPins>(command.action);
 }
 
 void NoteRevealedLoss(Stream& stream, Epoch epoch) {

@@ -1,4 +1,6 @@
 // Hosts lose their power, and with it their memory and whatever their disks had not synced.
+#include <list>
+
 #include "sim/staged/backlog.h"
 
 namespace sluice::sim {
@@ -252,7 +254,8 @@ TEST_P(RebootTest, HandlesFromBeforeAreToldEvenIfEveryDiskIsEmpty) {
 
   // Another program takes the stream's name, and the same step numbers.
   ++attempt_;
-  writer_ = user().OpenWriter("s");
+  User newcomer = users_->Connect("newcomer");
+  writer_ = newcomer.OpenWriter("s");
   Must(Put(0));
   EXPECT_TRUE(FailsWith(Get(open), Code::kDataLost));
   user().Release(open);
@@ -268,6 +271,7 @@ TEST_P(RebootTest, AnObserverFromBeforeSeesTheStepsOfAClusterThatBeganAnew) {
   const auto next = [&] {
     return user().Wait(user().Start(5s, &client::Session::Observe, observer, std::nullopt, true));
   };
+  std::list<User> newcomers;
   for (int founding = 0; founding < 4; ++founding) {
     Must(Put(0));
     EXPECT_EQ(Must(next())->pin.step, 0);
@@ -275,7 +279,8 @@ TEST_P(RebootTest, AnObserverFromBeforeSeesTheStepsOfAClusterThatBeganAnew) {
     CutPower(All());
     for (const NodeId node : All()) machine(node).disk = cluster().BlankDisk();
     PowerUp();
-    writer_ = user().OpenWriter("s");
+    const std::string name = fmt::format("newcomer{}", founding);
+    writer_ = newcomers.emplace_back(world(), cluster(), name).OpenWriter("s");
   }
 }
 
@@ -287,6 +292,34 @@ TEST_P(RebootTest, AnOldWriterTellsAnEmptyClusterWhatItHasLost) {
   PowerUp();
   EXPECT_TRUE(FailsWith(Put(1), Code::kDataLost));
   EXPECT_TRUE(FailsWith(Next(User::OpenReader("s")), Code::kDataLost));
+}
+
+TEST_P(RebootTest, AModelWithNoHandleLeftTellsAnEmptyClusterAsItRewinds) {
+  Start(3);
+  for (const Step step : {0, 1}) Must(Put(step));
+  user().Close(writer_);
+  CutPower(All());
+  for (const NodeId node : All()) machine(node).disk = cluster().BlankDisk();
+  PowerUp();
+  RestartModelAt(2);
+
+  user_.emplace(world(), cluster(), "newcomer");
+  const User::ReaderPtr reader = User::OpenReader("s");
+  EXPECT_TRUE(FailsWith(Hear(reader), Code::kDataLost, "from step 0 on"));
+  EXPECT_TRUE(Ok(Get(Must(Hear(reader)))));
+}
+
+TEST_P(RebootTest, AnOldClientsNewReaderIsToldWhatAnEmptyClusterHasLost) {
+  Start(3);
+  for (const Step step : {0, 1}) Must(Put(step));
+  user_.emplace(world(), cluster(), "analysis");
+  user().Release(Must(Open(0)));
+  CutPower(All());
+  for (const NodeId node : All()) machine(node).disk = cluster().BlankDisk();
+  PowerUp();
+  User newcomer = users_->Connect("newcomer");
+  newcomer.Put(newcomer.OpenWriter("s"), 2);
+  EXPECT_TRUE(FailsWith(Hear(User::OpenReader("s")), Code::kDataLost, "from step 0 on"));
 }
 
 TEST_P(RebootTest, StepsInMemoryNeverWaitForADisk) {
