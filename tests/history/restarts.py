@@ -72,24 +72,12 @@ class Model:
         self._released_since_rewind = False  # a step that was opened since
         self._closed = False  # A stream that is, and keeps its steps, has lost nothing.
         self._rewinds = range(1)  # One that timed out may have counted.
-        self._revealed = Era(0, 0)  # when an empty cluster last said that it had lost the stream
-        self._remembered = True
         self.survivors_read = 0
         self._new_reader()
 
     def _new_reader(self) -> None:
         self._reader: Era | None = None  # of its last answer
         self._must_hear_of_rewind = False
-
-    def is_remembered(self, call: Call, era: Era) -> bool:
-        """Once every disk is empty, only an old handle's call tells the cluster of the stream. A
-        script has none, and a model that begins anew before that call is a newcomer."""
-        if self._disasters.maybe(self._revealed, era, "everything"):
-            begins_anew = call.ok and call.op in {"rewind", "attach"}
-            self._remembered &= self._has_handles and not begins_anew
-            if call.code == "data_lost" and call.details.get("from") == 0:
-                self._revealed = Era(era.most, era.most)
-        return self._remembered
 
     def follow(self, call: Call, era: Era) -> Iterator[str]:
         self._stand_still(era)
@@ -326,5 +314,7 @@ def _replay(record: Record) -> Iterator[tuple[Model, Call, Era]]:
             least = sum(record.order.before(moment, call.invoked) for moment in ended)
             most = sum(not record.order.before(call.returned, moment) for moment, _ in begun)
             era = Era(least, most)
-            if model.is_remembered(call, era):
+            # With no disk and no handle left, nothing remembers what a script did.
+            scripted = record.streams[call.rank.stream].scripted
+            if not (scripted and disasters.maybe(Era(0, 0), era, "everything")):
                 yield model, call, era

@@ -248,10 +248,9 @@ class EmptyDisksTest(Restarts):
     def test_old_writer_is_told_and_the_stream_goes_on(self) -> None:
         self.assert_rejects(("old put", {"code": "ok"}), ("put again", {"code": "data_lost"}))
 
-    def test_newcomer_is_put_in_doubt_by_a_later_call_of_an_old_handle(self) -> None:
+    def test_rewind_is_word_enough_of_the_loss(self) -> None:
         del self.events["old put"]
-        self.events["put again"]["code"] = "data_lost"
-        assert not self.violations()
+        self.assert_rejects(("put again", {"code": "data_lost"}))
 
 
 class RestartedConsumerTest(Restarts):
