@@ -39,7 +39,7 @@ Pressure PressureOf(const core::State& state) {
   }
   for (const auto& [generation, buffer] : state.buffers) {
     if (!buffer.reservation && !core::OverQueueLimit(state, buffer)) pressure.someone_waits = true;
-    if (buffer.spill_order == 0) continue;
+    if (buffer.spill_order == 0 || buffer.shares.empty()) continue;
     pressure.flash_free -= static_cast<std::int64_t>(buffer.stored_bytes);
     const auto shares = std::views::values(buffer.shares);
     for (const core::Share& share : shares) pressure.spilled_bytes += share.spilled;

@@ -55,6 +55,13 @@ class Lag : public testing::Test {
                                                  .as_of = rig_.state().index})
                      .error);
   }
+  void LoseAllOf(const core::Buffer& lost) {
+  for (NodeId node = 0; node < kNodes; ++node) {
+    const core::WriteOff all{rig_.ReceiptOf(node), rig_.state().index, lost.ShareOf(node).bytes, 0};
+    rig_.Apply(core::BufferCommand{lost.generation, all});
+  }
+  ASSERT_TRUE(lost.shares.empty());
+  }
   [[nodiscard]] Step Oldest() const { return rig_.StreamOf("sst").live.begin()->first; }
   [[nodiscard]] std::int64_t Evicted() const {
     return std::ranges::count_if(std::views::values(rig_.state().buffers), &core::Buffer::evicted);
@@ -132,14 +139,26 @@ TEST_F(Lag, PassesOverAStepOfWhichNothingIsLeft) {
   ReadTheFirstSteps();
   RunModel(2s);
   const core::Buffer& lost = *rig_.Find("sst", next_ - 1);
-  for (NodeId node = 0; node < kNodes; ++node) {
-    const core::WriteOff all{rig_.ReceiptOf(node), rig_.state().index, lost.ShareOf(node).bytes, 0};
-    rig_.Apply(core::BufferCommand{lost.generation, all});
-  }
-  ASSERT_TRUE(lost.shares.empty());
+  LoseAllOf(lost);
   rig_.clients.flash_speed = FlashSpeed{kGiB, kGiB};
   EXPECT_EQ(RunModel(20s), 0s);
   EXPECT_EQ(lost.spill_order, 0);
+}
+
+TEST_F(Lag, ExpectsNoRoomFromTheSpillOfSuchAStep) {
+  const auto put = [&](const std::string& stream, std::uint64_t bytes) {
+    rig_.Apply(stream, test::DeclareOf(0, test::StepOf(bytes)));
+    ASSERT_FALSE(rig_.Apply(stream, rig_.Store(stream, {0, 0, 0, bytes})).error);
+  };
+  put("lost", kStepBytes);
+  const core::Buffer& lost = *rig_.Find("lost", 0);
+  rig_.Apply(core::BufferCommand{lost.generation, core::StartSpill{}});
+  LoseAllOf(lost);
+  put("sst", 4 * kStepBytes);
+  rig_.Apply("sst", test::DeclareOf(1, test::StepOf(4 * kStepBytes)));
+  ASSERT_FALSE(rig_.Find("sst", 1)->reservation);
+  rig_.Advance(5s);
+  EXPECT_TRUE(rig_.Find("sst", 1)->reservation);
 }
 
 TEST_F(Lag, IsNotWeighedBeforeAnyReaderHasCome) {
