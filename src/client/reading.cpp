@@ -101,7 +101,8 @@ Session::Steps<core::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
     if (!confirmed) co_return confirmed;
     unconfirmed_.erase(consumer);
   }
-  const core::StreamCommand resume{reader.stream, reader.heard ? reader.heard->epoch : LastEpochOf(reader.stream),
+  const core::StreamCommand resume{reader.stream,
+                                   reader.heard ? reader.heard->epoch : LastEpochOf(reader.stream),
                                    core::Resume{reader.consumer, !reader.heard}};
   auto submitted = Submit(tries, resume);
   const Result<core::Outcome> outcome = co_await submitted;

@@ -56,11 +56,12 @@ class Lag : public testing::Test {
                      .error);
   }
   void LoseAllOf(const core::Buffer& lost) {
-  for (NodeId node = 0; node < kNodes; ++node) {
-    const core::WriteOff all{rig_.ReceiptOf(node), rig_.state().index, lost.ShareOf(node).bytes, 0};
-    rig_.Apply(core::BufferCommand{lost.generation, all});
-  }
-  ASSERT_TRUE(lost.shares.empty());
+    for (NodeId node = 0; node < kNodes; ++node) {
+      const core::WriteOff all{rig_.ReceiptOf(node), rig_.state().index, lost.ShareOf(node).bytes,
+                               0};
+      rig_.Apply(core::BufferCommand{lost.generation, all});
+    }
+    ASSERT_TRUE(lost.shares.empty());
   }
   [[nodiscard]] Step Oldest() const { return rig_.StreamOf("sst").live.begin()->first; }
   [[nodiscard]] std::int64_t Evicted() const {
