@@ -53,6 +53,7 @@ that measured things are in [trials](trials).
 | [The data path](data-path.md) | Fragments are made again instead of kept, and patience with a node follows its peers |
 | [Flow control](flow-control.md) | One budget of bytes in flight for each host, in shared memory |
 | [The first step](first-step.md) | Connections start with a wide window, are made just in time, and share their lookups |
+| [A rank host whose cores are taken](noisy-hosts.md) | Its budget collapses. Two remedies showed no clear gain, so that stands |
 | [A window for each rank](bytes-in-flight.md) | Superseded by [flow control](flow-control.md) |
 | [Pacing replies](pacing-replies.md) | Superseded by [flow control](flow-control.md) |
 | [The client's threads](client-threads.md) | A blocked caller runs the loop, and a huge transfer gets up to four threads |

@@ -126,9 +126,9 @@ only some of a host's ranks move bytes. One run each, of two timed steps, on the
 On the final machines 124 KiB gave 2.45 against 2.20, so smaller values might gain a little more. The turns hardly help it. Our guess, not tested, is that
 its limit is the replication stream: all of a shard's bytes cross one connection, and the bare step showed how badly this tunnel serves few connections.
 
-## What is left
+## What was left
 
-The final runs are in [performance](../docs/performance.md). The stall and the reads are at the floor. These are not:
+At `3b2fe20` the stall and the reads were at the floor. These were not, and [the next section](#following-them-up) follows them up:
 
 - **The first step** takes 1.7 to 2.1 times the bare put, and at a model's pace it was a fifth slower than the release's. See "Smaller things".
 - **Capacity** is 69 to 87% of the bare step, which is three steps with a rest between them, measured two minutes earlier. Sluice's checksums, gathers and
@@ -138,6 +138,34 @@ The final runs are in [performance](../docs/performance.md). The stall and the r
   next suspect is that choosing ready nodes fills some more than others, which a capped link then has to repay.
 - **At an MTU of 1,500 and at 20 ms** the stall is 1.4 and 1.3 times the bare put, of which the heaviest host explains about 1.2.
 - **The prototype was better than the release** at this scale: a stall of 1.8 s against 3.2. The window and the turns, tuned on fewer machines, had made it worse.
+
+## Following them up
+
+These runs had 20 nodes and 10 rank hosts. [The first step](first-step.md) and [a host that loses its cores](noisy-hosts.md) have entries of their own.
+
+**The yardstick was too kind to itself.** It gave every host the mean share, and a step ends with its heaviest host. It now takes each host's bytes from the
+workload. With rank hosts capped, that turned a stall of 1.20 times the bare put into 1.0.
+
+**Capacity is bound by the nodes' cores, and I had blamed the rank hosts'.** It was 2.32 GB/s where the bare put and get gave 2.65. In the busy seconds of that run
+a node's two cores were 8 to 12% in user code, 50 to 60% in the kernel and the tunnel, 12 to 24% stolen by the hypervisor, and 12 to 24% idle. Rank hosts
+were 39 to 62% idle. So Sluice's own code on a node is about the size of the gap: checking each block on arrival, and the ledger.
+
+**Reads from capped nodes** take as long as the fullest node needs. They took 1.05 to 1.08 times the bare get where the fullest node had 1.05 times the mean.
+Choosing ready nodes causes that unevenness, and still wins overall. One run each, with the bare get at 2,580 ms:
+
+| | Stall, ms | Last put to last release, ms |
+|---|---|---|
+| As it is | 3,101, 3,006 | 2,672, 2,794 |
+| Readers ask the nodes with the shortest wait first | 2,992, 2,993 | 2,723, 2,697 |
+| They also count their own requests to each | 3,075, 2,999 | 2,873, 2,842 |
+| That, with even placement in place of ready nodes | 3,418, 3,274 | 2,914, 2,828 |
+| Aiming at 15 ms of queue | 3,089, 3,052 | 2,959, 2,923 |
+
+The earlier 1.3 did not recur on two further sets of machines.
+
+**`scattered` on one machine** had lost 11%. No one function showed it, since it lay in memory traffic: each put of 4,096 boxes was checked, arranged and packed
+anew, through records that had grown for index lists. A writer now keeps the result while its pieces repeat. With that and the round's other changes, three alternations
+with the release gave 5.20, 5.11 and 4.80 GB/s against 4.04, 4.91 and 5.12, on a machine whose host was busy. I did not time that change by itself.
 
 ## The roofline
 
