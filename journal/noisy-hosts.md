@@ -39,4 +39,7 @@ the start, and 3.3 and 3.1 at the end. The code is in [noisy-host.patch](alterna
 The second row looked like the answer, until the unchanged build did as well in a quiet minute. How much the hypervisor takes changes faster than a run lasts.
 A fair trial needs the pauses to be injected, with a fixed share and length. The sounder remedy is probably to shrink only while shrinking shortens the delay.
 
+It is not only the MTU. On 64 nodes at the usual MTU, with one rank host losing 35%, the ocean's stall was 8.1 s against a bare 2.8, and Tidewater's
+was [longer than the release's](../docs/performance.md#and-on-busy-machines). With that host replaced the ocean took 1.9 s against 1.6. I have no trace of the budget from those runs.
+
 A model's own hosts are not usually shared in this way. But any source of delay that does not depend on load would do the same.
