@@ -53,6 +53,8 @@ void FillInDigest(std::optional<Named<PackedLayout>>& named) {
 class Replicas {
  public:
   bool operator()(Command command) {
+    const auto* combined = std::get_if<CombinedCommits>(&command);
+    if (combined != nullptr && combined->puts.empty()) return false;  // It has no outcome.
     if (auto* sent = std::get_if<StreamCommand>(&command)) {
       if (auto* declare = std::get_if<Declare>(&sent->action)) FillInDigest(declare->declaration);
       if (auto* commit = std::get_if<Commit>(&sent->action)) FillInDigest(commit->layout);
