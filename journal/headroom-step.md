@@ -55,3 +55,24 @@ about two fifths of that, and the rest is flat. Two other ways to compare boxes,
 I had compared with a bare step that adds an eighth for parity. Puts under 128 KiB are mirrored, so a step moves three times its bytes, not 2.125. On the second set,
 a mirrored bare step took 1.07 to 1.20 s in requests of 256 KiB, and 1.35 to 1.81 s in requests of 80 KiB, which is the size of `headroom.json`'s puts. On the first set, two
 other plans with 80 KiB took 1.2 to 2.9 s.
+
+## At full size
+
+Both columns had 1,000 nodes on 200 machines and the ranks on 56, but not the same machines, and sets differ by a factor of two. So they do not show what combining gains.
+
+| | The ledger of `854fdfd` on `259de7d`, 18 steps | [`1a6ffbc`](../docs/performance.md#headroom), 14 and 9 steps |
+|---|---|---|
+| A step, s | 3.0 | 4.2, 4.4 |
+| The bare step, s | 1.0, with an eighth for parity | 3.7 to 4.4, mirrored, in requests of 80 KiB |
+| The first step, to put and to its last read, s | 5.3, 8.4 | 6.2, 10.5 and 7.9, 7.3 |
+| The last seal to the last reader, ms: median, worst | 50, 292 | 26, 163 and 24, 31 |
+| The largest node, MiB | 211 | 215, 212 |
+| CPU from outside, %: median, busiest | 75, 94 | 71, 90 and 72, 86 |
+| Verdicts that shunned a node | About 1,150 in two runs | 231, 124 |
+
+A step took 1.04 and 1.07 times the median bare step, and the first 2.6 and 1.9 times. That flatters Sluice. Some staging machines lost up to 44% of their CPU to their hosts, and a
+bare get must wait for those, where a reader can use the other copy. The bare step in requests of 256 KiB, which was the quicker one above, has no figure here: its time ran out once, and
+then my script stopped its servers. Over half a minute no node took more than 20% of a core, while the median staging machine was 63% busy and the median rank machine 29%.
+
+I meant to cut one staging machine off for 3 s in the second run. The cut took over 3 s to take hold, and so lasted between 0.5 and 2.5 s, during step 6's puts. Its five nodes
+were shunned after 167 to 251 ms of silence, and the step was no slower than its neighbours. But stalls vary by over a second here, so one short cut cannot show that a vanished machine adds less than that.

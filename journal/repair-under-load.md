@@ -66,3 +66,28 @@ so they held repair's whole window. The keeper now cancels them. Where no step w
 A put that followed a long lag had waited 8.6 and 12.5 s, and I had put that down to flash. In a trace of such a run on 32 nodes the put took 5.1 s,
 of which under 1 s was a wait for room. The rest was its own transfer, beside the readers' on the same hosts. With nothing on flash at all, the first row
 above shows the same: 3.2 s against the usual 1.6, which is what equal shares of a host give. Having a backlog's gets give way to their host's puts has not been tried.
+
+## Three failures at once
+
+Before the keeper cancelled those rebuilds, `tidewater-troubled.json` ran three times on 64 machines, with the node frozen by `SIGSTOP`. In seconds:
+
+| Step's stall | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | From the verdict to protected |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| First run | 2.6 | 1.9 | 1.6 | 1.7 | 1.3 | 1.5 | 5.6 | 3.2 | 3.4 | 2.3 | 12.2 |
+| Second | 3.7 | 3.2 | 2.3 | 2.1 | 2.9 | 2.8 | 6.1 | 2.8 | 1.9 | 2.3 | 13.5 |
+| Third | 2.4 | 1.5 | 1.6 | 1.3 | 1.2 | 1.3 | 4.9 | 1.3 | 1.2 | 1.3 | 7.0 |
+
+[The runs at `1a6ffbc`](../docs/pressure.md#repair-under-load) were on other, slower machines, so they do not measure that change by itself. The times come from asking for
+the status four times a second, and an answer took up to 2.2 s.
+
+| Run | What repair met | Rebuilt, MiB | On the way | Protected after, s |
+|---|---|---|---|---|
+| First | Readers on four steps, then a step's puts | 747 | 97% by 4.0 s | 6.8 |
+| Second | The same | 808 | 73% by 5.6 s, and over 99% by 8.0 | 9.1 |
+| Third | A step's last few puts | 513 | | 2.3 |
+
+So the aim of 5 s is missed under a backlog's reads. Repair ran at about 220 MiB/s on quiet links, and at 110 and 90 beside the ranks. In the first run the last 3% still took up to 2.8 s.
+
+The machines were poor. By `/proc/stat`, the worst rank machine lost a fifth of its CPU to its host in the first run, and a third in the second. I have no
+such count for the third run, where 95% of step 2 arrived in 2 s and the rest took 12 more. That run was so slow that my script stopped waiting for step 5, and cut the machine off in step 4.
+I gave up an earlier run on another set, where one rank machine lost 374 s of CPU and steps took 13 to 17 s to fill. Four seconds of load beforehand did not show which machines would suffer.

@@ -151,6 +151,9 @@ fragments on a node is now dropped on the repairer's thread, and an audit walks 
 On 50 machines with 134,000 fragments a node, the longest turn of three steps took 44 ms of CPU, and the longest audit 39, with a median of 9 among those over 5.
 The audit still grows with a node's fragments. I did not slice it, because its sums must be of one moment of the ledger.
 
+At `1a6ffbc`, on 64 machines of a slower set, three steps of the full size verified at 13.9 s each. Twelve turns took over 50 ms of CPU: one 112, and the others at most 62.
+So the target is still missed. That run noted only how long each turn was, not what it did.
+
 ## Cuts that change at every step
 
 [A program](trials/particles.cpp) puts four arrays of particles to five nodes on one busy machine, and reads them whole. In the changing
