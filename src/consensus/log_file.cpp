@@ -7,7 +7,7 @@
 namespace sluice::consensus {
 namespace {
 
-constexpr io::RecordFormat kFormat{LogFile::kName, 0x474F4C4349554C53 /* "SLUICLOG" */, 1};
+constexpr io::RecordFormat kFormat{LogFile::kName, 0x474F4C4349554C53 /* "SLUICLOG" */, 2};
 
 template <class Record>
 void AddRecord(const Record& record, Entries entries, Bytes& out) {
@@ -41,6 +41,10 @@ Status LogFile::Load() {
   }
   if (file->end != io::RecordFile::End::kClean) condition_ = Condition::kTorn;
   MarkSaved();
+  if (file->outdated) {
+    condition_ = Condition::kTorn;
+    head_saved_ = false;
+  }
   return {};
 }
 

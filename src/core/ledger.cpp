@@ -24,7 +24,7 @@ namespace sluice::core {
 namespace {
 
 // Covers the encodings of State and of Batch. A snapshot's first byte.
-constexpr std::byte kLedgerFormat{2};
+constexpr std::byte kLedgerFormat{3};
 
 // No batch is as short as the format, and version 1 had only batches.
 bool HasPresentFormat(ByteView entry) {
@@ -117,7 +117,7 @@ void Ledger::EndMigration() {
 Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
   if (earlier_ && !HasPresentFormat(entry)) {
     ++state_.index;
-    if (earlier_->Apply(entry)) state_ = earlier_->Converted();
+    if (earlier_->Apply(entry)) static_cast<Overview&>(state_) = earlier_->ConvertedOverview();
     return {};
   }
   EndMigration();

@@ -31,9 +31,10 @@ struct Applied {
 class EarlierLedger {
  public:
   virtual ~EarlierLedger() = default;
-  // Returns whether the entry changed the nodes.
+  // Returns whether the entry changed the nodes, or what they have on disk.
   virtual bool Apply(ByteView entry) = 0;
   [[nodiscard]] virtual Bytes Snapshot() const = 0;
+  [[nodiscard]] virtual Overview ConvertedOverview() const = 0;
   [[nodiscard]] virtual State Converted() const = 0;
 };
 // Opens a snapshot that is not in the present format, or refuses it.
@@ -46,7 +47,8 @@ class Ledger {
   explicit Ledger(Migration migration = NoMigration) : migration_(migration) {}
   explicit Ledger(State state) : state_(std::move(state)) {}
 
-  // While an earlier release's entries are being applied, only its index and nodes keep up.
+  // While an earlier release's entries are being applied, only its index, its nodes and what they
+  // have on disk keep up.
   [[nodiscard]] const State& state() const { return state_; }
   // Brings the rest up to date. Only entries of the present format may follow, and the first of
   // those does this by itself.

@@ -34,6 +34,8 @@ struct RecordFile {
   Bytes contents;
   std::vector<ByteView> payloads;  // Up to the first bad record. They point into `contents`.
   End end = End::kClean;           // Only a clean file may be appended to.
+  // An earlier release would take it for its own, so it must be replaced before it is added to.
+  bool outdated = false;
 };
 
 // A file that is missing, or is not of this format, has no records. Fails if the file cannot be

@@ -1,39 +1,48 @@
 #include "migration/migration.h"
 
-#include "migration/convert.h"
-#include "migration/v1/rules.h"
+#include "core/steps/buffers.h"
+#include "migration/v1/open.h"
+#include "migration/v2/core/ledger.h"
 
 namespace sluice::migration {
 namespace {
 
-constexpr std::byte kVersion1{1};
+// Version 3 has only added numbered fields to version 2's records.
+core::State Reread(ByteView old) {
+  Result<core::State> state = Decode<core::State>(old);
+  Check(state.has_value(), "the records of version 2 decode as the present ones");
+  return std::move(*state);
+}
 
-class Version1 final : public core::EarlierLedger {
+// It opens version 1 too, as release 0.2.0 did, so a log may have entries of both.
+class Version2 final : public core::EarlierLedger {
  public:
-  explicit Version1(v1::State state) : state_(std::move(state)) { v1::RebuildLookups(state_); }
+  [[nodiscard]] Status Load(ByteView snapshot) { return ledger_.Replace(snapshot); }
 
   bool Apply(ByteView entry) override {
-    v1::ApplyEntry(state_, entry);
-    return state_.changes->nodes;
+    const v2::Changes changes = ledger_.ApplyEntry(entry, {}).changes;
+    return changes.nodes || changes.on_disk;
   }
-  [[nodiscard]] Bytes Snapshot() const override {
-    Bytes snapshot{kVersion1};
-    codec::Writer(snapshot).Write(state_);
-    return snapshot;
+  [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
+  [[nodiscard]] core::Overview ConvertedOverview() const override {
+    return Reread(Encode(v2::State{static_cast<const v2::Overview&>(ledger_.state())}));
   }
-  [[nodiscard]] core::State Converted() const override { return Convert(state_); }
+  [[nodiscard]] core::State Converted() const override {
+    core::State state = Reread(ledger_.EncodedState());
+    core::RebuildLookups(state);
+    return state;
+  }
 
  private:
-  v1::State state_;
+  v2::Ledger ledger_{OpenVersion1};
 };
 
 }  // namespace
 
 Result<std::unique_ptr<core::EarlierLedger>> Open(ByteView snapshot) {
-  if (snapshot.empty() || snapshot[0] != kVersion1) return core::NoMigration(snapshot);
-  Result<v1::State> state = Decode<v1::State>(snapshot.subspan(1));
-  if (!state) return Fail(state.error());
-  return std::make_unique<Version1>(std::move(*state));
+  auto ledger = std::make_unique<Version2>();
+  if (Status loaded = ledger->Load(snapshot); !loaded) return Fail(loaded.error());
+  return ledger;
 }
 
 }  // namespace sluice::migration

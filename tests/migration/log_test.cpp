@@ -1,12 +1,16 @@
-// Logs of disorderly use, which release 0.1.0 applied. See journal/trials/record_logs.cpp.
+// Logs of disorderly use, which earlier releases applied. See journal/trials/record_logs.cpp and
+// record_logs_2.cpp.
 #include <gtest/gtest.h>
 
 #include <fstream>
 
 #include "core/steps/views.h"
+#include "core/streams/streams.h"
 #include "migration/migration.h"
 #include "migration/stored.h"
 #include "migration/v1/rules.h"
+#include "migration/v2/core/ledger.h"
+#include "migration/v2/core/streams/streams.h"
 #include "support/results.h"
 
 namespace sluice::test {
@@ -17,12 +21,19 @@ struct Log {
   std::vector<std::pair<Bytes, std::uint32_t>> entries;  // With the next snapshot's checksum.
 };
 
-std::vector<Log> Logs() {
+std::vector<Log> Logs(int version) {
+  const std::string name = fmt::format("logs-{}", version);
   const ScratchFolder folder;
-  Unpack("logs-1.tar.xz", folder / "");
-  std::ifstream file(folder / "logs-1", std::ios::binary);
+  Unpack(name + ".tar.xz", folder / "");
+  std::ifstream file(folder / name, std::ios::binary);
   const std::string bytes(std::istreambuf_iterator<char>(file), {});
   return Must(Decode<std::vector<Log>>(std::as_bytes(std::span(bytes))));
+}
+
+std::vector<std::string> NamesInLogs() {
+  std::vector<std::string> names{"ocean", "ice", "a-stream-with-a-long-name"};
+  for (int brief = 0; brief < 60; ++brief) names.push_back(fmt::format("brief-{}", brief));
+  return names;
 }
 
 void ExpectSameStep(const core::Buffer& buffer, const migration::v1::Buffer& old) {
@@ -44,8 +55,11 @@ void ExpectSameStep(const core::Buffer& buffer, const migration::v1::Buffer& old
   }
 }
 
-TEST(Version1Log, GivesTheReleasesStateAfterEveryEntry) {
-  for (const Log& log : Logs()) {
+class EarlierLog : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2));
+
+TEST_P(EarlierLog, GivesTheReleasesStateAfterEveryEntry) {
+  for (const Log& log : Logs(GetParam())) {
     core::Ledger ledger(migration::Open);
     ASSERT_TRUE(Must(ledger.Restore(log.snapshot)));
     for (const auto& [entry, checksum] : log.entries) {
@@ -56,9 +70,66 @@ TEST(Version1Log, GivesTheReleasesStateAfterEveryEntry) {
   }
 }
 
+TEST_P(EarlierLog, KeepsItsNodesUpToDateBeforeItIsConverted) {
+  for (const Log& log : Logs(GetParam())) {
+    core::Ledger ledger(migration::Open);
+    ASSERT_TRUE(Must(ledger.Restore(log.snapshot)));
+    for (const auto& [entry, checksum] : log.entries) ledger.ApplyEntry(entry, {});
+    const core::Overview before = ledger.state();
+    ledger.EndMigration();
+    const core::State& after = ledger.state();
+    EXPECT_EQ(std::tie(before.index, before.on_disk), std::tie(after.index, after.on_disk));
+    EXPECT_TRUE(std::ranges::equal(before.nodes, after.nodes, [](const auto& a, const auto& b) {
+      return a.state() == b.state() && Encode(a.info) == Encode(b.info);
+    }));
+  }
+}
+
+TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
+  std::size_t steps = 0;
+  for (const Log& log : Logs(2)) {
+    migration::v2::Ledger old;
+    core::Ledger ledger(migration::Open);
+    ASSERT_TRUE(Must(old.Restore(log.snapshot)) && Must(ledger.Restore(log.snapshot)));
+    for (const auto& [entry, checksum] : log.entries) {
+      old.ApplyEntry(entry, {});
+      ledger.ApplyEntry(entry, {});
+    }
+    // One replica followed the log, and the other had a snapshot of its end.
+    core::Ledger converted(migration::Open);
+    ASSERT_TRUE(Must(converted.Restore(old.Snapshot())));
+    for (core::Ledger* replica : {&ledger, &converted}) replica->ApplyEntry(core::EntryOf({}), {});
+    EXPECT_EQ(ledger.Snapshot(), converted.Snapshot());
+    EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
+
+    const core::State& state = ledger.state();
+    ASSERT_EQ(state.buffers.size(), old.state().buffers.size());
+    for (const auto& [generation, was] : old.state().buffers) {
+      const core::Buffer& is = state.buffers.at(generation);
+      EXPECT_EQ(
+          std::tie(is.stream, is.step, is.epoch, is.written_bytes, is.lost, is.sealed.members),
+          std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.lost,
+                   was.sealed.members));
+      EXPECT_EQ(Encode(is.placements), Encode(was.placements));
+      EXPECT_EQ(Encode(is.groups), Encode(was.groups));
+    }
+    steps += state.buffers.size();
+
+    for (const std::string& name : NamesInLogs()) {
+      const auto* const in_use = old.state().FindStream(name);
+      const auto was = in_use != nullptr ? *in_use : migration::v2::Recall(old.state(), name);
+      const core::Stream* const kept = state.FindStream(name);
+      const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
+      EXPECT_EQ(is.epoch(), was.epoch()) << name;
+      EXPECT_EQ(is.freed.intervals, was.freed.intervals) << name;
+    }
+  }
+  EXPECT_GT(steps, 50);
+}
+
 TEST(Version1Log, IsConvertedWithEveryStepAtTheFirstNewEntry) {
   std::size_t steps = 0;
-  for (const Log& log : Logs()) {
+  for (const Log& log : Logs(1)) {
     auto old = Must(Decode<migration::v1::State>(ByteView(log.snapshot).subspan(1)));
     migration::v1::RebuildLookups(old);
     core::Ledger ledger(migration::Open);

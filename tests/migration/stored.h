@@ -1,4 +1,4 @@
-// What release 0.1.0 wrote, kept in archives beside these tests.
+// What earlier releases wrote, kept in archives beside these tests.
 #pragma once
 
 #include <filesystem>

@@ -4,9 +4,9 @@
 
 #include "base/striping.h"
 #include "geometry/box.h"
-#include "migration/convert.h"
+#include "migration/v1/convert.h"
 #include "migration/v1/rules.h"
-#include "protocol/declaration.h"
+#include "migration/v2/protocol/declaration.h"
 
 namespace sluice::migration::v1 {
 namespace {
@@ -26,7 +26,7 @@ void DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) {
   auto& [state, name, stream] = context;
   const auto declaration = Resolve(state.declarations, named);
   // Clients made the same check before they sent one, so only a forged declaration fails it.
-  if (!declaration || step > kMaxStep || !core::CheckDeclaration(Convert(*declaration)) ||
+  if (!declaration || step > kMaxStep || !v2::CheckDeclaration(Convert(*declaration)) ||
       !EverFits(state, *declaration)) {
     return;
   }

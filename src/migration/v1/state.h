@@ -7,14 +7,14 @@
 
 #include "base/codec.h"
 #include "base/era.h"
-#include "core/sets.h"
 #include "geometry/box_index.h"
 #include "migration/v1/commands.h"
+#include "migration/v2/core/sets.h"
 
 namespace sluice::migration::v1 {
 
-using core::RankSet;
-using core::StepSet;
+using v2::RankSet;
+using v2::StepSet;
 using Slot = std::uint32_t;
 using TilingId = std::uint64_t;  // 0 is none.
 

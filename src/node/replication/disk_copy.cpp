@@ -6,13 +6,14 @@
 #include <ranges>
 
 #include "io/record_file.h"
+#include "migration/migration.h"
 
 namespace sluice::node {
 namespace {
 
 // The first record is the owner, and the second a snapshot. Each later one is some encoded entries.
 constexpr std::size_t kFirstEntries = 2;
-constexpr io::RecordFormat kFormat{DiskCopy::kName, 0x5950434349554C53 /* "SLUICCPY" */, 1};
+constexpr io::RecordFormat kFormat{DiskCopy::kName, 0x5950434349554C53 /* "SLUICCPY" */, 2};
 // Each record is a Note, and the last one counts.
 constexpr io::RecordFormat kNoteFormat{DiskCopy::kNoteName, 0x544F4E4349554C53 /* "SLUICNOT" */, 1};
 
@@ -75,10 +76,13 @@ DiskCopy::DiskCopy(const Self& self, core::Ledger& ledger, Proposer& proposer,
       satisfied_at_(self.loop.Now()) {}
 
 Result<core::Ledger> DiskCopy::Read(io::Directory& directory) {
-  core::Ledger ledger;
+  core::Ledger ledger(migration::Open);
   return io::ReadRecordFile(directory, kFormat)
       .and_then([&](const io::RecordFile& file) { return Replay(file, ledger); })
-      .map([&] { return std::move(ledger); });
+      .map([&] {
+        ledger.EndMigration();
+        return std::move(ledger);
+      });
 }
 
 Status DiskCopy::Load() {
@@ -88,9 +92,10 @@ Status DiskCopy::Load() {
 Status DiskCopy::LoadCopy() {
   const Result<io::RecordFile> file = io::ReadRecordFile(directory_, kFormat);
   if (!file) return Fail(file.error());
-  has_file_ =
+  const bool own =
       file->payloads.size() >= kFirstEntries && Decode<std::uint64_t>(file->payloads[0]) == owner_;
-  return has_file_ ? Replay(*file, ledger_) : Status();
+  has_file_ = own && !file->outdated;
+  return own ? Replay(*file, ledger_) : Status();
 }
 
 // A new id is on disk before the node joins with it, so a node that has yet to write a copy is not

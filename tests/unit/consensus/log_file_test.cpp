@@ -39,6 +39,12 @@ class LogFileTest : public testing::Test, public sim::LoneHost {
 
   Bytes& contents() { return disk.files()[LogFile::kName]; }
 
+  void SetVersion(int version) {
+    contents()[8] = static_cast<std::byte>(version);
+    const Checksum checksum = ChecksumOf(ByteView(contents()).first(16));
+    std::memcpy(&contents()[16], &checksum, sizeof checksum);
+  }
+
   static constexpr Position kBase{2, 10};
   sim::FakeDirectory disk;
   Bytes state;
@@ -143,10 +149,17 @@ TEST_F(LogFileTest, CatchesUpAfterAFailedWrite) {
   EXPECT_EQ(Reopen().log().last(), (Position{2, 13}));
 }
 
+// upgrade_old_release_destroys
+TEST_F(LogFileTest, OfAnEarlierFormatTakesThePresentOneBeforeItTakesAnEntry) {
+  SetVersion(1);
+  LogFile opened = Reopen();
+  ASSERT_TRUE(Add(opened, 3));
+  EXPECT_EQ(contents()[8], std::byte{2});
+  EXPECT_EQ(Reopen().log().last(), (Position{3, 13}));
+}
+
 TEST_F(LogFileTest, RefusesALaterFormat) {
-  contents()[8] = std::byte{2};
-  const Checksum checksum = ChecksumOf(ByteView(contents()).first(16));
-  std::memcpy(&contents()[16], &checksum, sizeof checksum);
+  SetVersion(3);
   const Status loaded = LogFile(disk, *this).Load();
   ASSERT_FALSE(loaded);
   EXPECT_THAT(loaded.error().message, testing::HasSubstr("later release"));

@@ -1,20 +1,20 @@
 // Steps and leases go in through the functions that the rules use, which count their memory anew.
-#include "migration/convert.h"
+#include "migration/v1/convert.h"
 
 #include <ranges>
 
-#include "core/admission/line.h"
-#include "core/steps/buffers.h"
-#include "core/steps/lists.h"
-#include "core/steps/pools.h"
-#include "core/streams/news.h"
-#include "core/streams/streams.h"
 #include "migration/v1/rules.h"
+#include "migration/v2/core/admission/line.h"
+#include "migration/v2/core/steps/buffers.h"
+#include "migration/v2/core/steps/lists.h"
+#include "migration/v2/core/steps/pools.h"
+#include "migration/v2/core/streams/news.h"
+#include "migration/v2/core/streams/streams.h"
 
 namespace sluice::migration {
 namespace {
 
-core::Node Convert(const v1::Node& old) {
+v2::Node Convert(const v1::Node& old) {
   const v1::NodeInfo& info = old.info;
   return {.domain = old.domain,
           .recovering = old.recovering,
@@ -36,53 +36,53 @@ core::Node Convert(const v1::Node& old) {
           .repair_reported_at = old.repair_reported_at};
 }
 
-core::Layout Convert(const v1::Layout& old) {
-  core::Layout layout;
+v2::Layout Convert(const v1::Layout& old) {
+  v2::Layout layout;
   for (const auto& [first_array, arrays, element_bytes, box, offset] : old) {
     layout.push_back({first_array, arrays, element_bytes, box, offset});
   }
   return layout;
 }
 
-core::PackedPlacement PlacementOf(const v1::Buffer& buffer, std::size_t put) {
+v2::PackedPlacement PlacementOf(const v1::Buffer& buffer, std::size_t put) {
   const auto& [id, striping, first_node] = buffer.placed.at(put);
   const auto nodes =
       std::span(buffer.fragment_nodes).subspan(first_node, v1::FragmentsOf(striping));
-  return core::Pack(
+  return v2::Pack(
       Placement{id,
                 {striping.bytes, striping.fragment_bytes, striping.data, striping.parity},
                 {nodes.begin(), nodes.end()}});
 }
 
-void AddPuts(core::State& state, core::Buffer& buffer, const v1::State& old_state,
+void AddPuts(v2::State& state, v2::Buffer& buffer, const v1::State& old_state,
              const v1::Buffer& old) {
   const v1::Tiling& tiling = old_state.tilings.at(old.tiling);
   for (std::size_t index = 0; index < old.puts.size(); ++index) {
     const v1::Put& put = old.puts[index];
     auto [digest, layout] =
-        core::Pack(Convert(*old_state.layouts.at(tiling.layouts[put.slot]).value));
+        v2::Pack(Convert(*old_state.layouts.at(tiling.layouts[put.slot]).value));
     const auto tile = buffer.tiles().Find(digest);
     const auto slot =
         tile ? tile->slot
-             : core::AddToTiling(state, buffer,
-                                 core::OpenLayout(state, std::move(layout.value())).value());
-    core::RecordPut(state, buffer, {put.participant, slot, put.contents.low},
-                    PlacementOf(old, index));
-    core::NoteLists(state, buffer, digest, 0);
+             : v2::AddToTiling(state, buffer,
+                               v2::OpenLayout(state, std::move(layout.value())).value());
+    v2::RecordPut(state, buffer, {put.participant, slot, put.contents.low},
+                  PlacementOf(old, index));
+    v2::NoteLists(state, buffer, digest, 0);
   }
 }
 
 // `tilings` has the version 1 tiling that each declaration's last buffer used.
-void AddBuffer(core::State& state, const v1::State& old_state, const v1::Buffer& old,
+void AddBuffer(v2::State& state, const v1::State& old_state, const v1::Buffer& old,
                std::map<Digest, v1::TilingId>& tilings) {
   const auto declaration =
       std::make_shared<const Declaration>(migration::Convert(old.declaration()));
   state.index = old.declared_at;
   state.last_generation = Generation{static_cast<std::uint64_t>(old.generation) - 1};
-  core::Buffer& buffer =
-      core::CreateBuffer(state, old.stream, old.step, DigestOf(Encode(*declaration)), declaration);
+  v2::Buffer& buffer =
+      v2::CreateBuffer(state, old.stream, old.step, DigestOf(Encode(*declaration)), declaration);
   state.index = old_state.index;
-  if (std::exchange(tilings[old.declared], old.tiling) != old.tiling) core::Retile(state, buffer);
+  if (std::exchange(tilings[old.declared], old.tiling) != old.tiling) v2::Retile(state, buffer);
   AddPuts(state, buffer, old_state, old);
 
   buffer.epoch = old.epoch;
@@ -106,11 +106,11 @@ void AddBuffer(core::State& state, const v1::State& old_state, const v1::Buffer&
   state.Reckon(buffer);
 }
 
-void AddWriters(core::Stream& stream, const v1::Stream& old) {
+void AddWriters(v2::Stream& stream, const v1::Stream& old) {
   for (const auto& [rank, lease] : old.writers) {
-    core::SetLease(stream, rank,
-                   {lease.token, lease.session, static_cast<core::Attachment>(lease.state),
-                    lease.host, lease.opened_at});
+    v2::SetLease(stream, rank,
+                 {lease.token, lease.session, static_cast<v2::Attachment>(lease.state), lease.host,
+                  lease.opened_at});
   }
   stream.takeovers.opens_from = old.opens_from;
   stream.lost = old.lost;
@@ -120,7 +120,7 @@ void AddWriters(core::Stream& stream, const v1::Stream& old) {
   stream.ending.reopened_at = old.reopened_at;
 }
 
-void AddPast(core::Stream& stream, const v1::Stream& old) {
+void AddPast(v2::Stream& stream, const v1::Stream& old) {
   stream.freed = old.freed;
   stream.given_up = old.given_up;
   stream.aborted = old.aborted;
@@ -128,13 +128,13 @@ void AddPast(core::Stream& stream, const v1::Stream& old) {
   stream.giving_up = old.giving_up;
   for (const auto& [group, rank] : old.retired) stream.retired.insert({group, rank});
   stream.era = old.era;
-  for (const auto& [first, token] : old.rewinds) core::NoteRewind(stream, {first, token});
+  for (const auto& [first, token] : old.rewinds) v2::NoteRewind(stream, {first, token});
   // Version 1 did not record how far a group had read.
   for (const std::string& group : old.groups) stream.groups[group].reached = kMaxStep + 1;
   if (old.loss) {
     stream.loss = {old.loss->first, old.loss->last_epoch, old.loss->resumed_at, old.era};
     for (const std::string& group : old.loss->read_past) {
-      core::RankSet& told = stream.loss->told[group];
+      v2::RankSet& told = stream.loss->told[group];
       told.members.resize(stream.groups[group].ranks);
       told.AddAll();
     }
@@ -161,15 +161,15 @@ Declaration Convert(const v1::Declaration& declaration) {
   return converted;
 }
 
-core::State Convert(const v1::State& old) {
+v2::State Convert(const v1::State& old) {
   const auto& [data, parity, min_fragment_bytes, max_fragment_bytes] = old.policy;
-  core::State state{{.policy = {data, parity, min_fragment_bytes, max_fragment_bytes},
-                     .domains_are_hosts = old.domains_are_hosts,
-                     .map_version = old.map_version,
-                     .least_ledger_bytes = old.least_ledger_bytes}};
+  v2::State state{{.policy = {data, parity, min_fragment_bytes, max_fragment_bytes},
+                   .domains_are_hosts = old.domains_are_hosts,
+                   .map_version = old.map_version,
+                   .least_ledger_bytes = old.least_ledger_bytes}};
   for (const v1::Node& node : old.nodes) state.nodes.push_back(Convert(node));
   for (const v1::Buffer& freed : std::views::values(old.remembered)) {
-    core::NoteGroups(state.streams[freed.stream], Convert(freed.declaration()));
+    v2::NoteGroups(state.streams[freed.stream], Convert(freed.declaration()));
   }
   std::map<Digest, v1::TilingId> tilings;
   for (const v1::Buffer& buffer : std::views::values(old.buffers)) {
@@ -180,12 +180,12 @@ core::State Convert(const v1::State& old) {
   state.last_generation = old.last_generation;
   state.last_spill_order = old.last_spill_order;
   for (const auto& [name, old_stream] : old.streams) {
-    core::Stream& stream = state.streams[name];
+    v2::Stream& stream = state.streams[name];
     stream.disk_due = state.disk_due;
     AddPast(stream, old_stream);
     AddWriters(stream, old_stream);
-    core::UpdateLine(state, stream);
-    core::ReckonStream(state, name, stream);
+    v2::UpdateLine(state, stream);
+    v2::ReckonStream(state, name, stream);
   }
   state.changes = {};
   return state;

@@ -1,0 +1,90 @@
+#include "migration/v2/core/admission/claims.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "migration/v2/core/admission/room.h"
+#include "migration/v2/core/streams/order.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+bool MayGoOn(const Stream& stream) {
+  return stream.phase() == Phase::kActive || stream.phase() == Phase::kIdle;
+}
+
+}  // namespace
+
+Claims::Claims(const State& state) : state_(state), domains_(LiveDomains(state)) {
+  const std::int64_t total = TotalRoom(state);
+  AddUp();
+  if (sum_.step > total) {
+    with_idle_ = false;
+    AddUp();
+  }
+  two_fit_ = 2 * sum_.step <= total;
+}
+
+void Claims::AddUp() {
+  sum_ = {};
+  for (const Stream& stream : std::views::values(state_.streams)) {
+    const Claim claim = Of(stream);
+    sum_.step += claim.step;
+    sum_.for_one += claim.for_one;
+    sum_.for_two += claim.for_two;
+    some_unknown_ |= stream.newest.participants == 0 && !stream.closed() && stream.HasLiveWriter();
+  }
+}
+
+std::int64_t Claims::KeptFor(const Stream& stream) const {
+  const Claim claim = Of(stream);
+  return two_fit_ ? claim.for_two : claim.for_one;
+}
+
+std::int64_t Claims::Headroom(const Buffer& buffer) const {
+  const Stream& stream = state_.streams.at(buffer.stream);
+  std::int64_t others = (two_fit_ ? sum_.for_two : sum_.for_one) - KeptFor(stream);
+  // Claims that even an empty cluster could not meet must not shut every backlog out for good.
+  if (const std::int64_t all = EmptyRoom(state_).all; others > all) others = all - all / 16;
+  const std::int64_t step = Of(stream).step;
+  return others + (HasGapBefore(stream, buffer.step) ? step : 0) + (some_unknown_ ? step : 0);
+}
+
+Claim Claims::Of(const Stream& stream) const {
+  if (!MayGoOn(stream) || (stream.phase() == Phase::kIdle && !with_idle_)) return {};
+  const std::int64_t need = ReservationFor(state_.policy, domains_, stream.newest.expected_bytes,
+                                           stream.newest.participants);
+  std::int64_t before_gap = 0;
+  std::int64_t after_gap = 0;
+  bool gap = false;
+  for (const auto& [step, generation] : stream.live) {
+    if (before_gap >= 2 * need || after_gap >= need) break;
+    gap = gap || FollowsGap(stream, step);
+    (gap ? after_gap : before_gap) += HeldBy(state_.buffers.at(generation));
+  }
+  return {need, std::max<std::int64_t>(need - before_gap, 0),
+          std::max<std::int64_t>(2 * need - before_gap - std::min(need, after_gap), 0)};
+}
+
+void CountClaim(State& state, Stream& stream) {
+  const StepSize size = MayGoOn(stream)
+                            ? StepSize{stream.newest.expected_bytes, stream.newest.participants}
+                            : StepSize{};
+  const StepSize before = std::exchange(stream.claimed.value, size);
+  state.claimed->bytes += size.bytes - before.bytes;
+  state.claimed->participants += size.participants - before.participants;
+}
+
+// A headroom counts no stream's step more than twice, and steps need no less together than apart.
+std::int64_t MostHeadroom(const State& state) {
+  const auto& [bytes, participants] = state.claimed.value;
+  return 2 * ReservationFor(state, bytes, std::min<std::uint64_t>(participants, UINT32_MAX));
+}
+
+std::int64_t HeldBy(const Buffer& buffer) {
+  std::uint64_t held = buffer.promised_bytes;
+  for (const Share& share : std::views::values(buffer.shares)) held += share.resident();
+  return static_cast<std::int64_t>(held);
+}
+
+}  // namespace sluice::migration::v2

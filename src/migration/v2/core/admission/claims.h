@@ -1,0 +1,51 @@
+// The room that a stream's backlog must leave, for the next steps of other streams and its own.
+//
+// A stream with no step and no writer is idle. It may be a script's, between two commands, or it
+// may be over. So its claim counts only while memory holds a step of every stream, and the leader
+// soon ends it.
+//
+// Streams whose writers have declared nothing yet share the room of one of the backlog's steps. A
+// stream that nobody has opened has no claim: its first step gets the reserve for a node's loss.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+struct Claim {
+  std::int64_t step = 0;     // What one of the stream's steps needs.
+  std::int64_t for_one = 0;  // For the step that is read next, beyond what will be freed before.
+  std::int64_t for_two = 0;  // For a later step too, which may be written first.
+};
+
+// Every stream's claim, as of its construction, which walks them all.
+class Claims {
+ public:
+  explicit Claims(const State& state);
+
+  // What other streams' backlogs leave to this one.
+  [[nodiscard]] std::int64_t KeptFor(const Stream& stream) const;
+  // What must still be free once a backlog has taken this buffer on.
+  [[nodiscard]] std::int64_t Headroom(const Buffer& buffer) const;
+
+ private:
+  void AddUp();
+  [[nodiscard]] Claim Of(const Stream& stream) const;
+
+  const State& state_;
+  std::size_t domains_;
+  Claim sum_;
+  bool with_idle_ = true;
+  bool two_fit_ = false;       // Memory holds two steps of every stream.
+  bool some_unknown_ = false;  // Writers have opened a stream, and declared nothing yet.
+};
+
+// After any change to the stream: keeps the state's sum of the steps that room is claimed for.
+void CountClaim(State& state, Stream& stream);
+// No buffer's headroom is more. It takes no walk.
+[[nodiscard]] std::int64_t MostHeadroom(const State& state);
+
+// The memory that the buffer fills, or has reserved.
+[[nodiscard]] std::int64_t HeldBy(const Buffer& buffer);
+
+}  // namespace sluice::migration::v2

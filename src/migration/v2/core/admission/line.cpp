@@ -1,0 +1,34 @@
+#include "migration/v2/core/admission/line.h"
+
+#include <algorithm>
+
+namespace sluice::migration::v2 {
+
+bool OverQueueLimit(const State& state, const Buffer& buffer) {
+  const std::uint32_t limit = buffer.declaration().queue_limit;
+  const auto& live = state.streams.at(buffer.stream).live;
+  return limit > 0 && live.size() > limit && std::next(live.begin(), limit)->first <= buffer.step;
+}
+
+void UpdateLine(State& state, Stream& stream) {
+  std::optional<Generation>& in_line = stream.in_line.value;
+  if (in_line) state.line->erase(*std::exchange(in_line, std::nullopt));
+  for (const Step step : stream.unfinished) {
+    const Buffer& buffer = *state.FindLive(stream, step);
+    if (buffer.reservation) continue;
+    if (!OverQueueLimit(state, buffer)) state.line->insert(in_line.emplace(buffer.generation));
+    return;
+  }
+}
+
+std::vector<Buffer*> InLine(State& state) {
+  std::vector<Buffer*> line;
+  for (const Generation generation : state.line.value) {
+    Buffer& buffer = state.buffers.at(generation);
+    if (state.streams.at(buffer.stream).out_of_order_at <= state.on_disk) line.push_back(&buffer);
+  }
+  std::ranges::stable_partition(line, [](const Buffer* buffer) { return !buffer->expired; });
+  return line;
+}
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,17 @@
+// The buffers that admission looks at: each stream's first that has no room, unless its queue limit
+// holds it. Thousands may wait at their limits, and cost the other streams nothing.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// Whether a waiting buffer is held by its queue limit, so that more room would not help it.
+[[nodiscard]] bool OverQueueLimit(const State& state, const Buffer& buffer);
+
+// After one of the stream's steps is declared or freed, or gains or loses its room.
+void UpdateLine(State& state, Stream& stream);
+// The longest-waiting first, but expired ones last.
+[[nodiscard]] std::vector<Buffer*> InLine(State& state);
+
+}  // namespace sluice::migration::v2

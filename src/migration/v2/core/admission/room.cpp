@@ -1,0 +1,132 @@
+#include "migration/v2/core/admission/room.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+
+namespace sluice::migration::v2 {
+namespace {
+
+// One part in this many of each arena is never promised. It absorbs abandoned attempts, and nodes
+// that hear of a free a moment after the next step's producers do.
+constexpr std::uint64_t kSlack = 80;
+
+struct Domain {
+  std::int64_t free = 0;
+  std::int64_t resident = 0;  // What its loss would bring into the others' memory to stay.
+};
+
+// The roomiest first.
+template <class Counts>
+std::vector<Domain> Domains(const State& state, Counts counts, bool empty) {
+  std::vector<std::optional<Domain>> by_id(state.nodes.size());
+  for (const Node& node : state.nodes) {
+    if (!counts(node)) continue;
+    const std::uint64_t usable = node.info.memory_bytes - node.info.memory_bytes / kSlack;
+    const std::uint64_t used = empty ? state.dormant_loan_bytes : node.memory_used();
+    if (node.domain >= by_id.size()) by_id.resize(node.domain + 1);
+    Domain domain = by_id[node.domain].value_or(Domain{});
+    domain.free += static_cast<std::int64_t>(usable - std::min(usable, used));
+    domain.resident += static_cast<std::int64_t>(empty ? 0 : node.resident_bytes);
+    by_id[node.domain] = domain;
+  }
+  std::vector<Domain> domains;
+  for (const std::optional<Domain>& domain : by_id) {
+    if (domain) domains.push_back(*domain);
+  }
+  std::ranges::sort(domains, std::greater(), &Domain::free);
+  return domains;
+}
+
+bool Live(const Node& node) { return TakesPuts(node.state()); }
+
+std::uint32_t NarrowData(const StripePolicy& policy, std::size_t domains) {
+  return std::max(DataFragmentsFor(policy, domains), 2U) - 1;
+}
+
+// What stripes of `width` can use of these domains. No domain takes more than one fragment of a
+// stripe, so one that is much roomier than the rest cannot be filled.
+std::int64_t Usable(std::span<const Domain> domains, std::int64_t width) {
+  if (std::ssize(domains) < width) return 0;
+  std::int64_t rest = 0;
+  for (const Domain& domain : domains) rest += domain.free;
+  std::int64_t columns = width;
+  for (const Domain& domain : domains) {
+    if (domain.free <= rest / columns) break;
+    rest -= domain.free;
+    --columns;
+  }
+  return rest / columns * width;
+}
+
+Room RoomIn(const StripePolicy& policy, std::span<const Domain> domains) {
+  const std::int64_t width = NarrowData(policy, domains.size()) + policy.parity;
+  Room room{.all = Usable(domains, width)};
+  room.safe = room.all;
+  if (policy.parity > 0 && std::ssize(domains) > width) {
+    room.safe = Usable(domains.subspan(1), width) -
+                std::ranges::max(domains, {}, &Domain::resident).resident;
+  }
+  return room;
+}
+
+}  // namespace
+
+Room FreeRoom(const State& state) {
+  Room room = RoomIn(state.policy, Domains(state, Live, false));
+  for (const Node& node : state.nodes) {
+    // Repair is about to bring these bytes over.
+    if (!Live(node)) room.safe -= static_cast<std::int64_t>(node.resident_bytes);
+  }
+  room.safe -= static_cast<std::int64_t>(state.promised_bytes);
+  room.all -= static_cast<std::int64_t>(state.promised_bytes);
+  return room;
+}
+
+Room EmptyRoom(const State& state) {
+  const auto staying = [](const Node& node) { return !node.removed && !node.draining; };
+  return RoomIn(state.policy, Domains(state, staying, true));
+}
+
+std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
+                            std::uint32_t participants) {
+  return ReservationFor(state.policy, LiveDomains(state), expected_bytes, participants);
+}
+
+std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains,
+                            std::uint64_t expected_bytes, std::uint32_t participants) {
+  const std::uint64_t bytes = std::min(expected_bytes, std::uint64_t{1} << 60U);
+  const std::uint64_t data = NarrowData(policy, domains);
+  // A put too small for a full stripe has parity of under two of the smallest fragments.
+  const std::uint64_t small_puts = std::uint64_t{participants} * 2 * policy.min_fragment_bytes;
+  const std::uint64_t parity = policy.parity * std::min(bytes, bytes / data + small_puts);
+  const std::uint64_t puts = std::min<std::uint64_t>(participants, bytes);
+  const std::uint64_t fragments =
+      (bytes + parity) / policy.min_fragment_bytes + puts * (1 + policy.parity);
+  return static_cast<std::int64_t>(bytes + parity + ChecksumBytes(bytes + parity) +
+                                   fragments * (kRecordHeaderBytes + kArenaGranuleBytes));
+}
+
+std::int64_t ReservationFor(const State& state, const Buffer& buffer) {
+  return ReservationFor(state, buffer.expected_bytes + buffer.lists.room,
+                        buffer.declaration().participants);
+}
+
+bool RepairIsCramped(const State& state) {
+  const auto unsound = [](const Node& node) {
+    return node.state() != NodeState::kUp && node.stored_bytes > 0;
+  };
+  const auto cramped = [&](const Node& node) {
+    const std::uint64_t wanted =
+        node.info.memory_bytes / 16 + StoredBytes(state.policy.max_fragment_bytes);
+    return Live(node) && node.memory_used() + wanted > node.info.memory_bytes;
+  };
+  const bool any_unsound = std::ranges::any_of(state.nodes, unsound);
+  return std::ranges::any_of(state.nodes, [&](const Node& node) {
+    return (any_unsound || node.repair.lacking) && cramped(node);
+  });
+}
+
+std::size_t LiveDomains(const State& state) { return Domains(state, Live, true).size(); }
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,41 @@
+// How much the cluster can hold, and how much a step needs. All in StoredBytes.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+struct Room {
+  // Leaves enough to lose any one failure domain, rebuild what it held, and still fill every
+  // admitted buffer.
+  std::int64_t safe = 0;
+  // Leaves nothing over. Only a stream's oldest step may count on this.
+  std::int64_t all = 0;
+};
+
+// What is neither in use nor reserved, on the nodes that take puts now.
+[[nodiscard]] Room FreeRoom(const State& state);
+// The room of the same cluster when it is empty and all its nodes are up.
+[[nodiscard]] Room EmptyRoom(const State& state);
+[[nodiscard]] inline std::int64_t TotalRoom(const State& state) { return EmptyRoom(state).safe; }
+
+// The worst case for a step whose participants each make one put: stripes one fragment narrower
+// than usual, small puts mirrored, headers and checksums.
+[[nodiscard]] std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains,
+                                          std::uint64_t expected_bytes, std::uint32_t participants);
+[[nodiscard]] std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
+                                          std::uint32_t participants);
+[[nodiscard]] std::int64_t ReservationFor(const State& state, const Buffer& buffer);
+
+// Fragments are waiting to be moved or rebuilt, and some node is so full that it may be unable to
+// take its part.
+[[nodiscard]] bool RepairIsCramped(const State& state);
+// A tenth is left for uneven placement, and for files that are partly dead.
+[[nodiscard]] inline std::uint64_t UsableFlash(const Node& node) {
+  return node.info.flash_bytes / 10 * 9;
+}
+
+// Failure domains with a node that takes puts.
+[[nodiscard]] std::size_t LiveDomains(const State& state);
+
+}  // namespace sluice::migration::v2

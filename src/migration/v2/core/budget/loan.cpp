@@ -1,0 +1,97 @@
+#include "migration/v2/core/budget/loan.h"
+
+#include <algorithm>
+
+#include "migration/v2/core/admission/room.h"
+#include "migration/v2/core/budget/metadata.h"
+#include "migration/v2/core/budget/metadata_room.h"
+#include "migration/v2/core/streams/order.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+void TellNodes(State& state) {
+  for (Node& node : state.nodes) node.lent_bytes = state.lent_bytes();
+}
+
+bool IsAffordable(const State& state) { return FreeRoom(state).all >= 0 && LoanIsCovered(state); }
+
+// By how much the ledger's own share falls short.
+std::uint64_t Shortfall(const State& state, const Buffer& buffer) {
+  const Stream& stream = state.streams.at(buffer.stream);
+  const std::uint64_t puts = FillingMetadata(state, buffer) / 8 * 9;
+  const std::uint64_t tiled = state.tilings.at(buffer.tiling).metadata_bytes;
+  const std::uint64_t layouts = std::max(tiled, LeastLayoutsMetadata(buffer.declaration()));
+  const std::uint64_t whole = stream.metadata_bytes + buffer.whole_metadata + puts + layouts;
+  const std::uint64_t total = state.metadata_bytes + puts + layouts - tiled;
+  // A backlog may not use the last eighth of the budget.
+  return std::max(Excess(whole, StepMetadataLimit(state) - state.loan_bytes),
+                  Excess(IsDue(state, buffer) ? total : total / 7 * 8 + 8, OwnBudget(state)));
+}
+
+}  // namespace
+
+bool MayBorrow(const Stream& stream, Step step) {
+  return stream.live.size() < 2 || step <= std::next(stream.live.begin())->first;
+}
+
+std::uint64_t MostLoan(const State& state, std::int64_t need) {
+  if (state.lendable_bytes == 0) return 0;
+  const std::int64_t spare = std::max<std::int64_t>(TotalRoom(state) - need, 0);
+  return std::min<std::uint64_t>(state.lendable_bytes, spare / std::ssize(state.nodes));
+}
+
+std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need) {
+  if (state.lendable_bytes == 0 && state.loan_bytes == 0) return 0;
+  const Stream& stream = state.streams.at(buffer.stream);
+  if (!MayBorrow(stream, buffer.step)) {
+    return Shortfall(state, buffer) == 0 && state.promised_bytes == 0 ? 0 : state.loan_bytes;
+  }
+  const std::uint64_t most = Shortfall(state, buffer) > 0 ? MostLoan(state, need) : 0;
+  // The last step that was freed is kept to judge retries by, unless its room is needed.
+  while (Shortfall(state, buffer) > 0 && ForgetSpare(state, stream, 1)) {
+  }
+  while (Shortfall(state, buffer) > most && ForgetSpare(state, stream, 0)) {
+  }
+  // Steps that are filling count on the present loan.
+  const std::uint64_t in_use =
+      state.promised_bytes > 0 ? state.loan_bytes : Excess(state.metadata_bytes, OwnBudget(state));
+  const std::uint64_t wanted = Shortfall(state, buffer);
+  const bool in_vain = wanted > most && !IsDue(state, buffer);
+  return std::max(std::min(in_use, state.loan_bytes), in_vain ? 0 : std::min(wanted, most));
+}
+
+void SetLoan(State& state, std::uint64_t bytes) {
+  if (std::exchange(state.loan_bytes, bytes) != bytes) TellNodes(state);
+}
+
+std::uint64_t MostDormantLoan(const State& state) { return state.lendable_bytes / 6; }
+
+void TrySetDormantLoan(State& state, std::uint64_t bytes) {
+  const std::uint64_t before = std::exchange(state.dormant_loan_bytes, bytes);
+  TellNodes(state);
+  if (bytes <= before || IsAffordable(state)) return;
+  state.dormant_loan_bytes = before;
+  TellNodes(state);
+}
+
+bool LoanIsCovered(const State& state) {
+  return std::ranges::all_of(state.nodes, [](const Node& node) {
+    return !TakesPuts(node.state()) || node.memory_used() <= node.info.memory_bytes;
+  });
+}
+
+bool Borrow(State& state, std::uint64_t bytes, std::int64_t need) {
+  const std::uint64_t before = state.loan_bytes;
+  const std::uint64_t most = MostLoan(state, need);
+  // A step at a time, since a look at the room walks all nodes.
+  for (const std::uint64_t more : {std::max(bytes, MetadataBudget(state) / 16), bytes}) {
+    if (before + more > most) continue;
+    SetLoan(state, before + more);
+    if (IsAffordable(state)) return true;
+  }
+  SetLoan(state, before);
+  return false;
+}
+
+}  // namespace sluice::migration::v2

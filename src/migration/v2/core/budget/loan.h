@@ -1,0 +1,36 @@
+// Memory that the ledger borrows from the arenas, when a step needs more than its own share.
+//
+// Every node lends the same amount, and admission counts it as memory in use. The loan is set anew
+// whenever a step is admitted, and grows in between if a step is cut more finely than was foreseen.
+// Dormant streams have a loan of their own, which only an operator ends.
+#pragma once
+
+#include <algorithm>
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+[[nodiscard]] inline std::uint64_t Excess(std::uint64_t bytes, std::uint64_t limit) {
+  return bytes - std::min(bytes, limit);
+}
+
+// Only two steps of a stream may: the one that is read next, and one to fill meanwhile.
+[[nodiscard]] bool MayBorrow(const Stream& stream, Step step);
+// The most that could be lent in an empty cluster that must hold `need` bytes of fragments too.
+[[nodiscard]] std::uint64_t MostLoan(const State& state, std::int64_t need);
+// The loan with which the ledger should have room to fill this buffer, whose fragments take `need`.
+// It first forgets what it can do without.
+[[nodiscard]] std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need);
+void SetLoan(State& state, std::uint64_t bytes);
+// Whether each node has the memory that it is to lend.
+[[nodiscard]] bool LoanIsCovered(const State& state);
+// Raises the loan by `bytes` or somewhat more, if so much is free. Whether it did.
+[[nodiscard]] bool Borrow(State& state, std::uint64_t bytes, std::int64_t need);
+
+// An eighth of the smallest arena.
+[[nodiscard]] std::uint64_t MostDormantLoan(const State& state);
+// Does nothing if that is a rise, and so much is not free.
+void TrySetDormantLoan(State& state, std::uint64_t bytes);
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,247 @@
+// Every figure is a literal: a size that the compiler gave would differ between builds, and
+// replicas would decide differently. MetadataCount.CoversTheHeapAndTheSnapshots holds them to the
+// real ones.
+#include "migration/v2/core/budget/metadata.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "migration/v2/protocol/declaration.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+constexpr std::uint64_t Cost(std::uint64_t heap_bytes, std::uint64_t encoded_bytes) {
+  return heap_bytes + kSnapshotCopies * encoded_bytes;
+}
+
+// What the allocator takes for a request. A large one may get pages of its own.
+constexpr std::uint64_t Block(std::uint64_t bytes) {
+  if (bytes >= 128 * kKiB) return bytes + 8 * kKiB;
+  return bytes == 0 ? 0 : std::max<std::uint64_t>(RoundUp(bytes + 8, 16), 32);
+}
+
+// Decoding gives only short vectors their exact size. One that has grown may be half empty.
+constexpr std::uint64_t Vector(std::uint64_t items, std::uint64_t item_bytes) {
+  return Block(items * item_bytes * (items > codec::kTrustedLength ? 2 : 1));
+}
+
+std::uint64_t HeapOf(const std::string& text) {
+  constexpr std::size_t kInlineBytes = 15;
+  return text.size() > kInlineBytes ? Block(std::max(text.size(), 2 * kInlineBytes) + 1) : 0;
+}
+
+// An entry of a pool, and the block that shares the value.
+constexpr std::uint64_t kInternedDeclaration = Cost(308, 28);
+constexpr std::uint64_t kInternedList = Cost(400, 30);
+
+// Vectors of these are at most a fifth empty, and a PlaceTable takes up to 11 bytes an item.
+constexpr std::uint64_t kPut = Cost(20 + 11, 16);
+constexpr std::uint64_t kPlacement = 5 + 11;
+constexpr std::uint64_t kLayout = 50 + 11;
+constexpr std::uint64_t kSealMark = Cost(4, 5);
+constexpr std::uint64_t kMovedPut = Cost(112, 6);
+constexpr std::uint64_t kMove = Cost(16, 7);
+constexpr std::uint64_t kShare = Cost(64, 20);
+// A step's number, an attempt's id, or the like, in a tree.
+constexpr std::uint64_t kNote = Cost(64, 16);
+// The leader's warden also watches each lease.
+constexpr std::uint64_t kWatched = 96;
+constexpr std::uint64_t kPin = Cost(112 + kWatched, 28);
+// The record itself, and what the node's keeper, warden and gateway keep about it.
+constexpr std::uint64_t kBuffer = Cost(1776, 96);
+constexpr std::uint64_t kStream = Cost(1408, 64);
+constexpr std::uint64_t kGroup = Cost(224, 32);
+constexpr std::uint64_t kBehind = Cost(48, 12);
+
+std::uint64_t NameCost(const std::string& name) { return Cost(HeapOf(name), name.size() + 2); }
+
+std::uint64_t HeapOf(const std::vector<Attribute>& attributes) {
+  std::uint64_t heap = Vector(attributes.size(), 96);
+  for (const Attribute& attribute : attributes) {
+    heap += HeapOf(attribute.name) + Block(attribute.numbers.size()) +
+            Vector(attribute.texts.size(), 32);
+    for (const std::string& text : attribute.texts) heap += HeapOf(text);
+  }
+  return heap;
+}
+
+std::uint64_t CostOf(const SharedValues& values) {
+  std::uint64_t cost = 0;
+  for (const Bytes& value : std::views::values(values)) {
+    cost += Cost(80 + Block(value.size()), value.size() + 6);
+  }
+  return cost;
+}
+
+std::uint64_t RanksCost(std::uint64_t ranks) { return Cost(112 + Block(ranks / 4 + 8), ranks + 8); }
+
+// Bytes that are kept as they are encoded.
+constexpr std::uint64_t Packed(std::uint64_t bytes) { return Cost(bytes + bytes / 4, bytes); }
+
+std::uint64_t PutCost(const State& state, const Striping& striping, std::uint64_t nodes_bytes) {
+  return kPut + kPlacement + Packed(Placements::BytesOf(striping, nodes_bytes)) +
+         IndexMetadata(state, striping);
+}
+
+std::uint64_t TiledCost(std::uint64_t outline_bytes, const Tiling::Addition& addition,
+                        std::uint64_t axes) {
+  // A box's ranges, a seventh as much in bounds, its number, and whose it is.
+  const std::uint64_t box = 19 * axes + 4 + 10;
+  constexpr std::uint64_t kUseOfList = 200;
+  return kLayout + Packed(codec::VarintBytes(outline_bytes) + outline_bytes) +
+         addition.indexed_boxes * box + addition.uses_of_lists * kUseOfList;
+}
+
+// If the puts are of equal size, and each chooses among a few more nodes than a stripe has.
+std::uint64_t EvenPutCost(const State& state, std::uint64_t bytes, std::uint64_t puts) {
+  const Striping striping =
+      Striping::For(std::max<std::uint64_t>(bytes / puts, 1), state.policy.data, state.policy);
+  const std::uint64_t nodes_bytes =
+      striping.stripes() == 1 ? 2 * striping.width() : 32 + striping.fragments() / 2;
+  return PutCost(state, striping, 2 + nodes_bytes);
+}
+
+}  // namespace
+
+std::uint64_t OwnBudget(const Overview& state) {
+  // The rest is for the feed's recent entries, and queues to peers.
+  return state.least_ledger_bytes / 4 * 3;
+}
+
+std::uint64_t MaxRequestItems(const Overview& state) {
+  constexpr std::uint64_t kLeastRoom = 8 * kMiB;  // Of every node's fixed share of memory.
+  // A gateway holds the request, and unpacks it again from the log to check it.
+  constexpr std::uint64_t kItemBytes = 640;
+  return (kLeastRoom + OwnBudget(state) / 6) / kItemBytes;
+}
+
+std::uint64_t MetadataOf(const Declaration& declaration) {
+  std::uint64_t heap =
+      Vector(declaration.arrays.size(), 184) + Vector(declaration.consumers.size(), 40);
+  for (const ArraySpec& array : declaration.arrays) {
+    heap += HeapOf(array.name) + Vector(array.shape.size(), 8) + Block(array.fill.size()) +
+            Vector(array.dims.size(), 32) + HeapOf(array.units) + HeapOf(array.attributes);
+    for (const std::string& dim : array.dims) heap += HeapOf(dim);
+  }
+  for (const ConsumerGroup& group : declaration.consumers) heap += HeapOf(group.name);
+  heap += HeapOf(declaration.attributes);
+  return kInternedDeclaration + Cost(heap, Encode(declaration).size());
+}
+
+std::uint64_t MetadataOf(const BoxList& list) {
+  const std::uint64_t boxes = list.size();
+  return kInternedList + Block(4 * boxes) + Block(8 * boxes + 8) +
+         Cost(Block(list.packed.size()), list.packed.size());
+}
+
+std::uint64_t MetadataOf(const State& state, const PackedPlacement& put) {
+  return PutCost(state, put.striping, put.nodes.size());
+}
+
+std::uint64_t IndexMetadata(const State& state, const Striping& put) {
+  // Twice the most that one takes, since a node may get more than its part.
+  constexpr std::uint64_t kFragment = 220;
+  return put.bytes < kBlockBytes ? DivideUp(kFragment * put.width(), state.nodes.size()) : 0;
+}
+
+std::uint64_t LeasedMetadata(const Leases::Entry& entry) {
+  return Cost(30, 14 + codec::VarintBytes(entry.opened_at));
+}
+
+std::uint64_t LeasedMetadata(SessionId /*session*/) { return Cost(10 + kWatched, 10); }
+
+std::uint64_t LeasedMetadata(const std::string& host) { return 40 + NameCost(host); }
+
+std::uint64_t MetadataOf(const Predecessor& writer) {
+  return Cost(128, 40) + NameCost(writer.lease.host);
+}
+
+std::uint64_t MetadataOf(const Buffer& buffer) {
+  std::uint64_t pin = kPin;
+  for (const ConsumerGroup& group : buffer.declaration().consumers) {
+    pin = std::max(pin, kPin + NameCost(group.name));
+  }
+  return EmptyBufferMetadata(buffer.declaration()) + NameCost(buffer.stream) +
+         buffer.placements.moves.size() * kMovedPut + buffer.placements.moved * kMove +
+         CostOf(buffer.shared) + buffer.shares.size() * kShare + buffer.fenced.size() * kNote +
+         (buffer.pins.size() + buffer.unpinned_at.size()) * pin;
+}
+
+std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
+  const std::size_t notes = stream.freed.intervals.size() + stream.given_up.size() +
+                            stream.aborted.size() + stream.rewinds.size() + stream.lost.size() +
+                            stream.missed.size() + stream.ending.reopeners.size() +
+                            stream.checked_cuts.size();
+  constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
+  std::uint64_t bytes = kStream + 3 * NameCost(name) + notes * kNote +
+                        (stream.retired.size() + stream.giving_up.size()) * kNamedNote;
+  bytes += stream.last_seals.size() * kSealMark + stream.writers.metadata_bytes +
+           stream.takeovers.metadata_bytes;
+  bytes += stream.withdrawn.last.size() * kNote;
+  for (const auto& [named, group] : stream.groups) {
+    bytes += kGroup + NameCost(named) + group.behind.size() * kBehind;
+    if (group.newcomers) bytes += group.newcomers->heard.size() * kNote;
+  }
+  if (stream.loss) {
+    for (const auto& [named, told] : stream.loss->told) {
+      bytes += kNote + NameCost(named) + RanksCost(told.members.size());
+    }
+  }
+  for (const RankSet& told : std::views::values(stream.giving_up)) {
+    bytes += RanksCost(told.members.size());
+  }
+  return bytes;
+}
+
+std::uint64_t MetadataOf(const DormantStreams& dormant) {
+  return dormant.streams * Cost(28, 20) + dormant.pages.size() * Cost(112, 5) +
+         dormant.records.size() * Cost(112, 12) +
+         Cost(dormant.encoded_bytes, dormant.encoded_bytes);
+}
+
+std::uint64_t RememberedPutsMetadata(const Buffer& buffer) { return buffer.puts.size() * kPut; }
+
+std::uint64_t SealMarksMetadata(const Stream& stream, const Declaration& declaration) {
+  const std::uint64_t marks =
+      std::max<std::uint64_t>(stream.last_seals.size(), declaration.participants);
+  return (marks - stream.last_seals.size()) * kSealMark;
+}
+
+std::uint64_t EmptyBufferMetadata(const Declaration& declaration) {
+  std::uint64_t bytes = kBuffer + RanksCost(declaration.participants);
+  for (const ConsumerGroup& group : declaration.consumers) bytes += RanksCost(group.ranks);
+  return bytes;
+}
+
+std::uint64_t EmptyTilingMetadata() {
+  // With the index's newest boxes, which are in a vector that doubles.
+  return Cost(1536, 32);
+}
+
+std::uint64_t TiledMetadata(const Boxes& boxes, const Tiling::Addition& addition,
+                            std::size_t axes) {
+  return TiledCost(boxes.outline.size(), addition, axes);
+}
+
+std::uint64_t FillingMetadata(const State& state, const Buffer& buffer) {
+  const std::uint64_t puts = buffer.declaration().participants;
+  return puts * EvenPutCost(state, buffer.expected_bytes, puts) + state.nodes.size() * kShare;
+}
+
+std::uint64_t LeastLayoutsMetadata(const Declaration& declaration) {
+  const std::uint64_t axes = Tiling::AxesFor(declaration);
+  // A start that tells the ranks apart, and one byte for each other number.
+  const std::uint64_t outline = 3 + 2 * axes + codec::VarintBytes(declaration.participants);
+  return declaration.participants * TiledCost(outline, {.indexed_boxes = 1}, axes);
+}
+
+std::uint64_t LeastMetadata(const State& state, const Declaration& declaration) {
+  const std::uint64_t ranks = declaration.participants;
+  const std::uint64_t put = EvenPutCost(state, ExpectedBytes(declaration), ranks);
+  return MetadataOf(declaration) + EmptyBufferMetadata(declaration) +
+         LeastLayoutsMetadata(declaration) +
+         ranks * (put + LeasedMetadata(Leases::Entry{}) + kSealMark);
+}
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,233 @@
+#include "migration/v2/core/budget/metadata_room.h"
+
+#include "base/text.h"
+#include "migration/v2/core/admission/room.h"
+#include "migration/v2/core/budget/loan.h"
+#include "migration/v2/core/budget/metadata.h"
+#include "migration/v2/core/steps/buffers.h"
+#include "migration/v2/core/steps/pools.h"
+#include "migration/v2/core/streams/order.h"
+#include "migration/v2/core/streams/streams.h"
+#include "migration/v2/protocol/declaration.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+// Steps that are written ahead of an unfinished one cannot be freed before it, and what it will
+// yet need is unknown. So they share a fixed part of the budget, and no step may need that part.
+std::uint64_t AheadLimit(const State& state) { return OwnBudget(state) / 4; }
+
+std::uint64_t HeldAhead(const State& state, const Stream& stream) {
+  std::uint64_t bytes = 0;
+  for (auto live = stream.live.upper_bound(*stream.unfinished.begin()); live != stream.live.end();
+       ++live) {
+    bytes += state.buffers.at(live->second).whole_metadata;
+  }
+  return bytes;
+}
+
+// A rank may put the next few steps before it seals the unfinished one, which must not then wait
+// for steps that other ranks have put far ahead. So each has room of its own: 1/2, 1/6, 1/12 and so
+// on of the limit, which add up to the limit once more.
+bool FitsJustAhead(const State& state, const Stream& stream, Step step, const Growth& growth) {
+  if (stream.unfinished.empty() || step <= *stream.unfinished.begin()) return false;
+  const Buffer* buffer = state.FindLive(stream, step);
+  const std::uint64_t whole = growth.whole + (buffer != nullptr ? buffer->whole_metadata : 0);
+  const std::uint64_t limit = AheadLimit(state);
+  auto live = stream.live.upper_bound(*stream.unfinished.begin());
+  for (std::uint64_t place = 1; whole * place * (place + 1) <= limit; ++place, ++live) {
+    if (live == stream.live.end() || live->first >= step) return true;
+  }
+  return false;
+}
+
+bool ComesFirst(const State& state, const Stream& stream, Step step) {
+  if (const Buffer* buffer = state.FindLive(stream, step)) return IsDue(state, *buffer);
+  return stream.live.empty() || step < stream.live.begin()->first;
+}
+
+bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Growth& growth) {
+  const std::uint64_t budget = MetadataBudget(state);
+  const std::uint64_t total = state.metadata_bytes + growth.added;
+  if (total <= AheadLimit(state)) return true;
+  // It leaves an eighth to other streams, and half to an earlier step that may yet turn up.
+  if (total > budget / 2 && HasGapBefore(stream, step)) return false;
+  if (total <= budget - budget / 16 && FitsJustAhead(state, stream, step, growth)) return true;
+  if (total > budget - budget / 8) return false;
+  const bool ahead = !stream.unfinished.empty() && *stream.unfinished.begin() < step;
+  return !ahead || HeldAhead(state, stream) + growth.whole <= AheadLimit(state);
+}
+
+bool ForgetOldestRemembered(State& state, std::size_t keep) {
+  if (state.remembered.size() <= keep) return false;
+  ForgetRemembered(state, state.remembered.begin()->first);
+  return true;
+}
+
+// What the step would cost, with all that it refers to and its stream's writers. One that is not
+// yet declared has been judged by its declaration.
+std::uint64_t WholeOf(const State& state, const Stream& stream, Step step, const Growth& growth) {
+  const Buffer* buffer = state.FindLive(stream, step);
+  return buffer != nullptr ? stream.metadata_bytes + buffer->whole_metadata + growth.whole : 0;
+}
+
+std::int64_t NeedOf(const State& state, const Stream& stream, Step step) {
+  const Buffer* buffer = state.FindLive(stream, step);
+  return buffer != nullptr ? ReservationFor(state, *buffer) : 0;
+}
+
+// The small first steps of ever more streams are not.
+bool WorthALoan(const State& state, const Stream& stream, Step step, const Growth& growth) {
+  const bool begun = !stream.live.empty() || stream.freed_steps > 0;
+  return MayBorrow(stream, step) && (begun || growth.added > OwnBudget(state) / 16);
+}
+
+// For a step that costs `whole`, which is past the limit with the present loan.
+Error Overgrown(const State& state, const Stream& stream, const Buffer& buffer,
+                std::uint64_t whole) {
+  const std::int64_t need = ReservationFor(state, buffer);
+  // Its stream's later steps cannot be freed first, so it does not wait for their memory.
+  const bool others_hold_room =
+      state.buffers.size() > stream.live.size() || !IsOldest(state, buffer);
+  if (whole <= MostStepMetadata(state, need) && others_hold_room) {
+    return {Code::kBackpressure,
+            fmt::format("{} must wait: the ledger is full, and other steps hold the memory that it "
+                        "could borrow",
+                        buffer.Name())};
+  }
+  // The ranks that are still to come probably cut theirs as finely.
+  const std::uint64_t ranks = buffer.declaration().participants;
+  const std::uint64_t likely =
+      whole / std::min<std::uint64_t>(buffer.puts.size() + 1, ranks) * ranks;
+  return {Code::kTooLarge,
+          fmt::format("{} is cut into more pieces than nodes can track in {}; put fewer and larger "
+                      "boxes, or index lists. Otherwise {}",
+                      buffer.Name(), FormatSize(StepMetadataLimit(state)),
+                      MemoryThatWouldDo(state, std::max(whole, likely), need))};
+}
+
+}  // namespace
+
+std::uint64_t StepMetadataLimit(const State& state) {
+  return MetadataBudget(state) - AheadLimit(state);
+}
+
+std::uint64_t MostStepMetadata(const State& state, std::int64_t need) {
+  return OwnBudget(state) - AheadLimit(state) + MostLoan(state, need);
+}
+
+std::string MemoryThatWouldDo(const State& state, std::uint64_t bytes, std::int64_t need) {
+  // A step may have over half of the ledger's own share, or of what is added to a node's memory.
+  const std::uint64_t more =
+      RoundUp(2 * (bytes - std::min(bytes - 1, MostStepMetadata(state, need))), 8 * kMiB);
+  return fmt::format("raise the nodes' {} by {}",
+                     state.lendable_bytes > 0 ? "--memory" : "--memory and --ledger-memory",
+                     FormatSize(more));
+}
+
+Status CheckMetadataRoom(const State& state, const std::string& name, const Stream& stream,
+                         Step step, const Growth& growth) {
+  if (const std::uint64_t whole = WholeOf(state, stream, step, growth);
+      whole > StepMetadataLimit(state)) {
+    return Fail(Overgrown(state, stream, *state.FindLive(stream, step), whole));
+  }
+  if (!ComesFirst(state, stream, step)) {
+    if (BacklogMayAdd(state, stream, step, growth)) return {};
+    return Fail(Code::kBackpressure, "{} must wait: the ledger is full until step {} is released",
+                NameOf(name, step), stream.live.begin()->first);
+  }
+  // Streams that have begun must be able to go on, however many more want to.
+  const std::uint64_t budget = MetadataBudget(state);
+  const bool begun = !stream.live.empty() || stream.freed_steps > 0;
+  if (state.metadata_bytes + growth.added <= budget - (begun ? 0 : budget / 16)) return {};
+  return Fail(Code::kBackpressure,
+              "{} must wait: the ledger is full of other steps; release some, or raise the nodes' "
+              "--memory",
+              NameOf(name, step));
+}
+
+bool HasMetadataRoomToFill(const State& state, const Buffer& buffer) {
+  // An eighth more, for uneven puts and for the readers that pin it meanwhile.
+  const std::uint64_t puts = FillingMetadata(state, buffer) / 8 * 9;
+  return BacklogMayAdd(state, state.streams.at(buffer.stream), buffer.step, {puts, puts});
+}
+
+Status MakeRoomForWriter(State& state, const Stream& stream) {
+  constexpr std::uint64_t kMostForLease = 2 * kKiB;
+  const auto borrow = [&] {
+    const std::int64_t need =
+        ReservationFor(state, stream.newest.expected_bytes, stream.newest.participants);
+    return Borrow(state, kMostForLease, need);
+  };
+  while (stream.metadata_bytes > MetadataBudget(state) / 2) {
+    if (borrow()) continue;
+    return Fail(Code::kTooLarge, "nodes cannot track more than {} writers; raise their --memory",
+                stream.writers.size());
+  }
+  while (state.metadata_bytes + kLeasePageMetadata > MetadataBudget(state)) {
+    if (ForgetSpare(state, stream, 0)) continue;
+    const bool awaited =
+        !stream.unfinished.empty() && stream.writers.size() < stream.newest.participants;
+    if (awaited && borrow()) continue;
+    return Fail(Code::kBackpressure,
+                "the ledger is full, and has no room for another writer; release some steps, or "
+                "raise the nodes' --memory");
+  }
+  return {};
+}
+
+bool ForgetSpare(State& state, const Stream& stream, std::size_t keep) {
+  return ForgetOldestRemembered(state, keep) || ShedFinishedStreams(state, stream);
+}
+
+bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growth& growth) {
+  const std::uint64_t whole = WholeOf(state, stream, step, growth);
+  if (whole > StepMetadataLimit(state)) {
+    return Borrow(state, whole - StepMetadataLimit(state), NeedOf(state, stream, step));
+  }
+  const auto borrow = [&] {
+    return WorthALoan(state, stream, step, growth) &&
+           Borrow(state, growth.added, NeedOf(state, stream, step));
+  };
+  if (ComesFirst(state, stream, step)) {
+    return ForgetSpare(state, stream, 0) || borrow() || PruneTilings(state, stream);
+  }
+  // A backlog can wait, so the last step that was freed stays to judge retries by.
+  const bool full = state.metadata_bytes + growth.added > MetadataBudget(state) / 8 * 7;
+  return ForgetOldestRemembered(state, 1) || (full && borrow());
+}
+
+bool TryOverdraw(State& state, const Buffer& buffer, const Growth& growth) {
+  const std::uint64_t budget = MetadataBudget(state);
+  const Buffer* last = state.FindBuffer(state.overdrawn_by);
+  const bool taken = last != nullptr && last != &buffer && !last->complete() && !last->expired;
+  const Stream& stream = state.streams.at(buffer.stream);
+  if (taken || !IsDue(state, buffer) ||
+      WholeOf(state, stream, buffer.step, growth) > StepMetadataLimit(state) ||
+      state.metadata_bytes + growth.added > budget + OwnBudget(state) / 3) {
+    return false;
+  }
+  state.overdrawn_by = buffer.generation;
+  return true;
+}
+
+void RelieveShortages(State& state) {
+  for (const Generation generation : std::set(state.short_of_metadata)) {
+    Buffer& buffer = state.buffers.at(generation);
+    const Stream& stream = state.streams.at(buffer.stream);
+    const Growth growth = buffer.short_of.value();
+    Status room;
+    do {
+      room = CheckMetadataRoom(state, buffer.stream, stream, buffer.step, growth);
+    } while (!room && FindMetadataRoom(state, stream, buffer.step, growth));
+    // A put that has nothing more to wait for goes on, to be refused.
+    const bool waits = !room && room.error().code == Code::kBackpressure;
+    if (waits && !TryOverdraw(state, buffer, growth)) continue;
+    buffer.short_of.reset();
+    ++buffer.progress;
+    state.Reckon(buffer);
+    state.Touch(buffer);
+  }
+}
+
+}  // namespace sluice::migration::v2

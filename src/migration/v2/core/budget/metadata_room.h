@@ -1,0 +1,46 @@
+// Keeps the ledger within its budget, so that the step that is read next can always be finished.
+//
+// The budget is three quarters of the ledger's share of memory, plus the loan. Who may use what:
+//
+//   One step, with its stream's writers  The loan, and three quarters of the rest.
+//   A stream's oldest step               All that is left: see also TryOverdraw.
+//   A backlog                            Until seven eighths are used, or half if an earlier step
+//                                        may still be declared.
+//   Steps ahead of an unfinished one     A quarter between them, without the loan. Past that, the
+//                                        first may take an eighth, the second a 24th, the third a
+//                                        48th, and so on.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// The most that one step may cost, with all that it refers to and its stream's writers.
+[[nodiscard]] std::uint64_t StepMetadataLimit(const State& state);
+// The same with all that could be borrowed, if the step's fragments take `need`.
+[[nodiscard]] std::uint64_t MostStepMetadata(const State& state, std::int64_t need);
+// Advice for a step that costs `bytes`, which is more than that.
+[[nodiscard]] std::string MemoryThatWouldDo(const State& state, std::uint64_t bytes,
+                                            std::int64_t need);
+
+// Whether a step, which need not be declared yet, may grow so. Refuses with kBackpressure, or
+// with kTooLarge if waiting would not help.
+[[nodiscard]] Status CheckMetadataRoom(const State& state, const std::string& name,
+                                       const Stream& stream, Step step, const Growth& growth);
+// Whether a backlog may take on this buffer, whose puts should then seldom have to wait.
+[[nodiscard]] bool HasMetadataRoomToFill(const State& state, const Buffer& buffer);
+[[nodiscard]] Status MakeRoomForWriter(State& state, const Stream& stream);
+
+// Forgets a freed step, if more than `keep` are remembered, or else finished streams other than
+// this one. False if there is nothing to forget.
+bool ForgetSpare(State& state, const Stream& stream, std::size_t keep);
+// Does one thing that brings the step nearer to having room: it forgets, borrows or prunes. False
+// if nothing is left to do. No live buffer is freed, and `stream` stays.
+bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growth& growth);
+// The last resort for a put. Steps of several streams can fill the budget between them, with none
+// finished. So one at a time may go on into the part of the ledger's memory that queues share.
+[[nodiscard]] bool TryOverdraw(State& state, const Buffer& buffer, const Growth& growth);
+// Lets the puts go on of every buffer that was short of metadata, and would not be now.
+void RelieveShortages(State& state);
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,281 @@
+#include "migration/v2/core/ledger.h"
+
+#include <algorithm>
+#include <bit>
+
+#include <boost/container/static_vector.hpp>
+
+#include "migration/v2/core/admission/admission.h"
+#include "migration/v2/core/budget/metadata.h"
+#include "migration/v2/core/membership/disk_copies.h"
+#include "migration/v2/core/membership/lineage.h"
+#include "migration/v2/core/membership/membership.h"
+#include "migration/v2/core/membership/salvage.h"
+#include "migration/v2/core/rules.h"
+#include "migration/v2/core/steps/buffers.h"
+#include "migration/v2/core/steps/prefetch.h"
+#include "migration/v2/core/steps/verdicts.h"
+#include "migration/v2/core/streams/news.h"
+#include "migration/v2/core/streams/streams.h"
+#include "migration/v2/protocol/combined_commits.h"
+#include "migration/v2/protocol/declaration.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+// Covers the encodings of State and of Batch. A snapshot's first byte.
+constexpr std::byte kLedgerFormat{2};
+
+// No batch is as short as the format, and version 1 had only batches.
+bool HasPresentFormat(ByteView entry) {
+  codec::Reader reader(entry);
+  return reader.Length() > 0 && std::ranges::equal(reader.View(), std::array{kLedgerFormat});
+}
+
+// After a salvage: the rewind itself, and whatever ends the steps that were kept.
+bool MayPrecedeRewind(const Stream& stream, const StreamCommand::Action& action) {
+  if (const auto* abort = std::get_if<Abort>(&action)) return stream.live.contains(abort->step);
+  if (std::holds_alternative<Retire>(action)) return !stream.live.empty();
+  return std::holds_alternative<Rewind>(action);
+}
+
+Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& command) {
+  return std::visit(
+      [&]<class Action>(Action& action) -> Status {
+        if constexpr (std::is_same_v<Action, Sync> || std::is_same_v<Action, Resume>) {
+          return {};
+        } else if constexpr (std::is_same_v<Action, Confirm>) {
+          NoteConfirmed(context.stream, epoch, action);
+          return {};
+        } else {
+          // Readers may finish with what a rewind kept. Everything else belongs to one attempt.
+          std::optional<Step> step;
+          if constexpr (std::is_same_v<Action, Release> || std::is_same_v<Action, Pin>) {
+            step = action.step;
+          } else if constexpr (std::is_same_v<Action, Unpin> ||
+                               std::is_same_v<Action, WithdrawPins> ||
+                               std::is_same_v<Action, LapseClaim>) {
+            return Apply(context, action);
+          } else if constexpr (std::is_same_v<Action, Rewind>) {
+            if (std::ranges::count(context.stream.rewinds, action.token, &Rewind::token)) return {};
+          }
+          if (step) epoch = EpochForStep(context.state, context.stream, epoch, *step);
+          if constexpr (std::is_same_v<Action, Release>) {
+            if (EraOf(epoch) != context.stream.era) return {};  // Its step went with a salvage.
+          }
+          Status current = CheckEpoch(context.name, context.stream, epoch, step);
+          if (current && !step && !MayPrecedeRewind(context.stream, command)) {
+            current = CheckResumed(context.name, context.stream);
+          }
+          return current ? Apply(context, action) : current;
+        }
+      },
+      command);
+}
+
+// A stream whose only open was withdrawn is not, since it must refuse that open if it comes late.
+bool IsBlank(const Stream& stream) {
+  return stream.Unused() && stream.takeovers.opens_from == 0 && stream.withdrawn.last.empty();
+}
+
+Outcome OutcomeOf(Status status) {
+  return status ? Outcome{} : Outcome{.error = std::move(status.error())};
+}
+
+// One multiplication, since every node does this for every put. No later outcome can cancel a
+// difference, except by differing too.
+std::uint64_t Fold(std::uint64_t hash, const Outcome& outcome) {
+  const std::uint64_t code = outcome.error ? static_cast<std::uint64_t>(outcome.error->code) : 0;
+  const std::uint64_t answer = 4 * code + (outcome.needs_body ? 2 : 0) + (outcome.to_check ? 1 : 0);
+  return std::rotl((hash ^ outcome.epoch ^ (answer << 32U)) * 0x9E3779B97F4A7C15, 29);
+}
+
+// What was admitted, recorded or freed shows in these sums.
+std::uint64_t FoldSums(const State& state) {
+  return HashOf(state.outcomes_hash, state.metadata_bytes, state.promised_bytes,
+                state.buffers.size(), state.last_generation, state.lent_bytes(), state.map_version);
+}
+
+}  // namespace
+
+Bytes EntryOf(std::vector<Bytes> batches) {
+  batches.insert(batches.begin(), Bytes{kLedgerFormat});
+  return Encode(batches);
+}
+
+Result<std::unique_ptr<EarlierLedger>> NoMigration(ByteView /*snapshot*/) {
+  return Fail(Code::kDenied, "the ledger is in a format that this release does not know");
+}
+
+void Ledger::EndMigration() {
+  if (!earlier_) return;
+  state_ = std::exchange(earlier_, nullptr)->Converted();
+  state_.changes->nodes = true;
+  state_.changes->room = true;
+}
+
+Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
+  if (earlier_ && !HasPresentFormat(entry)) {
+    ++state_.index;
+    if (!earlier_->Apply(entry)) return {};
+    state_ = earlier_->Converted();
+    return {.changes = {.nodes = true}};
+  }
+  EndMigration();
+  ++state_.index;
+  Applied applied;
+  // Raft's own entries are empty. What is malformed ends early, at one place on every replica.
+  codec::Reader reader(entry);
+  for (std::size_t batches = reader.Length(); batches > 0; --batches) {
+    ApplyBatch(reader.View(), origin, applied);
+  }
+  if (!entry.empty()) ExtendReign(state_);
+  if (state_.changes->room) Admit(state_);
+  if (applied.had_commands) state_.outcomes_hash = FoldSums(state_);
+  applied.changes = std::exchange(state_.changes.value, {});
+  if (applied.hash) applied.hash = ChecksumOf(Snapshot());
+  return applied;
+}
+
+// Reads a Batch a few commands at a time, so that each is applied while it is in cache.
+void Ledger::ApplyBatch(ByteView batch, Incarnation origin, Applied& applied) {
+  codec::Reader reader(batch);
+  const bool own = reader.Next<decltype(Batch::origin)>() == origin;
+  Answered answer{reader.Next<decltype(Batch::serial)>()};
+  constexpr std::size_t kAtOnce = 16;
+  boost::container::static_vector<Command, kAtOnce> commands;
+  const auto execute = [&] {
+    PrefetchCommits(state_, {commands.data(), commands.size()});
+    for (Command& command : commands) {
+      Outcome outcome = Execute(command, applied);
+      outcome.index = state_.index;
+      state_.outcomes_hash = Fold(state_.outcomes_hash, outcome);
+      if (own) answer.outcomes.push_back(std::move(outcome));
+    }
+    commands.clear();
+  };
+  const auto add = [&](auto&& command) {
+    commands.emplace_back(std::forward<decltype(command)>(command));
+    if (commands.size() == kAtOnce) execute();
+  };
+  for (std::size_t left = reader.Length(); left > 0; --left) {
+    auto command = reader.Next<Command>();
+    if (!reader.ok()) break;
+    if (auto* combined = std::get_if<CombinedCommits>(&command)) {
+      for (CombinedCommits::Put& put : combined->puts) add(Separate(*combined, std::move(put)));
+    } else {
+      add(std::move(command));
+    }
+  }
+  execute();
+  if (own && reader.Finished()) applied.answered.push_back(std::move(answer));
+}
+
+Outcome Ledger::Execute(Command& command, Applied& applied) {
+  return std::visit(
+      [&]<class Kind>(Kind& kind) -> Outcome {
+        applied.had_commands |=
+            !std::is_same_v<Kind, HashState> && !std::is_same_v<Kind, StateHash>;
+        if constexpr (std::is_same_v<Kind, Barrier>) {
+          return {};
+        } else if constexpr (std::is_same_v<Kind, CombinedCommits>) {
+          Panic("commits are separated before they are applied");
+        } else if constexpr (std::is_same_v<Kind, HashState>) {
+          applied.hash = 0;
+          return {};
+        } else if constexpr (std::is_same_v<Kind, StateHash>) {
+          applied.hashes.push_back(kind);
+          return {};
+        } else if constexpr (std::is_same_v<Kind, StreamCommand>) {
+          return Execute(kind);
+        } else if constexpr (std::is_same_v<Kind, BufferCommand>) {
+          const auto found = state_.buffers.find(kind.generation);
+          if (found == state_.buffers.end()) return {};
+          auto& [name, stream] = *state_.streams.find(found->second.stream);
+          std::visit([&](const auto& action) { Apply(state_, found->second, action); },
+                     kind.action);
+          ReckonStream(state_, name, stream);
+          return {};
+        } else {
+          return OutcomeOf(Apply(state_, kind));
+        }
+      },
+      command);
+}
+
+Outcome Ledger::Execute(StreamCommand& command) {
+  auto entry = state_.streams.find(command.stream);
+  const bool added = entry == state_.streams.end();
+  if (added) {
+    if (Status named = CheckName("stream", command.stream); !named) return OutcomeOf(named);
+    entry = state_.streams.emplace(command.stream, Recall(state_, command.stream)).first;
+  }
+  StreamContext context{state_, entry->first, entry->second};
+  const auto* resume = std::get_if<Resume>(&command.action);
+  const bool reveals = RevealsLoss(state_, command);
+  const bool acts = reveals || (resume == nullptr && !std::holds_alternative<Sync>(command.action));
+  const bool dormant = added && state_.dormant.Find(command.stream) != nullptr;
+  const Status room = added && acts ? MakeRoomForNewStream(state_, dormant) : Status();
+  if (room && reveals) NoteRevealedLoss(context.stream, command.epoch);
+  const bool rested = AtRest(context.stream);
+  const bool must_last = MustLast(state_, context.stream, command.action);
+  Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
+  if ((must_last && !outcome.error) || (rested && !AtRest(context.stream))) {
+    context.stream.disk_due = state_.disk_due = state_.index;
+  }
+  outcome.needs_body = context.needs_body;
+  outcome.to_check = context.to_check;
+  outcome.epoch = resume != nullptr ? EpochToResume(context.stream, command.epoch, *resume)
+                                    : context.stream.epoch();
+  if (added && (!acts || !room || IsBlank(context.stream))) {
+    state_.streams.erase(entry);
+    return outcome;
+  }
+  if (dormant) EndDormancy(state_, entry->first);
+  ReckonStream(state_, entry->first, entry->second);
+  return outcome;
+}
+
+void Ledger::Salvage(const NewEra& era) {
+  EndMigration();
+  v2::Salvage(state_, era);
+}
+
+Bytes Ledger::Snapshot() const {
+  if (earlier_) return earlier_->Snapshot();
+  Bytes snapshot{kLedgerFormat};
+  // Growing would copy it, and touch twice the memory.
+  snapshot.reserve(state_.whole_bytes() / kSnapshotCopies);
+  codec::Writer(snapshot).Write(state_.index);
+  codec::Writer(snapshot).Write(state_);
+  return snapshot;
+}
+
+Result<bool> Ledger::Restore(ByteView snapshot) {
+  // The index comes first in every format, so a snapshot that is not needed costs nothing.
+  codec::Reader head(snapshot);
+  const auto [format, index] = head.Next<std::pair<std::byte, LogIndex>>();
+  if (head.ok() && format <= kLedgerFormat && index <= state_.index) return false;
+  return Replace(snapshot).map([] { return true; });
+}
+
+Status Ledger::Replace(ByteView snapshot) {
+  if (snapshot.empty() || snapshot[0] != kLedgerFormat) {
+    return migration_(snapshot).map([this](std::unique_ptr<EarlierLedger> earlier) {
+      earlier_ = std::move(earlier);
+      state_ = earlier_->Converted();
+    });
+  }
+  // There is no room for two states, so the old one waits encoded, in case the new one is bad.
+  const Bytes old = Encode(std::exchange(state_, {}));
+  codec::Reader head(snapshot);
+  std::ignore = head.Next<std::pair<std::byte, LogIndex>>();
+  Result<State> state = Decode<State>(head.rest());
+  state_ = state ? std::move(*state) : Decode<State>(old).value();
+  RebuildLookups(state_);
+  if (!state) return Fail(state.error());
+  earlier_.reset();
+  return {};
+}
+
+}  // namespace sluice::migration::v2

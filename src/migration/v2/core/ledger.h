@@ -1,0 +1,80 @@
+// The replicated state machine: the same entries give the same state on every node. It has no
+// I/O, no clock and no randomness, and it sees extents, never payload.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "migration/v2/core/membership/salvage.h"
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// The outcomes of one batch's commands, in order.
+struct Answered {
+  std::uint64_t serial = 0;
+  std::vector<Outcome> outcomes;
+};
+
+struct Applied {
+  Changes changes;
+  std::vector<Answered> answered;
+  bool had_commands = false;          // Apart from those that compare replicas.
+  std::optional<std::uint64_t> hash;  // Of the whole state, if the entry asked for it.
+  std::vector<StateHash> hashes;
+};
+
+// A log entry of these encoded batches. It starts with the ledger's format.
+[[nodiscard]] Bytes EntryOf(std::vector<Bytes> batches);
+
+// A ledger that an earlier release stored, with the rules by which that release applied its log.
+class EarlierLedger {
+ public:
+  virtual ~EarlierLedger() = default;
+  // Returns whether the entry changed the nodes.
+  virtual bool Apply(ByteView entry) = 0;
+  [[nodiscard]] virtual Bytes Snapshot() const = 0;
+  [[nodiscard]] virtual State Converted() const = 0;
+};
+// Opens a snapshot that is not in the present format, or refuses it.
+using Migration = Result<std::unique_ptr<EarlierLedger>> (*)(ByteView snapshot);
+[[nodiscard]] Result<std::unique_ptr<EarlierLedger>> NoMigration(ByteView snapshot);
+
+class Ledger {
+ public:
+  // Empty, at index 0, until it is restored.
+  explicit Ledger(Migration migration = NoMigration) : migration_(migration) {}
+  explicit Ledger(State state) : state_(std::move(state)) {}
+
+  // While an earlier release's entries are being applied, only its index and nodes keep up.
+  [[nodiscard]] const State& state() const { return state_; }
+  // Brings the rest up to date. Only entries of the present format may follow, and the first of
+  // those does this by itself.
+  void EndMigration();
+
+  // Applies the next log entry, and answers its batches from `origin`.
+  Applied ApplyEntry(ByteView entry, Incarnation origin);
+
+  [[nodiscard]] Bytes Snapshot() const;
+  // In version 2, as EndMigration would leave it.
+  [[nodiscard]] Bytes EncodedState() const {
+    return earlier_ ? Encode(earlier_->Converted()) : Encode(state_);
+  }
+  // Whether it took the snapshot, which it does only if that is ahead.
+  [[nodiscard]] Result<bool> Restore(ByteView snapshot);
+  // Takes it, wherever it stands.
+  [[nodiscard]] Status Replace(ByteView snapshot);
+  // See salvage.h.
+  void Salvage(const NewEra& era);
+
+ private:
+  void ApplyBatch(ByteView batch, Incarnation origin, Applied& applied);
+  Outcome Execute(Command& command, Applied& applied);
+  Outcome Execute(StreamCommand& command);
+
+  Migration migration_ = NoMigration;
+  std::unique_ptr<EarlierLedger> earlier_;
+  State state_;
+};
+
+}  // namespace sluice::migration::v2

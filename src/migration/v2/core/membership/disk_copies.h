@@ -1,0 +1,59 @@
+// What of the ledger must be on disk, and how much is.
+//
+// Nodes write the ledger to disk behind its commits. A few changes must outlast a reboot of every
+// host, so each makes its entry due. Something then waits until more failure domains than may be
+// lost have reported that entry on disk:
+//
+//   a complete step is sent to flash                 its eviction
+//   such a step is released or aborted               the caller
+//   a stream is rewound, or a consumer retired       the caller
+//   a consumer confirms that it has been told        the stream's releases
+//   a stream that was at rest comes into use         the writers that open it
+//   a stream's first step that comes out of order    that step's admission
+//   the ledger is salvaged                           readers
+//   a node joins, returns or has a new disk          its vote
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+[[nodiscard]] Status Apply(State& state, const OnDisk& report);
+
+// Nothing can be put to it unless a writer opens it first.
+[[nodiscard]] bool AtRest(const Stream& stream);
+// For a step that is about to be declared.
+void NoteOrder(State& state, Stream& stream, Step step);
+// Whether the command, if it succeeds, must never be undone by a reboot.
+[[nodiscard]] bool MustLast(const State& state, const Stream& stream,
+                            const StreamCommand::Action& action);
+
+// What must be on disk before an answer is sent.
+enum class Awaits : std::uint8_t {
+  kNothing,
+  kEra,     // Until then another reboot would begin another in its place.
+  kStream,  // All of its entries that are due, so that a repeat waits as long as the original.
+};
+// For a command that has succeeded.
+[[nodiscard]] Awaits AwaitedBy(const StreamCommand::Action& action);
+// A reader is told nothing that a reboot could take back: not of an era, and not that a step is
+// over. A `refusal` may say the latter. So does the first step of a reader that `resumes`, which
+// shows what its predecessor has released.
+[[nodiscard]] Awaits AwaitedByReader(std::optional<Code> refusal, bool resumes);
+[[nodiscard]] LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awaits);
+
+// Whether every salvage will ask the node, and knows its present disk.
+[[nodiscard]] bool Listed(const Overview& state, const Node& node);
+// Whether some disk of these nodes is sure to be found by the next salvage.
+[[nodiscard]] bool OutlastLosses(const Overview& state, const std::set<NodeId>& nodes);
+// Of these nodes, those whose disk is not the one that the state knows.
+[[nodiscard]] std::set<NodeId> Forgetful(const Overview& state,
+                                         const std::map<NodeId, std::uint64_t>& disks);
+// Whether the furthest of the nodes' states has every entry that was reported on disk.
+[[nodiscard]] bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful);
+
+}  // namespace sluice::migration::v2

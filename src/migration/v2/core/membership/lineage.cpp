@@ -1,0 +1,58 @@
+#include "migration/v2/core/membership/lineage.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "migration/v2/core/membership/salvage.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+constexpr std::size_t kKeptReigns = 64;
+
+void AddReign(Overview& state, const Reign& reign) {
+  if (state.reigns.size() == kKeptReigns) state.reigns.erase(state.reigns.begin());
+  state.reigns.push_back(reign);
+}
+
+}  // namespace
+
+Status Apply(State& state, const BeginReign& begin) {
+  AddReign(state, {begin.id, state.index});
+  return {};
+}
+
+Status Apply(State& state, const Attest& attest) {
+  const Landmark& seen = attest.seen;
+  // The handles of any other era are refused as it is.
+  const bool trusted = seen.era == state.era || state.Continues(seen.era);
+  if (trusted && !HasPassed(state, seen)) {
+    PutAllInDoubt(state, NextEra(state.era, HashOf(seen.reign, seen.index)));
+  }
+  return {};
+}
+
+void ExtendReign(Overview& state) {
+  if (!state.reigns.empty() && !state.reigns.back().cut_short) {
+    state.reigns.back().last = state.index;
+  }
+}
+
+void CutReignShort(Overview& state) { AddReign(state, {.last = state.index, .cut_short = true}); }
+
+Landmark LandmarkOf(const Overview& state) {
+  if (state.reigns.empty() || state.reigns.back().cut_short) return {};
+  return {state.era, state.reigns.back().id, state.reigns.back().last, state.on_disk};
+}
+
+bool HasPassed(const Overview& state, const Landmark& landmark) {
+  const auto covers = [&](const Reign& reign) {
+    if (reign.cut_short) return landmark.on_disk <= reign.last && reign.last < landmark.index;
+    return reign.id == landmark.reign && landmark.index <= reign.last;
+  };
+  const bool long_ago =
+      state.reigns.size() == kKeptReigns && landmark.index <= state.reigns.front().last;
+  return landmark.index == 0 || long_ago || std::ranges::any_of(state.reigns, covers);
+}
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,241 @@
+#include "migration/v2/core/membership/membership.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "migration/v2/core/budget/metadata.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+constexpr std::size_t kMinHostDomains = 3;
+// Far above any arena. Sums over all nodes stay within a signed 64-bit number.
+constexpr std::uint64_t kMaxNodeMemoryBytes = std::uint64_t{1} << 48U;
+
+NodeId DomainFor(const State& state, const NodeInfo& joining) {
+  if (!state.domains_are_hosts) return joining.id;
+  std::set<NodeId> taken;
+  for (const Node& node : state.nodes) {
+    if (node.domain != kNoNode && node.info.host == joining.host) return node.domain;
+    if (node.info.id != joining.id) taken.insert(node.domain);
+  }
+  NodeId domain = 0;
+  while (taken.contains(domain)) ++domain;
+  return domain;
+}
+
+void MapChanged(State& state) {
+  ++state.map_version;
+  state.disk_due = state.index;  // A salvage waits for the nodes that the disks list as alive.
+  state.least_ledger_bytes = state.lendable_bytes = std::numeric_limits<std::uint64_t>::max();
+  for (const Node& node : state.nodes) {
+    if (node.removed) continue;
+    state.least_ledger_bytes = std::min(state.least_ledger_bytes, node.info.ledger_bytes);
+    const std::uint64_t lendable = node.info.lends ? node.info.memory_bytes / 4 * 3 : 0;
+    state.lendable_bytes = std::min(state.lendable_bytes, lendable);
+  }
+  state.changes->nodes = true;
+  state.changes->room = true;
+}
+
+void Enrol(State& state, const NodeInfo& info) {
+  if (info.id >= state.nodes.size()) state.nodes.resize(info.id + 1);
+  Node& node = state.nodes[info.id];
+  node.domain = DomainFor(state, info);
+  if (node.removed) node.joined_at = state.index;
+  if (node.removed || node.dead || node.info.disk != info.disk) node.listed_at = state.index;
+  node.info = info;
+  node.lent_bytes = state.lent_bytes();
+  node.draining = node.draining && !node.removed;
+  node.dead = false;
+  node.removed = false;
+  MapChanged(state);
+}
+
+// If the nodes that it chose among could all be in one stripe.
+bool SurelyInPlace(const Overview& state, const PlacementView& placement) {
+  const PackedNodes& packed = placement.nodes.packed;
+  Stripe choices;
+  if (placement.nodes.moves != nullptr || packed.choices() > Stripe::static_capacity) return false;
+  for (std::size_t place = 0; place < packed.choices(); ++place) {
+    choices.push_back(packed.Choice(place));
+    if (Misplaced(state, choices, place)) return false;
+  }
+  return true;
+}
+
+Status Unknown(const Receipt& receipt) {
+  return Fail(Code::kUnavailable, "node {} has restarted; look at its state again", receipt.node);
+}
+
+// The node that an operator names, unless the map has changed since they looked.
+Result<Node*> NodeToDismiss(State& state, std::uint32_t id, std::uint64_t map_version) {
+  if (map_version != state.map_version) {
+    return Fail(Code::kUnavailable, "the cluster has changed; look at its state again");
+  }
+  if (id >= state.nodes.size() || state.nodes[id].info.id == kNoNode) {
+    return Fail(Code::kInvalidArgument, "there is no node {}", id);
+  }
+  return &state.nodes[id];
+}
+
+}  // namespace
+
+State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders) {
+  std::set<std::string> hosts;
+  for (const NodeInfo& founder : founders) hosts.insert(founder.host);
+  State state{{.policy = policy, .domains_are_hosts = hosts.size() >= kMinHostDomains}};
+  for (const NodeInfo& founder : founders) Enrol(state, founder);
+  return state;
+}
+
+Status Apply(State& state, const Join& join) {
+  const NodeId id = join.node.id;
+  if (id >= kMaxNodes) return Fail(Code::kTooLarge, "node ids end at {}", kMaxNodes - 1);
+  if (join.node.memory_bytes > kMaxNodeMemoryBytes) {
+    return Fail(Code::kTooLarge, "node {} claims more memory than a node can use", id);
+  }
+  const Node before = id < state.nodes.size() ? state.nodes[id] : Node{};
+  const bool restarted = before.info.incarnation != join.node.incarnation;
+  if (before.info.incarnation != join.replaces) return Unknown({id});
+  if (!restarted && (before.removed || !before.dead)) return {};
+  Enrol(state, join.node);
+  state.nodes[id].recovering = true;
+  if (!restarted) return {};
+  // What an earlier process said of its flash and its repairs no longer counts.
+  state.nodes[id].repair = {};
+  for (auto& [generation, buffer] : state.buffers) {
+    const Share share = buffer.ShareOf(id);
+    state.SetShare(buffer, id, {share.bytes, share.evicted, share.evicted});
+  }
+  return {};
+}
+
+Status Apply(State& state, const Recovered& recovered) {
+  Node* node = state.FindNode(recovered.node);
+  if (node == nullptr) return Unknown(recovered.node);
+  if (std::exchange(node->recovering, false)) MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const DeclareDead& death) {
+  Node* node = state.FindNode(death.node);
+  if (node == nullptr) return Unknown(death.node);
+  if (std::exchange(node->dead, true)) return {};
+  ++node->times_declared_dead;
+  MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const Drain& drain) {
+  const Result<Node*> named = NodeToDismiss(state, drain.node, drain.map_version);
+  if (!named) return Fail(named.error());
+  Node* leaving = *named;
+  if (leaving->draining || leaving->removed) return {};
+  std::size_t staying = 0;
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (&node == leaving || !TakesPuts(node.state())) continue;
+    ++staying;
+    domains.insert(node.domain);
+  }
+  if (staying < kMinNodes || domains.size() < kMinHostDomains) {
+    return Fail(Code::kInvalidArgument,
+                "draining node {} would leave {} nodes in {} failure domains, and protection "
+                "needs {}; add a node first",
+                drain.node, staying, domains.size(), kMinNodes);
+  }
+  leaving->draining = true;
+  MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const Remove& remove) {
+  const Result<Node*> named = NodeToDismiss(state, remove.node, remove.map_version);
+  if (!named) return Fail(named.error());
+  Node* node = *named;
+  if (node->removed) return {};
+  if (!node->dead && !(node->draining && node->stored_bytes == 0)) {
+    return Fail(Code::kInvalidArgument, "node {} is {}, not dead; drain it instead", remove.node,
+                StateName(node->state()));
+  }
+  node->removed = true;
+  MapChanged(state);
+  return {};
+}
+
+Status Apply(State& state, const ReportRepair& report) {
+  Node* node = state.FindNode(report.node);
+  if (node == nullptr) return Unknown(report.node);
+  if (report.as_of < node->repair_reported_at) return {};
+  node->repair = {std::min(report.load.unspilled_bytes, node->info.memory_bytes),
+                  report.load.lacking};
+  node->repair_reported_at = state.index;
+  state.changes->room = true;
+  return {};
+}
+
+std::uint32_t LossesCovered(const Overview& state) {
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (!node.removed) domains.insert(node.domain);
+  }
+  // A majority of the ledger's voters must outlast them.
+  const std::uint32_t parity = state.policy.parity;
+  return domains.size() > 2 * parity ? parity : std::min(parity, 1U);
+}
+
+ClusterMap MapOf(const Overview& state) {
+  ClusterMap map{.version = state.map_version,
+                 .policy = state.policy,
+                 .max_request_items = MaxRequestItems(state),
+                 .era = state.era};
+  for (const Node& node : state.nodes) {
+    map.nodes.push_back({node.info.control, node.info.data, node.domain, node.state()});
+  }
+  return map;
+}
+
+bool Misplaced(const Overview& state, const PlacementView& placement, std::size_t fragment) {
+  const std::size_t width = placement.striping.width();
+  return Misplaced(state, placement.StripeAt(fragment / width), fragment % width);
+}
+
+std::vector<std::uint32_t> FindMisplaced(const Overview& state, const PlacementView& placement) {
+  std::vector<std::uint32_t> misplaced;
+  if (SurelyInPlace(state, placement)) return misplaced;
+  for (std::uint32_t fragment = 0; fragment < placement.nodes.size();) {
+    const Stripe stripe = placement.StripeAt(fragment / placement.striping.width());
+    for (std::size_t column = 0; column < stripe.size(); ++column, ++fragment) {
+      if (Misplaced(state, stripe, column)) misplaced.push_back(fragment);
+    }
+  }
+  return misplaced;
+}
+
+bool CanAdopt(const Overview& state, const PlacementView& placement, std::size_t fragment,
+              NodeId node) {
+  Stripe others = placement.StripeAt(fragment / placement.striping.width());
+  others[fragment % others.size()] = kNoNode;
+  return MayHold(state, state.nodes[node], {others.data(), others.size()});
+}
+
+NodeId AdopterOf(const Overview& state, const PlacementView& placement, std::size_t fragment,
+                 std::uint64_t round) {
+  // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
+  constexpr std::uint64_t kGuesses = 32;
+  const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
+  std::uint64_t place = 0;
+  for (std::uint64_t tries = 0; tries < kGuesses + state.nodes.size(); ++tries) {
+    place = tries < kGuesses ? HashOf(placement.put, fragment, round, tries) : place + 1;
+    place %= state.nodes.size();
+    const Node& node = state.nodes[place];
+    if (node.memory_used() + bytes <= node.info.memory_bytes &&
+        CanAdopt(state, placement, fragment, place)) {
+      return place;
+    }
+  }
+  return kNoNode;
+}
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,53 @@
+// Nodes coming and going, and what that means for the fragments placed on them.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// `founders` are in order of id, from 0.
+[[nodiscard]] State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders);
+
+[[nodiscard]] Status Apply(State& state, const Join& join);
+[[nodiscard]] Status Apply(State& state, const Recovered& recovered);
+[[nodiscard]] Status Apply(State& state, const DeclareDead& death);
+[[nodiscard]] Status Apply(State& state, const Drain& drain);
+[[nodiscard]] Status Apply(State& state, const Remove& remove);
+[[nodiscard]] Status Apply(State& state, const ReportRepair& report);
+
+// How many failure domains the cluster is meant to be able to lose at once. A dead node still
+// counts: only an operator, by removing it, settles for less.
+[[nodiscard]] std::uint32_t LossesCovered(const Overview& state);
+
+[[nodiscard]] ClusterMap MapOf(const Overview& state);
+
+// Whether a node may hold a fragment of a stripe that `others` hold too: it takes puts, and shares
+// a failure domain with none of them. They are nodes of the ledger, or kNoNode.
+[[nodiscard]] inline bool MayHold(const Overview& state, const Node& node,
+                                  std::span<const NodeId> others) {
+  return TakesPuts(node.state()) && std::ranges::none_of(others, [&](NodeId other) {
+           return other != kNoNode && state.nodes[other].domain == node.domain;
+         });
+}
+
+// Whether a fragment should move: its node takes no puts, or shares a failure domain with an
+// earlier fragment of the stripe.
+[[nodiscard]] inline bool Misplaced(const Overview& state, const Stripe& stripe,
+                                    std::size_t column) {
+  return stripe[column] != kNoNode &&
+         !MayHold(state, state.nodes[stripe[column]], {stripe.data(), column});
+}
+[[nodiscard]] bool Misplaced(const Overview& state, const PlacementView& placement,
+                             std::size_t fragment);
+// All that are. If the put's choice of nodes is sound, it takes no walk over the fragments.
+[[nodiscard]] std::vector<std::uint32_t> FindMisplaced(const Overview& state,
+                                                       const PlacementView& placement);
+// Whether `node` could take a misplaced fragment without doubling up in a domain.
+[[nodiscard]] bool CanAdopt(const Overview& state, const PlacementView& placement,
+                            std::size_t fragment, NodeId node);
+// The one node that should take it, the same on every replica; kNoNode if none that can has
+// room. Each round draws afresh.
+[[nodiscard]] NodeId AdopterOf(const Overview& state, const PlacementView& placement,
+                               std::size_t fragment, std::uint64_t round);
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,38 @@
+// Going on from a state whose last entries may be missing.
+//
+// Those entries may have released, aborted or rewound any step that was only in memory, so none of
+// those is kept. The end of a step that was sent to flash is on disk before anyone is told of it
+// (disk_copies.h), so those stay if the disks vouch for the state. Each stream that may have lost a
+// step remembers where, and takes no more until it is rewound.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+struct NewEra {
+  LogIndex first_index = 0;
+  Era era = 0;
+  bool vouched = false;  // The state has every entry that was reported on disk.
+};
+
+void Salvage(State& state, const NewEra& next);
+// For a ledger that turns out to lack calls that it had vouched for. It may have been serving other
+// clients meanwhile, so its complete steps stay.
+void PutAllInDoubt(State& state, Era era);
+// Their effect on one stream's own record. A dormant stream has it when it is recalled.
+void SalvageRecord(const State& state, Stream& stream);
+
+// For a caller in `epoch` who has the step open. If salvages since have kept that very step, this
+// is the epoch that stands for the caller's in the present era. Otherwise it is the caller's own.
+[[nodiscard]] Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step);
+
+// Whether `epoch` is of an earlier era, and the salvages since have cost the stream nothing.
+[[nodiscard]] bool LostNothingSince(const State& state, const Stream& stream, Epoch epoch);
+
+// Whether the command is from an era of which this ledger may lack even what was on disk. It shows
+// that its stream existed then, and had reached its epoch.
+[[nodiscard]] bool RevealsLoss(const State& state, const StreamCommand& command);
+void NoteRevealedLoss(Stream& stream, Epoch epoch);
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,54 @@
+// The part of the ledger that does not grow with streams, steps or ranks. Most parts of a node need
+// no more of it.
+#pragma once
+
+#include <vector>
+
+#include "base/era.h"
+#include "migration/v2/core/membership/node.h"
+
+namespace sluice::migration::v2 {
+
+// A stretch of the log under one leader. See membership/lineage.h.
+struct Reign {
+  std::uint64_t id = 0;
+  LogIndex last = 0;
+  bool cut_short = false;  // By a salvage, which may lack its later entries.
+};
+
+struct Overview {
+  LogIndex index = 0;
+  // Of every decision so far, so that replicas can be compared at each entry for next to nothing.
+  std::uint64_t outcomes_hash = 0;
+  StripePolicy policy;
+  bool domains_are_hosts = false;
+  std::uint64_t map_version = 0;
+  std::vector<Node> nodes;               // By NodeId.
+  std::uint64_t least_ledger_bytes = 0;  // Of those that are not removed.
+  std::uint64_t lendable_bytes = 0;      // By each of them. See budget/loan.h.
+  std::uint64_t loan_bytes = 0;          // For steps,
+  std::uint64_t dormant_loan_bytes = 0;  // and for dormant streams.
+
+  Era era = 0;
+  LogIndex era_began_at = 0;
+  Era vouched_since = 0;      // The disks have vouched for every salvage since this era.
+  LogIndex disk_due = 0;      // The last entry that must reach disk. See disk_copies.h.
+  LogIndex on_disk = 0;       // The last that is known to have.
+  std::vector<Reign> reigns;  // The last few, oldest first.
+
+  std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
+  std::uint64_t index_bytes = 0;     // The part of that for each store's index of tiny puts.
+
+  [[nodiscard]] std::uint64_t lent_bytes() const { return loan_bytes + dormant_loan_bytes; }
+  // A bound on the memory that the whole ledger takes.
+  [[nodiscard]] std::uint64_t whole_bytes() const { return metadata_bytes + dormant_loan_bytes; }
+  // Whether it is an earlier era, of which this ledger has all that was reported on disk.
+  [[nodiscard]] bool Continues(Era earlier) const {
+    return vouched_since <= earlier && earlier < era;
+  }
+  // Null unless the receipt is from the node's present incarnation.
+  [[nodiscard]] const Node* FindNode(const Receipt& receipt) const;
+  [[nodiscard]] Node* FindNode(const Receipt& receipt);
+};
+
+}  // namespace sluice::migration::v2

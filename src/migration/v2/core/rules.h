@@ -1,0 +1,55 @@
+// What each command does to the state. A command that fails changes nothing.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// The stream that a command is about. It may be new, and not yet in the state.
+struct StreamContext {
+  State& state;
+  const std::string& name;
+  Stream& stream;
+  bool needs_body = false;           // Set, with success returned, when a digest is unknown.
+  std::optional<Digest> to_check{};  // Likewise, when index lists must be checked first.
+
+  // Wakes whoever waits on the stream, and has admission look again.
+  void Changed() {
+    state.changes->streams.insert(name);
+    state.changes->room = true;
+  }
+};
+
+// put_rules.cpp
+[[nodiscard]] Status Apply(StreamContext& context, Declare& declare);
+[[nodiscard]] Status Apply(StreamContext& context, Commit& commit);
+
+// read_rules.cpp
+[[nodiscard]] Status Apply(StreamContext& context, const Pin& pin);
+[[nodiscard]] Status Apply(StreamContext& context, const Unpin& unpin);
+[[nodiscard]] Status Apply(StreamContext& context, const WithdrawPins& withdrawal);
+[[nodiscard]] Status Apply(StreamContext& context, const Release& release);
+[[nodiscard]] Status Apply(StreamContext& context, const Retire& retire);
+
+// writer_rules.cpp
+[[nodiscard]] Status Apply(StreamContext& context, const SetWriter& change);
+[[nodiscard]] Status Apply(StreamContext& context, const WithdrawWriter& withdrawal);
+[[nodiscard]] Status Apply(StreamContext& context, const SetLost& change);
+
+// stream_rules.cpp
+[[nodiscard]] Status Apply(StreamContext& context, const CloseStream& close);
+[[nodiscard]] Status Apply(StreamContext& context, const Abort& abort);
+[[nodiscard]] Status Apply(StreamContext& context, const Rewind& rewind);
+[[nodiscard]] Status Apply(StreamContext& context, const LapseClaim& lapse);
+
+// upkeep_rules.cpp. Their senders watch the state, so these do nothing rather than fail.
+void Apply(State& state, Buffer& buffer, const Expire& expire);
+void Apply(State& state, Buffer& buffer, const EndPins& end);
+void Apply(State& state, Buffer& buffer, const StartSpill& start);
+void Apply(State& state, Buffer& buffer, const CopyAhead& copy);
+void Apply(State& state, Buffer& buffer, const Spilled& spilled);
+void Apply(State& state, Buffer& buffer, const Adopt& adopt);
+void Apply(State& state, Buffer& buffer, const Fence& fence);
+void Apply(State& state, Buffer& buffer, const WriteOff& loss);
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,95 @@
+// The ledger's contents. Encoded, this is the snapshot format.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <boost/unordered/unordered_map.hpp>
+
+#include "base/codec.h"
+#include "migration/v2/core/overview.h"
+#include "migration/v2/core/steps/buffer.h"
+#include "migration/v2/core/streams/dormant_streams.h"
+#include "migration/v2/core/streams/stream.h"
+#include "migration/v2/protocol/commands.h"
+
+namespace sluice::migration::v2 {
+
+// A declaration or a list of boxes, kept once for all the buffers or tilings that use it.
+template <class T>
+struct Interned {
+  std::shared_ptr<const T> value;
+  std::uint64_t references = 0;
+  std::uint64_t metadata_bytes = 0;
+  TilingId tiling = kNoTiling;  // A declaration's newest, for its next buffer.
+};
+// Its order differs between replicas, so no rule may walk it.
+template <class T>
+using Pool = boost::unordered_map<Digest, Interned<T>>;
+
+struct SharedTiling {
+  Digest declared;
+  std::shared_ptr<Tiling::Saved> saved;  // It holds a reference to each list that this names.
+  std::uint64_t references = 0;
+  std::uint64_t metadata_bytes = 0;
+  Unsaved<std::shared_ptr<Tiling>> index;
+};
+
+// What an entry changed that someone may be waiting for. A put that is not the last is no change.
+struct Changes {
+  std::set<std::string> streams;
+  std::set<Generation> buffers;  // Freed ones too.
+  std::set<Generation> evicted;  // By admission, so none has been opened or freed since.
+  bool nodes = false;
+  bool on_disk = false;
+  bool room = false;  // Admission is worth another look.
+};
+
+// The part of the ledger that grows with its use.
+struct Records {
+  std::map<std::string, Stream, std::less<>> streams;
+  DormantStreams dormant;
+  std::map<Generation, Buffer> buffers;
+  std::map<Generation, Buffer> remembered;  // Freed, but kept to judge late retries by.
+  Pool<Declaration> declarations;
+  Pool<BoxList> box_lists;
+  std::map<TilingId, SharedTiling> tilings;
+  TilingId last_tiling = kNoTiling;
+  Generation last_generation{};
+  Generation overdrawn_by{};  // The last buffer that was let past the metadata budget.
+  std::uint64_t last_spill_order = 0;
+  std::uint64_t stream_metadata_bytes = 0;  // The streams' own part of `metadata_bytes`.
+
+  // Kept in step with the above, so that an entry costs no pass over all buffers or streams.
+  std::set<Generation> short_of_metadata;
+  std::uint64_t promised_bytes = 0;
+  std::set<std::pair<LogIndex, std::string>> finished_streams;
+  Unsaved<std::set<Generation>> line;  // See admission/line.h.
+  Unsaved<StepSize> claimed;           // See admission/claims.h.
+
+  Unsaved<Changes> changes;
+};
+
+struct State : Overview, Records {
+  [[nodiscard]] const Stream* FindStream(std::string_view name) const;
+  [[nodiscard]] const Buffer* FindBuffer(Generation generation) const;
+  [[nodiscard]] const Buffer* FindLive(const Stream& stream, Step step) const;
+  [[nodiscard]] Buffer* FindLive(const Stream& stream, Step step);
+  [[nodiscard]] const Buffer* FindRemembered(const Stream& stream, Step step) const;
+
+  void Touch(const Buffer& buffer);
+  // After any change to the buffer's reservation, completeness, pins or lists.
+  void Reckon(Buffer& buffer);
+  // Enough after a change to its stored bytes alone.
+  void ReckonPromise(Buffer& buffer);
+  // These keep the node's sums in step.
+  void GrowShare(Buffer& buffer, NodeId node, std::uint64_t bytes);
+  void SetShare(Buffer& buffer, NodeId node, const Share& share);
+  void DropShares(Buffer& buffer);
+};
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,135 @@
+// The ledger's record of one step.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <boost/container/flat_map.hpp>
+
+#include "base/codec.h"
+#include "migration/v2/core/sets.h"
+#include "migration/v2/core/steps/placements.h"
+#include "migration/v2/core/steps/tiling.h"
+#include "migration/v2/core/tags.h"
+#include "migration/v2/protocol/commands.h"
+
+namespace sluice::migration::v2 {
+
+// What tells a repeat of a put from a conflict with it.
+struct Put {
+  Rank participant = 0;
+  Tiling::Slot slot = 0;       // Its layout's, in the buffer's tiling.
+  std::uint64_t contents = 0;  // Half of their digest.
+};
+
+// One node's part of one buffer, in StoredBytes: evicted <= spilled <= bytes.
+struct Share {
+  std::uint64_t bytes = 0;
+  std::uint64_t spilled = 0;
+  std::uint64_t evicted = 0;
+  [[nodiscard]] std::uint64_t resident() const { return bytes - evicted; }
+  // Some of it is both in memory and on flash.
+  [[nodiscard]] bool evictable() const { return spilled > evicted; }
+};
+
+struct GroupProgress {
+  RankSet released;
+  bool gave_up = false;
+};
+
+struct PinHolder {
+  SessionId session{};
+  std::uint32_t serial = 0;  // The Pin's.
+};
+
+// In the ledger's own memory.
+struct Growth {
+  std::uint64_t added = 0;
+  std::uint64_t whole = 0;  // If the step shared nothing with others.
+};
+
+using TilingId = std::uint64_t;
+inline constexpr TilingId kNoTiling = 0;
+
+struct Buffer {
+  struct Lookups {
+    std::shared_ptr<const Declaration> declaration;
+    std::shared_ptr<const Tiling> tiling;
+    PlaceTable by_slot;  // Of `puts`.
+  };
+
+  // See core/steps/lists.h.
+  struct Lists {
+    Digest layouts;                 // The sum of those of all its puts.
+    std::uint64_t table_bytes = 0;  // They do not count as written.
+    std::uint64_t room = 0;         // For tables, in the reservation.
+  };
+
+  Generation generation{};
+  std::string stream;
+  Step step = 0;
+  Epoch epoch = 0;
+  LogIndex declared_at = 0;
+  Digest declared;
+  std::uint64_t expected_bytes = 0;
+
+  std::optional<std::uint64_t> reservation;  // Set once admitted.
+  std::uint64_t promised_bytes = 0;          // The part of it that is still to be filled.
+  bool expired = false;
+  std::uint64_t progress = 0;     // Counts the events that restart the fill timeout.
+  std::uint64_t spill_order = 0;  // Nodes copy buffers to flash in this order. 0: not at all.
+  bool stays_in_memory = false;   // Though it is copied: see CopyAhead.
+  LogIndex lasting_from = 0;      // The entry since which it has been `lasting`.
+
+  std::vector<Put> puts;
+  Placements placements;  // None once it is freed.
+  std::uint64_t written_bytes = 0;
+  std::uint64_t stored_bytes = 0;
+  Lists lists;
+  SharedValues shared;
+  TilingId tiling = kNoTiling;  // Has the layout of each put, and perhaps others.
+  boost::container::flat_map<NodeId, Share> shares;
+  std::set<PutId> fenced;
+  LogIndex all_fenced_at = 0;  // So is every attempt that began before this.
+  LogIndex moved_at = 0;       // When a fragment was last adopted.
+  bool lost = false;           // In part at least. Its shares leave out what is gone: see WriteOff.
+
+  RankSet sealed;
+  std::vector<GroupProgress> groups;  // As in the declaration.
+  std::map<std::pair<Consumer, Token>, PinHolder> pins;
+  std::map<Consumer, LogIndex> unpinned_at;
+
+  std::uint64_t metadata_bytes = 0;  // Its own record's, without its puts.
+  std::uint64_t puts_metadata = 0;   // Its puts' own records.
+  std::uint64_t index_bytes = 0;     // Its part of the state's, which is part of that.
+  std::uint64_t whole_metadata = 0;  // With all that it refers to, shared or not.
+  // The ledger refused a put that needed this. Others wait too, and so store nothing in vain.
+  std::optional<Growth> short_of;
+
+  Unsaved<Lookups> lookups;
+
+  [[nodiscard]] const Declaration& declaration() const { return *lookups->declaration; }
+  [[nodiscard]] const Tiling& tiles() const { return *lookups->tiling; }
+  [[nodiscard]] bool complete() const { return sealed.full(); }
+  [[nodiscard]] bool has_room() const { return reservation && !short_of; }
+  // It is to outlive a reboot of every node. See core/membership/disk_copies.h.
+  [[nodiscard]] bool lasting() const { return spill_order != 0 && complete(); }
+  [[nodiscard]] bool evicted() const;  // From any node's memory.
+  [[nodiscard]] BufferState state() const;
+  // The eviction rule: a buffer that is being filled or read never leaves memory.
+  [[nodiscard]] bool MayLeaveMemory() const;
+  // To make room for a backlog, once it is on flash.
+  [[nodiscard]] bool OfferedForEviction() const { return spill_order != 0 && !stays_in_memory; }
+  // An index into `puts`.
+  [[nodiscard]] std::optional<std::uint32_t> PutAt(Tiling::Slot slot) const;
+  // For each of `puts` in turn, so that PutAt finds it.
+  void IndexNextPut();
+  [[nodiscard]] Share ShareOf(NodeId node) const;
+  [[nodiscard]] std::string Name() const;
+};
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,222 @@
+#include "migration/v2/core/steps/buffers.h"
+
+#include <algorithm>
+
+#include <boost/container/small_vector.hpp>
+
+#include "base/growth.h"
+#include "migration/v2/core/admission/claims.h"
+#include "migration/v2/core/admission/line.h"
+#include "migration/v2/core/budget/metadata.h"
+#include "migration/v2/core/membership/disk_copies.h"
+#include "migration/v2/core/steps/pools.h"
+#include "migration/v2/core/streams/news.h"
+#include "migration/v2/protocol/declaration.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+// A producer's retry can lag by only as many steps as can be freed without it.
+constexpr std::size_t kRememberedSteps = 3;
+
+void LetGoOfMetadata(State& state, Buffer& buffer) {
+  LeaveTiling(state, buffer);
+  LetGoOfDeclaration(state, buffer.declared);
+  state.metadata_bytes -= buffer.metadata_bytes + buffer.puts_metadata;
+}
+
+Buffer TakeOut(State& state, Buffer& buffer) {
+  state.Touch(buffer);
+  buffer.reservation = 0;
+  buffer.short_of.reset();
+  state.DropShares(buffer);
+  state.index_bytes -= std::exchange(buffer.index_bytes, 0);
+  state.Reckon(buffer);
+  AbandonOvergrownTiling(state, buffer);
+  Stream& stream = state.streams.at(buffer.stream);
+  stream.live.erase(buffer.step);
+  stream.unfinished.erase(buffer.step);
+  stream.freed.Add(buffer.step);
+  ++stream.freed_steps;
+  UpdateLine(state, stream);
+  return std::move(state.buffers.extract(buffer.generation).mapped());
+}
+
+void Remember(State& state, Buffer buffer) {
+  buffer.placements = {};
+  const std::uint64_t before = std::exchange(buffer.puts_metadata, RememberedPutsMetadata(buffer));
+  state.metadata_bytes -= before - buffer.puts_metadata;
+
+  Stream& stream = state.streams.at(buffer.stream);
+  stream.remembered[buffer.step] = buffer.generation;
+  state.remembered.emplace(buffer.generation, std::move(buffer));
+  if (stream.remembered.size() > kRememberedSteps) {
+    const auto by_age = &std::pair<const Step, Generation>::second;
+    ForgetRemembered(state, std::ranges::min_element(stream.remembered, {}, by_age)->second);
+  }
+  const std::uint64_t budget = MetadataBudget(state);
+  while (state.metadata_bytes > budget / 2 && state.remembered.size() > 1 &&
+         (state.remembered.size() > stream.remembered.size() || state.metadata_bytes > budget)) {
+    ForgetRemembered(state, state.remembered.begin()->first);
+  }
+}
+
+bool IsKept(const Stream& stream, const Buffer& buffer) {
+  const auto& freed = stream.freed.intervals;
+  return buffer.declaration().keep_newest && buffer.step == stream.live.rbegin()->first &&
+         (freed.empty() || freed.rbegin()->first < buffer.step);
+}
+
+auto StoredByChoice(const Striping& striping, const PackedNodes& nodes) {
+  boost::container::small_vector<std::uint64_t, 16> stored(nodes.choices());
+  const std::size_t last_stripe = nodes.size() - striping.width();
+  for (std::size_t fragment = 0; fragment < last_stripe; ++fragment) {
+    stored[nodes.PlaceOf(fragment)] += StoredBytes(striping.fragment_bytes);
+  }
+  for (std::uint32_t column = 0; column < striping.width(); ++column) {
+    const std::uint64_t length = striping.Length(last_stripe / striping.width(), column);
+    if (length > 0) stored[nodes.PlaceOf(last_stripe + column)] += StoredBytes(length);
+  }
+  return stored;
+}
+
+}  // namespace
+
+Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
+                     const Digest& declared, std::shared_ptr<const Declaration> declaration) {
+  const Interned<Declaration>& interned = HoldDeclaration(state, declared, std::move(declaration));
+  Stream& stream = state.streams[stream_name];
+  state.last_generation = Generation{static_cast<std::uint64_t>(state.last_generation) + 1};
+
+  Buffer& buffer = state.buffers[state.last_generation];
+  buffer.generation = state.last_generation;
+  buffer.stream = stream_name;
+  buffer.step = step;
+  buffer.epoch = stream.epoch();
+  buffer.declared_at = state.index;
+  buffer.declared = declared;
+  buffer.lookups->declaration = interned.value;
+  UseNewestTiling(state, buffer);
+  buffer.expected_bytes = ExpectedBytes(buffer.declaration());
+  buffer.lists.room = std::min(stream.table_bytes, buffer.expected_bytes);
+  buffer.sealed.members.resize(buffer.declaration().participants);
+  for (const ConsumerGroup& group : buffer.declaration().consumers) {
+    buffer.groups.emplace_back().released.members.resize(group.ranks);
+  }
+  ApplyRetirements(stream, buffer);
+
+  NoteOrder(state, stream, step);
+  // A group that a reboot made the ledger forget would not be told of the rewind that follows.
+  const auto known = [&](const ConsumerGroup& group) { return stream.groups.contains(group.name); };
+  if (!std::ranges::all_of(buffer.declaration().consumers, known)) {
+    stream.disk_due = state.disk_due = state.index;
+  }
+  stream.live[step] = buffer.generation;
+  stream.unfinished.insert(step);
+  stream.NoteDeclaration(buffer);
+  NoteGroups(stream, buffer.declaration());
+  UpdateLine(state, stream);
+  state.Reckon(buffer);
+  state.Touch(buffer);
+  buffer.whole_metadata = interned.metadata_bytes + buffer.metadata_bytes + EmptyTilingMetadata();
+  return buffer;
+}
+
+void RecordPut(State& state, Buffer& buffer, const Put& put, const PackedPlacement& placement) {
+  const std::uint64_t metadata_bytes = MetadataOf(state, placement);
+  buffer.puts_metadata += metadata_bytes;
+  state.metadata_bytes += metadata_bytes;
+  const std::uint64_t index_bytes = IndexMetadata(state, placement.striping);
+  buffer.index_bytes += index_bytes;
+  state.index_bytes += index_bytes;
+  PushBack(buffer.puts, put);
+  buffer.IndexNextPut();
+  buffer.placements.Add(placement);
+  buffer.written_bytes += placement.striping.bytes;
+
+  const std::size_t shares = buffer.shares.size();
+  const PackedNodes nodes = PlacementView::Of(placement).nodes.packed;
+  const auto stored = StoredByChoice(placement.striping, nodes);
+  for (std::size_t place = 0; place < stored.size(); ++place) {
+    if (stored[place] == 0) continue;
+    state.GrowShare(buffer, nodes.Choice(place), stored[place]);
+    buffer.stored_bytes += stored[place];
+  }
+  buffer.shares.size() > shares ? state.Reckon(buffer) : state.ReckonPromise(buffer);
+}
+
+void ApplyRetirements(const Stream& stream, Buffer& buffer) {
+  for (const Retiree& retired : stream.retired) {
+    const std::optional<std::size_t> group = FindGroup(buffer.declaration(), retired.group);
+    if (!group) continue;
+    RankSet& released = buffer.groups[*group].released;
+    if (!retired.rank) {
+      released.AddAll();
+    } else if (*retired.rank < released.members.size()) {
+      released.Add(*retired.rank);
+    }
+    std::erase_if(buffer.pins, [&](const auto& pin) {
+      const Consumer& holder = pin.first.first;
+      return holder.group == retired.group && released.Has(holder.rank);
+    });
+  }
+}
+
+bool AllReleased(const Buffer& buffer) {
+  const auto released = [](const GroupProgress& group) { return group.released.full(); };
+  return std::ranges::all_of(buffer.groups, released);
+}
+
+void FreeIfReleased(State& state, Buffer& buffer) {
+  if (!AllReleased(buffer)) return;
+  if (buffer.complete()) {
+    if (!IsKept(state.streams.at(buffer.stream), buffer)) Remember(state, TakeOut(state, buffer));
+    return;
+  }
+  // A step that everyone skipped still fills, so that its producers see nothing amiss.
+  if (!buffer.expired && std::ranges::none_of(buffer.groups, &GroupProgress::gave_up)) return;
+  Note(state.streams.at(buffer.stream).given_up, buffer.step);
+  Discard(state, buffer);
+}
+
+void FreeIfOnlyKept(State& state, const Stream& stream, Step later) {
+  if (stream.live.empty() || stream.live.rbegin()->first > later) return;
+  Buffer& newest = state.buffers.at(stream.live.rbegin()->second);
+  if (newest.complete() && AllReleased(newest)) Remember(state, TakeOut(state, newest));
+}
+
+void Discard(State& state, Buffer& buffer) {
+  Buffer taken = TakeOut(state, buffer);
+  LetGoOfMetadata(state, taken);
+}
+
+void ForgetRemembered(State& state, Generation generation) {
+  Buffer& buffer = state.remembered.at(generation);
+  state.streams.at(buffer.stream).remembered.erase(buffer.step);
+  LetGoOfMetadata(state, buffer);
+  state.remembered.erase(generation);
+}
+
+void Note(std::set<Step>& steps, Step step) {
+  constexpr std::size_t kNotedSteps = 4096;
+  steps.insert(step);
+  if (steps.size() > kNotedSteps) steps.erase(steps.begin());
+}
+
+void RebuildLookups(State& state) {
+  RebuildTilings(state);
+  for (auto* buffers : {&state.buffers, &state.remembered}) {
+    for (auto& [generation, buffer] : *buffers) {
+      buffer.lookups->declaration = state.declarations.at(buffer.declared).value;
+      buffer.lookups->tiling = state.tilings.at(buffer.tiling).index.value;
+      for (std::size_t put = 0; put < buffer.puts.size(); ++put) buffer.IndexNextPut();
+      buffer.placements.RebuildLookups();
+    }
+  }
+  for (auto& [name, stream] : state.streams) {
+    UpdateLine(state, stream);
+    CountClaim(state, stream);
+  }
+}
+
+}  // namespace sluice::migration::v2

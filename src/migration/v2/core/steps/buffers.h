@@ -1,0 +1,32 @@
+// A buffer's birth and death, and the bookkeeping that must stay in step with them.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// The step is new to the stream. `declaration` is valid, and has the digest `declared`.
+Buffer& CreateBuffer(State& state, const std::string& stream, Step step, const Digest& declared,
+                     std::shared_ptr<const Declaration> declaration);
+
+// The put is valid, and no other of the buffer has its slot.
+void RecordPut(State& state, Buffer& buffer, const Put& put, const PackedPlacement& placement);
+
+// Counts the retired consumers as having released the buffer.
+void ApplyRetirements(const Stream& stream, Buffer& buffer);
+
+[[nodiscard]] bool AllReleased(const Buffer& buffer);
+// Frees the buffer if every consumer has released it and no more is to come.
+void FreeIfReleased(State& state, Buffer& buffer);
+// Frees the step that the stream keeps for observers, if that comes before `later`.
+void FreeIfOnlyKept(State& state, const Stream& stream, Step later);
+// Frees it regardless, and keeps nothing of it.
+void Discard(State& state, Buffer& buffer);
+void ForgetRemembered(State& state, Generation generation);
+// Adds to a stream's bounded list of steps that ended in an unusual way.
+void Note(std::set<Step>& steps, Step step);
+
+// Works out the lookups that a snapshot leaves out.
+void RebuildLookups(State& state);
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,30 @@
+// What the ledger does about index lists, which it never sees.
+//
+// A step that has any is completed only by a commit whose sender has read them all and found no
+// overlap. The stream remembers which cuts have passed, so a cut is checked once, not once a step.
+#pragma once
+
+#include <optional>
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// Names the declaration and the layouts of a buffer's puts, in whatever order they came. Nothing
+// if none of them has lists.
+[[nodiscard]] std::optional<Digest> ListedCutOf(const Buffer& buffer);
+
+// The cut that `commit` would leave the buffer with, if that has lists which nobody has checked.
+// `added` is the size of its put's table, or nothing if it adds no put.
+[[nodiscard]] std::optional<Digest> UncheckedCut(const Stream& stream, const Buffer& buffer,
+                                                 const Commit& commit,
+                                                 std::optional<std::uint64_t> added);
+
+// For a put that has just been recorded. Its table takes room on top of the declared bytes, and so
+// will those of the puts and steps that are to come.
+void NoteLists(State& state, Buffer& buffer, const Digest& layout, std::uint64_t table_bytes);
+
+// For a buffer that `commit` has just completed.
+void RememberCut(Stream& stream, const Buffer& buffer, const Commit& commit);
+
+}  // namespace sluice::migration::v2

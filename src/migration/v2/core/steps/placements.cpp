@@ -1,0 +1,129 @@
+#include "migration/v2/core/steps/placements.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/growth.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+constexpr std::size_t kIdBytes = 8;
+
+struct ShortStriping {
+  std::uint64_t bytes = 0;
+  std::uint32_t fragment_blocks = 0;
+  std::uint32_t columns = 0;  // Four times the data fragments, plus the parity.
+};
+
+ShortStriping Shortened(const Striping& striping) {
+  return {striping.bytes, static_cast<std::uint32_t>(striping.fragment_bytes / kBlockBytes),
+          4 * striping.data + striping.parity};
+}
+
+std::uint64_t IdAt(const Placements& placements, std::uint32_t index) {
+  const std::byte* start = &placements.packed[placements.lookups->starts[index]];
+  return boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(start));
+}
+
+// With where its nodes start.
+std::pair<Striping, std::size_t> StripingAt(const Bytes& packed, std::size_t start) {
+  codec::Reader reader(ByteView(packed).subspan(start + kIdBytes));
+  const auto [bytes, blocks, columns] = reader.Next<ShortStriping>();
+  return {{bytes, static_cast<std::uint32_t>(blocks * kBlockBytes), columns / 4, columns % 4},
+          packed.size() - reader.rest().size()};
+}
+
+void Index(Placements& placements, std::size_t start) {
+  Check(start <= std::numeric_limits<std::uint32_t>::max(), "a step's placements fit 4 GiB");
+  PushBack(placements.lookups->starts, start);
+  placements.lookups->by_id.Add([&](std::uint32_t index) { return IdAt(placements, index); });
+}
+
+}  // namespace
+
+PlacementView PlacementView::Of(const PackedPlacement& placement) {
+  const Striping& striping = placement.striping;
+  return {placement.put, striping, {{placement.nodes.data(), striping.fragments()}}};
+}
+
+Stripe PlacementView::StripeAt(std::uint64_t stripe) const {
+  Stripe members(striping.width(), boost::container::default_init);
+  for (std::size_t column = 0; column < members.size(); ++column) {
+    members[column] = nodes[stripe * members.size() + column];
+  }
+  return members;
+}
+
+bool PlacementView::MayUse(NodeId node) const {
+  for (std::size_t place = 0; place < nodes.packed.choices(); ++place) {
+    if (nodes.packed.Choice(place) == node) return true;
+  }
+  return nodes.moves != nullptr &&
+         std::ranges::any_of(*nodes.moves, [&](const auto& move) { return move.second == node; });
+}
+
+Placement PlacementView::Copy() const {
+  Placement copy{put, striping, std::vector<NodeId>(nodes.size())};
+  for (std::size_t fragment = 0; fragment < nodes.size(); ++fragment) {
+    copy.nodes[fragment] = nodes[fragment];
+  }
+  return copy;
+}
+
+PlacementView Placements::operator[](std::size_t index) const {
+  const auto [striping, nodes] = StripingAt(packed, lookups->starts[index]);
+  const auto found = moves.find(index);
+  return {
+      PutId{IdAt(*this, index)},
+      striping,
+      {{&packed[nodes], striping.fragments()}, found != moves.end() ? &found->second : nullptr}};
+}
+
+std::optional<std::uint32_t> Placements::IndexOf(PutId put) const {
+  const auto id = static_cast<std::uint64_t>(put);
+  return lookups->by_id.Find(id, [&](std::uint32_t index) { return IdAt(*this, index) == id; });
+}
+
+std::optional<PlacementView> Placements::Find(PutId put) const {
+  const std::optional<std::uint32_t> index = IndexOf(put);
+  return index ? std::optional((*this)[*index]) : std::nullopt;
+}
+
+std::size_t Placements::BytesOf(const Striping& striping, std::size_t nodes_bytes) {
+  const auto [bytes, blocks, columns] = Shortened(striping);
+  return kIdBytes + codec::VarintBytes(bytes) + codec::VarintBytes(blocks) +
+         codec::VarintBytes(columns) + nodes_bytes;
+}
+
+void Placements::Add(const PackedPlacement& placement) {
+  const std::size_t start = packed.size();
+  MakeRoomFor(BytesOf(placement.striping, placement.nodes.size()) + 2 * codec::kMaxVarintBytes,
+              packed);
+  packed.resize(start + kIdBytes);
+  boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(&packed[start]),
+                                  static_cast<std::uint64_t>(placement.put));
+  codec::Writer(packed).Write(Shortened(placement.striping));
+  packed.insert(packed.end(), placement.nodes.begin(), placement.nodes.end());
+  Index(*this, start);
+}
+
+void Placements::Move(PutId put, std::uint32_t fragment, NodeId to) {
+  const std::uint32_t index = IndexOf(put).value();
+  const PlacementView::Nodes nodes = (*this)[index].nodes;
+  std::byte* bytes = &packed[StripingAt(packed, lookups->starts[index]).second];
+  const bool moved_before = nodes.moves != nullptr && nodes.moves->contains(fragment);
+  if (!moved_before && nodes.packed.TryMove(bytes, fragment, to)) return;
+  moves[index][fragment] = to;
+  if (!moved_before) ++moved;
+}
+
+void Placements::RebuildLookups() {
+  for (std::size_t start = 0; start < packed.size();) {
+    Index(*this, start);
+    const auto [striping, nodes] = StripingAt(packed, start);
+    start = nodes + PackedNodes(&packed[nodes], striping.fragments()).bytes();
+  }
+}
+
+}  // namespace sluice::migration::v2

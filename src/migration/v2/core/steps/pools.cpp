@@ -1,0 +1,214 @@
+#include "migration/v2/core/steps/pools.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "migration/v2/core/budget/metadata.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+template <class T>
+const Interned<T>& Hold(State& state, Pool<T>& pool, const Digest& digest,
+                        std::shared_ptr<const T> value) {
+  Interned<T>& interned = pool[digest];
+  if (interned.references++ == 0) {
+    interned.metadata_bytes = MetadataOf(*value);
+    interned.value = std::move(value);
+    state.metadata_bytes += interned.metadata_bytes;
+  }
+  return interned;
+}
+
+// The entry, if that was its last reference.
+template <class Map>
+typename Map::node_type LetGo(State& state, Map& pool, const typename Map::key_type& key) {
+  const auto found = pool.find(key);
+  if (--found->second.references > 0) return {};
+  state.metadata_bytes -= found->second.metadata_bytes;
+  auto unused = pool.extract(found);
+  if constexpr (codec::Hashed<Map>) {
+    if (pool.size() * kMostBucketsPerEntry < pool.bucket_count()) pool.rehash(0);
+  }
+  return unused;
+}
+
+// Moves a reference from one tiling to another. Either may be none.
+void Refer(State& state, TilingId& reference, TilingId tiling) {
+  if (tiling != kNoTiling) ++state.tilings.at(tiling).references;
+  const TilingId before = std::exchange(reference, tiling);
+  if (before == kNoTiling) return;
+  if (const auto unused = LetGo(state, state.tilings, before)) {
+    for (const Digest& list : unused.mapped().index.value->Lists()) {
+      LetGo(state, state.box_lists, list);
+    }
+  }
+}
+
+void Use(State& state, Buffer& buffer, TilingId tiling) {
+  Refer(state, buffer.tiling, tiling);
+  buffer.lookups->tiling = tiling == kNoTiling ? nullptr : state.tilings.at(tiling).index.value;
+}
+
+// What the ledger would save, if the tiling went and its `users` kept only their own layouts.
+std::uint64_t HeldOnlyBy(const State& state, const SharedTiling& tiling,
+                         const std::vector<Buffer*>& users) {
+  std::set<Digest> used;
+  for (const Buffer* buffer : users) {
+    for (const Put& put : buffer->puts) {
+      for (const Cutting& cutting : buffer->tiles().BoxesAt(put.slot).cuttings) {
+        if (cutting.part.list) used.insert(*cutting.part.list);
+      }
+    }
+  }
+  std::uint64_t bytes = tiling.metadata_bytes;
+  for (const Digest& digest : tiling.index.value->Lists()) {
+    const Interned<BoxList>& list = state.box_lists.at(digest);
+    if (!used.contains(digest) && list.references == 1) bytes += list.metadata_bytes;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+const Interned<Declaration>& HoldDeclaration(State& state, const Digest& digest,
+                                             std::shared_ptr<const Declaration> declaration) {
+  return Hold(state, state.declarations, digest, std::move(declaration));
+}
+
+void LetGoOfDeclaration(State& state, const Digest& digest) {
+  if (auto unused = LetGo(state, state.declarations, digest)) {
+    Refer(state, unused.mapped().tiling, kNoTiling);
+  }
+}
+
+void UseNewestTiling(State& state, Buffer& buffer) {
+  const TilingId newest = state.declarations.at(buffer.declared).tiling;
+  newest == kNoTiling ? Retile(state, buffer) : Use(state, buffer, newest);
+}
+
+void Retile(State& state, Buffer& buffer) {
+  const TilingId id = ++state.last_tiling;
+  SharedTiling& tiling = state.tilings[id];
+  tiling.declared = buffer.declared;
+  tiling.index.value = std::make_shared<Tiling>(buffer.declaration());
+  tiling.saved = tiling.index.value->saved();
+  tiling.metadata_bytes = EmptyTilingMetadata();
+  state.metadata_bytes += tiling.metadata_bytes;
+  Refer(state, state.declarations.at(buffer.declared).tiling, id);
+
+  // The old tiling holds the lists until the new one does.
+  TilingId old = kNoTiling;
+  Refer(state, old, buffer.tiling);
+  const std::shared_ptr<const Tiling> tiles = buffer.lookups->tiling;
+  Use(state, buffer, id);
+  buffer.lookups->by_slot = {};
+  for (Put& put : buffer.puts) {
+    put.slot = AddToTiling(state, buffer, tiles->BoxesAt(put.slot));
+    buffer.IndexNextPut();
+  }
+  Refer(state, old, kNoTiling);
+}
+
+std::uint64_t RetileMetadata(const Buffer& buffer) {
+  std::uint64_t bytes = EmptyTilingMetadata();
+  std::map<Digest, int> uses;
+  for (const Put& put : buffer.puts) {
+    const Boxes boxes = buffer.tiles().BoxesAt(put.slot);
+    Tiling::Addition addition;
+    for (const Cutting& cutting : boxes.cuttings) {
+      if (cutting.part.list) ++addition.uses_of_lists;
+      if (!cutting.part.list || ++uses[*cutting.part.list] <= 2) {
+        addition.indexed_boxes += cutting.boxes();
+      }
+    }
+    bytes += TiledMetadata(boxes, addition, buffer.tiles().axes());
+  }
+  return bytes;
+}
+
+Tiling::Slot AddToTiling(State& state, Buffer& buffer, const Boxes& boxes) {
+  SharedTiling& tiling = state.tilings.at(buffer.tiling);
+  Tiling& index = *tiling.index.value;
+  const Tiling::Addition addition = index.AdditionOf(boxes);
+  const std::uint64_t bytes = TiledMetadata(boxes, addition, index.axes());
+  tiling.metadata_bytes += bytes;
+  state.metadata_bytes += bytes;
+  for (const auto& [digest, list] : addition.new_lists) Hold(state, state.box_lists, digest, list);
+  return index.Add(boxes);
+}
+
+std::optional<Boxes> OpenLayout(const State& state, PackedLayout body) {
+  std::map<Digest, BoxListPtr> sent;
+  for (Bytes& list : body.lists) {
+    const Digest name = DigestOf(list);
+    if (!state.box_lists.contains(name)) sent[name] = BoxList::Open(std::move(list));
+  }
+  return Boxes::Open(std::move(body.outline), [&](const Digest& list) {
+    const auto held = state.box_lists.find(list);
+    return held != state.box_lists.end() ? held->second.value : sent[list];
+  });
+}
+
+std::optional<Boxes> FindLayout(const State& state, const Buffer& buffer, const Digest& digest) {
+  constexpr int kLiveStepsEachWay = 4;
+  const Stream& stream = state.streams.at(buffer.stream);
+  std::vector<const Buffer*> near;
+  auto live = stream.live.find(buffer.step);
+  std::ranges::advance(live, -kLiveStepsEachWay, stream.live.begin());
+  for (; live != stream.live.end() && near.size() <= 2 * kLiveStepsEachWay; ++live) {
+    near.push_back(&state.buffers.at(live->second));
+  }
+  for (const Generation generation : std::views::values(stream.remembered)) {
+    near.push_back(&state.remembered.at(generation));
+  }
+  for (const Buffer* other : near) {
+    if (const auto tile = other->tiles().Find(digest)) return other->tiles().BoxesAt(tile->slot);
+  }
+  return std::nullopt;
+}
+
+void LeaveTiling(State& state, Buffer& buffer) { Use(state, buffer, kNoTiling); }
+
+void AbandonOvergrownTiling(State& state, const Buffer& buffer) {
+  TilingId& newest = state.declarations.at(buffer.declared).tiling;
+  const std::size_t usual = std::max(buffer.puts.size(), buffer.sealed.members.size());
+  if (newest != kNoTiling && state.tilings.at(newest).index.value->size() > 2 * usual) {
+    Refer(state, newest, kNoTiling);
+  }
+}
+
+bool PruneTilings(State& state, const Stream& stream) {
+  std::map<TilingId, std::vector<Buffer*>> users;
+  for (const Generation generation : std::views::values(stream.live)) {
+    Buffer& buffer = state.buffers.at(generation);
+    users[buffer.tiling].push_back(&buffer);
+    users.try_emplace(state.declarations.at(buffer.declared).tiling);
+  }
+  users.erase(kNoTiling);
+  for (const auto& [id, buffers] : users) {
+    const SharedTiling& tiling = state.tilings.at(id);
+    TilingId& newest = state.declarations.at(tiling.declared).tiling;
+    if (tiling.references > buffers.size() + (newest == id ? 1 : 0)) continue;
+    std::uint64_t apart = 0;
+    for (const Buffer* buffer : buffers) apart += RetileMetadata(*buffer);
+    if (apart >= HeldOnlyBy(state, tiling, buffers)) continue;
+    if (newest == id) Refer(state, newest, kNoTiling);
+    for (Buffer* buffer : buffers) Retile(state, *buffer);
+    return true;
+  }
+  return false;
+}
+
+void RebuildTilings(State& state) {
+  for (Interned<BoxList>& list : std::views::values(state.box_lists)) {
+    list.value = BoxList::Open(list.value->packed);
+    Check(list.value != nullptr, "a snapshot's boxes were checked when they were put");
+  }
+  const auto find = [&](const Digest& list) { return state.box_lists.at(list).value; };
+  for (SharedTiling& tiling : std::views::values(state.tilings)) {
+    tiling.index.value = std::make_shared<Tiling>(tiling.saved, find);
+  }
+}
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,37 @@
+// Declarations, lists of boxes and tilings: kept once for all the buffers that use them, and
+// counted.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// Each Hold is matched by one LetGo. Lists are held by tilings, and tilings by buffers.
+const Interned<Declaration>& HoldDeclaration(State& state, const Digest& digest,
+                                             std::shared_ptr<const Declaration> declaration);
+void LetGoOfDeclaration(State& state, const Digest& digest);
+
+// The tiling of its declaration's latest buffer, if there is one. For a buffer with no puts.
+void UseNewestTiling(State& state, Buffer& buffer);
+// Gives the buffer a tiling with only its own layouts, which later buffers will share.
+void Retile(State& state, Buffer& buffer);
+// The most that Retile adds to the ledger.
+[[nodiscard]] std::uint64_t RetileMetadata(const Buffer& buffer);
+// The layout overlaps none that is there.
+Tiling::Slot AddToTiling(State& state, Buffer& buffer, const Boxes& boxes);
+// With the lists that the ledger already has. Nothing if it is malformed.
+[[nodiscard]] std::optional<Boxes> OpenLayout(const State& state, PackedLayout body);
+// A layout that one of the stream's steps near this one has used.
+[[nodiscard]] std::optional<Boxes> FindLayout(const State& state, const Buffer& buffer,
+                                              const Digest& digest);
+void LeaveTiling(State& state, Buffer& buffer);
+// A decomposition that wanders would grow the shared tiling without end. Later buffers start a new
+// one, if it has far more layouts than this finished buffer needed.
+void AbandonOvergrownTiling(State& state, const Buffer& buffer);
+// Drops layouts that the stream's buffers inherited and do not use. Whether that made room.
+bool PruneTilings(State& state, const Stream& stream);
+
+// Works out the tilings' indexes, which a snapshot leaves out.
+void RebuildTilings(State& state);
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,30 @@
+#include "migration/v2/core/steps/prefetch.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+void ForEachPut(const State& state, std::span<const Command> commands, const auto& visit) {
+  for (const Command& command : commands) {
+    const auto* sent = std::get_if<StreamCommand>(&command);
+    const auto* commit = sent != nullptr ? std::get_if<Commit>(&sent->action) : nullptr;
+    if (commit == nullptr || !commit->layout || !commit->placement) continue;
+    if (const Buffer* buffer = state.FindBuffer(commit->generation)) {
+      visit(*buffer, commit->layout->digest, commit->placement->put);
+    }
+  }
+}
+
+}  // namespace
+
+void PrefetchCommits(const State& state, std::span<const Command> commands) {
+  ForEachPut(state, commands, [](const Buffer& buffer, const Digest& layout, PutId put) {
+    buffer.tiles().PrefetchBucket(layout);
+    buffer.placements.lookups->by_id.Prefetch(static_cast<std::uint64_t>(put));
+  });
+  ForEachPut(state, commands, [](const Buffer& buffer, const Digest& layout, PutId /*put*/) {
+    if (const auto slot = buffer.tiles().PrefetchTile(layout))
+      buffer.lookups->by_slot.Prefetch(*slot);
+  });
+}
+
+}  // namespace sluice::migration::v2

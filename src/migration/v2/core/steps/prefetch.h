@@ -1,0 +1,14 @@
+// A commit looks in four tables that are too large for the cache. A batch has many commits, so
+// their waits for memory can overlap.
+#pragma once
+
+#include <span>
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// Changes nothing.
+void PrefetchCommits(const State& state, std::span<const Command> commands);
+
+}  // namespace sluice::migration::v2

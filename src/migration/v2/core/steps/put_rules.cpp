@@ -1,0 +1,335 @@
+// Declaring a step, and committing puts to it.
+#include <algorithm>
+
+#include "base/text.h"
+#include "migration/v2/core/admission/room.h"
+#include "migration/v2/core/budget/loan.h"
+#include "migration/v2/core/budget/metadata.h"
+#include "migration/v2/core/budget/metadata_room.h"
+#include "migration/v2/core/membership/membership.h"
+#include "migration/v2/core/rules.h"
+#include "migration/v2/core/steps/buffers.h"
+#include "migration/v2/core/steps/lists.h"
+#include "migration/v2/core/steps/overlaps.h"
+#include "migration/v2/core/steps/pools.h"
+#include "migration/v2/core/steps/shared_values.h"
+#include "migration/v2/core/steps/verdicts.h"
+#include "migration/v2/protocol/declaration.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+// The value behind a digest; null if the ledger lacks it and it did not come along.
+std::shared_ptr<const Declaration> Resolve(const Pool<Declaration>& pool,
+                                           Named<Declaration>& named) {
+  if (const auto found = pool.find(named.digest); found != pool.end()) return found->second.value;
+  return named.body ? std::make_shared<const Declaration>(std::move(*named.body)) : nullptr;
+}
+
+Status AskForBody(StreamContext& context) {
+  context.needs_body = true;
+  return {};
+}
+
+void Wake(State& state, Buffer& buffer) {
+  ++buffer.progress;
+  if (std::exchange(buffer.expired, false)) state.Touch(buffer);
+}
+
+Status CheckEverFits(StreamContext& context, Step step, const Declaration& declaration) {
+  const State& state = context.state;
+  const std::uint64_t declared = ExpectedBytes(declaration);
+  const std::uint64_t bytes = declared + std::min(context.stream.table_bytes, declared);
+  const std::int64_t need = ReservationFor(state, bytes, declaration.participants);
+  const std::int64_t total = TotalRoom(state);
+  // With nodes down, stripes are narrower and the need is overstated.
+  const bool degraded = std::ranges::any_of(
+      state.nodes, [](const Node& node) { return node.state() == NodeState::kDead; });
+  if (need > total && (!degraded || bytes > static_cast<std::uint64_t>(total))) {
+    return Fail(Code::kTooLarge,
+                "{} can never fit: its {} need {} ({} bytes) with parity, and the cluster has {} "
+                "({} bytes) for steps; use more nodes or more memory",
+                NameOf(context.name, step), FormatSize(bytes), FormatSize(need), need,
+                FormatSize(total), total);
+  }
+  const std::uint64_t least = LeastMetadata(state, declaration);
+  if (least > StepMetadataLimit(state) && least > MostStepMetadata(state, need)) {
+    return Fail(Code::kTooLarge,
+                "{} can never fit: tracking its {} participants and {} arrays takes {} on every "
+                "node; {}",
+                NameOf(context.name, step), declaration.participants, declaration.arrays.size(),
+                FormatSize(least), MemoryThatWouldDo(state, least, need));
+  }
+  return {};
+}
+
+Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) {
+  const std::shared_ptr<const Declaration> declaration = Resolve(context.state.declarations, named);
+  if (!declaration) return AskForBody(context);
+  if (step > kMaxStep) return Fail(Code::kTooLarge, "steps end at {}", kMaxStep);
+  if (!context.state.declarations.contains(named.digest)) {
+    if (Status valid = CheckDeclaration(*declaration); !valid) return valid;
+  }
+  if (Status fits = CheckEverFits(context, step, *declaration); !fits) return fits;
+  // Before the search for room, so that a step that is only kept for observers never holds it up.
+  FreeIfOnlyKept(context.state, context.stream, step);
+  const std::uint64_t own = EmptyBufferMetadata(*declaration) + EmptyTilingMetadata();
+  const std::uint64_t marks = SealMarksMetadata(context.stream, *declaration);
+  Status room;
+  Growth growth;
+  do {
+    const auto held = context.state.declarations.find(named.digest);
+    const bool is_new = held == context.state.declarations.end();
+    const std::uint64_t whole =
+        own + (is_new ? MetadataOf(*declaration) : held->second.metadata_bytes);
+    growth = {marks + (is_new ? whole : own), whole};
+    room = CheckMetadataRoom(context.state, context.name, context.stream, step, growth);
+  } while (!room && FindMetadataRoom(context.state, context.stream, step, growth));
+  if (room) CreateBuffer(context.state, context.name, step, named.digest, declaration);
+  return room;
+}
+
+// The first of the placement's nodes that may not hold what it was given.
+std::optional<NodeId> FindUnsound(const State& state, const PlacementView& placement,
+                                  const std::vector<Receipt>& receipts) {
+  const PackedNodes& nodes = placement.nodes.packed;
+  for (std::size_t place = 0; place < nodes.choices(); ++place) {
+    const NodeId id = nodes.Choice(place);
+    const auto receipt = std::ranges::find(receipts, id, &Receipt::node);
+    if (id != kNoNode && (receipt == receipts.end() || state.FindNode(*receipt) == nullptr))
+      return id;
+  }
+  const Striping& striping = placement.striping;
+  const std::uint64_t stripes = striping.stripes();
+  for (std::uint64_t index = 0; index < stripes; ++index) {
+    const Stripe stripe = placement.StripeAt(index);
+    for (std::size_t column = 0; column < stripe.size(); ++column) {
+      const bool empty = index + 1 == stripes && striping.Length(index, column) == 0;
+      if ((stripe[column] == kNoNode) != empty || Misplaced(state, stripe, column)) {
+        return stripe[column];
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// The ledger takes no client's word that a put is protected.
+Status CheckPlacement(const State& state, const Buffer& buffer, const Commit& commit,
+                      const PackedPlacement& placement, std::uint64_t bytes) {
+  const Striping& striping = placement.striping;
+  if (!striping.Valid() || striping.bytes != bytes || striping.parity != state.policy.parity ||
+      !PackedNodes::Sound(placement.nodes, striping.fragments()) ||
+      buffer.placements.Has(placement.put)) {
+    return Fail(Code::kInvalidArgument, "{}: the put is striped wrongly", buffer.Name());
+  }
+  if (commit.generation != buffer.generation || buffer.fenced.contains(placement.put) ||
+      commit.as_of < buffer.all_fenced_at) {
+    return Fail(Code::kUnavailable, "{}: the put took too long to be committed", buffer.Name());
+  }
+  const std::optional<NodeId> unsound =
+      FindUnsound(state, PlacementView::Of(placement), commit.receipts);
+  if (!unsound) return {};
+  return Fail(Code::kUnavailable, "{}: node {} restarted or left during the put", buffer.Name(),
+              *unsound);
+}
+
+// A put's layout: as a tile if the buffer's tiling has it, and otherwise in full.
+struct Cut {
+  std::optional<Tiling::Tile> tile;
+  std::optional<Boxes> boxes{};
+};
+
+Growth GrowthBy(const State& state, const Buffer& buffer, const Boxes& boxes, Fit fit) {
+  const Tiling::Addition addition = buffer.tiles().AdditionOf(boxes);
+  const std::uint64_t tiled = TiledMetadata(boxes, addition, buffer.tiles().axes());
+  Growth growth{tiled, tiled};
+  for (const auto& [digest, list] : addition.new_lists) {
+    growth.whole += MetadataOf(*list);
+    if (!state.box_lists.contains(digest)) growth.added += MetadataOf(*list);
+  }
+  if (fit == Fit::kDisplacesOthers) growth.added += RetileMetadata(buffer);
+  return growth;
+}
+
+// Finds the put room in the ledger, and a place in the buffer's tiling.
+Result<Tiling::Slot> MakeRoom(StreamContext& context, Buffer& buffer, const Commit& commit,
+                              const PackedPlacement& placement, Cut cut) {
+  State& state = context.state;
+  const std::uint64_t own = MetadataOf(state, placement);
+  for (;;) {
+    const Result<Fit> fit =
+        cut.tile ? Fit::kFree : FitOf(state, buffer, commit.participant, cut.boxes.value());
+    if (!fit) return Fail(fit.error());
+    Growth cost = cut.tile ? Growth{0, cut.tile->metadata_bytes}
+                           : GrowthBy(state, buffer, cut.boxes.value(), *fit);
+    cost = {cost.added + own, cost.whole + own};
+    Status room = CheckMetadataRoom(state, context.name, context.stream, buffer.step, cost);
+    // Finding room may prune the layout from the tiling.
+    if (!room && cut.tile) cut.boxes = buffer.tiles().BoxesAt(cut.tile->slot);
+    if (!room && FindMetadataRoom(state, context.stream, buffer.step, cost)) {
+      cut.tile = buffer.tiles().Find(commit.layout.value().digest);
+      continue;
+    }
+    if (!room && room.error().code == Code::kTooLarge) return Fail(std::move(room.error()));
+    if (!room && !TryOverdraw(state, buffer, cost)) {
+      buffer.short_of = cost;
+      state.Reckon(buffer);
+      return Fail(std::move(room.error()));
+    }
+    buffer.whole_metadata += cost.whole;
+    if (cut.tile) return cut.tile->slot;
+    if (*fit == Fit::kDisplacesOthers) Retile(state, buffer);
+    return AddToTiling(state, buffer, cut.boxes.value());
+  }
+}
+
+bool Completes(const Buffer& buffer, const Commit& commit) {
+  return commit.seal && buffer.sealed.absent() == 1 && !buffer.sealed.Has(commit.participant);
+}
+
+Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Cut cut) {
+  State& state = context.state;
+  auto& [digest, body] = commit.layout.value();
+  if (!cut.tile) {
+    if (!body) {
+      cut.boxes = FindLayout(state, buffer, digest);
+    } else if (DigestOf(body->outline) == digest) {
+      cut.boxes = OpenLayout(state, std::move(*body));
+    }
+    if (!cut.boxes && !body) return AskForBody(context);
+  }
+  if (!commit.placement || (!cut.tile && !(cut.boxes && cut.boxes->Suit(buffer.declaration())))) {
+    return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", buffer.Name());
+  }
+  const PackedPlacement& placement = *commit.placement;
+  const std::uint64_t bytes = cut.tile ? cut.tile->bytes : cut.boxes->bytes;
+  const std::uint64_t table = cut.tile ? cut.tile->table_bytes : cut.boxes->table_bytes();
+  const bool too_much = bytes - table > buffer.expected_bytes - buffer.written_bytes;
+  if (too_much || Completes(buffer, commit)) {
+    context.to_check = UncheckedCut(context.stream, buffer, commit, table);
+    if (context.to_check) return {};
+  }
+  if (too_much) {
+    // An overlap is the likelier cause, and says more.
+    const Result<Fit> fit =
+        cut.tile ? Fit::kFree : FitOf(state, buffer, commit.participant, *cut.boxes);
+    if (!fit) return Fail(fit.error());
+    return Fail(Code::kInvalidArgument, "{}: rank {} takes it past the {} bytes declared",
+                buffer.Name(), commit.participant, buffer.expected_bytes);
+  }
+  if (Status sound = CheckPlacement(state, buffer, commit, placement, bytes); !sound) return sound;
+  const Result<Tiling::Slot> slot = MakeRoom(context, buffer, commit, placement, std::move(cut));
+  if (!slot) return Fail(slot.error());
+  RecordPut(state, buffer, {commit.participant, *slot, commit.contents.low}, placement);
+  NoteLists(state, buffer, digest, table);
+  return {};
+}
+
+// Whether the buffer already holds this very put. An error if it holds another in its place.
+Result<bool> IsRepeat(const Buffer& buffer, const Commit& commit,
+                      const std::optional<Tiling::Tile>& tile) {
+  if (!commit.layout) return true;
+  const std::optional<std::uint32_t> found = tile ? buffer.PutAt(tile->slot) : std::nullopt;
+  if (!found) {
+    if (!buffer.sealed.Has(commit.participant)) return false;
+    return Fail(Conflict(buffer, commit.participant, "has sealed, with other boxes"));
+  }
+  const Put& earlier = buffer.puts[*found];
+  if (earlier.participant == commit.participant && earlier.contents == commit.contents.low)
+    return true;
+  const Patch patch = buffer.tiles().BoxesAt(earlier.slot).FirstPatch();
+  const std::string where = DescribeOverlap(patch, patch, buffer.declaration());
+  if (earlier.participant == commit.participant) {
+    return Fail(Conflict(buffer, commit.participant, "put other bytes in " + where));
+  }
+  return Fail(Code::kOverlap, "{}: rank {} overlaps rank {} in {}", buffer.Name(),
+              commit.participant, earlier.participant, where);
+}
+
+SealMark MarkOf(const Commit& commit, std::uint64_t declared) {
+  const Digest layout = commit.layout ? commit.layout->digest : Digest{};
+  if (!commit.shared.empty()) declared ^= DigestOf(Encode(commit.shared)).low;
+  return HashOf(commit.step, declared, layout.low, layout.high, commit.contents.low,
+                commit.contents.high);
+}
+
+}  // namespace
+
+Status Apply(StreamContext& context, Declare& declare) {
+  State& state = context.state;
+  const Result<const Buffer*> found =
+      BufferToWrite(state, context.name, context.stream, declare.step);
+  if (!found) {
+    if (found.error().code != Code::kNotYet) return Fail(found.error());
+    return declare.declaration ? DeclareNew(context, declare.step, *declare.declaration) : Status();
+  }
+  const Buffer& buffer = **found;
+  if (declare.declaration && declare.declaration->digest != buffer.declared) {
+    const auto other = Resolve(state.declarations, *declare.declaration);
+    if (!other) return AskForBody(context);
+    return Fail(Code::kConflict, "{} is already declared differently ({})", buffer.Name(),
+                Difference(buffer.declaration(), *other));
+  }
+  Buffer* live = state.FindLive(context.stream, declare.step);
+  if (live != nullptr && live->expired && live->epoch == context.stream.epoch()) Wake(state, *live);
+  return {};
+}
+
+Status Apply(StreamContext& context, Commit& commit) {
+  State& state = context.state;
+  const Result<const Buffer*> found =
+      BufferToWrite(state, context.name, context.stream, commit.step);
+  if (!found) {
+    const bool repeated =
+        found.error().code == Code::kAlreadyFreed && commit.seal &&
+        context.stream.LastSealed(commit.participant, MarkOf(commit, commit.declared));
+    return repeated ? Status() : Fail(found.error());
+  }
+  if (Status known = CheckParticipant(**found, commit.participant); !known) return known;
+  const Result<bool> shares = AddsSharedValues(**found, commit);
+  if (!shares) return Fail(shares.error());
+  const std::optional<Tiling::Tile> tile =
+      commit.layout ? (*found)->tiles().Find(commit.layout->digest) : std::nullopt;
+  const Result<bool> repeat = IsRepeat(**found, commit, tile);
+  if (!repeat) return Fail(repeat.error());
+  Buffer* live = state.FindLive(context.stream, commit.step);
+  if (*repeat && commit.placement && live != nullptr) {
+    Apply(state, *live, Fence{commit.placement->put});  // A second copy only takes room.
+  }
+  if (*repeat && !*shares && (!commit.seal || (*found)->sealed.Has(commit.participant))) return {};
+
+  Check(live != nullptr, "only complete buffers are remembered");
+  Buffer& buffer = *live;
+  if (buffer.epoch != context.stream.epoch()) {
+    return Fail(
+        Conflict(buffer, commit.participant, "belongs to a later attempt than the step does"));
+  }
+  if (!buffer.reservation) {
+    return Fail(Code::kBackpressure, "{} gave its room to an older step", buffer.Name());
+  }
+  if (!*repeat) {
+    Status added = AddPut(context, buffer, commit, {tile});
+    if (!added || context.needs_body) return added;
+  } else if (Completes(buffer, commit)) {
+    context.to_check = UncheckedCut(context.stream, buffer, commit, std::nullopt);
+  }
+  if (context.to_check) return {};
+  if (*shares) {
+    buffer.shared.insert(commit.shared.begin(), commit.shared.end());
+    state.Reckon(buffer);
+  }
+  Wake(state, buffer);
+  if (commit.seal) {
+    buffer.sealed.Add(commit.participant);
+    context.stream.last_seals.at(commit.participant) = MarkOf(commit, buffer.declared.low);
+  }
+  if (!buffer.complete()) return {};
+  buffer.fenced.clear();
+  RememberCut(context.stream, buffer, commit);
+  state.Reckon(buffer);
+  state.Touch(buffer);
+  FreeIfReleased(state, buffer);
+  return {};
+}
+
+}  // namespace sluice::migration::v2

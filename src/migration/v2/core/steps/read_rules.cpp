@@ -1,0 +1,168 @@
+// Pins, releases and retirements.
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.h"
+#include "migration/v2/core/rules.h"
+#include "migration/v2/core/steps/buffers.h"
+#include "migration/v2/core/steps/verdicts.h"
+#include "migration/v2/core/streams/news.h"
+#include "migration/v2/protocol/declaration.h"
+
+namespace sluice::migration::v2 {
+
+namespace {
+
+// The oldest are forgotten, since a dead consumer never releases.
+constexpr std::size_t kMaxGivingUp = 256;
+constexpr std::size_t kMaxWithdrawnOpens = 64;
+
+bool Lists(const WithdrawnOpens& withdrawn, Token token) {
+  return std::ranges::count(std::views::keys(withdrawn.last), token) > 0;
+}
+
+void NoteWithdrawn(WithdrawnOpens& withdrawn, Token token, LogIndex now) {
+  if (Lists(withdrawn, token)) return;
+  if (withdrawn.last.size() == kMaxWithdrawnOpens) {
+    withdrawn.pins_from = withdrawn.last.front().second;
+    withdrawn.last.erase(withdrawn.last.begin());
+  }
+  withdrawn.last.emplace_back(token, now);
+}
+
+// A script's `release` may name a step that its `get` fetched before the rewind.
+Status CheckNotOutdated(const StreamContext& context, const Release& release,
+                        const Buffer& buffer) {
+  const std::optional<Attempt> read_in = LastReadIn(context.stream, release.consumer);
+  if (!release.blind || !read_in || *read_in >= AttemptOf(buffer.epoch)) return {};
+  Error error = Rewound(context.name, FirstDiscardedSince(context.stream, *read_in));
+  error.message += fmt::format("; open one of its steps before releasing step {}", release.step);
+  return Fail(std::move(error));
+}
+
+void AcknowledgeGiveUp(Stream& stream, const Release& release) {
+  const auto found = stream.giving_up.find({release.step, release.consumer.group});
+  if (found == stream.giving_up.end() || release.consumer.rank >= found->second.members.size())
+    return;
+  found->second.Add(release.consumer.rank);
+  if (found->second.full()) stream.giving_up.erase(found);
+  if (stream.giving_up.size() > kMaxGivingUp) stream.giving_up.erase(stream.giving_up.begin());
+}
+
+}  // namespace
+
+Status Apply(StreamContext& context, const Pin& pin) {
+  if (Lists(context.stream.withdrawn, pin.token)) {
+    return Fail(Code::kCancelled, "an open of stream {} was withdrawn", Quoted(context.name));
+  }
+  if (pin.as_of < context.stream.withdrawn.pins_from) return {};
+  const Result<const Buffer*> readable =
+      BufferToRead(context.state, context.name, context.stream, pin.step, pin.consumer);
+  if (!readable) return Fail(readable.error());
+  if (pin.consumer.observes()) return Fail(Code::kInvalidArgument, "an observer pins nothing");
+  Buffer& buffer = *context.state.FindLive(context.stream, pin.step);
+  const auto unpinned = buffer.unpinned_at.find(pin.consumer);
+  if (unpinned != buffer.unpinned_at.end() && unpinned->second > pin.as_of) return {};
+  if (buffer.state() == BufferState::kReady) context.state.Touch(buffer);
+  if (!buffer.has_room()) context.state.changes->room = true;  // It may be due now.
+  PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
+  holder = {pin.session, std::max(holder.serial, pin.serial)};
+  NoteReached(context.stream, pin.consumer, buffer);
+  context.state.Reckon(buffer);
+  return {};
+}
+
+Status Apply(StreamContext& context, const Unpin& unpin) {
+  Buffer* buffer = context.state.FindLive(context.stream, unpin.pin.step);
+  if (buffer == nullptr || !GroupOf(*buffer, unpin.pin.consumer)) return {};
+  buffer->unpinned_at[unpin.pin.consumer] = context.state.index;
+  const auto found = buffer->pins.find({unpin.pin.consumer, unpin.pin.token});
+  if (found != buffer->pins.end() && found->second.serial <= unpin.pin.serial) {
+    buffer->pins.erase(found);
+    if (buffer->pins.empty()) context.state.Touch(*buffer);
+  }
+  context.state.Reckon(*buffer);
+  return {};
+}
+
+Status Apply(StreamContext& context, const WithdrawPins& withdrawal) {
+  NoteWithdrawn(context.stream.withdrawn, withdrawal.token, context.state.index);
+  for (const Generation generation : std::views::values(context.stream.live)) {
+    Buffer& buffer = context.state.buffers.at(generation);
+    if (buffer.pins.erase({withdrawal.consumer, withdrawal.token}) == 0) continue;
+    if (buffer.pins.empty()) context.state.Touch(buffer);
+    context.state.Reckon(buffer);
+  }
+  return {};
+}
+
+Status Apply(StreamContext& context, const Release& release) {
+  State& state = context.state;
+  const Consumer& consumer = release.consumer;
+  AcknowledgeGiveUp(context.stream, release);
+  Buffer* buffer = state.FindLive(context.stream, release.step);
+  if (buffer == nullptr || buffer->declared_at > release.as_of) {
+    if (context.stream.freed.Has(release.step) || WasLost(context.stream, release.step)) return {};
+    return Fail(Code::kInvalidArgument, "{} is not declared, so it cannot be released",
+                NameOf(context.name, release.step));
+  }
+  const Result<std::size_t> index = GroupOf(*buffer, consumer);
+  if (!index) return Fail(index.error());
+  GroupProgress& group = buffer->groups[*index];
+  if (group.released.Has(consumer.rank)) return {};
+  if (Status current = CheckNotOutdated(context, release, *buffer); !current) return current;
+  NoteReached(context.stream, consumer, *buffer);
+
+  auto& pins = buffer->pins;
+  const bool gives_up = !buffer->complete() && (buffer->expired || release.saw_incomplete);
+  const Rank first = gives_up ? 0 : consumer.rank;
+  const Rank end = gives_up ? kMaxRanks : consumer.rank + 1;
+  pins.erase(pins.lower_bound({{consumer.group, first}, {}}),
+             pins.lower_bound({{consumer.group, end}, {}}));
+  group.gave_up = gives_up;
+  if (gives_up) {
+    context.stream.giving_up[{release.step, consumer.group}] = group.released;
+    AcknowledgeGiveUp(context.stream, release);
+  }
+  gives_up ? group.released.AddAll() : group.released.Add(consumer.rank);
+  if (gives_up || pins.empty()) state.Touch(*buffer);
+  FreeIfReleased(state, *buffer);
+  return {};
+}
+
+Status Apply(StreamContext& context, const Retire& retire) {
+  State& state = context.state;
+  Stream& stream = context.stream;
+  const Retiree& who = retire.who;
+  std::vector<Buffer*> live;
+  Status known = Fail(Code::kInvalidArgument, "stream {} has no steps, and so no consumers",
+                      Quoted(context.name));
+  bool named_since = false;
+  const auto look_in = [&](const Buffer& buffer) {
+    const Status named = GroupOf(buffer, {who.group, who.rank.value_or(0)}).map([](auto) {});
+    if (buffer.declared_at > retire.as_of) {
+      named_since = named_since || named;
+    } else if (!known) {
+      known = named;
+    }
+  };
+  for (const auto& [step, generation] : stream.remembered) look_in(state.remembered.at(generation));
+  for (const auto& [step, generation] : stream.live) {
+    look_in(*live.emplace_back(&state.buffers.at(generation)));
+  }
+  if (!known && !stream.retired.contains(who)) {
+    if (!named_since) return known;
+    return Fail(Code::kUnavailable, "stream {} has new steps; try again", Quoted(context.name));
+  }
+
+  stream.retired.insert(who);
+  state.changes->streams.insert(context.name);
+  for (Buffer* buffer : live) {
+    ApplyRetirements(stream, *buffer);
+    state.Touch(*buffer);
+    FreeIfReleased(state, *buffer);
+  }
+  return {};
+}
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,269 @@
+#include "migration/v2/core/steps/verdicts.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.h"
+#include "migration/v2/core/admission/waits.h"
+#include "migration/v2/core/streams/news.h"
+#include "migration/v2/protocol/declaration.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+std::string ListRanks(const Stream& stream, const std::vector<Rank>& first, std::size_t all) {
+  std::vector<std::string> names;
+  for (const auto& [rank, host] : WithHosts(stream, first)) {
+    names.push_back(host.empty() ? std::to_string(rank)
+                                 : fmt::format("{} (on {})", rank, Quoted(host)));
+  }
+  if (all > first.size()) names.push_back(fmt::format("and {} more", all - first.size()));
+  return fmt::format("{} {}", all == 1 ? "rank" : "ranks", fmt::join(names, ", "));
+}
+
+tl::unexpected<Error> GivenUp(const std::string& name, Step step) {
+  return Fail({Code::kIncomplete,
+               fmt::format("{} was incomplete, and its consumers gave it up", NameOf(name, step)),
+               step});
+}
+
+tl::unexpected<Error> Gone(const std::string& name, const Stream& stream, Step step) {
+  if (stream.aborted.contains(step)) {
+    return Fail(Code::kAborted, "{} was aborted", NameOf(name, step));
+  }
+  return Fail(Code::kAlreadyFreed,
+              "{} was already released and freed; to write it again, rewind the stream",
+              NameOf(name, step));
+}
+
+// About one `step`, or all that are in doubt. A caller's `epoch` may show that a rewind was lost.
+tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
+                           std::optional<Step> step = std::nullopt, Epoch epoch = 0) {
+  const Step first = stream.loss && epoch <= stream.loss->last_epoch ? stream.loss->first : 0;
+  const std::string what =
+      step ? NameOf(name, *step)
+           : fmt::format("whatever stream {} held from step {} on", Quoted(name), first);
+  const std::string next =
+      stream.loss && stream.loss->resumed_at
+          ? fmt::format("the stream goes on at step {}", *stream.loss->resumed_at)
+          : "to go on, rewind the stream and open its writers again";
+  return Fail({Code::kDataLost,
+               fmt::format("{} was lost with a majority of the ledger's voters; {}", what, next),
+               step.value_or(first)});
+}
+
+// Why a step that a reader wants is not there. `wanted` names it.
+tl::unexpected<Error> NothingToRead(const std::string& wanted, const Stream& stream) {
+  if (stream.phase() == Phase::kClosed)
+    return Fail(Code::kEndOfStream, "{}: the stream was closed", wanted);
+  if (stream.phase() == Phase::kProducerLost) {
+    return Fail(Code::kProducerLost, "{}: producer {} went silent without closing the stream",
+                wanted, ListRanks(stream, FirstMissed(stream), stream.missed.size()));
+  }
+  return Fail(Code::kNotYet, "{} is not declared yet; try again later", wanted);
+}
+
+Status CheckNotRetired(const std::string& name, const Stream& stream, const Consumer& consumer) {
+  if (stream.retired.contains({consumer.group, consumer.rank}) ||
+      stream.retired.contains({consumer.group, std::nullopt})) {
+    return Fail(Code::kAborted, "consumer {} of group {} was retired from stream {}", consumer.rank,
+                Quoted(consumer.group), Quoted(name));
+  }
+  return {};
+}
+
+std::optional<Step> FirstUntold(const Stream& stream, const Consumer& consumer,
+                                const std::set<Step>& told) {
+  for (const auto& [key, released] : stream.giving_up) {
+    const auto& [step, group] = key;
+    if (group == consumer.group && consumer.rank < released.members.size() &&
+        !released.Has(consumer.rank) && !told.contains(step)) {
+      return step;
+    }
+  }
+  return std::nullopt;
+}
+
+// A group may be left out of some steps. One that is in none is probably misspelt.
+bool NeverNamed(const Stream& stream, const std::string& group) {
+  return !stream.groups.empty() && stream.groups.size() < kMaxGroupsNoted &&
+         !stream.groups.contains(group);
+}
+
+bool GaveUp(const Buffer* buffer, const Consumer& consumer) {
+  if (buffer == nullptr) return false;
+  const std::optional<std::size_t> group = FindGroup(buffer->declaration(), consumer.group);
+  return group && buffer->groups[*group].gave_up;
+}
+
+}  // namespace
+
+Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
+                  std::optional<Step> step) {
+  if (epoch == stream.epoch()) return {};
+  if (EraOf(epoch) != stream.era) return Lost(name, stream, step, epoch);
+  if (epoch > stream.epoch()) {
+    return Fail(Code::kUnavailable, "this node has not yet heard that stream {} was rewound",
+                Quoted(name));
+  }
+  const Step first = FirstDiscardedSince(stream, AttemptOf(epoch));
+  if (step && *step < first) return {};
+  return Fail(Rewound(name, first));
+}
+
+Status CheckHeard(const std::string& name, const Stream& stream, Epoch epoch,
+                  const Consumer& consumer) {
+  Status current = CheckEpoch(name, stream, epoch);
+  if (current || current.error().code != Code::kRewound) return current;
+  return Fail(Rewound(name, FirstToDiscard(stream, AttemptOf(epoch), consumer)));
+}
+
+Status CheckResumed(const std::string& name, const Stream& stream) {
+  if (stream.loss && !stream.loss->resumed_at) return Lost(name, stream);
+  return {};
+}
+
+bool WasLost(const Stream& stream, Step step) {
+  return stream.loss && stream.loss->Covers(step) && !stream.live.contains(step) &&
+         !stream.freed.Has(step);
+}
+
+Status CheckNoGap(const std::string& name, const Stream& stream, const Consumer& consumer) {
+  const std::optional<Loss>& loss = stream.loss;
+  if (!loss || !loss->Covers(loss->first) || KnowsOfLoss(*loss, consumer)) return {};
+  return Lost(name, stream);
+}
+
+Result<const Buffer*> BufferToWrite(const State& state, const std::string& name,
+                                    const Stream& stream, Step step) {
+  if (const Buffer* live = state.FindLive(stream, step)) return live;
+  if (const Buffer* remembered = state.FindRemembered(stream, step)) return remembered;
+  if (stream.given_up.contains(step))
+    return Fail(Code::kAborted, "{}", GivenUp(name, step).value().message);
+  if (stream.freed.Has(step)) return Gone(name, stream, step);
+  return Fail(Code::kNotYet, "{} is not declared yet; declare it first", NameOf(name, step));
+}
+
+Status CheckParticipant(const Buffer& buffer, Rank participant) {
+  if (participant < buffer.declaration().participants) return {};
+  return Fail(Code::kInvalidArgument, "{} has no participant {}: its ranks are 0 to {}",
+              buffer.Name(), participant, buffer.declaration().participants - 1);
+}
+
+Result<std::size_t> GroupOf(const Buffer& buffer, const Consumer& consumer) {
+  const std::optional<std::size_t> group = FindGroup(buffer.declaration(), consumer.group);
+  if (buffer.groups.empty()) {
+    return Fail(Code::kInvalidArgument, "{} has no consumers: observe it", buffer.Name());
+  }
+  if (!group) {
+    return Fail(Code::kInvalidArgument, "{} has no consumer group {}; its first is {}",
+                buffer.Name(), Quoted(consumer.group),
+                Quoted(buffer.declaration().consumers[0].name));
+  }
+  const std::uint32_t ranks = buffer.declaration().consumers[*group].ranks;
+  if (consumer.rank >= ranks) {
+    return Fail(Code::kInvalidArgument, "{} has no consumer {} in group {}: its ranks are 0 to {}",
+                buffer.Name(), consumer.rank, Quoted(consumer.group), ranks - 1);
+  }
+  return *group;
+}
+
+Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
+                                   const Stream& stream, Step step, const Consumer& consumer) {
+  if (Status active = CheckNotRetired(name, stream, consumer); !active) return Fail(active.error());
+  const Buffer* buffer = state.FindLive(stream, step);
+  if (GaveUp(buffer, consumer) || GaveUp(state.FindRemembered(stream, step), consumer) ||
+      stream.given_up.contains(step)) {
+    return GivenUp(name, step);
+  }
+  if (WasLost(stream, step)) return Lost(name, stream, step);
+  if (buffer == nullptr) {
+    return stream.freed.Has(step) ? Gone(name, stream, step)
+                                  : NothingToRead(NameOf(name, step), stream);
+  }
+  if (consumer.observes()) return buffer;
+  const Result<std::size_t> group = GroupOf(*buffer, consumer);
+  if (!group) return Fail(group.error());
+  if (buffer->groups[*group].released.Has(consumer.rank)) {
+    return Fail(Code::kAlreadyFreed, "consumer {} of group {} has already released {}",
+                consumer.rank, Quoted(consumer.group), buffer->Name());
+  }
+  return buffer;
+}
+
+Result<const Buffer*> NextToRead(const State& state, const std::string& name, const Stream& stream,
+                                 const Consumer& consumer, const std::set<Step>& skip,
+                                 const std::set<Step>& told) {
+  if (Status active = CheckNotRetired(name, stream, consumer); !active) return Fail(active.error());
+  const std::optional<Step> given_up = FirstUntold(stream, consumer, told);
+  for (const auto& [step, generation] : stream.live) {
+    if (given_up && *given_up <= step) break;
+    const Buffer& buffer = state.buffers.at(generation);
+    if (!FindGroup(buffer.declaration(), consumer.group)) continue;
+    const Result<std::size_t> group = GroupOf(buffer, consumer);
+    if (!group) return Fail(group.error());
+    if (!buffer.groups[*group].released.Has(consumer.rank) && !skip.contains(step)) return &buffer;
+  }
+  if (given_up) return GivenUp(name, *given_up);
+  Error error = NothingToRead(fmt::format("the next step of {}", Quoted(name)), stream).value();
+  if (NeverNamed(stream, consumer.group)) {
+    // Until the stream is closed, a later step may still name the group.
+    if (stream.closed()) error.code = Code::kInvalidArgument;
+    error.message += fmt::format(" (it has no consumer group {}; one that it has is {})",
+                                 Quoted(consumer.group), Quoted(stream.groups.begin()->first));
+  }
+  return Fail(std::move(error));
+}
+
+Result<const Buffer*> NewestToObserve(const State& state, const std::string& name,
+                                      const Stream& stream,
+                                      std::optional<std::pair<Epoch, Step>> after) {
+  // A cluster that was founded anew may have drawn a lower era.
+  if (after && EraOf(after->first) > stream.era) after.reset();
+  const Buffer* coming = nullptr;
+  for (const auto& [step, generation] : std::views::reverse(stream.live)) {
+    const Buffer& buffer = state.buffers.at(generation);
+    if (after >= std::pair(buffer.epoch, step)) break;
+    if (buffer.complete()) return &buffer;
+    if (coming == nullptr || !buffer.expired) coming = &buffer;
+  }
+  if (coming != nullptr) return coming;
+  Error error = NothingToRead(fmt::format("a new step of {}", Quoted(name)), stream).value();
+  if (!after && stream.freed_steps > 0) error.message += " (its steps so far have been freed)";
+  return Fail(std::move(error));
+}
+
+Error WhyUnfinished(const State& state, const Buffer& buffer) {
+  const std::string missing = ListRanks(state.streams.at(buffer.stream),
+                                        buffer.sealed.FirstAbsent(), buffer.sealed.absent());
+  if (buffer.expired) {
+    return {Code::kIncomplete,
+            fmt::format("{} is incomplete: {} did not seal within the fill timeout of {} ms; "
+                        "restart what is missing, or release the step to give it up",
+                        buffer.Name(), missing, buffer.declaration().fill_timeout.count()),
+            buffer.step};
+  }
+  if (!buffer.has_room()) {
+    return {Code::kNotYet,
+            fmt::format("{} is waiting for room: {}", buffer.Name(), Waits(state).Why(buffer))};
+  }
+  return {Code::kNotYet,
+          fmt::format("{} is still waiting for {}; try again later", buffer.Name(), missing)};
+}
+
+std::vector<MissingRank> WithHosts(const Stream& stream, const std::vector<Rank>& ranks) {
+  std::vector<MissingRank> listed;
+  for (const Rank rank : ranks) {
+    listed.push_back({rank, stream.writers.Find(rank).value_or(WriterLease{}).host});
+  }
+  return listed;
+}
+
+std::vector<Rank> FirstMissed(const Stream& stream) {
+  std::vector<Rank> ranks;
+  std::copy_n(stream.missed.begin(), std::min(stream.missed.size(), kMaxListedRanks),
+              std::back_inserter(ranks));
+  return ranks;
+}
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,53 @@
+// Whether a step can be written or read, and if not, why: one wording for the ledger and for the
+// gateways that answer from it.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// Refuses a caller from before a rewind, unless it only concerns a `step` that the rewind kept,
+// and one from before a salvage.
+[[nodiscard]] Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
+                                std::optional<Step> step = std::nullopt);
+// The same for a consumer's open, whose error says what to discard.
+[[nodiscard]] Status CheckHeard(const std::string& name, const Stream& stream, Epoch epoch,
+                                const Consumer& consumer);
+// Refuses a stream that has not been rewound since the ledger was salvaged.
+[[nodiscard]] Status CheckResumed(const std::string& name, const Stream& stream);
+// Whether the step went with a salvaged ledger, if there was such a step.
+[[nodiscard]] bool WasLost(const Stream& stream, Step step);
+// Refuses a consumer that would pass over lost steps, and has not been told of them.
+[[nodiscard]] Status CheckNoGap(const std::string& name, const Stream& stream,
+                                const Consumer& consumer);
+
+// The buffer that a put belongs to: live, or recently freed. kNotYet if it is undeclared.
+[[nodiscard]] Result<const Buffer*> BufferToWrite(const State& state, const std::string& name,
+                                                  const Stream& stream, Step step);
+[[nodiscard]] Status CheckParticipant(const Buffer& buffer, Rank participant);
+
+// The consumer's group, as an index into Buffer::groups.
+[[nodiscard]] Result<std::size_t> GroupOf(const Buffer& buffer, const Consumer& consumer);
+// The live buffer, complete or not, that the consumer may still read. kNotYet if that may change.
+[[nodiscard]] Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
+                                                 const Stream& stream, Step step,
+                                                 const Consumer& consumer);
+// The same for the consumer's oldest unreleased step that is not in `skip`. One that its group gave
+// up is kIncomplete, unless the consumer has been `told` so.
+[[nodiscard]] Result<const Buffer*> NextToRead(const State& state, const std::string& name,
+                                               const Stream& stream, const Consumer& consumer,
+                                               const std::set<Step>& skip,
+                                               const std::set<Step>& told);
+
+// The newest complete step, if it is newer than `after`. Otherwise the one to wait for.
+[[nodiscard]] Result<const Buffer*> NewestToObserve(const State& state, const std::string& name,
+                                                    const Stream& stream,
+                                                    std::optional<std::pair<Epoch, Step>> after);
+
+// kIncomplete or kNotYet, naming the missing ranks and their hosts.
+[[nodiscard]] Error WhyUnfinished(const State& state, const Buffer& buffer);
+[[nodiscard]] std::vector<MissingRank> WithHosts(const Stream& stream,
+                                                 const std::vector<Rank>& ranks);
+[[nodiscard]] std::vector<Rank> FirstMissed(const Stream& stream);
+
+}  // namespace sluice::migration::v2

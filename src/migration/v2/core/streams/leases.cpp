@@ -1,0 +1,88 @@
+#include "migration/v2/core/streams/leases.h"
+
+#include <algorithm>
+
+#include "base/growth.h"
+#include "migration/v2/core/budget/metadata.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+using Entry = Leases::Entry;
+
+template <class Entries>
+auto PlaceIn(Entries& entries, Rank rank) {
+  return std::ranges::lower_bound(entries, rank % Leases::kPageRanks, {}, &Entry::place);
+}
+
+Rank FirstOfPage(Rank rank) { return rank - rank % Leases::kPageRanks; }
+
+// These two return what the value adds to the page's cost, or took from it.
+template <class T>
+std::uint64_t Refer(std::vector<T>& values, const T& value, std::uint8_t& index) {
+  index = std::ranges::find(values, value) - values.begin();
+  return index < values.size() ? 0 : LeasedMetadata(PushBack(values, value));
+}
+
+template <class T>
+std::uint64_t LetGo(std::vector<T>& values, std::uint8_t index, std::vector<Entry>& entries,
+                    std::uint8_t Entry::*field) {
+  if (std::ranges::find(entries, index, field) != entries.end()) return 0;
+  const std::uint64_t cost = LeasedMetadata(values[index]);
+  values.erase(values.begin() + index);
+  values.shrink_to_fit();
+  for (Entry& entry : entries) entry.*field -= entry.*field > index ? 1 : 0;
+  return cost;
+}
+
+}  // namespace
+
+std::optional<WriterLease> Leases::Find(Rank rank) const {
+  const auto page = pages.find(FirstOfPage(rank));
+  if (page == pages.end()) return std::nullopt;
+  const auto entry = PlaceIn(page->second.entries, rank);
+  if (entry == page->second.entries.end() || entry->place != rank % kPageRanks) return std::nullopt;
+  return page->second.LeaseOf(*entry);
+}
+
+std::map<Rank, WriterLease> Leases::All() const {
+  std::map<Rank, WriterLease> all;
+  for (const auto& [first, page] : pages) {
+    for (const Entry& entry : page.entries) all[first + entry.place] = page.LeaseOf(entry);
+  }
+  return all;
+}
+
+void Leases::Set(Rank rank, const WriterLease& lease) {
+  Erase(rank);
+  const auto [found, added] = pages.try_emplace(FirstOfPage(rank));
+  Page& page = found->second;
+  Entry entry{lease.token, lease.opened_at, static_cast<std::uint8_t>(rank % kPageRanks)};
+  entry.state = lease.state;
+  metadata_bytes += (added ? kLeasePageMetadata : 0) + LeasedMetadata(entry) +
+                    Refer(page.sessions, lease.session, entry.session) +
+                    Refer(page.hosts, lease.host, entry.host);
+  MakeRoomFor(1, page.entries);
+  page.entries.insert(PlaceIn(page.entries, rank), entry);
+  ++leases;
+}
+
+void Leases::Erase(Rank rank) {
+  const auto found = pages.find(FirstOfPage(rank));
+  if (found == pages.end()) return;
+  auto& [entries, sessions, hosts] = found->second;
+  const auto place = PlaceIn(entries, rank);
+  if (place == entries.end() || place->place != rank % kPageRanks) return;
+  const Entry entry = *place;
+  entries.erase(place);
+  if (entries.size() < entries.capacity() / 2) entries.shrink_to_fit();
+  --leases;
+  metadata_bytes -= LeasedMetadata(entry) +
+                    LetGo(sessions, entry.session, entries, &Entry::session) +
+                    LetGo(hosts, entry.host, entries, &Entry::host);
+  if (!entries.empty()) return;
+  pages.erase(found);
+  metadata_bytes -= kLeasePageMetadata;
+}
+
+}  // namespace sluice::migration::v2

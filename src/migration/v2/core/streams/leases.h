@@ -1,0 +1,68 @@
+// A stream's writers, by rank. Neighbouring ranks share a page, and with it their hosts' names and
+// their sessions.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "migration/v2/protocol/writer_commands.h"
+
+namespace sluice::migration::v2 {
+
+struct WriterLease {
+  Token token{};
+  SessionId session{};
+  Attachment state = Attachment::kAttached;
+  std::string host;
+  LogIndex opened_at = 0;
+};
+
+struct Leases {
+  // So that a place in a page is encoded in one byte.
+  static constexpr Rank kPageRanks = 128;
+
+  struct Entry {
+    Token token{};
+    LogIndex opened_at = 0;
+    std::uint8_t place = 0;  // Its rank's, in the page.
+    std::uint8_t session = 0;
+    std::uint8_t host = 0;
+    Attachment state = Attachment::kAttached;
+  };
+  struct Page {
+    std::vector<Entry> entries;  // In the order of their ranks.
+    std::vector<SessionId> sessions;
+    std::vector<std::string> hosts;
+
+    [[nodiscard]] WriterLease LeaseOf(const Entry& entry) const {
+      return {entry.token, sessions[entry.session], entry.state, hosts[entry.host],
+              entry.opened_at};
+    }
+  };
+
+  std::map<Rank, Page> pages;  // By their first rank.
+  std::uint64_t leases = 0;
+  std::uint64_t metadata_bytes = 0;
+
+  [[nodiscard]] std::size_t size() const { return leases; }
+  [[nodiscard]] bool empty() const { return leases == 0; }
+  [[nodiscard]] std::optional<WriterLease> Find(Rank rank) const;
+  [[nodiscard]] WriterLease at(Rank rank) const { return Find(rank).value(); }
+  // Calls `visit(rank, entry, session)` for each writer that is attached.
+  void ForEachAttached(const auto& visit) const {
+    for (const auto& [first, page] : pages) {
+      for (const Entry& entry : page.entries) {
+        if (entry.state != Attachment::kAttached) continue;
+        visit(first + entry.place, entry, page.sessions[entry.session]);
+      }
+    }
+  }
+  [[nodiscard]] std::map<Rank, WriterLease> All() const;
+
+  void Set(Rank rank, const WriterLease& lease);
+  void Erase(Rank rank);
+};
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,189 @@
+#include "migration/v2/core/streams/news.h"
+
+#include <algorithm>
+#include <ranges>
+#include <span>
+
+namespace sluice::migration::v2 {
+namespace {
+
+constexpr std::size_t kKeptRewinds = 256;
+
+std::optional<Behind> WhereBehind(const Group& group, Rank rank) {
+  if (rank < group.ranks) return rank < group.behind.size() ? group.behind[rank] : std::nullopt;
+  if (!group.newcomers) return std::nullopt;
+  const auto& [read, heard] = *group.newcomers;
+  const auto confirmed = heard.find(rank);
+  return Behind{confirmed != heard.end() ? std::max(confirmed->second, read) : read, read};
+}
+
+std::optional<Behind> WhereBehind(const Stream& stream, const Consumer& consumer) {
+  const auto group = stream.groups.find(consumer.group);
+  return group != stream.groups.end() ? WhereBehind(group->second, consumer.rank) : std::nullopt;
+}
+
+void LeaveBehind(Group& group, Attempt ending) {
+  group.behind.resize(group.ranks);
+  for (std::optional<Behind>& behind : group.behind) {
+    if (!behind) {
+      behind = {ending, ending};
+      ++group.ranks_behind;
+    }
+    behind->first =
+        behind->heard == ending ? group.reached : std::min(behind->first, group.reached);
+  }
+  if (!group.newcomers) group.newcomers = {ending};
+}
+
+void Grow(Group& group, std::uint32_t ranks) {
+  if (ranks <= group.ranks) return;
+  if (group.newcomers) {
+    group.behind.resize(ranks);
+    for (Rank rank = group.ranks; rank < ranks; ++rank) {
+      group.behind[rank] = WhereBehind(group, rank);
+      group.newcomers->heard.erase(rank);
+    }
+    group.ranks_behind += ranks - group.ranks;
+  }
+  group.ranks = ranks;
+}
+
+void MakeRoomForGroup(Stream& stream) {
+  auto spare = stream.groups |
+               std::views::filter([](const auto& entry) { return !entry.second.IsOwedNews(); });
+  if (std::ranges::distance(spare) < std::ptrdiff_t{kMaxGroupsNoted}) return;
+  const auto declared_at = [](const auto& entry) { return entry.second.declared_at; };
+  const auto oldest = std::ranges::min_element(spare, {}, declared_at).base();
+  stream.dropped_groups_reached =
+      std::max(stream.dropped_groups_reached, std::min(oldest->second.reached, stream.End()));
+  stream.groups.erase(oldest);
+}
+
+void CatchUp(Group& group, Rank rank, const Behind& to, Attempt present) {
+  if (rank >= group.behind.size()) return;
+  std::optional<Behind>& behind = group.behind[rank];
+  if (!behind) return;
+  behind->heard = std::max(behind->heard, to.heard);
+  behind->read = std::max(behind->read, to.read);
+  if (std::min(behind->heard, behind->read) < present) return;
+  behind.reset();
+  if (--group.ranks_behind == 0) group.behind = decltype(group.behind)();
+}
+
+void NoteTold(Loss& loss, const Consumer& consumer) {
+  const bool fits = loss.told.size() < kMaxGroupsNoted || loss.told.contains(consumer.group);
+  if (!fits || consumer.rank >= kMaxRanks || consumer.group.size() > kMaxNameBytes) return;
+  RankSet& told = loss.told[consumer.group];
+  told.members.resize(std::max<std::size_t>(told.members.size(), consumer.rank + 1));
+  told.Add(consumer.rank);
+}
+
+}  // namespace
+
+void NoteGroups(Stream& stream, const Declaration& declaration) {
+  for (const ConsumerGroup& named : declaration.consumers) {
+    if (!stream.groups.contains(named.name)) MakeRoomForGroup(stream);
+    Group& group = stream.groups[named.name];
+    Grow(group, named.ranks);
+    group.declared_at = stream.newest.declared_at;
+  }
+}
+
+void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer) {
+  const auto found = stream.groups.find(consumer.group);
+  if (found == stream.groups.end()) {
+    stream.dropped_groups_reached = std::max(stream.dropped_groups_reached, buffer.step + 1);
+    return;
+  }
+  Group& group = found->second;
+  group.reached = std::max(group.reached, buffer.step + 1);
+  const Attempt read = AttemptOf(buffer.epoch);
+  CatchUp(group, consumer.rank, {.read = read}, stream.attempt);
+  // A rank that joined later still, and was told, might discard what the others have read since.
+  if (read == stream.attempt) group.newcomers.reset();
+  if (group.newcomers) group.newcomers->group_read = std::max(group.newcomers->group_read, read);
+}
+
+void NoteRewind(Stream& stream, const Rewind& rewind) {
+  for (Group& group : std::views::values(stream.groups)) {
+    if (group.reached <= rewind.first) continue;
+    group.reached = rewind.first;
+    LeaveBehind(group, stream.attempt);
+  }
+  ++stream.attempt;
+  std::vector<Rewind>& rewinds = stream.rewinds;
+  rewinds.push_back(rewind);
+  if (rewinds.size() <= kKeptRewinds) return;
+  rewinds[1].first = std::min(rewinds[0].first, rewinds[1].first);
+  rewinds.erase(rewinds.begin());
+}
+
+void NoteUnknownProgress(Stream& stream) {
+  for (Group& group : std::views::values(stream.groups)) group.reached = kMaxStep + 1;
+}
+
+void NoteLoss(Stream& stream, Loss loss) {
+  stream.loss = std::move(loss);
+  stream.loss->era = stream.era;
+  NoteUnknownProgress(stream);
+}
+
+void NoteConfirmed(Stream& stream, Epoch epoch, const Confirm& confirm) {
+  if (EraOf(epoch) != stream.era || epoch > stream.epoch()) return;
+  if (const auto found = stream.groups.find(confirm.consumer.group); found != stream.groups.end()) {
+    Group& group = found->second;
+    const Rank rank = confirm.consumer.rank;
+    CatchUp(group, rank, {.heard = AttemptOf(epoch)}, stream.attempt);
+    if (group.newcomers && group.ranks <= rank && rank < kMaxRanks) {
+      Attempt& heard = group.newcomers->heard[rank];
+      heard = std::max(heard, AttemptOf(epoch));
+    }
+  }
+  if (stream.loss && stream.loss->ToldBy(confirm.lost_from))
+    NoteTold(*stream.loss, confirm.consumer);
+}
+
+Step FirstDiscardedSince(const Stream& stream, Attempt attempt) {
+  const std::size_t since = std::min<std::size_t>(stream.attempt - attempt, stream.rewinds.size());
+  return std::ranges::min(std::span(stream.rewinds).last(since), {}, &Rewind::first).first;
+}
+
+Step FirstToDiscard(const Stream& stream, Attempt attempt, const Consumer& consumer) {
+  const Step first = FirstDiscardedSince(stream, attempt);
+  const auto group = stream.groups.find(consumer.group);
+  if (stream.attempt - attempt < kKeptRewinds || group == stream.groups.end()) return first;
+  // The oldest rewind that is kept also stands for those that the consumer heard of long ago.
+  const std::optional<Behind> behind = WhereBehind(group->second, consumer.rank);
+  return std::max(first, std::min(group->second.reached, behind ? behind->first : stream.End()));
+}
+
+std::optional<Attempt> LastReadIn(const Stream& stream, const Consumer& consumer) {
+  const std::optional<Behind> behind = WhereBehind(stream, consumer);
+  return behind ? std::optional(behind->read) : std::nullopt;
+}
+
+Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume) {
+  if (resume.is_new) {
+    const std::optional<Behind> behind = WhereBehind(stream, resume.consumer);
+    return behind ? stream.era + behind->heard : stream.epoch();
+  }
+  if (EraOf(epoch) == stream.era) return epoch;
+  // Rewinds that only the reader knows of went with the salvage.
+  return stream.era + std::min(AttemptOf(epoch), stream.attempt_at_era);
+}
+
+bool KnowsOfLoss(const Loss& loss, const Consumer& consumer) {
+  const auto told = loss.told.find(consumer.group);
+  return told != loss.told.end() && consumer.rank < told->second.members.size() &&
+         told->second.Has(consumer.rank);
+}
+
+bool AllKnowOfLoss(const Stream& stream, const Loss& loss) {
+  return !stream.groups.empty() && std::ranges::all_of(stream.groups, [&](const auto& group) {
+    const auto told = loss.told.find(group.first);
+    return told != loss.told.end() && told->second.full() &&
+           told->second.count >= group.second.ranks;
+  });
+}
+
+}  // namespace sluice::migration::v2

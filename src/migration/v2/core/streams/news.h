@@ -1,0 +1,35 @@
+// What each consumer of a stream is still to be told: of rewinds, and of lost steps.
+//
+// News is owed to a consumer's identity, so a process that restarts hears what its predecessor did
+// not. It stays owed until the consumer confirms it, which is after its program has been told.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+// For a new step.
+void NoteGroups(Stream& stream, const Declaration& declaration);
+// The consumer is opening or releasing the step, and so its group may keep results of it.
+void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer);
+// Begins the next attempt. Every rank of a group that had reached a discarded step is owed word,
+// and so is each that it gains before it reads on.
+void NoteRewind(Stream& stream, const Rewind& rewind);
+// For a loss that is new, or wider than before. Every consumer is owed word.
+void NoteLoss(Stream& stream, Loss loss);
+// The record of how far each group got may be among the entries that a salvage lacks.
+void NoteUnknownProgress(Stream& stream);
+// `epoch` is the one that the consumer's program has heard of.
+void NoteConfirmed(Stream& stream, Epoch epoch, const Confirm& confirm);
+
+// The first step that has been discarded since `attempt`, which is over.
+[[nodiscard]] Step FirstDiscardedSince(const Stream& stream, Attempt attempt);
+// The same for a consumer, who must not discard a result that no rewind since has touched.
+[[nodiscard]] Step FirstToDiscard(const Stream& stream, Attempt attempt, const Consumer& consumer);
+// The attempt that the consumer last read in, if it may take a later one's steps for that one's.
+[[nodiscard]] std::optional<Attempt> LastReadIn(const Stream& stream, const Consumer& consumer);
+[[nodiscard]] Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume);
+[[nodiscard]] bool KnowsOfLoss(const Loss& loss, const Consumer& consumer);
+[[nodiscard]] bool AllKnowOfLoss(const Stream& stream, const Loss& loss);
+
+}  // namespace sluice::migration::v2

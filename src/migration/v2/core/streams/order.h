@@ -1,0 +1,17 @@
+// Which of a stream's steps its readers need next, when steps may be written in any order.
+#pragma once
+
+#include "migration/v2/core/state.h"
+
+namespace sluice::migration::v2 {
+
+[[nodiscard]] bool IsOldest(const State& state, const Buffer& buffer);
+// Whether the step just before this one could still turn up.
+[[nodiscard]] bool FollowsGap(const Stream& stream, Step step);
+// Whether a reader that goes in order may need a step that is not yet declared, before this one.
+[[nodiscard]] bool HasGapBefore(const Stream& stream, Step step);
+// Whether the buffer may take the last of the room, which is kept for the step that is read next.
+// After a gap, only a reader can tell which that is; but a stream that holds nothing must start.
+[[nodiscard]] bool IsDue(const State& state, const Buffer& buffer);
+
+}  // namespace sluice::migration::v2

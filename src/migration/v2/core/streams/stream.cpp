@@ -1,0 +1,45 @@
+#include "migration/v2/core/streams/stream.h"
+
+#include <algorithm>
+
+namespace sluice::migration::v2 {
+
+Phase Stream::phase() const {
+  if (closed()) return Phase::kClosed;
+  if (!missed.empty()) return Phase::kProducerLost;
+  if (!Finished()) return Phase::kActive;
+  return claim_lapsed ? Phase::kAbandoned : Phase::kIdle;
+}
+
+bool Stream::Unused() const {
+  return live.empty() && freed_steps == 0 && writers.empty() && attempt == 0 && !closed() && !loss;
+}
+
+Step Stream::End() const {
+  return std::max(live.empty() ? 0 : live.rbegin()->first + 1,
+                  freed.intervals.empty() ? 0 : freed.intervals.rbegin()->second);
+}
+
+void Stream::NoteDeclaration(const Buffer& buffer) {
+  const std::uint32_t participants = buffer.declaration().participants;
+  newest = {buffer.declared_at, participants, buffer.expected_bytes,
+            buffer.declaration().fill_timeout};
+  last_seals.reserve(participants);
+  last_seals.resize(std::max<std::size_t>(last_seals.size(), participants));
+  missed = {lost.begin(), lost.lower_bound(participants)};
+  ending.OnStepDeclared(buffer.declared_at);
+}
+
+void Stream::ForgetWriters() {
+  writers = {};
+  takeovers = {.opens_from = takeovers.opens_from};
+  last_seals = std::vector<SealMark>();
+  lost.clear();
+  missed.clear();
+  ending.ForgetWriters();
+  attached_writers = 0;
+  closed_writers = 0;
+  newest.participants = 0;
+}
+
+}  // namespace sluice::migration::v2

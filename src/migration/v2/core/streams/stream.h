@@ -1,0 +1,168 @@
+// The ledger's record of one stream.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "migration/v2/core/sets.h"
+#include "migration/v2/core/steps/buffer.h"
+#include "migration/v2/core/streams/ending.h"
+#include "migration/v2/core/streams/leases.h"
+#include "migration/v2/core/streams/takeovers.h"
+#include "migration/v2/core/tags.h"
+#include "migration/v2/protocol/commands.h"
+
+namespace sluice::migration::v2 {
+
+constexpr std::size_t kMaxGroupsNoted = 256;
+constexpr std::size_t kMostCheckedCuts = 16;
+
+// What a stream lost when the ledger was salvaged: every step that had not been freed.
+struct Loss {
+  Step first = 0;                         // The first in doubt.
+  Epoch last_epoch = 0;                   // That is known from before.
+  std::optional<Step> resumed_at{};       // The lowest step that it has been rewound to since.
+  Era era = 0;                            // In which it was noted.
+  std::map<std::string, RankSet> told{};  // By group. Each set is only as long as it needs to be.
+
+  [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
+  // An old handle, or another salvage, may show that more is lost than a consumer has been told.
+  [[nodiscard]] bool ToldBy(std::optional<Step> lost_from) const {
+    return lost_from && *lost_from <= first;
+  }
+};
+
+// Where a consumer stands, after a rewind of steps that its group had reached.
+struct Behind {
+  Attempt heard = 0;  // Its program knows of every rewind up to this attempt.
+  Attempt read = 0;   // It has opened or released no step of a later one.
+  Step first = 0;     // Its results of earlier steps stand, whatever it has yet to hear.
+};
+
+// The ranks that a group may gain, as when its job restarts larger. They are told what the others
+// are, until one of those has read on.
+struct Newcomers {
+  Attempt group_read = 0;           // No rank of the group has read in a later attempt.
+  std::map<Rank, Attempt> heard{};  // Those that have confirmed more, before a step named them.
+};
+
+// A consumer group that some step has named. See news.h.
+struct Group {
+  std::uint32_t ranks = 0;   // The most that any step gave it.
+  LogIndex declared_at = 0;  // Of the last step that named it.
+  Step reached = 0;          // Its ranks have opened or released only steps before this one.
+  std::vector<std::optional<Behind>> behind{};  // By rank. Empty when none is.
+  std::uint32_t ranks_behind = 0;
+  std::optional<Newcomers> newcomers{};
+
+  [[nodiscard]] bool IsOwedNews() const { return ranks_behind > 0 || newcomers; }
+};
+
+// The opens of steps that their callers gave up on, and whose pins may yet arrive.
+struct WithdrawnOpens {
+  std::vector<std::pair<Token, LogIndex>> last;  // Oldest first, with when each was withdrawn.
+  LogIndex pins_from = 0;  // A pin that was sent earlier may be of an open that has left the list.
+};
+
+struct StepSize {
+  std::uint64_t bytes = 0;
+  std::uint64_t participants = 0;
+};
+
+// A hash that tells a participant's sealing puts apart.
+using SealMark = std::uint32_t;
+
+// What the step that was declared last says of the next ones.
+struct NewestStep {
+  LogIndex declared_at = 0;
+  std::uint32_t participants = 0;  // 0 once the writers are forgotten.
+  std::uint64_t expected_bytes = 0;
+  Timeout fill_timeout = Declaration{}.fill_timeout;
+};
+
+// Whether more steps are to be expected. The first that applies:
+//
+// | Phase         | When                          | With no step, readers get | Room is kept  |
+// |---------------|-------------------------------|---------------------------|---------------|
+// | kClosed       | See ending.h                  | kEndOfStream              | no            |
+// | kProducerLost | A rank in `missed` is silent  | kProducerLost             | no            |
+// | kActive       | It has steps or a live writer | kNotYet                   | yes           |
+// | kIdle         | It has had neither, briefly   | kNotYet                   | see claims.h  |
+// | kAbandoned    | It has had neither for long   | kNotYet                   | no            |
+enum class Phase : std::uint8_t { kClosed, kProducerLost, kActive, kIdle, kAbandoned };
+
+struct Stream {
+  std::map<Step, Generation> live;
+  std::set<Step> unfinished;              // The live steps that are not complete.
+  std::map<Step, Generation> remembered;  // The last few that were freed.
+  StepSet freed;                          // For whatever reason.
+  std::set<Step> given_up;                // The newest of those freed before they were complete,
+  std::set<Step> aborted;                 // and of those aborted.
+  std::uint64_t freed_steps = 0;
+  // By step and group: who has released a step that the group gave up. The rest must be told.
+  std::map<std::pair<Step, std::string>, RankSet> giving_up;
+
+  Leases writers;
+  Takeovers takeovers;
+  // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
+  // again when its step is forgotten.
+  std::vector<SealMark> last_seals;
+  std::set<Rank> lost;  // Attached writers whose lease has lapsed.
+  // Those of them that readers wait for: all but the ranks that the newest declaration left out.
+  // One that opened after that declaration may be in the next.
+  std::set<Rank> missed;
+  std::uint32_t attached_writers = 0;
+  std::uint32_t closed_writers = 0;
+  Ending ending;
+
+  // Those that are owed news, and the kMaxGroupsNoted others that were named last.
+  std::map<std::string, Group> groups;
+  Step dropped_groups_reached = 0;  // They could not be told of a rewind to an earlier step.
+  WithdrawnOpens withdrawn;
+  std::set<Retiree> retired;
+
+  Epoch era = 0;
+  Attempt attempt = 0;
+  Attempt attempt_at_era = 0;   // When the era began.
+  std::vector<Rewind> rewinds;  // The last few. The first stands for all before it too.
+  std::optional<Loss> loss;
+  // See core/membership/disk_copies.h.
+  LogIndex disk_due = 0;         // The last of its entries that must reach disk.
+  LogIndex out_of_order_at = 0;  // The first that declared a step below another, or 0.
+
+  // See core/steps/lists.h.
+  std::vector<Digest> checked_cuts;  // The last used is last.
+  std::uint64_t table_bytes = 0;     // Of the step that was completed last, or foreseen since.
+
+  NewestStep newest;
+
+  std::uint64_t metadata_bytes = 0;  // Without its buffers'.
+  LogIndex finished_at = 0;          // 0 while it is in use.
+  bool claim_lapsed = false;  // It has been finished for so long that no room is kept for it.
+
+  // Its parts of the state's `line` and `claimed`.
+  Unsaved<std::optional<Generation>> in_line;
+  Unsaved<StepSize> claimed;
+
+  [[nodiscard]] Epoch epoch() const { return era + attempt; }
+  [[nodiscard]] bool closed() const { return ending.state == Ending::State::kClosed; }
+  [[nodiscard]] Phase phase() const;
+  [[nodiscard]] bool HasLiveWriter() const { return attached_writers > lost.size(); }
+  // It has no steps, and nobody is about to put one.
+  [[nodiscard]] bool Finished() const { return live.empty() && (closed() || !HasLiveWriter()); }
+  [[nodiscard]] bool LastSealed(Rank participant, SealMark mark) const {
+    return participant < last_seals.size() && last_seals[participant] == mark;
+  }
+  // Nothing has happened to it that a user could see.
+  [[nodiscard]] bool Unused() const;
+  // One past its highest step, live or freed.
+  [[nodiscard]] Step End() const;
+  // For a new step.
+  void NoteDeclaration(const Buffer& buffer);
+  void ForgetWriters();
+};
+
+}  // namespace sluice::migration::v2

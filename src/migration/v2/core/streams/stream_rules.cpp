@@ -1,0 +1,75 @@
+// The ends of a stream, and of its steps.
+#include "base/text.h"
+#include "migration/v2/core/rules.h"
+#include "migration/v2/core/steps/buffers.h"
+#include "migration/v2/core/streams/news.h"
+#include "migration/v2/protocol/declaration.h"
+
+namespace sluice::migration::v2 {
+
+Status Apply(StreamContext& context, const CloseStream& close) {
+  if (context.stream.ending.reopened_at > close.as_of) return {};
+  context.stream.ending.Close();
+  context.Changed();
+  return {};
+}
+
+Status Apply(StreamContext& context, const Abort& abort) {
+  Stream& stream = context.stream;
+  Buffer* buffer = context.state.FindLive(stream, abort.step);
+  if (buffer != nullptr && buffer->declared_at <= abort.as_of) {
+    Note(stream.aborted, abort.step);
+    Discard(context.state, *buffer);
+  }
+  if (stream.freed.Has(abort.step)) return {};
+  return Fail(Code::kInvalidArgument, "{} is not declared, so it cannot be aborted",
+              NameOf(context.name, abort.step));
+}
+
+Status Apply(StreamContext& context, const Rewind& rewind) {
+  State& state = context.state;
+  Stream& stream = context.stream;
+  if (stream.attempt + 1 == kAttemptsPerEra) {
+    return Fail(Code::kTooLarge, "a stream can be rewound {} times; go on under another name",
+                stream.attempt);
+  }
+  if (rewind.first < stream.dropped_groups_reached) {
+    return Fail(Code::kTooLarge,
+                "stream {} has had more than {} consumer groups, and could not tell the oldest; "
+                "rewind to step {} or later, or go on under another name",
+                Quoted(context.name), kMaxGroupsNoted, stream.dropped_groups_reached);
+  }
+  for (const auto& [step, generation] : std::map(stream.live)) {
+    Buffer& buffer = state.buffers.at(generation);
+    if (step >= rewind.first) {
+      Discard(state, buffer);
+    } else if (!buffer.complete()) {
+      // Its writers are gone, and no step mixes attempts.
+      Apply(state, buffer, Expire{buffer.progress});
+    }
+  }
+  for (const auto& [step, generation] : std::map(stream.remembered)) {
+    if (step >= rewind.first) ForgetRemembered(state, generation);
+  }
+  stream.freed.EraseFrom(rewind.first);
+  stream.giving_up.erase(stream.giving_up.lower_bound({rewind.first, ""}), stream.giving_up.end());
+  for (std::set<Step>* noted : {&stream.given_up, &stream.aborted}) {
+    noted->erase(noted->lower_bound(rewind.first), noted->end());
+  }
+  stream.ForgetWriters();
+  stream.retired.clear();
+  stream.ending.Open();
+  if (stream.loss && stream.loss->Covers(rewind.first)) stream.loss->resumed_at = rewind.first;
+  NoteRewind(stream, rewind);
+  context.Changed();
+  return {};
+}
+
+Status Apply(StreamContext& context, const LapseClaim& lapse) {
+  if (context.stream.finished_at != lapse.finished_at) return {};
+  context.stream.claim_lapsed = true;
+  context.state.changes->room = true;
+  return {};
+}
+
+}  // namespace sluice::migration::v2

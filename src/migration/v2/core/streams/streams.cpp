@@ -1,0 +1,184 @@
+#include "migration/v2/core/streams/streams.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "migration/v2/core/admission/claims.h"
+#include "migration/v2/core/budget/loan.h"
+#include "migration/v2/core/budget/metadata.h"
+#include "migration/v2/core/membership/salvage.h"
+#include "migration/v2/core/steps/buffers.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+// However large they are, since their producers may be about to restart.
+constexpr std::size_t kFinishedStreamsKept = 16;
+
+// For the dormant streams, and as much again for the others before any goes dormant.
+std::uint64_t ShareOfStreams(const State& state) { return OwnBudget(state) / 8; }
+
+// The dormant streams' part of the state's `metadata_bytes`.
+std::uint64_t DormantInBudget(const State& state) {
+  return Excess(MetadataOf(state.dormant), state.dormant_loan_bytes);
+}
+
+// For a change to the dormant streams or their loan.
+void ChangeDormant(State& state, const auto& change) {
+  state.metadata_bytes -= DormantInBudget(state);
+  change();
+  state.metadata_bytes += DormantInBudget(state);
+}
+
+// Half a share ahead, since a look at the room walks all nodes.
+void BorrowForDormant(State& state) {
+  if (DormantInBudget(state) <= ShareOfStreams(state)) return;
+  const std::uint64_t wanted =
+      std::min(MetadataOf(state.dormant) - ShareOfStreams(state) / 2, MostDormantLoan(state));
+  if (wanted <= state.dormant_loan_bytes) return;
+  ChangeDormant(state, [&] { TrySetDormantLoan(state, wanted); });
+}
+
+Status CheckRoomForName(const State& state) {
+  const std::uint64_t loan = std::max(MostDormantLoan(state), state.dormant_loan_bytes);
+  if (state.dormant.streams >= kMaxDormantStreams ||
+      MetadataOf(state.dormant) > ShareOfStreams(state) + loan) {
+    return Fail(Code::kTooLarge,
+                "the ledger remembers {} finished streams, and has no room for another name. Use "
+                "an old name again, or run `sluice forget` once none of their puts can be repeated",
+                state.dormant.streams);
+  }
+  if (DormantInBudget(state) <= 2 * ShareOfStreams(state)) return {};
+  return Fail(Code::kBackpressure,
+              "a new stream must wait: steps hold the memory that its name needs; release some");
+}
+
+// Keeps what its readers and a repeated put are answered by, and nothing that tells it from another
+// stream with the same history.
+void Strip(Stream& stream) {
+  // One rank that readers wait for stays, so that they are still told.
+  const Rank rank = stream.missed.empty() ? kMaxRanks : *stream.missed.begin();
+  const std::optional<WriterLease> missed = stream.writers.Find(rank);
+  const std::uint32_t participants = stream.newest.participants;
+  stream.ForgetWriters();
+  stream.newest.participants = participants;
+  if (missed) {
+    SetLease(stream, rank, *missed);
+    stream.lost = stream.missed = {rank};
+  }
+  for (Rewind& rewind : stream.rewinds) rewind.token = {};
+  for (Group& group : std::views::values(stream.groups)) group.declared_at = 0;
+  stream.withdrawn = {};
+  stream.checked_cuts = std::vector<Digest>();
+  stream.ending.reopened_at = stream.takeovers.opens_from = stream.newest.declared_at =
+      stream.finished_at = 0;
+  stream.newest.expected_bytes = stream.metadata_bytes = stream.disk_due = 0;
+  stream.out_of_order_at = std::min<LogIndex>(stream.out_of_order_at, 1);
+}
+
+void MakeDormant(State& state, const std::string& name) {
+  const auto entry = state.streams.find(name);
+  Stream& stream = entry->second;
+  while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
+  stream.claim_lapsed = true;
+  CountClaim(state, stream);
+  state.metadata_bytes -= stream.metadata_bytes;
+  state.stream_metadata_bytes -= stream.metadata_bytes;
+  state.finished_streams.erase({stream.finished_at, entry->first});
+
+  Strip(stream);
+  if (!stream.Unused())
+    ChangeDormant(state, [&] { state.dormant.Add(entry->first, Encode(stream)); });
+  state.dormant.added_at = state.index;
+  state.streams.erase(entry);
+  state.changes->room = true;
+}
+
+}  // namespace
+
+void ReckonStream(State& state, const std::string& name, Stream& stream) {
+  const std::uint64_t before = std::exchange(stream.metadata_bytes, MetadataOf(stream, name));
+  state.metadata_bytes += stream.metadata_bytes - before;
+  state.stream_metadata_bytes += stream.metadata_bytes - before;
+  stream.claim_lapsed = stream.claim_lapsed && stream.Finished();
+  CountClaim(state, stream);
+  if (stream.Finished() == (stream.finished_at != 0)) return;
+  if (stream.finished_at == 0) {
+    stream.finished_at = state.index;
+    state.finished_streams.emplace(stream.finished_at, name);
+    state.changes->room = true;  // Its claim may count no longer.
+  } else {
+    state.finished_streams.erase({std::exchange(stream.finished_at, 0), name});
+  }
+}
+
+Stream Recall(const State& state, const std::string& name) {
+  const Bytes* record = state.dormant.Find(name);
+  if (record == nullptr) return {.era = state.era};
+  Stream stream = Decode<Stream>(*record).value();
+  // Nothing is left to tell a late repeat by.
+  stream.takeovers.opens_from = stream.withdrawn.pins_from = state.dormant.added_at;
+  stream.disk_due = state.disk_due;
+  if (stream.era != state.era) SalvageRecord(state, stream);
+  return stream;
+}
+
+Status MakeRoomForNewStream(State& state, bool dormant) {
+  const auto past = [&](std::uint64_t bytes) {
+    return state.streams.size() > kMaxStreams || state.stream_metadata_bytes > bytes;
+  };
+  while (past(ShareOfStreams(state)) && state.finished_streams.size() > kFinishedStreamsKept) {
+    MakeDormant(state, state.finished_streams.begin()->second);
+  }
+  BorrowForDormant(state);
+  if (Status named = dormant ? Status() : CheckRoomForName(state); !named) return named;
+  const std::uint64_t budget = MetadataBudget(state);
+  if (!past(budget - budget / 8)) {
+    if (state.metadata_bytes <= budget) return {};
+    return Fail(Code::kBackpressure, "a new stream must wait: the ledger is full");
+  }
+  return Fail(Code::kTooLarge,
+              "the ledger has no room for more than its {} streams; close some, or raise the "
+              "nodes' --memory (the limit is {} streams)",
+              state.streams.size() - 1, kMaxStreams);
+}
+
+void EndDormancy(State& state, const std::string& name) {
+  ChangeDormant(state, [&] { state.dormant.Remove(name); });
+}
+
+Status Apply(State& state, const ForgetStreams& forget) {
+  if (state.dormant.forgotten_at > forget.as_of) return {};
+  ChangeDormant(state, [&] {
+    state.dormant = {.forgotten_at = state.index};
+    TrySetDormantLoan(state, 0);
+  });
+  state.changes->room = true;
+  return {};
+}
+
+bool ShedFinishedStreams(State& state, const Stream& spared) {
+  const auto too_much = [&](std::uint64_t bytes) {
+    return bytes + DormantInBudget(state) > ShareOfStreams(state);
+  };
+  if (!too_much(state.stream_metadata_bytes)) return false;  // Spares a full ledger the walk.
+  std::vector<decltype(state.streams)::iterator> finished;
+  std::uint64_t bytes = 0;
+  for (const std::string& name : std::views::values(state.finished_streams)) {
+    const auto entry = state.streams.find(name);
+    if (&entry->second == &spared) continue;
+    finished.push_back(entry);
+    bytes += entry->second.metadata_bytes;
+  }
+  std::ranges::stable_sort(finished, std::greater(),
+                           [](const auto& entry) { return entry->second.metadata_bytes; });
+  const std::uint64_t before = bytes;
+  for (const auto entry : finished) {
+    if (!too_much(bytes)) break;
+    bytes -= entry->second.metadata_bytes;
+    MakeDormant(state, entry->first);
+  }
+  return bytes < before;
+}
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,184 @@
+// Writers' leases: who has each rank of a stream, and whether it is alive.
+#include <algorithm>
+
+#include "migration/v2/core/budget/metadata.h"
+#include "migration/v2/core/budget/metadata_room.h"
+#include "migration/v2/core/rules.h"
+#include "migration/v2/core/streams/streams.h"
+#include "migration/v2/protocol/declaration.h"
+
+namespace sluice::migration::v2 {
+namespace {
+
+void MarkLost(Stream& stream, Rank rank, bool lost) {
+  stream.lost.erase(rank);
+  stream.missed.erase(rank);
+  if (!lost) return;
+  stream.lost.insert(rank);
+  if (rank < stream.newest.participants ||
+      stream.writers.at(rank).opened_at >= stream.newest.declared_at) {
+    stream.missed.insert(rank);
+  }
+}
+
+void RemoveLease(Stream& stream, Rank rank) {
+  const std::optional<WriterLease> lease = stream.writers.Find(rank);
+  if (!lease) return;
+  stream.attached_writers -= lease->state == Attachment::kAttached ? 1 : 0;
+  stream.closed_writers -= lease->state == Attachment::kClosed ? 1 : 0;
+  stream.writers.Erase(rank);
+  MarkLost(stream, rank, false);
+}
+
+// For a rank whose holder's open will not be withdrawn.
+void ForgetPredecessors(Stream& stream, Rank rank) {
+  while (const std::optional<Predecessor> last = stream.takeovers.TakeNewest(rank)) {
+    stream.ending.OnWriterLeft(last->lease.token);
+  }
+}
+
+// An open is never refused for the sake of its withdrawal: the rank may be the one that a full
+// ledger waits for. So when steps may need the memory, the open becomes final.
+void KeepTakeoversAffordable(StreamContext& context, Rank rank) {
+  const std::uint64_t budget = MetadataBudget(context.state);
+  if (context.stream.metadata_bytes <= budget / 8 &&
+      context.state.metadata_bytes <= budget - budget / 16) {
+    return;
+  }
+  ForgetPredecessors(context.stream, rank);
+  context.stream.ending.ForgetReopeners();
+}
+
+// For an open that arrives after a later one of its rank. It succeeds, so it is next in line if
+// that one is withdrawn. One that is older than a predecessor is taken for a late repeat.
+void NoteOvertaken(StreamContext& context, Rank rank, const WriterLease& lease) {
+  Stream& stream = context.stream;
+  if (stream.takeovers.HasSince(rank, lease.opened_at) ||
+      lease.opened_at < stream.takeovers.opens_from ||
+      stream.writers.at(rank).state != Attachment::kAttached) {
+    return;
+  }
+  if (!stream.closed()) stream.ending.OnWriterOpened(lease.token, context.state.index);
+  stream.takeovers.Keep(rank, {lease});
+  KeepTakeoversAffordable(context, rank);
+}
+
+Status CloseIfAllHave(StreamContext& context) {
+  const Stream& stream = context.stream;
+  // Before the first declaration, only the writers themselves say how many there are.
+  const std::size_t needed =
+      stream.newest.participants > 0 ? stream.newest.participants : stream.writers.size();
+  if (stream.ending.state == Ending::State::kOpen ||
+      stream.closed_writers < std::max<std::size_t>(needed, 1))
+    return {};
+  for (Rank rank = 0; rank < stream.newest.participants; ++rank) {
+    const std::optional<WriterLease> writer = stream.writers.Find(rank);
+    if (!writer || writer->state != Attachment::kClosed) return {};
+  }
+  return Apply(context, CloseStream{context.state.index});
+}
+
+// For a writer that goes without having declared a step, as one that only repeats a put does.
+Status CloseIfLastReopener(StreamContext& context, Token token) {
+  const bool last = context.stream.ending.OnWriterLeft(token);
+  return last ? Apply(context, CloseStream{context.state.index}) : Status();
+}
+
+// A writer's lease only moves forwards. True if `change` ends it, or closes it once it has ended.
+bool Advances(WriterLease& lease, const SetWriter& change) {
+  if (change.dropped) lease.session = change.session;
+  return change.state > lease.state;
+}
+
+void Attach(StreamContext& context, Rank rank, const WriterLease& lease) {
+  Stream& stream = context.stream;
+  if (const std::optional<WriterLease> holder = stream.writers.Find(rank)) {
+    stream.takeovers.Keep(rank, {*holder, stream.lost.contains(rank)});
+  }
+  stream.ending.OnWriterOpened(lease.token, context.state.index);
+  SetLease(stream, rank, lease);
+  KeepTakeoversAffordable(context, rank);
+}
+
+// For a writer that has the rank, or takes it.
+Status Record(StreamContext& context, Rank rank, const WriterLease& lease) {
+  if (lease.state == Attachment::kAttached) {
+    Attach(context, rank, lease);
+    return {};
+  }
+  ForgetPredecessors(context.stream, rank);
+  SetLease(context.stream, rank, lease);
+  if (lease.state == Attachment::kDetached) return CloseIfLastReopener(context, lease.token);
+  context.stream.ending.OnWriterClosed();
+  return CloseIfAllHave(context);
+}
+
+}  // namespace
+
+void SetLease(Stream& stream, Rank rank, const WriterLease& lease) {
+  RemoveLease(stream, rank);
+  stream.attached_writers += lease.state == Attachment::kAttached ? 1 : 0;
+  stream.closed_writers += lease.state == Attachment::kClosed ? 1 : 0;
+  stream.writers.Set(rank, lease);
+}
+
+Status Apply(StreamContext& context, const SetWriter& change) {
+  Stream& stream = context.stream;
+  const Rank rank = change.participant;
+  if (rank >= kMaxRanks || change.host.size() > kMaxNameBytes ||
+      change.state > Attachment::kClosed) {
+    return Fail(Code::kTooLarge, "rank {} is out of range: ranks end at {}", rank, kMaxRanks - 1);
+  }
+  const WriterLease next{change.token, change.session, change.state, change.host, change.opened_at};
+  std::optional<WriterLease> holder = stream.writers.Find(rank);
+  if (holder && holder->token == change.token) {
+    if (Advances(*holder, change)) return Record(context, rank, next);
+    if (change.dropped) stream.writers.Set(rank, *holder);
+    return {};
+  }
+  // A successor's lease is not this writer's to take or end. But the successor may be withdrawn.
+  if (WriterLease* earlier = stream.takeovers.Find(rank, change.opened_at, change.token)) {
+    if (!Advances(*earlier, change)) return {};
+    earlier->state = change.state;
+    if (change.state == Attachment::kClosed) stream.ending.OnWriterClosed();
+    return {};
+  }
+  if (holder && change.opened_at < holder->opened_at) {
+    if (change.state == Attachment::kAttached) NoteOvertaken(context, rank, next);
+    return {};
+  }
+  if (change.state == Attachment::kDetached) return {};
+  if (change.state == Attachment::kAttached && change.opened_at < stream.takeovers.opens_from) {
+    return Fail(Code::kUnavailable, "rank {} took too long to open; try again", rank);
+  }
+  const Status room = holder ? Status() : MakeRoomForWriter(context.state, stream);
+  return room.and_then([&] { return Record(context, rank, next); });
+}
+
+Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
+  Stream& stream = context.stream;
+  const auto& [rank, token, opened_at] = withdrawal;
+  stream.takeovers.opens_from =
+      std::max(stream.takeovers.opens_from, std::min(opened_at, context.state.index) + 1);
+  stream.takeovers.Forget(rank, opened_at, token);
+  if (const auto holder = stream.writers.Find(rank); holder && holder->token == token) {
+    RemoveLease(stream, rank);
+    if (const std::optional<Predecessor> last = stream.takeovers.TakeNewest(rank)) {
+      SetLease(stream, rank, last->lease);
+      MarkLost(stream, rank, last->lost && last->lease.state == Attachment::kAttached);
+    }
+    context.Changed();
+    if (Status closed = CloseIfAllHave(context); !closed) return closed;
+  }
+  return CloseIfLastReopener(context, token);
+}
+
+Status Apply(StreamContext& context, const SetLost& change) {
+  const std::optional<WriterLease> writer = context.stream.writers.Find(change.participant);
+  if (!writer || writer->token != change.token || writer->state != Attachment::kAttached) return {};
+  MarkLost(context.stream, change.participant, change.lost);
+  context.Changed();
+  return {};
+}
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,159 @@
+// The numbers under which the fields of the ledger's records are stored. A new field takes a new
+// number, and a snapshot that lacks it gives it its default. No number is ever used for another
+// field, or for another type.
+#pragma once
+
+#include "base/codec.h"
+
+namespace sluice::migration::v2 {
+
+struct State;
+struct Node;
+struct Stream;
+struct Buffer;
+
+}  // namespace sluice::migration::v2
+
+namespace sluice::codec {
+
+template <>
+struct Tags<migration::v2::State> {
+  static void Visit(auto& state, const auto& field) {
+    field(1, state.index);
+    field(2, state.policy);
+    field(3, state.domains_are_hosts);
+    field(4, state.map_version);
+    field(5, state.nodes);
+    field(6, state.least_ledger_bytes);
+    field(7, state.lendable_bytes);
+    field(8, state.loan_bytes);
+    field(9, state.era);
+    field(10, state.vouched_since);
+    field(11, state.disk_due);
+    field(12, state.on_disk);
+    field(13, state.streams);
+    field(14, state.dormant);
+    field(15, state.buffers);
+    field(16, state.remembered);
+    field(17, state.declarations);
+    field(18, state.box_lists);
+    field(19, state.tilings);
+    field(20, state.last_tiling);
+    field(21, state.last_generation);
+    field(22, state.overdrawn_by);
+    field(23, state.last_spill_order);
+    field(24, state.metadata_bytes);
+    field(25, state.stream_metadata_bytes);
+    field(26, state.index_bytes);
+    field(27, state.short_of_metadata);
+    field(28, state.promised_bytes);
+    field(29, state.finished_streams);
+    field(30, state.dormant_loan_bytes);
+    field(31, state.outcomes_hash);
+    field(32, state.era_began_at);
+    field(33, state.reigns);
+  }
+};
+
+template <>
+struct Tags<migration::v2::Node> {
+  static void Visit(auto& node, const auto& field) {
+    field(1, node.domain);
+    field(2, node.recovering);
+    field(3, node.draining);
+    field(4, node.dead);
+    field(5, node.removed);
+    field(6, node.times_declared_dead);
+    field(7, node.stored_bytes);
+    field(8, node.resident_bytes);
+    field(9, node.lent_bytes);
+    field(10, node.info);
+    field(11, node.repair);
+    field(12, node.repair_reported_at);
+    field(13, node.on_disk);
+    field(14, node.joined_at);
+    field(15, node.listed_at);
+  }
+};
+
+template <>
+struct Tags<migration::v2::Stream> {
+  static void Visit(auto& stream, const auto& field) {
+    field(1, stream.live);
+    field(2, stream.unfinished);
+    field(3, stream.remembered);
+    field(4, stream.freed);
+    field(5, stream.given_up);
+    field(6, stream.aborted);
+    field(7, stream.freed_steps);
+    field(8, stream.giving_up);
+    field(9, stream.writers);
+    field(10, stream.takeovers);
+    field(11, stream.last_seals);
+    field(12, stream.lost);
+    field(13, stream.missed);
+    field(14, stream.ending);
+    field(15, stream.attached_writers);
+    field(16, stream.closed_writers);
+    field(17, stream.groups);
+    field(18, stream.withdrawn);
+    field(19, stream.retired);
+    field(20, stream.era);
+    field(21, stream.attempt);
+    field(22, stream.attempt_at_era);
+    field(23, stream.rewinds);
+    field(24, stream.loss);
+    field(25, stream.disk_due);
+    field(26, stream.out_of_order_at);
+    field(27, stream.checked_cuts);
+    field(28, stream.table_bytes);
+    field(29, stream.newest);
+    field(30, stream.metadata_bytes);
+    field(31, stream.finished_at);
+    field(32, stream.claim_lapsed);
+    field(33, stream.dropped_groups_reached);
+  }
+};
+
+template <>
+struct Tags<migration::v2::Buffer> {
+  static void Visit(auto& buffer, const auto& field) {
+    field(1, buffer.generation);
+    field(2, buffer.stream);
+    field(3, buffer.step);
+    field(4, buffer.epoch);
+    field(5, buffer.declared_at);
+    field(6, buffer.declared);
+    field(7, buffer.expected_bytes);
+    field(8, buffer.reservation);
+    field(9, buffer.promised_bytes);
+    field(10, buffer.expired);
+    field(11, buffer.progress);
+    field(12, buffer.spill_order);
+    field(13, buffer.stays_in_memory);
+    field(14, buffer.lasting_from);
+    field(15, buffer.puts);
+    field(16, buffer.placements);
+    field(17, buffer.written_bytes);
+    field(18, buffer.stored_bytes);
+    field(19, buffer.lists);
+    field(20, buffer.tiling);
+    field(21, buffer.shares);
+    field(22, buffer.fenced);
+    field(23, buffer.all_fenced_at);
+    field(24, buffer.sealed);
+    field(25, buffer.groups);
+    field(26, buffer.pins);
+    field(27, buffer.unpinned_at);
+    field(28, buffer.metadata_bytes);
+    field(29, buffer.puts_metadata);
+    field(30, buffer.index_bytes);
+    field(31, buffer.whole_metadata);
+    field(32, buffer.short_of);
+    field(33, buffer.shared);
+    field(34, buffer.moved_at);
+    field(35, buffer.lost);
+  }
+};
+
+}  // namespace sluice::codec

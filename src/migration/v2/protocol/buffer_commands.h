@@ -1,0 +1,54 @@
+// Commands about one buffer, from nodes and the leader.
+#pragma once
+
+#include <variant>
+
+#include "base/striping.h"
+#include "migration/v2/protocol/terms.h"
+
+namespace sluice::migration::v2 {
+
+// Does nothing if the buffer has made progress since the leader looked.
+struct Expire {
+  std::uint64_t progress = 0;
+};
+struct EndPins {
+  SessionId session{};
+};
+// The buffer is copied to flash, and is evicted when its room is wanted.
+struct StartSpill {};
+// It is copied, but until a StartSpill no backlog may take its room.
+struct CopyAhead {};
+// All of the node's `bytes` of the buffer are on its flash.
+struct Spilled {
+  Receipt node;
+  std::uint64_t bytes = 0;
+};
+// The node has stored a copy of a misplaced fragment, and takes it over.
+struct Adopt {
+  Receipt node;
+  PutId put{};
+  std::uint32_t fragment = 0;
+  std::uint64_t map_version = 0;  // Once refused, the node drops its copy: no repeat may succeed.
+};
+// This attempt can no longer be committed, so its fragments may go.
+struct Fence {
+  PutId put{};
+};
+// The node has found a stripe that lacks more fragments than its parity covers. Does nothing if a
+// fragment has moved since `as_of`, as it may then have been sought in the wrong place.
+struct WriteOff {
+  Receipt node;
+  LogIndex as_of = 0;
+  std::uint64_t share_bytes = 0;  // The node's share, which if it is still this,
+  std::uint64_t left_bytes = 0;   // becomes this.
+};
+
+struct BufferCommand {
+  using Action =
+      std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead, WriteOff>;
+  Generation generation{};
+  Action action;
+};
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,70 @@
+// Everything that can change the ledger.
+//
+// Any command may be applied twice, or long after it was sent, by a gateway that was paused. So
+// each one either says the same thing however often it is applied, or names the state that it
+// expects (an epoch, a generation, an incarnation, a token) and does nothing in any other. That
+// goes for refusals too: what a caller was told had failed must not take effect later.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "migration/v2/protocol/buffer_commands.h"
+#include "migration/v2/protocol/history_commands.h"
+#include "migration/v2/protocol/node_commands.h"
+#include "migration/v2/protocol/put_commands.h"
+#include "migration/v2/protocol/read_commands.h"
+#include "migration/v2/protocol/stream_commands.h"
+#include "migration/v2/protocol/writer_commands.h"
+
+namespace sluice::migration::v2 {
+
+// Its outcome tells the stream's epoch. The command's is the last that its client was told, or 0.
+struct Sync {};
+
+// From a client, about one stream.
+struct StreamCommand {
+  using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
+                              Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
+                              Confirm, LapseClaim>;
+  std::string stream;
+  Epoch epoch = 0;
+  Action action;
+};
+
+// Changes nothing. A replica that has applied it has all that was committed before it was sent.
+struct Barrier {};
+
+// Every replica hashes its state at the end of this entry, and each voter says what it got.
+struct HashState {};
+struct StateHash {
+  NodeId node = kNoNode;
+  LogIndex index = 0;
+  std::uint64_t hash = 0;
+  std::uint64_t voters = 0;
+};
+
+using Command = std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead,
+                             Drain, Remove, ReportRepair, HashState, StateHash, OnDisk,
+                             ForgetStreams, BeginReign, Attest, CombinedCommits>;
+
+// One node's commands, combined. A log entry is a list of encoded batches: see v2::EntryOf.
+struct Batch {
+  Incarnation origin{};
+  std::uint64_t serial = 0;
+  std::vector<Command> commands;
+};
+
+// Every replica works this out, but only the batch's origin uses it.
+struct Outcome {
+  std::optional<Error> error{};
+  bool needs_body = false;  // A digest was unknown. Nothing happened: send it again with its body.
+  Epoch epoch = 0;          // The stream's, afterwards.
+  LogIndex index = 0;
+  // Nothing happened: the step has index lists, which the commit's sender must check for overlap.
+  std::optional<Digest> to_check{};
+};
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,25 @@
+// Commands by which a ledger that was put back to an earlier moment finds that out.
+#pragma once
+
+#include "migration/v2/protocol/terms.h"
+
+namespace sluice::migration::v2 {
+
+// How far the ledger had got when it answered a client. See core/membership/lineage.h.
+struct Landmark {
+  Era era = 0;
+  std::uint64_t reign = 0;
+  LogIndex index = 0;
+  LogIndex on_disk = 0;
+};
+
+// A leader's first command.
+struct BeginReign {
+  std::uint64_t id = 0;  // Random.
+};
+// A client has seen the ledger there. If this one never was, it puts every stream in doubt.
+struct Attest {
+  Landmark seen;
+};
+
+}  // namespace sluice::migration::v2

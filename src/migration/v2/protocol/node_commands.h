@@ -1,0 +1,69 @@
+// Commands about nodes, from nodes and operators.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/striping.h"
+#include "migration/v2/protocol/terms.h"
+
+namespace sluice::migration::v2 {
+
+struct NodeInfo {
+  NodeId id = kNoNode;
+  Incarnation incarnation{};
+  std::string host;
+  Address control;
+  Address data;
+  std::int64_t pid = 0;
+  std::vector<std::string> data_dirs;
+  std::uint64_t memory_bytes = 0;  // for fragments
+  std::uint64_t flash_bytes = 0;
+  std::uint64_t ledger_bytes = 0;
+  bool lends = false;  // The ledger may borrow from its memory for fragments.
+  // Drawn anew whenever the node finds that its disk lacks what an earlier process reported on it.
+  std::uint64_t disk = 0;
+};
+
+// A node has started, or is back after being declared dead.
+struct Join {
+  NodeInfo node;
+  Incarnation replaces{};
+};
+// It holds a verified copy of every fragment that the ledger places on it.
+struct Recovered {
+  Receipt node;
+};
+struct DeclareDead {
+  Receipt node;
+};
+// These two are judged by the other nodes' states as well, so they name the whole map.
+struct Drain {
+  std::uint32_t node = 0;
+  std::uint64_t map_version = 0;
+};
+struct Remove {
+  std::uint32_t node = 0;
+  std::uint64_t map_version = 0;
+};
+
+// What repair asks of a node's memory, which the shares do not show.
+struct RepairLoad {
+  // Rebuilt fragments of evicted shares. They stay in the arena until flash takes them, if ever.
+  std::uint64_t unspilled_bytes = 0;
+  bool lacking = false;  // Some fragment that is placed on the node has yet to be rebuilt.
+  bool operator==(const RepairLoad&) const = default;
+};
+struct ReportRepair {
+  Receipt node;
+  RepairLoad load;
+  LogIndex as_of = kWhenApplied;  // Does nothing if another report has been applied since.
+};
+
+// The node's disk has the ledger through that entry.
+struct OnDisk {
+  Receipt node;
+  LogIndex through = 0;
+};
+
+}  // namespace sluice::migration::v2

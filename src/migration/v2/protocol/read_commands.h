@@ -1,0 +1,51 @@
+// Commands with which consumers hold and release steps.
+#pragma once
+
+#include <optional>
+
+#include "migration/v2/protocol/terms.h"
+
+namespace sluice::migration::v2 {
+
+// A call that moves between gateways pins again under a higher `serial`, so that the gateway it
+// left cannot take the new pin away.
+struct Pin {
+  Step step = 0;
+  Consumer consumer;
+  Token token{};
+  std::uint32_t serial = 0;
+  SessionId session{};
+  LogIndex as_of = kWhenApplied;  // Does nothing if the consumer has unpinned the step since.
+};
+struct Unpin {
+  Pin pin;
+};
+// Ends the pins of an open that failed, and refuses any that it has yet to make. Its caller may not
+// know which step they are on.
+struct WithdrawPins {
+  Consumer consumer;
+  Token token{};
+};
+
+struct Release {
+  Step step = 0;
+  Consumer consumer;
+  bool saw_incomplete = false;  // Gives the step up even if it has begun to fill again since.
+  LogIndex as_of = kWhenApplied;
+  // Its reader has opened nothing, so the number may be from a process that read an older attempt.
+  bool blind = false;
+};
+
+// Changes nothing. Its outcome has the epoch that the consumer's reader goes on in, from which it
+// hears of each later rewind.
+struct Resume {
+  Consumer consumer;
+  bool is_new = true;  // Otherwise the reader has been in the command's epoch.
+};
+// The consumer's program has been told of every rewind up to the command's epoch.
+struct Confirm {
+  Consumer consumer;
+  std::optional<Step> lost_from{};  // And that steps from there on were lost as its era began.
+};
+
+}  // namespace sluice::migration::v2

@@ -1,0 +1,47 @@
+// Commands that end or restart a stream, or a part of it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "migration/v2/protocol/terms.h"
+
+namespace sluice::migration::v2 {
+
+struct CloseStream {
+  LogIndex as_of = kWhenApplied;
+};
+struct Abort {
+  Step step = 0;
+  LogIndex as_of = kWhenApplied;
+};
+
+// One consumer, or with no rank its whole group.
+struct Retiree {
+  std::string group;
+  std::optional<Rank> rank;
+  auto operator<=>(const Retiree&) const = default;
+};
+struct Retire {
+  Retiree who;
+  LogIndex as_of = kWhenApplied;  // A step declared by then must name the retiree.
+};
+struct Rewind {
+  Step first = 0;
+  Token token{};
+};
+
+// From the leader: the stream has had no step and no writer for long, so no room is kept for it.
+struct LapseClaim {
+  LogIndex finished_at = 0;
+};
+
+// From an operator: the names of all dormant streams count as unused.
+struct ForgetStreams {
+  LogIndex as_of = kWhenApplied;  // Does nothing if they have been forgotten since.
+};
+
+// What a caller from before a rewind is told.
+[[nodiscard]] Error Rewound(const std::string& name, Step first);
+
+}  // namespace sluice::migration::v2

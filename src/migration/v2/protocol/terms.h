@@ -1,0 +1,59 @@
+// What commands of every kind are made of.
+//
+// A command may arrive late or twice, so it says what it means in one of three ways:
+//
+// | It names         | By                           | And does nothing if                      |
+// |------------------|------------------------------|------------------------------------------|
+// | What it is about | An Epoch, for a stream       | That was rewound or salvaged since       |
+// |                  | A Generation, for a buffer   | That was freed                           |
+// |                  | An Incarnation, for a node   | That has restarted                       |
+// | Who sent it      | A Token, drawn for one call  | That call was applied or withdrawn       |
+// | When it was sent | `as_of`, a LogIndex          | What it would end or undo began later    |
+//
+// A writer's `opened_at` is the `as_of` of its open. A few commands are judged by more than any one
+// record shows, and name a counter of changes instead: the `map_version` of all nodes, or a
+// buffer's `progress`.
+#pragma once
+
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/basics.h"
+#include "base/checksum.h"
+#include "base/era.h"
+#include "sluice/model.h"
+
+namespace sluice::migration::v2 {
+
+// How many times a stream has been rewound.
+using Attempt = std::uint32_t;
+// The ledger's era, plus a stream's attempt.
+using Epoch = std::uint64_t;
+constexpr Attempt AttemptOf(Epoch epoch) { return static_cast<Attempt>(epoch % kAttemptsPerEra); }
+constexpr Era EraOf(Epoch epoch) { return epoch - AttemptOf(epoch); }
+
+// The last entry that a command's sender knew of. The command spares whatever began after it.
+inline constexpr LogIndex kWhenApplied = std::numeric_limits<LogIndex>::max();
+
+// A repeated value goes by its digest. The body comes along until the ledger is known to have it.
+template <class T>
+struct Named {
+  Digest digest;
+  std::optional<T> body{};
+};
+
+struct Consumer {
+  std::string group;
+  Rank rank = 0;
+  auto operator<=>(const Consumer&) const = default;
+  // An observer reads as a consumer does, but is of no group and pins nothing.
+  [[nodiscard]] bool observes() const { return group.empty(); }
+};
+
+// The bytes of shared arrays, by their numbers. They are so small that the ledger itself holds
+// them.
+using SharedValues = std::map<std::uint32_t, Bytes>;
+
+}  // namespace sluice::migration::v2
