@@ -2,7 +2,7 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
-foreach(folder support scenarios bench cli sim cluster migration history fuzz bindings adios2 install slurm)
+foreach(folder support scenarios bench cli sim cluster migration history fuzz bindings adios2 bugs install slurm)
   add_subdirectory(${folder})
 endforeach()
 

@@ -21,12 +21,6 @@ PLUGIN = BUILD / "adios2"
 FILES = '<adios-config><io name="io"><engine type="BP5"/></io></adios-config>'
 
 
-@pytest.fixture(scope="session", autouse=True)
-def _built() -> None:
-    run("cmake", "-S", ROOT / "bindings/adios2", "-B", PLUGIN, "-GNinja", f"-DADIOS2_ROOT={PREFIX}")
-    run("cmake", "--build", PLUGIN, "--target", "sluice_adios2", "adios2_program")
-
-
 @pytest.fixture(autouse=True)
 def _plugin(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("ADIOS2_PLUGIN_PATH", str(PLUGIN))

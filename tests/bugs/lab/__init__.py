@@ -1,0 +1,38 @@
+"""What the tests of reported bugs share. See ../README.md."""
+
+from lab.cluster import Cluster, Status
+from lab.commands import BUILD, ROOT, SLUICE, Outcome, run, shell
+from lab.lab import Lab
+from lab.local_cluster import LocalCluster
+from lab.network import Network
+from lab.nodes import Nodes
+from lab.steps import KIB, MIB, declaration, error_of, filled, noise
+from lab.verdicts import expect, open_bug
+from lab.waiting import PATIENCE, await_exit, eventually, wait_until
+
+__all__ = [
+    "BUILD",
+    "KIB",
+    "MIB",
+    "PATIENCE",
+    "ROOT",
+    "SLUICE",
+    "Cluster",
+    "Lab",
+    "LocalCluster",
+    "Network",
+    "Nodes",
+    "Outcome",
+    "Status",
+    "await_exit",
+    "declaration",
+    "error_of",
+    "eventually",
+    "expect",
+    "filled",
+    "noise",
+    "open_bug",
+    "run",
+    "shell",
+    "wait_until",
+]

@@ -1,0 +1,89 @@
+"""A cluster as its users and its operator see it."""
+
+import json
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Any, TypeAlias
+
+from lab.commands import SLUICE, Outcome, run
+from lab.waiting import PATIENCE, eventually
+from sluice import Client, connect
+
+Status: TypeAlias = dict[str, Any]  # What `sluice status --json` prints.
+
+
+class Cluster:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.file = folder / "cluster.json"
+
+    def sluice(
+        self,
+        *words: object,
+        stdin: bytes = b"",
+        env: Mapping[str, str] | None = None,
+        quiet: bool = False,
+    ) -> Outcome:
+        named = {"SLUICE_CLUSTER": str(self.file), **(env or {})}
+        return run(SLUICE, *words, stdin=stdin, env=named, quiet=quiet)
+
+    def connect(self, **options: Any) -> Client:
+        return connect(self.file, **options)
+
+    def try_status(self, wait: float = 4) -> Status | None:
+        answer = self.sluice("status", "--json", "--wait", wait, quiet=True)
+        return json.loads(answer.out) if answer.out else None
+
+    def reaches(self, holds: Callable[[Status], object], seconds: float = PATIENCE) -> bool:
+        return eventually(lambda: (status := self.try_status()) and holds(status), seconds)
+
+    def await_status(self, holds: Callable[[Status], object], seconds: float = PATIENCE) -> Status:
+        seen: list[Status] = []
+
+        def noting(status: Status) -> object:
+            seen[:] = [status]
+            return holds(status)
+
+        assert self.reaches(noting, seconds), f"gave up waiting, at {seen}"
+        return seen[0]
+
+    def status(self) -> Status:
+        return self.await_status(lambda _: True)
+
+    def await_protected(self, nodes: int | None = None) -> Status:
+        """With `nodes`, also until that many are up."""
+
+        def holds(status: Status) -> bool:
+            up = sum(node["up"] and node["state"] == "up" for node in status["nodes"])
+            return bool(status["protected"]) and nodes in (None, up)
+
+        return self.await_status(holds)
+
+    def steps(self, stream: str = "s") -> list[int]:
+        return [step["step"] for step in self.status()["buffers"] if step["stream"] == stream]
+
+    # The rest use steps of plain bytes, with one producer and one consumer.
+
+    def try_put(
+        self, step: int, data: bytes, *options: object, stream: str = "s", wait: float = PATIENCE
+    ) -> Outcome:
+        """`options` go to both the declaration and the put."""
+        size = ["--bytes", len(data), "--participants", 1, "--consumers", 1]
+        declared = self.sluice("declare", stream, step, *size, *options, quiet=True)
+        if declared.code != 0:
+            return declared
+        place = ["--participant", 0, "--offset", 0, "--wait", wait]
+        return self.sluice("put", stream, step, *place, *options, "-", stdin=data, quiet=True)
+
+    def put(self, step: int, data: bytes, *options: object, stream: str = "s") -> None:
+        self.try_put(step, data, *options, stream=stream).must()
+
+    def get(self, step: int, stream: str = "s", wait: float = 30) -> Outcome:
+        return self.sluice("get", stream, step, "--consumer", 0, "--wait", wait, "-o", "-")
+
+    def gives(self, step: int, data: bytes, stream: str = "s", wait: float = 30) -> bool:
+        got = self.get(step, stream, wait)
+        return got.code == 0 and got.out == data
+
+    def release(self, step: int, stream: str = "s") -> Outcome:
+        return self.sluice("release", stream, step, "--consumer", 0)

@@ -1,0 +1,36 @@
+"""A cluster that `sluice up` runs."""
+
+import os
+import shutil
+import signal
+
+from lab.cluster import Cluster, Status
+from lab.waiting import PATIENCE, await_exit
+
+
+class LocalCluster(Cluster):
+    def up(self, *options: object) -> None:
+        """Also starts the nodes that have been stopped."""
+        self.sluice("up", "--dir", self.folder, "--wait", PATIENCE, *options).must()
+
+    def nodes(self, *ids: int) -> list[Status]:
+        """With no ids, all that are up."""
+        nodes = self.status()["nodes"]
+        return [node for node in nodes if (node["id"] in ids if ids else node["up"])]
+
+    def kill(self, *ids: int, how: signal.Signals = signal.SIGKILL) -> list[Status]:
+        """Ends the nodes at once, and returns what `status` last said of them."""
+        nodes = self.nodes(*ids)
+        for node in nodes:
+            os.kill(node["pid"], how)
+        await_exit(node["pid"] for node in nodes)
+        return nodes
+
+    def power_off(self, *ids: int) -> None:
+        """Their hosts lose their memory, and keep their disks."""
+        for node in self.kill(*ids):
+            shutil.rmtree(node["data_dirs"][0])
+
+    def reboot(self, *ids: int) -> None:
+        self.power_off(*ids)
+        self.up()

@@ -1,0 +1,63 @@
+"""The pytest plugin that run.sh loads."""
+
+import contextlib
+import ctypes
+import os
+import shutil
+import signal
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from lab import BUILD, Lab, await_exit, run, shell
+
+NEW_MOUNTS_NAMES_AND_NETWORK = 0x0002_0000 | 0x0400_0000 | 0x4000_0000  # For unshare(2).
+LOG_LINES_SHOWN = 15
+
+
+def pytest_configure() -> None:
+    if os.getppid() != 1 or "SLUICE_BUILD" not in os.environ:
+        raise pytest.UsageError("run these tests through tests/bugs/run.sh")
+
+
+def _end_what_the_test_started() -> None:
+    """In run.sh's namespace there are no other processes."""
+    pids = {int(entry.name) for entry in Path("/proc").glob("[0-9]*")} - {1, os.getpid()}
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    await_exit(pids)
+
+
+def _unmount_below(folder: Path) -> None:
+    targets = [line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()]
+    for target in reversed(targets):
+        if Path(target).is_relative_to(folder):
+            run("umount", "--lazy", target, quiet=True)
+
+
+def _show_logs(folder: Path) -> None:
+    for log in sorted([*folder.glob("*.log"), *folder.glob("*/node-*/*.log")]):
+        if log.is_file():
+            for line in log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:]:
+                print(f"{log.relative_to(folder)}: {line}")
+
+
+@pytest.fixture
+def lab(monkeypatch: pytest.MonkeyPatch) -> Iterator[Lab]:
+    """Gives the test its own loopback, mounts, host name, /dev/shm and working folder."""
+    assert ctypes.CDLL(None).unshare(NEW_MOUNTS_NAMES_AND_NETWORK) == 0
+    shell("mount -t tmpfs -o size=8g,mode=1777 lab /dev/shm; ip link set lo up")
+    # Flash needs a real disk, which /tmp may not be.
+    folder = Path(tempfile.mkdtemp(prefix="sluice-lab-", dir="/var/tmp"))
+    monkeypatch.chdir(folder)
+    monkeypatch.setenv("PATH", str(BUILD / "bin"), prepend=":")
+    monkeypatch.setenv("SLUICE_CLUSTER", str(folder / "cluster" / "cluster.json"))
+    yield Lab(folder)
+    _end_what_the_test_started()
+    _unmount_below(folder)
+    run("umount", "--lazy", "/dev/shm", quiet=True)
+    _show_logs(folder)
+    shutil.rmtree(folder, ignore_errors=True)
