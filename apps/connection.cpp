@@ -16,6 +16,26 @@ void Connection::Define(CLI::App& app) {
   AddDuration(app, "--wait", wait_, "How long to keep trying");
 }
 
+void Connection::DefineForProducer(CLI::App& app) {
+  produces_ = true;
+  app.add_option("--attempt", attempt_,
+                 "The number that `rewind` printed, if the stream has been rewound [default: "
+                 "$SLUICE_ATTEMPT]")
+      ->envname("SLUICE_ATTEMPT")
+      ->transform(Number(0, UINT32_MAX));
+  Define(app);
+}
+
+Status Connection::ExplainAttempt(Status status) const {
+  if (status || status.error().code != Code::kRewound) return status;
+  status.error().message += fmt::format(
+      ". This command {}. A script from before the rewind must stop. A later one gives the number "
+      "that `sluice rewind` printed, and `sluice status --json` shows, as --attempt or in "
+      "$SLUICE_ATTEMPT",
+      attempt_ ? fmt::format("is of attempt {}", *attempt_) : "names no attempt");
+  return status;
+}
+
 std::string Connection::cluster_file() const { return FindClusterFile(cluster_file_); }
 
 ClientOptions Connection::Start() {
@@ -23,7 +43,8 @@ ClientOptions Connection::Start() {
   start_ = std::chrono::steady_clock::now();
   return {.cluster_file = cluster_file(),
           .connect_timeout = Patience(),
-          .interrupted = launch::Interrupted};
+          .interrupted = launch::Interrupted,
+          .attempt = produces_ ? attempt_.value_or(0) : attempt_};
 }
 
 Timeout Connection::Remaining(std::uint64_t bytes) const {

@@ -1,6 +1,7 @@
 // How a command reaches a running cluster, and the arguments that name things in one.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "command.h"
@@ -13,6 +14,10 @@ class Connection {
   explicit Connection(Timeout wait = kDefaultTimeout) : wait_(wait) {}
 
   void Define(CLI::App& app);
+  // With --attempt, for a command that writes to a stream.
+  void DefineForProducer(CLI::App& app);
+  // Adds what to do, if that attempt is over.
+  [[nodiscard]] Status ExplainAttempt(Status status) const;
   [[nodiscard]] std::string cluster_file() const;
 
   // Starts the clock, and lets interrupts cancel calls, so that commands can tidy up.
@@ -30,6 +35,8 @@ class Connection {
  private:
   std::string cluster_file_;
   Timeout wait_;
+  bool produces_ = false;
+  std::optional<std::uint32_t> attempt_;
   Instant start_;
 };
 

@@ -1,4 +1,4 @@
-// declare, put, get, release and next.
+// declare, put, get, release, next and confirm.
 
 #include <algorithm>
 #include <csignal>
@@ -25,15 +25,18 @@ Timeout GoodbyeAfter(const Status& work, const Connection& connection) {
   return unreachable ? std::min(kGoodbyeTimeout, connection.Remaining()) : kGoodbyeTimeout;
 }
 
-// A script cannot call again on the same reader, so its consumer counts as told of a rewind or a
-// loss once the command has said so.
+// The script may be killed before it acts on a rewind or a loss, or may be gone already. So only
+// its own `confirm` counts its consumer as told.
 Status ExitIfNews(const Reader& reader, Status status) {
   if (status) return status;
   const Code code = status.error().code;
   if (code != Code::kRewound && code != Code::kDataLost) return status;
-  std::fflush(stdout);
+  if (std::fflush(stdout) != 0) return Fail(Code::kSystem, "cannot write the output");
+  if (reader.Postpone(kGoodbyeTimeout).value_or(true)) {
+    status.error().message +=
+        ". This consumer is told so until its script has dealt with that and runs `sluice confirm`";
+  }
   const ExitCode reported = Report(status);
-  std::ignore = reader.Confirm(kGoodbyeTimeout);
   throw CLI::RuntimeError(code == Code::kRewound ? kRewound : reported);
 }
 
@@ -56,7 +59,7 @@ class Declare {
     app.add_option("--queue-limit", declaration_.queue_limit,
                    "Puts wait while this many older steps are not yet freed")
         ->transform(Number(0, UINT32_MAX));
-    connection_.Define(app);
+    connection_.DefineForProducer(app);
   }
 
   Status Run() {
@@ -66,9 +69,9 @@ class Declare {
     } else if (!declaration_.keep_newest) {
       throw CLI::ValidationError("--consumers must be at least 1, unless --keep-newest is given");
     }
-    return connection_.Connect().and_then([&](const Client& client) {
+    return connection_.ExplainAttempt(connection_.Connect().and_then([&](const Client& client) {
       return client.Declare(stream_, step_, declaration_, connection_.Remaining());
-    });
+    }));
   }
 
  private:
@@ -95,7 +98,7 @@ class Put {
         ->required()
         ->transform(Size());
     app.add_flag("--no-seal", more_to_come_, "This rank will put more of the step");
-    connection_.Define(app);
+    connection_.DefineForProducer(app);
   }
 
   Status Run() {
@@ -109,10 +112,10 @@ class Put {
     const auto writer = connection_.Connect().and_then([&](const Client& client) {
       return client.OpenWriter(stream_, participant_, connection_.Remaining());
     });
-    if (!writer) return Fail(writer.error());
+    if (!writer) return connection_.ExplainAttempt(Fail(writer.error()));
     Status put = DrainPipes(*writer, inputs).and_then([&] { return Send(*writer, inputs); });
     std::ignore = writer->Detach(GoodbyeAfter(put, connection_));
-    return put;
+    return connection_.ExplainAttempt(put);
   }
 
  private:
@@ -402,6 +405,24 @@ class Next {
   Consumer consumer_;
 };
 
+class Confirm {
+ public:
+  void Define(CLI::App& app) {
+    consumer_.Define(app);
+    connection_.Define(app);
+  }
+
+  Status Run() {
+    return consumer_.Open(connection_).and_then([&](const Reader& reader) {
+      return reader.Confirm(connection_.Remaining());
+    });
+  }
+
+ private:
+  Connection connection_;
+  Consumer consumer_;
+};
+
 }  // namespace
 
 void AddDataCommands(const CommandGroup& group) {
@@ -410,6 +431,7 @@ void AddDataCommands(const CommandGroup& group) {
   group.Add<Get>("get", "Wait until a step is complete, and write its bytes to a file");
   group.Add<Release>("release", "Say that a consumer is done with a step");
   group.Add<Next>("next", "Wait for a consumer's oldest unreleased step, and print its number");
+  group.Add<Confirm>("confirm", "Say that a consumer has dealt with a rewind or a loss");
 }
 
 }  // namespace sluice::cli

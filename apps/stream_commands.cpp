@@ -11,12 +11,13 @@ class Close {
  public:
   void Define(CLI::App& app) {
     AddStream(app, stream_);
-    connection_.Define(app);
+    connection_.DefineForProducer(app);
   }
 
   Status Run() {
-    return connection_.Connect().and_then(
-        [&](const Client& client) { return client.CloseStream(stream_, connection_.Remaining()); });
+    return connection_.ExplainAttempt(connection_.Connect().and_then([&](const Client& client) {
+      return client.CloseStream(stream_, connection_.Remaining());
+    }));
   }
 
  private:
@@ -24,25 +25,45 @@ class Close {
   std::string stream_;
 };
 
-template <Status (Client::*kDiscard)(std::string_view, Step, Timeout) const>
-class Discard {
+class Abort {
  public:
   void Define(CLI::App& app) {
     AddStream(app, stream_);
     AddStep(app, step_);
-    connection_.Define(app);
+    connection_.DefineForProducer(app);
   }
 
   Status Run() {
-    return connection_.Connect().and_then([&](const Client& client) {
-      return (client.*kDiscard)(stream_, step_, connection_.Remaining());
-    });
+    return connection_.ExplainAttempt(connection_.Connect().and_then([&](const Client& client) {
+      return client.Abort(stream_, step_, connection_.Remaining());
+    }));
   }
 
  private:
   Connection connection_;
   std::string stream_;
   Step step_ = 0;
+};
+
+class Rewind {
+ public:
+  void Define(CLI::App& app) {
+    AddStream(app, stream_);
+    AddStep(app, first_, "The first step to discard");
+    connection_.Define(app);
+  }
+
+  Status Run() {
+    const Result<std::uint32_t> attempt = connection_.Connect().and_then([&](const Client& client) {
+      return client.NewAttempt(stream_, first_, connection_.Remaining());
+    });
+    return attempt.map([](std::uint32_t number) { fmt::print("{}\n", number); });
+  }
+
+ private:
+  Connection connection_;
+  std::string stream_;
+  Step first_ = 0;
 };
 
 class Retire {
@@ -86,10 +107,9 @@ class Forget {
 
 void AddStreamCommands(const CommandGroup& group) {
   group.Add<Close>("close", "End a stream, so that its readers know that no step will follow");
-  group.Add<Discard<&Client::Abort>>("abort", "Discard one step, read or not");
+  group.Add<Abort>("abort", "Discard one step, read or not");
   group.Add<Retire>("retire", "Stop waiting for a consumer, or a whole group, for good");
-  group.Add<Discard<&Client::Rewind>>("rewind",
-                                      "Discard a step and all later ones, to put them again");
+  group.Add<Rewind>("rewind", "Discard a step and all later ones, and print the new attempt");
   group.Add<Forget>("forget", "Forget the streams that finished long ago, so their names are new");
 }
 

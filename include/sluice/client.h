@@ -154,8 +154,12 @@ class SLUICE_API Reader {
   [[nodiscard]] Status Release(Step step, Timeout timeout = kDefaultTimeout) const;
 
   // Says that this consumer has dealt with the kRewound or kDataLost that it was given. Every other
-  // call says so too, so this is only for a process that ends instead.
+  // call says so too, so this is only for a process that ends instead. On a reader that has made no
+  // other call, it confirms what an earlier one postponed.
   [[nodiscard]] Status Confirm(Timeout timeout = kDefaultTimeout) const;
+  // For a process that ends and leaves that error to another: records what this reader was told,
+  // for that one's Confirm. False if there is nothing to confirm.
+  [[nodiscard]] Result<bool> Postpone(Timeout timeout = kDefaultTimeout) const;
 
  private:
   std::shared_ptr<client::ReaderHandle> handle_;
@@ -187,6 +191,9 @@ struct ClientOptions {
   // Polled about every 100 ms on a thread that is blocked in a call, and as an open or a Next ends,
   // with no lock held. True ends that call with kCancelled, and the client stays usable.
   std::function<bool()> interrupted{};
+  // For a process that may start after a rewind although its run began before. OpenWriter, Declare,
+  // CloseStream and Abort then fail unless their stream is in this attempt.
+  std::optional<std::uint32_t> attempt{};
 };
 
 // A connection to a cluster. It copies and checksums on one thread at a time, except for puts and
@@ -227,6 +234,9 @@ class SLUICE_API Client {
   // opened so far. Call it from one process, before the restarted model opens its writers.
   [[nodiscard]] Status Rewind(std::string_view stream, Step first,
                               Timeout timeout = kDefaultTimeout) const;
+  // The same, and gives the number of the attempt that it began.
+  [[nodiscard]] Result<std::uint32_t> NewAttempt(std::string_view stream, Step first,
+                                                 Timeout timeout = kDefaultTimeout) const;
   // Makes room for new names, by forgetting the finished streams that GetStatus no longer lists. A
   // put to one of those that is repeated afterwards is delivered again.
   [[nodiscard]] Status ForgetStreams(Timeout timeout = kDefaultTimeout) const;

@@ -220,7 +220,13 @@ Status Reader::Release(Step step, Timeout timeout) const {
 }
 Status Reader::Confirm(Timeout timeout) const {
   return handle_->driver->Run<void>(timeout, [&](Session& session, Tries& tries) {
-    return session.Confirm(tries, *handle_->state);
+    client::ReaderState& reader = *handle_->state;
+    return reader.heard ? session.Confirm(tries, reader) : session.ConfirmPostponed(tries, reader);
+  });
+}
+Result<bool> Reader::Postpone(Timeout timeout) const {
+  return handle_->driver->Run<bool>(timeout, [&](Session& session, Tries& tries) {
+    return session.Postpone(tries, *handle_->state);
   });
 }
 
@@ -288,7 +294,13 @@ Status Client::Retire(std::string_view stream, std::string_view group, std::opti
   return client::Administer(*driver_, stream, core::Retire{{std::string(group), rank}}, timeout);
 }
 Status Client::Rewind(std::string_view stream, Step first, Timeout timeout) const {
-  return client::Administer(*driver_, stream, core::Rewind{first}, timeout);
+  return NewAttempt(stream, first, timeout).map([](std::uint32_t) {});
+}
+Result<std::uint32_t> Client::NewAttempt(std::string_view stream, Step first,
+                                         Timeout timeout) const {
+  return driver_->Run<core::Attempt>(timeout, [&](Session& session, Tries& tries) {
+    return session.Rewind(tries, std::string(stream), first);
+  });
 }
 Status Client::ForgetStreams(Timeout timeout) const {
   return driver_->Run<void>(

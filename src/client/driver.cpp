@@ -69,7 +69,8 @@ Driver::Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options)
           [](io::Loop& on, const wire::Credentials& credentials) {
             return transfer::CreateParallelPath(on, credentials,
                                                 transfer::Parallelism::OfThisProcess());
-          })),
+          },
+          options.attempt)),
       interrupted_(std::move(options.interrupted)),
       pid_(getpid()) {}
 

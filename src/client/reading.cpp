@@ -119,6 +119,25 @@ Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
   co_return outcome.map([&](const auto&) { reader.confirmed = taken; });
 }
 
+Session::Steps<bool> Session::Postpone(Tries& tries, const ReaderState& reader) {
+  tries.Concern(reader.stream);
+  if (reader.taken == reader.confirmed) co_return false;
+  const core::StreamCommand postpone{reader.stream, reader.taken.epoch,
+                                     core::Postpone{reader.consumer, reader.taken.lost_from}};
+  auto submitted = Submit(tries, postpone);
+  const Result<core::Outcome> outcome = co_await submitted;
+  co_return outcome.map([](const auto&) { return true; });
+}
+
+Session::Steps<void> Session::ConfirmPostponed(Tries& tries, const ReaderState& reader) {
+  tries.Concern(reader.stream);
+  return Decide(tries, SyncOf(reader.stream), [&reader](const core::Outcome& now) {
+    return core::StreamCommand{
+        reader.stream, now.epoch,
+        core::Confirm{.consumer = reader.consumer, .postponed_by = now.index}};
+  });
+}
+
 Session::Steps<Session::StepPtr> Session::Open(Tries& tries, ReaderPtr reader,
                                                std::optional<Step> step) {
   tries.Concern(reader->stream, step);

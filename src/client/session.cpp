@@ -39,9 +39,11 @@ Status CheckNotNeeded(const ClusterStatus& status, std::uint32_t id) {
 
 }  // namespace
 
-Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePath make_path)
+Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePath make_path,
+                 std::optional<core::Attempt> attempt)
     : loop_(loop),
       host_(std::move(host)),
+      attempt_(attempt),
       id_(Draw<SessionId>()),
       make_path_(std::move(make_path)),
       gateway_(loop, std::move(source),
@@ -79,16 +81,45 @@ Session::Steps<void> Session::Connect(Tries& tries) {
 
 Session::Steps<void> Session::Administer(Tries& tries, const std::string& stream,
                                          core::StreamCommand::Action action) {
+  return [](Steps<core::Epoch> ordering) -> Steps<void> {
+    const Result<core::Epoch> epoch = co_await ordering;
+    co_return epoch.map([](core::Epoch) {});
+  }(Order(tries, stream, std::move(action)));
+}
+
+Session::Steps<core::Attempt> Session::Rewind(Tries& tries, std::string stream, Step first) {
+  auto ordering = Order(tries, std::move(stream), core::Rewind{first});
+  const Result<core::Epoch> ended = co_await ordering;
+  co_return ended.map([](core::Epoch epoch) { return core::AttemptOf(epoch) + 1; });
+}
+
+Session::Steps<core::Epoch> Session::Order(Tries& tries, std::string stream,
+                                           core::StreamCommand::Action action) {
   tries.Concern(stream);
-  if (auto* rewind = std::get_if<core::Rewind>(&action)) rewind->token = Draw<Token>();
-  return Decide(tries, SyncOf(stream), [stream, action](const core::Outcome& now) mutable {
+  auto* const rewind = std::get_if<core::Rewind>(&action);
+  if (rewind != nullptr) rewind->token = Draw<Token>();
+  const bool writes = rewind == nullptr && !std::holds_alternative<core::Retire>(action);
+  Result<core::Epoch> epoch;
+  auto deciding = Decide(tries, SyncOf(stream), [&](const core::Outcome& now) {
     std::visit(
         [&](auto& held) {
           if constexpr (requires { held.as_of; }) held.as_of = now.index;
         },
         action);
-    return core::StreamCommand{stream, now.epoch, action};
+    epoch = writes ? EpochToWriteIn(stream, now.epoch) : now.epoch;
+    return epoch.map([&](core::Epoch in) { return core::StreamCommand{stream, in, action}; });
   });
+  const Status decided = co_await deciding;
+  co_return decided.and_then([&] { return epoch; });
+}
+
+// The ledger refuses an earlier attempt, as it does a writer from before the rewind.
+Result<core::Epoch> Session::EpochToWriteIn(const std::string& stream, core::Epoch present) const {
+  if (!attempt_) return present;
+  if (*attempt_ <= core::AttemptOf(present)) return core::EraOf(present) + *attempt_;
+  return Fail(Code::kInvalidArgument,
+              "stream {} is in attempt {}, not {}: each stream counts its own rewinds",
+              Quoted(stream), core::AttemptOf(present), *attempt_);
 }
 
 Session::Steps<void> Session::ForgetStreams(Tries& tries) {
@@ -126,7 +157,9 @@ Session::Steps<void> Session::Decide(Tries& tries, wire::Request::What look, Dec
     if (auto* sync = std::get_if<core::StreamCommand>(&look)) {
       last_epochs_[sync->stream] = sync->epoch = outcome->epoch;
     }
-    auto submitted = Submit(tries, decision(*outcome));
+    Result<wire::Request::What> command = decision(*outcome);
+    if (!command) co_return Fail(command.error());
+    auto submitted = Submit(tries, std::move(*command));
     outcome = co_await submitted;
     decided_at_ = loop_.Now();
     if (outcome) co_return Status();

@@ -35,9 +35,10 @@ class Session {
   using StepPtr = std::shared_ptr<StepState>;
   using MakePath = std::function<std::unique_ptr<transfer::DataPath>(io::Loop&, wire::Credentials)>;
 
-  // `host` is how this process's machine is named to operators.
+  // `host` is how this process's machine is named to operators. `attempt` is as in ClientOptions.
   Session(io::Loop& loop, ClusterSource source, std::string host,
-          MakePath make_path = transfer::DataPath::Create);
+          MakePath make_path = transfer::DataPath::Create,
+          std::optional<core::Attempt> attempt = std::nullopt);
 
   // Runs one of the calls below, for example
   //   session.Run<void>(10s, [&](Tries& a) { return session.Put(a, writer, call); }, done);
@@ -73,6 +74,8 @@ class Session {
   static void NoteTaken(ReaderState& reader, const Error& error);
   // Tells the ledger of the news that the caller has taken. Opens and releases begin with it.
   Steps<void> Confirm(Tries& tries, ReaderState& reader);
+  Steps<bool> Postpone(Tries& tries, const ReaderState& reader);
+  Steps<void> ConfirmPostponed(Tries& tries, const ReaderState& reader);
   // The caller may be dying of the reader's news, so that is not confirmed. But the consumer's next
   // reader in this session confirms it, or a program that makes one after each error would never
   // get past it.
@@ -92,6 +95,7 @@ class Session {
   // `as_of` is filled in here.
   Steps<void> Administer(Tries& tries, const std::string& stream,
                          core::StreamCommand::Action action);
+  Steps<core::Attempt> Rewind(Tries& tries, std::string stream, Step first);
   Steps<void> ForgetStreams(Tries& tries);
   Steps<void> Dismiss(Tries& tries, std::uint32_t node, bool drain);
   Steps<void> RemoveUnlessNeeded(Tries& tries, std::uint32_t node);
@@ -132,8 +136,13 @@ class Session {
 
   // Submits `look`, and then the command made from its outcome. Starts again if that is outdated,
   // or the ledger has no room for it.
-  using Decision = std::function<wire::Request::What(const core::Outcome& now)>;
+  using Decision = std::function<Result<wire::Request::What>(const core::Outcome& now)>;
   Steps<void> Decide(Tries& tries, wire::Request::What look, Decision decision);
+  // Administer. It gives the epoch that the action ended or took effect in.
+  Steps<core::Epoch> Order(Tries& tries, std::string stream, core::StreamCommand::Action action);
+  // The epoch for a producer's command, on a stream that is in `present`.
+  [[nodiscard]] Result<core::Epoch> EpochToWriteIn(const std::string& stream,
+                                                   core::Epoch present) const;
 
   Steps<wire::Grant> Begin(Tries& tries, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
@@ -198,6 +207,7 @@ class Session {
   io::Loop& loop_;
   Suspensions suspensions_{loop_.Now()};
   std::string host_;
+  std::optional<core::Attempt> attempt_;
   SessionId id_;
   std::list<Timed*> running_;
   std::map<Token, Step> putting_;

@@ -128,10 +128,12 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string
       WriterState{.stream = stream, .participant = participant, .token = Draw<Token>()});
   Withdrawal withdrawal(*this);
   auto attaching = Decide(tries, SyncOf(stream), [&](const core::Outcome& now) {
-    writer->epoch = now.epoch;
-    writer->opened_at = now.index;
-    withdrawal.command = WithdrawalOf(*writer);
-    return SetWriter(*writer, core::Attachment::kAttached, id_, host_);
+    return EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
+      writer->epoch = epoch;
+      writer->opened_at = now.index;
+      withdrawal.command = WithdrawalOf(*writer);
+      return SetWriter(*writer, core::Attachment::kAttached, id_, host_);
+    });
   });
   const Status attached = co_await attaching;
   if (!attached) co_return Fail(attached.error());

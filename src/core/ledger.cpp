@@ -47,6 +47,9 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
         } else if constexpr (std::is_same_v<Action, Confirm>) {
           NoteConfirmed(context.stream, epoch, action);
           return {};
+        } else if constexpr (std::is_same_v<Action, Postpone>) {
+          NotePostponed(context.stream, epoch, action, context.state.index);
+          return {};
         } else {
           // Readers may finish with what a rewind kept. Everything else belongs to one attempt.
           std::optional<Step> step;

@@ -112,6 +112,7 @@ struct Tags<core::Stream> {
     field(31, stream.finished_at);
     field(32, stream.claim_lapsed);
     field(33, stream.dropped_groups_reached);
+    field(40, stream.postponed);
   }
 };
 

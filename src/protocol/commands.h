@@ -28,7 +28,7 @@ struct Sync {};
 struct StreamCommand {
   using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
                               Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
-                              Confirm, LapseClaim>;
+                              Confirm, LapseClaim, Postpone>;
   std::string stream;
   Epoch epoch = 0;
   Action action;

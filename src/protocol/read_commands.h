@@ -46,6 +46,13 @@ struct Resume {
 struct Confirm {
   Consumer consumer;
   std::optional<Step> lost_from{};  // And that steps from there on were lost as its era began.
+  // If set, it confirms instead what a Postpone had recorded by that entry.
+  std::optional<LogIndex> postponed_by{};
+};
+// The same news has been shown to the consumer's program, another process of which will confirm it.
+struct Postpone {
+  Consumer consumer;
+  std::optional<Step> lost_from{};
 };
 
 }  // namespace sluice::core

@@ -73,10 +73,11 @@ class Deployment {
     return nlohmann::json::parse(Output(Run("status --json --wait 90s")));
   }
   // A step of "ocean", from one participant, for one consumer.
-  void Put(const std::string& bytes, int step = 0) const {
-    Output(Run(fmt::format("declare ocean {} --bytes {} --participants 1 --consumers 1", step,
-                           bytes.size())));
-    Output(Run(fmt::format("put ocean {} --participant 0 --offset 0 -", step), bytes));
+  void Put(const std::string& bytes, int step = 0, int attempt = 0) const {
+    const std::string which = fmt::format("ocean {} --attempt {}", step, attempt);
+    Output(Run(
+        fmt::format("declare {} --bytes {} --participants 1 --consumers 1", which, bytes.size())));
+    Output(Run(fmt::format("put {} --participant 0 --offset 0 -", which), bytes));
   }
   [[nodiscard]] bool Holds(const std::string& bytes, int step = 0) const {
     return Output(Run(fmt::format("get ocean {} --consumer 0 -o -", step))) == bytes;

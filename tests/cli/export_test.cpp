@@ -204,7 +204,7 @@ TEST_F(Export, AgainFollowsReleasesAndRewinds) {
   Output(Save());
   source.Release(0);
   Output(source.Run("rewind ocean 1"));
-  source.Put("new", 1);
+  source.Put("new", 1, 1);
   Output(Save());
   Output(Load());
   EXPECT_THAT(CompleteInTarget(), testing::ElementsAre(1));
@@ -250,15 +250,15 @@ TEST_F(Export, AndImportMayBeRepeatedLongAfterTheStepsWereFreed) {
 }
 
 TEST_F(Export, OfAnotherAttemptNeitherMixesWithAnImportedStepNorReleasesIt) {
-  const auto put = [&](const char* bytes) {
-    Output(source.Run("declare ocean 0 --bytes 3 --participants 1 --consumers 2"));
-    Output(source.Run("put ocean 0 --participant 0 --offset 0 -", bytes));
+  const auto put = [&](const char* bytes, const std::string& attempt) {
+    Output(source.Run("declare ocean 0 --bytes 3 --participants 1 --consumers 2 " + attempt));
+    Output(source.Run("put ocean 0 --participant 0 --offset 0 - " + attempt, bytes));
   };
-  put("old");
+  put("old", "--attempt 0");
   Output(Save());
   Output(Load());
   Output(source.Run("rewind ocean 0"));
-  put("new");
+  put("new", "--attempt 1");
   source.Release();
   Output(Save());
   EXPECT_TRUE(Exits(Load(), 1, {"another step"}));

@@ -29,8 +29,13 @@ class Steps : public ClusterTest {
     return Line(line, {"-o", outputs / "out", "--cluster", cluster().cluster_file()});
   }
   void PutWhole(Step step, const std::string& bytes, const std::string& options = "--consumers 1") {
-    Do(fmt::format("declare sst {} --bytes {} --participants 1 {}", step, bytes.size(), options));
-    Do(fmt::format("put sst {} --participant 0 --offset 0 -", step), bytes);
+    const std::string which = fmt::format("sst {}{}", step, attempt);
+    Do(fmt::format("declare {} --bytes {} --participants 1 {}", which, bytes.size(), options));
+    Do(fmt::format("put {} --participant 0 --offset 0 -", which), bytes);
+  }
+  void Rewind(Step first) {
+    attempt =
+        fmt::format(" --attempt {}", std::stoi(Output(Run(fmt::format("rewind sst {}", first)))));
   }
 
   // Runs `script` in `outputs`, with the program as $0.
@@ -56,6 +61,7 @@ class Steps : public ClusterTest {
   }
 
   ScratchFolder outputs;
+  std::string attempt;  // The option, once there has been a rewind.
 };
 
 TEST_F(Steps, GoFromProducersToConsumersWhoCutThemAnotherWay) {
@@ -218,12 +224,12 @@ TEST_F(Steps, APutStopsReadingAPipeThatGoesOnPastItsStep) {
 TEST_F(Steps, APutThatIsStillReadingItsPipeAtARewindOrASignalPutsNothing) {
   ASSERT_EQ(::mkfifo((outputs / "in").c_str(), 0600), 0);
   for (const bool rewind : {true, false}) {
-    Process put(SluiceCommand(Line("put sst 0 --participant 0 --offset 0",
+    Process put(SluiceCommand(Line("put sst 0 --participant 0 --offset 0" + attempt,
                                    {outputs / "in", "--cluster", cluster().cluster_file()})));
     std::ofstream pipe(outputs / "in");  // It opens once the put has begun to read.
     pipe << "old" << std::flush;
-    rewind ? Do("rewind sst 0") : put.Signal(SIGTERM);
-    Do("declare sst 0 --bytes 3 --participants 1 --consumers 1");
+    rewind ? Rewind(0) : put.Signal(SIGTERM);
+    Do("declare sst 0 --bytes 3 --participants 1 --consumers 1" + attempt);
     pipe.close();
     EXPECT_TRUE(Exits(put.Wait(), 1, {rewind ? "rewound" : "nterrupted"}));
     EXPECT_EQ(GetStatus().buffers.at(0).written_bytes, 0U);
@@ -307,7 +313,7 @@ TEST_F(Steps, AbortRewindAndRetireClearABacklog) {
   for (const Step step : {0, 1, 2}) PutWhole(step, "old", "--consumers 2");
   Do("abort sst 0");
   EXPECT_TRUE(Exits(Run("get sst 0 --consumer 0 -o -"), 1, {"sst"}));
-  Do("rewind sst 2");
+  Rewind(2);
   PutWhole(2, "new", "--consumers 2");
   EXPECT_EQ(Output(Run("get sst 1 --consumer 0 -o -")), "old");
   EXPECT_EQ(Output(Run("get sst 2 --consumer 0 -o -")), "new");
@@ -321,12 +327,13 @@ TEST_F(Steps, AbortRewindAndRetireClearABacklog) {
 TEST_F(Steps, AReleaseAfterARewindSparesTheNewAttempt) {
   PutWhole(0, "old");
   EXPECT_EQ(Output(Run("get sst 0 --consumer 0 -o -")), "old");
-  Do("rewind sst 0");
+  Rewind(0);
   PutWhole(0, "new");
   EXPECT_TRUE(Exits(Run("release sst 0 --consumer 0"), 5, {"rewound to step 0"}));
 
   // A loop that ignores its get's failure releases the step next.
   EXPECT_TRUE(Exits(Run("get sst 0 --consumer 0 -o -"), 5, {"rewound to step 0"}));
+  Do("confirm sst --consumer 0");
   EXPECT_TRUE(Exits(Run("release sst 0 --consumer 0"), 5, {"open one of its steps"}));
   EXPECT_EQ(GetStatus().buffers.at(0).attempt, 1);
   EXPECT_EQ(Output(Run("get sst 0 --consumer 0 -o -")), "new");
@@ -334,17 +341,52 @@ TEST_F(Steps, AReleaseAfterARewindSparesTheNewAttempt) {
   EXPECT_THAT(GetStatus().buffers, IsEmpty());
 }
 
-TEST_F(Steps, NextPrintsTheFirstStepThatARewindDiscardedOnceToEachRank) {
+TEST_F(Steps, NextPrintsTheFirstStepThatARewindDiscardedToEachRankUntilItConfirms) {
   for (const Step step : {0, 1, 2}) PutWhole(step, "old", "--consumers 2");
   for (const char* step : {"0", "1", "2"}) Do(fmt::format("release sst {} --consumer 0", step));
-  Do("rewind sst 1");
+  Rewind(1);
   PutWhole(1, "new", "--consumers 2");
   for (const auto& [rank, next] : {std::pair(0, "1\n"), {1, "0\n"}}) {
-    const Outcome told = Run(fmt::format("next sst --consumer {}", rank));
-    EXPECT_EQ(told.exit_code, 5);
-    EXPECT_EQ(told.out, "1\n");
+    for (int restarts = 0; restarts < 2; ++restarts) {
+      const Outcome told = Run(fmt::format("next sst --consumer {}", rank));
+      EXPECT_TRUE(Exits(told, 5, {"sluice confirm"}));
+      EXPECT_EQ(told.out, "1\n");
+    }
+    Do(fmt::format("confirm sst --consumer {}", rank));
     EXPECT_EQ(Output(Run(fmt::format("next sst --consumer {}", rank))), next);
   }
+}
+
+TEST_F(Steps, ConfirmCoversOnlyTheRewindThatTheScriptWasToldOf) {
+  for (const Step step : {0, 1}) PutWhole(step, "old");
+  for (const char* step : {"0", "1"}) Do(fmt::format("release sst {} --consumer 0", step));
+  Rewind(1);
+  Do("confirm sst --consumer 0");
+  EXPECT_EQ(Run("next sst --consumer 0").out, "1\n");
+  Rewind(0);
+  for (int repeats = 0; repeats < 2; ++repeats) Do("confirm sst --consumer 0");
+  const Outcome told = Run("next sst --consumer 0");
+  EXPECT_EQ(told.exit_code, 5);
+  EXPECT_EQ(told.out, "0\n");
+}
+
+TEST_F(Steps, OnceAStreamIsRewoundOnlyCommandsOfItsAttemptWriteToIt) {
+  PutWhole(0, "old");
+  Rewind(0);
+  EXPECT_EQ(attempt, " --attempt 1");
+  Do("declare sst 0 --bytes 3 --participants 1 --consumers 1" + attempt);
+  for (const std::string line :
+       {"put sst 0 --participant 0 --offset 0 -", "abort sst 0", "close sst",
+        "declare sst 1 --bytes 3 --participants 1 --consumers 1"}) {
+    EXPECT_TRUE(Exits(Run(line, "old"), 1, {"rewound to step 0", "no attempt", "SLUICE_ATTEMPT"}));
+    EXPECT_TRUE(Exits(Run(line + " --attempt 0", "old"), 1, {"rewound", "is of attempt 0"}));
+    EXPECT_TRUE(Exits(Run(line + " --attempt 2", "old"), 1, {"in attempt 1, not 2"}));
+  }
+  const ClusterStatus status = GetStatus();
+  EXPECT_EQ(status.buffers.size(), 1U);
+  EXPECT_FALSE(status.streams.at(0).closed);
+  Output(Shell(R"(printf new | SLUICE_ATTEMPT=1 "$0" put sst 0 --participant 0 --offset 0 -)"));
+  EXPECT_EQ(Output(Run("get sst 0 --consumer 0 -o -")), "new");
 }
 
 TEST_F(Steps, AnObserverGetsTheNewestOrAGivenStepAndLeavesThemToTheConsumer) {

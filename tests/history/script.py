@@ -58,6 +58,7 @@ class Script:
         self._random = Random(options["luck"])
         self._deadline = 0.0  # of the call in progress
         self._read = self._written = 0
+        self._attempt = 0
 
     def run(self) -> None:
         while not self._winding_down():
@@ -66,11 +67,12 @@ class Script:
             if unread == 0 or (unread < MOST_UNREAD and self._unlucky(2)):
                 self._write()
             elif self._unlucky(20):
-                self._command("abort", self._random.randrange(self._read, self._written))
+                step = self._random.randrange(self._read, self._written)
+                self._command("abort", step, self._own())
             elif self._consume() == "data_lost":
                 self._write()  # That shows whether the loss is an old one.
         while True:
-            if self._call("close", lambda: self._run("close"))["code"] == "data_lost":
+            if self._call("close", lambda: self._run("close", self._own()))["code"] == "data_lost":
                 self._rewind()
             while (code := self._consume()) in {"ok", "rewound"}:
                 pass
@@ -103,11 +105,14 @@ class Script:
     def _declare(self) -> Ended:
         sizes = f"--bytes={self._participants * self._part_bytes}", "--fill-timeout=60s"
         ranks = f"--participants={self._participants}", "--consumers=1"
-        return self._run("declare", self._written, *sizes, *ranks)
+        return self._run("declare", self._written, *sizes, *ranks, self._own())
 
     def _put_words(self, rank: int) -> tuple[Any, ...]:
         place = f"--participant={rank}", f"--offset={rank * self._part_bytes}"
-        return "put", self._written, *place, "-"
+        return "put", self._written, *place, self._own(), "-"
+
+    def _own(self) -> str:
+        return f"--attempt={self._attempt}"
 
     def _consume(self) -> str:
         """The manual's loop, with the model restarting at any point of it."""
@@ -182,6 +187,10 @@ class Script:
         self._deadline = time.monotonic() + seconds
         ended = call()
         answer = answer_of(ended)
+        if op == "rewind" and ended.returncode == 0:
+            self._attempt = int(ended.stdout)
+        if "sluice confirm" in answer.get("message", ""):
+            self._run("confirm", "--consumer=0")  # If it fails, the news only comes again.
         if op == "next" and ended.returncode == 0:
             answer["step"] = int(ended.stdout)
         if op == "get" and ended.returncode == 0:

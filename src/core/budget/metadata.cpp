@@ -183,6 +183,9 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
     bytes += kGroup + NameCost(named) + group.behind.size() * kBehind;
     if (group.newcomers) bytes += group.newcomers->heard.size() * kNote;
   }
+  for (const Consumer& consumer : std::views::keys(stream.postponed)) {
+    bytes += Cost(128, 36) + NameCost(consumer.group);
+  }
   if (stream.loss) {
     for (const auto& [named, told] : stream.loss->told) {
       bytes += kNote + NameCost(named) + RanksCost(told.members.size());

@@ -8,6 +8,7 @@ namespace sluice::core {
 namespace {
 
 constexpr std::size_t kKeptRewinds = 256;
+constexpr std::size_t kMostUnnamedPostponed = 4096;
 
 std::optional<Behind> WhereBehind(const Group& group, Rank rank) {
   if (rank < group.ranks) return rank < group.behind.size() ? group.behind[rank] : std::nullopt;
@@ -128,7 +129,31 @@ void NoteLoss(Stream& stream, Loss loss) {
   NoteUnknownProgress(stream);
 }
 
-void NoteConfirmed(Stream& stream, Epoch epoch, const Confirm& confirm) {
+void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogIndex now) {
+  const auto& [consumer, lost_from] = postpone;
+  const auto group = stream.groups.find(consumer.group);
+  const bool named = group != stream.groups.end() && consumer.rank < group->second.ranks;
+  // Any name may be told of a loss. One that is left out here is only told again.
+  if (consumer.group.size() > kMaxNameBytes ||
+      (!named && stream.postponed.size() >= kMostUnnamedPostponed)) {
+    return;
+  }
+  Postponed& noted = stream.postponed[consumer];
+  if (noted.epoch != epoch || noted.lost_from != lost_from) noted = {epoch, lost_from, now};
+}
+
+void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
+  const auto postponed = stream.postponed.find(confirm.consumer);
+  const bool noted = postponed != stream.postponed.end();
+  if (confirm.postponed_by) {
+    if (!noted || postponed->second.at > *confirm.postponed_by) return;
+    epoch = postponed->second.epoch;
+    confirm.lost_from = postponed->second.lost_from;
+  }
+  if (noted && postponed->second.epoch <= epoch &&
+      postponed->second.lost_from == confirm.lost_from) {
+    stream.postponed.erase(postponed);
+  }
   if (EraOf(epoch) != stream.era || epoch > stream.epoch()) return;
   if (const auto found = stream.groups.find(confirm.consumer.group); found != stream.groups.end()) {
     Group& group = found->second;

@@ -20,7 +20,8 @@ void NoteLoss(Stream& stream, Loss loss);
 // The record of how far each group got may be among the entries that a salvage lacks.
 void NoteUnknownProgress(Stream& stream);
 // `epoch` is the one that the consumer's program has heard of.
-void NoteConfirmed(Stream& stream, Epoch epoch, const Confirm& confirm);
+void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm);
+void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogIndex now);
 
 // The first step that has been discarded since `attempt`, which is over.
 [[nodiscard]] Step FirstDiscardedSince(const Stream& stream, Attempt attempt);

@@ -61,6 +61,13 @@ struct Group {
   [[nodiscard]] bool IsOwedNews() const { return ranks_behind > 0 || newcomers; }
 };
 
+// News that a consumer has been shown, and has yet to confirm.
+struct Postponed {
+  Epoch epoch = 0;
+  std::optional<Step> lost_from{};
+  LogIndex at = 0;
+};
+
 // The opens of steps that their callers gave up on, and whose pins may yet arrive.
 struct WithdrawnOpens {
   std::vector<std::pair<Token, LogIndex>> last;  // Oldest first, with when each was withdrawn.
@@ -121,6 +128,7 @@ struct Stream {
   // Those that are owed news, and the kMaxGroupsNoted others that were named last.
   std::map<std::string, Group> groups;
   Step dropped_groups_reached = 0;  // They could not be told of a rewind to an earlier step.
+  std::map<Consumer, Postponed> postponed;
   WithdrawnOpens withdrawn;
   std::set<Retiree> retired;
 

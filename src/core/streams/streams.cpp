@@ -68,6 +68,7 @@ void Strip(Stream& stream) {
   }
   for (Rewind& rewind : stream.rewinds) rewind.token = {};
   for (Group& group : std::views::values(stream.groups)) group.declared_at = 0;
+  for (Postponed& news : std::views::values(stream.postponed)) news.at = 0;
   stream.withdrawn = {};
   stream.checked_cuts = std::vector<Digest>();
   stream.ending.reopened_at = stream.takeovers.opens_from = stream.newest.declared_at =
