@@ -44,7 +44,7 @@ class Cluster:
             seen[:] = [status]
             return holds(status)
 
-        assert self.reaches(noting, seconds), f"gave up waiting, at {seen}"
+        assert self.reaches(noting, seconds), f"gave up waiting, at {json.dumps(seen)}"
         return seen[0]
 
     def status(self) -> Status:

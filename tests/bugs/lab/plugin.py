@@ -31,11 +31,9 @@ def _end_what_the_test_started() -> None:
     await_exit(pids)
 
 
-def _unmount_below(folder: Path) -> None:
-    targets = [line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()]
-    for target in reversed(targets):
-        if Path(target).is_relative_to(folder):
-            run("umount", "--lazy", target, quiet=True)
+def _mount_points() -> list[str]:
+    """Oldest first."""
+    return [line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()]
 
 
 def _show_logs(folder: Path) -> None:
@@ -49,6 +47,7 @@ def _show_logs(folder: Path) -> None:
 def lab(monkeypatch: pytest.MonkeyPatch) -> Iterator[Lab]:
     """Gives the test its own loopback, mounts, host name, /dev/shm and working folder."""
     assert ctypes.CDLL(None).unshare(NEW_MOUNTS_NAMES_AND_NETWORK) == 0
+    mounted_before = len(_mount_points())
     shell("mount -t tmpfs -o size=8g,mode=1777 lab /dev/shm; ip link set lo up")
     # Flash needs a real disk, which /tmp may not be.
     folder = Path(tempfile.mkdtemp(prefix="sluice-lab-", dir="/var/tmp"))
@@ -57,7 +56,7 @@ def lab(monkeypatch: pytest.MonkeyPatch) -> Iterator[Lab]:
     monkeypatch.setenv("SLUICE_CLUSTER", str(folder / "cluster" / "cluster.json"))
     yield Lab(folder)
     _end_what_the_test_started()
-    _unmount_below(folder)
-    run("umount", "--lazy", "/dev/shm", quiet=True)
+    for point in reversed(_mount_points()[mounted_before:]):
+        run("umount", "--lazy", "--no-canonicalize", point, quiet=True)
     _show_logs(folder)
     shutil.rmtree(folder, ignore_errors=True)

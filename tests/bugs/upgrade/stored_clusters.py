@@ -1,0 +1,71 @@
+"""Clusters that earlier releases left, packed with their memory. record_stores.py made them.
+
+Each was in /mnt/cluster on the host "recorded", and is unpacked there in the test's namespaces.
+"""
+
+import json
+import secrets
+import socket
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+import sluice
+from lab import MIB, Lab, LocalCluster, run
+
+STORES = Path(__file__).with_name("stores")
+HOME = Path("/mnt")
+STEP_BYTES = 8 * MIB
+HALF = STEP_BYTES // 2
+CELLS = [[3, 10, 8, 0, 5, 6], [1, 2, 11, 4, 9, 7]]  # Each rank's, in the stream "mesh".
+SHORT_STREAMS = [f"short-{number}" for number in range(1200)]
+
+
+def values(step: int) -> NDArray[np.uint8]:
+    return ((np.arange(STEP_BYTES) // 4096 * 7 + step) % 251).astype(np.uint8)
+
+
+def put(client: sluice.Client, stream: str, step: int, ranks: tuple[int, ...] = (0, 1)) -> None:
+    array = sluice.Array("field", "uint8", (STEP_BYTES,), units="K")
+    timeout = 1 if stream == "stalled" else 3600
+    declared = sluice.Declaration([array], participants=2, consumers={"g": 1}, fill_timeout=timeout)
+    for rank in ranks:
+        piece = sluice.Piece("field", values(step)[rank * HALF :][:HALF], (rank * HALF,))
+        writer = client.writer(stream, rank)
+        writer.put(step, [piece], declared)
+        writer.detach()
+
+
+def put_wide(writer: sluice.Writer, step: int, timeout: float = 60) -> None:
+    """A step whose declaration takes much of the ledger."""
+    arrays = [sluice.Array(f"{step}-{n:0>200}", "uint8", (1,)) for n in range(300)]
+    declared = sluice.Declaration(arrays, consumers={"g": 1})
+    writer.put(step, {arrays[0].name: values(step)[:1]}, declared, timeout=timeout)
+
+
+def move_in(lab: Lab) -> LocalCluster:
+    socket.sethostname("recorded")
+    run("mount", "--bind", lab.folder, HOME).must()
+    return lab.use(LocalCluster(HOME / "cluster"))
+
+
+def pack(name: str) -> None:
+    left_out = ["--exclude=node.log", "--exclude=crash.log", "--exclude=*.key"]
+    memory = [folder.relative_to("/") for folder in Path("/dev/shm").iterdir() if folder.is_dir()]
+    anonymous = ["--owner=0", "--group=0", "--numeric-owner"]
+    archive = STORES / f"{name}.tar.xz"
+    run("tar", "-cJf", archive, *left_out, *anonymous, "-C", "/", "mnt/cluster", *memory).must()
+
+
+def unpack(lab: Lab, name: str) -> LocalCluster:
+    cluster = move_in(lab)
+    run("tar", "-xf", STORES / f"{name}.tar.xz", "-C", "/").must()
+    # The archive has no key, and its hosts are not meant to have rebooted.
+    key = cluster.folder / "cluster.key"
+    key.touch(mode=0o600)
+    named = json.loads(cluster.file.read_text())["cluster_id"]
+    key.write_text(json.dumps({"cluster_id": named, "key": secrets.token_hex(32)}))
+    for note in Path("/dev/shm").glob("*/log/boot"):
+        note.write_text(Path("/proc/sys/kernel/random/boot_id").read_text())
+    return cluster

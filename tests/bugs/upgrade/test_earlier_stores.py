@@ -1,0 +1,165 @@
+"""What earlier releases left opens whole. record_stores.py says what each store has."""
+
+import signal
+from pathlib import Path
+
+import numpy as np
+import pytest
+from stored_clusters import SHORT_STREAMS, STORES, put, put_wide, unpack, values
+
+import sluice
+from lab import Lab, LocalCluster, declaration, error_of, expect, filled, open_bug, run
+from sluice import errors
+
+MADE_BY_0_2 = ["0.2.0-stopped", "0.2.0-killed"]
+USED = ["0.1.0-stopped", "0.1.0-killed", *MADE_BY_0_2, "0.2.0-upgraded"]
+EVICTED = range(3, 8)  # Of "ocean", in all of those.
+WIDE_STEPS = 9  # Those that a full ledger took.
+
+
+def read(reader: sluice.Reader, steps: range) -> None:
+    for number in steps:
+        step = reader.next()
+        assert step.number == number
+        assert np.array_equal(step["field"][:], values(number))
+        step.release()
+
+
+def read_lists(client: sluice.Client) -> None:
+    with client.reader("mesh", "g").next() as step:
+        assert step["cells"][:].tolist() == list(range(0, 120, 10))
+        assert step["cells"][sluice.IndexList([9, 4])].tolist() == [90, 40]
+
+
+def finish_and_read_all(cluster: LocalCluster, store: str) -> None:
+    client = cluster.connect()
+    ocean = client.reader("ocean", "g")
+    read(ocean, range(1, 12))
+    put(client, "ocean", 12)  # The first half is a repeat.
+    read(ocean, range(12, 13))
+
+    put(client, "stalled", 0, ranks=(1,))
+    read(client.reader("stalled", "g"), range(1))
+
+    rewound = client.reader("rewound", "g")
+    if store in MADE_BY_0_2:  # Release 0.1.0 owed a new reader no news.
+        with pytest.raises(errors.RewoundError):
+            rewound.next()
+    put(client, "rewound", 1)
+    read(rewound, range(2))
+
+    if store.startswith("0.2.0"):
+        read_lists(client)
+    # Release 0.1.0 forgot finished streams, and 0.2.0 made them dormant.
+    if store in MADE_BY_0_2:
+        for name in SHORT_STREAMS[::100]:
+            with pytest.raises((errors.AlreadyFreedError, errors.ConflictError)):
+                client.writer(name).put(0, filled(1, 2), declaration(1))
+    assert cluster.status()["buffers"] == []
+
+
+def start(cluster: LocalCluster) -> None:
+    cluster.up()
+    status = cluster.await_protected(4)
+    assert [node["id"] for node in status["nodes"] if node["up"]] == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("store", USED)
+def test_an_earlier_store_opens_whole(lab: Lab, store: str) -> None:
+    cluster = unpack(lab, store)
+    start(cluster)
+    finish_and_read_all(cluster, store)
+
+
+@pytest.mark.parametrize("store", USED)
+def test_an_earlier_store_survives_a_restart_and_a_loss(lab: Lab, store: str) -> None:
+    cluster = unpack(lab, store)
+    start(cluster)
+    cluster.kill()
+    start(cluster)
+    cluster.power_off(1)
+    finish_and_read_all(cluster, store)
+
+
+@pytest.mark.parametrize("store", USED)
+def test_an_earlier_store_is_not_deleted_unread(lab: Lab, store: str) -> None:
+    cluster = unpack(lab, store)
+    down = cluster.sluice("down", "--dir", cluster.folder)
+    assert down.code == 1
+    assert "unreleased steps" in down.err
+    cluster.sluice("clean").must()
+    start(cluster)
+    finish_and_read_all(cluster, store)
+
+
+@pytest.mark.parametrize("store", [*MADE_BY_0_2, "0.2.0-upgraded"])
+def test_an_earlier_store_keeps_its_flash_through_a_reboot(lab: Lab, store: str) -> None:
+    cluster = unpack(lab, store)
+    run("rm", "-r", *Path("/dev/shm").iterdir()).must()
+    assert cluster.sluice("down", "--dir", cluster.folder).code == 1
+    cluster.up()
+    reader = cluster.connect().reader("ocean", "g")
+    for number in EVICTED:
+        assert np.array_equal(reader.open(number)["field"][:], values(number))
+
+
+@pytest.mark.parametrize("store", ["0.1.0-full", "0.2.0-full"])
+def test_an_earlier_full_ledger_opens_whole(lab: Lab, store: str) -> None:
+    cluster = unpack(lab, store)
+    cluster.up()
+    client = cluster.connect()
+    whole = [step.step for step in client.status().buffers if step.state == "ready"]
+    assert whole == list(range(WIDE_STEPS))
+    reader = client.reader("wide", "g")
+    for number in whole:
+        with reader.next() as step:
+            assert step[f"{number}-{0:0>200}"][0] == values(number)[0]
+    put_wide(client.writer("wide"), len(whole))
+
+
+def test_an_earlier_export_is_imported(lab: Lab) -> None:
+    run("tar", "-xf", STORES / "0.2.0-export.tar.xz").must()
+    cluster = lab.up("--memory", "128MiB", "--nodes", 4)
+    imported = cluster.sluice("import", "--from", "saved")
+    assert imported.code == 3
+    assert "'ocean' step 12: it was unfinished" in imported.err
+    client = cluster.connect()
+    read(client.reader("ocean", "g"), range(1, 12))
+    read_lists(client)
+
+
+@pytest.mark.parametrize("store", ["0.1.0-stopped", "0.2.0-stopped"])
+def test_upgrade_old_release_destroys(lab: Lab, store: str) -> None:
+    """Both earlier releases refuse a log, and 0.2.0 a copy, whose header has a version above 1."""
+    cluster = unpack(lab, store)
+    start(cluster)
+    put(cluster.connect(), "new", 0)
+    folders = [cluster.folder / f"node-{node}" for node in range(4)]
+    cluster.await_status(lambda _: all(version(f / "ledger/ledger.copy") > 1 for f in folders))
+    nodes = cluster.kill(how=signal.SIGTERM)
+    logs = [Path(node["data_dirs"][0], "log/ledger.log") for node in nodes if node["voter"]]
+    assert [version(log) for log in logs] == [2] * 4
+
+
+@open_bug("upgrade_reboot_drops_flash")
+def test_upgrade_reboot_drops_flash(lab: Lab) -> None:
+    """Steps on flash survive if most hosts reboot between 0.1.0's stop and the next start."""
+    cluster = unpack(lab, "0.1.0-stopped")
+    run("rm", "-r", *Path("/dev/shm").glob("*-[012]-memory")).must()
+    cluster.up()
+    reader = cluster.connect().reader("ocean", "g")
+    error = error_of(lambda: reader.open(EVICTED[0])["field"][:])
+    expect(error is None, error)
+
+
+@open_bug("k21_repeat_refused_after_upgrade")
+def test_k21_repeat_refused_after_upgrade(lab: Lab) -> None:
+    """A put of the step that was freed last may be repeated, as after any other restart."""
+    cluster = unpack(lab, "0.1.0-stopped")
+    cluster.up()
+    error = error_of(lambda: put(cluster.connect(), "ocean", 0))
+    expect(error is None, error)
+
+
+def version(record_file: Path) -> int:
+    return record_file.read_bytes()[8] if record_file.exists() else 0
