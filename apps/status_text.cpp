@@ -134,6 +134,15 @@ std::string Health(const ClusterStatus& status) {
     text += fmt::format("Flash has given errors on {}, as a full disk does: see the logs.\n",
                         launch::NameNodes(troubled));
   }
+  if (status.may_lack_streams) {
+    text +=
+        "Streams may have been lost whole, so unknown ones are in doubt until `sluice forget`.\n";
+  }
+  if (!status.foreign_nodes.empty()) {
+    const std::vector<NodeId> foreign(status.foreign_nodes.begin(), status.foreign_nodes.end());
+    text += fmt::format("Another founding of this cluster runs on {}: see the nodes' logs.\n",
+                        launch::NameNodes(foreign));
+  }
   if (!status.has_quorum) {
     text +=
         fmt::format("There is no quorum, so this may be stale: {}.\n", Escaped(status.awaiting));

@@ -133,6 +133,13 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;  // Removed nodes are left out.
   std::vector<StreamStatus> streams;
   std::vector<BufferStatus> buffers;
+  // Drawn when the cluster was founded, and kept through restarts and salvages. A cluster that lost
+  // every copy of its ledger has another. 0 if the node that answered has no ledger yet.
+  std::uint64_t founding = 0;
+  // Streams may have been lost whole, so those that it does not know are in doubt.
+  bool may_lack_streams = false;
+  // Running nodes that have this cluster's key, but the ledger of another founding.
+  std::vector<std::uint32_t> foreign_nodes{};
 };
 
 }  // namespace sluice

@@ -24,4 +24,12 @@ constexpr Era NextEra(Era last, std::uint64_t random) {
   return last + (1 + (random >> 44U)) * kAttemptsPerEra;
 }
 
+// Names one founding of a cluster, whatever salvages follow it. Nodes that all come back empty
+// found their cluster anew, under the same id and key but with another of these. 0 stands for none.
+using FoundingId = std::uint64_t;
+// That of every cluster which a release without them founded.
+inline constexpr FoundingId kUnnamedFounding = 1;
+
+constexpr FoundingId NewFounding(std::uint64_t random) { return random | FoundingId{1} << 63U; }
+
 }  // namespace sluice

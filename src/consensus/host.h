@@ -20,6 +20,15 @@ struct Disk {
   std::uint64_t pledged = 0;  // The highest ballot of a salvage that the node has granted.
 };
 
+// The nodes that may hold a later log or state than a member's, by what it has.
+struct Roster {
+  std::map<NodeId, NodeId> living;  // With their failure domains, as far as those are known.
+  std::set<NodeId> dead;            // They may have returned since.
+  std::set<NodeId> others;          // So may these, which have left or never joined.
+};
+// The ids of some nodes' disks.
+using Disks = std::map<NodeId, std::uint64_t>;
+
 // What the log drives. Every node has one, and other nodes also feed it committed entries, so it
 // may be ahead of this member's log. No call here calls back into the member.
 class Host {
@@ -41,14 +50,15 @@ class Host {
   virtual void Pledge(std::uint64_t ballot) = 0;
   // Whether a later salvage is sure to hear of a ballot that these nodes have on disk.
   [[nodiscard]] virtual bool OutlastLosses(const std::set<NodeId>& nodes) const = 0;
+  // Whether the dead and the nodes that have lost their disks could have gone on without the rest.
+  [[nodiscard]] virtual bool MayHaveBeenLeftBehind(const Disks& disks) const = 0;
   // These two work on a copy of the state, with `unapplied` applied to it.
-  // The nodes that may hold a later log or state: the `members` that have not left, and others.
-  [[nodiscard]] virtual std::set<NodeId> Roster(const std::set<NodeId>& members,
-                                                std::span<const ByteView> unapplied) = 0;
+  // `members` that it does not know are taken to be living.
+  [[nodiscard]] virtual Roster RosterFor(const std::set<NodeId>& members,
+                                         std::span<const ByteView> unapplied) = 0;
   // A snapshot at `first_index` that is safe to go on from, whatever entries are missing. No node
-  // of the roster has a later state, and these are their `disks`.
-  [[nodiscard]] virtual Bytes Salvage(std::span<const ByteView> unapplied,
-                                      const std::map<NodeId, std::uint64_t>& disks,
+  // that has answered has a later state, and these are their `disks`.
+  [[nodiscard]] virtual Bytes Salvage(std::span<const ByteView> unapplied, const Disks& disks,
                                       LogIndex first_index) = 0;
 
  protected:

@@ -316,6 +316,10 @@ void Libraft::ExpectRoundTrip(Duration round_trip) {
   if (round_trip * 3 / 2 > election_timeout_) BackOff(2 * round_trip);
 }
 
+void Libraft::AllowForSnapshots(Duration allowance) {
+  raft_set_install_snapshot_timeout(raft_.get(), Millis(allowance));
+}
+
 void Libraft::BackOff(Duration timeout) {
   backed_off_at_ = now_;
   SetElectionTimeout(std::min(timeout, kMaxElectionTimeout));

@@ -52,6 +52,9 @@ class Libraft {
   void Hurry();
   // Lengthens the election timeout for a while, if votes could not return within it.
   void ExpectRoundTrip(Duration round_trip);
+  // Once it has asked for a snapshot, the library sends that follower no entries until the snapshot
+  // is confirmed or this has passed. It cannot know that one was dropped, or never sent.
+  void AllowForSnapshots(Duration allowance);
 
   [[nodiscard]] Term term() const;
   [[nodiscard]] bool leader() const;

@@ -75,6 +75,10 @@ class RaftMember final : public Member {
     clock_.Advance(now);
     raft_seat_.Tick();
     refounding_.Tick();
+    if (log().last().index >= owed_) {
+      owed_ = host_.Applied();
+      owed_since_ = clock_.now();
+    }
     if (clock_.now() < bring_back_at_) return;
     file_.BringBack();
     bring_back_at_ = clock_.now() + kBringBackPeriod + DeliveryAllowance(file_.state_bytes());
@@ -87,15 +91,18 @@ class RaftMember final : public Member {
     return true;
   }
 
-  void Steer(const std::vector<Candidate>& nodes, Instant now) override {
+  void Steer(const std::vector<Candidate>& nodes, std::size_t losses, Instant now) override {
     clock_.Advance(now);
-    if (Leading()) steering_.Step(nodes);
+    if (Leading()) steering_.Step(nodes, losses);
   }
 
   [[nodiscard]] std::optional<Error> TakeWriteError() override { return file_.TakeWriteError(); }
 
   [[nodiscard]] Seat seat() const override { return {self_, raft_seat_.seat()}; }
   [[nodiscard]] bool HasLog() const override { return !log().empty(); }
+  [[nodiscard]] bool KeepsUp() const override {
+    return HasLog() && (log().last().index >= owed_ || clock_.now() - owed_since_ < kLongestLag);
+  }
   [[nodiscard]] std::uint64_t term() const override { return file_.term(); }
   [[nodiscard]] bool Leading() const override { return raft_seat_.Leading(); }
   [[nodiscard]] std::size_t Uncommitted() const override {
@@ -121,6 +128,8 @@ class RaftMember final : public Member {
   Refounding refounding_;
   Steering steering_;
   Instant bring_back_at_;
+  LogIndex owed_ = 0;  // The host had applied this when the log last caught up.
+  Instant owed_since_;
 };
 
 }  // namespace

@@ -38,8 +38,9 @@ class Member {
   // False unless Leading(). An accepted entry can still be lost with the leadership.
   virtual bool Propose(ByteView entry, Instant now) = 0;
   // On the leader, takes the next step towards a full set of fit voters, handing over the lead if
-  // its own node is unfit or slow. `nodes` lists every node. Call it about every 100 ms.
-  virtual void Steer(const std::vector<Candidate>& nodes, Instant now) = 0;
+  // its own node is unfit or slow. `nodes` lists every node, and the ledger must outlast `losses`
+  // of their domains at once. Call it about every 100 ms.
+  virtual void Steer(const std::vector<Candidate>& nodes, std::size_t losses, Instant now) = 0;
 
   // Why the log could not be written, if that has happened since this was last asked.
   [[nodiscard]] virtual std::optional<Error> TakeWriteError() = 0;
@@ -47,6 +48,8 @@ class Member {
   // Changes at a refounding, and when the log cannot be written.
   [[nodiscard]] virtual Seat seat() const = 0;
   [[nodiscard]] virtual bool HasLog() const = 0;
+  // Its log has all that the host had applied a moment ago, so its vote could help to commit.
+  [[nodiscard]] virtual bool KeepsUp() const = 0;
   [[nodiscard]] virtual std::uint64_t term() const = 0;
   // Elected, and has applied an entry of its own term. Terms only grow, across refoundings too.
   // False while it hands over the lead, and true again in the same term if that fails.

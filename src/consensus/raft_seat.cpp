@@ -133,6 +133,7 @@ void RaftSeat::Install(Snapshot snapshot) {
 }
 
 void RaftSeat::Tick() {
+  raft_->AllowForSnapshots(DeliveryAllowance(file_.state_bytes()));
   Perform(raft_->Tick());
   Settle();
 }

@@ -106,6 +106,7 @@ void Refounding::Poll() {
   for (const NodeId node : witnesses.empty() ? canvass_.Members() : witnesses) {
     if (node != canvass_.self()) Send(host_, node, question);
   }
+  for (const NodeId node : salvage_.bystanders()) Send(host_, node, inquire);
 }
 
 void Refounding::Consider(const Testimonies& testimonies) {

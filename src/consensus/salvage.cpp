@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
+#include "consensus/voters.h"
+
 namespace sluice::consensus {
-namespace {
-
-constexpr std::size_t kFirstVoters = 3;
-
-}  // namespace
 
 bool Salvage::Stranded() const {
   return log_.empty() && host_.Applied() > 0 && now_ >= stranded_at_;
@@ -38,12 +35,46 @@ std::vector<ByteView> Salvage::Unapplied() const {
   return entries;
 }
 
+void Salvage::DismissWitnesses() {
+  roster_.reset();
+  witnesses_.clear();
+  bystanders_.clear();
+  witnesses_in_at_.reset();
+}
+
+// A member that answers may still hold a seat, and must give that up, whatever the state calls it.
 void Salvage::CallWitnesses() {
   const std::pair basis(host_.Applied(), log_.last());
-  if (!witnesses_.empty() && witnesses_basis_ == basis) return;
-  witnesses_basis_ = basis;
-  witnesses_ = host_.Roster(canvass_.Members(), Unapplied());
-  witnesses_.insert(canvass_.self());
+  if (!roster_ || roster_basis_ != basis)
+    roster_ = host_.RosterFor(canvass_.Members(), Unapplied());
+  roster_basis_ = basis;
+  witnesses_ = {canvass_.self()};
+  for (const auto& [node, domain] : roster_->living) witnesses_.insert(node);
+  for (const Testimony& member : canvass_.Survey(canvass_.Members())) {
+    if (roster_->dead.contains(NodeOf(member.seat))) witnesses_.insert(NodeOf(member.seat));
+  }
+  bystanders_ = roster_->others;
+  bystanders_.insert(roster_->dead.begin(), roster_->dead.end());
+  for (const NodeId node : witnesses_) bystanders_.erase(node);
+}
+
+std::set<NodeId> Salvage::Missed() const {
+  std::set<NodeId> missed = roster_.value().dead;
+  for (const auto& [node, disk] : DisksHeard()) missed.erase(node);
+  return missed;
+}
+
+Disks Salvage::DisksHeard() const {
+  Disks disks;
+  for (const std::set<NodeId>* nodes : {&witnesses_, &roster_.value().dead}) {
+    for (const Testimony& one : canvass_.Survey(*nodes)) disks[NodeOf(one.seat)] = one.disk.id;
+  }
+  return disks;
+}
+
+bool Salvage::AwaitsTheDead() const {
+  if (Missed().empty()) return false;
+  return witnesses_in_at_ > now_ - kPatienceForTheDead || host_.MayHaveBeenLeftBehind(DisksHeard());
 }
 
 std::optional<Snapshot> Salvage::Pursue() {
@@ -53,7 +84,9 @@ std::optional<Snapshot> Salvage::Pursue() {
     if (canvass_.Coordinating()) canvass_.Withdraw();
     return std::nullopt;
   }
-  const Testimony furthest = std::ranges::max(testimonies, {}, &Testimony::applied);
+  Testimonies all = canvass_.Survey(bystanders_);
+  all.insert(all.end(), testimonies.begin(), testimonies.end());
+  const Testimony furthest = std::ranges::max(all, {}, &Testimony::applied);
   // A further state may name more witnesses, and be in a later era.
   if (furthest.applied > host_.Applied()) {
     if (now_ < fetch_due_) return std::nullopt;
@@ -62,12 +95,14 @@ std::optional<Snapshot> Salvage::Pursue() {
     return std::nullopt;
   }
   if (testimonies.size() < witnesses_.size()) return std::nullopt;
+  witnesses_in_at_ = witnesses_in_at_.value_or(now_);
+  if (AwaitsTheDead()) return std::nullopt;
 
   const auto granted = [&](const Testimony& testimony) { return canvass_.Granted(testimony); };
   const auto willing = [&](const Testimony& testimony) { return canvass_.Willing(testimony); };
   if (!Proposed() || canvass_.ballot() <= host_.Applied() ||
       !std::ranges::all_of(testimonies, willing)) {
-    const Term term = std::ranges::max(testimonies, {}, &Testimony::term).term;
+    const Term term = std::ranges::max(all, {}, &Testimony::term).term;
     canvass_.Propose(EraStart(std::max(term, host_.Applied())) + kEraSpan);
   } else if (std::ranges::all_of(testimonies, granted) && Pledged(testimonies)) {
     return Complete(testimonies);
@@ -86,17 +121,22 @@ bool Salvage::Pledged(const Testimonies& grants) const {
 Snapshot Salvage::Complete(const Testimonies& grants) {
   const Term start = canvass_.ballot();
   canvass_.Withdraw();
-  const SeatId own = canvass_.OwnTestimony().seat;
-  // The log's voters may have left long ago. Any will do until a leader has chosen better ones.
-  Membership membership{{own, Role::kVoter}};
-  std::map<NodeId, std::uint64_t> disks;
+  // The log's voters may have left long ago. Any will do until a leader has chosen better ones,
+  // as long as no domain has most of them.
+  std::vector<Candidate> candidates;
   for (const Testimony& grant : grants) {
-    disks[NodeOf(grant.seat)] = grant.disk.id;
-    if (grant.seat != own && membership.size() < kFirstVoters) {
-      membership.push_back({grant.seat, Role::kVoter});
-    }
+    const auto living = roster_.value().living.find(NodeOf(grant.seat));
+    const bool known = living != roster_->living.end();
+    candidates.push_back({{NodeOf(grant.seat), grant.seat}, known ? living->second : kNoNode});
   }
-  return {{start, start}, std::move(membership), host_.Salvage(Unapplied(), disks, start)};
+  std::ranges::stable_sort(candidates, {}, [&](const Candidate& node) {
+    return std::pair(node.seat.node != canvass_.self(), node.domain == kNoNode);
+  });
+  Membership membership;
+  for (const Seat& seat : Balance(candidates, 1).Spread(candidates, kSmallSet)) {
+    membership.push_back({seat.id, Role::kVoter});
+  }
+  return {{start, start}, std::move(membership), host_.Salvage(Unapplied(), DisksHeard(), start)};
 }
 
 std::string Salvage::Awaiting() const {
@@ -104,6 +144,7 @@ std::string Salvage::Awaiting() const {
   if (!canvass_.Foremost(testimonies)) return {};
   std::set<NodeId> silent = witnesses_;
   for (const Testimony& testimony : testimonies) silent.erase(NodeOf(testimony.seat));
+  if (silent.empty() && host_.MayHaveBeenLeftBehind(DisksHeard())) silent = Missed();
   if (!silent.empty()) {
     return fmt::format(
         "the ledger has no leader, and no log in reach is known to be whole; start {} again, "

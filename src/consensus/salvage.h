@@ -5,6 +5,9 @@
 // the host makes from the most advanced of their states. With no log left, as after a reboot of
 // every voter, the first node that has a state does so.
 //
+// A state may be so old that those it calls dead have returned and gone on. So they are asked too,
+// and get a while to answer. They are awaited for good if nobody else would know of their return.
+//
 // Enough of the grants must be on disk first. Another reboot would otherwise start a second era at
 // the same index, and a node that had kept its power would take the one's entries for the other's.
 #pragma once
@@ -35,7 +38,9 @@ class Salvage {
   [[nodiscard]] std::optional<Snapshot> Pursue();
   // All who must grant it. Empty unless it is being pursued.
   [[nodiscard]] const std::set<NodeId>& witnesses() const { return witnesses_; }
-  void DismissWitnesses() { witnesses_.clear(); }
+  // The rest of the roster, who need only say how they stand.
+  [[nodiscard]] const std::set<NodeId>& bystanders() const { return bystanders_; }
+  void DismissWitnesses();
   // Whether this member has put a salvage's ballot to them.
   [[nodiscard]] bool Proposed() const;
   // For the operator, while there are witnesses.
@@ -44,6 +49,10 @@ class Salvage {
  private:
   [[nodiscard]] std::vector<ByteView> Unapplied() const;
   void CallWitnesses();
+  // The dead that have not answered.
+  [[nodiscard]] std::set<NodeId> Missed() const;
+  [[nodiscard]] Disks DisksHeard() const;
+  [[nodiscard]] bool AwaitsTheDead() const;
   [[nodiscard]] bool Pledged(const Testimonies& grants) const;
   [[nodiscard]] Snapshot Complete(const Testimonies& grants);
 
@@ -53,8 +62,11 @@ class Salvage {
   Host& host_;
   const Instant& now_;
 
+  std::optional<Roster> roster_;
+  std::pair<LogIndex, Position> roster_basis_;
   std::set<NodeId> witnesses_;
-  std::pair<LogIndex, Position> witnesses_basis_;
+  std::set<NodeId> bystanders_;
+  std::optional<Instant> witnesses_in_at_;  // When they first had all answered.
   Instant fetch_due_;
   Instant stranded_at_;
 };

@@ -22,13 +22,15 @@ Candidate Find(SeatId seat, const std::vector<Candidate>& nodes) {
   return found == nodes.end() ? Candidate{} : *found;
 }
 
-// Whether `seat` is the only voter of its domain, and without it another domain would have two of
-// three votes. That one could commit alone, and its loss would be the ledger's.
+// Whether without `seat` a domain would have two of three votes. That one could commit alone, and
+// its loss would be the ledger's. Votes that are in two domains pass through that on their way to a
+// third, if one is fit.
 bool KeepsBalance(SeatId seat, const std::vector<SeatId>& voters,
                   const std::vector<Candidate>& nodes) {
-  if (voters.size() != 4 || FitByDomain(nodes).size() < kSmallSet) return false;
+  if (voters.size() != 4 || !Balance(nodes, 1).asked()) return false;
   DomainCounts votes;
   for (const SeatId voter : voters) ++votes[Find(voter, nodes).domain];
+  if (votes.size() < kSmallSet) return FitByDomain(nodes).size() < kSmallSet;
   return votes.size() == kSmallSet && votes[Find(seat, nodes).domain] == 1;
 }
 
@@ -41,7 +43,7 @@ bool KeepsUnlistedInMinority(SeatId seat, const std::vector<SeatId>& voters,
 
 }  // namespace
 
-void Steering::Step(const std::vector<Candidate>& nodes) {
+void Steering::Step(const std::vector<Candidate>& nodes, std::size_t losses) {
   FollowThrough();
   if (log_.LastChange() > log_.committed() || HandOverIfUnfit(nodes)) return;
   const auto standby = std::ranges::find(log_.membership(), Role::kStandby, &Server::role);
@@ -49,7 +51,7 @@ void Steering::Step(const std::vector<Candidate>& nodes) {
 
   // It grows before it shrinks where it can. A restarted voter's old seat is of no use, but giving
   // up two at once would leave the log with too few nodes to lose two of them.
-  const Goal goal = GoalFor(nodes);
+  const Goal goal = GoalFor(nodes, Balance(nodes, losses));
   if (goal.voters.size() < goal.seats && Grow(goal, nodes)) return;
   if (DismissSuperseded(nodes)) return;
   if (goal.voters.size() == goal.seats && Grow(goal, nodes)) return;
@@ -118,18 +120,19 @@ void Steering::Tend(SeatId standby, const std::vector<Candidate>& nodes) {
   }
 }
 
-Steering::Goal Steering::GoalFor(const std::vector<Candidate>& nodes) {
+Steering::Goal Steering::GoalFor(const std::vector<Candidate>& nodes, const Balance& balance) {
   std::vector<SeatId> voters = VotersOf(log_.membership());
   std::ranges::stable_sort(voters, {}, [&](SeatId seat) {
     return std::tuple(!Find(seat, nodes).fit, seat != raft_seat_.seat(), !Answering(seat));
   });
 
   std::vector<Candidate> eligible;
-  bool any_dead = false;
+  const DomainCounts fit = FitByDomain(nodes);
+  DomainCounts with_dead_voters = fit;
   for (const SeatId voter : voters) {
     const Candidate node = Find(voter, nodes);
     if (node.fit) eligible.push_back(node);
-    any_dead |= !node.fit && !node.leaving();
+    if (!node.fit && !node.leaving()) ++with_dead_voters[node.domain];
   }
   std::erase_if(passed_over_until_, [&](const auto& node) { return node.second <= now_; });
   std::ranges::copy_if(nodes, std::back_inserter(eligible), [&](const Candidate& node) {
@@ -138,9 +141,10 @@ Steering::Goal Steering::GoalFor(const std::vector<Candidate>& nodes) {
   });
 
   // A dead voter may come back, so its place is kept until another node can take it.
-  const DomainCounts domains = FitByDomain(nodes);
-  const std::size_t seats = any_dead && voters.size() >= kFullSet ? kFullSet : SeatsFor(domains);
-  return {std::move(voters), seats, Spread(std::move(eligible), seats, domains)};
+  const bool full = (with_dead_voters != fit && voters.size() >= kFullSet) ||
+                    (fit.size() < kSmallSet && balance.SeatsFor(with_dead_voters) == kFullSet);
+  const std::size_t seats = full ? kFullSet : balance.SeatsFor(fit);
+  return {std::move(voters), seats, balance.Spread(std::move(eligible), seats)};
 }
 
 bool Steering::Grow(const Goal& goal, const std::vector<Candidate>& nodes) {

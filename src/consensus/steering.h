@@ -15,7 +15,7 @@ class Steering {
       : raft_seat_(raft_seat), file_(file), log_(file.log()), now_(now) {}
 
   // Both need RaftSeat::Leading().
-  void Step(const std::vector<Candidate>& nodes);
+  void Step(const std::vector<Candidate>& nodes, std::size_t losses);
   // Moves on a server whose coming or going is decided, as soon as its last step is committed.
   void FollowThrough();
 
@@ -47,7 +47,7 @@ class Steering {
   void Assign(SeatId seat, Role role);
   void Remove(SeatId standby);
   void Tend(SeatId standby, const std::vector<Candidate>& nodes);
-  [[nodiscard]] Goal GoalFor(const std::vector<Candidate>& nodes);
+  [[nodiscard]] Goal GoalFor(const std::vector<Candidate>& nodes, const Balance& balance);
   void Shrink(const Goal& goal, const std::vector<Candidate>& nodes);
 
   RaftSeat& raft_seat_;

@@ -20,6 +20,8 @@ inline constexpr Duration kCalm = 10s;
 inline constexpr Duration kLoyalty = kElectionTimeout * 3 / 4;
 // A follower silent for this long is sent only heartbeats, not the same backlog again and again.
 inline constexpr Duration kAbsence = 2 * kElectionTimeout;
+// A voter whose log is behind for longer protects nothing.
+inline constexpr Duration kLongestLag = 1s;
 
 // A member with no leader asks the others for their testimony this often,
 inline constexpr Duration kPollInterval = 50ms;
@@ -34,5 +36,7 @@ inline constexpr Duration kMostPatience = 16s;
 // have every node ask every other.
 inline constexpr Duration kStrandedAfter = 2s;
 inline constexpr Duration kStrandedLaterPerNode = 50ms;
+// Once the living have answered, a salvage gives nodes that it takes for dead this long.
+inline constexpr Duration kPatienceForTheDead = 3s;
 
 }  // namespace sluice::consensus

@@ -1,16 +1,9 @@
 #include "consensus/voters.h"
 
 #include <algorithm>
+#include <set>
 
 namespace sluice::consensus {
-namespace {
-
-// As many as can be lost. With under three domains no spread survives one's loss, so none is asked.
-std::size_t DomainLimit(std::size_t seats, const DomainCounts& domains) {
-  return domains.size() < kSmallSet ? seats : seats - Majority(seats);
-}
-
-}  // namespace
 
 DomainCounts FitByDomain(const std::vector<Candidate>& nodes) {
   DomainCounts counts;
@@ -20,18 +13,29 @@ DomainCounts FitByDomain(const std::vector<Candidate>& nodes) {
   return counts;
 }
 
-// Four voters keep going through no more losses than three, but can be refounded after two.
-std::size_t SeatsFor(const DomainCounts& domains) {
-  std::size_t usable = 0;
-  for (const auto& [domain, nodes] : domains) {
-    usable += std::min(nodes, DomainLimit(kFullSet, domains));
+Balance::Balance(const std::vector<Candidate>& nodes, std::size_t losses) : losses_(losses) {
+  std::set<NodeId> domains;
+  for (const Candidate& node : nodes) {
+    if (!node.leaving()) domains.insert(node.domain);
   }
-  return usable >= kFullSet ? kFullSet : std::max(domains.size(), kSmallSet);
+  domains_ = domains.size();
 }
 
-std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats,
-                         const DomainCounts& domains) {
-  const std::size_t limit = DomainLimit(seats, domains);
+// Its share of as many as can be lost.
+std::size_t Balance::MostInADomain(std::size_t seats) const {
+  if (!asked()) return seats;
+  return losses_ > 1 ? 1 : seats - Majority(seats);
+}
+
+// Four voters keep going through no more losses than three, but can be refounded after two.
+std::size_t Balance::SeatsFor(const DomainCounts& nodes) const {
+  std::size_t usable = 0;
+  for (const auto& [domain, count] : nodes) usable += std::min(count, MostInADomain(kFullSet));
+  return usable >= kFullSet ? kFullSet : std::max(nodes.size(), kSmallSet);
+}
+
+std::vector<Seat> Balance::Spread(std::vector<Candidate> eligible, std::size_t seats) const {
+  const std::size_t limit = MostInADomain(seats);
   std::vector<Seat> chosen;
   DomainCounts used;
   while (chosen.size() < seats && !eligible.empty()) {
@@ -47,8 +51,8 @@ std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats,
 std::vector<Seat> ChooseVoters(const std::vector<Candidate>& candidates) {
   std::vector<Candidate> eligible;
   std::ranges::copy_if(candidates, std::back_inserter(eligible), &Candidate::available);
-  const DomainCounts domains = FitByDomain(eligible);
-  return Spread(std::move(eligible), SeatsFor(domains), domains);
+  const Balance balance(eligible, 1);  // Any domain gets a second vote only once all have one.
+  return balance.Spread(eligible, balance.SeatsFor(FitByDomain(eligible)));
 }
 
 }  // namespace sluice::consensus

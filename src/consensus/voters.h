@@ -30,11 +30,27 @@ struct Candidate {
 
 using DomainCounts = std::map<NodeId, std::size_t>;
 [[nodiscard]] DomainCounts FitByDomain(const std::vector<Candidate>& nodes);
-// How many voters a cluster with these fit nodes should have.
-[[nodiscard]] std::size_t SeatsFor(const DomainCounts& domains);
-// Fills up to `seats`, from the least used domain each time, and otherwise in the order given.
-[[nodiscard]] std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats,
-                                       const DomainCounts& domains);
+
+// How widely the votes must be spread. A dead node's domain counts until the node is removed: it
+// may only be paused, and another domain that took its votes could then lose the ledger alone.
+class Balance {
+ public:
+  // The ledger must outlast the loss of that many domains at once.
+  Balance(const std::vector<Candidate>& nodes, std::size_t losses);
+
+  // With under three domains no spread survives one's loss, so none is asked.
+  [[nodiscard]] bool asked() const { return domains_ >= kSmallSet; }
+  // How many voters these nodes should provide.
+  [[nodiscard]] std::size_t SeatsFor(const DomainCounts& nodes) const;
+  // Fills up to `seats`, from the least used domain each time, and otherwise in the order given.
+  [[nodiscard]] std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats) const;
+
+ private:
+  [[nodiscard]] std::size_t MostInADomain(std::size_t seats) const;
+
+  std::size_t domains_;
+  std::size_t losses_;
+};
 
 // Five voters, or three or four in a small cluster, spread so that no domain's loss takes the
 // quorum.

@@ -2,6 +2,7 @@
 // no more of it.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "base/era.h"
@@ -29,6 +30,10 @@ struct Overview {
   std::uint64_t loan_bytes = 0;          // For steps,
   std::uint64_t dormant_loan_bytes = 0;  // and for dormant streams.
 
+  FoundingId founded_as = kUnnamedFounding;
+  // See membership/lineage.h for these two.
+  std::set<FoundingId> other_foundings;
+  bool may_lack_streams = false;
   Era era = 0;
   LogIndex era_began_at = 0;
   Era vouched_since = 0;      // The disks have vouched for every salvage since this era.
@@ -39,6 +44,8 @@ struct Overview {
   std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
   std::uint64_t index_bytes = 0;     // The part of that for each store's index of tiny puts.
 
+  // 0 on a node that has no ledger yet.
+  [[nodiscard]] FoundingId founding() const { return index == 0 ? 0 : founded_as; }
   [[nodiscard]] std::uint64_t lent_bytes() const { return loan_bytes + dormant_loan_bytes; }
   // A bound on the memory that the whole ledger takes.
   [[nodiscard]] std::uint64_t whole_bytes() const { return metadata_bytes + dormant_loan_bytes; }

@@ -52,6 +52,9 @@ struct Tags<core::State> {
     field(31, state.outcomes_hash);
     field(32, state.era_began_at);
     field(33, state.reigns);
+    field(70, state.founded_as);
+    field(71, state.other_foundings);
+    field(72, state.may_lack_streams);
   }
 };
 
@@ -73,6 +76,7 @@ struct Tags<core::Node> {
     field(13, node.on_disk);
     field(14, node.joined_at);
     field(15, node.listed_at);
+    field(70, node.returned_at);
   }
 };
 

@@ -121,7 +121,8 @@ std::vector<std::string> RemoveClusterFilesIfLast(const fs::path& cluster_folder
   }
   if ((cluster || IsLocalCluster(cluster_folder)) && machines.empty()) {
     for (const fs::path& file :
-         {cluster_file, wire::KeyFileFor(cluster_file), cluster_folder / kLocalFileName}) {
+         {cluster_file, wire::KeyFileFor(cluster_file), wire::FoundedFileFor(cluster_file),
+          cluster_folder / kLocalFileName}) {
       ::unlink(file.c_str());
     }
   }

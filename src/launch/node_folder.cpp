@@ -23,7 +23,8 @@ namespace launch {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, id, machine, home, control, networks,
                                                 run, founders, cluster_id, memory, memory_folder,
-                                                flash_folder, removed, has_left, stopped, holdings)
+                                                flash_folder, removed, has_left, stopped, holdings,
+                                                founding, founded_file)
 
 namespace {
 
@@ -201,6 +202,7 @@ Status NodeFolder::RemoveData(std::vector<DataFolder> folders) const {
 
 Status NodeFolder::Remove() const {
   return RemoveData().map([&] {
+    if (const auto record = Read(); record && !Original()) ::unlink(record->founded_file.c_str());
     for (const char* name : {kRecordName, "node.log", "node.1.log", "crash.log", kLockName}) {
       ::unlink((path_ / name).c_str());
     }

@@ -28,7 +28,10 @@ struct NodeRecord {
   std::vector<std::string> networks;  // As in Whereabouts.
   std::string run;  // With `founders`: the meeting in a shared folder that it came to, if any.
   std::uint32_t founders = 0;
-  std::string cluster_id;  // Empty until the meeting has ended, as is the rest.
+  std::string cluster_id;   // Empty until the meeting has ended, as is the rest.
+  FoundingId founding = 0;  // Of the last ledger that it had.
+  // The note beside a cluster file that `sluice down` leaves, which goes with this folder.
+  std::string founded_file;
   std::uint64_t memory = 0;
   std::string memory_folder;
   std::string flash_folder;

@@ -326,7 +326,7 @@ class NodeProcess {
                             .flash_bytes = options_.flash,
                             .flash_bytes_per_s = options_.flash_bytes_per_s,
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};
-    config.has_left = record_.has_left;
+    config.past = RecallPast();
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
     const std::size_t threads =
         options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, NodesHere());
@@ -337,7 +337,38 @@ class NodeProcess {
                          .data_bind = {bind_host_, options_.data_port},
                          .metrics_bind = {bind_host_, options_.metrics_port},
                          .owner = options_.owner,
-                         .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); }});
+                         .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); },
+                         .on_founded = std::bind_front(&NodeProcess::NoteFounding, this)});
+  }
+
+  [[nodiscard]] fs::path FoundedFile() const {
+    return wire::FoundedFileFor(
+        fs::absolute(Meets() ? options_.shared_dir : options_.cluster_file));
+  }
+  [[nodiscard]] bool OwnsClusterFile() const {
+    return Meets() || IsLocalCluster(FoundedFile().parent_path());
+  }
+
+  [[nodiscard]] node::Past RecallPast() const {
+    node::Past past{
+        .known = OwnsClusterFile(),
+        .foundings = {record_.founding, wire::ReadFounding(FoundedFile(), record_.cluster_id)},
+        .has_left = record_.has_left};
+    past.foundings.erase(0);
+    return past;
+  }
+
+  // Only the first node in the cluster file can found. That file's folder may be read-only.
+  void NoteFounding(FoundingId founding) {
+    const bool first = options_.id == cluster_.Contacts().begin()->first;
+    if (first && !OwnsClusterFile()) record_.founded_file = FoundedFile();
+    if (std::exchange(record_.founding, founding) != founding) {
+      if (Status written = folder_.Write(record_); !written) {
+        spdlog::warn("{}", written.error().message);
+      }
+    }
+    if (!first || wire::ReadFounding(FoundedFile(), record_.cluster_id) == founding) return;
+    std::ignore = wire::WriteFounding(FoundedFile(), record_.cluster_id, founding);
   }
 
   Status Leave(const Daemon::Ending& ending) {

@@ -187,6 +187,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   std::atomic<bool> removed = false;
   NodeIo node_io = Io();
   node_io.peak_rss_bytes = options.peak_rss_bytes;
+  node_io.on_founded = options.on_founded;
   node_io.on_removed = [&removed] { removed = true; };
   const auto started = Node::Start(config, std::move(node_io));
   if (!started) return Fail(started.error());

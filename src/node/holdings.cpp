@@ -70,12 +70,14 @@ struct Onlooker final : consensus::Host {
   [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& /*nodes*/) const override {
     return true;
   }
-  std::set<NodeId> Roster(const std::set<NodeId>& members,
-                          std::span<const ByteView> /*unapplied*/) override {
-    return members;
+  [[nodiscard]] bool MayHaveBeenLeftBehind(const consensus::Disks& /*disks*/) const override {
+    return false;
   }
-  Bytes Salvage(std::span<const ByteView> /*unapplied*/,
-                const std::map<NodeId, std::uint64_t>& /*disks*/,
+  consensus::Roster RosterFor(const std::set<NodeId>& /*members*/,
+                              std::span<const ByteView> /*unapplied*/) override {
+    return {};
+  }
+  Bytes Salvage(std::span<const ByteView> /*unapplied*/, const consensus::Disks& /*disks*/,
                 LogIndex /*first_index*/) override {
     return {};
   }

@@ -90,8 +90,8 @@ class StagingNode final : public Node {
     if (!member) return Fail(member.error());
     if (replica_.unreadable()) return Fail(*replica_.unreadable());
     member_ = std::move(*member);
-    enrolment_.emplace(self_, state(), peers_, feed_, *member_, proposer_, keeper_,
-                       config.has_left || !store_->Generations().empty());
+    enrolment_.emplace(self_, state(), peers_, feed_, *member_, proposer_, keeper_, config.past,
+                       !store_->Generations().empty());
     self_.loop.Post(lifetime_.Guard([this] { Tick(); }));
     return {};
   }
@@ -215,11 +215,13 @@ class StagingNode final : public Node {
   wire::Report ReportFor(const wire::Probe& probe) {
     if (!referee_.differs()) keeper_.Audit();
     const bool sound = !referee_.differs() && keeper_.Sound();
-    // A voter that has yet to get its first log protects nothing.
-    const std::uint64_t seat = member_->HasLog() ? member_->seat().id : 0;
+    // A voter that has yet to get its first log, or takes no entries, protects nothing.
+    const std::uint64_t seat = member_->KeepsUp() ? member_->seat().id : 0;
     wire::Report report{probe, self_.id(), self_.info.incarnation, seat,
                         sound, Usage(),    member_->Awaiting()};
     if (report.awaiting.empty()) report.awaiting = enrolment_->Awaiting();
+    if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
+    for (const auto& [node, foreigner] : peers_.foreigners()) report.foreigners.push_back(node);
     if (!leader_) return report;
     for (const consensus::Seat& voter : member_->Voters()) {
       report.voters.emplace_back(voter.node, voter.id);
@@ -287,6 +289,10 @@ class StagingNode final : public Node {
     feed_.Tick();
     FollowFeed();
     proposer_.Tick();
+    // Ahead of the first copy of the ledger, for which a stream's first writer waits.
+    if (io_.on_founded && state().founding() != 0) {
+      io_.disk_loop->Post(std::bind_front(std::exchange(io_.on_founded, {}), state().founding()));
+    }
     disk_copy_.Tick(Votes());
     gateway_.Tick();
     port_.Tick();

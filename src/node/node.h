@@ -12,6 +12,7 @@
 #include "io/pages.h"
 #include "node/descriptor_shares.h"
 #include "node/memory_shares.h"
+#include "node/replication/past.h"
 #include "node/replication/tree.h"
 #include "sluice/cluster_status.h"
 #include "wire/cluster_file.h"
@@ -40,8 +41,8 @@ struct NodeConfig {
   std::size_t threads_with_scratch = 1;  // Of the data threads.
   std::size_t log_slack_bytes = consensus::kLogSlackBytes;
   DescriptorShares descriptors{};
-  TreeShape tree{};       // The same on every node.
-  bool has_left = false;  // An earlier process was removed from this cluster, and so saw it.
+  TreeShape tree{};  // The same on every node.
+  Past past{};
 };
 
 // All of it outlives the node, and the loops have stopped before the node is destroyed.
@@ -59,6 +60,9 @@ struct NodeIo {
   std::function<std::uint64_t()> peak_rss_bytes;
   // Called on the control loop once the node has been removed from the cluster, and may exit.
   std::function<void()> on_removed;
+  // Called on the disk's loop, once the node has a ledger: to record what Past::foundings is to
+  // say.
+  std::function<void(FoundingId)> on_founded;
 };
 
 class Node {

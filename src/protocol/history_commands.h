@@ -21,5 +21,9 @@ struct BeginReign {
 struct Attest {
   Landmark seen;
 };
+// A node of another founding of this cluster has been heard, and clients have used that one.
+struct MeetFounding {
+  FoundingId other = 0;
+};
 
 }  // namespace sluice::core

@@ -176,6 +176,22 @@ std::filesystem::path KeyFileFor(const std::filesystem::path& path) {
   return key_file += ".key";
 }
 
+std::filesystem::path FoundedFileFor(const std::filesystem::path& file_or_folder) {
+  return KeyFileFor(ClusterFileIn(file_or_folder)).replace_extension(".founded");
+}
+
+FoundingId ReadFounding(const std::filesystem::path& founded_file, const std::string& cluster_id) {
+  const auto interpret = [&](const json& document) -> Result<FoundingId> {
+    return document.at("cluster_id") == cluster_id ? document.at("founding").get<FoundingId>() : 0;
+  };
+  return ReadJson(founded_file, interpret).value_or(0);
+}
+
+Status WriteFounding(const std::filesystem::path& founded_file, const std::string& cluster_id,
+                     FoundingId founding) {
+  return WriteJson(founded_file, {{"cluster_id", cluster_id}, {"founding", founding}});
+}
+
 Result<ClusterFile> ReadClusterFile(const std::filesystem::path& file_or_folder) {
   const std::filesystem::path path = ClusterFileIn(file_or_folder);
   return ReadJson(path, [&](const json& document) -> Result<ClusterFile> {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/era.h"
 #include "base/striping.h"
 #include "wire/handshake.h"
 
@@ -39,6 +40,14 @@ inline constexpr const char* kClusterFileName = "cluster.json";
 [[nodiscard]] std::filesystem::path ClusterFileIn(const std::filesystem::path& file_or_folder);
 // The key file that WriteClusterFile puts beside `path`.
 [[nodiscard]] std::filesystem::path KeyFileFor(const std::filesystem::path& path);
+
+// Nodes note beside the cluster file that it was founded, which outlives their own folders.
+[[nodiscard]] std::filesystem::path FoundedFileFor(const std::filesystem::path& file_or_folder);
+// 0 unless that file can be read, and speaks of this cluster.
+[[nodiscard]] FoundingId ReadFounding(const std::filesystem::path& founded_file,
+                                      const std::string& cluster_id);
+[[nodiscard]] Status WriteFounding(const std::filesystem::path& founded_file,
+                                   const std::string& cluster_id, FoundingId founding);
 
 // A folder stands for the cluster.json in it.
 // kUnavailable if the file is not there (yet). Any other error names the file and the cause.

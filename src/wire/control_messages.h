@@ -12,13 +12,20 @@ namespace sluice::wire {
 inline constexpr std::size_t kMaxRequestBytes = 32 * kMiB;
 inline constexpr std::size_t kMaxReplyBytes = 2 * kGiB;  // and between nodes: snapshots
 
-// First on a connection between nodes.
+// Whose ledger a node has. Nodes of two foundings take nothing from each other.
+struct Origin {
+  FoundingId founding = 0;
+  bool used = false;  // By any client.
+  bool operator==(const Origin&) const = default;
+};
+// First on a connection between nodes, and again when its sender's origin has changed.
 struct Introduce {
   NodeId from = kNoNode;
   NodeId to = kNoNode;
   Address address;
+  Origin origin{};
 };
-// Answered on the same connection, with an empty Pong.
+// Answered on the same connection, with an Origin.
 struct LinkCheck {};
 
 using ControlMessage = std::variant<Request, Introduce, LinkCheck, PeerMessage>;

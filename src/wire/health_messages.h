@@ -66,6 +66,7 @@ struct Report {
   NodeUsage usage;
   std::string awaiting;
   std::vector<std::pair<NodeId, std::uint64_t>> voters;  // With their seats. From the leader only.
+  std::vector<NodeId> foreigners{};  // Nodes of another founding that it has lately heard.
 };
 
 }  // namespace sluice::wire

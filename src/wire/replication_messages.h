@@ -23,13 +23,15 @@ struct Pulse {
   std::uint64_t route = 0;  // Changes with the way from its sender to the leader.
   Shunning shunning{};
   std::uint64_t outcomes_hash = 0;  // The leader's, at `index`.
+  FoundingId founding = 0;
 };
 // From a node that knows of no leader. Answered by a Pulse, if there is one.
 struct Seek {
   core::NodeInfo node;
   std::uint64_t seat = 0;
-  bool blank = false;            // It has nothing of any earlier cluster.
-  std::set<NodeId> unreached{};  // Answered by Whereabouts.
+  bool blank = false;              // It has nothing of any earlier cluster.
+  std::set<NodeId> unreached{};    // Answered by Whereabouts.
+  std::set<FoundingId> recalls{};  // Foundings of which a record has outlived its ledger.
 };
 // A node that has restarted knows only the addresses in its last snapshot, and needs the others to
 // refound the ledger. The nodes that the cluster file lists have them, since all seek them out.

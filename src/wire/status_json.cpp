@@ -1,5 +1,7 @@
 #include "wire/status_json.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 namespace sluice::wire {
@@ -84,6 +86,9 @@ std::string StatusJson(const ClusterStatus& status) {
                       {"losses_covered", status.losses_covered},
                       {"quorum", status.has_quorum},
                       {"awaiting", status.awaiting},
+                      {"founding", fmt::format("{:016x}", status.founding)},
+                      {"may_lack_streams", status.may_lack_streams},
+                      {"foreign_nodes", status.foreign_nodes},
                       {"failure_domain", status.domains_are_hosts ? "host" : "node"},
                       {"data_fragments", status.data_fragments},
                       {"parity_fragments", status.parity_fragments},

@@ -50,7 +50,8 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
           .flash_bytes = plan_.flash_bytes,
           .flash_bytes_per_s = plan_.flash_bytes_per_s,
           .log_slack_bytes = plan_.log_slack_bytes,
-          .tree = plan_.tree};
+          .tree = plan_.tree,
+          .past = past};
 }
 
 void Cluster::Start(Machine& machine) {

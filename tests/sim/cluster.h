@@ -59,6 +59,8 @@ class Cluster {
   void ListInstead(const Machine& leaving, const Machine& replacement);
   [[nodiscard]] Disk BlankDisk();
 
+  node::Past past;  // For the nodes that start from now on.
+
  private:
   [[nodiscard]] node::NodeConfig ConfigOf(const Machine& machine) const;
 

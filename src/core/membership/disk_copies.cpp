@@ -17,6 +17,52 @@ bool IsOneOf(const StreamCommand::Action& action) {
 // In failure domains. With no parity it is still one, since the ledger outlives a node.
 std::size_t DisksThatMayBeLost(const Overview& state) { return std::max(LossesCovered(state), 1U); }
 
+// The disks list it as alive, so every salvage waits for it.
+bool Awaited(const Overview& state, const Node& node) {
+  return !node.dead && !node.removed && std::max(node.joined_at, node.returned_at) <= state.on_disk;
+}
+
+// The last entry that so many domains have on disk, among the nodes that count.
+LogIndex OnDiskIn(std::size_t domains, const Overview& state, const auto& counts) {
+  std::map<NodeId, LogIndex> by_domain;
+  for (const Node& node : state.nodes) {
+    if (node.on_disk <= state.on_disk || !counts(node)) continue;
+    by_domain[node.domain] = std::max(by_domain[node.domain], node.on_disk);
+  }
+  if (by_domain.size() < domains) return 0;
+  std::vector<LogIndex> furthest;
+  std::ranges::copy(std::views::values(by_domain), std::back_inserter(furthest));
+  std::ranges::sort(furthest, std::greater());
+  return furthest[domains - 1];
+}
+
+// A node that has joined or returned is news to the disks, and a salvage hears of it only through
+// those that it awaits. So that news must outlast their losses too. Where they are too few to spare
+// any, one will do, and the salvage makes up for it: see MayHaveBeenLeftBehind.
+LogIndex OnDiskOfTheAwaited(const Overview& state, std::size_t enough) {
+  const auto awaited = [&](const Node& node) { return Awaited(state, node); };
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes | std::views::filter(awaited)) domains.insert(node.domain);
+  if (domains.empty()) {
+    return OnDiskIn(1, state, [&](const Node& node) {
+      return !node.dead && !node.removed && node.joined_at <= state.on_disk;
+    });
+  }
+  return OnDiskIn(std::clamp<std::size_t>(domains.size() - 1, 1, enough), state, awaited);
+}
+
+LogIndex SafelyOnDisk(const Overview& state) {
+  const std::size_t enough = DisksThatMayBeLost(state) + 1;
+  const auto alive = [](const Node& node) { return !node.dead && !node.removed; };
+  const LogIndex through = OnDiskIn(enough, state, alive);
+  return through == 0 ? 0 : std::min(through, OnDiskOfTheAwaited(state, enough));
+}
+
+bool HasItsDisk(const Overview& state, NodeId node, std::uint64_t disk) {
+  return node < state.nodes.size() && state.nodes[node].info.id == node &&
+         state.nodes[node].info.disk == disk;
+}
+
 }  // namespace
 
 Status Apply(State& state, const OnDisk& report) {
@@ -25,22 +71,12 @@ Status Apply(State& state, const OnDisk& report) {
   if (reporter == nullptr || reporter->dead || report.through >= state.index) return {};
   reporter->on_disk = std::max(reporter->on_disk, report.through);
 
-  std::map<NodeId, LogIndex> by_domain;
-  LogIndex by_the_known = 0;
-  for (const Node& node : state.nodes) {
-    if (node.on_disk <= state.on_disk || node.dead || node.removed) continue;
-    by_domain[node.domain] = std::max(by_domain[node.domain], node.on_disk);
-    if (node.joined_at <= state.on_disk) by_the_known = std::max(by_the_known, node.on_disk);
+  // An advance may make more nodes count.
+  for (LogIndex next = SafelyOnDisk(state); next > state.on_disk; next = SafelyOnDisk(state)) {
+    state.on_disk = next;
+    state.changes->on_disk = true;
+    state.changes->room = true;
   }
-  const std::size_t spare = DisksThatMayBeLost(state);
-  // Nodes that no disk names are never enough, since a salvage may not hear of them.
-  if (by_domain.size() <= spare || by_the_known == 0) return {};
-  std::vector<LogIndex> furthest;
-  std::ranges::copy(std::views::values(by_domain), std::back_inserter(furthest));
-  std::ranges::sort(furthest, std::greater());
-  state.on_disk = std::min(furthest[spare], by_the_known);
-  state.changes->on_disk = true;
-  state.changes->room = true;
   return {};
 }
 
@@ -97,11 +133,28 @@ bool OutlastLosses(const Overview& state, const std::set<NodeId>& nodes) {
   return domains.size() > DisksThatMayBeLost(state);
 }
 
+// They would have needed most of the votes, and the dead keep that many only in a small cluster.
+bool MayHaveBeenLeftBehind(const Overview& state, const std::map<NodeId, std::uint64_t>& disks) {
+  std::set<NodeId> domains;
+  std::set<NodeId> intact;
+  bool disk_lost = false;
+  for (const Node& node : state.nodes) {
+    if (node.removed) continue;
+    const auto disk = disks.find(node.info.id);
+    const bool has_it = disk != disks.end() && HasItsDisk(state, disk->first, disk->second);
+    domains.insert(node.domain);
+    if (has_it) intact.insert(node.domain);
+    disk_lost |= !has_it && !node.dead;
+  }
+  return disk_lost && intact.size() <= 2 && domains.size() > 2 * intact.size();
+}
+
 std::set<NodeId> Forgetful(const Overview& state, const std::map<NodeId, std::uint64_t>& disks) {
+  const bool left_behind = MayHaveBeenLeftBehind(state, disks);
   std::set<NodeId> forgetful;
   for (const auto& [id, disk] : disks) {
-    const bool known = id < state.nodes.size() && !state.nodes[id].removed;
-    if (!known || state.nodes[id].info.disk != disk) forgetful.insert(id);
+    const bool dead = id < state.nodes.size() && state.nodes[id].dead;
+    if (!HasItsDisk(state, id, disk) && (!dead || left_behind)) forgetful.insert(id);
   }
   return forgetful;
 }

@@ -50,7 +50,11 @@ enum class Awaits : std::uint8_t {
 [[nodiscard]] bool Listed(const Overview& state, const Node& node);
 // Whether some disk of these nodes is sure to be found by the next salvage.
 [[nodiscard]] bool OutlastLosses(const Overview& state, const std::set<NodeId>& nodes);
-// Of these nodes, those whose disk is not the one that the state knows.
+// The rest take the ids of the disks of the nodes that have answered a salvage.
+// Whether the dead, with those that have lost their disks, could have gone on without the others.
+[[nodiscard]] bool MayHaveBeenLeftBehind(const Overview& state,
+                                         const std::map<NodeId, std::uint64_t>& disks);
+// Those whose disk is not the one that the state knows, and may have been counted on.
 [[nodiscard]] std::set<NodeId> Forgetful(const Overview& state,
                                          const std::map<NodeId, std::uint64_t>& disks);
 // Whether the furthest of the nodes' states has every entry that was reported on disk.

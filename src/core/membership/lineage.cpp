@@ -9,6 +9,7 @@ namespace sluice::core {
 namespace {
 
 constexpr std::size_t kKeptReigns = 64;
+constexpr std::size_t kKeptFoundings = 64;
 
 void AddReign(Overview& state, const Reign& reign) {
   if (state.reigns.size() == kKeptReigns) state.reigns.erase(state.reigns.begin());
@@ -29,6 +30,14 @@ Status Apply(State& state, const Attest& attest) {
   if (trusted && !HasPassed(state, seen)) {
     PutAllInDoubt(state, NextEra(state.era, HashOf(seen.reign, seen.index)));
   }
+  return {};
+}
+
+Status Apply(State& state, const MeetFounding& meeting) {
+  if (meeting.other == state.founding() || state.other_foundings.contains(meeting.other)) return {};
+  if (state.other_foundings.size() == kKeptFoundings) state.other_foundings.clear();
+  state.other_foundings.insert(meeting.other);
+  PutAllInDoubt(state, NextEra(state.era, meeting.other));
   return {};
 }
 

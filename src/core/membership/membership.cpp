@@ -43,6 +43,7 @@ void Enrol(State& state, const NodeInfo& info) {
   Node& node = state.nodes[info.id];
   node.domain = DomainFor(state, info);
   if (node.removed) node.joined_at = state.index;
+  if (node.dead) node.returned_at = state.index;
   if (node.removed || node.dead || node.info.disk != info.disk) node.listed_at = state.index;
   node.info = info;
   node.lent_bytes = state.lent_bytes();

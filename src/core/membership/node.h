@@ -20,9 +20,10 @@ struct Node {
   NodeInfo info;
   RepairLoad repair;  // As its present process last reported.
   LogIndex repair_reported_at = 0;
-  LogIndex on_disk = 0;    // As it last reported.
-  LogIndex joined_at = 0;  // For the first time, or after its removal.
-  LogIndex listed_at = 0;  // Since when it has been alive, with its present disk.
+  LogIndex on_disk = 0;      // As it last reported.
+  LogIndex joined_at = 0;    // For the first time, or after its removal.
+  LogIndex returned_at = 0;  // After it was last declared dead.
+  LogIndex listed_at = 0;    // Since when it has been alive, with its present disk.
 
   [[nodiscard]] std::uint64_t memory_used() const {
     return resident_bytes + lent_bytes + repair.unspilled_bytes;

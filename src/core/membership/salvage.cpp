@@ -11,6 +11,9 @@
 namespace sluice::core {
 namespace {
 
+// As if the stream had been rewound to past its last step: writers may go on, and all is in doubt.
+constexpr Step kNotBegun = kMaxStep + 1;
+
 // These take a stream that is still in the era before the salvage.
 bool Vouched(const State& state, const Stream& stream) { return state.Continues(stream.era); }
 
@@ -73,6 +76,7 @@ void Salvage(State& state, const NewEra& next) {
   state.last_generation = Generation{next.first_index};
   state.era = next.era;
   if (!next.vouched) state.vouched_since = next.era;
+  state.may_lack_streams |= !next.vouched;
   for (auto& [name, stream] : state.streams) {
     const std::vector<Step> dropped = StepsToDrop(state, stream);
     SalvageRecord(state, stream);
@@ -83,6 +87,7 @@ void Salvage(State& state, const NewEra& next) {
 
 void PutAllInDoubt(State& state, Era era) {
   state.era = state.vouched_since = era;
+  state.may_lack_streams = true;
   state.era_began_at = state.disk_due = state.index;
   ++state.map_version;
   state.changes->nodes = true;
@@ -104,6 +109,13 @@ void SalvageRecord(const State& state, Stream& stream) {
   stream.ForgetWriters();
   stream.attempt_at_era = stream.attempt;
   stream.disk_due = state.disk_due;
+}
+
+void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step) {
+  const bool closed_unused = stream.loss && stream.loss->resumed_at == kNotBegun;
+  if (closed_unused && step) stream.loss->resumed_at = step;
+  if (!state.may_lack_streams || stream.loss || stream.End() > 0 || step == 0) return;
+  NoteLoss(stream, {.last_epoch = stream.epoch(), .resumed_at = step.value_or(kNotBegun)});
 }
 
 Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step) {

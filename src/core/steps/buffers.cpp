@@ -9,6 +9,7 @@
 #include "core/admission/line.h"
 #include "core/budget/metadata.h"
 #include "core/membership/disk_copies.h"
+#include "core/membership/salvage.h"
 #include "core/steps/pools.h"
 #include "core/streams/news.h"
 #include "protocol/declaration.h"
@@ -106,6 +107,7 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   ApplyRetirements(stream, buffer);
 
   NoteOrder(state, stream, step);
+  NoteBeginning(state, stream, step);
   // A group that a reboot made the ledger forget would not be told of the rewind that follows.
   const auto known = [&](const ConsumerGroup& group) { return stream.groups.contains(group.name); };
   if (!std::ranges::all_of(buffer.declaration().consumers, known)) {

@@ -44,7 +44,7 @@ tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
       step ? NameOf(name, *step)
            : fmt::format("whatever stream {} held from step {} on", Quoted(name), first);
   const std::string next =
-      stream.loss && stream.loss->resumed_at
+      stream.loss && !stream.loss->Covers(kMaxStep)
           ? fmt::format("the stream goes on at step {}", *stream.loss->resumed_at)
           : "to go on, rewind the stream and open its writers again";
   return Fail({Code::kDataLost,
@@ -53,12 +53,19 @@ tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
 }
 
 // Why a step that a reader wants is not there. `wanted` names it.
-tl::unexpected<Error> NothingToRead(const std::string& wanted, const Stream& stream) {
+tl::unexpected<Error> NothingToRead(const State& state, const std::string& wanted,
+                                    const Stream& stream) {
   if (stream.phase() == Phase::kClosed)
     return Fail(Code::kEndOfStream, "{}: the stream was closed", wanted);
   if (stream.phase() == Phase::kProducerLost) {
     return Fail(Code::kProducerLost, "{}: producer {} went silent without closing the stream",
                 wanted, ListRanks(stream, FirstMissed(stream), stream.missed.size()));
+  }
+  if (state.may_lack_streams && stream.Unused()) {
+    return Fail(Code::kNotYet,
+                "{} is not declared yet, unless its stream is one of those that were lost with "
+                "the ledger's copies; if its writers are still to come, try again later",
+                wanted);
   }
   return Fail(Code::kNotYet, "{} is not declared yet; try again later", wanted);
 }
@@ -179,7 +186,7 @@ Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
   if (WasLost(stream, step)) return Lost(name, stream, step);
   if (buffer == nullptr) {
     return stream.freed.Has(step) ? Gone(name, stream, step)
-                                  : NothingToRead(NameOf(name, step), stream);
+                                  : NothingToRead(state, NameOf(name, step), stream);
   }
   if (consumer.observes()) return buffer;
   const Result<std::size_t> group = GroupOf(*buffer, consumer);
@@ -205,7 +212,8 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
     if (!buffer.groups[*group].released.Has(consumer.rank) && !skip.contains(step)) return &buffer;
   }
   if (given_up) return GivenUp(name, *given_up);
-  Error error = NothingToRead(fmt::format("the next step of {}", Quoted(name)), stream).value();
+  Error error =
+      NothingToRead(state, fmt::format("the next step of {}", Quoted(name)), stream).value();
   if (NeverNamed(stream, consumer.group)) {
     // Until the stream is closed, a later step may still name the group.
     if (stream.closed()) error.code = Code::kInvalidArgument;
@@ -228,7 +236,8 @@ Result<const Buffer*> NewestToObserve(const State& state, const std::string& nam
     if (coming == nullptr || !buffer.expired) coming = &buffer;
   }
   if (coming != nullptr) return coming;
-  Error error = NothingToRead(fmt::format("a new step of {}", Quoted(name)), stream).value();
+  if (stream.loss && stream.loss->Covers(kMaxStep)) return Lost(name, stream);
+  Error error = NothingToRead(state, fmt::format("a new step of {}", Quoted(name)), stream).value();
   if (!after && stream.freed_steps > 0) error.message += " (its steps so far have been freed)";
   return Fail(std::move(error));
 }

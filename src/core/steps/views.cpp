@@ -101,6 +101,8 @@ ClusterStatus StatusOf(const State& state) {
                        .domains_are_hosts = state.domains_are_hosts,
                        .data_fragments = DataFragmentsFor(state.policy, LiveDomains(state)),
                        .parity_fragments = state.policy.parity};
+  status.founding = state.founding();
+  status.may_lack_streams = state.may_lack_streams;
   for (const Node& node : state.nodes) {
     if (node.removed) continue;
     const NodeInfo& info = node.info;

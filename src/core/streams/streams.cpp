@@ -98,6 +98,7 @@ void MakeDormant(State& state, const std::string& name) {
 }  // namespace
 
 void ReckonStream(State& state, const std::string& name, Stream& stream) {
+  if (state.may_lack_streams && stream.closed()) NoteBeginning(state, stream, std::nullopt);
   const std::uint64_t before = std::exchange(stream.metadata_bytes, MetadataOf(stream, name));
   state.metadata_bytes += stream.metadata_bytes - before;
   state.stream_metadata_bytes += stream.metadata_bytes - before;
@@ -150,6 +151,7 @@ void EndDormancy(State& state, const std::string& name) {
 
 Status Apply(State& state, const ForgetStreams& forget) {
   if (state.dormant.forgotten_at > forget.as_of) return {};
+  if (state.era_began_at <= forget.as_of) state.may_lack_streams = false;
   ChangeDormant(state, [&] {
     state.dormant = {.forgotten_at = state.index};
     TrySetDormantLoan(state, 0);

@@ -63,10 +63,12 @@ class ControlPort::Connection final : public io::Receiver {
  private:
   bool Handle(const wire::Introduce& introduction) {
     if (introduction.from >= kMaxNodes) return false;
-    parts_.peers.Learn(introduction.from, introduction.address);
+    origin_ = introduction.origin;
+    const bool kin = parts_.peers.Vet(introduction.from, origin_);
+    if (kin) parts_.peers.Learn(introduction.from, introduction.address);
     if (introduction.to != parts_.self.id()) {
       // The cluster file may list this node in a founder's place. The caller is told who leads.
-      parts_.deliver(introduction.from, wire::Seek{});
+      if (kin) parts_.deliver(introduction.from, wire::Seek{});
       return false;
     }
     peer_ = introduction.from;
@@ -75,13 +77,14 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   bool Handle(wire::LinkCheck /*check*/) {
-    channel_->Send({Encode(wire::Reply{})});
+    channel_->Send({Encode(parts_.peers.origin())});
     return true;
   }
 
   bool Handle(wire::PeerMessage message) {
-    if (peer_ != kNoNode) parts_.deliver(peer_, std::move(message));
-    return peer_ != kNoNode;
+    if (peer_ == kNoNode) return false;
+    if (parts_.peers.Vet(peer_, origin_)) parts_.deliver(peer_, std::move(message));
+    return true;
   }
 
   // Refused or not, by its first request.
@@ -168,6 +171,7 @@ class ControlPort::Connection final : public io::Receiver {
   std::unique_ptr<io::Channel> channel_;
   Instant accepted_at_ = parts_.self.loop.Now();
   NodeId peer_ = kNoNode;
+  wire::Origin origin_;  // The peer's.
   bool client_ = false;
   bool refused_ = false;
   // What the client has seen of the ledger, until this one is known to have taken that in.

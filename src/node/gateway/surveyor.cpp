@@ -137,6 +137,11 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
     node.voter = node.up ? Seated(report->second, voters)
                          : std::ranges::count(std::views::keys(voters), node.id) > 0;
   }
+  std::set<NodeId> foreigners;
+  for (const auto& [node, report] : reports) {
+    foreigners.insert(report.foreigners.begin(), report.foreigners.end());
+  }
+  status.foreign_nodes.assign(foreigners.begin(), foreigners.end());
   steps_.NoteAbsences(status);
   if (has_quorum) return status;
   const auto explains = [](const auto& report) { return !report.second.awaiting.empty(); };

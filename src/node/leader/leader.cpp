@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "core/membership/membership.h"
+
 namespace sluice::node {
 namespace {
 
@@ -149,7 +151,7 @@ void Leader::Log(std::vector<core::Command> verdicts) {
 void Leader::Steer() {
   std::vector<consensus::Candidate> candidates = warden_.Candidates();
   for (consensus::Candidate& node : candidates) node.slow = jury_.shunning().Has(node.seat.node);
-  member_.Steer(candidates, self_.loop.Now());
+  member_.Steer(candidates, core::LossesCovered(state_), self_.loop.Now());
 }
 
 }  // namespace sluice::node

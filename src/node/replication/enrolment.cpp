@@ -14,12 +14,17 @@ namespace {
 constexpr Duration kSeekPeriod = 50ms;
 constexpr std::size_t kNeighboursAsked = 8;
 constexpr Duration kSeekLasts = 3s;
+// Before a founding, nodes that the cluster file does not list get this long to call,
+constexpr Duration kCallPeriod = 250ms;
+constexpr Duration kHearOutStrangers = 4 * kCallPeriod;
+// or if there was an earlier one, long enough to give up their connections to a vanished host.
+constexpr Duration kHearOutSurvivors = 5s;
 
 }  // namespace
 
 Enrolment::Enrolment(const Self& self, const core::Overview& state, Peers& peers, Feed& feed,
-                     consensus::Member& member, Proposer& proposer, const Keeper& keeper,
-                     bool saw_cluster)
+                     consensus::Member& member, Proposer& proposer, const Keeper& keeper, Past past,
+                     bool has_fragments)
     : self_(self),
       state_(state),
       peers_(peers),
@@ -27,7 +32,8 @@ Enrolment::Enrolment(const Self& self, const core::Overview& state, Peers& peers
       member_(member),
       proposer_(proposer),
       keeper_(keeper),
-      saw_cluster_(saw_cluster) {
+      past_(std::move(past)),
+      saw_cluster_(past_.has_left || has_fragments) {
   for (const auto& [node, address] : self.cluster.Contacts()) contacts_.push_back(node);
   for (const auto& [node, address] : self.cluster.nodes) peers.Learn(node, address);
 }
@@ -40,15 +46,18 @@ void Enrolment::Receive(NodeId from, wire::Seek seek) {
   if (self_.id() != contacts_.front() || !Blank()) return;
   seek.node.id = from;
   seekers_[from] = {std::move(seek), self_.loop.Now()};
-  if (seekers_.size() >= contacts_.size() && MayFound()) Found();
+  if (seekers_.size() >= contacts_.size()) ConsiderFounding();
 }
 
 void Enrolment::Tick() {
+  MeetForeigners();
   if (!feed_.InTouch()) {
     const Duration period = kSeekPeriod + 500us * self_.cluster.founders.size();
     if (seeks_.Due(self_.loop.Now(), period)) Seek();
     return;
   }
+  all_blank_since_.reset();
+  if (feed_.leader() == self_.id()) CallOnFormerFounders();
   const core::Node* node = state_.FindNode(self_.receipt());
   if (node != nullptr) enrolled_in_ = state_.era;
   if (proposing_ || !feed_.Current() || Dismissed()) return;
@@ -75,8 +84,18 @@ std::string Enrolment::Awaiting() const {
         self_.id());
   }
   if (self_.id() != contacts_.front() || !Blank() || FoundedBefore()) return "";
+  if (Absent().empty()) return "the listed nodes are empty, and give others a moment to speak";
   return fmt::format("the cluster starts once all its nodes are running; waiting for node {}",
                      fmt::join(Absent(), ", "));
+}
+
+std::string Enrolment::DescribeForeigners() const {
+  return fmt::format(
+      "node {} has the ledger of founding {:016x}, and is kept apart from the nodes of another "
+      "({}), "
+      "so that neither's steps are deleted: stop the nodes of one, clear them with `sluice down`, "
+      "and start them again",
+      self_.id(), state_.founding(), fmt::join(std::views::keys(peers_.foreigners()), ", "));
 }
 
 bool Enrolment::Blank() const { return state_.index == 0 && !member_.HasLog() && !saw_cluster_; }
@@ -100,12 +119,27 @@ std::set<NodeId> Enrolment::Absent() const {
   return absent;
 }
 
+std::set<FoundingId> Enrolment::Recalled() const {
+  std::set<FoundingId> foundings;
+  for (const Seeker& seeker : std::views::values(seekers_)) {
+    foundings.insert(seeker.seek.recalls.begin(), seeker.seek.recalls.end());
+  }
+  return foundings;
+}
+
 // A second founding would forget acknowledged data, so it takes the word of every node in the
-// cluster file that it has never seen a first.
-bool Enrolment::MayFound() const { return !FoundedBefore() && Absent().empty(); }
+// cluster file that it has nothing of a first, and the silence of all others.
+void Enrolment::ConsiderFounding() {
+  if (FoundedBefore() || !Absent().empty()) return all_blank_since_.reset();
+  const Instant now = self_.loop.Now();
+  all_blank_since_ = all_blank_since_.value_or(now);
+  const Duration unrecalled = past_.known ? 0s : kHearOutStrangers;
+  if (now - *all_blank_since_ >= (Recalled().empty() ? unrecalled : kHearOutSurvivors)) Found();
+}
 
 void Enrolment::Seek() {
-  const wire::Seek seek{self_.info, member_.seat().id, Blank(), peers_.TakeUnreached()};
+  const wire::Seek seek{self_.info, member_.seat().id, Blank(), peers_.TakeUnreached(),
+                        past_.foundings};
   if (seek.blank) peers_.Send(contacts_.front(), seek);
   // Asking everyone in turn finds a leader at last, but must not connect all nodes to all while a
   // large cluster starts.
@@ -115,7 +149,27 @@ void Enrolment::Seek() {
   peers_.Send(contacts_[(self_.id() + 1 + next_to_ask_++ % choices) % contacts_.size()], seek);
 }
 
+// An old copy of the cluster file still lists the nodes that have left, and its first would found.
+void Enrolment::CallOnFormerFounders() {
+  if (!calls_.Due(self_.loop.Now(), kCallPeriod)) return;
+  for (const core::Node& node : std::views::take_while(state_.nodes, &core::Node::removed)) {
+    feed_.Greet(node.info.id);
+  }
+}
+
+void Enrolment::MeetForeigners() {
+  if (peers_.foreigners().empty()) return;
+  if (warnings_.Due(self_.loop.Now(), kWarningPeriod)) spdlog::error("{}", DescribeForeigners());
+  for (const auto& [node, foreigner] : peers_.foreigners()) {
+    const auto [founding, used] = foreigner.origin;
+    if (used && !proposing_ && feed_.Current() && !state_.other_foundings.contains(founding)) {
+      Propose(core::MeetFounding{founding});
+    }
+  }
+}
+
 void Enrolment::Found() {
+  std::set<FoundingId> earlier = Recalled();
   const auto founders = std::exchange(seekers_, {});
   std::vector<core::NodeInfo> nodes;
   nodes.reserve(contacts_.size());
@@ -123,12 +177,18 @@ void Enrolment::Found() {
   core::State genesis = core::Genesis(self_.cluster.policy, nodes);
   genesis.index = consensus::kGenesisIndex;
   genesis.era = genesis.vouched_since = FirstEra(self_.loop.Random());
+  genesis.founded_as = NewFounding(self_.loop.Random());
+  genesis.may_lack_streams = !earlier.empty();
+  genesis.other_foundings = std::move(earlier);
   std::vector<consensus::Candidate> candidates;
   candidates.reserve(contacts_.size());
   for (const NodeId id : contacts_) {
     candidates.push_back({{id, founders.at(id).seek.seat}, genesis.nodes[id].domain, true, true});
   }
   spdlog::info("founding a cluster of {} nodes", nodes.size());
+  if (genesis.may_lack_streams) {
+    spdlog::error("no node has a copy of the ledger, so every step from before is lost");
+  }
   member_.Found(consensus::ChooseVoters(candidates), core::Ledger(std::move(genesis)).Snapshot(),
                 self_.loop.Now());
 }

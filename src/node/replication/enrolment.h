@@ -5,15 +5,17 @@
 #include <map>
 #include <set>
 
+#include "node/replication/past.h"
 #include "node/upkeep/keeper.h"
 
 namespace sluice::node {
 
 class Enrolment {
  public:
-  // `saw_cluster`: an earlier process left fragments in the store, or was removed.
+  // `has_fragments`: an earlier process left some in the store.
   Enrolment(const Self& self, const core::Overview& state, Peers& peers, Feed& feed,
-            consensus::Member& member, Proposer& proposer, const Keeper& keeper, bool saw_cluster);
+            consensus::Member& member, Proposer& proposer, const Keeper& keeper, Past past,
+            bool has_fragments);
 
   void Receive(NodeId from, wire::Seek seek);
   void Tick();
@@ -22,6 +24,8 @@ class Enrolment {
   [[nodiscard]] bool Dismissed() const;
   // What a cluster that is not yet founded is waiting for, if this node knows.
   [[nodiscard]] std::string Awaiting() const;
+  // For the operator, while Peers has foreigners.
+  [[nodiscard]] std::string DescribeForeigners() const;
 
  private:
   struct Seeker {
@@ -31,12 +35,16 @@ class Enrolment {
 
   [[nodiscard]] bool Blank() const;
   [[nodiscard]] bool Fresh(const Seeker& seeker) const;
-  // These three are for the first node in the cluster file, while it is blank.
+  // These are for the first node in the cluster file, while it is blank.
   [[nodiscard]] bool FoundedBefore() const;
   [[nodiscard]] std::set<NodeId> Absent() const;
-  [[nodiscard]] bool MayFound() const;
-  void Seek();
+  [[nodiscard]] std::set<FoundingId> Recalled() const;
+  void ConsiderFounding();
   void Found();
+
+  void Seek();
+  void CallOnFormerFounders();
+  void MeetForeigners();
   void Propose(core::Command command);
 
   const Self& self_;
@@ -46,14 +54,18 @@ class Enrolment {
   consensus::Member& member_;
   Proposer& proposer_;
   const Keeper& keeper_;
-  bool saw_cluster_;
+  const Past past_;
+  const bool saw_cluster_;
 
   std::map<NodeId, Seeker> seekers_;  // On that node.
+  std::optional<Instant> all_blank_since_;
   std::vector<NodeId> contacts_;
   std::size_t next_to_ask_ = 0;
   bool proposing_ = false;
   std::optional<std::uint64_t> enrolled_in_;  // An era. A salvage may forget that it joined.
   Pace seeks_;
+  Pace calls_;
+  Pace warnings_;
 };
 
 }  // namespace sluice::node

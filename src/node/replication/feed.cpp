@@ -45,6 +45,13 @@ std::optional<std::vector<Bytes>> Feed::EntriesAfter(LogIndex index) const {
 void Feed::Restart() {
   recent_.clear();
   recent_bytes_ = 0;
+  // A node without a ledger listens to every founding, and may have heard of another's leader.
+  if (pulse_.founding != state_.founding()) {
+    pulse_ = {};
+    forwarded_ = {};
+    heard_at_ = current_at_ = std::nullopt;
+    catching_up_to_.reset();
+  }
   NoteProgress(replica_.Applied());
 }
 
@@ -55,7 +62,8 @@ void Feed::Pulse(std::uint64_t term, const wire::Shunning& shunning) {
                        .address = self_.info.control,
                        .index = replica_.Applied(),
                        .shunning = shunning,
-                       .outcomes_hash = state_.outcomes_hash});
+                       .outcomes_hash = state_.outcomes_hash,
+                       .founding = state_.founding()});
 }
 
 void Feed::Greet(NodeId node) {

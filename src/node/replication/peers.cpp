@@ -10,20 +10,22 @@ constexpr Duration kCheckPeriod = 1s;
 constexpr Duration kLongestSilence = 3s;
 // A node that has once talked to all others must not go on checking a thousand links for long.
 constexpr int kMaxIdleChecks = 5;
+constexpr Duration kForeignerLasts = 5s;
 
 }  // namespace
 
 class Peers::Link final : public io::Receiver {
  public:
-  explicit Link(io::Loop& loop) : loop_(loop) {}
+  Link(Peers& peers, NodeId node) : peers_(peers), node_(node) {}
 
-  io::Landing OnHead(ByteView /*head*/, std::size_t /*body_bytes*/) override {
+  io::Landing OnHead(ByteView head, std::size_t /*body_bytes*/) override {
     failed_at.reset();
+    std::ignore = peers_.Vet(node_, Decode<wire::Origin>(head).value_or(wire::Origin()));
     return {};
   }
   void OnClosed(const Error& /*why*/) override {
     channel.reset();
-    failed_at = loop_.Now();
+    failed_at = peers_.self_.loop.Now();
     ++failures;
   }
 
@@ -34,6 +36,7 @@ class Peers::Link final : public io::Receiver {
   }
 
   std::unique_ptr<io::Channel> channel;
+  std::optional<wire::Origin> introduced_as;  // On that channel.
   std::optional<Address> learned;
   std::optional<Address> overheard;
   std::optional<Instant> failed_at;
@@ -42,7 +45,8 @@ class Peers::Link final : public io::Receiver {
   int idle_checks = 0;
 
  private:
-  io::Loop& loop_;
+  Peers& peers_;
+  NodeId node_;
 };
 
 Peers::Peers(const Self& self, const core::Overview& state,
@@ -73,7 +77,10 @@ void Peers::SendPrepared(NodeId to, Bytes head) {
     link.channel->Limit(kKiB, 0);
     link.channel->Start(link);
     link.silence = {};
-    const wire::Introduce introduction{self_.id(), to, self_.info.control};
+    link.introduced_as.reset();
+  }
+  if (std::exchange(link.introduced_as, origin()) != origin()) {
+    const wire::Introduce introduction{self_.id(), to, self_.info.control, origin()};
     link.channel->Send({Encode(wire::ControlMessage(introduction))});
   }
   link.idle_checks = 0;
@@ -94,8 +101,25 @@ std::optional<Address> Peers::Learned(NodeId node) const {
   return found != links_.end() ? found->second->learned : std::nullopt;
 }
 
+std::set<NodeId> Peers::Acquaintances() const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, link] : links_) {
+    if (link->learned) nodes.insert(node);
+  }
+  return nodes;
+}
+
 void Peers::Overhear(NodeId node, const Address& address) {
   if (node < kMaxNodes) LinkTo(node).overheard = address;
+}
+
+wire::Origin Peers::origin() const { return {state_.founding(), state_.metadata_bytes > 0}; }
+
+bool Peers::Vet(NodeId node, const wire::Origin& theirs) {
+  const FoundingId own = state_.founding();
+  if (theirs.founding == own || theirs.founding == 0 || own == 0) return true;
+  foreigners_[node] = {theirs, self_.loop.Now()};
+  return false;
 }
 
 std::size_t Peers::UnsentBytes(NodeId to) const {
@@ -116,6 +140,9 @@ bool Peers::BrokeSince(NodeId node, Instant since) const {
 
 void Peers::Tick() {
   if (!checks_.Due(self_.loop.Now(), kCheckPeriod)) return;
+  std::erase_if(foreigners_, [&](const auto& entry) {
+    return self_.loop.Now() - entry.second.heard_at > kForeignerLasts;
+  });
   for (const auto& [node, link] : links_) {
     if (link->channel) link->Check();
   }
@@ -123,7 +150,7 @@ void Peers::Tick() {
 
 Peers::Link& Peers::LinkTo(NodeId node) {
   std::unique_ptr<Link>& link = links_[node];
-  if (!link) link = std::make_unique<Link>(self_.loop);
+  if (!link) link = std::make_unique<Link>(*this, node);
   return *link;
 }
 

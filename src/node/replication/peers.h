@@ -29,10 +29,22 @@ class Peers {
   // A node says where it is. That outranks the ledger and the cluster file, which may be older.
   void Learn(NodeId node, const Address& address);
   [[nodiscard]] std::optional<Address> Learned(NodeId node) const;
+  // All that have said so.
+  [[nodiscard]] std::set<NodeId> Acquaintances() const;
   // Another node says where it is. That is tried last.
   void Overhear(NodeId node, const Address& address);
   // Since the last call: those that a message could not be sent to, and that may have moved.
   [[nodiscard]] std::set<NodeId> TakeUnreached() { return std::exchange(unreached_, {}); }
+
+  [[nodiscard]] wire::Origin origin() const;
+  // Whether a node of that origin may be listened to. If not, it is noted as a foreigner.
+  [[nodiscard]] bool Vet(NodeId node, const wire::Origin& theirs);
+  struct Foreigner {
+    wire::Origin origin;
+    Instant heard_at;
+  };
+  // Those heard in the last few seconds.
+  [[nodiscard]] const std::map<NodeId, Foreigner>& foreigners() const { return foreigners_; }
 
   [[nodiscard]] std::size_t UnsentBytes(NodeId to) const;
   // Whether the connection to the node failed, and no new one has worked, at `since` or later.
@@ -55,6 +67,7 @@ class Peers {
   std::function<void(wire::PeerMessage)> deliver_to_self_;
   std::map<NodeId, std::unique_ptr<Link>> links_;
   std::set<NodeId> unreached_;
+  std::map<NodeId, Foreigner> foreigners_;
   Pace checks_;
   io::Lifetime lifetime_;
 };

@@ -43,18 +43,25 @@ bool Replica::OutlastLosses(const std::set<NodeId>& nodes) const {
   return core::OutlastLosses(state(), nodes);
 }
 
-// A node that was declared dead may never return, so it is waited for only if it had a vote.
-std::set<NodeId> Replica::Roster(const std::set<NodeId>& members,
-                                 std::span<const ByteView> unapplied) {
-  std::set<NodeId> roster = members;
-  for (const auto& [node, address] : self_.cluster.Contacts()) roster.insert(node);
+bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& disks) const {
+  return core::MayHaveBeenLeftBehind(state(), disks);
+}
+
+consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
+                                     std::span<const ByteView> unapplied) {
+  consensus::Roster roster{.others = peers_.Acquaintances()};
+  for (const NodeId node : members) roster.living[node] = kNoNode;
+  for (const auto& [node, address] : self_.cluster.Contacts()) roster.living[node] = kNoNode;
   for (const core::Node& node :
        unapplied.empty() ? state().nodes : std::vector(CopyWith(unapplied).state().nodes)) {
-    if (node.removed || (node.dead && !members.contains(node.info.id))) {
-      roster.erase(node.info.id);
+    const NodeId id = node.info.id;
+    if (id == kNoNode) continue;
+    if (id >= state().nodes.size()) peers_.Learn(id, node.info.control);
+    if (node.removed || node.dead) {
+      roster.living.erase(id);
+      (node.removed ? roster.others : roster.dead).insert(id);
     } else {
-      roster.insert(node.info.id);
-      if (node.info.id >= state().nodes.size()) peers_.Learn(node.info.id, node.info.control);
+      roster.living[id] = node.domain;
     }
   }
   return roster;
@@ -62,8 +69,8 @@ std::set<NodeId> Replica::Roster(const std::set<NodeId>& members,
 
 // Entries that were never applied may never have been committed. They only narrow what is in doubt,
 // and are left out if steps are kept.
-Bytes Replica::Salvage(std::span<const ByteView> unapplied,
-                       const std::map<NodeId, std::uint64_t>& disks, LogIndex first_index) {
+Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Disks& disks,
+                       LogIndex first_index) {
   const std::set<NodeId> forgetful = core::Forgetful(state(), disks);
   const bool vouched = core::DisksVouch(state(), forgetful);
   core::Ledger copy = CopyWith(unapplied.first(vouched ? 0 : unapplied.size()));

@@ -33,10 +33,10 @@ class Replica final : public consensus::Host {
   [[nodiscard]] consensus::Disk OnDisk() const override { return hooks_.disk(); }
   void Pledge(std::uint64_t ballot) override { hooks_.pledge(ballot); }
   [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& nodes) const override;
-  [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
-                                        std::span<const ByteView> unapplied) override;
-  [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied,
-                              const std::map<NodeId, std::uint64_t>& disks,
+  [[nodiscard]] bool MayHaveBeenLeftBehind(const consensus::Disks& disks) const override;
+  [[nodiscard]] consensus::Roster RosterFor(const std::set<NodeId>& members,
+                                            std::span<const ByteView> unapplied) override;
+  [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, const consensus::Disks& disks,
                               LogIndex first_index) override;
 
  private:

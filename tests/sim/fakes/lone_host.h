@@ -13,13 +13,15 @@ class LoneHost : public consensus::Host {
   [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& /*nodes*/) const override {
     return true;
   }
-  [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
-                                        std::span<const ByteView> /*unapplied*/) override {
-    return members;
+  [[nodiscard]] bool MayHaveBeenLeftBehind(const consensus::Disks& /*disks*/) const override {
+    return false;
+  }
+  [[nodiscard]] consensus::Roster RosterFor(const std::set<NodeId>& /*members*/,
+                                            std::span<const ByteView> /*unapplied*/) override {
+    return {};
   }
   [[nodiscard]] Bytes Salvage(std::span<const ByteView> /*unapplied*/,
-                              const std::map<NodeId, std::uint64_t>& /*disks*/,
-                              LogIndex /*era*/) override {
+                              const consensus::Disks& /*disks*/, LogIndex /*era*/) override {
     Panic("nothing is salvaged");
   }
 

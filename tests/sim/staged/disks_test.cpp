@@ -38,7 +38,11 @@ TEST_P(DisksTest, ANodeGetsNoVoteUntilTheDisksNameIt) {
   EXPECT_EQ(Voters(), founders);
   EXPECT_FALSE(user().GetStatus().is_protected);
 
-  ResumeDisks({0});
+  ResumeDisks({0});  // That one may be lost.
+  world().RunFor(10s);
+  EXPECT_EQ(Voters(), founders);
+
+  ResumeDisks({1});
   world().RunFor(10s);
   EXPECT_EQ(Voters().size(), 5);
   EXPECT_TRUE(user().GetStatus().is_protected);

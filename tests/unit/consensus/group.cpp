@@ -34,15 +34,15 @@ Bytes Group::Node::Snapshot() const {
   return Encode(State{applied_, hash_, Bytes(group_.load.state_bytes)});
 }
 
-std::set<NodeId> Group::Node::Roster(const std::set<NodeId>& /*members*/,
-                                     std::span<const ByteView> /*unapplied*/) {
-  std::set<NodeId> nodes;
-  for (NodeId node = 0; node < group_.size(); ++node) nodes.insert(node);
-  return nodes;
+Roster Group::Node::RosterFor(const std::set<NodeId>& /*members*/,
+                              std::span<const ByteView> /*unapplied*/) {
+  Roster roster;
+  for (const Node& node : group_.nodes_) roster.living[node.id_] = node.domain;
+  return roster;
 }
 
-Bytes Group::Node::Salvage(std::span<const ByteView> /*unapplied*/,
-                           const std::map<NodeId, std::uint64_t>& /*disks*/, LogIndex /*era*/) {
+Bytes Group::Node::Salvage(std::span<const ByteView> /*unapplied*/, const Disks& /*disks*/,
+                           LogIndex /*era*/) {
   group_.violation_ = "the log was salvaged";
   return Snapshot();
 }
@@ -210,7 +210,7 @@ void Group::Lead(NodeId node, bool steer) {
     std::memcpy(entry.data(), &++proposed_, sizeof proposed_);
     Check(member.Propose(entry, now_), "a leader takes proposals");
   }
-  if (steer) member.Steer(CandidatesFor(node), now_);
+  if (steer) member.Steer(CandidatesFor(node), losses, now_);
 }
 
 void Group::Feed() {

@@ -46,10 +46,12 @@ class Group {
     [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& /*nodes*/) const override {
       return true;
     }
-    [[nodiscard]] std::set<NodeId> Roster(const std::set<NodeId>& members,
-                                          std::span<const ByteView> unapplied) override;
-    [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied,
-                                const std::map<NodeId, std::uint64_t>& disks,
+    [[nodiscard]] bool MayHaveBeenLeftBehind(const Disks& /*disks*/) const override {
+      return false;
+    }
+    [[nodiscard]] Roster RosterFor(const std::set<NodeId>& members,
+                                   std::span<const ByteView> unapplied) override;
+    [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, const Disks& disks,
                                 LogIndex era) override;
 
     std::unique_ptr<Member> member;  // Null while it is down.
@@ -98,6 +100,7 @@ class Group {
   Conditions network;
   Load load;
   bool steering = true;
+  std::size_t losses = 1;  // Of domains at once, that the voters must outlast.
   sim::Rng rng;
   std::function<void(NodeId from, NodeId to, const Bytes& message)> on_send;
 

@@ -253,12 +253,17 @@ TEST_P(MemberTest, FormerVotersLogsCannotRefound) {
 TEST_P(MemberTest, SurvivesTheLossOfADomainAndSpreadsOutAgain) {
   Group& group = Start(9, 3);
   for (const NodeId node : {0, 3, 6}) group.Kill(node);
-  ASSERT_TRUE(group.Settle(5));
+  const auto expect_spread = [&] {
+    group.Run(3s);
+    ASSERT_TRUE(group.RunUntilCommit(1s));
+    std::array<int, 3> by_domain{};
+    for (const NodeId node : group.Voters()) ++by_domain.at(node % 3);
+    EXPECT_THAT(by_domain, testing::UnorderedElementsAre(1, 2, 2));
+  };
+  expect_spread();
   for (const NodeId node : {0, 3, 6}) group.Restart(node);
-  group.Run(3s);
-  std::array<int, 3> by_domain{};
-  for (const NodeId node : group.Voters()) ++by_domain.at(node % 3);
-  EXPECT_THAT(by_domain, testing::UnorderedElementsAre(1, 2, 2));
+  expect_spread();
+  EXPECT_TRUE(group.Settle(5));
 }
 
 // Unlike moves_test.cpp, this strikes between the changes of membership too, with hosts fed.

@@ -1,0 +1,18 @@
+// What is known of a cluster's past without its ledger, and decides whether empty nodes found it.
+#pragma once
+
+#include <set>
+
+#include "base/era.h"
+
+namespace sluice::node {
+
+struct Past {
+  // The records that would be in `foundings` cannot be missing or out of date, since whatever
+  // starts this node has made the cluster file too.
+  bool known = true;
+  std::set<FoundingId> foundings{};  // By the node's record, and the one beside the cluster file.
+  bool has_left = false;  // An earlier process was removed from this cluster, and so saw it.
+};
+
+}  // namespace sluice::node

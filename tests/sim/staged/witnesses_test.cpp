@@ -1,0 +1,115 @@
+// Whom a salvage asks and waits for, and whose lost disks it counts.
+#include "sim/staged/backlog.h"
+
+namespace sluice::sim {
+namespace {
+
+class WitnessesTest : public Backlog {
+ protected:
+  void AwaitDeath(NodeId node, NodeId judge) {
+    ASSERT_TRUE(world().RunUntil([&] { return StateOf(judge).nodes[node].dead; }, 20s));
+    world().RunFor(2s);
+  }
+  Steps FillFlash() {
+    for (Step step = 0; step < kBacklog; ++step) Must(Put(step));
+    world().RunFor(3s);
+    Steps evicted;
+    for (const BufferStatus& buffer : user().GetStatus().buffers) {
+      if (buffer.memory_bytes == 0) evicted.insert(buffer.step);
+    }
+    Check(!evicted.empty(), "the backlog outgrows memory");
+    return evicted;
+  }
+  // Node 0's copy calls node 2 dead, and lacks the steps that nodes 1 and 2 have taken since.
+  Steps LeaveTheFirstNodeBehind() {
+    Start(3);
+    machine(2).process->Pause();
+    AwaitDeath(2, 0);
+    cluster().Kill(machine(0));
+    machine(2).process->Resume();
+    AwaitDeath(0, 1);
+    values_ /= 2;
+    return FillFlash();
+  }
+  void CutPowerAndLoseDisk(NodeId node) {
+    CutPower(All());
+    machine(node).disk = cluster().BlankDisk();
+  }
+  void Revive(const Nodes& nodes) {
+    for (const NodeId node : nodes) cluster().Start(machine(node));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WitnessesTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(WitnessesTest, ANodeThatAnOldCopyCallsDeadIsAsked) {
+  const Steps evicted = LeaveTheFirstNodeBehind();
+  CutPowerAndLoseDisk(1);
+  PowerUp();
+  ExpectKept(evicted);
+}
+
+TEST_P(WitnessesTest, ItIsAwaitedIfNoOtherDiskWouldKnowOfItsReturn) {
+  const Steps evicted = LeaveTheFirstNodeBehind();
+  CutPowerAndLoseDisk(1);
+  Revive({0, 1});
+  world().RunFor(30s);
+  EXPECT_THAT(user().GetStatus().awaiting, testing::HasSubstr("start node 2 again"));
+  Revive({2});
+  ExpectKept(evicted);
+}
+
+TEST_P(WitnessesTest, ANodeThatHasReturnedCannotVouchUntilEnoughOtherDisksKnowOfIt) {
+  const Steps evicted = StartWithBacklog(5);
+  machine(4).process->Pause();
+  AwaitDeath(4, 0);
+  const User::StepPtr open = Must(Open(*evicted.begin()));
+  HangDisks({0, 1, 2});
+  machine(4).process->Resume();
+  world().RunFor(5s);
+  EXPECT_TRUE(FailsWith(user().Wait(StartRelease(open, 10s)), Code::kUnavailable, "disk"));
+  ResumeDisks({0});
+  user().Release(open);
+}
+
+TEST_P(WitnessesTest, ALongDeadVoterIsNeitherAwaitedNorALostDisk) {
+  for (const bool stand_in : {false, true}) {
+    Start(5);
+    cluster().Kill(machine(4));
+    machine(4).disk = cluster().BlankDisk();
+    AwaitDeath(4, 0);
+    const Steps evicted = FillFlash();
+    CutPower({1, 2, 3});
+    machine(3).disk = cluster().BlankDisk();
+    Revive({1, 2, 3});
+    if (stand_in) Revive({4});
+    ExpectKept(evicted);
+  }
+}
+
+TEST_P(WitnessesTest, ARemovedNodeThatCoordinatesIsNoLostDisk) {
+  Start(5);
+  cluster().Kill(machine(0));
+  AwaitDeath(0, 1);
+  Must(user().Wait(user().Start(User::kPatience, &client::Session::Dismiss, 0U, false)));
+  const Steps evicted = FillFlash();
+  CutPowerAndLoseDisk(3);
+  Revive(All());
+  ExpectKept(evicted);
+}
+
+TEST_P(WitnessesTest, TheFirstVotersAfterASalvageAreOnDifferentHosts) {
+  Plan plan = PlanFor(9, 0);
+  plan.nodes_per_host = 3;
+  users_.emplace(GetParam(), std::move(plan));
+  const Era before = StateOf(0).era;
+  CutPower(All());
+  Revive(All());
+  ASSERT_TRUE(world().RunUntil([&] { return StateOf(0).era != before; }, 10s));
+  world().RunFor(10ms);
+  const auto has_log = [&](NodeId node) { return machine(node).disk.log.UsedBytes() > 1000; };
+  EXPECT_TRUE(has_log(0) && has_log(3) && has_log(6));
+}
+
+}  // namespace
+}  // namespace sluice::sim

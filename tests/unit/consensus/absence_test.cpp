@@ -1,0 +1,87 @@
+// What becomes of the votes and the log while nodes are paused.
+#include <gtest/gtest.h>
+
+#include "unit/consensus/group.h"
+
+namespace sluice::consensus {
+namespace {
+
+void PauseDomain(Group& group, NodeId domain, Duration span) {
+  for (NodeId node = 0; node < group.size(); ++node) {
+    if (group[node].domain == domain) group[node].paused_until = group.now() + span;
+  }
+}
+
+std::size_t MostVotesInADomain(Group& group) {
+  DomainCounts votes;
+  std::size_t most = 0;
+  for (const NodeId node : group.Voters()) most = std::max(most, ++votes[group[node].domain]);
+  return most;
+}
+
+bool ADomainHasAMajority(Group& group) {
+  return MostVotesInADomain(group) >= Majority(group.Voters().size());
+}
+
+TEST(Absence, OfOneDomainOfThreeGivesNoOtherAMajority) {
+  for (const auto& [nodes, voters] : {std::pair(9, 5), {4, 3}}) {
+    for (NodeId paused = 0; paused < 3; ++paused) {
+      Group group(nodes, paused, 3);
+      group.Found();
+      ASSERT_TRUE(group.Settle(voters));
+      PauseDomain(group, paused, 6s);
+      EXPECT_FALSE(group.RunUntil([&] { return ADomainHasAMajority(group); }, 8s))
+          << nodes << " nodes, domain " << paused;
+      EXPECT_TRUE(group.Settle(voters));
+    }
+  }
+}
+
+TEST(Absence, OfOneDomainLeavesFiveVotersWhenAnotherRestarts) {
+  Group group(6, 0, 3);
+  group.Found();
+  ASSERT_TRUE(group.Settle(5));
+  PauseDomain(group, 2, 1h);
+  group.Run(3s);
+  group.Restart(4);
+  EXPECT_FALSE(group.RunUntil([&] { return ADomainHasAMajority(group); }, 3s));
+  EXPECT_EQ(group.Voters(), (std::vector<NodeId>{0, 1, 2, 3, 4}));
+}
+
+TEST(Absence, OfOneDomainOfFiveGivesNoTwoAMajorityIfTwoMayBeLost) {
+  Group group(10, 0, 5);
+  group.losses = 2;
+  group.Found();
+  ASSERT_TRUE(group.Settle(5));
+  PauseDomain(group, 4, 6s);
+  EXPECT_FALSE(group.RunUntil([&] { return MostVotesInADomain(group) > 1; }, 8s));
+}
+
+TEST(Absence, OfAVoterThroughCompactionsDoesNotKeepItFromTheLog) {
+  for (Duration pause = 300ms; pause <= 2s; pause += 170ms) {
+    Group group(3, 0);
+    group.load = {.propose_percent = 50, .entry_bytes = 16 * kKiB, .feed = false};
+    group.Found();
+    ASSERT_TRUE(group.Settle(3));
+    group.network.cuts = {{0, 1}, {1, 0}};
+    group.Run(pause);
+    group.network.cuts = {};
+    group.Run(1500ms);
+    group.Kill(2);
+    EXPECT_TRUE(group.RunUntilCommit(2s)) << "after " << pause / 1ms << " ms";
+  }
+}
+
+TEST(Absence, OfEntriesFromItsLogShowsInAVoterThatIsFedByOthers) {
+  Group group(3, 0);
+  group.Found();
+  ASSERT_TRUE(group.Settle(3));
+  EXPECT_TRUE(group[1].member->KeepsUp());
+  group.network.cuts = {{0, 1}};
+  EXPECT_TRUE(group.RunUntil([&] { return !group[1].member->KeepsUp(); }, 2s));
+  group.network.cuts = {};
+  EXPECT_TRUE(group.RunUntil([&] { return group[1].member->KeepsUp(); }, 2s));
+}
+
+}  // namespace
+}  // namespace sluice::consensus
