@@ -107,3 +107,6 @@ class ClusterStatus:
     nodes: list[NodeStatus]
     streams: list[StreamStatus]
     buffers: list[BufferStatus]
+    founding: int
+    may_lack_streams: bool
+    foreign_nodes: list[int]
