@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "io/descriptor.h"
+#include "io/ownership.h"
 
 namespace sluice::io {
 namespace {
@@ -27,7 +28,7 @@ tl::unexpected<Error> Cannot(std::string_view verb, const fs::path& path, int er
 
 Descriptor OpenFile(const fs::path& path, int flags, int folder = AT_FDCWD) {
   return Descriptor(Uninterrupted(
-      [&] { return openat(folder, path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, kOwnerFile); }));
+      [&] { return openat(folder, path.c_str(), flags | O_CLOEXEC, kOwnerFile); }));
 }
 
 bool WriteAll(const Descriptor& file, ByteView bytes) {
@@ -40,17 +41,34 @@ bool WriteAll(const Descriptor& file, ByteView bytes) {
   return true;
 }
 
+// In a shared place, anyone may take the name of a folder that was deleted. Fails with EPERM if the
+// folder, or a link that leads to it, is another user's.
+Descriptor OpenOwnFolder(const fs::path& path) {
+  Descriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  struct stat info {};
+  if (!folder || fstat(folder.get(), &info) < 0) return {};
+  if (info.st_uid == geteuid() && !IsForeign(path)) return folder;
+  errno = EPERM;
+  return {};
+}
+
+fs::path WithoutLastSlash(const fs::path& path) {
+  return path.has_filename() ? path : path.parent_path();
+}
+
 // Creates the folder, and its parents if need be. Its name and its entries are synced, since an
 // earlier process may have died before it synced a file that this one will rely on.
 Result<Descriptor> OpenFolder(const fs::path& path) {
   std::error_code error;
-  const fs::path whole = fs::absolute(path, error);
-  const fs::path named = whole.has_filename() ? whole : whole.parent_path();
+  const fs::path named = WithoutLastSlash(fs::absolute(path, error));
   if (!error) fs::create_directories(named.parent_path(), error);
   if (error) return Cannot("create", path, error.value());
   if (mkdir(path.c_str(), kOwnerFolder) < 0 && errno != EEXIST) return Cannot("create", path);
 
-  Descriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  Descriptor folder = OpenOwnFolder(named);
+  if (!folder && IsForeign(named)) {
+    return Fail(Code::kSystem, "{} belongs to another user", path.string());
+  }
   if (!folder) return Cannot("open", path);
   if (fsync(folder.get()) < 0) return Cannot("sync", path);
   // A parent that this user cannot open, or that cannot be synced, is not one that a node created.
@@ -77,15 +95,16 @@ class RealDirectory final : public Directory {
   Status Write(const std::string& name, ByteView contents) override {
     if (Status present = RecreateIfDeleted(); !present) return present;
     const fs::path target = path_ / name;
-    const fs::path draft = path_ / fmt::format("{}{}", kDraftPrefix, drafts_++);
-    const Descriptor file = Open(draft, O_WRONLY | O_CREAT | O_TRUNC);
+    const std::string draft = fmt::format("{}{}", kDraftPrefix, drafts_++);
+    const Descriptor folder = Reach();
+    const Descriptor file = Open(folder, draft, O_WRONLY | O_CREAT | O_EXCL);
     if (file && WriteAll(file, contents) && fdatasync(file.get()) == 0 &&
-        renameat(folder_.get(), Way(draft).c_str(), folder_.get(), Way(target).c_str()) == 0 &&
-        fsync(folder_.get()) == 0) {
+        renameat(folder.get(), draft.c_str(), folder.get(), name.c_str()) == 0 &&
+        fsync(folder.get()) == 0) {
       return {};
     }
     const int error = errno;
-    unlinkat(folder_.get(), Way(draft).c_str(), 0);
+    unlinkat(folder.get(), draft.c_str(), 0);
     Error failure = Cannot("write", target, error).value();
     if (error == ENOSPC || error == EDQUOT) failure.code = Code::kBackpressure;
     return Fail(std::move(failure));
@@ -94,21 +113,21 @@ class RealDirectory final : public Directory {
   Status Append(const std::string& name, ByteView more) override {
     Check(caching_ == Caching::kBuffered, "a direct directory is never appended to");
     const fs::path target = path_ / name;
-    const Descriptor file = Open(target, O_WRONLY | O_APPEND);
+    const Descriptor file = Open(folder_, name, O_WRONLY | O_APPEND);
     if (!file || !WriteAll(file, more)) return Cannot("append to", target);
     return {};
   }
 
   Status Sync(const std::string& name) override {
     const fs::path target = path_ / name;
-    const Descriptor file = Open(target, O_WRONLY);
+    const Descriptor file = Open(Reach(), name, O_WRONLY);
     if (!file || fdatasync(file.get()) < 0) return Cannot("sync", target);
     return {};
   }
 
   Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
     const fs::path source = path_ / name;
-    const Descriptor file = Open(source, O_RDONLY);
+    const Descriptor file = Open(Reach(), name, O_RDONLY);
     if (!file) {
       const int error = errno;
       if (error != ENOENT || !ProvablyGone(name)) return Cannot("open", source, error);
@@ -129,10 +148,10 @@ class RealDirectory final : public Directory {
   }
 
   Status Remove(const std::string& name) override {
-    const fs::path target = path_ / name;
-    if (unlinkat(folder_.get(), Way(target).c_str(), 0) < 0 && errno != ENOENT)
-      return Cannot("remove", target);
-    return {};
+    const Descriptor reached = Reach();
+    const int folder = reached ? reached.get() : folder_.get();
+    if (unlinkat(folder, name.c_str(), 0) == 0 || errno == ENOENT) return {};
+    return Cannot("remove", path_ / name);
   }
 
   // Those that an earlier process died writing.
@@ -159,6 +178,10 @@ class RealDirectory final : public Directory {
   Status RecreateIfDeleted() {
     struct stat info {};
     if (fstat(folder_.get(), &info) < 0 || info.st_nlink > 0) return {};
+    // The folder around the ledger's files is the node's own too. That around flash may be anyone's.
+    if (caching_ == Caching::kBuffered && IsForeign(path_.parent_path())) {
+      return Cannot("create", path_, EPERM);
+    }
     const Result<Descriptor> folder = OpenFolder(path_);
     if (!folder) return Fail(folder.error());
     if (dup3(folder->get(), folder_.get(), O_CLOEXEC) < 0) return Cannot("open", path_);
@@ -166,6 +189,7 @@ class RealDirectory final : public Directory {
   }
 
   [[nodiscard]] Result<std::vector<File>> ListAll() const {
+    if (!OpenOwnFolder(path_)) return Cannot("list", path_);
     std::vector<File> files;
     std::error_code error;
     for (fs::directory_iterator entry(path_, error); !error && entry != fs::directory_iterator();
@@ -178,14 +202,17 @@ class RealDirectory final : public Directory {
     return files;
   }
 
-  // From `folder_`. The ledger's files follow a folder that is moved under a running node. Flash
-  // whose path no longer leads to it counts as unplugged.
-  [[nodiscard]] fs::path Way(const fs::path& path) const {
-    return caching_ == Caching::kBuffered ? path.filename() : path;
+  // The ledger's files follow a folder that is moved under a running node. Flash whose path no
+  // longer leads to it counts as unplugged.
+  [[nodiscard]] Descriptor Reach() const {
+    if (caching_ == Caching::kDirect) return OpenOwnFolder(path_);
+    return Descriptor(fcntl(folder_.get(), F_DUPFD_CLOEXEC, 0));
   }
 
-  [[nodiscard]] Descriptor Open(const fs::path& path, int flags) const {
-    Descriptor file = OpenFile(Way(path), flags, folder_.get());
+  [[nodiscard]] Descriptor Open(const Descriptor& folder, const std::string& name,
+                                int flags) const {
+    if (!folder) return {};
+    Descriptor file = OpenFile(name, flags | O_NOFOLLOW, folder.get());
     // A memory file system refuses this, and has no second copy to avoid.
     if (file && caching_ == Caching::kDirect) fcntl(file.get(), F_SETFL, O_DIRECT);
     return file;
@@ -268,12 +295,13 @@ class RealMapping final : public MappedFile {
 Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching caching) {
   Result<Descriptor> folder = OpenFolder(path);
   if (!folder) return Fail(folder.error());
-  auto directory = std::make_unique<RealDirectory>(fs::absolute(path), std::move(*folder), caching);
+  auto directory = std::make_unique<RealDirectory>(WithoutLastSlash(fs::absolute(path)), std::move(*folder), caching);
   if (const Status clean = directory->RemoveDrafts(); !clean) return Fail(clean.error());
   return directory;
 }
 
 Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::uint64_t bytes) {
+  if (IsForeign(path)) return Cannot("open", path, EPERM);
   Descriptor file = OpenFile(path, O_RDWR | O_CREAT);
   if (!file) return Cannot("open", path);
   // The lock has a descriptor of its own. A mapping would hold on to it, and the kernel may keep a

@@ -11,7 +11,7 @@ namespace sluice::io {
 
 enum class Caching { kBuffered, kDirect };
 
-// Creates the folder, for its owner only, if it is missing.
+// Creates the folder, for its owner only, if it is missing. Another user's is refused, then or later.
 [[nodiscard]] Result<std::unique_ptr<Directory>> OpenDirectory(const std::filesystem::path& path,
                                                                Caching caching);
 

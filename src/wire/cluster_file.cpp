@@ -90,8 +90,8 @@ Status Validate(const ClusterFile& file) {
 
 // The key file names its cluster, so that a reader who comes between the two files' replacement
 // tries again instead of pairing one cluster's key with another's addresses.
-Status ReadKey(const std::filesystem::path& path, Credentials& credentials) {
-  return ReadJson(path, [&](const json& document) -> Status {
+Status ReadKey(const std::filesystem::path& path, Credentials& credentials, Trust trust) {
+  const auto interpret = [&](const json& document) -> Status {
     if (document.at("cluster_id").get<std::string>() != credentials.cluster_id) {
       return Fail(Code::kUnavailable, "it is another cluster's key: copy both files together");
     }
@@ -102,7 +102,33 @@ Status ReadKey(const std::filesystem::path& path, Credentials& credentials) {
                                        hex.data(), hex.size(), nullptr, nullptr, nullptr) == 0;
     if (!parsed) return Fail(Code::kInvalidArgument, "the key must be 64 hexadecimal digits");
     return {};
-  });
+  };
+  return ReadJson(path, interpret, trust);
+}
+
+Result<ClusterFile> Read(const std::filesystem::path& path, Trust trust) {
+  const auto interpret = [&](const json& document) -> Result<ClusterFile> {
+    if (document.at("format") != kFormat) {
+      return Fail(Code::kInvalidArgument, "Sluice {} reads only cluster files with \"format\": {}",
+                  SLUICE_VERSION, kFormat);
+    }
+    const auto policy = PolicyFrom(document.at("stripes"));
+    if (!policy) return Fail(policy.error());
+    auto founders = FoundersFrom(document.at("founders"));
+    if (!founders) return Fail(founders.error());
+    auto nodes = NodesFrom(document.value("nodes", json::array()));
+    if (!nodes) return Fail(nodes.error());
+    ClusterFile file{
+        .policy = *policy, .founders = std::move(*founders), .nodes = std::move(*nodes)};
+    document.at("cluster_id").get_to(file.credentials.cluster_id);
+    std::error_code unreadable;  // Opening the key then says why.
+    const auto folder = std::filesystem::canonical(path, unreadable).parent_path();
+    const auto key_file = folder / document.at("key_file").get<std::string>();
+    return Validate(file).and_then([&] { return ReadKey(key_file, file.credentials, trust); }).map([&] {
+      return file;
+    });
+  };
+  return ReadJson(path, interpret, trust);
 }
 
 }  // namespace
@@ -193,28 +219,11 @@ Status WriteFounding(const std::filesystem::path& founded_file, const std::strin
 }
 
 Result<ClusterFile> ReadClusterFile(const std::filesystem::path& file_or_folder) {
-  const std::filesystem::path path = ClusterFileIn(file_or_folder);
-  return ReadJson(path, [&](const json& document) -> Result<ClusterFile> {
-    if (document.at("format") != kFormat) {
-      return Fail(Code::kInvalidArgument, "Sluice {} reads only cluster files with \"format\": {}",
-                  SLUICE_VERSION, kFormat);
-    }
-    const auto policy = PolicyFrom(document.at("stripes"));
-    if (!policy) return Fail(policy.error());
-    auto founders = FoundersFrom(document.at("founders"));
-    if (!founders) return Fail(founders.error());
-    auto nodes = NodesFrom(document.value("nodes", json::array()));
-    if (!nodes) return Fail(nodes.error());
-    ClusterFile file{
-        .policy = *policy, .founders = std::move(*founders), .nodes = std::move(*nodes)};
-    document.at("cluster_id").get_to(file.credentials.cluster_id);
-    std::error_code unreadable;  // Opening the key then says why.
-    const auto folder = std::filesystem::canonical(path, unreadable).parent_path();
-    const auto key_file = folder / document.at("key_file").get<std::string>();
-    return Validate(file).and_then([&] { return ReadKey(key_file, file.credentials); }).map([&] {
-      return file;
-    });
-  });
+  return Read(ClusterFileIn(file_or_folder), Trust::kUnlessPlanted);
+}
+
+Result<ClusterFile> ReadOwnClusterFile(const std::filesystem::path& file_or_folder) {
+  return Read(ClusterFileIn(file_or_folder), Trust::kOwn);
 }
 
 Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& file) {

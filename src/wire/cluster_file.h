@@ -52,6 +52,8 @@ inline constexpr const char* kClusterFileName = "cluster.json";
 // A folder stands for the cluster.json in it.
 // kUnavailable if the file is not there (yet). Any other error names the file and the cause.
 [[nodiscard]] Result<ClusterFile> ReadClusterFile(const std::filesystem::path& file_or_folder);
+// For those who run the cluster: kDenied unless the file and its key are this user's, or root's.
+[[nodiscard]] Result<ClusterFile> ReadOwnClusterFile(const std::filesystem::path& file_or_folder);
 // Replaces the file and its key file atomically.
 [[nodiscard]] Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& file);
 // Replaces the file's `nodes` atomically, and keeps the rest of it, its permissions and its key

@@ -1,6 +1,7 @@
 #include "wire/settings_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -13,6 +14,23 @@ namespace {
 
 using File = std::unique_ptr<std::FILE, decltype(&std::fclose)>;
 
+constexpr std::string_view kDraftSuffix = ".draft-XXXXXX";
+
+bool IsBelieved(const std::filesystem::path& path, std::FILE* file, Trust trust) {
+  if (trust == Trust::kAnyone) return true;
+  const auto is_own = [](const struct stat& info) {
+    return info.st_uid == ::geteuid() || info.st_uid == 0;
+  };
+  struct stat opened {};
+  struct stat name {};
+  if (::fstat(::fileno(file), &opened) != 0) return false;
+  // A name that has gone since it was opened was no more than the file.
+  if (is_own(opened) && (::lstat(path.c_str(), &name) != 0 || is_own(name))) return true;
+  struct stat folder {};
+  return trust == Trust::kUnlessPlanted &&
+         ::stat((path.parent_path() / ".").c_str(), &folder) == 0 && (folder.st_mode & S_IWOTH) == 0;
+}
+
 }  // namespace
 
 Error FileError(std::string_view verb, const std::filesystem::path& path, int cause) {
@@ -20,12 +38,16 @@ Error FileError(std::string_view verb, const std::filesystem::path& path, int ca
                                      std::generic_category().message(cause))};
 }
 
-Result<std::string> ReadText(const std::filesystem::path& path) {
+Result<std::string> ReadText(const std::filesystem::path& path, Trust trust) {
   const File file(std::fopen(path.c_str(), "re"), &std::fclose);
   if (!file && (errno == ENOENT || errno == ESTALE)) {
     return Fail(Code::kUnavailable, "{} does not exist", Quoted(path.native()));
   }
   if (!file) return Fail(FileError("open", path, errno));
+  if (!IsBelieved(path, file.get(), trust)) {
+    return Fail(Code::kDenied, "{} belongs to another user: choose a folder of your own",
+                Quoted(path.native()));
+  }
   std::string text;
   std::array<char, 4096> chunk{};
   while (std::feof(file.get()) == 0) {
@@ -46,7 +68,7 @@ Result<std::string> ReadText(const std::filesystem::path& path) {
 }
 
 Status WriteText(const std::filesystem::path& path, std::string_view text) {
-  std::string draft = path.native() + ".XXXXXX";
+  std::string draft = path.native() + std::string(kDraftSuffix);
   const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);
   const File file(descriptor < 0 ? nullptr : ::fdopen(descriptor, "w"), &std::fclose);
   if (!file) return Fail(FileError("create", path, errno));
@@ -57,6 +79,19 @@ Status WriteText(const std::filesystem::path& path, std::string_view text) {
   const Error error = FileError("write", path, errno);
   ::unlink(draft.c_str());
   return Fail(error);
+}
+
+void RemoveText(const std::filesystem::path& path) {
+  namespace fs = std::filesystem;
+  const std::string draft = path.filename().native() + std::string(kDraftSuffix);
+  const std::string_view stem = std::string_view(draft).substr(0, draft.rfind('-') + 1);
+  std::error_code error;
+  for (fs::directory_iterator entry(path.parent_path() / ".", error); entry != end(entry);
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.size() == draft.size() && name.starts_with(stem)) ::unlink(entry->path().c_str());
+  }
+  ::unlink(path.c_str());
 }
 
 Status WriteJson(const std::filesystem::path& path, const nlohmann::json& document) {

@@ -16,16 +16,27 @@ inline constexpr std::uint64_t kMaxSettingsBytes = 4 * kMiB;
 // "cannot <verb> '<path>': <cause>"
 [[nodiscard]] Error FileError(std::string_view verb, const std::filesystem::path& path, int cause);
 
-// Without a byte order mark. kUnavailable if the file is not there.
-[[nodiscard]] Result<std::string> ReadText(const std::filesystem::path& path);
+// Whose files are believed. Root's always are.
+enum class Trust : std::uint8_t {
+  kAnyone,
+  kUnlessPlanted,  // Another user's too, unless it lies in a folder that everybody can write.
+  kOwn,
+};
+
+// Without a byte order mark. kUnavailable if the file is not there, and kDenied if it, or a link to
+// it, is not to be believed.
+[[nodiscard]] Result<std::string> ReadText(const std::filesystem::path& path,
+                                           Trust trust = Trust::kAnyone);
 // Readers see the old contents or the new, never a part.
 [[nodiscard]] Status WriteText(const std::filesystem::path& path, std::string_view text);
+// Removes such a file, and what interrupted writes of it have left.
+void RemoveText(const std::filesystem::path& path);
 
 // `interpret` turns the document into a Result, and may leave wrong types to nlohmann's checks.
 template <class Interpret>
-[[nodiscard]] auto ReadJson(const std::filesystem::path& path, Interpret interpret)
+[[nodiscard]] auto ReadJson(const std::filesystem::path& path, Interpret interpret, Trust trust = Trust::kAnyone)
     -> decltype(interpret(nlohmann::json())) {
-  const auto text = ReadText(path);
+  const auto text = ReadText(path, trust);
   if (!text) return Fail(text.error());
   try {
     return interpret(nlohmann::json::parse(*text)).map_error([&](const Error& error) {
