@@ -43,7 +43,8 @@ class Up {
         ->delimiter(',');
     AddPort(app, "--metrics-port", options_.metrics_port, "Node i serves metrics on this port + i");
     AddStartTimeout(app, wait_);
-    AddDiscard(app, leftovers_, "Replace a dead cluster's leftovers, even with unreleased steps");
+    AddDiscard(app, leftovers_,
+               "Replace a dead cluster, or start without missing data, even if steps are lost");
     AddResourceFlags(app, options_);
     AddStripeFlags(app, options_.policy);
   }
@@ -55,10 +56,13 @@ class Up {
     const auto turn = TakeTurnWithin(folder_, wait_);
     if (!turn) return Fail(turn.error());
     auto cluster = LocalCluster::Open(ThisProgram(), folder_);
-    if (cluster) return Resume(*cluster).map([&] { Announce(*cluster); });
-    if (cluster.error().code != Code::kUnavailable) return Fail(cluster.error());
+    if (!cluster && cluster.error().code != Code::kUnavailable) return Fail(cluster.error());
+    const bool has_nodes = !launch::NodeFolder::FindAll(folder_).empty();
+    if (cluster && (has_nodes || fs::exists(cluster->cluster_file()))) {
+      return Resume(*cluster).map([&] { Announce(*cluster); });
+    }
     // Unlike a dead run's leftovers, these may be the key to nodes that run elsewhere.
-    if (wire::ReadClusterFile(folder_) && launch::NodeFolder::FindAll(folder_).empty()) {
+    if (!has_nodes && leftovers_ == Unreleased::kRefuse && wire::ReadOwnClusterFile(folder_)) {
       return Fail(Code::kConflict,
                   "{} holds another cluster's file and key: choose another "
                   "folder, or remove them with `sluice down`",
@@ -77,12 +81,24 @@ class Up {
   }
 
   Status Resume(LocalCluster& cluster) const {
-    if (const char* flag = ChangedFlag(cluster.options())) {
+    LocalOptions kept = cluster.options();
+    const auto follow = [&](const fs::path& given, fs::path& place) {
+      const bool moved = !given.empty() && fs::absolute(given) != place && cluster.HasDataIn(given);
+      if (moved) place = fs::absolute(given);
+      return moved;
+    };
+    const bool memory_moved = follow(options_.memory_dir, kept.memory_dir);
+    const bool moved = follow(options_.flash_dir, kept.flash_dir) || memory_moved;
+    if (const char* flag = ChangedFlag(kept)) {
       return Fail(Code::kConflict,
                   "{} holds a cluster with another {}: leave that option out to restart it, or "
                   "remove it with `sluice down`",
                   Quoted(folder_), flag);
     }
+    cluster.set_unreleased(leftovers_);
+    Status ready = leftovers_ == Unreleased::kRefuse ? cluster.CheckIsHere() : Status();
+    if (ready && moved) ready = cluster.Follow(kept.memory_dir, kept.flash_dir);
+    if (!ready) return ready;
     while (Given("--nodes") && cluster.options().nodes < options_.nodes) {
       if (const auto added = cluster.Add(); !added) return Fail(added.error());
     }
@@ -149,6 +165,7 @@ class Add {
       return Fail(Code::kSystem, "{}: `add` is for a cluster that `sluice up` started",
                   cluster.error().message);
     }
+    if (Status here = cluster->CheckIsHere(); !here) return here;
     return cluster->Add().and_then([&](NodeId node) {
       return cluster->WaitUntilJoined(node, wait_).map([&] { fmt::print("{}\n", node); });
     });
@@ -210,10 +227,15 @@ class Clean {
  private:
   void Print(const launch::Leftover& leftover) const {
     const fs::path folder = leftover.ClusterFolder();
+    // Release 0.1.0 did not sign its memory, and flash is never signed.
+    const bool is_signed = std::ranges::any_of(
+        leftover.data, [](const launch::DataFolder& data) { return data.Signer().has_value(); });
+    const char* const unknown = is_signed
+                                    ? "a cluster whose folder was deleted, moved or used again"
+                                    : "a cluster whose folder is not known, and may be intact";
     fmt::print("{}{} on {}, of {}, with {}:\n", discard_ ? "Removing " : "",
                FormatSize(leftover.BytesUsed()), launch::HostName(),
-               folder.empty() ? "a cluster whose folder was deleted, moved or used again"
-                              : "the cluster in " + Quoted(folder.native()),
+               folder.empty() ? unknown : "the cluster in " + Quoted(folder.native()),
                leftover.Inspect().Describe());
     for (const launch::DataFolder& data : leftover.data) {
       fmt::print("  {}\n", Escaped(data.path.native()));

@@ -4,11 +4,13 @@
 
 #include "base/text.h"
 #include "connection.h"
+#include "launch/discard_on_exit.h"
 #include "launch/host_list.h"
 #include "launch/interrupt.h"
 #include "launch/meeting.h"
 #include "launch/node_folder.h"
 #include "launch/node_process.h"
+#include "launch/take_down.h"
 #include "node/holdings.h"
 #include "node_flags.h"
 #include "wire/settings_file.h"
@@ -23,14 +25,17 @@ CLI::Option* AddRunName(CLI::App& app, std::string& run) {
   return app.add_option("--run", run, "Another name is another cluster [default: the Slurm job]");
 }
 
+void AddNodeId(CLI::App& app, NodeId& id, const std::string& help) {
+  app.add_option("--id", id, help)
+      ->envname("SLURM_PROCID")
+      ->required()
+      ->transform(Number(0, kMaxNodes - 1));
+}
+
 class Node {
  public:
   void Define(CLI::App& app) {
-    app.add_option("--id", options_.id,
-                   "Its number, from 0. A number past the founders' joins them")
-        ->envname("SLURM_PROCID")
-        ->required()
-        ->transform(Number(0, kMaxNodes - 1));
+    AddNodeId(app, options_.id, "Its number, from 0. A number past the founders' joins them");
     DefineDiscovery(app);
     app.add_option("--interface", options_.interface,
                    "An interface, subnet or address to serve on [default: all]");
@@ -42,11 +47,10 @@ class Node {
     app.add_flag("--log-to-file", options_.log_to_file, "Log to node.log in its folder");
     app.add_option("--owner", options_.owner, "Remove its data and exit if this parent dies")
         ->transform(Number(1, INT32_MAX));
-    AddDiscard(app, options_.earlier_run,
-               "Replace another run in --dir, even if that has unreleased steps")
-        ->needs("--dir");
+    AddDiscard(app, options_.unreleased,
+               "Replace another run, or start without missing data, even if steps are lost");
     app.add_flag("--discard-on-exit", options_.discard_on_exit,
-                 "Delete its data when it is stopped, as at a job's end");
+                 "Delete its data when it is stopped by SIGTERM");
     AddResourceFlags(app, options_);
     // With a cluster file, that says how to stripe.
     for (CLI::Option* flag : AddStripeFlags(app, options_.policy)) flag->needs("--dir");
@@ -85,6 +89,24 @@ class Node {
   launch::NodeOptions options_;
 };
 
+class DiscardOnExit {
+ public:
+  void Define(CLI::App& app) {
+    app.add_option("--dir", folder_, "The folder in which the nodes meet")
+        ->required()
+        ->check(NotEmpty());
+    AddRunName(app, run_);
+    AddNodeId(app, id_, "The node on this host");
+  }
+
+  Status Run() { return launch::DiscardOnExit(folder_, run_, id_); }
+
+ private:
+  std::string folder_;
+  std::string run_;
+  NodeId id_ = 0;
+};
+
 class Wait {
  public:
   void Define(CLI::App& app) {
@@ -101,11 +123,12 @@ class Wait {
     }
     const std::string path = folder_.empty() ? FindClusterFile(cluster_file_) : folder_;
     const auto listed = [&] {
-      return wire::ReadClusterFile(path).map([](const wire::ClusterFile& file) {
-        launch::Awaited awaited;
-        for (const auto& [node, address] : file.Contacts()) awaited.try_emplace(node);
-        return awaited;
-      });
+      return (folder_.empty() ? wire::ReadClusterFile(path) : wire::ReadOwnClusterFile(path))
+          .map([](const wire::ClusterFile& file) {
+            launch::Awaited awaited;
+            for (const auto& [node, address] : file.Contacts()) awaited.try_emplace(node);
+            return awaited;
+          });
     };
     return launch::AwaitCluster(path, listed, wait_);
   }
@@ -126,7 +149,9 @@ class Init {
     app.add_option("--dir", folder_, "Where to write cluster.json and cluster.key")
         ->capture_default_str()
         ->check(NotEmpty());
-    app.add_flag("--force", force_, "Replace those of another cluster");
+    app.add_flag("--force", force_,
+                 "Replace those of another cluster, if it has no unreleased step");
+    AddDiscard(app, unreleased_, "Replace them even if it has, or does not answer");
     AddStripeFlags(app, policy_);
   }
 
@@ -135,9 +160,7 @@ class Init {
     if (!founders) return Fail(Code::kSystem, "{}", founders.error().message);
     RequireUsage(wire::CheckFounding(founders->size(), policy_));
     const fs::path path = fs::path(folder_) / launch::kClusterFileName;
-    if (!force_ && fs::exists(path)) {
-      return Fail(Code::kConflict, "{} exists: replace it with --force", Quoted(path.native()));
-    }
+    if (Status free = CheckReplaceable(path); !free) return free;
     const wire::ClusterFile file{wire::NewCredentials(), policy_, *founders};
     return launch::CreateFolders(folder_)
         .and_then([&] { return wire::WriteClusterFile(path, file); })
@@ -151,6 +174,19 @@ class Init {
   }
 
  private:
+  [[nodiscard]] Status CheckReplaceable(const fs::path& path) const {
+    const fs::path taken = fs::exists(path) ? path : wire::KeyFileFor(path);
+    if (unreleased_ == launch::Unreleased::kDiscard || !fs::exists(taken)) return {};
+    if (!force_) {
+      return Fail(Code::kConflict, "{} exists: replace it with --force", Quoted(taken.native()));
+    }
+    const auto stake = launch::Stake::OfKeyIn(folder_);
+    if (stake) return launch::Examine(*stake).Check(folder_, "choose another --dir");
+    return Fail(Code::kConflict,
+                "{}, so its cluster cannot be asked for unreleased steps. --discard gives them up",
+                wire::ReadOwnClusterFile(path).error().message);
+  }
+
   [[nodiscard]] Result<std::vector<Address>> Founders() const {
     if (hosts_file_.empty()) {
       auto founders = launch::ParseHostList(fmt::to_string(fmt::join(addresses_, " ")), port_);
@@ -167,6 +203,7 @@ class Init {
   std::uint16_t port_ = 0;
   std::string folder_ = ".";
   bool force_ = false;
+  launch::Unreleased unreleased_ = launch::Unreleased::kRefuse;
   StripePolicy policy_;
 };
 
@@ -298,6 +335,8 @@ class Dismiss {
 
 void AddNodeCommands(const CommandGroup& group) {
   group.Add<Node>("node", "Run one node in the foreground, for srun or systemd");
+  group.Add<DiscardOnExit>("discard-on-exit",
+                           "Run beside a node until the job ends, then delete its data");
   group.Add<Wait>("wait", "Wait until a starting cluster takes puts");
   group.Add<Init>("init", "Write the cluster file and key for nodes that share no folder");
   group.Add<Dismiss<Dismissal::kDrain>>("drain", "Move a node's data away, then remove the node");

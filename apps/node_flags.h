@@ -3,7 +3,7 @@
 
 #include "base/striping.h"
 #include "command.h"
-#include "launch/take_down.h"
+#include "launch/safeguard.h"
 #include "node/node.h"
 #include "wire/cluster_file.h"
 

@@ -21,10 +21,11 @@ export SLUICE_CLUSTER=$run/staging/cluster.json
 staging=(--nodelist="$(scontrol show hostnames | tail -n $nodes | paste -sd,)" --nodes="$nodes")
 compute=(--exclude="${staging[0]#*=}" --nodes=$((SLURM_JOB_NUM_NODES - nodes)) --overlap)
 
-# --no-kill, here and above, and the three options after it keep the rest going if a host or a node
-# is lost. The nodes delete their data when Slurm ends them, however the job ends.
-srun "${staging[@]}" --ntasks=$nodes --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none \
-  sluice node --dir "$run/staging" --nodes $nodes --memory 256MiB --discard-on-exit "$@" &
+# --no-kill, here and above, and the last three options keep the rest going if a host or a node
+# is lost. The nodes' data outlives the nodes, but not the step beside them, however the job ends.
+on_each=(srun "${staging[@]}" --ntasks="$nodes" --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none)
+"${on_each[@]}" sluice discard-on-exit --dir "$run/staging" &
+"${on_each[@]}" sluice node --dir "$run/staging" --nodes $nodes --memory 256MiB "$@" &
 sluice wait --dir "$run/staging"
 
 srun "${compute[@]}" --ntasks=$readers --kill-on-bad-exit=1 --mpi=none \

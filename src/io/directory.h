@@ -23,7 +23,8 @@ class Directory {
   virtual ~Directory() = default;
   [[nodiscard]] virtual Result<std::vector<File>> List() = 0;
   // Creates or replaces the file, all or nothing, and syncs it and its name. A folder that was
-  // deleted is created again. Fails with kBackpressure if the file system or the quota is full.
+  // deleted is created again, or with kDenied cannot be, since another user has taken its name.
+  // Fails with kBackpressure if the file system or the quota is full.
   [[nodiscard]] virtual Status Write(const std::string& name, ByteView contents) = 0;
   // To a file that exists. Survives the process, but until Sync a power loss may leave any prefix,
   // or zeros. Not for direct ones.

@@ -19,16 +19,14 @@ namespace fs = std::filesystem;
 constexpr mode_t kOwnerFile = 0600;
 constexpr mode_t kOwnerFolder = 0700;
 constexpr std::size_t kHugePageBytes = 2 * kMiB;
-// A file has this in front of its name until it is whole.
-constexpr std::string_view kDraftPrefix = ".draft-";
 
 tl::unexpected<Error> Cannot(std::string_view verb, const fs::path& path, int error = errno) {
   return Fail(Code::kSystem, "cannot {} {}: {}", verb, path.string(), ErrnoText(error));
 }
 
 Descriptor OpenFile(const fs::path& path, int flags, int folder = AT_FDCWD) {
-  return Descriptor(Uninterrupted(
-      [&] { return openat(folder, path.c_str(), flags | O_CLOEXEC, kOwnerFile); }));
+  return Descriptor(
+      Uninterrupted([&] { return openat(folder, path.c_str(), flags | O_CLOEXEC, kOwnerFile); }));
 }
 
 bool WriteAll(const Descriptor& file, ByteView bytes) {
@@ -67,7 +65,7 @@ Result<Descriptor> OpenFolder(const fs::path& path) {
 
   Descriptor folder = OpenOwnFolder(named);
   if (!folder && IsForeign(named)) {
-    return Fail(Code::kSystem, "{} belongs to another user", path.string());
+    return Fail(Code::kDenied, "{} belongs to another user", path.string());
   }
   if (!folder) return Cannot("open", path);
   if (fsync(folder.get()) < 0) return Cannot("sync", path);
@@ -178,7 +176,8 @@ class RealDirectory final : public Directory {
   Status RecreateIfDeleted() {
     struct stat info {};
     if (fstat(folder_.get(), &info) < 0 || info.st_nlink > 0) return {};
-    // The folder around the ledger's files is the node's own too. That around flash may be anyone's.
+    // The folder around the ledger's files is the node's own too. That around flash may be
+    // anyone's.
     if (caching_ == Caching::kBuffered && IsForeign(path_.parent_path())) {
       return Cannot("create", path_, EPERM);
     }
@@ -295,7 +294,8 @@ class RealMapping final : public MappedFile {
 Result<std::unique_ptr<Directory>> OpenDirectory(const fs::path& path, Caching caching) {
   Result<Descriptor> folder = OpenFolder(path);
   if (!folder) return Fail(folder.error());
-  auto directory = std::make_unique<RealDirectory>(WithoutLastSlash(fs::absolute(path)), std::move(*folder), caching);
+  auto directory = std::make_unique<RealDirectory>(WithoutLastSlash(fs::absolute(path)),
+                                                   std::move(*folder), caching);
   if (const Status clean = directory->RemoveDrafts(); !clean) return Fail(clean.error());
   return directory;
 }

@@ -9,9 +9,13 @@
 
 namespace sluice::io {
 
+// A file has this in front of its name until it is whole.
+inline constexpr std::string_view kDraftPrefix = ".draft-";
+
 enum class Caching { kBuffered, kDirect };
 
-// Creates the folder, for its owner only, if it is missing. Another user's is refused, then or later.
+// Creates the folder, for its owner only, if it is missing. Another user's is refused, then or
+// later.
 [[nodiscard]] Result<std::unique_ptr<Directory>> OpenDirectory(const std::filesystem::path& path,
                                                                Caching caching);
 

@@ -3,9 +3,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <random>
 #include <regex>
 
 #include "base/checksum.h"
+#include "io/ownership.h"
 #include "wire/settings_file.h"
 
 namespace sluice::launch {
@@ -16,6 +18,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kPrefix = "sluice-";
 constexpr const char* kSignatureName = "owner";
 
+const char* NameOf(DataKind kind) { return kind == DataKind::kMemory ? "memory" : "flash"; }
+
 }  // namespace
 
 std::string DataFolder::OriginOf(const fs::path& cluster_folder) {
@@ -25,16 +29,31 @@ std::string DataFolder::OriginOf(const fs::path& cluster_folder) {
 }
 
 std::string DataFolder::NameFor(const fs::path& cluster_folder, std::string_view cluster_id,
-                                NodeId node, std::string_view kind) {
-  return fmt::format("{}{}-{}-{}-{}", kPrefix, OriginOf(cluster_folder), cluster_id, node, kind);
+                                NodeId node, DataKind kind) {
+  return fmt::format("{}{}-{}-{}-{}", kPrefix, OriginOf(cluster_folder), cluster_id, node,
+                     NameOf(kind));
+}
+
+fs::path DataFolder::Renamed(const fs::path& path) {
+  constexpr int kLetters = 10;
+  std::string name = path.filename();
+  name.resize(name.rfind('-') + 1);
+  name += NameOf(At(path).value_or(DataFolder{}).kind);
+  std::random_device random;
+  std::uniform_int_distribution<int> letter('a', 'z');
+  for (int count = 0; count < kLetters; ++count) name += static_cast<char>(letter(random));
+  return path.parent_path() / name;
 }
 
 std::optional<DataFolder> DataFolder::At(const fs::path& path) {
-  static const std::regex kName(fmt::format("{}([0-9a-f]{{16}})-(.+)-[0-9]+-[a-z]+", kPrefix));
+  static const std::regex kName(
+      fmt::format("{}([0-9a-f]{{16}})-(.+)-([0-9]{{1,4}})-([a-z]+)", kPrefix));
   const std::string name = path.filename();
   std::smatch parts;
   if (!std::regex_match(name, parts, kName)) return std::nullopt;
-  return DataFolder{path, parts[1], parts[2]};
+  const bool flash = parts.str(4).starts_with(NameOf(DataKind::kFlash));
+  return DataFolder{path, parts[1], parts[2], static_cast<NodeId>(std::stoi(parts[3])),
+                    flash ? DataKind::kFlash : DataKind::kMemory};
 }
 
 std::vector<DataFolder> DataFolder::FindIn(const fs::path& parent) {
@@ -47,10 +66,7 @@ std::vector<DataFolder> DataFolder::FindIn(const fs::path& parent) {
   return found;
 }
 
-bool DataFolder::Exists() const {
-  std::error_code unreadable;
-  return fs::exists(path, unreadable);
-}
+bool DataFolder::Exists() const { return io::IsOwn(path); }
 
 std::uint64_t DataFolder::BytesUsed() const {
   constexpr std::uint64_t kStatBlockBytes = 512;
@@ -65,6 +81,7 @@ std::uint64_t DataFolder::BytesUsed() const {
 }
 
 Status DataFolder::Remove() const {
+  if (io::IsForeign(path)) return {};
   std::error_code error;
   // Several tasks of a job may be removing the same tree.
   do {
@@ -79,6 +96,7 @@ Status DataFolder::Sign(const fs::path& node_folder) const {
 }
 
 std::optional<fs::path> DataFolder::Signer() const {
+  if (!Exists()) return std::nullopt;
   const auto signature = wire::ReadText(path / kSignatureName);
   return signature ? std::optional<fs::path>(*signature) : std::nullopt;
 }

@@ -8,26 +8,33 @@
 #include <vector>
 
 #include "base/basics.h"
+#include "base/striping.h"
 
 namespace sluice::launch {
 
 inline constexpr const char* kSharedMemory = "/dev/shm";
 
+enum class DataKind : std::uint8_t { kMemory, kFlash };
+
 struct DataFolder {
   std::filesystem::path path;
   std::string origin{};  // OriginOf the cluster's folder, at the path where the node first ran.
   std::string cluster_id{};
+  NodeId node = 0;
+  DataKind kind = DataKind::kMemory;
 
   // A digest of the folder's path.
   [[nodiscard]] static std::string OriginOf(const std::filesystem::path& cluster_folder);
   [[nodiscard]] static std::string NameFor(const std::filesystem::path& cluster_folder,
-                                           std::string_view cluster_id, NodeId node,
-                                           std::string_view kind);
+                                           std::string_view cluster_id, NodeId node, DataKind kind);
+  // The same with letters added that nobody can foresee, for when its name cannot be used again.
+  [[nodiscard]] static std::filesystem::path Renamed(const std::filesystem::path& path);
   // Empty unless NameFor made the name, so that nothing else is ever removed.
   [[nodiscard]] static std::optional<DataFolder> At(const std::filesystem::path& path);
   // This user's, directly in `parent`.
   [[nodiscard]] static std::vector<DataFolder> FindIn(const std::filesystem::path& parent);
 
+  // Another user's folder of that name counts as none, here and below.
   [[nodiscard]] bool Exists() const;
   // What its files take of their file system.
   [[nodiscard]] std::uint64_t BytesUsed() const;

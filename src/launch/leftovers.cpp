@@ -6,8 +6,10 @@
 #include <set>
 
 #include "base/text.h"
+#include "io/ownership.h"
 #include "launch/machine.h"
 #include "launch/turn.h"
+#include "wire/settings_file.h"
 
 namespace sluice::launch {
 namespace {
@@ -36,7 +38,7 @@ std::uint64_t Leftover::BytesUsed() const {
 node::Holdings Leftover::Inspect() const {
   node::Holdings holdings;
   for (const DataFolder& folder : data) holdings.Add(node::Holdings::In(folder.path));
-  for (const NodeFolder& node : nodes) holdings.Add(node.Read().value_or(NodeRecord{}).holdings);
+  for (const NodeFolder& node : nodes) holdings.Add(node.InspectLedger());
   return holdings;
 }
 
@@ -91,6 +93,20 @@ std::vector<Leftover> FindDataOf(const fs::path& cluster_folder, const fs::path&
   return found;
 }
 
+std::set<fs::path> PlacesInUse() {
+  std::set<fs::path> places;
+  for (const fs::path& process : EntriesStartingWith("/proc", "")) {
+    const bool is_node = io::IsOwn(process) && wire::ReadText(process / "comm") == "sluice\n";
+    if (!is_node) continue;
+    for (const fs::path& descriptor : EntriesStartingWith(process / "fd", "")) {
+      std::error_code closed;
+      const auto data = DataFolder::At(fs::read_symlink(descriptor, closed).parent_path());
+      if (data) places.insert(data->path.parent_path());
+    }
+  }
+  return places;
+}
+
 std::string NameLeftovers(const fs::path& place, std::string_view own_id) {
   std::size_t clusters = 0;
   std::uint64_t bytes = 0;
@@ -111,19 +127,21 @@ std::string NameLeftovers(const fs::path& place, std::string_view own_id) {
 
 std::vector<std::string> RemoveClusterFilesIfLast(const fs::path& cluster_folder) {
   const fs::path cluster_file = cluster_folder / kClusterFileName;
-  const auto cluster = wire::ReadClusterFile(cluster_file);
+  const auto cluster = wire::ReadOwnClusterFile(cluster_file);
   std::set<std::string> machines;
+  bool needed = false;
   for (const NodeFolder& node : NodeFolder::FindAll(cluster_folder)) {
     const auto record = node.Read();
     if (record && cluster && record->cluster_id == cluster->credentials.cluster_id) {
       machines.insert(record->machine);
+      needed |= !node.IsSpent();
     }
   }
-  if ((cluster || IsLocalCluster(cluster_folder)) && machines.empty()) {
+  if ((cluster || IsLocalCluster(cluster_folder)) && !needed) {
     for (const fs::path& file :
          {cluster_file, wire::KeyFileFor(cluster_file), wire::FoundedFileFor(cluster_file),
           cluster_folder / kLocalFileName}) {
-      ::unlink(file.c_str());
+      wire::RemoveText(file);
     }
   }
   return {machines.begin(), machines.end()};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,13 +31,15 @@ struct Leftover {
 // Those of them that were made for `cluster_folder`, and that no folder elsewhere has taken over.
 [[nodiscard]] std::vector<Leftover> FindDataOf(const std::filesystem::path& cluster_folder,
                                                const std::filesystem::path& place);
+// The places in which this user's running nodes have data folders.
+[[nodiscard]] std::set<std::filesystem::path> PlacesInUse();
 
 // A sentence on the memory that dead clusters hold in `place`, or nothing if they hold none. It
 // leaves out the cluster `own_id`. A node must not call it once it has claimed its memory.
 [[nodiscard]] std::string NameLeftovers(const std::filesystem::path& place,
                                         std::string_view own_id);
 
-// The machines that have nodes of the cluster in this folder. If there are none, its files go.
+// The machines that have nodes of the cluster in this folder. If all are spent, its files go.
 std::vector<std::string> RemoveClusterFilesIfLast(const std::filesystem::path& cluster_folder);
 
 }  // namespace sluice::launch

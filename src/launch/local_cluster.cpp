@@ -18,6 +18,7 @@
 #include "launch/node_folder.h"
 #include "launch/process.h"
 #include "launch/readiness.h"
+#include "launch/succession.h"
 #include "node/memory_shares.h"
 #include "wire/cluster_file.h"
 #include "wire/settings_file.h"
@@ -96,18 +97,51 @@ Result<LocalCluster> LocalCluster::Create(const fs::path& program, const fs::pat
   }
   const Status founded = cluster.Found().and_then([&] { return cluster.Up(timeout); });
   if (founded) return cluster;
-  std::ignore = cluster.Down();
-  return Fail(founded.error());
+  const Status undone = options.temporary ? cluster.Down() : cluster.Undo();
+  if (undone || undone.error().code != Code::kConflict) return Fail(founded.error());
+  return Fail(founded.error().code, "{}; {}", founded.error().message, undone.error().message);
+}
+
+// A producer may have been waiting for the cluster file.
+Status LocalCluster::Undo() {
+  const auto stake = Stake::OfKeyIn(folder_);
+  return (stake ? Examine(*stake).Check(folder_, "run `sluice up` again") : Status())
+      .and_then([&] { return StopAll(); })
+      .and_then([&] { return TakeDown(folder_, Unreleased::kRefuse); })
+      .map([](const auto& /*elsewhere*/) {});
 }
 
 Result<LocalCluster> LocalCluster::Open(const fs::path& program, const fs::path& folder) {
-  return wire::ReadJson(folder / kLocalFileName, [&](const nlohmann::json& document) {
+  const auto interpret = [&](const nlohmann::json& document) {
     LocalCluster cluster(program, folder);
     document.at("options").get_to(cluster.options_);
     document.at("address").get_to(cluster.address_);
     document.at("ports").get_to(cluster.ports_);
     return cluster.AllotPorts().map([&] { return cluster; });
-  });
+  };
+  return wire::ReadJson(folder / kLocalFileName, interpret, wire::Trust::kOwn);
+}
+
+Status LocalCluster::CheckIsHere() const {
+  for (std::uint32_t node = 0; node < options_.nodes; ++node) {
+    if (Status here = CheckMayMoveHere(Folder(node)); !here) return here;
+  }
+  return {};
+}
+
+bool LocalCluster::HasDataIn(const fs::path& place) const {
+  for (std::uint32_t node = 0; node < options_.nodes; ++node) {
+    for (const fs::path& data : DataDirs(node)) {
+      if (!DataFolder{data}.Exists() && DataFolder{place / data.filename()}.Exists()) return true;
+    }
+  }
+  return false;
+}
+
+Status LocalCluster::Follow(const fs::path& memory_dir, const fs::path& flash_dir) {
+  options_.memory_dir = memory_dir;
+  options_.flash_dir = flash_dir;
+  return StopAll().and_then([&] { return Save(); });
 }
 
 fs::path LocalCluster::cluster_file() const { return folder_ / kClusterFileName; }
@@ -230,14 +264,14 @@ Status LocalCluster::Found() {
   address_ = NewLoopbackAddress();
   return CreateFolders(folder_)
       .and_then([&] { return AllotPorts(); })
+      .and_then([&] { return Save(); })  // First, or a lone cluster file would pass for `init`'s.
       .and_then([&] {
         wire::ClusterFile file{.credentials = wire::NewCredentials(), .policy = options_.policy};
         for (std::size_t node = 0; node < options_.nodes; ++node) {
           file.founders.push_back({address_, ports_[2 * node]});
         }
         return wire::WriteClusterFile(cluster_file(), file);
-      })
-      .and_then([&] { return Save(); });
+      });
 }
 
 Status LocalCluster::AllotPorts() {
@@ -274,6 +308,7 @@ std::vector<std::string> LocalCluster::CommandLine(NodeId node) const {
   if (!options_.flash_dir.empty()) add("--flash-dir", options_.flash_dir.native());
   if (!options_.memory_dir.empty()) add("--memory-dir", options_.memory_dir.native());
   if (options_.metrics_port != 0) add("--metrics-port", options_.metrics_port + node);
+  if (unreleased_ == Unreleased::kDiscard) command.emplace_back("--discard");
   if (options_.temporary) add("--owner", ::getpid());
   return command;
 }
@@ -288,6 +323,10 @@ Awaited LocalCluster::Running() const {
 
 Error LocalCluster::FailedToStart(NodeId node) const {
   std::string why = LastWords(CrashOutput(node));
+  std::error_code unknown;
+  if (why.empty() && fs::space(folder_, unknown).available == 0) {
+    why = fmt::format("the file system of {} is full", Quoted(folder_.native()));
+  }
   if (why.empty()) why = "it said nothing, as when it is killed for lack of memory";
   return {Code::kSystem, fmt::format("node {} stopped as it was starting: {}", node, why)};
 }

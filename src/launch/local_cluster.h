@@ -47,7 +47,8 @@ class LocalCluster {
   static constexpr Timeout kStartTimeout = std::chrono::seconds(120);
 
   // Founds a new cluster in `folder`, in place of a dead one's leftovers, and waits until it takes
-  // puts. `program` is the sluice command. On failure nothing is left behind.
+  // puts. `program` is the sluice command. On failure nothing is left behind, unless a put
+  // has been acknowledged.
   [[nodiscard]] static Result<LocalCluster> Create(const std::filesystem::path& program,
                                                    const std::filesystem::path& folder,
                                                    const LocalOptions& options,
@@ -61,6 +62,16 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path cluster_file() const;
   // `nodes` counts added and removed nodes too: ids are below it.
   [[nodiscard]] const LocalOptions& options() const { return options_; }
+
+  // Refuses if steps may need the memory that its nodes have on another machine.
+  [[nodiscard]] Status CheckIsHere() const;
+  // Whether data folders that are missing from where they were recorded lie in `place`.
+  [[nodiscard]] bool HasDataIn(const std::filesystem::path& place) const;
+  // Stops the nodes, and has them look in these places from now on.
+  [[nodiscard]] Status Follow(const std::filesystem::path& memory_dir,
+                              const std::filesystem::path& flash_dir);
+  // Whether the nodes that it starts go on without data that is missing.
+  void set_unreleased(Unreleased unreleased) { unreleased_ = unreleased; }
 
   // Starts the nodes that are not running, except removed ones, and waits until all take puts.
   [[nodiscard]] Status Up(Timeout timeout = kStartTimeout);
@@ -98,6 +109,7 @@ class LocalCluster {
 
   [[nodiscard]] NodeFolder Folder(NodeId node) const;
   [[nodiscard]] Status Found();
+  [[nodiscard]] Status Undo();
   [[nodiscard]] Status AllotPorts();
   [[nodiscard]] Status Save() const;
   [[nodiscard]] std::vector<std::string> CommandLine(NodeId node) const;
@@ -110,6 +122,7 @@ class LocalCluster {
   std::filesystem::path program_;
   std::filesystem::path folder_;
   LocalOptions options_;
+  Unreleased unreleased_ = Unreleased::kRefuse;
   std::string address_;
   std::vector<std::uint16_t> ports_;  // Control, then data, for each node.
   std::map<NodeId, pid_t> children_;  // Started by this object, and not yet reaped.

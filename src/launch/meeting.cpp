@@ -22,7 +22,7 @@ Result<wire::ClusterFile> Meeting::Attend(NodeId node, std::uint32_t founders,
   const Status met = Retry(timeout, [&]() -> Status {
     const auto cluster = Founded();
     if (cluster) return {};
-    if (node != 0) return Fail(cluster.error());
+    if (node != 0 || !IsRetryable(cluster.error().code)) return Fail(cluster.error());
     return Roll(founders).and_then([&](std::vector<Address> addresses) {
       if (IsLocalCluster(folder_)) ::unlink((folder_ / kLocalFileName).c_str());
       return wire::WriteClusterFile(folder_ / kClusterFileName, {wire::NewCredentials(IdPrefix()),
@@ -59,10 +59,18 @@ std::string Meeting::IdPrefix() const {
 }
 
 Result<wire::ClusterFile> Meeting::Founded() const {
-  auto cluster = wire::ReadClusterFile(folder_ / kClusterFileName);
+  auto cluster = wire::ReadOwnClusterFile(folder_ / kClusterFileName);
+  if (!cluster && cluster.error().code == Code::kDenied) return cluster;
   if (cluster && cluster->credentials.cluster_id.starts_with(IdPrefix())) return cluster;
   return Fail(Code::kUnavailable, "run {} has no cluster yet: {}", Quoted(run_),
               cluster ? "the folder holds another run's" : cluster.error().message);
+}
+
+std::optional<NodeRecord> Meeting::RecordIn(const NodeFolder& node) const {
+  for (const auto& record : {node.ReadArrival(), node.Read()}) {
+    if (record && record->run == run_) return *record;
+  }
+  return std::nullopt;
 }
 
 Result<std::vector<Address>> Meeting::Roll(std::uint32_t founders) const {
@@ -70,8 +78,7 @@ Result<std::vector<Address>> Meeting::Roll(std::uint32_t founders) const {
   std::vector<Whereabouts> whereabouts;
   std::vector<NodeId> absent;
   for (std::uint32_t node = 0; node < founders; ++node) {
-    const auto record = NodeFolder::In(folder_, node).Read();
-    if (record && record->run == run_) {
+    if (const auto record = RecordIn(NodeFolder::In(folder_, node))) {
       addresses.push_back(record->control);
       whereabouts.push_back({record->machine, record->control.host, record->networks});
     } else {
@@ -90,8 +97,8 @@ Result<std::vector<Address>> Meeting::Roll(std::uint32_t founders) const {
 Error Meeting::WhyNotFounded(const Error& cause) const {
   if (!IsRetryable(cause.code)) return cause;
   for (const NodeFolder& node : NodeFolder::FindAll(folder_)) {
-    const auto record = node.Read();
-    if (!record || record->run != run_) continue;
+    const auto record = RecordIn(node);
+    if (!record) continue;
     const auto roll = Roll(record->founders);
     return roll ? cause : roll.error();
   }

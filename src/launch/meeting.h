@@ -1,6 +1,6 @@
 // How nodes that share only a folder found a cluster.
 //
-// Each writes its address in its own record. Node 0 waits for all the records of its run and writes
+// Each writes its address in its own folder. Node 0 waits for all the records of its run and writes
 // the cluster file, whose id starts with a digest of the run's name. Whatever bears another name is
 // left over from an earlier run, and is ignored until it is replaced.
 #pragma once
@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <string>
 
+#include "launch/node_folder.h"
 #include "launch/readiness.h"
 #include "wire/cluster_file.h"
 
@@ -32,6 +33,7 @@ class Meeting {
 
  private:
   [[nodiscard]] std::string IdPrefix() const;
+  [[nodiscard]] std::optional<NodeRecord> RecordIn(const NodeFolder& node) const;
   // The founders' addresses, or a retryable error that names those not yet there.
   [[nodiscard]] Result<std::vector<Address>> Roll(std::uint32_t founders) const;
   [[nodiscard]] Error WhyNotFounded(const Error& cause) const;

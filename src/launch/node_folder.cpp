@@ -5,7 +5,10 @@
 
 #include <algorithm>
 
+#include "io/files.h"
+#include "io/ownership.h"
 #include "launch/machine.h"
+#include "node/replication/disk_copy.h"
 #include "wire/settings_file.h"
 
 namespace sluice {
@@ -22,8 +25,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holdings, index, oldest_live, step_count, ste
 namespace launch {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, id, machine, home, control, networks,
-                                                run, founders, cluster_id, memory, memory_folder,
-                                                flash_folder, removed, has_left, stopped, holdings,
+                                                run, founders, cluster_id, cluster_file, memory,
+                                                memory_folder, flash_folder, removed, has_left,
+                                                stopped, discarded, logs_to_file, holdings,
                                                 founding, founded_file)
 
 namespace {
@@ -31,6 +35,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kRecordName = "node.json";
+constexpr const char* kArrivalName = "arrival.json";
 constexpr const char* kLockName = "node.lock";
 constexpr std::string_view kNodePrefix = "node-";
 
@@ -39,14 +44,17 @@ constexpr FileLock kWholeFile{.l_type = F_WRLCK, .l_whence = SEEK_SET};
 
 Result<io::Descriptor> OpenLock(const fs::path& folder, int flags) {
   const fs::path path = folder / kLockName;
-  io::Descriptor lock(::open(path.c_str(), flags | O_CLOEXEC, 0600));
+  io::Descriptor lock(::open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock) return Fail(wire::FileError("open", path, errno));
   return lock;
 }
 
 bool IsNodeFolder(const fs::path& path) {
   std::error_code unreadable;
-  return fs::exists(path / kLockName, unreadable);
+  const NodeFolder folder(path);
+  return io::IsOwn(path) &&
+         (fs::exists(path / kLockName, unreadable) || folder.Read() ||
+          fs::exists(folder.ledger_folder() / node::DiskCopy::kName, unreadable));
 }
 
 }  // namespace
@@ -100,28 +108,50 @@ Result<io::Descriptor> NodeFolder::Claim() const {
 }
 
 std::optional<pid_t> NodeFolder::Pid() const {
+  if (!io::IsOwn(path_)) return std::nullopt;
   const auto lock = OpenLock(path_, O_RDONLY);
   FileLock holder = kWholeFile;
   if (!lock || ::fcntl(lock->get(), F_GETLK, &holder) != 0) return std::nullopt;
   if (holder.l_type == F_UNLCK || holder.l_pid <= 0) return std::nullopt;
+  // A shared file system may give the id of a process on another machine.
+  const auto arrival = ReadArrival();
+  if (arrival && arrival->machine != HostName()) return std::nullopt;
   return holder.l_pid;
 }
 
-Result<NodeRecord> NodeFolder::Read() const {
-  return wire::ReadJson(path_ / kRecordName, [&](const nlohmann::json& document) {
+Result<NodeRecord> NodeFolder::Read() const { return ReadRecord(kRecordName); }
+Result<NodeRecord> NodeFolder::ReadArrival() const { return ReadRecord(kArrivalName); }
+
+Result<NodeRecord> NodeFolder::ReadRecord(const char* name) const {
+  const auto interpret = [&](const nlohmann::json& document) {
     auto record = document.get<NodeRecord>();
+    document.at("machine").get_to(record.machine);  // Without it, the file is somebody else's.
     for (std::string* folder : {&record.memory_folder, &record.flash_folder}) {
       const fs::path inside = path_ / fs::path(*folder).filename();
-      std::error_code unreadable;
-      if (!folder->empty() && fs::exists(inside, unreadable)) *folder = fs::absolute(inside);
+      if (!folder->empty() && io::IsOwn(inside)) *folder = fs::absolute(inside);
     }
     return Result<NodeRecord>(std::move(record));
-  });
+  };
+  return wire::ReadJson(path_ / name, interpret, wire::Trust::kOwn);
 }
 
 Status NodeFolder::Write(const NodeRecord& record) const {
-  return wire::WriteJson(path_ / kRecordName, record);
+  nlohmann::json document = record;
+  // Release 0.1.0 would misread the node's data, and refuses a record that lacks this field.
+  if (!record.removed) document.erase("removed");
+  // A node that was killed can then start again on a full disk.
+  const auto same = [&](const nlohmann::json& written) {
+    return Result<bool>(written == document);
+  };
+  if (wire::ReadJson(path_ / kRecordName, same).value_or(false)) return {};
+  return wire::WriteJson(path_ / kRecordName, document);
 }
+
+Status NodeFolder::WriteArrival(const NodeRecord& record) const {
+  return wire::WriteJson(path_ / kArrivalName, record);
+}
+
+void NodeFolder::ForgetArrival() const { wire::RemoveText(path_ / kArrivalName); }
 
 bool NodeFolder::WasRemoved() const {
   const auto record = Read();
@@ -159,16 +189,21 @@ std::optional<fs::path> NodeFolder::Original() const {
   return last;
 }
 
+bool NodeFolder::MayBeCopy() const {
+  const auto record = Read();
+  if (!record || !record->home.empty() || DataFolder{record->memory_folder}.Signer()) return false;
+  return std::ranges::any_of(record->DataFolders(), [&](const DataFolder& data) {
+    return data.Exists() && data.path.parent_path() != fs::absolute(path_) &&
+           data.origin != DataFolder::OriginOf(ClusterFolder(record->id));
+  });
+}
+
 std::vector<DataFolder> NodeFolder::OwnData() const {
-  const NodeRecord record = Read().value_or(NodeRecord{});
+  const auto read = Read();
+  if (!read) return DataFolder::FindIn(fs::absolute(path_));
+  const NodeRecord& record = *read;
   std::vector<DataFolder> folders = record.DataFolders();
-  // A node of release 0.1 leaves no path behind. Its lock still shows that it runs from elsewhere.
-  const auto runs_elsewhere = [&] {
-    if (!record.home.empty() || record.memory_folder.empty()) return false;
-    const auto user = NodeFolder(record.memory_folder).Pid();
-    return user && user != Pid();
-  };
-  if (Original() || runs_elsewhere()) {
+  if (!IsHere() || Original() || MayBeCopy()) {
     std::erase_if(folders, [&](const DataFolder& data) {
       return data.path.parent_path() != fs::absolute(path_);
     });
@@ -176,36 +211,87 @@ std::vector<DataFolder> NodeFolder::OwnData() const {
   return folders;
 }
 
-node::Holdings NodeFolder::Inspect() const {
-  const auto record = Read();
-  if (!record) return {};
-  if (!IsHere()) {
-    if (record->stopped || record->memory_folder.empty()) return record->holdings;
-    return {.doubt = fmt::format("node {} did not stop in good order, and its files are on {}",
-                                 record->id, Quoted(record->machine))};
-  }
-  node::Holdings holdings;
-  for (const DataFolder& data : OwnData()) {
-    if (!data.Exists()) continue;
-    holdings.Add(record->holdings);
-    holdings.Add(node::Holdings::In(data.path));
-  }
-  // It names the steps that a reboot has left on flash. Otherwise it may only be out of date.
-  if (holdings.Unreleased()) holdings.Add(node::Holdings::InDiskCopy(ledger_folder()));
+// A node that stopped in good order had read its copy on disk, and knew at least as much.
+node::Holdings NodeFolder::LastWord(const NodeRecord& record) const {
+  node::Holdings holdings = record.holdings;
+  holdings.current = record.stopped && holdings.index > 0;
+  if (!holdings.current) holdings.Add(node::Holdings::InDiskCopy(ledger_folder()));
   return holdings;
 }
 
-Status NodeFolder::RemoveData(std::vector<DataFolder> folders) const {
-  folders.push_back({ledger_folder()});
-  return RemoveAll(folders);
+node::Holdings NodeFolder::Inspect() const {
+  const auto read = Read();
+  if (!read && read.error().code != Code::kUnavailable) return {.doubt = read.error().message};
+  const NodeRecord record = read.value_or(NodeRecord{});
+  if (record.discarded) return {};
+  node::Holdings holdings = LastWord(record);
+  if (!IsHere() && !record.stopped && !record.memory_folder.empty()) {
+    holdings.Add(
+        {.doubt = fmt::format("node {} did not stop in good order, and its files are on {}",
+                              record.id, Quoted(record.machine))});
+  }
+  if (MayBeCopy()) holdings.Add({.doubt = "its data was made for a folder at another path"});
+  for (const DataFolder& data : OwnData()) {
+    if (data.Exists()) holdings.Add(node::Holdings::In(data.path));
+  }
+  return holdings;
+}
+
+node::Holdings NodeFolder::InspectLedger() const {
+  const NodeRecord record = Read().value_or(NodeRecord{});
+  if (record.discarded) return {};
+  node::Holdings holdings = LastWord(record);
+  if (IsHere() && DataFolder{record.memory_folder}.Exists()) {
+    holdings.Add(node::Holdings::InLog(record.memory_folder));
+  }
+  return holdings.LedgerOnly();
+}
+
+Status NodeFolder::Discard(NodeRecord record) const {
+  record.stopped = record.discarded = true;
+  record.holdings = {};
+  // Neither waits on the other's success: flash may have failed, and this folder may have been
+  // deleted or moved. A record that is not written only makes `down` more careful.
+  std::ignore = Write(record);
+  return RemoveAll(record.DataFolders());
+}
+
+Status NodeFolder::RemoveData() const {
+  const Status removed = RemoveAll(OwnData());
+  RemoveLedger();
+  if (auto record = Read()) {
+    record->stopped = record->discarded = true;
+    record->holdings = {};
+    std::ignore = Write(*record);
+  }
+  return removed;
+}
+
+// The folder may have been there before, with files of the user's own.
+void NodeFolder::RemoveLedger() const {
+  if (!io::IsOwn(ledger_folder())) return;
+  for (const fs::path& draft : EntriesStartingWith(ledger_folder(), io::kDraftPrefix)) {
+    ::unlink(draft.c_str());
+  }
+  for (const char* name : {node::DiskCopy::kName, node::DiskCopy::kNoteName}) {
+    ::unlink((ledger_folder() / name).c_str());
+  }
+  ::rmdir(ledger_folder().c_str());
 }
 
 Status NodeFolder::Remove() const {
+  const auto record = Read();
+  // One that is named otherwise is a --state-dir, where such logs may be the user's own.
+  const bool made = path_.filename().native().starts_with(kNodePrefix);
   return RemoveData().map([&] {
-    if (const auto record = Read(); record && !Original()) ::unlink(record->founded_file.c_str());
-    for (const char* name : {kRecordName, "node.log", "node.1.log", "crash.log", kLockName}) {
-      ::unlink((path_ / name).c_str());
+    if (record && !Original()) ::unlink(record->founded_file.c_str());
+    if (made) ::unlink(crash_file().c_str());
+    for (const char* name : {"node.log", "node.1.log"}) {
+      if (made || (record && record->logs_to_file)) ::unlink((path_ / name).c_str());
     }
+    ForgetArrival();
+    wire::RemoveText(path_ / kRecordName);
+    ::unlink((path_ / kLockName).c_str());
     ::rmdir(path_.c_str());
   });
 }
@@ -214,7 +300,16 @@ bool IsLocalCluster(const fs::path& cluster_folder) {
   const auto has_ports = [](const nlohmann::json& document) -> Result<bool> {
     return document.contains("options") && document.contains("ports");
   };
-  return wire::ReadJson(cluster_folder / kLocalFileName, has_ports).value_or(false);
+  return wire::ReadJson(cluster_folder / kLocalFileName, has_ports, wire::Trust::kOwn)
+      .value_or(false);
+}
+
+fs::path MemoryPlaceOf(const fs::path& cluster_folder) {
+  const auto given = [](const nlohmann::json& document) -> Result<std::string> {
+    return document.at("options").at("memory_dir").get<std::string>();
+  };
+  const auto place = wire::ReadJson(cluster_folder / kLocalFileName, given, wire::Trust::kOwn);
+  return place && !place->empty() ? fs::path(*place) : kSharedMemory;
 }
 
 Status RemoveAll(const std::vector<DataFolder>& folders) {

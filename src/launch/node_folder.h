@@ -28,16 +28,19 @@ struct NodeRecord {
   std::vector<std::string> networks;  // As in Whereabouts.
   std::string run;  // With `founders`: the meeting in a shared folder that it came to, if any.
   std::uint32_t founders = 0;
-  std::string cluster_id;   // Empty until the meeting has ended, as is the rest.
-  FoundingId founding = 0;  // Of the last ledger that it had.
+  std::string cluster_id;    // Empty until the meeting has ended, as is the rest.
+  std::string cluster_file;  // As the node was given it.
+  FoundingId founding = 0;   // Of the last ledger that it had.
   // The note beside a cluster file that `sluice down` leaves, which goes with this folder.
   std::string founded_file;
   std::uint64_t memory = 0;
   std::string memory_folder;
   std::string flash_folder;
   bool removed = false;
-  bool has_left = false;  // It was removed once, so its cluster has certainly been founded.
-  bool stopped = false;   // Its last process ended in good order, and left `holdings`.
+  bool has_left = false;   // It was removed once, so its cluster has certainly been founded.
+  bool stopped = false;    // It ended in good order, and `holdings` has all that it held.
+  bool discarded = false;  // Its data folders were given up on purpose, so nobody need miss them.
+  bool logs_to_file = false;
   node::Holdings holdings;
 
   // Those that are recorded, whether they exist or not.
@@ -48,7 +51,7 @@ class NodeFolder {
  public:
   explicit NodeFolder(std::filesystem::path path) : path_(std::move(path)) {}
   [[nodiscard]] static NodeFolder In(const std::filesystem::path& cluster_folder, NodeId node);
-  // Those in `cluster_folder`, or that folder itself if it is a node's.
+  // This user's in `cluster_folder`, or that folder itself if it is a node's.
   [[nodiscard]] static std::vector<NodeFolder> FindAll(const std::filesystem::path& cluster_folder);
   // The one that has signed `data`, if it still records it.
   [[nodiscard]] static std::optional<NodeFolder> KeeperOf(const DataFolder& data);
@@ -70,6 +73,10 @@ class NodeFolder {
   // kUnavailable if no node has started here. Data folders inside this one move with it.
   [[nodiscard]] Result<NodeRecord> Read() const;
   [[nodiscard]] Status Write(const NodeRecord& record) const;
+  // What a node writes instead while its run is being founded and the record is another run's.
+  [[nodiscard]] Result<NodeRecord> ReadArrival() const;
+  [[nodiscard]] Status WriteArrival(const NodeRecord& record) const;
+  void ForgetArrival() const;
   [[nodiscard]] bool WasRemoved() const;
   // Changes that for a node that is not running. Does nothing if it never ran.
   [[nodiscard]] Status SetRemoved(bool removed) const;
@@ -77,24 +84,38 @@ class NodeFolder {
   [[nodiscard]] bool IsHere() const;
   // If this folder is a copy, and not one that was moved: the folder that has the node's data.
   [[nodiscard]] std::optional<std::filesystem::path> Original() const;
+  // Release 0.1.0 recorded no path, so a copy of its folder looks the same as one that was moved.
+  [[nodiscard]] bool MayBeCopy() const;
 
-  // Its data folders. A copy has only those inside itself.
+  // Its data folders. A copy, or a node on another machine, has only those inside this one.
   [[nodiscard]] std::vector<DataFolder> OwnData() const;
-  // What those hold, or for a node on another machine, what it last said of them.
+  // What those hold, and what its record and its copy of the ledger say.
   [[nodiscard]] node::Holdings Inspect() const;
+  // Only what its copies of the ledger say, as far as they can be read.
+  [[nodiscard]] node::Holdings InspectLedger() const;
+  // It has left its cluster, and holds nothing that a step may need.
+  [[nodiscard]] bool IsSpent() const { return WasRemoved() && !Inspect().Unreleased(); }
+
+  // Removes the data folders of `record`, and writes that down. The copy of the ledger stays, from
+  // which a later process learns what was lost.
+  [[nodiscard]] Status Discard(NodeRecord record) const;
   // Removes its data folders and its copy of the ledger.
-  [[nodiscard]] Status RemoveData() const { return RemoveData(OwnData()); }
-  // For its own process, which knows the data folders even if the record has been deleted.
-  [[nodiscard]] Status RemoveData(std::vector<DataFolder> folders) const;
+  [[nodiscard]] Status RemoveData() const;
+  void RemoveLedger() const;
   // Removes the data and the folder's own files, and the folder if that empties it.
   [[nodiscard]] Status Remove() const;
 
  private:
+  [[nodiscard]] Result<NodeRecord> ReadRecord(const char* name) const;
+  [[nodiscard]] node::Holdings LastWord(const NodeRecord& record) const;
+
   std::filesystem::path path_;
 };
 
 // Whether `sluice up` made the cluster in this folder.
 [[nodiscard]] bool IsLocalCluster(const std::filesystem::path& cluster_folder);
+// The --memory-dir of such a cluster, and otherwise the usual place.
+[[nodiscard]] std::filesystem::path MemoryPlaceOf(const std::filesystem::path& cluster_folder);
 
 // Tries every one, since a failed device must not keep the rest from being freed.
 [[nodiscard]] Status RemoveAll(const std::vector<DataFolder>& folders);

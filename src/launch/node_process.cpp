@@ -8,17 +8,22 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/text.h"
 #include "io/file_size_limit.h"
+#include "io/ownership.h"
 #include "io/threads.h"
 #include "launch/addresses.h"
+#include "launch/flash_folder.h"
 #include "launch/leftovers.h"
 #include "launch/machine.h"
 #include "launch/meeting.h"
 #include "launch/node_folder.h"
 #include "launch/process.h"
-#include "launch/turn.h"
+#include "launch/succession.h"
+#include "launch/take_down.h"
+#include "node/arena_file.h"
 #include "node/daemon.h"
 
 namespace sluice::launch {
@@ -55,12 +60,8 @@ class NodeProcess {
   }
 
  private:
-  [[nodiscard]] bool Meets() const { return !options_.shared_dir.empty(); }
+  [[nodiscard]] bool Meets() const { return options_.Meets(); }
   [[nodiscard]] bool IsFounder() const { return options_.id < cluster_.founders.size(); }
-
-  [[nodiscard]] fs::path MemoryPlace() const {
-    return fs::absolute(options_.memory_dir.empty() ? kSharedMemory : options_.memory_dir);
-  }
 
   [[nodiscard]] std::size_t NodesHere() const {
     const auto count = std::ranges::count(cluster_.founders, record_.control.host, &Address::host);
@@ -68,10 +69,15 @@ class NodeProcess {
   }
 
   Status ReadCluster() {
-    if (Meets()) return wire::CheckFounding(options_.founders, options_.policy);
-    auto cluster = wire::ReadClusterFile(options_.cluster_file);
+    if (Meets()) {
+      Status possible = wire::CheckFounding(options_.founders, options_.policy);
+      if (!possible) return possible;
+    }
+    auto cluster = Meets() ? Meeting(options_.shared_dir, options_.run).Founded()
+                           : wire::ReadOwnClusterFile(options_.cluster_file);
+    if (!cluster && Meets() && IsRetryable(cluster.error().code)) return {};
     if (!cluster) return Fail(Code::kSystem, "{}", cluster.error().message);
-    cluster_ = std::move(*cluster);
+    founded_ = cluster_ = std::move(*cluster);
     return {};
   }
 
@@ -87,74 +93,15 @@ class NodeProcess {
     spdlog::cfg::load_env_levels();
   }
 
-  // Takes over the record of this node's last process, or starts a new one.
   Status Recall() {
-    const auto last = folder_.Read();
-    if (!last && last.error().code != Code::kUnavailable) return Fail(last.error());
-    if (last && (!Meets() || last->run == options_.run)) return Resume(*last);
-    if (Status free = last ? CheckEarlierRun(*last) : CheckNobodyWrites(); !free) return free;
-    record_.id = options_.id;
-    record_.machine = HostName();
-    record_.home = folder_.path();
-    record_.run = options_.run;
-    record_.founders = options_.founders;
-    return folder_.IsHere() ? folder_.RemoveData() : folder_.RemoveData({});
-  }
-
-  // A node whose folder was deleted has lost its lock there, but still writes its ledger there.
-  [[nodiscard]] Status CheckNobodyWrites() const {
-    for (const DataFolder& memory : DataFolder::FindIn(MemoryPlace())) {
-      if (memory.Signer() != folder_.path() || !NodeFolder(memory.path).Pid()) continue;
-      return Fail(Code::kConflict,
-                  "a node is already running in {}, which was deleted: stop it with `sluice down`",
-                  Quoted(folder_.path().native()));
-    }
-    return {};
-  }
-
-  // After a requeue, or outside its Slurm job, the command that restarts a node names another run.
-  [[nodiscard]] Status CheckEarlierRun(const NodeRecord& last) const {
-    const std::string as_before =
-        last.founders == 0 ? "its own command" : "--run " + Quoted(last.run);
-    if (AskCluster(options_.shared_dir, last.cluster_id)) {
-      return Fail(Code::kConflict,
-                  "{} holds a running cluster that is not run {}: restart this node with {}, or "
-                  "stop that cluster with `sluice down`",
-                  Quoted(options_.shared_dir.native()), Quoted(options_.run), as_before);
-    }
-    if (options_.earlier_run == Unreleased::kDiscard) return {};
-    node::Holdings holdings = folder_.Inspect();
-    // Only a voter's files name the steps. The others' files may be going just now.
-    for (const NodeFolder& peer : NodeFolder::FindAll(options_.shared_dir)) {
-      const auto record = peer.Read();
-      if (!record || record->cluster_id != last.cluster_id || record->id == last.id) continue;
-      holdings.Add(peer.Inspect().LedgerOnly());
-    }
-    return CheckReleased(holdings, options_.shared_dir,
-                         fmt::format("to have them back, start this node on {} with {}",
-                                     Quoted(last.machine), as_before));
-  }
-
-  Status Resume(const NodeRecord& last) {
-    const bool same = Meets() ? last.machine == HostName() && last.founders == options_.founders
-                              : last.cluster_id == cluster_.credentials.cluster_id;
-    if (!same || last.id != options_.id) {
-      return Fail(Code::kConflict, "{} belongs to node {} on {}, of a cluster set up otherwise: {}",
-                  Quoted(folder_.path().native()), last.id, Quoted(last.machine),
-                  Meets() ? "give this run another name with --run"
-                          : "choose another --state-dir, or clear it with `sluice down`");
-    }
-    if (const auto original = folder_.Original()) {
-      return Fail(Code::kConflict,
-                  "{} is a copy of {}, whose data it would take: start the node there, or delete "
-                  "that folder if this one replaces it",
-                  Quoted(folder_.path().native()), Quoted(original->native()));
-    }
-    record_ = last;
-    record_.removed = false;  // It joins again, with whatever it has kept.
-    record_.machine = HostName();
-    record_.home = folder_.path();
-    return {};
+    return Inherit(options_, folder_, founded_).map([&](Inheritance heir) {
+      record_ = std::move(heir.record);
+      replaces_run_ = heir.replaces_run;
+      awaits_flash_ = heir.awaits_flash;
+      record_.logs_to_file |= options_.log_to_file;
+      if (!Meets()) record_.cluster_file = fs::absolute(options_.cluster_file);
+      stopped_before_ = record_.stopped || record_.memory_folder.empty();
+    });
   }
 
   Status Bind() {
@@ -165,10 +112,15 @@ class NodeProcess {
       control.host = bind_host_ = *address;
     }
     if (options_.control_port != 0) control.port = options_.control_port;
-    if (IsFounder()) control = cluster_.founders[options_.id];
+    if (IsFounder() && !Meets()) control = cluster_.founders[options_.id];
     const bool is_ipv6 = control.host.find(':') != std::string::npos;
     if (bind_host_.empty()) bind_host_ = is_ipv6 ? "::" : "0.0.0.0";
-    auto daemon = Daemon::Bind({bind_host_, control.port});
+    // One that has lost its record is still sought where the file lists it. On another machine that
+    // port may be taken, and then any will do.
+    const wire::NodeAddresses listed = cluster_.Contacts();
+    const bool sought = control.port == 0 && listed.contains(options_.id);
+    auto daemon = Daemon::Bind({bind_host_, sought ? listed.at(options_.id).port : control.port});
+    if (!daemon && sought) daemon = Daemon::Bind({bind_host_, 0});
     if (!daemon) return Fail(Code::kSystem, "{}", daemon.error().message);
     daemon_.emplace(std::move(*daemon));
     record_.control = {control.host, daemon_->control_port()};
@@ -179,7 +131,13 @@ class NodeProcess {
   Status Meet() {
     if (!Meets()) return {};
     const Meeting meeting(options_.shared_dir, options_.run);
-    if (Status written = folder_.Write(record_); !written) return written;
+    // The earlier run keeps its record and its data until every founder has agreed to replace it.
+    const bool defers = replaces_run_ && !folder_.Read().value_or(NodeRecord{}).cluster_id.empty();
+    if (!defers) folder_.ForgetArrival();
+    if (Status written = defers ? folder_.WriteArrival(record_) : folder_.Write(record_);
+        !written) {
+      return written;
+    }
     // A node that has been in a cluster never founds another: that would discard the first's data.
     const bool returning = !record_.cluster_id.empty();
     auto cluster = returning ? meeting.Founded()
@@ -198,7 +156,10 @@ class NodeProcess {
                   Quoted(options_.run), cluster->policy.data, cluster->policy.parity);
     }
     cluster_ = std::move(*cluster);
-    return {};
+    if (!replaces_run_) return {};
+    return folder_.RemoveData().and_then([&] { return folder_.Write(record_); }).map([&] {
+      folder_.ForgetArrival();
+    });
   }
 
   void ChooseHost() {
@@ -211,16 +172,17 @@ class NodeProcess {
 
   Status OpenMemory() {
     record_.cluster_id = cluster_.credentials.cluster_id;
-    std::error_code unreadable;
-    const std::uint64_t arena_bytes =
-        fs::file_size(fs::path(record_.memory_folder) / "arena", unreadable);
-    const bool kept = !record_.memory_folder.empty() && !unreadable;
-    const fs::path parent = kept ? fs::path(record_.memory_folder).parent_path() : MemoryPlace();
+    const Result<std::uint64_t> arena_bytes = node::ArenaBytes(record_.memory_folder);
+    if (!arena_bytes) return Fail(arena_bytes.error());
+    const bool kept = *arena_bytes != 0;
+    const fs::path parent =
+        kept ? fs::path(record_.memory_folder).parent_path() : options_.MemoryPlace();
     if (Meets()) {
-      ReclaimEarlierClusters(options_.shared_dir, parent, record_.cluster_id, options_.earlier_run);
+      ReclaimEarlierClusters(options_.shared_dir, parent, record_.cluster_id, options_.unreleased);
     }
     const MemoryLimit limit = FindMemoryLimit();
     const MemoryRoom room = MemoryRoom::Of(parent);
+    if (record_.memory == 0 && kept && options_.memory) record_.memory = *options_.memory;
     if (record_.memory == 0) {
       record_.memory = std::min({DefaultMemory(limit, NodesHere()), MemoryThatFits(room.free),
                                  MemoryThatFits(room.total / NodesHere())});
@@ -236,7 +198,7 @@ class NodeProcess {
         node::ShareMemory(record_.memory, cluster_.founders.size(), options_.ledger_memory);
     if (!shares) return Fail(shares.error());
     shares_ = *shares;
-    if (kept && arena_bytes != 0 && arena_bytes != shares_.arena_bytes) {
+    if (kept && *arena_bytes != shares_.arena_bytes) {
       return Fail(Code::kConflict,
                   "this node holds data under another --ledger-memory, or from another release: "
                   "start it as before, and drain it first");
@@ -247,7 +209,7 @@ class NodeProcess {
           "its arena is a file of {}, and `ulimit -f` allows {}: raise that, or lower --memory",
           FormatSize(shares_.arena_bytes), FormatSize(io::LargestFileBytes()));
     }
-    if (kept && arena_bytes != 0) return OpenMemoryIn(parent);
+    if (kept) return OpenMemoryIn(parent);
     return CheckRoom(parent, room).and_then([&] { return OpenMemoryIn(parent); });
   }
 
@@ -268,51 +230,54 @@ class NodeProcess {
   }
 
   Status OpenMemoryIn(const fs::path& parent) {
-    return Reserve(parent, "memory", record_.memory_folder)
+    return Reserve(parent, DataKind::kMemory, record_.memory_folder)
         .and_then([&] { return NodeFolder(record_.memory_folder).Claim(); })
         .and_then([&](io::Descriptor lock) {
           memory_lock_ = std::move(lock);
           return DataFolder{record_.memory_folder}.Sign(folder_.path());
         })
-        .and_then([&] { return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes); })
-        .map([&] {
-          // The kernel then frees it however the process ends, even by SIGKILL.
-          if (options_.discard_on_exit) ::unlink((record_.memory_folder + "/arena").c_str());
-        });
+        .and_then([&] { return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes); });
   }
 
   Status OpenFlash() {
     std::error_code unreadable;
-    const bool kept = !fs::is_empty(record_.flash_folder, unreadable) && !unreadable;
-    if (options_.flash == 0 && kept) {
+    const bool kept = DataFolder{record_.flash_folder}.Exists() &&
+                      !fs::is_empty(record_.flash_folder, unreadable);
+    if (options_.flash == 0 && (kept || awaits_flash_)) {
       return Fail(Code::kConflict, "this node holds spilled data: give it its --flash again");
     }
-    if (options_.flash == 0) return {};
-    fs::path parent =
-        options_.flash_dir.empty() ? folder_.path() : fs::absolute(options_.flash_dir);
-    if (kept) parent = fs::path(record_.flash_folder).parent_path();
-    return Reserve(parent, "flash", record_.flash_folder)
-        .and_then([&] { return TakeTurn(record_.flash_folder, 10s); })
-        .and_then([&](io::Descriptor turn) {
-          flash_turn_ = std::move(turn);
-          return daemon_->OpenFlash(record_.flash_folder);
-        });
+    if (options_.flash == 0) {
+      if (!DataFolder{record_.flash_folder}.Exists()) record_.flash_folder.clear();
+      return {};
+    }
+    const fs::path parent =
+        kept ? fs::path(record_.flash_folder).parent_path() : options_.FlashPlace(folder_);
+    const auto rename = [this, parent] {
+      const std::scoped_lock lock(record_mutex_);
+      return Reserve(parent, DataKind::kFlash, record_.flash_folder).map([&] {
+        return fs::path(record_.flash_folder);
+      });
+    };
+    return (awaits_flash_ ? Status() : Reserve(parent, DataKind::kFlash, record_.flash_folder))
+        .and_then([&] { return OpenFlashFolder(record_.flash_folder, awaits_flash_, rename); })
+        .map([&](std::unique_ptr<io::Directory> flash) { daemon_->UseFlash(std::move(flash)); });
   }
 
   // Records a data folder before creating it, so that no crash can hide it from `sluice down`.
-  Status Reserve(const fs::path& parent, std::string_view kind, std::string& recorded) {
+  Status Reserve(const fs::path& parent, DataKind kind, std::string& recorded) {
     if (fs::path(recorded).parent_path() != parent) {
       recorded = parent / DataFolder::NameFor(folder_.ClusterFolder(record_.id), record_.cluster_id,
                                               record_.id, kind);
     }
+    if (io::IsForeign(recorded)) recorded = DataFolder::Renamed(recorded);
     return folder_.Write(record_).and_then([&] { return CreateFolders(parent); }).and_then([&] {
       return CreatePrivateFolder(recorded);
     });
   }
 
   Result<Daemon::Ending> Serve() {
-    record_.stopped = false;
-    record_.holdings = {};
+    record_.stopped = record_.discarded = false;
+    held_before_ = std::exchange(record_.holdings, {});
     if (Status written = folder_.Write(record_); !written) return Fail(written.error());
     node::NodeConfig config{.id = options_.id,
                             .cluster = cluster_,
@@ -360,6 +325,7 @@ class NodeProcess {
 
   // Only the first node in the cluster file can found. That file's folder may be read-only.
   void NoteFounding(FoundingId founding) {
+    const std::scoped_lock lock(record_mutex_);
     const bool first = options_.id == cluster_.Contacts().begin()->first;
     if (first && !OwnsClusterFile()) record_.founded_file = FoundedFile();
     if (std::exchange(record_.founding, founding) != founding) {
@@ -374,32 +340,50 @@ class NodeProcess {
   Status Leave(const Daemon::Ending& ending) {
     record_.removed = ending.why == Daemon::Exit::kRemoved;
     record_.has_left |= record_.removed;
-    const bool discards = options_.discard_on_exit || ending.why == Daemon::Exit::kOrphaned ||
-                          (record_.removed && !ending.needed);
-    if (record_.removed && !discards) {
+    if (ending.why == Daemon::Exit::kOrphaned || (record_.removed && !ending.needed)) {
+      folder_.RemoveLedger();
+      return folder_.Discard(record_);
+    }
+    if (ending.why == Daemon::Exit::kStopped && options_.discard_on_exit) {
+      return folder_.Discard(record_);
+    }
+    if (record_.removed) {
       spdlog::warn("it was removed while steps still had parts on it, so its files are kept");
     }
-    record_.stopped = true;
-    if (!discards) record_.holdings = ending.holdings;
-    // Neither waits on the other's success: a drained node's flash may have failed, and the folder
-    // may have been deleted or moved. A record that is not written only makes `down` more careful.
+    // A process that never heard from a leader has learned nothing that the last one did not know.
+    record_.stopped = ending.holdings.current || stopped_before_;
+    record_.holdings = ending.holdings;
+    if (!ending.holdings.current) record_.holdings.Add(held_before_);
+    // The folder may have been deleted or moved. Without the record, `down` is only more careful.
     const Status written = folder_.Write(record_);
-    const Status removed = discards ? folder_.RemoveData(record_.DataFolders()) : Status();
-    return removed.and_then([&] { return record_.removed ? written : Status(); });
+    return record_.removed ? written : Status();
   }
 
   const NodeOptions& options_;
   NodeFolder folder_;
   NodeRecord record_;
+  std::mutex record_mutex_;  // While the daemon's threads run.
   node::MemoryShares shares_;
+  std::optional<wire::ClusterFile> founded_;  // Before this process started.
   wire::ClusterFile cluster_;
+  bool replaces_run_ = false;
+  bool awaits_flash_ = false;
+  bool stopped_before_ = false;  // No earlier process has left anything untold.
+  node::Holdings held_before_;
   std::string bind_host_;
   io::Descriptor memory_lock_;  // Leads `sluice down` to this process once `folder_` is deleted.
-  io::Descriptor flash_turn_;   // Shows `sluice clean` that the folder is in use.
   std::optional<Daemon> daemon_;
 };
 
 }  // namespace
+
+fs::path NodeOptions::MemoryPlace() const {
+  return (fs::absolute(memory_dir.empty() ? kSharedMemory : memory_dir) / "").parent_path();
+}
+
+fs::path NodeOptions::FlashPlace(const NodeFolder& folder) const {
+  return (fs::absolute(flash_dir.empty() ? folder.path() : flash_dir) / "").parent_path();
+}
 
 Status RunNode(const NodeOptions& options) {
   ::umask(S_IRWXG | S_IRWXO);

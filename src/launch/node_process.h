@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/striping.h"
-#include "launch/take_down.h"
+#include "launch/safeguard.h"
 #include "sluice/model.h"
 
 namespace sluice::launch {
@@ -40,11 +40,17 @@ struct NodeOptions {
   std::filesystem::path memory_dir;  // Empty: /dev/shm.
   std::filesystem::path flash_dir;   // Empty: the node's folder.
 
-  Unreleased earlier_run = Unreleased::kRefuse;  // For steps that another cluster left here.
-  bool discard_on_exit = false;  // Its arena ends with the process, and SIGTERM deletes the rest.
+  // For steps that another run left here, or that may need data of this node which is missing.
+  Unreleased unreleased = Unreleased::kRefuse;
+  bool discard_on_exit = false;  // SIGTERM and SIGINT delete its memory and its flash.
 
   bool log_to_file = false;  // In the node's folder, instead of standard error.
   pid_t owner = 0;           // If this parent process dies, the node removes its data and exits.
+
+  [[nodiscard]] bool Meets() const { return !shared_dir.empty(); }
+  // Absolute, and with no slash at the end.
+  [[nodiscard]] std::filesystem::path MemoryPlace() const;
+  [[nodiscard]] std::filesystem::path FlashPlace(const NodeFolder& folder) const;
 };
 
 // Returns once the node is stopped, which keeps its data, or removed, which deletes it if no step

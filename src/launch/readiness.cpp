@@ -25,16 +25,20 @@ Status CheckReady(const ClusterStatus& status, const Awaited& awaited) {
 
 }  // namespace
 
-Status Retry(Timeout timeout, const std::function<Status()>& attempt) {
-  const Instant start = std::chrono::steady_clock::now();
+Status Retry(Timeout timeout, const std::function<Status()>& attempt, Duration longest_attempt) {
+  Duration elapsed{};
   while (true) {
+    const Instant began = std::chrono::steady_clock::now();
     Status status = attempt();
-    const auto waited = duration_cast<Timeout>(std::chrono::steady_clock::now() - start);
+    elapsed += std::min(std::chrono::steady_clock::now() - began, longest_attempt);
+    const auto waited = duration_cast<Timeout>(elapsed);
     if (status || !IsRetryable(status.error().code) || waited >= timeout) return status;
     if (Interrupted()) return Fail(Code::kCancelled, "interrupted");
     // Quick when the wait is short, and gentle on a shared file system when it is long.
-    std::this_thread::sleep_for(
-        std::min(std::clamp(waited / 10, Timeout(10), Timeout(500)), timeout - waited));
+    const Timeout pause =
+        std::min(std::clamp(waited / 10, Timeout(10), Timeout(500)), timeout - waited);
+    std::this_thread::sleep_for(pause);
+    elapsed += pause;  // Not what the clock says, which runs on while the process is suspended.
   }
 }
 
@@ -42,7 +46,7 @@ Status AwaitCluster(const std::filesystem::path& cluster_file,
                     const std::function<Result<Awaited>()>& awaited, Timeout timeout) {
   const Timeout patience = std::clamp<Timeout>(timeout, 1s, 3s);
   std::optional<Client> client;
-  return Retry(timeout, [&]() -> Status {
+  const auto look = [&]() -> Status {
     const auto nodes = awaited();
     if (!nodes) return Fail(nodes.error());
     if (!client) {
@@ -52,7 +56,8 @@ Status AwaitCluster(const std::filesystem::path& cluster_file,
     }
     return client->GetStatus(patience).and_then(
         [&](const ClusterStatus& status) { return CheckReady(status, *nodes); });
-  });
+  };
+  return Retry(timeout, look, patience + 2s);
 }
 
 std::string NameNodes(std::span<const NodeId> nodes) {

@@ -15,8 +15,10 @@
 
 namespace sluice::launch {
 
-// Repeats `attempt` while it fails with a retryable error, and returns its last result.
-[[nodiscard]] Status Retry(Timeout timeout, const std::function<Status()>& attempt);
+// Repeats `attempt` while it fails with a retryable error, and returns its last result. Time that
+// the process spends suspended does not count, except within `longest_attempt` of an attempt.
+[[nodiscard]] Status Retry(Timeout timeout, const std::function<Status()>& attempt,
+                           Duration longest_attempt = Duration::max());
 
 // The nodes to wait for, each with its process if that is known.
 using Awaited = std::map<NodeId, std::optional<pid_t>>;

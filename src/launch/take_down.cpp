@@ -9,7 +9,7 @@
 #include "launch/process.h"
 #include "launch/readiness.h"
 #include "launch/turn.h"
-#include "sluice/client.h"
+#include "node/daemon.h"
 
 namespace sluice::launch {
 namespace {
@@ -19,28 +19,35 @@ namespace fs = std::filesystem;
 // What one `sluice down` is about.
 class Victims {
  public:
-  explicit Victims(fs::path cluster_folder)
-      : folder_(std::move(cluster_folder)), nodes_(NodeFolder::FindAll(folder_)) {
-    const auto cluster = wire::ReadClusterFile(folder_ / kClusterFileName);
-    if (cluster) cluster_id_ = cluster->credentials.cluster_id;
-    const bool vacant = !cluster && nodes_.empty();
-    std::erase_if(nodes_, [](const NodeFolder& node) { return !node.IsHere(); });
-    std::set<std::string> ids{cluster_id_};
-    for (const NodeFolder& node : nodes_) ids.insert(IdOf(node));
+  explicit Victims(fs::path cluster_folder) : folder_(std::move(cluster_folder)) {
+    const auto cluster = wire::ReadOwnClusterFile(folder_ / kClusterFileName);
+    const std::string named = cluster ? cluster->credentials.cluster_id : "";
+    const std::vector<NodeFolder> nodes = NodeFolder::FindAll(folder_);
+    bool remains = false;
+    for (const NodeFolder& node : nodes) {
+      const std::string id = node.Read().value_or(NodeRecord{}).cluster_id;
+      if (node.IsHere()) StakeOf(id.empty() ? named : id).nodes.push_back(node);
+      remains |= !node.IsHere() && id == named && !node.IsSpent();
+    }
+    if (cluster) StakeOf(named).key = !remains;
     // This finds memory whose node's folder was deleted, or taken over from another machine.
-    for (Leftover& memory : FindDataOf(folder_, kSharedMemory)) {
-      if (vacant || ids.contains(memory.cluster_id)) memory_.push_back(std::move(memory));
+    const bool vacant = !cluster && nodes.empty();
+    std::set<fs::path> places = vacant ? PlacesInUse() : std::set<fs::path>();
+    places.insert({kSharedMemory, MemoryPlaceOf(folder_)});
+    for (const fs::path& place : places) {
+      for (const Leftover& memory : FindDataOf(folder_, place)) {
+        if (vacant || stakes_.contains(memory.cluster_id)) Add(memory);
+      }
     }
   }
 
   [[nodiscard]] std::vector<pid_t> Pids() const {
     std::set<pid_t> pids;
-    for (const NodeFolder& node : nodes_) {
-      if (const auto pid = node.Pid()) pids.insert(*pid);
-    }
-    for (const Leftover& memory : memory_) {
-      for (const DataFolder& folder : memory.data) {
-        if (const auto pid = NodeFolder(folder.path).Pid()) pids.insert(*pid);
+    for (const auto& [id, stake] : stakes_) {
+      std::vector<NodeFolder> locked = stake.nodes;
+      for (const DataFolder& data : stake.data) locked.emplace_back(data.path);
+      for (const NodeFolder& folder : locked) {
+        if (const auto pid = folder.Pid()) pids.insert(*pid);
       }
     }
     return {pids.begin(), pids.end()};
@@ -48,20 +55,24 @@ class Victims {
 
   // A cluster that is running knows best, and is left running if it has steps.
   [[nodiscard]] Status CheckBeforeStopping() {
-    Status by_files = CheckFiles();
-    if (by_files && Pids().empty()) return {};
-    const auto status = AskCluster(folder_, cluster_id_);
-    if (!status) return by_files;
-    // Without a quorum the answer may come from a node that has just started, and knows nothing.
-    if (!status->has_quorum && !by_files) return by_files;
-    // The files of stopped nodes can gain nothing, and may list steps that were released since.
-    settled_ = status->has_quorum && Pids().empty();
-    return CheckReleased(node::Holdings::Of(*status), folder_,
-                         "read and release them, or save them with `sluice export`");
+    for (const auto& [id, stake] : stakes_) {
+      const Verdict verdict = Examine(stake);
+      if (Status spare = verdict.Check(folder_, WayOut(stake, verdict)); !spare) return spare;
+      if (verdict.certain) vouched_.insert(id);
+    }
+    return {};
   }
 
-  // A put may have been acknowledged between the cluster's answer and its stop.
-  [[nodiscard]] Status CheckAfterStopping() const { return settled_ ? Status() : CheckFiles(); }
+  // A put may have been acknowledged between the cluster's answer and its stop. The files of nodes
+  // that were not running can have gained nothing, and may list steps that were released since.
+  [[nodiscard]] Status CheckAfterStopping() const {
+    for (auto [id, stake] : stakes_) {
+      stake.key &= !vouched_.contains(id);
+      const Verdict verdict = ExamineFiles(stake);
+      if (Status spare = verdict.Check(folder_, WayOut(stake, verdict)); !spare) return spare;
+    }
+    return {};
+  }
 
   [[nodiscard]] Status Remove() const {
     // One failed device must not keep the rest from being freed.
@@ -69,71 +80,58 @@ class Victims {
     const auto note = [&](Status removed) {
       if (status) status = std::move(removed);
     };
-    for (const NodeFolder& node : nodes_) note(node.Remove());
-    for (const Leftover& memory : memory_) note(RemoveAll(memory.data));
+    for (const auto& [id, stake] : stakes_) {
+      for (const NodeFolder& node : stake.nodes) note(node.Remove());
+      note(RemoveAll(stake.data));
+    }
     return status;
   }
 
  private:
-  static std::string IdOf(const NodeFolder& node) {
-    return node.Read().value_or(NodeRecord{}).cluster_id;
+  Stake& StakeOf(const std::string& id) {
+    return stakes_.try_emplace(id, Stake{.cluster_id = id, .folder = folder_, .may_run = true})
+        .first->second;
   }
 
-  [[nodiscard]] Status CheckFiles() const {
-    std::map<std::string, node::Holdings> by_cluster;
-    for (const NodeFolder& node : nodes_) by_cluster[IdOf(node)].Add(node.Inspect());
-    for (const Leftover& memory : memory_) by_cluster[memory.cluster_id].Add(memory.Inspect());
-    const char* const or_else = nodes_.empty()
-                                    ? "its folder is gone, so if that was moved, start it there"
-                                    : "start its nodes again, and read or `sluice export` them";
-    for (const auto& [id, holdings] : by_cluster) {
-      if (Status released = CheckReleased(holdings, folder_, or_else); !released) return released;
+  void Add(const Leftover& memory) {
+    for (const DataFolder& data : memory.data) {
+      const auto keeper = NodeFolder::KeeperOf(data);
+      if (!keeper || !keeper->WasRemoved()) StakeOf(memory.cluster_id).data.push_back(data);
     }
-    return {};
+  }
+
+  static const char* WayOut(const Stake& stake, const Verdict& verdict) {
+    if (verdict.certain) return "read and release them, or save them with `sluice export`";
+    if (stake.nodes.empty() && !stake.key) {
+      return "its folder is gone, so if that was moved, start it there";
+    }
+    return "start its nodes again, and read or `sluice export` them";
   }
 
   fs::path folder_;
-  std::vector<NodeFolder> nodes_;  // On this machine.
-  std::vector<Leftover> memory_;
-  std::string cluster_id_;
-  bool settled_ = false;
+  std::map<std::string, Stake> stakes_;  // By cluster id. Their nodes are on this machine.
+  std::set<std::string> vouched_;
 };
 
 }  // namespace
 
-std::optional<ClusterStatus> AskCluster(const fs::path& cluster_folder,
-                                        std::string_view cluster_id) {
-  const fs::path file = cluster_folder / kClusterFileName;
-  const auto is_current = [&] {
-    const auto cluster = wire::ReadClusterFile(file);
-    return cluster && cluster->credentials.cluster_id == cluster_id;
-  };
-  if (!is_current()) return std::nullopt;
-  auto status = Client::Connect({.cluster_file = file, .connect_timeout = 1s})
-                    .and_then([](const Client& client) { return client.GetStatus(3s); });
-  // The client follows the file, which a new run may have replaced meanwhile.
-  return status && is_current() ? std::optional(std::move(*status)) : std::nullopt;
-}
-
-Status CheckReleased(const node::Holdings& holdings, const fs::path& folder,
-                     std::string_view or_else) {
-  if (!holdings.Unreleased()) return {};
-  return Fail(Code::kConflict,
-              "the cluster in {} holds {}, so nothing was deleted: {}. --discard deletes them",
-              Quoted(folder.native()), holdings.Describe(), or_else);
-}
-
 Result<std::vector<std::string>> TakeDown(const fs::path& cluster_folder, Unreleased unreleased) {
+  const auto cluster = wire::ReadOwnClusterFile(cluster_folder / kClusterFileName);
   Victims victims(cluster_folder);
   const bool careful = unreleased == Unreleased::kRefuse;
   return (careful ? victims.CheckBeforeStopping() : Status())
-      .and_then([&] { return EndProcesses(victims.Pids(), SIGTERM); })
-      .and_then([&] { return careful ? victims.CheckAfterStopping() : Status(); })
+      .and_then([&] {
+        const std::vector<pid_t> pids = victims.Pids();
+        if (!careful || pids.empty()) return EndProcesses(pids, SIGTERM);
+        return EndProcesses(pids, node::kStopAndKeepSignal).and_then([&] {
+          return victims.CheckAfterStopping();
+        });
+      })
       .and_then([&] { return victims.Remove(); })
-      .map([&] {
-        const auto own = wire::ReadClusterFile(cluster_folder / kClusterFileName);
+      .and_then([&]() -> Result<std::vector<std::string>> {
+        if (!cluster && cluster.error().code == Code::kDenied) return Fail(cluster.error());
         ReclaimEarlierClusters(cluster_folder, kSharedMemory,
-                               own ? own->credentials.cluster_id : "", Unreleased::kRefuse);
+                               cluster ? cluster->credentials.cluster_id : "", Unreleased::kRefuse);
         return RemoveClusterFilesIfLast(cluster_folder);
       });
 }
@@ -142,7 +140,9 @@ void ReclaimEarlierClusters(const fs::path& cluster_folder, const fs::path& plac
                             std::string_view present, Unreleased unreleased) {
   for (const Leftover& memory : FindDataOf(cluster_folder, place)) {
     if (memory.cluster_id == present || memory.InUse()) continue;
-    if (unreleased == Unreleased::kRefuse && memory.Inspect().Unreleased()) continue;
+    const Stake stake{
+        .cluster_id = memory.cluster_id, .folder = cluster_folder, .data = memory.data};
+    if (unreleased == Unreleased::kRefuse && ExamineFiles(stake).at_risk.Unreleased()) continue;
     std::ignore = RemoveAll(memory.data);  // What stays is named as a leftover.
   }
 }

@@ -6,20 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "launch/node_folder.h"
+#include "launch/safeguard.h"
 
 namespace sluice::launch {
-
-enum class Unreleased : bool { kRefuse, kDiscard };
-
-// What a cluster says of itself, if any of its nodes answers within moments.
-[[nodiscard]] std::optional<ClusterStatus> AskCluster(const std::filesystem::path& cluster_folder,
-                                                      std::string_view cluster_id);
-
-// kConflict, naming the steps, if `holdings` has any that are unreleased. `or_else` is the way out
-// that keeps them.
-[[nodiscard]] Status CheckReleased(const node::Holdings& holdings,
-                                   const std::filesystem::path& folder, std::string_view or_else);
 
 // Stops the nodes of `cluster_folder` that run on this machine and removes their data. The
 // cluster's own files go with its last node. Returns the machines that still have nodes.

@@ -17,8 +17,10 @@
 #include "base/text.h"
 #include "core/ledger.h"
 #include "io/descriptor.h"
+#include "node/arena_file.h"
 #include "node/metrics.h"
 #include "node/replication/boot_note.h"
+#include "store/store.h"
 
 namespace sluice::node {
 namespace {
@@ -76,6 +78,7 @@ sigset_t BlockStopSignals() {
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
+  sigaddset(&signals, kStopAndKeepSignal);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
@@ -83,10 +86,11 @@ sigset_t BlockStopSignals() {
 Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed, pid_t owner) {
   constexpr timespec kPeriod{.tv_sec = 0, .tv_nsec = 250'000'000};
   while (true) {
-    const bool stopped = ::sigtimedwait(&signals, nullptr, &kPeriod) > 0;
+    const int signal = ::sigtimedwait(&signals, nullptr, &kPeriod);
     if (removed) return Daemon::Exit::kRemoved;
     if (owner != 0 && ::getppid() != owner) return Daemon::Exit::kOrphaned;
-    if (stopped) return Daemon::Exit::kStopped;
+    if (signal == kStopAndKeepSignal) return Daemon::Exit::kStoppedToKeep;
+    if (signal > 0) return Daemon::Exit::kStopped;
   }
 }
 
@@ -136,7 +140,11 @@ Result<Daemon> Daemon::Bind(const Address& control) {
 Status Daemon::OpenMemory(const std::filesystem::path& folder, std::uint64_t arena_bytes) {
   auto log = io::OpenDirectory(folder / "log", io::Caching::kBuffered);
   if (!log) return Fail(log.error());
-  auto arena = io::MappedFile::Open(folder / "arena", arena_bytes);
+  const Result<std::uint64_t> kept = ArenaBytes(folder);
+  if (!kept) return Fail(kept.error());
+  if (*kept == 0)
+    ::unlink(ArenaIn(folder).c_str());  // It may be a link to a holder that has ended.
+  auto arena = io::MappedFile::Open(ArenaIn(folder), arena_bytes);
   if (!arena) return Fail(arena.error());
   if (Status noted = NoteBoot(**log); !noted) return noted;
   log_ = std::move(*log);
@@ -150,7 +158,7 @@ Status Daemon::OpenDisk(const std::filesystem::path& folder) {
   });
 }
 
-Status Daemon::OpenFlash(const std::filesystem::path& folder) {
+Result<std::unique_ptr<io::Directory>> Daemon::OpenFlash(const std::filesystem::path& folder) {
   auto flash = io::OpenDirectory(folder, io::Caching::kDirect);
   if (!flash) return Fail(flash.error());
   if (!BypassesPageCache(folder)) {
@@ -159,8 +167,7 @@ Status Daemon::OpenFlash(const std::filesystem::path& folder) {
                 "choose another --flash-dir, or --flash 0",
                 Quoted(folder.native()));
   }
-  flash_ = std::move(*flash);
-  return {};
+  return flash;
 }
 
 Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options) {
@@ -192,6 +199,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   const auto started = Node::Start(config, std::move(node_io));
   if (!started) return Fail(started.error());
   Node& node = **started;
+  const LogIndex loaded = node.ledger().state().index;
 
   const auto metrics = ServeMetrics(options.metrics_bind, node, *loops_[kControl]);
   if (!metrics) return Fail(metrics.error());
@@ -212,7 +220,11 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   const core::State& state = node.ledger().state();
   const bool emptied = config.id < state.nodes.size() && state.nodes[config.id].removed &&
                        state.nodes[config.id].stored_bytes == 0;
-  return Ending{exit.get(), !emptied, Holdings::Of(state)};
+  Holdings holdings = Holdings::Of(state);
+  holdings.current = state.index > loaded;
+  for (const Generation stored : node.store().Generations())
+    holdings.Add({.newest_stored = stored});
+  return Ending{exit.get(), !emptied, std::move(holdings)};
 }
 
 Result<io::EventLoop*> Daemon::AddLoop() {

@@ -1,6 +1,7 @@
 // A node with real I/O: threads, sockets, and files for its arena, log and flash.
 #pragma once
 
+#include <csignal>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -13,6 +14,9 @@
 
 namespace sluice::node {
 
+// Stops a node as SIGTERM does, for a caller that has yet to look at what its files hold.
+inline constexpr int kStopAndKeepSignal = SIGUSR2;
+
 // Readies the whole process for a node: limits on files, allocator and SIGPIPE. Call it first.
 void PrepareProcess();
 
@@ -20,11 +24,13 @@ void PrepareProcess();
 // must have met them to know its share of the machine. Call them in order, on the main thread.
 class Daemon {
  public:
-  enum class Exit { kStopped, kRemoved, kOrphaned };
+  enum class Exit { kStopped, kStoppedToKeep, kRemoved, kOrphaned };
   struct Ending {
     Exit why = Exit::kStopped;
     bool needed = true;  // The ledger may still place fragments on this node.
-    Holdings holdings;   // By this node's copy of the ledger.
+    // By this node's copy of the ledger, and its store. That copy is `current` if this process has
+    // heard from a leader.
+    Holdings holdings;
   };
 
   struct RunOptions {
@@ -45,9 +51,11 @@ class Daemon {
   // Each takes back what an earlier process left in `folder`.
   [[nodiscard]] Status OpenMemory(const std::filesystem::path& folder, std::uint64_t arena_bytes);
   [[nodiscard]] Status OpenDisk(const std::filesystem::path& folder);  // See DiskCopy.
-  [[nodiscard]] Status OpenFlash(const std::filesystem::path& folder);
+  [[nodiscard]] static Result<std::unique_ptr<io::Directory>> OpenFlash(
+      const std::filesystem::path& folder);
+  void UseFlash(std::unique_ptr<io::Directory> flash) { flash_ = std::move(flash); }
 
-  // Serves until SIGTERM or SIGINT, the node's removal, or its owner's death. The caller's thread
+  // Serves until a signal stops it, the node's removal, or its owner's death. The caller's thread
   // is the control thread.
   [[nodiscard]] Result<Ending> Run(NodeConfig config, const RunOptions& options);
 

@@ -12,6 +12,7 @@
 #include "core/steps/views.h"
 #include "io/descriptor.h"
 #include "migration/migration.h"
+#include "node/arena_file.h"
 #include "node/replication/disk_copy.h"
 #include "store/arena/arena.h"
 #include "store/flash/segment.h"
@@ -86,24 +87,12 @@ struct Onlooker final : consensus::Host {
   Result<bool> restored = false;
 };
 
-Holdings InLog(const fs::path& folder) {
-  ReadOnlyFolder directory(folder);
-  Onlooker onlooker;
-  consensus::LogFile file(directory, onlooker);
-  if (const Status loaded = file.Load(); !loaded) return {.doubt = loaded.error().message};
-  if (!onlooker.restored) return {.doubt = onlooker.restored.error().message};
-  const consensus::Log& log = file.log();
-  // A former voter's log lists steps that may have been freed long ago.
-  if (log.empty() || file.witnessed() > log.last().index) return {};
-  // The file does not say which entries were committed, so any may have been acknowledged.
-  while (onlooker.Applied() < log.last().index) {
-    onlooker.Apply(onlooker.Applied() + 1, log.After(onlooker.Applied()).front().data);
-  }
-  onlooker.ledger.EndMigration();
-  return Holdings::Of(onlooker.ledger.state());
-}
-
-Holdings InArena(const fs::path& path, std::uint64_t bytes) {
+Holdings InArena(const fs::path& folder) {
+  const Result<std::uint64_t> size = ArenaBytes(folder);
+  if (!size) return {.doubt = size.error().message};
+  const std::uint64_t bytes = *size;
+  if (bytes == 0) return {};
+  const fs::path path = ArenaIn(folder);
   const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   void* const start = ::mmap(nullptr, bytes, PROT_READ, MAP_SHARED, file.get(), 0);
   if (start == MAP_FAILED) return {.doubt = wire::FileError("read", path, errno).message};
@@ -143,13 +132,32 @@ Holdings Holdings::Of(const core::State& state) {
 Holdings Holdings::In(const fs::path& data_folder) {
   const auto files = ReadOnlyFolder(data_folder).List();
   if (!files) return {.doubt = files.error().message};
-  Holdings holdings = InLog(data_folder / "log");
+  Holdings holdings = InLog(data_folder);
+  holdings.Add(InArena(data_folder));
   for (const auto& [name, bytes] : *files) {
-    if (name == "arena" && bytes > 0) holdings.Add(InArena(data_folder / name, bytes));
     if (const auto segment = store::SegmentName::Parse(name)) {
       holdings.Add({.newest_stored = segment->newest});
     }
   }
+  return holdings;
+}
+
+Holdings Holdings::InLog(const fs::path& memory_folder) {
+  ReadOnlyFolder directory(memory_folder / "log");
+  Onlooker onlooker;
+  consensus::LogFile file(directory, onlooker);
+  if (const Status loaded = file.Load(); !loaded) return {.doubt = loaded.error().message};
+  if (!onlooker.restored) return {.doubt = onlooker.restored.error().message};
+  const consensus::Log& log = file.log();
+  // A former voter's log lists steps that may have been freed long ago.
+  if (log.empty() || file.witnessed() > log.last().index) return {};
+  // The file does not say which entries were committed, so any may have been acknowledged.
+  while (onlooker.Applied() < log.last().index) {
+    onlooker.Apply(onlooker.Applied() + 1, log.After(onlooker.Applied()).front().data);
+  }
+  onlooker.ledger.EndMigration();
+  Holdings holdings = Of(onlooker.ledger.state());
+  holdings.current = true;
   return holdings;
 }
 
@@ -163,6 +171,7 @@ Holdings Holdings::InDiskCopy(const fs::path& ledger_folder) {
 void Holdings::Add(Holdings other) {
   if (other.index > index) std::swap(*this, other);
   newest_stored = std::max(newest_stored, other.newest_stored);
+  current |= other.current;
   if (doubt.empty()) doubt = std::move(other.doubt);
 }
 

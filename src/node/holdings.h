@@ -25,16 +25,21 @@ struct Holdings {
 
   Generation newest_stored{};  // Of the fragments; 0 if there are none.
   std::string doubt{};         // Why something could not be looked at.
+  // One of the copies was kept up until its node ended, which one on disk need not have been.
+  bool current = false;
 
   [[nodiscard]] static Holdings Of(const ClusterStatus& status);
   [[nodiscard]] static Holdings Of(const core::State& state);
   // Of a node's memory or flash folder. It changes nothing there, so the node may be running.
   [[nodiscard]] static Holdings In(const std::filesystem::path& data_folder);
+  [[nodiscard]] static Holdings InLog(const std::filesystem::path& memory_folder);
   [[nodiscard]] static Holdings InDiskCopy(const std::filesystem::path& ledger_folder);
 
   void Add(Holdings other);
   // Without what the fragments and the doubts say.
-  [[nodiscard]] Holdings LedgerOnly() const { return {index, oldest_live, step_count, steps}; }
+  [[nodiscard]] Holdings LedgerOnly() const {
+    return {index, oldest_live, step_count, steps, {}, {}, current};
+  }
 
   [[nodiscard]] bool Unreleased() const;
   // To follow "holds".

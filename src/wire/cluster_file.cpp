@@ -124,9 +124,9 @@ Result<ClusterFile> Read(const std::filesystem::path& path, Trust trust) {
     std::error_code unreadable;  // Opening the key then says why.
     const auto folder = std::filesystem::canonical(path, unreadable).parent_path();
     const auto key_file = folder / document.at("key_file").get<std::string>();
-    return Validate(file).and_then([&] { return ReadKey(key_file, file.credentials, trust); }).map([&] {
-      return file;
-    });
+    return Validate(file)
+        .and_then([&] { return ReadKey(key_file, file.credentials, trust); })
+        .map([&] { return file; });
   };
   return ReadJson(path, interpret, trust);
 }
@@ -210,7 +210,7 @@ FoundingId ReadFounding(const std::filesystem::path& founded_file, const std::st
   const auto interpret = [&](const json& document) -> Result<FoundingId> {
     return document.at("cluster_id") == cluster_id ? document.at("founding").get<FoundingId>() : 0;
   };
-  return ReadJson(founded_file, interpret).value_or(0);
+  return ReadJson(founded_file, interpret, Trust::kOwn).value_or(0);
 }
 
 Status WriteFounding(const std::filesystem::path& founded_file, const std::string& cluster_id,

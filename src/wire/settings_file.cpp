@@ -28,7 +28,8 @@ bool IsBelieved(const std::filesystem::path& path, std::FILE* file, Trust trust)
   if (is_own(opened) && (::lstat(path.c_str(), &name) != 0 || is_own(name))) return true;
   struct stat folder {};
   return trust == Trust::kUnlessPlanted &&
-         ::stat((path.parent_path() / ".").c_str(), &folder) == 0 && (folder.st_mode & S_IWOTH) == 0;
+         ::stat((path.parent_path() / ".").c_str(), &folder) == 0 &&
+         (folder.st_mode & S_IWOTH) == 0;
 }
 
 }  // namespace

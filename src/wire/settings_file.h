@@ -34,8 +34,8 @@ void RemoveText(const std::filesystem::path& path);
 
 // `interpret` turns the document into a Result, and may leave wrong types to nlohmann's checks.
 template <class Interpret>
-[[nodiscard]] auto ReadJson(const std::filesystem::path& path, Interpret interpret, Trust trust = Trust::kAnyone)
-    -> decltype(interpret(nlohmann::json())) {
+[[nodiscard]] auto ReadJson(const std::filesystem::path& path, Interpret interpret,
+                            Trust trust = Trust::kAnyone) -> decltype(interpret(nlohmann::json())) {
   const auto text = ReadText(path, trust);
   if (!text) return Fail(text.error());
   try {

@@ -138,15 +138,50 @@ TEST_P(StoppedNodes, KeepUnreleasedStepsFromAnotherRunUnlessToldToDiscardThem) {
   EXPECT_TRUE(cluster.Status().at("buffers").empty());
 }
 
-TEST_P(StoppedNodes, LeaveNoArenaIfToldToDiscardOnExit) {
-  StartJob("100", " --discard-on-exit");
-  cluster.Put(Noise(kMiB));
+TEST_P(StoppedNodes, KeepTheirArenasUntilTheJobEnds) {
+  std::list<Process> holders;
+  for (const int id : {0, 1, 2}) {
+    holders.emplace_back(InJob("100", fmt::format("discard-on-exit --id {}", id)));
+  }
+  StartJob("100");
+  const std::string bytes = Noise(kMiB);
+  cluster.Put(bytes);
   const auto data = cluster.DataDirs();
-  for (const Process& node : processes) node.Signal(GetParam());
-  for (Process& node : processes) node.Wait();
+  for (const auto& folder : data) {
+    ASSERT_TRUE(Eventually([&] { return std::filesystem::is_symlink(folder / "arena"); }));
+  }
+  const auto end = [](std::list<Process>& all) {
+    for (const Process& process : all) process.Signal(GetParam());
+    for (Process& process : all) process.Wait();
+    all.clear();
+  };
+  end(processes);
+  EXPECT_TRUE(Exits(cluster.InFolder("down"), 1, {"step 0 of 'ocean'"}));
+  StartJob("100");
+  EXPECT_TRUE(cluster.Holds(bytes));
+
+  end(holders);
+  end(processes);
   for (const auto& folder : data) {
     EXPECT_THAT(GetParam() == SIGTERM ? folder : folder / "arena", Not(Exists()));
   }
+  StartJob("100");
+  EXPECT_TRUE(Exits(cluster.Run("get ocean 0 --consumer 0 -o -"), 6));
+}
+
+TEST_F(Nodes, ThatDiscardOnExitDoSoWhenStoppedAndNotWhenKilled) {
+  StartJob("100", " --discard-on-exit");
+  const std::string bytes = Noise(kMiB);
+  cluster.Put(bytes);
+  const auto data = cluster.DataDirs();
+  processes.clear();
+  StartJob("100", " --discard-on-exit");
+  EXPECT_TRUE(cluster.Holds(bytes));
+
+  for (const Process& node : processes) node.Signal(SIGTERM);
+  for (Process& node : processes) node.Wait();
+  EXPECT_THAT(data, Each(Not(Exists())));
+  StartJob("101");
 }
 
 TEST_F(Nodes, ThatDiscardOnExitStillSurviveTheCrashOfOne) {
@@ -167,7 +202,11 @@ TEST_F(Nodes, ThatDiscardOnExitStillSurviveTheCrashOfOne) {
 TEST_F(Nodes, DoNotReplaceARunWhoseFilesOnAnotherHostMayHoldSteps) {
   const auto folder = launch::NodeFolder::In(cluster.folder(), 0);
   Must(folder.Create());
-  launch::NodeRecord record{.machine = "far", .run = "100", .founders = 3, .cluster_id = "old"};
+  launch::NodeRecord record;
+  record.machine = "far";
+  record.run = "100";
+  record.founders = 3;
+  record.cluster_id = "old";
   record.memory_folder = "/nowhere";
   Must(folder.Write(record));
   EXPECT_TRUE(Exits(StartTask(0, "101").Wait(), 1, {"'far'", "--discard"}));
@@ -324,7 +363,7 @@ TEST_F(Nodes, RefuseTheFolderOfAnotherCluster) {
       Eventually([&] { return std::filesystem::exists(cluster.folder() + "/node-0/node.json"); }));
   first.Signal(SIGKILL);
   first.Wait();
-  Output(cluster.InFolder("init --force 127.0.1.1:1 127.0.1.2:1 127.0.1.3:1"));
+  Output(cluster.InFolder("init --discard 127.0.1.1:1 127.0.1.2:1 127.0.1.3:1"));
   EXPECT_TRUE(Exits(Process(ListedNode(0)).Wait(), 1, {"--state-dir"}));
 }
 

@@ -1,0 +1,222 @@
+#include "launch/succession.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "launch/machine.h"
+
+namespace sluice::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+Status CheckMayStartWithout(const Stake& stake, std::string_view cause, std::string_view or_else) {
+  const node::Holdings at_risk = Examine(stake).at_risk;
+  if (!at_risk.Unreleased()) return {};
+  return Fail(Code::kConflict, "{}, and its cluster holds {}: {}. --discard starts it regardless",
+              cause, at_risk.Describe(), or_else);
+}
+
+class Succession {
+ public:
+  Succession(const NodeOptions& options, const NodeFolder& folder,
+             const std::optional<wire::ClusterFile>& cluster)
+      : options_(options), folder_(folder), cluster_(cluster), last_(folder.Read()) {}
+
+  Result<Inheritance> Run() {
+    if (!last_ && last_.error().code != Code::kUnavailable && Careful()) return Fail(last_.error());
+    const bool resumes = last_ && (!options_.Meets() || last_->run == options_.run);
+    return (resumes ? Resume() : Begin())
+        .and_then([&] { return NeedsRoom(resumes) ? MakeRoom() : Status(); })
+        .and_then([&] { return record_.memory_folder.empty() ? FindUnrecorded() : FindRecorded(); })
+        .map([&] {
+          record_.machine = HostName();
+          record_.home = folder_.path();
+          return heir_;
+        });
+  }
+
+ private:
+  [[nodiscard]] bool Careful() const { return options_.unreleased == Unreleased::kRefuse; }
+
+  [[nodiscard]] Stake OwnStake() const {
+    return {.cluster_id = cluster_ ? cluster_->credentials.cluster_id : record_.cluster_id,
+            .folder = folder_.ClusterFolder(options_.id),
+            .refilled = true,
+            .cluster_file = options_.cluster_file};
+  }
+
+  Status Resume() {
+    const NodeRecord& last = *last_;
+    const bool same = options_.Meets()
+                          ? last.machine == HostName() && last.founders == options_.founders
+                          : last.cluster_id == OwnStake().cluster_id;
+    if (!same || last.id != options_.id) {
+      return Fail(Code::kConflict, "{} belongs to node {} on {}, of a cluster set up otherwise: {}",
+                  Quoted(folder_.path().native()), last.id, Quoted(last.machine),
+                  options_.Meets() ? "give this run another name with --run"
+                                   : "choose another --state-dir, or clear it with `sluice down`");
+    }
+    if (const auto original = folder_.Original()) {
+      return Fail(Code::kConflict,
+                  "{} is a copy of {}, whose data it would take: start the node there, or delete "
+                  "that folder if this one replaces it",
+                  Quoted(folder_.path().native()), Quoted(original->native()));
+    }
+    if (Careful() && folder_.MayBeCopy()) {
+      return Fail(Code::kConflict,
+                  "{} was moved or copied since release 0.1.0 ran in it: start the node once at "
+                  "its old path. --discard takes its data from any folder that is still there",
+                  Quoted(folder_.path().native()));
+    }
+    record_ = last;
+    record_.removed = false;  // It joins again, with whatever it has kept.
+    return Careful() ? CheckMayMoveHere(folder_) : Status();
+  }
+
+  Status Begin() {
+    record_.id = options_.id;
+    record_.run = options_.run;
+    record_.founders = options_.founders;
+    // The others may have read its port already.
+    const auto earlier = folder_.ReadArrival();
+    if (earlier && earlier->run == options_.run) record_.control = earlier->control;
+    if (last_) return {};
+    // A node whose folder was deleted has lost its lock there, but still writes its ledger there.
+    for (const DataFolder& memory : DataFolder::FindIn(options_.MemoryPlace())) {
+      if (memory.Signer() != folder_.path() || !NodeFolder(memory.path).Pid()) continue;
+      return Fail(Code::kConflict,
+                  "a node is already running in {}, which was deleted: stop it with `sluice down`",
+                  Quoted(folder_.path().native()));
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool NeedsRoom(bool resumes) const {
+    return options_.Meets() && record_.cluster_id.empty() && (!cluster_ || (last_ && !resumes));
+  }
+
+  // A run is founded only once each of its founders has passed this. So each answers for its own
+  // folder, and for those of the earlier run that no founder takes over.
+  Status MakeRoom() {
+    heir_.replaces_run = true;
+    const fs::path shared = fs::absolute(options_.shared_dir);
+    std::optional<Stake> key;
+    if (!cluster_ && options_.id < options_.founders) key = Stake::OfKeyIn(shared);
+    if (key) {
+      std::erase_if(key->nodes, [&](const NodeFolder& node) {
+        const auto record = node.Read();
+        return node.path() != folder_.path() && (!record || record->id < options_.founders);
+      });
+      if (Status free = CheckEarlierRun(*key); !free) return free;
+    }
+    const std::string own = last_ ? last_->cluster_id : "";
+    if (key && (own.empty() || own == key->cluster_id)) return {};
+    return CheckEarlierRun({.cluster_id = own, .folder = shared, .nodes = {folder_}});
+  }
+
+  // After a requeue, or outside its Slurm job, the command that restarts a node names another run.
+  [[nodiscard]] Status CheckEarlierRun(const Stake& stake) const {
+    const bool was_in_it = last_ && last_->cluster_id == stake.cluster_id;
+    const std::string as_before =
+        was_in_it && last_->founders > 0 ? "--run " + Quoted(last_->run) : "its own command";
+    const Verdict verdict = Examine(stake);
+    if (verdict.answered) {
+      return Fail(Code::kConflict,
+                  "{} holds a running cluster that is not run {}: {}, or stop that cluster with "
+                  "`sluice down`",
+                  Quoted(options_.shared_dir.native()), Quoted(options_.run),
+                  was_in_it ? "restart this node with " + as_before : "choose another --dir");
+    }
+    if (!Careful()) return {};
+    return verdict.Check(options_.shared_dir,
+                         was_in_it ? fmt::format("to have them back, start this node on {} with {}",
+                                                 Quoted(last_->machine), as_before)
+                                   : "choose another --dir");
+  }
+
+  [[nodiscard]] std::optional<DataFolder> Find(const fs::path& place, DataKind kind) const {
+    for (const DataFolder& data : DataFolder::FindIn(place)) {
+      const bool own = data.cluster_id == OwnStake().cluster_id && data.node == options_.id;
+      if (own && data.kind == kind) return data;
+    }
+    return std::nullopt;
+  }
+
+  // A folder with no record may be new, wiped, mistyped or not yet mounted. Data that bears this
+  // node's name shows that it is not new.
+  Status FindUnrecorded() {
+    const auto memory = Find(options_.MemoryPlace(), DataKind::kMemory);
+    const auto flash = Find(options_.FlashPlace(folder_), DataKind::kFlash);
+    Stake stake = OwnStake();
+    if (memory) record_.memory_folder = stake.data.emplace_back(*memory).path;
+    if (flash) record_.flash_folder = stake.data.emplace_back(*flash).path;
+    if (stake.data.empty() || (memory && memory->Signer() == folder_.path())) return {};
+    const auto keeper = memory ? NodeFolder::KeeperOf(*memory) : std::nullopt;
+    if (memory && (NodeFolder(memory->path).Pid() || (keeper && Careful()))) {
+      return Fail(Code::kConflict,
+                  "node {} of this cluster has its folder in {}: start it there, or give this one "
+                  "another --id",
+                  options_.id, Quoted(memory->Signer().value_or(memory->path).native()));
+    }
+    if (!Careful()) return {};
+    return CheckMayStartWithout(
+        stake,
+        fmt::format("node {} has data in {} but no record in {}", options_.id,
+                    Quoted(stake.data.back().path.native()), Quoted(folder_.path().native())),
+        "start it with the folder that it had before");
+  }
+
+  // A data folder keeps its name when the place around it is moved.
+  static bool Follow(std::string& recorded, const fs::path& place) {
+    if (recorded.empty() || DataFolder{recorded}.Exists()) return true;
+    const DataFolder moved{place / fs::path(recorded).filename()};
+    if (moved.Exists()) recorded = moved.path;
+    return moved.Exists();
+  }
+
+  Status FindRecorded() {
+    Follow(record_.memory_folder, options_.MemoryPlace());
+    if (Follow(record_.flash_folder, options_.FlashPlace(folder_))) return {};
+    // Beside the record it was deleted. Anywhere else its device may only be unmounted.
+    if (record_.discarded || fs::path(record_.flash_folder).parent_path() == record_.home)
+      return {};
+    Stake stake = OwnStake();
+    stake.nodes = {folder_};
+    heir_.awaits_flash = Careful() && Examine(stake).at_risk.Unreleased();
+    if (heir_.awaits_flash) return {};
+    // Under its old name, the old folder would pass for this one if it were mounted over it.
+    record_.flash_folder = DataFolder::Renamed(options_.FlashPlace(folder_) /
+                                               fs::path(record_.flash_folder).filename());
+    return {};
+  }
+
+  const NodeOptions& options_;
+  const NodeFolder& folder_;
+  const std::optional<wire::ClusterFile>& cluster_;
+  const Result<NodeRecord> last_;
+  Inheritance heir_;
+  NodeRecord& record_ = heir_.record;
+};
+
+}  // namespace
+
+Result<Inheritance> Inherit(const NodeOptions& options, const NodeFolder& folder,
+                            const std::optional<wire::ClusterFile>& cluster) {
+  return Succession(options, folder, cluster).Run();
+}
+
+Status CheckMayMoveHere(const NodeFolder& folder) {
+  const auto last = folder.Read();
+  // If its memory is here, the machine has only been renamed.
+  if (!last || folder.IsHere() || DataFolder{last->memory_folder}.Exists()) return {};
+  return CheckMayStartWithout(
+      {.cluster_id = last->cluster_id,
+       .folder = folder.ClusterFolder(last->id),
+       .nodes = {folder},
+       .refilled = true},
+      fmt::format("node {} has its memory on {}", last->id, Quoted(last->machine)),
+      "start it there");
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,26 @@
+// The arena's file in a node's memory folder.
+//
+// A file with a name outlives every process, and one without is freed with its last descriptor. To
+// outlive the node but not its job, the arena is kept open by another process of that job, and its
+// name becomes a link to that descriptor under /proc.
+#pragma once
+
+#include <filesystem>
+
+#include "base/basics.h"
+#include "io/descriptor.h"
+
+namespace sluice::node {
+
+[[nodiscard]] std::filesystem::path ArenaIn(const std::filesystem::path& memory_folder);
+// 0 if there is none, or its holder has ended. Fails if that cannot be told.
+[[nodiscard]] Result<std::uint64_t> ArenaBytes(const std::filesystem::path& memory_folder);
+
+// Makes the arena last only while the result, or the node, has it open. Empty if there is no arena
+// to be taken yet.
+[[nodiscard]] Result<io::Descriptor> HoldArena(const std::filesystem::path& memory_folder);
+// False once the node has deleted it.
+[[nodiscard]] bool IsArenaOf(const std::filesystem::path& memory_folder,
+                             const io::Descriptor& held);
+
+}  // namespace sluice::node

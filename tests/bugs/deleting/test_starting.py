@@ -1,0 +1,176 @@
+"""A node that cannot find its data does not take that for proof that there is none."""
+
+import json
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from operating import SharedFolder, gives_all, log_in, refuses, spill, stop, unmounted
+
+from lab import PATIENCE, Lab, LocalCluster, eventually, expect, run, wait_until
+
+FLASH = ["--flash", "256MiB"]
+
+
+def test_up_on_other_host_drops_steps(lab: Lab) -> None:
+    log_in(lab, "own")
+    cluster = lab.up()
+    cluster.put(0, b"kept")
+    cluster.kill(how=signal.SIGTERM)
+    log_in(lab, "other")
+    for command in ("up", "add"):
+        refusal = cluster.sluice(command, "--dir", cluster.folder, "--wait", 10)
+        expect(refusal.code == 1 and "'own'" in refusal.err, refusal)
+    cluster.up("--discard")
+    expect(cluster.get(0).code == 6, "the reader is not told")
+
+
+def test_wrong_state_dir_destroys_steps(lab: Lab) -> None:
+    """Before a reboot the memory gives the slip away, and after it the flash."""
+    cluster = lab.nodes(3, *FLASH, "--flash-dir", lab.folder / "nvme")
+    cluster.start_all()
+    steps = spill(cluster)
+    for reboot in (False, True):
+        cluster.power_off(0, 1, 2) if reboot else cluster.kill(0, 1, 2)
+        cluster.start(0)
+        for node in (1, 2):
+            cluster.start(node, "--state-dir", lab.folder / f"typo-{node}")
+        for node in (1, 2):
+            expect(refuses(cluster.processes[node]), f"node {node} started empty")
+            cluster.start(node, "--state-dir", cluster.state_folder(node))
+        expect(gives_all(cluster, steps), "a step is gone")
+
+
+def test_moved_flash_dir_loses_steps(lab: Lab) -> None:
+    """Also moved_flash_reported_lost."""
+    old, new = lab.folder / "old", lab.folder / "new"
+    cluster = lab.up(*FLASH, "--flash-dir", old / "flash", name="old/staging")
+    steps = spill(cluster)
+    cluster.kill(how=signal.SIGTERM)
+    old.rename(new)
+    cluster = lab.use(LocalCluster(new / "staging"))
+    up = cluster.sluice("up", "--dir", cluster.folder, "--flash-dir", new / "flash")
+    expect(up.code == 0 and gives_all(cluster, steps), up)
+
+
+def test_unmounted_flash_called_lost(lab: Lab) -> None:
+    """Also unmounted_flash_at_start_is_data_lost."""
+    device = lab.folder / "nvme"
+    cluster = lab.up(*FLASH, "--flash-dir", device)
+    steps = spill(cluster)
+    cluster.kill()
+    with unmounted(device):
+        cluster.up()
+        got = cluster.get(min(steps), wait=3)
+        expect(got.code == 75, got)
+    expect(gives_all(cluster, steps), "a step is gone")
+    expect(cluster.reaches(lambda status: status["protected"]), "it is never protected")
+
+
+def test_flash_that_is_gone_for_good_is_replaced(lab: Lab) -> None:
+    """By itself if parity covers it, and otherwise with --discard."""
+    cluster = lab.up(*FLASH, "--flash-dir", lab.folder / "nvme")
+    steps = spill(cluster)
+    cluster.await_protected(3)
+    shutil.rmtree(cluster.kill(1)[0]["data_dirs"][1])
+    cluster.up()
+    cluster.await_protected(3)
+    expect(gives_all(cluster, steps), "a step is gone")
+
+    cluster.kill()
+    shutil.rmtree(lab.folder / "nvme")
+    cluster.up("--discard")
+    expect(cluster.get(min(steps)).code == 6, "the reader is not told")
+
+
+def test_moved_flash_leaks_spill_files(lab: Lab) -> None:
+    device = lab.folder / "nvme"
+    cluster = lab.up(*FLASH, "--flash-dir", device)
+    spill(cluster)
+    with unmounted(device):
+        for step in cluster.steps():
+            cluster.release(step).must()
+        cluster.await_status(lambda now: not any(node["flash_used"] for node in now["nodes"]))
+    expect(not list(device.glob("*/segment*")), "spill files are left")
+
+
+def test_k02_sigterm_restart_silent(lab: Lab) -> None:
+    """Nodes that were told to discard, and are started again, tell the readers."""
+    cluster = SharedFolder(lab, "--discard-on-exit")
+    nodes = cluster.start()
+    cluster.put(0, b"lost")
+    stop(nodes)
+    cluster.start()
+    told = cluster.sluice("next", "s", "--consumer", 0, "--wait", 20)
+    expect(told.code == 6, told)
+
+
+def test_k19_removed_node_takes_last_copy(lab: Lab) -> None:
+    """A node that wakes to find itself removed keeps what steps need, whatever its options."""
+    cluster = SharedFolder(lab, "--discard-on-exit")
+    nodes = cluster.start(nodes=7)
+    status = cluster.await_protected(7)
+    woken, wiped = [node for node in status["nodes"] if not node["voter"]][:2]
+    data = bytes(range(256)) * 65536
+    cluster.put(0, data)
+    nodes[woken["id"]].send_signal(signal.SIGSTOP)
+    stop([nodes[wiped["id"]]], signal.SIGKILL)
+    shutil.rmtree(wiped["data_dirs"][0])
+    cluster.sluice("remove", woken["id"], "--discard", "--wait", PATIENCE).must()
+    nodes[woken["id"]].send_signal(signal.SIGCONT)
+    nodes[woken["id"]].wait()
+    cluster.node(woken["id"])
+    expect(cluster.gives(0, data), "the last copy is gone")
+
+
+def test_founder_returns_on_new_port(lab: Lab) -> None:
+    cluster = SharedFolder(lab)
+    nodes = cluster.start()
+    stop(nodes[1:2])
+    shutil.rmtree(cluster.folder / "node-1")
+    pid = cluster.node(1).pid
+    status = cluster.await_status(lambda now: now["nodes"][1]["pid"] == pid)
+    listed = json.loads(cluster.file.read_text())["founders"]
+    expect(status["nodes"][1]["address"] == listed[1], status)
+
+
+def test_interrupted_up_not_finished(lab: Lab) -> None:
+    """`up` is interrupted at each of its first three files."""
+    source = lab.folder / "interrupt.c"
+    source.write_text(
+        "#include <stdlib.h>\n#include <unistd.h>\n"
+        "static int count;\n"
+        'int fsync(int file) { if (++count == atoi(getenv("AT"))) _exit(130); return 0; }\n'
+    )
+    run("cc", "-shared", "-fPIC", source, "-o", "interrupt.so").must()
+    cluster = LocalCluster(lab.folder / "cluster")
+    up = ["up", "--dir", cluster.folder, "--memory", "64MiB"]
+    for at in "123":
+        interrupt = {"LD_PRELOAD": str(lab.folder / "interrupt.so"), "AT": at}
+        assert cluster.sluice(*up, env=interrupt).code == 130
+        expect(cluster.sluice(*up).code == 0, "it is not finished")
+        cluster.sluice("down", "--dir", cluster.folder).must()
+        expect(not list(cluster.folder.iterdir()), list(cluster.folder.iterdir()))
+
+
+def test_full_folder_stops_restart(lab: Lab) -> None:
+    disk = lab.device("cluster", "8m")
+    cluster = lab.up()
+    cluster.put(0, b"kept")
+    cluster.await_protected(3)
+    cluster.kill()
+    run("dd", "if=/dev/zero", f"of={disk}/neighbour", "bs=4k")
+    cluster.sluice("up", "--dir", disk)
+    expect(cluster.gives(0, b"kept"), "the nodes do not start")
+
+
+def test_wait_counts_suspension(lab: Lab) -> None:
+    cluster = SharedFolder(lab)
+    early = cluster.node(1, "1", "--wait", 6)
+    wait_until((cluster.folder / "node-1/node.json").exists, "its arrival")
+    wait_until(lambda: "nanosleep" in Path(f"/proc/{early.pid}/wchan").read_text(), "its pause")
+    early.send_signal(signal.SIGSTOP)
+    time.sleep(6.5)
+    early.send_signal(signal.SIGCONT)
+    expect(not eventually(lambda: early.poll() is not None, 1), "it gave up at once")
