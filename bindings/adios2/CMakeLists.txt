@@ -13,8 +13,9 @@ set(SLUICE_CLIENT_ONLY ON CACHE BOOL "" FORCE)
 add_subdirectory(${root} sluice EXCLUDE_FROM_ALL)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi)
 
-add_library(sluice_adios2 MODULE catalog.cpp engine.cpp extremes.cpp internals.cpp settings.cpp
-                                 step_reader.cpp step_writer.cpp)
+add_library(sluice_adios2 MODULE catalog.cpp engine.cpp extremes.cpp internals.cpp runs.cpp
+                                 settings.cpp stack_search.cpp step_finder.cpp step_reader.cpp
+                                 step_writer.cpp)
 target_link_libraries(sluice_adios2 PRIVATE sluice_client adios2::cxx adios2::core)
 target_link_options(sluice_adios2 PRIVATE LINKER:--exclude-libs,ALL)
 if(ADIOS2_HAVE_MPI)
@@ -22,9 +23,12 @@ if(ADIOS2_HAVE_MPI)
   target_link_libraries(sluice_adios2 PRIVATE adios2::core_mpi)
 
   add_executable(adios2_program EXCLUDE_FROM_ALL ${root}/tests/adios2/program.cpp)
-  target_link_libraries(adios2_program PRIVATE adios2::cxx_mpi)
-  # ADIOS2 may have been built with a later C++ library, which it brings along.
-  target_link_options(adios2_program PRIVATE LINKER:--allow-shlib-undefined)
+  add_executable(adios2_calls EXCLUDE_FROM_ALL ${root}/tests/bugs/adios/calls.cpp)
+  foreach(program adios2_program adios2_calls)
+    target_link_libraries(${program} PRIVATE adios2::cxx_mpi)
+    # ADIOS2 may have been built with a later C++ library, which it brings along.
+    target_link_options(${program} PRIVATE LINKER:--allow-shlib-undefined)
+  endforeach()
 else()
   target_sources(sluice_adios2 PRIVATE ranks_serial.cpp)
 endif()

@@ -1,6 +1,7 @@
 #include "catalog.h"
 
 #include <functional>
+#include <limits>
 #include <numeric>
 #include <ranges>
 
@@ -23,6 +24,16 @@ std::uint64_t ElementsIn(const Dims& count) {
   return std::reduce(count.begin(), count.end(), std::uint64_t{1}, std::multiplies());
 }
 
+void ClearPadding(const std::string& type, Bytes& elements) {
+  constexpr std::size_t kUsed = 10;  // By x86's format, which has 64 digits.
+  if (type != adios2::GetType<long double>() || std::numeric_limits<long double>::digits != 64) {
+    return;
+  }
+  for (std::size_t at = 0; at < elements.size(); at += sizeof(long double)) {
+    std::memset(&elements[at + kUsed], 0, sizeof(long double) - kUsed);
+  }
+}
+
 std::vector<Attribute> AttributesOf(adios2::IO io) {
   std::vector<Attribute> attributes;
   for (const auto& [name, about] : io.AvailableAttributes()) {
@@ -36,6 +47,7 @@ std::vector<Attribute> AttributesOf(adios2::IO io) {
       } else {
         const ByteView bytes = std::as_bytes(std::span(values));
         attribute.numbers.assign(bytes.begin(), bytes.end());
+        ClearPadding(attribute.type, attribute.numbers);
       }
     });
   }
@@ -53,16 +65,13 @@ void Define(const Attribute& attribute, adios2::IO io) {
         values.push_back(ElementOf<T>(rest));
       }
     }
-    if (!io.AttributeType(attribute.name).empty()) {
-      // A handle to one that has not changed stays valid.
-      const adios2::Attribute<T> known = io.InquireAttribute<T>(attribute.name);
-      if (known && known.Data() == values) return;
-      io.RemoveAttribute(attribute.name);
-    }
+    // It is changed in place, so that the program's handles stay valid.
+    constexpr bool kModifiable = true;
+    if (io.AttributeType(attribute.name) != attribute.type) io.RemoveAttribute(attribute.name);
     if (attribute.is_value) {
-      io.DefineAttribute<T>(attribute.name, values.at(0));
+      io.DefineAttribute<T>(attribute.name, values.at(0), "", "/", kModifiable);
     } else {
-      io.DefineAttribute<T>(attribute.name, values.data(), values.size());
+      io.DefineAttribute<T>(attribute.name, values.data(), values.size(), "", "/", kModifiable);
     }
   });
 }

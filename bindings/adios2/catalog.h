@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/basics.h"
+#include "ranks.h"
 #include "sluice/model.h"
 
 namespace sluice::adios {
@@ -39,6 +40,8 @@ struct Attribute {
   bool is_value = false;
   Bytes numbers{};
   std::vector<std::string> strings{};
+
+  bool operator==(const Attribute&) const = default;
 };
 
 struct Catalog {
@@ -83,6 +86,8 @@ T ElementOf(ByteView bytes) {
 
 [[nodiscard]] DType DTypeFor(const std::string& type);
 [[nodiscard]] std::uint64_t ElementsIn(const Dims& count);
+// So that equal elements have equal bytes.
+void ClearPadding(const std::string& type, Bytes& elements);
 
 [[nodiscard]] std::vector<Attribute> AttributesOf(adios2::IO io);
 void Define(const Attribute& attribute, adios2::IO io);
@@ -105,6 +110,17 @@ template <class T>
 T Must(Result<T> result) {
   if (!result) throw std::runtime_error("sluice: " + result.error().message);
   if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+// Collective: every rank throws if any has failed.
+template <class T>
+void MustAll(const Ranks& ranks, const Result<T>& result) {
+  const ByteView own = result ? ByteView() : std::as_bytes(std::span(result.error().message));
+  for (const Bytes& why : ranks.AllGather({own.begin(), own.end()})) {
+    if (why.empty()) continue;
+    throw std::runtime_error("sluice: " +
+                             std::string(reinterpret_cast<const char*>(why.data()), why.size()));
+  }
 }
 
 template <class... Values>

@@ -2,8 +2,6 @@
 #include <adios2/plugin/PluginEngineInterface.h>
 
 #include <list>
-#include <mutex>
-#include <set>
 
 #include "base/text.h"
 #include "internals.h"
@@ -18,27 +16,16 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   Engine(adios2::IO io, const std::string& name, adios2::Mode mode)
       : PluginEngineInterface(io, name, mode),
         settings_(io.Parameters()),
-        client_(Must(Client::Connect({settings_.cluster_file, settings_.open_timeout}))) {
-    CheckLayout(io);
-    if (mode == adios2::Mode::Append && !settings_.first_step) {
-      Refuse("to append, set the parameter FirstStep to the step that comes next");
+        host_(Host::Opening(io)) {
+    if (mode == adios2::Mode::Write || mode == adios2::Mode::Append) {
+      writer_.emplace(host_.name(), mode == adios2::Mode::Append, host_.ranks(), settings_);
+    } else {
+      reader_.emplace(host_.name(), host_.ranks(), settings_);
     }
-    const std::scoped_lock lock(mutex);
-    for (Engine* earlier : engines) {
-      if (std::bit_cast<void*>(earlier->m_IO) == std::bit_cast<void*>(io)) earlier->FindHost();
-    }
-    older_hosts_ = Host::AllOf(io);
-    engines.insert(this);
-  }
-  Engine(const Engine&) = delete;
-  Engine& operator=(const Engine&) = delete;
-  ~Engine() override {
-    const std::scoped_lock lock(mutex);
-    engines.erase(this);
   }
 
   adios2::StepStatus BeginStep(adios2::StepMode /*mode*/, float timeout_seconds) override {
-    Start();
+    const StepCall call(*this);
     if (writer_) {
       writer_->BeginStep();
       return adios2::StepStatus::OK;
@@ -53,12 +40,13 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   }
 
   void EndStep() override {
-    Start();
-    writer_ ? writer_->EndStep(AttributesOf(m_IO)) : reader_->EndStep();
+    const StepCall call(*this);
+    if (reader_) return reader_->EndStep();
+    TakeShapes();
+    writer_->EndStep(AttributesOf(m_IO));
   }
   [[nodiscard]] std::size_t CurrentStep() const override {
-    if (reader_) return reader_->step();
-    return writer_ ? writer_->step() : settings_.first_step.value_or(0);
+    return reader_ ? reader_->step() : writer_->step();
   }
   void PerformPuts() override {
     if (writer_) writer_->CopyBorrowed();
@@ -68,9 +56,13 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   }
 
   void DoClose(int /*transport*/) override {
-    Start();
-    if (writer_ ? writer_->in_step() : reader_->in_step()) EndStep();
-    if (writer_) writer_->Close();
+    const StepCall call(*this);
+    if (writer_) {
+      TakeShapes();
+      writer_->Close(AttributesOf(m_IO), !m_IO.AvailableVariables(true).empty());
+    } else {
+      reader_->Close();
+    }
     Hide();
   }
 
@@ -83,7 +75,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     Put(variable, data, true);                                                                   \
   }                                                                                              \
   void DoPutDeferred(adios2::Variable<T> variable, const T* data) override {                     \
-    Put(variable, data, false);                                                                  \
+    Put(variable, data, !settings_.borrows);                                                     \
   }                                                                                              \
   void DoGetSync(adios2::Variable<T> variable, T* data) override {                               \
     DoGetDeferred(variable, data);                                                               \
@@ -115,29 +107,30 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   // NOLINTEND(bugprone-macro-parentheses)
 
  private:
-  // The IO lists an engine only once Open has returned. So this is done at the first call, or
-  // before another is opened, when the one that is new must be this one's.
-  void FindHost() {
-    if (host_) return;
-    for (const Host& host : Host::AllOf(m_IO)) {
-      const bool claimed =
-          std::ranges::any_of(engines, [&](Engine* other) { return other->host_ == host; });
-      if (!claimed && std::ranges::count(older_hosts_, host) == 0) host_ = host;
+  // Lasts for a call that may begin or end a step, and then tells ADIOS2, also if that throws.
+  class StepCall {
+   public:
+    explicit StepCall(const Engine& engine) : engine_(engine) {}
+    StepCall(const StepCall&) = delete;
+    StepCall& operator=(const StepCall&) = delete;
+    ~StepCall() {
+      engine_.host_.SetInStep(engine_.writer_ ? engine_.writer_->in_step()
+                                              : engine_.reader_->in_step());
     }
-  }
 
-  void Start() {
-    if (writer_ || reader_) return;
-    {
-      const std::scoped_lock lock(mutex);
-      FindHost();
-    }
-    const Host& host = host_.value();
-    if (m_OpenMode == adios2::Mode::Write || m_OpenMode == adios2::Mode::Append) {
-      writer_.emplace(client_, host.name(), host.ranks(), settings_);
-    } else {
-      reader_.emplace(client_, host.name(), host.ranks(), settings_);
-    }
+   private:
+    const Engine& engine_;
+  };
+
+  // As with BP5, the shape that a variable has at the step's end counts.
+  void TakeShapes() {
+    writer_->Reshape([&](const Variable& about) {
+      return WithType(about.type, [&]<class T> {
+        const adios2::Variable<T> variable = m_IO.InquireVariable<T>(about.name);
+        const bool kept = variable && variable.ShapeID() == adios2::ShapeID::GlobalArray;
+        return kept ? Turn(variable.Shape()) : about.shape;
+      });
+    });
   }
 
   [[nodiscard]] Dims Turn(Dims dims) const { return Turned(std::move(dims), IsColumnMajor(m_IO)); }
@@ -147,7 +140,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 
   template <class T>
   void Put(adios2::Variable<T> variable, const T* data, bool copy) {
-    Start();
+    const StepCall call(*this);
     Variable about{variable.Name(), adios2::GetType<T>(), Kind::kGlobalValue, {}};
     const adios2::ShapeID shape = variable.ShapeID();
     if constexpr (std::is_same_v<T, std::string>) {
@@ -181,7 +174,6 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   template <class T>
   void Get(adios2::Variable<T> variable, T* data, const adios2::core::Selection& selection,
            bool box_replaces_block) {
-    Start();
     const std::size_t index = reader_->Find(variable.Name());
     const Variable& about = reader_->header().catalog.variables[index];
     if (about.type != adios2::GetType<T>()) {
@@ -192,6 +184,10 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
              Quoted(about.name));
     }
     if (about.kind == Kind::kGlobalValue) {
+      if (selection.HasBlockSelection() && selection.GetBlockID() > 0) {
+        Refuse("of the global value {}, only the lowest rank's is kept, so it has no block {}",
+               Quoted(about.name), selection.GetBlockID());
+      }
       *data = ValueOf<T>(index);
       return;
     }
@@ -224,8 +220,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
       }
       WithType(about.type, [&]<class T> {
         const Extremes& extremes = header.extremes[index];
-        host_->Adopt(m_IO.DefineVariable<T>(about.name, shape, adios2::Dims(shape.size()), count),
-                     ElementOf<T>(extremes.least), ElementOf<T>(extremes.most), ValueOf<T>(index));
+        host_.Adopt(m_IO.DefineVariable<T>(about.name, shape, adios2::Dims(shape.size()), count),
+                    ElementOf<T>(extremes.least), ElementOf<T>(extremes.most), ValueOf<T>(index));
       });
       shown_.push_back(about.name);
       ++index;
@@ -247,15 +243,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   };
   void Describe(std::size_t index, Lent& lent) const;
 
-  // NOLINTBEGIN(*-avoid-non-const-global-variables, readability-identifier-naming)
-  static inline std::mutex mutex;
-  static inline std::set<Engine*> engines;
-  // NOLINTEND(*-avoid-non-const-global-variables, readability-identifier-naming)
-
   const Settings settings_;
-  const Client client_;
-  std::vector<Host> older_hosts_;
-  std::optional<Host> host_;
+  const Host host_;
   std::optional<StepWriter> writer_;
   mutable std::optional<StepReader> reader_;  // It reads the blocks when they are first wanted.
   std::vector<std::string> shown_;

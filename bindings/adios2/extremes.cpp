@@ -1,6 +1,7 @@
 #include "extremes.h"
 
 #include "geometry/box.h"
+#include "patience.h"
 
 namespace sluice::adios {
 namespace {
@@ -33,8 +34,11 @@ class Scan {
  public:
   static constexpr std::size_t kMostBytes = 16 * kMiB;
 
-  Scan(const OpenStep& step, const std::vector<Variable>& variables)
-      : step_(step), variables_(variables), ranges_(variables.size(), {kInfinity, kInfinity}) {}
+  Scan(const OpenStep& step, const std::vector<Variable>& variables, Timeout patience)
+      : step_(step),
+        variables_(variables),
+        patience_(patience),
+        ranges_(variables.size(), {kInfinity, kInfinity}) {}
 
   void Add(std::size_t variable, Box box, DType dtype) {
     const std::size_t bytes = ElementsIn(box.count) * SizeOf(dtype);
@@ -53,7 +57,8 @@ class Scan {
   static constexpr std::size_t kMostBoxes = 1024;
 
   void Flush() {
-    if (!targets_.empty()) Must(step_.Get(targets_, kForever));
+    if (targets_.empty()) return;
+    Must(Patiently(patience_, [&](Timeout each) { return step_.Get(targets_, each); }));
     for (std::size_t index = 0; const Target& target : targets_) {
       const std::size_t variable = owners_[index++];
       const std::size_t element = SizeOf(target.dtype);
@@ -70,6 +75,7 @@ class Scan {
 
   const OpenStep& step_;
   const std::vector<Variable>& variables_;
+  Timeout patience_;
   std::vector<Range> ranges_;
   std::vector<Target> targets_;
   std::vector<std::size_t> owners_;
@@ -79,9 +85,10 @@ class Scan {
 };
 
 // What was put of the array, in boxes of up to `most` elements.
-std::vector<Box> FilledBoxes(const OpenStep& step, const Variable& variable, std::uint64_t most) {
-  std::vector<Box> boxes = geometry::Uncovered(geometry::Whole(variable.shape),
-                                               Must(step.Holes(variable.name, kForever)));
+std::vector<Box> FilledBoxes(const OpenStep& step, const Variable& variable, std::uint64_t most,
+                             Timeout patience) {
+  std::vector<Box> boxes =
+      geometry::Uncovered(geometry::Whole(variable.shape), HolesOf(step, variable.name, patience));
   std::erase_if(boxes, [](const Box& box) { return ElementsIn(box.count) == 0; });
   for (std::size_t index = 0; index < boxes.size(); ++index) {
     while (ElementsIn(boxes[index].count) > most) {
@@ -98,6 +105,10 @@ std::vector<Box> FilledBoxes(const OpenStep& step, const Variable& variable, std
 }
 
 }  // namespace
+
+std::vector<Box> HolesOf(const OpenStep& step, const std::string& array, Timeout patience) {
+  return Must(Patiently(patience, [&](Timeout each) { return step.Holes(array, each); }));
+}
 
 void Widen(Range& range, const Range& by) {
   range = {std::min(range.first, by.first), std::min(range.second, by.second)};
@@ -129,14 +140,14 @@ Extremes ExtremesOf(const std::string& type, const Range& range) {
 }
 
 std::vector<Extremes> ReadExtremes(const OpenStep& step, const std::vector<Variable>& variables,
-                                   const Ranks& ranks) {
-  Scan scan(step, variables);
+                                   const Ranks& ranks, Timeout patience) {
+  Scan scan(step, variables, patience);
   std::size_t turn = 0;
   for (std::size_t index = 0; index < variables.size(); ++index) {
     const Variable& variable = variables[index];
     if (!WithType(variable.type, []<class T> { return std::is_arithmetic_v<T>; })) continue;
     const DType dtype = DTypeFor(variable.type);
-    for (Box& box : FilledBoxes(step, variable, Scan::kMostBytes / SizeOf(dtype))) {
+    for (Box& box : FilledBoxes(step, variable, Scan::kMostBytes / SizeOf(dtype), patience)) {
       if (turn++ % ranks.size() == ranks.rank()) scan.Add(index, std::move(box), dtype);
     }
   }

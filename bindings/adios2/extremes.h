@@ -20,9 +20,12 @@ void Widen(Range& range, const Range& by);
                             const geometry::Strided& pattern);
 [[nodiscard]] Extremes ExtremesOf(const std::string& type, const Range& range);
 
+[[nodiscard]] std::vector<Box> HolesOf(const OpenStep& step, const std::string& array,
+                                       Timeout patience);
+
 // Of what was put of each global variable. It is collective, and each rank reads a share.
 [[nodiscard]] std::vector<Extremes> ReadExtremes(const OpenStep& step,
                                                  const std::vector<Variable>& variables,
-                                                 const Ranks& ranks);
+                                                 const Ranks& ranks, Timeout patience);
 
 }  // namespace sluice::adios

@@ -1,12 +1,16 @@
 #include "internals.h"
 
+#include <algorithm>
+#include <array>
+#include <cstring>
 #include <map>
 #include <memory>
-#include <set>
+#include <ranges>
 #include <stdexcept>
 #include <unordered_map>
 
 #include "base/basics.h"
+#include "stack_search.h"
 
 static_assert(ADIOS2_VERSION_MAJOR == 2 && ADIOS2_VERSION_MINOR == 12);
 #if defined(ADIOS2_HAVE_KOKKOS) || defined(ADIOS2_HAVE_GPU_SUPPORT)
@@ -19,6 +23,10 @@ class Comm;
 MPI_Comm CommAsMPI(const Comm& comm);
 }  // namespace adios2::helper
 #endif
+
+// The virtual table of adios2::plugin::PluginEngine.
+// NOLINTNEXTLINE(*-avoid-c-arrays)
+extern "C" const void* const kPluginEngineTable[] asm("_ZTVN6adios26plugin12PluginEngineE");
 
 namespace sluice::adios {
 namespace {
@@ -52,12 +60,15 @@ struct IoLayout {
 
 // The start of adios2::core::Engine.
 struct EngineLayout {
-  Skipped<Word> virtual_table;
+  const void* virtual_table;
   std::string type;
   const IoLayout* io;
   std::string name;
   Skipped<Word> mode;
   Skipped<Word> communicator;
+  Skipped<Word, Word, Word> progress;
+  std::array<bool, 4> flags;
+  bool between_step_pairs;
 };
 
 // adios2::core::Variable, up to its minimum, maximum and value.
@@ -83,8 +94,7 @@ void Require(bool as_expected) {
                            ", and this is another build; build the plugin against it");
 }
 
-}  // namespace
-
+// It leaves `io` as it was.
 void CheckLayout(adios2::IO io) {
   const IoLayout& layout = LayoutOf(io);
   Require(layout.name.size() == io.Name().size() &&
@@ -103,18 +113,37 @@ void CheckLayout(adios2::IO io) {
   Require(right);
 }
 
+}  // namespace
+
 bool IsColumnMajor(adios2::IO io) {
   return LayoutOf(io).order == adios2::ArrayOrdering::ColumnMajor;
 }
 
-std::vector<Host> Host::AllOf(adios2::IO io) {
-  std::vector<Host> hosts;
-  for (const auto& [name, engine] : LayoutOf(io).engines) {
-    const auto& layout = *static_cast<const EngineLayout*>(engine.get());
-    Require(layout.io == &LayoutOf(io));
-    if (layout.type == "Plugin") hosts.push_back(Host(engine.get()));
+Host Host::Opening(adios2::IO io) {
+  CheckLayout(io);
+  const IoLayout& owner = LayoutOf(io);
+  std::vector<const void*> open;
+  for (const auto& engine : std::views::values(owner.engines)) open.push_back(engine.get());
+  // An engine that has been destroyed has its base's table, and one that is open is listed.
+  void* const engine = FindInCallers(sizeof(EngineLayout), [&](const void* at, ByteView copy) {
+    const auto holds = [&](std::size_t offset, const void* pointer) {
+      return std::memcmp(&copy[offset], static_cast<const void*>(&pointer), sizeof pointer) == 0;
+    };
+    // An object points past the table's offset and type.
+    return holds(offsetof(EngineLayout, virtual_table), &kPluginEngineTable[2]) &&
+           holds(offsetof(EngineLayout, io), &owner) && std::ranges::count(open, at) == 0;
+  });
+  Require(engine != nullptr);
+  const Host host(engine);
+  for (const bool in_step : {true, false}) {
+    host.SetInStep(in_step);
+    Require(std::bit_cast<adios2::Engine>(engine).BetweenStepPairs() == in_step);
   }
-  return hosts;
+  return host;
+}
+
+void Host::SetInStep(bool in_step) const {
+  static_cast<EngineLayout*>(engine_)->between_step_pairs = in_step;
 }
 
 const std::string& Host::name() const { return static_cast<const EngineLayout*>(engine_)->name; }

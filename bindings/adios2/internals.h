@@ -1,5 +1,6 @@
 // What ADIOS2's plugin interface withholds, though an engine cannot do without it: the name and the
-// communicator that were given to Open, and a reader's variables' link to their engine.
+// communicator that were given to Open, whether a step is open, and a reader's variables' link to
+// their engine.
 //
 // ADIOS2 does not install the headers that describe these objects. So their layout in release 2.12
 // is stated here and in internals.cpp, nowhere else, and is checked before anything relies on it.
@@ -16,21 +17,20 @@
 
 namespace sluice::adios {
 
-// Throws if the ADIOS2 that is running is not laid out as expected. It leaves `io` as it was.
-void CheckLayout(adios2::IO io);
-
 // As in Fortran, whose axes are Sluice's in reverse.
 [[nodiscard]] bool IsColumnMajor(adios2::IO io);
 
 // ADIOS2's engine around a plugin.
 class Host {
  public:
-  // Those whose Open has returned.
-  [[nodiscard]] static std::vector<Host> AllOf(adios2::IO io);
+  // The one that is making a plugin, further up this thread's stack. Throws if the ADIOS2 that is
+  // running is not laid out as expected.
+  [[nodiscard]] static Host Opening(adios2::IO io);
 
-  bool operator==(const Host&) const = default;
   [[nodiscard]] const std::string& name() const;
   [[nodiscard]] Ranks ranks() const;
+  // What BetweenStepPairs answers.
+  void SetInStep(bool in_step) const;
 
   // Makes a reader's variable answer as one of this engine's. The three are of its element type.
   template <class T>

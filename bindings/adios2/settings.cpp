@@ -41,6 +41,11 @@ Settings::Settings(const adios2::Params& parameters) {
       open_timeout = std::chrono::ceil<Timeout>(time);
     } else if (is("StatsLevel")) {
       extremes = NumberOf<unsigned>(name, value) > 0;
+    } else if (is("DeferredPuts")) {
+      borrows = boost::iequals(value, "Borrow");
+      if (!borrows && !boost::iequals(value, "Copy")) {
+        Refuse("the parameter {} is {}, and must be Copy or Borrow", name, Quoted(value));
+      }
     } else if (is("QueueFullPolicy") && !boost::iequals(value, "Block")) {
       Refuse("QueueFullPolicy can only be Block, since no step is ever dropped");
     }

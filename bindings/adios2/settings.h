@@ -24,6 +24,9 @@ struct Settings {
   std::optional<Step> first_step;
   Timeout open_timeout = kDefaultTimeout;
   bool extremes = true;
+  // Spares a rank a copy of its step, but sends freed or reused memory if the program leans on
+  // BP5's or SST's copying. See journal/bugs/adios_section_garbage.md.
+  bool borrows = false;
 };
 
 }  // namespace sluice::adios

@@ -1,16 +1,14 @@
 #include "step_reader.h"
 
-#include <thread>
-
 #include "base/codec.h"
 #include "base/text.h"
 #include "extremes.h"
+#include "geometry/box.h"
 #include "geometry/strided.h"
+#include "patience.h"
 
 namespace sluice::adios {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 struct Choice {
   std::optional<Code> failure;
@@ -18,11 +16,6 @@ struct Choice {
   Step step = 0;
   std::uint64_t fingerprint = 0;
 };
-
-const std::string& OnlyGroup(const Settings& settings) {
-  if (settings.groups.size() != 1) Refuse("a reader's parameter Group must name one group");
-  return settings.groups.front();
-}
 
 // For a step that was put without ADIOS2.
 Header HeaderFor(const Declaration& declaration) {
@@ -52,91 +45,96 @@ void CheckWithin(const Variable& variable, const Box& box, const Dims& shape) {
 
 }  // namespace
 
-StepReader::StepReader(const Client& client, const std::string& stream, Ranks ranks,
-                       const Settings& settings)
+StepReader::StepReader(const std::string& stream, Ranks ranks, const Settings& settings)
     : ranks_(ranks),
-      reader_(Must(client.OpenReader(stream, OnlyGroup(settings), 0))),
+      finder_(stream, settings),
       wants_extremes_(settings.extremes),
-      writer_due_(Clock::now() + settings.open_timeout) {}
+      patience_(settings.open_timeout) {}
 
 adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
   if (open_) Refuse("BeginStep was called inside a step");
   Choice choice;
   if (ranks_.rank() == 0) {
-    Result<OpenStep> next = Next(timeout);
+    Result<OpenStep> next = finder_.Next(timeout);
     choice = next ? Choice{{}, {}, next->step(), next->fingerprint()}
                   : Choice{next.error().code, next.error().message};
     if (next) open_ = std::move(*next);
   }
   choice = Must(Decode<Choice>(ranks_.Broadcast(Encode(choice))));
   if (choice.failure == Code::kEndOfStream) return adios2::StepStatus::EndOfStream;
-  if (choice.failure && IsRetryable(*choice.failure)) return adios2::StepStatus::NotReady;
+  if (choice.failure && IsRetryable(*choice.failure) && timeout != kForever) {
+    return adios2::StepStatus::NotReady;
+  }
   if (choice.failure) throw std::runtime_error("sluice: " + choice.why);
 
-  while (!open_) {
-    Result<OpenStep> same = reader_.Open(choice.step, kForever);
-    if (same || has_read_ || same.error().code != Code::kRewound) open_ = Must(std::move(same));
-  }
+  step_ = choice.step;
+  if (!open_) open_ = Must(finder_.Open(step_));
   if (open_->fingerprint() != choice.fingerprint) {
     throw std::runtime_error(
         fmt::format("sluice: the writer restarted while step {} was being opened", choice.step));
   }
-  step_ = choice.step;
-  has_read_ = true;
   ReadHeader();
   return adios2::StepStatus::OK;
-}
-
-// Each run of a writer begins with a rewind, and may begin after its reader.
-Result<OpenStep> StepReader::Next(Timeout timeout) const {
-  const Instant began = Clock::now();
-  for (;;) {
-    const auto spent = std::chrono::floor<Timeout>(Clock::now() - began);
-    const Timeout left = timeout == kForever ? kForever : std::max(timeout - spent, Timeout());
-    Result<OpenStep> next = reader_.Next(left);
-    if (next || has_read_) return next;
-    const Code code = next.error().code;
-    if (code == Code::kRewound) continue;
-    const bool ended = code == Code::kEndOfStream || code == Code::kProducerLost;
-    if (!ended || Clock::now() >= writer_due_) return next;
-    if (left == Timeout()) return Fail(Code::kNotYet, "the writer has not begun");
-    std::this_thread::sleep_for(std::min(left, kPollPeriod));
-  }
 }
 
 void StepReader::ReadHeader() {
   const std::optional<Bytes> bytes = ReadBytes(kHeaderArray);
   header_ = bytes ? Must(Decode<Header>(*bytes)) : HeaderFor(open_->declaration());
-  const std::vector<Variable>& variables = header_.catalog.variables;
+  ReadValues();
   // ADIOS2 answers Min and Max without asking the engine, so they cannot wait until they are
   // wanted.
-  if (!bytes && wants_extremes_) header_.extremes = ReadExtremes(*open_, variables, ranks_);
-  header_.extremes.resize(variables.size());
-  places_.clear();
-  for (const Variable& variable : variables) places_.emplace(variable.name, places_.size());
-  shapes_.assign(variables.size(), {});
-  values_.assign(variables.size(), {});
-  blocks_.reset();
-
-  for (const ArraySpec& array : open_->declaration().arrays) {
-    const auto place = places_.find(array.name);
-    if (place == places_.end()) continue;
-    const Dims& shape = shapes_[place->second] = array.shape;
-    if (variables[place->second].kind != Kind::kGlobalValue) continue;
-    std::string& value = values_[place->second];
-    value.resize(ElementsIn(shape) * SizeOf(array.dtype));
-    targets_.push_back({array.name, {Dims(shape.size()), shape}, array.dtype, value.data()});
+  const std::vector<Variable>& variables = header_.catalog.variables;
+  if (!bytes && wants_extremes_) {
+    header_.extremes = ReadExtremes(*open_, variables, ranks_, patience_);
   }
-  PerformGets();
+  header_.extremes.resize(variables.size());
+  blocks_.reset();
+}
+
+void StepReader::ReadValues() {
+  std::vector<Variable>& variables = header_.catalog.variables;
+  for (bool all_put = true;; all_put = false) {
+    places_.clear();
+    for (const Variable& variable : variables) places_.emplace(variable.name, places_.size());
+    shapes_.assign(variables.size(), {});
+    values_.assign(variables.size(), {});
+
+    std::vector<Target> targets;
+    for (const ArraySpec& array : open_->declaration().arrays) {
+      const auto place = places_.find(array.name);
+      if (place == places_.end()) continue;
+      const Dims& shape = shapes_[place->second] = array.shape;
+      if (variables[place->second].kind != Kind::kGlobalValue) continue;
+      std::string& value = values_[place->second];
+      value.resize(ElementsIn(shape) * SizeOf(array.dtype));
+      targets.push_back({array.name, {Dims(shape.size()), shape}, array.dtype, value.data()});
+    }
+    const Status got = Fetch(targets);
+    if (got || got.error().code != Code::kHole || !all_put) return Must(got);
+    std::erase_if(variables, [&](const Variable& variable) {
+      return variable.kind == Kind::kGlobalValue && SpecOf(variable.name)->fill.empty() &&
+             !HolesOf(*open_, variable.name, patience_).empty();
+    });
+  }
+}
+
+const ArraySpec* StepReader::SpecOf(std::string_view array) const {
+  const std::vector<ArraySpec>& arrays = open_->declaration().arrays;
+  const auto found = std::ranges::find(arrays, array, &ArraySpec::name);
+  return found == arrays.end() ? nullptr : &*found;
+}
+
+Status StepReader::Fetch(std::span<const Target> targets) const {
+  if (targets.empty()) return {};
+  return Patiently(patience_, [&](Timeout each) { return open_->Get(targets, each); });
 }
 
 std::optional<Bytes> StepReader::ReadBytes(std::string_view array) const {
-  const std::vector<ArraySpec>& arrays = open_->declaration().arrays;
-  const auto found = std::ranges::find(arrays, array, &ArraySpec::name);
-  if (found == arrays.end()) return std::nullopt;
+  const ArraySpec* const found = SpecOf(array);
+  if (found == nullptr) return std::nullopt;
   Bytes bytes(ElementsIn(found->shape));
   const Target all{found->name, {{0}, {bytes.size()}}, DType::kUint8, bytes.data()};
-  Must(open_->Get({&all, 1}));
+  Must(Fetch({&all, 1}));
   return bytes;
 }
 
@@ -181,6 +179,14 @@ void StepReader::Get(std::size_t variable, const Wanted& wanted, void* data) {
              wanted.block.value_or(0));
     }
     block = &blocks[wanted.block.value_or(0)];
+    const auto replaces = [&](const Found& later) {
+      return later.writer == block->writer && later.box == block->box;
+    };
+    if (about.kind == Kind::kGlobalArray && ElementsIn(block->box.count) > 0 &&
+        std::ranges::any_of(std::span(blocks).subspan(*wanted.block + 1), replaces)) {
+      Refuse("block {} of variable {} was put again, and only the last put is kept", *wanted.block,
+             Quoted(about.name));
+    }
     whole = about.kind == Kind::kLocalValue ? Box{{block->first}, {1}} : block->box;
   }
   Box box = wanted.box.value_or(Box{Dims(whole.count.size()), whole.count});
@@ -207,7 +213,7 @@ void StepReader::GetFromLocal(const Variable& variable, const Found& block, cons
   const Memory to = MemoryOf(box.count, larger_memory, SizeOf(dtype));
   Bytes all(ElementsIn(block.box.count) * SizeOf(dtype));
   target.data = all.data();
-  Must(open_->Get({&target, 1}));
+  Must(Fetch({&target, 1}));
   Bytes part(ElementsIn(box.count) * SizeOf(dtype));
   geometry::Gather(all.data() + from.offset,
                    geometry::Strided::Of(box.count, from.strides, SizeOf(dtype)), 0, part);
@@ -216,7 +222,41 @@ void StepReader::GetFromLocal(const Variable& variable, const Found& block, cons
 }
 
 void StepReader::PerformGets() {
-  if (!targets_.empty()) Must(open_->Get(std::exchange(targets_, {}), kForever));
+  const std::vector<Target> targets = std::exchange(targets_, {});
+  const Status got = Fetch(targets);
+  Must(got || got.error().code != Code::kHole ? got : Fetch(AroundHoles(targets)));
+}
+
+std::vector<Target> StepReader::AroundHoles(const std::vector<Target>& targets) const {
+  std::vector<Target> filled;
+  for (const Target& target : targets) {
+    if (!SpecOf(target.array)->fill.empty()) {
+      filled.push_back(target);
+      continue;
+    }
+    const auto memory_of = [&](const Box& part) {
+      auto* first = static_cast<std::byte*>(target.data);
+      for (std::size_t axis = 0; axis < part.start.size(); ++axis) {
+        first += static_cast<std::int64_t>(part.start[axis] - target.box.start[axis]) *
+                 target.strides[axis];
+      }
+      return first;
+    };
+    std::vector<Box> holes;
+    for (const Box& hole : HolesOf(*open_, target.array, patience_)) {
+      const std::optional<Box> part = geometry::Intersect(hole, target.box);
+      if (!part) continue;
+      const auto pattern = geometry::Strided::Of(part->count, target.strides, SizeOf(target.dtype));
+      for (std::uint64_t at = 0; at < pattern.bytes(); at += pattern.run_bytes) {
+        std::memset(memory_of(*part) + pattern.OffsetOf(at), 0, pattern.run_bytes);
+      }
+      holes.push_back(*part);
+    }
+    for (const Box& part : geometry::Uncovered(target.box, std::move(holes))) {
+      filled.push_back({target.array, part, target.dtype, memory_of(part), target.strides});
+    }
+  }
+  return filled;
 }
 
 void StepReader::EndStep() {
@@ -224,7 +264,13 @@ void StepReader::EndStep() {
   PerformGets();
   ranks_.Barrier();
   const std::optional<OpenStep> done = std::exchange(open_, std::nullopt);
-  if (ranks_.rank() == 0) Must(done->Release());
+  if (ranks_.rank() > 0) return;
+  Must(Patiently(patience_, [&](Timeout each) { return done->Release(each); }));
+}
+
+void StepReader::Close() {
+  PerformGets();
+  open_.reset();
 }
 
 }  // namespace sluice::adios

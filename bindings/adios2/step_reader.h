@@ -8,6 +8,7 @@
 #include "ranks.h"
 #include "settings.h"
 #include "sluice/client.h"
+#include "step_finder.h"
 
 namespace sluice::adios {
 
@@ -24,8 +25,7 @@ class StepReader {
     Box larger_memory;
   };
 
-  StepReader(const Client& client, const std::string& stream, Ranks ranks,
-             const Settings& settings);
+  StepReader(const std::string& stream, Ranks ranks, const Settings& settings);
 
   [[nodiscard]] Step step() const { return step_; }
   [[nodiscard]] bool in_step() const { return open_.has_value(); }
@@ -43,19 +43,25 @@ class StepReader {
   void Get(std::size_t variable, const Wanted& wanted, void* data);
   void PerformGets();
   void EndStep();
+  // A step that is open stays for the group's next run.
+  void Close();
 
  private:
-  [[nodiscard]] Result<OpenStep> Next(Timeout timeout) const;
   void ReadHeader();
+  // Leaves out the global values that nobody put.
+  void ReadValues();
+  [[nodiscard]] Status Fetch(std::span<const Target> targets) const;
+  // Fills the holes that have no fill value with zeros, and returns the rest of the targets.
+  [[nodiscard]] std::vector<Target> AroundHoles(const std::vector<Target>& targets) const;
+  [[nodiscard]] const ArraySpec* SpecOf(std::string_view array) const;
   [[nodiscard]] std::optional<Bytes> ReadBytes(std::string_view array) const;
   void GetFromLocal(const Variable& variable, const Found& block, const Box& box,
                     const Box& larger_memory, void* data);
 
   Ranks ranks_;
-  Reader reader_;
+  StepFinder finder_;
   bool wants_extremes_;
-  Instant writer_due_;  // Until then, a stream that has ended may be one of an earlier run.
-  bool has_read_ = false;
+  Timeout patience_;
 
   Step step_ = 0;
   std::optional<OpenStep> open_;

@@ -1,49 +1,27 @@
 #include "step_writer.h"
 
 #include <ranges>
-#include <thread>
 
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/text.h"
 #include "extremes.h"
 #include "geometry/strided.h"
+#include "patience.h"
 
 namespace sluice::adios {
 namespace {
 
-// A node without a quorum may know nothing of steps that the cluster holds.
-Result<ClusterStatus> CurrentStatus(const Client& client, Timeout patience) {
-  const Instant deadline = std::chrono::steady_clock::now() + patience;
-  for (;;) {
-    Result<ClusterStatus> status = client.GetStatus();
-    if (!status || status->has_quorum) return status;
-    if (std::chrono::steady_clock::now() >= deadline) {
-      return Fail(Code::kUnavailable, "the cluster has no quorum: {}", status->awaiting);
-    }
-    std::this_thread::sleep_for(kPollPeriod);
-  }
-}
-
-// Rank 0 makes way for the new run, and all learn how that went.
-Writer Open(const Client& client, const std::string& stream, const Ranks& ranks,
-            const Settings& settings) {
-  const auto make_way = [&](const ClusterStatus& status) -> Status {
-    if (!settings.first_step &&
-        std::ranges::count(status.buffers, stream, &BufferStatus::stream) > 0) {
-      return Fail(Code::kConflict,
-                  "stream {} has steps of an earlier run that are not read yet; read them, or set "
-                  "the parameter FirstStep to discard them from that step on",
-                  Quoted(stream));
-    }
-    return client.Rewind(stream, settings.first_step.value_or(0));
-  };
-  const Status ready = ranks.rank() == 0
-                           ? CurrentStatus(client, settings.open_timeout).and_then(make_way)
-                           : Status();
-  const auto trouble =
-      Must(Decode<std::string>(ranks.Broadcast(Encode(ready ? "" : ready.error().message))));
-  if (!trouble.empty()) throw std::runtime_error("sluice: " + trouble);
-  return Must(client.OpenWriter(stream, ranks.rank()));
+// It fails if another run has begun since, and returns only once all ranks have opened.
+Writer Open(const std::string& stream, Run run, const Ranks& ranks, const Settings& settings) {
+  const Result<Writer> writer =
+      Client::Connect({settings.cluster_file, settings.open_timeout, {}, run.attempt})
+          .and_then([&](const Client& client) {
+            return client.OpenWriter(stream, ranks.rank(),
+                                     std::max(settings.open_timeout, kLeastPatience));
+          });
+  MustAll(ranks, writer);
+  return *writer;
 }
 
 template <class Item>
@@ -56,6 +34,11 @@ std::map<std::string, std::size_t> PlacesOf(const std::vector<Item>& items) {
 // Strings may differ in length, since only one of them is kept.
 bool Agrees(const Variable& one, const Variable& other) {
   return one == other || (one.IsString() && other.IsString());
+}
+
+bool IsWhole(const Variable& variable, const Box& box) {
+  return !variable.IsLocal() &&
+         (variable.IsString() || (box.count == variable.shape && ElementsIn(box.count) > 0));
 }
 
 Source BytesAt(std::string_view array, std::uint64_t start, const Bytes& bytes) {
@@ -74,28 +57,29 @@ void Pack(const Variable& variable, auto& block) {
 
 }  // namespace
 
-StepWriter::StepWriter(const Client& client, const std::string& stream, Ranks ranks,
-                       Settings settings)
-    : ranks_(ranks),
+StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings settings)
+    : stream_(std::move(stream)),
+      ranks_(ranks),
       settings_(std::move(settings)),
-      writer_(Open(client, stream, ranks_, settings_)),
-      step_(settings_.first_step.value_or(0)) {}
+      run_(BeginRun(stream_, appends, ranks_, settings_)),
+      writer_(Open(stream_, run_, ranks_, settings_)) {
+  RememberRun(stream_, settings_, run_);
+}
 
 void StepWriter::BeginStep() {
-  if (std::exchange(in_step_, true)) Refuse("BeginStep was called inside a step");
+  if (in_step()) Refuse("BeginStep was called inside a step");
+  began_ = true;
 }
 
 void StepWriter::Put(Variable variable, Box box, const Box& larger_memory, const void* data,
                      bool copy) {
-  in_step_ = true;
   const Memory memory = MemoryOf(box.count, larger_memory, SizeOf(DTypeFor(variable.type)));
   Written& written = written_.try_emplace(variable.name, Written{variable}).first->second;
-  // As in a file, the last shape counts, and the last put of a box.
   written.variable = std::move(variable);
-  if (!written.variable.IsLocal()) {
-    std::erase_if(written.blocks, [&](const Held& earlier) {
-      return earlier.box == box || written.variable.kind == Kind::kGlobalValue;
-    });
+  // As in a file, the last put of a box counts.
+  if (written.variable.kind == Kind::kGlobalValue) written.blocks.clear();
+  if (written.variable.kind == Kind::kGlobalArray) {
+    for (Held& earlier : written.blocks) earlier.sent = earlier.sent && earlier.box != box;
   }
   Held& block = written.blocks.emplace_back(
       Held{std::move(box), static_cast<const std::byte*>(data) + memory.offset, memory.strides});
@@ -110,13 +94,52 @@ void StepWriter::CopyBorrowed() {
   }
 }
 
-void StepWriter::EndStep(std::vector<Attribute> attributes) {
-  if (!std::exchange(in_step_, false)) Refuse("EndStep was called outside a step");
-  Header header{{.variables = {}, .attributes = std::move(attributes)}, {}};
-  for (const Written& written : std::views::values(written_)) {
-    header.catalog.variables.push_back(written.variable);
+void StepWriter::Reshape(const std::function<Dims(const Variable&)>& shape_of) {
+  for (auto& [variable, blocks] : std::views::values(written_)) {
+    if (variable.kind == Kind::kGlobalArray) variable.shape = shape_of(variable);
   }
-  header.catalog = Agree(std::move(header.catalog));
+}
+
+void StepWriter::EndStep(std::vector<Attribute> attributes) {
+  if (!in_step()) Refuse("EndStep was called outside a step");
+  began_ = false;
+  try {
+    Send(std::move(attributes));
+  } catch (...) {
+    written_.clear();
+    throw;
+  }
+  written_.clear();
+  has_sent_ = true;
+  ++run_.step;
+  RememberRun(stream_, settings_, run_);
+}
+
+void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variables) {
+  if (began_) EndStep(attributes);
+  const std::vector<std::uint64_t> any =
+      ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
+  began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
+  if (began_) EndStep(attributes);
+  Must(Patiently(settings_.open_timeout, [&](Timeout each) { return writer_.Close(each); }));
+}
+
+void StepWriter::Send(std::vector<Attribute> attributes) {
+  // As with BP5, only the attributes that a rank has set since its last step count.
+  std::erase_if(attributes, [&](const Attribute& attribute) {
+    const auto last = own_attributes_.find(attribute.name);
+    return last != own_attributes_.end() && last->second == attribute;
+  });
+  Catalog mine{.variables = {}, .attributes = attributes};
+  for (const Written& written : std::views::values(written_)) {
+    mine.variables.push_back(written.variable);
+  }
+  Header header{Agree(std::move(mine)), {}};
+  for (const Attribute& one : attributes) own_attributes_[one.name] = one;
+  for (const Attribute& one : std::exchange(header.catalog.attributes, {})) {
+    attributes_[one.name] = one;
+  }
+  std::ranges::copy(std::views::values(attributes_), std::back_inserter(header.catalog.attributes));
   header.extremes = Survey(header.catalog);
   const Bytes header_bytes = Encode(header);
   const Bytes blocks_bytes = DescribeBlocks(header.catalog);
@@ -124,7 +147,9 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
   std::vector<std::uint64_t> elements;
   for (const Variable& variable : header.catalog.variables) {
     elements.push_back(0);
-    for (const Held& block : BlocksOf(variable)) elements.back() += ElementsIn(block.box.count);
+    for (const Held& block : BlocksOf(variable)) {
+      if (block.sent) elements.back() += ElementsIn(block.box.count);
+    }
   }
   elements.push_back(blocks_bytes.size());
   const std::vector<std::uint64_t> all = ranks_.Sum(elements);
@@ -149,7 +174,7 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
     *declaration.expected_bytes += all[index] * SizeOf(dtype);
     for (const Held& block : BlocksOf(variable)) {
       const std::uint64_t count = ElementsIn(block.box.count);
-      if (count == 0) continue;
+      if (count == 0 || !block.sent) continue;
       pieces.push_back(variable.IsLocal()
                            ? Source{variable.name, {{before[index]}, {count}}, dtype, block.data}
                            : Source{variable.name, block.box, dtype, block.data, block.strides});
@@ -157,25 +182,26 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
     }
     ++index;
   }
-  const auto written = std::exchange(written_, {});
-  Must(writer_.Put(step_, declaration, pieces, {.timeout = kForever}));
-  ++step_;
+  Must(Patiently(settings_.open_timeout, [&](Timeout each) {
+    return writer_.Put(run_.step, declaration, pieces, {.timeout = each});
+  }));
 }
 
-void StepWriter::Close() { Must(writer_.Close()); }
-
-// Ranks mostly have the same, so the others send only what rank 0 lacks.
+// Ranks mostly have the same, so the others send only what rank 0 lacks. The attributes are in
+// the order of their ranks, and may repeat a name.
 Catalog StepWriter::Agree(Catalog mine) const {
   if (ranks_.size() == 1) return mine;
   auto all = Must(Decode<Catalog>(ranks_.Broadcast(ranks_.rank() == 0 ? Encode(mine) : Bytes())));
   auto variables = PlacesOf(all.variables);
-  auto attributes = PlacesOf(all.attributes);
+  const auto attributes = PlacesOf(all.attributes);
   std::erase_if(mine.variables, [&](const Variable& variable) {
     const auto known = variables.find(variable.name);
     return known != variables.end() && Agrees(variable, all.variables[known->second]);
   });
-  std::erase_if(mine.attributes,
-                [&](const Attribute& one) { return attributes.contains(one.name); });
+  std::erase_if(mine.attributes, [&](const Attribute& attribute) {
+    const auto known = attributes.find(attribute.name);
+    return known != attributes.end() && attribute == all.attributes[known->second];
+  });
 
   const bool adds = !mine.variables.empty() || !mine.attributes.empty();
   for (const Bytes& bytes : ranks_.AllGather(adds ? Encode(mine) : Bytes())) {
@@ -189,26 +215,20 @@ Catalog StepWriter::Agree(Catalog mine) const {
         Refuse("ranks disagree on the type or shape of variable {}", Quoted(variable.name));
       }
     }
-    for (Attribute& attribute : more.attributes) {
-      if (attributes.try_emplace(attribute.name).second)
-        all.attributes.push_back(std::move(attribute));
-    }
+    std::ranges::move(more.attributes, std::back_inserter(all.attributes));
   }
   return all;
 }
 
 std::vector<Extremes> StepWriter::Survey(const Catalog& catalog) {
-  const auto is_whole = [](const Variable& variable, const Held& block) {
-    return !variable.IsLocal() && (variable.IsString() || block.box.count == variable.shape);
-  };
-  // For each variable: the lowest rank that puts it whole, and its range.
-  constexpr std::size_t kEach = 3;
+  // For each variable: the lowest rank that puts it whole, the highest negated, and its range.
+  constexpr std::size_t kEach = 4;
   std::vector<long double> least;
   for (const Variable& variable : catalog.variables) {
     long double owner = kInfinity;
     Range range(kInfinity, kInfinity);
     for (Held& block : BlocksOf(variable)) {
-      if (is_whole(variable, block)) owner = ranks_.rank();
+      if (IsWhole(variable, block.box)) owner = ranks_.rank();
       const bool is_array =
           variable.kind == Kind::kGlobalArray || variable.kind == Kind::kLocalArray;
       if ((is_array && !settings_.extremes) || ElementsIn(block.box.count) == 0) continue;
@@ -218,20 +238,47 @@ std::vector<Extremes> StepWriter::Survey(const Catalog& catalog) {
       block.extremes = ExtremesOf(variable.type, own);
       Widen(range, own);
     }
-    least.insert(least.end(), {owner, range.first, range.second});
+    least.insert(least.end(),
+                 {owner, owner == kInfinity ? owner : -owner, range.first, range.second});
   }
   least = ranks_.Least(std::move(least));
 
   std::vector<Extremes> extremes;
+  std::vector<const Variable*> repeated;
   for (const Variable& variable : catalog.variables) {
     const auto found = std::span(least).subspan(kEach * extremes.size());
-    if (found[0] != ranks_.rank()) {
-      std::erase_if(BlocksOf(variable),
-                    [&](const Held& block) { return is_whole(variable, block); });
-    }
-    extremes.push_back(ExtremesOf(variable.type, {found[1], found[2]}));
+    extremes.push_back(ExtremesOf(variable.type, {found[2], found[3]}));
+    if (variable.kind == Kind::kGlobalArray && found[0] < -found[1]) repeated.push_back(&variable);
+    if (found[0] == ranks_.rank()) continue;
+    if (variable.kind == Kind::kGlobalValue) BlocksOf(variable).clear();
+    for (Held& block : BlocksOf(variable)) block.sent = block.sent && !IsWhole(variable, block.box);
   }
+  if (!repeated.empty()) CheckAlike(repeated);
   return extremes;
+}
+
+void StepWriter::CheckAlike(const std::vector<const Variable*>& arrays) {
+  // For each: the least digest, and the most negated.
+  std::vector<long double> least;
+  for (const Variable* array : arrays) {
+    auto blocks = std::views::reverse(BlocksOf(*array));
+    const auto last =
+        std::ranges::find_if(blocks, [&](const Held& block) { return IsWhole(*array, block.box); });
+    if (last == blocks.end()) {
+      least.insert(least.end(), {kInfinity, kInfinity});
+      continue;
+    }
+    Pack(*array, *last);
+    ClearPadding(array->type, last->copy);
+    const auto digest = static_cast<long double>(DigestOf(last->copy).low);
+    least.insert(least.end(), {digest, -digest});
+  }
+  least = ranks_.Least(std::move(least));
+  for (std::size_t index = 0; index < arrays.size(); ++index) {
+    if (least[2 * index] == -least[2 * index + 1]) continue;
+    Refuse("several ranks put the whole of variable {}, with different values, and so overlap",
+           Quoted(arrays[index]->name));
+  }
 }
 
 Bytes StepWriter::DescribeBlocks(const Catalog& catalog) {

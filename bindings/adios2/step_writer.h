@@ -1,10 +1,12 @@
 // One rank of an ADIOS2 writer. It gathers a step's blocks, and puts them all at the step's end.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "catalog.h"
 #include "ranks.h"
+#include "runs.h"
 #include "settings.h"
 #include "sluice/client.h"
 
@@ -13,17 +15,20 @@ namespace sluice::adios {
 // The constructor, EndStep and Close are collective.
 class StepWriter {
  public:
-  StepWriter(const Client& client, const std::string& stream, Ranks ranks, Settings settings);
+  StepWriter(std::string stream, bool appends, Ranks ranks, Settings settings);
 
-  [[nodiscard]] Step step() const { return step_; }
-  [[nodiscard]] bool in_step() const { return in_step_; }
+  [[nodiscard]] Step step() const { return run_.step; }
+  [[nodiscard]] bool in_step() const { return began_ || !written_.empty(); }
 
   void BeginStep();
   // `data` is borrowed until CopyBorrowed or EndStep, unless `copy` is set.
   void Put(Variable variable, Box box, const Box& larger_memory, const void* data, bool copy);
   void CopyBorrowed();
+  // Gives each global array of the step another shape.
+  void Reshape(const std::function<Dims(const Variable&)>& shape_of);
   void EndStep(std::vector<Attribute> attributes);
-  void Close();
+  // Ends the step if any rank is in one. A program without variables gets one for its attributes.
+  void Close(const std::vector<Attribute>& attributes, bool has_variables);
 
  private:
   struct Held {
@@ -32,26 +37,34 @@ class StepWriter {
     std::vector<std::int64_t> strides;
     Bytes copy{};
     Extremes extremes{};
+    bool sent = true;  // If not, another block has its box. It is still listed, as with BP5.
   };
   struct Written {
     Variable variable;
     std::vector<Held> blocks{};
   };
 
+  void Send(std::vector<Attribute> attributes);
   [[nodiscard]] Catalog Agree(Catalog mine) const;
-  // Also drops each copy but one of a variable that several ranks put whole.
+  // Also leaves only the lowest rank to send a variable that several ranks put whole.
   [[nodiscard]] std::vector<Extremes> Survey(const Catalog& catalog);
+  // Collective. Refuses the arrays unless all that put them whole put the same.
+  void CheckAlike(const std::vector<const Variable*>& arrays);
   [[nodiscard]] Bytes DescribeBlocks(const Catalog& catalog);
   [[nodiscard]] std::vector<Held>& BlocksOf(const Variable& variable) {
     return written_[variable.name].blocks;
   }
 
+  std::string stream_;
   Ranks ranks_;
   Settings settings_;
+  Run run_;
   Writer writer_;
-  Step step_;
-  bool in_step_ = false;
+  bool began_ = false;  // By BeginStep, which all ranks call. A put also begins a step.
+  bool has_sent_ = false;
   std::map<std::string, Written> written_;
+  std::map<std::string, Attribute> own_attributes_;  // As this rank last had them.
+  std::map<std::string, Attribute> attributes_;      // As any rank last set them.
 };
 
 }  // namespace sluice::adios

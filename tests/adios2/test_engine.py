@@ -67,7 +67,7 @@ def seen_in_files(writers: int, readers: int, *words: str) -> list[str]:
 
 @pytest.mark.parametrize(("writers", "readers"), [(1, 1), (3, 2), (2, 4)])
 def test_programs_that_share_one_mpi_world_see_what_files_show(writers: int, readers: int) -> None:
-    xml = config(QueueLimit=1)
+    xml = config(QueueLimit=1, DeferredPuts="Borrow" if writers == 3 else "Copy")
     launch(*program(xml, writers, "write", "s"), ":", *program(xml, readers, "read", "s", "out"))
     assert seen("out") == seen_in_files(writers, readers)
 
@@ -79,9 +79,10 @@ def test_a_column_major_reader_sees_the_axes_reversed() -> None:
 
 
 def test_what_every_rank_puts_whole_is_kept_once() -> None:
-    launch(*program(config(), 3, "write", "s", "everyone"))
-    launch(*program(config(), 1, "read", "s", "out"))
-    assert seen("out") == seen_in_files(3, 1)
+    for xml, name in ((FILES, "file.bp"), (config(), "s")):
+        launch(*program(xml, 3, "write", name, "everyone"))
+        launch(*program(xml, 1, "read", name, name + "-out"))
+    assert seen("s-out") == seen("file.bp-out")
 
 
 def test_each_group_gets_every_step_whatever_its_size() -> None:
@@ -179,6 +180,8 @@ def test_what_is_unsupported_or_mistaken_is_named(mistake: str, message: str) ->
     assert message in failure(*program(config(FirstStep=0), 2, "misuse", "s", mistake))
 
 
-@pytest.mark.parametrize("parameters", [{"QueueFullPolicy": "Discard"}, {"QueueLimit": "many"}])
+@pytest.mark.parametrize(
+    "parameters", [{"QueueFullPolicy": "Discard"}, {"QueueLimit": "many"}, {"DeferredPuts": "lend"}]
+)
 def test_a_bad_parameter_is_named(parameters: dict[str, str]) -> None:
     assert next(iter(parameters)) in failure(*program(config(**parameters), 1, "write", "s"))

@@ -1,16 +1,19 @@
-"""ADIOS2 programs, built against the ADIOS2 that scripts/set-up.sh installs."""
+"""An ADIOS2 program that makes the calls it is given. See ../adios/calls.cpp."""
 
 import os
+import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
 
-from lab.commands import BUILD, ROOT, run
+from lab.commands import BUILD, LONGEST_COMMAND, ROOT
+from lab.waiting import PATIENCE, wait_until
 
 PREFIX = ROOT / "build/deps/adios2"
 PLUGIN = BUILD / "adios2"
 ENVIRONMENT = {
-    "ADIOS2_PLUGIN_PATH": str(PLUGIN),
+    "ADIOS2_PLUGIN_PATH": os.environ.get("ADIOS2_PLUGIN_PATH", str(PLUGIN)),
     "OMPI_MCA_pml": "ob1",
     "OMPI_MCA_osc": "^ucx",
     "OMPI_MCA_btl": "self,sm",
@@ -20,22 +23,55 @@ ENVIRONMENT = {
 }
 
 
-class AdiosProgram:
-    """Compiles an MPI program in C++ into the working folder, or skips the test."""
+class Program:
+    """Starts on the calls, which have semicolons between."""
 
-    def __init__(self, source: Path) -> None:
-        if not (PLUGIN / "libsluice_adios2.so").exists():
+    def __init__(self, calls: str, ranks: int, engine: str, parameters: dict[str, object]) -> None:
+        if not (PLUGIN / "adios2_calls").exists():
             pytest.skip("the ADIOS2 plugin is not built")
-        os.environ.update(ENVIRONMENT)
-        self._path = Path(source.stem).resolve()
-        libraries = [
-            PREFIX / f"lib/lib{name}.so" for name in ("adios2_cxx_mpi", "adios2_cxx", "mpi")
-        ]
-        flags = ["-std=c++20", "-DADIOS2_USE_MPI", "-idirafter", PREFIX / "include"]
-        linking = f"-Wl,-rpath,{PREFIX / 'lib'},--allow-shlib-undefined"
-        run("c++", *flags, source, "-o", self._path, *libraries, linking).must()
-
-    def words(self, ranks: int, *arguments: object) -> list[object]:
-        """The command that runs it."""
+        # mpiexec names its temporary files by its pid, which other tests' namespaces have too.
+        folder = tempfile.mkdtemp(dir=Path.cwd())
+        parameters = {"PluginName": "Sluice", "PluginLibrary": "sluice_adios2"} | parameters
+        lines = "".join(f'<parameter key="{k}" value="{v}"/>' for k, v in parameters.items())
+        io = f'<io name="io"><engine type="{engine}">{lines}</engine></io>'
+        xml = Path(folder, "config.xml")
+        xml.write_text(f"<adios-config>{io}</adios-config>")
+        self._out = Path(f"{xml}.out")
+        self._out.touch()
         mpiexec = [PREFIX / "bin/mpiexec", "--oversubscribe", "--bind-to", "none"]
-        return [*mpiexec, "-n", ranks, self._path, *arguments]
+        words = [*mpiexec, "--timeout", int(PATIENCE), "-n", ranks, PLUGIN / "adios2_calls", xml]
+        words += [call.strip() for call in calls.split(";") if call.strip()]
+        self._process = subprocess.Popen(
+            [str(word) for word in words],
+            stdin=subprocess.PIPE if "pause" in words else subprocess.DEVNULL,
+            env=os.environ | ENVIRONMENT | {"TMPDIR": folder},
+        )
+        self.before: list[str] = []
+
+    def finish(self) -> list[str]:
+        """Returns what it said after its pause, if any, and "failed" if it did."""
+        self._process.communicate(b"\n" if self._process.stdin else None, LONGEST_COMMAND)
+        said = self._out.read_text().rpartition("paused\n")[2].splitlines()
+        print(self._process.args, said)
+        return said + ([] if self._process.returncode == 0 else ["failed"])
+
+
+class Paused(Program):
+    """Has come to its call `pause`, and said `before`."""
+
+    def __init__(self, calls: str, ranks: int = 1, **parameters: object) -> None:
+        super().__init__(calls, ranks, "Plugin", parameters)
+        wait_until(
+            lambda: "paused\n" in self._out.read_text() or self._process.poll() is not None,
+            "the pause",
+        )
+        *self.before, last = self._out.read_text().splitlines()
+        assert last == "paused", last
+
+
+def adios(calls: str, ranks: int = 1, engine: str = "Plugin", **parameters: object) -> list[str]:
+    return Program(calls, ranks, engine, parameters).finish()
+
+
+def throws(said: list[str], words: str) -> bool:
+    return any(line.startswith("exception: ") and words in line for line in said)

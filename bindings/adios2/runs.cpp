@@ -1,0 +1,109 @@
+#include "runs.h"
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "base/codec.h"
+#include "base/text.h"
+#include "catalog.h"
+#include "patience.h"
+
+namespace sluice::adios {
+namespace {
+
+struct Remembered {
+  std::mutex mutex;
+  std::map<std::pair<std::string, std::string>, Run> runs;  // By cluster and stream.
+};
+
+// A program may close its streams as it exits, so this is never destroyed.
+Remembered& OfProcess() {
+  static auto& remembered = *new Remembered;
+  return remembered;
+}
+
+// The latest that any rank knows, since other ranks may have opened the stream before.
+std::optional<Run> EarlierRun(const std::string& stream, const Ranks& ranks,
+                              const Settings& settings) {
+  Bytes own;
+  {
+    const std::scoped_lock lock(OfProcess().mutex);
+    const auto found = OfProcess().runs.find({settings.cluster_file, stream});
+    if (found != OfProcess().runs.end()) own = Encode(found->second);
+  }
+  std::optional<Run> latest;
+  for (const Bytes& bytes : ranks.AllGather(own)) {
+    if (bytes.empty()) continue;
+    const auto run = Must(Decode<Run>(bytes));
+    if (!latest || std::pair(latest->attempt, latest->step) < std::pair(run.attempt, run.step)) {
+      latest = run;
+    }
+  }
+  return latest;
+}
+
+// A node without a quorum may know nothing of steps that the cluster holds.
+Result<ClusterStatus> CurrentStatus(const Client& client, Timeout patience) {
+  const Instant deadline = std::chrono::steady_clock::now() + patience;
+  for (;;) {
+    Result<ClusterStatus> status = client.GetStatus();
+    if (!status || status->has_quorum) return status;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return Fail(Code::kUnavailable, "the cluster has no quorum: {}", status->awaiting);
+    }
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+}
+
+Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, bool reopens,
+                              const Settings& settings) {
+  const Step first = settings.first_step.value_or(0);
+  const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
+  if (settings.first_step && !reopens) {
+    return client.NewAttempt(stream, first, patience);
+  }
+  const Result<ClusterStatus> status = CurrentStatus(client, settings.open_timeout);
+  if (!status) return Fail(status.error());
+  if (std::ranges::count(status->buffers, stream, &BufferStatus::stream) == 0) {
+    return client.NewAttempt(stream, first, patience);
+  }
+  if (reopens) {
+    return Fail(Code::kConflict,
+                "stream {} has steps of this run that are not read yet, which a file would lose; "
+                "open it with Append, or under another name",
+                Quoted(stream));
+  }
+  return Fail(Code::kConflict,
+              "stream {} has steps of an earlier run that are not read yet; read them, or set the "
+              "parameter FirstStep to discard them from that step on",
+              Quoted(stream));
+}
+
+}  // namespace
+
+Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
+             const Settings& settings) {
+  const std::optional<Run> earlier = EarlierRun(stream, ranks, settings);
+  if (appends && earlier) return *earlier;
+  if (appends && !settings.first_step) {
+    Refuse("to append to an earlier run, set the parameter FirstStep to the step that comes next");
+  }
+  Result<std::uint32_t> attempt;
+  if (ranks.rank() == 0) {
+    attempt = Client::Connect({settings.cluster_file, settings.open_timeout})
+                  .and_then([&](const Client& client) {
+                    return MakeWay(client, stream, earlier.has_value(), settings);
+                  });
+  }
+  MustAll(ranks, attempt);
+  return {Must(Decode<std::uint32_t>(ranks.Broadcast(Encode(*attempt)))),
+          settings.first_step.value_or(0)};
+}
+
+void RememberRun(const std::string& stream, const Settings& settings, Run run) {
+  const std::scoped_lock lock(OfProcess().mutex);
+  OfProcess().runs[{settings.cluster_file, stream}] = run;
+}
+
+}  // namespace sluice::adios

@@ -1,0 +1,90 @@
+#include "step_finder.h"
+
+#include <thread>
+
+#include "catalog.h"
+#include "patience.h"
+
+namespace sluice::adios {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+Timeout LeftOf(Timeout timeout, Instant began) {
+  const auto spent = std::chrono::floor<Timeout>(Clock::now() - began);
+  return timeout == kForever ? kForever : std::max(timeout - spent, Timeout());
+}
+
+}  // namespace
+
+StepFinder::StepFinder(std::string stream, Settings settings)
+    : stream_(std::move(stream)), settings_(std::move(settings)), reader_(Connect()) {}
+
+Reader StepFinder::Connect() const {
+  if (settings_.groups.size() != 1) Refuse("a reader's parameter Group must name one group");
+  const Client client = Must(Client::Connect({settings_.cluster_file, settings_.open_timeout}));
+  return Must(client.OpenReader(stream_, settings_.groups.front(), 0));
+}
+
+Result<OpenStep> StepFinder::Next(Timeout timeout) {
+  const Instant began = Clock::now();
+  if (!writer_due_) writer_due_ = began + settings_.open_timeout;
+  for (;;) {
+    const Timeout left = LeftOf(timeout, began);
+    Result<OpenStep> next = NextPastRewinds(left);
+    if (next) {
+      has_read_ = true;
+      reached_ = next->step() + 1;
+      return next;
+    }
+    const Code code = next.error().code;
+    // A program that ends on the exception has no other way to say so. If this fails, it is only
+    // told again.
+    if (code == Code::kRewound || code == Code::kDataLost) {
+      std::ignore = reader_.Confirm(settings_.open_timeout);
+    }
+    const bool ended = code == Code::kEndOfStream || code == Code::kProducerLost;
+    if (has_read_ || !ended || Clock::now() >= *writer_due_) return next;
+    if (left == Timeout()) return Fail(Code::kNotYet, "the writer has not begun");
+    std::this_thread::sleep_for(std::min(left, kPollPeriod));
+  }
+}
+
+// A reader that is running hears of every rewind, and a new one only of those that concern its
+// group. So where only the ledger knows how far the group had come, a new reader asks it. That
+// one's first call does not wait, lest it hear of a later rewind.
+Result<OpenStep> StepFinder::NextPastRewinds(Timeout timeout) {
+  for (const Instant began = Clock::now();;) {
+    const bool is_new = !std::exchange(answered_, true);
+    Result<OpenStep> next = Ask(is_new ? Timeout() : LeftOf(timeout, began));
+    if (next) return next;
+    if (is_new && IsRetryable(next.error().code)) continue;
+    if (next.error().code != Code::kRewound) return next;
+
+    const Step first = next.error().step.value_or(0);
+    if (first == 0 && !has_read_) {
+      reached_ = 0;
+    } else if (!reached_ && !is_new) {
+      reader_ = Connect();
+      answered_ = false;
+    } else if (!reached_ || first < *reached_) {
+      reached_ = first;
+      return next;
+    }
+  }
+}
+
+Result<OpenStep> StepFinder::Ask(Timeout timeout) const {
+  if (timeout != kForever) return reader_.Next(timeout);
+  return Patiently(settings_.open_timeout, [&](Timeout each) { return reader_.Next(each); });
+}
+
+Result<OpenStep> StepFinder::Open(Step step) const {
+  // The step is complete, so only one that has been discarded is waited for.
+  for (;;) {
+    Result<OpenStep> same = reader_.Open(step, std::max(settings_.open_timeout, kDefaultTimeout));
+    if (same || same.error().code != Code::kRewound) return same;
+  }
+}
+
+}  // namespace sluice::adios

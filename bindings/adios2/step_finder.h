@@ -1,0 +1,39 @@
+// Picks an ADIOS2 reader's next step, and decides which news of its stream the program must hear.
+#pragma once
+
+#include <string>
+
+#include "base/basics.h"
+#include "settings.h"
+#include "sluice/client.h"
+
+namespace sluice::adios {
+
+// Each run of a writer begins with a rewind, and may begin after its reader. So a rewind is an
+// error only if it discarded a step that the group had reached, and is not the start of the run
+// that this program reads.
+class StepFinder {
+ public:
+  StepFinder(std::string stream, Settings settings);
+
+  // For rank 0. The group's next run is not given a kRewound or kDataLost again.
+  [[nodiscard]] Result<OpenStep> Next(Timeout timeout);
+  // For the other ranks, while rank 0 has the step open.
+  [[nodiscard]] Result<OpenStep> Open(Step step) const;
+
+ private:
+  [[nodiscard]] Reader Connect() const;
+  [[nodiscard]] Result<OpenStep> NextPastRewinds(Timeout timeout);
+  [[nodiscard]] Result<OpenStep> Ask(Timeout timeout) const;
+
+  std::string stream_;
+  Settings settings_;
+  Reader reader_;
+  // Until then, a stream that has ended may be one of an earlier run.
+  std::optional<Instant> writer_due_;
+  bool has_read_ = false;
+  bool answered_ = false;        // The cluster has answered `reader_`.
+  std::optional<Step> reached_;  // If known: the group has seen only steps before this one.
+};
+
+}  // namespace sluice::adios

@@ -1,0 +1,115 @@
+"""ADIOS2 programs that open a stream again, stop early, restart, or lose their cluster."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import Lab, expect
+from lab.adios import Paused, adios, throws
+
+
+def steps(*values: int) -> str:
+    return "".join(f"begin; put x 1 0 {value}; end;" for value in values)
+
+
+def write(*values: int, first: int | None = None) -> None:
+    if first is None:
+        assert adios(f"write s; {steps(*values)} close") == []
+    else:
+        assert adios(f"append s; {steps(*values)} close", FirstStep=first) == []
+
+
+def read(count: int) -> str:
+    return "begin; get x; end;" * count
+
+
+def test_adios_reopen_discards(lab: Lab) -> None:
+    """A program's later `Open` of a stream discards nothing, whatever `FirstStep` says."""
+    cluster = lab.up()
+    outputs = f"write s; {steps(0)} close; append s; {steps(1)} close; append s; {steps(2)} close"
+    assert adios(outputs, 2, FirstStep=0) == []
+    expect(adios("read s; all x; close") == ["0", "1", "2", "end"], "steps are gone")
+    expect(adios(outputs) == [], "Append needs FirstStep")
+    said = adios(f"write s; {steps(7)} close; write s; {steps(8)} close", FirstStep=3)
+    expect(throws(said, "of this run") and cluster.steps() == [0, 1, 2, 3], said)
+
+
+def test_an_append_does_not_join_a_later_run(lab: Lab) -> None:
+    lab.up()
+    old = Paused(f"write s; {steps(0)} close; pause; append s; {steps(1)} close")
+    write(10, first=0)
+    said = old.finish()
+    expect(throws(said, "rewound") and adios("read s; all x; close") == ["10", "end"], said)
+
+
+def test_adios_close_frees_unread(lab: Lab) -> None:
+    """Only `EndStep` releases a step."""
+    lab.up()
+    write(0, 1, 2)
+    assert adios(f"read s; {read(1)} begin; close", 2) == ["0"]
+    expect(adios("read s; all x; close") == ["1", "2", "end"], "step 1 is gone")
+
+
+def test_adios_open_unseen(lab: Lab) -> None:
+    """A writer's run begins in `Open`, however long its first step takes."""
+    lab.up()
+    write(0)
+    said = adios("write s; between")
+    expect(said[0].startswith("exception") and throws(said, "FirstStep"), said)
+    assert adios("read s; all x; close") == ["0", "end"]
+    writer = Paused(f"write s; pause; {steps(10)} close")
+    reader = Paused("read s; not-ready; pause; all x; close", OpenTimeoutSecs=0)
+    assert writer.finish() == []
+    expect(reader.before == ["1"] and reader.finish() == ["10", "end"], "the reader saw an end")
+
+
+def test_adios_append_kills_reader(lab: Lab) -> None:
+    """A rewind that discards nothing that the group has reached is no news."""
+    lab.up()
+    write(0, 1)
+    lagging = Paused(f"read s; {read(1)} pause; all x; close", 2)
+    write(2, first=2)
+    expect(lagging.finish() == ["1", "2", "end"], "the lagging reader failed")
+    early = Paused("read s; not-ready; pause; all x; close", 2)
+    write(3, first=3)
+    expect(early.finish() == ["3", "end"], "the reader that started first failed")
+    write(10, first=0)
+    write(11, first=1)
+    expect(adios("read s; all x; close") == ["10", "11", "end"], "the next run's reader failed")
+
+
+def test_adios_restart_unnoticed(lab: Lab) -> None:
+    """A group is told once of a rewind into what it has read, whether or not it is running."""
+    lab.up()
+    write(0, 1, 2)
+    assert adios(f"read s; {read(2)} close") == ["0", "1"]
+    write(11, 12, first=1)
+    expect(throws(adios("read s; all x; close", 2), "rewound to step 1"), "not told afterwards")
+    running = Paused(f"read s; {read(2)} pause; all x; close", 2)
+    assert running.before == ["11", "12"]
+    write(22, first=2)
+    expect(throws(running.finish(), "rewound to step 2"), "not told while it ran")
+    assert adios("read s; all x; close") == ["22", "end"]
+    waiting = Paused("read s; not-ready; pause; all x; close")
+    write(32, first=2)
+    expect(throws(waiting.finish(), "rewound to step 2"), "not told before its first step")
+
+
+def test_adios_reader_never_recovers(lab: Lab) -> None:
+    """A reader that ends on the news of a loss gets past it in its next run."""
+    cluster = lab.up("--flash", "64MiB")
+    write(0)
+    cluster.reboot()
+    expect(throws(adios("read s; all x; close"), "lost"), "the reader was not told")
+    seen = adios("read s; not-ready", OpenTimeoutSecs=0)
+    expect(not throws(seen, "lost"), seen)
+
+
+def test_k36_adios2_hangs_on_dead_cluster(lab: Lab) -> None:
+    """Calls wait for room and for a writer without end, but not for the cluster."""
+    cluster = lab.up()
+    writer = Paused(f"write s; {steps(0, 1)} pause; {steps(2)} close", OpenTimeoutSecs=5)
+    in_step = Paused("read s; begin; pause; get x", OpenTimeoutSecs=5)
+    waiting = Paused("read t; pause; begin", OpenTimeoutSecs=5)
+    cluster.kill()
+    with ThreadPoolExecutor(3) as pool:
+        for said in pool.map(Paused.finish, (writer, in_step, waiting)):
+            expect(throws(said, "sluice: "), said)
