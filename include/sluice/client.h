@@ -148,7 +148,8 @@ class SLUICE_API Reader {
   [[nodiscard]] Pending<OpenStep> StartNext(Timeout timeout = kDefaultTimeout) const;
 
   // Releases a step, opened or not. Releasing an incomplete step gives it up for the whole group,
-  // whose other ranks then get kIncomplete for it. Releasing twice is harmless. A step that a
+  // whose other ranks then get kIncomplete for it. That is a kConflict if it has completed since,
+  // and one of them has opened it. Releasing twice is harmless. A step that a
   // rewind discarded gets kRewound, until Open or Next has reported that rewind. A later
   // reader of that consumer must also have called one of them.
   [[nodiscard]] Status Release(Step step, Timeout timeout = kDefaultTimeout) const;

@@ -54,6 +54,8 @@ class GatewayLink final : private io::Receiver {
 
   // Fixed once a node has answered.
   [[nodiscard]] const wire::Credentials& credentials() const { return cluster_.credentials; }
+  // The furthest entry that any answer has followed.
+  [[nodiscard]] LogIndex seen() const { return seen_.index; }
   [[nodiscard]] std::uint64_t map_version() const { return map_.version; }
   [[nodiscard]] std::uint64_t max_request_items() const { return map_.max_request_items; }
   [[nodiscard]] bool awaiting_pong() const { return awaiting_pong_; }

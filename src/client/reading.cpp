@@ -10,6 +10,8 @@ namespace {
 
 // After this long, one more round trip is nothing.
 constexpr Duration kForeseenLasts = 20ms;
+// Enough for an election.
+constexpr Timeout kDeliveryPatience = 1s;
 
 core::StreamCommand UnpinOf(const StepState& step) {
   core::Unpin unpin{step.pin};
@@ -179,6 +181,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     open.expected = reader->past_plans.usual();
     open.lost_from = reader->heard.value().lost_from;
     open.resumes = !step && !reader->resumed;
+    open.waited = tries.Spent();
     withdrawal.command = {open.stream, epoch, core::WithdrawPins{reader->consumer, open.pin.token}};
     auto asked = Ask<wire::Opened>(tries.Left(), open);
     Result<wire::Opened> answer = co_await asked;
@@ -197,11 +200,19 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
         }
         LearnOfLoss(*reader, resumed->epoch, step ? std::nullopt : answer.error().step);
       }
+      if (const Error& error = answer.error(); error.code == Code::kIncomplete && error.step) {
+        auto noted = NoteDelivered(tries, open, *error.step, /*incomplete=*/true);
+        co_await noted;
+      }
       LearnFrom(*reader, epoch, answer.error());
       co_return Fail(answer.error());
     }
     if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan), loop_.Now()};
     if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
+    if (answer->notable) {
+      auto noted = NoteDelivered(tries, open, answer->step, /*incomplete=*/false);
+      co_await noted;
+    }
     reader->incomplete.erase(answer->step);
     reader->resumed = reader->resumed || !step;
     opened->first_open = reader->opened.try_emplace(answer->step, epoch).second;
@@ -209,6 +220,15 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     if (opened->first_open || step) co_return opened;
     Abandon(*opened);  // Another thread's Next got this step first.
   }
+}
+
+io::Signal<bool> Session::NoteDelivered(const Tries& tries, const wire::Open& open, Step step,
+                                        bool incomplete) {
+  io::Signal<bool> noted;
+  SayGoodbye({open.stream, open.epoch, core::Delivered{step, open.pin.consumer, incomplete}},
+             noted.Setter());
+  loop_.After(std::min(tries.Left(), kDeliveryPatience), [end = noted.Setter()] { end(false); });
+  return noted;
 }
 
 Session::Steps<Session::StepPtr> Session::Observe(Tries& tries, ReaderPtr observer,
@@ -277,7 +297,8 @@ Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step)
   const auto called_in = reader->heard ? std::optional(reader->taken.epoch) : std::nullopt;
   const Result<core::Outcome> now = co_await Resume(tries, *reader);
   if (!now) co_return Fail(now.error());
-  co_return co_await ReleaseIn(tries, *reader, called_in.value_or(now->epoch), step, now->index);
+  co_return co_await ReleaseIn(tries, *reader, called_in.value_or(now->epoch), step, now->index,
+                               now->read_in);
 }
 
 Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {
@@ -290,9 +311,10 @@ Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {
 }
 
 Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch,
-                                        Step step, LogIndex as_of) {
-  const core::Release release{step, reader.consumer, reader.incomplete.contains(step), as_of,
-                              reader.blind};
+                                        Step step, LogIndex as_of,
+                                        std::optional<core::Attempt> read_in) {
+  const core::Release release{step,  reader.consumer, reader.incomplete.contains(step),
+                              as_of, reader.blind,    read_in};
   // A consumer that was told of the rewind again would throw away a step that never comes back.
   const Status confirmed = co_await Confirm(tries, reader);
   if (!confirmed) co_return confirmed;

@@ -51,7 +51,7 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePat
                 .on_tick = [this](Duration late) { OnTick(late); },
                 .ping =
                     [this] {
-                      return wire::Ping{id_, {putting_.begin(), putting_.end()}};
+                      return wire::Ping{id_, attendance_.Take()};
                     },
                 .on_silent = [this](NodeId node) { data_->Suspect(node); },
                 .suspected = [this](NodeId node) { return data_->Suspected(node); },
@@ -188,13 +188,14 @@ Session::Steps<core::Outcome> Session::Submit(Tries& tries, wire::Request::What 
   co_return outcome;
 }
 
-void Session::SayGoodbye(core::StreamCommand command) {
+void Session::SayGoodbye(core::StreamCommand command, std::function<void(bool)> done) {
   // It may end before Run returns, so its place is given up by a task of its own.
   const auto place = goodbyes_.emplace(goodbyes_.end());
   *place = Run<core::Outcome>(
       kForever, [&](Tries& tries) { return Submit(tries, std::move(command)); },
-      [this, place](const auto&) {
+      [this, place, done = std::move(done)](const Result<core::Outcome>& outcome) {
         loop_.Post(lifetime_.Guard([this, place] { goodbyes_.erase(place); }));
+        if (done) done(outcome.has_value());
       });
 }
 

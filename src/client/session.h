@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/attendance.h"
 #include "client/gateway_link.h"
 #include "client/lists/known_cuts.h"
 #include "client/states.h"
@@ -126,7 +127,7 @@ class Session {
   Steps<core::Outcome> Submit(Tries& tries, wire::Request::What what);
   // Submits with nobody waiting, for as long as the session lasts. While it does, it renews the
   // lease that the command would end.
-  void SayGoodbye(core::StreamCommand command);
+  void SayGoodbye(core::StreamCommand command, std::function<void(bool)> done = {});
   [[nodiscard]] core::Epoch LastEpochOf(const std::string& stream) const;
   [[nodiscard]] core::StreamCommand SyncOf(const std::string& stream) const {
     return {stream, LastEpochOf(stream), core::Sync{}};
@@ -152,6 +153,10 @@ class Session {
 
   // Open, for as long as no other call changes what the reader knows.
   Steps<StepPtr> Seek(Tries& tries, ReaderPtr reader, std::optional<Step> step);
+  // Tells the ledger what an open is about to return. It waits only briefly, since the open has its
+  // answer whatever becomes of this.
+  io::Signal<bool> NoteDelivered(const Tries& tries, const wire::Open& open, Step step,
+                                 bool incomplete);
   // Fills in what a gateway has said of the step. The schema is the one that the request named.
   Status Describe(StepState& step, wire::Opened& opened);
   // Finds where the consumer left off, for a new reader or one that has met a salvage.
@@ -159,7 +164,7 @@ class Session {
   Steps<core::Plan> Locate(Tries& tries, StepState& step, const core::Layout& wanted,
                            std::vector<Digest> past_layouts = {});
   Steps<void> ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch, Step step,
-                        LogIndex as_of);
+                        LogIndex as_of, std::optional<core::Attempt> read_in = std::nullopt);
 
   // getting.cpp
   using Targets = std::span<const Numbered<Target>>;
@@ -210,7 +215,7 @@ class Session {
   std::optional<core::Attempt> attempt_;
   SessionId id_;
   std::list<Timed*> running_;
-  std::map<Token, Step> putting_;
+  Attendance attendance_{loop_};
   MakePath make_path_;
   std::unique_ptr<transfer::DataPath> data_;
   std::unique_ptr<transfer::Transfer> second_opinion_;

@@ -16,6 +16,7 @@ Tries::Tries(io::Loop& loop, const Suspensions& suspensions, Timeout timeout)
     : loop_(loop),
       suspensions_(suspensions),
       suspended_before_(suspensions.Total(loop.Now())),
+      began_(loop.Now()),
       first_deadline_(io::DeadlineAfter(loop.Now(), timeout)) {}
 
 Duration Tries::Suspended() const { return suspensions_.Total(loop_.Now()) - suspended_before_; }
@@ -26,6 +27,10 @@ Instant Tries::deadline() const {
 
 Timeout Tries::Left() const {
   return std::max(std::chrono::ceil<Timeout>(deadline() - loop_.Now()), Timeout::zero());
+}
+
+Timeout Tries::Spent() const {
+  return std::chrono::floor<Timeout>(loop_.Now() - began_ - Suspended());
 }
 
 io::Coroutine<bool> Tries::Retry(const Error& error) {

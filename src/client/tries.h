@@ -37,6 +37,7 @@ class Tries {
   [[nodiscard]] Instant deadline() const;
   [[nodiscard]] Duration Suspended() const;
   [[nodiscard]] Timeout Left() const;
+  [[nodiscard]] Timeout Spent() const;
   // Whether to try again after `error`. If so, it has paused for a while first.
   io::Coroutine<bool> Retry(const Error& error);
   // What to tell the caller if the call is cut short.
@@ -50,6 +51,7 @@ class Tries {
   io::Loop& loop_;
   const Suspensions& suspensions_;
   Duration suspended_before_;
+  Instant began_;
   Instant first_deadline_;
   std::optional<Instant> failing_since_;
   std::optional<Error> last_error_;

@@ -106,9 +106,7 @@ class Session::Turn {
   ~Turn() {
     const bool was_first = place_ == writer_.queue.begin();
     writer_.queue.erase(place_);
-    if (writer_.queue.empty()) {
-      session_.putting_.erase(writer_.token);
-    } else if (was_first) {
+    if (was_first && !writer_.queue.empty()) {
       session_.loop_.Post([next = writer_.queue.front()] { next(true); });
     }
   }
@@ -138,10 +136,14 @@ Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string
   const Status attached = co_await attaching;
   if (!attached) co_return Fail(attached.error());
   withdrawal.command.reset();
+  attendance_.Add(writer->token, stream);
   co_return writer;
 }
 
-void Session::UndoOpen(WriterState& unseen) { SayGoodbye(WithdrawalOf(unseen)); }
+void Session::UndoOpen(WriterState& unseen) {
+  attendance_.Remove(unseen.token);
+  SayGoodbye(WithdrawalOf(unseen));
+}
 
 Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) {
   tries.Concern(writer->stream, call.step);
@@ -149,7 +151,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   if (!call.valid) co_return call.valid;
   Turn turn(*this, *writer);
   co_await turn.reached;
-  putting_[writer->token] = call.step;
+  Attendance::Call attending(attendance_, writer->token, call.step);
   if (writer->ended) co_return Fail(Code::kInvalidArgument, "the writer is closed");
 
   // Sealing after a failure that the caller has not seen would turn that put's boxes into holes.
@@ -168,6 +170,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
   for (bool again = true; again;) {
     stored = co_await Store(tries, *writer, call);
     if (stored) break;
+    if (stored.error().code == Code::kBackpressure) attending.NoteRefused();
     again = co_await tries.Retry(stored.error());
   }
   if (const auto step = writer->unconfirmed.find(call.step);
@@ -181,6 +184,7 @@ Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) 
 
 Session::Steps<Declaration> Session::AwaitRoom(Tries& tries, WriterPtr writer, Step step) {
   tries.Concern(writer->stream, step);
+  const Attendance::Call attending(attendance_, writer->token, step);
   for (PutCall call{step};;) {
     auto begun = Begin(tries, *writer, call, std::nullopt);
     const Result<wire::Grant> grant = co_await begun;
@@ -250,6 +254,7 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
   for (;; send_body = true) {
     if (call.schema) begin.declare.declaration = {call.schema->digest()};
     if (send_body) begin.declare.declaration->body = call.schema->declaration();
+    begin.declare.as_of = gateway_.seen();
     auto asked = Ask<wire::Grant>(tries.Left(), begin);
     Result<wire::Grant> grant = co_await asked;
     if (!grant) co_return grant;
@@ -291,12 +296,16 @@ Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, core::At
   co_await turn.reached;
   auto submitted = Submit(tries, SetWriter(*writer, state, id_, host_));
   const Result<core::Outcome> outcome = co_await submitted;
-  co_return outcome.map([&](const auto&) { writer->ended = true; });
+  co_return outcome.map([&](const auto&) {
+    writer->ended = true;
+    attendance_.Remove(writer->token);
+  });
 }
 
 void Session::Abandon(WriterState& writer) {
   // Its lease passes to a session that will never renew it.
   if (std::exchange(writer.ended, true)) return;
+  attendance_.Remove(writer.token);
   SayGoodbye(
       SetWriter(writer, core::Attachment::kAttached, Draw<SessionId>(), host_, /*dropped=*/true));
 }

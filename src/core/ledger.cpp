@@ -15,6 +15,7 @@
 #include "core/steps/buffers.h"
 #include "core/steps/prefetch.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/late_commands.h"
 #include "core/streams/news.h"
 #include "core/streams/streams.h"
 #include "protocol/combined_commits.h"
@@ -53,14 +54,17 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
         } else {
           // Readers may finish with what a rewind kept. Everything else belongs to one attempt.
           std::optional<Step> step;
-          if constexpr (std::is_same_v<Action, Release> || std::is_same_v<Action, Pin>) {
+          if constexpr (std::is_same_v<Action, Release> || std::is_same_v<Action, Pin> ||
+                        std::is_same_v<Action, Delivered>) {
             step = action.step;
           } else if constexpr (std::is_same_v<Action, Unpin> ||
                                std::is_same_v<Action, WithdrawPins> ||
-                               std::is_same_v<Action, LapseClaim>) {
+                               std::is_same_v<Action, LapseClaim> ||
+                               std::is_same_v<Action, EndHold>) {
             return Apply(context, action);
           } else if constexpr (std::is_same_v<Action, Rewind>) {
-            if (std::ranges::count(context.stream.rewinds, action.token, &Rewind::token)) return {};
+            if (std::ranges::count(context.stream.rewinds, action.token, &PastRewind::token))
+              return {};
           }
           if (step) epoch = EpochForStep(context.state, context.stream, epoch, *step);
           if constexpr (std::is_same_v<Action, Release>) {
@@ -70,7 +74,10 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           if (current && !step && !MayPrecedeRewind(context.stream, command)) {
             current = CheckResumed(context.name, context.stream);
           }
-          return current ? Apply(context, action) : current;
+          if (current) current = CheckTimely(context, command);
+          if (current) current = Apply(context, action);
+          if (current && Writes(command)) context.stream.written_at = context.state.index;
+          return current;
         }
       },
       command);
@@ -229,6 +236,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
   outcome.to_check = context.to_check;
   outcome.epoch = resume != nullptr ? EpochToResume(context.stream, command.epoch, *resume)
                                     : context.stream.epoch();
+  if (resume != nullptr) outcome.read_in = LastReadIn(context.stream, resume->consumer);
   if (added && (!acts || !room || IsBlank(context.stream))) {
     state_.streams.erase(entry);
     return outcome;

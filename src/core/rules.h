@@ -28,6 +28,7 @@ struct StreamContext {
 [[nodiscard]] Status Apply(StreamContext& context, const Pin& pin);
 [[nodiscard]] Status Apply(StreamContext& context, const Unpin& unpin);
 [[nodiscard]] Status Apply(StreamContext& context, const WithdrawPins& withdrawal);
+[[nodiscard]] Status Apply(StreamContext& context, const Delivered& delivery);
 [[nodiscard]] Status Apply(StreamContext& context, const Release& release);
 [[nodiscard]] Status Apply(StreamContext& context, const Retire& retire);
 
@@ -41,6 +42,9 @@ struct StreamContext {
 [[nodiscard]] Status Apply(StreamContext& context, const Abort& abort);
 [[nodiscard]] Status Apply(StreamContext& context, const Rewind& rewind);
 [[nodiscard]] Status Apply(StreamContext& context, const LapseClaim& lapse);
+
+// late_commands.cpp
+[[nodiscard]] Status Apply(StreamContext& context, const EndHold& end);
 
 // upkeep_rules.cpp. Their senders watch the state, so these do nothing rather than fail.
 void Apply(State& state, Buffer& buffer, const Expire& expire);

@@ -35,9 +35,9 @@ bool StepSet::Has(Step step) const {
   return after != intervals.begin() && step < std::prev(after)->second;
 }
 
-void StepSet::Add(Step step) {
+Step StepSet::Add(Step step) {
   constexpr std::size_t kMaxIntervals = 4096;
-  if (Has(step)) return;
+  if (Has(step)) return 0;
   const auto join_next = [this](auto interval) {
     interval->second = std::next(interval)->second;
     intervals.erase(std::next(interval));
@@ -45,7 +45,10 @@ void StepSet::Add(Step step) {
   const auto added = intervals.emplace(step, step + 1).first;
   if (intervals.contains(step + 1)) join_next(added);
   if (added != intervals.begin() && std::prev(added)->second == step) join_next(std::prev(added));
-  if (intervals.size() > kMaxIntervals) join_next(intervals.begin());
+  if (intervals.size() <= kMaxIntervals) return 0;
+  const Step gap_end = std::next(intervals.begin())->first;
+  join_next(intervals.begin());
+  return gap_end;
 }
 
 void StepSet::EraseFrom(Step first) {

@@ -13,6 +13,8 @@ struct RankSet {
   std::uint32_t count = 0;
 
   [[nodiscard]] bool Has(Rank rank) const { return members[rank]; }
+  // It is one of the ranks, and not in the set.
+  [[nodiscard]] bool Lacks(Rank rank) const { return rank < members.size() && !Has(rank); }
   [[nodiscard]] std::uint32_t absent() const { return members.size() - count; }
   [[nodiscard]] bool full() const { return absent() == 0; }
   void Add(Rank rank);
@@ -27,7 +29,8 @@ struct StepSet {
   std::map<Step, Step> intervals;  // first -> one past the last
 
   [[nodiscard]] bool Has(Step step) const;
-  void Add(Step step);
+  // Gives the end of the gap that it had to count as in the set, or 0.
+  Step Add(Step step);
   void EraseFrom(Step first);
 };
 

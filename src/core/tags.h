@@ -117,6 +117,10 @@ struct Tags<core::Stream> {
     field(32, stream.claim_lapsed);
     field(33, stream.dropped_groups_reached);
     field(40, stream.postponed);
+    field(41, stream.known_from);
+    field(42, stream.written_at);
+    field(43, stream.held_at);
+    field(44, stream.recalled_at);
   }
 };
 
@@ -158,6 +162,9 @@ struct Tags<core::Buffer> {
     field(33, buffer.shared);
     field(34, buffer.moved_at);
     field(35, buffer.lost);
+    field(40, buffer.told_incomplete);
+    field(41, buffer.handed_to);
+    field(42, buffer.freed_as);
   }
 };
 

@@ -169,6 +169,8 @@ class StagingNode final : public Node {
       leader_ ? leader_->Receive(std::move(message)) : uplink_.Relay(from, std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Complaints>) {
       if (leader_) leader_->Receive(from, std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::Clocks>) {
+      if (from == feed_.leader()) clocks_ = {std::move(message), self_.loop.Now()};
     } else if constexpr (std::is_same_v<Message, wire::Summons>) {
       if (feed_.InTouch()) peers_.Send(from, wire::Upward{.heartbeats = {TakeHeartbeat()}});
       feed_.LeaveBranch();
@@ -232,7 +234,9 @@ class StagingNode final : public Node {
   void FollowLeadership() {
     if (leader_ && (!member_->Leading() || leader_->term() != member_->term())) leader_.reset();
     if (leader_ || !member_->Leading()) return;
-    leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_, step_timer_).Tick();
+    leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_, step_timer_);
+    leader_->Inherit(clocks_.first, self_.loop.Now() - clocks_.second);
+    leader_->Tick();
     FollowFeed();
   }
 
@@ -260,7 +264,7 @@ class StagingNode final : public Node {
     heartbeat.seat = member_->seat().id;
     heartbeat.pulse = feed_.newest_pulse();
     heartbeat.vitals = vitals_.vitals();
-    heartbeat.receiving = keeper_.TakeReceiving();
+    heartbeat.receiving = store_->served().arrivals.Take();
     heartbeat.patience = gateway_.TakePatience();
     heartbeat.flash_speed = store_->flash_speed();
     return heartbeat;
@@ -334,6 +338,7 @@ class StagingNode final : public Node {
   std::unique_ptr<consensus::Member> member_;
   std::optional<Enrolment> enrolment_;
   std::optional<Leader> leader_;
+  std::pair<wire::Clocks, Instant> clocks_;  // The leader's, and when they came.
   ControlPort port_;
   std::uint64_t route_ = 0;
   decltype(wire::Shunning::version) shunning_version_;

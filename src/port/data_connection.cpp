@@ -111,6 +111,7 @@ DataOutcome DataConnection::FinishStore(Arrival& arrival) {
   if (room) {
     state = arrival.staged ? index.Commit(id, std::move(*room), *arrival.staged)
                            : index.Commit(id, std::move(*room));
+    server_.served.arrivals.Note(id.generation);
   } else if (state == store::Storing::kHeld && index.Find(id).copies.length != length) {
     return DataOutcome::kFailed;  // The copy that made this one needless has gone since.
   }

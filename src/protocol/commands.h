@@ -28,7 +28,7 @@ struct Sync {};
 struct StreamCommand {
   using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
                               Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
-                              Confirm, LapseClaim, Postpone>;
+                              Confirm, LapseClaim, Postpone, Delivered, EndHold>;
   std::string stream;
   Epoch epoch = 0;
   Action action;
@@ -65,6 +65,8 @@ struct Outcome {
   LogIndex index = 0;
   // Nothing happened: the step has index lists, which the commit's sender must check for overlap.
   std::optional<Digest> to_check{};
+  // For a Resume: the attempt that the consumer last read in, if it is behind.
+  std::optional<Attempt> read_in{};
 };
 
 }  // namespace sluice::core

@@ -16,6 +16,7 @@ namespace sluice::core {
 struct Declare {
   Step step = 0;
   std::optional<Named<Declaration>> declaration;
+  LogIndex as_of = kWhenApplied;  // It does not reopen a stream that was closed since.
 };
 
 // Records a stored put. Its acknowledgement is this command's outcome, and nothing else.

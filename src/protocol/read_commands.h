@@ -27,13 +27,22 @@ struct WithdrawPins {
   Token token{};
 };
 
+// The consumer's client has the step, or has word that it is incomplete. A pin does not show that,
+// since it is taken before the step is complete, and its open may then fail.
+struct Delivered {
+  Step step = 0;
+  Consumer consumer;
+  bool incomplete = false;
+};
+
 struct Release {
   Step step = 0;
   Consumer consumer;
-  bool saw_incomplete = false;  // Gives the step up even if it has begun to fill again since.
+  bool saw_incomplete = false;  // Gives the step up even if it has filled since.
   LogIndex as_of = kWhenApplied;
   // Its reader has opened nothing, so the number may be from a process that read an older attempt.
   bool blind = false;
+  std::optional<Attempt> read_in{};  // As in the Outcome that `as_of` is from.
 };
 
 // Changes nothing. Its outcome has the epoch that the consumer's reader goes on in, from which it

@@ -29,6 +29,11 @@ struct Retire {
 struct Rewind {
   Step first = 0;
   Token token{};
+  LogIndex as_of = kWhenApplied;
+};
+// From the leader: a rewind that was refused as late has not come again. See late_commands.h.
+struct EndHold {
+  LogIndex held_at = 0;
 };
 
 // From the leader: the stream has had no step and no writer for long, so no room is kept for it.

@@ -3,12 +3,35 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include <boost/container/flat_set.hpp>
 
 #include "io/scratch_pool.h"
 #include "store/fragment_index.h"
 #include "store/read_service.h"
 
 namespace sluice::store {
+
+// The steps for which ranks have stored fragments. Those that repair stores are no sign of a rank.
+class Arrivals {
+ public:
+  void Note(Generation generation) {
+    const std::scoped_lock lock(mutex_);
+    generations_.insert(generation);
+  }
+  [[nodiscard]] std::vector<Generation> Take() {
+    const std::scoped_lock lock(mutex_);
+    const auto taken = std::exchange(generations_, {});
+    return {taken.begin(), taken.end()};
+  }
+
+ private:
+  std::mutex mutex_;
+  boost::container::flat_set<Generation> generations_;
+};
 
 struct Served {
   // A pool for payload that passes through one data thread, with room for a fragment of the usual
@@ -32,6 +55,7 @@ struct Served {
   std::atomic<std::size_t> thread_pools = 0;
   std::atomic<std::uint64_t> received_bytes = 0;
   std::atomic<std::uint64_t> sent_bytes = 0;
+  Arrivals arrivals{};
 };
 
 }  // namespace sluice::store

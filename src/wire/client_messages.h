@@ -15,7 +15,7 @@ namespace sluice::wire {
 // Renews the session's lease.
 struct Ping {
   SessionId session{};
-  // Writers that are inside a put of a step, and so are not late for it or for later ones.
+  // Writers that are not late for a step, or for later ones: see client/attendance.h.
   std::vector<std::pair<Token, Step>> putting;
   bool attached = false;  // A node of the cluster has taken it as a client before.
   core::Landmark seen{};  // The furthest. A gateway heeds only a connection's first.

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "wire/clock_messages.h"
 #include "wire/health_messages.h"
 #include "wire/replication_messages.h"
 
@@ -16,7 +17,8 @@ struct Upward {
   std::vector<Report> reports{};
 };
 
-using PeerMessage = std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Upward,
-                                 Summons, Probe, Report, Whereabouts, Reload, Reloaded, Complaints>;
+using PeerMessage =
+    std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Upward, Summons, Probe, Report,
+                 Whereabouts, Reload, Reloaded, Complaints, Clocks>;
 
 }  // namespace sluice::wire

@@ -25,6 +25,7 @@ struct Open {
   core::Layout expected{};          // What the consumer will probably get, under that declaration.
   std::optional<Step> lost_from{};  // It has been told that a salvage lost steps from there on.
   bool resumes = false;             // A Next, of a reader to which none has yet given a step.
+  Timeout waited{};                 // By earlier requests of this call.
 };
 struct Opened {
   Step step = 0;
@@ -38,6 +39,7 @@ struct Opened {
   Generation generation{};
   core::SharedValues shared{};
   std::vector<std::vector<Rank>> released{};  // Only for an observer: by group.
+  bool notable = false;                       // The ledger is to be sent a core::Delivered.
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

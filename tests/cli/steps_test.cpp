@@ -357,6 +357,33 @@ TEST_F(Steps, NextPrintsTheFirstStepThatARewindDiscardedToEachRankUntilItConfirm
   }
 }
 
+TEST_F(Steps, ANextThatTimesOutLetsNoOldReleaseThrough) {
+  PutWhole(0, "old");
+  EXPECT_EQ(Output(Run("get sst 0 --consumer 0 -o -")), "old");
+  Rewind(0);
+  Do("declare sst 0 --bytes 3 --participants 1 --consumers 1 --fill-timeout 1h" + attempt);
+  EXPECT_TRUE(Exits(Run("next sst --consumer 0"), 5));
+  Do("confirm sst --consumer 0");
+  EXPECT_TRUE(Exits(Run("next sst --consumer 0 --wait 0.5"), 75));
+  EXPECT_TRUE(Exits(Run("release sst 0 --consumer 0"), 5));
+}
+
+TEST_F(Steps, AReleaseAfterExitCode3GivesTheStepUpThoughItHasFilledSince) {
+  for (const Step step : {0, 1}) {
+    Do(fmt::format("declare sst {} --bytes 1 --participants 1 --consumers 2 --fill-timeout 1ms",
+                   step));
+    EXPECT_TRUE(Exits(Run(fmt::format("get sst {} --consumer 0 -o -", step)), 3));
+    Do(fmt::format("put sst {} --participant 0 --offset 0 -", step), "a");
+  }
+  Do("release sst 0 --consumer 0");
+  EXPECT_TRUE(Exits(Run("get sst 0 --consumer 1 -o -"), 3, {"gave it up"}));
+
+  // Not if the consumer has read it after all.
+  EXPECT_EQ(Output(Run("next sst --consumer 0")), "1\n");
+  Do("release sst 1 --consumer 0");
+  EXPECT_EQ(Output(Run("get sst 1 --consumer 1 -o -")), "a");
+}
+
 TEST_F(Steps, ConfirmCoversOnlyTheRewindThatTheScriptWasToldOf) {
   for (const Step step : {0, 1}) PutWhole(step, "old");
   for (const char* step : {"0", "1"}) Do(fmt::format("release sst {} --consumer 0", step));

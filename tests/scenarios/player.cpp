@@ -25,6 +25,9 @@ Declaration DeclarationOf(Line& line) {
   if (const auto group = line.Text("also")) declaration.consumers.push_back({*group, 1});
   declaration.fill_timeout = line.Time("timeout", declaration.fill_timeout);
   declaration.queue_limit = line.Number("queue", 0);
+  declaration.keep_newest = line.Flag("kept");
+  if (declaration.consumers[0].ranks == 0)
+    declaration.consumers.erase(declaration.consumers.begin());
   return declaration;
 }
 
@@ -102,12 +105,18 @@ std::string Player::Writer(Line& line) {
     writer = {rank, Token{now}, SessionOf(line), {}, fmt::format("compute{}", rank), now};
     return Tell(line, writer);
   }
+  if (line.Flag("closes")) {
+    writer.state = core::Attachment::kClosed;
+    return Tell(line, writer);
+  }
   rig_->clients.putting = {{writer.token, line.Number("held-in", 0)}};
   return "ok";
 }
 
 std::string Player::Declare(Line& line) {
-  return Tell(line, DeclareOf(line.step(), DeclarationOf(line)));
+  core::Declare declare = DeclareOf(line.step(), DeclarationOf(line));
+  declare.as_of = rig_->state().index;
+  return Tell(line, declare);
 }
 
 std::string Player::Put(Line& line) {
@@ -144,7 +153,7 @@ std::string Player::Next(Line& line) {
 std::string Player::Unpin(Line& line) { return Tell(line, core::Unpin{PinOf(line)}); }
 
 std::string Player::Release(Line& line) {
-  return Tell(line, core::Release{line.step(), ConsumerOf(line)});
+  return Tell(line, core::Release{line.step(), ConsumerOf(line), line.Flag("saw-incomplete")});
 }
 
 std::string Player::Retire(Line& line) {
@@ -159,7 +168,8 @@ std::string Player::Abort(Line& line) {
 }
 
 std::string Player::Rewind(Line& line) {
-  return Tell(line, core::Rewind{line.step(), Token{rig_->state().index}});
+  const LogIndex now = rig_->state().index;
+  return Tell(line, core::Rewind{line.step(), Token{now}, now});
 }
 
 std::string Player::Kill(Line& line) {

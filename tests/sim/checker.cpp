@@ -129,7 +129,7 @@ void Checker::Advance(const core::State& state) {
   for (const auto& [name, stream] : state.streams) {
     CheckWriters(name, stream);
     core::Epoch epoch = stream.era + stream.attempt_at_era;
-    for (const core::Rewind& rewind :
+    for (const core::PastRewind& rewind :
          std::span(stream.rewinds).last(stream.attempt - stream.attempt_at_era)) {
       history_.Begin(name, ++epoch, rewind.first);
     }

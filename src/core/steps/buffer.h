@@ -102,6 +102,10 @@ struct Buffer {
   std::vector<GroupProgress> groups;  // As in the declaration.
   std::map<std::pair<Consumer, Token>, PinHolder> pins;
   std::map<Consumer, LogIndex> unpinned_at;
+  // Those that were told that it was incomplete, and when each has had it since, or kWhenApplied.
+  std::map<Consumer, LogIndex> told_incomplete;
+  std::uint64_t handed_to = 0;  // A bit for each group of which some rank may have had it.
+  std::uint64_t freed_as = 0;   // Its place among the stream's freed steps.
 
   std::uint64_t metadata_bytes = 0;  // Its own record's, without its puts.
   std::uint64_t puts_metadata = 0;   // Its puts' own records.

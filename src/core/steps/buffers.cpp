@@ -1,6 +1,7 @@
 #include "core/steps/buffers.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include <boost/container/small_vector.hpp>
 
@@ -37,8 +38,8 @@ Buffer TakeOut(State& state, Buffer& buffer) {
   Stream& stream = state.streams.at(buffer.stream);
   stream.live.erase(buffer.step);
   stream.unfinished.erase(buffer.step);
-  stream.freed.Add(buffer.step);
-  ++stream.freed_steps;
+  stream.known_from = std::max(stream.known_from, stream.freed.Add(buffer.step));
+  buffer.freed_as = ++stream.freed_steps;
   UpdateLine(state, stream);
   return std::move(state.buffers.extract(buffer.generation).mapped());
 }
@@ -52,8 +53,8 @@ void Remember(State& state, Buffer buffer) {
   stream.remembered[buffer.step] = buffer.generation;
   state.remembered.emplace(buffer.generation, std::move(buffer));
   if (stream.remembered.size() > kRememberedSteps) {
-    const auto by_age = &std::pair<const Step, Generation>::second;
-    ForgetRemembered(state, std::ranges::min_element(stream.remembered, {}, by_age)->second);
+    const auto by_age = [&](Generation one) { return state.remembered.at(one).freed_as; };
+    ForgetRemembered(state, std::ranges::min(std::views::values(stream.remembered), {}, by_age));
   }
   const std::uint64_t budget = MetadataBudget(state);
   while (state.metadata_bytes > budget / 2 && state.remembered.size() > 1 &&
@@ -164,6 +165,18 @@ void ApplyRetirements(const Stream& stream, Buffer& buffer) {
   }
 }
 
+void Wake(State& state, Buffer& buffer) {
+  ++buffer.progress;
+  if (std::exchange(buffer.expired, false)) state.Touch(buffer);
+}
+
+// Gateways hand it to the readers that wait, with no further command.
+void NoteComplete(Buffer& buffer) {
+  for (const auto& [consumer, token] : std::views::keys(buffer.pins)) {
+    buffer.handed_to |= std::uint64_t{1} << FindGroup(buffer.declaration(), consumer.group).value();
+  }
+}
+
 bool AllReleased(const Buffer& buffer) {
   const auto released = [](const GroupProgress& group) { return group.released.full(); };
   return std::ranges::all_of(buffer.groups, released);
@@ -171,13 +184,16 @@ bool AllReleased(const Buffer& buffer) {
 
 void FreeIfReleased(State& state, Buffer& buffer) {
   if (!AllReleased(buffer)) return;
+  Stream& stream = state.streams.at(buffer.stream);
   if (buffer.complete()) {
-    if (!IsKept(state.streams.at(buffer.stream), buffer)) Remember(state, TakeOut(state, buffer));
+    if (!IsKept(stream, buffer)) Remember(state, TakeOut(state, buffer));
     return;
   }
-  // A step that everyone skipped still fills, so that its producers see nothing amiss.
-  if (!buffer.expired && std::ranges::none_of(buffer.groups, &GroupProgress::gave_up)) return;
-  Note(state.streams.at(buffer.stream).given_up, buffer.step);
+  // A step that everyone skipped, or that has no consumers, still fills, however late its ranks
+  // are.
+  const bool may_fill = buffer.epoch == stream.epoch();
+  if (may_fill && std::ranges::none_of(buffer.groups, &GroupProgress::gave_up)) return;
+  NoteEnding(stream, stream.given_up, buffer.step);
   Discard(state, buffer);
 }
 
@@ -199,10 +215,11 @@ void ForgetRemembered(State& state, Generation generation) {
   state.remembered.erase(generation);
 }
 
-void Note(std::set<Step>& steps, Step step) {
+void NoteEnding(Stream& stream, std::set<Step>& steps, Step step) {
   constexpr std::size_t kNotedSteps = 4096;
   steps.insert(step);
-  if (steps.size() > kNotedSteps) steps.erase(steps.begin());
+  if (steps.size() <= kNotedSteps) return;
+  stream.known_from = std::max(stream.known_from, steps.extract(steps.begin()).value() + 1);
 }
 
 void RebuildLookups(State& state) {

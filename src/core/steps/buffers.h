@@ -15,6 +15,11 @@ void RecordPut(State& state, Buffer& buffer, const Put& put, const PackedPlaceme
 // Counts the retired consumers as having released the buffer.
 void ApplyRetirements(const Stream& stream, Buffer& buffer);
 
+// Restarts the fill timeout.
+void Wake(State& state, Buffer& buffer);
+// For a buffer that has just become complete.
+void NoteComplete(Buffer& buffer);
+
 [[nodiscard]] bool AllReleased(const Buffer& buffer);
 // Frees the buffer if every consumer has released it and no more is to come.
 void FreeIfReleased(State& state, Buffer& buffer);
@@ -24,7 +29,7 @@ void FreeIfOnlyKept(State& state, const Stream& stream, Step later);
 void Discard(State& state, Buffer& buffer);
 void ForgetRemembered(State& state, Generation generation);
 // Adds to a stream's bounded list of steps that ended in an unusual way.
-void Note(std::set<Step>& steps, Step step);
+void NoteEnding(Stream& stream, std::set<Step>& steps, Step step);
 
 // Works out the lookups that a snapshot leaves out.
 void RebuildLookups(State& state);

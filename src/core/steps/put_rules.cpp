@@ -31,11 +31,6 @@ Status AskForBody(StreamContext& context) {
   return {};
 }
 
-void Wake(State& state, Buffer& buffer) {
-  ++buffer.progress;
-  if (std::exchange(buffer.expired, false)) state.Touch(buffer);
-}
-
 Status CheckEverFits(StreamContext& context, Step step, const Declaration& declaration) {
   const State& state = context.state;
   const std::uint64_t declared = ExpectedBytes(declaration);
@@ -325,6 +320,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   }
   if (!buffer.complete()) return {};
   buffer.fenced.clear();
+  NoteComplete(buffer);
   RememberCut(context.stream, buffer, commit);
   state.Reckon(buffer);
   state.Touch(buffer);

@@ -1,5 +1,6 @@
 // Pins, releases and retirements.
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include "base/text.h"
@@ -30,14 +31,39 @@ void NoteWithdrawn(WithdrawnOpens& withdrawn, Token token, LogIndex now) {
   withdrawn.last.emplace_back(token, now);
 }
 
-// A script's `release` may name a step that its `get` fetched before the rewind.
+// A script's `release` may name a step that its `get` fetched before the rewind. A copy that comes
+// late is judged as the first was.
 Status CheckNotOutdated(const StreamContext& context, const Release& release,
                         const Buffer& buffer) {
-  const std::optional<Attempt> read_in = LastReadIn(context.stream, release.consumer);
+  const std::optional<Attempt> read_in =
+      release.read_in ? release.read_in : LastReadIn(context.stream, release.consumer);
   if (!release.blind || !read_in || *read_in >= AttemptOf(buffer.epoch)) return {};
   Error error = Rewound(context.name, FirstDiscardedSince(context.stream, *read_in));
   error.message += fmt::format("; open one of its steps before releasing step {}", release.step);
   return Fail(std::move(error));
+}
+
+static_assert(kMaxConsumerGroups <= std::numeric_limits<decltype(Buffer::handed_to)>::digits);
+std::uint64_t BitOf(std::size_t group) { return std::uint64_t{1} << group; }
+
+// A script's `release` is a new reader, so only the ledger knows what its `next` was told.
+bool SawIncomplete(const Release& release, const Buffer& buffer) {
+  const auto told = buffer.told_incomplete.find(release.consumer);
+  if (!release.blind || told == buffer.told_incomplete.end()) return release.saw_incomplete;
+  return told->second == kWhenApplied || told->second > release.as_of;
+}
+
+// A group's ranks stay in step: either all of them give a step up, or none does.
+Result<bool> GivesUp(const Stream& stream, const Release& release, const Buffer& buffer,
+                     std::size_t group) {
+  const bool saw_incomplete = SawIncomplete(release, buffer);
+  if (!buffer.complete()) return saw_incomplete || IsOverdue(stream, buffer);
+  if (!saw_incomplete || buffer.groups[group].released.members.size() == 1) return false;
+  if ((buffer.handed_to & BitOf(group)) == 0) return true;
+  return Fail(Code::kConflict,
+              "{} is complete now, and group {} has begun to read it, so consumer {} cannot give "
+              "it up: open it",
+              buffer.Name(), Quoted(release.consumer.group), release.consumer.rank);
 }
 
 void AcknowledgeGiveUp(Stream& stream, const Release& release) {
@@ -67,8 +93,23 @@ Status Apply(StreamContext& context, const Pin& pin) {
   if (!buffer.has_room()) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];
   holder = {pin.session, std::max(holder.serial, pin.serial)};
+  if (buffer.complete()) buffer.handed_to |= BitOf(GroupOf(buffer, pin.consumer).value());
   NoteReached(context.stream, pin.consumer, buffer);
   context.state.Reckon(buffer);
+  return {};
+}
+
+Status Apply(StreamContext& context, const Delivered& delivery) {
+  Buffer* buffer = context.state.FindLive(context.stream, delivery.step);
+  if (buffer == nullptr || !GroupOf(*buffer, delivery.consumer)) return {};
+  NoteRead(context.stream, delivery.consumer, *buffer);
+  auto& told = buffer->told_incomplete;
+  if (delivery.incomplete) {
+    told.try_emplace(delivery.consumer, kWhenApplied);
+  } else if (const auto found = told.find(delivery.consumer); found != told.end()) {
+    found->second = std::min(found->second, context.state.index);
+  }
+  context.state.Reckon(*buffer);
   return {};
 }
 
@@ -111,10 +152,12 @@ Status Apply(StreamContext& context, const Release& release) {
   GroupProgress& group = buffer->groups[*index];
   if (group.released.Has(consumer.rank)) return {};
   if (Status current = CheckNotOutdated(context, release, *buffer); !current) return current;
-  NoteReached(context.stream, consumer, *buffer);
+  const Result<bool> verdict = GivesUp(context.stream, release, *buffer, *index);
+  if (!verdict) return Fail(verdict.error());
+  NoteRead(context.stream, consumer, *buffer);
 
   auto& pins = buffer->pins;
-  const bool gives_up = !buffer->complete() && (buffer->expired || release.saw_incomplete);
+  const bool gives_up = *verdict;
   const Rank first = gives_up ? 0 : consumer.rank;
   const Rank end = gives_up ? kMaxRanks : consumer.rank + 1;
   pins.erase(pins.lower_bound({{consumer.group, first}, {}}),
@@ -149,6 +192,12 @@ Status Apply(StreamContext& context, const Retire& retire) {
   for (const auto& [step, generation] : stream.remembered) look_in(state.remembered.at(generation));
   for (const auto& [step, generation] : stream.live) {
     look_in(*live.emplace_back(&state.buffers.at(generation)));
+  }
+  // It may take only some steps, or a rewind may have discarded those that named it.
+  if (const auto group = stream.groups.find(who.group);
+      group != stream.groups.end() && who.rank.value_or(0) < group->second.ranks) {
+    named_since = group->second.declared_at > retire.as_of;
+    if (!named_since) known = {};
   }
   if (!known && !stream.retired.contains(who)) {
     if (!named_since) return known;

@@ -31,6 +31,12 @@ tl::unexpected<Error> Gone(const std::string& name, const Stream& stream, Step s
   if (stream.aborted.contains(step)) {
     return Fail(Code::kAborted, "{} was aborted", NameOf(name, step));
   }
+  if (step < stream.known_from) {
+    return Fail(Code::kTooLarge,
+                "{} is older than the stream remembers: it may have been released, aborted, given "
+                "up or never put. To write it, rewind the stream",
+                NameOf(name, step));
+  }
   return Fail(Code::kAlreadyFreed,
               "{} was already released and freed; to write it again, rewind the stream",
               NameOf(name, step));
@@ -79,22 +85,37 @@ Status CheckNotRetired(const std::string& name, const Stream& stream, const Cons
   return {};
 }
 
+auto LostRanksOf(const Stream& stream, const Buffer& buffer) {
+  return stream.lost |
+         std::views::filter([&buffer](Rank rank) { return buffer.sealed.Lacks(rank); });
+}
+
 std::optional<Step> FirstUntold(const Stream& stream, const Consumer& consumer,
                                 const std::set<Step>& told) {
   for (const auto& [key, released] : stream.giving_up) {
     const auto& [step, group] = key;
-    if (group == consumer.group && consumer.rank < released.members.size() &&
-        !released.Has(consumer.rank) && !told.contains(step)) {
+    if (group == consumer.group && released.Lacks(consumer.rank) && !told.contains(step)) {
       return step;
     }
   }
   return std::nullopt;
 }
 
-// A group may be left out of some steps. One that is in none is probably misspelt.
-bool NeverNamed(const Stream& stream, const std::string& group) {
-  return !stream.groups.empty() && stream.groups.size() < kMaxGroupsNoted &&
-         !stream.groups.contains(group);
+// A consumer may be left out of some steps. One that is in none is probably a mistake.
+std::optional<std::string> WhyUnknown(const Stream& stream, const Consumer& consumer) {
+  if (stream.groups.empty()) {
+    if (stream.End() == 0) return std::nullopt;
+    return "it has no consumers: observe it";
+  }
+  const auto group = stream.groups.find(consumer.group);
+  if (group == stream.groups.end()) {
+    return fmt::format("it {} no consumer group {}; one that it has is {}",
+                       stream.groups.size() < kMaxGroupsNoted ? "has" : "remembers",
+                       Quoted(consumer.group), Quoted(stream.groups.begin()->first));
+  }
+  if (consumer.rank < group->second.ranks) return std::nullopt;
+  return fmt::format("it has no consumer {} in group {}: its ranks are 0 to {}", consumer.rank,
+                     Quoted(consumer.group), group->second.ranks - 1);
 }
 
 bool GaveUp(const Buffer* buffer, const Consumer& consumer) {
@@ -179,7 +200,9 @@ Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
                                    const Stream& stream, Step step, const Consumer& consumer) {
   if (Status active = CheckNotRetired(name, stream, consumer); !active) return Fail(active.error());
   const Buffer* buffer = state.FindLive(stream, step);
-  if (GaveUp(buffer, consumer) || GaveUp(state.FindRemembered(stream, step), consumer) ||
+  const auto giving_up = stream.giving_up.find({step, consumer.group});
+  const bool untold = giving_up != stream.giving_up.end() && giving_up->second.Lacks(consumer.rank);
+  if (untold || GaveUp(buffer, consumer) || GaveUp(state.FindRemembered(stream, step), consumer) ||
       stream.given_up.contains(step)) {
     return GivenUp(name, step);
   }
@@ -200,25 +223,26 @@ Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
 
 Result<const Buffer*> NextToRead(const State& state, const std::string& name, const Stream& stream,
                                  const Consumer& consumer, const std::set<Step>& skip,
-                                 const std::set<Step>& told) {
+                                 const std::set<Step>& told, bool has_read) {
   if (Status active = CheckNotRetired(name, stream, consumer); !active) return Fail(active.error());
   const std::optional<Step> given_up = FirstUntold(stream, consumer, told);
+  const std::optional<std::string> unknown = has_read ? std::nullopt : WhyUnknown(stream, consumer);
   for (const auto& [step, generation] : stream.live) {
     if (given_up && *given_up <= step) break;
     const Buffer& buffer = state.buffers.at(generation);
     if (!FindGroup(buffer.declaration(), consumer.group)) continue;
     const Result<std::size_t> group = GroupOf(buffer, consumer);
-    if (!group) return Fail(group.error());
-    if (!buffer.groups[*group].released.Has(consumer.rank) && !skip.contains(step)) return &buffer;
+    if (!group && unknown) return Fail(group.error());
+    if (group && !buffer.groups[*group].released.Has(consumer.rank) && !skip.contains(step))
+      return &buffer;
   }
   if (given_up) return GivenUp(name, *given_up);
   Error error =
       NothingToRead(state, fmt::format("the next step of {}", Quoted(name)), stream).value();
-  if (NeverNamed(stream, consumer.group)) {
+  if (unknown) {
     // Until the stream is closed, a later step may still name the group.
     if (stream.closed()) error.code = Code::kInvalidArgument;
-    error.message += fmt::format(" (it has no consumer group {}; one that it has is {})",
-                                 Quoted(consumer.group), Quoted(stream.groups.begin()->first));
+    error.message += fmt::format(" ({})", *unknown);
   }
   return Fail(std::move(error));
 }
@@ -233,7 +257,7 @@ Result<const Buffer*> NewestToObserve(const State& state, const std::string& nam
     const Buffer& buffer = state.buffers.at(generation);
     if (after >= std::pair(buffer.epoch, step)) break;
     if (buffer.complete()) return &buffer;
-    if (coming == nullptr || !buffer.expired) coming = &buffer;
+    if (coming == nullptr || !IsOverdue(stream, buffer)) coming = &buffer;
   }
   if (coming != nullptr) return coming;
   if (stream.loss && stream.loss->Covers(kMaxStep)) return Lost(name, stream);
@@ -242,10 +266,29 @@ Result<const Buffer*> NewestToObserve(const State& state, const std::string& nam
   return Fail(std::move(error));
 }
 
+bool LacksLostRank(const Stream& stream, const Buffer& buffer) {
+  return !LostRanksOf(stream, buffer).empty();
+}
+
+bool IsOverdue(const Stream& stream, const Buffer& buffer) {
+  return buffer.expired || LacksLostRank(stream, buffer);
+}
+
+bool IsNotable(const Stream& stream, const Buffer& buffer, const Consumer& consumer) {
+  return buffer.told_incomplete.contains(consumer) || ReadsOn(stream, consumer, buffer);
+}
+
 Error WhyUnfinished(const State& state, const Buffer& buffer) {
-  const std::string missing = ListRanks(state.streams.at(buffer.stream),
-                                        buffer.sealed.FirstAbsent(), buffer.sealed.absent());
-  if (buffer.expired) {
+  const Stream& stream = state.streams.at(buffer.stream);
+  std::vector<Rank> blamed;
+  // The other ranks are still putting, and are not late.
+  if (!buffer.expired) std::ranges::copy(LostRanksOf(stream, buffer), std::back_inserter(blamed));
+  const std::size_t lost = blamed.size();
+  blamed.resize(std::min(lost, kMaxListedRanks));
+  const std::string missing =
+      lost > 0 ? ListRanks(stream, blamed, lost)
+               : ListRanks(stream, buffer.sealed.FirstAbsent(), buffer.sealed.absent());
+  if (buffer.expired || lost > 0) {
     return {Code::kIncomplete,
             fmt::format("{} is incomplete: {} did not seal within the fill timeout of {} ms; "
                         "restart what is missing, or release the step to give it up",

@@ -33,17 +33,23 @@ namespace sluice::core {
                                                  const Stream& stream, Step step,
                                                  const Consumer& consumer);
 // The same for the consumer's oldest unreleased step that is not in `skip`. One that its group gave
-// up is kIncomplete, unless the consumer has been `told` so.
+// up is kIncomplete, unless the consumer has been `told` so. One that `has_read` is of the stream.
 [[nodiscard]] Result<const Buffer*> NextToRead(const State& state, const std::string& name,
                                                const Stream& stream, const Consumer& consumer,
                                                const std::set<Step>& skip,
-                                               const std::set<Step>& told);
+                                               const std::set<Step>& told, bool has_read = false);
 
 // The newest complete step, if it is newer than `after`. Otherwise the one to wait for.
 [[nodiscard]] Result<const Buffer*> NewestToObserve(const State& state, const std::string& name,
                                                     const Stream& stream,
                                                     std::optional<std::pair<Epoch, Step>> after);
 
+// Whether one of the ranks that have yet to seal is lost.
+[[nodiscard]] bool LacksLostRank(const Stream& stream, const Buffer& buffer);
+// Whether an unfinished step is kIncomplete to its readers. Other ranks may still be filling it.
+[[nodiscard]] bool IsOverdue(const Stream& stream, const Buffer& buffer);
+// Whether the ledger must hear of it when the consumer gets this complete step.
+[[nodiscard]] bool IsNotable(const Stream& stream, const Buffer& buffer, const Consumer& consumer);
 // kIncomplete or kNotYet, naming the missing ranks and their hosts.
 [[nodiscard]] Error WhyUnfinished(const State& state, const Buffer& buffer);
 [[nodiscard]] std::vector<MissingRank> WithHosts(const Stream& stream,

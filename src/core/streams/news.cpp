@@ -96,8 +96,23 @@ void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer)
     stream.dropped_groups_reached = std::max(stream.dropped_groups_reached, buffer.step + 1);
     return;
   }
+  found->second.reached = std::max(found->second.reached, buffer.step + 1);
+}
+
+bool ReadsOn(const Stream& stream, const Consumer& consumer, const Buffer& buffer) {
+  const auto group = stream.groups.find(consumer.group);
+  if (group == stream.groups.end()) return false;
+  const Attempt read = AttemptOf(buffer.epoch);
+  const std::optional<Newcomers>& newcomers = group->second.newcomers;
+  return LastReadIn(stream, consumer).value_or(read) < read ||
+         (newcomers && newcomers->group_read < read);
+}
+
+void NoteRead(Stream& stream, const Consumer& consumer, const Buffer& buffer) {
+  NoteReached(stream, consumer, buffer);
+  const auto found = stream.groups.find(consumer.group);
+  if (found == stream.groups.end()) return;
   Group& group = found->second;
-  group.reached = std::max(group.reached, buffer.step + 1);
   const Attempt read = AttemptOf(buffer.epoch);
   CatchUp(group, consumer.rank, {.read = read}, stream.attempt);
   // A rank that joined later still, and was told, might discard what the others have read since.
@@ -112,8 +127,8 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
     LeaveBehind(group, stream.attempt);
   }
   ++stream.attempt;
-  std::vector<Rewind>& rewinds = stream.rewinds;
-  rewinds.push_back(rewind);
+  std::vector<PastRewind>& rewinds = stream.rewinds;
+  rewinds.push_back({rewind.first, rewind.token});
   if (rewinds.size() <= kKeptRewinds) return;
   rewinds[1].first = std::min(rewinds[0].first, rewinds[1].first);
   rewinds.erase(rewinds.begin());
@@ -170,7 +185,7 @@ void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
 
 Step FirstDiscardedSince(const Stream& stream, Attempt attempt) {
   const std::size_t since = std::min<std::size_t>(stream.attempt - attempt, stream.rewinds.size());
-  return std::ranges::min(std::span(stream.rewinds).last(since), {}, &Rewind::first).first;
+  return std::ranges::min(std::span(stream.rewinds).last(since), {}, &PastRewind::first).first;
 }
 
 Step FirstToDiscard(const Stream& stream, Attempt attempt, const Consumer& consumer) {

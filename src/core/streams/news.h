@@ -12,6 +12,10 @@ namespace sluice::core {
 void NoteGroups(Stream& stream, const Declaration& declaration);
 // The consumer is opening or releasing the step, and so its group may keep results of it.
 void NoteReached(Stream& stream, const Consumer& consumer, const Buffer& buffer);
+// It surely has the step, or is done with it, and so has gone on to the step's attempt.
+void NoteRead(Stream& stream, const Consumer& consumer, const Buffer& buffer);
+// Whether that would be its first read in the attempt, or its group's.
+[[nodiscard]] bool ReadsOn(const Stream& stream, const Consumer& consumer, const Buffer& buffer);
 // Begins the next attempt. Every rank of a group that had reached a discarded step is owed word,
 // and so is each that it gains before it reads on.
 void NoteRewind(Stream& stream, const Rewind& rewind);

@@ -61,6 +61,11 @@ struct Group {
   [[nodiscard]] bool IsOwedNews() const { return ranks_behind > 0 || newcomers; }
 };
 
+struct PastRewind {
+  Step first = 0;
+  Token token{};
+};
+
 // News that a consumer has been shown, and has yet to confirm.
 struct Postponed {
   Epoch epoch = 0;
@@ -108,6 +113,7 @@ struct Stream {
   StepSet freed;                          // For whatever reason.
   std::set<Step> given_up;                // The newest of those freed before they were complete,
   std::set<Step> aborted;                 // and of those aborted.
+  Step known_from = 0;                    // How earlier freed steps ended is forgotten.
   std::uint64_t freed_steps = 0;
   // By step and group: who has released a step that the group gave up. The rest must be told.
   std::map<std::pair<Step, std::string>, RankSet> giving_up;
@@ -134,12 +140,17 @@ struct Stream {
 
   Epoch era = 0;
   Attempt attempt = 0;
-  Attempt attempt_at_era = 0;   // When the era began.
-  std::vector<Rewind> rewinds;  // The last few. The first stands for all before it too.
+  Attempt attempt_at_era = 0;       // When the era began.
+  std::vector<PastRewind> rewinds;  // The last few. The first stands for all before it too.
   std::optional<Loss> loss;
   // See core/membership/disk_copies.h.
   LogIndex disk_due = 0;         // The last of its entries that must reach disk.
   LogIndex out_of_order_at = 0;  // The first that declared a step below another, or 0.
+
+  // See late_commands.h.
+  LogIndex written_at = 0;
+  LogIndex held_at = 0;  // 0 if no rewind holds its producers back.
+  LogIndex recalled_at = 0;
 
   // See core/steps/lists.h.
   std::vector<Digest> checked_cuts;  // The last used is last.

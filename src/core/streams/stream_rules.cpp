@@ -18,7 +18,7 @@ Status Apply(StreamContext& context, const Abort& abort) {
   Stream& stream = context.stream;
   Buffer* buffer = context.state.FindLive(stream, abort.step);
   if (buffer != nullptr && buffer->declared_at <= abort.as_of) {
-    Note(stream.aborted, abort.step);
+    NoteEnding(stream, stream.aborted, abort.step);
     Discard(context.state, *buffer);
   }
   if (stream.freed.Has(abort.step)) return {};
@@ -40,13 +40,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
                 Quoted(context.name), kMaxGroupsNoted, stream.dropped_groups_reached);
   }
   for (const auto& [step, generation] : std::map(stream.live)) {
-    Buffer& buffer = state.buffers.at(generation);
-    if (step >= rewind.first) {
-      Discard(state, buffer);
-    } else if (!buffer.complete()) {
-      // Its writers are gone, and no step mixes attempts.
-      Apply(state, buffer, Expire{buffer.progress});
-    }
+    if (step >= rewind.first) Discard(state, state.buffers.at(generation));
   }
   for (const auto& [step, generation] : std::map(stream.remembered)) {
     if (step >= rewind.first) ForgetRemembered(state, generation);
@@ -56,11 +50,18 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   for (std::set<Step>* noted : {&stream.given_up, &stream.aborted}) {
     noted->erase(noted->lower_bound(rewind.first), noted->end());
   }
+  stream.known_from = std::min(stream.known_from, rewind.first);
+  stream.held_at = 0;
   stream.ForgetWriters();
   stream.retired.clear();
   stream.ending.Open();
   if (stream.loss && stream.loss->Covers(rewind.first)) stream.loss->resumed_at = rewind.first;
   NoteRewind(stream, rewind);
+  // Their writers are gone, and no step mixes attempts.
+  for (const Step step : std::set(stream.unfinished)) {
+    Buffer& buffer = *state.FindLive(stream, step);
+    Apply(state, buffer, Expire{buffer.progress});
+  }
   context.Changed();
   return {};
 }

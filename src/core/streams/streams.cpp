@@ -66,13 +66,14 @@ void Strip(Stream& stream) {
     SetLease(stream, rank, *missed);
     stream.lost = stream.missed = {rank};
   }
-  for (Rewind& rewind : stream.rewinds) rewind.token = {};
+  for (PastRewind& rewind : stream.rewinds) rewind.token = {};
   for (Group& group : std::views::values(stream.groups)) group.declared_at = 0;
   for (Postponed& news : std::views::values(stream.postponed)) news.at = 0;
   stream.withdrawn = {};
   stream.checked_cuts = std::vector<Digest>();
   stream.ending.reopened_at = stream.takeovers.opens_from = stream.newest.declared_at =
       stream.finished_at = 0;
+  stream.written_at = stream.held_at = stream.recalled_at = 0;
   stream.newest.expected_bytes = stream.metadata_bytes = stream.disk_due = 0;
   stream.out_of_order_at = std::min<LogIndex>(stream.out_of_order_at, 1);
 }
@@ -119,7 +120,8 @@ Stream Recall(const State& state, const std::string& name) {
   if (record == nullptr) return {.era = state.era};
   Stream stream = Decode<Stream>(*record).value();
   // Nothing is left to tell a late repeat by.
-  stream.takeovers.opens_from = stream.withdrawn.pins_from = state.dormant.added_at;
+  stream.takeovers.opens_from = stream.withdrawn.pins_from = stream.recalled_at =
+      state.dormant.added_at;
   stream.disk_due = state.disk_due;
   if (stream.era != state.era) SalvageRecord(state, stream);
   return stream;

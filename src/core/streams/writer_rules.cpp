@@ -4,6 +4,8 @@
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/rules.h"
+#include "core/steps/buffers.h"
+#include "core/steps/verdicts.h"
 #include "core/streams/streams.h"
 #include "protocol/declaration.h"
 
@@ -18,6 +20,18 @@ void MarkLost(Stream& stream, Rank rank, bool lost) {
   if (rank < stream.newest.participants ||
       stream.writers.at(rank).opened_at >= stream.newest.declared_at) {
     stream.missed.insert(rank);
+  }
+}
+
+// For a rank that was lost, and is back. The steps that lack it wait for it anew.
+void WelcomeBack(StreamContext& context, Rank rank) {
+  const Stream& stream = context.stream;
+  for (const Step step : stream.unfinished) {
+    Buffer& buffer = *context.state.FindLive(stream, step);
+    if (buffer.epoch == stream.epoch() && buffer.sealed.Lacks(rank) &&
+        !LacksLostRank(stream, buffer)) {
+      Wake(context.state, buffer);
+    }
   }
 }
 
@@ -65,13 +79,14 @@ void NoteOvertaken(StreamContext& context, Rank rank, const WriterLease& lease) 
 
 Status CloseIfAllHave(StreamContext& context) {
   const Stream& stream = context.stream;
-  // Before the first declaration, only the writers themselves say how many there are.
+  // Before the first declaration, only the writers themselves say how many there are. But every
+  // step needs rank 0, however late that opens.
   const std::size_t needed =
       stream.newest.participants > 0 ? stream.newest.participants : stream.writers.size();
   if (stream.ending.state == Ending::State::kOpen ||
       stream.closed_writers < std::max<std::size_t>(needed, 1))
     return {};
-  for (Rank rank = 0; rank < stream.newest.participants; ++rank) {
+  for (Rank rank = 0; rank < std::max(stream.newest.participants, 1U); ++rank) {
     const std::optional<WriterLease> writer = stream.writers.Find(rank);
     if (!writer || writer->state != Attachment::kClosed) return {};
   }
@@ -92,11 +107,13 @@ bool Advances(WriterLease& lease, const SetWriter& change) {
 
 void Attach(StreamContext& context, Rank rank, const WriterLease& lease) {
   Stream& stream = context.stream;
+  const bool was_lost = stream.lost.contains(rank);
   if (const std::optional<WriterLease> holder = stream.writers.Find(rank)) {
-    stream.takeovers.Keep(rank, {*holder, stream.lost.contains(rank)});
+    stream.takeovers.Keep(rank, {*holder, was_lost});
   }
   stream.ending.OnWriterOpened(lease.token, context.state.index);
   SetLease(stream, rank, lease);
+  if (was_lost) WelcomeBack(context, rank);
   KeepTakeoversAffordable(context, rank);
 }
 
@@ -176,7 +193,9 @@ Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
 Status Apply(StreamContext& context, const SetLost& change) {
   const std::optional<WriterLease> writer = context.stream.writers.Find(change.participant);
   if (!writer || writer->token != change.token || writer->state != Attachment::kAttached) return {};
+  const bool was_lost = context.stream.lost.contains(change.participant);
   MarkLost(context.stream, change.participant, change.lost);
+  if (was_lost && !change.lost) WelcomeBack(context, change.participant);
   context.Changed();
   return {};
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/membership/disk_copies.h"
+#include "core/steps/verdicts.h"
 #include "core/steps/views.h"
 
 namespace sluice::node {
@@ -45,6 +46,13 @@ class TentativePin {
 bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
   const auto found = buffer.pins.find({pin.consumer, pin.token});
   return found != buffer.pins.end() && found->second.serial >= pin.serial;
+}
+
+// Whether a put that must wait for room should first make its step `filling` again. Only a step
+// that has been admitted can expire while the put waits, and then for another rank's sake.
+bool Revives(const core::Stream& stream, const core::Buffer& buffer, bool asked_ledger) {
+  return buffer.expired && !core::LacksLostRank(stream, buffer) &&
+         !(buffer.reservation && asked_ledger);
 }
 
 }  // namespace
@@ -128,7 +136,7 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
 
     const bool waits = agreed ? !(*found)->has_room()
                               : !declaration && asked_ledger && found.error().code == Code::kNotYet;
-    if (waits) {
+    if (waits && !(agreed && Revives(lookups_.StreamOf(**found), **found, asked_ledger))) {
       if (self_.loop.Now() >= deadline) co_return agreed ? lookups_.NoRoom(**found) : found.error();
       const Instant last_chance = deadline - kLastChance;
       if (agreed && last_chance - self_.loop.Now() < kAsGoodAsForever) {
@@ -167,16 +175,18 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
         continue;
       }
       if (buffer.complete()) {
-        auto telling = TellReader(open.stream,
-                                  lookups_.OpenedOf(buffer, open.known_declaration, open.expected),
-                                  deadline, open.resumes);
+        wire::Opened opened = lookups_.OpenedOf(buffer, open.known_declaration, open.expected);
+        opened.notable = core::IsNotable(lookups_.StreamOf(buffer), buffer, open.pin.consumer);
+        auto telling = TellReader(open.stream, std::move(opened), deadline, open.resumes);
         wire::Reply::What answer = co_await telling;
         if (std::holds_alternative<wire::Opened>(answer)) pin.Keep();
         co_return answer;
       }
-      if (buffer.expired) {
+      if (core::IsOverdue(lookups_.StreamOf(buffer), buffer)) {
         const bool again = open.known_incomplete.contains(buffer.step);
-        give_up_at = again ? std::min(deadline, began + buffer.declaration().fill_timeout) : began;
+        const Timeout timeout = buffer.declaration().fill_timeout;
+        const Timeout left = timeout - std::clamp(open.waited, Timeout(), timeout);
+        give_up_at = again ? std::min(deadline, began + left) : began;
       }
     }
     if (self_.loop.Now() < give_up_at) {
@@ -320,7 +330,7 @@ io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {
   waiting.emplace_back(applied.Setter());
   if (waiting.size() > 1) return applied;
 
-  core::Declare declare{begin.declare.step};
+  core::Declare declare{.step = begin.declare.step, .as_of = begin.declare.as_of};
   if (declaration)
     declare.declaration = with_body ? *declaration : core::Named<Declaration>{digest};
   proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(declare)},

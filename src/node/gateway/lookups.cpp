@@ -50,7 +50,7 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
     return told.and_then([&] {
       return open.next_after
                  ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
-                                    open.known_incomplete)
+                                    open.known_incomplete, !open.resumes)
                  : core::BufferToRead(state_, open.stream, stream, open.pin.step, consumer);
     });
   });

@@ -36,6 +36,10 @@ class Lookups {
                                       const core::Layout& expected = {}) const;
   [[nodiscard]] Error WhyUnfinished(const core::Buffer& buffer) const;
 
+  [[nodiscard]] const core::Stream& StreamOf(const core::Buffer& buffer) const {
+    return state_.streams.at(buffer.stream);
+  }
+
   [[nodiscard]] wire::StepList CompleteSteps(const std::string& name) const;
   [[nodiscard]] bool HasDeclaration(const Digest& digest) const {
     return state_.declarations.contains(digest);

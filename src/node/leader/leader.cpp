@@ -125,6 +125,9 @@ void Leader::ReviewHealth() {
 
 void Leader::Review() {
   if (!review_in_flight_) Log(warden_.Review(member_.Voters()));
+  if (const std::optional<wire::Clocks> clocks = warden_.TakeClocks()) {
+    for (const consensus::Seat& voter : member_.Voters()) peers_.Send(voter.node, *clocks);
+  }
   Steer();
 }
 

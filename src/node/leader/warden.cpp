@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/membership/disk_copies.h"
+#include "core/steps/verdicts.h"
 
 namespace sluice::node {
 namespace {
@@ -19,12 +20,30 @@ constexpr Duration kLeaseReviewPeriod = 250ms;
 constexpr Duration kLeaseReviewPeriodPerWriter = 8us;
 constexpr Duration kForgetAfter = 10s;
 
+// Longer than a live client is silent, so that the voters usually hear of no clock at all.
+constexpr Duration kWorthTelling = 2 * kLongestLeaseGap;
+constexpr Duration kClocksGoStale = 60s;
+// Time enough for a rewind's caller to look again.
+constexpr Duration kHoldLasts = 2s;
+
 // A step that misses a lost rank expires once the other ranks' puts have paused for this long.
 constexpr Duration kLullWithLostRank = 500ms;
 // Room is kept for an idle stream this long, or for its fill timeout if that is longer.
 constexpr Duration kIdleClaimLasts = 30s;
 
 }  // namespace
+
+// An election counts as time that passed. A longer outage does not, as no rank could be heard.
+void Warden::Inherit(const wire::Clocks& clocks, Duration age) {
+  if (age > kClocksGoStale) return;
+  const Duration read_at = now_ - std::min(age, Timeouts(state_).in_touch);
+  for (const auto& [generation, progress, quiet] : clocks.fills) {
+    fills_[generation] = {progress, read_at - quiet};
+  }
+  for (const auto& [session, newest_open, silence] : clocks.leases) {
+    leases_[session] = {.since = read_at - silence, .newest_open = newest_open};
+  }
+}
 
 void Warden::Hear(const wire::Heartbeat& heartbeat) {
   NodeWatch& watch = nodes_[heartbeat.node];
@@ -62,6 +81,8 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   ReviewWriters(commands);
   ReviewPins(commands);
   ReviewIdleStreams(commands);
+  ReviewHolds(commands);
+  clocks_ = ReadClocks();
   erase_if(leases_, [this](auto& entry) {
     return !std::exchange(entry.second.needed, false) && now_ - entry.second.since > kForgetAfter;
   });
@@ -132,35 +153,59 @@ void Warden::ReviewFills(Commands& commands) {
     const auto known = fills_.find(generation);
     const bool stalled = known != fills_.end() && known->second.progress == buffer.progress;
     Fill& fill = watched[generation] = stalled ? known->second : Fill{buffer.progress, now_};
+    if (!reviewed_fills_) fill.not_before = now_ + Timeouts(state_).writer_lease;
     if (Overdue(buffer, fill)) {
       commands.emplace_back(core::BufferCommand{generation, core::Expire{buffer.progress}});
     }
   }
   fills_ = std::move(watched);
+  reviewed_fills_ = true;
 }
 
 bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
-  const core::Stream& stream = state_.streams.at(buffer.stream);
-  const auto missing = [&](Rank rank) {
-    return rank < buffer.sealed.members.size() && !buffer.sealed.Has(rank);
-  };
-  const Duration quiet = now_ - fill.since;
-  if (quiet >= kLullWithLostRank && std::ranges::any_of(stream.lost, missing)) return true;
-  if (!buffer.reservation || quiet < buffer.declaration().fill_timeout) return false;
+  const auto quiet = [&] { return now_ - fill.since; };
+  const Duration timeout = buffer.declaration().fill_timeout;
+  if (quiet() >= kLullWithLostRank &&
+      core::LacksLostRank(state_.streams.at(buffer.stream), buffer)) {
+    return true;
+  }
+  if (!buffer.reservation || quiet() < timeout || now_ < fill.not_before) return false;
+  return !Excuse(buffer, fill, std::max(timeout, Timeouts(state_).suspect));
+}
 
-  // A rank that is held in a put, of this step or an earlier one, is not late. But it is no excuse
-  // for another rank that is.
-  const auto excused_for =
-      std::max<Duration>(buffer.declaration().fill_timeout, Timeouts(state_).suspect);
-  std::uint32_t excused = 0;
-  stream.writers.ForEachAttached([&](Rank rank, const auto& writer, SessionId /*session*/) {
-    const auto heard = missing(rank) ? putting_.find(writer.token) : putting_.end();
-    if (heard != putting_.end() && heard->second.step <= buffer.step &&
-        now_ - heard->second.heard_at < excused_for) {
-      ++excused;
+// A rank is not late while it puts this step or an earlier one, or is held up in another stream.
+// But that is no excuse for another rank.
+bool Warden::Excuse(const core::Buffer& buffer, Fill& fill, Duration lately) const {
+  const core::Leases& writers = state_.streams.at(buffer.stream).writers;
+  Duration earliest = now_;
+  for (Rank rank = 0; rank < buffer.sealed.members.size(); ++rank) {
+    if (buffer.sealed.Has(rank)) continue;
+    const std::optional<core::WriterLease> writer = writers.Find(rank);
+    const bool attached = writer && writer->state == core::Attachment::kAttached;
+    const auto heard = attached ? putting_.find(writer->token) : putting_.end();
+    if (heard == putting_.end() || heard->second.step > buffer.step ||
+        now_ - heard->second.heard_at >= lately) {
+      return false;
     }
-  });
-  return excused < buffer.sealed.absent();
+    earliest = std::min(earliest, heard->second.heard_at);
+  }
+  fill.since = std::max(fill.since, earliest);
+  return true;
+}
+
+wire::Clocks Warden::ReadClocks() {
+  wire::Clocks clocks;
+  for (auto& [generation, fill] : fills_) {
+    const core::Buffer& buffer = state_.buffers.at(generation);
+    if (!buffer.reservation || now_ - fill.since < kWorthTelling) continue;
+    Excuse(buffer, fill, now_ - fill.since);
+    clocks.fills.push_back({generation, fill.progress, now_ - fill.since});
+  }
+  for (auto& [session, lease] : leases_) {
+    if (!std::exchange(lease.awaited, false) || now_ - lease.since < kWorthTelling) continue;
+    clocks.leases.push_back({session, lease.newest_open, now_ - lease.since});
+  }
+  return clocks;
 }
 
 void Warden::ReviewWriters(Commands& commands) {
@@ -174,6 +219,7 @@ void Warden::ReviewWriters(Commands& commands) {
         lease = {.since = now_, .newest_open = writer.opened_at, .needed = true};
       const Duration silence = now_ - lease.since;
       const bool was_lost = stream.lost.contains(rank);
+      lease.awaited = lease.awaited || !was_lost;
       const bool lost = was_lost ? !lease.heard || silence > timeouts.in_touch
                                  : silence > stream.newest.fill_timeout &&
                                        HasLapsed(lease, timeouts.writer_lease, timeouts);
@@ -207,9 +253,22 @@ void Warden::ReviewIdleStreams(Commands& commands) {
   idle_since_ = std::move(watched);
 }
 
+void Warden::ReviewHolds(Commands& commands) {
+  std::map<LogIndex, Duration> watched;
+  for (const auto& [name, stream] : state_.streams) {
+    if (stream.held_at == 0) continue;
+    const Duration since = held_since_.try_emplace(stream.held_at, now_).first->second;
+    watched.emplace(stream.held_at, since);
+    if (now_ - since < kHoldLasts) continue;
+    commands.emplace_back(core::StreamCommand{name, stream.epoch(), core::EndHold{stream.held_at}});
+  }
+  held_since_ = std::move(watched);
+}
+
 // Renewals come through the nodes. So while one is silent, a client's silence proves nothing until
-// it has had the time to leave that node.
+// it has had the time to leave that node. It also needs the time to reach a new leader.
 bool Warden::HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const {
+  if (now_ <= period) return false;
   return now_ - std::max(lease.since, node_silent_at_) > period ||
          now_ - lease.since > period + timeouts.lease_grace;
 }

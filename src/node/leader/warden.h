@@ -1,5 +1,5 @@
 // The leader's clocks. The ledger has none, so every timeout is noticed here and then becomes a
-// command. A new leader has a new warden, which is how leases restart after an election.
+// command. A new leader has a new warden, which goes on with the clocks that the last one told of.
 #pragma once
 
 #include <map>
@@ -18,6 +18,11 @@ namespace sluice::node {
 class Warden {
  public:
   explicit Warden(const core::State& state) : state_(state), spill_policy_(state) {}
+
+  // Before anything else. `age` is how long ago they were read.
+  void Inherit(const wire::Clocks& clocks, Duration age);
+  // For the other voters, after some of the reviews.
+  [[nodiscard]] std::optional<wire::Clocks> TakeClocks() { return std::exchange(clocks_, {}); }
 
   void Hear(const wire::Heartbeat& heartbeat);
   // Time in which the leader itself did not run is not held against anyone.
@@ -46,6 +51,7 @@ class Warden {
     LogIndex newest_open = 0;  // Of its writers.
     bool heard = false;        // Otherwise `since` is when it was first needed, or opened a writer.
     bool needed = false;
+    bool awaited = false;  // It has a writer that is not lost.
   };
   struct Putting {
     Step step = 0;
@@ -54,6 +60,7 @@ class Warden {
   struct Fill {
     std::uint64_t progress = 0;
     Duration since{};
+    Duration not_before{};  // Its ranks need that long to find a new leader.
   };
 
   void ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands);
@@ -61,6 +68,10 @@ class Warden {
   void ReviewWriters(Commands& commands);
   void ReviewPins(Commands& commands);
   void ReviewIdleStreams(Commands& commands);
+  void ReviewHolds(Commands& commands);
+  [[nodiscard]] wire::Clocks ReadClocks();
+  // Whether every missing rank has been putting `lately`. If so, the clock starts when they were.
+  bool Excuse(const core::Buffer& buffer, Fill& fill, Duration lately) const;
   [[nodiscard]] bool Overdue(const core::Buffer& buffer, Fill& fill) const;
   [[nodiscard]] bool HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const;
   Lease& LeaseOf(SessionId session);
@@ -73,6 +84,9 @@ class Warden {
   boost::unordered_flat_map<NodeId, NodeWatch> nodes_;
   std::map<Generation, Fill> fills_;
   std::map<LogIndex, Duration> idle_since_;  // By the entry in which streams finished.
+  std::map<LogIndex, Duration> held_since_;  // By the entry in which they were held.
+  std::optional<wire::Clocks> clocks_;
+  bool reviewed_fills_ = false;
   boost::unordered_flat_map<SessionId, Lease> leases_;
   boost::unordered_flat_map<Token, Putting> putting_;
   SpillPolicy spill_policy_;

@@ -97,7 +97,6 @@ void Keeper::Audit() {
   for (const auto* list : {&news.spilled, &news.damaged}) {
     for (const Generation generation : *list) Recheck(generation);
   }
-  receiving_.insert(news.written.begin(), news.written.end());
   if (news.refused) refused_at_ = now;
   Log(news);
   flash_suspect_ = news.flash_suspect;
@@ -141,11 +140,6 @@ bool Keeper::Sound() const {
 
 bool Keeper::Whole() const {
   return audited_ && std::ranges::none_of(std::views::values(work_), &Work::lacking);
-}
-
-std::vector<Generation> Keeper::TakeReceiving() {
-  const std::set<Generation> taken = std::exchange(receiving_, {});
-  return {taken.begin(), taken.end()};
 }
 
 bool Keeper::Enrolled() const { return state_.FindNode(self_.receipt()) != nullptr; }

@@ -29,8 +29,6 @@ class Keeper {
   [[nodiscard]] bool Whole() const;
   // and neither is its flash suspect, nor anything misplaced anywhere.
   [[nodiscard]] bool Sound() const;
-  // The generations that fragments have arrived for since the last call.
-  [[nodiscard]] std::vector<Generation> TakeReceiving();
 
  private:
   // An attempt that is stored here but not committed.
@@ -116,7 +114,6 @@ class Keeper {
   std::map<Generation, std::uint64_t> uncounted_;
   std::set<Generation> spill_reports_;
   std::vector<Generation> spill_order_;
-  std::set<Generation> receiving_;
   std::optional<Instant> refused_at_;
   std::uint64_t lent_bytes_ = 0;  // As the store was last told.
   bool audited_ = false;

@@ -19,8 +19,14 @@ class News : public testing::Test {
       ASSERT_FALSE(rig_.Apply("sst", rig_.Store("sst", {step, 0, 0, 100})).error);
     }
   }
-  void Open(Step step, const core::Consumer& consumer) {
+  void Pin(Step step, const core::Consumer& consumer) {
     ASSERT_FALSE(rig_.Apply("sst", core::Pin{step, consumer, Token{1}}).error);
+  }
+  // As a gateway and a client do it.
+  void Open(Step step, const core::Consumer& consumer) {
+    Pin(step, consumer);
+    if (!core::IsNotable(rig_.StreamOf("sst"), *rig_.Find("sst", step), consumer)) return;
+    ASSERT_FALSE(rig_.Apply("sst", core::Delivered{step, consumer}).error);
   }
   void Rewind(Step first) { rig_.Apply("sst", core::Rewind{first, Token{rig_.state().index}}); }
   void Confirm(const core::Consumer& consumer, core::Epoch epoch) {
@@ -75,6 +81,40 @@ TEST_F(News, KeepsABlindReleaseFromTheNewAttemptUntilOneOfItsStepsIsOpened) {
   EXPECT_TRUE(ReleasesBlindly(1, maps_));
   Open(1, first_);
   EXPECT_TRUE(ReleasesBlindly(2, first_));
+}
+
+TEST_F(News, KeepsABlindReleaseFromTheNewAttemptThoughAnOpenThatFailedHasPinnedAStep) {
+  Open(1, first_);
+  Rewind(1);
+  Write({1});
+  Confirm(first_, 1);
+  Pin(1, first_);
+  EXPECT_FALSE(ReleasesBlindly(1, first_));
+  EXPECT_EQ(ResumesIn({"analysis", 2}), 0);
+}
+
+TEST_F(News, RefusesALateCopyOfABlindReleaseAsItDidTheFirst) {
+  Open(1, first_);
+  Rewind(1);
+  Write({1});
+  Confirm(first_, 1);
+  const core::Outcome look = rig_.Apply("sst", core::Resume{first_});
+  const core::Release release{1, first_, false, look.index, true, look.read_in};
+  ASSERT_TRUE(rig_.Apply("sst", release).error);
+  Open(1, first_);
+  EXPECT_EQ(rig_.Apply("sst", release).error.value_or(Error{}).code, Code::kRewound);
+}
+
+TEST_F(News, IsNotConfirmedByALateCommandThatWasSentBeforeItWasShown) {
+  Open(1, first_);
+  Rewind(1);
+  const core::Confirm early{.consumer = first_, .postponed_by = rig_.state().index};
+  rig_.Apply("sst", core::Postpone{first_});
+  rig_.Apply("sst", early);
+  EXPECT_EQ(ResumesIn(first_), 0);
+  rig_.Apply("sst", core::Confirm{.consumer = first_, .postponed_by = rig_.state().index});
+  EXPECT_EQ(ResumesIn(first_), 1);
+  EXPECT_TRUE(rig_.StreamOf("sst").postponed.empty());
 }
 
 TEST_F(News, TakesNoRoomOnceEveryRankHasCaughtUp) {

@@ -110,7 +110,6 @@ TEST_F(RestingKeeper, LeavesNewFragmentsUntilItsRestIsOver) {
   AuditAfter(kRest - 1ms);
   EXPECT_EQ(store_.walks, 0);
   EXPECT_TRUE(keeper_.Sound());
-  EXPECT_THAT(keeper_.TakeReceiving(), ElementsAre(generation_)) << "the fill timeout needs this";
   AuditAfter(1ms);
   EXPECT_EQ(store_.walks, 1);
 }

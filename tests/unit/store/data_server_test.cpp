@@ -1,3 +1,4 @@
+#include "store/served.h"
 #include "unit/store/rig.h"
 
 namespace sluice::store {
@@ -138,6 +139,15 @@ TEST_F(DataServerTest, AFragmentThatArrivesAcrossADropIsNews) {
   slow->process.Resume();
   EXPECT_EQ(slow->Await(2).reply.outcome, DataOutcome::kDone);
   EXPECT_THAT(store_->TakeNews().written, ElementsAre(Generation{1}));
+}
+
+TEST_F(DataServerTest, OnlyFragmentsFromRanksCountAsArrivalsForTheFillTimeout) {
+  Fill(1, 1, kMaxFragmentBytes);
+  EXPECT_THAT(store_->served().arrivals.Take(), testing::IsEmpty());
+  const auto slow = HalfSend(Id(2));
+  slow->process.Resume();
+  EXPECT_EQ(slow->Await(2).reply.outcome, DataOutcome::kDone);
+  EXPECT_THAT(store_->served().arrivals.Take(), ElementsAre(Generation{2}));
 }
 
 TEST_F(DataServerTest, ADuplicateOfACopyThatGoesMeanwhileIsNotAcknowledged) {

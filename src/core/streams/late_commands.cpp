@@ -1,0 +1,61 @@
+#include "core/streams/late_commands.h"
+
+#include <algorithm>
+
+#include <boost/mp11/algorithm.hpp>
+
+#include "base/text.h"
+
+namespace sluice::core {
+namespace {
+
+// The others are not repeated without end, and not all of their senders would try again.
+bool YieldsToRewind(const StreamCommand::Action& action) {
+  if (const auto* writer = std::get_if<SetWriter>(&action)) {
+    return writer->state == Attachment::kAttached && !writer->dropped;
+  }
+  return std::holds_alternative<Declare>(action) || std::holds_alternative<Commit>(action);
+}
+
+bool Outdated(const Stream& stream, const StreamCommand::Action& action) {
+  // A stream that was dormant no longer knows when anything happened.
+  const LogIndex written_at = std::max(stream.written_at, stream.recalled_at);
+  if (const auto* rewind = std::get_if<Rewind>(&action)) return rewind->as_of < written_at;
+  if (const auto* close = std::get_if<CloseStream>(&action)) {
+    return close->as_of < stream.recalled_at;
+  }
+  const auto* declare = std::get_if<Declare>(&action);
+  return declare != nullptr && stream.closed() && declare->as_of < written_at &&
+         !stream.live.contains(declare->step) && !stream.freed.Has(declare->step);
+}
+
+}  // namespace
+
+Status CheckTimely(StreamContext& context, const StreamCommand::Action& action) {
+  Stream& stream = context.stream;
+  if (stream.held_at != 0 && YieldsToRewind(action)) {
+    return Fail(Code::kUnavailable, "stream {} waits for a rewind; try again",
+                Quoted(context.name));
+  }
+  if (!Outdated(stream, action)) return {};
+  if (std::holds_alternative<Rewind>(action)) stream.held_at = context.state.index;
+  return Fail(Code::kUnavailable, "stream {} changed during the call; try again",
+              Quoted(context.name));
+}
+
+bool Writes(const StreamCommand::Action& action) {
+  return std::visit(
+      []<class Action>(const Action&) {
+        using Writing = boost::mp11::mp_list<Declare, Commit, SetWriter, WithdrawWriter,
+                                             CloseStream, Abort, Retire>;
+        return boost::mp11::mp_contains<Writing, Action>::value;
+      },
+      action);
+}
+
+Status Apply(StreamContext& context, const EndHold& end) {
+  if (context.stream.held_at == end.held_at) context.stream.held_at = 0;
+  return {};
+}
+
+}  // namespace sluice::core

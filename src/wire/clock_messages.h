@@ -1,0 +1,26 @@
+// The leader's clocks, which it tells the other voters so that an election does not restart them.
+#pragma once
+
+#include <vector>
+
+#include "protocol/terms.h"
+
+namespace sluice::wire {
+
+// Only those that have run for a while. Each message replaces the last.
+struct Clocks {
+  struct Fill {
+    Generation generation{};
+    std::uint64_t progress = 0;
+    Duration quiet{};
+  };
+  struct Lease {
+    SessionId session{};
+    LogIndex newest_open = 0;
+    Duration silence{};
+  };
+  std::vector<Fill> fills{};
+  std::vector<Lease> leases{};
+};
+
+}  // namespace sluice::wire
