@@ -29,7 +29,7 @@ void RemoveIfUnused(const Descriptor& file, const std::filesystem::path& path) {
 }
 
 Descriptor Open(const std::filesystem::path& path, int flags) {
-  return Descriptor(open(path.c_str(), flags | O_RDWR | O_CLOEXEC | O_NOFOLLOW, 0600));
+  return Descriptor(open(path.c_str(), flags | O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
 }
 
 void RemoveLeftovers() {

@@ -128,7 +128,9 @@ class Collector : public prometheus::Collectable {
 
 struct Endpoint {
   Endpoint(const std::string& address, const Node& node, io::Loop& control)
-      : collector(std::make_shared<Collector>(node, control)), exposer(address, /*num_threads=*/1) {
+      : collector(std::make_shared<Collector>(node, control)),
+        // A caller that sends nothing holds a thread, so it is given far less than a scrape's 10 s.
+        exposer({"listening_ports", address, "num_threads", "2", "request_timeout_ms", "1000"}) {
     exposer.RegisterCollectable(collector);
   }
 
