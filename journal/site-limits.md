@@ -7,7 +7,7 @@ only where nothing can work. Options that are not said to have been tried were r
 
 An exit trap cannot run `srun` once the job is ending, so arenas stayed on the hosts. A janitor process would be killed with the node.
 With `--discard-on-exit` the node unlinks its arena as soon as it is mapped, which holds under SIGKILL, and deletes the rest on SIGTERM.
-The price is that a crashed node comes back empty.
+The price is that a crashed node comes back empty, which is why [it was replaced](arena-and-job.md).
 
 The tests give each pretend host its own network, process and mount namespaces under a real Slurm 22.05. Two things were not as expected.
 The hosts also needed a `TmpFS` each, or the PMIx plugin failed to launch tasks. And a job with `--no-kill` is not requeued when the host

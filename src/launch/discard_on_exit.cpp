@@ -38,7 +38,10 @@ Status DiscardOnExit(const std::filesystem::path& shared_folder, const std::stri
     const auto pid = NodeFolder(record.memory_folder).Pid();
     return pid ? EndProcesses({&*pid, 1}, SIGTERM) : Status();
   };
-  return end_node().and_then(recall).and_then([&] { return folder.Discard(record); });
+  return end_node().and_then(recall).and_then([&] {
+    const auto now = folder.Read();
+    return now && now->run != run ? RemoveAll(record.DataFolders()) : folder.Discard(record);
+  });
 }
 
 }  // namespace sluice::launch

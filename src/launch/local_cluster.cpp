@@ -14,6 +14,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "io/descriptor.h"
+#include "launch/leftovers.h"
 #include "launch/machine.h"
 #include "launch/node_folder.h"
 #include "launch/process.h"
@@ -62,6 +63,21 @@ std::string LastWords(std::string output) {
   return boost::erase_first_copy(output.substr(output.rfind('\n') + 1), "sluice: ");
 }
 
+// Each node sees room for itself, and they allocate at the same moment.
+Status CheckArenasFit(const LocalOptions& options, const MemoryRoom& room) {
+  const auto fixed =
+      options.ledger_memory != 0 ? std::optional(options.ledger_memory) : std::nullopt;
+  const auto shares = node::ShareMemory(options.memory, options.nodes, fixed);
+  if (!shares || shares->arena_bytes <= room.free / options.nodes) return {};
+  const std::string leftovers = NameLeftovers(options.MemoryPlace(), "");
+  return Fail(Code::kTooLarge,
+              "{} nodes of {} each need {} of {}, which has {} free of {}: lower --memory, enlarge "
+              "that file system, or name another with --memory-dir{}{}",
+              options.nodes, FormatSize(options.memory), FormatSize(shares->arena_bytes),
+              Quoted(options.MemoryPlace().native()), FormatSize(room.free), FormatSize(room.total),
+              leftovers.empty() ? "" : ". ", leftovers);
+}
+
 }  // namespace
 
 Status CheckPossible(const LocalOptions& options) {
@@ -90,11 +106,12 @@ Result<LocalCluster> LocalCluster::Create(const fs::path& program, const fs::pat
     if (!path->empty()) *path = fs::absolute(*path);
   }
   if (const auto cleared = TakeDown(folder, leftovers); !cleared) return Fail(cleared.error());
+  const MemoryRoom room = MemoryRoom::Of(cluster.options_.MemoryPlace());
   if (options.memory == 0) {
-    const MemoryRoom room = MemoryRoom::Of(cluster.options_.MemoryPlace());
     cluster.options_.memory = std::min({kGiB, DefaultMemory(FindMemoryLimit(), options.nodes),
                                         MemoryThatFits(room.free / options.nodes)});
   }
+  if (Status fits = CheckArenasFit(cluster.options_, room); !fits) return Fail(fits.error());
   const Status founded = cluster.Found().and_then([&] { return cluster.Up(timeout); });
   if (founded) return cluster;
   const Status undone = options.temporary ? cluster.Down() : cluster.Undo();

@@ -94,6 +94,7 @@ class LocalCluster {
   [[nodiscard]] Status Restart(NodeId node);  // Kill, then Start.
   [[nodiscard]] Result<NodeId> Add();  // Starts a node, under a drained one's id if there is one.
 
+  [[nodiscard]] Awaited Running() const;
   // Empty if the node is not running.
   [[nodiscard]] std::optional<pid_t> Pid(NodeId node) const;
   // The kernel's high-water mark for the node's current process; 0 if it is not running.
@@ -113,7 +114,6 @@ class LocalCluster {
   [[nodiscard]] Status AllotPorts();
   [[nodiscard]] Status Save() const;
   [[nodiscard]] std::vector<std::string> CommandLine(NodeId node) const;
-  [[nodiscard]] Awaited Running() const;
   [[nodiscard]] Error FailedToStart(NodeId node) const;
   [[nodiscard]] Status Signal(NodeId node, int signal) const;
   [[nodiscard]] Status End(NodeId node, int signal);

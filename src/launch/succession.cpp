@@ -151,7 +151,8 @@ class Succession {
     Stake stake = OwnStake();
     if (memory) record_.memory_folder = stake.data.emplace_back(*memory).path;
     if (flash) record_.flash_folder = stake.data.emplace_back(*flash).path;
-    if (stake.data.empty() || (memory && memory->Signer() == folder_.path())) return {};
+    if (stake.data.empty()) return CheckIdIsFree();
+    if (memory && memory->Signer() == folder_.path()) return {};
     const auto keeper = memory ? NodeFolder::KeeperOf(*memory) : std::nullopt;
     if (memory && (NodeFolder(memory->path).Pid() || (keeper && Careful()))) {
       return Fail(Code::kConflict,
@@ -165,6 +166,18 @@ class Succession {
         fmt::format("node {} has data in {} but no record in {}", options_.id,
                     Quoted(stake.data.back().path.native()), Quoted(folder_.path().native())),
         "start it with the folder that it had before");
+  }
+
+  // Founders are not asked, since all of them start at once, with nobody to answer.
+  [[nodiscard]] Status CheckIdIsFree() const {
+    if (!cluster_ || options_.id < cluster_->founders.size()) return {};
+    const fs::path file = options_.Meets() ? options_.shared_dir : options_.cluster_file;
+    const auto status = AskCluster(file, cluster_->credentials.cluster_id);
+    if (!status) return {};
+    const auto twin = std::ranges::find(status->nodes, options_.id, &NodeStatus::id);
+    if (twin == status->nodes.end() || !twin->up) return {};
+    return Fail(Code::kConflict, "node {} is already running, at {}: give this one another --id",
+                options_.id, Escaped(twin->address));
   }
 
   // A data folder keeps its name when the place around it is moved.

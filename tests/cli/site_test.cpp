@@ -59,6 +59,11 @@ TEST_F(Site, AMemoryThatCannotFitIsRefused) {
   EXPECT_TRUE(std::filesystem::is_empty(scratch / "c"));
 }
 
+TEST_F(Site, NodesThatFitOneByOneButNotTogetherAreRefused) {
+  EXPECT_TRUE(Exits(Shell("mount -t tmpfs -o size=64M none /dev/shm; sluice up --dir c"), 1,
+                    {"3 nodes", "of 64 MiB", "--memory-dir"}));
+}
+
 TEST_F(Site, AFullSpillDiskIsNamedInTheLogAndTheStatus) {
   EXPECT_THAT(Output(Shell(R"(
     mount -t tmpfs none /dev/shm

@@ -6,10 +6,25 @@ import shutil
 import signal
 from pathlib import Path
 
+import numpy as np
 import pytest
 from operating import SharedFolder, gives_all, log_in, refuses, spill, stop
 
-from lab import MIB, PATIENCE, SLUICE, Lab, LocalCluster, Nodes, expect, run, wait_until
+import sluice
+from lab import (
+    MIB,
+    PATIENCE,
+    SLUICE,
+    Cluster,
+    Lab,
+    LocalCluster,
+    Nodes,
+    Outcome,
+    expect,
+    open_bug,
+    run,
+    wait_until,
+)
 
 
 def add_onlooker(cluster: Nodes) -> int:
@@ -91,11 +106,8 @@ def test_down_state_dir_never_asks(lab: Lab) -> None:
     expect(run(*down).code == 0, "it refuses although the cluster has no step")
 
 
-def test_down_races_put(lab: Lab) -> None:
-    """A put that comes between the cluster's answer and its stop is kept."""
-    cluster = SharedFolder(lab, "--discard-on-exit")
-    nodes = cluster.start()
-    # This holds `down` back at its first signal, whichever that is, until the put is done.
+def down_with_a_late_put(lab: Lab, cluster: Cluster) -> Outcome:
+    """Holds `down` back at its first signal, whichever that is, until a put is acknowledged."""
     source = lab.folder / "late.c"
     source.write_text(
         "#include <stdlib.h>\n#include <sys/syscall.h>\n#include <unistd.h>\n"
@@ -111,10 +123,31 @@ def test_down_races_put(lab: Lab) -> None:
     late = {"LD_PRELOAD": str(lab.folder / "late.so"), "PUT": put}
     down = cluster.sluice("down", "--dir", cluster.folder, env=late)
     assert Path("acknowledged").exists()
+    return down
+
+
+def test_down_races_put(lab: Lab) -> None:
+    cluster = SharedFolder(lab, "--discard-on-exit")
+    nodes = cluster.start()
+    down = down_with_a_late_put(lab, cluster)
     expect(down.code == 1, down)
     stop(nodes, signal.SIGKILL)
     cluster.start()
     expect(cluster.gives(0, b"late"), "the put is gone")
+
+
+def test_a_late_put_leaves_a_local_cluster_running(lab: Lab) -> None:
+    cluster = lab.up()
+    expect(down_with_a_late_put(lab, cluster).code == 1, "it was taken down")
+    expect(cluster.gives(0, b"late"), "it was left stopped")
+
+
+@open_bug("down_races_put")
+def test_a_late_put_leaves_other_nodes_running(lab: Lab) -> None:
+    cluster = SharedFolder(lab)
+    nodes = cluster.start()
+    assert down_with_a_late_put(lab, cluster).code == 1
+    expect(all(node.poll() is None for node in nodes), "they were stopped")
 
 
 def test_node_dir_replaces_live_key(lab: Lab) -> None:
@@ -206,3 +239,13 @@ def test_down_misses_memory_dir(lab: Lab) -> None:
     shutil.rmtree(lab.folder / "deleted", ignore_errors=True)
     cluster.sluice("down", "--dir", cluster.folder, "--discard").must()
     expect(not list(Path("/dev/shm/elsewhere").iterdir()), "the nodes keep their memory")
+
+
+@open_bug("down_deletes_shared_put")
+def test_down_deletes_shared_put(lab: Lab) -> None:
+    cluster = lab.up()
+    arrays = [sluice.Array("time", "float64", 1, shared=True), sluice.Array("t", "uint8", 4)]
+    declared = sluice.Declaration(arrays, consumers={"analysis": 1})
+    writer = cluster.connect().writer("ocean")
+    writer.put(0, {"time": np.ones(1)}, declared, seal=False)
+    expect(cluster.sluice("down", "--dir", cluster.folder).code == 1, "the put was deleted")

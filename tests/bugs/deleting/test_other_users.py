@@ -3,11 +3,14 @@
 import os
 import shutil
 import signal
+import sys
+import time
 from pathlib import Path
+from subprocess import PIPE
 
-from operating import SharedFolder, give_away, gives_all, refuses, spill
+from operating import OTHER_USER, SharedFolder, give_away, gives_all, refuses, spill
 
-from lab import Lab, expect
+from lab import MIB, Lab, expect, open_bug
 
 
 def test_recreated_folder_trusted(lab: Lab) -> None:
@@ -62,3 +65,35 @@ def test_down_trusts_foreign_log(lab: Lab) -> None:
     expect(cluster.sluice("down", "--dir", cluster.folder).code == 1, "it believed their log")
     cluster.up()
     expect(gives_all(cluster, steps), "a step is gone")
+
+
+@open_bug("get_changes_group")
+def test_get_changes_group(lab: Lab) -> None:
+    """A file that only a project's group may read is replaced."""
+    cluster = lab.up()
+    cluster.put(0, b"embargoed")
+    out = lab.folder / "out"
+    out.touch(0o640)
+    give_away(out)
+    os.chown(out, 0, OTHER_USER)
+    cluster.sluice("get", "s", 0, "--consumer", 0, "-o", out).must()
+    expect(out.stat().st_gid == OTHER_USER, "it has the user's own group")
+
+
+def test_a_lease_on_a_leftover_stalls_no_client(lab: Lab) -> None:
+    """Opening a leased file waits for its holder, for 45 s by default."""
+    cluster = lab.up()
+    leased = Path(f"/dev/shm/.sluice-flow-{os.geteuid()}-leased")
+    leased.touch()
+    holder = (
+        "import fcntl, os, signal\n"
+        "signal.signal(signal.SIGIO, signal.SIG_IGN)\n"
+        f"fcntl.fcntl(os.open('{leased}', os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_RDLCK)\n"
+        "print('leased'); input()"
+    )
+    rank = lab.spawn(sys.executable, "-uc", holder, stdin=PIPE, stdout=PIPE)
+    assert rank.stdout is not None
+    assert rank.stdout.readline()
+    began = time.monotonic()
+    cluster.put(0, bytes(MIB))
+    expect(time.monotonic() - began < 30, "the put waited for the lease")

@@ -6,9 +6,22 @@ import signal
 import time
 from pathlib import Path
 
-from operating import SharedFolder, gives_all, log_in, refuses, spill, stop, unmounted
+import numpy as np
+from operating import Process, SharedFolder, gives_all, log_in, refuses, spill, stop, unmounted
 
-from lab import PATIENCE, Lab, LocalCluster, eventually, expect, run, wait_until
+import sluice
+from lab import (
+    MIB,
+    PATIENCE,
+    SLUICE,
+    Lab,
+    LocalCluster,
+    eventually,
+    expect,
+    open_bug,
+    run,
+    wait_until,
+)
 
 FLASH = ["--flash", "256MiB"]
 
@@ -174,3 +187,60 @@ def test_wait_counts_suspension(lab: Lab) -> None:
     time.sleep(6.5)
     early.send_signal(signal.SIGCONT)
     expect(not eventually(lambda: early.poll() is not None, 1), "it gave up at once")
+
+
+def start_twin(lab: Lab, node: int) -> Process:
+    """As on another host, with folders of its own."""
+    place = ["--state-dir", "twin", "--memory-dir", "/dev/shm/twin", "--interface", "127.9.9.9"]
+    return lab.spawn(SLUICE, "node", "--id", node, "--memory", "64MiB", *place)
+
+
+def test_duplicate_id_silences_node(lab: Lab) -> None:
+    cluster = lab.nodes(3)
+    cluster.start(3)
+    cluster.start_all()
+    expect(refuses(start_twin(lab, 3)), "a second node 3 runs")
+
+
+@open_bug("duplicate_id_silences_node")
+def test_a_twin_of_a_founder_is_refused(lab: Lab) -> None:
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    twin = start_twin(lab, 1)
+    expect(eventually(lambda: twin.poll() == 1, 5), "a second node 1 runs")
+
+
+@open_bug("wrong_state_dir_destroys_steps")
+def test_wrong_state_dirs_after_a_reboot_with_flash_inside_them(lab: Lab) -> None:
+    """Nothing on those hosts tells their nodes from ones whose disks were destroyed."""
+    cluster = lab.nodes(3, *FLASH)
+    cluster.start_all()
+    steps = spill(cluster)
+    cluster.power_off(0, 1, 2)
+    cluster.start(0)
+    for node in (1, 2):
+        cluster.start(node, "--state-dir", lab.folder / f"typo-{node}")
+    cluster.reaches(lambda status: status["protected"], 15)
+    cluster.power_off(0, 1, 2)
+    for node in range(3):
+        cluster.start(node, "--state-dir", cluster.state_folder(node))
+    expect(gives_all(cluster, steps), "a step is gone")
+
+
+@open_bug("lent_memory_lost_to_full_shm")
+def test_lent_memory_lost_to_full_shm(lab: Lab) -> None:
+    """The ledger has borrowed from the arenas, and another program takes the room that it freed."""
+    memory = lab.device("memory", "480m")
+    cluster = lab.up("--memory", "128MiB", "--memory-dir", memory)
+    ranks, boxes = 64, 4000
+    array = sluice.Array("a", "float64", (ranks * boxes * 8,))
+    field = sluice.Declaration([array], participants=ranks, consumers={"c": 1})
+    owned = np.random.default_rng(0).permutation(ranks * boxes).reshape(ranks, boxes)
+    client = cluster.connect()
+    for rank, own in enumerate(owned):
+        with client.writer("s", participant=rank) as writer:
+            writer.put(0, [sluice.Piece("a", np.arange(8.0), (int(k) * 8,)) for k in own], field)
+    cluster.kill()
+    run("fallocate", "-l", shutil.disk_usage(memory).free - 24 * MIB, memory / "other").must()
+    up = cluster.sluice("up", "--dir", cluster.folder)
+    expect(up.code == 0, up)
