@@ -95,7 +95,7 @@ TEST(Init, WritesAClusterFileFromAListAndKeepsAnEarlierOne) {
   EXPECT_EQ(file.founders, (std::vector<Address>{{"a", 7}, {"b", 8}, {"c", 7}}));
   EXPECT_EQ(file.policy.parity, 2U);
 
-  Output(listed.InFolder("init --force x:1 y:1 z:1"));
+  Output(listed.InFolder("init --discard x:1 y:1 z:1"));
   EXPECT_NE(Must(wire::ReadClusterFile(listed.cluster_file())).credentials.key,
             file.credentials.key);
 }
