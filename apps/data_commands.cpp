@@ -157,29 +157,32 @@ class Put {
     for (const InputFile& input : inputs) {
       pieces.push_back({.array = kPlainArray,
                         .box = {{offset_ + bytes}, {input.bytes}},
-                        .data = input.data.get()});
+                        .data = input.data.get(),
+                        .may_change = input.in_place});
       bytes += input.bytes;
     }
-    // Bytes that change as they travel may not match their parity, so no reader may get them.
-    const bool may_change = std::ranges::any_of(
+    const bool from_files = std::ranges::any_of(
         inputs, [](const InputFile& input) { return input.opened_as.has_value(); });
-    const Status put = writer.Put(
+    Status put = writer.Put(
         step_, pieces,
-        {.seal = !more_to_come_ && !may_change, .timeout = connection_.Remaining(bytes)});
-    return put && may_change ? SealIfUnchanged(writer, inputs) : put;
-  }
-
-  [[nodiscard]] Status SealIfUnchanged(const Writer& writer,
-                                       std::span<const InputFile> inputs) const {
+        {.seal = !more_to_come_ && !from_files, .timeout = connection_.Remaining(bytes)});
+    if (!from_files || (!put && put.error().code != Code::kConflict)) return put;
     if (const auto changed = std::ranges::find_if(inputs, &InputFile::Changed);
         changed != inputs.end()) {
-      return Fail(
-          Code::kConflict,
-          "{} changed during the put, which did not seal: abort step {} of {}, or rewind to it",
-          Quoted(changed->path.native()), step_, Quoted(stream_));
+      return ChangedDuringThePut(Quoted(changed->path.native()));
     }
-    if (more_to_come_) return {};
-    return writer.Put(step_, std::span<const Source>(), {.timeout = connection_.Rest()});
+    if (!put) return put;
+    // Writes through a mapping leave a file's times alone. A repeat compares the bytes themselves.
+    const Timeout rest = std::max(connection_.Rest(), connection_.Remaining(bytes));
+    put = writer.Put(step_, pieces, {.seal = !more_to_come_, .timeout = rest});
+    return put || put.error().code != Code::kConflict ? put : ChangedDuringThePut("a file");
+  }
+
+  [[nodiscard]] Status ChangedDuringThePut(std::string_view file) const {
+    return Fail(
+        Code::kConflict,
+        "{} changed during the put, which did not seal: abort step {} of {}, or rewind to it", file,
+        step_, Quoted(stream_));
   }
 
   Connection connection_;

@@ -53,6 +53,7 @@ void OnMissingPage(int /*signal*/) {
 // Opening such a name anew would lose the descriptor's position, and so overwrite a log.
 std::optional<int> DescriptorNamed(const fs::path& path) {
   if (path == "-" || path == "/dev/stdout") return STDOUT_FILENO;
+  if (path == "/dev/stdin") return STDIN_FILENO;
   if (path == "/dev/stderr") return STDERR_FILENO;
   if (path.parent_path() != "/dev/fd" && path.parent_path() != "/proc/self/fd") return std::nullopt;
   const std::string name = path.filename();
@@ -61,25 +62,43 @@ std::optional<int> DescriptorNamed(const fs::path& path) {
   return *parsed.ptr == '\0' ? descriptor : -1;
 }
 
+// One that the caller left closed may be this process's own by now. Those close on exec.
+Status CheckInherited(int descriptor, const fs::path& path) {
+  if (::fcntl(descriptor, F_GETFD) == 0) return {};
+  return Fail(Code::kInvalidArgument, "{} names a descriptor that this command was not given",
+              Quoted(path.native()));
+}
+
+int Examine(const fs::path& path, struct stat& info) {
+  return path == "-" ? ::fstat(STDIN_FILENO, &info) : ::stat(path.c_str(), &info);
+}
+
 }  // namespace
 
 Result<InputFile> InputFile::Open(const fs::path& path) {
   InputFile input{path};
   struct stat info {};
-  if (path == "-") return input;
-  if (::stat(path.c_str(), &info) != 0) return Fail(FileError("open", path, errno));
-  if (!S_ISREG(info.st_mode) || info.st_size == 0) return input;
-  const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file || ::fstat(file.get(), &info) != 0) return Fail(FileError("open", path, errno));
+  if (const auto descriptor = path == "-" ? STDIN_FILENO : DescriptorNamed(path)) {
+    if (Status given = CheckInherited(*descriptor, path); !given) return Fail(given.error());
+  }
+  if (Examine(path, info) != 0) return Fail(FileError("open", path, errno));
+  if (!S_ISREG(info.st_mode)) return input;
+  // Standard input has a position, and the files of /proc have bytes but no size.
+  input.in_place = path != "-" && info.st_size > 0;
+  const io::Descriptor file(input.in_place ? ::open(path.c_str(), O_RDONLY | O_CLOEXEC) : -1);
+  if (input.in_place && (!file || ::fstat(file.get(), &info) != 0)) {
+    return Fail(FileError("open", path, errno));
+  }
   AwaitNextTick(info.st_ctim);
+  input.opened_as = info;
+  if (!input.in_place) return input;
   std::signal(SIGBUS, OnMissingPage);
   input.bytes = info.st_size;
-  input.opened_as = info;
   return Map(file.get(), input).map([&] { return input; });
 }
 
 Status InputFile::Drain(const std::function<Status(std::uint64_t, Duration)>& may_go_on) {
-  if (opened_as) return {};
+  if (in_place) return {};
   Instant since = std::chrono::steady_clock::now();
   const File named(path == "-" ? nullptr : std::fopen(path.c_str(), "re"), &std::fclose);
   std::FILE* const source = path == "-" ? stdin : named.get();
@@ -110,7 +129,7 @@ bool InputFile::Changed() const {
   };
   struct stat now {};
   // A file that has lost its name may have been written to first.
-  return opened_as && (::stat(path.c_str(), &now) != 0 || identity(now) != identity(*opened_as));
+  return opened_as && (Examine(path, now) != 0 || identity(now) != identity(*opened_as));
 }
 
 OutputFile::~OutputFile() {
@@ -121,7 +140,8 @@ Status OutputFile::Open(const fs::path& path) {
   path_ = path;
   struct stat info {};
   if (const std::optional<int> descriptor = DescriptorNamed(path)) {
-    file_.reset(::fdopen(::dup(*descriptor), "w"));
+    if (Status given = CheckInherited(*descriptor, path); !given) return given;
+    file_.reset(::fdopen(::fcntl(*descriptor, F_DUPFD_CLOEXEC, 0), "w"));
   } else if (::stat(path.c_str(), &info) != 0) {
     if (errno == ENOENT) OpenDraft(nullptr);
   } else if (!S_ISREG(info.st_mode)) {

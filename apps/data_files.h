@@ -22,13 +22,14 @@ struct InputFile {
   // size so far, and how long that part took to come.
   [[nodiscard]] Status Drain(const std::function<Status(std::uint64_t, Duration)>& may_go_on);
 
-  // Whether somebody may have written to the file since Open, and so to `data`.
+  // Whether it is a regular file that somebody may have written to since Open.
   [[nodiscard]] bool Changed() const;
 
   std::filesystem::path path;
   std::shared_ptr<const void> data{};
   std::uint64_t bytes = 0;
-  std::optional<struct stat> opened_as{};  // Unless `data` is a copy.
+  bool in_place = false;                   // `data` is the file itself, and not a copy.
+  std::optional<struct stat> opened_as{};  // If it is a regular file.
 };
 
 // A regular file takes its name only on Publish. A pipe, a device or an inherited descriptor is

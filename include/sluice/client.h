@@ -121,6 +121,9 @@ class SLUICE_API OpenStep {
   [[nodiscard]] Pending<void> StartRelease(Timeout timeout = kDefaultTimeout) const;
   // Ends the pin without releasing, and waits for that. Destruction does so without waiting.
   [[nodiscard]] Status Unpin(Timeout timeout = kDefaultTimeout) const;
+  // For a wrapper that fails before its own caller has the step: ends the pin without waiting, and
+  // lets the reader's Next give the step again.
+  void PutBack() const;
 
  private:
   std::shared_ptr<client::StepHandle> handle_;

@@ -113,6 +113,11 @@ struct Piece {
   // and counts the list's entries. It has just that one axis for all that the list stands for.
   IndexList list{};
   std::uint32_t axis = 0;
+  // The names of the memory's axes, if it has any. A declared name at another place is refused.
+  std::vector<std::string> dims{};
+  // Others may write to it during a put, as to a mapped file. Each fragment is then copied before
+  // it is encoded, so that its checksums and its parity describe the same bytes.
+  bool may_change = false;
 };
 using Source = Piece<const void*>;
 using Target = Piece<void*>;

@@ -139,8 +139,8 @@ class StepImport {
     return PiecesOf(manifest_, batch, buffer).map([](const std::vector<Target>& targets) {
       std::vector<Source> sources;
       sources.reserve(targets.size());
-      for (const auto& [array, box, dtype, data, strides, list, axis] : targets) {
-        sources.push_back({array, box, dtype, data, strides, list, axis});
+      for (const Target& read : targets) {
+        sources.push_back({read.array, read.box, read.dtype, read.data, read.strides});
       }
       return sources;
     });

@@ -200,6 +200,10 @@ Status OpenStep::Unpin(Timeout timeout) const {
     return session.Unpin(tries, handle_->state);
   });
 }
+void OpenStep::PutBack() const {
+  handle_->driver->Tell(
+      [state = handle_->state](Session& session) { session.UndoOpen(*state->reader, state); });
+}
 
 Result<OpenStep> Reader::Open(Step step, Timeout timeout) const {
   return client::StartOpen(handle_, Mode::kBlocking, step, timeout).Wait();

@@ -11,9 +11,10 @@ constexpr std::size_t kMostPieces = 16'384;  // About 8 MiB.
 bool HasList(const Source& piece) { return static_cast<bool>(piece.list); }
 
 bool Repeats(const Source& piece, const Source& kept) {
-  return !HasList(piece) &&
-         std::tie(piece.data, piece.box, piece.dtype, piece.strides, piece.array) ==
-             std::tie(kept.data, kept.box, kept.dtype, kept.strides, kept.array);
+  const auto fields = [](const Source& of) {
+    return std::tie(of.data, of.box, of.dtype, of.strides, of.array, of.dims, of.may_change);
+  };
+  return !HasList(piece) && fields(piece) == fields(kept);
 }
 
 }  // namespace

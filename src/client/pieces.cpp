@@ -11,6 +11,20 @@
 namespace sluice::client {
 namespace {
 
+// Data go by position, so an axis that is declared elsewhere would be read as another.
+bool Misnamed(const std::vector<std::string>& given, const std::vector<std::string>& declared) {
+  if (given.size() != declared.size()) return false;
+  for (std::size_t axis = 0; axis < given.size(); ++axis) {
+    if (given[axis] != declared[axis] && std::ranges::count(declared, given[axis]) > 0) return true;
+  }
+  return false;
+}
+
+std::string Names(std::vector<std::string> dims) {
+  for (std::string& dim : dims) dim = Quoted(dim);
+  return fmt::format("({})", fmt::join(dims, ", "));
+}
+
 template <class P>
 Status CheckPiece(const P& piece, const ArraySpec& array) {
   const auto fail = [&](const std::string& why) {
@@ -18,6 +32,10 @@ Status CheckPiece(const P& piece, const ArraySpec& array) {
   };
   if (piece.dtype != array.dtype) {
     return fail(fmt::format("it holds {}, not {}", DTypeName(array.dtype), DTypeName(piece.dtype)));
+  }
+  if (Misnamed(piece.dims, array.dims)) {
+    return fail(fmt::format("its axes are {}, but those of the data are {}: transpose them",
+                            Names(array.dims), Names(piece.dims)));
   }
   if (piece.list) {
     if (const Status fits = CheckListed(piece, array.shape); !fits) {
@@ -203,9 +221,9 @@ std::vector<transfer::PutJob::Part> PartsOf(const Arranged<Source>& sources) {
   std::vector<transfer::PutJob::Part> parts;
   parts.reserve(sources.pieces.size());
   for (const Source* piece : sources.pieces) {
-    parts.push_back(
-        {static_cast<const std::byte*>(piece->data),
-         geometry::Strided::Of(piece->box.count, piece->strides, SizeOf(piece->dtype))});
+    parts.push_back({static_cast<const std::byte*>(piece->data),
+                     geometry::Strided::Of(piece->box.count, piece->strides, SizeOf(piece->dtype)),
+                     piece->may_change});
   }
   return parts;
 }

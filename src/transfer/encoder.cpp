@@ -41,7 +41,8 @@ PutBytes::PutBytes(std::span<const PutJob::Part> parts, GrowingScratch& pool)
 SharedFragment PutBytes::Cut(std::uint64_t offset, std::size_t length) const {
   std::size_t index = std::ranges::upper_bound(ends_, offset) - ends_.begin();
   std::uint64_t from = offset - (index == 0 ? 0 : ends_[index - 1]);
-  if (const auto& [base, pattern] = parts_[index]; pattern.InOneRun(from, from + length)) {
+  if (const auto& [base, pattern, may_change] = parts_[index];
+      !may_change && pattern.InOneRun(from, from + length)) {
     return std::make_shared<Fragment>(ByteView(base + pattern.OffsetOf(from), length));
   }
   Scratch scratch = pool_.Take(length);
@@ -84,7 +85,9 @@ SharedFragment StripeEncoder::Next() {
 
 std::shared_ptr<const EncodedPut> EncodeWhole(const PutJob::Part& whole, const Striping& striping,
                                               GrowingScratch& pool) {
-  if (striping.stripes() != 1 || !whole.pattern.InOneRun(0, striping.bytes)) return nullptr;
+  if (striping.stripes() != 1 || whole.may_change || !whole.pattern.InOneRun(0, striping.bytes)) {
+    return nullptr;
+  }
   const PutBytes put(std::span(&whole, 1), pool);
   StripeEncoder encoder(put, striping, 0, pool);
   auto encoded = std::make_shared<EncodedPut>(striping);

@@ -36,7 +36,7 @@ class PutBytes {
   PutBytes(std::span<const PutJob::Part> parts, GrowingScratch& pool);
 
   [[nodiscard]] std::uint64_t size() const { return ends_.empty() ? 0 : ends_.back(); }
-  // Copies only if the range is not one run of memory.
+  // Copies only if the range is not one run of memory, or may change.
   [[nodiscard]] SharedFragment Cut(std::uint64_t offset, std::size_t length) const;
 
  private:

@@ -46,6 +46,7 @@ class PutTransfer final : public Job {
     std::uint32_t index;
     Placer::Route route;
     SharedFragment unsent;
+    Checksum encoded_as = 0;  // Of the checksums that the digest and the parity were made with.
     InFlight in_flight;
     int nodes_tried = 0;
     Instant asked_at;
@@ -131,6 +132,7 @@ class PutTransfer final : public Job {
     Store& store = current.stores.try_emplace(index, *this, request).first->second;
     store.route = current.route;
     store.in_flight = Take(request.length);
+    store.encoded_as = ChecksumOf(fragment->checksums());
     store.unsent = std::move(fragment);
     context_.repeats.NoteRequest();
     Place(store);
@@ -181,6 +183,7 @@ class PutTransfer final : public Job {
     SharedFragment fragment = std::move(store.unsent);
     if (!fragment) {
       fragment = EncodeFragment(bytes_, placement.striping, store.index, context_.scratch);
+      changed_ |= ChecksumOf(fragment->checksums()) != store.encoded_as;
     }
     // Scratch is reused as soon as it is sent. The caller's memory stays until the node answers,
     // unless the put goes around the node, which then refuses whatever has changed since.
@@ -190,6 +193,11 @@ class PutTransfer final : public Job {
   }
 
   void OnAnswer(Store& store, const Answer& answer) {
+    if (changed_) {
+      Abandon();
+      return Report(std::move(done_),
+                    Fail(Code::kConflict, "the put's bytes changed while they were being sent"));
+    }
     const NodeId node = try_->placement.nodes[store.index];
     NoteAnswer(node, try_->placement.striping.Length(store.index), answer);
     if (!Succeeded(answer)) {
@@ -246,6 +254,7 @@ class PutTransfer final : public Job {
   DataPath::Done<StoredPut> done_;
   std::optional<Try> try_;
   std::optional<RollCall> roll_call_;
+  bool changed_ = false;  // A fragment that was made again differs from the first.
   int failed_tries_ = 0;
   std::vector<NodeId> troubled_;
   Code last_trouble_ = Code::kUnavailable;

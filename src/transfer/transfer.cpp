@@ -77,7 +77,7 @@ std::uint64_t GetJob::bytes() const {
 
 std::pair<Bytes, Digest> Pack(std::span<const PutJob::Part> parts) {
   Bytes packed;
-  for (const auto& [base, pattern] : parts) {
+  for (const auto& [base, pattern, may_change] : parts) {
     packed.resize(packed.size() + pattern.bytes());
     geometry::Gather(base, pattern, 0, ByteSpan(packed).last(pattern.bytes()));
   }

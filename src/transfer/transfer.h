@@ -32,6 +32,7 @@ struct PutJob {
   struct Part {
     const std::byte* base = nullptr;
     geometry::Strided pattern;
+    bool may_change = false;
   };
   // Stripes [first, end) of a try whose others are stored elsewhere: see sections.h.
   struct Section {

@@ -20,7 +20,8 @@ void AddArrays(std::span<const Numbered<Source>> group, const ArraySpec& array,
     parts.push_back(
         {static_cast<const std::byte*>(piece->data),
          as_last ? parts.back().pattern
-                 : PatternOf(SelectionOf(*piece, array.shape).spreads(), SizeOf(array.dtype))});
+                 : PatternOf(SelectionOf(*piece, array.shape).spreads(), SizeOf(array.dtype)),
+         piece->may_change});
     last = piece;
   }
 }
