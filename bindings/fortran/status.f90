@@ -47,10 +47,12 @@ contains
   end subroutine
 
   ! For a mistake that only Fortran can see.
-  subroutine refuse(status, message)
+  subroutine refuse(status, message, code)
     type(sluice_status), intent(out) :: status
     character(*), intent(in) :: message
+    integer, intent(in), optional :: code
     status%code = sluice_invalid_argument
+    if (present(code)) status%code = code
     allocate (status%message, source=message)
   end subroutine
 

@@ -58,7 +58,7 @@ def build(
     return build_program
 
 
-@pytest.mark.parametrize("program", ["arrays", "lists", "mistakes", "described"])
+@pytest.mark.parametrize("program", ["arrays", "lists", "mistakes", "described", "handed_over"])
 @pytest.mark.usefixtures("cluster")
 def test_the_programs_own_checks_hold(build: Build, program: str) -> None:
     assert run(build(SOURCES / f"{program}.f90")) == ""
@@ -96,7 +96,7 @@ def test_it_works_with_promoted_default_kinds(prefix: Path) -> None:
     assert run("consume_c") == HANDOFF_OUTPUT
 
 
-@pytest.mark.parametrize("values", ["2*kept", "without_target"])
+@pytest.mark.parametrize("values", ["2*kept", "without_target", "kept([2, 1])"])
 def test_a_piece_whose_memory_could_vanish_does_not_compile(
     build: Build, tmp_path: Path, values: str
 ) -> None:

@@ -6,7 +6,6 @@ from pathlib import Path
 from lab import Lab, declaration, error_of, expect, filled, open_bug, run
 
 
-@open_bug("fortran_wait_forgets_failure")
 def test_fortran_wait_forgets_failure(lab: Lab) -> None:
     """A `request%wait` that is repeated after a retryable error does not call the put saved."""
     program = lab.compile(Path(__file__).with_name("repeated_wait.f90"))
