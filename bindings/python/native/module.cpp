@@ -115,7 +115,8 @@ void BindReader(const py::module_& module) {
              return holes;
            })
       .def("release", Timed(&OpenStep::Release))
-      .def("unpin", Timed(&OpenStep::Unpin));
+      .def("unpin", Timed(&OpenStep::Unpin))
+      .def("put_back", &OpenStep::PutBack);
 
   py::class_<Reader>(module, "Reader")
       .def("next", Timed(&Reader::Next))

@@ -43,14 +43,34 @@ bool IsMasked(py::handle data, int axes) {
                               [&](py::handle item) { return IsMasked(item, axes - 1); });
 }
 
+bool HidesAny(py::handle data) {
+  return IsMasked(data, 0) && py::module_::import("numpy.ma").attr("is_masked")(data).cast<bool>();
+}
+
+// The values of something that has no buffer, with their mask. Dask's own conversion drops that.
+py::object Evaluated(py::handle data) {
+  const py::object values = py::hasattr(data, "__dask_graph__")
+                                ? data.attr("compute")()
+                                : py::reinterpret_borrow<py::object>(data);
+  return py::module_::import("numpy").attr("asanyarray")(values);
+}
+
 template <class P>
-py::memoryview ViewOf(py::handle data, std::string_view array) {
+py::memoryview ViewOf(py::handle data, P& piece) {
+  const std::string& array = piece.array;
   const bool is_buffer = PyObject_CheckBuffer(data.ptr()) != 0;
   if constexpr (std::is_same_v<P, Source>) {
-    py::memoryview view(is_buffer ? py::reinterpret_borrow<py::object>(data) : AsNumPy(data));
-    if (IsMasked(data, PyMemoryView_GET_BUFFER(view.ptr())->ndim)) {
+    const py::object values =
+        is_buffer ? py::reinterpret_borrow<py::object>(data) : Evaluated(data);
+    py::memoryview view(values);
+    if (IsMasked(data, PyMemoryView_GET_BUFFER(view.ptr())->ndim) || HidesAny(values)) {
       Raise({Code::kInvalidArgument,
              fmt::format("the mask of '{}' would be lost: put its .filled(value)", array)});
+    }
+    if (!is_buffer && py::hasattr(data, "dims")) {
+      for (const py::handle dim : data.attr("dims")) {
+        piece.dims.push_back(ToText(py::str(dim), "an axis"));
+      }
     }
     return view;
   } else {
@@ -58,6 +78,12 @@ py::memoryview ViewOf(py::handle data, std::string_view array) {
     py::memoryview view(py::reinterpret_borrow<py::object>(data));
     if (PyMemoryView_GET_BUFFER(view.ptr())->readonly != 0) {
       Raise({Code::kInvalidArgument, fmt::format("the memory for '{}' is read-only", array)});
+    }
+    if (HidesAny(data)) {
+      Raise({Code::kInvalidArgument,
+             fmt::format("the memory for '{}' has a mask, which would hide what is read: read into "
+                         "its .data",
+                         array)});
     }
     return view;
   }
@@ -94,7 +120,7 @@ void Append(py::handle triple, Borrowed<P>& borrowed) {
   P& piece = borrowed.pieces.emplace_back();
   piece.array = ToText(field(0), "an array's name");
 
-  const py::memoryview& view = borrowed.views.emplace_back(ViewOf<P>(field(1), piece.array));
+  const py::memoryview& view = borrowed.views.emplace_back(ViewOf(field(1), piece));
   const Py_buffer& buffer = *PyMemoryView_GET_BUFFER(view.ptr());
   const std::optional<DType> plain = PlainDType(buffer);
   piece.dtype = plain ? *plain : ToDType(AsNumPy(field(1)).attr("dtype"), piece.array);

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import sys
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -181,29 +180,6 @@ class Declaration:
         arguments = vars(self) | {"consumers": dict(self.consumers), "attrs": dict(self.attrs)}
         del arguments["_attributes"], arguments["_groups"], arguments["_compiled"]
         return partial(Declaration, **arguments), ()
-
-
-def in_declared_order(
-    pieces: Iterable[_native.Piece], declaration: Declaration | None
-) -> Iterable[_native.Piece]:
-    """Refuses an xarray.DataArray with the declared axes in another order: data go by position."""
-    xarray = sys.modules.get("xarray")
-    if xarray is None or declaration is None:
-        return pieces
-    pieces = list(pieces)
-    labelled = {
-        piece[0]: piece[1].dims
-        for piece in pieces
-        if isinstance(piece, tuple) and len(piece) > 1 and isinstance(piece[1], xarray.DataArray)
-    }
-    for array in declaration.arrays if labelled else ():
-        dims = labelled.get(array.name, array.dims)
-        if dims != array.dims and set(dims) == set(array.dims):
-            raise InvalidArgumentError(
-                f"array '{array.name}' is declared with the axes {array.dims}, but its data have "
-                f"{dims}: transpose them"
-            )
-    return pieces
 
 
 def compiled(declaration: Declaration) -> _native.Declaration:

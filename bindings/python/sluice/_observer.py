@@ -16,6 +16,8 @@ class Observer(Opener):
     A step may be freed while it is open. Reading it then raises AlreadyFreedError.
     """
 
+    _consumes = False
+
     def __init__(
         self, handle: Handle[_native.Observer], origin: Origin, timeout: float | None
     ) -> None:
@@ -45,15 +47,15 @@ class Observer(Opener):
 
     def open(self, step: int) -> Step:
         """Waits until every participant has sealed `step`."""
-        return self._wrap(self._handle.get().open(step, self.timeout))
+        return self._open(self._handle.get().open, step)
 
     def latest(self) -> Step:
         """Opens the newest complete step. If there is none, it waits for one."""
-        return self._wrap(self._handle.get().latest(self.timeout))
+        return self._open(self._handle.get().latest)
 
     def next(self) -> Step:
         """As `latest`, but waits for a step that is newer than any that this has opened."""
-        return self._wrap(self._handle.get().next(self.timeout))
+        return self._open(self._handle.get().next)
 
     def close(self) -> None:
         """Lets go of the observer. Steps already open stay usable."""

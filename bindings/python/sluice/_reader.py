@@ -13,6 +13,8 @@ from .errors import EndOfStreamError
 class Reader(Opener):
     """One consumer of one stream, made by `Client.reader`."""
 
+    _consumes = True
+
     def __init__(
         self, handle: Handle[_native.Reader], origin: Origin, timeout: float | None
     ) -> None:
@@ -32,7 +34,8 @@ class Reader(Opener):
         """Yields steps until the stream ends, releasing each when the loop comes back for more.
 
         A step whose loop body raises, breaks or returns is not released. Nor is one that was never
-        read, as in `list(reader)`: moving on from it raises. To skip a step, call its `release`.
+        read, as in `list(reader)`, or that was pickled or wrapped lazily: moving on from it raises,
+        unless its `release` has been called.
         """
         while True:
             try:
@@ -47,11 +50,11 @@ class Reader(Opener):
 
         After IncompleteError, call again to go on waiting, or release its `step` to move on.
         """
-        return self._wrap(self._handle.get().next(self.timeout))
+        return self._open(self._handle.get().next)
 
     def open(self, step: int) -> Step:
         """Waits until every participant has sealed `step`."""
-        return self._wrap(self._handle.get().open(step, self.timeout))
+        return self._open(self._handle.get().open, step)
 
     def release(self, step: int) -> None:
         """Releases a step, opened or not. An incomplete step is given up for the whole group.

@@ -15,7 +15,7 @@ from ._lists import IndexList
 from ._model import Array, Piece
 from .errors import HoleError, InvalidArgumentError
 
-_Term: TypeAlias = SupportsIndex | slice | IndexList | EllipsisType | None
+_Term: TypeAlias = SupportsIndex | slice | list[int] | IndexList | EllipsisType | None
 Index: TypeAlias = _Term | tuple[_Term, ...]
 Getter: TypeAlias = Callable[[Iterable[Piece]], None]
 
@@ -32,7 +32,7 @@ class Selection:
         axis = 0  # Of the array.
         shape: list[int] = []
         view: list[Any] = []  # The index that gives `out` the axes and direction of the ranges.
-        for term in _expand(index, array):
+        for term in _expand(_with_index_list(index, array.shape), array):
             if term is None:
                 shape.append(1)
                 view.append(0)
@@ -105,7 +105,7 @@ class Selection:
             self._gather(get, part, out[(slice(None),) * cut + (half,)])
 
 
-def with_index_list(index: Any, shape: tuple[int, ...]) -> Any:
+def _with_index_list(index: Any, shape: tuple[int, ...]) -> Any:
     """Among slices, turns NumPy's one list of integers into an IndexList, and nothing else."""
     terms = index if isinstance(index, tuple) else (index,)
     others = [axis for axis, term in enumerate(terms) if not isinstance(term, slice)]

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import starmap
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -13,8 +14,8 @@ from . import _native
 from ._handle import Handle
 from ._lists import IndexList, Start
 from ._model import Array, Declaration, Piece, Targets, compiled, flatten
-from ._selection import Index, Selection, with_index_list
-from .errors import InvalidArgumentError, NoSuchArrayError
+from ._selection import Index, Selection
+from .errors import InvalidArgumentError, NoSuchArrayError, RetryableError, SluiceError
 
 if TYPE_CHECKING:
     import xarray
@@ -41,24 +42,42 @@ class Opener:
     timeout: float | None
     """How long each call of this object and of its steps may take."""
 
+    _consumes: bool  # Whether a release of its steps frees them.
+
     def __init__(self, origin: Origin, timeout: float | None) -> None:
         self.timeout = timeout
         self._origin = origin
         self._catalog: Catalog | None = None
+        self._owed: dict[int, Step] = {}  # By id: those that a loop or block could not release.
+
+    def _open(self, call: Callable[..., _native.Step], *arguments: object) -> Step:
+        """Makes the call. If anything is raised, its step can be opened again."""
+        for step in list(self._owed.values()):
+            step._pay_release()
+        opened: list[_native.Step] = []
+        try:
+            # No signal handler runs between the call's return and the list's having its result.
+            opened.extend(starmap(call, [(*arguments, self.timeout)]))
+            return self._wrap(opened[0])
+        except BaseException:
+            for native in opened:
+                native.put_back()
+            raise
 
     def _wrap(self, native: _native.Step) -> Step:
         # Declarations repeat, and comparing two in C++ costs far less than converting one.
         catalog = self._catalog  # Another thread may replace it.
         if catalog is None or not native.is_declared_as(compiled(catalog.declaration)):
             catalog = self._catalog = Catalog(native.declaration())
-        return Step(native, self._origin, catalog, self.timeout)
+        return Step(native, self, catalog)
 
 
 class Step(Mapping[str, "Variable"]):
     """A complete step, pinned in the cluster's memory. It maps names to `Variable`.
 
-    A `with` block releases it if it ends normally, and only unpins it if it raises. An observer's
-    step is neither pinned nor released.
+    A `with` block releases it if it ends normally, and only unpins it if it raises. Once it has
+    been pickled or wrapped lazily, only `release` releases it. An observer's step is neither pinned
+    nor released.
     """
 
     number: int
@@ -68,15 +87,17 @@ class Step(Mapping[str, "Variable"]):
     timeout: float | None
     """How long each call may take. It starts as the reader's."""
 
-    def __init__(
-        self, native: _native.Step, origin: Origin, catalog: Catalog, timeout: float | None
-    ) -> None:
+    def __init__(self, native: _native.Step, opener: Opener, catalog: Catalog) -> None:
+        origin = opener._origin
         self.number = native.number()
         self.attempt = native.attempt()
         self.declaration = catalog.declaration
-        self.timeout = timeout
+        self.timeout = opener.timeout
         self._arrays = catalog.arrays
+        self._consumes = opener._consumes
+        self._owed = opener._owed
         self._was_read = False
+        self._handed_on = False  # To something that reads it later, unseen by a loop or block.
         self._handle = Handle(native, f"step {self.number} of stream '{origin.stream}'")
         self._origin = origin
         self._fingerprint = native.fingerprint()
@@ -94,7 +115,7 @@ class Step(Mapping[str, "Variable"]):
 
     def __exit__(self, raised: type[BaseException] | None, *details: object) -> None:
         if raised is None:
-            self.release()
+            self._end()
         self._handle.drop()  # Ends the pin without waiting, so Ctrl-C stays prompt.
 
     def __len__(self) -> int:
@@ -137,8 +158,8 @@ class Step(Mapping[str, "Variable"]):
     ) -> xarray.Dataset:
         """Reads all arrays, or those named and their coordinates, as a CF dataset.
 
-        With `lazy`, only coordinates are read now, and the rest when it is used: keep the step open
-        until then. Such a dataset's `chunk` hands it to dask.
+        With `lazy`, only index coordinates and times are read now, and the rest when it is used:
+        call `release` after that. Such a dataset's `chunk` hands it to dask.
 
         `isel` selects along named dimensions, so that only that part is read. Holes come as NaN,
         and so do elements that equal a fill value other than 0. For that, integer arrays that have
@@ -146,6 +167,7 @@ class Step(Mapping[str, "Variable"]):
         """
         from ._xarray import to_dataset  # xarray is optional, and slow to import.
 
+        self._handed_on |= lazy
         return to_dataset(self, self._named(arrays), isel or {}, lazy, decode_times)
 
     def release(self) -> None:
@@ -162,12 +184,32 @@ class Step(Mapping[str, "Variable"]):
 
     def _release_if_read(self) -> None:
         """An iterator cannot tell a step that was skipped from one that is kept for later."""
-        if self._handle.is_open and not self._was_read:
+        if self._handle.is_open and not self._was_read and not self._handed_on:
             raise InvalidArgumentError(
                 f"the loop moved on from {self._handle.description} without reading it, so it is "
                 "not released: read it inside the loop, or call step.release() to skip it"
             )
-        self.release()
+        self._end()
+
+    def _end(self) -> None:
+        """The release at the end of a loop's body or a block."""
+        if self._handle.is_open and self._handed_on and self._consumes:
+            raise InvalidArgumentError(
+                f"{self._handle.description} was pickled or wrapped lazily, and may not have been "
+                "read yet, so it is not released: call step.release() once you have the results"
+            )
+        self._owed[id(self)] = self
+        self._pay_release()
+
+    def _pay_release(self) -> None:
+        """After a timeout or an interrupt it stays owed, and the reader's next open repeats it."""
+        try:
+            self.release()
+        except SluiceError as error:
+            if not isinstance(error, RetryableError):
+                self._owed.pop(id(self), None)
+            raise
+        self._owed.pop(id(self), None)
 
     def _array(self, name: str) -> Array:
         if name not in self._arrays:
@@ -189,13 +231,6 @@ class Step(Mapping[str, "Variable"]):
         if boxes:
             self.read_into(boxes)
         self._was_read = True  # Also by a rank whose selection is empty.
-
-
-def _is_probe(index: tuple[object, ...], axes: int) -> bool:
-    """Whether this is how dask learns an array's type. A loop must not take that for a read."""
-    return len(index) == axes and all(
-        isinstance(term, slice) and term == slice(0, 0) for term in index
-    )
 
 
 class Variable:
@@ -234,27 +269,34 @@ class Variable:
     def nbytes(self) -> int:
         return self.size * self.dtype.itemsize
 
+    @property
+    def _meta(self) -> NDArray[Any]:
+        """Dask looks for this whenever it wraps an array, to learn its type."""
+        self._step._handed_on = True
+        return np.empty((0,) * self.ndim, self.dtype)
+
     def __dask_tokenize__(self) -> tuple[str, int, str]:
+        self._step._handed_on = True
         return "sluice", self._step._fingerprint, self.name
 
     def __reduce__(self) -> tuple[Callable[..., Variable], tuple[Any, ...]]:
         """Another process reads this very step as an observer, for as long as it is not freed."""
-        self._step._was_read = True
-        return self._recipe()
-
-    def _recipe(self) -> tuple[Callable[..., Variable], tuple[Any, ...]]:
         from ._workers import observed_variable  # It imports this module.
 
         step = self._step
+        step._handed_on = True
         place = (step._origin, step.number, step._fingerprint, step.timeout)
         return observed_variable, (*place, self.name)
 
     def __getitem__(self, index: Any) -> Any:
         """An array, or a NumPy scalar if the index leaves no axis."""
-        if self.ndim > 0 and isinstance(index, tuple) and _is_probe(index, self.ndim):
-            return np.empty((0,) * self.ndim, self.dtype)
-        values = self.read(with_index_list(index, self.shape))
+        values = self.read(index)
         return values if values.ndim else values[()]
+
+    def __iter__(self) -> Iterator[Any]:
+        if not self.shape:
+            raise TypeError(f"array '{self.name}' has no axis to iterate over")
+        return map(self.__getitem__, range(self.shape[0]))
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:

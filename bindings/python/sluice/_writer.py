@@ -7,8 +7,8 @@ import threading
 from . import _native
 from ._handle import Handle
 from ._lists import Start
-from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten, in_declared_order
-from .errors import CancelledError, RetryableError
+from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten
+from .errors import CancelledError, RetryableError, SluiceError
 
 
 class PendingPut:
@@ -16,7 +16,7 @@ class PendingPut:
 
     def __init__(self, native: _native.PendingPut) -> None:
         self._handle = Handle(native, "the put's writer")
-        self._reported = False
+        self._reported = False  # Its own error has been raised. An interrupt is not that.
 
     def done(self) -> bool:
         """Whether `wait` would return or raise at once."""
@@ -24,8 +24,11 @@ class PendingPut:
 
     def wait(self) -> None:
         """Returns when the put is saved, or raises. Either way the arrays are free again."""
-        self._reported = True
-        self._handle.get().wait()
+        try:
+            self._handle.get().wait()
+        except SluiceError:
+            self._reported = True
+            raise
 
 
 class Writer:
@@ -73,7 +76,7 @@ class Writer:
         """
         self._collect(block=False)
         declared = _optional(declaration)
-        sources = in_declared_order(flatten(pieces, start), declaration)
+        sources = flatten(pieces, start)
         self._handle.get().put(step, declared, sources, seal, timeout)
 
     def start_put(
@@ -93,7 +96,7 @@ class Writer:
         """
         self._collect(block=False)
         declared = _optional(declaration)
-        sources = in_declared_order(flatten(pieces, start), declaration)
+        sources = flatten(pieces, start)
         put = PendingPut(self._handle.get().start_put(step, declared, sources, seal, timeout))
         self._pending.append(put)
         return put
@@ -115,13 +118,15 @@ class Writer:
         """Forgets the oldest puts that have ended, raising any error that nobody has seen."""
         with self._collecting:
             while self._pending and (block or self._pending[0].done()):
-                put = self._pending.pop(0)
+                put = self._pending[0]
                 try:
                     if not put._reported:
                         put.wait()
                 except RetryableError as error:
                     # Repeating the present call would succeed, and leave that put out.
                     raise CancelledError(f"an earlier start_put failed: {error}") from error
+                if self._pending[:1] == [put]:
+                    del self._pending[0]
 
 
 def _optional(declaration: Declaration | None) -> _native.Declaration | None:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -12,16 +12,14 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from ._lists import IndexList
+from ._missing import Coding, is_time, masked, masked_type, take_coding
 from ._model import Array
 from .errors import InvalidArgumentError
 
 if TYPE_CHECKING:
     from ._step import Step, Variable
 
-_Index = tuple[int | slice | IndexList, ...]
-
 _ALL = slice(None)
-_LARGEST_EXACT_DOUBLE = 2**53
 
 
 def to_dataset(
@@ -40,64 +38,98 @@ def to_dataset(
     if lazy and any(isinstance(term, IndexList) for term in isel.values()):
         raise InvalidArgumentError("an index list in `isel` is read at once: leave `lazy` out")
     indices = {array.name: tuple(isel.get(dim, _ALL) for dim in _dims(array)) for array in arrays}
-    was_read = step._was_read
-    values = {} if lazy else step.read(indices)
+    described = _attributes(arrays, decode_times)
     variables = {}
+    codings = {
+        array.name: take_coding(array, described[array.name], decode_times) for array in arrays
+    }
+    values = step.read(
+        {name: at for name, at in indices.items() if not lazy or "units" in codings[name]}
+    )
     for array in arrays:
-        variable, index = step[array.name], indices[array.name]
+        variable, index, coding = step[array.name], indices[array.name], codings[array.name]
         data: Any
-        if lazy:
-            data = indexing.LazilyIndexedArray(_LazyArray(variable), indexing.BasicIndexer(index))
+        if array.name in values:
+            data = masked(variable, index, values.pop(array.name), coding)
         else:
-            data = _masked(variable, index, values.pop(array.name))
+            whole = _LazyArray(variable, coding)
+            data = indexing.LazilyIndexedArray(whole, indexing.BasicIndexer(index))
         dims = [dim for dim in _dims(array) if isinstance(isel.get(dim, _ALL), slice | IndexList)]
-        attrs = ({"units": array.units} if array.units else {}) | dict(array.attrs)
+        attrs = described[array.name]
         marked = array.fill and "_FillValue" not in attrs
         encoding = {"_FillValue": array.fill, "dtype": array.dtype} if marked else {}
-        variables[array.name] = xarray.Variable(dims, data, attrs, encoding)
+        variables[array.name] = xarray.Variable(dims, data, attrs, encoding | coding)
+    # Bounds have their units by now, and some are decoded: xarray must not hand them down again.
+    bounds = {
+        name: each.attrs.pop("bounds") for name, each in variables.items() if "bounds" in each.attrs
+    }
     dataset: xarray.Dataset = xarray.decode_cf(
         xarray.Dataset(variables, attrs={"step": step.number} | dict(step.attrs)),
         decode_times=decode_times,
         decode_timedelta=False,
     )
-    if not lazy:
-        return dataset.load()
-    step._was_read = was_read  # Reading the coordinates is no reason for a loop to release it.
-    return dataset
+    for name, named in bounds.items():
+        dataset.variables[name].attrs["bounds"] = named
+    # An integer in `isel` takes the dimension away, by which xarray would know its coordinate.
+    dataset = dataset.set_coords(sorted(known & variables.keys()))
+    return dataset if lazy else dataset.load()
+
+
+def _attributes(arrays: Sequence[Array], decode_times: bool) -> dict[str, dict[str, Any]]:
+    """By array. As CF has it, the bounds of times take their units and calendar."""
+    described = {
+        array.name: ({"units": array.units} if array.units else {}) | dict(array.attrs)
+        for array in arrays
+    }
+    for attrs in described.values():
+        bounds = attrs.get("bounds")
+        if decode_times and is_time(attrs) and isinstance(bounds, str) and bounds in described:
+            for key in attrs.keys() & {"units", "calendar"}:
+                described[bounds].setdefault(key, attrs[key])
+    return described
 
 
 class _LazyArray(BackendArray):
     """Reads the part of a variable that xarray asks for."""
 
-    def __init__(self, variable: Variable) -> None:
+    def __init__(self, variable: Variable, coding: Coding) -> None:
         self._variable = variable
+        self._coding = coding
         self.shape = variable.shape
-        as_floats = variable.fill is not None and variable.dtype.kind in "iu"
-        self.dtype = np.dtype(np.float64) if as_floats else variable.dtype
+        self.dtype = masked_type(variable, coding)
 
-    def __reduce__(self) -> tuple[Callable[..., _LazyArray], tuple[Any, ...]]:
-        """Dask also pickles this merely to name it, so it does not count as reading the step."""
-        return _unpickled, self._variable._recipe()
+    def __reduce__(self) -> tuple[type[_LazyArray], tuple[Variable, Coding]]:
+        return _LazyArray, (self._variable, self._coding)
 
     def __getitem__(self, key: Any) -> Any:
+        # Some releases of xarray pick the wrong elements when they turn a slice round themselves.
+        forwards, turns = [], []
+        for term, length in zip(key.tuple, self.shape, strict=True):
+            backwards = isinstance(term, slice) and (term.step or 1) < 0
+            picked = range(length)[term][::-1] if backwards else None
+            forwards.append(
+                term if picked is None else slice(picked.start, picked.stop, picked.step)
+            )
+            if backwards or np.ndim(term) > 0 or isinstance(term, slice):
+                turns.append(slice(None, None, -1 if backwards else 1))
         support = indexing.IndexingSupport.BASIC
-        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
+        values = indexing.explicit_indexing_adapter(
+            type(key)(tuple(forwards)), self.shape, support, self._read
+        )
+        turned = any(turn.step < 0 for turn in turns)
+        return np.asarray(values)[tuple(turns)] if turned else values
 
     def _read(self, index: Any) -> NDArray[Any]:
         shape = np.broadcast_to(0, self.shape)[index].shape
-        if 0 in shape:  # Dask asks for that to learn the type, which is no reading of the step.
+        if 0 in shape:  # Dask asks for that to learn the type.
             return np.empty(shape, self.dtype)
-        values = _masked(self._variable, index, self._variable.read(index))
+        values = masked(self._variable, index, self._variable.read(index), self._coding)
         if values.dtype != self.dtype:
             raise InvalidArgumentError(
                 f"array '{self._variable.name}' has integers that float64 would round: "
                 "read it without `lazy`"
             )
         return values
-
-
-def _unpickled(make: Callable[..., Variable], arguments: tuple[Any, ...]) -> _LazyArray:
-    return _LazyArray(make(*arguments))
 
 
 def _with_coordinates(step: Step, arrays: Sequence[Array]) -> list[Array]:
@@ -117,36 +149,3 @@ def _with_coordinates(step: Step, arrays: Sequence[Array]) -> list[Array]:
 
 def _dims(array: Array) -> tuple[str, ...]:
     return array.dims or tuple(f"{array.name}_dim_{axis}" for axis in range(len(array.shape)))
-
-
-def _masked(variable: Variable, index: _Index, values: NDArray[Any]) -> NDArray[Any]:
-    """Writes NaN for what is missing, since that is the only mark that xarray knows."""
-    if variable.fill is None:
-        return values
-    missing = np.asarray(values == variable.fill)
-    if variable.fill == 0 and missing.any():  # Zero is too often real data to be a mark.
-        missing = _in_holes(variable, index)
-    if values.dtype.kind in "iu":
-        doubles = values.astype(np.float64)
-        exact = np.all(missing | (np.abs(doubles) < _LARGEST_EXACT_DOUBLE))
-        values = doubles if exact else values.astype(np.longdouble)
-    values[missing] = np.nan
-    return values
-
-
-def _in_holes(variable: Variable, index: _Index) -> NDArray[np.bool_]:
-    """Which of the elements that `index` selects nobody put."""
-    picks = [
-        term.indices if isinstance(term, IndexList) else np.arange(length)[term]
-        for length, term in zip(variable.shape, index, strict=True)
-    ]
-    orders = [np.argsort(np.atleast_1d(pick)) for pick in picks]
-    ascending = [np.atleast_1d(pick)[order] for pick, order in zip(picks, orders, strict=True)]
-    mask = np.zeros([len(axis) for axis in ascending], bool)
-    for hole in variable.holes():
-        within = [
-            order[slice(*np.searchsorted(axis, (span.start, span.stop)))]
-            for order, axis, span in zip(orders, ascending, hole, strict=True)
-        ]
-        mask[np.ix_(*within)] = True
-    return mask.reshape([len(pick) for pick in picks if np.ndim(pick)])

@@ -168,6 +168,7 @@ def test_a_lazy_dataset_reads_only_what_is_used(client: sluice.Client, stream: s
     with client.reader(stream, "analysis").next() as step:
         dataset = step.to_xarray(lazy=True)
         assert_array_equal(dataset.t[2:6], FIELD[2:])
+        step.release()
     with pytest.raises(errors.InvalidArgumentError, match="closed"):
         dataset.t[0].load()
 
@@ -178,7 +179,7 @@ def test_a_loop_releases_no_step_that_was_only_wrapped(client: sluice.Client, st
     step = next(steps)
     dask.array.from_array(step["t"], chunks=2)
     step.to_xarray(lazy=True).chunk()
-    with pytest.raises(errors.InvalidArgumentError, match="without reading it"):
+    with pytest.raises(errors.InvalidArgumentError, match="wrapped lazily"):
         next(steps)
     assert held_steps(client, stream) == [0]
 

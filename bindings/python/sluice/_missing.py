@@ -1,0 +1,92 @@
+"""Marks what an array lacks in the way that xarray knows: with NaN, or NaT."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+import numpy as np
+import xarray
+from numpy.typing import NDArray
+
+from ._lists import IndexList
+from ._model import Array
+
+if TYPE_CHECKING:
+    from ._step import Variable
+
+_Index = tuple[int | slice | IndexList, ...]
+Coding: TypeAlias = dict[str, Any]
+"""CF attributes that must be applied while the values are integers, which cannot hold NaN."""
+
+_LARGEST_EXACT_DOUBLE = 2**53
+_OF_NUMBERS = {"_Unsigned", "scale_factor", "add_offset", "missing_value", "_FillValue"}
+_OF_TIMES = {"units", "calendar"}
+
+
+def is_time(attrs: Mapping[str, Any]) -> bool:
+    return "since" in str(attrs.get("units"))
+
+
+def take_coding(array: Array, attrs: dict[str, Any], decode_times: bool) -> Coding:
+    """Takes out of `attrs` those that xarray could not apply rightly to the masked values."""
+    times = decode_times and is_time(attrs)
+    if array.fill is None or array.dtype.kind not in "iu" or not (times or "_Unsigned" in attrs):
+        return {}
+    keys = _OF_NUMBERS | _OF_TIMES if times else _OF_NUMBERS
+    return {key: attrs.pop(key) for key in sorted(keys & attrs.keys())}
+
+
+def masked_type(variable: Variable, coding: Coding) -> np.dtype[Any]:
+    """What `masked` gives for anything but times and integers that float64 would round."""
+    decoded = _decoded(np.zeros(1, variable.dtype), coding).dtype
+    return np.dtype(np.float64) if variable.fill is not None and decoded.kind in "iu" else decoded
+
+
+def masked(variable: Variable, index: _Index, values: NDArray[Any], coding: Coding) -> NDArray[Any]:
+    """Takes the values that `index` selects, and may change them."""
+    if variable.fill is None:
+        return values
+    missing = np.asarray(values == variable.fill)
+    if variable.fill == 0 and missing.any():  # Zero is too often real data to be a mark.
+        missing = _in_holes(variable, index)
+    if coding:
+        values[missing] = 0 if missing.all() else values[~missing][0]  # One that is a valid time.
+        values = _decoded(values, coding)
+    if values.dtype.kind in "iu":
+        doubles = values.astype(np.float64)
+        exact = np.all(missing | (np.abs(doubles) < _LARGEST_EXACT_DOUBLE))
+        values = doubles if exact else values.astype(np.longdouble)
+    values[missing] = np.datetime64("NaT") if values.dtype.kind == "M" else np.nan
+    return values
+
+
+def _decoded(values: NDArray[Any], coding: Coding) -> NDArray[Any]:
+    if not coding or values.size == 0:
+        return values
+    alone = xarray.Dataset({"values": ("all", values.ravel(), coding)})
+    return np.array(xarray.decode_cf(alone, decode_timedelta=False)["values"]).reshape(values.shape)
+
+
+def _in_holes(variable: Variable, index: _Index) -> NDArray[np.bool_]:
+    """Which of the elements that `index` selects nobody put."""
+    picks = [_picked(term, length) for length, term in zip(variable.shape, index, strict=True)]
+    orders = [np.argsort(np.atleast_1d(pick)) for pick in picks]
+    ascending = [np.atleast_1d(pick)[order] for pick, order in zip(picks, orders, strict=True)]
+    mask = np.zeros([len(axis) for axis in ascending], bool)
+    for hole in variable.holes():
+        within = [
+            order[slice(*np.searchsorted(axis, (span.start, span.stop)))]
+            for order, axis, span in zip(orders, ascending, hole, strict=True)
+        ]
+        mask[np.ix_(*within)] = True
+    return mask.reshape([len(pick) for pick in picks if np.ndim(pick)])
+
+
+def _picked(term: int | slice | IndexList, length: int) -> NDArray[np.int64]:
+    """Its size is that of the selection, however long the axis."""
+    if isinstance(term, IndexList):
+        return term.indices
+    if isinstance(term, slice):
+        return np.arange(*term.indices(length))
+    return np.array(range(length)[term])
