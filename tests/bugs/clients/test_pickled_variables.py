@@ -1,0 +1,40 @@
+"""Variables in other processes."""
+
+import multiprocessing
+
+import numpy as np
+
+from lab import PATIENCE, Lab, declaration, error_of, eventually, expect, filled, open_bug
+from sluice import errors
+
+
+@open_bug("freed_variable_hangs_pool")
+def test_freed_variable_hangs_pool(lab: Lab) -> None:
+    """A task whose variable's step has been freed raises that, and does not hang its pool."""
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        client = lab.up().connect()
+        client.writer("s").put(0, filled(4), declaration(4))
+        variable = client.observer("s").latest()["a"]
+        client.reader("s", "g").release(0)
+        task = pool.apply_async(np.sum, [variable])
+        expect(eventually(task.ready, 10), "the task never ended")
+        expect(isinstance(error_of(task.get), errors.AlreadyFreedError), "it gave something else")
+
+
+@open_bug("workers_keep_old_cluster")
+def test_workers_keep_old_cluster(lab: Lab) -> None:
+    """A worker that has read one cluster's variable reads that of the next in the same folder."""
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        for value in 1, 2:
+            cluster = lab.up()
+            client = cluster.connect()
+            client.writer("s").put(0, filled(4, value), declaration(4))
+            step = client.reader("s", "g").next()
+            step.timeout = 10
+            task = pool.apply_async(np.sum, [step["a"]])
+            task.wait(PATIENCE if value == 1 else 15)
+            expect(
+                task.ready() and task.successful() and np.equal(task.get(), 4 * value),
+                f"run {value}",
+            )
+            cluster.sluice("down", "--dir", cluster.folder, "--discard").must()
