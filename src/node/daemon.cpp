@@ -19,6 +19,7 @@
 #include "io/descriptor.h"
 #include "node/arena_file.h"
 #include "node/metrics.h"
+#include "node/queued_log.h"
 #include "node/replication/boot_note.h"
 #include "store/store.h"
 
@@ -173,6 +174,7 @@ Result<std::unique_ptr<io::Directory>> Daemon::OpenFlash(const std::filesystem::
 Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options) {
   const sigset_t signals = BlockStopSignals();
   LimitHeaps(options.data_heaps);
+  const QueuedLog log;
   std::vector<io::EventLoop*> data_loops;
   while (data_loops.size() < options.data_threads) {
     const auto loop = AddLoop();
