@@ -3,6 +3,7 @@
 // Nodes that are restored from copies of their folders go on from there, with the same era and the
 // same indices as the history that they lack. So each leader names its reign at random, every reply
 // says how far the present reign has got, and a client shows that landmark to its next gateway.
+// So does a node that has been away.
 //
 // A ledger that lacks part of the cluster's history may lack whole streams too. Nothing tells those
 // from new ones, so until `sluice forget`, each stream that it does not know is in doubt below the

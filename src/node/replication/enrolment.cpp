@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "core/ledger.h"
+#include "core/membership/lineage.h"
 #include "core/membership/membership.h"
 
 namespace sluice::node {
@@ -33,7 +34,8 @@ Enrolment::Enrolment(const Self& self, const core::Overview& state, Peers& peers
       proposer_(proposer),
       keeper_(keeper),
       past_(std::move(past)),
-      saw_cluster_(past_.has_left || has_fragments) {
+      saw_cluster_(past_.has_left || has_fragments),
+      unattested_(core::LandmarkOf(state)) {
   for (const auto& [node, address] : self.cluster.Contacts()) contacts_.push_back(node);
   for (const auto& [node, address] : self.cluster.nodes) peers.Learn(node, address);
 }
@@ -52,11 +54,13 @@ void Enrolment::Receive(NodeId from, wire::Seek seek) {
 void Enrolment::Tick() {
   MeetForeigners();
   if (!feed_.InTouch()) {
+    if (!unattested_) unattested_ = core::LandmarkOf(state_);
     const Duration period = kSeekPeriod + 500us * self_.cluster.founders.size();
     if (seeks_.Due(self_.loop.Now(), period)) Seek();
     return;
   }
   all_blank_since_.reset();
+  Attest();
   if (feed_.leader() == self_.id()) CallOnFormerFounders();
   const core::Node* node = state_.FindNode(self_.receipt());
   if (node != nullptr) enrolled_in_ = state_.era;
@@ -155,6 +159,12 @@ void Enrolment::CallOnFormerFounders() {
   for (const core::Node& node : std::views::take_while(state_.nodes, &core::Node::removed)) {
     feed_.Greet(node.info.id);
   }
+}
+
+// The others may have gone on from older folders meanwhile, and this node alone may know.
+void Enrolment::Attest() {
+  const std::optional<core::Landmark> seen = std::exchange(unattested_, std::nullopt);
+  if (seen && seen->index != 0) proposer_.Propose(core::Attest{*seen});
 }
 
 void Enrolment::MeetForeigners() {

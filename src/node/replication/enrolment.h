@@ -45,6 +45,7 @@ class Enrolment {
   void Seek();
   void CallOnFormerFounders();
   void MeetForeigners();
+  void Attest();
   void Propose(core::Command command);
 
   const Self& self_;
@@ -62,6 +63,7 @@ class Enrolment {
   std::vector<NodeId> contacts_;
   std::size_t next_to_ask_ = 0;
   bool proposing_ = false;
+  std::optional<core::Landmark> unattested_;  // Where its ledger stood when it lost touch.
   std::optional<std::uint64_t> enrolled_in_;  // An era. A salvage may forget that it joined.
   Pace seeks_;
   Pace calls_;

@@ -98,6 +98,24 @@ TEST_P(WitnessesTest, ARemovedNodeThatCoordinatesIsNoLostDisk) {
   ExpectKept(evicted);
 }
 
+TEST_P(WitnessesTest, AVoterThatReturnsLastTellsOthersThatWerePutBack) {
+  Start(5);
+  Must(Put(0));
+  std::vector<Disk> copies;
+  for (const NodeId node : All()) copies.push_back(machine(node).disk);
+  for (Step step = 1; step < 4; ++step) Must(Put(step));
+  world().RunFor(2s);
+  user_.reset();
+  for (const NodeId node : All()) cluster().Kill(machine(node));
+  for (const NodeId node : {0, 1, 2, 3}) machine(node).disk = copies[node];
+  Revive({0, 1, 2, 3});
+  user_.emplace(world(), cluster(), "newcomer");
+  EXPECT_TRUE(Ok(Read(0)));
+  Revive({4});
+  world().RunFor(3s);
+  EXPECT_TRUE(FailsWith(Read(3), Code::kDataLost));
+}
+
 TEST_P(WitnessesTest, TheFirstVotersAfterASalvageAreOnDifferentHosts) {
   Plan plan = PlanFor(9, 0);
   plan.nodes_per_host = 3;
