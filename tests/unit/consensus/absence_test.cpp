@@ -1,6 +1,7 @@
 // What becomes of the votes and the log while nodes are paused.
 #include <gtest/gtest.h>
 
+#include "consensus/messages.h"
 #include "unit/consensus/group.h"
 
 namespace sluice::consensus {
@@ -58,18 +59,31 @@ TEST(Absence, OfOneDomainOfFiveGivesNoTwoAMajorityIfTwoMayBeLost) {
 }
 
 TEST(Absence, OfAVoterThroughCompactionsDoesNotKeepItFromTheLog) {
-  for (Duration pause = 300ms; pause <= 2s; pause += 170ms) {
-    Group group(3, 0);
-    group.load = {.propose_percent = 50, .entry_bytes = 16 * kKiB, .feed = false};
-    group.Found();
-    ASSERT_TRUE(group.Settle(3));
-    group.network.cuts = {{0, 1}, {1, 0}};
-    group.Run(pause);
-    group.network.cuts = {};
-    group.Run(1500ms);
-    group.Kill(2);
-    EXPECT_TRUE(group.RunUntilCommit(2s)) << "after " << pause / 1ms << " ms";
-  }
+  Group group(3, 0);
+  group.load = {.propose_percent = 50, .entry_bytes = 16 * kKiB, .feed = false};
+  group.Found();
+  ASSERT_TRUE(group.Settle(3));
+  // It misses entries that are then compacted, and also the snapshot that should replace them.
+  bool dropped = false;
+  group.on_send = [&](NodeId from, NodeId to, const Bytes& message) {
+    const Message head = Parse(from, message).value().head;
+    const auto* raft = std::get_if<RaftMessage>(&head);
+    if (raft != nullptr && to == 1 && std::holds_alternative<Snapshot>(raft->body)) {
+      group.network.cuts = {{0, 1}};
+      dropped = true;
+    }
+  };
+  group.network.cuts = {{0, 1}};
+  group.Run(280ms);
+  group.network.cuts = {};
+  ASSERT_TRUE(group.RunUntil([&] { return dropped; }, 1s));
+  group.on_send = nullptr;
+  group.Run(280ms);
+  group.network.cuts = {};
+  group.Run(1500ms);
+  group.Kill(2);
+  group.Run(10ms);
+  EXPECT_TRUE(group.RunUntilCommit(2s));
 }
 
 TEST(Absence, OfEntriesFromItsLogShowsInAVoterThatIsFedByOthers) {

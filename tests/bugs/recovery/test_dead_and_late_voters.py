@@ -1,0 +1,105 @@
+"""Voters that are dead, late or rebooted, and what the ledger makes of them."""
+
+import shutil
+import signal
+
+from lab import KIB, Lab, LocalCluster, expect, noise, open_bug, run
+
+
+def lose_ledgers(cluster: LocalCluster, nodes: list[int]) -> None:
+    """Every host loses its power, and these nodes their copies of the ledger too."""
+    cluster.power_off()
+    for node in nodes:
+        shutil.rmtree(cluster.folder / f"node-{node}" / "ledger")
+
+
+@open_bug("newer_voter_ignored")
+def test_newer_voter_ignored(lab: Lab) -> None:
+    """A voter with a newer log, which starts after the others were put back, rejoins them."""
+    cluster = lab.nodes(5)
+    cluster.start_all()
+    cluster.kill(*range(5), how=signal.SIGTERM)
+    folders = [f(n) for n in range(4) for f in (cluster.state_folder, cluster.memory_folder)]
+    for folder in folders:
+        run("cp", "-a", folder, f"{folder}-old").must()
+    cluster.start_all()
+    for step in range(60):
+        cluster.put(step, b"new")
+    cluster.kill(*range(5), how=signal.SIGTERM)
+    for folder in folders:
+        shutil.rmtree(folder)
+        shutil.move(f"{folder}-old", folder)
+    for node in range(4):
+        cluster.start(node)
+    cluster.await_status(lambda status: status["nodes"] and status["nodes"][4]["state"] == "dead")
+
+    cluster.start(4)
+    rejoined = cluster.reaches(
+        lambda status: status["nodes"][4]["voter"] and status["nodes"][4]["up"], seconds=10
+    )
+    expect(rejoined, "node 4 runs, and stays dead")
+
+
+@open_bug("lost_voters_hide_streams")
+def test_lost_voters_hide_streams(lab: Lab) -> None:
+    """When all voters lose their disks, a consumer is told that its stream is lost."""
+    cluster = lab.up("--nodes", 8)
+    voters = [node["id"] for node in cluster.await_protected()["nodes"] if node["voter"]]
+    copies = [cluster.folder / f"node-{node}/ledger/ledger.copy" for node in range(8)]
+    assert cluster.reaches(lambda _: all(copy.exists() for copy in copies))
+    cluster.put(0, b"acknowledged")
+    lose_ledgers(cluster, voters)
+    cluster.up()
+    told = cluster.sluice("next", "s", "--consumer", 0, "--wait", 3)
+    expect(told.code == 6, told)
+
+
+@open_bug("k30_salvage_awaits_drained_node")
+def test_k30_salvage_awaits_drained_node(lab: Lab) -> None:
+    """A salvage from the copy of a node with no vote does not wait for one that was drained."""
+    cluster = lab.up("--nodes", 7)
+    nodes = cluster.await_protected()["nodes"]
+    leaving = [node["id"] for node in nodes if not node["voter"]][-1]
+    cluster.sluice("drain", leaving).must()
+    lose_ledgers(cluster, [node["id"] for node in nodes if node["voter"]])
+    started = cluster.sluice("up", "--dir", cluster.folder, "--wait", 15)
+    expect(started.code == 0, started)
+
+
+@open_bug("k07_reboot_drops_surviving_steps")
+def test_k07_reboot_drops_surviving_steps(lab: Lab) -> None:
+    """When three voters of nine nodes reboot, some steps in the others' memory stay readable."""
+    cluster = lab.up("--nodes", 9)
+    steps = [noise(32 * KIB, step) for step in range(10)]
+    for step, data in enumerate(steps):
+        cluster.put(step, data)
+    voters = [node["id"] for node in cluster.await_protected()["nodes"] if node["voter"]]
+    cluster.reboot(*voters[:3])
+    read = [cluster.sluice("get", "s", step, "--observe", "-o", "-").out for step in range(10)]
+    expect(set(read) & set(steps), "no step can be read")
+
+
+@open_bug("four_of_five_not_enough")
+def test_four_of_five_not_enough(lab: Lab) -> None:
+    """Calls go on once four of five voters run again, one of them empty."""
+    cluster = lab.nodes(5)
+    cluster.start_all()
+    cluster.put(0, b"kept")
+    cluster.wipe(4)
+    cluster.await_status(lambda now: now["protected"] and now["nodes"][4]["state"] == "dead")
+    cluster.pause(2, 3)
+    cluster.kill(2)
+    cluster.power_off(3)
+    for node in (2, 3):
+        cluster.start(node)
+    expect(cluster.gives(0, b"kept", wait=10), "the ledger waits for the dead node")
+
+
+@open_bug("dead_voters_keep_cluster_unprotected")
+def test_dead_voters_keep_cluster_unprotected(lab: Lab) -> None:
+    """Protection returns after the loss of one of four hosts, also if that had two voters."""
+    cluster = lab.up("--nodes", 6, "--hosts", "a,b,c,d,a,a")
+    lost = [node["id"] for node in cluster.await_protected()["nodes"] if node["host"] == "a"]
+    cluster.kill(*lost)
+    cluster.await_status(lambda now: all(now["nodes"][node]["state"] == "dead" for node in lost))
+    expect(cluster.reaches(lambda now: now["protected"], seconds=8), "it stays unprotected")
