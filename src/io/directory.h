@@ -34,6 +34,8 @@ class Directory {
   [[nodiscard]] virtual Status Read(const std::string& name, std::uint64_t offset,
                                     ByteSpan into) = 0;
   [[nodiscard]] virtual Status Remove(const std::string& name) = 0;
+  // On the folder's file system, which others may share.
+  [[nodiscard]] virtual Result<std::uint64_t> FreeBytes() = 0;
 };
 
 }  // namespace sluice::io

@@ -4,8 +4,10 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <atomic>
+#include <limits>
 #include <thread>
 
 #include "io/descriptor.h"
@@ -150,6 +152,14 @@ class RealDirectory final : public Directory {
     const int folder = reached ? reached.get() : folder_.get();
     if (unlinkat(folder, name.c_str(), 0) == 0 || errno == ENOENT) return {};
     return Cannot("remove", path_ / name);
+  }
+
+  Result<std::uint64_t> FreeBytes() override {
+    struct statvfs info {};
+    if (fstatvfs(folder_.get(), &info) < 0) return Cannot("measure", path_);
+    // A file system with no limit, such as ramfs, reports no blocks.
+    if (info.f_blocks == 0) return std::numeric_limits<std::uint64_t>::max();
+    return std::uint64_t{info.f_bavail} * info.f_frsize;
   }
 
   // Those that an earlier process died writing.

@@ -51,6 +51,7 @@ class ReadOnlyFolder final : public io::Directory {
   Status Append(const std::string& /*name*/, ByteView /*more*/) override { return Refuse(); }
   Status Sync(const std::string& /*name*/) override { return Refuse(); }
   Status Remove(const std::string& /*name*/) override { return Refuse(); }
+  Result<std::uint64_t> FreeBytes() override { return 0; }
 
  private:
   static Status Refuse() { return Fail(Code::kDenied, "the folder is only being looked at"); }

@@ -284,20 +284,37 @@ void FragmentIndex::SetSpillOrder(std::vector<Generation> generations) {
 void FragmentIndex::Trim(Generation generation, std::uint64_t resident_bytes) {
   for (;; mutex_.LetOthersIn()) {
     const Change change(*this);
-    const auto found = tables_.find(generation);
-    if (found == tables_.end()) return;
-    FragmentTable& table = found->second;
     for (std::size_t evicted = 0; evicted < kBatch; ++evicted) {
-      if (table.resident_bytes() <= resident_bytes) return;
-      heap_bytes_ -= table.HeapBytes();
-      const std::optional<FragmentId> id = table.PopEvictable();
-      heap_bytes_ += table.HeapBytes();
+      const std::optional<FragmentId> id = PopEvictable(generation, resident_bytes);
       if (!id) return;
-      const Copies copies = table.Get(*id);
+      const Copies copies = Get(*id);
       Check(copies.on_flash(), "memory is given up only for a copy on flash");
       Set(*id, copies, copies.WithoutMemory());
     }
   }
+}
+
+void FragmentIndex::Trim(const FragmentId& id) {
+  const Change change(*this);
+  const Copies copies = Get(id);
+  if (copies.in_memory() && copies.on_flash()) Set(id, copies, copies.WithoutMemory());
+}
+
+std::optional<FragmentId> FragmentIndex::TakeNextToTrim(Generation generation,
+                                                        std::uint64_t resident_bytes) {
+  const std::scoped_lock lock(mutex_);
+  return PopEvictable(generation, resident_bytes);
+}
+
+std::optional<FragmentId> FragmentIndex::PopEvictable(Generation generation,
+                                                      std::uint64_t resident_bytes) {
+  const auto found = tables_.find(generation);
+  if (found == tables_.end() || found->second.resident_bytes() <= resident_bytes) return {};
+  FragmentTable& table = found->second;
+  heap_bytes_ -= table.HeapBytes();
+  const std::optional<FragmentId> id = table.PopEvictable();
+  heap_bytes_ += table.HeapBytes();
+  return id;
 }
 
 std::optional<std::pair<Slot, Spans>> FragmentIndex::SetAside(std::uint32_t length) {

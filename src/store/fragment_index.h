@@ -105,6 +105,11 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   void Drop(const FragmentId& id);
   void SetSpillOrder(std::vector<Generation> generations);
   void Trim(Generation generation, std::uint64_t resident_bytes);
+  void Trim(const FragmentId& id);
+  // The fragment that such a Trim would take next. The caller is to trim it, or discard its copy
+  // on flash: it is not offered again.
+  [[nodiscard]] std::optional<FragmentId> TakeNextToTrim(Generation generation,
+                                                         std::uint64_t resident_bytes);
 
   // Takes the room of a record out of the arena's capacity, if it is free, and puts it back.
   [[nodiscard]] std::optional<std::pair<Slot, Spans>> SetAside(std::uint32_t length);
@@ -151,6 +156,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] Copies Get(const FragmentId& id) const;
   // Every change to one fragment: gives up the copies that `after` lacks.
   void Set(const FragmentId& id, const Copies& before, const Copies& after);
+  [[nodiscard]] std::optional<FragmentId> PopEvictable(Generation generation,
+                                                       std::uint64_t resident_bytes);
   [[nodiscard]] bool IndexHasRoom(Generation generation) const;
   [[nodiscard]] Storing Publish(const FragmentId& id, RecordPin room);
   [[nodiscard]] RecordPin PinSlot(Slot slot);

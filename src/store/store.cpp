@@ -64,9 +64,14 @@ class TieredStore final : public Store {
   void HurrySpills(bool hurry) override {
     if (flash_) flash_->HurrySpills(hurry);
   }
+  void LeaveDiskRoom(std::uint64_t bytes) override {
+    if (flash_) flash_->LeaveDiskRoom(bytes);
+  }
   void Trim(Generation generation, std::uint64_t resident_bytes) override {
+    if (flash_ && flash_->Suspect()) return flash_->TrimOnceChecked(generation, resident_bytes);
     index_->Trim(generation, resident_bytes);
   }
+  void Trim(const FragmentId& id) override { index_->Trim(id); }
   void LendToLedger(std::uint64_t arena_bytes, std::uint64_t index_bytes) override {
     index_->AllowHeap(index_bytes);
     loan_.Set(arena_bytes);

@@ -102,9 +102,14 @@ class Store {
   virtual void SetSpillOrder(std::vector<Generation> generations) = 0;
   // Spills take the device only when no read wants it. While they are hurried they get a quarter.
   virtual void HurrySpills(bool hurry) = 0;
+  // Spills leave this much of the file system free, and count it as full otherwise.
+  virtual void LeaveDiskRoom(std::uint64_t bytes) = 0;
   // Gives up memory, of fragments that are synced on flash only, until the generation has at most
-  // `resident_bytes` (in StoredBytes) left in the arena.
+  // `resident_bytes` (in StoredBytes) left in the arena. While flash is suspect this happens in the
+  // background, since each copy there is read first.
   virtual void Trim(Generation generation, std::uint64_t resident_bytes) = 0;
+  // Gives up the fragment's memory at once, if it is synced on flash.
+  virtual void Trim(const FragmentId& id) = 0;
 
   // Readers are about to want these, which are of one generation. Any that are only on flash are
   // fetched as the device and the arena's free room allow.

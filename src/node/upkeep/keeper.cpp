@@ -40,6 +40,17 @@ constexpr std::size_t kDroppedAtOnce = 16384;
 constexpr Duration kRestPerMove = 3us;
 constexpr Duration kLongestRepairRest = kAdoptionRound / 2;
 
+// Flash may share its disk with the ledger's copies, without which no spilled step can be released.
+// A copy, its entries and its successor take less than the ledger's memory. This lets one copy grow
+// to the limit, and those of all the host's nodes be replaced while each writes a spill file.
+std::uint64_t RoomForDiskCopies(const core::Overview& state, const core::NodeInfo& self) {
+  constexpr std::uint64_t kFilesUnderWay = 3 * kMiB;
+  const std::uint64_t nodes = std::ranges::count_if(state.nodes, [&](const core::Node& node) {
+    return !node.removed && node.info.host == self.host;
+  });
+  return self.ledger_bytes + nodes * (state.whole_bytes() + kFilesUnderWay);
+}
+
 }  // namespace
 
 Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, const Feed& feed,
@@ -116,6 +127,7 @@ void Keeper::Audit() {
   std::vector<Generation> order;
   std::ranges::copy(std::views::keys(to_spill_), std::back_inserter(order));
   std::ranges::sort(order, {}, [this](Generation generation) { return to_spill_.at(generation); });
+  if (!order.empty()) store_.LeaveDiskRoom(RoomForDiskCopies(state_, self_.info));
   if (order != spill_order_) store_.SetSpillOrder(spill_order_ = std::move(order));
   store_.HurrySpills(SpillsAreAwaited());
   StartRepairs();

@@ -18,6 +18,7 @@ constexpr Duration kHungAfter = 10s;
 
 FlashTier::FlashTier(const StoreOptions& options, FragmentIndex& index)
     : loop_(*options.flash_loop),
+      index_(index),
       files_(options, index),
       spiller_(index, files_, loop_),
       scrubber_(index, files_, options.scrub_period),
@@ -46,6 +47,14 @@ void FlashTier::ExpectReads(std::vector<FragmentId> fragments) {
     reading_ahead_ = true;
     Wake();
   }));
+}
+
+void FlashTier::TrimOnceChecked(Generation generation, std::uint64_t resident_bytes) {
+  {
+    const std::scoped_lock lock(mutex_);
+    to_trim_[generation] = resident_bytes;
+  }
+  Wake();
 }
 
 void FlashTier::NoteCacheHit() {
@@ -89,11 +98,29 @@ bool FlashTier::Transfer() {
   if (RecoverMore()) return true;
   if (Prefetch()) return true;
   if (!Reached(anticipation_.Pause(loop_.Now()))) return Survey();
-  return Spill() || Scrub();
+  return Spill() || CheckAndTrim() || Scrub();
 }
 
 // Until the node knows what its flash holds, it protects nothing, so this gets half of the device.
-bool FlashTier::Survey() { return RecoverMore() || (scrubber_.Suspect() && Scrub()); }
+// Puts wait for the memory of what is to be trimmed, so that is checked first.
+bool FlashTier::Survey() {
+  return CheckAndTrim() || RecoverMore() || (scrubber_.Suspect() && Scrub());
+}
+
+bool FlashTier::CheckAndTrim() {
+  std::optional<FragmentId> id;
+  for (const std::scoped_lock lock(mutex_); !id && !to_trim_.empty();) {
+    id = index_.TakeNextToTrim(to_trim_.begin()->first, to_trim_.begin()->second);
+    if (!id) to_trim_.erase(to_trim_.begin());
+  }
+  if (!id) return false;
+  const Instant started = loop_.Now();
+  files_.ForgetPages();
+  files_.Verify(*id);  // A copy that fails is discarded, and so stays in memory.
+  index_.Trim(*id);
+  survey_lead_ = Charge(started);
+  return true;
+}
 
 bool FlashTier::RecoverMore() {
   if (files_.Recovered() || !Reached(recovery_backoff_.ready_at())) return false;

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <mutex>
 
 #include "store/flash/read_queue.h"
@@ -26,6 +27,9 @@ class FlashTier {
   // As in Store.
   void ExpectReads(std::vector<FragmentId> fragments);
   void HurrySpills(bool hurry) { hurried_ = hurry; }
+  void LeaveDiskRoom(std::uint64_t bytes) { files_.LeaveDiskRoom(bytes); }
+  // Store::Trim, but each fragment leaves memory only once its copy on flash has been read again.
+  void TrimOnceChecked(Generation generation, std::uint64_t resident_bytes);
   // A reader has been served from the cache, which may have made room to read further ahead.
   void NoteCacheHit();
   // There may be something new to spill or remove.
@@ -50,6 +54,7 @@ class FlashTier {
   [[nodiscard]] bool RemoveGarbage();
   [[nodiscard]] bool Transfer();
   [[nodiscard]] bool Survey();
+  [[nodiscard]] bool CheckAndTrim();
   [[nodiscard]] bool RecoverMore();
   [[nodiscard]] bool Scrub();
   [[nodiscard]] bool ServeRead();
@@ -65,6 +70,7 @@ class FlashTier {
   [[nodiscard]] bool Reached(Instant when);
 
   io::Loop& loop_;
+  FragmentIndex& index_;
   SegmentFiles files_;
   Spiller spiller_;
   Scrubber scrubber_;
@@ -83,6 +89,7 @@ class FlashTier {
   std::atomic<bool> hurried_ = false;
   std::mutex mutex_;
   ReadQueue<Read> readers_;
+  std::map<Generation, std::uint64_t> to_trim_;  // With the bytes that may stay in memory.
   io::Lifetime lifetime_;
 };
 

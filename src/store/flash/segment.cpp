@@ -92,4 +92,22 @@ Result<std::vector<SegmentRecord>> ParseSegment(ByteView file, std::uint64_t own
   return records;
 }
 
+bool IsMarked(ByteView file, std::uint64_t offset) {
+  const ByteView stored_marks = file.subspan(kRecordHeaderBytes, kMarkBytes);
+  Bytes bits(stored_marks.begin(), stored_marks.end());
+  return Marks(bits).Next(offset / kArenaGranuleBytes) == offset / kArenaGranuleBytes;
+}
+
+Status MendMarks(ByteSpan file, std::uint64_t owner, std::uint64_t offset) {
+  const ByteSpan bits = file.subspan(kRecordHeaderBytes, kMarkBytes);
+  Marks(bits).Set(offset / kArenaGranuleBytes);
+  return ParseSegment(file, owner).and_then([&](const auto& records) -> Status {
+    std::ranges::fill(file.first(kFirstRecord), std::byte{0});
+    WriteLabel(owner, file);
+    for (const SegmentRecord& record : records) Marks(bits).Set(record.offset / kArenaGranuleBytes);
+    if (IsMarked(file, offset)) return {};
+    return Fail(Code::kSystem, "a record of a spill file no longer verifies");
+  });
+}
+
 }  // namespace sluice::store

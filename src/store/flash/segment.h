@@ -55,5 +55,10 @@ class SegmentBuilder {
 
 // The owner's records that verify. Safe on any bytes; fails only on a later release's format.
 [[nodiscard]] Result<std::vector<SegmentRecord>> ParseSegment(ByteView file, std::uint64_t owner);
+// Whether the file's first page marks a record at that offset.
+[[nodiscard]] bool IsMarked(ByteView file, std::uint64_t offset);
+// Writes the label and the marks anew, for the records that ParseSegment finds once it is told of
+// the one at `offset`. Fails if that one does not verify.
+[[nodiscard]] Status MendMarks(ByteSpan file, std::uint64_t owner, std::uint64_t offset);
 
 }  // namespace sluice::store

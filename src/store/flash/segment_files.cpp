@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/text.h"
+
 namespace sluice::store {
 namespace {
 
@@ -108,19 +110,13 @@ bool SegmentFiles::Write(SegmentBuilder& segment) {
     stored_bytes += StoredBytes(record.length);
   }
   File file{name.ToString(), contents.size()};
-  const Checksum expected = ChecksumOf(contents);
   used_ += file.bytes;
   transferred_ += file.bytes;
 
   // A write creates a deleted folder again, and so would hide the loss.
   if (!files_.empty()) LookFor(files_.rbegin()->second);
-  // The read-back is part of the write: it is neither paced nor counted as a read.
   const Instant started = loop_.Now();
-  Status written = directory_.Write(file.name, contents);
-  if (written) written = ReadFile(file.name, 0, buffer_.bytes().first(file.bytes));
-  if (written && ChecksumOf(contents) != expected) {
-    written = Fail(Code::kSystem, "{} does not read back as it was written", file.name);
-  }
+  const Status written = CheckDiskRoom(file).and_then([&] { return WriteFile(file); });
   // A lasting fault counts once, or a device that takes no more writes would be checked for ever.
   const bool faulty = !written && written.error().code != Code::kBackpressure;
   if (!std::exchange(write_was_faulty_, faulty) && faulty) ++signs_of_loss_;
@@ -133,6 +129,25 @@ bool SegmentFiles::Write(SegmentBuilder& segment) {
   files_.emplace(name.number, std::move(file));
   index_.AddSegment(name.number, segment.records(), FragmentIndex::Origin::kSpilled);
   return true;
+}
+
+Status SegmentFiles::CheckDiskRoom(const File& file) {
+  return directory_.FreeBytes().and_then([&](std::uint64_t free_bytes) -> Status {
+    if (free_bytes >= file.bytes + room_to_leave_) return {};
+    return Fail(Code::kBackpressure,
+                "cannot write {}: no space left on its disk, apart from {} for the ledger's copy",
+                file.name, FormatSize(free_bytes));
+  });
+}
+
+// The read-back is part of the write: it is neither paced nor counted as a read.
+Status SegmentFiles::WriteFile(const File& file) {
+  const ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
+  const Checksum expected = ChecksumOf(contents);
+  Status written = directory_.Write(file.name, contents);
+  if (written) written = ReadFile(file.name, 0, contents);
+  if (!written || ChecksumOf(contents) == expected) return written;
+  return Fail(Code::kSystem, "{} does not read back as it was written", file.name);
 }
 
 std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, const ReplyPlan& plan) {
@@ -172,8 +187,38 @@ void SegmentFiles::Prefetch(const ReadAhead::Run& run) {
 std::uint32_t SegmentFiles::Verify(const FragmentId& id) {
   const Copies copies = index_.Find(id).copies;
   if (!copies.on_flash()) return 0;
-  Fetch(id, copies, {0, copies.length});
+  if (Fetch(id, copies, {0, copies.length})) KeepFindable(id, copies);
   return copies.length;
+}
+
+// This process finds records by its index, but the next one only by the marks.
+void SegmentFiles::KeepFindable(const FragmentId& id, const Copies& copies) {
+  for (int attempt = 0; attempt < kReadAttempts; ++attempt) {
+    const Status read = ReadPages(copies.segment, 0, kPageBytes);
+    if (Succeeded(read) && IsMarked(buffer_.bytes(), copies.segment_offset())) return;
+    cache_.Clear();
+  }
+  NoteError({Code::kDataLost,
+             fmt::format("the start of {} is damaged", files_.at(copies.segment).name)});
+  if (!copies.unreadable) ++signs_of_loss_;
+  if (!Succeeded(RewriteMarks(copies))) index_.NoteFlashRead(id, copies.segment, false);
+  cache_.Clear();
+}
+
+Status SegmentFiles::RewriteMarks(const Copies& copies) {
+  const File& file = files_.at(copies.segment);
+  const ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
+  transferred_ += 3 * contents.size();
+  const auto read = [&] {
+    return ReadFile(file.name, 0, contents).map([&] { return ChecksumOf(contents); });
+  };
+  // What was garbled on its way in must not replace what is sound on the device.
+  if (const Result<Checksum> first = read(); !first || first != read().value_or(~*first)) {
+    return Fail(Code::kSystem, "{} cannot be read twice alike", file.name);
+  }
+  return MendMarks(contents, owner_, copies.segment_offset()).and_then([&] {
+    return WriteFile(file);
+  });
 }
 
 bool SegmentFiles::Recall(const Copies& copies, BlockRange range) {

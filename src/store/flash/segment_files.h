@@ -42,7 +42,8 @@ class SegmentFiles {
   // Read.
   void Prefetch(const ReadAhead::Run& run);
   // Reads the fragment's copy on flash only to check it, and returns its length, or 0 for none.
-  // Pages that were read since the last ForgetPages may not be read again.
+  // It also sees to it that a restart would find the copy. Pages that were read since the last
+  // ForgetPages may not be read again.
   std::uint32_t Verify(const FragmentId& id);
   void ForgetPages() { cache_.Clear(); }
   [[nodiscard]] std::uint64_t read_bytes_per_s() const { return reading_.bytes_per_s(); }
@@ -56,6 +57,7 @@ class SegmentFiles {
   [[nodiscard]] std::uint64_t TakeTransferredBytes() { return std::exchange(transferred_, 0); }
 
   void AddUsage(NodeUsage& usage) const;
+  void LeaveDiskRoom(std::uint64_t bytes) { room_to_leave_ = bytes; }
   [[nodiscard]] std::uint64_t used_bytes() const { return used_; }
   [[nodiscard]] std::optional<FlashSpeed> speed() const;
   // Counts the reasons to doubt everything on the device: a copy that is discarded or turns
@@ -75,6 +77,12 @@ class SegmentFiles {
   [[nodiscard]] Result<bool> Load(const SegmentName& name);
   [[nodiscard]] Result<bool> LoadNext();
   void PublishUnread(bool progressing);
+  [[nodiscard]] Status CheckDiskRoom(const File& file);
+  // Replaces the file by the start of the buffer, and reads it back.
+  [[nodiscard]] Status WriteFile(const File& file);
+  // The copy is sound. If the file's mark for it is not, the marks are written anew.
+  void KeepFindable(const FragmentId& id, const Copies& copies);
+  [[nodiscard]] Status RewriteMarks(const Copies& copies);
   // These two fill in the record at its place in the buffer, and verify it.
   [[nodiscard]] bool Recall(const Copies& copies, BlockRange range);
   bool Fetch(const FragmentId& id, const Copies& copies, BlockRange range);
@@ -114,6 +122,7 @@ class SegmentFiles {
   std::uint64_t transferred_ = 0;
 
   std::atomic<std::uint64_t> used_ = 0;  // Garbage counts until it is gone.
+  std::atomic<std::uint64_t> room_to_leave_ = 0;
   std::atomic<std::uint64_t> spilled_ = 0;
   std::atomic<std::uint64_t> read_ = 0;
   std::atomic<std::uint64_t> errors_ = 0;

@@ -38,6 +38,9 @@ class FakeDirectory final : public io::Directory {
   Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override;
   // Removing a file that is not there succeeds.
   Status Remove(const std::string& name) override;
+  Result<std::uint64_t> FreeBytes() override {
+    return faults_.capacity_bytes - std::min(faults_.capacity_bytes, UsedBytes());
+  }
 
   // As a power loss does: keeps some prefix of what was appended to each file since it was
   // synced, and perhaps zeros in place of the rest.

@@ -42,6 +42,8 @@ class ListedStore final : public store::Store {
   void HurrySpills(bool /*hurry*/) override {}
   void LendToLedger(std::uint64_t /*arena_bytes*/, std::uint64_t /*index_bytes*/) override {}
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
+  void Trim(const FragmentId& /*id*/) override {}
+  void LeaveDiskRoom(std::uint64_t /*bytes*/) override {}
   store::Served& served() override { std::abort(); }
 
   std::vector<store::HeldFragment> held;

@@ -101,6 +101,7 @@ class LyingDirectory final : public io::Directory {
     if (unreachable) return Fail(Code::kSystem, "unreachable");
     return disk.Remove(name);
   }
+  Result<std::uint64_t> FreeBytes() override { return disk.FreeBytes(); }
 
   sim::FakeDirectory disk{sim::FakeDirectory::Kind::kDirect};
   bool corrupt_writes = false;
