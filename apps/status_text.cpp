@@ -63,13 +63,17 @@ std::string NameConsumers(const std::vector<LaggingGroup>& groups) {
 }
 
 std::string WhyHeld(const BufferStatus& buffer) {
+  if (buffer.state == BufferState::kLost && buffer.missing_count > 0) {
+    return "is unfinished, and has lost more than its parity covers: `sluice rewind` to it, or "
+           "`sluice abort` it";
+  }
   if (buffer.state == BufferState::kLost) {
     return "has lost more than its parity covers: read what is left, and release it or `sluice "
            "abort` it";
   }
   if (buffer.stranded) {
     return fmt::format(
-        "may be unreadable: its parity does not cover the silent or recovering nodes {}",
+        "may be unreadable: its parity does not cover the silent, damaged or recovering nodes {}",
         fmt::join(buffer.absent_nodes, ", "));
   }
   switch (buffer.state) {
@@ -89,6 +93,10 @@ std::string WhyHeld(const BufferStatus& buffer) {
 std::string Holdups(const ClusterStatus& status) {
   std::string text;
   for (const StreamStatus& stream : status.streams) {
+    if (stream.lost_from && !stream.resumed_at) {
+      text += fmt::format("Stream {} may have lost steps from {} on: `sluice rewind` it.\n",
+                          Quoted(stream.name), *stream.lost_from);
+    }
     if (stream.lost_producers.empty()) continue;
     text += fmt::format("Stream {} has lost {}.\n", Quoted(stream.name),
                         NameProducers(stream.lost_producers, stream.lost_count));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,7 +17,8 @@ enum class BufferState : std::uint8_t {
   kIncomplete,
   kReady,
   kReading,
-  kLost,  // Complete, but more of it is gone than parity covers. Gets of the rest succeed.
+  // More of it is gone than parity covers. Once `missing_count` is 0, gets of the rest succeed.
+  kLost,
 };
 
 enum class NodeState : std::uint8_t {
@@ -99,7 +101,7 @@ struct BufferStatus {
   std::vector<MissingRank> missing;
   std::vector<LaggingGroup> lagging;
   std::string waiting_for;  // Why a waiting buffer has no room, in words.
-  // Nodes that hold part of it, and are silent, removed or still recovering.
+  // Nodes that hold part of it, and are silent, removed, rebuilding or checking their flash.
   std::vector<std::uint32_t> absent_nodes{};
   bool stranded = false;      // Parity does not cover them, so it may be unreadable for now.
   std::uint32_t attempt = 0;  // The stream's, when the step was declared.
@@ -117,6 +119,10 @@ struct StreamStatus {
   std::uint64_t freed_steps = 0;  // released or discarded
   std::uint32_t lost_count = 0;
   std::uint32_t attempt = 0;  // How many times it has been rewound.
+  // After a salvage: the first step in doubt. From there on, those that are not listed may be lost,
+  std::optional<Step> lost_from{};
+  // up to this one, to which the stream has been rewound since.
+  std::optional<Step> resumed_at{};
 };
 
 struct ClusterStatus {

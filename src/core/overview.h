@@ -36,10 +36,11 @@ struct Overview {
   bool may_lack_streams = false;
   Era era = 0;
   LogIndex era_began_at = 0;
-  Era vouched_since = 0;      // The disks have vouched for every salvage since this era.
-  LogIndex disk_due = 0;      // The last entry that must reach disk. See disk_copies.h.
-  LogIndex on_disk = 0;       // The last that is known to have.
-  std::vector<Reign> reigns;  // The last few, oldest first.
+  Era vouched_since = 0;       // The disks have vouched for every salvage since this era.
+  LogIndex disk_due = 0;       // The last entry that must reach disk. See disk_copies.h.
+  LogIndex on_disk = 0;        // The last that is known to have.
+  LogIndex rearranged_at = 0;  // The last death, removal, or move of a fragment that goes to flash.
+  std::vector<Reign> reigns;   // The last few, oldest first.
 
   std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
   std::uint64_t index_bytes = 0;     // The part of that for each store's index of tiny puts.

@@ -128,12 +128,14 @@ void State::GrowShare(Buffer& buffer, NodeId node, std::uint64_t bytes) {
   ShareFor(buffer, node).bytes += bytes;
   nodes[node].stored_bytes += bytes;
   nodes[node].resident_bytes += bytes;
+  if (buffer.spill_order != 0) nodes[node].flash_bytes_due.value += bytes;
 }
 
 void State::SetShare(Buffer& buffer, NodeId node, const Share& share) {
   const Share held = buffer.ShareOf(node);
   nodes[node].stored_bytes += share.bytes - held.bytes;
   nodes[node].resident_bytes += share.resident() - held.resident();
+  if (buffer.spill_order != 0) nodes[node].flash_bytes_due.value += share.bytes - held.bytes;
   if (share.bytes > 0) {
     ShareFor(buffer, node) = share;
   } else if (buffer.shares.erase(node) > 0) {
@@ -145,7 +147,14 @@ void State::DropShares(Buffer& buffer) {
   for (const auto& [node, share] : std::exchange(buffer.shares, {})) {
     nodes[node].stored_bytes -= share.bytes;
     nodes[node].resident_bytes -= share.resident();
+    if (buffer.spill_order != 0) nodes[node].flash_bytes_due.value -= share.bytes;
   }
+  buffer.unsynced = {};
+}
+
+void State::CountFlashDue(const Buffer& buffer) {
+  if (buffer.spill_order == 0) return;
+  for (const auto& [node, share] : buffer.shares) nodes[node].flash_bytes_due.value += share.bytes;
 }
 
 }  // namespace sluice::core

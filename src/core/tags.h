@@ -52,6 +52,7 @@ struct Tags<core::State> {
     field(31, state.outcomes_hash);
     field(32, state.era_began_at);
     field(33, state.reigns);
+    field(60, state.rearranged_at);
     field(70, state.founded_as);
     field(71, state.other_foundings);
     field(72, state.may_lack_streams);
@@ -76,6 +77,7 @@ struct Tags<core::Node> {
     field(13, node.on_disk);
     field(14, node.joined_at);
     field(15, node.listed_at);
+    field(60, node.removed_at);
     field(70, node.returned_at);
   }
 };
@@ -165,6 +167,8 @@ struct Tags<core::Buffer> {
     field(40, buffer.told_incomplete);
     field(41, buffer.handed_to);
     field(42, buffer.freed_as);
+    field(60, buffer.reached_flash);
+    field(61, buffer.unsynced);
   }
 };
 

@@ -40,6 +40,9 @@ class FlashFolder final : public io::Directory {
   Status Remove(const std::string& name) override {
     return Open().and_then([&](const Real& real) { return real->Remove(name); });
   }
+  Result<std::uint64_t> FreeBytes() override {
+    return Open().and_then([](const Real& real) { return real->FreeBytes(); });
+  }
 
   Result<Real> Open() {
     const std::scoped_lock lock(mutex_);

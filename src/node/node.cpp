@@ -221,6 +221,7 @@ class StagingNode final : public Node {
     const std::uint64_t seat = member_->KeepsUp() ? member_->seat().id : 0;
     wire::Report report{probe, self_.id(), self_.info.incarnation, seat,
                         sound, Usage(),    member_->Awaiting()};
+    report.whole = !referee_.differs() && keeper_.Whole() && !keeper_.DoubtsFlash();
     if (report.awaiting.empty()) report.awaiting = enrolment_->Awaiting();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
     for (const auto& [node, foreigner] : peers_.foreigners()) report.foreigners.push_back(node);

@@ -1,8 +1,7 @@
 #include "node/steps.h"
 
-#include <vector>
-
 #include "core/admission/room.h"
+#include "core/steps/losses.h"
 #include "core/steps/views.h"
 
 namespace sluice::node {
@@ -10,13 +9,7 @@ namespace {
 
 bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& present) {
   for (const core::PlacementView placement : buffer.placements) {
-    const Striping& striping = placement.striping;
-    std::uint32_t lacking = 0;
-    for (std::uint32_t index = 0; index < placement.nodes.size(); ++index) {
-      if (index % striping.width() == 0) lacking = 0;
-      if (striping.Length(index) > 0 && !present[placement.nodes[index]]) ++lacking;
-      if (lacking > striping.parity) return true;
-    }
+    if (core::LacksMoreThanParity(placement, present)) return true;
   }
   return false;
 }
@@ -33,11 +26,7 @@ const core::Buffer* Steps::After(const core::Buffer& buffer) const {
 
 ClusterStatus Steps::Describe() const { return core::StatusOf(state_); }
 
-void Steps::NoteAbsences(ClusterStatus& status) const {
-  std::vector<bool> present(state_.nodes.size());
-  for (const NodeStatus& node : status.nodes) {
-    present[node.id] = node.up && !state_.nodes[node.id].recovering;
-  }
+void Steps::NoteAbsences(ClusterStatus& status, const std::vector<bool>& present) const {
   for (BufferStatus& step : status.buffers) {
     const core::Buffer& buffer = *state_.FindLive(*state_.FindStream(step.stream), step.step);
     for (const auto& [node, share] : buffer.shares) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <ranges>
+#include <vector>
 
 #include "core/state.h"
 
@@ -28,8 +29,8 @@ class Steps {
 
   // All that the ledger alone knows.
   [[nodiscard]] ClusterStatus Describe() const;
-  // Sets each step's `absent_nodes` and `stranded`. `status` is from Describe, with nodes' `up`.
-  void NoteAbsences(ClusterStatus& status) const;
+  // Sets each step's `absent_nodes` and `stranded`. `status` is from Describe.
+  void NoteAbsences(ClusterStatus& status, const std::vector<bool>& present) const;
 
  private:
   const core::State& state_;

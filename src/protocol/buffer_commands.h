@@ -23,13 +23,15 @@ struct CopyAhead {};
 struct Spilled {
   Receipt node;
   std::uint64_t bytes = 0;
+  LogIndex as_of = kWhenApplied;  // It does not vouch for what the node has adopted since.
 };
-// The node has stored a copy of a misplaced fragment, and takes it over.
+// The node has a copy of a fragment that is misplaced or that it had before, and takes it over.
 struct Adopt {
   Receipt node;
   PutId put{};
   std::uint32_t fragment = 0;
   std::uint64_t map_version = 0;  // Once refused, the node drops its copy: no repeat may succeed.
+  bool on_flash = false;          // The copy is synced.
 };
 // This attempt can no longer be committed, so its fragments may go.
 struct Fence {

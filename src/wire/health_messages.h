@@ -67,6 +67,7 @@ struct Report {
   std::string awaiting;
   std::vector<std::pair<NodeId, std::uint64_t>> voters;  // With their seats. From the leader only.
   std::vector<NodeId> foreigners{};  // Nodes of another founding that it has lately heard.
+  bool whole = false;                // It holds all that it should, and has no doubt of its flash.
 };
 
 }  // namespace sluice::wire

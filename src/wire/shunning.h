@@ -1,6 +1,7 @@
 // The nodes that work is steered away from, because they answer far more slowly than their peers.
 //
-// This is advice, and is kept out of the ledger: a list that is stale or wrong costs only time.
+// This is advice, and is kept out of the ledger: a list that is stale or wrong costs only time. A
+// node that stays silent is declared dead, and does not rejoin while it is listed so.
 //
 //   Puts        Go elsewhere, also those under way, unless the stripe would get too narrow.
 //   Gets        Rebuild from parity once a slow node is late, and skip a silent one.
@@ -36,6 +37,7 @@ struct Shunning {
     return found != verdicts.end() ? *found : Verdict{};
   }
   [[nodiscard]] bool Has(NodeId node) const { return On(node).ailment != Ailment::kNone; }
+  [[nodiscard]] bool Silent(NodeId node) const { return On(node).ailment == Ailment::kSilent; }
 
   void Mark(ClusterMap& map) const {
     for (std::size_t id = 0; id < map.nodes.size(); ++id) map.nodes[id].ailment = On(id).ailment;

@@ -53,11 +53,15 @@ Json NodeJson(const NodeStatus& node) {
           {"peak_rss_bytes", node.usage.peak_rss_bytes}};
 }
 
+Json StepOrNull(std::optional<Step> step) { return step ? Json(*step) : Json(); }
+
 Json StreamJson(const StreamStatus& stream) {
   return {{"name", stream.name},
           {"attempt", stream.attempt},
           {"closed", stream.closed},
           {"freed_steps", stream.freed_steps},
+          {"lost_from", StepOrNull(stream.lost_from)},
+          {"resumed_at", StepOrNull(stream.resumed_at)},
           {"lost_count", stream.lost_count},
           {"lost_producers", Each(stream.lost_producers, RankJson)}};
 }

@@ -38,22 +38,25 @@ def _may_have_been_incomplete(record: Record, puts: list[Call], now: Moment) -> 
 
 
 def open_steps_stay_in_memory(record: Record) -> Iterator[str]:
-    """A step may be evicted before it is opened, but must not shrink while one pin lasts."""
-    seen: dict[tuple[int, str, int | None], list[tuple[float, int]]] = defaultdict(list)
+    """A step may be evicted before it is opened, but must not shrink while one pin lasts.
+
+    Only what a repair had rebuilt for flash may go, and that adds as much to its bytes there.
+    """
+    seen: dict[tuple[int, str, int | None], list[tuple[float, int, int]]] = defaultdict(list)
     for moment, buffer, _ in sightings(record):
         if buffer["state"] == "reading":
             key = moment.machine, buffer["stream"], buffer["step"]
-            seen[key].append((moment.seconds, buffer["memory_bytes"]))
+            seen[key].append((moment.seconds, buffer["memory_bytes"], buffer["flash_bytes"]))
     troubled = {machine: troubled_times(record, machine) for machine in record.machines}
     for call, end in _pins(record):
         start, machine = call.returned.seconds, call.process.machine
         samples = seen[machine, call.rank.stream, call.step]
         # A sample is logged after it is taken, so the first may be older than the pin.
-        sizes = [size for at, size in samples if start < at < end][1:]
+        sizes = [(size, size + flash) for at, size, flash in samples if start < at < end][1:]
         lapses = [*troubled[machine], *call.process.pauses]
-        shrank = any(later < earlier for earlier, later in pairwise(sizes))
+        shrank = any(now[0] < then[0] and now[1] != then[1] for then, now in pairwise(sizes))
         if shrank and not any(low < end and start < high for low, high in lapses):
-            yield f"{call}, and its bytes in memory then went {sizes}"
+            yield f"{call}, and its bytes in memory, and with those on flash, then went {sizes}"
 
 
 def _pins(record: Record) -> Iterator[tuple[Call, float]]:

@@ -22,6 +22,13 @@ std::uint64_t EvictedBytes(const core::Buffer& buffer) {
   return bytes;
 }
 
+// In its own view. It may also have an old copy of a fragment that has moved.
+bool IsPlacedOn(const Machine& machine, const FragmentId& id) {
+  const core::Buffer* buffer = machine.node->ledger().state().FindBuffer(id.generation);
+  const auto placement = buffer != nullptr ? buffer->placements.Find(id.put) : std::nullopt;
+  return !placement || placement->nodes[id.index] == machine.id;
+}
+
 }  // namespace
 
 void Checker::Look() {
@@ -204,7 +211,7 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
       const auto was = before.find(held.id);
       const bool live = std::ranges::count(std::views::values(buffers_), generation,
                                            &core::Buffer::generation) > 0;
-      report_.Require(!live || was == before.end() || !was->second,
+      report_.Require(!live || was == before.end() || !was->second || !IsPlacedOn(machine, held.id),
                       "eviction rule: {} gave up memory of a buffer that was not evicted",
                       machine.address);
     }

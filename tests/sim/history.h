@@ -49,7 +49,7 @@ struct StepHistory {
   bool aborting = false;              // The operator has asked, whatever the answer.
   std::optional<Instant> aborted_at;  // When that was acknowledged.
   bool reported_incomplete = false;
-  bool reported_lost = false;  // A get returned kDataLost.
+  bool reported_lost = false;  // A get or a repeated put returned kDataLost.
 };
 
 // Epochs here are counted without gaps: one for each rewind, and one for each salvage.

@@ -125,6 +125,12 @@ io::Coroutine<Status> Producer::Put(WriterPtr writer, Step step, std::uint32_t p
     result = co_await TryPut(writer, step, put, true);
   } while (caller().Again(result, true));
 
+  // A repeat into a step that has lost more than its parity covers. The checker holds it to that.
+  if (!result && result.error().code == Code::kDataLost &&
+      !stage().history.BeforeSalvage(stream().name, NameOf(step).epoch)) {
+    HistoryOf(step).reported_lost = true;
+    co_return Status();
+  }
   const bool too_late =
       !result && HistoryOf(step).MayBeFreed() &&
       (result.error().code == Code::kAlreadyFreed || result.error().code == Code::kAborted);

@@ -93,6 +93,8 @@ py::object FromStatusPart(const T& part, const py::module_& classes) {
     return FromText(StateName(part));
   } else if constexpr (std::is_same_v<T, std::string>) {
     return FromText(part);
+  } else if constexpr (std::is_same_v<T, std::optional<Step>>) {
+    return part ? py::cast(*part) : py::none();
   } else if constexpr (std::is_aggregate_v<T>) {
     py::list fields;
     boost::pfr::for_each_field(

@@ -83,7 +83,11 @@ class BufferStatus:
 
 @dataclass(frozen=True)
 class StreamStatus:
-    """One stream. Its `attempt` is how many times it has been rewound."""
+    """One stream. Its `attempt` is how many times it has been rewound.
+
+    After a salvage, `lost_from` is the first step in doubt, and `resumed_at` the lowest to which
+    the stream has been rewound since.
+    """
 
     name: str
     closed: bool
@@ -91,6 +95,8 @@ class StreamStatus:
     freed_steps: int
     lost_count: int
     attempt: int
+    lost_from: int | None
+    resumed_at: int | None
 
 
 @dataclass(frozen=True)

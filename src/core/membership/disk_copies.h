@@ -12,6 +12,8 @@
 //   a stream's first step that comes out of order    that step's admission
 //   the ledger is salvaged                           readers
 //   a node joins, returns or has a new disk          its vote
+//   a fragment of a step on flash moves              the deletion of its old copy, and `protected`
+//   a node is declared dead or removed               `protected`, and the removed node's exit
 #pragma once
 
 #include <map>

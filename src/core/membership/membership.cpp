@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/admission/room.h"
 #include "core/budget/metadata.h"
+#include "core/steps/moves.h"
 
 namespace sluice::core {
 namespace {
@@ -124,6 +126,7 @@ Status Apply(State& state, const DeclareDead& death) {
   if (node == nullptr) return Unknown(death.node);
   if (std::exchange(node->dead, true)) return {};
   ++node->times_declared_dead;
+  state.rearranged_at = state.index;
   MapChanged(state);
   return {};
 }
@@ -146,6 +149,7 @@ Status Apply(State& state, const Drain& drain) {
                 "needs {}; add a node first",
                 drain.node, staying, domains.size(), kMinNodes);
   }
+  if (Status possible = CheckCanEmpty(state, leaving->info.id); !possible) return possible;
   leaving->draining = true;
   MapChanged(state);
   return {};
@@ -156,11 +160,12 @@ Status Apply(State& state, const Remove& remove) {
   if (!named) return Fail(named.error());
   Node* node = *named;
   if (node->removed) return {};
-  if (!node->dead && !(node->draining && node->stored_bytes == 0)) {
+  if (!node->dead && !Drained(state, *node)) {
     return Fail(Code::kInvalidArgument, "node {} is {}, not dead; drain it instead", remove.node,
                 StateName(node->state()));
   }
   node->removed = true;
+  node->removed_at = state.rearranged_at = state.index;
   MapChanged(state);
   return {};
 }
@@ -221,8 +226,12 @@ bool CanAdopt(const Overview& state, const PlacementView& placement, std::size_t
   return MayHold(state, state.nodes[node], {others.data(), others.size()});
 }
 
+bool HasFlashFor(const Node& node, std::uint64_t bytes) {
+  return node.flash_bytes_due.value + bytes <= UsableFlash(node);
+}
+
 NodeId AdopterOf(const Overview& state, const PlacementView& placement, std::size_t fragment,
-                 std::uint64_t round) {
+                 std::uint64_t round, bool onto_flash) {
   // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
   constexpr std::uint64_t kGuesses = 32;
   const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
@@ -232,7 +241,7 @@ NodeId AdopterOf(const Overview& state, const PlacementView& placement, std::siz
     place %= state.nodes.size();
     const Node& node = state.nodes[place];
     if (node.memory_used() + bytes <= node.info.memory_bytes &&
-        CanAdopt(state, placement, fragment, place)) {
+        (!onto_flash || HasFlashFor(node, bytes)) && CanAdopt(state, placement, fragment, place)) {
       return place;
     }
   }

@@ -21,13 +21,18 @@ namespace sluice::core {
 
 [[nodiscard]] ClusterMap MapOf(const Overview& state);
 
-// Whether a node may hold a fragment of a stripe that `others` hold too: it takes puts, and shares
-// a failure domain with none of them. They are nodes of the ledger, or kNoNode.
+// Whether a node shares a failure domain with none of `others`, which are nodes of the ledger, or
+// kNoNode.
+[[nodiscard]] inline bool StandsApart(const Overview& state, const Node& node,
+                                      std::span<const NodeId> others) {
+  return std::ranges::none_of(others, [&](NodeId other) {
+    return other != kNoNode && state.nodes[other].domain == node.domain;
+  });
+}
+// Whether a node may hold a fragment of a stripe that `others` hold too.
 [[nodiscard]] inline bool MayHold(const Overview& state, const Node& node,
                                   std::span<const NodeId> others) {
-  return TakesPuts(node.state()) && std::ranges::none_of(others, [&](NodeId other) {
-           return other != kNoNode && state.nodes[other].domain == node.domain;
-         });
+  return TakesPuts(node.state()) && StandsApart(state, node, others);
 }
 
 // Whether a fragment should move: its node takes no puts, or shares a failure domain with an
@@ -46,8 +51,14 @@ namespace sluice::core {
 [[nodiscard]] bool CanAdopt(const Overview& state, const PlacementView& placement,
                             std::size_t fragment, NodeId node);
 // The one node that should take it, the same on every replica; kNoNode if none that can has
-// room. Each round draws afresh.
+// room, which `onto_flash` means on flash too. Each round draws afresh.
 [[nodiscard]] NodeId AdopterOf(const Overview& state, const PlacementView& placement,
-                               std::size_t fragment, std::uint64_t round);
+                               std::size_t fragment, std::uint64_t round, bool onto_flash);
+[[nodiscard]] bool HasFlashFor(const Node& node, std::uint64_t bytes);
+
+// Whether the node is removed, and no reboot can undo that. Until then a salvage may need its disk.
+[[nodiscard]] inline bool HasLeft(const Overview& state, const Node& node) {
+  return node.removed && node.removed_at <= state.on_disk;
+}
 
 }  // namespace sluice::core

@@ -24,6 +24,8 @@ struct Node {
   LogIndex joined_at = 0;    // For the first time, or after its removal.
   LogIndex returned_at = 0;  // After it was last declared dead.
   LogIndex listed_at = 0;    // Since when it has been alive, with its present disk.
+  LogIndex removed_at = 0;
+  Unsaved<std::uint64_t> flash_bytes_due;  // Its shares of the buffers that go to flash.
 
   [[nodiscard]] std::uint64_t memory_used() const {
     return resident_bytes + lent_bytes + repair.unspilled_bytes;

@@ -36,6 +36,12 @@ struct Share {
   [[nodiscard]] bool evictable() const { return spilled > evicted; }
 };
 
+// A node has adopted fragments in memory, and has yet to say that all of its share is on flash.
+struct Unsynced {
+  LogIndex since = 0;
+  std::uint64_t bytes = 0;  // Of those, what its share counts as evicted already.
+};
+
 struct GroupProgress {
   RankSet released;
   bool gave_up = false;
@@ -97,6 +103,8 @@ struct Buffer {
   LogIndex all_fenced_at = 0;  // So is every attempt that began before this.
   LogIndex moved_at = 0;       // When a fragment was last adopted.
   bool lost = false;           // In part at least. Its shares leave out what is gone: see WriteOff.
+  bool reached_flash = false;  // It was complete, and every node had its share there, at some time.
+  boost::container::flat_map<NodeId, Unsynced> unsynced;  // See core/steps/moves.h.
 
   RankSet sealed;
   std::vector<GroupProgress> groups;  // As in the declaration.

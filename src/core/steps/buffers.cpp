@@ -224,6 +224,7 @@ void NoteEnding(Stream& stream, std::set<Step>& steps, Step step) {
 
 void RebuildLookups(State& state) {
   RebuildTilings(state);
+  for (const auto& [generation, buffer] : state.buffers) state.CountFlashDue(buffer);
   for (auto* buffers : {&state.buffers, &state.remembered}) {
     for (auto& [generation, buffer] : *buffers) {
       buffer.lookups->declaration = state.declarations.at(buffer.declared).value;

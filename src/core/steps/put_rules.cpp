@@ -10,6 +10,7 @@
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/lists.h"
+#include "core/steps/losses.h"
 #include "core/steps/overlaps.h"
 #include "core/steps/pools.h"
 #include "core/steps/shared_values.h"
@@ -290,6 +291,11 @@ Status Apply(StreamContext& context, Commit& commit) {
   Buffer* live = state.FindLive(context.stream, commit.step);
   if (*repeat && commit.placement && live != nullptr) {
     Apply(state, *live, Fence{commit.placement->put});  // A second copy only takes room.
+  }
+  if (*repeat && tile && live != nullptr) {
+    if (Status held = CheckStillHeld(state, *live, live->PutAt(tile->slot).value()); !held) {
+      return held;
+    }
   }
   if (*repeat && !*shares && (!commit.seal || (*found)->sealed.Has(commit.participant))) return {};
 

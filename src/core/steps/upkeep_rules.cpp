@@ -1,22 +1,15 @@
 // Timeouts, spilling and repair, as the leader and the nodes report them.
 #include <algorithm>
+#include <ranges>
 
-#include "core/admission/room.h"
-#include "core/membership/membership.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
+#include "core/steps/moves.h"
 
 namespace sluice::core {
 namespace {
 
 constexpr std::size_t kSpareFences = 8;
-
-bool HasFlashFor(const State& state, NodeId node, std::uint64_t bytes) {
-  for (const auto& [generation, buffer] : state.buffers) {
-    if (buffer.spill_order != 0) bytes += buffer.ShareOf(node).bytes;
-  }
-  return bytes <= UsableFlash(state.nodes[node]);
-}
 
 }  // namespace
 
@@ -43,6 +36,7 @@ void Apply(State& state, Buffer& buffer, const CopyAhead& /*copy*/) {
   if (buffer.spill_order != 0) return;
   buffer.stays_in_memory = true;
   buffer.spill_order = ++state.last_spill_order;
+  state.CountFlashDue(buffer);
   state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
 }
@@ -52,36 +46,15 @@ void Apply(State& state, Buffer& buffer, const Spilled& spilled) {
   if (state.FindNode(spilled.node) == nullptr || share.bytes != spilled.bytes) return;
   state.SetShare(buffer, spilled.node.node, {share.bytes, share.bytes, share.evicted});
   state.changes->room = true;
-}
-
-void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
-  const std::optional<PlacementView> found = buffer.placements.Find(adopt.put);
-  if (!found || state.FindNode(adopt.node) == nullptr || adopt.map_version != state.map_version) {
-    return;
+  // What was written off is on no flash, unless on its old holder's.
+  if (spilled.as_of >= buffer.moved_at && !buffer.lost &&
+      buffer.unsynced.erase(spilled.node.node) > 0) {
+    buffer.unsynced.shrink_to_fit();
+    state.Reckon(buffer);
   }
-  const PlacementView& placement = *found;
-  if (adopt.fragment >= placement.nodes.size() || !Misplaced(state, placement, adopt.fragment) ||
-      !CanAdopt(state, placement, adopt.fragment, adopt.node.node)) {
-    return;
-  }
-  const NodeId from = placement.nodes[adopt.fragment];
-  buffer.placements.Move(adopt.put, adopt.fragment, adopt.node.node);
-  buffer.moved_at = state.index;
-  const std::uint64_t bytes = StoredBytes(placement.striping.Length(adopt.fragment));
-
-  const Share left = buffer.ShareOf(from);
-  const std::uint64_t rest = left.bytes - std::min(left.bytes, bytes);
-  state.SetShare(buffer, from, {rest, std::min(left.spilled, rest), std::min(left.evicted, rest)});
-  // What was evicted has no memory waiting for it: its new node passes it on to flash, if it can.
-  const bool passes_on = HasFlashFor(state, adopt.node.node, bytes);
-  const std::uint64_t evicted = passes_on ? left.evicted - std::min(left.evicted, rest) : 0;
-  const Share taken = buffer.ShareOf(adopt.node.node);
-  state.SetShare(buffer, adopt.node.node,
-                 {taken.bytes + bytes, taken.spilled + evicted, taken.evicted + evicted});
-  if (buffer.lasting()) state.disk_due = state.index;
-  state.Reckon(buffer);
-  state.changes->buffers.insert(buffer.generation);
-  state.changes->room = true;
+  const auto copied = [](const Share& one) { return one.spilled == one.bytes; };
+  buffer.reached_flash |=
+      buffer.complete() && std::ranges::all_of(std::views::values(buffer.shares), copied);
 }
 
 void Apply(State& state, Buffer& buffer, const Fence& fence) {
@@ -107,6 +80,7 @@ void Apply(State& state, Buffer& buffer, const WriteOff& loss) {
     const std::uint64_t left = loss.left_bytes;
     state.SetShare(buffer, loss.node.node,
                    {left, std::min(share.spilled, left), std::min(share.evicted, left)});
+    if (left > share.bytes) NoteRegained(buffer);
   }
   state.Reckon(buffer);
   state.Touch(buffer);

@@ -12,18 +12,20 @@ namespace sluice::core {
 namespace {
 
 BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, bool explain_wait) {
-  BufferStatus status{
-      .stream = buffer.stream,
-      .step = buffer.step,
-      .state = buffer.lost && buffer.complete() ? BufferState::kLost : buffer.state(),
-      .written_bytes = buffer.written_bytes,
-      .participants = buffer.declaration().participants,
-      .missing_count = buffer.sealed.absent(),
-      .attempt = AttemptOf(buffer.epoch)};
+  BufferStatus status{.stream = buffer.stream,
+                      .step = buffer.step,
+                      .state = buffer.lost ? BufferState::kLost : buffer.state(),
+                      .written_bytes = buffer.written_bytes,
+                      .participants = buffer.declaration().participants,
+                      .missing_count = buffer.sealed.absent(),
+                      .attempt = AttemptOf(buffer.epoch)};
   if (!buffer.complete()) status.missing = WithHosts(stream, buffer.sealed.FirstAbsent());
   for (const auto& [node, share] : buffer.shares) {
-    status.memory_bytes += share.resident();
-    status.flash_bytes += share.spilled;
+    const auto unsynced = buffer.unsynced.find(node);
+    const std::uint64_t on_their_way =
+        unsynced != buffer.unsynced.end() ? std::min(unsynced->second.bytes, share.evicted) : 0;
+    status.memory_bytes += share.resident() + on_their_way;
+    status.flash_bytes += share.spilled - on_their_way;
   }
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
     const RankSet& released = buffer.groups[group].released;
@@ -35,6 +37,11 @@ BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, 
     status.waiting_for = explain_wait ? waits.Why(buffer) : "an older step is waiting";
   }
   return status;
+}
+
+// A removal that a reboot could still undo is shown as under way.
+NodeState StateUntilGone(const Node& node) {
+  return node.dead ? NodeState::kDead : NodeState::kDraining;
 }
 
 // Empty unless the buffer has a put of each layout.
@@ -104,14 +111,14 @@ ClusterStatus StatusOf(const State& state) {
   status.founding = state.founding();
   status.may_lack_streams = state.may_lack_streams;
   for (const Node& node : state.nodes) {
-    if (node.removed) continue;
+    if (HasLeft(state, node)) continue;
     const NodeInfo& info = node.info;
     status.nodes.push_back({.id = info.id,
                             .host = info.host,
                             .address = FormatAddress(info.control),
                             .pid = info.pid,
                             .data_dirs = info.data_dirs,
-                            .state = node.state(),
+                            .state = node.removed ? StateUntilGone(node) : node.state(),
                             .times_declared_dead = node.times_declared_dead});
   }
   Waits waits(state);
@@ -120,6 +127,10 @@ ClusterStatus StatusOf(const State& state) {
     status.streams.push_back({name, stream.closed(), WithHosts(stream, FirstMissed(stream)),
                               stream.freed_steps, static_cast<std::uint32_t>(stream.missed.size()),
                               stream.attempt});
+    if (stream.loss) {
+      status.streams.back().lost_from = stream.loss->first;
+      status.streams.back().resumed_at = stream.loss->resumed_at;
+    }
     bool older_waits = false;
     for (const auto& [step, generation] : stream.live) {
       const Buffer& buffer = state.buffers.at(generation);

@@ -73,7 +73,7 @@ void Surveyor::Receive(wire::Report report) {
 void Surveyor::AskTheRest(const Reports& reports, std::uint64_t survey) {
   const std::size_t nodes = std::max(state_.nodes.size(), self_.cluster.founders.size());
   for (NodeId node = 0; node < nodes; ++node) {
-    const bool removed = node < state_.nodes.size() && state_.nodes[node].removed;
+    const bool removed = node < state_.nodes.size() && core::HasLeft(state_, state_.nodes[node]);
     if (!removed && !reports.contains(node)) peers_.Send(node, wire::Probe{self_.id(), survey});
   }
 }
@@ -92,22 +92,34 @@ bool Surveyor::AllIn(const Reports& reports, Instant asked_at) const {
   const std::size_t nodes = state_.index > 0 ? state_.nodes.size() : self_.cluster.founders.size();
   for (NodeId node = 0; node < nodes; ++node) {
     const bool gone = state_.index > 0 && (state_.nodes[node].dead || state_.nodes[node].removed);
-    if (!gone && !reports.contains(node) && !peers_.BrokeSince(node, asked_at)) return false;
+    // One whose data port is silent will soon answer there, or be declared dead.
+    const bool unsettled =
+        reports.contains(node) ? feed_.shunning().Silent(node) : !peers_.BrokeSince(node, asked_at);
+    if (!gone && unsettled) return false;
   }
   return true;
 }
 
-bool Surveyor::Protected(const Reports& reports) const {
+std::vector<bool> Surveyor::Serving(const Reports& reports) const {
+  std::vector<bool> serving(state_.nodes.size());
+  for (const auto& [id, report] : reports) {
+    const core::Node* node = state_.FindNode({id, report.incarnation});
+    if (node == nullptr) continue;
+    serving[id] = report.whole && !node->dead && !node->removed && !node->recovering &&
+                  !feed_.shunning().Silent(id);
+  }
+  return serving;
+}
+
+bool Surveyor::Protected(const Reports& reports, const std::vector<bool>& serving) const {
+  if (state_.on_disk < state_.rearranged_at) return false;
   for (const core::Node& node : state_.nodes) {
     if (node.dead || node.removed) {
       if (node.stored_bytes > 0) return false;
       continue;
     }
-    const auto report = reports.find(node.info.id);
-    if (report == reports.end() || report->second.incarnation != node.info.incarnation ||
-        !report->second.sound || node.recovering || !core::Listed(state_, node)) {
-      return false;
-    }
+    const NodeId id = node.info.id;
+    if (!serving[id] || !reports.at(id).sound || !core::Listed(state_, node)) return false;
   }
   const auto leader = reports.find(feed_.leader());
   if (leader == reports.end() || state_.policy.parity == 0) return false;
@@ -123,8 +135,9 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
   ClusterStatus status = steps_.Describe();
   status.has_quorum = has_quorum;
   feed_.shunning().Mark(status);
+  const std::vector<bool> serving = Serving(reports);
   status.is_protected =
-      has_quorum && Protected(reports) &&
+      has_quorum && Protected(reports, serving) &&
       std::ranges::count(status.buffers, BufferState::kLost, &BufferStatus::state) == 0;
   const auto leader = has_quorum ? reports.find(feed_.leader()) : reports.end();
   for (NodeStatus& node : status.nodes) {
@@ -142,7 +155,7 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
     foreigners.insert(report.foreigners.begin(), report.foreigners.end());
   }
   status.foreign_nodes.assign(foreigners.begin(), foreigners.end());
-  steps_.NoteAbsences(status);
+  steps_.NoteAbsences(status, serving);
   if (has_quorum) return status;
   const auto explains = [](const auto& report) { return !report.second.awaiting.empty(); };
   const auto explained = std::ranges::find_if(reports, explains);

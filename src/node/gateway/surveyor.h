@@ -27,7 +27,9 @@ class Surveyor {
   // Returns whether all came in before `patience` had passed.
   io::Coroutine<bool> Await(const Reports& reports, Duration patience);
   [[nodiscard]] bool AllIn(const Reports& reports, Instant asked_at) const;
-  [[nodiscard]] bool Protected(const Reports& reports) const;
+  // By node: whether every fragment that is placed on it could be read from it just now.
+  [[nodiscard]] std::vector<bool> Serving(const Reports& reports) const;
+  [[nodiscard]] bool Protected(const Reports& reports, const std::vector<bool>& serving) const;
   [[nodiscard]] ClusterStatus Summarise(const Reports& reports, bool has_quorum) const;
 
   const Self& self_;

@@ -42,6 +42,7 @@ Jury::Jury(const core::Overview& state, std::uint64_t term, wire::Shunning earli
       term_(term),
       ring_(state),
       ring_version_(state.map_version),
+      began_at_(now),
       shunning_(std::move(earlier)) {
   for (const wire::Verdict& verdict : shunning_.verdicts) {
     records_[verdict.node.node] = {verdict, now};
@@ -86,11 +87,11 @@ bool Jury::Review(const StepTimes& steps, Instant now) {
     if (finding.wait >= bar) Convict(finding, now);
   }
 
-  // A new process starts with a clean record, and a dead node is avoided anyway.
+  // A new process starts with a clean record.
   std::erase_if(records_, [&](const auto& entry) {
     const auto& [verdict, sick_at] = entry.second;
     const core::Node* node = state_.FindNode(verdict.node);
-    return node == nullptr || node->dead || node->removed ||
+    return node == nullptr || !OnTrial(verdict.node.node, now) || node->removed ||
            now - sick_at > HoldOf(verdict) + kProbation;
   });
   for (auto& [node, record] : records_) {
@@ -102,11 +103,33 @@ bool Jury::Review(const StepTimes& steps, Instant now) {
   return Publish();
 }
 
+std::vector<Receipt> Jury::Unreachable(Instant now) const {
+  std::vector<Receipt> nodes;
+  for (const wire::Verdict& verdict : shunning_.verdicts) {
+    const core::Node* node = state_.FindNode(verdict.node);
+    if (node != nullptr && !node->dead && verdict.ailment == Ailment::kSilent &&
+        verdict.wait > Timeouts(state_).dead && Talks(verdict.node.node, now)) {
+      nodes.push_back(verdict.node);
+    }
+  }
+  return nodes;
+}
+
+bool Jury::Talks(NodeId node, Instant now) const {
+  const Instant heard_at = node < readings_.size() ? readings_[node].heard_at : began_at_;
+  return now - std::max(heard_at, began_at_) < Timeouts(state_).in_touch;
+}
+
+// A dead node is avoided anyway. But one that talks would rejoin, unless it is kept listed.
+bool Jury::OnTrial(NodeId node, Instant now) const {
+  return !state_.nodes[node].dead || (shunning_.Silent(node) && Talks(node, now));
+}
+
 wire::Verdict Jury::Weigh(NodeId node, Instant now) const {
   std::vector<wire::Complaint> complaints;
   std::size_t watchers = 0;
   for (const NodeId watcher : ring_.WatchersOf(node)) {
-    if (state_.nodes[watcher].dead || shunning_.On(watcher).ailment == Ailment::kSilent) continue;
+    if (state_.nodes[watcher].dead || shunning_.Silent(watcher)) continue;
     ++watchers;
     const auto testimony = testimonies_.find(watcher);
     if (testimony == testimonies_.end()) continue;
@@ -120,7 +143,7 @@ wire::Verdict Jury::Weigh(NodeId node, Instant now) const {
     if (complaint->silent) complaints.back().wait += now - testimony->second.heard_at;
   }
   const std::size_t needed = std::max(watchers / 2 + 1, kLeastComplaints);
-  if (complaints.size() < needed || state_.nodes[node].dead || Overworked(node, now)) return {};
+  if (complaints.size() < needed || !OnTrial(node, now) || Overworked(node, now)) return {};
 
   std::ranges::sort(complaints, std::greater(), &wire::Complaint::wait);
   const wire::Complaint& agreed = complaints[needed - 1];

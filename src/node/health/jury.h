@@ -27,6 +27,9 @@ class Jury {
   bool Review(const StepTimes& steps, Instant now);
 
   [[nodiscard]] const wire::Shunning& shunning() const { return shunning_; }
+  // Nodes whose heartbeats go on, though their data has been out of reach for as long as a dead
+  // node's would be.
+  [[nodiscard]] std::vector<Receipt> Unreachable(Instant now) const;
 
  private:
   struct Testimony {
@@ -42,6 +45,8 @@ class Jury {
     Instant sick_at;  // When the complaints last sufficed.
   };
 
+  [[nodiscard]] bool Talks(NodeId node, Instant now) const;
+  [[nodiscard]] bool OnTrial(NodeId node, Instant now) const;
   // What the complaints against the node amount to. Ailment::kNone if they are too few.
   [[nodiscard]] wire::Verdict Weigh(NodeId node, Instant now) const;
   [[nodiscard]] Duration LeastHarmfulDelay(NodeId node, const StepTimes& steps, Instant now) const;
@@ -57,6 +62,7 @@ class Jury {
   std::uint64_t term_;
   WatchRing ring_;
   std::uint64_t ring_version_;
+  Instant began_at_;
   std::map<NodeId, Testimony> testimonies_;  // By watcher.
   std::vector<Reading> readings_;            // By node.
   std::map<NodeId, RecentPeak> waits_;       // By domain: those of its nodes that were found slow.

@@ -84,7 +84,7 @@ void Lookout::Tick(bool votes) {
   for (const auto& [node, subject] : subjects_) {
     others.clear();
     for (const auto& [other, peer] : subjects_) {
-      if (other != node) others.push_back(&peer->opinion);
+      if (other != node && !state_.nodes[other].dead) others.push_back(&peer->opinion);
     }
     subject->opinion.JudgeSilence(others, now);
     if (!new_round) continue;
@@ -100,12 +100,14 @@ bool Lookout::FindsSilent(NodeId node) const {
 }
 
 void Lookout::ChooseSubjects(NodeId leader) {
-  const std::pair occasion(state_.map_version, leader);
+  const std::tuple occasion(state_.map_version, leader, feed_.shunning().version);
   if (std::exchange(chosen_for_, occasion) == occasion) return;
   std::vector<NodeId> wanted = WatchRing(state_).SubjectsOf(self_.id());
   if (leader < state_.nodes.size() && leader != self_.id()) wanted.push_back(leader);
   std::erase_if(wanted, [this](NodeId node) {
-    return state_.nodes[node].dead || state_.nodes[node].removed;
+    // A dead node that is still listed as silent may not rejoin until it answers.
+    return (state_.nodes[node].dead && !feed_.shunning().Silent(node)) ||
+           state_.nodes[node].removed;
   });
   std::erase_if(subjects_, [&](const auto& subject) {
     return std::ranges::count(wanted, subject.first) == 0 ||

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <tuple>
 
 #include "node/replication/feed.h"
 
@@ -34,7 +35,8 @@ class Lookout {
   const Feed& feed_;
 
   std::map<NodeId, std::unique_ptr<Subject>> subjects_;
-  std::pair<std::uint64_t, NodeId> chosen_for_{0, kNoNode};  // map version, leader
+  // The map's version, the leader, and the shunning's version.
+  std::tuple<std::uint64_t, NodeId, decltype(wire::Shunning::version)> chosen_for_{0, kNoNode, {}};
   std::optional<Instant> ticked_at_;
   Pace rounds_;
   LogIndex seen_index_ = 0;

@@ -124,7 +124,13 @@ void Leader::ReviewHealth() {
 }
 
 void Leader::Review() {
-  if (!review_in_flight_) Log(warden_.Review(member_.Voters()));
+  if (!review_in_flight_) {
+    std::vector<core::Command> verdicts = warden_.Review(member_.Voters());
+    for (const Receipt& node : jury_.Unreachable(self_.loop.Now())) {
+      verdicts.emplace_back(core::DeclareDead{node});
+    }
+    Log(std::move(verdicts));
+  }
   if (const std::optional<wire::Clocks> clocks = warden_.TakeClocks()) {
     for (const consensus::Seat& voter : member_.Voters()) peers_.Send(voter.node, *clocks);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/membership/disk_copies.h"
+#include "core/steps/moves.h"
 #include "core/steps/verdicts.h"
 
 namespace sluice::node {
@@ -140,7 +141,7 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
     // A dead voter keeps its seat while no other node can take it, which may be for ever.
     const bool votes =
         !node.dead && std::ranges::count(voters, receipt.node, &consensus::Seat::node) > 0;
-    if (node.draining && node.stored_bytes == 0 && !votes) {
+    if (!votes && core::Drained(state_, node)) {
       commands.emplace_back(core::Remove{receipt.node, state_.map_version});
     }
   }

@@ -65,6 +65,9 @@ void Enrolment::Tick() {
   const core::Node* node = state_.FindNode(self_.receipt());
   if (node != nullptr) enrolled_in_ = state_.era;
   if (proposing_ || !feed_.Current() || Dismissed()) return;
+  if (node != nullptr && node->removed) return;
+  // It was declared dead though it can talk, because nobody can reach its data.
+  if (node != nullptr && node->dead && feed_.shunning().Silent(self_.id())) return;
   if (node == nullptr || node->dead) {
     const bool known = self_.id() < state_.nodes.size();
     Propose(
@@ -76,7 +79,7 @@ void Enrolment::Tick() {
 
 bool Enrolment::Dismissed() const {
   const core::Node* node = state_.FindNode(self_.receipt());
-  return node != nullptr ? node->removed : enrolled_in_ == state_.era;
+  return node != nullptr ? core::HasLeft(state_, *node) : enrolled_in_ == state_.era;
 }
 
 std::string Enrolment::Awaiting() const {

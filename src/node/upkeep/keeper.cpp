@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "core/membership/membership.h"
+#include "core/steps/moves.h"
 #include "node/memory_shares.h"
 
 namespace sluice::node {
@@ -130,6 +131,7 @@ void Keeper::Audit() {
   if (!order.empty()) store_.LeaveDiskRoom(RoomForDiskCopies(state_, self_.info));
   if (order != spill_order_) store_.SetSpillOrder(spill_order_ = std::move(order));
   store_.HurrySpills(SpillsAreAwaited());
+  QueueRepairs();
   StartRepairs();
   ReportRepair();
 }
@@ -151,7 +153,8 @@ bool Keeper::Sound() const {
 }
 
 bool Keeper::Whole() const {
-  return audited_ && std::ranges::none_of(std::views::values(work_), &Work::lacking);
+  const auto lacks = [](const Work& work) { return work.lacking || work.taking_back; };
+  return audited_ && std::ranges::none_of(std::views::values(work_), lacks);
 }
 
 bool Keeper::Enrolled() const { return state_.FindNode(self_.receipt()) != nullptr; }
@@ -166,21 +169,27 @@ void Keeper::Forget(Generation generation) {
   to_spill_.erase(generation);
   uncounted_.erase(generation);
   foresight_.Forget(generation);
+  mover_.Forget(generation);
 }
 
 bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
+  // Asked first, so that the end of a scan is never seen without what it found.
+  const bool may_find_more = !buffer.unsynced.empty() && store_.Scanning(buffer.generation);
   // Only a search for what is missing needs a list, which takes as long again.
   Holdings held = Sift(buffer, work.lacking);
   if (!work.lacking && held.bytes < buffer.ShareOf(self_.id()).bytes) held = Sift(buffer, true);
   FenceStrays(buffer, held, work);
+  const Mover::Pending moves = mover_.Settle(buffer, held.foreign);
   PlanRepairs(buffer, held, work);
-  Spill(buffer, held, work);
+  work.taking_back = moves.taking_back || may_find_more;
+  work.sound = work.sound && !work.taking_back;
+  Spill(buffer, held, moves.unspilled_bytes, work);
   const std::size_t moving = work.misplaced.size() * steps_.size();
   work.repairs_until =
       self_.loop.Now() + std::min<Duration>(kRestPerMove * moving, kLongestRepairRest);
   if (!work.sound || work.reporting_spill) return true;
   work.rests_until = self_.loop.Now() + kRestPerFragment * held.fragments;
-  return !work.strays.empty();
+  return !work.strays.empty() || moves.any;
 }
 
 Keeper::Holdings Keeper::Sift(const core::Buffer& buffer, bool list) {
@@ -202,8 +211,10 @@ Keeper::Holdings Keeper::Sift(const core::Buffer& buffer, bool list) {
       ++held.fragments;
       held.bytes += StoredBytes(fragment.length);
       if (!fragment.on_flash) held.unspilled_bytes += StoredBytes(fragment.length);
-    } else if (!rebuilding_.contains(id)) {
+    } else if (!put || id.index >= put->nodes.size()) {
       unwanted.push_back(id);
+    } else if (!rebuilding_.contains(id)) {
+      held.foreign.push_back(fragment);
     }
   });
   for (const FragmentId& id : unwanted) store_.Drop(id);
@@ -311,19 +322,21 @@ void Keeper::PlanAdoptions(const core::Buffer& buffer, Work& work) {
   for (const auto [put, index] : work.misplaced) {
     const core::PlacementView placement = buffer.placements[put];
     // A fragment of its own that it lacks is planned already.
-    if (placement.nodes[index] != self_.id() && Adopts(placement, index, round)) {
+    if (placement.nodes[index] != self_.id() && Adopts(buffer, placement, index, round)) {
       Plan({buffer.generation, placement.put, index}, work);
     }
   }
 }
 
 void Keeper::Plan(const FragmentId& id, Work& work) const {
-  if (!work.retry_at.contains(id) && !rebuilding_.contains(id)) work.to_rebuild.push_back(id);
+  if (work.retry_at.contains(id) || rebuilding_.contains(id) || mover_.IsTakingOver(id)) return;
+  work.to_rebuild.push_back(id);
 }
 
-bool Keeper::Adopts(const core::PlacementView& placement, std::uint32_t fragment,
-                    std::uint64_t round) const {
-  const NodeId adopter = core::AdopterOf(state_, placement, fragment, round);
+bool Keeper::Adopts(const core::Buffer& buffer, const core::PlacementView& placement,
+                    std::uint32_t fragment, std::uint64_t round) const {
+  const bool onto_flash = core::MovesOnFlash(state_, buffer, placement.nodes[fragment]);
+  const NodeId adopter = core::AdopterOf(state_, placement, fragment, round, onto_flash);
   if (adopter != kNoNode) return adopter == self_.id();
   // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
   if (!core::CanAdopt(state_, placement, fragment, self_.id())) return false;
@@ -340,25 +353,31 @@ bool Keeper::MayStartRepair() const {
          transfer_bytes_ < RebuildingBytesFor(self_.info.memory_bytes);
 }
 
-void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, Work& work) {
+void Keeper::Spill(const core::Buffer& buffer, const Holdings& held, std::uint64_t incoming_bytes,
+                   Work& work) {
   if (buffer.spill_order == 0) return;
   const core::Share share = buffer.ShareOf(self_.id());
-  // Rebuilt fragments of an evicted share have no memory to stay in, whoever is reading.
-  if (held.unspilled_bytes > 0 && (buffer.MayLeaveMemory() || share.evicted > 0)) {
+  // What was on flash goes back there when it is rebuilt or moved, whoever is reading.
+  const bool unsynced = buffer.unsynced.contains(self_.id());
+  const bool due = buffer.MayLeaveMemory() || unsynced || core::KeptOnFlash(buffer, self_.id());
+  if ((held.unspilled_bytes > 0 && due) || incoming_bytes > 0) {
     to_spill_[buffer.generation] = buffer.spill_order;
   } else {
     to_spill_.erase(buffer.generation);
   }
-  if (held.unspilled_bytes > share.resident()) {
-    uncounted_[buffer.generation] = held.unspilled_bytes - share.resident();
+  const std::uint64_t uncounted =
+      incoming_bytes + held.unspilled_bytes - std::min(held.unspilled_bytes, share.resident());
+  if (uncounted > 0) {
+    uncounted_[buffer.generation] = uncounted;
   } else {
     uncounted_.erase(buffer.generation);
   }
-  work.reporting_spill =
-      held.unspilled_bytes == 0 && held.bytes == share.bytes && share.spilled < share.bytes;
+  work.reporting_spill = held.unspilled_bytes == 0 && held.bytes == share.bytes &&
+                         (share.spilled < share.bytes || (unsynced && !buffer.lost));
   if (work.reporting_spill && spill_reports_.insert(buffer.generation).second) {
     proposer_.Propose(
-        core::BufferCommand{buffer.generation, core::Spilled{self_.receipt(), share.bytes}},
+        core::BufferCommand{buffer.generation,
+                            core::Spilled{self_.receipt(), share.bytes, state_.index}},
         [this, generation = buffer.generation](const auto&) { spill_reports_.erase(generation); });
   }
   if (share.evicted > 0) store_.Trim(buffer.generation, share.resident());
@@ -382,18 +401,30 @@ void Keeper::Evict(const core::Buffer& buffer) {
 
 // Newest first, since readers may free the oldest before their turn. But what can be rebuilt from
 // memory takes a moment, and must not wait for what has to come from flash.
+void Keeper::QueueRepairs() {
+  repair_queue_.clear();
+  for (const bool from_flash : {true, false}) {
+    for (const auto& [generation, work] : work_) {
+      if (work.from_flash == from_flash && !work.to_rebuild.empty()) {
+        repair_queue_.push_back(generation);
+      }
+    }
+  }
+}
+
 void Keeper::StartRepairs() {
-  for (const bool from_flash : {false, true}) {
-    for (auto& [generation, work] : std::views::reverse(work_)) {
-      if (!MayStartRepair()) return;
-      const core::Buffer* buffer = steps_.Find(generation);
-      if (buffer != nullptr && work.from_flash == from_flash) StartRepairs(*buffer, work);
+  while (MayStartRepair() && !repair_queue_.empty()) {
+    const core::Buffer* buffer = steps_.Find(repair_queue_.back());
+    const auto work = work_.find(repair_queue_.back());
+    if (buffer != nullptr && work != work_.end() && !work->second.to_rebuild.empty()) {
+      StartRepairs(*buffer, work->second);
+    } else {
+      repair_queue_.pop_back();
     }
   }
 }
 
 void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
-  if (work.to_rebuild.empty()) return;
   const std::uint64_t free_bytes = FreeBytes();
   const bool refusal_due = refused_at_ < self_.loop.Now() - kRefusalPeriod;
   for (; MayStartRepair() && !work.to_rebuild.empty(); work.to_rebuild.pop_front()) {
@@ -403,6 +434,11 @@ void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
     // What would be read only to be refused is left for the next audit.
     const bool probe = transfers_ == 0 && refusal_due;
     if (transfer_bytes_ + bytes > free_bytes && !probe) continue;
+    const NodeId holder = placement.nodes[id.index];
+    if (holder != self_.id() && core::MovesOnFlash(state_, buffer, holder) &&
+        !mover_.MayBringToFlash(transfer_bytes_ + bytes)) {
+      continue;
+    }
     rebuilding_.insert(id);
     ++transfers_;
     transfer_bytes_ += bytes;
@@ -440,18 +476,13 @@ void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, LogI
 }
 
 void Keeper::OnRebuilt(const FragmentId& id, LogIndex as_of, const Status& rebuilt) {
-  const auto finish = [this, id](const core::Outcome& /*outcome*/ = {}) {
-    rebuilding_.erase(id);
-    Recheck(id.generation);
-  };
+  rebuilding_.erase(id);
+  Recheck(id.generation);
   const core::Buffer* buffer = steps_.Find(id.generation);
   if (buffer != nullptr && !rebuilt) OnNotRebuilt(*buffer, id, as_of, rebuilt.error());
   if (buffer != nullptr && rebuilt &&
       buffer->placements.Find(id.put).value().nodes[id.index] != self_.id()) {
-    const core::Adopt adopt{self_.receipt(), id.put, id.index, state_.map_version};
-    proposer_.Propose(core::BufferCommand{id.generation, adopt}, finish);
-  } else {
-    finish();
+    mover_.TakeOver(*buffer, id);
   }
   StartRepairs();
 }

@@ -9,6 +9,7 @@
 
 #include "node/replication/proposer.h"
 #include "node/upkeep/foresight.h"
+#include "node/upkeep/mover.h"
 #include "node/upkeep/repairer.h"
 
 namespace sluice::node {
@@ -29,6 +30,7 @@ class Keeper {
   [[nodiscard]] bool Whole() const;
   // and neither is its flash suspect, nor anything misplaced anywhere.
   [[nodiscard]] bool Sound() const;
+  [[nodiscard]] bool DoubtsFlash() const { return flash_suspect_; }
 
  private:
   // An attempt that is stored here but not committed.
@@ -43,6 +45,7 @@ class Keeper {
   struct Work {
     bool check_placements = false;  // The nodes have changed since `misplaced` was drawn up.
     bool lacking = false;
+    bool taking_back = false;  // Or it may yet find on its flash what to take back.
     bool sound = true;
     bool from_flash = false;  // Some node has evicted its share.
     bool reporting_spill = false;
@@ -64,6 +67,7 @@ class Keeper {
     std::uint64_t bytes = 0;
     std::uint64_t unspilled_bytes = 0;
     std::map<PutId, std::size_t> uncommitted;
+    std::vector<store::HeldFragment> foreign;  // Placed on other nodes.
   };
 
   // Until the replica has this process's own Join, it may be too old to drop anything by.
@@ -82,13 +86,16 @@ class Keeper {
   void WriteOff(const core::Buffer& buffer, std::uint64_t left_bytes, Work& work);
   void OnWrittenOff(Generation generation);
   void Plan(const FragmentId& id, Work& work) const;
-  [[nodiscard]] bool Adopts(const core::PlacementView& placement, std::uint32_t fragment,
-                            std::uint64_t round) const;
+  [[nodiscard]] bool Adopts(const core::Buffer& buffer, const core::PlacementView& placement,
+                            std::uint32_t fragment, std::uint64_t round) const;
   [[nodiscard]] std::uint64_t FreeBytes() const;
   [[nodiscard]] bool MayStartRepair() const;
-  void Spill(const core::Buffer& buffer, const Holdings& held, Work& work);
+  // `incoming_bytes` are of fragments that it can adopt only once they are on flash.
+  void Spill(const core::Buffer& buffer, const Holdings& held, std::uint64_t incoming_bytes,
+             Work& work);
   [[nodiscard]] bool SpillsAreAwaited() const;
   void Evict(const core::Buffer& buffer);
+  void QueueRepairs();
   void StartRepairs();
   void StartRepairs(const core::Buffer& buffer, Work& work);
   void ReportRepair();
@@ -104,9 +111,11 @@ class Keeper {
   Proposer& proposer_;
   Repairer& repairer_;
   Foresight foresight_{self_, steps_, store_};
+  Mover mover_{self_, state_, store_, proposer_, [this](Generation settled) { Recheck(settled); }};
 
   std::map<Generation, Work> work_;
-  std::set<FragmentId> rebuilding_;  // Until the ledger has had its say on them.
+  std::vector<Generation> repair_queue_;  // The next is at the back.
+  std::set<FragmentId> rebuilding_;
   std::size_t transfers_ = 0;
   std::uint64_t transfer_bytes_ = 0;  // The room that they will take.
   std::map<Generation, std::uint64_t> to_spill_;

@@ -198,8 +198,8 @@ void SegmentFiles::KeepFindable(const FragmentId& id, const Copies& copies) {
     if (Succeeded(read) && IsMarked(buffer_.bytes(), copies.segment_offset())) return;
     cache_.Clear();
   }
-  NoteError({Code::kDataLost,
-             fmt::format("the start of {} is damaged", files_.at(copies.segment).name)});
+  NoteError(
+      {Code::kDataLost, fmt::format("the start of {} is damaged", files_.at(copies.segment).name)});
   if (!copies.unreadable) ++signs_of_loss_;
   if (!Succeeded(RewriteMarks(copies))) index_.NoteFlashRead(id, copies.segment, false);
   cache_.Clear();

@@ -1,0 +1,18 @@
+// Whether what was put can still be read.
+#pragma once
+
+#include <vector>
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// Of some stripe. `present` is by node.
+[[nodiscard]] bool LacksMoreThanParity(const PlacementView& placement,
+                                       const std::vector<bool>& present);
+
+// A repeat is acknowledged for the bytes that the first put stored, so it fails if those are gone,
+// or may be. `put` is an index into the buffer's.
+[[nodiscard]] Status CheckStillHeld(const Overview& state, const Buffer& buffer, std::uint32_t put);
+
+}  // namespace sluice::core

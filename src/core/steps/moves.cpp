@@ -1,0 +1,149 @@
+#include "core/steps/moves.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.h"
+#include "core/membership/membership.h"
+#include "core/rules.h"
+
+namespace sluice::core {
+namespace {
+
+bool MayAdopt(const State& state, const Buffer& buffer, const PlacementView& placement,
+              const Adopt& adopt) {
+  const NodeId holder = placement.nodes[adopt.fragment];
+  return Misplaced(state, placement, adopt.fragment) &&
+         CanAdopt(state, placement, adopt.fragment, adopt.node.node) &&
+         (adopt.on_flash || !MovesOnFlash(state, buffer, holder));
+}
+
+void MoveShare(State& state, Buffer& buffer, NodeId from, const Adopt& adopt, std::uint64_t bytes) {
+  const NodeId to = adopt.node.node;
+  const Share left = buffer.ShareOf(from);
+  const std::uint64_t rest = left.bytes - std::min(left.bytes, bytes);
+  state.SetShare(buffer, from, {rest, std::min(left.spilled, rest), std::min(left.evicted, rest)});
+  if (rest == 0 && !buffer.lost) buffer.unsynced.erase(from);
+  // What was evicted has no memory waiting for it: its new node passes it on to flash, if it can.
+  const bool passes_on = adopt.on_flash || HasFlashFor(state.nodes[to], bytes);
+  const std::uint64_t evicted = passes_on ? left.evicted - std::min(left.evicted, rest) : 0;
+  const std::uint64_t spilled = adopt.on_flash ? bytes : evicted;
+  const Share taken = buffer.ShareOf(to);
+  state.SetShare(buffer, to,
+                 {taken.bytes + bytes, taken.spilled + spilled, taken.evicted + evicted});
+  if (adopt.on_flash || buffer.spill_order == 0) return;
+  buffer.unsynced.try_emplace(to, Unsynced{state.index}).first->second.bytes += evicted;
+}
+
+// The most failure domains that one of its stripes with a fragment on the node needs.
+std::size_t WidestStripeOn(const Buffer& buffer, NodeId node) {
+  std::size_t widest = 0;
+  for (const PlacementView placement : buffer.placements) {
+    if (placement.striping.width() <= widest || !placement.MayUse(node)) continue;
+    for (std::uint64_t index = 0; index < placement.striping.stripes(); ++index) {
+      const Stripe stripe = placement.StripeAt(index);
+      if (std::ranges::count(stripe, node) == 0) continue;
+      widest = std::max<std::size_t>(widest, stripe.size() - std::ranges::count(stripe, kNoNode));
+      if (widest == placement.striping.width()) break;
+    }
+  }
+  return widest;
+}
+
+}  // namespace
+
+bool KeptOnFlash(const Buffer& buffer, NodeId node) {
+  return buffer.reached_flash || buffer.ShareOf(node).spilled > 0;
+}
+
+bool MovesOnFlash(const Overview& state, const Buffer& buffer, NodeId holder) {
+  const Node& node = state.nodes[holder];
+  return !node.dead && !node.removed && node.info.flash_bytes > 0 && KeptOnFlash(buffer, holder);
+}
+
+bool MayTakeBack(const Overview& state, const Buffer& buffer, const PlacementView& placement,
+                 std::uint32_t fragment, NodeId node) {
+  const Node& taker = state.nodes[node];
+  const auto holder = buffer.unsynced.find(placement.nodes[fragment]);
+  if (holder == buffer.unsynced.end() || holder->first == node || taker.dead || taker.removed ||
+      taker.listed_at <= holder->second.since) {
+    return false;
+  }
+  Stripe others = placement.StripeAt(fragment / placement.striping.width());
+  others[fragment % others.size()] = kNoNode;
+  return StandsApart(state, taker, {others.data(), others.size()});
+}
+
+bool NeedsOldCopies(const Overview& state, const Buffer& buffer, NodeId holder) {
+  return buffer.spill_order != 0 &&
+         (buffer.unsynced.contains(holder) || state.on_disk < buffer.moved_at);
+}
+
+void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
+  const std::optional<PlacementView> found = buffer.placements.Find(adopt.put);
+  if (!found || state.FindNode(adopt.node) == nullptr || adopt.map_version != state.map_version ||
+      adopt.fragment >= found->nodes.size()) {
+    return;
+  }
+  const PlacementView& placement = *found;
+  const bool takes_back =
+      adopt.on_flash && MayTakeBack(state, buffer, placement, adopt.fragment, adopt.node.node);
+  if (!takes_back && !MayAdopt(state, buffer, placement, adopt)) return;
+  const NodeId from = placement.nodes[adopt.fragment];
+  buffer.placements.Move(adopt.put, adopt.fragment, adopt.node.node);
+  buffer.moved_at = state.index;
+  MoveShare(state, buffer, from, adopt, StoredBytes(placement.striping.Length(adopt.fragment)));
+  if (takes_back) NoteRegained(buffer);
+  if (buffer.spill_order != 0) state.disk_due = state.rearranged_at = state.index;
+  state.Reckon(buffer);
+  state.changes->buffers.insert(buffer.generation);
+  state.changes->room = true;
+}
+
+Status CheckCanEmpty(const State& state, NodeId node) {
+  std::set<NodeId> domains;
+  std::uint64_t flash_room = 0;
+  for (const Node& other : state.nodes) {
+    // One that is dead may return, and the drain can wait for that.
+    if (other.info.id == node || other.removed || other.draining) continue;
+    domains.insert(other.domain);
+    flash_room +=
+        other.info.flash_bytes - std::min(other.info.flash_bytes, other.flash_bytes_due.value);
+  }
+  std::uint64_t on_flash = 0;
+  for (const Buffer& buffer : std::views::values(state.buffers)) {
+    if (buffer.ShareOf(node).bytes == 0) continue;
+    if (const std::size_t width = WidestStripeOn(buffer, node); width > domains.size()) {
+      return Fail(Code::kInvalidArgument,
+                  "draining node {} would leave {} failure domains, and {} is striped over {}; add "
+                  "a node first, or release such steps",
+                  node, domains.size(), buffer.Name(), width);
+    }
+    for (const auto& [holder, share] : buffer.shares) {
+      const bool leaves = holder == node || state.nodes[holder].draining;
+      if (leaves && MovesOnFlash(state, buffer, holder)) on_flash += share.bytes;
+    }
+  }
+  if (on_flash <= flash_room) return {};
+  return Fail(Code::kInvalidArgument,
+              "draining node {} means moving {} that is on flash, and the nodes that would stay "
+              "have flash for {}; add a node with flash first, or release steps",
+              node, FormatSize(on_flash), FormatSize(flash_room));
+}
+
+// One that was dead may have the only synced copy of what was adopted meanwhile.
+bool Drained(const State& state, const Node& node) {
+  const auto unsynced = [](const Buffer& buffer) { return !buffer.unsynced.empty(); };
+  return node.draining && node.stored_bytes == 0 &&
+         (!(node.dead || node.recovering) ||
+          std::ranges::none_of(std::views::values(state.buffers), unsynced));
+}
+
+// A node that still has proof of a loss will write it off again.
+void NoteRegained(Buffer& buffer) {
+  std::uint64_t held = 0;
+  for (const auto& [node, share] : buffer.shares) held += share.bytes;
+  if (held == buffer.stored_bytes) buffer.lost = false;
+}
+
+}  // namespace sluice::core

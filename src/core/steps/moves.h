@@ -1,0 +1,30 @@
+// Moving a fragment to another node, without taking it off flash.
+//
+// A copy that is synced is dropped only once the new one is, and the move is on disk. So a fragment
+// leaves a living node's flash only for its adopter's. A dead node's cannot wait for that, and is
+// adopted in memory. If that node returns before flash has taken the fragment, it takes it back.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// Whether the node's part of the buffer has been said to be on flash, and so must stay there.
+[[nodiscard]] bool KeptOnFlash(const Buffer& buffer, NodeId node);
+// Whether the fragments of the buffer that `holder` has may move only from flash to flash.
+[[nodiscard]] bool MovesOnFlash(const Overview& state, const Buffer& buffer, NodeId holder);
+// Whether `node`, which has a copy of the fragment on flash, may take it back from its holder.
+[[nodiscard]] bool MayTakeBack(const Overview& state, const Buffer& buffer,
+                               const PlacementView& placement, std::uint32_t fragment, NodeId node);
+// Whether a reboot may still need another node's copy on flash of a fragment that `holder` has.
+[[nodiscard]] bool NeedsOldCopies(const Overview& state, const Buffer& buffer, NodeId holder);
+
+// Fails if the node's fragments could not all be moved to the nodes that would stay.
+[[nodiscard]] Status CheckCanEmpty(const State& state, NodeId node);
+// Whether the node is draining, and nothing can be wanted of it any more.
+[[nodiscard]] bool Drained(const State& state, const Node& node);
+
+// After a node has got back what was written off.
+void NoteRegained(Buffer& buffer);
+
+}  // namespace sluice::core

@@ -1,0 +1,116 @@
+#include "node/upkeep/mover.h"
+
+#include <algorithm>
+
+#include "core/membership/membership.h"
+#include "core/steps/moves.h"
+#include "node/memory_shares.h"
+
+namespace sluice::node {
+namespace {
+
+// Fragments that wait for flash may take one part in so many of the arena.
+constexpr std::uint64_t kAwaitingShare = 16;
+
+template <class Value>
+auto EntriesOf(std::map<FragmentId, Value>& map, Generation generation) {
+  const Generation next{static_cast<std::uint64_t>(generation) + 1};
+  return std::ranges::subrange(map.lower_bound({generation}), map.lower_bound({next}));
+}
+
+}  // namespace
+
+bool Mover::MayBringToFlash(std::uint64_t bytes) const {
+  const std::uint64_t arena_bytes = self_.info.memory_bytes;
+  const NodeUsage usage = store_.Usage();
+  return awaiting_bytes_ <
+             std::max(arena_bytes / kAwaitingShare, RebuildingBytesFor(arena_bytes)) &&
+         usage.flash_used + awaiting_bytes_ + bytes <= usage.flash_capacity;
+}
+
+void Mover::TakeOver(const core::Buffer& buffer, const FragmentId& id) {
+  const core::PlacementView placement = buffer.placements.Find(id.put).value();
+  if (core::MovesOnFlash(state_, buffer, placement.nodes[id.index])) {
+    AwaitFlash(id, StoredBytes(placement.striping.Length(id.index)));
+  } else {
+    Propose(id, false);
+  }
+}
+
+Mover::Pending Mover::Settle(const core::Buffer& buffer,
+                             std::span<const store::HeldFragment> foreign) {
+  const std::set<FragmentId> awaited = StopAwaitingFlash(buffer.generation);
+  const std::uint64_t others_bytes = awaiting_bytes_;
+  Pending pending;
+  for (const store::HeldFragment& fragment : foreign) {
+    const FragmentId& id = fragment.id;
+    if (proposed_.contains(id) || (awaited.contains(id) && GoOnTakingOver(buffer, fragment))) {
+      pending.any = true;
+      pending.taking_back |= taken_back_.contains(id);
+    } else {
+      SettleOldCopy(buffer, fragment, pending);
+    }
+  }
+  pending.unspilled_bytes = awaiting_bytes_ - others_bytes;
+  return pending;
+}
+
+bool Mover::GoOnTakingOver(const core::Buffer& buffer, const store::HeldFragment& fragment) {
+  const FragmentId& id = fragment.id;
+  const core::PlacementView placement = buffer.placements.Find(id.put).value();
+  if (fragment.unreadable || !core::Misplaced(state_, placement, id.index) ||
+      !core::CanAdopt(state_, placement, id.index, self_.id())) {
+    return false;
+  }
+  fragment.on_flash ? Propose(id, true) : TakeOver(buffer, id);
+  return true;
+}
+
+void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment& copy,
+                          Pending& pending) {
+  const FragmentId& id = copy.id;
+  const core::PlacementView placement = buffer.placements.Find(id.put).value();
+  if (!copy.on_flash || !core::NeedsOldCopies(state_, buffer, placement.nodes[id.index])) {
+    return store_.Drop(id);
+  }
+  pending.any = true;
+  if (!copy.unreadable && core::MayTakeBack(state_, buffer, placement, id.index, self_.id()) &&
+      std::exchange(taken_back_[id], state_.map_version) != state_.map_version) {
+    pending.taking_back = true;
+    Propose(id, true);
+  } else if (copy.in_memory) {
+    store_.Trim(id);  // The ledger counts this room as free.
+  }
+}
+
+void Mover::Forget(Generation generation) {
+  StopAwaitingFlash(generation);
+  const auto taken = EntriesOf(taken_back_, generation);
+  taken_back_.erase(taken.begin(), taken.end());
+}
+
+void Mover::AwaitFlash(const FragmentId& id, std::uint64_t bytes) {
+  if (awaiting_flash_.emplace(id, bytes).second) awaiting_bytes_ += bytes;
+}
+
+std::set<FragmentId> Mover::StopAwaitingFlash(Generation generation) {
+  std::set<FragmentId> awaited;
+  const auto entries = EntriesOf(awaiting_flash_, generation);
+  for (const auto& [id, bytes] : entries) {
+    awaited.insert(awaited.end(), id);
+    awaiting_bytes_ -= bytes;
+  }
+  awaiting_flash_.erase(entries.begin(), entries.end());
+  return awaited;
+}
+
+void Mover::Propose(const FragmentId& id, bool on_flash) {
+  proposed_.insert(id);
+  const core::Adopt adopt{self_.receipt(), id.put, id.index, state_.map_version, on_flash};
+  proposer_.Propose(core::BufferCommand{id.generation, adopt}, [this, id](const core::Outcome&) {
+    proposed_.erase(id);
+    on_settled_(id.generation);
+  });
+}
+
+}  // namespace sluice::node

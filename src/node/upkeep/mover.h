@@ -1,0 +1,67 @@
+// Looks after the fragments that this node holds though the ledger places them elsewhere: those
+// that it is taking over, and synced copies of those that have left it. See core/steps/moves.h.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <span>
+
+#include "node/replication/proposer.h"
+#include "node/steps.h"
+#include "store/store.h"
+
+namespace sluice::node {
+
+class Mover {
+ public:
+  struct Pending {
+    bool any = false;                   // So the buffer needs looking at again.
+    bool taking_back = false;           // The ledger has yet to agree.
+    std::uint64_t unspilled_bytes = 0;  // They wait for this node's flash.
+  };
+
+  // `on_settled` is told when the ledger has had its say on a fragment.
+  Mover(const Self& self, const core::Overview& state, store::Store& store, Proposer& proposer,
+        std::function<void(Generation)> on_settled)
+      : self_(self),
+        state_(state),
+        store_(store),
+        proposer_(proposer),
+        on_settled_(std::move(on_settled)) {}
+
+  // Whether so much more could be on its way to this node's flash.
+  [[nodiscard]] bool MayBringToFlash(std::uint64_t bytes) const;
+  // The store has just been given the fragment.
+  void TakeOver(const core::Buffer& buffer, const FragmentId& id);
+  [[nodiscard]] bool IsTakingOver(const FragmentId& id) const {
+    return proposed_.contains(id) || awaiting_flash_.contains(id);
+  }
+  // Adopts, keeps or drops each. They are all that the store has of the buffer's committed puts
+  // and should not, apart from those that are being rebuilt.
+  Pending Settle(const core::Buffer& buffer, std::span<const store::HeldFragment> foreign);
+  void Forget(Generation generation);
+
+ private:
+  // Returns whether the fragment is still being taken over.
+  bool GoOnTakingOver(const core::Buffer& buffer, const store::HeldFragment& fragment);
+  void SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment& copy, Pending& pending);
+  void AwaitFlash(const FragmentId& id, std::uint64_t bytes);
+  // Returns the fragments.
+  std::set<FragmentId> StopAwaitingFlash(Generation generation);
+  void Propose(const FragmentId& id, bool on_flash);
+
+  const Self& self_;
+  const core::Overview& state_;
+  store::Store& store_;
+  Proposer& proposer_;
+  std::function<void(Generation)> on_settled_;
+
+  std::map<FragmentId, std::uint64_t> awaiting_flash_;  // With their StoredBytes.
+  std::uint64_t awaiting_bytes_ = 0;
+  std::set<FragmentId> proposed_;
+  // With the map's version. Once is enough, and two nodes might otherwise take turns for ever.
+  std::map<FragmentId, std::uint64_t> taken_back_;
+};
+
+}  // namespace sluice::node
