@@ -77,6 +77,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
         std::clamp(kFirstAnswerMargin * (loop_.Now() - dialled_at_), kLeastPatience, patience_);
   }
   failures_ = 0;
+  silent_.clear();
   const core::Landmark& landmark = reply->landmark;
   if (landmark.index > (landmark.era == seen_.era ? seen_.index : 0)) seen_ = landmark;
   if (auto* map = std::get_if<ClusterMap>(&reply->what)) {
@@ -167,6 +168,13 @@ Address GatewayLink::Choose() {
       if (contact != address_) choices.push_back(&contact);
     }
   }
+  // A first answer must come within one call's time, so each contact has its turn before any
+  // repeat.
+  const auto tried = [&](const Address* choice) {
+    return std::ranges::count(silent_, *choice) > 0;
+  };
+  if (std::ranges::all_of(choices, tried)) silent_.clear();
+  std::erase_if(choices, tried);
   return choices.empty() ? address_ : *choices[loop_.Random() % choices.size()];
 }
 
@@ -233,6 +241,7 @@ void GatewayLink::Watch(Duration period) {
   patience_ = std::min(2 * patience_, kMostGatewayPatience);
   patience_changed_at_ = now;
   if (node_) hooks_.on_silent(*node_);
+  if (!ever_answered_) silent_.push_back(address_);
   MoveOn("does not answer");
 }
 

@@ -89,7 +89,8 @@ class GatewayLink final : private io::Receiver {
   wire::Shunning shunning_;
   core::Landmark seen_;
   bool ever_answered_ = false;
-  std::size_t failures_ = 0;  // In a row.
+  std::vector<Address> silent_;  // Until then.
+  std::size_t failures_ = 0;     // In a row.
 
   std::unique_ptr<io::Channel> channel_;
   Address address_;

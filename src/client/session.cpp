@@ -170,13 +170,16 @@ Session::Steps<void> Session::Decide(Tries& tries, wire::Request::What look, Dec
 }
 
 Session::Steps<ClusterStatus> Session::GetStatus(Tries& tries) {
+  std::optional<ClusterStatus> last;
   for (int surveys = 1;; ++surveys) {
     auto asked = Insist<ClusterStatus>(tries, wire::Survey{});
     Result<ClusterStatus> status = co_await asked;
+    if (!status && last && IsRetryable(status.error().code)) co_return std::move(*last);
     // It may be this one node that is cut off.
     if (!status || status->has_quorum || surveys == kSurveysWithoutQuorum || tries.Left() < 3s) {
       co_return status;
     }
+    last = std::move(*status);
     gateway_.MoveOn("has no leader");
   }
 }
