@@ -19,7 +19,7 @@ std::string DefaultRunName() {
 
 Result<wire::ClusterFile> Meeting::Attend(NodeId node, std::uint32_t founders,
                                           const StripePolicy& policy, Timeout timeout) const {
-  const Status met = Retry(timeout, [&]() -> Status {
+  const auto meet = [&]() -> Status {
     const auto cluster = Founded();
     if (cluster) return {};
     if (node != 0 || !IsRetryable(cluster.error().code)) return Fail(cluster.error());
@@ -28,7 +28,8 @@ Result<wire::ClusterFile> Meeting::Attend(NodeId node, std::uint32_t founders,
       return wire::WriteClusterFile(folder_ / kClusterFileName, {wire::NewCredentials(IdPrefix()),
                                                                  policy, std::move(addresses)});
     });
-  });
+  };
+  const Status met = Retry(timeout, meet, /*longest_attempt=*/2s);
   if (!met) return Fail(WhyNotFounded(met.error()));
   return Founded();
 }

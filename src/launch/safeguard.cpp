@@ -31,7 +31,9 @@ std::optional<ClusterStatus> Ask(const Stake& stake) {
   if (const char* const usual = std::getenv("SLUICE_CLUSTER")) files.emplace_back(usual);
   const auto file = std::ranges::find_if(
       files, [&](const fs::path& path) { return NamesCluster(path, stake.cluster_id); });
-  return file != files.end() ? AskCluster(*file, stake.cluster_id) : std::nullopt;
+  if (file == files.end()) return std::nullopt;
+  const bool files_cannot_clear = stake.refilled || (stake.nodes.empty() && stake.data.empty());
+  return AskCluster(*file, stake.cluster_id, files_cannot_clear ? kAskPatiently : 1s);
 }
 
 // Every step needs each node that is a member, if only for its copy of the ledger: a salvage keeps
@@ -159,10 +161,12 @@ Verdict ExamineFiles(const Stake& stake) {
   return {std::move(holdings)};
 }
 
-std::optional<ClusterStatus> AskCluster(const fs::path& cluster_file, std::string_view cluster_id) {
+std::optional<ClusterStatus> AskCluster(const fs::path& cluster_file, std::string_view cluster_id,
+                                        Timeout patience) {
   if (!NamesCluster(cluster_file, cluster_id)) return std::nullopt;
-  auto status = Client::Connect({.cluster_file = cluster_file, .connect_timeout = 1s})
-                    .and_then([](const Client& client) { return client.GetStatus(3s); });
+  auto status =
+      Client::Connect({.cluster_file = cluster_file, .connect_timeout = patience})
+          .and_then([&](const Client& client) { return client.GetStatus(patience + 2s); });
   // The client follows the file, which a new run may have replaced meanwhile.
   if (!status || !NamesCluster(cluster_file, cluster_id)) return std::nullopt;
   return std::move(*status);

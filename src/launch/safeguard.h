@@ -45,8 +45,12 @@ struct Verdict {
 // Without asking.
 [[nodiscard]] Verdict ExamineFiles(const Stake& stake);
 
-// What a cluster says of itself, if any of its nodes answers within moments.
+// For a question that no files can answer instead. A cluster that is down takes all of it.
+inline constexpr Timeout kAskPatiently = std::chrono::seconds(4);
+
+// What a cluster says of itself, if any of its nodes answers within `patience`.
 [[nodiscard]] std::optional<ClusterStatus> AskCluster(const std::filesystem::path& cluster_file,
-                                                      std::string_view cluster_id);
+                                                      std::string_view cluster_id,
+                                                      Timeout patience);
 
 }  // namespace sluice::launch

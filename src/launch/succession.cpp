@@ -172,7 +172,7 @@ class Succession {
   [[nodiscard]] Status CheckIdIsFree() const {
     if (!cluster_ || options_.id < cluster_->founders.size()) return {};
     const fs::path file = options_.Meets() ? options_.shared_dir : options_.cluster_file;
-    const auto status = AskCluster(file, cluster_->credentials.cluster_id);
+    const auto status = AskCluster(file, cluster_->credentials.cluster_id, kAskPatiently);
     if (!status) return {};
     const auto twin = std::ranges::find(status->nodes, options_.id, &NodeStatus::id);
     if (twin == status->nodes.end() || !twin->up) return {};

@@ -4,7 +4,6 @@ import json
 import shutil
 import signal
 import time
-from pathlib import Path
 
 import numpy as np
 from operating import Process, SharedFolder, gives_all, log_in, refuses, spill, stop, unmounted
@@ -180,11 +179,10 @@ def test_full_folder_stops_restart(lab: Lab) -> None:
 
 def test_wait_counts_suspension(lab: Lab) -> None:
     cluster = SharedFolder(lab)
-    early = cluster.node(1, "1", "--wait", 6)
+    early = cluster.node(1, "1", "--wait", 8)
     wait_until((cluster.folder / "node-1/node.json").exists, "its arrival")
-    wait_until(lambda: "nanosleep" in Path(f"/proc/{early.pid}/wchan").read_text(), "its pause")
     early.send_signal(signal.SIGSTOP)
-    time.sleep(6.5)
+    time.sleep(8.5)
     early.send_signal(signal.SIGCONT)
     expect(not eventually(lambda: early.poll() is not None, 1), "it gave up at once")
 

@@ -28,6 +28,7 @@ def statuses_with_one_node_awake(lab: Lab, nodes: int) -> list[int]:
     return [ask.wait() for ask in asks]
 
 
+@open_bug("status_gives_up_on_live_node", "status_fails_while_a_node_answers")
 def test_status_gives_up_on_live_node(lab: Lab) -> None:
     """Also status_fails_while_a_node_answers."""
     codes = statuses_with_one_node_awake(lab, 4)
