@@ -22,6 +22,7 @@ Only the chosen ones were built, apart from the last row.
 
 So a stream is put in doubt only on evidence that it had a past: its first step is not 0, or it is closed without any. A reader of a lost
 stream whose writers never return gets `not_yet`, with the cause. That is what is left of `lost_voters_hide_streams`.
+A first step of 1 is judged by what follows it, since writers that swap pairs of steps, as some in the history check do, begin so.
 
 ## Two traps
 

@@ -114,8 +114,10 @@ void SalvageRecord(const State& state, Stream& stream) {
 void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step) {
   const bool closed_unused = stream.loss && stream.loss->resumed_at == kNotBegun;
   if (closed_unused && step) stream.loss->resumed_at = step;
-  if (!state.may_lack_streams || stream.loss || stream.End() > 0 || step == 0) return;
-  NoteLoss(stream, {.last_epoch = stream.epoch(), .resumed_at = step.value_or(kNotBegun)});
+  // Step 1 may only have overtaken step 0, so it is judged by what follows it.
+  if (!state.may_lack_streams || stream.loss || stream.End() > 2 || step == 1) return;
+  const Step first = std::min(step.value_or(kNotBegun), LowestStep(stream).value_or(kNotBegun));
+  if (first > 0) NoteLoss(stream, {.last_epoch = stream.epoch(), .resumed_at = first});
 }
 
 Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step) {

@@ -29,7 +29,7 @@ def test_k01_wiped_nodes_silent(lab: Lab, note: str) -> None:
     else:
         cluster.wipe(0, 1, 2)
     cluster.start_all()
-    cluster.put(1, b"the producer goes on")
+    cluster.put(2, b"the producer goes on")
 
     expect(cluster.sluice("next", "s", "--consumer", 0).code == 6, "step 0 was passed over")
     status = cluster.status()

@@ -98,6 +98,10 @@ TEST_P(FoundingsTest, AFoundingAnewTellsReadersOfWhatWritersDoNotWriteAgain) {
   user().Put(user().OpenWriter("whole"), 0);
   EXPECT_TRUE(Ok(Hear(User::OpenReader("whole"))));
 
+  const User::WriterPtr swapping = user().OpenWriter("swapped");
+  for (const Step step : {1, 0, 2}) user().Put(swapping, step);
+  EXPECT_TRUE(Ok(Hear(User::OpenReader("swapped"))));
+
   user().Close(user().OpenWriter("finished"));
   EXPECT_TRUE(FailsWith(Hear(User::OpenReader("finished")), Code::kDataLost));
 
@@ -140,7 +144,9 @@ TEST_P(FoundingsTest, ASalvageFromACopyThatKnowsNoStreamPassesOverNoStep) {
   Wipe(voters);
   PowerUp();
   NewUser();
-  user().Put(user().OpenWriter("late"), 1);
+  const User::WriterPtr writer = user().OpenWriter("late");
+  user().Put(writer, 1);
+  user().Close(writer);
   EXPECT_TRUE(FailsWith(Next(User::OpenReader("late")), Code::kDataLost));
 }
 
