@@ -80,6 +80,7 @@ std::string WhyHeld(const BufferStatus& buffer) {
     case BufferState::kWaiting:
       return "has no room yet: " + Escaped(buffer.waiting_for);
     case BufferState::kFilling:
+      if (!buffer.waiting_for.empty()) return "makes puts wait: " + Escaped(buffer.waiting_for);
       return "is waiting for " + NameProducers(buffer.missing, buffer.missing_count);
     case BufferState::kIncomplete:
       return fmt::format("is overdue, and lacks {}: restart what is missing, or `sluice abort` it",

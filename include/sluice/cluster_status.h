@@ -100,7 +100,7 @@ struct BufferStatus {
   std::uint32_t missing_count = 0;
   std::vector<MissingRank> missing;
   std::vector<LaggingGroup> lagging;
-  std::string waiting_for;  // Why a waiting buffer has no room, in words.
+  std::string waiting_for;  // Why puts to it wait for room, if they do, in words.
   // Nodes that hold part of it, and are silent, removed, rebuilding or checking their flash.
   std::vector<std::uint32_t> absent_nodes{};
   bool stranded = false;      // Parity does not cover them, so it may be unreadable for now.

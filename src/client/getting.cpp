@@ -31,12 +31,12 @@ Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target
   co_return got;
 }
 
-Session::Steps<void> Session::GetInParts(Tries& tries, const StepPtr& step, Targets pieces) {
+Session::Steps<void> Session::GetInParts(Tries& tries, const StepPtr& step, Targets pieces,
+                                         std::size_t part_size) {
   Status got;
   while (got && !pieces.empty()) {
     std::vector<Target> part;
-    for (; !pieces.empty() && part.size() < gateway_.max_request_items();
-         pieces = pieces.subspan(1)) {
+    for (; !pieces.empty() && part.size() < part_size; pieces = pieces.subspan(1)) {
       part.push_back(*pieces.front().piece);
     }
     auto getting = Get(tries, step, std::move(part));
@@ -48,20 +48,33 @@ Session::Steps<void> Session::GetInParts(Tries& tries, const StepPtr& step, Targ
 Session::Steps<void> Session::GetBoxes(Tries& tries, const StepPtr& step, Targets pieces) {
   const Arranged<Target> targets = Arrange(pieces);
   if (targets.layout.size() > gateway_.max_request_items()) {
-    co_return co_await GetInParts(tries, step, pieces);
+    co_return co_await GetInParts(tries, step, pieces, gateway_.max_request_items());
   }
+  std::size_t part_size = 0;
   auto fetched = Fetch(tries, step->reader->stream, step->index,
-                       [&] { return PrepareBoxes(tries, *step, targets); });
-  co_return co_await fetched;
+                       [&] { return PrepareBoxes(tries, *step, targets, part_size); });
+  const Status got = co_await fetched;
+  if (part_size == 0) co_return got;
+  co_return co_await GetInParts(tries, step, pieces, part_size);
 }
 
 Session::Steps<transfer::GetJob> Session::PrepareBoxes(Tries& tries, StepState& step,
-                                                       const Arranged<Target>& targets) {
+                                                       const Arranged<Target>& targets,
+                                                       std::size_t& part_size) {
+  // About as many as a reader can keep for its next step. They take some 300 MB to carry out.
+  constexpr std::size_t kMostMatches = 512 * kKiB;
   PastPlans& past_plans = step.reader->past_plans;
   const auto past = past_plans.Find(*step.schema, targets.layout);
-  auto located = Locate(tries, step, targets.layout, past->layouts);
+  auto located = Locate(tries, step, targets.layout, past->layouts, kMostMatches);
   Result<core::Plan> plan = co_await located;
   if (!plan) co_return Fail(plan.error());
+  if (plan->rest) {
+    for (const core::Patch& patch : std::span(targets.layout).first(plan->rest->wanted)) {
+      part_size += patch.arrays;
+    }
+    part_size = DivideUp(part_size, 4);
+    co_return Fail(Code::kTooLarge, "the get must be planned in parts");
+  }
   if (!std::exchange(step.read, true)) past_plans.NoteFirstGet(targets.layout, *plan);
   Result<transfer::GetJob> job =
       PrepareGet(*step.schema, targets, *plan, plan->as_before ? past->Reuse() : plan->matches);
@@ -73,7 +86,7 @@ Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
                                         std::shared_ptr<KnownCut> known, Targets pieces) {
   const ListedGet get(std::move(known), pieces);
   if (get.boxes().size() > gateway_.max_request_items()) {
-    co_return co_await GetInParts(tries, step, pieces);
+    co_return co_await GetInParts(tries, step, pieces, gateway_.max_request_items());
   }
   auto fetched = Fetch(tries, step->reader->stream, step->index,
                        [&] { return PrepareListed(tries, *step, get); });

@@ -3,6 +3,7 @@
 #include <limits>
 #include <ranges>
 
+#include "client/plan_pages.h"
 #include "client/session.h"
 
 namespace sluice::client {
@@ -275,7 +276,7 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
 
 Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
                                            const core::Layout& wanted,
-                                           std::vector<Digest> past_layouts) {
+                                           std::vector<Digest> past_layouts, std::size_t enough) {
   std::optional<Foreseen> foreseen = std::exchange(step.foreseen, std::nullopt);
   // Whatever this client has done to the step since, the get must reflect.
   if (foreseen && foreseen->wanted == wanted && step.pinned &&
@@ -284,11 +285,17 @@ Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
     co_return std::move(foreseen->plan);
   }
   step.pinned = true;  // The gateway restores a pin that has ended.
-  auto asked = Insist<core::Plan>(tries, wire::Locate{step.reader->stream, step.epoch, step.pin,
-                                                      step.index, wanted, std::move(past_layouts)});
-  Result<core::Plan> plan = co_await asked;
-  step.pinned = true;  // Also if an Unpin has been answered meanwhile.
-  co_return plan;
+  PlanPages pages(wanted);
+  while (!pages.done() && (pages.matches() < enough || pages.finished() == 0)) {
+    auto asked = Insist<core::Plan>(
+        tries, wire::Locate{step.reader->stream, step.epoch, step.pin, step.index,
+                            pages.NextWanted(), std::exchange(past_layouts, {}), pages.bookmark()});
+    Result<core::Plan> page = co_await asked;
+    step.pinned = true;  // Also if an Unpin has been answered meanwhile.
+    if (!page) co_return page;
+    if (Status added = pages.Add(*std::move(page)); !added) co_return Fail(added.error());
+  }
+  co_return pages.Take();
 }
 
 Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step) {

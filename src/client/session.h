@@ -161,18 +161,20 @@ class Session {
   Status Describe(StepState& step, wire::Opened& opened);
   // Finds where the consumer left off, for a new reader or one that has met a salvage.
   Steps<core::Outcome> Resume(Tries& tries, ReaderState& reader);
+  // Once it has `enough` matches, and all those of a patch, it leaves the rest.
   Steps<core::Plan> Locate(Tries& tries, StepState& step, const core::Layout& wanted,
-                           std::vector<Digest> past_layouts = {});
+                           std::vector<Digest> past_layouts = {}, std::size_t enough = SIZE_MAX);
   Steps<void> ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch, Step step,
                         LogIndex as_of, std::optional<core::Attempt> read_in = std::nullopt);
 
   // getting.cpp
   using Targets = std::span<const Numbered<Target>>;
-  // For more boxes than a node has room to look up at once.
-  Steps<void> GetInParts(Tries& tries, const StepPtr& step, Targets pieces);
+  // For more boxes than there is room to look up or plan at once.
+  Steps<void> GetInParts(Tries& tries, const StepPtr& step, Targets pieces, std::size_t part_size);
   Steps<void> GetBoxes(Tries& tries, const StepPtr& step, Targets pieces);
+  // If the plan would be too large, it fails, and sets `part_size` to fewer pieces.
   Steps<transfer::GetJob> PrepareBoxes(Tries& tries, StepState& step,
-                                       const Arranged<Target>& targets);
+                                       const Arranged<Target>& targets, std::size_t& part_size);
   Steps<void> GetListed(Tries& tries, const StepPtr& step, std::shared_ptr<KnownCut> known,
                         Targets pieces);
   Steps<transfer::GetJob> PrepareListed(Tries& tries, StepState& step, const ListedGet& get);

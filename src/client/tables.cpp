@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/lists/coverage.h"
+#include "client/plan_pages.h"
 #include "client/session.h"
 
 namespace sluice::client {
@@ -74,12 +75,21 @@ Session::Steps<void> Session::CheckLists(Tries& tries, const WriterState& writer
 
 Session::Steps<core::Plan> Session::Inspect(Tries& tries, wire::Inspect inspect,
                                             Generation generation) {
-  auto asked = Ask<core::Plan>(tries.Left(), std::move(inspect));
-  Result<core::Plan> plan = co_await asked;
-  if (plan && plan->generation != generation) {
-    co_return Fail(Code::kUnavailable, "it was declared afresh during a check of its index lists");
+  const core::Layout wanted = std::move(inspect.wanted);
+  PlanPages pages(wanted);
+  while (!pages.done()) {
+    inspect.wanted = pages.NextWanted();
+    inspect.from = pages.bookmark();
+    auto asked = Ask<core::Plan>(tries.Left(), inspect);
+    Result<core::Plan> page = co_await asked;
+    if (!page) co_return page;
+    if (page->generation != generation) {
+      co_return Fail(Code::kUnavailable,
+                     "it was declared afresh during a check of its index lists");
+    }
+    if (Status added = pages.Add(*std::move(page)); !added) co_return Fail(added.error());
   }
-  co_return plan;
+  co_return pages.Take();
 }
 
 Session::Steps<void> Session::ReadTables(Tries& tries, const Lookup& lookup, KnownCut& known) {

@@ -8,6 +8,7 @@
 #include "client/session.h"
 #include "client/shared_values.h"
 #include "protocol/declaration.h"
+#include "protocol/listing.h"
 #include "transfer/commit.h"
 
 namespace sluice::client {
@@ -43,6 +44,13 @@ std::optional<wire::Parcel> ParcelOf(const WriterState& writer, const PutContent
   if (!Knows(writer, layout)) return std::nullopt;
   auto [bytes, contents] = transfer::Pack(sources.parts);
   return wire::Parcel{seal, layout, contents, std::move(bytes)};
+}
+
+std::optional<wire::Outline> OutlineOf(const PutCall& call) {
+  if (!call.contents || call.contents->layout.empty()) return std::nullopt;
+  const core::Layout& layout = call.contents->layout;
+  const std::uint64_t table_bytes = core::TableBytesOf(layout);
+  return wire::Outline{call.contents->packed.digest, core::BytesOf(layout) - table_bytes};
 }
 
 // The ledger cannot see a put's lists overlap each other, and would take the put.
@@ -220,6 +228,11 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
   if (!grant) co_return Fail(grant.error());
   if (grant->committed) co_return Status();
   if (Status checked = CheckContents(writer, call); !checked) co_return checked;
+  // The grant has only now brought the step's arrays. A second copy of a small put does no harm.
+  if (grant->may_be_repeat && !grant->repeat_only &&
+      core::BytesOf(sources->layout) > max_parcel_bytes_) {
+    co_return co_await Store(tries, writer, call);
+  }
 
   core::Commit commit{call.step, writer.participant, call.seal, grant->generation};
   commit.as_of = grant->index;
@@ -247,8 +260,8 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
 
 Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, PutCall& call,
                                            std::optional<wire::Parcel> parcel) {
-  wire::Begin begin{
-      writer.stream, writer.epoch, {call.step}, writer.participant, std::move(parcel)};
+  wire::Begin begin{writer.stream,      writer.epoch,      {call.step},
+                    writer.participant, std::move(parcel), OutlineOf(call)};
   bool send_body =
       call.schema && (!writer.schema || writer.schema->digest() != call.schema->digest());
   for (;; send_body = true) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/admission/promise.h"
+#include "core/admission/shortfall.h"
 #include "core/budget/metadata.h"
 #include "protocol/declaration.h"
 
@@ -52,9 +54,7 @@ BufferState Buffer::state() const {
   return reservation ? BufferState::kFilling : BufferState::kWaiting;
 }
 
-bool Buffer::MayLeaveMemory() const {
-  return state() == BufferState::kReady || state() == BufferState::kIncomplete;
-}
+bool Buffer::MayLeaveMemory() const { return state() == BufferState::kReady; }
 
 std::optional<std::uint32_t> Buffer::PutAt(Tiling::Slot slot) const {
   return lookups->by_slot.Find(slot, [&](std::uint32_t put) { return puts[put].slot == slot; });
@@ -108,8 +108,14 @@ void State::Touch(const Buffer& buffer) {
 void State::ReckonPromise(Buffer& buffer) {
   const std::uint64_t reserved = buffer.complete() ? 0 : buffer.reservation.value_or(0);
   promised_bytes -= buffer.promised_bytes;
-  buffer.promised_bytes = reserved - std::min(reserved, buffer.stored_bytes);
+  buffer.promised_bytes = RoomToFill(buffer, reserved);
   promised_bytes += buffer.promised_bytes;
+  if (Outgrown(buffer)) changes->room = true;
+  if (reserved == 0 && !IsSuspended(buffer)) PromiseMetadata(buffer, 0);
+}
+
+void State::PromiseMetadata(Buffer& buffer, std::uint64_t bytes) {
+  promised_metadata += bytes - std::exchange(buffer.promised_metadata, bytes);
 }
 
 void State::Reckon(Buffer& buffer) {

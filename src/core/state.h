@@ -67,6 +67,7 @@ struct Records {
   // Kept in step with the above, so that an entry costs no pass over all buffers or streams.
   std::set<Generation> short_of_metadata;
   std::uint64_t promised_bytes = 0;
+  std::uint64_t promised_metadata = 0;
   std::set<std::pair<LogIndex, std::string>> finished_streams;
   Unsaved<std::set<Generation>> line;  // See admission/line.h.
   Unsaved<StepSize> claimed;           // See admission/claims.h.
@@ -86,6 +87,7 @@ struct State : Overview, Records {
   void Reckon(Buffer& buffer);
   // Enough after a change to its stored bytes alone.
   void ReckonPromise(Buffer& buffer);
+  void PromiseMetadata(Buffer& buffer, std::uint64_t bytes);
   // These keep the node's sums in step.
   void GrowShare(Buffer& buffer, NodeId node, std::uint64_t bytes);
   void SetShare(Buffer& buffer, NodeId node, const Share& share);

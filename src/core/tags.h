@@ -52,6 +52,7 @@ struct Tags<core::State> {
     field(31, state.outcomes_hash);
     field(32, state.era_began_at);
     field(33, state.reigns);
+    field(50, state.promised_metadata);
     field(60, state.rearranged_at);
     field(70, state.founded_as);
     field(71, state.other_foundings);
@@ -167,6 +168,8 @@ struct Tags<core::Buffer> {
     field(40, buffer.told_incomplete);
     field(41, buffer.handed_to);
     field(42, buffer.freed_as);
+    field(50, buffer.added_metadata);
+    field(51, buffer.promised_metadata);
     field(60, buffer.reached_flash);
     field(61, buffer.unsynced);
   }

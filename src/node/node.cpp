@@ -69,7 +69,7 @@ class StagingNode final : public Node {
         proposer_(self_, state(), uplink_, feed_),
         repairer_(self_, state(), *io_.repair, *store_),
         keeper_(self_, state(), *store_, feed_, proposer_, repairer_),
-        gateway_(self_, state(), proposer_, feed_),
+        gateway_(self_, state(), proposer_, feed_, [this] { return port_.UnsentBytes(); }),
         surveyor_(self_, state(), peers_, feed_, proposer_),
         lookout_(self_, state(), peers_, feed_),
         port_({self_, state(), peers_, feed_, gateway_, surveyor_, referee_,

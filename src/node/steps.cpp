@@ -16,7 +16,11 @@ bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& pr
 
 }  // namespace
 
-bool Steps::RoomIsWanted() const { return !state_.line->empty() || core::RepairIsCramped(state_); }
+bool Steps::RoomIsWanted() const {
+  return !state_.line->empty() || core::RepairIsCramped(state_) || core::Overpromised(state_);
+}
+
+std::uint64_t Steps::RoomToAdopt() const { return core::RoomToAdopt(state_); }
 
 const core::Buffer* Steps::After(const core::Buffer& buffer) const {
   const auto& live = state_.streams.at(buffer.stream).live;

@@ -26,6 +26,7 @@ class Steps {
   [[nodiscard]] const core::Buffer* After(const core::Buffer& buffer) const;
   // Whether a step or a repair waits for memory.
   [[nodiscard]] bool RoomIsWanted() const;
+  [[nodiscard]] std::uint64_t RoomToAdopt() const;
 
   // All that the ledger alone knows.
   [[nodiscard]] ClusterStatus Describe() const;

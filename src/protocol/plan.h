@@ -1,6 +1,7 @@
 // The ledger's answer to a reader that asks where boxes are.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/checksum.h"
@@ -16,6 +17,15 @@ struct Plan {
     std::uint32_t put = 0;     // index into `puts`
     Patch stored;              // The whole of that put's patch.
   };
+  // Where the matches of one wanted patch go on. Only nodes read it.
+  struct Bookmark {
+    std::uint64_t tiling = 0;
+    std::uint32_t place = 0;
+  };
+  struct Rest {
+    std::uint32_t wanted = 0;  // The first patch that may have more matches.
+    Bookmark from{};
+  };
   Generation generation{};
   std::vector<Placement> puts;
   std::vector<Match> matches;  // In order of `wanted`.
@@ -23,6 +33,9 @@ struct Plan {
   std::vector<Digest> layouts{};
   bool as_before = false;  // The puts have the layouts that the reader named. No matches are sent.
   bool on_flash = false;   // Some of the buffer has left memory.
+  std::optional<Rest> rest{};  // If this is not the last page.
+  bool afresh =
+      false;  // The bookmark no longer holds, so the first patch has all its matches again.
 };
 
 }  // namespace sluice::core

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/plan.h"
 #include "protocol/put_commands.h"
 
 namespace sluice::wire {
@@ -17,6 +18,12 @@ struct Parcel {
   core::SharedValues shared{};
 };
 
+// Enough of a put to tell whether it needs room.
+struct Outline {
+  Digest layout;
+  std::uint64_t bytes = 0;  // Without the table of its index lists.
+};
+
 // Waits for a step's room. Answered by a Grant.
 struct Begin {
   std::string stream;
@@ -24,15 +31,17 @@ struct Begin {
   core::Declare declare;
   Rank participant = 0;
   std::optional<Parcel> parcel{};
+  std::optional<Outline> outline{};  // None for an empty put, or if the arrays are not yet known.
 };
 struct Grant {
   bool needs_body = false;  // As in core::Outcome.
-  // The participant can add nothing. Only a repeat can succeed, so no bytes need be sent.
+  // The put can add nothing. Only a repeat can succeed, so no bytes need be sent.
   bool repeat_only = false;
   Generation generation{};
   LogIndex index = 0;
   std::optional<Declaration> declaration{};  // If the request had none.
   bool committed = false;                    // The parcel is: this is the put's acknowledgement.
+  bool may_be_repeat = false;                // An outline would tell.
 };
 
 // Asks where boxes of a step are, to check its index lists while it fills. Answered by a
@@ -43,6 +52,7 @@ struct Inspect {
   Step step = 0;
   LogIndex index = 0;  // The answer has at least the puts that the step had by then.
   core::Layout wanted;
+  std::optional<core::Plan::Bookmark> from{};  // For a later page.
 };
 
 // A try will never be committed. Left to linger, its fragments would take the room that was

@@ -65,7 +65,8 @@ struct Locate {
   core::Pin pin;
   LogIndex index = 0;  // A replica that lagged behind this would pass a put off as a hole.
   core::Layout wanted;
-  std::vector<Digest> past_layouts{};  // Of an earlier plan that covered `wanted`.
+  std::vector<Digest> past_layouts{};          // Of an earlier plan that covered `wanted`.
+  std::optional<core::Plan::Bookmark> from{};  // For a later page.
 };
 
 }  // namespace sluice::wire

@@ -187,14 +187,18 @@ TEST_F(Spill, MakesRoomOutOfAStepOnlyOnceItsReaderLetsGoOrDies) {
   EXPECT_TRUE(Ok(large.Consume(0, 2)));
 }
 
-TEST_F(Spill, ParksADeadProducersStepWhichOpensWhenItReturns) {
+TEST_F(Spill, KeepsADeadProducersStepInMemoryWhileNewerOnesLeave) {
   StartWith();
   Flow dead = NewFlow({.bytes = 16 * kMiB, .producers = 4, .fill_timeout = 1s});
   for (const Rank rank : {0, 1, 2}) Must(dead.Put(0, rank));
   ASSERT_TRUE(WasKilled(RunRank(dead.spec(), 3, {{Verb::kAttach}, {Verb::kDie}})));
   ASSERT_TRUE(FailsWith(dead.reader().Open(0, kPatience), Code::kIncomplete, "rank 3"));
   Must(dead.Produce(1, 8));
-  AwaitEvicted(dead, 0);
+  const std::vector<BufferStatus> steps = GetStatus().buffers;
+  EXPECT_EQ(steps.front().flash_bytes, 0);
+  EXPECT_GT(steps.front().memory_bytes, steps.front().written_bytes);
+  EXPECT_TRUE(std::ranges::any_of(
+      steps, [](const BufferStatus& step) { return step.memory_bytes < step.written_bytes; }));
 
   EXPECT_TRUE(Succeeded(RunRank(dead.spec(), 3, {{Verb::kPut}})));
   EXPECT_TRUE(Ok(dead.Consume(0, 8)));

@@ -2,6 +2,7 @@
 // replica is restored from snapshots along the way, and must end up the same.
 #include "core/ledger.h"
 #include "core/membership/membership.h"
+#include "core/steps/plans.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/views.h"
 #include "fuzz/target.h"

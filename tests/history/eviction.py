@@ -5,36 +5,15 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from .liveness import troubled_times
-from .order import Moment
 from .record import Call, Record
 from .safety import OPENS, RELEASES, sightings
 
 
 def filling_steps_stay_in_memory(record: Record) -> Iterator[str]:
-    """A step that has turned incomplete may be spilled, and may then resume filling."""
-    for moment, buffer, puts in sightings(record):
-        spilled = buffer["state"] == "filling" and buffer["flash_bytes"]
-        if spilled and not (puts and _may_have_been_incomplete(record, puts, moment)):
+    """Also one that has turned incomplete, or has lost its room."""
+    for moment, buffer, _ in sightings(record):
+        if buffer["state"] in ("waiting", "filling", "incomplete") and buffer["flash_bytes"]:
             yield f"{moment}: {buffer} was spilled while it was being filled"
-
-
-def _may_have_been_incomplete(record: Record, puts: list[Call], now: Moment) -> bool:
-    """That takes a fill timeout since the step began, or since some participant's last word."""
-    stream = record.streams[puts[0].rank.stream]
-    timeout = stream.fill_timeout_ms / 1000
-    begun = min(record.order.earliest(put.invoked, now.machine) for put in puts)
-    if now.seconds - begun >= timeout:
-        return True
-    heard_lately = {
-        call.rank
-        for call in record.calls
-        if call.ok
-        and call.rank.stream == stream.name
-        and not call.rank.group
-        and record.order.earliest(call.invoked, now.machine) > now.seconds - timeout
-        and record.order.latest(call.invoked, now.machine) <= begun
-    }
-    return len(heard_lately) < stream.participants
 
 
 def open_steps_stay_in_memory(record: Record) -> Iterator[str]:

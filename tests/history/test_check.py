@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from .example import LAST_SECOND, PRODUCERS, STREAM, DoctoredHistory, ns
+from .example import LAST_SECOND, STREAM, DoctoredHistory, ns
 
 
 class CheckTest(DoctoredHistory):
@@ -119,9 +119,6 @@ class CheckTest(DoctoredHistory):
 
     def test_spilled_while_filling(self) -> None:
         self.history.show_buffer(1, state="filling", flash_bytes=4)
-        self.assert_violates()
-        for who in PRODUCERS:
-            self.history.call(f"{who} attach", who, "attach", 0.8)
         self.assert_violates("filling_steps_stay_in_memory")
 
     def test_evicted_while_open(self) -> None:

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "core/steps/views.h"
+#include "core/steps/plans.h"
 #include "core/streams/streams.h"
 #include "migration/migration.h"
 #include "migration/stored.h"

@@ -172,15 +172,10 @@ void Checker::CheckWriters(const std::string& name, const core::Stream& stream) 
 void Checker::CheckEviction(const core::Buffer& before, const core::Buffer& after,
                             bool next_entry) {
   if (EvictedBytes(after) <= EvictedBytes(before)) return;
-  const auto filling = [](const core::Buffer& buffer) {
-    return !buffer.complete() && !buffer.expired;
-  };
   const bool read = after.complete() && std::ranges::any_of(after.pins, [&](const auto& pin) {
                       return next_entry || (before.complete() && before.pins.contains(pin.first));
                     });
-  const bool filled =
-      filling(after) && (next_entry || (filling(before) && before.progress == after.progress));
-  report_.Require(!read && !filled, "eviction rule: {} was evicted while it was being {}",
+  report_.Require(!read && after.complete(), "eviction rule: {} was evicted while it was being {}",
                   after.Name(), read ? "read" : "filled");
 }
 

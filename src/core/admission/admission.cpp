@@ -5,52 +5,16 @@
 
 #include "core/admission/claims.h"
 #include "core/admission/line.h"
+#include "core/admission/promise.h"
 #include "core/admission/room.h"
+#include "core/admission/shortfall.h"
+#include "core/admission/victims.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
 #include "core/streams/order.h"
 
 namespace sluice::core {
 namespace {
-
-// Repair, and a step that is read next, may take the room of any buffer that is on flash.
-enum class Need : std::uint8_t { kBacklog, kVital };
-
-// Takes the buffer that will be read last out of memory, on the nodes that have it on flash.
-bool EvictOne(State& state, Need need) {
-  Buffer* victim = nullptr;
-  std::tuple<bool, bool, bool> best;
-  for (auto& [generation, buffer] : state.buffers) {
-    const auto shares = std::views::values(buffer.shares);
-    const bool offered =
-        need == Need::kVital ? buffer.spill_order != 0 : buffer.OfferedForEviction();
-    if (!offered || !buffer.MayLeaveMemory() || buffer.lasting_from > state.on_disk ||
-        std::ranges::none_of(shares, &Share::evictable)) {
-      continue;
-    }
-    // Stripes need room on nearly every node, so half a buffer is of little use. An incomplete
-    // buffer may never be read at all, and one that some nodes have evicted is slow to read anyway.
-    const auto copied = [](const Share& share) { return share.spilled == share.bytes; };
-    const std::tuple merit(std::ranges::all_of(shares, copied), !buffer.complete(),
-                           buffer.evicted());
-    if (merit >= best) std::tie(victim, best) = std::pair(&buffer, merit);
-  }
-  if (victim == nullptr) return false;
-  for (const auto& [node, share] : victim->shares) {
-    state.SetShare(*victim, node, {share.bytes, share.spilled, share.spilled});
-  }
-  victim->stays_in_memory = false;
-  state.changes->evicted.insert(victim->generation);
-  return true;
-}
-
-void SetReservation(State& state, Buffer& buffer, std::optional<std::uint64_t> bytes) {
-  buffer.reservation = bytes;
-  if (bytes) ++buffer.progress;
-  state.Reckon(buffer);
-  state.Touch(buffer);
-  UpdateLine(state, state.streams.at(buffer.stream));
-}
 
 bool IsUnused(const Buffer& buffer) {
   return buffer.reservation && buffer.puts.empty() && !buffer.complete();
@@ -81,7 +45,8 @@ std::int64_t RoomToReadAhead(const State& state, const Stream& stream) {
 // holds for the rest of them, so thousands may wait at little cost.
 class Round {
  public:
-  explicit Round(State& state) : state_(state) {}
+  Round(State& state, Victims& vital, Victims& offered)
+      : state_(state), vital_(vital), offered_(offered) {}
 
   bool AdmitDue(Buffer& buffer) { return WithLoan(buffer, &Round::FindRoomForDue); }
   bool AdmitBacklog(Buffer& buffer) { return WithLoan(buffer, &Round::FindRoomForBacklog); }
@@ -89,7 +54,8 @@ class Round {
  private:
   // A step's records and its fragments are admitted together, or neither is.
   bool WithLoan(Buffer& buffer, bool (Round::*find_room)(Buffer&, std::int64_t)) {
-    const std::int64_t need = ReservationFor(state_, buffer);
+    if (IsSuspended(buffer)) return false;
+    const std::int64_t need = RoomToAdmit(state_, buffer);
     const std::uint64_t before = state_.loan_bytes;
     SetLoan(state_, LoanToFill(state_, buffer, need));
     raised_loan_ = state_.loan_bytes > before;
@@ -98,6 +64,7 @@ class Round {
       return false;
     }
     SetReservation(state_, buffer, need);
+    state_.PromiseMetadata(buffer, MetadataToFill(state_, buffer));
     claims_.reset();
     return true;
   }
@@ -106,7 +73,8 @@ class Round {
 
   bool FindRoomForDue(Buffer& buffer, std::int64_t need) {
     while (FreeRoom(state_).all < need || Uncovered()) {
-      if (!Evict(Need::kVital) && !RevokeFor(buffer)) return false;
+      claims_.reset();
+      if (!vital_.EvictOne() && !RevokeFor(buffer)) return false;
     }
     // Newer steps that were only declared must not fill the room of one that may come before.
     const Stream& own = state_.streams.at(buffer.stream);
@@ -121,19 +89,19 @@ class Round {
 
   bool FindRoomForBacklog(Buffer& buffer, std::int64_t need) {
     if (!HasMetadataRoomToFill(state_, buffer)) return false;
-    for (Room room = FreeRoom(state_);
-         room.safe < need || !LeavesHeadroom(buffer, room.all - need) || Uncovered();
-         room = FreeRoom(state_)) {
-      if (!Evict(Need::kBacklog)) return false;
+    const auto fits = [&] {
+      const Room room = FreeRoom(state_);
+      return room.safe >= need && LeavesHeadroom(buffer, {room.safe - need, room.all - need}) &&
+             !Uncovered();
+    };
+    // An eviction can only raise a claim, so the claims are added up again only when it may fit.
+    while (!fits()) {
+      if (!offered_.EvictOne()) return false;
+      while (!fits() && offered_.EvictOne()) {
+      }
+      claims_.reset();
     }
     return true;
-  }
-
-  // Vital needs come first in a round, and a search that fails for one would fail for a backlog.
-  bool Evict(Need need) {
-    may_evict_ = may_evict_ && EvictOne(state_, need);
-    if (may_evict_) claims_.reset();
-    return may_evict_;
   }
 
   bool RevokeFor(const Buffer& claimant) {
@@ -143,16 +111,18 @@ class Round {
   }
 
   // Whether `spare` is enough for what would come before a backlog's buffer.
-  bool LeavesHeadroom(const Buffer& buffer, std::int64_t spare) {
-    if (spare < RoomToReadAhead(state_, state_.streams.at(buffer.stream))) return false;
-    if (spare >= MostHeadroom(state_)) return true;
+  bool LeavesHeadroom(const Buffer& buffer, const Room& spare) {
+    if (spare.all < RoomToReadAhead(state_, state_.streams.at(buffer.stream))) return false;
+    if (spare.safe >= MostHeadroom(state_)) return true;
     if (!claims_) claims_.emplace(state_);
-    return spare >= claims_->Headroom(buffer);
+    const Room headroom = claims_->Headroom(buffer);
+    return spare.safe >= headroom.safe && spare.all >= headroom.all;
   }
 
   State& state_;
+  Victims& vital_;
+  Victims& offered_;
   bool raised_loan_ = false;
-  bool may_evict_ = true;
   bool may_revoke_ = true;
   bool may_revoke_for_expired_ = true;
   std::optional<Claims> claims_;
@@ -162,12 +132,14 @@ class Round {
 
 void Admit(State& state) {
   RelieveShortages(state);
-  while (RepairIsCramped(state) && EvictOne(state, Need::kVital)) {
+  Victims vital(state, Need::kVital);
+  Victims offered(state, Need::kBacklog);
+  while (RepairIsCramped(state) && vital.EvictOne()) {
   }
   for (bool admitted = true; admitted;) {
-    admitted = false;
+    admitted = ShareOutShortfall(state, vital);
     const std::vector<Buffer*> line = InLine(state);
-    Round round(state);
+    Round round(state, vital, offered);
     bool due_waits = false;
     for (Buffer* buffer : line) {
       // An expired step would only lose the room again to the one that waits, without end.

@@ -15,14 +15,14 @@ bool MayGoOn(const Stream& stream) {
 
 }  // namespace
 
-Claims::Claims(const State& state) : state_(state), domains_(LiveDomains(state)) {
-  const std::int64_t total = TotalRoom(state);
+Claims::Claims(const State& state)
+    : state_(state), domains_(LiveDomains(state)), total_(TotalRoom(state)) {
   AddUp();
-  if (sum_.step > total) {
+  if (sum_.step > total_) {
     with_idle_ = false;
     AddUp();
   }
-  two_fit_ = 2 * sum_.step <= total;
+  two_fit_ = 2 * sum_.step <= total_;
 }
 
 void Claims::AddUp() {
@@ -41,13 +41,16 @@ std::int64_t Claims::KeptFor(const Stream& stream) const {
   return two_fit_ ? claim.for_two : claim.for_one;
 }
 
-std::int64_t Claims::Headroom(const Buffer& buffer) const {
+Room Claims::Headroom(const Buffer& buffer) const {
   const Stream& stream = state_.streams.at(buffer.stream);
   std::int64_t others = (two_fit_ ? sum_.for_two : sum_.for_one) - KeptFor(stream);
   // Claims that even an empty cluster could not meet must not shut every backlog out for good.
   if (const std::int64_t all = EmptyRoom(state_).all; others > all) others = all - all / 16;
   const std::int64_t step = Of(stream).step;
-  return others + (HasGapBefore(stream, buffer.step) ? step : 0) + (some_unknown_ ? step : 0);
+  if (some_unknown_) others += step;
+  // If the rest of memory cannot hold them and this step, claims can only share the reserve.
+  return {.safe = others + step <= total_ ? others : 0,
+          .all = others + (HasGapBefore(stream, buffer.step) ? step : 0)};
 }
 
 Claim Claims::Of(const Stream& stream) const {
@@ -55,15 +58,18 @@ Claim Claims::Of(const Stream& stream) const {
   const std::int64_t need = ReservationFor(state_.policy, domains_, stream.newest.expected_bytes,
                                            stream.newest.participants);
   std::int64_t before_gap = 0;
+  std::int64_t open = 0;  // Part of that. Its readers may keep it until they have the next.
   std::int64_t after_gap = 0;
   bool gap = false;
   for (const auto& [step, generation] : stream.live) {
-    if (before_gap >= 2 * need || after_gap >= need) break;
+    if ((before_gap >= 2 * need && before_gap - open >= need) || after_gap >= need) break;
     gap = gap || FollowsGap(stream, step);
-    (gap ? after_gap : before_gap) += HeldBy(state_.buffers.at(generation));
+    const Buffer& buffer = state_.buffers.at(generation);
+    (gap ? after_gap : before_gap) += HeldBy(buffer);
+    if (!gap && buffer.state() == BufferState::kReading) open += HeldBy(buffer);
   }
-  return {need, std::max<std::int64_t>(need - before_gap, 0),
-          std::max<std::int64_t>(2 * need - before_gap - std::min(need, after_gap), 0)};
+  const std::int64_t for_one = std::max<std::int64_t>(need - (before_gap - open), 0);
+  return {need, for_one, std::max(2 * need - before_gap - std::min(need, after_gap), for_one)};
 }
 
 void CountClaim(State& state, Stream& stream) {

@@ -8,6 +8,7 @@
 // stream that nobody has opened has no claim: its first step gets the reserve for a node's loss.
 #pragma once
 
+#include "core/admission/room.h"
 #include "core/state.h"
 
 namespace sluice::core {
@@ -25,8 +26,9 @@ class Claims {
 
   // What other streams' backlogs leave to this one.
   [[nodiscard]] std::int64_t KeptFor(const Stream& stream) const;
-  // What must still be free once a backlog has taken this buffer on.
-  [[nodiscard]] std::int64_t Headroom(const Buffer& buffer) const;
+  // What must still be free once a backlog has taken this buffer on. Other streams' room is apart
+  // from the reserve for a node's loss, which repair may take, and a second step may not.
+  [[nodiscard]] Room Headroom(const Buffer& buffer) const;
 
  private:
   void AddUp();
@@ -34,6 +36,7 @@ class Claims {
 
   const State& state_;
   std::size_t domains_;
+  std::int64_t total_;
   Claim sum_;
   bool with_idle_ = true;
   bool two_fit_ = false;       // Memory holds two steps of every stream.

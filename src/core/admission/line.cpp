@@ -21,6 +21,14 @@ void UpdateLine(State& state, Stream& stream) {
   }
 }
 
+void SetReservation(State& state, Buffer& buffer, std::optional<std::uint64_t> bytes) {
+  buffer.reservation = bytes;
+  if (bytes) ++buffer.progress;
+  state.Reckon(buffer);
+  state.Touch(buffer);
+  UpdateLine(state, state.streams.at(buffer.stream));
+}
+
 std::vector<Buffer*> InLine(State& state) {
   std::vector<Buffer*> line;
   for (const Generation generation : state.line.value) {

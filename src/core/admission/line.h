@@ -11,6 +11,8 @@ namespace sluice::core {
 
 // After one of the stream's steps is declared or freed, or gains or loses its room.
 void UpdateLine(State& state, Stream& stream);
+// Gives the buffer its room, or takes that away.
+void SetReservation(State& state, Buffer& buffer, std::optional<std::uint64_t> bytes);
 // The longest-waiting first, but expired ones last.
 [[nodiscard]] std::vector<Buffer*> InLine(State& state);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 #include <numeric>
 
 namespace sluice::core {
@@ -14,6 +15,7 @@ constexpr std::uint64_t kSlack = 80;
 struct Domain {
   std::int64_t free = 0;
   std::int64_t resident = 0;  // What its loss would bring into the others' memory to stay.
+  std::int64_t nodes = 0;
 };
 
 // The roomiest first.
@@ -28,6 +30,7 @@ std::vector<Domain> Domains(const State& state, Counts counts, bool empty) {
     Domain domain = by_id[node.domain].value_or(Domain{});
     domain.free += static_cast<std::int64_t>(usable - std::min(usable, used));
     domain.resident += static_cast<std::int64_t>(empty ? 0 : node.resident_bytes);
+    ++domain.nodes;
     by_id[node.domain] = domain;
   }
   std::vector<Domain> domains;
@@ -44,6 +47,19 @@ std::uint32_t NarrowData(const StripePolicy& policy, std::size_t domains) {
   return std::max(DataFragmentsFor(policy, domains), 2U) - 1;
 }
 
+// Clients know no sizes. They deal fragments evenly to the nodes that are not full, until too few
+// domains are left for a stripe.
+std::int64_t DealtEvenly(std::span<const Domain> domains, std::int64_t width) {
+  std::vector<std::int64_t> per_node;
+  per_node.reserve(domains.size());
+  for (const Domain& domain : domains) per_node.push_back(domain.free / domain.nodes);
+  const auto last = per_node.begin() + (width - 1);
+  std::ranges::nth_element(per_node, last, std::greater());
+  std::int64_t dealt = 0;
+  for (const Domain& domain : domains) dealt += std::min(domain.free, *last * domain.nodes);
+  return dealt;
+}
+
 // What stripes of `width` can use of these domains. No domain takes more than one fragment of a
 // stripe, so one that is much roomier than the rest cannot be filled.
 std::int64_t Usable(std::span<const Domain> domains, std::int64_t width) {
@@ -56,7 +72,7 @@ std::int64_t Usable(std::span<const Domain> domains, std::int64_t width) {
     rest -= domain.free;
     --columns;
   }
-  return rest / columns * width;
+  return std::min(rest / columns * width, DealtEvenly(domains, width));
 }
 
 Room RoomIn(const StripePolicy& policy, std::span<const Domain> domains) {
@@ -112,6 +128,12 @@ std::int64_t ReservationFor(const State& state, const Buffer& buffer) {
                         buffer.declaration().participants);
 }
 
+std::uint64_t RoomToAdopt(const State& state) {
+  if (state.promised_bytes == 0) return std::numeric_limits<std::uint64_t>::max();
+  const std::int64_t spare = FreeRoom(state).all;
+  return spare > 0 ? spare / std::ranges::count_if(state.nodes, Live) : 0;
+}
+
 bool RepairIsCramped(const State& state) {
   const auto unsound = [](const Node& node) {
     return node.state() != NodeState::kUp && node.stored_bytes > 0;
@@ -122,6 +144,7 @@ bool RepairIsCramped(const State& state) {
     return Live(node) && node.memory_used() + wanted > node.info.memory_bytes;
   };
   const bool any_unsound = std::ranges::any_of(state.nodes, unsound);
+  if (any_unsound && RoomToAdopt(state) < StoredBytes(state.policy.max_fragment_bytes)) return true;
   return std::ranges::any_of(state.nodes, [&](const Node& node) {
     return (any_unsound || node.repair.lacking) && cramped(node);
   });

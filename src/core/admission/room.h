@@ -27,8 +27,13 @@ struct Room {
                                           std::uint32_t participants);
 [[nodiscard]] std::int64_t ReservationFor(const State& state, const Buffer& buffer);
 
-// Fragments are waiting to be moved or rebuilt, and some node is so full that it may be unable to
-// take its part.
+// The admitted steps need more than is free.
+[[nodiscard]] inline bool Overpromised(const State& state) {
+  return state.promised_bytes > 0 && FreeRoom(state).all < 0;
+}
+// How much each node may be taking over from others at once, and leave what is promised to steps.
+[[nodiscard]] std::uint64_t RoomToAdopt(const State& state);
+// Fragments are waiting to be moved or rebuilt, and some node may be unable to take its part.
 [[nodiscard]] bool RepairIsCramped(const State& state);
 // A tenth is left for uneven placement, and for files that are partly dead.
 [[nodiscard]] inline std::uint64_t UsableFlash(const Node& node) {

@@ -6,7 +6,9 @@
 #include "base/text.h"
 #include "core/admission/claims.h"
 #include "core/admission/line.h"
+#include "core/admission/promise.h"
 #include "core/admission/room.h"
+#include "core/admission/shortfall.h"
 #include "core/budget/metadata_room.h"
 #include "core/streams/order.h"
 
@@ -71,7 +73,20 @@ std::string HoldersOfMemory(const State& state) {
 
 }  // namespace
 
+bool Waits::HoldsPuts(const Buffer& buffer) const {
+  if (buffer.complete()) return false;
+  return !buffer.has_room() || overpromised_ || LateStepAtRisk(state_, buffer) != nullptr;
+}
+
 std::string Waits::Why(const Buffer& buffer) {
+  if (const Buffer* late = buffer.has_room() ? LateStepAtRisk(state_, buffer) : nullptr) {
+    return fmt::format("the free memory is kept for the ranks that have yet to seal step {}",
+                       late->step);
+  }
+  if (buffer.has_room()) {
+    return WithHolders(
+        fmt::format("it may need {} more memory than is free", FormatSize(-FreeRoom(state_).all)));
+  }
   const Step oldest = state_.streams.at(buffer.stream).live.begin()->first;
   if (buffer.short_of && oldest == buffer.step) {
     return "the ledger is full; release other steps, or raise the nodes' --memory";
@@ -80,18 +95,27 @@ std::string Waits::Why(const Buffer& buffer) {
     return fmt::format("the queue limit of {} is reached; step {} must be released first",
                        buffer.declaration().queue_limit, oldest);
   }
-  if (buffer.short_of || (oldest != buffer.step && !HasMetadataRoomToFill(state_, buffer))) {
+  if (buffer.short_of ||
+      (oldest != buffer.step && !IsSuspended(buffer) && !HasMetadataRoomToFill(state_, buffer))) {
     return fmt::format("the ledger is full; step {} must be released first", oldest);
   }
   if (oldest == buffer.step && !IsDue(state_, buffer)) {
     return "later steps fill memory, and the rest is kept for the step that a reader opens";
   }
-  const std::int64_t need = ReservationFor(state_, buffer);
-  const std::int64_t free = std::max<std::int64_t>(FreeRoom(state_).safe, 0);
-  std::string why =
-      fmt::format("it needs {} of memory and {} is free{}", FormatSize(need), FormatSize(free),
-                  need <= free ? ", but kept for steps that come first" : "");
+  const bool suspended = IsSuspended(buffer);
+  const std::int64_t need =
+      suspended ? static_cast<std::int64_t>(RoomToFill(buffer, ReservationFor(state_, buffer)))
+                : RoomToAdmit(state_, buffer);
+  const Room room = FreeRoom(state_);
+  const std::int64_t free = std::max<std::int64_t>(suspended ? room.all : room.safe, 0);
+  std::string why = fmt::format("it needs {} {} memory and {} is free{}", FormatSize(need),
+                                suspended ? "more" : "of", FormatSize(free),
+                                need <= free ? ", but kept for steps that come first" : "");
   if (oldest != buffer.step) why += fmt::format("; the oldest unreleased step is {}", oldest);
+  return WithHolders(why);
+}
+
+std::string Waits::WithHolders(const std::string& why) {
   if (!holders_) holders_ = HoldersOfMemory(state_);
   return holders_->empty() ? why : fmt::format("{}; {}", why, *holders_);
 }

@@ -6,6 +6,7 @@
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/streams/order.h"
+#include "core/streams/streams.h"
 
 namespace sluice::core {
 namespace {
@@ -19,14 +20,16 @@ bool IsAffordable(const State& state) { return FreeRoom(state).all >= 0 && LoanI
 // By how much the ledger's own share falls short.
 std::uint64_t Shortfall(const State& state, const Buffer& buffer) {
   const Stream& stream = state.streams.at(buffer.stream);
-  const std::uint64_t puts = FillingMetadata(state, buffer) / 8 * 9;
+  const std::uint64_t puts = MetadataToFill(state, buffer);
   const std::uint64_t tiled = state.tilings.at(buffer.tiling).metadata_bytes;
   const std::uint64_t layouts = std::max(tiled, LeastLayoutsMetadata(buffer.declaration()));
   const std::uint64_t whole = stream.metadata_bytes + buffer.whole_metadata + puts + layouts;
   const std::uint64_t total = state.metadata_bytes + puts + layouts - tiled;
   // A backlog may not use the last eighth of the budget.
-  return std::max(Excess(whole, StepMetadataLimit(state) - state.loan_bytes),
-                  Excess(IsDue(state, buffer) ? total : total / 7 * 8 + 8, OwnBudget(state)));
+  return std::max(
+      Excess(whole, StepMetadataLimit(state) - state.loan_bytes),
+      Excess(IsDue(state, buffer) ? total : (total + state.promised_metadata) / 7 * 8 + 8,
+             OwnBudget(state)));
 }
 
 }  // namespace
@@ -49,9 +52,13 @@ std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need) 
   }
   const std::uint64_t most = Shortfall(state, buffer) > 0 ? MostLoan(state, need) : 0;
   // The last step that was freed is kept to judge retries by, unless its room is needed.
-  while (Shortfall(state, buffer) > 0 && ForgetSpare(state, stream, 1)) {
+  const auto forget_unawaited = [&](std::size_t keep) {
+    return ForgetUnawaited(state, keep) || ShedFinishedStreams(state, stream);
+  };
+  while (Shortfall(state, buffer) > 0 && forget_unawaited(1)) {
   }
-  while (Shortfall(state, buffer) > most && ForgetSpare(state, stream, 0)) {
+  while (Shortfall(state, buffer) > most &&
+         (forget_unawaited(0) || (IsDue(state, buffer) && ForgetSpare(state, stream)))) {
   }
   // Steps that are filling count on the present loan.
   const std::uint64_t in_use =

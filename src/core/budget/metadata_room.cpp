@@ -1,6 +1,10 @@
 #include "core/budget/metadata_room.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/text.h"
+#include "core/admission/promise.h"
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
@@ -21,7 +25,8 @@ std::uint64_t HeldAhead(const State& state, const Stream& stream) {
   std::uint64_t bytes = 0;
   for (auto live = stream.live.upper_bound(*stream.unfinished.begin()); live != stream.live.end();
        ++live) {
-    bytes += state.buffers.at(live->second).whole_metadata;
+    const Buffer& buffer = state.buffers.at(live->second);
+    bytes += buffer.whole_metadata + buffer.promised_metadata;
   }
   return bytes;
 }
@@ -46,22 +51,45 @@ bool ComesFirst(const State& state, const Stream& stream, Step step) {
   return stream.live.empty() || step < stream.live.begin()->first;
 }
 
+// The ledger's records, with those that are promised to other steps, once this one has grown so.
+std::uint64_t TotalWith(const State& state, const Buffer* buffer, std::uint64_t added) {
+  const std::uint64_t own = buffer != nullptr ? buffer->promised_metadata : 0;
+  return state.metadata_bytes + state.promised_metadata - own + added;
+}
+
+bool IsNextToFinish(const Stream& stream, const Buffer* buffer) {
+  return buffer != nullptr && buffer->reservation && *stream.unfinished.begin() == buffer->step;
+}
+
+// How far a stream's first unfinished step may fill the ledger, if it is not the oldest.
+std::uint64_t FinishingLimit(const State& state) { return MetadataBudget(state) / 64 * 59; }
+
+bool IsTooFarAhead(const State& state, const Stream& stream, Step step, const Growth& growth) {
+  return !stream.unfinished.empty() && *stream.unfinished.begin() < step &&
+         !FitsJustAhead(state, stream, step, growth) &&
+         HeldAhead(state, stream) + growth.whole > AheadLimit(state);
+}
+
 bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Growth& growth) {
   const std::uint64_t budget = MetadataBudget(state);
-  const std::uint64_t total = state.metadata_bytes + growth.added;
+  const Buffer* buffer = state.FindLive(stream, step);
+  if (buffer != nullptr && growth.added <= buffer->promised_metadata) {
+    return state.metadata_bytes + growth.added <= budget;
+  }
+  const std::uint64_t total = TotalWith(state, buffer, growth.added);
   if (total <= AheadLimit(state)) return true;
   // It leaves an eighth to other streams, and half to an earlier step that may yet turn up.
   if (total > budget / 2 && HasGapBefore(stream, step)) return false;
-  if (total <= budget - budget / 16 && FitsJustAhead(state, stream, step, growth)) return true;
-  if (total > budget - budget / 8) return false;
-  const bool ahead = !stream.unfinished.empty() && *stream.unfinished.begin() < step;
-  return !ahead || HeldAhead(state, stream) + growth.whole <= AheadLimit(state);
+  if (IsNextToFinish(stream, buffer)) return total <= FinishingLimit(state);
+  if (total <= budget / 64 * 58 && FitsJustAhead(state, stream, step, growth)) return true;
+  return total <= budget - budget / 8 && !IsTooFarAhead(state, stream, step, growth);
 }
 
-bool ForgetOldestRemembered(State& state, std::size_t keep) {
-  if (state.remembered.size() <= keep) return false;
-  ForgetRemembered(state, state.remembered.begin()->first);
-  return true;
+// Its late ranks may start again from some steps back.
+bool AwaitsRepeats(const State& state, const Stream& stream) {
+  if (stream.unfinished.empty()) return false;
+  return stream.unfinished.size() > 2 || !stream.lost.empty() ||
+         state.FindLive(stream, *stream.unfinished.begin())->expired;
 }
 
 // What the step would cost, with all that it refers to and its stream's writers. One that is not
@@ -146,10 +174,27 @@ Status CheckMetadataRoom(const State& state, const std::string& name, const Stre
               NameOf(name, step));
 }
 
-bool HasMetadataRoomToFill(const State& state, const Buffer& buffer) {
+std::uint64_t MetadataToFill(const State& state, const Buffer& buffer) {
+  const Buffer* model = ModelFor(state, buffer);
+  const std::uint64_t like_model =
+      model != nullptr ? model->puts_metadata + ForeseenRest(*model, model->puts_metadata) : 0;
   // An eighth more, for uneven puts and for the readers that pin it meanwhile.
-  const std::uint64_t puts = FillingMetadata(state, buffer) / 8 * 9;
+  return std::max(FillingMetadata(state, buffer), like_model) / 8 * 9;
+}
+
+bool HasMetadataRoomToFill(const State& state, const Buffer& buffer) {
+  const std::uint64_t puts = MetadataToFill(state, buffer);
   return BacklogMayAdd(state, state.streams.at(buffer.stream), buffer.step, {puts, puts});
+}
+
+void SpendPromise(State& state, const Stream& stream, Buffer& buffer, std::uint64_t added) {
+  buffer.added_metadata += added;
+  std::uint64_t promise = Excess(buffer.promised_metadata, added);
+  if (IsNextToFinish(stream, &buffer)) {
+    const std::uint64_t free = Excess(FinishingLimit(state), TotalWith(state, &buffer, 0));
+    promise = std::max(promise, std::min(ForeseenRest(buffer, buffer.added_metadata), free));
+  }
+  state.PromiseMetadata(buffer, promise);
 }
 
 Status MakeRoomForWriter(State& state, const Stream& stream) {
@@ -165,7 +210,7 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
                 stream.writers.size());
   }
   while (state.metadata_bytes + kLeasePageMetadata > MetadataBudget(state)) {
-    if (ForgetSpare(state, stream, 0)) continue;
+    if (ForgetSpare(state, stream)) continue;
     const bool awaited =
         !stream.unfinished.empty() && stream.writers.size() < stream.newest.participants;
     if (awaited && borrow()) continue;
@@ -176,8 +221,22 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
   return {};
 }
 
-bool ForgetSpare(State& state, const Stream& stream, std::size_t keep) {
-  return ForgetOldestRemembered(state, keep) || ShedFinishedStreams(state, stream);
+bool ForgetSpare(State& state, const Stream& stream) {
+  if (state.remembered.empty()) return ShedFinishedStreams(state, stream);
+  if (!ForgetUnawaited(state, 0)) ForgetRemembered(state, state.remembered.begin()->first);
+  return true;
+}
+
+bool ForgetUnawaited(State& state, std::size_t keep) {
+  // So that a search in vain is short, however many streams have late ranks.
+  constexpr std::size_t kMostLooks = 64;
+  const std::size_t looks = std::min(Excess(state.remembered.size(), keep), kMostLooks);
+  for (const auto& [generation, buffer] : std::views::take(state.remembered, looks)) {
+    if (AwaitsRepeats(state, state.streams.at(buffer.stream))) continue;
+    ForgetRemembered(state, generation);
+    return true;
+  }
+  return false;
 }
 
 bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growth& growth) {
@@ -190,11 +249,13 @@ bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growt
            Borrow(state, growth.added, NeedOf(state, stream, step));
   };
   if (ComesFirst(state, stream, step)) {
-    return ForgetSpare(state, stream, 0) || borrow() || PruneTilings(state, stream);
+    return ForgetSpare(state, stream) || borrow() || PruneTilings(state, stream);
   }
-  // A backlog can wait, so the last step that was freed stays to judge retries by.
-  const bool full = state.metadata_bytes + growth.added > MetadataBudget(state) / 8 * 7;
-  return ForgetOldestRemembered(state, 1) || (full && borrow());
+  const std::uint64_t total = TotalWith(state, state.FindLive(stream, step), growth.added);
+  const bool full = total > MetadataBudget(state) / 8 * 7;
+  // A backlog can wait, so it forgets nothing in vain, and the last step that was freed stays.
+  if (IsTooFarAhead(state, stream, step, growth)) return full && borrow();
+  return ForgetUnawaited(state, 1) || (full && borrow());
 }
 
 bool TryOverdraw(State& state, const Buffer& buffer, const Growth& growth) {

@@ -4,11 +4,14 @@
 //
 //   One step, with its stream's writers  The loan, and three quarters of the rest.
 //   A stream's oldest step               All that is left: see also TryOverdraw.
+//   A new stream's first step            Until 60/64 are used.
+//   Any admitted step                    What it was promised. Below, that counts as used.
+//   A stream's first unfinished step     Until 59/64 are used.
 //   A backlog                            Until seven eighths are used, or half if an earlier step
 //                                        may still be declared.
 //   Steps ahead of an unfinished one     A quarter between them, without the loan. Past that, the
 //                                        first may take an eighth, the second a 24th, the third a
-//                                        48th, and so on.
+//                                        48th, and so on, until 58/64 are used.
 #pragma once
 
 #include "core/state.h"
@@ -27,13 +30,21 @@ namespace sluice::core {
 // with kTooLarge if waiting would not help.
 [[nodiscard]] Status CheckMetadataRoom(const State& state, const std::string& name,
                                        const Stream& stream, Step step, const Growth& growth);
-// Whether a backlog may take on this buffer, whose puts should then seldom have to wait.
+// What a buffer is promised for its puts when it is admitted,
+[[nodiscard]] std::uint64_t MetadataToFill(const State& state, const Buffer& buffer);
+// and whether a backlog may promise that.
 [[nodiscard]] bool HasMetadataRoomToFill(const State& state, const Buffer& buffer);
+// For a put that has been recorded. If the step's puts cost more than was foreseen, it keeps more
+// for the rest of them, as far as that is free.
+void SpendPromise(State& state, const Stream& stream, Buffer& buffer, std::uint64_t added);
 [[nodiscard]] Status MakeRoomForWriter(State& state, const Stream& stream);
 
-// Forgets a freed step, if more than `keep` are remembered, or else finished streams other than
-// this one. False if there is nothing to forget.
-bool ForgetSpare(State& state, const Stream& stream, std::size_t keep);
+// Forgets a freed step, or else finished streams other than this one. False if there is nothing to
+// forget.
+bool ForgetSpare(State& state, const Stream& stream);
+// Forgets a freed step other than the last `keep`, unless its stream has late ranks, which may yet
+// repeat their puts of it. False if there is none.
+bool ForgetUnawaited(State& state, std::size_t keep);
 // Does one thing that brings the step nearer to having room: it forgets, borrows or prunes. False
 // if nothing is left to do. No live buffer is freed, and `stream` stays.
 bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growth& growth);

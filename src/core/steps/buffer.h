@@ -83,8 +83,8 @@ struct Buffer {
   Digest declared;
   std::uint64_t expected_bytes = 0;
 
-  std::optional<std::uint64_t> reservation;  // Set once admitted.
-  std::uint64_t promised_bytes = 0;          // The part of it that is still to be filled.
+  std::optional<std::uint64_t> reservation;  // Set while it is admitted.
+  std::uint64_t promised_bytes = 0;          // What it has yet to fill: see admission/promise.h.
   bool expired = false;
   std::uint64_t progress = 0;     // Counts the events that restart the fill timeout.
   std::uint64_t spill_order = 0;  // Nodes copy buffers to flash in this order. 0: not at all.
@@ -115,10 +115,12 @@ struct Buffer {
   std::uint64_t handed_to = 0;  // A bit for each group of which some rank may have had it.
   std::uint64_t freed_as = 0;   // Its place among the stream's freed steps.
 
-  std::uint64_t metadata_bytes = 0;  // Its own record's, without its puts.
-  std::uint64_t puts_metadata = 0;   // Its puts' own records.
-  std::uint64_t index_bytes = 0;     // Its part of the state's, which is part of that.
-  std::uint64_t whole_metadata = 0;  // With all that it refers to, shared or not.
+  std::uint64_t metadata_bytes = 0;     // Its own record's, without its puts.
+  std::uint64_t puts_metadata = 0;      // Its puts' own records.
+  std::uint64_t index_bytes = 0;        // Its part of the state's, which is part of that.
+  std::uint64_t whole_metadata = 0;     // With all that it refers to, shared or not.
+  std::uint64_t added_metadata = 0;     // What its puts have added to the ledger,
+  std::uint64_t promised_metadata = 0;  // and what is kept for those that are to come.
   // The ledger refused a put that needed this. Others wait too, and so store nothing in vain.
   std::optional<Growth> short_of;
 
@@ -132,7 +134,7 @@ struct Buffer {
   [[nodiscard]] bool lasting() const { return spill_order != 0 && complete(); }
   [[nodiscard]] bool evicted() const;  // From any node's memory.
   [[nodiscard]] BufferState state() const;
-  // The eviction rule: a buffer that is being filled or read never leaves memory.
+  // The eviction rule: a buffer that is unfinished, or being read, never leaves memory.
   [[nodiscard]] bool MayLeaveMemory() const;
   // To make room for a backlog, once it is on flash.
   [[nodiscard]] bool OfferedForEviction() const { return spill_order != 0 && !stays_in_memory; }

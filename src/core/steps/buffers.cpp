@@ -9,6 +9,7 @@
 #include "core/admission/claims.h"
 #include "core/admission/line.h"
 #include "core/budget/metadata.h"
+#include "core/budget/metadata_room.h"
 #include "core/membership/disk_copies.h"
 #include "core/membership/salvage.h"
 #include "core/steps/pools.h"
@@ -59,6 +60,8 @@ void Remember(State& state, Buffer buffer) {
   const std::uint64_t budget = MetadataBudget(state);
   while (state.metadata_bytes > budget / 2 && state.remembered.size() > 1 &&
          (state.remembered.size() > stream.remembered.size() || state.metadata_bytes > budget)) {
+    if (ForgetUnawaited(state, std::max<std::size_t>(stream.remembered.size(), 1))) continue;
+    if (state.metadata_bytes <= budget) return;
     ForgetRemembered(state, state.remembered.begin()->first);
   }
 }

@@ -50,6 +50,7 @@ void NoteLists(State& state, Buffer& buffer, const Digest& layout, std::uint64_t
   for_later_steps = std::max(for_later_steps, lists.room);
   buffer.reservation = buffer.reservation.value_or(0) + (ReservationFor(state, buffer) - before);
   state.ReckonPromise(buffer);
+  state.changes->room = true;  // It may not be free.
 }
 
 void RememberCut(Stream& stream, const Buffer& buffer, const Commit& commit) {

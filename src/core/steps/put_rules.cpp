@@ -147,9 +147,14 @@ Growth GrowthBy(const State& state, const Buffer& buffer, const Boxes& boxes, Fi
   return growth;
 }
 
+struct Place {
+  Tiling::Slot slot = 0;
+  std::uint64_t added_metadata = 0;
+};
+
 // Finds the put room in the ledger, and a place in the buffer's tiling.
-Result<Tiling::Slot> MakeRoom(StreamContext& context, Buffer& buffer, const Commit& commit,
-                              const PackedPlacement& placement, Cut cut) {
+Result<Place> MakeRoom(StreamContext& context, Buffer& buffer, const Commit& commit,
+                       const PackedPlacement& placement, Cut cut) {
   State& state = context.state;
   const std::uint64_t own = MetadataOf(state, placement);
   for (;;) {
@@ -173,9 +178,9 @@ Result<Tiling::Slot> MakeRoom(StreamContext& context, Buffer& buffer, const Comm
       return Fail(std::move(room.error()));
     }
     buffer.whole_metadata += cost.whole;
-    if (cut.tile) return cut.tile->slot;
+    if (cut.tile) return Place{cut.tile->slot, cost.added};
     if (*fit == Fit::kDisplacesOthers) Retile(state, buffer);
-    return AddToTiling(state, buffer, cut.boxes.value());
+    return Place{AddToTiling(state, buffer, cut.boxes.value()), cost.added};
   }
 }
 
@@ -194,10 +199,10 @@ Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Cut cut) {
     }
     if (!cut.boxes && !body) return AskForBody(context);
   }
-  if (!commit.placement || (!cut.tile && !(cut.boxes && cut.boxes->Suit(buffer.declaration())))) {
+  const auto mismatch = [&] {
     return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", buffer.Name());
-  }
-  const PackedPlacement& placement = *commit.placement;
+  };
+  if (!cut.tile && !(cut.boxes && cut.boxes->Suit(buffer.declaration()))) return mismatch();
   const std::uint64_t bytes = cut.tile ? cut.tile->bytes : cut.boxes->bytes;
   const std::uint64_t table = cut.tile ? cut.tile->table_bytes : cut.boxes->table_bytes();
   const bool too_much = bytes - table > buffer.expected_bytes - buffer.written_bytes;
@@ -213,11 +218,14 @@ Status AddPut(StreamContext& context, Buffer& buffer, Commit& commit, Cut cut) {
     return Fail(Code::kInvalidArgument, "{}: rank {} takes it past the {} bytes declared",
                 buffer.Name(), commit.participant, buffer.expected_bytes);
   }
+  if (!commit.placement) return mismatch();
+  const PackedPlacement& placement = *commit.placement;
   if (Status sound = CheckPlacement(state, buffer, commit, placement, bytes); !sound) return sound;
-  const Result<Tiling::Slot> slot = MakeRoom(context, buffer, commit, placement, std::move(cut));
-  if (!slot) return Fail(slot.error());
-  RecordPut(state, buffer, {commit.participant, *slot, commit.contents.low}, placement);
+  const Result<Place> place = MakeRoom(context, buffer, commit, placement, std::move(cut));
+  if (!place) return Fail(place.error());
+  RecordPut(state, buffer, {commit.participant, place->slot, commit.contents.low}, placement);
   NoteLists(state, buffer, digest, table);
+  SpendPromise(state, context.stream, buffer, place->added_metadata);
   return {};
 }
 

@@ -5,7 +5,6 @@
 #include <set>
 
 #include <boost/container/static_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/growth.h"
 #include "core/budget/metadata.h"
@@ -150,23 +149,61 @@ void Tiling::IndexUse(const Cutting& cutting, Slot slot) {
   }
 }
 
+void Tiling::VisitIndexed(Indexed found, std::uint32_t first, std::uint32_t end, Opened& opened,
+                          const Visit& visit) const {
+  const auto visit_box = [&](Slot slot, const Cutting& cutting, std::uint32_t index) {
+    cutting.ForEachPatch(index, first, end, [&](const Patch& patch) { visit(slot, patch); });
+  };
+  if (found.of_list == 0) return visit_box(found.owner, CuttingAt(found.owner, found.at), 0);
+  for (const Use& use : users_[found.owner]) {
+    if (use.first_array >= end || first >= use.end_array) continue;
+    const auto [cutting, added] = opened.try_emplace(&use);
+    if (added) cutting->second = CuttingAt(use.slot, use.at);
+    visit_box(use.slot, cutting->second, found.at);
+  }
+}
+
 void Tiling::ForEachOverlap(std::uint32_t first, std::uint32_t end, const Box& box,
                             const Visit& visit) const {
-  boost::unordered_flat_map<const Use*, Cutting> opened;  // A list is met once for each box.
+  Opened opened;
   const Ranges ranges = RangesOf(first, end, box, axes());
   index_.ForEachMeeting({ranges.data(), ranges.size()}, [&](std::size_t number) {
-    const Indexed found = indexed_[number];
-    const auto visit_box = [&](Slot slot, const Cutting& cutting, std::uint32_t index) {
-      cutting.ForEachPatch(index, first, end, [&](const Patch& patch) { visit(slot, patch); });
-    };
-    if (found.of_list == 0) return visit_box(found.owner, CuttingAt(found.owner, found.at), 0);
-    for (const Use& use : users_[found.owner]) {
-      if (use.first_array >= end || first >= use.end_array) continue;
-      const auto [cutting, added] = opened.try_emplace(&use);
-      if (added) cutting->second = CuttingAt(use.slot, use.at);
-      visit_box(use.slot, cutting->second, found.at);
-    }
+    VisitIndexed(indexed_[number], first, end, opened, visit);
   });
+}
+
+std::optional<std::uint32_t> Tiling::ForSomeOverlaps(const Patch& wanted, std::uint32_t from,
+                                                     std::int64_t& effort,
+                                                     const Visit& visit) const {
+  const std::uint32_t end = wanted.first_array + wanted.arrays;
+  // The lowest places, and one more than the effort can reach.
+  std::vector<std::uint32_t> places;
+  const auto most = static_cast<std::size_t>(effort) + 1;
+  const auto keep_lowest = [&] {
+    if (places.size() <= most) return;
+    std::ranges::nth_element(places, places.begin() + static_cast<std::ptrdiff_t>(most));
+    places.resize(most);
+  };
+  const Ranges ranges = RangesOf(wanted.first_array, end, wanted.box, axes());
+  index_.ForEachMeeting({ranges.data(), ranges.size()}, [&](std::size_t place) {
+    if (place >= from) places.push_back(place);
+    if (places.size() == 2 * most) keep_lowest();
+  });
+  keep_lowest();
+  std::ranges::sort(places);
+
+  Opened opened;
+  std::int64_t patches = 0;
+  const auto count = [&](Slot slot, const Patch& patch) {
+    ++patches;
+    visit(slot, patch);
+  };
+  for (const std::uint32_t place : places) {
+    if (effort <= 0) return place;
+    VisitIndexed(indexed_[place], wanted.first_array, end, opened, std::ref(count));
+    effort -= std::max<std::int64_t>(std::exchange(patches, 0), 1);
+  }
+  return std::nullopt;
 }
 
 }  // namespace sluice::core

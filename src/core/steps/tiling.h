@@ -7,6 +7,8 @@
 #include <optional>
 #include <vector>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "core/steps/boxes.h"
 #include "core/steps/place_table.h"
 
@@ -68,6 +70,14 @@ class Tiling {
   // Each stored patch that meets the box in any of the arrays [first, end).
   void ForEachOverlap(std::uint32_t first, std::uint32_t end, const Box& box,
                       const Visit& visit) const;
+  // The same in pieces, by the boxes' places in the index, which are the same on every replica. It
+  // begins at `from`, and takes its work from `effort`, at 1 a patch. If that runs out, it gives
+  // the place at which to go on.
+  [[nodiscard]] std::optional<std::uint32_t> ForSomeOverlaps(const Patch& wanted,
+                                                             std::uint32_t from,
+                                                             std::int64_t& effort,
+                                                             const Visit& visit) const;
+  [[nodiscard]] std::size_t indexed_boxes() const { return indexed_.size(); }
 
  private:
   struct Entry {
@@ -95,6 +105,11 @@ class Tiling {
     std::optional<std::uint32_t> other_users;
   };
 
+  // A list is met once for each box, so it is opened only the first time.
+  using Opened = boost::unordered_flat_map<const Use*, Cutting>;
+
+  void VisitIndexed(Indexed found, std::uint32_t first, std::uint32_t end, Opened& opened,
+                    const Visit& visit) const;
   [[nodiscard]] ByteView OutlineAt(Slot slot) const;
   [[nodiscard]] Cutting CuttingAt(Slot slot, std::uint32_t at) const;
   Slot Index(const Boxes& boxes, std::uint64_t start);

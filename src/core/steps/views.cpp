@@ -1,12 +1,9 @@
 #include "core/steps/views.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "core/admission/room.h"
 #include "core/admission/waits.h"
 #include "core/membership/membership.h"
 #include "core/steps/verdicts.h"
-#include "protocol/listing.h"
 
 namespace sluice::core {
 namespace {
@@ -35,6 +32,8 @@ BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, 
   }
   if (status.state == BufferState::kWaiting) {
     status.waiting_for = explain_wait ? waits.Why(buffer) : "an older step is waiting";
+  } else if (explain_wait && waits.HoldsPuts(buffer)) {
+    status.waiting_for = waits.Why(buffer);
   }
   return status;
 }
@@ -44,64 +43,7 @@ NodeState StateUntilGone(const Node& node) {
   return node.dead ? NodeState::kDead : NodeState::kDraining;
 }
 
-// Empty unless the buffer has a put of each layout.
-std::vector<Placement> PlacementsOf(const Buffer& buffer, std::span<const Digest> layouts) {
-  if (layouts.size() > buffer.puts.size()) return {};
-  std::vector<Placement> placements;
-  for (const Digest& layout : layouts) {
-    const std::optional<Tiling::Tile> tile = buffer.tiles().Find(layout);
-    const std::optional<std::uint32_t> put = tile ? buffer.PutAt(tile->slot) : std::nullopt;
-    if (!put) return {};
-    placements.push_back(buffer.placements[*put].Copy());
-  }
-  return placements;
-}
-
-void AddListings(const Buffer& buffer, Plan& plan) {
-  for (std::uint32_t put = 0; put < buffer.puts.size(); ++put) {
-    const Tiling::Slot slot = buffer.puts[put].slot;
-    const std::optional<Patch> listing = buffer.tiles().ListingAt(slot);
-    if (!listing) continue;
-    plan.matches.push_back({0, static_cast<std::uint32_t>(plan.puts.size()), *listing});
-    plan.puts.push_back(buffer.placements[put].Copy());
-    plan.layouts.push_back(buffer.tiles().DigestAt(slot));
-  }
-}
-
 }  // namespace
-
-Plan PlanFor(const Buffer& buffer, const Layout& wanted, std::span<const Digest> past_layouts) {
-  Plan plan{.generation = buffer.generation, .on_flash = buffer.evicted()};
-  plan.puts = PlacementsOf(buffer, past_layouts);
-  plan.as_before = !plan.puts.empty();
-  if (plan.as_before) return plan;
-  if (!wanted.empty() && IsListing(wanted.front())) {
-    AddListings(buffer, plan);
-    return plan;
-  }
-
-  boost::unordered_flat_map<std::uint32_t, std::uint32_t> listed;
-  for (std::uint32_t index = 0; index < wanted.size(); ++index) {
-    const auto match = [&](Tiling::Slot slot, const Patch& stored) {
-      const std::optional<std::uint32_t> put = buffer.PutAt(slot);
-      if (!put) return;  // Another step's.
-      const auto [place, added] = listed.try_emplace(*put, plan.puts.size());
-      if (added) {
-        plan.puts.push_back(buffer.placements[*put].Copy());
-        plan.layouts.push_back(buffer.tiles().DigestAt(slot));
-      }
-      plan.matches.push_back({index, place->second, stored});
-    };
-    const Patch& patch = wanted[index];
-    if (IsListing(patch)) continue;
-    buffer.tiles().ForEachOverlap(patch.first_array, patch.first_array + patch.arrays, patch.box,
-                                  std::ref(match));
-  }
-  // Below this, the puts' names would cost about as much as their boxes.
-  constexpr std::size_t kLeastMatchesPerPut = 4;
-  if (plan.matches.size() < kLeastMatchesPerPut * plan.puts.size()) plan.layouts.clear();
-  return plan;
-}
 
 ClusterStatus StatusOf(const State& state) {
   ClusterStatus status{.losses_covered = LossesCovered(state),
@@ -135,7 +77,7 @@ ClusterStatus StatusOf(const State& state) {
     for (const auto& [step, generation] : stream.live) {
       const Buffer& buffer = state.buffers.at(generation);
       status.buffers.push_back(StatusOf(waits, stream, buffer, !older_waits));
-      older_waits = older_waits || buffer.state() == BufferState::kWaiting;
+      older_waits = older_waits || !status.buffers.back().waiting_for.empty();
     }
   }
   return status;

@@ -30,12 +30,15 @@ class ControlPort::Connection final : public io::Receiver {
   }
   ~Connection() {
     port_.calls_ -= open_.size();
+    port_.backed_up_.erase(serial_);
     if (client_) --port_.clients_;
   }
 
   [[nodiscard]] bool Loitering() const {
     return !client_ && peer_ == kNoNode && parts_.self.loop.Now() - accepted_at_ > kCallerPatience;
   }
+
+  [[nodiscard]] std::size_t UnsentBytes() const { return channel_->UnsentBytes(); }
 
   // Sends a client what has changed since it was last told.
   void Update() {
@@ -160,9 +163,11 @@ class ControlPort::Connection final : public io::Receiver {
 
   void Reply(std::uint64_t id, wire::Reply::What what) {
     Update();
+    const bool is_plan = std::holds_alternative<core::Plan>(what);
     const bool marks = id != 0 && !unattested_;
     channel_->Send({Encode(wire::Reply{
         id, std::move(what), marks ? core::LandmarkOf(parts_.state) : core::Landmark()})});
+    if (is_plan) port_.backed_up_.insert(serial_);
   }
 
   ControlPort& port_;
@@ -214,6 +219,16 @@ std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {
 }
 
 wire::Heartbeat ControlPort::TakeLeases() { return std::exchange(leases_, {}); }
+
+std::size_t ControlPort::UnsentBytes() {
+  std::size_t sum = 0;
+  std::erase_if(backed_up_, [&](std::uint64_t serial) {
+    const std::size_t unsent = connections_.at(serial)->UnsentBytes();
+    sum += unsent;
+    return unsent == 0;
+  });
+  return sum;
+}
 
 const Bytes& ControlPort::MapReply() {
   if (map_reply_.first != parts_.state.map_version) {

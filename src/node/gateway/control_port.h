@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "node/descriptor_shares.h"
 #include "node/gateway/gateway.h"
@@ -37,6 +38,8 @@ class ControlPort {
   void Announce();
   // The clients heard from since the last call.
   [[nodiscard]] wire::Heartbeat TakeLeases();
+  // Of the plans that clients have yet to take, and the replies among them.
+  [[nodiscard]] std::size_t UnsentBytes();
 
  private:
   class Connection;
@@ -53,6 +56,7 @@ class ControlPort {
   wire::Heartbeat leases_;
   std::pair<std::uint64_t, Bytes> map_reply_;  // version, encoding
   std::uint64_t serial_ = 0;
+  std::set<std::uint64_t> backed_up_;  // The connections that may have plans to send.
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
 };
 

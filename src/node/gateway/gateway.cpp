@@ -4,7 +4,7 @@
 
 #include "core/membership/disk_copies.h"
 #include "core/steps/verdicts.h"
-#include "core/steps/views.h"
+#include "node/gateway/plan_room.h"
 
 namespace sluice::node {
 namespace {
@@ -57,12 +57,14 @@ bool Revives(const core::Stream& stream, const core::Buffer& buffer, bool asked_
 
 }  // namespace
 
-Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed)
+Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed,
+                 std::function<std::size_t()> unsent_bytes)
     : self_(self),
       state_(state),
       lookups_(state),
       proposer_(proposer),
-      courier_(self, state, proposer, feed) {}
+      courier_(self, state, proposer, feed),
+      unsent_bytes_(std::move(unsent_bytes)) {}
 
 Gateway::Answer Gateway::Serve(core::Command command, Instant /*deadline*/) {
   auto applied = Submit(std::move(command));
@@ -134,7 +136,7 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
     if (auto answer = agreed ? lookups_.GrantFor(**found, begin) : std::nullopt)
       co_return std::move(*answer);
 
-    const bool waits = agreed ? !(*found)->has_room()
+    const bool waits = agreed ? lookups_.MustWait(**found, begin)
                               : !declaration && asked_ledger && found.error().code == Code::kNotYet;
     if (waits && !(agreed && Revives(lookups_.StreamOf(**found), **found, asked_ledger))) {
       if (self_.loop.Now() >= deadline) co_return agreed ? lookups_.NoRoom(**found) : found.error();
@@ -254,7 +256,8 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
   if (!(*found)->complete() || !core::Matches(locate.wanted, (*found)->declaration())) {
     co_return Error{Code::kInvalidArgument, (*found)->Name() + ": the get does not match it"};
   }
-  co_return core::PlanFor(**found, locate.wanted, locate.past_layouts);
+  co_return core::PlanFor(**found, locate.wanted, locate.past_layouts,
+                          {locate.from, PageSizeWith(unsent_bytes_())});
 }
 
 Gateway::Answer Gateway::Serve(wire::Inspect inspect, Instant /*deadline*/) {
@@ -272,7 +275,8 @@ Gateway::Answer Gateway::Serve(wire::Inspect inspect, Instant /*deadline*/) {
   if (!core::Matches(inspect.wanted, (*found)->declaration())) {
     co_return Error{Code::kInvalidArgument, (*found)->Name() + ": the boxes do not match it"};
   }
-  co_return core::PlanFor(**found, inspect.wanted);
+  co_return core::PlanFor(**found, inspect.wanted, {},
+                          {inspect.from, PageSizeWith(unsent_bytes_())});
 }
 
 Gateway::Answer Gateway::Serve(wire::Disown disown, Instant /*deadline*/) {

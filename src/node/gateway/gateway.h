@@ -16,7 +16,9 @@ class Gateway {
  public:
   using Answer = io::Coroutine<wire::Reply::What>;
 
-  Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed);
+  // `unsent_bytes` gives those of the replies that clients have yet to take.
+  Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed,
+          std::function<std::size_t()> unsent_bytes);
 
   Answer Serve(core::Command command, Instant deadline);
   Answer Serve(core::StreamCommand command, Instant deadline);
@@ -62,6 +64,7 @@ class Gateway {
   Lookups lookups_;
   Proposer& proposer_;
   Courier courier_;
+  std::function<std::size_t()> unsent_bytes_;
   std::map<std::string, std::vector<Sleeper>> sleepers_;
   std::map<DeclareKey, std::vector<Proposer::Done>> declaring_;
   std::map<Generation, Instant> last_chances_;

@@ -1,11 +1,14 @@
 #include "node/gateway/lookups.h"
 
+#include "base/text.h"
+#include "core/admission/promise.h"
+#include "core/admission/room.h"
 #include "core/admission/waits.h"
 #include "core/membership/salvage.h"
 #include "core/steps/lists.h"
 #include "core/steps/verdicts.h"
-#include "core/steps/views.h"
 #include "core/streams/streams.h"
+#include "node/gateway/plan_room.h"
 
 namespace sluice::node {
 namespace {
@@ -27,6 +30,13 @@ Result<const core::Buffer*> SearchStream(const core::State& state, const std::st
     if (step) epoch = core::EpochForStep(state, stream, epoch, *step);
     return core::CheckEpoch(name, stream, epoch, step).and_then([&] { return search(stream); });
   });
+}
+
+// The ledger will find that the put is a repeat, or refuse it, whatever its bytes are.
+bool NeedsNoBytes(const core::Buffer& buffer, const wire::Outline& put) {
+  const std::optional<core::Tiling::Tile> tile = buffer.tiles().Find(put.layout);
+  return (tile && buffer.PutAt(tile->slot)) ||
+         put.bytes > buffer.expected_bytes - buffer.written_bytes;
 }
 
 }  // namespace
@@ -85,13 +95,29 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
   if (Status known = core::CheckParticipant(buffer, begin.participant); !known) {
     return std::move(known.error());
   }
+  const bool closed = buffer.sealed.Has(begin.participant) || buffer.epoch != begin.epoch;
   wire::Grant grant{
-      .repeat_only = buffer.sealed.Has(begin.participant) || buffer.epoch != begin.epoch,
+      .repeat_only = closed || (begin.outline && NeedsNoBytes(buffer, *begin.outline)),
       .generation = buffer.generation,
-      .index = state_.index};
-  if (!grant.repeat_only && (buffer.expired || !buffer.has_room())) return std::nullopt;
+      .index = state_.index,
+      .may_be_repeat = !begin.outline && !buffer.puts.empty()};
+  if (!grant.repeat_only && begin.outline) {
+    if (Status fits = core::CheckStillFits(state_, buffer, begin.outline->bytes); !fits) {
+      return std::move(fits.error());
+    }
+  }
+  const bool waits = MustWait(buffer, begin);
+  // A step that has expired is woken first, also by a repeat of a rank that has yet to seal.
+  if (!closed && (waits ? !grant.repeat_only : buffer.expired)) return std::nullopt;
   if (!begin.declare.declaration) grant.declaration = buffer.declaration();
   return grant;
+}
+
+bool Lookups::MustWait(const core::Buffer& buffer, const wire::Begin& begin) const {
+  if (!buffer.has_room()) return true;
+  const core::Buffer* late = core::LateStepAtRisk(state_, buffer);
+  return late != nullptr && begin.participant < late->sealed.members.size() &&
+         late->sealed.Has(begin.participant);
 }
 
 Error Lookups::NoRoom(const core::Buffer& buffer) const {
@@ -112,7 +138,9 @@ wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_d
   if (buffer.declared != known_declaration) {
     opened.declaration.body = buffer.declaration();
   } else if (!expected.empty() && core::Matches(expected, buffer.declaration())) {
-    opened.plan = core::PlanFor(buffer, expected);
+    // All of a step's readers are answered at once, and the reader may not want it.
+    opened.plan = core::PlanFor(buffer, expected, {}, {.size = 2 * kLeastPage});
+    if (opened.plan->rest) opened.plan.reset();
   }
   return opened;
 }

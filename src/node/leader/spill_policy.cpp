@@ -30,7 +30,7 @@ struct Pressure {
 };
 
 Pressure PressureOf(const core::State& state) {
-  Pressure pressure{.someone_waits = core::RepairIsCramped(state)};
+  Pressure pressure{.someone_waits = core::RepairIsCramped(state) || core::Overpromised(state)};
   for (const core::Node& node : state.nodes) {
     if (TakesPuts(node.state())) {
       pressure.flash_free += static_cast<std::int64_t>(core::UsableFlash(node));
@@ -137,13 +137,12 @@ std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
     }
   }
   const std::optional<FlashSpeed> speed = Speed();
-  const bool for_repair = core::RepairIsCramped(state_);
+  const bool vital = core::RepairIsCramped(state_) || core::Overpromised(state_);
   std::vector<core::BufferCommand> commands;
   for (const auto& [stream, watch, candidates] : lagging) {
     watch->patience_ends = std::min(watch->patience_ends, patience_ends);
     if (candidates.empty()) continue;
-    const bool needed =
-        for_repair || now >= watch->patience_ends || ReadersMayNeedMore(state_, *stream);
+    const bool needed = vital || now >= watch->patience_ends || ReadersMayNeedMore(state_, *stream);
     const Duration since_freed = now - watch->freed_at.value_or(now);
     const bool paused = since_freed > 2 * watch->between_frees;
     const Duration spare = SpareTime(state_, *stream, std::max(watch->between_frees, since_freed));
@@ -164,10 +163,6 @@ std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
 }
 
 std::vector<SpillPolicy::Lagging> SpillPolicy::WatchStreams(std::int64_t total_room, Duration now) {
-  const auto finished = [this](Generation generation) {
-    const core::Buffer& buffer = state_.buffers.at(generation);
-    return buffer.complete() || buffer.expired;
-  };
   std::vector<Lagging> lagging;
   std::map<std::string, Watch> earlier = std::exchange(streams_, {});
   for (const auto& [name, stream] : state_.streams) {
@@ -190,7 +185,7 @@ std::vector<SpillPolicy::Lagging> SpillPolicy::WatchStreams(std::int64_t total_r
          .steps_in_memory = total_room / step_bytes},
         now);
 
-    const bool readable = std::ranges::any_of(std::views::values(stream.live), finished);
+    const bool readable = stream.live.size() > stream.unfinished.size();
     if (freed || !readable) {
       watch.freeing_due_since.reset();
       watch.patience_ends = Duration::max();
@@ -232,7 +227,7 @@ bool SpillPolicy::FindCandidates(std::vector<Lagging>& lagging, std::int64_t tot
         const std::int64_t limit = buffer.declaration().queue_limit;
         const bool queue_fits =
             limit > 0 && core::ReservationFor(state_, buffer) <= total_room / limit;
-        const bool read_next = buffer.complete() && step == stream->live.begin()->first;
+        const bool read_next = step == stream->live.begin()->first;
         if (pressure.someone_waits ? read_next && pressure.relief_coming
                                    : read_next || queue_fits) {
           continue;

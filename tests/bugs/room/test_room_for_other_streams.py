@@ -18,7 +18,6 @@ def run_ahead(writer: sluice.Writer, size: int) -> None:
             return
 
 
-@open_bug("open_steps_block_next")
 def test_open_steps_block_next(lab: Lab) -> None:
     """A reader that keeps a step open, to compare it with the next, gets that next one."""
     size = 16 * MIB  # Sixteen fit.
@@ -33,7 +32,6 @@ def test_open_steps_block_next(lab: Lab) -> None:
     kept_open.release()
 
 
-@open_bug("node_death_takes_other_streams_room")
 def test_node_death_takes_other_streams_room(lab: Lab) -> None:
     """The room that a backlog leaves to another stream outlasts the repair of a dead node."""
     size = 24 * MIB

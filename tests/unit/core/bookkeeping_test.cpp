@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "core/admission/line.h"
+#include "core/admission/promise.h"
 #include "core/admission/room.h"
 #include "core/budget/metadata.h"
 #include "core/steps/verdicts.h"
@@ -16,6 +17,7 @@ namespace {
 void ExpectSumsAgree(const core::State& state) {
   std::set<Generation> line;
   std::uint64_t promised = 0;
+  std::uint64_t promised_metadata = 0;
   std::map<NodeId, std::uint64_t> placed;
   std::map<NodeId, std::uint64_t> resident;
   for (const auto& [generation, buffer] : state.buffers) {
@@ -27,9 +29,11 @@ void ExpectSumsAgree(const core::State& state) {
         !core::OverQueueLimit(state, buffer)) {
       line.insert(generation);
     }
-    if (!buffer.complete() && buffer.reservation > buffer.stored_bytes) {
-      promised += buffer.reservation.value_or(0) - buffer.stored_bytes;
+    if (!buffer.complete() && buffer.reservation) {
+      promised += core::RoomToFill(buffer, *buffer.reservation);
+      EXPECT_GE(buffer.stored_bytes + buffer.promised_bytes, *buffer.reservation);
     }
+    if (!buffer.complete()) promised_metadata += buffer.promised_metadata;
     for (const auto& [node, share] : buffer.shares) resident[node] += share.resident();
     for (const core::PlacementView placement : buffer.placements) {
       for (std::size_t index = 0; index < placement.nodes.size(); ++index) {
@@ -39,6 +43,7 @@ void ExpectSumsAgree(const core::State& state) {
   }
   EXPECT_EQ(state.line.value, line);
   EXPECT_EQ(state.promised_bytes, promised);
+  EXPECT_EQ(state.promised_metadata, promised_metadata);
   for (const core::Node& node : state.nodes) {
     EXPECT_EQ(node.stored_bytes, placed[node.info.id]);
     EXPECT_EQ(node.resident_bytes, resident[node.info.id]);

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "core/budget/metadata.h"
-#include "core/steps/views.h"
+#include "core/steps/plans.h"
 #include "geometry/box.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"

@@ -10,8 +10,8 @@ namespace sluice::test {
 namespace {
 
 struct Tally {
-  int ready = 0;       // Evictions of ready buffers,
-  int incomplete = 0;  // and of incomplete ones.
+  int ready = 0;       // Evictions.
+  int incomplete = 0;  // Entries after which an incomplete buffer stayed, though room was wanted.
   int spared = 0;      // Entries after which a buffer in use stayed, though on flash and wanted.
   int lapsed_pins = 0;
 };
@@ -57,7 +57,7 @@ class Watcher {
   }
 
   [[nodiscard]] bool InUse(const core::Buffer& buffer) const {
-    if (!buffer.complete()) return !buffer.expired;
+    if (!buffer.complete()) return true;
     return std::ranges::any_of(readers_, [&](const Reader& reader) {
       return reader.stream == buffer.stream && reader.pin.step == buffer.step &&
              std::ranges::count(rig_.clients.sessions, reader.pin.session) > 0;
@@ -73,7 +73,9 @@ class Watcher {
     }
     if (sum.evicted > std::exchange(evicted_[buffer.generation], sum.evicted)) {
       EXPECT_FALSE(InUse(buffer)) << buffer.Name() << " at entry " << rig_.state().index;
-      ++(buffer.complete() ? tally_.ready : tally_.incomplete);
+      ++tally_.ready;
+    } else if (buffer.expired && buffer.stored_bytes > 0 && !rig_.state().line->empty()) {
+      ++tally_.incomplete;
     } else if (sum.spilled > sum.evicted && InUse(buffer) && !rig_.state().line->empty()) {
       ++tally_.spared;
     }

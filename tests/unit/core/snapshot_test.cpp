@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "core/steps/views.h"
+#include "core/steps/plans.h"
 #include "support/results.h"
 #include "unit/core/churn.h"
 

@@ -1,0 +1,89 @@
+#include "core/admission/promise.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "core/admission/room.h"
+
+namespace sluice::core {
+namespace {
+
+// Far above any cluster's memory. Sums of promises stay within a signed 64-bit number.
+constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 56U;
+
+std::uint64_t Scaled(std::uint64_t amount, std::uint64_t part, std::uint64_t whole) {
+  return static_cast<std::uint64_t>(std::min<__uint128_t>(
+      static_cast<__uint128_t>(amount) * part / std::max<std::uint64_t>(whole, 1), kMostBytes));
+}
+
+// Both with the tables of its index lists.
+std::uint64_t Written(const Buffer& buffer) {
+  return buffer.written_bytes + buffer.lists.table_bytes;
+}
+std::uint64_t Unwritten(const Buffer& buffer) {
+  return std::max(buffer.expected_bytes + buffer.lists.room, Written(buffer)) - Written(buffer);
+}
+
+}  // namespace
+
+std::uint64_t ForeseenRest(const Buffer& buffer, std::uint64_t so_far) {
+  const std::uint64_t sealed = buffer.sealed.count;
+  return std::min(Scaled(so_far, Unwritten(buffer), Written(buffer)),
+                  sealed > 0 ? Scaled(so_far, buffer.sealed.absent(), sealed) : so_far);
+}
+
+std::uint64_t RoomToFill(const Buffer& buffer, std::uint64_t reservation) {
+  const std::uint64_t left = reservation - std::min(reservation, buffer.stored_bytes);
+  if (reservation == 0 || buffer.puts.size() <= buffer.sealed.members.size()) return left;
+  const std::uint64_t rest =
+      Scaled(reservation, Unwritten(buffer), Written(buffer) + Unwritten(buffer));
+  if (rest <= left) return left;
+  return rest + ForeseenRest(buffer, buffer.stored_bytes + rest - reservation);
+}
+
+Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes) {
+  if (buffer.puts.size() <= buffer.sealed.members.size() || buffer.evicted() ||
+      buffer.stored_bytes <= Scaled(buffer.reservation.value_or(0), Written(buffer),
+                                    Written(buffer) + Unwritten(buffer))) {
+    return {};
+  }
+  const StripePolicy& policy = state.policy;
+  const std::uint64_t least =
+      buffer.stored_bytes + Scaled(bytes, policy.data + policy.parity, policy.data);
+  const auto room = static_cast<std::uint64_t>(EmptyRoom(state).all);
+  if (least <= room) return {};
+  return Fail(Code::kTooLarge,
+              "{} can never fit: the {} of its {} puts so far take {} with parity, and the cluster "
+              "has {}; small puts take twice their size or more, so put more in each call, or use "
+              "more memory",
+              buffer.Name(), FormatSize(buffer.written_bytes), buffer.puts.size(),
+              FormatSize(buffer.stored_bytes), FormatSize(room));
+}
+
+const Buffer* ModelFor(const State& state, const Buffer& buffer) {
+  const auto& live = state.streams.at(buffer.stream).live;
+  const auto own = live.find(buffer.step);
+  if (own == live.begin()) return nullptr;
+  const Buffer& before = state.buffers.at(std::prev(own)->second);
+  return before.declared == buffer.declared ? &before : nullptr;
+}
+
+std::int64_t RoomToAdmit(const State& state, const Buffer& buffer) {
+  const Buffer* model = ModelFor(state, buffer);
+  const bool finely_cut = model != nullptr && model->puts.size() > model->sealed.members.size();
+  return std::max<std::int64_t>(ReservationFor(state, buffer),
+                                finely_cut ? model->stored_bytes + model->promised_bytes : 0);
+}
+
+const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer) {
+  const Stream& stream = state.streams.at(buffer.stream);
+  if (stream.unfinished.empty() || *stream.unfinished.begin() >= buffer.step) return nullptr;
+  const Buffer& late = *state.FindLive(stream, *stream.unfinished.begin());
+  if (!late.reservation || late.sealed.count == 0 || late.epoch != stream.epoch()) return nullptr;
+  const auto mirrored =
+      static_cast<std::int64_t>(Scaled(Unwritten(late), 1 + state.policy.parity, 1));
+  const std::int64_t beyond_promise = mirrored - static_cast<std::int64_t>(late.promised_bytes);
+  return beyond_promise > 0 && FreeRoom(state).all < beyond_promise ? &late : nullptr;
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,36 @@
+// What an admitted step is promised of memory, however it is cut into puts.
+//
+// A reservation assumes one put for each participant. More and smaller puts take more, and nobody
+// knows that in advance. So the promise grows with what the step's puts have cost so far, and
+// admission then takes the difference back from steps that come later: see shortfall.h.
+#pragma once
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// What the rest of a step will add to a cost of `so_far`, going by its bytes and by its ranks. The
+// first puts may be unlike the rest, so it is the lesser, and no more than as much again until a
+// rank has sealed.
+[[nodiscard]] std::uint64_t ForeseenRest(const Buffer& buffer, std::uint64_t so_far);
+
+// The room that an unfinished buffer with this reservation has yet to fill.
+[[nodiscard]] std::uint64_t RoomToFill(const Buffer& buffer, std::uint64_t reservation);
+// Its puts take more than was reserved for them.
+[[nodiscard]] inline bool Outgrown(const Buffer& buffer) {
+  return buffer.reservation && buffer.stored_bytes + buffer.promised_bytes > *buffer.reservation;
+}
+
+// Refuses a put of so many bytes if it would take the step past all that the cluster can hold.
+[[nodiscard]] Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes);
+
+// The live step before this one, if it is declared alike, and so probably cut alike.
+[[nodiscard]] const Buffer* ModelFor(const State& state, const Buffer& buffer);
+// What a buffer needs for its admission: no less than that step takes.
+[[nodiscard]] std::int64_t RoomToAdmit(const State& state, const Buffer& buffer);
+
+// The step for whose late ranks the ranks that have sealed it must not yet put to this buffer, if
+// there is one. The late ones may cut their parts more finely than any have so far.
+[[nodiscard]] const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer);
+
+}  // namespace sluice::core

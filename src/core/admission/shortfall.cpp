@@ -1,0 +1,83 @@
+#include "core/admission/shortfall.h"
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+
+#include "core/admission/line.h"
+#include "core/admission/promise.h"
+#include "core/admission/room.h"
+#include "core/streams/order.h"
+
+namespace sluice::core {
+namespace {
+
+struct Claimant {
+  bool abandoned = false;  // It expired with no put.
+  std::size_t place = 0;   // Among its stream's.
+  bool due = false;
+  Buffer* buffer = nullptr;
+  std::int64_t reservation = 0;
+  std::int64_t need = 0;
+
+  [[nodiscard]] auto order() const {
+    return std::tuple(abandoned, place, !due, buffer->generation);
+  }
+};
+
+std::vector<Claimant> Claimants(State& state) {
+  std::vector<Claimant> claimants;
+  for (const Stream& stream : std::views::values(state.streams)) {
+    std::size_t place = 0;
+    for (const Step step : stream.unfinished) {
+      Buffer& buffer = *state.FindLive(stream, step);
+      if (!buffer.reservation && !IsSuspended(buffer)) continue;
+      const std::uint64_t reservation =
+          buffer.reservation ? *buffer.reservation : ReservationFor(state, buffer);
+      claimants.push_back({buffer.expired && buffer.puts.empty(), place++, IsDue(state, buffer),
+                           &buffer, static_cast<std::int64_t>(reservation),
+                           static_cast<std::int64_t>(RoomToFill(buffer, reservation))});
+    }
+  }
+  std::ranges::sort(claimants, {}, &Claimant::order);
+  return claimants;
+}
+
+}  // namespace
+
+bool ShareOutShortfall(State& state, Victims& victims) {
+  const auto suspended = [&](Generation waiting) { return IsSuspended(state.buffers.at(waiting)); };
+  if (!Overpromised(state) && std::ranges::none_of(state.line.value, suspended)) return false;
+
+  const std::vector<Claimant> claimants = Claimants(state);
+  std::int64_t wanted = 0;
+  for (const Claimant& claimant : claimants) wanted += claimant.need;
+  const auto unfilled = [&] {
+    return FreeRoom(state).all + static_cast<std::int64_t>(state.promised_bytes);
+  };
+  while (unfilled() < wanted && victims.EvictOne()) {
+  }
+
+  bool changed = false;
+  std::int64_t room = unfilled();
+  std::set<std::string_view> held;
+  for (const Claimant& claimant : claimants) {
+    Buffer& buffer = *claimant.buffer;
+    // A need is only foreseen, and nothing comes before this step, so it may as well try.
+    const bool first = &claimant == &claimants.front() && claimant.due;
+    const bool goes_on = first || (!held.contains(buffer.stream) &&
+                                   claimant.need <= std::max<std::int64_t>(room, 0));
+    if (goes_on) {
+      room -= claimant.need;
+    } else {
+      held.insert(buffer.stream);
+    }
+    if (goes_on == buffer.reservation.has_value()) continue;
+    SetReservation(state, buffer,
+                   goes_on ? std::optional<std::uint64_t>(claimant.reservation) : std::nullopt);
+    changed = true;
+  }
+  return changed;
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,50 @@
+#include "core/admission/victims.h"
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+
+namespace sluice::core {
+namespace {
+
+bool HasEvictable(const Buffer& buffer) {
+  return std::ranges::any_of(std::views::values(buffer.shares), &Share::evictable);
+}
+
+std::vector<Buffer*> Search(State& state, Need need) {
+  std::vector<std::tuple<bool, bool, Generation, Buffer*>> by_merit;
+  for (auto& [generation, buffer] : state.buffers) {
+    const bool offered =
+        need == Need::kVital ? buffer.spill_order != 0 : buffer.OfferedForEviction();
+    if (!offered || !buffer.MayLeaveMemory() || buffer.lasting_from > state.on_disk ||
+        !HasEvictable(buffer)) {
+      continue;
+    }
+    // Stripes need room on nearly every node, so half a buffer is of little use. One that some
+    // nodes have evicted is slow to read anyway.
+    const auto copied = [](const Share& share) { return share.spilled == share.bytes; };
+    by_merit.emplace_back(std::ranges::all_of(std::views::values(buffer.shares), copied),
+                          buffer.evicted(), generation, &buffer);
+  }
+  std::ranges::sort(by_merit);
+  const auto buffers = std::views::elements<3>(by_merit);
+  return {buffers.begin(), buffers.end()};
+}
+
+}  // namespace
+
+bool Victims::EvictOne() {
+  if (!found_) found_ = Search(state_, need_);
+  // Another need may have taken some meanwhile.
+  while (!found_->empty() && !HasEvictable(*found_->back())) found_->pop_back();
+  if (found_->empty()) return false;
+  Buffer& victim = *found_->back();
+  for (const auto& [node, share] : victim.shares) {
+    state_.SetShare(victim, node, {share.bytes, share.spilled, share.spilled});
+  }
+  victim.stays_in_memory = false;
+  state_.changes->evicted.insert(victim.generation);
+  return true;
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,79 @@
+"""No legal call takes a node past its memory, or stops it for everyone else."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+import sluice
+from lab import MIB, Lab, LocalCluster, declaration, expect, filled, open_bug
+
+
+def peak_bytes(cluster: LocalCluster) -> int:
+    return max(int(node["peak_rss_bytes"]) for node in cluster.nodes())
+
+
+def put_scattered(client: sluice.Client, ranks: int, boxes: int, consumers: int = 1) -> None:
+    """Step 0 of "s", whose boxes have no pattern."""
+    array = sluice.Array("a", "uint8", (ranks * boxes * 8,), fill=0)
+    declared = sluice.Declaration([array], participants=ranks, consumers={"g": consumers})
+    ones = np.ones(8, np.uint8)
+    for rank, own in enumerate(
+        np.random.default_rng(1).permutation(ranks * boxes).reshape(ranks, -1)
+    ):
+        with client.writer("s", rank) as writer:
+            pieces = [sluice.Piece("a", ones[: 1 + k % 7], (8 * k,)) for k in own.tolist()]
+            writer.put(0, pieces, declared)
+
+
+def test_row_get_swamps_every_node(lab: Lab) -> None:
+    cluster, side = lab.up(), 1000
+    client = cluster.connect()
+    field = np.random.default_rng(0).integers(0, 255, (side, side), np.uint8)
+    declared = sluice.Declaration([sluice.Array("t", "uint8", field.shape)], consumers={"g": 1})
+    columns = [sluice.Piece("t", field[:, k : k + 1], (0, k)) for k in range(side)]
+    client.writer("s").put(0, columns, declared)
+
+    got = np.zeros_like(field)
+    rows = [sluice.Piece("t", got[k : k + 1], (k, 0)) for k in range(side)]
+    client.reader("s", "g").next().read_into(rows)
+    assert np.array_equal(got, field)
+    expect(peak_bytes(cluster) <= 64 * MIB, peak_bytes(cluster))
+
+
+def test_k39_get_plans_pass_memory(lab: Lab) -> None:
+    cluster, readers = lab.up("--memory", "96MiB"), 32
+    client = cluster.connect()
+    with client.writer("earlier") as writer:  # So the arenas' pages count.
+        writer.put(0, filled(55 * MIB), declaration(55 * MIB))
+    client.reader("earlier", "g").release(0)
+    put_scattered(client, 100, 1000, readers)
+    together = threading.Barrier(readers)
+
+    def read(rank: int) -> int:
+        step = cluster.connect().reader("s", "g", rank).next()
+        together.wait()
+        return int(step["a"][:].sum())
+
+    with ThreadPoolExecutor(readers) as pool:
+        assert set(pool.map(read, range(readers))) == {sum(1 + k % 7 for k in range(100_000))}
+    expect(peak_bytes(cluster) <= 96 * MIB, peak_bytes(cluster))
+
+
+@open_bug("k39_restart_passes_memory")
+def test_k39_restart_passes_memory(lab: Lab) -> None:
+    """A node that restarts does not take back the memory that its arena has lent to the ledger."""
+    cluster = lab.nodes(3, "--memory", "128MiB")
+    cluster.start_all()
+    put_scattered(cluster.connect(), 100, 2000)
+    arena = next(cluster.memory_folder(0).rglob("*arena*"))
+    before = most = arena.stat().st_blocks
+    cluster.kill(0)
+    with ThreadPoolExecutor(1) as pool:
+        restart = pool.submit(cluster.start_all)
+        while not restart.done():
+            most = max(most, arena.stat().st_blocks)
+            time.sleep(0.002)
+        restart.result()
+    expect((most - before) * 512 < 4 * MIB, "the loan was held twice")

@@ -1,0 +1,110 @@
+"""The ledger's memory needs no sizing, and nothing uses up other streams' part of it."""
+
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import count
+
+import numpy as np
+
+import sluice
+from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+
+
+def boxes_of(rank: int, ranks: int, boxes: int, seed: int = 0) -> list[sluice.Piece]:
+    """Of 8 bytes each, with no pattern."""
+    own = np.random.default_rng(seed).permutation(ranks * boxes).reshape(ranks, boxes)[rank]
+    ones = np.ones(8, np.uint8)
+    return [sluice.Piece("a", ones, (8 * k,)) for k in own.tolist()]
+
+
+def put_rank(client: sluice.Client, rank: int, ranks: int, boxes: int, wait: float = 60) -> None:
+    declared = declaration(8 * ranks * boxes, participants=ranks, fill_timeout=600)
+    with client.writer("s", rank, timeout=wait) as writer:
+        writer.put(0, boxes_of(rank, ranks, boxes), declared, timeout=wait)
+
+
+def refusal_of_new(client: sluice.Client, stream: str) -> sluice.SluiceError | None:
+    def put() -> None:
+        with client.writer(stream, timeout=10) as writer:
+            writer.put(0, filled(8), declaration(8), timeout=10)
+
+    return error_of(put)
+
+
+@open_bug("borrowing_step_blocks_new_streams")
+def test_borrowing_step_blocks_new_streams(lab: Lab) -> None:
+    client = lab.up("--memory", "128MiB").connect()
+    for rank in range(64):
+        put_rank(client, rank, 64, 2000)
+    for stream in range(5):
+        expect(refusal_of_new(client, f"result{stream}") is None, "the ledger is full")
+
+
+@open_bug("k34_out_of_order_stalls")
+def test_k34_out_of_order_stalls(lab: Lab) -> None:
+    client, boxes = lab.up().connect(), 12_000
+    declared = declaration(16 * boxes, participants=2, fill_timeout=600)
+    swapped, other = client.writer("s", 0), client.writer("s", 1)
+    for step in (0, 1):
+        put = partial(other.put, step, boxes_of(1, 2, boxes, step), declared, timeout=10)
+        expect(error_of(put) is None, "step 1 waits for step 0")
+    for step in (1, 0):
+        put = partial(swapped.put, step, boxes_of(0, 2, boxes, step), declared, timeout=10)
+        expect(error_of(put) is None, "step 1 waits for step 0")
+
+
+@open_bug("small_node_joining_stalls_step")
+def test_small_node_joining_stalls_step(lab: Lab) -> None:
+    cluster, ranks = lab.nodes(3, "--memory", "400MiB"), 200
+    cluster.start_all()
+    client = cluster.connect()
+    for rank in range(ranks - 1):
+        put_rank(client, rank, ranks, 2500)
+    cluster.start(3, "--memory", "64MiB")
+    cluster.reaches(lambda status: len(status["nodes"]) == 4, 10)  # Unless it is held back.
+    error = error_of(lambda: put_rank(client, ranks - 1, ranks, 2500, wait=10))
+    expect(error is None, error)
+
+
+@open_bug("strided_steps_fill_ledger")
+def test_strided_steps_fill_ledger(lab: Lab) -> None:
+    cluster, streams = lab.up("--memory", "64MiB", "--ledger-memory", "6MiB"), 16
+    client = cluster.connect()
+    writers = [client.writer(f"member{member}") for member in range(streams)]
+
+    def run(member: int) -> None:
+        reader = client.reader(f"member{member}", "g")
+        for step in range(0, 25_000, 10):
+            writers[member].put(step, filled(8), declaration(8), timeout=10)
+            reader.release(step)
+
+    with ThreadPoolExecutor(streams) as pool:
+        errors = list(pool.map(lambda member: error_of(partial(run, member)), range(streams)))
+    expect(not any(errors) and refusal_of_new(client, "new") is None, "the ledger is full")
+
+
+@open_bug("rewind_of_large_group_blocks_streams")
+def test_rewind_of_large_group_blocks_streams(lab: Lab) -> None:
+    client = lab.up().connect()
+    client.writer("s").put(0, filled(8), declaration(8, consumers={"g": 1 << 20}))
+    assert client.reader("s", "g").next()["a"][0] == 1
+    client.rewind("s", 0)
+    expect(refusal_of_new(client, "new") is None, "the ledger is full")
+
+
+@open_bug("moves_overfill_ledger")
+def test_moves_overfill_ledger(lab: Lab) -> None:
+    fragments = ["--min-fragment", "4KiB", "--max-fragment", "4KiB"]
+    cluster = lab.up("--nodes", 5, "--flash", "2GiB", *fragments)
+    client = cluster.connect()
+    writer = client.writer("backlog")
+    for step in range(20):
+        writer.put(step, filled(8 * MIB), declaration(8 * MIB))
+    for step in count(20):
+        declared = declaration(8, attrs={"history": f"{step:6}" * 2000})
+        if error_of(partial(writer.put, step, filled(8), declared, timeout=3)):
+            break
+    for node in range(3):
+        cluster.sluice("add", "--dir", cluster.folder).must()
+        cluster.sluice("drain", node, "--wait", 25)
+        expect(refusal_of_new(client, f"new{node}") is None, "the ledger is full")

@@ -1,0 +1,242 @@
+// An admitted step keeps all that it needs, in memory and in the ledger, however it is cut.
+#include "core/admission/promise.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "core/admission/room.h"
+#include "core/admission/shortfall.h"
+#include "core/budget/metadata.h"
+#include "scenarios/rig.h"
+#include "sim/fakes/rng.h"
+
+namespace sluice::test {
+namespace {
+
+core::Consumer Analyst() { return {"analysis", 0}; }
+
+Declaration Patient(std::uint64_t bytes, Rank ranks) {
+  Declaration declaration = StepOf(bytes, ranks);
+  declaration.fill_timeout = 1h;
+  return declaration;
+}
+
+// One rank, which puts its part of each step in pieces, and waits as a gateway would have it.
+struct Producer {
+  std::string stream;
+  Declaration declaration;
+  Rank rank = 0;
+  std::uint64_t piece_bytes = 0;
+  Step step = 0;
+  std::uint64_t done = 0;
+
+  bool TryPut(Rig& rig) {
+    if (rig.Find(stream, step) == nullptr) rig.Apply(stream, DeclareOf(step, declaration));
+    const core::Buffer* buffer = rig.Find(stream, step);
+    if (buffer == nullptr || !buffer->has_room()) return false;
+    if (core::LateStepAtRisk(rig.state(), *buffer) != nullptr) return false;
+    const std::uint64_t share = declaration.arrays[0].shape[0] / declaration.participants;
+    const std::uint64_t end = std::min(done + piece_bytes, share);
+    const Slice slice{step, rank, rank * share + done, rank * share + end, end == share};
+    if (rig.Apply(stream, rig.Store(stream, slice)).error) return false;
+    done = end % share;
+    if (slice.seal) ++step;
+    return true;
+  }
+  void PutUntil(Rig& rig, Step end) {
+    while (step < end && TryPut(rig)) {
+    }
+  }
+};
+
+std::vector<Producer> Ranks(const std::string& stream, const Declaration& declaration,
+                            std::uint64_t piece_bytes) {
+  std::vector<Producer> ranks;
+  for (Rank rank = 0; rank < declaration.participants; ++rank) {
+    ranks.push_back({stream, declaration, rank, piece_bytes});
+  }
+  return ranks;
+}
+
+// In turns, until all have got as far as `end` or must wait.
+void RunUntil(Rig& rig, std::span<Producer> ranks, Step end) {
+  for (bool moved = true; moved;) {
+    moved = false;
+    for (Producer& rank : ranks) moved = (rank.step < end && rank.TryPut(rig)) || moved;
+  }
+}
+
+bool Fits(const Rig& rig) {
+  return std::ranges::all_of(rig.state().nodes, [](const core::Node& node) {
+    return node.resident_bytes <= node.info.memory_bytes;
+  });
+}
+
+constexpr std::uint64_t kSmall = 100 * kKiB;  // It is mirrored.
+
+TEST(Promise, ALateRankFinishesAStepOfSmallPuts) {
+  Rig rig({.nodes = 10});
+  std::vector<Producer> ranks = Ranks("sst", Patient(48 * kMiB, 4), kSmall);
+  RunUntil(rig, std::span(ranks).subspan(1), 10);
+  ranks[0].PutUntil(rig, 1);
+  EXPECT_TRUE(rig.Find("sst", 0)->complete());
+  EXPECT_TRUE(Fits(rig));
+}
+
+TEST(Promise, AlsoIfItAloneMakesSmallPuts) {
+  Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
+  std::vector<Producer> ranks = Ranks("sst", Patient(60 * kMiB, 2), kGiB);
+  ranks[0].piece_bytes = kSmall;
+  Producer{"other", Patient(30 * kMiB, 1), 0, kGiB}.PutUntil(rig, 1);
+  rig.Apply("other", core::CloseStream{});
+  ranks[1].PutUntil(rig, 10);
+  EXPECT_EQ(ranks[1].step, 1);
+  EXPECT_TRUE(rig.Find("sst", 1)->has_room());
+  ranks[0].PutUntil(rig, 1);
+  EXPECT_TRUE(rig.Find("sst", 0)->complete());
+  EXPECT_TRUE(Fits(rig));
+}
+
+TEST(Promise, AStepThatWasAdmittedLaterWaitsWithWhatItHas) {
+  Rig rig({.nodes = 10});
+  Producer first{"first", Patient(55 * kMiB, 1), 0, kSmall};
+  Producer second{"second", Patient(55 * kMiB, 1), 0, kMiB};
+  ASSERT_TRUE(first.TryPut(rig) && second.TryPut(rig));
+  while (first.done < 50 * kMiB) ASSERT_TRUE(first.TryPut(rig));
+  EXPECT_TRUE(core::IsSuspended(*rig.Find("second", 0)));
+  first.PutUntil(rig, 1);
+  EXPECT_TRUE(rig.Find("first", 0)->complete());
+  rig.Apply("first", core::Release{0, Analyst()});
+  second.PutUntil(rig, 1);
+  EXPECT_TRUE(rig.Find("second", 0)->complete());
+}
+
+TEST(Promise, AFewTinyPutsDoNotMakeALargeStepLookLarger) {
+  Rig rig({.nodes = 10});
+  Producer first{"first", Patient(60 * kMiB, 1), 0, 8};
+  Producer second{"second", Patient(60 * kMiB, 1), 0, kGiB};
+  for (int scalar = 0; scalar < 100; ++scalar) ASSERT_TRUE(first.TryPut(rig));
+  EXPECT_TRUE(second.TryPut(rig));
+}
+
+TEST(Promise, AStepThatOutgrowsTheClusterIsToldSo) {
+  Rig rig({.nodes = 10});
+  Producer rank{"sst", Patient(100 * kMiB, 1), 0, kSmall};
+  Status fits;
+  while (rank.TryPut(rig) && fits) {
+    fits = core::CheckStillFits(rig.state(), *rig.Find("sst", 0), kSmall);
+  }
+  ASSERT_FALSE(fits);
+  EXPECT_EQ(fits.error().code, Code::kTooLarge);
+  EXPECT_TRUE(Fits(rig));
+}
+
+// Memory holds one step of each stream, as it is really stored. One reader needs them all at once.
+bool FinishesWithinMemory(std::uint64_t seed) {
+  constexpr Step kSteps = 4;
+  sim::Rng rng(seed);
+  Rig rig({.nodes = rng.OneOf<NodeId>({5, 10, 12}),
+           .memory_bytes = 8 * kMiB,
+           .flash_bytes = rng.OneOf<std::uint64_t>({0, kGiB})});
+  const std::uint64_t streams = rng.Between(1, 3);
+  std::vector<Producer> ranks;
+  for (std::uint64_t stream = 0; stream < streams; ++stream) {
+    const std::uint64_t bytes = core::TotalRoom(rig.state()) / streams * rng.Between(10, 48) / 100;
+    const Declaration declaration = Patient(bytes, rng.Between(1, 6));
+    rig.Apply(std::to_string(stream), DeclareOf(0, declaration));
+    std::ranges::copy(Ranks(std::to_string(stream), declaration,
+                            rng.OneOf<std::uint64_t>({kSmall, 2 * kSmall, kGiB})),
+                      std::back_inserter(ranks));
+  }
+  const std::size_t late = rng.Below(ranks.size());
+  for (Step read = 0, idle = 0; read < kSteps;) {
+    const std::size_t place = rng.Below(ranks.size());
+    const bool moved =
+        ranks[place].step < kSteps && (place != late || idle > 50) && ranks[place].TryPut(rig);
+    idle = !moved ? idle + 1 : place == late ? idle : 0;
+    if (idle % 200 == 199) rig.Advance(300ms);
+    if (idle > 20'000 || !Fits(rig)) return false;
+    if (!std::ranges::all_of(ranks, [&](const Producer& rank) { return rank.step > read; }))
+      continue;
+    for (std::uint64_t stream = 0; stream < streams; ++stream) {
+      rig.Apply(std::to_string(stream), core::Release{read, Analyst()});
+    }
+    ++read;
+    idle = 0;
+  }
+  return true;
+}
+
+TEST(Promise, HoldsForAnyCutWhileRanksAndStreamsRunAhead) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    EXPECT_TRUE(FinishesWithinMemory(seed)) << "seed " << seed;
+  }
+}
+
+// Nobody releases, until the ledger is full. Rank 0 is one step behind the others.
+TEST(Promise, NewerStepsLeaveALateRankItsRecords) {
+  for (const std::uint64_t puts_per_rank : {1, 4}) {
+    for (std::uint64_t ledger = 1024 * kKiB; ledger < 1536 * kKiB; ledger += 32 * kKiB) {
+      Rig rig({.ledger_bytes = ledger});
+      std::vector<Producer> ranks = Ranks("sst", Patient(32 * 64, 32), 64 / puts_per_rank);
+      for (Step step = 0; ranks[1].step == step; ++step) {
+        RunUntil(rig, std::span(ranks).subspan(1), step + 1);
+        ranks[0].PutUntil(rig, step);
+        ASSERT_EQ(ranks[0].step, step) << "with a ledger of " << ledger;
+      }
+      EXPECT_GT(rig.state().metadata_bytes, core::MetadataBudget(rig.state()) / 4 * 3);
+    }
+  }
+}
+
+// Steps 0 and 1 are freed. Rank 0 is late with step 2, and the others have run ahead.
+class LateRank : public testing::Test {
+ protected:
+  LateRank() {
+    RunUntil(rig_, ranks_, 2);
+    for (const Step step : {0, 1}) rig_.Apply("sst", core::Release{step, Analyst()});
+    RunUntil(rig_, std::span(ranks_).subspan(1), 1000);
+  }
+  bool RepeatsStep0() { return !rig_.Apply("sst", rig_.Store("sst", {0, 0, 0, 64})).error; }
+
+  Rig rig_{{.ledger_bytes = kMiB}};
+  std::vector<Producer> ranks_ = Ranks("sst", Patient(32 * 64, 32), 64);
+};
+
+TEST_F(LateRank, CanRepeatFreedStepsAfterTheOthersRanAhead) {
+  EXPECT_LT(ranks_[1].step, 1000);
+  EXPECT_TRUE(RepeatsStep0());
+}
+
+TEST_F(LateRank, AndAfterAnotherStreamHasFilledTheLedger) {
+  Producer other{"other", Patient(64, 1), 0, 64};
+  other.PutUntil(rig_, 1000);
+  EXPECT_LT(other.step, 1000);
+  for (const Step step : {0, 1, 2}) rig_.Apply("other", core::Release{step, Analyst()});
+  EXPECT_TRUE(RepeatsStep0());
+}
+
+TEST(Eviction, OfManyStepsTakesLessTimeThanPuttingThem) {
+  constexpr Step kSteps = 8000;
+  Rig rig({.flash_bytes = kGiB, .ledger_bytes = kGiB});
+  const std::clock_t began = std::clock();
+  Producer{"backlog", Patient(2 * kKiB, 1), 0, kGiB}.PutUntil(rig, kSteps);
+  const std::clock_t putting = std::clock() - began;
+  std::vector<core::Command> spills;
+  for (const auto& [generation, buffer] : rig.state().buffers) {
+    spills.emplace_back(core::BufferCommand{generation, core::StartSpill{}});
+  }
+  rig.Apply(std::move(spills));
+  rig.Advance(50ms);
+
+  const std::clock_t declared = std::clock();
+  rig.Apply("large", DeclareOf(0, Patient(40 * kMiB, 1)));
+  EXPECT_LT(std::clock() - declared, putting);
+  EXPECT_TRUE(rig.Find("large", 0)->has_room());
+  EXPECT_TRUE(rig.Find("backlog", kSteps / 4 * 3)->evicted());
+}
+
+}  // namespace
+}  // namespace sluice::test
