@@ -18,6 +18,7 @@ FINAL_ANSWERS: dict[str, Set[str]] = {
     "open": {"incomplete", "producer_lost", "end_of_stream", *STEP_IS_GONE},
     "observe": {"incomplete", "producer_lost", "end_of_stream"},
     "peek": STEP_IS_GONE,
+    "give_up": {"conflict"},
 }
 
 
@@ -180,6 +181,20 @@ def whole_group_hears_of_a_give_up(record: Record) -> Iterator[str]:
     for call, step in _steps_passed_over(record):
         if given_up(record, call, step) and (call.rank, step) not in told:
             yield f"{call}, with no word of step {step}, which another rank gave up"
+    for call in record.calls:
+        if call.op == "give_up" and call.code == "conflict" and not _may_be_read(record, call):
+            yield f"{call}, though its group had not tried to open the complete step"
+
+
+def _may_be_read(record: Record, give_up: Call) -> bool:
+    """Whether an open of the group got the step, or failed in a way that leaves its pin a while."""
+    return any(
+        each.op in {"next", "open"}
+        and (each.rank.stream, each.rank.group) == (give_up.rank.stream, give_up.rank.group)
+        and (each.step == give_up.step or not each.ok)
+        and record.may_explain(each, give_up)
+        for each in record.calls
+    )
 
 
 def given_up(record: Record, call: Call, step: int | None) -> bool:

@@ -274,6 +274,12 @@ Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
     return open ? session().Release(a, open) : session().Release(a, reader, step);
   };
   const Status released = co_await caller().Insist<void>("release", release);
+  // It is too late to give up a step that the group has begun to read.
+  if (!released && released.error().code == Code::kConflict && !open &&
+      HistoryOf(step).reported_incomplete) {
+    stage().report.Count("reached: too late to give a step up");
+    co_return {};
+  }
   if (released && open) released_in_ = epoch();
   if (Expect(released) && step == resume_at()) ResumeAt(step + 1);
   co_return {};

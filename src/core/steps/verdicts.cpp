@@ -90,6 +90,16 @@ auto LostRanksOf(const Stream& stream, const Buffer& buffer) {
          std::views::filter([&buffer](Rank rank) { return buffer.sealed.Lacks(rank); });
 }
 
+// Thousands of ranks may be missing only because they are still putting.
+std::string WhichAreLost(const Stream& stream, const Buffer& buffer) {
+  std::vector<Rank> ranks;
+  std::ranges::copy(LostRanksOf(stream, buffer), std::back_inserter(ranks));
+  const std::size_t lost = ranks.size();
+  if (lost == 0 || lost == buffer.sealed.absent()) return {};
+  ranks.resize(std::min(lost, kMaxListedRanks));
+  return fmt::format(", and {} went silent", ListRanks(stream, ranks, lost));
+}
+
 std::optional<Step> FirstUntold(const Stream& stream, const Consumer& consumer,
                                 const std::set<Step>& told) {
   for (const auto& [key, released] : stream.giving_up) {
@@ -280,19 +290,14 @@ bool IsNotable(const Stream& stream, const Buffer& buffer, const Consumer& consu
 
 Error WhyUnfinished(const State& state, const Buffer& buffer) {
   const Stream& stream = state.streams.at(buffer.stream);
-  std::vector<Rank> blamed;
-  // The other ranks are still putting, and are not late.
-  if (!buffer.expired) std::ranges::copy(LostRanksOf(stream, buffer), std::back_inserter(blamed));
-  const std::size_t lost = blamed.size();
-  blamed.resize(std::min(lost, kMaxListedRanks));
   const std::string missing =
-      lost > 0 ? ListRanks(stream, blamed, lost)
-               : ListRanks(stream, buffer.sealed.FirstAbsent(), buffer.sealed.absent());
-  if (buffer.expired || lost > 0) {
+      ListRanks(stream, buffer.sealed.FirstAbsent(), buffer.sealed.absent());
+  if (IsOverdue(stream, buffer)) {
     return {Code::kIncomplete,
-            fmt::format("{} is incomplete: {} did not seal within the fill timeout of {} ms; "
+            fmt::format("{} is incomplete: {} did not seal within the fill timeout of {} ms{}; "
                         "restart what is missing, or release the step to give it up",
-                        buffer.Name(), missing, buffer.declaration().fill_timeout.count()),
+                        buffer.Name(), missing, buffer.declaration().fill_timeout.count(),
+                        WhichAreLost(stream, buffer)),
             buffer.step};
   }
   if (!buffer.has_room()) {

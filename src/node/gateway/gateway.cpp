@@ -33,10 +33,12 @@ class TentativePin {
     return core::StreamCommand{open.stream, open.epoch, open.pin};
   }
   void Keep() { unpin_.reset(); }
+  // The command that ends it, for a caller that will await that.
+  std::optional<core::StreamCommand> Give() { return std::exchange(unpin_, std::nullopt); }
 
  private:
   void End() {
-    if (unpin_) proposer_.Propose(*std::exchange(unpin_, std::nullopt));
+    if (std::optional<core::StreamCommand> unpin = Give()) proposer_.Propose(std::move(*unpin));
   }
 
   Proposer& proposer_;
@@ -199,8 +201,16 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       auto synced = Submit(core::Barrier{});
       co_await synced;
     } else {
-      auto telling = TellReader(open.stream,
-                                found ? lookups_.WhyUnfinished(**found) : found.error(), deadline);
+      Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
+      // A pin that is there at the last seal counts as a read, and the group could not give up.
+      if (auto unpin = found && why.code == Code::kIncomplete ? pin.Give() : std::nullopt) {
+        const Generation generation = (*found)->generation;
+        auto unpinned = Submit(std::move(*unpin));
+        co_await unpinned;
+        const core::Buffer* buffer = lookups_.FindLive(generation);
+        if (buffer != nullptr && buffer->complete()) continue;
+      }
+      auto telling = TellReader(open.stream, std::move(why), deadline);
       co_return co_await telling;
     }
   }

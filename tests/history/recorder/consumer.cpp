@@ -88,8 +88,11 @@ class Consumer {
 
   Status Cope(const Error& error) {
     if (error.code == Code::kIncomplete && error.step) {
-      if (process_.WindingDown() || process_.dice().OneIn(4))
-        return Release("give_up", *error.step);
+      if (process_.WindingDown() || process_.dice().OneIn(4)) {
+        Status given_up = Release("give_up", *error.step);
+        if (!Failed(given_up, Code::kConflict)) return given_up;
+        last_released_.reset();  // The group has begun to read it after all.
+      }
     } else if (error.code != Code::kProducerLost) {
       return tl::unexpected(error);
     }

@@ -151,7 +151,7 @@ TEST_P(FillTimeout, ReportsADeadRankWhileAnotherGoesOnPutting) {
     if (put.operation && !put.done()) return;
     put = StartPut(prompt_, prompt_writer_, 0, StepOf(2), false, {{level++}, {1}});
   });
-  ExpectReportedOnTime("rank 1 (on 'late') did not seal");
+  ExpectReportedOnTime("rank 1 (on 'late') went silent");
 }
 
 TEST_P(FillTimeout, SparesARankThatIsNearlyLate) {
@@ -226,6 +226,28 @@ TEST_F(Ranks, AreReportedAgainThoughTheReaderChangesItsGateway) {
     users_.world.network().Reset(consumer_.host());
   }
   EXPECT_TRUE(again.done());
+}
+
+// Whenever the late rank seals, a consumer that was told `incomplete` has not begun to read.
+TEST_F(Ranks, ThatSealAsTheirReaderIsToldDoNotKeepItFromGivingUp) {
+  Declaration declaration = StepOf(2);
+  declaration.consumers[0].ranks = 2;
+  declaration.fill_timeout = 100ms;
+  int gave_up = 0;
+  for (Step step = 0; step < 40; ++step) {
+    Put(prompt_, prompt_writer_, step, declaration);
+    users_.Pass(2s);
+    const Call<void> seal =
+        late_.Start(kForever, &Session::Administer, "s", core::Commit{step, 1, true});
+    users_.Pass(20us * step);
+    const Call<User::StepPtr> open = consumer_.StartOpen(reader_, step);
+    Must(late_.Wait(seal));
+    gave_up += consumer_.Wait(open) ? 0 : 1;
+    const auto release =
+        consumer_.Start<void, User::ReaderPtr, Step>(kForever, &Session::Release, reader_, step);
+    ASSERT_TRUE(test::Ok(consumer_.Wait(release))) << step;
+  }
+  EXPECT_GT(gave_up, 0);
 }
 
 // Each look of the rewind is out of date by the time that its command is applied.
