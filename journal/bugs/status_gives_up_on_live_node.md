@@ -7,7 +7,8 @@
 **Cause.** An answer without a quorum was thrown away to ask another node, whose silence then became the result. And the first node to ask was
 drawn at random with repeats, with a patience that doubled each time.
 
-**Fix.** The last answer is returned if no better one comes. Until its first answer, a client tries no silent address again before it has tried
+**Fix.** The last answer is returned if no better one comes. My first try did only that, and still failed 4 of 16 calls: the call was cut
+short at its deadline while it waited for a silent node. So another node is asked only while more than 5 s are left. Until its first answer, a client tries no silent address again before it has tried
 the others.
 
 **Tests.** `test_status_gives_up_on_live_node`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/periods.h"
 #include "base/text.h"
 
 namespace sluice::client {
@@ -170,18 +171,26 @@ Session::Steps<void> Session::Decide(Tries& tries, wire::Request::What look, Dec
 }
 
 Session::Steps<ClusterStatus> Session::GetStatus(Tries& tries) {
-  std::optional<ClusterStatus> last;
-  for (int surveys = 1;; ++surveys) {
-    auto asked = Insist<ClusterStatus>(tries, wire::Survey{});
-    Result<ClusterStatus> status = co_await asked;
-    if (!status && last && IsRetryable(status.error().code)) co_return std::move(*last);
-    // It may be this one node that is cut off.
-    if (!status || status->has_quorum || surveys == kSurveysWithoutQuorum || tries.Left() < 3s) {
-      co_return status;
+  auto first = Insist<ClusterStatus>(tries, wire::Survey{});
+  Result<ClusterStatus> status = co_await first;
+  // It may be this one node that is cut off. Another is asked only while its silence would show in
+  // time to return this answer.
+  const auto has_time = [&] { return tries.Left() > kMostGatewayPatience + 1s; };
+  for (int surveys = 1; status && !status->has_quorum && surveys < kSurveysWithoutQuorum;
+       ++surveys) {
+    if (has_time()) gateway_.MoveOn("has no leader");
+    while (has_time()) {
+      auto asked = Ask<ClusterStatus>(tries.Left(), wire::Survey{});
+      Result<ClusterStatus> other = co_await asked;
+      if (other) {
+        status = std::move(other);
+        break;
+      }
+      const bool again = co_await tries.Retry(other.error());
+      if (!again) co_return status;
     }
-    last = std::move(*status);
-    gateway_.MoveOn("has no leader");
   }
+  co_return status;
 }
 
 Session::Steps<core::Outcome> Session::Submit(Tries& tries, wire::Request::What what) {

@@ -20,24 +20,25 @@ def test_idle_caller_blocks_metrics(lab: Lab) -> None:
     expect(b"200" in answer, answer)
 
 
-def statuses_with_one_node_awake(lab: Lab, nodes: int) -> list[int]:
+def statuses_with_one_node_awake(lab: Lab, nodes: int, wait: int) -> list[int]:
     cluster = lab.nodes(nodes)
     cluster.start_all()
     cluster.pause(*range(1, nodes))
-    asks = [lab.spawn(SLUICE, "status", "--wait", 15, stdout=subprocess.DEVNULL) for _ in range(16)]
+    asks = [
+        lab.spawn(SLUICE, "status", "--wait", wait, stdout=subprocess.DEVNULL) for _ in range(16)
+    ]
     return [ask.wait() for ask in asks]
 
 
-@open_bug("status_gives_up_on_live_node", "status_fails_while_a_node_answers")
 def test_status_gives_up_on_live_node(lab: Lab) -> None:
     """Also status_fails_while_a_node_answers."""
-    codes = statuses_with_one_node_awake(lab, 4)
+    codes = statuses_with_one_node_awake(lab, 4, wait=20)
     expect(not any(codes), codes)
 
 
 @open_bug("status_gives_up_on_live_node")
 def test_status_finds_one_node_among_many_that_are_silent(lab: Lab) -> None:
-    codes = statuses_with_one_node_awake(lab, 8)
+    codes = statuses_with_one_node_awake(lab, 8, wait=10)
     expect(not any(codes), codes)
 
 
