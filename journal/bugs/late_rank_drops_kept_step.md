@@ -13,4 +13,5 @@ after the attempt has risen, so it still discards those that nobody wants.
 
 **Test.** The scenario `lateness_alone_deletes_nothing`.
 
-**Cost.** Such a step whose producer is dead keeps its room until it is aborted or rewound.
+**Cost.** Such a step whose producer is dead keeps its room until it is aborted or rewound. The first version also kept the steps that a live rank
+had [passed over](unread_partial_steps_fill_memory.md).

@@ -1,8 +1,10 @@
 #include "node/leader/warden.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/membership/disk_copies.h"
+#include "core/steps/buffers.h"
 #include "core/steps/moves.h"
 #include "core/steps/verdicts.h"
 
@@ -31,6 +33,24 @@ constexpr Duration kHoldLasts = 2s;
 constexpr Duration kLullWithLostRank = 500ms;
 // Room is kept for an idle stream this long, or for its fill timeout if that is longer.
 constexpr Duration kIdleClaimLasts = 30s;
+
+// Whether an incomplete step only takes room: it would be freed as it completed, no consumer is
+// left to give it up, and a rank that it lacks has gone on. `step_of` gives the step that a writer
+// puts.
+bool IsPassedOver(const core::State& state, const core::Buffer& buffer, const auto& step_of) {
+  const core::Stream& stream = state.streams.at(buffer.stream);
+  if (!core::AllReleased(buffer) || stream.End() == buffer.step + 1) return false;
+  const core::Buffer& newest = state.buffers.at(stream.live.rbegin()->second);
+  if (newest.complete() || stream.remembered.upper_bound(buffer.step) != stream.remembered.end()) {
+    return true;
+  }
+  return std::ranges::any_of(
+      std::views::iota(0U, buffer.declaration().participants), [&](Rank rank) {
+        if (buffer.sealed.Has(rank)) return false;
+        const std::optional<core::WriterLease> writer = stream.writers.Find(rank);
+        return writer && step_of(writer->token) > buffer.step;
+      });
+}
 
 }  // namespace
 
@@ -149,7 +169,15 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
 
 void Warden::ReviewFills(Commands& commands) {
   std::map<Generation, Fill> watched;
+  const auto step_of = [this](Token writer) {
+    const auto heard = putting_.find(writer);
+    return heard != putting_.end() ? heard->second.step : 0;
+  };
   for (const auto& [generation, buffer] : state_.buffers) {
+    if (buffer.expired && !buffer.complete() && IsPassedOver(state_, buffer, step_of)) {
+      commands.emplace_back(core::StreamCommand{buffer.stream, buffer.epoch,
+                                                core::Abort{buffer.step, buffer.declared_at}});
+    }
     if (buffer.complete() || buffer.expired) continue;
     const auto known = fills_.find(generation);
     const bool stalled = known != fills_.end() && known->second.progress == buffer.progress;
