@@ -1,0 +1,40 @@
+"""What Python hands to xarray and to dask."""
+
+import dask
+import numpy as np
+
+import sluice
+from lab import Lab, error_of, expect, open_bug
+
+
+@open_bug("loop_frees_delayed")
+def test_loop_frees_delayed(lab: Lab) -> None:
+    """A loop does not release a step whose variable dask has wrapped."""
+    cluster = lab.up()
+    client = cluster.connect()
+    arrays = [sluice.Array("a", "uint8", (4,)), sluice.Array("time", "float64", ())]
+    layout = sluice.Declaration(arrays, consumers={"g": 1})
+    with client.writer("s") as writer:
+        for step in range(3):
+            writer.put(step, {"a": np.ones(4, np.uint8), "time": np.array(float(step))}, layout)
+
+    def sums_by_time() -> dict[float, object]:
+        steps = client.reader("s", "g")
+        return {float(step["time"][()]): dask.delayed(np.sum)(step["a"]) for step in steps}
+
+    error_of(sums_by_time)
+    expect(cluster.steps() == [0, 1, 2], "steps were freed before their field was read")
+
+
+@open_bug("empty_times_are_floats")
+def test_empty_times_are_floats(lab: Lab) -> None:
+    """A rank whose selection is empty gets the types that the others get."""
+    client = lab.up().connect()
+    times = sluice.Array("seen", "int32", (4,), dims=["n"], units="days since 2000-01-01", fill=-1)
+    with client.writer("s") as writer:
+        layout = sluice.Declaration([times], consumers={"g": 1})
+        writer.put(0, {"seen": np.arange(4, dtype=np.int32)}, layout)
+    step = client.reader("s", "g").next()
+    assert step.to_xarray(isel={"n": slice(2, 4)})["seen"].dtype.kind == "M"
+    empty = step.to_xarray(isel={"n": slice(4, 4)})["seen"]
+    expect(empty.dtype.kind == "M", f"no times have the type {empty.dtype}")
