@@ -49,9 +49,8 @@ bool HidesAny(py::handle data) {
 
 // The values of something that has no buffer, with their mask. Dask's own conversion drops that.
 py::object Evaluated(py::handle data) {
-  const py::object values = py::hasattr(data, "__dask_graph__")
-                                ? data.attr("compute")()
-                                : py::reinterpret_borrow<py::object>(data);
+  const py::object values = py::hasattr(data, "compute") ? data.attr("compute")()
+                                                         : py::reinterpret_borrow<py::object>(data);
   return py::module_::import("numpy").attr("asanyarray")(values);
 }
 

@@ -62,8 +62,10 @@ def masked(variable: Variable, index: _Index, values: NDArray[Any], coding: Codi
 
 
 def _decoded(values: NDArray[Any], coding: Coding) -> NDArray[Any]:
-    if not coding or values.size == 0:
+    if not coding:
         return values
+    if values.size == 0:  # xarray learns a type from the first value.
+        return np.empty(values.shape, _decoded(np.zeros(1, values.dtype), coding).dtype)
     alone = xarray.Dataset({"values": ("all", values.ravel(), coding)})
     return np.array(xarray.decode_cf(alone, decode_timedelta=False)["values"]).reshape(values.shape)
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import starmap
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -274,6 +274,12 @@ class Variable:
         """Dask looks for this whenever it wraps an array, to learn its type."""
         self._step._handed_on = True
         return np.empty((0,) * self.ndim, self.dtype)
+
+    @property
+    def __dask_graph__(self) -> NoReturn:
+        """Dask looks for this in every argument of a task. A variable is no graph."""
+        self._step._handed_on = True
+        raise AttributeError("__dask_graph__")
 
     def __dask_tokenize__(self) -> tuple[str, int, str]:
         self._step._handed_on = True

@@ -55,6 +55,14 @@ def test_an_observers_block_needs_no_release(client: Client, stream: str) -> Non
         assert float(step.to_xarray(lazy=True)["sst"].sum()) == 24
 
 
+def test_a_relay_has_read_what_it_puts(client: Client, stream: str) -> None:
+    put_dataset(client, stream)
+    with client.writer(f"{stream}-copy") as writer:
+        for step in client.reader(stream, "analysis"):
+            writer.put(step.number, dict(step), step.declaration)
+    assert held_steps(client, stream) == []
+
+
 def test_a_rank_that_reads_nothing_has_read(client: Client, stream: str) -> None:
     put_dataset(client, stream)
     assert [step["sst"][0:0, 0:0].size for step in client.reader(stream, "analysis")] == [0]

@@ -4,10 +4,9 @@ import dask
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("loop_frees_delayed")
 def test_loop_frees_delayed(lab: Lab) -> None:
     """A loop does not release a step whose variable dask has wrapped."""
     cluster = lab.up()
@@ -26,7 +25,6 @@ def test_loop_frees_delayed(lab: Lab) -> None:
     expect(cluster.steps() == [0, 1, 2], "steps were freed before their field was read")
 
 
-@open_bug("empty_times_are_floats")
 def test_empty_times_are_floats(lab: Lab) -> None:
     """A rank whose selection is empty gets the types that the others get."""
     client = lab.up().connect()

@@ -1,9 +1,8 @@
 """`sluice put` of a file that takes most of the cluster's memory."""
 
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 
 
-@open_bug("file_put_needs_room_twice")
 def test_file_put_needs_room_twice(lab: Lab) -> None:
     """A file that fits an empty cluster can be put, as the same bytes can through a pipe."""
     cluster = lab.up("--nodes", 10)

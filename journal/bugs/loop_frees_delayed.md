@@ -1,0 +1,15 @@
+# loop_frees_delayed
+
+**Found by** a model, testing the fix of [loop_frees_lazy](loop_frees_lazy.md).
+
+**How it showed.** A loop that read each step's time, and gave its field to `dask.delayed`, freed the stream with the fields unread.
+
+**Cause.** An impure `delayed` neither names nor pickles its arguments, so nothing marked the step.
+
+**Fix.** Dask asks every argument whether it is a graph, and that now marks the step. The wider rule, to refuse while any unread variable
+is alive, would also cover closures and threads. But it would refuse every loop that keeps a variable for its shape, so a loop that reads
+one array still releases a step whose other variables the program has kept by its own means.
+
+**Test.** `test_loop_frees_delayed`. `test_a_relay_has_read_what_it_puts` shows that a put's own look at its data marks nothing.
+
+**Cost.** As for loop_frees_lazy.
