@@ -158,11 +158,18 @@ void OutputFile::OpenDraft(const struct stat* replaced) {
   const fs::path resolved = fs::weakly_canonical(fs::absolute(path_, unreadable), unreadable);
   if (!unreadable) path_ = resolved;
   const fs::path draft = path_.parent_path() / fmt::format(".sluice-{:x}", std::random_device()());
-  file_.reset(std::fopen(draft.c_str(), "wxe"));
-  if (!file_) return;
+  // Whoever opened it before it had the old file's permissions could go on reading it.
+  const int descriptor = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                                replaced != nullptr ? S_IRUSR | S_IWUSR : DEFFILEMODE);
+  if (descriptor < 0) return;
   draft_ = draft;
+  file_.reset(::fdopen(descriptor, "w"));
+  if (!file_ || replaced == nullptr) return;
+  // Only root can keep the owner. The rights of a group that cannot be kept pass to no other.
+  const bool same_group = ::fchown(descriptor, replaced->st_uid, replaced->st_gid) == 0 ||
+                          ::fchown(descriptor, static_cast<uid_t>(-1), replaced->st_gid) == 0;
   // It fails only where the file system has no permissions to keep.
-  if (replaced != nullptr) ::fchmod(::fileno(file_.get()), replaced->st_mode & ACCESSPERMS);
+  ::fchmod(descriptor, replaced->st_mode & (same_group ? ACCESSPERMS : S_IRWXU | S_IRWXO));
 }
 
 std::optional<fs::path> OutputFile::Destination() const {

@@ -10,7 +10,7 @@ from subprocess import PIPE
 
 from operating import OTHER_USER, SharedFolder, give_away, gives_all, refuses, spill
 
-from lab import MIB, Lab, expect, open_bug
+from lab import MIB, Lab, expect
 
 
 def test_recreated_folder_trusted(lab: Lab) -> None:
@@ -67,7 +67,6 @@ def test_down_trusts_foreign_log(lab: Lab) -> None:
     expect(gives_all(cluster, steps), "a step is gone")
 
 
-@open_bug("get_changes_group")
 def test_get_changes_group(lab: Lab) -> None:
     """A file that only a project's group may read is replaced."""
     cluster = lab.up()
