@@ -81,18 +81,18 @@ class Import {
  public:
   void Define(CLI::App& app) {
     transfer_.Define(app, "--from");
-    app.add_flag("--skip-gaps", skip_gaps_, "Go on past a step that is missing or damaged");
+    app.add_flag("--skip-gaps", choices_.skip_gaps, "Go on past a step that is missing or damaged");
+    app.add_flag("--keep-open", choices_.keep_open,
+                 "Close no stream, since a model will go on with it");
   }
 
   Status Run() {
-    return archive::Import(transfer_.folder, transfer_.streams,
-                           skip_gaps_ ? archive::AtGap::kGoOn : archive::AtGap::kStop,
-                           transfer_.Start());
+    return archive::Import(transfer_.folder, transfer_.streams, choices_, transfer_.Start());
   }
 
  private:
   Transfer transfer_;
-  bool skip_gaps_ = false;
+  archive::ImportChoices choices_;
 };
 
 }  // namespace

@@ -23,6 +23,7 @@ namespace sluice {
 
 namespace client {
 class Driver;
+class Porter;
 template <class T>
 class Call;
 struct WriterHandle;
@@ -101,6 +102,7 @@ class SLUICE_API OpenStep {
   // How many times the stream had been rewound when this step was put.
   [[nodiscard]] std::uint32_t attempt() const;
   // Tells this step from any other, also from one of its number in another attempt or cluster.
+  // An export and an import keep it.
   [[nodiscard]] std::uint64_t fingerprint() const;
   [[nodiscard]] const Declaration& declaration() const;
   // For each consumer group, the ranks that had released it when an observer opened it. It is empty
@@ -256,6 +258,8 @@ class SLUICE_API Client {
   [[nodiscard]] Status DiscardNode(std::uint32_t node, Timeout timeout = kDefaultTimeout) const;
 
  private:
+  friend class client::Porter;
+
   explicit Client(std::shared_ptr<client::Driver> driver) : driver_(std::move(driver)) {}
 
   std::shared_ptr<client::Driver> driver_;

@@ -15,11 +15,15 @@ namespace sluice::archive {
 [[nodiscard]] Status Export(const std::filesystem::path& folder,
                             const std::set<std::string>& streams, const Options& options);
 
-enum class AtGap : bool { kStop, kGoOn };
+struct ImportChoices {
+  bool skip_gaps = false;
+  bool keep_open = false;  // The streams that were closed.
+};
 
-// Puts the steps in order, released by those who had released them. Fails if any is not put.
+// Restores each stream's record, and puts its steps in order, released by those who had released
+// them. Fails if any is not put. It never ends a step that is complete in the cluster.
 [[nodiscard]] Status Import(const std::filesystem::path& folder,
-                            const std::set<std::string>& streams, AtGap at_gap,
+                            const std::set<std::string>& streams, const ImportChoices& choices,
                             const Options& options);
 
 }  // namespace sluice::archive

@@ -5,9 +5,32 @@
 #include <future>
 
 #include "archive/chunks.h"
+#include "base/era.h"
+#include "launch/readiness.h"
 #include "protocol/declaration.h"
+#include "wire/cluster_file.h"
 
 namespace sluice::archive {
+
+Result<ClusterStatus> GetQuorateStatus(const Client& client, Timeout patience) {
+  Result<ClusterStatus> status = client.GetStatus(patience);
+  if (status && !status->has_quorum) return Fail(Code::kUnavailable, "{}", status->awaiting);
+  return status;
+}
+
+Result<Connected> Connect(const Options& options) {
+  const Result<Client> client = Client::Connect(options.client);
+  if (!client) return Fail(client.error());
+  const auto file = wire::ReadClusterFile(options.client.cluster_file);
+  if (!file) return Fail(file.error());
+  Connected connected{*client, file->credentials.cluster_id};
+  const auto add_founding = [&](const ClusterStatus& status) {
+    if (status.founding == kUnnamedFounding) return;  // As earlier releases named it.
+    connected.cluster += fmt::format("-{:016x}", status.founding);
+  };
+  const auto look = [&] { return GetQuorateStatus(*client, options.patience).map(add_founding); };
+  return launch::Retry(options.patience, look).map([&] { return std::move(connected); });
+}
 
 Status Crew::Run(std::size_t count, const Task& task) {
   std::atomic<std::size_t> next = 0;
@@ -46,22 +69,34 @@ Status Crew::Perform(Hand& hand, std::size_t number, const Task& task) const {
 void Shortfall::Note(const std::string& stream, Step step, const Error& error) {
   const std::string name = core::NameOf(stream, step);
   const bool named = error.message.find(name) != std::string::npos;
-  errors_.push_back({error.code, named ? error.message : name + ": " + error.message});
+  steps_.push_back({error.code, named ? error.message : name + ": " + error.message});
+}
+
+void Shortfall::Note(const std::string& what, const Error& error) {
+  streams_.push_back({error.code, what + ": " + error.message});
 }
 
 Status Shortfall::Verdict(std::string_view done) const {
-  if (errors_.empty()) return {};
-  constexpr std::size_t kMaxNamed = 8;
-  std::vector<std::string_view> named;
-  for (const Error& error : std::span(errors_).first(std::min(errors_.size(), kMaxNamed))) {
-    named.emplace_back(error.message);
+  const auto listed = [](std::span<const Error> errors) {
+    constexpr std::size_t kMaxNamed = 8;
+    std::vector<std::string_view> named;
+    for (const Error& error : errors.first(std::min(errors.size(), kMaxNamed))) {
+      named.emplace_back(error.message);
+    }
+    if (errors.size() > kMaxNamed) named.emplace_back("and so on");
+    return fmt::to_string(fmt::join(named, "; "));
+  };
+  std::string message = listed(streams_);
+  if (!steps_.empty()) {
+    message += fmt::format("{}{} {} not {}: {}", message.empty() ? "" : ". ", steps_.size(),
+                           steps_.size() == 1 ? "step was" : "steps were", done, listed(steps_));
   }
+  if (message.empty()) return {};
+  if (!streams_.empty()) return Fail({streams_.front().code, message});
   // Scripts may excuse a step that was never finished, so any other failure goes first.
   const auto worst = std::ranges::find_if(
-      errors_, [](const Error& error) { return error.code != Code::kIncomplete; });
-  return Fail(worst != errors_.end() ? worst->code : Code::kIncomplete, "{} {} not {}: {}{}",
-              errors_.size(), errors_.size() == 1 ? "step was" : "steps were", done,
-              fmt::join(named, "; "), errors_.size() > kMaxNamed ? "; and so on" : "");
+      steps_, [](const Error& error) { return error.code != Code::kIncomplete; });
+  return Fail({worst != steps_.end() ? worst->code : Code::kIncomplete, message});
 }
 
 }  // namespace sluice::archive

@@ -20,6 +20,14 @@ struct Options {
   Part part{};
 };
 
+struct Connected {
+  Client client;
+  // Tells the cluster from any other, also from one that was founded before with the same files.
+  std::string cluster;
+};
+[[nodiscard]] Result<Connected> Connect(const Options& options);
+[[nodiscard]] Result<ClusterStatus> GetQuorateStatus(const Client& client, Timeout patience);
+
 class Crew {
  public:
   using Task = std::function<Status(std::size_t number, const Client& client, ByteSpan buffer)>;
@@ -45,10 +53,13 @@ class Crew {
 class Shortfall {
  public:
   void Note(const std::string& stream, Step step, const Error& error);
+  // For more than a step. `what` says what is amiss.
+  void Note(const std::string& what, const Error& error);
   [[nodiscard]] Status Verdict(std::string_view done) const;
 
  private:
-  std::vector<Error> errors_;
+  std::vector<Error> streams_;
+  std::vector<Error> steps_;
 };
 
 }  // namespace sluice::archive

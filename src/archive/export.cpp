@@ -4,11 +4,12 @@
 #include "archive/archive.h"
 #include "archive/files.h"
 #include "archive/step_export.h"
+#include "archive/stream_record.h"
 #include "archive/zarr.h"
 #include "base/text.h"
+#include "client/porter.h"
 #include "launch/data_folder.h"
 #include "launch/turn.h"
-#include "wire/cluster_file.h"
 
 namespace sluice::archive {
 namespace {
@@ -18,47 +19,51 @@ namespace fs = std::filesystem;
 // Steps that are completed meanwhile are saved too, but a running model cannot be caught up with.
 constexpr int kRounds = 3;
 
-bool HasEnded(const Error& error) {
-  return error.code == Code::kAlreadyFreed || error.code == Code::kAborted ||
-         error.code == Code::kRewound;
-}
-
 class Exporter {
  public:
   Exporter(const fs::path& folder, const std::set<std::string>& wanted, const Options& options,
-           Client client, std::string cluster_id)
+           const Connected& connected)
       : folder_(folder),
         wanted_(wanted),
         options_(options),
-        cluster_id_(std::move(cluster_id)),
-        context_{folder, options, std::move(client)} {}
+        cluster_(connected.cluster),
+        context_{folder, options, connected.client} {}
 
   Status Run() {
     Result<Index> earlier = Index::Read(folder_);
-    if (!earlier && earlier.error().code != Code::kUnavailable) return Fail(earlier.error());
+    if (!earlier && earlier.error().code != Code::kUnavailable) {
+      return Fail(Code::kSystem, "{}. Export to another folder", earlier.error().message);
+    }
     index_ = std::move(earlier).value_or(Index{});
+    const bool leads = options_.part.Leads();
+    if (leads) context_.drafts.TakeOver();
     for (int round = 0;; ++round) {
-      if (Status listed = UpdateIndex().and_then([&] { return WriteIndex(); }); !listed) {
-        return listed;
-      }
-      std::erase_if(live_, [&](const LiveStep& step) { return outcomes_.contains(step); });
-      if (live_.empty() || round == kRounds) break;
-      Status saved = options_.part.Leads() ? ForEachStep(&StepExport::Lead)
-                                           : ForEachStep(&StepExport::Help).and_then([&] {
-                                               return ForEachStep(&StepExport::AwaitLeader);
-                                             });
-      if (!saved) return saved;
+      if (Status looked = Look(); !looked) return looked;
+      if (round == 0) context_.drafts.DiscardDead(live_);
+      if (Status written = WriteIndex(); !written) return written;
+      std::vector<LiveStep> due;
+      std::ranges::copy_if(live_, std::back_inserter(due),
+                           [&](const LiveStep& step) { return !outcomes_.contains(step); });
+      if (due.empty() || round == kRounds) break;
+      if (Status saved = Save(due); !saved) return saved;
     }
     const bool none_failed =
         std::ranges::all_of(outcomes_, [](const auto& step) { return step.second.has_value(); });
-    if (none_failed && options_.part.Leads()) DiscardDrafts(folder_);
+    if (none_failed && leads) context_.drafts.DiscardAll();
     return Verdict();
   }
 
  private:
+  Status Save(const std::vector<LiveStep>& steps) {
+    if (options_.part.Leads()) return ForEach(steps, &StepExport::Lead);
+    return ForEach(steps, &StepExport::NoteStamp)
+        .and_then([&] { return ForEach(steps, &StepExport::Help); })
+        .and_then([&] { return ForEach(steps, &StepExport::AwaitLeader); });
+  }
+
   // Notes each outcome, and passes over the steps that have failed. Only an interrupt stops it.
-  Status ForEachStep(auto action) {
-    for (const LiveStep& step : live_) {
+  Status ForEach(const std::vector<LiveStep>& steps, auto action) {
+    for (const LiveStep& step : steps) {
       Status& outcome = outcomes_[step];
       if (outcome) outcome = std::invoke(action, StepExport(context_, step));
       if (!outcome && outcome.error().code == Code::kCancelled) return outcome;
@@ -71,113 +76,140 @@ class Exporter {
     return index_.Write(folder_).and_then([&] { return WriteGroup(folder_); });
   }
 
-  [[nodiscard]] bool Wants(const std::string& stream) const {
-    return wanted_.empty() || wanted_.contains(stream);
+  // With none named: those that the cluster lists, and those that were saved from it before.
+  [[nodiscard]] Result<std::set<std::string>> StreamsToSave() {
+    if (!wanted_.empty()) return wanted_;
+    return GetQuorateStatus(context_.client, options_.patience).map([&](const auto& status) {
+      may_lack_streams_ = status.may_lack_streams;
+      std::set<std::string> names;
+      for (const StreamStatus& stream : status.streams) names.insert(stream.name);
+      for (const auto& [name, stream] : index_.streams) {
+        if (stream.cluster == cluster_) names.insert(name);
+      }
+      return names;
+    });
   }
 
-  Status UpdateIndex() {
-    const Result<ClusterStatus> status = context_.client.GetStatus(options_.patience);
-    if (!status) return Fail(status.error());
-    if (!status->has_quorum) return Fail(Code::kUnavailable, "{}", status->awaiting);
-    for (const StreamStatus& stream : status->streams) {
-      if (!Wants(stream.name)) continue;
-      if (Status ours = Claim(stream.name); !ours) return ours;
-      index_.streams[stream.name].closed = stream.closed;
-    }
-    for (const std::string& stream : wanted_) {
-      const auto known = index_.streams.find(stream);
-      if (known != index_.streams.end() && known->second.cluster_id == cluster_id_) continue;
-      return Fail(Code::kInvalidArgument, "the cluster has no stream {}", Quoted(stream));
-    }
+  Status Look() {
+    const Result<std::set<std::string>> names = StreamsToSave();
+    if (!names) return Fail(names.error());
     live_.clear();
-    for (auto& [name, stream] : index_.streams) {
-      if (!Wants(name) || stream.cluster_id != cluster_id_) continue;
-      Status updated = context_.client.OpenObserver(name).and_then([&](const Observer& observer) {
-        return UpdateSteps(name, observer, *status, stream.steps);
+    streams_.clear();
+    for (const std::string& name : *names) {
+      if (Status looked = LookAt(name); !looked) return looked;
+    }
+    return {};
+  }
+
+  Status LookAt(const std::string& name) {
+    const auto known = index_.streams.find(name);
+    const bool is_ours = known != index_.streams.end() && known->second.cluster == cluster_;
+    const Result<wire::StreamImage> image = context_.porter.Read(
+        {.stream = name, .seen = is_ours ? known->second.landmark : core::Landmark{}},
+        options_.patience);
+    if (!image) return Fail(image.error());
+    if (image->record.empty() && !is_ours) {
+      if (wanted_.empty()) return {};
+      return Fail(Code::kInvalidArgument, "the cluster has no stream {}", Quoted(name));
+    }
+    const Status ours = is_ours ? CheckNotPutBack(*image) : CheckUnclaimed(name);
+    streams_[name] = ours.and_then([&] {
+      Index::Stream& saved = index_.streams[name];
+      saved.cluster = cluster_;
+      return Update(saved, *image, [&](Step step, std::uint64_t fingerprint) {
+        return ReadSaved(folder_, {name, step, fingerprint}).has_value();
       });
-      if (!updated) return updated;
+    });
+    const Result<std::set<Step>>& clashes = streams_[name];
+    for (const wire::StepImage& step : image->steps) {
+      if (!clashes || !step.complete || clashes->contains(step.step)) continue;
+      live_.insert({name, step.step, step.fingerprint});
     }
     return {};
   }
 
   // Steps of another cluster may have the same numbers, and nobody may have read them.
-  Status Claim(const std::string& stream) {
+  [[nodiscard]] Status CheckUnclaimed(const std::string& stream) const {
     std::error_code unreadable;
-    const auto known = index_.streams.find(stream);
     // The leading part may have made the stream's folder since this one read the index.
-    const auto is_free = [&] {
-      return !options_.part.Leads() || !fs::exists(folder_ / FileNameFor(stream), unreadable);
-    };
-    if (known != index_.streams.end() ? known->second.cluster_id == cluster_id_ : is_free()) {
-      index_.streams[stream].cluster_id = cluster_id_;
+    if (!index_.streams.contains(stream) &&
+        (!options_.part.Leads() || !fs::exists(folder_ / FileNameFor(stream), unreadable))) {
       return {};
     }
     return Fail(Code::kConflict,
-                "{} already has a {} that is not from this cluster: choose another folder",
-                Quoted(folder_.native()), Quoted(stream));
+                "{} has one of that name that is not known to be from this cluster, as it is now "
+                "founded: choose another folder",
+                Quoted(folder_.native()));
   }
 
-  Status UpdateSteps(const std::string& stream, const Observer& observer,
-                     const ClusterStatus& status, std::map<Step, Index::Entry>& steps) {
-    std::map<Step, Index::Entry> gone = std::exchange(steps, {});
-    for (const BufferStatus& buffer : status.buffers) {
-      if (buffer.stream != stream) continue;
-      gone.erase(buffer.step);
-      if (buffer.missing_count > 0) {
-        if (HasPuts(buffer)) steps[buffer.step] = {};
-        continue;
-      }
-      const Result<OpenStep> step = observer.Open(buffer.step, options_.patience);
-      if (!step && !HasEnded(step.error())) return Fail(step.error());
-      if (!step) continue;
-      steps[buffer.step] = {step->fingerprint(), step->released()};
-      live_.push_back({stream, buffer.step, step->fingerprint()});
-    }
-    // A step that was saved before stays due if the cluster has lost it since.
-    for (auto& [step, entry] : gone) {
-      const Result<OpenStep> opened = observer.Open(step, kLookTimeout);
-      const Code code = opened ? Code::kNotYet : opened.error().code;
-      if (code == Code::kUnavailable || code == Code::kCancelled) return Fail(opened.error());
-      if (code == Code::kDataLost) steps[step] = std::move(entry);
-    }
-    return {};
+  [[nodiscard]] Status CheckNotPutBack(const wire::StreamImage& image) const {
+    if (image.has_passed) return {};
+    return Fail(Code::kConflict,
+                "the cluster has gone back to before its last export to {}, which may have the "
+                "only copy of later steps: choose another folder",
+                Quoted(folder_.native()));
   }
 
   // A step that failed because it was freed meanwhile is no longer in the index.
-  [[nodiscard]] Status Verdict() const {
+  [[nodiscard]] Status Verdict() {
     Shortfall shortfall;
-    for (const auto& [name, stream] : index_.streams) {
-      if (!Wants(name) || stream.cluster_id != cluster_id_) continue;
+    if (may_lack_streams_) {
+      shortfall.Note("whole streams may be missing",
+                     {Code::kDataLost,
+                      "the cluster has lost part of its history. If it lists all that you expect, "
+                      "name them, or run `sluice forget`"});
+    }
+    for (const auto& [name, clashes] : streams_) {
+      if (!clashes) {
+        shortfall.Note(fmt::format("stream {} was not exported", Quoted(name)), clashes.error());
+        continue;
+      }
+      const Index::Stream& stream = index_.streams.at(name);
+      if (const Status whole = CheckNoLoss(stream); !whole) {
+        shortfall.Note(fmt::format("stream {} was not exported whole", Quoted(name)),
+                       whole.error());
+      }
       for (const auto& [step, entry] : stream.steps) {
-        if (const Status saved = OutcomeOf(name, step, entry); !saved) {
-          shortfall.Note(name, step, saved.error());
-        }
+        const Status saved = clashes->contains(step) ? Fail(Clash()) : OutcomeOf(name, step, entry);
+        if (!saved) shortfall.Note(name, step, saved.error());
       }
     }
     return shortfall.Verdict("exported");
   }
 
-  [[nodiscard]] Status OutcomeOf(const std::string& stream, Step step,
-                                 const Index::Entry& entry) const {
-    if (!entry.fingerprint) return Fail(Code::kIncomplete, "not every participant has sealed it");
-    const LiveStep live{stream, step, *entry.fingerprint};
-    if (const auto tried = outcomes_.find(live); tried != outcomes_.end()) return tried->second;
-    if (std::ranges::count(live_, live) > 0) {
-      return Fail(Code::kNotYet, "it was put during the export: stop the model first");
-    }
-    if (IsSaved(folder_, live)) return {};
-    return Fail(Code::kDataLost, "the cluster has lost it");
+  [[nodiscard]] static Error Clash() {
+    return {Code::kConflict,
+            "the folder has an earlier step of that number, which the cluster has lost: choose "
+            "another folder"};
   }
 
-  static constexpr Timeout kLookTimeout = 2s;
+  [[nodiscard]] Status OutcomeOf(const std::string& stream, Step step, const Index::Entry& entry) {
+    if (!entry.fingerprint) return Fail(Code::kIncomplete, "not every participant has sealed it");
+    const LiveStep live{stream, step, *entry.fingerprint};
+    const auto tried = outcomes_.find(live);
+    if (tried != outcomes_.end() && tried->second) return {};
+    if (live_.contains(live)) {
+      if (tried == outcomes_.end()) {
+        return Fail(Code::kNotYet, "it was put during the export: stop the model first");
+      }
+      if (tried->second.error().code != Code::kDataLost) return tried->second;
+    }
+    return VerifySaved(folder_, live, context_.crew).map_error([](Error error) {
+      if (error.code != Code::kDataLost) return error;
+      return Error{Code::kDataLost, "the cluster has lost it, and " + error.message};
+    });
+  }
 
   const fs::path& folder_;
   const std::set<std::string>& wanted_;
   const Options& options_;
-  const std::string cluster_id_;
+  const std::string cluster_;
   StepExport::Context context_;
   Index index_;
-  std::vector<LiveStep> live_;  // Complete in the cluster at the last look.
+  // At the last look: each stream's clashes or why it is refused, and the steps that were complete.
+  std::map<std::string, Result<std::set<Step>>> streams_;
+  std::set<LiveStep> live_;
+  bool may_lack_streams_ = false;
   std::map<LiveStep, Status> outcomes_;
 };
 
@@ -185,17 +217,15 @@ class Exporter {
 
 Status Export(const fs::path& folder, const std::set<std::string>& streams,
               const Options& options) {
-  Result<Client> client = Client::Connect(options.client);
-  if (!client) return Fail(client.error());
-  const auto cluster = wire::ReadClusterFile(options.client.cluster_file);
-  if (!cluster) return Fail(cluster.error());
+  const Result<Connected> connected = Connect(options);
+  if (!connected) return Fail(connected.error());
   return launch::CreateFolders(folder)
       .and_then([&] { return SyncFolder(folder / ".."); })
       .and_then([&] {
         return options.part.Leads() ? launch::TakeTurn(folder, options.patience) : io::Descriptor();
       })
       .and_then([&](const io::Descriptor& /*turn*/) {
-        return Exporter(folder, streams, options, *client, cluster->credentials.cluster_id).Run();
+        return Exporter(folder, streams, options, *connected).Run();
       });
 }
 

@@ -73,11 +73,17 @@ Status SyncFolder(const fs::path& folder) {
   return Fail(wire::FileError("sync", folder, errno));
 }
 
-void Touch(const fs::path& folder) { ::utimensat(AT_FDCWD, folder.c_str(), nullptr, 0); }
+Status Remove(const fs::path& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  return error ? Fail(wire::FileError("remove", path, error.value())) : Status();
+}
 
-std::uint64_t LastTouched(const fs::path& folder) {
+void Touch(const fs::path& path) { ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0); }
+
+std::uint64_t LastTouched(const fs::path& path) {
   // Opening it makes a network file system ask its server.
-  const io::Descriptor file(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const io::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat about {};
   if (!file || ::fstat(file.get(), &about) != 0) return 0;
   return about.st_mtim.tv_sec * std::nano::den + about.st_mtim.tv_nsec;

@@ -14,10 +14,13 @@ namespace sluice::archive {
   return Save(path, as_bytes(std::span(text)));
 }
 [[nodiscard]] Status SyncFolder(const std::filesystem::path& folder);
+// With all that is in it.
+[[nodiscard]] Status Remove(const std::filesystem::path& path);
 
 // A sign of life that other hosts can see.
-void Touch(const std::filesystem::path& folder);
-[[nodiscard]] std::uint64_t LastTouched(const std::filesystem::path& folder);
+void Touch(const std::filesystem::path& path);
+// 0 if there is no such file.
+[[nodiscard]] std::uint64_t LastTouched(const std::filesystem::path& path);
 
 // The file must be just as long as `into`.
 [[nodiscard]] Status Load(const std::filesystem::path& path, ByteSpan into);

@@ -1,267 +1,179 @@
 #include <algorithm>
+#include <list>
+#include <ranges>
 
 #include "archive/archive.h"
-#include "archive/chunks.h"
-#include "archive/files.h"
+#include "archive/step_import.h"
+#include "archive/stream_record.h"
 #include "base/text.h"
-#include "protocol/declaration.h"
-#include "wire/cluster_file.h"
+#include "core/streams/portable.h"
 
 namespace sluice::archive {
 namespace {
 
 namespace fs = std::filesystem;
 
-// A repeat must make the same puts, so this does not follow the number of threads or parts.
-constexpr std::size_t kMaxParticipants = 256;
-// A release of a step that has timed out would give it up for the whole group.
-constexpr Timeout kFillTimeout = std::chrono::hours(24 * 365);
-constexpr Timeout kGoodbyeTimeout = 3s;
-constexpr Timeout kLookTimeout = 1s;
+// Their consumers may read them in step with each other, or one after the other.
+constexpr std::size_t kStreamsAtOnce = 64;
 
-// One step's way into the cluster.
-class StepImport {
+bool EndsTheImport(const Error& error) {
+  return error.code == Code::kCancelled || IsRetryable(error.code);
+}
+
+// One stream's way into the cluster: its record, its steps in order, and its end.
+class StreamImport {
  public:
-  StepImport(fs::path place, const std::string& stream, Step step, Manifest manifest,
-             const Options& options)
-      : place_(std::move(place)),
-        stream_(stream),
-        step_(step),
-        manifest_(std::move(manifest)),
-        batches_(BatchesOf(manifest_)),
-        patience_(options.patience),
-        part_(options.part) {
-    Declaration& declaration = manifest_.declaration;
-    declaration.participants = std::clamp<std::size_t>(batches_.size(), 1, kMaxParticipants);
-    // Only a repeat then has an equal declaration, so another export's step is never touched.
-    declaration.fill_timeout = kFillTimeout - Timeout(manifest_.fingerprint % (1U << 31U));
-    declaration.expected_bytes = manifest_.FilledBytes();
+  StreamImport(StepImport::Context& context, const ImportChoices& choices, Shortfall& shortfall,
+               const std::string& name, const Index::Stream& saved)
+      : context_(context),
+        choices_(choices),
+        shortfall_(shortfall),
+        name_(name),
+        saved_(saved),
+        at_(saved.steps.begin()) {}
+
+  // Does the next thing that it can. It fails with a retryable error if it must wait.
+  Status Advance() {
+    if (!epoch_) return Begin();
+    if (at_ == saved_.steps.end()) return End();
+    const Result<bool> whole =
+        Prepare(step_, at_).and_then([&] { return step_->Advance([this] { DeclareNext(); }); });
+    if (whole && !*whole) return {};
+    if (!whole && EndsTheImport(whole.error())) return Fail(whole.error());
+    if (!whole) NoteGap(whole.error());
+    step_ = std::exchange(next_, nullptr);
+    ++at_;
+    if (!whole && !choices_.skip_gaps) Stop();
+    return {};
   }
 
-  Status Run(const Index::Entry& entry, const Client& client, Crew& crew) const {
-    const Declaration& declaration = manifest_.declaration;
-    if (CountChunks(batches_) != manifest_.findings.checksums.size() ||
-        entry.released.size() != declaration.consumers.size()) {
-      return Fail(Code::kInvalidArgument, "the records of {} do not agree",
-                  Quoted(place_.native()));
-    }
-    const auto put = [&] { return Put(crew).and_then([&] { return AwaitOtherParts(client); }); };
-    // The leading part has rank 0, so the step cannot be complete until that part is ready.
-    const auto release = [&] { return part_.Leads() ? Release(entry, crew) : Status(); };
-    const Status declared = client.Declare(stream_, step_, declaration, patience_);
-    if (!declared && declared.error().code == Code::kConflict) {
-      return Fail(Code::kConflict, "the cluster has another step of that number");
-    }
-    // Releases go first, so that no consumer that is running gets the step a second time. But the
-    // last release of a step that is kept for observers would free it while it was unfinished.
-    const auto all_released = [](const std::vector<Rank>& ranks, const ConsumerGroup& group) {
-      return ranks.size() == group.ranks;
-    };
-    const Status done = std::ranges::equal(entry.released, declaration.consumers, all_released)
-                            ? declared.and_then(put).and_then(release)
-                            : declared.and_then(release).and_then(put);
-    // The step had this declaration, so an earlier import completed it, and it was read meanwhile.
-    return declared && !done && done.error().code == Code::kAlreadyFreed ? Status() : done;
-  }
+  [[nodiscard]] bool done() const { return done_; }
+  [[nodiscard]] std::uint64_t written_bytes() const { return step_ ? step_->written_bytes() : 0; }
 
  private:
-  Status Release(const Index::Entry& entry, Crew& crew) const {
-    std::vector<std::pair<std::string_view, Rank>> consumers;
-    for (std::size_t group = 0; group < entry.released.size(); ++group) {
-      for (const Rank rank : entry.released[group]) {
-        consumers.emplace_back(manifest_.declaration.consumers[group].name, rank);
-      }
+  using Place = std::map<Step, Index::Entry>::const_iterator;
+
+  Status Begin() {
+    const Timeout patience = context_.options.patience;
+    const Result<core::Epoch> epoch =
+        context_.porter.Read({name_, 0}, patience).and_then([&](const wire::StreamImage& image) {
+          return context_.porter.Import(name_, image.epoch, RecordToImport(), patience);
+        });
+    if (!epoch && EndsTheImport(epoch.error())) return Fail(epoch.error());
+    if (!epoch) {
+      shortfall_.Note(fmt::format("stream {} was not imported", Quoted(name_)), epoch.error());
+      done_ = true;
+      return {};
     }
-    return crew.Run(consumers.size(), [&](std::size_t number, const Client& client, ByteSpan) {
-      return client.OpenReader(stream_, consumers[number].first, consumers[number].second)
-          .and_then([&](const Reader& reader) { return reader.Release(step_, patience_); });
-    });
-  }
-
-  Status Put(Crew& crew) const {
-    std::vector<Rank> ranks;
-    for (Rank rank = 0; rank < manifest_.declaration.participants; ++rank) {
-      if (part_.Has(rank)) ranks.push_back(rank);
+    epoch_ = *epoch;
+    if (const Status whole = CheckNoLoss(saved_); !whole) {
+      shortfall_.Note(fmt::format("stream {} was not exported whole", Quoted(name_)),
+                      whole.error());
     }
-    return crew.Run(ranks.size(), [&](std::size_t number, const Client& client, ByteSpan buffer) {
-      return PutShare(ranks[number], client, buffer);
-    });
+    return {};
   }
 
-  // No part goes on to the next step before this one is whole, since it may turn out to be a gap.
-  [[nodiscard]] Status AwaitOtherParts(const Client& client) const {
-    if (part_.count == 1) return {};
-    const auto is_whole = [&] {
-      return client.OpenObserver(stream_)
-          .and_then([&](const Observer& observer) { return observer.Open(step_, kLookTimeout); })
-          .map([](const OpenStep&) {});
-    };
-    const auto bytes_put = [&]() -> std::uint64_t {
-      const Result<ClusterStatus> status = client.GetStatus(patience_);
-      if (!status) return 0;
-      const auto own = std::ranges::find_if(status->buffers, [&](const BufferStatus& buffer) {
-        return buffer.stream == stream_ && buffer.step == step_;
-      });
-      return own == status->buffers.end() ? 0 : own->written_bytes;
-    };
-    if (Status at_once = is_whole(); at_once || !IsRetryable(at_once.error().code)) return at_once;
-    return AwaitParts(patience_, is_whole, bytes_put).map_error([](Error error) {
-      if (IsRetryable(error.code)) error.message += "; another part of the import has stopped";
-      return error;
-    });
+  // The cluster that the record is from has told its consumers, or will.
+  [[nodiscard]] core::ImportStream RecordToImport() const {
+    const auto steps = std::views::keys(saved_.steps);
+    const Checksum cluster = ChecksumOf(as_bytes(std::span(saved_.cluster)));
+    return {HashOf(cluster, saved_.epoch),
+            core::PortableRecord(saved_.record),
+            {steps.begin(), steps.end()},
+            choices_.skip_gaps || saved_.cluster == context_.cluster};
   }
 
-  Status PutShare(std::size_t rank, const Client& client, ByteSpan buffer) const {
-    const Result<Writer> writer = client.OpenWriter(stream_, rank, patience_);
-    if (!writer) return Fail(writer.error());
-    Status status;
-    const std::size_t ranks = manifest_.declaration.participants;
-    for (std::size_t number = rank; status && number < batches_.size(); number += ranks) {
-      status = LoadBatch(batches_[number], buffer).and_then([&](const std::vector<Source>& pieces) {
-        return writer->Put(step_, manifest_.declaration, pieces, {false, patience_});
-      });
-    }
-    if (status) status = writer->Put(step_, manifest_.declaration, {}, {true, patience_});
-    std::ignore = writer->Detach(kGoodbyeTimeout);
-    return status;
+  Status Prepare(std::unique_ptr<StepImport>& step, Place place) {
+    if (step) return {};
+    return StepImport::Of(context_, name_, epoch_.value(), place->first, place->second)
+        .map([&](std::unique_ptr<StepImport> made) { step = std::move(made); });
   }
 
-  [[nodiscard]] Result<std::vector<Source>> LoadBatch(const Batch& batch, ByteSpan buffer) const {
-    for (const Chunk& chunk : batch) {
-      const ByteSpan bytes = chunk.In(buffer);
-      const fs::path path = place_ / chunk.path;
-      if (const Status loaded = Load(path, bytes); !loaded) return Fail(loaded.error());
-      if (ChecksumOf(bytes) != manifest_.findings.checksums[chunk.number]) {
-        return Fail(Code::kDataLost, "{} is damaged: its checksum is wrong", Quoted(path.native()));
-      }
-      chunk.storage->Decode(bytes);
-    }
-    return PiecesOf(manifest_, batch, buffer).map([](const std::vector<Target>& targets) {
-      std::vector<Source> sources;
-      sources.reserve(targets.size());
-      for (const Target& read : targets) {
-        sources.push_back({read.array, read.box, read.dtype, read.data, read.strides});
-      }
-      return sources;
-    });
+  // Then some step is unfinished whenever the importer dies, and its readers are told so.
+  void DeclareNext() {
+    const auto next = std::next(at_);
+    if (next != saved_.steps.end() && Prepare(next_, next)) std::ignore = next_->Declare();
   }
 
-  const fs::path place_;
-  const std::string& stream_;
-  const Step step_;
-  Manifest manifest_;
-  const std::vector<Batch> batches_;
-  const Timeout patience_;
-  const Part part_;
-};
-
-// A cluster soon forgets what a freed step was. So a file beside the step records that a cluster
-// has had all of it, and tells a repeat from another step of that number.
-class Receipt {
- public:
-  Receipt(const fs::path& place, const std::string& cluster_id, std::uint64_t fingerprint)
-      : path_(place / (".imported-" + FileNameFor(cluster_id))),
-        text_(fmt::format("{:016x}\n", fingerprint)) {}
-
-  [[nodiscard]] Status Write() const {
-    return SaveText(path_, text_).and_then([&] { return SyncFolder(path_.parent_path()); });
+  void NoteGap(const Error& error) {
+    shortfall_.Note(name_, at_->first, error);
+    if (step_ && choices_.skip_gaps) step_->Abort();
   }
-  [[nodiscard]] bool Exists() const {
-    std::string found(text_.size(), '\0');
-    return Load(path_, as_writable_bytes(std::span(found))) && found == text_;
-  }
-
- private:
-  const fs::path path_;
-  const std::string text_;
-};
-
-class Importer {
- public:
-  Importer(const fs::path& folder, AtGap at_gap, const Options& options, Client client,
-           std::string cluster_id)
-      : folder_(folder),
-        at_gap_(at_gap),
-        options_(options),
-        client_(std::move(client)),
-        cluster_id_(std::move(cluster_id)),
-        crew_(options) {}
 
   // Readers take steps in order, so one that is left out would go unnoticed by them.
-  Status ImportStream(const std::string& name, const Index::Stream& stream) {
-    bool stopped = false;
-    for (const auto& [step, entry] : stream.steps) {
-      if (stopped) {
-        shortfall_.Note(name, step,
-                        {Code::kDataLost, "it follows a gap, which --skip-gaps passes"});
-        continue;
-      }
-      const Status imported = ImportStep(name, step, entry);
-      if (imported) continue;
-      if (imported.error().code == Code::kCancelled || IsRetryable(imported.error().code)) {
-        return imported;
-      }
-      shortfall_.Note(name, step, imported.error());
-      stopped = at_gap_ == AtGap::kStop;
+  void Stop() {
+    for (; at_ != saved_.steps.end(); ++at_) {
+      shortfall_.Note(name_, at_->first,
+                      at_->second.fingerprint
+                          ? Error{Code::kDataLost, "it follows a gap, which --skip-gaps passes"}
+                          : Unfinished());
     }
-    const bool closes = stream.closed && !stopped && options_.part.Leads();
-    return closes ? client_.CloseStream(name, options_.patience) : Status();
+    done_ = true;
   }
 
-  [[nodiscard]] Status Verdict() const { return shortfall_.Verdict("imported"); }
-
- private:
-  Status ImportStep(const std::string& stream, Step step, const Index::Entry& entry) {
-    if (!entry.fingerprint) return Fail(Code::kIncomplete, "it was unfinished at the export");
-    const fs::path place = FolderOf(folder_, stream, step);
-    Result<Manifest> manifest = Manifest::Read(place);
-    if (!manifest && manifest.error().code != Code::kUnavailable) return Fail(manifest.error());
-    if (!manifest || manifest->fingerprint != entry.fingerprint) {
-      return Fail(Code::kDataLost, "its export was not finished");
-    }
-    const std::uint64_t bytes = manifest->FilledBytes();
-    Status status =
-        StepImport(place, stream, step, std::move(*manifest), options_).Run(entry, client_, crew_);
-    const std::string name = core::NameOf(stream, step);
-    const Receipt receipt(place, cluster_id_, *entry.fingerprint);
-    if (status && !options_.part.Leads()) return {};
-    if (status) {
-      const Status noted = receipt.Write();
-      options_.tell(fmt::format("Imported {}: {}{}", name, FormatSize(bytes),
-                                noted ? "" : ", with no receipt: " + noted.error().message));
-      return {};
-    }
-    if (status.error().code == Code::kAlreadyFreed) {
-      if (!receipt.Exists()) {
-        return Fail(Code::kConflict,
-                    "the cluster has freed a step of that number, and the folder has no receipt to "
-                    "show that it was this one; to put it anyway, rewind the stream");
+  Status End() {
+    if (saved_.record.closed() && !choices_.keep_open && context_.options.part.Leads()) {
+      const Step end = saved_.steps.empty() ? 0 : saved_.steps.rbegin()->first + 1;
+      const Result<core::Epoch> closed = context_.porter.Import(
+          name_, epoch_.value(), core::CloseImported{std::max(end, saved_.record.End())},
+          context_.options.patience);
+      if (!closed && EndsTheImport(closed.error())) return Fail(closed.error());
+      if (!closed) {
+        shortfall_.Note(fmt::format("stream {} was not closed", Quoted(name_)), closed.error());
       }
-      if (!options_.part.Leads()) return {};
-      options_.tell(fmt::format("Skipped {}: it was imported before, and has been freed", name));
-      return {};
     }
-    // Readers would wait for the rest of a damaged step. Another failure may be another's step.
-    if (at_gap_ == AtGap::kGoOn && status.error().code == Code::kDataLost) {
-      std::ignore = client_.Abort(stream, step, options_.patience);
-    }
-    return status;
+    done_ = true;
+    return {};
   }
 
-  const fs::path& folder_;
-  const AtGap at_gap_;
-  const Options& options_;
-  const Client client_;
-  const std::string cluster_id_;
-  Crew crew_;
-  Shortfall shortfall_;
+  StepImport::Context& context_;
+  const ImportChoices& choices_;
+  Shortfall& shortfall_;
+  const std::string& name_;
+  const Index::Stream& saved_;
+  std::optional<core::Epoch> epoch_;  // It goes on in no other.
+  Place at_;
+  std::unique_ptr<StepImport> step_;
+  std::unique_ptr<StepImport> next_;
+  bool done_ = false;
 };
+
+// Gives each stream a turn. Fails if none could use it.
+Status AdvanceAny(std::list<StreamImport>& streams) {
+  Status any = Fail(Code::kNotYet, "");
+  for (StreamImport& stream : streams) {
+    Status advanced = stream.Advance();
+    if (!advanced && !IsRetryable(advanced.error().code)) return advanced;
+    if (!any) any = std::move(advanced);
+  }
+  return any;
+}
+
+Status ImportAll(StepImport::Context& context, const Index& index, const ImportChoices& choices) {
+  Shortfall shortfall;
+  std::list<StreamImport> active;
+  const auto written_bytes = [&] {
+    std::uint64_t bytes = 0;
+    for (const StreamImport& stream : active) bytes += stream.written_bytes();
+    return bytes;
+  };
+  for (auto waiting = index.streams.begin();;) {
+    active.remove_if([](const StreamImport& stream) { return stream.done(); });
+    for (; waiting != index.streams.end() && active.size() < kStreamsAtOnce; ++waiting) {
+      active.emplace_back(context, choices, shortfall, waiting->first, waiting->second);
+    }
+    if (active.empty()) return shortfall.Verdict("imported");
+    Status advanced = AwaitParts(
+        context.options.patience, [&] { return AdvanceAny(active); }, written_bytes);
+    if (!advanced) return advanced;
+  }
+}
 
 }  // namespace
 
-Status Import(const fs::path& folder, const std::set<std::string>& streams, AtGap at_gap,
-              const Options& options) {
-  const Result<Index> index = Index::Read(folder);
+Status Import(const fs::path& folder, const std::set<std::string>& streams,
+              const ImportChoices& choices, const Options& options) {
+  Result<Index> index = Index::Read(folder);
   if (!index && index.error().code == Code::kUnavailable) {
     return Fail(Code::kInvalidArgument, "{} is no export: {}", Quoted(folder.native()),
                 index.error().message);
@@ -272,16 +184,13 @@ Status Import(const fs::path& folder, const std::set<std::string>& streams, AtGa
     return Fail(Code::kInvalidArgument, "{} has no stream {}", Quoted(folder.native()),
                 Quoted(stream));
   }
-  const Result<Client> client = Client::Connect(options.client);
-  if (!client) return Fail(client.error());
-  const auto cluster = wire::ReadClusterFile(options.client.cluster_file);
-  if (!cluster) return Fail(cluster.error());
-  Importer importer(folder, at_gap, options, *client, cluster->credentials.cluster_id);
-  for (const auto& [name, stream] : index->streams) {
-    if (!streams.empty() && !streams.contains(name)) continue;
-    if (Status imported = importer.ImportStream(name, stream); !imported) return imported;
-  }
-  return importer.Verdict();
+  std::erase_if(index->streams, [&](const auto& stream) {
+    return !streams.empty() && !streams.contains(stream.first);
+  });
+  return Connect(options).and_then([&](const Connected& connected) {
+    StepImport::Context context{folder, options, connected.client, connected.cluster};
+    return ImportAll(context, *index, choices);
+  });
 }
 
 }  // namespace sluice::archive

@@ -6,6 +6,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "archive/files.h"
+#include "core/streams/portable.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
 #include "wire/settings_file.h"
@@ -17,7 +18,7 @@ namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
 constexpr const char* kFileName = ".sluice.json";
-constexpr int kFormat = 1;
+constexpr int kFormat = 2;
 
 Checksum ChecksumOfText(std::string_view text) { return ChecksumOf(as_bytes(std::span(text))); }
 
@@ -48,6 +49,17 @@ auto Each(const Items& items, Convert convert) {
   converted.reserve(items.size());
   for (const auto& item : items) converted.push_back(convert(item));
   return converted;
+}
+
+template <class T>
+Json OptionalJson(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+template <class T>
+std::optional<T> OptionalFrom(const Json& object, const char* key) {
+  const Json value = object.value(key, Json());
+  return value.is_null() ? std::nullopt : std::optional(value.get<T>());
 }
 
 DType DTypeFrom(const Json& name) {
@@ -94,7 +106,6 @@ ArraySpec ArrayFrom(const Json& json) {
           .shared = json.at("shared")};
 }
 
-// It leaves out how the step was put, which an import decides anew.
 Json DeclarationJson(const Declaration& declaration) {
   const auto group_json = [](const ConsumerGroup& group) {
     return Json{{"name", TextJson(group.name)}, {"ranks", group.ranks}};
@@ -102,15 +113,24 @@ Json DeclarationJson(const Declaration& declaration) {
   return {{"arrays", Each(declaration.arrays, ArrayJson)},
           {"consumers", Each(declaration.consumers, group_json)},
           {"attributes", Each(declaration.attributes, AttributeJson)},
-          {"keep_newest", declaration.keep_newest}};
+          {"keep_newest", declaration.keep_newest},
+          {"participants", declaration.participants},
+          {"fill_timeout_ms", declaration.fill_timeout.count()},
+          {"expected_bytes", OptionalJson(declaration.expected_bytes)},
+          {"queue_limit", declaration.queue_limit}};
 }
 
 Declaration DeclarationFrom(const Json& json) {
   const auto group_from = [](const Json& group) {
     return ConsumerGroup{TextFrom(group.at("name")), group.at("ranks")};
   };
+  const Declaration usual;
   return {.arrays = Each(json.at("arrays"), ArrayFrom),
+          .participants = json.value("participants", usual.participants),
           .consumers = Each(json.at("consumers"), group_from),
+          .fill_timeout = Timeout(json.value("fill_timeout_ms", usual.fill_timeout.count())),
+          .expected_bytes = OptionalFrom<std::uint64_t>(json, "expected_bytes"),
+          .queue_limit = json.value("queue_limit", usual.queue_limit),
           .attributes = Each(json.at("attributes"), AttributeFrom),
           .keep_newest = json.at("keep_newest")};
 }
@@ -133,6 +153,54 @@ Json FindingsJson(const Findings& findings) {
 }
 
 Findings FindingsFrom(const Json& json) { return {json.at("checksums"), json.at("clashes")}; }
+
+Json EntryJson(const std::pair<const Step, Index::Entry>& step) {
+  const Index::Entry& entry = step.second;
+  return {{"step", step.first},
+          {"fingerprint", OptionalJson(entry.fingerprint)},
+          {"released", Each(entry.releases, [](const auto& group) { return group.ranks; })},
+          {"gave_up", Each(entry.releases, [](const auto& group) { return group.gave_up; })},
+          {"attempt", OptionalJson(entry.attempt)},
+          {"seen_in", OptionalJson(entry.seen_in)}};
+}
+
+Index::Entry EntryFrom(const Json& json) {
+  Index::Entry entry{.fingerprint = OptionalFrom<std::uint64_t>(json, "fingerprint"),
+                     .attempt = OptionalFrom<core::Attempt>(json, "attempt"),
+                     .seen_in = OptionalFrom<Era>(json, "seen_in")};
+  for (const Json& ranks : json.at("released")) {
+    const bool gave_up = json.contains("gave_up") && json["gave_up"].at(entry.releases.size());
+    entry.releases.push_back({ranks.get<std::vector<Rank>>(), gave_up});
+  }
+  return entry;
+}
+
+Json StreamJson(const std::pair<const std::string, Index::Stream>& named) {
+  const Index::Stream& stream = named.second;
+  const auto& [era, reign, index, on_disk] = stream.landmark;
+  return {{"name", TextJson(named.first)},
+          {"cluster", stream.cluster},
+          {"epoch", stream.epoch},
+          {"landmark", {era, reign, index, on_disk}},
+          {"record", Hex(core::PortableRecord(stream.record))},
+          {"steps", Each(stream.steps, EntryJson)}};
+}
+
+Index::Stream StreamFrom(const Json& json) {
+  Index::Stream stream{json.at("cluster")};
+  for (const Json& step : json.at("steps")) stream.steps[step.at("step")] = EntryFrom(step);
+  if (!json.contains("record")) {
+    if (json.at("closed")) stream.record.ending.Close();
+    return stream;
+  }
+  Result<core::Stream> record = core::OpenRecord(BytesFrom(json["record"]));
+  if (!record) throw std::runtime_error(record.error().message);
+  stream.record = std::move(*record);
+  stream.epoch = json.at("epoch");
+  const Json& landmark = json.at("landmark");
+  stream.landmark = {landmark.at(0), landmark.at(1), landmark.at(2), landmark.at(3)};
+  return stream;
+}
 
 Status WriteRecord(const fs::path& folder, const Json& contents) {
   const Json record{
@@ -186,31 +254,14 @@ Result<Index> Index::Read(const fs::path& folder) {
   return ReadRecord(folder, [](const Json& contents) {
     Index index;
     for (const Json& json : contents.at("streams")) {
-      Stream& stream = index.streams[TextFrom(json.at("name"))];
-      stream = {json.at("cluster"), json.at("closed")};
-      for (const Json& step : json.at("steps")) {
-        Entry& entry = stream.steps[step.at("step")];
-        if (step.contains("fingerprint")) entry.fingerprint = step["fingerprint"].get<Checksum>();
-        step.at("released").get_to(entry.released);
-      }
+      index.streams[TextFrom(json.at("name"))] = StreamFrom(json);
     }
     return index;
   });
 }
 
 Status Index::Write(const fs::path& folder) const {
-  const auto step_json = [](const std::pair<const Step, Entry>& step) {
-    Json json{{"step", step.first}, {"released", step.second.released}};
-    if (step.second.fingerprint) json["fingerprint"] = *step.second.fingerprint;
-    return json;
-  };
-  const auto stream_json = [&](const std::pair<const std::string, Stream>& stream) {
-    return Json{{"name", TextJson(stream.first)},
-                {"cluster", stream.second.cluster_id},
-                {"closed", stream.second.closed},
-                {"steps", Each(stream.second.steps, step_json)}};
-  };
-  return WriteRecord(folder, {{"streams", Each(streams, stream_json)}});
+  return WriteRecord(folder, {{"streams", Each(streams, StreamJson)}});
 }
 
 Result<Findings> Findings::Read(const fs::path& folder) { return ReadRecord(folder, FindingsFrom); }
@@ -252,6 +303,8 @@ Status Manifest::Write(const fs::path& step_folder) const {
                       {"coverage_of", coverage_of},
                       {"findings", FindingsJson(findings)}});
 }
+
+fs::path Manifest::FileIn(const fs::path& step_folder) { return step_folder / kFileName; }
 
 std::string FileNameFor(const std::string& name) {
   constexpr std::size_t kLongest = 200;

@@ -9,19 +9,25 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "core/streams/stream.h"
 #include "sluice/model.h"
 
 namespace sluice::archive {
 
-// The steps that an import must bring back. It is written before they are, so a gap shows.
+// The streams and steps that an import must bring back. It is written before they are, so a gap
+// shows. What format 1 lacks has its default.
 struct Index {
   struct Entry {
     std::optional<std::uint64_t> fingerprint{};  // None if the step was still filling.
-    std::vector<std::vector<Rank>> released{};   // For each of its consumer groups.
+    std::vector<core::GroupReleases> releases{};
+    std::optional<core::Attempt> attempt{};
+    std::optional<Era> seen_in{};  // The last in which the cluster was seen to have it.
   };
   struct Stream {
-    std::string cluster_id;
-    bool closed = false;
+    std::string cluster;  // As in Connected.
+    core::Epoch epoch = 0;
+    core::Landmark landmark{};
+    core::Stream record{};  // See core/streams/portable.h.
     std::map<Step, Entry> steps{};
   };
 
@@ -60,6 +66,7 @@ struct Manifest {
   // What it returns is a valid declaration, with boxes that lie inside their arrays.
   [[nodiscard]] static Result<Manifest> Read(const std::filesystem::path& step_folder);
   [[nodiscard]] Status Write(const std::filesystem::path& step_folder) const;
+  [[nodiscard]] static std::filesystem::path FileIn(const std::filesystem::path& step_folder);
 };
 
 // The name itself if that is safe in a path, and otherwise one that no other name has.

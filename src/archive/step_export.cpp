@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "geometry/box.h"
 #include "launch/data_folder.h"
+#include "launch/readiness.h"
 #include "protocol/declaration.h"
 #include "wire/settings_file.h"
 
@@ -17,87 +18,135 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kDrafts = ".drafts";
 constexpr const char* kReports = ".reports";
-
-Status Remove(const fs::path& path) {
-  std::error_code error;
-  fs::remove_all(path, error);
-  return error ? Fail(wire::FileError("remove", path, error.value())) : Status();
-}
+// A step that is rewound meanwhile is waited for as one that is not declared yet.
+constexpr Timeout kOpenTimeout = 2s;
+// The leading part may have finished before this one began.
+constexpr Timeout kStampPatience = 3s;
 
 }  // namespace
-
-bool IsSaved(const fs::path& folder, const LiveStep& live) {
-  const auto manifest = Manifest::Read(FolderOf(folder, live.stream, live.step));
-  return manifest && manifest->fingerprint == live.fingerprint;
-}
-
-void DiscardDrafts(const fs::path& folder) { std::ignore = Remove(folder / kDrafts); }
 
 StepExport::StepExport(Context& context, LiveStep live)
     : context_(context),
       options_(context.options),
       live_(std::move(live)),
       home_(FolderOf(context.folder, live_.stream, live_.step)),
-      place_(context.folder / kDrafts / fmt::format("{:016x}", live_.fingerprint)) {}
+      place_(context.drafts.Of(live_)) {}
 
 Status StepExport::Lead() {
+  Status status = SaveAll();
+  // It may have filled the disk, on which smaller steps would still fit.
+  if (!status && status.error().code == Code::kSystem) context_.drafts.Discard(live_);
+  return status.map([&] {
+    const std::string name = core::NameOf(live_.stream, live_.step);
+    options_.tell(fmt::format("Exported {}: {}", name, FormatSize(manifest_.FilledBytes())));
+    for (const std::size_t array : manifest_.findings.clashes) {
+      options_.tell(fmt::format(
+          "Zarr's tools do not see array {} of {}: it holds the number that marks its holes",
+          Quoted(manifest_.declaration.arrays[array].name), name));
+    }
+  });
+}
+
+Status StepExport::SaveAll() {
   Status status = Begin().and_then([&] { return SaveShare(options_.part); });
-  const bool is_draft = place_ != home_;
-  for (Part part{1, options_.part.count}; status && is_draft && part.index < part.count;
-       ++part.index) {
+  for (Part part{1, options_.part.count}; status && part.index < part.count; ++part.index) {
     status = CollectOrSave(part);
   }
-  return status.and_then([&] { return WriteRecords(); })
-      .and_then([&] { return is_draft ? Publish() : Status(); })
-      .map([&] {
-        const std::string name = core::NameOf(live_.stream, live_.step);
-        options_.tell(fmt::format("Exported {}: {}", name, FormatSize(manifest_.FilledBytes())));
-        for (const std::size_t array : manifest_.findings.clashes) {
-          options_.tell(fmt::format(
-              "Zarr's tools do not see array {} of {}: it holds the number that marks its holes",
-              Quoted(manifest_.declaration.arrays[array].name), name));
-        }
-      });
+  return status.and_then([&] { return WriteRecords(); }).and_then([&] {
+    if (place_ != home_) return Publish();
+    Touch(Manifest::FileIn(home_));
+    return Status();
+  });
+}
+
+Status StepExport::NoteStamp() const {
+  const std::uint64_t stamp = LastTouched(Manifest::FileIn(home_));
+  if (ReadSaved(context_.folder, live_)) context_.stamps[live_] = stamp;
+  return {};
 }
 
 Status StepExport::Help() {
   // Once an earlier run has reported this share, the leader may rename the draft at any time.
-  if (Findings::Read(ReportOf(options_.part))) return {};
+  if (Findings::Read(ReportOf(options_.part)) && !context_.stamps.contains(live_)) return {};
   Status status = Begin().and_then([&] { return SaveShare(options_.part); });
-  if (place_ == home_) return status;
+  if (place_ == home_) {
+    return status.and_then(
+        [&] { return context_.stamps.contains(live_) ? LeaveWord() : Status(); });
+  }
   if (status && !ShareOf(options_.part).empty()) status = Report();
   // The leader may have saved this share itself, and taken the draft away.
-  return status || IsSaved(context_.folder, live_) ? Status() : status;
+  return status || ReadSaved(context_.folder, live_) ? Status() : status;
 }
 
-Status StepExport::AwaitLeader() const {
+Status StepExport::AwaitLeader() {
+  if (const auto stamp = context_.stamps.find(live_); stamp != context_.stamps.end()) {
+    return AwaitStamp(stamp->second);
+  }
   // The leader may itself be waiting for a part that is lost.
   return Await(3 * options_.patience, [&]() -> Status {
-    if (IsSaved(context_.folder, live_)) return {};
-    return Open(context_.client).and_then([](const OpenStep&) -> Status {
+    if (ReadSaved(context_.folder, live_)) return {};
+    return CheckLive().and_then([]() -> Status {
       return Fail(Code::kNotYet, "part 0 has not saved it, and no part is at work");
     });
   });
 }
 
+Status StepExport::LeaveWord() const {
+  const fs::path word = context_.drafts.CheckOf(live_, options_.part);
+  return launch::CreateFolders(word);
+}
+
+// A leader that starts later deletes the word, so that is left again.
+Status StepExport::AwaitStamp(std::uint64_t before) {
+  const auto stamped = [&]() -> Status {
+    if (LastTouched(Manifest::FileIn(home_)) != before) return {};
+    std::ignore = LeaveWord();
+    return Fail(Code::kNotYet, "part 0 has not checked it");
+  };
+  // Unlike a draft, it needs no leader. So one that was silent before is not waited for again.
+  const Status checked = context_.waits_for_stamps
+                             ? AwaitParts(std::min(kStampPatience, options_.patience), stamped,
+                                          [&] { return LastTouched(context_.folder); })
+                             : stamped();
+  context_.waits_for_stamps = checked.has_value();
+  if (checked || checked.error().code == Code::kCancelled) return checked;
+  return Begin().and_then([&] { return SaveShare(Part{}); });
+}
+
+Status StepExport::CheckLive() const {
+  return context_.porter.Read({live_.stream, live_.step}, options_.patience)
+      .and_then([&](const wire::StreamImage& image) -> Status {
+        if (!image.steps.empty() && image.steps.front().fingerprint == live_.fingerprint) return {};
+        return Fail(Code::kRewound, "the cluster no longer has it");
+      });
+}
+
 Result<OpenStep> StepExport::Open(const Client& client) const {
-  return client.OpenObserver(live_.stream)
-      .and_then(
-          [&](const Observer& observer) { return observer.Open(live_.step, options_.patience); })
-      .and_then([&](OpenStep step) -> Result<OpenStep> {
-        if (step.fingerprint() == live_.fingerprint) return step;
+  const Result<Observer> observer = client.OpenObserver(live_.stream);
+  if (!observer) return Fail(observer.error());
+  std::optional<OpenStep> opened;
+  const auto open = [&] {
+    return observer->Open(live_.step, kOpenTimeout).map([&](OpenStep step) {
+      opened = std::move(step);
+    });
+  };
+  return launch::Retry(options_.patience, [&] { return CheckLive().and_then(open); })
+      .and_then([&]() -> Result<OpenStep> {
+        if (opened.value().fingerprint() == live_.fingerprint) return opened.value();
         return Fail(Code::kRewound, "it was put anew");
       });
 }
 
 Status StepExport::Begin() {
-  Result<Manifest> saved = Manifest::Read(home_);
-  if (saved && saved->fingerprint == live_.fingerprint) {
+  const Result<OpenStep> step = Open(context_.client);
+  if (!step) return Fail(step.error());
+  Result<Manifest> saved = ReadSaved(context_.folder, live_);
+  if (saved && saved->declaration.arrays == step->declaration().arrays) {
     manifest_ = std::move(*saved);
+    manifest_.declaration = step->declaration();  // Format 1 has only part of it.
     place_ = home_;
-  } else if (Status described = Describe(); !described) {
+  } else if (Status described = Describe(*step); !described) {
     return described;
   }
   batches_ = BatchesOf(manifest_);
@@ -105,13 +154,11 @@ Status StepExport::Begin() {
   return {};
 }
 
-Status StepExport::Describe() {
-  const Result<OpenStep> step = Open(context_.client);
-  if (!step) return Fail(step.error());
-  manifest_ = {live_.fingerprint, step->declaration()};
+Status StepExport::Describe(const OpenStep& step) {
+  manifest_ = {live_.fingerprint, step.declaration()};
   std::vector<std::vector<Box>>& known = manifest_.coverages;
   for (const ArraySpec& array : manifest_.declaration.arrays) {
-    Result<std::vector<Box>> holes = step->Holes(array.name, options_.patience);
+    Result<std::vector<Box>> holes = step.Holes(array.name, options_.patience);
     if (!holes) return Fail(holes.error());
     std::vector<Box> filled = geometry::Uncovered(geometry::Whole(array.shape), std::move(*holes));
     manifest_.coverage_of.push_back(std::ranges::find(known, filled) - known.begin());
@@ -174,8 +221,12 @@ Status StepExport::Report() const {
 }
 
 // A report may have outlived its files, in a draft that was being deleted or on a host that lost
-// power. So they are looked for.
+// power. So they are looked for, and read if they may be from an earlier run.
 Status StepExport::Collect(const Part& part) {
+  if (place_ == home_) {
+    if (LastTouched(context_.drafts.CheckOf(live_, part)) != 0) return {};
+    return Fail(Code::kNotYet, "part {} has not checked it", part.index);
+  }
   const Result<Findings> report = Findings::Read(ReportOf(part));
   if (!report) return Fail(report.error());
   Findings& all = manifest_.findings;
@@ -183,7 +234,7 @@ Status StepExport::Collect(const Part& part) {
   all.clashes.insert(report->clashes.begin(), report->clashes.end());
   const std::vector<const Batch*> share = ShareOf(part);
   return context_.crew.Run(share.size(),
-                           [&](std::size_t number, const Client&, ByteSpan) -> Status {
+                           [&](std::size_t number, const Client&, ByteSpan buffer) -> Status {
                              for (const Chunk& chunk : *share[number]) {
                                std::error_code missing;
                                if (fs::file_size(place_ / chunk.path, missing) != chunk.bytes) {
@@ -191,7 +242,9 @@ Status StepExport::Collect(const Part& part) {
                                }
                                all.checksums[chunk.number] = report->checksums[chunk.number];
                              }
-                             return {};
+                             if (!context_.drafts.IsOld(live_)) return {};
+                             Touch(context_.folder);
+                             return LoadChunks(place_, manifest_, *share[number], buffer);
                            });
 }
 
@@ -216,7 +269,7 @@ Status StepExport::WriteRecords() {
       .and_then([&] { return manifest_.Write(place_); });
 }
 
-// The index has the stream as this cluster's, so what is there is of an attempt that it discarded.
+// The index names this step only if what is there has ended, or is no step at all.
 // The reports go last, since a part that finds neither its report nor the step starts anew.
 Status StepExport::Publish() const {
   if (Status removed = Remove(home_); !removed) return removed;

@@ -2,33 +2,26 @@
 //
 // A new step is written as a draft, which takes the step's name only when it is whole. Each part
 // saves its share of the chunks there, and then a report. The leading part collects the reports,
-// and saves any share itself whose part has fallen silent. A step that has its name already is
-// checked in place, and mended.
+// and saves any share itself whose part has fallen silent.
+//
+// A step that has its name already is checked in place, and mended. Each part then leaves word that
+// it has checked its share, and the leading part, once it has them all, touches the step's
+// manifest. A part that sees no such stamp checks the whole step itself.
 #pragma once
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <string>
 #include <vector>
 
 #include "archive/chunks.h"
 #include "archive/crew.h"
+#include "archive/drafts.h"
+#include "client/porter.h"
 
 namespace sluice::archive {
-
-// A complete step of the cluster.
-struct LiveStep {
-  std::string stream;
-  Step step = 0;
-  std::uint64_t fingerprint = 0;
-  auto operator<=>(const LiveStep&) const = default;
-};
-
-// Whether the export in `folder` has the whole step.
-[[nodiscard]] bool IsSaved(const std::filesystem::path& folder, const LiveStep& live);
-// Deletes what unfinished exports have left in `folder`, as far as it can.
-void DiscardDrafts(const std::filesystem::path& folder);
 
 class StepExport {
  public:
@@ -37,29 +30,39 @@ class StepExport {
     const std::filesystem::path& folder;
     const Options& options;
     const Client client;
+    const client::Porter porter{client};
     Crew crew{options};
-    bool waits_for_parts = true;  // Until one has fallen silent.
+    Drafts drafts{folder};
+    std::map<LiveStep, std::uint64_t> stamps{};  // Of those that were saved before this part began.
+    bool waits_for_parts = true;                 // Until one has fallen silent.
+    bool waits_for_stamps = true;
   };
 
   StepExport(Context& context, LiveStep live);
 
   // For the leading part. The step is saved when it succeeds.
   [[nodiscard]] Status Lead();
-  // For the other parts: the one saves this part's share, and the other waits until all is saved.
+  // For the other parts, in this order: Help saves this part's share, and the last waits until all
+  // is saved.
+  [[nodiscard]] Status NoteStamp() const;
   [[nodiscard]] Status Help();
-  [[nodiscard]] Status AwaitLeader() const;
+  [[nodiscard]] Status AwaitLeader();
 
  private:
   [[nodiscard]] Result<OpenStep> Open(const Client& client) const;
+  [[nodiscard]] Status CheckLive() const;
   [[nodiscard]] Status Begin();
-  [[nodiscard]] Status Describe();
+  [[nodiscard]] Status Describe(const OpenStep& step);
   [[nodiscard]] std::vector<const Batch*> ShareOf(const Part& part) const;
   [[nodiscard]] Status SaveShare(const Part& part);
   [[nodiscard]] Status SaveBatch(const Batch& batch, const Client& client, ByteSpan buffer);
   [[nodiscard]] std::filesystem::path ReportOf(const Part& part) const;
   [[nodiscard]] Status Report() const;
+  [[nodiscard]] Status LeaveWord() const;
+  [[nodiscard]] Status AwaitStamp(std::uint64_t before);
   [[nodiscard]] Status Collect(const Part& part);
   [[nodiscard]] Status CollectOrSave(const Part& part);
+  [[nodiscard]] Status SaveAll();
   [[nodiscard]] Status WriteRecords();
   [[nodiscard]] Status Publish() const;
   [[nodiscard]] Status Await(Timeout patience, const std::function<Status()>& attempt) const;

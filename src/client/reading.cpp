@@ -259,6 +259,13 @@ Session::Steps<std::vector<Step>> Session::ListSteps(Tries& tries, ReaderPtr obs
   co_return steps.map([](wire::StepList& all) { return std::move(all.complete); });
 }
 
+std::uint64_t Session::FingerprintOf(std::uint64_t noted, core::Epoch put_in,
+                                     Generation generation) const {
+  if (noted != 0) return noted;
+  const Digest cluster = DigestOf(std::as_bytes(std::span(gateway_.credentials().cluster_id)));
+  return HashOf(cluster.low, put_in, static_cast<std::uint64_t>(generation));
+}
+
 Status Session::Describe(StepState& step, wire::Opened& opened) {
   step.pin.step = opened.step;
   step.index = opened.index;
@@ -266,9 +273,7 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
   step.listed_cut = opened.listed_cut;
   step.shared = std::move(opened.shared);
   step.released = std::move(opened.released);
-  const Digest cluster = DigestOf(std::as_bytes(std::span(gateway_.credentials().cluster_id)));
-  step.fingerprint =
-      HashOf(cluster.low, opened.put_in, static_cast<std::uint64_t>(opened.generation));
+  step.fingerprint = FingerprintOf(opened.fingerprint, opened.put_in, opened.generation);
   if (step.schema && step.schema->digest() == opened.declaration.digest) return {};
   return Schema::Of(std::move(opened.declaration.body).value_or(Declaration{}))
       .map([&](const auto& schema) { step.reader->schema = step.schema = schema; });

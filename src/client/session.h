@@ -102,6 +102,10 @@ class Session {
   Steps<void> RemoveUnlessNeeded(Tries& tries, std::uint32_t node);
   Steps<ClusterStatus> GetStatus(Tries& tries);
 
+  // porter.cpp
+  Steps<wire::StreamImage> ReadStream(Tries& tries, wire::ReadStream request);
+  Steps<core::Outcome> Import(Tries& tries, core::StreamCommand command);
+
   // Whether the loop must keep running for the gateway's health to be judged fairly.
   [[nodiscard]] bool AwaitingPong() const { return gateway_.awaiting_pong(); }
 
@@ -159,6 +163,9 @@ class Session {
                                  bool incomplete);
   // Fills in what a gateway has said of the step. The schema is the one that the request named.
   Status Describe(StepState& step, wire::Opened& opened);
+  // `noted` is the ledger's, if it has one.
+  [[nodiscard]] std::uint64_t FingerprintOf(std::uint64_t noted, core::Epoch put_in,
+                                            Generation generation) const;
   // Finds where the consumer left off, for a new reader or one that has met a salvage.
   Steps<core::Outcome> Resume(Tries& tries, ReaderState& reader);
   // Once it has `enough` matches, and all those of a patch, it leaves the rest.

@@ -15,6 +15,7 @@
 #include "core/steps/buffers.h"
 #include "core/steps/prefetch.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/imports.h"
 #include "core/streams/late_commands.h"
 #include "core/streams/news.h"
 #include "core/streams/streams.h"
@@ -33,9 +34,14 @@ bool HasPresentFormat(ByteView entry) {
   return reader.Length() > 0 && std::ranges::equal(reader.View(), std::array{kLedgerFormat});
 }
 
-// After a salvage: the rewind itself, and whatever ends the steps that were kept.
+// After a salvage: the rewind itself, whatever ends the steps that were kept, and an import's puts.
 bool MayPrecedeRewind(const Stream& stream, const StreamCommand::Action& action) {
   if (const auto* abort = std::get_if<Abort>(&action)) return stream.live.contains(abort->step);
+  if (const auto* commit = std::get_if<Commit>(&action)) return ComesByImport(stream, commit->step);
+  if (const auto* declare = std::get_if<Declare>(&action)) {
+    return ComesByImport(stream, declare->step) &&
+           (stream.live.contains(declare->step) || stream.freed.Has(declare->step));
+  }
   if (std::holds_alternative<Retire>(action)) return !stream.live.empty();
   return std::holds_alternative<Rewind>(action);
 }
@@ -51,6 +57,8 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
         } else if constexpr (std::is_same_v<Action, Postpone>) {
           NotePostponed(context.stream, epoch, action, context.state.index);
           return {};
+        } else if constexpr (std::is_same_v<Action, Import>) {
+          return Apply(context, epoch, action);
         } else {
           // Readers may finish with what a rewind kept. Everything else belongs to one attempt.
           std::optional<Step> step;

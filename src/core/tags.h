@@ -124,6 +124,7 @@ struct Tags<core::Stream> {
     field(42, stream.written_at);
     field(43, stream.held_at);
     field(44, stream.recalled_at);
+    field(80, stream.origin);
   }
 };
 
@@ -172,6 +173,8 @@ struct Tags<core::Buffer> {
     field(51, buffer.promised_metadata);
     field(60, buffer.reached_flash);
     field(61, buffer.unsynced);
+    field(80, buffer.fingerprint);
+    field(81, buffer.origin);
   }
 };
 

@@ -13,6 +13,7 @@
 
 #include "protocol/buffer_commands.h"
 #include "protocol/history_commands.h"
+#include "protocol/import_commands.h"
 #include "protocol/node_commands.h"
 #include "protocol/put_commands.h"
 #include "protocol/read_commands.h"
@@ -28,7 +29,7 @@ struct Sync {};
 struct StreamCommand {
   using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
                               Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
-                              Confirm, LapseClaim, Postpone, Delivered, EndHold>;
+                              Confirm, LapseClaim, Postpone, Delivered, EndHold, Import>;
   std::string stream;
   Epoch epoch = 0;
   Action action;

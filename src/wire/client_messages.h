@@ -6,6 +6,7 @@
 
 #include "protocol/commands.h"
 #include "sluice/cluster_status.h"
+#include "wire/export_messages.h"
 #include "wire/put_messages.h"
 #include "wire/read_messages.h"
 #include "wire/shunning.h"
@@ -36,7 +37,7 @@ struct Request {
   // The ledger's own commands are answered by a core::Outcome.
   using What = std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey,
                             core::Barrier, core::Drain, core::Remove, Disown, Inspect, Observe,
-                            ListSteps, core::ForgetStreams>;
+                            ListSteps, core::ForgetStreams, ReadStream>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;
@@ -46,7 +47,7 @@ struct Request {
 // changed Shunning at once. An Error with id 0 refuses the client, which then hangs up.
 struct Reply {
   using What = std::variant<Pong, Error, core::Outcome, Grant, Opened, core::Plan, ClusterStatus,
-                            ClusterMap, Shunning, StepList>;
+                            ClusterMap, Shunning, StepList, StreamImage>;
   std::uint64_t id = 0;
   What what;
   core::Landmark landmark{};  // As of the answer to a request.

@@ -40,6 +40,7 @@ struct Opened {
   core::SharedValues shared{};
   std::vector<std::vector<Rank>> released{};  // Only for an observer: by group.
   bool notable = false;                       // The ledger is to be sent a core::Delivered.
+  std::uint64_t fingerprint = 0;              // 0 for a step that an earlier release declared.
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

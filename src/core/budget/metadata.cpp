@@ -187,6 +187,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   for (const Consumer& consumer : std::views::keys(stream.postponed)) {
     bytes += Cost(128, 36) + NameCost(consumer.group);
   }
+  if (stream.origin) bytes += (1 + stream.origin->steps.intervals.size()) * kNote;
   if (stream.loss) {
     for (const auto& [named, told] : stream.loss->told) {
       bytes += kNote + NameCost(named) + RanksCost(told.members.size());

@@ -97,6 +97,9 @@ bool MustLast(const State& state, const Stream& stream, const StreamCommand::Act
   };
   if (const auto* release = std::get_if<Release>(&action)) return lasting(release->step);
   if (const auto* abort = std::get_if<Abort>(&action)) return lasting(abort->step);
+  if (const auto* import = std::get_if<Import>(&action)) {
+    return std::holds_alternative<ImportStream>(import->action);
+  }
   // A consumer that was told of a rewind again would discard what it has read since.
   return IsOneOf<Rewind, Retire, Confirm>(action);
 }
@@ -104,7 +107,7 @@ bool MustLast(const State& state, const Stream& stream, const StreamCommand::Act
 Awaits AwaitedBy(const StreamCommand::Action& action) {
   const auto* writer = std::get_if<SetWriter>(&action);
   const bool opens = writer != nullptr && writer->state == Attachment::kAttached;
-  if (opens || IsOneOf<Release, Abort, Rewind, Retire>(action)) return Awaits::kStream;
+  if (opens || IsOneOf<Release, Abort, Rewind, Retire, Import>(action)) return Awaits::kStream;
   return IsOneOf<Resume>(action) ? Awaits::kEra : Awaits::kNothing;
 }
 

@@ -7,6 +7,7 @@
 //   a complete step is sent to flash                 its eviction
 //   such a step is released or aborted               the caller
 //   a stream is rewound, or a consumer retired       the caller
+//   an import brings a stream's record               the caller
 //   a consumer confirms that it has been told        the stream's releases
 //   a stream that was at rest comes into use         the writers that open it
 //   a stream's first step that comes out of order    that step's admission

@@ -75,6 +75,13 @@ struct Buffer {
     std::uint64_t room = 0;         // For tables, in the reservation.
   };
 
+  // What an imported step was in the cluster that it was put to.
+  struct Origin {
+    PutSettings settings;
+    Digest declared;  // With those.
+    Attempt attempt = 0;
+  };
+
   Generation generation{};
   std::string stream;
   Step step = 0;
@@ -82,6 +89,8 @@ struct Buffer {
   LogIndex declared_at = 0;
   Digest declared;
   std::uint64_t expected_bytes = 0;
+  std::uint64_t fingerprint = 0;  // 0 if an earlier release declared it.
+  std::optional<Origin> origin;
 
   std::optional<std::uint64_t> reservation;  // Set while it is admitted.
   std::uint64_t promised_bytes = 0;          // What it has yet to fill: see admission/promise.h.

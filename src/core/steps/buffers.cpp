@@ -100,6 +100,9 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   buffer.epoch = stream.epoch();
   buffer.declared_at = state.index;
   buffer.declared = declared;
+  // A ledger that is put back from copies deals the same generations again, but in another reign.
+  buffer.fingerprint = HashOf(state.reigns.empty() ? 0 : state.reigns.back().id, buffer.epoch,
+                              static_cast<std::uint64_t>(buffer.generation));
   buffer.lookups->declaration = interned.value;
   UseNewestTiling(state, buffer);
   buffer.expected_bytes = ExpectedBytes(buffer.declaration());

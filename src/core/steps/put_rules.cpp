@@ -15,6 +15,7 @@
 #include "core/steps/pools.h"
 #include "core/steps/shared_values.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/imports.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -269,6 +270,7 @@ Status Apply(StreamContext& context, Declare& declare) {
   }
   const Buffer& buffer = **found;
   if (declare.declaration && declare.declaration->digest != buffer.declared) {
+    if (buffer.origin) return Fail(WasImported(buffer));
     const auto other = Resolve(state.declarations, *declare.declaration);
     if (!other) return AskForBody(context);
     return Fail(Code::kConflict, "{} is already declared differently ({})", buffer.Name(),
@@ -335,6 +337,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   if (!buffer.complete()) return {};
   buffer.fenced.clear();
   NoteComplete(buffer);
+  NoteImported(context.stream, buffer);
   RememberCut(context.stream, buffer, commit);
   state.Reckon(buffer);
   state.Touch(buffer);

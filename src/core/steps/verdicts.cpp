@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "core/admission/waits.h"
+#include "core/streams/imports.h"
 #include "core/streams/news.h"
 #include "protocol/declaration.h"
 
@@ -85,9 +86,11 @@ Status CheckNotRetired(const std::string& name, const Stream& stream, const Cons
   return {};
 }
 
+// The ranks that fill an imported step are not the stream's writers.
 auto LostRanksOf(const Stream& stream, const Buffer& buffer) {
-  return stream.lost |
-         std::views::filter([&buffer](Rank rank) { return buffer.sealed.Lacks(rank); });
+  return stream.lost | std::views::filter([&buffer](Rank rank) {
+           return !buffer.origin && buffer.sealed.Lacks(rank);
+         });
 }
 
 // Thousands of ranks may be missing only because they are still putting.
@@ -163,7 +166,7 @@ Status CheckResumed(const std::string& name, const Stream& stream) {
 
 bool WasLost(const Stream& stream, Step step) {
   return stream.loss && stream.loss->Covers(step) && !stream.live.contains(step) &&
-         !stream.freed.Has(step);
+         !stream.freed.Has(step) && !ComesByImport(stream, step);
 }
 
 Status CheckNoGap(const std::string& name, const Stream& stream, const Consumer& consumer) {

@@ -16,6 +16,9 @@ BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, 
                       .participants = buffer.declaration().participants,
                       .missing_count = buffer.sealed.absent(),
                       .attempt = AttemptOf(buffer.epoch)};
+  if (buffer.origin && buffer.complete()) {
+    status.participants = buffer.origin->settings.participants;
+  }
   if (!buffer.complete()) status.missing = WithHosts(stream, buffer.sealed.FirstAbsent());
   for (const auto& [node, share] : buffer.shares) {
     const auto unsynced = buffer.unsynced.find(node);

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <span>
 
+#include "core/streams/imports.h"
+
 namespace sluice::core {
 namespace {
 
@@ -203,7 +205,7 @@ std::optional<Attempt> LastReadIn(const Stream& stream, const Consumer& consumer
 }
 
 Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume) {
-  if (resume.is_new) {
+  if (resume.is_new || PredatesImport(stream, epoch, resume.consumer)) {
     const std::optional<Behind> behind = WhereBehind(stream, resume.consumer);
     return behind ? stream.era + behind->heard : stream.epoch();
   }

@@ -12,7 +12,8 @@ Phase Stream::phase() const {
 }
 
 bool Stream::Unused() const {
-  return live.empty() && freed_steps == 0 && writers.empty() && attempt == 0 && !closed() && !loss;
+  return live.empty() && freed_steps == 0 && writers.empty() && attempt == 0 && !closed() &&
+         !loss && !origin;
 }
 
 Step Stream::End() const {

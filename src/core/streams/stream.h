@@ -106,6 +106,13 @@ struct NewestStep {
 // | kAbandoned    | It has had neither for long   | kNotYet                   | no            |
 enum class Phase : std::uint8_t { kClosed, kProducerLost, kActive, kIdle, kAbandoned };
 
+// Where a stream's record came from, if an import brought it. See imports.h.
+struct StreamOrigin {
+  std::uint64_t source = 0;
+  Epoch epoch = 0;  // In which that left the stream.
+  StepSet steps{};  // Of the export.
+};
+
 struct Stream {
   std::map<Step, Generation> live;
   std::set<Step> unfinished;              // The live steps that are not complete.
@@ -143,6 +150,7 @@ struct Stream {
   Attempt attempt_at_era = 0;       // When the era began.
   std::vector<PastRewind> rewinds;  // The last few. The first stands for all before it too.
   std::optional<Loss> loss;
+  std::optional<StreamOrigin> origin;
   // See core/membership/disk_copies.h.
   LogIndex disk_due = 0;         // The last of its entries that must reach disk.
   LogIndex out_of_order_at = 0;  // The first that declared a step below another, or 0.

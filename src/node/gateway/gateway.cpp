@@ -245,6 +245,12 @@ Gateway::Answer Gateway::Serve(wire::ListSteps list, Instant /*deadline*/) {
   co_return lookups_.CompleteSteps(list.stream);
 }
 
+Gateway::Answer Gateway::Serve(wire::ReadStream read, Instant /*deadline*/) {
+  auto synced = Submit(core::Barrier{});
+  co_await synced;
+  co_return lookups_.ImageOf(read);
+}
+
 Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
   if (state_.index < locate.index) {
     auto synced = Submit(core::Barrier{});

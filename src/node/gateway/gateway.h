@@ -26,6 +26,7 @@ class Gateway {
   Answer Serve(wire::Open open, Instant deadline);
   Answer Serve(wire::Observe observe, Instant deadline);
   Answer Serve(wire::ListSteps list, Instant deadline);
+  Answer Serve(wire::ReadStream read, Instant deadline);
   Answer Serve(wire::Locate locate, Instant deadline);
   Answer Serve(wire::Inspect inspect, Instant deadline);
   Answer Serve(wire::Disown disown, Instant deadline);

@@ -7,7 +7,9 @@
 #include "core/membership/salvage.h"
 #include "core/steps/lists.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/imports.h"
 #include "core/streams/streams.h"
+#include "node/gateway/images.h"
 #include "node/gateway/plan_room.h"
 
 namespace sluice::node {
@@ -52,6 +54,9 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
   return WithStream(state_, open.stream, [&](const core::Stream& stream) {
     Status told = core::CheckHeard(open.stream, stream, open.epoch, consumer);
     if (!told && core::LostNothingSince(state_, stream, open.epoch)) told.error().step.reset();
+    if (core::PredatesImport(stream, open.epoch, consumer)) {
+      told = Fail(Code::kDataLost, "the stream was imported");
+    }
     const bool knows = stream.loss && stream.loss->ToldBy(open.lost_from);
     // A loss is told before the rewinds that followed it.
     if (open.next_after && !knows && (told || told.error().code == Code::kRewound)) {
@@ -92,6 +97,8 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Locate& locate) const
 
 std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
                                                    const wire::Begin& begin) const {
+  // Only an importer has its declaration.
+  if (buffer.origin && !begin.declare.declaration) return core::WasImported(buffer);
   if (Status known = core::CheckParticipant(buffer, begin.participant); !known) {
     return std::move(known.error());
   }
@@ -129,14 +136,15 @@ wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_d
                                const core::Layout& expected) const {
   wire::Opened opened{.step = buffer.step,
                       .index = state_.index,
-                      .declaration = {buffer.declared},
+                      .declaration = {core::ShownDigest(buffer)},
                       .listed_cut = core::ListedCutOf(buffer),
                       .put_in = buffer.epoch,
                       .epoch = state_.streams.at(buffer.stream).epoch(),
                       .generation = buffer.generation,
-                      .shared = buffer.shared};
-  if (buffer.declared != known_declaration) {
-    opened.declaration.body = buffer.declaration();
+                      .shared = buffer.shared,
+                      .fingerprint = buffer.fingerprint};
+  if (opened.declaration.digest != known_declaration) {
+    opened.declaration.body = core::ShownDeclaration(buffer);
   } else if (!expected.empty() && core::Matches(expected, buffer.declaration())) {
     // All of a step's readers are answered at once, and the reader may not want it.
     opened.plan = core::PlanFor(buffer, expected, {}, {.size = 2 * kLeastPage});
@@ -147,6 +155,10 @@ wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_d
 
 Error Lookups::WhyUnfinished(const core::Buffer& buffer) const {
   return core::WhyUnfinished(state_, buffer);
+}
+
+wire::StreamImage Lookups::ImageOf(const wire::ReadStream& read) const {
+  return node::ImageOf(state_, read);
 }
 
 wire::StepList Lookups::CompleteSteps(const std::string& name) const {

@@ -43,6 +43,7 @@ class Lookups {
   }
 
   [[nodiscard]] wire::StepList CompleteSteps(const std::string& name) const;
+  [[nodiscard]] wire::StreamImage ImageOf(const wire::ReadStream& read) const;
   [[nodiscard]] bool HasDeclaration(const Digest& digest) const {
     return state_.declarations.contains(digest);
   }

@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 
 import sluice
-from lab import PATIENCE, ROOT, Lab, eventually, expect, open_bug, shell
+from lab import PATIENCE, ROOT, Lab, eventually, expect, shell
 
 # Stands in for Slurm, with every task on this host.
 SRUN = """\
@@ -69,7 +69,6 @@ def run_job(lab: Lab, number: int, *arguments: str) -> None:
     assert eventually(lambda: not list(Path("/dev/shm").glob("sluice-*-memory")))
 
 
-@open_bug("next_job_analysis_ends_early")
 def test_next_job_analysis_ends_early(lab: Lab) -> None:
     """In the manual's chain of jobs, the second analysis reads what the second model puts."""
     shell("hostname localhost")
@@ -87,7 +86,6 @@ def test_next_job_analysis_ends_early(lab: Lab) -> None:
     expect(Path("read-2").exists(), "the analysis was given the first job's end of stream")
 
 
-@open_bug("import_backlog_fills_ledger")
 def test_import_backlog_fills_ledger(lab: Lab) -> None:
     """Steps that share a large declaration fit in a cluster like the one that held them."""
     saved = lab.device("saved", "512m")

@@ -1,0 +1,181 @@
+#include "archive/step_import.h"
+
+#include <algorithm>
+
+#include "archive/files.h"
+#include "base/text.h"
+#include "protocol/declaration.h"
+
+namespace sluice::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A repeat must make the same puts, so this does not follow the number of threads or parts.
+constexpr std::size_t kMaxParticipants = 256;
+// For room, before the other streams have their turn.
+constexpr Timeout kShortWait = 200ms;
+
+Declaration ForImporters(const Manifest& manifest, std::size_t batches) {
+  const auto ranks = static_cast<Rank>(std::clamp<std::size_t>(batches, 1, kMaxParticipants));
+  return core::PutSettings{ranks, Pulse::kFillTimeout, manifest.FilledBytes()}.AppliedTo(
+      manifest.declaration);
+}
+
+}  // namespace
+
+Error Unfinished() { return {Code::kIncomplete, "it was unfinished at the export"}; }
+
+Result<std::unique_ptr<StepImport>> StepImport::Of(Context& context, const std::string& stream,
+                                                   core::Epoch epoch, Step step,
+                                                   const Index::Entry& entry) {
+  if (!entry.fingerprint) return Fail(Unfinished());
+  return ReadSaved(context.folder, {stream, step, *entry.fingerprint}).map([&](Manifest manifest) {
+    return std::make_unique<StepImport>(context, stream, epoch, step, entry, std::move(manifest));
+  });
+}
+
+StepImport::StepImport(Context& context, const std::string& stream, core::Epoch epoch, Step step,
+                       const Index::Entry& entry, Manifest manifest)
+    : context_(context),
+      options_(context.options),
+      stream_(stream),
+      epoch_(epoch),
+      step_(step),
+      entry_(entry),
+      place_(FolderOf(context.folder, stream, step)),
+      manifest_(std::move(manifest)),
+      batches_(BatchesOf(manifest_)),
+      declaration_(ForImporters(manifest_, batches_.size())) {}
+
+Status StepImport::SendDeclaration() const {
+  const auto settings = core::PutSettings::Of(manifest_.declaration);
+  core::ImportStep import{step_,    manifest_.fingerprint, entry_.attempt,
+                          settings, declaration_,          entry_.releases};
+  return context_.porter.Import(stream_, epoch_, std::move(import), options_.patience)
+      .map([](core::Epoch) {});
+}
+
+Status StepImport::Declare() {
+  return SendDeclaration().map([&] {
+    beat_.emplace(context_.pulse, stream_, epoch_,
+                  core::ContinueImport{step_, manifest_.fingerprint});
+  });
+}
+
+Result<bool> StepImport::Advance(const std::function<void()>& before_seal) {
+  if (!beat_) {
+    const Status declared = Declare();
+    if (!declared && declared.error().code == Code::kAlreadyFreed) return Skip();
+    return declared.map([] { return false; });
+  }
+  const auto image = context_.porter.Read({stream_, step_}, options_.patience);
+  if (!image) return Fail(image.error());
+  if (image->steps.empty() || image->epoch != epoch_) {
+    // Unless this names another end, it was completed, and has been read meanwhile.
+    const Status ended = SendDeclaration();
+    if (!ended && ended.error().code != Code::kAlreadyFreed) return Fail(ended.error());
+    return Imported();
+  }
+  const wire::StepImage& step = image->steps.front();
+  written_bytes_ = step.written_bytes;
+  if (step.complete) return Imported();
+  if (core::AttemptOf(step.put_in) != core::AttemptOf(epoch_)) {
+    return Fail(Code::kConflict, "a rewind came before it was whole: rewind the stream to it");
+  }
+  if (has_put_) {
+    return Fail(Code::kNotYet, "{} is unfinished: another part of the import has stopped",
+                core::NameOf(stream_, step_));
+  }
+  Status put = step.has_room ? Status() : PutNothing({false, kShortWait});
+  if (put) put = Put(before_seal);
+  // Another import may have completed it meanwhile.
+  if (!put && put.error().code != Code::kAlreadyFreed) return Fail(put.error());
+  has_put_ = true;
+  return false;
+}
+
+void StepImport::Abort() const {
+  std::ignore = context_.porter.Import(
+      stream_, epoch_, core::AbortImport{step_, manifest_.fingerprint}, options_.patience);
+}
+
+Status StepImport::Put(const std::function<void()>& before_seal) {
+  std::vector<Rank> ranks;
+  for (Rank rank = 0; rank < declaration_.participants; ++rank) {
+    if (options_.part.Has(rank)) ranks.push_back(rank);
+  }
+  Status put = context_.crew.Run(ranks.size(),
+                                 [&](std::size_t number, const Client& client, ByteSpan buffer) {
+                                   return PutShare(ranks[number], client, buffer);
+                                 });
+  if (!put || !options_.part.Leads()) return put;
+  receipt_ = SaveText(ReceiptPath(), ReceiptText()).and_then([&] { return SyncFolder(place_); });
+  before_seal();
+  return PutNothing({true, options_.patience});
+}
+
+Status StepImport::PutShare(Rank rank, const Client& client, ByteSpan buffer) const {
+  const Writer writer = client::Porter(client).WriterWithoutLease(stream_, epoch_, rank);
+  for (std::size_t number = rank; number < batches_.size(); number += declaration_.participants) {
+    Status put = LoadBatch(batches_[number], buffer).and_then([&](const auto& pieces) {
+      return writer.Put(step_, declaration_, pieces, {false, options_.patience});
+    });
+    if (!put) return put;
+  }
+  return rank == 0 ? Status() : writer.Put(step_, declaration_, {}, {true, options_.patience});
+}
+
+Status StepImport::PutNothing(PutOptions options) const {
+  return context_.porter.WriterWithoutLease(stream_, epoch_, 0)
+      .Put(step_, declaration_, {}, options);
+}
+
+Result<std::vector<Source>> StepImport::LoadBatch(const Batch& batch, ByteSpan buffer) const {
+  if (const Status loaded = LoadChunks(place_, manifest_, batch, buffer); !loaded) {
+    return Fail(loaded.error());
+  }
+  for (const Chunk& chunk : batch) chunk.storage->Decode(chunk.In(buffer));
+  return PiecesOf(manifest_, batch, buffer).map([](const std::vector<Target>& targets) {
+    std::vector<Source> sources;
+    sources.reserve(targets.size());
+    for (const Target& read : targets) {
+      sources.push_back(
+          {read.array, read.box, read.dtype, read.data, read.strides, read.list, read.axis});
+    }
+    return sources;
+  });
+}
+
+bool StepImport::Finish(const std::string& line) const {
+  if (options_.part.Leads()) options_.tell(line);
+  return true;
+}
+
+bool StepImport::Imported() const {
+  return Finish(fmt::format("Imported {}: {}{}", core::NameOf(stream_, step_),
+                            FormatSize(manifest_.FilledBytes()),
+                            receipt_ ? "" : ", with no receipt: " + receipt_.error().message));
+}
+
+Result<bool> StepImport::Skip() const {
+  const std::string text = ReceiptText();
+  std::string found(text.size(), '\0');
+  if (!Load(ReceiptPath(), as_writable_bytes(std::span(found))) || found != text) {
+    return Fail(Code::kConflict,
+                "the cluster has freed a step of that number, and the folder has no receipt to "
+                "show that it was this one; to put it anyway, rewind the stream");
+  }
+  return Finish(fmt::format("Skipped {}: it was imported before, and has been freed",
+                            core::NameOf(stream_, step_)));
+}
+
+fs::path StepImport::ReceiptPath() const {
+  return place_ / (".imported-" + FileNameFor(context_.cluster));
+}
+
+std::string StepImport::ReceiptText() const {
+  return fmt::format("{:016x}\n", manifest_.fingerprint);
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,87 @@
+// One step's way into the cluster.
+//
+// The importers' ranks each put a share of its batches, and the parts of an import share those
+// ranks. The leading part has rank 0, and seals it last of its own.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "archive/chunks.h"
+#include "archive/crew.h"
+#include "archive/pulse.h"
+#include "archive/saved_step.h"
+#include "client/porter.h"
+
+namespace sluice::archive {
+
+// Of a step that was still filling when it was to be exported.
+[[nodiscard]] Error Unfinished();
+
+class StepImport {
+ public:
+  // What all the steps of one import share.
+  struct Context {
+    const std::filesystem::path& folder;
+    const Options& options;
+    const Client client;
+    const std::string cluster;  // Names the cluster that imports, and its founding.
+    const client::Porter porter{client};
+    Crew crew{options};
+    Pulse pulse{porter};
+  };
+
+  // Fails if the export lacks the step.
+  [[nodiscard]] static Result<std::unique_ptr<StepImport>> Of(Context& context,
+                                                              const std::string& stream,
+                                                              core::Epoch epoch, Step step,
+                                                              const Index::Entry& entry);
+  StepImport(Context& context, const std::string& stream, core::Epoch epoch, Step step,
+             const Index::Entry& entry, Manifest manifest);
+
+  [[nodiscard]] Status Declare();
+  // Does the next thing that it can, and says whether the cluster has had the whole step by then.
+  // It fails at once, with a retryable error, if it must wait for room or for another part.
+  // `before_seal` is called while the step is sure to be unfinished still.
+  [[nodiscard]] Result<bool> Advance(const std::function<void()>& before_seal);
+  // So that readers do not wait for it. A step that is complete, or is another's, stays.
+  void Abort() const;
+
+  // By all parts, when last seen.
+  [[nodiscard]] std::uint64_t written_bytes() const { return written_bytes_; }
+
+ private:
+  [[nodiscard]] Status SendDeclaration() const;
+  [[nodiscard]] Status Put(const std::function<void()>& before_seal);
+  [[nodiscard]] Status PutShare(Rank rank, const Client& client, ByteSpan buffer) const;
+  [[nodiscard]] Status PutNothing(PutOptions options) const;
+  [[nodiscard]] Result<std::vector<Source>> LoadBatch(const Batch& batch, ByteSpan buffer) const;
+  [[nodiscard]] bool Finish(const std::string& line) const;
+  [[nodiscard]] bool Imported() const;
+  [[nodiscard]] Result<bool> Skip() const;
+
+  // A cluster soon forgets what a freed step was. So a file beside the step records that a cluster
+  // was given it, and tells a repeat from another step of that number.
+  [[nodiscard]] std::filesystem::path ReceiptPath() const;
+  [[nodiscard]] std::string ReceiptText() const;
+
+  Context& context_;
+  const Options& options_;
+  const std::string& stream_;
+  const core::Epoch epoch_;
+  const Step step_;
+  const Index::Entry& entry_;
+  const std::filesystem::path place_;
+  const Manifest manifest_;
+  const std::vector<Batch> batches_;
+  const Declaration declaration_;    // The importers' own.
+  std::optional<Pulse::Beat> beat_;  // Once it is declared.
+  bool has_put_ = false;
+  Status receipt_;
+  std::uint64_t written_bytes_ = 0;
+};
+
+}  // namespace sluice::archive

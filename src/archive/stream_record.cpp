@@ -1,0 +1,81 @@
+#include "archive/stream_record.h"
+
+#include <ranges>
+
+#include "core/streams/news.h"
+#include "core/streams/portable.h"
+
+namespace sluice::archive {
+namespace {
+
+// For a step that the cluster no longer has. Only a salvage drops one that has not ended.
+bool HasEnded(Step step, const Index::Entry& entry, const core::Stream& record, core::Epoch now) {
+  const core::Attempt attempt = entry.attempt.value_or(0);
+  return entry.seen_in == core::EraOf(now) || record.freed.Has(step) ||
+         (attempt < record.attempt && core::FirstDiscardedSince(record, attempt) <= step);
+}
+
+std::map<Step, Index::Entry> EntriesOf(const wire::StreamImage& image) {
+  std::map<Step, Index::Entry> entries;
+  for (const wire::StepImage& step : std::views::reverse(image.steps)) {
+    if (step.complete) {
+      entries[step.step] = {step.fingerprint, step.releases, core::AttemptOf(step.put_in),
+                            core::EraOf(image.epoch)};
+    } else if (step.has_puts || !entries.empty()) {
+      // Even one that has nothing yet would be a gap before the later ones.
+      entries[step.step] = {};
+    }
+  }
+  return entries;
+}
+
+// A step that the cluster has lost is not missing if the export has it.
+void NarrowLoss(Index::Stream& saved) {
+  const auto is_saved = [&](Step step) {
+    const auto entry = saved.steps.find(step);
+    return entry != saved.steps.end() && entry->second.fingerprint;
+  };
+  std::optional<core::Loss>& loss = saved.record.loss;
+  while (loss && loss->Covers(loss->first) && is_saved(loss->first)) ++loss->first;
+}
+
+}  // namespace
+
+Result<std::set<Step>> Update(Index::Stream& saved, const wire::StreamImage& image,
+                              const HasFiles& has_files) {
+  Result<core::Stream> record =
+      image.record.empty() ? core::Stream() : core::OpenRecord(image.record);
+  if (!record) return Fail(record.error());
+  std::map<Step, Index::Entry> entries = EntriesOf(image);
+  std::set<Step> clashes;
+  for (auto& [step, entry] : saved.steps) {
+    const auto live = entries.find(step);
+    const bool is_taken = live != entries.end();
+    if (!entry.fingerprint || (is_taken && live->second.fingerprint == entry.fingerprint) ||
+        HasEnded(step, entry, *record, image.epoch) ||
+        (is_taken && !has_files(step, *entry.fingerprint))) {
+      continue;
+    }
+    if (is_taken) clashes.insert(step);
+    entries[step] = std::move(entry);
+  }
+  saved.steps = std::move(entries);
+  saved.landmark = image.landmark;
+  // A stream that the cluster has forgotten, or lost whole, keeps the record that it had.
+  if (!image.record.empty()) {
+    saved.record = std::move(*record);
+    saved.epoch = image.epoch;
+    NarrowLoss(saved);
+  }
+  return clashes;
+}
+
+Status CheckNoLoss(const Index::Stream& saved) {
+  if (!core::HasUntoldLoss(saved.record)) return {};
+  return Fail(Code::kDataLost,
+              "its ledger was salvaged, so from step {} on, steps that the folder lacks may have "
+              "been lost. Consumers are told so after an import",
+              saved.record.loss.value().first);
+}
+
+}  // namespace sluice::archive

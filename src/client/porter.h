@@ -1,0 +1,29 @@
+// The calls that only an export or an import makes.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "sluice/client.h"
+#include "wire/export_messages.h"
+
+namespace sluice::client {
+
+class Porter {
+ public:
+  explicit Porter(const Client& client) : driver_(client.driver_) {}
+
+  // Each step in the answer has its fingerprint.
+  [[nodiscard]] Result<wire::StreamImage> Read(wire::ReadStream request, Timeout timeout) const;
+  // Gives the stream's epoch afterwards. It does not wait for room.
+  [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
+                                           core::Import::Action action, Timeout timeout) const;
+  // It takes no rank from the stream's own writers, and is neither closed nor detached.
+  [[nodiscard]] Writer WriterWithoutLease(const std::string& stream, core::Epoch epoch,
+                                          Rank participant) const;
+
+ private:
+  std::shared_ptr<Driver> driver_;
+};
+
+}  // namespace sluice::client

@@ -1,0 +1,214 @@
+#include "core/streams/imports.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.h"
+#include "core/budget/metadata.h"
+#include "core/steps/buffers.h"
+#include "core/steps/verdicts.h"
+#include "core/streams/news.h"
+#include "core/streams/portable.h"
+#include "protocol/declaration.h"
+
+namespace sluice::core {
+namespace {
+
+// A writer that is open already would be refused in a later attempt.
+bool MayTake(const Stream& stream, const Stream& record) {
+  return stream.End() == 0 && stream.attempt == 0 && !stream.loss && !stream.origin &&
+         (stream.attached_writers == 0 || record.attempt == 0);
+}
+
+void Take(Stream& stream, const Stream& record, const ImportStream& import) {
+  CopyPortable(record, stream);
+  if (stream.loss) stream.loss->era = stream.era;
+  stream.ending.Open();
+  stream.origin = {import.source, stream.epoch()};
+  for (const Step step : import.steps) stream.origin->steps.Add(std::min(step, kMaxStep));
+}
+
+void NoteProgress(Stream& stream, const std::string& name, Step reached) {
+  const auto group = stream.groups.find(name);
+  Step& noted =
+      group != stream.groups.end() ? group->second.reached : stream.dropped_groups_reached;
+  noted = std::max(noted, reached);
+}
+
+void LearnProgress(Stream& stream, const Stream& record) {
+  for (const auto& [name, group] : record.groups) {
+    NoteGroups(stream, {.consumers = {{name, group.ranks}}});
+    NoteProgress(stream, name, group.reached);
+  }
+}
+
+Status Apply(StreamContext& context, const ImportStream& import) {
+  Stream& stream = context.stream;
+  const Result<Stream> record = OpenRecord(import.record);
+  if (!record) return Fail(record.error());
+  const bool takes = MayTake(stream, *record);
+  const bool has_news = takes || (stream.origin && stream.origin->source == import.source);
+  if (!has_news && !import.may_drop_news && OwesNews(*record)) {
+    return Fail(Code::kConflict,
+                "stream {} has been used in this cluster, so its consumers could not be told of a "
+                "rewind, a loss or a give-up in the export; import it where it is new, or give "
+                "--skip-gaps",
+                Quoted(context.name));
+  }
+  const State& state = context.state;
+  const bool grows = takes || !std::ranges::includes(std::views::keys(stream.groups),
+                                                     std::views::keys(record->groups));
+  if (grows && state.metadata_bytes + MetadataOf(*record, context.name) > MetadataBudget(state)) {
+    return Fail(Code::kBackpressure,
+                "the ledger has no room for the record of stream {}; release some steps, or raise "
+                "the nodes' --memory",
+                Quoted(context.name));
+  }
+  takes ? Take(stream, *record, import) : LearnProgress(stream, *record);
+  context.Changed();
+  return {};
+}
+
+Status CheckReleases(const StreamContext& context, const ImportStep& import,
+                     const Declaration& declaration) {
+  const auto fits = [](const GroupReleases& releases, const ConsumerGroup& group) {
+    return std::ranges::all_of(releases.ranks, [&](Rank rank) { return rank < group.ranks; });
+  };
+  if (std::ranges::equal(import.releases, declaration.consumers, fits)) return {};
+  return Fail(Code::kInvalidArgument, "the releases of {} do not match its consumers",
+              NameOf(context.name, import.step));
+}
+
+Status DeclareImported(StreamContext& context, const ImportStep& import) {
+  const Declaration shown = import.settings.AppliedTo(import.declaration);
+  Declare declare{import.step, {{DigestOf(Encode(import.declaration)), import.declaration}}};
+  Status declared = CheckDeclaration(shown)
+                        .and_then([&] { return CheckReleases(context, import, shown); })
+                        .and_then([&] { return Apply(context, declare); });
+  if (!declared) return declared;
+
+  Stream& stream = context.stream;
+  Buffer& buffer = *context.state.FindLive(stream, import.step);
+  // Only a stream that has its first cluster's attempts can number the step's among them.
+  const bool same_attempts = stream.origin && stream.origin->epoch == stream.epoch();
+  const Attempt attempt = same_attempts ? import.attempt.value_or(0) : stream.attempt;
+  buffer.fingerprint = import.fingerprint;
+  buffer.origin = {import.settings, DigestOf(Encode(shown)), std::min(attempt, stream.attempt)};
+  stream.newest.participants = import.attempt ? shown.participants : 0;
+  stream.newest.fill_timeout = shown.fill_timeout;
+  for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
+    if (!import.attempt) NoteProgress(stream, shown.consumers[group].name, kMaxStep + 1);
+    if (!import.releases[group].gave_up) continue;
+    buffer.groups[group].gave_up = true;
+    buffer.groups[group].released.AddAll();
+  }
+  return {};
+}
+
+// Unlike a consumer's own release, these give nothing up, and neither need nor use up its news.
+void AddReleases(StreamContext& context, Buffer& buffer, const ImportStep& import) {
+  for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
+    const std::string& name = buffer.declaration().consumers[group].name;
+    const std::vector<Rank>& ranks = import.releases[group].ranks;
+    RankSet& released = buffer.groups[group].released;
+    for (const Rank rank : ranks) released.Add(rank);
+    if (!ranks.empty()) {
+      NoteProgress(context.stream, name, buffer.step + 1);
+      buffer.handed_to |= std::uint64_t{1} << group;
+    }
+    std::erase_if(buffer.pins, [&](const auto& pin) {
+      const Consumer& holder = pin.first.first;
+      return holder.group == name && released.Has(holder.rank);
+    });
+  }
+  context.state.Reckon(buffer);
+  context.state.Touch(buffer);
+  if (buffer.complete()) FreeIfReleased(context.state, buffer);
+}
+
+Buffer* FindUnfinished(StreamContext& context, Step step, std::uint64_t fingerprint) {
+  Buffer* const buffer = context.state.FindLive(context.stream, step);
+  const bool fills = buffer != nullptr && buffer->origin && buffer->fingerprint == fingerprint &&
+                     !buffer->complete();
+  return fills ? buffer : nullptr;
+}
+
+Status Apply(StreamContext& context, const ContinueImport& sign) {
+  Buffer* const buffer = FindUnfinished(context, sign.step, sign.fingerprint);
+  if (buffer != nullptr && buffer->epoch == context.stream.epoch()) Wake(context.state, *buffer);
+  return {};
+}
+
+Status Apply(StreamContext& context, const ImportStep& import) {
+  const Result<const Buffer*> found =
+      BufferToWrite(context.state, context.name, context.stream, import.step);
+  if (!found && found.error().code != Code::kNotYet) return Fail(found.error());
+  if (found && (*found)->fingerprint != import.fingerprint) {
+    return Fail(Code::kConflict, "the cluster has another step of that number");
+  }
+  Status there = found ? CheckReleases(context, import, (*found)->declaration())
+                       : DeclareImported(context, import);
+  Buffer* const live = context.state.FindLive(context.stream, import.step);
+  if (!there || live == nullptr) return there;
+  AddReleases(context, *live, import);
+  return Apply(context, ContinueImport{import.step, import.fingerprint});
+}
+
+Status Apply(StreamContext& context, const AbortImport& abort) {
+  if (FindUnfinished(context, abort.step, abort.fingerprint) == nullptr) return {};
+  return Apply(context, Abort{abort.step});
+}
+
+Status Apply(StreamContext& context, const CloseImported& close) {
+  if (context.stream.HasLiveWriter() || context.stream.End() > close.end) return {};
+  return Apply(context, CloseStream{});
+}
+
+bool TookRecordInThisEra(const Stream& stream) {
+  return stream.origin && EraOf(stream.origin->epoch) == stream.era;
+}
+
+}  // namespace
+
+Status Apply(StreamContext& context, Epoch epoch, Import& import) {
+  const Stream& stream = context.stream;
+  // The record changes the epoch, so a second copy of it comes in the one before.
+  const auto* record = std::get_if<ImportStream>(&import.action);
+  if (record != nullptr && epoch == stream.era && stream.origin &&
+      stream.origin->source == record->source && stream.origin->epoch == stream.epoch()) {
+    epoch = stream.epoch();
+  }
+  Status current = CheckEpoch(context.name, stream, epoch);
+  if (current && !TookRecordInThisEra(stream)) current = CheckResumed(context.name, stream);
+  if (!current) return current;
+  return std::visit([&](const auto& action) { return Apply(context, action); }, import.action);
+}
+
+void NoteImported(const Stream& stream, Buffer& buffer) {
+  if (buffer.origin) buffer.epoch = stream.era + buffer.origin->attempt;
+}
+
+bool ComesByImport(const Stream& stream, Step step) {
+  return TookRecordInThisEra(stream) && stream.origin.value().steps.Has(step);
+}
+
+bool PredatesImport(const Stream& stream, Epoch epoch, const Consumer& consumer) {
+  return epoch == stream.era && TookRecordInThisEra(stream) &&
+         stream.origin.value().epoch > epoch && EpochToResume(stream, epoch, {consumer}) > epoch;
+}
+
+Declaration ShownDeclaration(const Buffer& buffer) {
+  return buffer.origin ? buffer.origin->settings.AppliedTo(buffer.declaration())
+                       : buffer.declaration();
+}
+
+const Digest& ShownDigest(const Buffer& buffer) {
+  return buffer.origin ? buffer.origin->declared : buffer.declared;
+}
+
+Error WasImported(const Buffer& buffer) {
+  return {Code::kConflict,
+          buffer.Name() + " came by an import; to put it anew, rewind the stream to it"};
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,21 @@
+// A stream's record as an export carries it: all that its readers and writers are answered by, and
+// nothing that is bound to one ledger, such as leases, eras, indices or its live steps.
+#pragma once
+
+#include "core/streams/stream.h"
+
+namespace sluice::core {
+
+// It is encoded as a Stream that has only those fields set.
+[[nodiscard]] Bytes PortableRecord(const Stream& stream);
+// What it returns is safe for the ledger's rules, wherever the bytes came from.
+[[nodiscard]] Result<Stream> OpenRecord(ByteView record);
+// Sets the fields that a record has.
+void CopyPortable(const Stream& from, Stream& to);
+
+// Whether steps are in doubt that have not been put again, and some consumer is yet to be told.
+[[nodiscard]] bool HasUntoldLoss(const Stream& stream);
+// Whether some consumer is yet to be told of that, of a rewind, or of a step that was given up.
+[[nodiscard]] bool OwesNews(const Stream& stream);
+
+}  // namespace sluice::core

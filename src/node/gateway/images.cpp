@@ -1,0 +1,52 @@
+#include "node/gateway/images.h"
+
+#include <ranges>
+
+#include "core/membership/lineage.h"
+#include "core/streams/portable.h"
+#include "core/streams/streams.h"
+
+namespace sluice::node {
+namespace {
+
+wire::StepImage ImageOf(const core::Buffer& buffer) {
+  return {.step = buffer.step,
+          .put_in = buffer.epoch,
+          .generation = buffer.generation,
+          .fingerprint = buffer.fingerprint,
+          .has_room = buffer.has_room(),
+          .has_puts = !buffer.puts.empty() || buffer.sealed.count > 0,
+          .complete = buffer.complete(),
+          .written_bytes = buffer.written_bytes};
+}
+
+wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
+                          const wire::ReadStream& request) {
+  wire::StreamImage image{stream.epoch(), core::LandmarkOf(state),
+                          core::HasPassed(state, request.seen)};
+  if (request.only) {
+    const core::Buffer* const buffer = state.FindLive(stream, *request.only);
+    if (buffer != nullptr) image.steps.push_back(ImageOf(*buffer));
+    return image;
+  }
+  if (!stream.Unused()) image.record = core::PortableRecord(stream);
+  for (const Generation generation : std::views::values(stream.live)) {
+    const core::Buffer& buffer = state.buffers.at(generation);
+    wire::StepImage& step = image.steps.emplace_back(ImageOf(buffer));
+    for (const core::GroupProgress& group : buffer.groups) {
+      step.releases.push_back({group.released.Members(), group.gave_up});
+    }
+  }
+  return image;
+}
+
+}  // namespace
+
+wire::StreamImage ImageOf(const core::State& state, const wire::ReadStream& request) {
+  if (const core::Stream* stream = state.FindStream(request.stream)) {
+    return ImageOf(state, *stream, request);
+  }
+  return ImageOf(state, core::Recall(state, request.stream), request);
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,77 @@
+// Commands with which an import brings a stream, and its steps, from another cluster.
+//
+// An importer is no writer: it holds no lease, and cuts a step in its own way. So it fills the step
+// under a declaration of its own, and readers are shown the settings that the step first had.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "protocol/terms.h"
+
+namespace sluice::core {
+
+// The fields of a declaration that say how its step is put.
+struct PutSettings {
+  std::uint32_t participants = 1;
+  Timeout fill_timeout{};
+  std::optional<std::uint64_t> expected_bytes{};
+
+  [[nodiscard]] static PutSettings Of(const Declaration& declaration) {
+    return {declaration.participants, declaration.fill_timeout, declaration.expected_bytes};
+  }
+  [[nodiscard]] Declaration AppliedTo(Declaration declaration) const {
+    declaration.participants = participants;
+    declaration.fill_timeout = fill_timeout;
+    declaration.expected_bytes = expected_bytes;
+    return declaration;
+  }
+};
+
+// How far one consumer group has got with a step.
+struct GroupReleases {
+  std::vector<Rank> ranks;
+  bool gave_up = false;
+};
+
+// A stream that is new here takes the record as its own. One that has a history of its own only
+// learns from it how far each group has read.
+struct ImportStream {
+  std::uint64_t source = 0;  // Names the cluster and the epoch that the record is from.
+  Bytes record;              // See core/streams/portable.h.
+  std::vector<Step> steps;   // That are to come.
+  bool may_drop_news = false;
+};
+
+// Declares a step together with its releases. To one that is there already it only adds those.
+struct ImportStep {
+  Step step = 0;
+  std::uint64_t fingerprint = 0;
+  std::optional<Attempt> attempt;  // None if the export does not say, nor how far groups had read.
+  PutSettings settings;
+  Declaration declaration;  // The importer's.
+  std::vector<GroupReleases> releases;
+};
+
+// These two do nothing unless an import is still filling that very step.
+struct ContinueImport {
+  Step step = 0;
+  std::uint64_t fingerprint = 0;
+};
+struct AbortImport {
+  Step step = 0;
+  std::uint64_t fingerprint = 0;
+};
+
+// Closes the stream, unless it has a writer, or a step from `end` on.
+struct CloseImported {
+  Step end = 0;
+};
+
+struct Import {
+  using Action = std::variant<ImportStream, ImportStep, ContinueImport, AbortImport, CloseImported>;
+  Action action;
+};
+
+}  // namespace sluice::core

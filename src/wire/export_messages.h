@@ -1,0 +1,41 @@
+// What an export or an import asks of its gateway, besides commands to the ledger.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/history_commands.h"
+#include "protocol/import_commands.h"
+
+namespace sluice::wire {
+
+// Answered at once by a StreamImage, which has all that was committed before.
+struct ReadStream {
+  std::string stream;
+  std::optional<Step> only{};  // Asks for that step alone, without releases or the record.
+  core::Landmark seen{};
+};
+
+struct StepImage {
+  Step step = 0;
+  core::Epoch put_in = 0;
+  Generation generation{};
+  std::uint64_t fingerprint = 0;  // As in Opened.
+  bool has_room = false;
+  bool has_puts = false;
+  bool complete = false;
+  std::uint64_t written_bytes = 0;
+  std::vector<core::GroupReleases> releases{};
+};
+
+// One stream at one entry of the log.
+struct StreamImage {
+  core::Epoch epoch = 0;
+  core::Landmark landmark;
+  bool has_passed = false;  // The landmark that was `seen`.
+  Bytes record{};           // See core/streams/portable.h. Empty if the stream is unused.
+  std::vector<StepImage> steps{};
+};
+
+}  // namespace sluice::wire
