@@ -1,5 +1,7 @@
 #include "launch/flash_folder.h"
 
+#include <sys/stat.h>
+
 #include <mutex>
 
 #include "base/text.h"
@@ -25,6 +27,7 @@ class FlashFolder final : public io::Directory {
   Status Write(const std::string& name, ByteView contents) override {
     const auto write = [&](const Real& real) { return real->Write(name, contents); };
     Status written = Open().and_then(write);
+    KeepTurn();
     if (written || written.error().code != Code::kDenied) return written;
     return Rename().and_then([&] { return Open(); }).and_then(write);
   }
@@ -62,6 +65,15 @@ class FlashFolder final : public io::Directory {
   }
 
  private:
+  // A write creates a deleted folder again, and the turn was the old one's.
+  void KeepTurn() {
+    const std::scoped_lock lock(mutex_);
+    struct stat info {};
+    if (::fstat(turn_.get(), &info) != 0 || info.st_nlink > 0 || !DataFolder{path_}.Exists())
+      return;
+    if (auto turn = TakeTurn(path_, 1s); turn && *turn) turn_ = std::move(*turn);
+  }
+
   Status Rename() {
     const std::scoped_lock lock(mutex_);
     return rename_().map([&](fs::path path) {

@@ -24,8 +24,12 @@ void AddOnce(std::vector<DataFolder>& folders, const DataFolder& folder) {
 
 bool Leftover::InUse() const {
   // A running node has its flash folder's turn, and the lock in its memory folder.
-  return std::ranges::any_of(data, [](const DataFolder& folder) {
-    return NodeFolder(folder.path).Pid() || !ShareTurn(folder.path);
+  // Release 0.1.0 has only the second, so its memory is looked for even if only flash was listed.
+  std::vector<DataFolder> folders = DataFolder::FindIn(kSharedMemory);
+  std::erase_if(folders, [&](const DataFolder& folder) { return folder.cluster_id != cluster_id; });
+  folders.insert(folders.end(), data.begin(), data.end());
+  return std::ranges::any_of(folders, [](const DataFolder& folder) {
+    return NodeFolder(folder.path).IsClaimed() || !ShareTurn(folder.path);
   });
 }
 

@@ -49,6 +49,15 @@ Result<io::Descriptor> OpenLock(const fs::path& folder, int flags) {
   return lock;
 }
 
+// The id is 0 or less for a process that cannot be seen from here.
+std::optional<pid_t> HolderOf(const fs::path& folder) {
+  if (!io::IsOwn(folder)) return std::nullopt;
+  const auto lock = OpenLock(folder, O_RDONLY);
+  FileLock holder = kWholeFile;
+  if (!lock || ::fcntl(lock->get(), F_GETLK, &holder) != 0) return std::nullopt;
+  return holder.l_type != F_UNLCK ? std::optional(holder.l_pid) : std::nullopt;
+}
+
 bool IsNodeFolder(const fs::path& path) {
   std::error_code unreadable;
   const NodeFolder folder(path);
@@ -107,16 +116,15 @@ Result<io::Descriptor> NodeFolder::Claim() const {
   return Fail(Code::kConflict, "a node is already running in {}", Quoted(path_.native()));
 }
 
+bool NodeFolder::IsClaimed() const { return HolderOf(path_).has_value(); }
+
 std::optional<pid_t> NodeFolder::Pid() const {
-  if (!io::IsOwn(path_)) return std::nullopt;
-  const auto lock = OpenLock(path_, O_RDONLY);
-  FileLock holder = kWholeFile;
-  if (!lock || ::fcntl(lock->get(), F_GETLK, &holder) != 0) return std::nullopt;
-  if (holder.l_type == F_UNLCK || holder.l_pid <= 0) return std::nullopt;
+  const std::optional<pid_t> holder = HolderOf(path_);
+  if (!holder || *holder <= 0) return std::nullopt;
   // A shared file system may give the id of a process on another machine.
   const auto arrival = ReadArrival();
   if (arrival && arrival->machine != HostName()) return std::nullopt;
-  return holder.l_pid;
+  return holder;
 }
 
 Result<NodeRecord> NodeFolder::Read() const { return ReadRecord(kRecordName); }

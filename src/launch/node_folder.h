@@ -69,6 +69,8 @@ class NodeFolder {
   [[nodiscard]] Result<io::Descriptor> Claim() const;
   // Who holds the lock, by the kernel's word. Unlike a pid on file, it cannot be a stranger.
   [[nodiscard]] std::optional<pid_t> Pid() const;
+  // Also by a process that has no id here, as one outside this container.
+  [[nodiscard]] bool IsClaimed() const;
 
   // kUnavailable if no node has started here. Data folders inside this one move with it.
   [[nodiscard]] Result<NodeRecord> Read() const;

@@ -84,7 +84,7 @@ class Succession {
     if (last_) return {};
     // A node whose folder was deleted has lost its lock there, but still writes its ledger there.
     for (const DataFolder& memory : DataFolder::FindIn(options_.MemoryPlace())) {
-      if (memory.Signer() != folder_.path() || !NodeFolder(memory.path).Pid()) continue;
+      if (memory.Signer() != folder_.path() || !NodeFolder(memory.path).IsClaimed()) continue;
       return Fail(Code::kConflict,
                   "a node is already running in {}, which was deleted: stop it with `sluice down`",
                   Quoted(folder_.path().native()));
@@ -154,7 +154,7 @@ class Succession {
     if (stake.data.empty()) return CheckIdIsFree();
     if (memory && memory->Signer() == folder_.path()) return {};
     const auto keeper = memory ? NodeFolder::KeeperOf(*memory) : std::nullopt;
-    if (memory && (NodeFolder(memory->path).Pid() || (keeper && Careful()))) {
+    if (memory && (NodeFolder(memory->path).IsClaimed() || (keeper && Careful()))) {
       return Fail(Code::kConflict,
                   "node {} of this cluster has its folder in {}: start it there, or give this one "
                   "another --id",

@@ -53,6 +53,26 @@ class Victims {
     return {pids.begin(), pids.end()};
   }
 
+  // Removing the files of a node that cannot be stopped would leave it where no command finds it.
+  [[nodiscard]] Status CheckWithinReach() const {
+    for (const auto& [id, stake] : stakes_) {
+      std::vector<DataFolder> folders = stake.data;
+      for (const NodeFolder& node : stake.nodes) {
+        std::ranges::copy(node.OwnData(), std::back_inserter(folders));
+      }
+      for (const DataFolder& data : folders) {
+        // In this order, a node that starts or ends between the looks is not taken for one.
+        const NodeFolder memory(data.path);
+        if (!memory.IsClaimed() || memory.Pid() || !memory.IsClaimed()) continue;
+        return Fail(Code::kConflict,
+                    "node {} of {} runs where this command cannot see its process, as outside a "
+                    "container: run it where the node was started",
+                    data.node, Quoted(folder_.native()));
+      }
+    }
+    return {};
+  }
+
   // A cluster that is running knows best, and is left running if it has steps.
   [[nodiscard]] Status CheckBeforeStopping() {
     for (const auto& [id, stake] : stakes_) {
@@ -119,7 +139,8 @@ Result<std::vector<std::string>> TakeDown(const fs::path& cluster_folder, Unrele
   const auto cluster = wire::ReadOwnClusterFile(cluster_folder / kClusterFileName);
   Victims victims(cluster_folder);
   const bool careful = unreleased == Unreleased::kRefuse;
-  return (careful ? victims.CheckBeforeStopping() : Status())
+  return victims.CheckWithinReach()
+      .and_then([&] { return careful ? victims.CheckBeforeStopping() : Status(); })
       .and_then([&] {
         const std::vector<pid_t> pids = victims.Pids();
         if (!careful || pids.empty()) return EndProcesses(pids, SIGTERM);

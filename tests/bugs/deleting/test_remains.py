@@ -30,7 +30,6 @@ def put_until_evicted(cluster: LocalCluster) -> bytes:
     return data[0]
 
 
-@open_bug("clean_in_container_deletes_live")
 def test_clean_in_container_deletes_live(lab: Lab) -> None:
     """`clean` spares a running cluster, also from a container that shares only /dev/shm."""
     cluster = lab.up()
@@ -41,7 +40,6 @@ def test_clean_in_container_deletes_live(lab: Lab) -> None:
     expect(cluster.gives(0, b"kept"), "`clean` removed the memory of nodes that were running")
 
 
-@open_bug("down_in_container_leaves_nodes")
 def test_down_in_container_leaves_nodes(lab: Lab) -> None:
     """A `down` that cannot see the nodes' processes leaves them within reach of one that can."""
     cluster = lab.up()
@@ -51,7 +49,6 @@ def test_down_in_container_leaves_nodes(lab: Lab) -> None:
     expect(eventually(lambda: not any(map(Path.exists, programs)), 5), "the nodes still run")
 
 
-@open_bug("clean_deletes_live_flash", "clean_deletes_running_old_release")
 def test_clean_deletes_live_flash(lab: Lab) -> None:
     """`clean` spares the spill files of running nodes that hold no lock on their folder.
 
