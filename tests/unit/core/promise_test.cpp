@@ -9,6 +9,7 @@
 #include "core/admission/room.h"
 #include "core/admission/shortfall.h"
 #include "core/budget/metadata.h"
+#include "core/membership/membership.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"
 
@@ -216,6 +217,52 @@ TEST_F(LateRank, AndAfterAnotherStreamHasFilledTheLedger) {
   EXPECT_LT(other.step, 1000);
   for (const Step step : {0, 1, 2}) rig_.Apply("other", core::Release{step, Analyst()});
   EXPECT_TRUE(RepeatsStep0());
+}
+
+TEST(Promise, BacklogsLeaveANewStreamItsRecords) {
+  Rig rig({.ledger_bytes = 4 * kMiB});
+  std::vector<Producer> ahead;
+  for (int stream = 0; stream < 20; ++stream) {
+    ahead.push_back({std::to_string(stream), Patient(64, 2), 1, 64});
+  }
+  RunUntil(rig, ahead, 3);
+  Producer{"unread", Patient(64, 1), 0, 64}.PutUntil(rig, 100'000);
+  RunUntil(rig, ahead, 200);
+  EXPECT_TRUE((Producer{"results", Patient(64, 1), 0, 64}.TryPut(rig)));
+  EXPECT_EQ(rig.state().overdrawn_by, Generation{});
+}
+
+TEST(Promise, RoomIsWhatClientsCanFill) {
+  Rig rig({.nodes = 16});
+  const std::int64_t even = core::EmptyRoom(rig.state()).all;
+  for (NodeId node = 0; node < 6; ++node) {  // Too few for a stripe.
+    core::Join larger = rig.Restart(node);
+    larger.node.memory_bytes *= 4;
+    rig.Apply(larger);
+  }
+  EXPECT_EQ(core::EmptyRoom(rig.state()).all, even);
+}
+
+TEST(Adoption, TakesLessTimeThanThePutsInALongBacklog) {
+  constexpr Step kSteps = 16'000;
+  Rig rig({.ledger_bytes = kGiB});
+  const std::clock_t began = std::clock();
+  Producer{"backlog", Patient(64, 1), 0, 64}.PutUntil(rig, kSteps);
+  const std::clock_t putting = std::clock() - began;
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(0)});
+  std::vector<core::Command> adoptions;
+  for (const auto& [generation, buffer] : rig.state().buffers) {
+    const core::PlacementView put = buffer.placements[0];
+    for (const std::uint32_t fragment : core::FindMisplaced(rig.state(), put)) {
+      const Receipt adopter = rig.ReceiptOf(core::AdopterOf(rig.state(), put, fragment, 0));
+      adoptions.emplace_back(core::BufferCommand{
+          generation, core::Adopt{adopter, put.put, fragment, rig.state().map_version}});
+    }
+  }
+  const std::clock_t proposed = std::clock();
+  rig.Apply(std::move(adoptions));
+  EXPECT_LT(std::clock() - proposed, putting);
+  EXPECT_EQ(rig.state().nodes[0].stored_bytes, 0);
 }
 
 TEST(Eviction, OfManyStepsTakesLessTimeThanPuttingThem) {

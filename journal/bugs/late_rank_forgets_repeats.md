@@ -1,0 +1,16 @@
+# Running ahead made the ledger forget steps that late ranks would repeat
+
+**Found by:** a model, testing at scale.
+
+**How it showed:** 128 of 4,096 ranks died, and the rest ran ahead. Restarted, the 128 got `already_freed` for a step that was freed only two steps
+before.
+
+**Cause:** Any refusal of a backlog made the ledger forget freed steps, of all streams, also when the refusal was the limit on running ahead, which
+they do not count towards.
+
+**Fix:** A backlog forgets nothing in vain, and nothing of a stream with late ranks. Nor does another stream's release, while the ledger is within its
+budget. A stream's oldest step may still forget them, last of all.
+
+**Test:** `LateRank.*` in `tests/unit/core/promise_test.cpp`.
+
+**Cost:** While a stream has late ranks, its last three freed steps keep about 0.1 KiB a rank each that a backlog could have had.
