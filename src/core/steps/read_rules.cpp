@@ -168,6 +168,8 @@ Status Apply(StreamContext& context, const Release& release) {
     AcknowledgeGiveUp(context.stream, release);
   }
   gives_up ? group.released.AddAll() : group.released.Add(consumer.rank);
+  buffer->unpinned_at.erase(consumer);  // It can pin no more.
+  state.Reckon(*buffer);
   if (gives_up || pins.empty()) state.Touch(*buffer);
   FreeIfReleased(state, *buffer);
   return {};
@@ -208,6 +210,7 @@ Status Apply(StreamContext& context, const Retire& retire) {
   state.changes->streams.insert(context.name);
   for (Buffer* buffer : live) {
     ApplyRetirements(stream, *buffer);
+    state.Reckon(*buffer);
     state.Touch(*buffer);
     FreeIfReleased(state, *buffer);
   }

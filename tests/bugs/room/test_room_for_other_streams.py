@@ -68,7 +68,6 @@ def test_dead_node_stalls_fitting_step(lab: Lab) -> None:
     expect(refusal is None, refusal)
 
 
-@open_bug("ended_pins_fill_ledger")
 def test_ended_pins_fill_ledger(lab: Lab) -> None:
     """Steps that a large group has read and released leave room for a small group to lag."""
     size, ranks = 8192, 512
