@@ -39,33 +39,55 @@ Error Refusal(const Buffer& buffer, Rank participant, const Clash& clash) {
                                       participant, owner, where)};
 }
 
+// Compares boxes with a tiling's. Its slots are the buffer's, or with `own`, the puts' places.
+struct Comparison {
+  const Buffer& buffer;
+  const Tiling& tiles;
+  bool own = false;
+  bool met = false;
+  std::optional<Clash> clash{};
+
+  // It ends after the first box that meets any.
+  void Run(const Boxes& boxes) {
+    for (const Cutting& cutting : boxes.cuttings) {
+      for (std::uint32_t box = 0; box < cutting.boxes() && !met; ++box) Compare(cutting, box);
+    }
+  }
+
+  void Compare(const Cutting& cutting, std::uint32_t box) {
+    const auto compare = [&](Tiling::Slot slot, const Patch& theirs) {
+      const std::uint32_t end = theirs.first_array + theirs.arrays;
+      cutting.ForEachPatch(box, theirs.first_array, end, [&](const Patch& ours) {
+        met = true;
+        const std::optional<std::uint32_t> put = own ? slot : buffer.PutAt(slot);
+        if (!put) return;
+        Clash found{*put, ours, theirs};
+        if (!clash || found.order() < clash->order()) clash = std::move(found);
+      });
+    };
+    tiles.ForEachOverlap(cutting.first_array(), cutting.end_array(), cutting.BoxAt(box),
+                         std::ref(compare));
+  }
+};
+
 }  // namespace
 
 Result<Fit> FitOf(const State& state, const Buffer& buffer, Rank participant, const Boxes& boxes) {
   if (Status disjoint = CheckDisjoint(state, buffer, participant, boxes); !disjoint) {
     return Fail(disjoint.error());
   }
-  Fit fit = Fit::kFree;
-  std::optional<Clash> clash;
-  for (const Cutting& cutting : boxes.cuttings) {
-    for (std::uint32_t box = 0; box < cutting.boxes(); ++box) {
-      const auto compare = [&](Tiling::Slot slot, const Patch& theirs) {
-        const std::uint32_t end = theirs.first_array + theirs.arrays;
-        cutting.ForEachPatch(box, theirs.first_array, end, [&](const Patch& ours) {
-          fit = Fit::kDisplacesOthers;
-          const std::optional<std::uint32_t> put = buffer.PutAt(slot);
-          if (!put) return;
-          Clash found{*put, ours, theirs};
-          if (!clash || found.order() < clash->order()) clash = std::move(found);
-        });
-      };
-      buffer.tiles().ForEachOverlap(cutting.first_array(), cutting.end_array(), cutting.BoxAt(box),
-                                    std::ref(compare));
-      if (clash) return Fail(Refusal(buffer, participant, *clash));
-      if (fit == Fit::kDisplacesOthers && buffer.puts.empty()) return fit;
-    }
-  }
-  return fit;
+  Comparison with_all{buffer, buffer.tiles()};
+  with_all.Run(boxes);
+  if (!with_all.met) return Fit::kFree;
+  if (with_all.clash) return Fail(Refusal(buffer, participant, *with_all.clash));
+
+  // Each box may meet all those of a step that is cut across this one, so those are left out.
+  Tiling own(buffer.declaration());
+  for (const Put& put : buffer.puts) own.Add(buffer.tiles().BoxesAt(put.slot));
+  Comparison with_own{buffer, own, /*own=*/true};
+  with_own.Run(boxes);
+  if (with_own.clash) return Fail(Refusal(buffer, participant, *with_own.clash));
+  return Fit::kDisplacesOthers;
 }
 
 Error Conflict(const Buffer& buffer, Rank participant, std::string_view what) {
