@@ -138,7 +138,12 @@ void Admit(State& state) {
   }
   for (bool admitted = true; admitted;) {
     admitted = ShareOutShortfall(state, vital);
-    const std::vector<Buffer*> line = InLine(state);
+    std::vector<Buffer*> line = InLine(state);
+    // One that needs more nodes must hold nobody up, and nothing is evicted for it.
+    const std::int64_t most = line.empty() ? 0 : EmptyLiveRoom(state).all;
+    std::erase_if(line, [&](const Buffer* buffer) {
+      return IsDue(state, *buffer) && LeastRoomFor(state, *buffer) > most;
+    });
     Round round(state, vital, offered);
     bool due_waits = false;
     for (Buffer* buffer : line) {

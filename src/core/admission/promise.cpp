@@ -71,8 +71,18 @@ const Buffer* ModelFor(const State& state, const Buffer& buffer) {
 std::int64_t RoomToAdmit(const State& state, const Buffer& buffer) {
   const Buffer* model = ModelFor(state, buffer);
   const bool finely_cut = model != nullptr && model->puts.size() > model->sealed.members.size();
-  return std::max<std::int64_t>(ReservationFor(state, buffer),
-                                finely_cut ? model->stored_bytes + model->promised_bytes : 0);
+  const std::int64_t usual = ReservationFor(state, buffer);
+  if (finely_cut) return std::max<std::int64_t>(usual, model->stored_bytes + model->promised_bytes);
+  if (usual <= FreeRoom(state).all || usual <= EmptyLiveRoom(state).all) return usual;
+  // It could never have that much, so it does without what is only a precaution: the room for its
+  // stream's last tables, and for stripes that narrow once more while a host is down.
+  const std::int64_t least = LeastRoomFor(state, buffer);
+  return std::max(least, EmptyLiveRoom(state).safe);
+}
+
+std::int64_t LeastRoomFor(const State& state, const Buffer& buffer) {
+  return ReservationFor(state.policy, std::min(LiveDomains(state) + 1, StayingDomains(state)),
+                        buffer.expected_bytes, buffer.declaration().participants);
 }
 
 const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer) {

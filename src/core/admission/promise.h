@@ -28,6 +28,8 @@ namespace sluice::core {
 [[nodiscard]] const Buffer* ModelFor(const State& state, const Buffer& buffer);
 // What a buffer needs for its admission: no less than that step takes.
 [[nodiscard]] std::int64_t RoomToAdmit(const State& state, const Buffer& buffer);
+// With no precaution, on the nodes that are up.
+[[nodiscard]] std::int64_t LeastRoomFor(const State& state, const Buffer& buffer);
 
 // The step for whose late ranks the ranks that have sealed it must not yet put to this buffer, if
 // there is one. The late ones may cut their parts more finely than any have so far.

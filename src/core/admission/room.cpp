@@ -43,6 +43,8 @@ std::vector<Domain> Domains(const State& state, Counts counts, bool empty) {
 
 bool Live(const Node& node) { return TakesPuts(node.state()); }
 
+bool Staying(const Node& node) { return !node.removed && !node.draining; }
+
 std::uint32_t NarrowData(const StripePolicy& policy, std::size_t domains) {
   return std::max(DataFragmentsFor(policy, domains), 2U) - 1;
 }
@@ -100,9 +102,10 @@ Room FreeRoom(const State& state) {
 }
 
 Room EmptyRoom(const State& state) {
-  const auto staying = [](const Node& node) { return !node.removed && !node.draining; };
-  return RoomIn(state.policy, Domains(state, staying, true));
+  return RoomIn(state.policy, Domains(state, Staying, true));
 }
+
+Room EmptyLiveRoom(const State& state) { return RoomIn(state.policy, Domains(state, Live, true)); }
 
 std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
                             std::uint32_t participants) {
@@ -151,5 +154,11 @@ bool RepairIsCramped(const State& state) {
 }
 
 std::size_t LiveDomains(const State& state) { return Domains(state, Live, true).size(); }
+
+std::size_t StayingDomains(const State& state) { return Domains(state, Staying, true).size(); }
+
+std::size_t Members(const State& state) {
+  return std::max<std::size_t>(std::ranges::count(state.nodes, false, &Node::removed), 1);
+}
 
 }  // namespace sluice::core

@@ -17,6 +17,8 @@ struct Room {
 [[nodiscard]] Room FreeRoom(const State& state);
 // The room of the same cluster when it is empty and all its nodes are up.
 [[nodiscard]] Room EmptyRoom(const State& state);
+// The same without the nodes that are down.
+[[nodiscard]] Room EmptyLiveRoom(const State& state);
 [[nodiscard]] inline std::int64_t TotalRoom(const State& state) { return EmptyRoom(state).safe; }
 
 // The worst case for a step whose participants each make one put: stripes one fragment narrower
@@ -40,7 +42,11 @@ struct Room {
   return node.info.flash_bytes / 10 * 9;
 }
 
-// Failure domains with a node that takes puts.
+// Failure domains with a node that takes puts,
 [[nodiscard]] std::size_t LiveDomains(const State& state);
+// and with one that will, once all are up.
+[[nodiscard]] std::size_t StayingDomains(const State& state);
+// Nodes that have not been removed. Their ids may be far apart.
+[[nodiscard]] std::size_t Members(const State& state);
 
 }  // namespace sluice::core

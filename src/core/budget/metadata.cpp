@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/admission/room.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -142,7 +143,7 @@ std::uint64_t MetadataOf(const State& state, const PackedPlacement& put) {
 std::uint64_t IndexMetadata(const State& state, const Striping& put) {
   // Twice the most that one takes, since a node may get more than its part.
   constexpr std::uint64_t kFragment = 220;
-  return put.bytes < kBlockBytes ? DivideUp(kFragment * put.width(), state.nodes.size()) : 0;
+  return put.bytes < kBlockBytes ? DivideUp(kFragment * put.width(), Members(state)) : 0;
 }
 
 std::uint64_t LeasedMetadata(const Leases::Entry& entry) {
@@ -231,7 +232,7 @@ std::uint64_t TiledMetadata(const Boxes& boxes, const Tiling::Addition& addition
 
 std::uint64_t FillingMetadata(const State& state, const Buffer& buffer) {
   const std::uint64_t puts = buffer.declaration().participants;
-  return puts * EvenPutCost(state, buffer.expected_bytes, puts) + state.nodes.size() * kShare;
+  return puts * EvenPutCost(state, buffer.expected_bytes, puts) + Members(state) * kShare;
 }
 
 std::uint64_t LeastLayoutsMetadata(const Declaration& declaration) {

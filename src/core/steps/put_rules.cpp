@@ -35,14 +35,12 @@ Status AskForBody(StreamContext& context) {
 
 Status CheckEverFits(StreamContext& context, Step step, const Declaration& declaration) {
   const State& state = context.state;
-  const std::uint64_t declared = ExpectedBytes(declaration);
-  const std::uint64_t bytes = declared + std::min(context.stream.table_bytes, declared);
-  const std::int64_t need = ReservationFor(state, bytes, declaration.participants);
+  // The verdict is final, so it goes neither by nodes that are down nor by a guess at index lists.
+  const std::uint64_t bytes = ExpectedBytes(declaration);
+  const std::int64_t need =
+      ReservationFor(state.policy, StayingDomains(state), bytes, declaration.participants);
   const std::int64_t total = TotalRoom(state);
-  // With nodes down, stripes are narrower and the need is overstated.
-  const bool degraded = std::ranges::any_of(
-      state.nodes, [](const Node& node) { return node.state() == NodeState::kDead; });
-  if (need > total && (!degraded || bytes > static_cast<std::uint64_t>(total))) {
+  if (need > total) {
     return Fail(Code::kTooLarge,
                 "{} can never fit: its {} need {} ({} bytes) with parity, and the cluster has {} "
                 "({} bytes) for steps; use more nodes or more memory",

@@ -132,7 +132,6 @@ def test_flash_backlog_fills_index(lab: Lab) -> None:
     expect(succeeds(put), "the backlog took the late rank's place in the stores' indexes")
 
 
-@open_bug("oversize_step_accepted_while_node_dead")
 def test_oversize_step_accepted_while_node_dead(lab: Lab) -> None:
     cluster = lab.up()
     cluster.kill(2)

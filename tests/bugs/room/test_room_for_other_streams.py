@@ -49,7 +49,6 @@ def test_node_death_takes_other_streams_room(lab: Lab) -> None:
     expect(refusal is None, refusal)
 
 
-@open_bug("dead_node_stalls_fitting_step")
 def test_dead_node_stalls_fitting_step(lab: Lab) -> None:
     """A step is either refused as too large, or can still be put after one node has died."""
     cluster = lab.up("--memory", "128MiB", "--nodes", 5)
