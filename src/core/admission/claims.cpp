@@ -45,12 +45,15 @@ Room Claims::Headroom(const Buffer& buffer) const {
   const Stream& stream = state_.streams.at(buffer.stream);
   std::int64_t others = (two_fit_ ? sum_.for_two : sum_.for_one) - KeptFor(stream);
   // Claims that even an empty cluster could not meet must not shut every backlog out for good.
-  if (const std::int64_t all = EmptyRoom(state_).all; others > all) others = all - all / 16;
+  const std::int64_t all = EmptyRoom(state_).all;
+  if (others > all) others = all - all / 16;
   const std::int64_t step = Of(stream).step;
   if (some_unknown_) others += step;
+  // Room for a gap that can never be had beside this step would only keep the stream from flash.
+  const bool for_gap = others + 2 * step <= all && HasGapBefore(stream, buffer.step);
   // If the rest of memory cannot hold them and this step, claims can only share the reserve.
   return {.safe = others + step <= total_ ? others : 0,
-          .all = others + (HasGapBefore(stream, buffer.step) ? step : 0)};
+          .all = others + (for_gap ? step : 0)};
 }
 
 Claim Claims::Of(const Stream& stream) const {

@@ -110,7 +110,6 @@ def test_k28_idle_stream_deadlock(lab: Lab) -> None:
     expect(succeeds(put), "the backlog took the room")
 
 
-@open_bug("k29_gap_shuts_out_flash")
 def test_k29_gap_shuts_out_flash(lab: Lab) -> None:
     """Memory holds one step. A stream that counts from 1 still gets ahead through flash."""
     writer = lab.up("--flash", "256MiB").connect().writer("s")
