@@ -1,5 +1,6 @@
 #include "node/steps.h"
 
+#include "core/admission/admission.h"
 #include "core/admission/room.h"
 #include "core/steps/losses.h"
 #include "core/steps/views.h"
@@ -17,7 +18,7 @@ bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& pr
 }  // namespace
 
 bool Steps::RoomIsWanted() const {
-  return !state_.line->empty() || core::RepairIsCramped(state_) || core::Overpromised(state_);
+  return !state_.line->empty() || core::RoomIsVital(state_);
 }
 
 std::uint64_t Steps::RoomToAdopt() const { return core::RoomToAdopt(state_); }

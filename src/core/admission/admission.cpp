@@ -130,10 +130,15 @@ class Round {
 
 }  // namespace
 
+bool RoomIsVital(const State& state) {
+  return RepairIsCramped(state) || Overpromised(state) || AwaitsLoan(state);
+}
+
 void Admit(State& state) {
   RelieveShortages(state);
   Victims vital(state, Need::kVital);
   Victims offered(state, Need::kBacklog);
+  while (AwaitsLoan(state) && vital.EvictOne()) RelieveShortages(state);
   while (RepairIsCramped(state) && vital.EvictOne()) {
   }
   for (bool admitted = true; admitted;) {

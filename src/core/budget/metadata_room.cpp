@@ -64,10 +64,22 @@ bool IsNextToFinish(const Stream& stream, const Buffer* buffer) {
 // How far a stream's first unfinished step may fill the ledger, if it is not the oldest.
 std::uint64_t FinishingLimit(const State& state) { return MetadataBudget(state) / 64 * 59; }
 
+// A stream's second step may borrow too, if that leaves the first all that it is likely to need.
+bool FitsBesideOldest(const State& state, const Stream& stream, Step step, const Growth& growth) {
+  const Buffer* second = state.FindLive(stream, step);
+  if (second == nullptr || !MayBorrow(stream, step)) return false;
+  const Buffer& oldest = state.buffers.at(stream.live.begin()->second);
+  const std::uint64_t larger = std::max(second->whole_metadata + growth.whole,
+                                        oldest.whole_metadata + ForeseenRest(oldest, oldest.whole_metadata));
+  const std::int64_t need = ReservationFor(state, oldest) + ReservationFor(state, *second);
+  return stream.metadata_bytes + 2 * larger <= MostLoan(state, need) / 8 * 7;
+}
+
 bool IsTooFarAhead(const State& state, const Stream& stream, Step step, const Growth& growth) {
   return !stream.unfinished.empty() && *stream.unfinished.begin() < step &&
          !FitsJustAhead(state, stream, step, growth) &&
-         HeldAhead(state, stream) + growth.whole > AheadLimit(state);
+         HeldAhead(state, stream) + growth.whole > AheadLimit(state) &&
+         !FitsBesideOldest(state, stream, step, growth);
 }
 
 bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Growth& growth) {
@@ -104,10 +116,13 @@ std::int64_t NeedOf(const State& state, const Stream& stream, Step step) {
   return buffer != nullptr ? ReservationFor(state, *buffer) : 0;
 }
 
+// Far fewer than the ledger's own share can hold. So it is not they that have filled it.
+bool StreamsAreFew(const State& state) { return state.streams.size() <= OwnBudget(state) / (32 * kKiB); }
+
 // The small first steps of ever more streams are not.
 bool WorthALoan(const State& state, const Stream& stream, Step step, const Growth& growth) {
   const bool begun = !stream.live.empty() || stream.freed_steps > 0;
-  return MayBorrow(stream, step) && (begun || growth.added > OwnBudget(state) / 16);
+  return MayBorrow(stream, step) && (begun || StreamsAreFew(state) || growth.added > OwnBudget(state) / 16);
 }
 
 // For a step that costs `whole`, which is past the limit with the present loan.
@@ -213,12 +228,16 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
     if (ForgetSpare(state, stream)) continue;
     const bool awaited =
         !stream.unfinished.empty() && stream.writers.size() < stream.newest.participants;
-    if (awaited && borrow()) continue;
+    if ((awaited || StreamsAreFew(state)) && borrow()) continue;
     return Fail(Code::kBackpressure,
                 "the ledger is full, and has no room for another writer; release some steps, or "
                 "raise the nodes' --memory");
   }
   return {};
+}
+
+bool BorrowForNewStream(State& state) {
+  return StreamsAreFew(state) && Borrow(state, Excess(state.metadata_bytes, MetadataBudget(state)), 0);
 }
 
 bool ForgetSpare(State& state, const Stream& stream) {
@@ -270,6 +289,14 @@ bool TryOverdraw(State& state, const Buffer& buffer, const Growth& growth) {
   }
   state.overdrawn_by = buffer.generation;
   return true;
+}
+
+bool AwaitsLoan(const State& state) {
+  return std::ranges::any_of(state.short_of_metadata, [&](Generation generation) {
+    const Buffer& buffer = state.buffers.at(generation);
+    return IsDue(state, buffer) && state.loan_bytes + buffer.short_of.value().added <=
+                                       MostLoan(state, ReservationFor(state, buffer));
+  });
 }
 
 void RelieveShortages(State& state) {

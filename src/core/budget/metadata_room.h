@@ -11,7 +11,8 @@
 //                                        may still be declared.
 //   Steps ahead of an unfinished one     A quarter between them, without the loan. Past that, the
 //                                        first may take an eighth, the second a 24th, the third a
-//                                        48th, and so on, until 58/64 are used.
+//                                        48th, and so on, until 58/64 are used. A stream's second
+//                                        step may instead borrow as much as its first.
 #pragma once
 
 #include "core/state.h"
@@ -38,6 +39,8 @@ namespace sluice::core {
 // for the rest of them, as far as that is free.
 void SpendPromise(State& state, const Stream& stream, Buffer& buffer, std::uint64_t added);
 [[nodiscard]] Status MakeRoomForWriter(State& state, const Stream& stream);
+// For a ledger that is past its budget. Whether it no longer is.
+[[nodiscard]] bool BorrowForNewStream(State& state);
 
 // Forgets a freed step, or else finished streams other than this one. False if there is nothing to
 // forget.
@@ -51,6 +54,8 @@ bool FindMetadataRoom(State& state, const Stream& stream, Step step, const Growt
 // The last resort for a put. Steps of several streams can fill the budget between them, with none
 // finished. So one at a time may go on into the part of the ledger's memory that queues share.
 [[nodiscard]] bool TryOverdraw(State& state, const Buffer& buffer, const Growth& growth);
+// Whether a stream's oldest step is short of metadata that it could borrow, if memory were free.
+[[nodiscard]] bool AwaitsLoan(const State& state);
 // Lets the puts go on of every buffer that was short of metadata, and would not be now.
 void RelieveShortages(State& state);
 

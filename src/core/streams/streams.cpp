@@ -6,6 +6,7 @@
 #include "core/admission/claims.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
+#include "core/budget/metadata_room.h"
 #include "core/membership/salvage.h"
 #include "core/steps/buffers.h"
 
@@ -138,7 +139,7 @@ Status MakeRoomForNewStream(State& state, bool dormant) {
   if (Status named = dormant ? Status() : CheckRoomForName(state); !named) return named;
   const std::uint64_t budget = MetadataBudget(state);
   if (!past(budget - budget / 8)) {
-    if (state.metadata_bytes <= budget) return {};
+    if (state.metadata_bytes <= budget || BorrowForNewStream(state)) return {};
     return Fail(Code::kBackpressure, "a new stream must wait: the ledger is full");
   }
   return Fail(Code::kTooLarge,

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/admission/admission.h"
 #include "core/admission/line.h"
 #include "core/admission/room.h"
 #include "protocol/declaration.h"
@@ -30,7 +31,7 @@ struct Pressure {
 };
 
 Pressure PressureOf(const core::State& state) {
-  Pressure pressure{.someone_waits = core::RepairIsCramped(state) || core::Overpromised(state)};
+  Pressure pressure{.someone_waits = core::RoomIsVital(state)};
   for (const core::Node& node : state.nodes) {
     if (TakesPuts(node.state())) {
       pressure.flash_free += static_cast<std::int64_t>(core::UsableFlash(node));
@@ -137,7 +138,7 @@ std::vector<core::BufferCommand> SpillPolicy::Review(Duration now) {
     }
   }
   const std::optional<FlashSpeed> speed = Speed();
-  const bool vital = core::RepairIsCramped(state_) || core::Overpromised(state_);
+  const bool vital = core::RoomIsVital(state_);
   std::vector<core::BufferCommand> commands;
   for (const auto& [stream, watch, candidates] : lagging) {
     watch->patience_ends = std::min(watch->patience_ends, patience_ends);

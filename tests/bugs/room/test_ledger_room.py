@@ -31,7 +31,6 @@ def refusal_of_new(client: sluice.Client, stream: str) -> sluice.SluiceError | N
     return error_of(put)
 
 
-@open_bug("borrowing_step_blocks_new_streams")
 def test_borrowing_step_blocks_new_streams(lab: Lab) -> None:
     client = lab.up("--memory", "128MiB").connect()
     for rank in range(64):
@@ -40,7 +39,6 @@ def test_borrowing_step_blocks_new_streams(lab: Lab) -> None:
         expect(refusal_of_new(client, f"result{stream}") is None, "the ledger is full")
 
 
-@open_bug("k34_out_of_order_stalls")
 def test_k34_out_of_order_stalls(lab: Lab) -> None:
     client, boxes = lab.up().connect(), 12_000
     declared = declaration(16 * boxes, participants=2, fill_timeout=600)
@@ -92,7 +90,6 @@ def test_rewind_of_large_group_blocks_streams(lab: Lab) -> None:
     expect(refusal_of_new(client, "new") is None, "the ledger is full")
 
 
-@open_bug("moves_overfill_ledger")
 def test_moves_overfill_ledger(lab: Lab) -> None:
     fragments = ["--min-fragment", "4KiB", "--max-fragment", "4KiB"]
     cluster = lab.up("--nodes", 5, "--flash", "2GiB", *fragments)

@@ -85,7 +85,6 @@ def test_ended_pins_fill_ledger(lab: Lab) -> None:
     expect(refusal is None, refusal)
 
 
-@open_bug("loan_never_evicts")
 def test_loan_never_evicts(lab: Lab) -> None:
     """A backlog that is on flash makes way for the records of another stream's oldest step."""
     boxes, boxes_per_put = 150_000, 5_000
