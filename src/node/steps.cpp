@@ -17,9 +17,7 @@ bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& pr
 
 }  // namespace
 
-bool Steps::RoomIsWanted() const {
-  return !state_.line->empty() || core::RoomIsVital(state_);
-}
+bool Steps::RoomIsWanted() const { return !state_.line->empty() || core::RoomIsVital(state_); }
 
 std::uint64_t Steps::RoomToAdopt() const { return core::RoomToAdopt(state_); }
 

@@ -52,8 +52,7 @@ Room Claims::Headroom(const Buffer& buffer) const {
   // Room for a gap that can never be had beside this step would only keep the stream from flash.
   const bool for_gap = others + 2 * step <= all && HasGapBefore(stream, buffer.step);
   // If the rest of memory cannot hold them and this step, claims can only share the reserve.
-  return {.safe = others + step <= total_ ? others : 0,
-          .all = others + (for_gap ? step : 0)};
+  return {.safe = others + step <= total_ ? others : 0, .all = others + (for_gap ? step : 0)};
 }
 
 Claim Claims::Of(const Stream& stream) const {

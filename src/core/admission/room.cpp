@@ -101,9 +101,7 @@ Room FreeRoom(const State& state) {
   return room;
 }
 
-Room EmptyRoom(const State& state) {
-  return RoomIn(state.policy, Domains(state, Staying, true));
-}
+Room EmptyRoom(const State& state) { return RoomIn(state.policy, Domains(state, Staying, true)); }
 
 Room EmptyLiveRoom(const State& state) { return RoomIn(state.policy, Domains(state, Live, true)); }
 

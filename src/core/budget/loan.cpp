@@ -41,7 +41,8 @@ bool MayBorrow(const Stream& stream, Step step) {
 std::uint64_t MostLoan(const State& state, std::int64_t need) {
   if (state.lendable_bytes == 0) return 0;
   const std::int64_t spare = std::max<std::int64_t>(TotalRoom(state) - need, 0);
-  return std::min<std::uint64_t>(state.lendable_bytes, static_cast<std::uint64_t>(spare) / Members(state));
+  return std::min<std::uint64_t>(state.lendable_bytes,
+                                 static_cast<std::uint64_t>(spare) / Members(state));
 }
 
 std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need) {

@@ -69,8 +69,9 @@ bool FitsBesideOldest(const State& state, const Stream& stream, Step step, const
   const Buffer* second = state.FindLive(stream, step);
   if (second == nullptr || !MayBorrow(stream, step)) return false;
   const Buffer& oldest = state.buffers.at(stream.live.begin()->second);
-  const std::uint64_t larger = std::max(second->whole_metadata + growth.whole,
-                                        oldest.whole_metadata + ForeseenRest(oldest, oldest.whole_metadata));
+  const std::uint64_t larger =
+      std::max(second->whole_metadata + growth.whole,
+               oldest.whole_metadata + ForeseenRest(oldest, oldest.whole_metadata));
   const std::int64_t need = ReservationFor(state, oldest) + ReservationFor(state, *second);
   return stream.metadata_bytes + 2 * larger <= MostLoan(state, need) / 8 * 7;
 }
@@ -117,12 +118,15 @@ std::int64_t NeedOf(const State& state, const Stream& stream, Step step) {
 }
 
 // Far fewer than the ledger's own share can hold. So it is not they that have filled it.
-bool StreamsAreFew(const State& state) { return state.streams.size() <= OwnBudget(state) / (32 * kKiB); }
+bool StreamsAreFew(const State& state) {
+  return state.streams.size() <= OwnBudget(state) / (32 * kKiB);
+}
 
 // The small first steps of ever more streams are not.
 bool WorthALoan(const State& state, const Stream& stream, Step step, const Growth& growth) {
   const bool begun = !stream.live.empty() || stream.freed_steps > 0;
-  return MayBorrow(stream, step) && (begun || StreamsAreFew(state) || growth.added > OwnBudget(state) / 16);
+  return MayBorrow(stream, step) &&
+         (begun || StreamsAreFew(state) || growth.added > OwnBudget(state) / 16);
 }
 
 // For a step that costs `whole`, which is past the limit with the present loan.
@@ -237,7 +241,8 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
 }
 
 bool BorrowForNewStream(State& state) {
-  return StreamsAreFew(state) && Borrow(state, Excess(state.metadata_bytes, MetadataBudget(state)), 0);
+  return StreamsAreFew(state) &&
+         Borrow(state, Excess(state.metadata_bytes, MetadataBudget(state)), 0);
 }
 
 bool ForgetSpare(State& state, const Stream& stream) {

@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 from sluice.errors import BackpressureError
 
 

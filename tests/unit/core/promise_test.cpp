@@ -8,8 +8,10 @@
 
 #include "core/admission/room.h"
 #include "core/admission/shortfall.h"
+#include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/membership/membership.h"
+#include "protocol/listing.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"
 
@@ -241,6 +243,57 @@ TEST(Promise, RoomIsWhatClientsCanFill) {
     rig.Apply(larger);
   }
   EXPECT_EQ(core::EmptyRoom(rig.state()).all, even);
+}
+
+TEST(Size, DoesNotDependOnNodeIds) {
+  const auto loan_with = [](NodeId id) {
+    Rig rig({.nodes = 3, .lends = true});
+    core::Join join{rig.Restart(0).node};
+    join.node.id = id;
+    join.node.host = "new";
+    EXPECT_FALSE(rig.Apply(join).error);
+    return core::MostLoan(rig.state(), 0);
+  };
+  EXPECT_EQ(loan_with(100), loan_with(3));
+}
+
+TEST(Size, IsJudgedWithoutEarlierLists) {
+  Rig rig({.nodes = 3});
+  rig.Apply("sst", DeclareOf(0, Patient(20 * kKiB, 2)));
+  rig.Apply("sst", DeclareOf(1, Patient(12 * kMiB, 2)));
+  core::Commit listed = rig.Store("sst", {1, 0, 0, 13 * kMiB});
+  core::Layout layout;
+  core::Append(layout, {{}, 12 * kMiB, 13 * kMiB});
+  listed.layout = core::Pack(layout);
+  ASSERT_FALSE(rig.Apply("sst", listed).error);
+  for (const Step step : {0, 1}) rig.Apply("sst", core::Abort{step});
+  EXPECT_TRUE((Producer{"sst", Patient(14 * kMiB, 1), 0, kGiB, 2}.TryPut(rig)));
+}
+
+TEST(Recutting, TakesAboutAsLongAsTheFirstCut) {
+  constexpr std::uint64_t kSide = 3000;
+  Rig rig;
+  const Declaration declaration{
+      .arrays = {{"t", DType::kUint8, {kSide, kSide}}, {"time", DType::kUint8, {1}}},
+      .consumers = {{"analysis", 1}}};
+  std::vector<std::clock_t> took;
+  for (const Step step : {0, 1}) {
+    rig.Apply("sst", DeclareOf(step, declaration));
+    core::Layout time;
+    core::Append(time, 1, 1, {{0}, {1}});
+    core::Layout lines;
+    for (std::uint64_t k = 0; k < kSide; ++k) {
+      core::Append(lines, 0, 1, step == 0 ? Box{{0, k}, {kSide, 1}} : Box{{k, 0}, {1, kSide}});
+    }
+    const std::clock_t began = std::clock();
+    for (const core::Layout& layout : {time, lines}) {
+      core::Commit commit = rig.Store("sst", {step, 0, 0, core::BytesOf(layout), false});
+      commit.layout = core::Pack(layout);
+      ASSERT_FALSE(rig.Apply("sst", commit).error);
+    }
+    took.push_back(std::clock() - began);
+  }
+  EXPECT_LT(took[1], 20 * took[0]);
 }
 
 TEST(Adoption, TakesLessTimeThanThePutsInALongBacklog) {
