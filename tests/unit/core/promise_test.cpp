@@ -307,7 +307,7 @@ TEST(Adoption, TakesLessTimeThanThePutsInALongBacklog) {
   for (const auto& [generation, buffer] : rig.state().buffers) {
     const core::PlacementView put = buffer.placements[0];
     for (const std::uint32_t fragment : core::FindMisplaced(rig.state(), put)) {
-      const Receipt adopter = rig.ReceiptOf(core::AdopterOf(rig.state(), put, fragment, 0));
+      const Receipt adopter = rig.ReceiptOf(core::AdopterOf(rig.state(), put, fragment, 0, false));
       adoptions.emplace_back(core::BufferCommand{
           generation, core::Adopt{adopter, put.put, fragment, rig.state().map_version}});
     }
