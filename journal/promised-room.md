@@ -33,7 +33,8 @@ stored, and can still run out.
 ## What went wrong on the way
 
 Stopping repair at the promised room did not save the late rank. The sum was right, 137 MiB free for 132, but repair had left it uneven, and clients
-deal fragments evenly. Room is now counted as they fill it.
+deal fragments evenly. Room is now counted as they fill it. With that, the script passed twice, and its port then failed on a loaded machine: clients
+also prefer the nodes that answer soonest. So repair leaves an eighth more than is promised.
 
 Keeping other streams' claims apart from the reserve for a lost host shut a backlog out of clusters that hold one step of each stream only with that
 reserve. There, claims still share it.

@@ -7,7 +7,7 @@
 
 **Cause:** A node adopted fragments as long as it had free bytes, whatever was promised.
 
-**Fix:** A node adopts only within its part of the room that is not promised. That alone did not pass: see
+**Fix:** A node adopts only within its part of the room that is not promised, less an eighth of the promise. That alone did not pass: see
 [uneven_nodes_admit_unfillable_step](uneven_nodes_admit_unfillable_step.md).
 
 **Test:** `test_k27_repair_takes_promised_room` in `tests/bugs/room/test_kept_room.py`.

@@ -131,7 +131,9 @@ std::int64_t ReservationFor(const State& state, const Buffer& buffer) {
 
 std::uint64_t RoomToAdopt(const State& state) {
   if (state.promised_bytes == 0) return std::numeric_limits<std::uint64_t>::max();
-  const std::int64_t spare = FreeRoom(state).all;
+  // The loss has used up the reservations' margin, and busy clients do not fill nodes quite evenly.
+  const auto margin = static_cast<std::int64_t>(state.promised_bytes / 8);
+  const std::int64_t spare = FreeRoom(state).all - margin;
   return spare > 0 ? spare / std::ranges::count_if(state.nodes, Live) : 0;
 }
 

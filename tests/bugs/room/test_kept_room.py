@@ -101,8 +101,8 @@ def test_a_reader_that_keeps_two_steps_open_gets_a_third(lab: Lab) -> None:
 @open_bug("k28_idle_stream_deadlock")
 def test_k28_idle_stream_deadlock(lab: Lab) -> None:
     """A backlog leaves room for a stream that a reader waits for, and that has had no step."""
-    cluster = lab.up("--nodes", 8)
-    client, size = cluster.connect(), 40 * MIB
+    cluster = lab.up("--nodes", 8, "--memory", "96MiB")
+    client, size = cluster.connect(), 100 * MIB
     reader = cluster.connect().reader("ice", "g")
     threading.Thread(target=lambda: error_of(reader.next), daemon=True).start()
     run_ahead(client.writer("ocean"), size)
