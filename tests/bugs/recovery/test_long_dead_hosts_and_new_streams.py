@@ -10,12 +10,11 @@ from lab import MIB, Lab, Nodes, expect, noise, open_bug
 REPLACEMENTS = {2: 3, 1: 4}  # Each destroyed node, and the new one that joins in its place.
 
 
-def replace_hosts(cluster: Nodes) -> None:
-    for old, new in REPLACEMENTS.items():
-        cluster.wipe(old)
-        cluster.await_status(lambda now, old=old: now["nodes"][old]["state"] == "dead")
-        cluster.start(new)
-        cluster.await_protected(3)
+def replace_host(cluster: Nodes, old: int, new: int) -> None:
+    cluster.wipe(old)
+    cluster.await_status(lambda now: now["nodes"][old]["state"] == "dead")
+    cluster.start(new)
+    cluster.await_protected(3)
 
 
 def put_a_step_on_flash(cluster: Nodes) -> tuple[int, bytes]:
@@ -36,7 +35,8 @@ def test_dead_hosts_void_salvage(lab: Lab, stand_ins: bool) -> None:
     """A protected cluster keeps its flash through a reboot that costs one disk, whoever is dead."""
     cluster = lab.nodes(3, "--flash", "256MiB")
     cluster.start_all()
-    replace_hosts(cluster)
+    for old, new in REPLACEMENTS.items():
+        replace_host(cluster, old, new)
     step, data = put_a_step_on_flash(cluster)
 
     cluster.power_off(0, 3, 4)
