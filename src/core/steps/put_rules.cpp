@@ -249,6 +249,18 @@ Result<bool> IsRepeat(const Buffer& buffer, const Commit& commit,
               commit.participant, earlier.participant, where);
 }
 
+// A rank that is behind the others has its whole timeout for the step that it comes to next.
+void WakeNextStep(StreamContext& context, const Commit& seal) {
+  const Stream& stream = context.stream;
+  const auto step = stream.unfinished.upper_bound(seal.step);
+  if (step == stream.unfinished.end()) return;
+  Buffer& next = *context.state.FindLive(stream, *step);
+  if (next.epoch == stream.epoch() && next.sealed.Lacks(seal.participant) &&
+      !LacksLostRank(stream, next)) {
+    Wake(context.state, next);
+  }
+}
+
 SealMark MarkOf(const Commit& commit, std::uint64_t declared) {
   const Digest layout = commit.layout ? commit.layout->digest : Digest{};
   if (!commit.shared.empty()) declared ^= DigestOf(Encode(commit.shared)).low;
@@ -330,6 +342,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   Wake(state, buffer);
   if (commit.seal) {
     buffer.sealed.Add(commit.participant);
+    WakeNextStep(context, commit);
     context.stream.last_seals.at(commit.participant) = MarkOf(commit, buffer.declared.low);
   }
   if (!buffer.complete()) return {};
