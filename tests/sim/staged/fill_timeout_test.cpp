@@ -197,6 +197,21 @@ TEST_F(Ranks, ThatCatchUpAreNotLateForTheStepsAhead) {
   EXPECT_TRUE(test::Ok(consumer_.Wait(last)));
 }
 
+// Nothing is committed meanwhile, so only the nodes' heartbeats can tell the leader.
+TEST_F(Ranks, AreNotLateWhileAnothersBytesArrive) {
+  Declaration declaration = StepOf(2);
+  declaration.fill_timeout = 1s;
+  Link slow = users_.plan.link;
+  slow.bytes_per_s = 25 * kKiB;
+  users_.world.network().SetLink(prompt_.host(), slow);
+  const Call<User::StepPtr> next = StartNext();
+  const Instant began = users_.world.Now();
+  Put(prompt_, prompt_writer_, 0, declaration, true, {{0}, {kLevelBytes}});
+  ASSERT_GT(users_.world.Now() - began, 2 * declaration.fill_timeout);
+  EXPECT_FALSE(next.done());
+  EXPECT_TRUE(FailsWith(consumer_.Wait(next), Code::kIncomplete, "rank 1"));
+}
+
 // The step may be what the other stream waits for.
 TEST_F(Ranks, ThatPassedOverAStepAreLateThoughHeldUpInAnotherStream) {
   const User::WriterPtr writer = late_.OpenWriter("s", 1);
