@@ -4,11 +4,10 @@ import time
 
 import pytest
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 from sluice.errors import NotYetError
 
 
-@open_bug("unread_partial_steps_fill_memory")
 @pytest.mark.parametrize("consumers", ["none", "retired"])
 def test_unread_partial_steps_fill_memory(lab: Lab, consumers: str) -> None:
     """Steps that a rank has passed over, and that nobody will read, do not stop the model."""
@@ -32,7 +31,6 @@ def test_unread_partial_steps_fill_memory(lab: Lab, consumers: str) -> None:
     expect(error is None, error)
 
 
-@open_bug("lagging_script_called_late")
 def test_lagging_script_called_late(lab: Lab) -> None:
     """A missing rank's time starts again with each of its puts of an earlier step."""
     cluster = lab.up()
@@ -53,7 +51,6 @@ def test_lagging_script_called_late(lab: Lab) -> None:
     expect(got.code == 75, got)
 
 
-@open_bug("catching_up_rank_stays_late")
 def test_catching_up_rank_stays_late(lab: Lab) -> None:
     """The same holds for a rank that was late once, and is putting again."""
     cluster = lab.up()
