@@ -1,0 +1,73 @@
+"""One node's flash fails, hangs or is full, and the others' is sound."""
+
+import signal
+from pathlib import Path
+
+from lab import MIB, Lab, Nodes, expect, noise, open_bug, wait_until
+
+STEP_BYTES = 12 * MIB
+
+
+def start_with_backlog(lab: Lab, devices: list[Path], steps: int) -> Nodes:
+    cluster = lab.nodes(len(devices), "--flash", "1GiB")
+    for node, device in enumerate(devices):
+        cluster.start(node, "--flash-dir", device)
+    cluster.await_protected(len(devices))
+    for step in range(steps):
+        cluster.put(step, noise(STEP_BYTES, step))
+    return cluster
+
+
+def evicted(cluster: Nodes) -> list[int]:
+    return [step["step"] for step in cluster.status()["buffers"] if step["memory_bytes"] == 0]
+
+
+@open_bug("failed_flash_never_repaired")
+def test_failed_flash_never_repaired(lab: Lab) -> None:
+    """What a dead device held is rebuilt on other nodes, if its own has no room for it."""
+    devices = [lab.folder / f"nvme{node}" for node in range(6)]
+    cluster = start_with_backlog(lab, devices, 30)
+    devices[5].rename(lab.folder / "gone")
+    cluster.await_status(lambda status: not status["protected"])
+    expect(cluster.reaches(lambda status: status["protected"], 25), "it stays unprotected")
+
+
+@open_bug("k25_hung_flash")
+def test_k25_hung_flash(lab: Lab) -> None:
+    """Gets go around a device that hangs, and what it held is rebuilt."""
+    devices = [lab.folder / f"nvme{node}" for node in range(5)]
+    behind = lab.folder / "behind"
+    for folder in (behind, devices[4]):
+        folder.mkdir(mode=0o700)
+    device = lab.spawn("bindfs", "-f", behind, devices[4])
+    wait_until(devices[4].is_mount, "the device")
+    cluster = start_with_backlog(lab, devices, 14)
+    steps = evicted(cluster)[:3]
+    assert steps
+    device.send_signal(signal.SIGSTOP)
+    try:
+        cluster.await_status(lambda status: not status["protected"])
+        for step in steps:
+            expect(cluster.gives(step, noise(STEP_BYTES, step), wait=10), f"no step {step}")
+        expect(cluster.reaches(lambda status: status["protected"], 25), "it stays unprotected")
+    finally:
+        device.send_signal(signal.SIGCONT)
+
+
+@open_bug("evicted_before_it_is_on_flash")
+def test_evicted_before_it_is_on_flash(lab: Lab) -> None:
+    """A complete step leaves no node's memory before every node has written its part."""
+    cluster = lab.nodes(6)
+    for node in range(6):
+        cluster.start(node, "--flash", "1GiB" if node < 4 else "8MiB")
+    cluster.await_protected(6)
+    for step in range(20):
+        if cluster.try_put(step, noise(STEP_BYTES, step), wait=6).code != 0:
+            break
+    with_parity = STEP_BYTES * 5 // 4
+    early = [
+        step["step"]
+        for step in cluster.status()["buffers"]
+        if step["state"] == "ready" and max(step["memory_bytes"], step["flash_bytes"]) < with_parity
+    ]
+    expect(not early, f"steps {early} are wholly neither in memory nor on flash")
