@@ -199,9 +199,11 @@ void Checker::CheckStriping(const core::Buffer& buffer, const core::PlacementVie
 void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restarted) {
   const store::Store& store = machine.node->store();
   const auto before = std::exchange(seen.in_memory, {});
+  const auto on_flash_before = std::exchange(seen.on_flash, {});
   for (const Generation generation : store.Generations()) {
     for (const store::HeldFragment& held : store.Inventory(generation)) {
       seen.in_memory.emplace(held.id, held.in_memory);
+      if (held.on_flash) seen.on_flash.insert(held.id);
       if (held.in_memory || restarted || evicted_.contains(generation)) continue;
       const auto was = before.find(held.id);
       const bool live = std::ranges::count(std::views::values(buffers_), generation,
@@ -221,11 +223,36 @@ void Checker::TakeInventory(const Machine& machine, Sighting& seen, bool restart
     return !same_disk || !may_be_unread || seen.in_memory.contains(id);
   });
   for (const FragmentId& id : seen.unread) seen.in_memory.emplace(id, false);
+  for (const FragmentId& id : on_flash_before) {
+    if (store.Scanning(id.generation)) seen.on_flash.insert(id);
+  }
 }
 
 void Checker::CheckFragments() {
+  flash_harmed_ |=
+      loss_allowed_ || std::ranges::any_of(cluster_.machines(), [](const Machine& one) {
+        return one.data_losses > 0 || one.flash_has_failed;
+      });
   for (const auto& [name, buffer] : buffers_) {
-    for (const core::PlacementView placement : buffer.placements) CheckStripes(buffer, placement);
+    for (const core::PlacementView placement : buffer.placements) {
+      CheckStripes(buffer, placement);
+      if (buffer.reached_flash && !flash_harmed_) CheckStaysOnFlash(buffer, placement);
+    }
+  }
+}
+
+// As if every host rebooted after each event, whatever has been drained, paused or repaired.
+void Checker::CheckStaysOnFlash(const core::Buffer& buffer, const core::PlacementView& placement) {
+  for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
+    const auto has_it = [&](const Machine& machine) {
+      return !machine.gone &&
+             sightings_[machine.id].on_flash.contains({buffer.generation, placement.put, fragment});
+    };
+    if (placement.nodes[fragment] == kNoNode || std::ranges::any_of(cluster_.machines(), has_it)) {
+      continue;
+    }
+    report_.Require(false, "{} was on flash, but fragment {} of a put is on none any more",
+                    buffer.Name(), fragment);
   }
 }
 

@@ -35,6 +35,7 @@ class Checker {
     LogIndex index = 0;
     std::array<std::uint64_t, 3> usage{};
     std::map<FragmentId, bool> in_memory;  // All its fragments.
+    std::set<FragmentId> on_flash;
     std::set<FragmentId> unread;  // Those on flash that this process has yet to find there.
   };
 
@@ -42,6 +43,7 @@ class Checker {
   void LookAtLedger(const Machine& machine, const core::Ledger& ledger);
   void Advance(const core::State& state);
   void EnterEra(const core::State& state);
+  void CheckStaysOnFlash(const core::Buffer& buffer, const core::PlacementView& placement);
   void CheckWriters(const std::string& name, const core::Stream& stream);
   void CheckEviction(const core::Buffer& before, const core::Buffer& after, bool next_entry);
   void CheckStriping(const core::Buffer& buffer, const core::PlacementView& placement);
@@ -57,6 +59,7 @@ class Checker {
   Cluster& cluster_;
   History& history_;
   Report& report_;
+  bool flash_harmed_ = false;  // Some fault may have taken a copy off flash.
   bool loss_allowed_ = false;
   bool salvage_allowed_ = false;
 
