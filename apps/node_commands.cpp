@@ -290,7 +290,13 @@ class Dismiss {
 
   [[nodiscard]] Status Request(const Client& client) const {
     const Timeout left = connection_.Remaining();
-    if (kDrains) return client.DrainNode(node_, left);
+    if (kDrains) {
+      // Steps that stand in its way have not been released in all that time, so it never began.
+      return client.DrainNode(node_, left).map_error([](Error error) {
+        if (error.code == Code::kBackpressure) error.code = Code::kConflict;
+        return error;
+      });
+    }
     return unreleased_ == launch::Unreleased::kDiscard ? client.DiscardNode(node_, left)
                                                        : client.RemoveNode(node_, left);
   }

@@ -7,11 +7,12 @@ nothing said why.
 
 **Cause.** The drain's guard counted only the domains that new stripes need. Repair moves fragments, but never narrows a stripe.
 
-**Fix.** `Drain` is refused, naming a step, if a stripe with a fragment on the node is wider than the domains that would stay.
-Dead nodes count as staying, since they may return. It is also refused if those nodes lack the flash for what must move.
-Restriping would lift the limit, and was not tried.
+**Fix.** A drain does not begin while a stripe with a fragment on the node is wider than the domains that would stay, or while
+those lack the flash for what must move. Dead nodes count as staying, since they may return. My first version refused at once, and
+failed the history check: on a busy cluster such steps are soon released, and the drain used to wait for that. So the ledger's
+refusal is retryable, and `drain` exits with 1, naming a step, only when its `--wait` is over. Restriping would lift the limit,
+and was not tried.
 
-**Tests.** `FlashMovesTest.ADrainThatWouldLeaveTooFewDomainsForAStripeIsRefused`.
+**Tests.** `FlashMovesTest.ADrainThatWouldLeaveTooFewDomainsForAStripeIsRefused` and `ADrainThatWouldTakeStepsOffFlashIsRefused`.
 
-**Cost.** One walk over the live puts for each `Drain`. A drain that would have ended once the steps were released must now be
-asked for after that.
+**Cost.** One walk over the live puts for each try. A hopeless drain gives its reason only after `--wait`.

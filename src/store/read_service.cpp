@@ -127,7 +127,9 @@ bool ReadService::ShortOfScratch() const {
 
 // Readers take kAbsent as evidence of loss, so any doubt gives kFailed.
 ReadAnswer ReadService::NoCopy(const FragmentId& id) const {
-  return {index_.ProvablyAbsent(id) ? DataOutcome::kAbsent : DataOutcome::kFailed};
+  if (index_.ProvablyAbsent(id)) return {DataOutcome::kAbsent};
+  if (flash_ != nullptr) flash_->RecoverSoon(id.generation);
+  return {DataOutcome::kFailed};
 }
 
 ReadAnswer ReadService::FromMemory(const wire::DataRequest& request, const ReplyPlan& plan,

@@ -114,7 +114,7 @@ Status CheckCanEmpty(const State& state, NodeId node) {
   for (const Buffer& buffer : std::views::values(state.buffers)) {
     if (buffer.ShareOf(node).bytes == 0) continue;
     if (const std::size_t width = WidestStripeOn(buffer, node); width > domains.size()) {
-      return Fail(Code::kInvalidArgument,
+      return Fail(Code::kBackpressure,
                   "draining node {} would leave {} failure domains, and {} is striped over {}; add "
                   "a node first, or release such steps",
                   node, domains.size(), buffer.Name(), width);
@@ -125,7 +125,7 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     }
   }
   if (on_flash <= flash_room) return {};
-  return Fail(Code::kInvalidArgument,
+  return Fail(Code::kBackpressure,
               "draining node {} means moving {} that is on flash, and the nodes that would stay "
               "have flash for {}; add a node with flash first, or release steps",
               node, FormatSize(on_flash), FormatSize(flash_room));

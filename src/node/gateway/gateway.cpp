@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kLongestSleep = 1s;
 // Time enough for the leader to hear that a put is about to time out, and to make room for it.
 constexpr Duration kLastChance = 3s;
-constexpr Duration kAsGoodAsForever = 24h * 365;
+// A put may wait for ever, and leaders come and go meanwhile.
+constexpr Duration kRemindLeaderAfter = 10s;
 // Even a call that will not wait for room is given the time for a sync.
 constexpr Duration kLeastDiskPatience = 400ms;
 // In place of a stream's name, which is never empty.
@@ -143,12 +144,14 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
     if (waits && !(agreed && Revives(lookups_.StreamOf(**found), **found, asked_ledger))) {
       if (self_.loop.Now() >= deadline) co_return agreed ? lookups_.NoRoom(**found) : found.error();
       const Instant last_chance = deadline - kLastChance;
-      if (agreed && last_chance - self_.loop.Now() < kAsGoodAsForever) {
+      if (agreed) {
         Instant& first = last_chances_.try_emplace((*found)->generation, last_chance).first->second;
         first = std::min(first, last_chance);
       }
       // A new leader has not heard of it, so it is told again when the time comes.
-      auto changed = Changed(begin.stream, self_.loop.Now() < last_chance ? last_chance : deadline);
+      const Instant now = self_.loop.Now();
+      auto changed = Changed(begin.stream, std::min(now < last_chance ? last_chance : deadline,
+                                                    now + kRemindLeaderAfter));
       co_await changed;
       continue;
     }

@@ -17,7 +17,8 @@ namespace {
 constexpr Duration kLagAfter = 500ms;
 // A node that is this far behind the others with a copy may have failed flash.
 constexpr Duration kSlowerNodePatience = 5s;
-constexpr Timeout kLongestPatience = 24h * 365;
+// A put with a longer timeout, or none, is held for its readers no longer than a default one.
+constexpr Timeout kLongestPatience = 60s;
 // While nobody waits, small buffers gather until each node has about this much to write.
 constexpr std::int64_t kWorthwhileBytes = kMiB;
 

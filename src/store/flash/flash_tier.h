@@ -27,6 +27,8 @@ class FlashTier {
   // As in Store.
   void ExpectReads(std::vector<FragmentId> fragments);
   void HurrySpills(bool hurry) { hurried_ = hurry; }
+  // A reader has asked for a fragment that may be in a segment that has yet to be taken back.
+  void RecoverSoon(Generation generation) { files_.RecoverSoon(generation); }
   void LeaveDiskRoom(std::uint64_t bytes) { files_.LeaveDiskRoom(bytes); }
   // Store::Trim, but each fragment leaves memory only once its copy on flash has been read again.
   void TrimOnceChecked(Generation generation, std::uint64_t resident_bytes);

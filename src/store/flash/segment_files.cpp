@@ -45,6 +45,12 @@ bool SegmentFiles::RecoverMore() {
 }
 
 Result<bool> SegmentFiles::LoadNext() {
+  // A segment whose name has an older generation cannot hold it. Readers go on to the newer ones.
+  if (const Generation wanted = wanted_; std::exchange(sorted_for_, wanted) != wanted) {
+    std::ranges::stable_sort(unread_, {}, [wanted](const SegmentName& name) {
+      return std::pair(name.newest < wanted, name.newest);
+    });
+  }
   const SegmentName name = unread_.front();
   unread_.pop_front();
   Result<bool> loaded = Load(name);
@@ -135,7 +141,7 @@ Status SegmentFiles::CheckDiskRoom(const File& file) {
   return directory_.FreeBytes().and_then([&](std::uint64_t free_bytes) -> Status {
     if (free_bytes >= file.bytes + room_to_leave_) return {};
     return Fail(Code::kBackpressure,
-                "cannot write {}: no space left on its disk, apart from {} for the ledger's copy",
+                "cannot write {}: No space left on device, apart from {} for the ledger's copy",
                 file.name, FormatSize(free_bytes));
   });
 }

@@ -29,6 +29,8 @@ class SegmentFiles {
   [[nodiscard]] bool Recovered() const { return listed_ && unread_.empty(); }
   // One more try. Returns whether it got anywhere.
   [[nodiscard]] bool RecoverMore();
+  // From any thread. The segments that are likeliest to hold the generation are taken back next.
+  void RecoverSoon(Generation generation) { wanted_ = generation; }
 
   // Nothing if flash is full.
   [[nodiscard]] std::optional<SegmentBuilder> NewSegment();
@@ -117,12 +119,14 @@ class SegmentFiles {
   SegmentNumber last_number_ = 0;
   std::map<SegmentNumber, File> files_;
   std::deque<SegmentName> unread_;
+  Generation sorted_for_{};
   std::deque<Garbage> garbage_;
   bool write_was_faulty_ = false;
   std::uint64_t transferred_ = 0;
 
   std::atomic<std::uint64_t> used_ = 0;  // Garbage counts until it is gone.
   std::atomic<std::uint64_t> room_to_leave_ = 0;
+  std::atomic<Generation> wanted_{};
   std::atomic<std::uint64_t> spilled_ = 0;
   std::atomic<std::uint64_t> read_ = 0;
   std::atomic<std::uint64_t> errors_ = 0;

@@ -166,7 +166,7 @@ TEST_P(FlashMovesTest, ADrainThatWouldTakeStepsOffFlashIsRefused) {
   Start(4);
   Step step = 0;
   while (Put(step, 5s)) ++step;
-  EXPECT_TRUE(FailsWith(Drain(3), Code::kInvalidArgument, "add a node with flash"));
+  EXPECT_TRUE(FailsWith(Drain(3), Code::kBackpressure, "add a node with flash"));
 }
 
 TEST_P(FlashMovesTest, ADrainThatWouldLeaveTooFewDomainsForAStripeIsRefused) {
@@ -174,7 +174,7 @@ TEST_P(FlashMovesTest, ADrainThatWouldLeaveTooFewDomainsForAStripeIsRefused) {
   Must(Put(0));
   Must(Drain(4));
   ASSERT_TRUE(Leaves(4));
-  EXPECT_TRUE(FailsWith(Drain(3), Code::kInvalidArgument, "is striped over 4"));
+  EXPECT_TRUE(FailsWith(Drain(3), Code::kBackpressure, "is striped over 4"));
   user().Release(Must(Open(0)));
   Must(Drain(3));
   EXPECT_TRUE(Leaves(3));

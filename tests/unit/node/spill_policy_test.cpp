@@ -135,6 +135,17 @@ TEST_F(Lag, IsNotWeighedOnceItHasOutlastedAPutsTimeoutThoughThatPutGotIn) {
   EXPECT_EQ(RunModel(10s), 0s);
 }
 
+TEST_F(Lag, HoldsAPutWithNoTimeoutForAMinuteAtMost) {
+  TakeForAStep(3s);
+  ReadTheFirstSteps();
+  ASSERT_GT(RunModel(10s), 0s);
+  rig_.clients.patience = {{rig_.Find("sst", next_)->generation, Timeout::max()}};
+  RunModel(100ms);
+  rig_.clients.patience.clear();
+  RunModel(61s);
+  EXPECT_EQ(RunModel(10s), 0s);
+}
+
 TEST_F(Lag, PassesOverAStepOfWhichNothingIsLeft) {
   TakeForAStep(100s);
   ReadTheFirstSteps();

@@ -71,6 +71,20 @@ TEST_F(LastingFlash, RecordsWhoseMarksCannotBeMendedAreToBeRebuilt) {
   EXPECT_TRUE(peer_->ReadsBack(Id(1, 1), kUsualBytes));
 }
 
+TEST_F(LastingFlash, AfterARestartTheStepThatIsAskedForIsFoundFirst) {
+  Evict(1);
+  for (std::uint64_t generation = 2; generation <= 30; ++generation) {
+    Fill(generation, kFragments);
+    Evict(generation);
+  }
+  flash_rate_ = 2 * kMiB;  // A step a second.
+  Start();
+  EXPECT_FALSE(peer_->ReadsBack(Id(3, 0), kUsualBytes));
+  world_.RunFor(3s);
+  EXPECT_TRUE(peer_->ReadsBack(Id(3, 0), kUsualBytes));
+  EXPECT_TRUE(store_->Scanning(Generation{1}));
+}
+
 TEST_F(LastingFlash, SpillsLeaveTheRoomThatTheyAreToldTo) {
   flash_.disk.faults().capacity_bytes = 10 * kMiB;
   store_->LeaveDiskRoom(5 * kMiB);
