@@ -20,7 +20,22 @@ ranks of a reader are one consumer.
 | Build against ADIOS2's source tree (on paper) | Packaged builds do not install those headers, and users seldom have the matching tree |
 | **State the layouts** | Tied to 2.12. An engine checks sizes and a probe variable before it trusts them. The communicator's place cannot be checked |
 
-ADIOS2 lists an engine only after `Open` returns, so the stream is opened at the first call after that.
+## Opening in Open
+
+ADIOS2 lists an engine only after `Open` returns, so at first the stream was opened at the first call after that. A reader could then
+take an earlier run's end for this one's ([adios_open_unseen](bugs/adios_open_unseen.md)). The plugin is made inside the engine's
+constructor, which in ADIOS2 2.12.1 passes on nothing that leads back to it.
+
+| Option | Verdict |
+|---|---|
+| A reader that has seen no writer throws, or waits for ever (on paper) | Breaks a reader whose last run took the last step. A writer that dies before its first step stays unseen |
+| Register an engine factory (on paper) | Too late for the first `Open`, which is what loads the plugin |
+| A thread that waits for the IO to list the engine (on paper) | Races with ADIOS2's map, and cannot use the communicator |
+| **Search the callers' registers and frames** | The constructor needs `this` after the call, so it is there. A candidate must have `PluginEngine`'s virtual table and this IO, and not be listed yet |
+
+Candidates are read through a pipe, so that a bad address is an error and not a crash. A stale pointer to a destroyed engine cannot
+match: the base's destructor resets the table, as its disassembly shows. If nothing matches, `Open` throws. The search also replaced a
+process-wide list, by which plugins had worked out which engine was whose.
 
 ## Any number of readers
 

@@ -130,7 +130,8 @@ Host Host::Opening(adios2::IO io) {
       return std::memcmp(&copy[offset], static_cast<const void*>(&pointer), sizeof pointer) == 0;
     };
     // An object points past the table's offset and type.
-    return holds(offsetof(EngineLayout, virtual_table), &kPluginEngineTable[2]) &&
+    const auto* const table = static_cast<const void*>(&kPluginEngineTable[2]);
+    return holds(offsetof(EngineLayout, virtual_table), table) &&
            holds(offsetof(EngineLayout, io), &owner) && std::ranges::count(open, at) == 0;
   });
   Require(engine != nullptr);

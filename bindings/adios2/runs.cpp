@@ -2,7 +2,6 @@
 
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "base/codec.h"
 #include "base/text.h"
@@ -43,19 +42,6 @@ std::optional<Run> EarlierRun(const std::string& stream, const Ranks& ranks,
   return latest;
 }
 
-// A node without a quorum may know nothing of steps that the cluster holds.
-Result<ClusterStatus> CurrentStatus(const Client& client, Timeout patience) {
-  const Instant deadline = std::chrono::steady_clock::now() + patience;
-  for (;;) {
-    Result<ClusterStatus> status = client.GetStatus();
-    if (!status || status->has_quorum) return status;
-    if (std::chrono::steady_clock::now() >= deadline) {
-      return Fail(Code::kUnavailable, "the cluster has no quorum: {}", status->awaiting);
-    }
-    std::this_thread::sleep_for(kPollPeriod);
-  }
-}
-
 Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, bool reopens,
                               const Settings& settings) {
   const Step first = settings.first_step.value_or(0);
@@ -63,11 +49,14 @@ Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, b
   if (settings.first_step && !reopens) {
     return client.NewAttempt(stream, first, patience);
   }
-  const Result<ClusterStatus> status = CurrentStatus(client, settings.open_timeout);
-  if (!status) return Fail(status.error());
-  if (std::ranges::count(status->buffers, stream, &BufferStatus::stream) == 0) {
-    return client.NewAttempt(stream, first, patience);
+  Result<std::uint32_t> attempt = client.NewAttemptIfRead(stream, first, patience);
+  if (!attempt && attempt.error().code == Code::kUnavailable) {
+    if (const Result<ClusterStatus> status = client.GetStatus(patience);
+        status && !status->has_quorum) {
+      return Fail(Code::kUnavailable, "the cluster has no quorum: {}", status->awaiting);
+    }
   }
+  if (attempt || attempt.error().code != Code::kConflict) return attempt;
   if (reopens) {
     return Fail(Code::kConflict,
                 "stream {} has steps of this run that are not read yet, which a file would lose; "

@@ -79,11 +79,15 @@ Result<OpenStep> StepFinder::Ask(Timeout timeout) const {
   return Patiently(settings_.open_timeout, [&](Timeout each) { return reader_.Next(each); });
 }
 
-Result<OpenStep> StepFinder::Open(Step step) const {
-  // The step is complete, so only one that has been discarded is waited for.
+// A rewind may be one that rank 0 has dealt with. It is not if the step is gone, or is another.
+Result<OpenStep> StepFinder::Open(Step step, std::uint64_t fingerprint) const {
+  Error news{Code::kRewound, fmt::format("the writer restarted while step {} was opened", step)};
   for (;;) {
     Result<OpenStep> same = reader_.Open(step, std::max(settings_.open_timeout, kDefaultTimeout));
-    if (same || same.error().code != Code::kRewound) return same;
+    if (same) return same->fingerprint() == fingerprint ? same : Fail(news);
+    if (same.error().code == Code::kNotYet) return Fail(news);
+    if (same.error().code != Code::kRewound) return same;
+    news = same.error();
   }
 }
 

@@ -19,7 +19,7 @@ class StepFinder {
   // For rank 0. The group's next run is not given a kRewound or kDataLost again.
   [[nodiscard]] Result<OpenStep> Next(Timeout timeout);
   // For the other ranks, while rank 0 has the step open.
-  [[nodiscard]] Result<OpenStep> Open(Step step) const;
+  [[nodiscard]] Result<OpenStep> Open(Step step, std::uint64_t fingerprint) const;
 
  private:
   [[nodiscard]] Reader Connect() const;

@@ -68,11 +68,7 @@ adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
   if (choice.failure) throw std::runtime_error("sluice: " + choice.why);
 
   step_ = choice.step;
-  if (!open_) open_ = Must(finder_.Open(step_));
-  if (open_->fingerprint() != choice.fingerprint) {
-    throw std::runtime_error(
-        fmt::format("sluice: the writer restarted while step {} was being opened", choice.step));
-  }
+  if (!open_) open_ = Must(finder_.Open(step_, choice.fingerprint));
   ReadHeader();
   return adios2::StepStatus::OK;
 }

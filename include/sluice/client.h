@@ -243,6 +243,9 @@ class SLUICE_API Client {
   // The same, and gives the number of the attempt that it began.
   [[nodiscard]] Result<std::uint32_t> NewAttempt(std::string_view stream, Step first,
                                                  Timeout timeout = kDefaultTimeout) const;
+  // The same, but it changes nothing and fails with kConflict if it would discard a step.
+  [[nodiscard]] Result<std::uint32_t> NewAttemptIfRead(std::string_view stream, Step first,
+                                                       Timeout timeout = kDefaultTimeout) const;
   // Makes room for new names, by forgetting the finished streams that GetStatus no longer lists. A
   // put to one of those that is repeated afterwards is delivered again.
   [[nodiscard]] Status ForgetStreams(Timeout timeout = kDefaultTimeout) const;

@@ -306,6 +306,12 @@ Result<std::uint32_t> Client::NewAttempt(std::string_view stream, Step first,
     return session.Rewind(tries, std::string(stream), first);
   });
 }
+Result<std::uint32_t> Client::NewAttemptIfRead(std::string_view stream, Step first,
+                                               Timeout timeout) const {
+  return driver_->Run<core::Attempt>(timeout, [&](Session& session, Tries& tries) {
+    return session.Rewind(tries, std::string(stream), first, /*spares_steps=*/true);
+  });
+}
 Status Client::ForgetStreams(Timeout timeout) const {
   return driver_->Run<void>(
       timeout, [](Session& session, Tries& tries) { return session.ForgetStreams(tries); });

@@ -88,8 +88,10 @@ Session::Steps<void> Session::Administer(Tries& tries, const std::string& stream
   }(Order(tries, stream, std::move(action)));
 }
 
-Session::Steps<core::Attempt> Session::Rewind(Tries& tries, std::string stream, Step first) {
-  auto ordering = Order(tries, std::move(stream), core::Rewind{first});
+Session::Steps<core::Attempt> Session::Rewind(Tries& tries, std::string stream, Step first,
+                                              bool spares_steps) {
+  auto ordering =
+      Order(tries, std::move(stream), core::Rewind{.first = first, .spares_steps = spares_steps});
   const Result<core::Epoch> ended = co_await ordering;
   co_return ended.map([](core::Epoch epoch) { return core::AttemptOf(epoch) + 1; });
 }

@@ -96,7 +96,8 @@ class Session {
   // `as_of` is filled in here.
   Steps<void> Administer(Tries& tries, const std::string& stream,
                          core::StreamCommand::Action action);
-  Steps<core::Attempt> Rewind(Tries& tries, std::string stream, Step first);
+  Steps<core::Attempt> Rewind(Tries& tries, std::string stream, Step first,
+                              bool spares_steps = false);
   Steps<void> ForgetStreams(Tries& tries);
   Steps<void> Dismiss(Tries& tries, std::uint32_t node, bool drain);
   Steps<void> RemoveUnlessNeeded(Tries& tries, std::uint32_t node);

@@ -30,6 +30,7 @@ struct Rewind {
   Step first = 0;
   Token token{};
   LogIndex as_of = kWhenApplied;
+  bool spares_steps = false;  // It is refused if it would discard one.
 };
 // From the leader: a rewind that was refused as late has not come again. See late_commands.h.
 struct EndHold {

@@ -33,6 +33,11 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     return Fail(Code::kTooLarge, "a stream can be rewound {} times; go on under another name",
                 stream.attempt);
   }
+  if (rewind.spares_steps && stream.live.lower_bound(rewind.first) != stream.live.end()) {
+    stream.held_at = 0;  // It will not come again.
+    return Fail(Code::kConflict, "{} is not read yet",
+                NameOf(context.name, stream.live.lower_bound(rewind.first)->first));
+  }
   if (rewind.first < stream.dropped_groups_reached) {
     return Fail(Code::kTooLarge,
                 "stream {} has had more than {} consumer groups, and could not tell the oldest; "

@@ -45,6 +45,15 @@ class Program {
 
   void Open(adios2::Mode mode) { engine_ = io_.Open(Word(), mode); }
 
+  void TryToWrite() {
+    try {
+      Open(adios2::Mode::Write);
+      engine_.Close();
+    } catch (const std::runtime_error&) {
+      Say("refused");
+    }
+  }
+
   // NAME LENGTH START VALUE...: a deferred put, from memory that the next put uses again.
   void Put() {
     const std::string name = Word();
@@ -99,6 +108,7 @@ class Program {
 
   const std::map<std::string, std::function<void()>> calls_{
       {"write", [this] { Open(adios2::Mode::Write); }},
+      {"try-write", [this] { TryToWrite(); }},
       {"append", [this] { Open(adios2::Mode::Append); }},
       {"read", [this] { Open(adios2::Mode::Read); }},
       {"close", [this] { engine_.Close(); }},

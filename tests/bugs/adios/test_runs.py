@@ -1,7 +1,12 @@
 """ADIOS2 programs that open a stream again, stop early, restart, or lose their cluster."""
 
+import contextlib
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+
+import sluice
 from lab import Lab, expect
 from lab.adios import Paused, adios, throws
 
@@ -38,6 +43,27 @@ def test_an_append_does_not_join_a_later_run(lab: Lab) -> None:
     write(10, first=0)
     said = old.finish()
     expect(throws(said, "rewound") and adios("read s; all x; close") == ["10", "end"], said)
+
+
+def test_k17_adios_open_discards_new_step(lab: Lab) -> None:
+    """A step that an earlier run puts as a new writer opens is either refused or kept."""
+    cluster = lab.up()
+    streams = [f"s{index}" for index in range(150)]
+    new = Paused("".join(f"pause; try-write {stream};" for stream in streams) + "pause")
+    one = sluice.Declaration([sluice.Array("x", "f8", 1)], consumers={"adios2": 1})
+    acknowledged = set()
+    with cluster.connect() as client:
+        for index, stream in enumerate(streams):
+            old = client.writer(stream)
+            new.resume()
+            time.sleep(index % 50 * 1e-4)
+            with contextlib.suppress(sluice.errors.RewoundError):
+                old.put(0, {"x": np.ones(1)}, one)
+                acknowledged.add(stream)
+            new.await_pause(index + 2)
+    assert new.finish() == []
+    kept = {step["stream"] for step in cluster.status()["buffers"]}
+    expect(acknowledged <= kept, f"the steps of {acknowledged - kept} are gone")
 
 
 def test_adios_close_frees_unread(lab: Lab) -> None:

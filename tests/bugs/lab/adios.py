@@ -68,6 +68,15 @@ class Paused(Program):
         *self.before, last = self._out.read_text().splitlines()
         assert last == "paused", last
 
+    def resume(self) -> None:
+        """For a program that pauses again."""
+        assert self._process.stdin is not None
+        self._process.stdin.write(b"\n")
+        self._process.stdin.flush()
+
+    def await_pause(self, count: int) -> None:
+        wait_until(lambda: self._out.read_text().count("paused\n") == count, "the next pause")
+
 
 def adios(calls: str, ranks: int = 1, engine: str = "Plugin", **parameters: object) -> list[str]:
     return Program(calls, ranks, engine, parameters).finish()

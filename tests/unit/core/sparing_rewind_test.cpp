@@ -1,0 +1,30 @@
+// A rewind that must discard nothing.
+#include <gtest/gtest.h>
+
+#include "scenarios/rig.h"
+
+namespace sluice::test {
+namespace {
+
+TEST(SparingRewind, IsRefusedOnlyIfItWouldDiscardAStep) {
+  Rig rig;
+  const auto rewind = [&](Step first) {
+    const core::Rewind sparing{.first = first, .token = Token{first + 1}, .spares_steps = true};
+    return rig.Apply("sst", sparing).error;
+  };
+  ASSERT_FALSE(rig.Apply("sst", DeclareOf(3, StepOf(100, 1, 1))).error);
+  ASSERT_FALSE(rig.Apply("sst", rig.Store("sst", {3, 0, 0, 100})).error);
+  const core::Stream& stream = rig.state().streams.at("sst");
+
+  for (const Step first : {0, 3}) EXPECT_EQ(rewind(first).value_or(Error{}).code, Code::kConflict);
+  EXPECT_EQ(stream.attempt, 0);
+  EXPECT_FALSE(rewind(4));
+  EXPECT_EQ(stream.attempt, 1);
+  ASSERT_TRUE(stream.live.contains(3));
+
+  ASSERT_FALSE(rig.Apply("sst", core::Release{3, {"analysis", 0}}).error);
+  EXPECT_FALSE(rewind(0));
+}
+
+}  // namespace
+}  // namespace sluice::test
