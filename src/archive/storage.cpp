@@ -40,6 +40,9 @@ void SetElement(ByteSpan chunk, std::size_t index, T value) {
 Storage::Storage(const Manifest& manifest, std::size_t array)
     : declared_(manifest.declaration.arrays[array].dtype), stored_(declared_) {
   const ArraySpec& spec = manifest.declaration.arrays[array];
+  is_unsigned_ = std::ranges::any_of(spec.attributes, [](const Attribute& attribute) {
+    return attribute.name == "_Unsigned" && attribute.texts == std::vector<std::string>{"true"};
+  });
   // A declared fill value marks what is missing, unless it is zero, which may well be data.
   if (std::ranges::any_of(spec.fill, [](std::byte part) { return part != std::byte{}; })) {
     fill_ = spec.fill;
@@ -72,7 +75,11 @@ bool Storage::Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& p
     if constexpr (std::integral<T>) {
       // From the end, so that no element is overwritten before it is read.
       for (std::size_t index = is_data.size(); index-- > 0;) {
-        const Wide<T> value = is_data[index] ? Wide<T>{ElementOf<T>(chunk, index)} : kMark<T>;
+        const T narrow = ElementOf<T>(chunk, index);
+        const Wide<T> wide =
+            is_unsigned_ ? static_cast<Wide<T>>(static_cast<std::make_unsigned_t<T>>(narrow))
+                         : Wide<T>{narrow};
+        const Wide<T> value = is_data[index] ? wide : kMark<T>;
         if (is_data[index] && value == kMark<T>) distinct = false;
         SetElement(chunk, index, value);
       }

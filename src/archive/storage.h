@@ -33,6 +33,7 @@ class Storage {
   DType stored_;
   Bytes fill_;
   bool marked_ = false;
+  bool is_unsigned_ = false;  // By netCDF's attribute, whatever its type says.
 };
 
 }  // namespace sluice::archive

@@ -59,6 +59,17 @@ std::string TypeCode(DType dtype) {
                      SizeOf(dtype));
 }
 
+// In xarray, Zarr's fill value replaces the attribute _FillValue. What that marks stays masked as
+// one of the missing values.
+void KeepFillAttribute(Json& attributes, const Json& fill) {
+  const Json own = attributes.value("_FillValue", fill);
+  if (own == fill || !own.is_number()) return;
+  Json missing = attributes.value("missing_value", Json::array());
+  if (!missing.is_array()) missing = Json::array({missing});
+  missing.push_back(own);
+  attributes["missing_value"] = std::move(missing);
+}
+
 Status WriteNode(const fs::path& folder, const char* kind, Json description,
                  const Json& attributes) {
   const auto save = [&](const char* name, const Json& json) {
@@ -99,6 +110,7 @@ Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::si
                    {"filters", nullptr}};
   if (!storage.fill().empty()) {
     description["fill_value"] = NumbersJson(storage.dtype(), storage.fill())[0];
+    KeepFillAttribute(attributes, description["fill_value"]);
   }
   return WriteNode(folder, ".zarray", std::move(description), attributes);
 }

@@ -125,6 +125,32 @@ def test_xarray_masks_the_holes_of_integers_and_nothing_that_was_put(
         assert stored[: len(put) + 1].tolist() == [*put.tolist(), stored.fill_value]
 
 
+@pytest.mark.filterwarnings("ignore:.*multiple fill values")
+def test_xarray_masks_what_the_attributes_say_beside_the_holes(
+    client: sluice.Client, stream: str, move: Move
+) -> None:
+    scaled = {"_FillValue": np.int16(-999), "scale_factor": 0.5}
+    layout = declare(
+        sluice.Array("short", "i2", (4,), fill=0, attrs=scaled),
+        sluice.Array("single", "f4", (4,), attrs={"_FillValue": np.float32(1e20)}),
+        sluice.Array("unsigned", "i1", (4,), attrs={"_Unsigned": "true"}),
+    )
+    pieces = {
+        "short": np.array([20, -999, 40], "i2"),
+        "single": np.array([1, 1e20, 3], "f4"),
+        "unsigned": np.array([156, 5, 255], "u1").view("i1"),
+    }
+    with client.writer(stream) as writer:
+        writer.put(0, pieces, layout, start=(0,))
+    after = move(stream).reader(stream, "analysis").next()
+    opened = xarray.open_dataset(move.folder / stream / "0", engine="zarr", consolidated=False)
+    np.testing.assert_array_equal(opened["short"], [10, np.nan, 20, np.nan])
+    np.testing.assert_array_equal(opened["single"], [1, np.nan, 3, np.nan])
+    np.testing.assert_array_equal(opened["unsigned"], [156, 5, 255, np.nan])
+    for name, put in pieces.items():
+        np.testing.assert_array_equal(after[name][:3], put)
+
+
 def test_zarr_does_not_see_an_array_whose_data_would_pass_for_holes(
     client: sluice.Client, stream: str, move: Move, capfd: pytest.CaptureFixture[str]
 ) -> None:

@@ -1,0 +1,99 @@
+"""Bugs of export and import that are still open."""
+
+import os
+from pathlib import Path
+
+import numpy as np
+import xarray
+from moves import load, moved, save
+
+import sluice
+from lab import KIB, SLUICE, Lab, expect, open_bug, run, shell
+
+
+@open_bug("import_tiles_too_large")
+def test_import_tiles_too_large(lab: Lab) -> None:
+    """A step with scattered holes takes about as much memory after an import as before."""
+    side, tile = 1536, 48
+    corners = [(y, x) for y in range(0, side, tile) for x in range(0, side, tile)]
+    sea = [corners[at] for at in np.random.default_rng(1).permutation(len(corners))[:700]]
+    ice = sluice.Array("ice", "uint8", (side, side), fill=255)
+    first = lab.up()
+    first.connect().writer("s").put(
+        0,
+        [sluice.Piece("ice", np.ones((tile, tile), "uint8"), corner) for corner in sea],
+        sluice.Declaration([ice], consumers={"g": 1}),
+    )
+    before, after = (
+        cluster.status()["buffers"][0]["memory_bytes"] for cluster in (first, moved(lab, first))
+    )
+    expect(after < 1.25 * before, f"it took {before} bytes, and now takes {after}")
+
+
+@open_bug("export_holes_take_memory")
+def test_export_holes_take_memory(lab: Lab) -> None:
+    """An export with one thread stays near its 128 MiB, whatever holes the step has."""
+    shape = (10, 360, 720)
+    cells = np.flatnonzero(np.random.default_rng(1).random(np.prod(shape)) < 0.5)
+    cluster = lab.up("--nodes", 4, "--memory", "128MiB")
+    cluster.connect().writer("s").put(
+        0,
+        {"a": np.ones(len(cells), "float32")},
+        sluice.Declaration([sluice.Array("a", "float32", shape, fill=1e20)], consumers={"g": 1}),
+        start=(sluice.IndexList(cells, axes=3),),
+    )
+    export = lab.spawn(SLUICE, "export", "--to", "saved", "--threads", 1)
+    _, status, usage = os.wait4(export.pid, 0)
+    assert status == 0
+    expect(usage.ru_maxrss < 300 * KIB, f"it took {usage.ru_maxrss // KIB} MiB")
+
+
+@open_bug("k18_export_hides_int64_array")
+def test_k18_export_hides_int64_array(lab: Lab) -> None:
+    """xarray sees an array of 64-bit integers with a hole, whatever numbers it holds."""
+    cluster = lab.up()
+    layout = sluice.Declaration([sluice.Array("id", "int64", (2,))], consumers={"g": 1})
+    cluster.connect().writer("s").put(0, {"id": np.array([8765432101234567])}, layout, start=(0,))
+    save(cluster).must()
+    step = xarray.open_dataset("saved/s/0", engine="zarr", consolidated=False)
+    expect("id" in step, "the array is hidden")
+
+
+@open_bug("export_cannot_mend_index")
+def test_export_cannot_mend_index(lab: Lab) -> None:
+    """A repeat mends the folder's index, as it does every other file."""
+    cluster = lab.up()
+    cluster.put(0, b"data")
+    save(cluster).must()
+    Path("saved/.sluice.json").write_text("{")
+    repeated = save(cluster)
+    expect(repeated.code == 0, repeated)
+
+
+@open_bug("k18_read_only_import_false_gaps")
+def test_k18_read_only_import_false_gaps(lab: Lab) -> None:
+    """An import from a read-only folder can be repeated after its steps were read."""
+    first = lab.up()
+    for step in range(5):
+        first.put(step, b"data")
+    save(first).must()
+    shell("mount --bind saved saved && mount -o remount,bind,ro saved")
+    second = lab.up(name="second")
+    load(second).must()
+    for step in range(5):
+        second.release(step).must()
+    repeated = load(second)
+    run("umount", "saved").must()
+    expect(repeated.code == 0, repeated)
+
+
+@open_bug("earlier_export_rewind_untold")
+def test_earlier_export_rewind_untold(lab: Lab) -> None:
+    """A group that had released every step before an export of 0.2.0 hears of a rewind."""
+    stores = Path(__file__).parents[1] / "upgrade" / "stores"
+    run("tar", "-xf", stores / "0.2.0-export.tar.xz").must()
+    cluster = lab.up("--memory", "128MiB", "--nodes", 4)
+    load(cluster, "ocean")
+    cluster.sluice("rewind", "ocean", 0).must()
+    found = cluster.sluice("next", "ocean", "--group", "daily", "--consumer", 0, "--wait", 5)
+    expect(found.code == 5, found)
