@@ -6,8 +6,8 @@
 
 **Cause.** Nothing carried how far a group had read.
 
-**Fix.** The stream's record does. An export of 0.2.0 has none, so the groups of its steps count as having read everything. A group that none of its
-steps names is still not told. See [the design](../stream-records.md).
+**Fix.** The stream's record does. An export of 0.2.0 has none, so every group counts as having read everything, also one that none of its steps
+names. See [the design](../stream-records.md).
 
 **Test.** `test_import_rewind_untold` in tests/bugs/export. `test_a_move_changes_no_answer` compares random histories with and without a move.
 

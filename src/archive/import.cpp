@@ -77,7 +77,7 @@ class StreamImport {
   [[nodiscard]] core::ImportStream RecordToImport() const {
     const auto steps = std::views::keys(saved_.steps);
     const Checksum cluster = ChecksumOf(as_bytes(std::span(saved_.cluster)));
-    return {HashOf(cluster, saved_.epoch),
+    return {saved_.landmark.index == 0 ? 0 : HashOf(cluster, saved_.epoch),
             core::PortableRecord(saved_.record),
             {steps.begin(), steps.end()},
             choices_.skip_gaps || saved_.cluster == context_.cluster};

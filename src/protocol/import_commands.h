@@ -38,7 +38,7 @@ struct GroupReleases {
 // A stream that is new here takes the record as its own. One that has a history of its own only
 // learns from it how far each group has read.
 struct ImportStream {
-  std::uint64_t source = 0;  // Names the cluster and the epoch that the record is from.
+  std::uint64_t source = 0;  // Names the cluster and epoch of the record. 0 if the export has none.
   Bytes record;              // See core/streams/portable.h.
   std::vector<Step> steps;   // That are to come.
   bool may_drop_news = false;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "core/streams/imports.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {
@@ -20,9 +21,17 @@ std::optional<Behind> WhereBehind(const Group& group, Rank rank) {
   return Behind{confirmed != heard.end() ? std::max(confirmed->second, read) : read, read};
 }
 
+// A group that no step has named. After an import with no record, it may have read anything.
+Group UnnamedGroup(const Stream& stream) {
+  if (!stream.origin || stream.origin->source != 0) return {};
+  if (stream.attempt == 0) return {.reached = kMaxStep + 1};
+  return {.reached = FirstDiscardedSince(stream, 0), .newcomers = Newcomers{}};
+}
+
 std::optional<Behind> WhereBehind(const Stream& stream, const Consumer& consumer) {
   const auto group = stream.groups.find(consumer.group);
-  return group != stream.groups.end() ? WhereBehind(group->second, consumer.rank) : std::nullopt;
+  if (group == stream.groups.end()) return WhereBehind(UnnamedGroup(stream), consumer.rank);
+  return WhereBehind(group->second, consumer.rank);
 }
 
 void LeaveBehind(Group& group, Attempt ending) {
@@ -73,6 +82,18 @@ void CatchUp(Group& group, Rank rank, const Behind& to, Attempt present) {
   if (--group.ranks_behind == 0) group.behind = decltype(group.behind)();
 }
 
+// So that its confirmation has a place.
+void NameIfOwedNews(Stream& stream, const Consumer& consumer) {
+  Group group = UnnamedGroup(stream);
+  if (!group.IsOwedNews() || stream.groups.contains(consumer.group) ||
+      stream.groups.size() >= kMaxGroupsNoted || consumer.rank >= kMaxRanks ||
+      !CheckName("group", consumer.group)) {
+    return;
+  }
+  Grow(group, consumer.rank + 1);
+  stream.groups.emplace(consumer.group, std::move(group));
+}
+
 void NoteTold(Loss& loss, const Consumer& consumer) {
   const bool fits = loss.told.size() < kMaxGroupsNoted || loss.told.contains(consumer.group);
   if (!fits || consumer.rank >= kMaxRanks || consumer.group.size() > kMaxNameBytes) return;
@@ -86,7 +107,7 @@ void NoteTold(Loss& loss, const Consumer& consumer) {
 void NoteGroups(Stream& stream, const Declaration& declaration) {
   for (const ConsumerGroup& named : declaration.consumers) {
     if (!stream.groups.contains(named.name)) MakeRoomForGroup(stream);
-    Group& group = stream.groups[named.name];
+    Group& group = stream.groups.try_emplace(named.name, UnnamedGroup(stream)).first->second;
     Grow(group, named.ranks);
     group.declared_at = stream.newest.declared_at;
   }
@@ -172,6 +193,7 @@ void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
     stream.postponed.erase(postponed);
   }
   if (EraOf(epoch) != stream.era || epoch > stream.epoch()) return;
+  NameIfOwedNews(stream, confirm.consumer);
   if (const auto found = stream.groups.find(confirm.consumer.group); found != stream.groups.end()) {
     Group& group = found->second;
     const Rank rank = confirm.consumer.rank;

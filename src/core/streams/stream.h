@@ -108,9 +108,9 @@ enum class Phase : std::uint8_t { kClosed, kProducerLost, kActive, kIdle, kAband
 
 // Where a stream's record came from, if an import brought it. See imports.h.
 struct StreamOrigin {
-  std::uint64_t source = 0;
-  Epoch epoch = 0;  // In which that left the stream.
-  StepSet steps{};  // Of the export.
+  std::uint64_t source = 0;  // As in ImportStream.
+  Epoch epoch = 0;           // In which that left the stream.
+  StepSet steps{};           // Of the export.
 };
 
 struct Stream {

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-from moves import DATA_LOST, INCOMPLETE, TRY_AGAIN, load, moved, read_on, save
+from moves import DATA_LOST, INCOMPLETE, REWOUND, TRY_AGAIN, load, moved, read_on, save
 
 from lab import MIB, PATIENCE, SLUICE, Lab, declaration, error_of, expect, filled, noise, run
 from sluice import errors
@@ -67,7 +67,7 @@ def test_import_rewind_untold(lab: Lab) -> None:
 
 
 def test_a_rewind_is_told_after_an_export_of_an_earlier_release(lab: Lab) -> None:
-    """That export does not say how far the consumer had read."""
+    """That export says neither how far a group had read, nor which groups had no step left."""
     stores = Path(__file__).parents[1] / "upgrade" / "stores"
     run("tar", "-xf", stores / "0.2.0-export.tar.xz").must()
     cluster = lab.up("--memory", "128MiB", "--nodes", 4)
@@ -75,6 +75,14 @@ def test_a_rewind_is_told_after_an_export_of_an_earlier_release(lab: Lab) -> Non
     client = cluster.connect()
     client.rewind("ocean", 0)
     told = error_of(client.reader("ocean", "g", timeout=10).next)
+    expect(isinstance(told, errors.RewoundError), told)
+
+    unnamed = ("ocean", "--group", "daily", "--consumer", 0)
+    expect(cluster.sluice("next", *unnamed).code == REWOUND, "the other group was not told")
+    cluster.sluice("confirm", *unnamed).must()
+    client.writer("ocean").put(0, filled(1), declaration(1, consumers={"daily": 1, "late": 1}))
+    expect(cluster.sluice("next", *unnamed).code == 0, "it was told twice")
+    told = error_of(client.reader("ocean", "late").next)
     expect(isinstance(told, errors.RewoundError), told)
 
 

@@ -85,15 +85,3 @@ def test_k18_read_only_import_false_gaps(lab: Lab) -> None:
     repeated = load(second)
     run("umount", "saved").must()
     expect(repeated.code == 0, repeated)
-
-
-@open_bug("earlier_export_rewind_untold")
-def test_earlier_export_rewind_untold(lab: Lab) -> None:
-    """A group that had released every step before an export of 0.2.0 hears of a rewind."""
-    stores = Path(__file__).parents[1] / "upgrade" / "stores"
-    run("tar", "-xf", stores / "0.2.0-export.tar.xz").must()
-    cluster = lab.up("--memory", "128MiB", "--nodes", 4)
-    load(cluster, "ocean")
-    cluster.sluice("rewind", "ocean", 0).must()
-    found = cluster.sluice("next", "ocean", "--group", "daily", "--consumer", 0, "--wait", 5)
-    expect(found.code == 5, found)
