@@ -10,6 +10,11 @@
 namespace sluice::core {
 namespace {
 
+struct FlashNeed {
+  std::uint64_t bytes = 0;
+  std::uint64_t room = 0;
+};
+
 bool MayAdopt(const State& state, const Buffer& buffer, const PlacementView& placement,
               const Adopt& adopt) {
   const NodeId holder = placement.nodes[adopt.fragment];
@@ -101,19 +106,23 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
 }
 
 Status CheckCanEmpty(const State& state, NodeId node) {
+  const NodeId own_domain = state.nodes[node].domain;
   std::set<NodeId> domains;
-  std::uint64_t flash_room = 0;
+  FlashNeed anywhere;
+  FlashNeed at_home;  // A stripe that spans every domain leaves the fragment no other.
   for (const Node& other : state.nodes) {
     // One that is dead may return, and the drain can wait for that.
     if (other.info.id == node || other.removed || other.draining) continue;
     domains.insert(other.domain);
-    flash_room +=
-        other.info.flash_bytes - std::min(other.info.flash_bytes, other.flash_bytes_due.value);
+    const std::uint64_t size = other.info.flash_bytes;
+    const std::uint64_t room = size - std::min(size, other.flash_bytes_due.value);
+    anywhere.room += room;
+    if (other.domain == own_domain) at_home.room += room;
   }
-  std::uint64_t on_flash = 0;
   for (const Buffer& buffer : std::views::values(state.buffers)) {
     if (buffer.ShareOf(node).bytes == 0) continue;
-    if (const std::size_t width = WidestStripeOn(buffer, node); width > domains.size()) {
+    const std::size_t width = WidestStripeOn(buffer, node);
+    if (width > domains.size()) {
       return Fail(Code::kBackpressure,
                   "draining node {} would leave {} failure domains, and {} is striped over {}; add "
                   "a node first, or release such steps",
@@ -121,14 +130,21 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     }
     for (const auto& [holder, share] : buffer.shares) {
       const bool leaves = holder == node || state.nodes[holder].draining;
-      if (leaves && MovesOnFlash(state, buffer, holder)) on_flash += share.bytes;
+      if (!leaves || !MovesOnFlash(state, buffer, holder)) continue;
+      anywhere.bytes += share.bytes;
+      if (holder == node && width == domains.size() && domains.contains(own_domain)) {
+        at_home.bytes += share.bytes;
+      }
     }
   }
-  if (on_flash <= flash_room) return {};
-  return Fail(Code::kBackpressure,
-              "draining node {} means moving {} that is on flash, and the nodes that would stay "
-              "have flash for {}; add a node with flash first, or release steps",
-              node, FormatSize(on_flash), FormatSize(flash_room));
+  for (const FlashNeed& need : {anywhere, at_home}) {
+    if (need.bytes <= need.room) continue;
+    return Fail(Code::kBackpressure,
+                "draining node {} means moving {} that is on flash, and the nodes that could take "
+                "it have flash for {}; add a node with flash first, or release steps",
+                node, FormatSize(need.bytes), FormatSize(need.room));
+  }
+  return {};
 }
 
 // One that was dead may have the only synced copy of what was adopted meanwhile.
