@@ -7,7 +7,7 @@ within one table.
 
 To begin, read [the main job](main-job.md), [parity](parity.md), [the ledger's shape](ledger-shape.md) and
 [flow control](flow-control.md). Options that were built and lost are in [alternatives](alternatives/README.md), and the programs
-that measured things are in [trials](trials).
+that measured things are in [trials](trials). [Bugs](bugs) has a file for each reported bug that was fixed.
 
 ## What to build
 
@@ -32,6 +32,7 @@ that measured things are in [trials](trials).
 | [Where more memory comes from](ledger-loan.md) | It borrows from the arena, so `--ledger-memory` is not needed |
 | [Replicas that differ](comparing-replicas.md) | They compare hashes, and the odd one reloads |
 | [Commands that arrive late](late-repeats.md) | Each names the state that its client saw |
+| [Commands that act on more than their callers saw](late-commands.md) | Rewinds, declarations and releases name what they saw too, and only a delivered step counts as read |
 | [Opening an older release's ledger](migration.md) | Its log is replayed by the old rules, and then converted |
 
 ## Steps and streams
@@ -39,6 +40,8 @@ that measured things are in [trials](trials).
 | Decision | Outcome |
 |---|---|
 | [Which step gets room, and when to spill](admission-and-spill.md) | Whole steps are admitted. The newest are copied to flash early |
+| [A promise whose size is unknown](promised-room.md) | A step's room grows with what its puts cost, and later steps give theirs back |
+| [Whose silence the fill timeout measures](fill-clocks.md) | The missing rank's own, on a clock that outlasts an election |
 | [Thousands of streams](many-streams.md) | Admission keeps running sums, and finished streams go dormant |
 | [Calls that fail or overlap](failed-and-concurrent-calls.md) | A failed open is withdrawn. [Attempts](attempts.md) later changed how readers are told |
 | [Calling a live producer lost](leases.md) | Only silence that the leader could have heard through counts |
@@ -80,6 +83,7 @@ that measured things are in [trials](trials).
 | [The arena and the flash tier](arena-and-flash.md) | Scattered records give an exact capacity, and every spill is read back |
 | [When to evict](eviction-debt.md) | Only when it saves time, or a put would otherwise fail |
 | [Reading a backlog back](read-back.md) | Nodes read ahead into free memory |
+| [Moving fragments that are on flash](moving-on-flash.md) | The old copy stays until the new one is synced, and the move is on disk |
 | [Finding rot](scrubbing.md) | A gentle scrubber, which runs flat out after any sign of loss |
 
 ## Faults
@@ -93,6 +97,8 @@ that measured things are in [trials](trials).
 | [Losing most of the logs](salvage.md) | Go on from the best copy, and report the doubt. Partly superseded by [reboots](reboots.md) |
 | [Rebooting every host](reboots.md) | A copy of the ledger on disk keeps the steps that are on flash |
 | [Trusting the disks](trusting-disks.md) | A disk that loses anything gets a new id, and nothing relies on a node that no disk names |
+| [Whom a salvage asks](witnesses.md) | Every node, and it goes on from the furthest state |
+| [Telling one founding from another](foundings.md) | Each has a random id, and two that meet put their streams in doubt |
 | [Lost steps](lost-steps.md) | A node writes off what it has proven lost, and the rest of the step goes on as usual |
 | [Running out of descriptors](descriptors.md) | The limit is shared out at the start |
 
@@ -102,9 +108,12 @@ that measured things are in [trials](trials).
 |---|---|
 | [Starting and stopping a cluster](starting-a-cluster.md) | Its own address, locks instead of pids, and named runs |
 | [When files may be deleted](unreleased-steps.md) | Commands ask what the data is, and refuse in doubt |
+| [One check before deleting](one-check-before-deleting.md) | What cannot be seen is a doubt, for every command alike |
+| [An arena that outlives its node, but not its job](arena-and-job.md) | A process of its own holds it for the job |
 | [Files under `put` and `get`](command-line-files.md) | `put` seals only if its files did not change |
 | [Slurm, and hosts as they are](site-limits.md) | Nodes clean up for themselves, and find their own addresses |
 | [Carrying steps to another cluster](export.md) | A Zarr store, written and read through the public client, by any number of hosts |
+| [An export carries its stream](stream-records.md) | It saves the stream's record, and an import restores that |
 | [Fortran arrays](fortran-binding.md) | Typed dummy arguments, with strides measured in Fortran |
 | [Python arrays](python-binding.md) | The buffer protocol, with no tie to NumPy's version |
 | [ADIOS2 programs](adios2-plugin.md) | A plugin that states ADIOS2's private layouts, and checks them at run time |
