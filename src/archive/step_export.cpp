@@ -105,10 +105,10 @@ Status StepExport::AwaitStamp(std::uint64_t before) {
     return Fail(Code::kNotYet, "part 0 has not checked it");
   };
   // Unlike a draft, it needs no leader. So one that was silent before is not waited for again.
-  const Status checked = context_.waits_for_stamps
-                             ? AwaitParts(std::min(kStampPatience, options_.patience), stamped,
-                                          [&] { return LastTouched(context_.folder); })
-                             : stamped();
+  Status checked = context_.waits_for_stamps
+                       ? AwaitParts(std::min(kStampPatience, options_.patience), stamped,
+                                    [&] { return LastTouched(context_.folder); })
+                       : stamped();
   context_.waits_for_stamps = checked.has_value();
   if (checked || checked.error().code == Code::kCancelled) return checked;
   return Begin().and_then([&] { return SaveShare(Part{}); });

@@ -5,6 +5,8 @@
 #include "core/steps/plans.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/views.h"
+#include "core/streams/news.h"
+#include "core/streams/portable.h"
 #include "fuzz/target.h"
 #include "wire/control_messages.h"
 #include "wire/status_json.h"
@@ -193,6 +195,31 @@ Script GiveUpAndRewind() {
           On(Declaring(2), 1)};
 }
 
+Script ImportARewoundStream() {
+  Stream record;
+  NoteGroups(record, TwoArrays());
+  record.groups.at("g").reached = 3;
+  NoteRewind(record, {0});
+  NoteLoss(record, {.first = 4});
+  const auto importing = [](Step step) {
+    return Import{ImportStep{step, step + 1, 1, {7, Timeout(1000)}, TwoArrays(), {{{1}}}}};
+  };
+  const Import stream{ImportStream{1, PortableRecord(record), {0, 1}}};
+  return {On(stream),
+          On(stream),
+          On(importing(0), 1),
+          On(Putting(0, 0), 1),
+          On(importing(1), 1),
+          RestoreReplica{},
+          On(Putting(0, 1), 1),
+          On(Import{AbortImport{0, 1}}, 1),
+          wire::Open{"s", 1, {0, {"g", 0}}},
+          On(Import{ContinueImport{1, 2}}, 1),
+          On(Import{AbortImport{1, 2}}, 1),
+          On(Import{CloseImported{3}}, 1),
+          On(Rewind{1, Token{1}}, 1)};
+}
+
 Script SpillAndRepair() {
   Declaration large = TwoArrays();
   large.arrays[0].shape[0] = 256 * kKiB;
@@ -253,9 +280,9 @@ Script PutUnderAnUnknownDigest() {
 }
 
 Corpus<Script> Scripts() {
-  return {
-      {HandOff(), GiveUpAndRewind(), SpillAndRepair(), EvictForARepair(), PutUnderAKnownDigest()},
-      {JoinWithEndlessMemory(), PutUnderAnUnknownDigest()}};
+  return {{HandOff(), GiveUpAndRewind(), ImportARewoundStream(), SpillAndRepair(),
+           EvictForARepair(), PutUnderAKnownDigest()},
+          {JoinWithEndlessMemory(), PutUnderAnUnknownDigest()}};
 }
 
 }  // namespace
