@@ -1,0 +1,78 @@
+"""Room that is kept as a precaution holds up no work that fits in memory."""
+
+from functools import partial
+from itertools import count
+
+import pytest
+
+from lab import KIB, MIB, Lab, LocalCluster, declaration, error_of, expect, filled, open_bug
+
+
+def behind_a_rank_that_ran_ahead(lab: Lab) -> LocalCluster:
+    """Two complete steps, and all other room promised to steps that are nearly empty."""
+    cluster, size = lab.up("--nodes", 5), 4 * MIB
+    client = cluster.connect()
+    with client.writer("done") as writer:
+        for step in range(2):
+            writer.put(step, filled(size), declaration(size))
+    early, declared = client.writer("s", 0), declaration(size, participants=2)
+    for step in count():
+        if error_of(partial(early.put, step, filled(64 * KIB), declared, timeout=2)):
+            break
+    return cluster
+
+
+@open_bug("promised_margin_stops_repair")
+@pytest.mark.parametrize("leaves_by", ["death", "drain"])
+def test_promised_margin_stops_repair(lab: Lab, leaves_by: str) -> None:
+    """Admission keeps enough free to rebuild what a lost node held."""
+    cluster = behind_a_rank_that_ran_ahead(lab)
+    if leaves_by == "drain":
+        expect(cluster.sluice("drain", 4, "--wait", 15).code == 0, "the drain does not end")
+        return
+    cluster.kill(4)
+    cluster.await_status(lambda status: status["nodes"][4]["state"] == "dead")
+    expect(cluster.reaches(lambda status: status["protected"], 15), "nothing is rebuilt")
+
+
+@open_bug("one_ranks_puts_suspend_step")
+def test_one_ranks_puts_suspend_step(lab: Lab) -> None:
+    """Two steps of 9 MiB fit in 82, though rank 0 makes many tiny puts and seals first."""
+    client = lab.up().connect()
+    ranks, part, values = 256, 16 * KIB, 2000
+    declared = declaration(ranks * part, participants=ranks)
+    writers = [client.writer("s", rank) for rank in range(ranks)]
+    for step in range(2):
+        for index in range(values):
+            writers[0].put(step, filled(8), declared, start=(8 * index,), seal=index == values - 1)
+        for rank in range(1, ranks):
+            put = partial(writers[rank].put, step, filled(part), declared, start=(rank * part,))
+            expect(error_of(partial(put, timeout=5)) is None, f"step {step} lost its room")
+
+
+@open_bug("early_rank_held_with_room")
+def test_early_rank_held_with_room(lab: Lab) -> None:
+    """A converter puts two admitted steps rank by rank, as it reads the ranks' files."""
+    client = lab.up("--nodes", 10).connect()
+    ranks, part = 8, 12 * MIB
+    declared = declaration(ranks * part, participants=ranks)
+    for rank in range(ranks):
+        writer = client.writer("s", rank)
+        for step in range(2):
+            put = partial(writer.put, step, filled(part), declared, start=(rank * part,))
+            expect(error_of(partial(put, timeout=10)) is None, f"rank {rank} is held at {step}")
+        writer.detach()
+
+
+@open_bug("claim_blocks_second_open_step")
+def test_claim_blocks_second_open_step(lab: Lab) -> None:
+    """Memory holds a step of each stream, and the one that a reader keeps open to compare."""
+    client = lab.up().connect()
+    large, small = 22 * MIB, 3 * MIB
+    ocean, ice = client.writer("ocean"), client.writer("ice")
+    ocean.put(0, filled(large), declaration(large))
+    client.reader("ocean", "g").release(0)
+    ice.put(0, filled(small), declaration(small))
+    with client.reader("ice", "g").next():
+        put = partial(ice.put, 1, filled(small), declaration(small), timeout=10)
+        expect(error_of(put) is None, "ice's second step waits in a nearly empty cluster")
