@@ -40,13 +40,13 @@ Declaration StepOf(std::uint32_t participants, std::uint32_t queue_limit = 0) {
 class Ranks : public testing::Test {
  protected:
   Call<void> StartPut(User& user, const User::WriterPtr& writer, Step step,
-                      const Declaration& declaration, bool seal = true, Box box = {}) {
+                      const Declaration& declaration, bool seal = true, const Box& box = {}) {
     client::PutCall put{step, client::Schema::Of(declaration).value(), {}, seal};
     if (!box.count.empty()) put.pieces = {{.array = "a", .box = box, .data = bytes_.data()}};
     return user.Start(kForever, &Session::Put, writer, put);
   }
   void Put(User& user, const User::WriterPtr& writer, Step step, const Declaration& declaration,
-           bool seal = true, Box box = {}) {
+           bool seal = true, const Box& box = {}) {
     Must(user.Wait(StartPut(user, writer, step, declaration, seal, std::move(box))));
   }
   Call<User::StepPtr> StartNext() { return consumer_.StartOpen(reader_, {}, kForever); }

@@ -4,7 +4,7 @@
 namespace sluice::sim {
 namespace {
 
-const Nodes kFounders{0, 1, 2};
+Nodes Founders() { return {0, 1, 2}; }
 
 class FoundingsTest : public Backlog {
  protected:
@@ -51,9 +51,9 @@ TEST_P(FoundingsTest, EmptyFoundersHearOutTheNodesThatJoined) {
     StartAndGrow(2);
     cluster().past = {.known = false};
     if (recorded) cluster().past.foundings = {first_};
-    Wipe(kFounders);
+    Wipe(Founders());
     for (const NodeId late : {3, 4}) machine(late).process->Pause();
-    Revive(kFounders);
+    Revive(Founders());
     world().RunFor(recorded ? 3s : 500ms);
     for (const NodeId late : {3, 4}) machine(late).process->Resume();
     world().RunFor(10s);
@@ -65,14 +65,14 @@ TEST_P(FoundingsTest, EmptyFoundersHearOutTheNodesThatJoined) {
 
 TEST_P(FoundingsTest, FoundersThatLeftAreCalledBackBeforeTheyFoundFromAnOldFile) {
   StartAndGrow(3);
-  for (const NodeId node : kFounders) {
+  for (const NodeId node : Founders()) {
     Wipe({node});
     world().RunFor(10s);
     Must(user().Wait(user().Start(User::kPatience, &client::Session::Dismiss, node, false)));
   }
   world().RunFor(10s);
   cluster().past.known = false;
-  Revive(kFounders);
+  Revive(Founders());
   world().RunFor(5s);
   for (const NodeId node : All()) EXPECT_EQ(StateOf(node).founding(), first_);
 }
@@ -115,8 +115,8 @@ TEST_P(FoundingsTest, TwoFoundingsThatMeetKeepApartAndPutTheirStreamsInDoubt) {
   user_.reset();
   const Nodes joiners{3, 4, 5, 6};
   for (const NodeId late : joiners) machine(late).process->Pause();
-  Wipe(kFounders);
-  Revive(kFounders);
+  Wipe(Founders());
+  Revive(Founders());
   NewUser();
   writer_ = user().OpenWriter("s");
   Must(Put(1));
