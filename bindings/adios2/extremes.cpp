@@ -1,7 +1,6 @@
 #include "extremes.h"
 
 #include "geometry/box.h"
-#include "patience.h"
 
 namespace sluice::adios {
 namespace {
@@ -34,7 +33,7 @@ class Scan {
  public:
   static constexpr std::size_t kMostBytes = 16 * kMiB;
 
-  Scan(const OpenStep& step, const std::vector<Variable>& variables, Timeout patience)
+  Scan(const OpenStep& step, const std::vector<Variable>& variables, const Patience& patience)
       : step_(step),
         variables_(variables),
         patience_(patience),
@@ -75,7 +74,7 @@ class Scan {
 
   const OpenStep& step_;
   const std::vector<Variable>& variables_;
-  Timeout patience_;
+  const Patience& patience_;
   std::vector<Range> ranges_;
   std::vector<Target> targets_;
   std::vector<std::size_t> owners_;
@@ -86,7 +85,7 @@ class Scan {
 
 // What was put of the array, in boxes of up to `most` elements.
 std::vector<Box> FilledBoxes(const OpenStep& step, const Variable& variable, std::uint64_t most,
-                             Timeout patience) {
+                             const Patience& patience) {
   std::vector<Box> boxes =
       geometry::Uncovered(geometry::Whole(variable.shape), HolesOf(step, variable.name, patience));
   std::erase_if(boxes, [](const Box& box) { return ElementsIn(box.count) == 0; });
@@ -106,7 +105,7 @@ std::vector<Box> FilledBoxes(const OpenStep& step, const Variable& variable, std
 
 }  // namespace
 
-std::vector<Box> HolesOf(const OpenStep& step, const std::string& array, Timeout patience) {
+std::vector<Box> HolesOf(const OpenStep& step, const std::string& array, const Patience& patience) {
   return Must(Patiently(patience, [&](Timeout each) { return step.Holes(array, each); }));
 }
 
@@ -140,7 +139,7 @@ Extremes ExtremesOf(const std::string& type, const Range& range) {
 }
 
 std::vector<Extremes> ReadExtremes(const OpenStep& step, const std::vector<Variable>& variables,
-                                   const Ranks& ranks, Timeout patience) {
+                                   const Ranks& ranks, const Patience& patience) {
   Scan scan(step, variables, patience);
   std::size_t turn = 0;
   for (std::size_t index = 0; index < variables.size(); ++index) {

@@ -5,6 +5,7 @@
 
 #include "catalog.h"
 #include "geometry/strided.h"
+#include "patience.h"
 #include "ranks.h"
 #include "sluice/client.h"
 
@@ -21,11 +22,11 @@ void Widen(Range& range, const Range& by);
 [[nodiscard]] Extremes ExtremesOf(const std::string& type, const Range& range);
 
 [[nodiscard]] std::vector<Box> HolesOf(const OpenStep& step, const std::string& array,
-                                       Timeout patience);
+                                       const Patience& patience);
 
 // Of what was put of each global variable. It is collective, and each rank reads a share.
 [[nodiscard]] std::vector<Extremes> ReadExtremes(const OpenStep& step,
                                                  const std::vector<Variable>& variables,
-                                                 const Ranks& ranks, Timeout patience);
+                                                 const Ranks& ranks, const Patience& patience);
 
 }  // namespace sluice::adios

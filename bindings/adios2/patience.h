@@ -3,24 +3,30 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
 
-#include "sluice/model.h"
+#include "sluice/client.h"
 
 namespace sluice::adios {
 
 inline constexpr Timeout kLeastPatience = std::chrono::seconds(1);
 
-// Repeats `call(timeout)` until it has a final result, or finds the cluster unavailable twice in
-// a row. Once would not do: a long wait for room may run out during an election.
+struct Patience {
+  Client client;
+  Timeout for_cluster;
+};
+
+// Repeats `call(timeout)` until it has a final result, or the cluster is away. A call that is only
+// slow ends as unavailable too, so the cluster is asked, and if it answers the call gets longer.
 template <class Call>
-auto Patiently(Timeout for_cluster, Call call) {
-  const Timeout each = std::max(for_cluster, kLeastPatience);
-  for (bool was_away = false;;) {
+auto Patiently(const Patience& patience, Call call) {
+  const Timeout for_cluster = std::max(patience.for_cluster, kLeastPatience);
+  for (Timeout each = for_cluster;;) {
     auto result = call(each);
     if (result || !IsRetryable(result.error().code)) return result;
-    const bool away = result.error().code == Code::kUnavailable;
-    if (std::exchange(was_away, away) && away) return result;
+    if (result.error().code != Code::kUnavailable) continue;
+    const Result<ClusterStatus> status = patience.client.GetStatus(for_cluster);
+    if (!status || !status->has_quorum) return result;
+    if (each < kForever / 2) each *= 2;
   }
 }
 

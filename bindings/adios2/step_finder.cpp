@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "catalog.h"
-#include "patience.h"
 
 namespace sluice::adios {
 namespace {
@@ -18,12 +17,19 @@ Timeout LeftOf(Timeout timeout, Instant began) {
 }  // namespace
 
 StepFinder::StepFinder(std::string stream, Settings settings)
-    : stream_(std::move(stream)), settings_(std::move(settings)), reader_(Connect()) {}
+    : stream_(std::move(stream)),
+      settings_(std::move(settings)),
+      patience_(Connect()),
+      reader_(OpenReader()) {}
 
-Reader StepFinder::Connect() const {
+Patience StepFinder::Connect() const {
   if (settings_.groups.size() != 1) Refuse("a reader's parameter Group must name one group");
-  const Client client = Must(Client::Connect({settings_.cluster_file, settings_.open_timeout}));
-  return Must(client.OpenReader(stream_, settings_.groups.front(), 0));
+  return {Must(Client::Connect({settings_.cluster_file, settings_.open_timeout})),
+          settings_.open_timeout};
+}
+
+Reader StepFinder::OpenReader() const {
+  return Must(patience_.client.OpenReader(stream_, settings_.groups.front(), 0));
 }
 
 Result<OpenStep> StepFinder::Next(Timeout timeout) {
@@ -65,7 +71,8 @@ Result<OpenStep> StepFinder::NextPastRewinds(Timeout timeout) {
     if (first == 0 && !has_read_) {
       reached_ = 0;
     } else if (!reached_ && !is_new) {
-      reader_ = Connect();
+      patience_ = Connect();
+      reader_ = OpenReader();
       answered_ = false;
     } else if (!reached_ || first < *reached_) {
       reached_ = first;
@@ -76,7 +83,7 @@ Result<OpenStep> StepFinder::NextPastRewinds(Timeout timeout) {
 
 Result<OpenStep> StepFinder::Ask(Timeout timeout) const {
   if (timeout != kForever) return reader_.Next(timeout);
-  return Patiently(settings_.open_timeout, [&](Timeout each) { return reader_.Next(each); });
+  return Patiently(patience_, [&](Timeout each) { return reader_.Next(each); });
 }
 
 // A rewind may be one that rank 0 has dealt with. It is not if the step is gone, or is another.

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/basics.h"
+#include "patience.h"
 #include "settings.h"
 #include "sluice/client.h"
 
@@ -20,14 +21,17 @@ class StepFinder {
   [[nodiscard]] Result<OpenStep> Next(Timeout timeout);
   // For the other ranks, while rank 0 has the step open.
   [[nodiscard]] Result<OpenStep> Open(Step step, std::uint64_t fingerprint) const;
+  [[nodiscard]] const Patience& patience() const { return patience_; }
 
  private:
-  [[nodiscard]] Reader Connect() const;
+  [[nodiscard]] Patience Connect() const;
+  [[nodiscard]] Reader OpenReader() const;
   [[nodiscard]] Result<OpenStep> NextPastRewinds(Timeout timeout);
   [[nodiscard]] Result<OpenStep> Ask(Timeout timeout) const;
 
   std::string stream_;
   Settings settings_;
+  Patience patience_;
   Reader reader_;
   // Until then, a stream that has ended may be one of an earlier run.
   std::optional<Instant> writer_due_;

@@ -46,10 +46,7 @@ void CheckWithin(const Variable& variable, const Box& box, const Dims& shape) {
 }  // namespace
 
 StepReader::StepReader(const std::string& stream, Ranks ranks, const Settings& settings)
-    : ranks_(ranks),
-      finder_(stream, settings),
-      wants_extremes_(settings.extremes),
-      patience_(settings.open_timeout) {}
+    : ranks_(ranks), finder_(stream, settings), wants_extremes_(settings.extremes) {}
 
 adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
   if (open_) Refuse("BeginStep was called inside a step");
@@ -81,7 +78,7 @@ void StepReader::ReadHeader() {
   // wanted.
   const std::vector<Variable>& variables = header_.catalog.variables;
   if (!bytes && wants_extremes_) {
-    header_.extremes = ReadExtremes(*open_, variables, ranks_, patience_);
+    header_.extremes = ReadExtremes(*open_, variables, ranks_, finder_.patience());
   }
   header_.extremes.resize(variables.size());
   blocks_.reset();
@@ -109,7 +106,7 @@ void StepReader::ReadValues() {
     if (got || got.error().code != Code::kHole || !all_put) return Must(got);
     std::erase_if(variables, [&](const Variable& variable) {
       return variable.kind == Kind::kGlobalValue && SpecOf(variable.name)->fill.empty() &&
-             !HolesOf(*open_, variable.name, patience_).empty();
+             !HolesOf(*open_, variable.name, finder_.patience()).empty();
     });
   }
 }
@@ -122,7 +119,7 @@ const ArraySpec* StepReader::SpecOf(std::string_view array) const {
 
 Status StepReader::Fetch(std::span<const Target> targets) const {
   if (targets.empty()) return {};
-  return Patiently(patience_, [&](Timeout each) { return open_->Get(targets, each); });
+  return Patiently(finder_.patience(), [&](Timeout each) { return open_->Get(targets, each); });
 }
 
 std::optional<Bytes> StepReader::ReadBytes(std::string_view array) const {
@@ -239,7 +236,7 @@ std::vector<Target> StepReader::AroundHoles(const std::vector<Target>& targets) 
       return first;
     };
     std::vector<Box> holes;
-    for (const Box& hole : HolesOf(*open_, target.array, patience_)) {
+    for (const Box& hole : HolesOf(*open_, target.array, finder_.patience())) {
       const std::optional<Box> part = geometry::Intersect(hole, target.box);
       if (!part) continue;
       const auto pattern = geometry::Strided::Of(part->count, target.strides, SizeOf(target.dtype));
@@ -261,7 +258,7 @@ void StepReader::EndStep() {
   ranks_.Barrier();
   const std::optional<OpenStep> done = std::exchange(open_, std::nullopt);
   if (ranks_.rank() > 0) return;
-  Must(Patiently(patience_, [&](Timeout each) { return done->Release(each); }));
+  Must(Patiently(finder_.patience(), [&](Timeout each) { return done->Release(each); }));
 }
 
 void StepReader::Close() {

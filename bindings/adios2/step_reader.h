@@ -61,7 +61,6 @@ class StepReader {
   Ranks ranks_;
   StepFinder finder_;
   bool wants_extremes_;
-  Timeout patience_;
 
   Step step_ = 0;
   std::optional<OpenStep> open_;

@@ -7,19 +7,21 @@
 #include "base/text.h"
 #include "extremes.h"
 #include "geometry/strided.h"
-#include "patience.h"
 
 namespace sluice::adios {
 namespace {
 
+Patience Connect(Run run, const Ranks& ranks, const Settings& settings) {
+  const Result<Client> client =
+      Client::Connect({settings.cluster_file, settings.open_timeout, {}, run.attempt});
+  MustAll(ranks, client);
+  return {*client, settings.open_timeout};
+}
+
 // It fails if another run has begun since, and returns only once all ranks have opened.
-Writer Open(const std::string& stream, Run run, const Ranks& ranks, const Settings& settings) {
-  const Result<Writer> writer =
-      Client::Connect({settings.cluster_file, settings.open_timeout, {}, run.attempt})
-          .and_then([&](const Client& client) {
-            return client.OpenWriter(stream, ranks.rank(),
-                                     std::max(settings.open_timeout, kLeastPatience));
-          });
+Writer Open(const std::string& stream, const Ranks& ranks, const Patience& patience) {
+  const Result<Writer> writer = patience.client.OpenWriter(
+      stream, ranks.rank(), std::max(patience.for_cluster, kLeastPatience));
   MustAll(ranks, writer);
   return *writer;
 }
@@ -62,7 +64,8 @@ StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings s
       ranks_(ranks),
       settings_(std::move(settings)),
       run_(BeginRun(stream_, appends, ranks_, settings_)),
-      writer_(Open(stream_, run_, ranks_, settings_)) {
+      patience_(Connect(run_, ranks_, settings_)),
+      writer_(Open(stream_, ranks_, patience_)) {
   RememberRun(stream_, settings_, run_);
 }
 
@@ -121,7 +124,7 @@ void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variab
       ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
   began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
   if (began_) EndStep(attributes);
-  Must(Patiently(settings_.open_timeout, [&](Timeout each) { return writer_.Close(each); }));
+  Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
 }
 
 void StepWriter::Send(std::vector<Attribute> attributes) {
@@ -182,7 +185,7 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
     }
     ++index;
   }
-  Must(Patiently(settings_.open_timeout, [&](Timeout each) {
+  Must(Patiently(patience_, [&](Timeout each) {
     return writer_.Put(run_.step, declaration, pieces, {.timeout = each});
   }));
 }

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "catalog.h"
+#include "patience.h"
 #include "ranks.h"
 #include "runs.h"
 #include "settings.h"
@@ -59,6 +60,7 @@ class StepWriter {
   Ranks ranks_;
   Settings settings_;
   Run run_;
+  Patience patience_;
   Writer writer_;
   bool began_ = false;  // By BeginStep, which all ranks call. A put also begins a step.
   bool has_sent_ = false;

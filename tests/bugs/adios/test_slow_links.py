@@ -3,11 +3,10 @@
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, expect, open_bug, run
+from lab import MIB, Lab, expect, run
 from lab.adios import adios
 
 
-@open_bug("adios_slow_transfer_throws")
 def test_adios_slow_transfer_throws(lab: Lab) -> None:
     """`OpenTimeoutSecs` limits the wait for a cluster that is away, and not a transfer."""
     cluster, field = lab.up("--memory", "128MiB"), np.ones(2 * MIB)
