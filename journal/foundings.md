@@ -24,6 +24,8 @@ So a stream is put in doubt only on evidence that it had a past: its first step 
 stream whose writers never return gets `not_yet`, with the cause. That is what is left of `lost_voters_hide_streams`.
 A first step of 1 is judged by what follows it, since writers that swap pairs of steps, as some in the history check do, begin so.
 
+A cluster that was stopped with nothing unreleased has no past to lose, and [says so](bugs/new_stream_called_lost.md).
+
 ## Two traps
 
 - An empty node listens to both foundings, and may hear one's leader and then get the other's ledger. It would ignore its own leader's lower

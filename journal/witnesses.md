@@ -23,5 +23,19 @@ These fell to an argument, and were not built.
 | Count only listed nodes' disks | After an upgrade from 0.1.0 every disk id is new, so no node is listed, and none ever would be. Hence `returned_at`, which a new disk does not move |
 | Wait whenever half of the domains are dead or empty | Four hosts with one long dead and one lost disk were `protected`, and must keep their steps |
 
-The last row leaves a gap. On four hosts, a dead node that has kept its vote can go on with a host of two voters while the other two are
-stopped. If that host then loses its disk in a reboot, and the returned node is over 3 s late, only rule 4 applies.
+## A death is news too
+
+At first rule 2 dropped a node as soon as it was declared dead, and rule 3 judged a cluster small by all its domains, dead or alive.
+That [voided salvages](bugs/dead_hosts_void_salvage.md) of protected clusters, and left a gap on four hosts: a dead voter could return and go on
+with a host of two voters while the other two were stopped, on that host's disk alone.
+
+Now a node stays awaited until its death is on disk, so three awaited domains cannot shrink to one behind the disks' back. A salvage
+waits for the dead only if as many disks are lost as rule 2 asked for.
+
+| Option | Verdict |
+|---|---|
+| Only stop waiting where three domains are awaited | Of five hosts, two long dead could return and go on with one of the three. Its lost disk would hide that |
+| Ask whether the dead still had votes | The ledger does not name the voters, and the log that does is gone after a reboot |
+
+A node also stops being awaited when it is removed, or dies and returns. If that happens to a node that is stopped or whose disk hangs,
+while the dead return, the remaining disk is then lost, and the returned nodes are over 3 s late, only rule 4 applies. This is by argument; no test has shown it.

@@ -9,6 +9,7 @@
 #include "io/ownership.h"
 #include "launch/machine.h"
 #include "node/replication/disk_copy.h"
+#include "wire/cluster_file.h"
 #include "wire/settings_file.h"
 
 namespace sluice {
@@ -255,6 +256,11 @@ node::Holdings NodeFolder::InspectLedger() const {
   return holdings.LedgerOnly();
 }
 
+std::filesystem::path EndedFileOf(const NodeRecord& record) {
+  return wire::FoundedFileFor(record.cluster_file)
+      .replace_extension(fmt::format(".ended-{}", record.id));
+}
+
 Status NodeFolder::Discard(NodeRecord record) const {
   record.stopped = record.discarded = true;
   record.holdings = {};
@@ -292,7 +298,10 @@ Status NodeFolder::Remove() const {
   // One that is named otherwise is a --state-dir, where such logs may be the user's own.
   const bool made = path_.filename().native().starts_with(kNodePrefix);
   return RemoveData().map([&] {
-    if (record && !Original()) ::unlink(record->founded_file.c_str());
+    if (record && !Original()) {
+      ::unlink(record->founded_file.c_str());
+      if (!record->cluster_file.empty()) ::unlink(EndedFileOf(*record).c_str());
+    }
     if (made) ::unlink(crash_file().c_str());
     for (const char* name : {"node.log", "node.1.log"}) {
       if (made || (record && record->logs_to_file)) ::unlink((path_ / name).c_str());

@@ -47,6 +47,9 @@ struct NodeRecord {
   [[nodiscard]] std::vector<DataFolder> DataFolders() const;
 };
 
+// Beside its cluster file, where a node notes that its cluster held nothing when it stopped.
+[[nodiscard]] std::filesystem::path EndedFileOf(const NodeRecord& record);
+
 class NodeFolder {
  public:
   explicit NodeFolder(std::filesystem::path path) : path_(std::move(path)) {}

@@ -314,18 +314,30 @@ class NodeProcess {
     return Meets() || IsLocalCluster(FoundedFile().parent_path());
   }
 
+  // The founding that held nothing when this node last stopped, or 0. A founding anew is in doubt
+  // unless every listed node says that of the last, since the others may have gone on.
+  [[nodiscard]] FoundingId EndedEmpty() const {
+    return OwnsClusterFile() ? 0 : wire::ReadFounding(EndedFileOf(record_), record_.cluster_id);
+  }
+  void NoteEndedEmpty(FoundingId founding) const {
+    if (OwnsClusterFile() || EndedEmpty() == founding) return;
+    std::ignore = wire::WriteFounding(EndedFileOf(record_), record_.cluster_id, founding);
+  }
+
   [[nodiscard]] node::Past RecallPast() const {
     node::Past past{
         .known = OwnsClusterFile(),
         .foundings = {record_.founding, wire::ReadFounding(FoundedFile(), record_.cluster_id)},
         .has_left = record_.has_left};
     past.foundings.erase(0);
+    past.foundings.erase(EndedEmpty());
     return past;
   }
 
   // Only the first node in the cluster file can found. That file's folder may be read-only.
   void NoteFounding(FoundingId founding) {
     const std::scoped_lock lock(record_mutex_);
+    NoteEndedEmpty(0);
     const bool first = options_.id == cluster_.Contacts().begin()->first;
     if (first && !OwnsClusterFile()) record_.founded_file = FoundedFile();
     if (std::exchange(record_.founding, founding) != founding) {
@@ -340,6 +352,10 @@ class NodeProcess {
   Status Leave(const Daemon::Ending& ending) {
     record_.removed = ending.why == Daemon::Exit::kRemoved;
     record_.has_left |= record_.removed;
+    if (ending.why == Daemon::Exit::kStopped && ending.uneventful && ending.holdings.current &&
+        !ending.holdings.Unreleased()) {
+      NoteEndedEmpty(record_.founding);
+    }
     if (ending.why == Daemon::Exit::kOrphaned || (record_.removed && !ending.needed)) {
       folder_.RemoveLedger();
       return folder_.Discard(record_);

@@ -226,7 +226,12 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   holdings.current = state.index > loaded;
   for (const Generation stored : node.store().Generations())
     holdings.Add({.newest_stored = stored});
-  return Ending{exit.get(), !emptied, std::move(holdings)};
+  const wire::NodeAddresses listed = config.cluster.Contacts();
+  const bool all_listed = std::ranges::all_of(state.nodes, [&](const core::Node& other) {
+    return other.removed || listed.contains(other.info.id);
+  });
+  const bool uneventful = all_listed && state.era_began_at == 0 && !state.may_lack_streams;
+  return Ending{exit.get(), !emptied, std::move(holdings), uneventful};
 }
 
 Result<io::EventLoop*> Daemon::AddLoop() {

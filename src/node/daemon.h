@@ -31,6 +31,8 @@ class Daemon {
     // By this node's copy of the ledger, and its store. That copy is `current` if this process has
     // heard from a leader.
     Holdings holdings;
+    // That copy has no loss to tell of, and no node that the cluster file does not list.
+    bool uneventful = false;
   };
 
   struct RunOptions {

@@ -17,9 +17,15 @@ bool IsOneOf(const StreamCommand::Action& action) {
 // In failure domains. With no parity it is still one, since the ledger outlives a node.
 std::size_t DisksThatMayBeLost(const Overview& state) { return std::max(LossesCovered(state), 1U); }
 
-// The disks list it as alive, so every salvage waits for it.
+// The disks list it as alive, so every salvage waits for it. Its death may be news to them.
 bool Awaited(const Overview& state, const Node& node) {
-  return !node.dead && !node.removed && std::max(node.joined_at, node.returned_at) <= state.on_disk;
+  if (node.removed || (node.dead && node.listed_at <= state.on_disk)) return false;
+  return std::max(node.joined_at, node.returned_at) <= state.on_disk;
+}
+
+// How many of so many awaited domains must have an entry. One is spared, if any can be.
+std::size_t DisksNeeded(const Overview& state, std::size_t awaited) {
+  return std::clamp<std::size_t>(awaited, 2, DisksThatMayBeLost(state) + 2) - 1;
 }
 
 // The last entry that so many domains have on disk, among the nodes that count.
@@ -39,23 +45,26 @@ LogIndex OnDiskIn(std::size_t domains, const Overview& state, const auto& counts
 // A node that has joined or returned is news to the disks, and a salvage hears of it only through
 // those that it awaits. So that news must outlast their losses too. Where they are too few to spare
 // any, one will do, and the salvage makes up for it: see MayHaveBeenLeftBehind.
-LogIndex OnDiskOfTheAwaited(const Overview& state, std::size_t enough) {
-  const auto awaited = [&](const Node& node) { return Awaited(state, node); };
+LogIndex OnDiskOfTheAwaited(const Overview& state) {
+  const auto awaited = [&](const Node& node) { return !node.dead && Awaited(state, node); };
   std::set<NodeId> domains;
-  for (const Node& node : state.nodes | std::views::filter(awaited)) domains.insert(node.domain);
-  if (domains.empty()) {
+  for (const Node& node : state.nodes) {
+    if (Awaited(state, node)) domains.insert(node.domain);
+  }
+  const std::size_t needed = DisksNeeded(state, domains.size());
+  if (needed == 1 && std::ranges::none_of(state.nodes, awaited)) {
     return OnDiskIn(1, state, [&](const Node& node) {
       return !node.dead && !node.removed && node.joined_at <= state.on_disk;
     });
   }
-  return OnDiskIn(std::clamp<std::size_t>(domains.size() - 1, 1, enough), state, awaited);
+  return OnDiskIn(needed, state, awaited);
 }
 
 LogIndex SafelyOnDisk(const Overview& state) {
   const std::size_t enough = DisksThatMayBeLost(state) + 1;
   const auto alive = [](const Node& node) { return !node.dead && !node.removed; };
   const LogIndex through = OnDiskIn(enough, state, alive);
-  return through == 0 ? 0 : std::min(through, OnDiskOfTheAwaited(state, enough));
+  return through == 0 ? 0 : std::min(through, OnDiskOfTheAwaited(state));
 }
 
 bool HasItsDisk(const Overview& state, NodeId node, std::uint64_t disk) {
@@ -137,19 +146,23 @@ bool OutlastLosses(const Overview& state, const std::set<NodeId>& nodes) {
 }
 
 // They would have needed most of the votes, and the dead keep that many only in a small cluster.
+// And every awaited disk that knew of their return would have to be among the lost.
 bool MayHaveBeenLeftBehind(const Overview& state, const std::map<NodeId, std::uint64_t>& disks) {
   std::set<NodeId> domains;
   std::set<NodeId> intact;
-  bool disk_lost = false;
+  std::set<NodeId> lost;
+  std::set<NodeId> awaited;  // At least, by any later state that the intact disks know nothing of.
   for (const Node& node : state.nodes) {
     if (node.removed) continue;
     const auto disk = disks.find(node.info.id);
     const bool has_it = disk != disks.end() && HasItsDisk(state, disk->first, disk->second);
     domains.insert(node.domain);
     if (has_it) intact.insert(node.domain);
-    disk_lost |= !has_it && !node.dead;
+    if (!has_it && !node.dead) lost.insert(node.domain);
+    if (!node.dead && Awaited(state, node)) awaited.insert(node.domain);
   }
-  return disk_lost && intact.size() <= 2 && domains.size() > 2 * intact.size();
+  return lost.size() >= DisksNeeded(state, awaited.size()) && intact.size() <= 2 &&
+         domains.size() > 2 * intact.size();
 }
 
 std::set<NodeId> Forgetful(const Overview& state, const std::map<NodeId, std::uint64_t>& disks) {

@@ -126,7 +126,7 @@ Status Apply(State& state, const DeclareDead& death) {
   if (node == nullptr) return Unknown(death.node);
   if (std::exchange(node->dead, true)) return {};
   ++node->times_declared_dead;
-  state.rearranged_at = state.index;
+  node->listed_at = state.rearranged_at = state.index;  // From here on it is listed as dead.
   MapChanged(state);
   return {};
 }

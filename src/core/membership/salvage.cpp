@@ -116,6 +116,7 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
   if (closed_unused && step) stream.loss->resumed_at = step;
   // Step 1 may only have overtaken step 0, so it is judged by what follows it.
   if (!state.may_lack_streams || stream.loss || stream.End() > 2 || step == 1) return;
+  if (stream.attempt > 0 && FirstDiscardedSince(stream, 0) == 0) return;  // It was begun anew.
   const Step first = std::min(step.value_or(kNotBegun), LowestStep(stream).value_or(kNotBegun));
   if (first > 0) NoteLoss(stream, {.last_epoch = stream.epoch(), .resumed_at = first});
 }

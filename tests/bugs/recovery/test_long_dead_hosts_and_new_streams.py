@@ -29,7 +29,6 @@ def put_a_step_on_flash(cluster: Nodes) -> tuple[int, bytes]:
     return evicted, steps[evicted]
 
 
-@open_bug("dead_hosts_void_salvage")
 @pytest.mark.parametrize("stand_ins", [False, True])
 def test_dead_hosts_void_salvage(lab: Lab, stand_ins: bool) -> None:
     """A protected cluster keeps its flash through a reboot that costs one disk, whoever is dead."""
@@ -46,24 +45,59 @@ def test_dead_hosts_void_salvage(lab: Lab, stand_ins: bool) -> None:
     expect(cluster.gives(step, data, wait=20), f"step {step} was on flash")
 
 
-@open_bug("new_stream_called_lost")
-@pytest.mark.parametrize("before", ["a job that released all", "a salvage with lost disks"])
-def test_new_stream_called_lost(lab: Lab, before: str) -> None:
-    """A stream that never existed before, and counts its steps from 1, has lost nothing."""
+def finish_a_job(lab: Lab) -> Nodes:
     cluster = lab.nodes(3)
     cluster.start_all()
     cluster.put(1, b"read", stream="earlier")
     cluster.release(1, stream="earlier").must()
     cluster.sluice("close", "earlier").must()
-    if before == "a job that released all":
-        cluster.kill(0, 1, 2, how=signal.SIGTERM)
-        cluster.wipe(0, 1, 2)  # As a batch system clears its hosts' scratch space.
-    else:
-        cluster.power_off(0, 1, 2)
-        for node in (1, 2):
-            shutil.rmtree(cluster.state_folder(node) / "ledger")
-    cluster.start_all()
+    cluster.await_status(lambda now: now["protected"] and not now["buffers"])
+    return cluster
 
-    cluster.put(1, b"first", stream="new")
-    first = cluster.sluice("next", "new", "--consumer", 0)
-    expect(first.code == 0, first)
+
+def stop_and_clear(cluster: Nodes, *nodes: int) -> None:
+    cluster.kill(*nodes, how=signal.SIGTERM)
+    cluster.wipe(*nodes)  # As a batch system clears its hosts' scratch space.
+
+
+def first_of_a_new_stream(cluster: Nodes) -> int:
+    for step in (1, 2):
+        cluster.put(step, b"new", stream="new")
+    return cluster.sluice("next", "new", "--consumer", 0).code
+
+
+def test_new_stream_called_lost(lab: Lab) -> None:
+    """After a job that released all, a stream that counts its steps from 1 has lost nothing."""
+    cluster = finish_a_job(lab)
+    stop_and_clear(cluster, 0, 1, 2)
+    cluster.start_all()
+    expect(first_of_a_new_stream(cluster) == 0, cluster.status())
+
+
+@pytest.mark.parametrize("then", ["the others go on", "all start again", "a step is unread"])
+def test_a_good_stop_hides_no_later_loss(lab: Lab, then: str) -> None:
+    """A node's word that nothing was left does not cover steps that came after."""
+    cluster = finish_a_job(lab)
+    if then == "the others go on":
+        stop_and_clear(cluster, 0)
+    elif then == "all start again":
+        cluster.kill(0, 1, 2, how=signal.SIGTERM)
+        cluster.start_all()
+    cluster.put(0, b"acknowledged", stream="new")
+    if then == "a step is unread":
+        stop_and_clear(cluster, 0, 1, 2)
+    else:
+        cluster.wipe(*((1, 2) if then == "the others go on" else (0, 1, 2)))
+    cluster.start_all()
+    expect(first_of_a_new_stream(cluster) == 6, "step 0 was passed over")
+
+
+@open_bug("new_stream_called_lost")
+def test_new_stream_called_lost_past_the_parity(lab: Lab) -> None:
+    """Nor has it after a salvage with more lost disks than the parity covers."""
+    cluster = finish_a_job(lab)
+    cluster.power_off(0, 1, 2)
+    for node in (1, 2):
+        shutil.rmtree(cluster.state_folder(node) / "ledger")
+    cluster.start_all()
+    expect(first_of_a_new_stream(cluster) == 0, cluster.status())

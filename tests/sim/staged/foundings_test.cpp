@@ -102,6 +102,10 @@ TEST_P(FoundingsTest, AFoundingAnewTellsReadersOfWhatWritersDoNotWriteAgain) {
   for (const Step step : {1, 0, 2}) user().Put(swapping, step);
   EXPECT_TRUE(Ok(Hear(User::OpenReader("swapped"))));
 
+  user().Administer("anew", core::Rewind{0});
+  user().Put(user().OpenWriter("anew"), 3);
+  EXPECT_TRUE(Ok(Hear(User::OpenReader("anew"))));
+
   user().Close(user().OpenWriter("finished"));
   EXPECT_TRUE(FailsWith(Hear(User::OpenReader("finished")), Code::kDataLost));
 

@@ -72,6 +72,34 @@ TEST_P(WitnessesTest, ANodeThatHasReturnedCannotVouchUntilEnoughOtherDisksKnowOf
   user().Release(open);
 }
 
+TEST_P(WitnessesTest, TheDeadCannotVouchWithOneOfThreeThatTheDisksListAsAlive) {
+  Start(5);
+  for (const NodeId node : {3, 4}) machine(node).process->Pause();
+  for (const NodeId node : {3, 4}) AwaitDeath(node, 0);
+  for (const NodeId node : {0, 1}) cluster().Kill(machine(node));
+  for (const NodeId node : {3, 4}) machine(node).process->Resume();
+  for (const NodeId node : {0, 1}) AwaitDeath(node, 2);
+  EXPECT_LT(StateOf(2).on_disk, StateOf(2).nodes[3].returned_at);
+  Revive({0});
+  EXPECT_TRUE(world().RunUntil([&] { return StateOf(2).on_disk >= StateOf(2).disk_due; }, 10s));
+}
+
+TEST_P(WitnessesTest, TwoLongDeadHostsAreNeitherAwaitedNorLostDisksBesideThreeLiving) {
+  for (const bool stand_ins : {false, true}) {
+    Start(5);
+    for (const NodeId node : {3, 4}) {
+      cluster().Kill(machine(node));
+      machine(node).disk = cluster().BlankDisk();
+      AwaitDeath(node, 0);
+    }
+    const Steps evicted = FillFlash();
+    CutPower({0, 1, 2});
+    machine(2).disk = cluster().BlankDisk();
+    Revive(stand_ins ? All() : Nodes{0, 1, 2});
+    ExpectKept(evicted);
+  }
+}
+
 TEST_P(WitnessesTest, ALongDeadVoterIsNeitherAwaitedNorALostDisk) {
   for (const bool stand_in : {false, true}) {
     Start(5);

@@ -59,6 +59,21 @@ TEST(Absence, OfOneDomainOfFiveGivesNoTwoAMajorityIfTwoMayBeLost) {
 }
 
 TEST(Absence, OfAVoterThroughCompactionsDoesNotKeepItFromTheLog) {
+  for (Duration pause = 300ms; pause <= 2s; pause += 170ms) {
+    Group group(3, 0);
+    group.load = {.propose_percent = 50, .entry_bytes = 16 * kKiB, .feed = false};
+    group.Found();
+    ASSERT_TRUE(group.Settle(3));
+    group.network.cuts = {{0, 1}, {1, 0}};
+    group.Run(pause);
+    group.network.cuts = {};
+    group.Run(1500ms);
+    group.Kill(2);
+    EXPECT_TRUE(group.RunUntilCommit(2s)) << "after " << pause / 1ms << " ms";
+  }
+}
+
+TEST(Absence, OfAVoterThatAlsoMissesItsSnapshotDoesNotKeepItFromTheLog) {
   Group group(3, 0);
   group.load = {.propose_percent = 50, .entry_bytes = 16 * kKiB, .feed = false};
   group.Found();
