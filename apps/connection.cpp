@@ -1,13 +1,32 @@
 #include "connection.h"
 
 #include <cstdlib>
+#include <mutex>
+#include <thread>
 
+#include "client/tries.h"
+#include "io/threads.h"
 #include "launch/interrupt.h"
 
 namespace sluice::cli {
 namespace {
 
 constexpr Timeout kLeastPatience = 2s;
+
+// A clock that stands still while the process is suspended. Its first use starts it.
+Instant AwakeNow() {
+  static std::mutex mutex;
+  static client::Suspensions suspensions(std::chrono::steady_clock::now());
+  static const Status ticking = io::Thread::StartDetached([] {
+    for (;; std::this_thread::sleep_for(200ms)) {
+      const std::scoped_lock lock(mutex);
+      suspensions.Tick(std::chrono::steady_clock::now());
+    }
+  });
+  const std::scoped_lock lock(mutex);
+  const Instant now = std::chrono::steady_clock::now();
+  return ticking ? now - suspensions.Total(now) : now;
+}
 
 }  // namespace
 
@@ -40,7 +59,7 @@ std::string Connection::cluster_file() const { return FindClusterFile(cluster_fi
 
 ClientOptions Connection::Start() {
   launch::CatchInterrupts();
-  start_ = std::chrono::steady_clock::now();
+  start_ = AwakeNow();
   return {.cluster_file = cluster_file(),
           .connect_timeout = Patience(),
           .interrupted = launch::Interrupted,
@@ -49,7 +68,7 @@ ClientOptions Connection::Start() {
 
 Timeout Connection::Remaining(std::uint64_t bytes) const {
   constexpr std::uint64_t kSlowBytesPerMillisecond = 100'000;
-  const auto elapsed = duration_cast<Timeout>(std::chrono::steady_clock::now() - start_);
+  const auto elapsed = duration_cast<Timeout>(AwakeNow() - start_);
   return std::max<Timeout>(wait_ - elapsed, 300ms) + Timeout(bytes / kSlowBytesPerMillisecond);
 }
 

@@ -12,4 +12,5 @@ doubt.
 
 **Tests.** `test_down_state_dir_never_asks`.
 
-**Cost.** `down` on a stopped cluster spends a second on trying to reach it.
+**Cost.** `down` on a stopped cluster spends a second on trying to reach it, and four more before it refuses over a doubt. On a busy
+host one second was too little for a running cluster to be heard, and `down` refused although no step was left.

@@ -6,8 +6,9 @@
 
 **Cause.** The loop of retries went by the clock.
 
-**Fix.** It adds up its planned pauses and its attempts, and caps an attempt whose length is bounded.
+**Fix.** It adds up its planned pauses and its attempts, and caps an attempt whose length is bounded. The data commands measure what is
+left of `--wait` by a clock that a thread ticks, and that leaves out gaps of 2 s or more, as the client's does.
 
-**Tests.** `test_wait_counts_suspension`.
+**Tests.** `test_wait_counts_suspension`, `test_a_data_command_leaves_out_a_suspension`.
 
-**Cost.** None. The data commands still take a suspension off the time left for their later calls.
+**Cost.** One more thread in each command that connects.

@@ -10,6 +10,30 @@
 #include "node/arena_file.h"
 
 namespace sluice::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A node reaches a held arena by the holder's process id, so both must have the same ids. Takes
+// nothing until a running node shows that.
+Result<node::HeldArena> HoldArenaFor(const NodeRecord& record) {
+  const NodeFolder memory(record.memory_folder);
+  if (!memory.IsClaimed()) return node::HeldArena();
+  if (const auto pid = memory.Pid()) {
+    std::error_code ended;
+    const bool same =
+        fs::equivalent("/proc/self/ns/pid", fmt::format("/proc/{}/ns/pid", *pid), ended);
+    if (same) return node::HoldArena(record.memory_folder);
+    if (ended || memory.Pid() != pid) return node::HeldArena();
+  }
+  if (!memory.IsClaimed()) return node::HeldArena();
+  return Fail(Code::kConflict,
+              "node {} runs in another PID namespace, and could not find its arena again: start "
+              "this command in the node's container",
+              record.id);
+}
+
+}  // namespace
 
 Status DiscardOnExit(const std::filesystem::path& shared_folder, const std::string& run,
                      NodeId node) {
@@ -26,12 +50,13 @@ Status DiscardOnExit(const std::filesystem::path& shared_folder, const std::stri
     record = std::move(*read);
     return {};
   };
-  io::Descriptor arena;
+  node::HeldArena holding;
   for (; !Interrupted(); std::this_thread::sleep_for(200ms)) {
-    if (node::IsArenaOf(record.memory_folder, arena)) continue;
-    auto held = recall().and_then([&] { return node::HoldArena(record.memory_folder); });
+    if (node::IsArenaOf(record.memory_folder, holding.arena)) continue;
+    holding = {};
+    auto held = recall().and_then([&] { return HoldArenaFor(record); });
     if (!held) return Fail(held.error());
-    arena = std::move(*held);
+    holding = std::move(*held);
   }
   if (Status here = recall(); !here || record.memory_folder.empty()) return here;
   const auto end_node = [&] {

@@ -2,10 +2,17 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <atomic>
 #include <mutex>
+#include <set>
+#include <thread>
+#include <tuple>
 
 #include "base/text.h"
+#include "io/threads.h"
 #include "launch/data_folder.h"
+#include "launch/safeguard.h"
 #include "launch/turn.h"
 #include "node/daemon.h"
 
@@ -14,14 +21,29 @@ namespace {
 
 namespace fs = std::filesystem;
 
+using StepNames = std::set<std::tuple<std::string, Step, std::uint32_t>>;
+
+// The unreleased steps that are on flash, or if `among` is given, those of it that are left.
+StepNames StepsOnFlash(const ClusterStatus& status, const std::optional<StepNames>& among) {
+  StepNames steps;
+  for (const BufferStatus& step : status.buffers) {
+    if (step.missing_count == 0 && step.lagging.empty()) continue;
+    StepNames::value_type name{step.stream, step.step, step.attempt};
+    if (among ? among->contains(name) : step.flash_bytes > 0) steps.insert(std::move(name));
+  }
+  return steps;
+}
+
 class FlashFolder final : public io::Directory {
  public:
   using Real = std::shared_ptr<Directory>;
 
-  FlashFolder(fs::path path, RenameFlash rename)
-      : path_(std::move(path)), rename_(std::move(rename)) {}
+  FlashFolder(fs::path path, std::optional<AwaitedFlash> awaited, RenameFlash rename)
+      : path_(std::move(path)), awaited_(std::move(awaited)), rename_(std::move(rename)) {}
+  ~FlashFolder() override { settled_ = true; }
 
   Result<std::vector<File>> List() override {
+    if (Status watched = StartWatching(); !watched) return Fail(watched.error());
     return Open().and_then([](const Real& real) { return real->List(); });
   }
   Status Write(const std::string& name, ByteView contents) override {
@@ -60,11 +82,47 @@ class FlashFolder final : public io::Directory {
     if (!turn) return Fail(turn.error());
     return node::Daemon::OpenFlash(path_).map([&](std::unique_ptr<Directory> opened) {
       turn_ = std::move(*turn);
+      settled_ = true;
       return real_ = std::move(opened);
     });
   }
 
  private:
+  // Not before the store's first call, since until then the node writes its record with no lock.
+  Status StartWatching() {
+    const std::scoped_lock lock(mutex_);
+    if (!awaited_) return {};
+    return io::Thread::Start([this, awaited = *awaited_] { Watch(awaited); })
+        .map([&](io::Thread thread) {
+          watcher_ = std::move(thread);
+          awaited_.reset();
+        });
+  }
+
+  // Steps that reach the other nodes' flash after the first answer cannot be in the missing folder.
+  void Watch(const AwaitedFlash& awaited) {
+    const auto settled = [this] { return settled_.load(); };
+    const Instant began = std::chrono::steady_clock::now();
+    std::optional<StepNames> needing;
+    while (!settled()) {
+      const auto status =
+          AskCluster(awaited.cluster_file, awaited.cluster_id, kAskPatiently, settled);
+      if (status && status->has_quorum) needing = StepsOnFlash(*status, needing);
+      if (needing && needing->empty() && Replace(awaited.replace)) return;
+      const Instant now = std::chrono::steady_clock::now();
+      const Instant next = now + std::clamp<Duration>((now - began) / 10, 500ms, 30s);
+      while (!settled() && std::chrono::steady_clock::now() < next) {
+        std::this_thread::sleep_for(100ms);
+      }
+    }
+  }
+
+  Status Replace(const RenameFlash& replace) {
+    const std::scoped_lock lock(mutex_);
+    if (settled_ || DataFolder{path_}.Exists()) return {};
+    return replace().map([&](fs::path path) { path_ = std::move(path); });
+  }
+
   // A write creates a deleted folder again, and the turn was the old one's.
   void KeepTurn() {
     const std::scoped_lock lock(mutex_);
@@ -84,16 +142,20 @@ class FlashFolder final : public io::Directory {
 
   std::mutex mutex_;
   fs::path path_;
+  std::optional<AwaitedFlash> awaited_;
   RenameFlash rename_;
   io::Descriptor turn_;  // Shows `sluice clean` that the folder is in use.
   Real real_;
+  std::atomic<bool> settled_ = false;  // It has been opened, or the node is ending.
+  io::Thread watcher_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<io::Directory>> OpenFlashFolder(fs::path path, bool awaited,
+Result<std::unique_ptr<io::Directory>> OpenFlashFolder(fs::path path,
+                                                       const std::optional<AwaitedFlash>& awaited,
                                                        RenameFlash rename) {
-  auto folder = std::make_unique<FlashFolder>(std::move(path), std::move(rename));
+  auto folder = std::make_unique<FlashFolder>(std::move(path), awaited, std::move(rename));
   if (awaited) return folder;
   if (const auto opened = folder->Open(); !opened) return Fail(opened.error());
   return folder;

@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "io/directory.h"
 
@@ -12,10 +14,17 @@ namespace sluice::launch {
 // Creates a folder under another name, and returns it once that is in the node's record.
 using RenameFlash = std::function<Result<std::filesystem::path>()>;
 
+// Whom to ask whether a missing folder still matters, and how to make another once it does not.
+struct AwaitedFlash {
+  std::filesystem::path cluster_file;
+  std::string cluster_id;
+  RenameFlash replace;
+};
+
 // If it is `awaited`, nothing is created: every call fails, which proves no file lost, until the
-// folder is back. `rename` is for when it has been deleted, and another user has taken its name.
-[[nodiscard]] Result<std::unique_ptr<io::Directory>> OpenFlashFolder(std::filesystem::path path,
-                                                                     bool awaited,
-                                                                     RenameFlash rename);
+// folder is back, or every step that was on any node's flash is released. `rename` is for when it
+// has been deleted, and another user has taken its name.
+[[nodiscard]] Result<std::unique_ptr<io::Directory>> OpenFlashFolder(
+    std::filesystem::path path, const std::optional<AwaitedFlash>& awaited, RenameFlash rename);
 
 }  // namespace sluice::launch

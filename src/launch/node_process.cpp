@@ -258,9 +258,29 @@ class NodeProcess {
         return fs::path(record_.flash_folder);
       });
     };
+    std::optional<AwaitedFlash> awaited;
+    if (awaits_flash_) {
+      awaited = {fs::absolute(Meets() ? options_.shared_dir : options_.cluster_file),
+                 record_.cluster_id, [this, parent] { return ReplaceFlash(parent); }};
+    }
     return (awaits_flash_ ? Status() : Reserve(parent, DataKind::kFlash, record_.flash_folder))
-        .and_then([&] { return OpenFlashFolder(record_.flash_folder, awaits_flash_, rename); })
+        .and_then([&] { return OpenFlashFolder(record_.flash_folder, awaited, rename); })
         .map([&](std::unique_ptr<io::Directory> flash) { daemon_->UseFlash(std::move(flash)); });
+  }
+
+  // Under its old name, the old folder would pass for this one if it were mounted over it. After a
+  // failure the record still names the old one, which may yet come back into use.
+  Result<fs::path> ReplaceFlash(const fs::path& parent) {
+    const std::scoped_lock lock(record_mutex_);
+    const fs::path path = DataFolder::Renamed(parent / fs::path(record_.flash_folder).filename());
+    NodeRecord next = record_;
+    next.flash_folder = path;
+    const Status made =
+        CreateFolders(parent).and_then([&] { return CreatePrivateFolder(path); }).and_then([&] {
+          return folder_.Write(next);
+        });
+    if (!made) ::rmdir(path.c_str());
+    return made.map([&] { return fs::path(record_.flash_folder = path); });
   }
 
   // Records a data folder before creating it, so that no crash can hide it from `sluice down`.

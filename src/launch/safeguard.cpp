@@ -21,7 +21,7 @@ bool NamesCluster(const fs::path& cluster_file, std::string_view cluster_id) {
   return cluster && cluster->credentials.cluster_id == cluster_id;
 }
 
-std::optional<ClusterStatus> Ask(const Stake& stake) {
+std::optional<ClusterStatus> Ask(const Stake& stake, Timeout patience) {
   std::vector<fs::path> files{stake.cluster_file, stake.folder / kClusterFileName};
   for (const NodeFolder& node : stake.nodes) {
     const NodeRecord record = RecordOf(node);
@@ -32,8 +32,7 @@ std::optional<ClusterStatus> Ask(const Stake& stake) {
   const auto file = std::ranges::find_if(
       files, [&](const fs::path& path) { return NamesCluster(path, stake.cluster_id); });
   if (file == files.end()) return std::nullopt;
-  const bool files_cannot_clear = stake.refilled || (stake.nodes.empty() && stake.data.empty());
-  return AskCluster(*file, stake.cluster_id, files_cannot_clear ? kAskPatiently : 1s);
+  return AskCluster(*file, stake.cluster_id, patience);
 }
 
 // Every step needs each node that is a member, if only for its copy of the ledger: a salvage keeps
@@ -89,6 +88,9 @@ bool IsAmongFounders(const NodeFolder& node, const NodeRecord& record) {
 std::string DoubtAbout(const NodeFolder& node, bool runs, const Holdings& known) {
   const NodeRecord record = RecordOf(node);
   if (record.memory_folder.empty() || record.discarded || !node.IsHere()) return {};
+  if (!record.stopped && node::MayHideArena(record.memory_folder)) {
+    return fmt::format("the memory of node {} is another user's, or out of reach", record.id);
+  }
   if (runs && node::ArenaBytes(record.memory_folder).value_or(0) == 0) {
     return fmt::format("node {} runs, and its memory cannot be read", record.id);
   }
@@ -129,10 +131,16 @@ Verdict Examine(const Stake& stake) {
   if (!stake.key && stake.data.empty() && std::ranges::all_of(stake.nodes, &NodeFolder::IsSpent)) {
     return {.certain = true};
   }
-  const std::optional<ClusterStatus> status = Ask(stake);
+  const bool files_cannot_clear = stake.refilled || (stake.nodes.empty() && stake.data.empty());
+  std::optional<ClusterStatus> status = Ask(stake, files_cannot_clear ? kAskPatiently : 1s);
   if (status && status->has_quorum) return {StepsThatNeed(stake, *status), true, true};
   // Without a quorum the answer may come from a node that has just started, and knows nothing.
   Holdings at_risk = ExamineFiles(stake).at_risk;
+  // Only the cluster can lift a doubt, and a busy one may need longer to be heard.
+  if (!files_cannot_clear && !at_risk.doubt.empty()) {
+    if (auto later = Ask(stake, kAskPatiently)) status = std::move(later);
+    if (status && status->has_quorum) return {StepsThatNeed(stake, *status), true, true};
+  }
   if (status && at_risk.step_count == 0) {
     Holdings named = Holdings::Of(*status);
     if (named.Unreleased()) at_risk = std::move(named);
@@ -162,10 +170,12 @@ Verdict ExamineFiles(const Stake& stake) {
 }
 
 std::optional<ClusterStatus> AskCluster(const fs::path& cluster_file, std::string_view cluster_id,
-                                        Timeout patience) {
+                                        Timeout patience, std::function<bool()> interrupted) {
   if (!NamesCluster(cluster_file, cluster_id)) return std::nullopt;
   auto status =
-      Client::Connect({.cluster_file = cluster_file, .connect_timeout = patience})
+      Client::Connect({.cluster_file = cluster_file,
+                       .connect_timeout = patience,
+                       .interrupted = std::move(interrupted)})
           .and_then([&](const Client& client) { return client.GetStatus(patience + 2s); });
   // The client follows the file, which a new run may have replaced meanwhile.
   if (!status || !NamesCluster(cluster_file, cluster_id)) return std::nullopt;

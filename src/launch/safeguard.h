@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -50,7 +51,7 @@ inline constexpr Timeout kAskPatiently = std::chrono::seconds(4);
 
 // What a cluster says of itself, if any of its nodes answers within `patience`.
 [[nodiscard]] std::optional<ClusterStatus> AskCluster(const std::filesystem::path& cluster_file,
-                                                      std::string_view cluster_id,
-                                                      Timeout patience);
+                                                      std::string_view cluster_id, Timeout patience,
+                                                      std::function<bool()> interrupted = {});
 
 }  // namespace sluice::launch

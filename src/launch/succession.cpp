@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "launch/machine.h"
+#include "node/arena_file.h"
 
 namespace sluice::launch {
 namespace {
@@ -188,16 +189,44 @@ class Succession {
     return moved.Exists();
   }
 
-  Status FindRecorded() {
-    Follow(record_.memory_folder, options_.MemoryPlace());
-    if (Follow(record_.flash_folder, options_.FlashPlace(folder_))) return {};
-    // Beside the record it was deleted. Anywhere else its device may only be unmounted.
-    if (record_.discarded || fs::path(record_.flash_folder).parent_path() == record_.home)
-      return {};
+  [[nodiscard]] Stake FolderStake() const {
     Stake stake = OwnStake();
     stake.nodes = {folder_};
-    heir_.awaits_flash = Careful() && Examine(stake).at_risk.Unreleased();
-    if (heir_.awaits_flash) return {};
+    return stake;
+  }
+
+  Status FindRecorded() {
+    Follow(record_.memory_folder, options_.MemoryPlace());
+    if (!Careful() || record_.discarded || !node::MayHideArena(record_.memory_folder)) {
+      return FindRecordedFlash();
+    }
+    return CheckMayStartWithout(
+               FolderStake(),
+               fmt::format("node {} has its memory in {}, which is another user's or out of reach",
+                           options_.id, Quoted(record_.memory_folder)),
+               "give that folder to this user with `chown -R`")
+        .and_then([&] { return FindRecordedFlash(); });
+  }
+
+  // Whether the other nodes' folders lie beside this one, and have flash enough to rebuild its own.
+  [[nodiscard]] bool PeersCoverFlash() const {
+    const std::vector<NodeFolder> nodes = NodeFolder::FindAll(folder_.ClusterFolder(options_.id));
+    const auto lacking = std::ranges::count_if(nodes, [](const NodeFolder& node) {
+      const NodeRecord record = node.Read().value_or(NodeRecord{});
+      return !record.removed && !record.flash_folder.empty() &&
+             fs::path(record.flash_folder).parent_path() == record.home &&
+             !DataFolder{record.flash_folder}.Exists();
+    });
+    return cluster_ && nodes.size() > 1 && lacking <= cluster_->policy.parity;
+  }
+
+  // It may have been moved, or its device may only be unmounted.
+  Status FindRecordedFlash() {
+    if (Follow(record_.flash_folder, options_.FlashPlace(folder_)) || record_.discarded) return {};
+    const bool beside_record = fs::path(record_.flash_folder).parent_path() == record_.home;
+    if (beside_record && PeersCoverFlash()) return {};
+    heir_.awaits_flash = Careful() && Examine(FolderStake()).at_risk.Unreleased();
+    if (heir_.awaits_flash || beside_record) return {};
     // Under its old name, the old folder would pass for this one if it were mounted over it.
     record_.flash_folder = DataFolder::Renamed(options_.FlashPlace(folder_) /
                                                fs::path(record_.flash_folder).filename());

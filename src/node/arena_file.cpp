@@ -1,8 +1,10 @@
 #include "node/arena_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
+#include "base/text.h"
 #include "io/ownership.h"
 #include "wire/settings_file.h"
 
@@ -15,6 +17,18 @@ fs::path PathOf(const io::Descriptor& held) {
   return fmt::format("/proc/{}/fd/{}", ::getpid(), held.get());
 }
 
+fs::path LockIn(const fs::path& memory_folder) { return memory_folder / "holder.lock"; }
+
+// For an arena whose link leads nowhere.
+Result<std::uint64_t> NoneUnlessHeld(const fs::path& memory_folder) {
+  const io::Descriptor lock(::open(LockIn(memory_folder).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock || ::flock(lock.get(), LOCK_SH | LOCK_NB) == 0) return 0;
+  return Fail(Code::kConflict,
+              "the arena in {} is held by a `sluice discard-on-exit` that cannot be seen from "
+              "here: use the PID namespace that it runs in",
+              Quoted(memory_folder.native()));
+}
+
 }  // namespace
 
 fs::path ArenaIn(const fs::path& memory_folder) { return memory_folder / "arena"; }
@@ -25,10 +39,11 @@ Result<std::uint64_t> ArenaBytes(const fs::path& memory_folder) {
   std::error_code error;
   if (const fs::path holder = fs::read_symlink(arena, error); !error) {
     // The holder's id may have gone to another process since.
-    if (!io::IsOwn(holder.parent_path())) return 0;
+    if (!io::IsOwn(holder.parent_path())) return NoneUnlessHeld(memory_folder);
     const std::string held = fs::read_symlink(holder, error);
     const std::string own = ArenaIn(memory_folder.filename()).native() + " (deleted)";
-    if (!error && !held.ends_with(own)) return 0;
+    if (!error && !held.ends_with(own)) return NoneUnlessHeld(memory_folder);
+    if (error == std::errc::no_such_file_or_directory) return NoneUnlessHeld(memory_folder);
   }
   const std::uint64_t bytes = fs::file_size(arena, error);
   if (!error) return bytes;
@@ -36,17 +51,27 @@ Result<std::uint64_t> ArenaBytes(const fs::path& memory_folder) {
   return Fail(wire::FileError("read", arena, error.value()));
 }
 
-Result<io::Descriptor> HoldArena(const fs::path& memory_folder) {
-  if (ArenaBytes(memory_folder).value_or(0) == 0) return io::Descriptor();
+bool MayHideArena(const fs::path& memory_folder) {
+  if (memory_folder.empty() || io::IsOwn(memory_folder)) return false;
+  std::error_code unreadable;
+  return fs::symlink_status(ArenaIn(memory_folder), unreadable).type() != fs::file_type::not_found;
+}
+
+Result<HeldArena> HoldArena(const fs::path& memory_folder) {
+  if (ArenaBytes(memory_folder).value_or(0) == 0) return HeldArena();
   const fs::path arena = ArenaIn(memory_folder);
-  io::Descriptor held(::open(arena.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
-  if (!held) return held;
+  HeldArena held{io::Descriptor(::open(arena.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC)), {}};
+  if (!held.arena) return held;
+  held.lock = io::Descriptor(
+      ::open(LockIn(memory_folder).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   const fs::path link = memory_folder / "arena.link";
-  ::unlink(link.c_str());
-  const bool linked = ::symlink(PathOf(held).c_str(), link.c_str()) == 0 &&
-                      ::rename(link.c_str(), arena.c_str()) == 0;
-  if (linked) return held;
-  if (errno == ENOENT) return io::Descriptor();
+  if (held.lock && ::flock(held.lock.get(), LOCK_EX | LOCK_NB) == 0) {
+    ::unlink(link.c_str());
+    const bool linked = ::symlink(PathOf(held.arena).c_str(), link.c_str()) == 0 &&
+                        ::rename(link.c_str(), arena.c_str()) == 0;
+    if (linked) return held;
+  }
+  if (errno == ENOENT || errno == EWOULDBLOCK) return HeldArena();
   return Fail(wire::FileError("replace", arena, errno));
 }
 

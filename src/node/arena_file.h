@@ -16,9 +16,17 @@ namespace sluice::node {
 // 0 if there is none, or its holder has ended. Fails if that cannot be told.
 [[nodiscard]] Result<std::uint64_t> ArenaBytes(const std::filesystem::path& memory_folder);
 
+// Whether a folder that is not this user's, or cannot be reached, may have an arena in it.
+[[nodiscard]] bool MayHideArena(const std::filesystem::path& memory_folder);
+
+struct HeldArena {
+  io::Descriptor arena;
+  io::Descriptor lock;  // Shows that the holder lives, also where its process cannot be seen.
+};
+
 // Makes the arena last only while the result, or the node, has it open. Empty if there is no arena
 // to be taken yet.
-[[nodiscard]] Result<io::Descriptor> HoldArena(const std::filesystem::path& memory_folder);
+[[nodiscard]] Result<HeldArena> HoldArena(const std::filesystem::path& memory_folder);
 // False once the node has deleted it.
 [[nodiscard]] bool IsArenaOf(const std::filesystem::path& memory_folder,
                              const io::Descriptor& held);

@@ -5,12 +5,11 @@ import shutil
 import signal
 from pathlib import Path
 
-from operating import Process, SharedFolder, give_away, gives_all, spill, stop
+from operating import Process, SharedFolder, give_away, gives_all, refuses, spill, stop
 
-from lab import MIB, SLUICE, Lab, expect, open_bug, run, wait_until
+from lab import MIB, SLUICE, Lab, eventually, expect, run, wait_until
 
 
-@open_bug("changed_owner_starts_empty")
 def test_changed_owner_starts_empty(lab: Lab) -> None:
     """The cluster's folder has passed to a new owner, who did not think of /dev/shm."""
     cluster = lab.up()
@@ -27,7 +26,15 @@ def test_changed_owner_starts_empty(lab: Lab) -> None:
     expect(cluster.gives(0, data), "the nodes took another user's memory for none")
 
 
-@open_bug("purged_flash_never_used_again")
+def test_down_doubts_memory_that_is_another_users(lab: Lab) -> None:
+    """The nodes were killed, so their copies on disk need not name the step."""
+    cluster = lab.up()
+    cluster.put(0, b"kept")
+    for node in cluster.kill():
+        give_away(Path(node["data_dirs"][0]))
+    expect(cluster.sluice("down", "--dir", cluster.folder).code == 1, "it took them for empty")
+
+
 def test_purged_flash_never_used_again(lab: Lab) -> None:
     """A cleaner removes the empty flash folders of a stopped cluster with one step in memory."""
     scratch = lab.folder / "scratch"
@@ -43,7 +50,19 @@ def test_purged_flash_never_used_again(lab: Lab) -> None:
         expect(put.code == 0, put)
 
 
-@open_bug("flash_moved_out_called_lost")
+def test_purged_flash_is_replaced_once_its_steps_are_released(lab: Lab) -> None:
+    scratch = lab.folder / "scratch"
+    cluster = lab.up("--flash", "200MiB", "--flash-dir", scratch)
+    spill(cluster)
+    cluster.kill(how=signal.SIGTERM)
+    shutil.rmtree(scratch)
+    cluster.up()
+    expect(not eventually(scratch.exists, 3), "it was given up while steps needed it")
+    for step in cluster.steps():
+        cluster.release(step).must()
+    expect(eventually(lambda: len(list(scratch.glob("*"))) == 3), "it is awaited for ever")
+
+
 def test_flash_moved_out_called_lost(lab: Lab) -> None:
     """Flash is moved from the nodes' folders to a device, and the first `up` forgets to say so."""
     cluster = lab.up("--flash", "200MiB")
@@ -57,7 +76,6 @@ def test_flash_moved_out_called_lost(lab: Lab) -> None:
     expect(moved.code == 0 and gives_all(cluster, steps), moved)
 
 
-@open_bug("holder_in_container_loses_arena")
 def test_holder_in_container_loses_arena(lab: Lab) -> None:
     """`discard-on-exit` has process ids of its own, as a job step in a container may."""
     cluster = SharedFolder(lab)
@@ -72,6 +90,20 @@ def test_holder_in_container_loses_arena(lab: Lab) -> None:
     stop(nodes)
     cluster.start()
     expect(cluster.gives(0, data), "the nodes came back empty while their job still ran")
+
+
+def test_a_node_in_a_container_leaves_a_held_arena_alone(lab: Lab) -> None:
+    """It is started again where the holder's process cannot be seen."""
+    cluster = SharedFolder(lab)
+    place = ["--dir", cluster.folder, "--run", "1", "--id", 0]
+    holder = lab.spawn(SLUICE, "discard-on-exit", *place)
+    nodes = cluster.start()
+    arena = Path(cluster.status()["nodes"][0]["data_dirs"][0]) / "arena"
+    await_hold_or_refusal(holder, arena)
+    stop(nodes[:1])
+    container = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    node = lab.spawn(*container, SLUICE, "node", *place, "--nodes", 3, "--interface", "127.0.0.1")
+    expect(refuses(node) and arena.is_symlink(), "it started with an empty arena")
 
 
 def await_hold_or_refusal(holder: Process, arena: Path) -> None:

@@ -20,7 +20,6 @@ from lab import (
     LocalCluster,
     Nodes,
     Outcome,
-    eventually,
     expect,
     open_bug,
     run,
@@ -28,9 +27,11 @@ from lab import (
 )
 
 
-def add_node(cluster: Nodes) -> int:
+def add_onlooker(cluster: Nodes) -> int:
+    """Returns a node that has no vote, and no part of the steps that were put before."""
     cluster.start(3)
-    cluster.await_protected(4)
+    status = cluster.await_protected(4)
+    assert not status["nodes"][3]["voter"]
     return 3
 
 
@@ -59,10 +60,10 @@ def test_partial_down_voids_salvage(lab: Lab, how: str) -> None:
 
 
 def test_down_on_a_lone_folder_after_a_power_cut(lab: Lab) -> None:
-    """Its copy of the ledger may be from its joining, also after a restart that found nobody."""
+    """Its copy of the ledger is from its joining, also after a restart that found nobody."""
     cluster = lab.nodes(3, "--host", "one")
     cluster.start_all()
-    node = add_node(cluster)
+    node = add_onlooker(cluster)
     cluster.power_off(*range(4))
     down = ["down", "--dir", cluster.state_folder(node)]
     expect(cluster.sluice(*down).code == 1, "it took an old copy for proof")
@@ -94,7 +95,7 @@ def test_down_state_dir_never_asks(lab: Lab) -> None:
     """Also k45_down_refuses_falsely. The node's record leads to its cluster."""
     cluster = lab.nodes(3, "--host", "one")
     cluster.start_all()
-    node = add_node(cluster)
+    node = add_onlooker(cluster)
     cluster.put(0, os.urandom(8 * MIB))
     shutil.rmtree(cluster.memory_folder(node))  # As RemoveIPC does.
     down = ["env", "-u", "SLUICE_CLUSTER", SLUICE, "down", "--dir", cluster.state_folder(node)]
@@ -102,7 +103,8 @@ def test_down_state_dir_never_asks(lab: Lab) -> None:
     expect(refusal.code == 1 and node in cluster.running(), refusal)
     cluster.kill(node)
     cluster.release(0).must()
-    expect(eventually(lambda: run(*down).code == 0), "it refuses although no step is left")
+    done = run(*down)
+    expect(done.code == 0, done)
 
 
 def down_with_a_late_put(lab: Lab, cluster: Cluster) -> Outcome:

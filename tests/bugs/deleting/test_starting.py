@@ -1,9 +1,11 @@
 """A node that cannot find its data does not take that for proof that there is none."""
 
 import json
+import os
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import numpy as np
 from operating import Process, SharedFolder, gives_all, log_in, refuses, spill, stop, unmounted
@@ -185,6 +187,24 @@ def test_wait_counts_suspension(lab: Lab) -> None:
     time.sleep(8.5)
     early.send_signal(signal.SIGCONT)
     expect(not eventually(lambda: early.poll() is not None, 1), "it gave up at once")
+
+
+def test_a_data_command_leaves_out_a_suspension(lab: Lab) -> None:
+    """`get` is suspended while it connects, and then still has time to wait for its step."""
+    cluster = lab.up()
+    nodes = [node["pid"] for node in cluster.status()["nodes"]]
+    for pid in nodes:
+        os.kill(pid, signal.SIGSTOP)
+    words = ["get", "s", 0, "--consumer", 0, "--cluster", cluster.file, "--wait", 8]
+    get = lab.spawn(SLUICE, *words, "-o", lab.folder / "out")
+    threads = Path(f"/proc/{get.pid}/task")
+    wait_until(lambda: len(list(threads.iterdir())) > 1, "it to connect")
+    get.send_signal(signal.SIGSTOP)
+    for pid in nodes:
+        os.kill(pid, signal.SIGCONT)
+    time.sleep(8.5)
+    get.send_signal(signal.SIGCONT)
+    expect(not eventually(lambda: get.poll() is not None, 3), "it gave up at once")
 
 
 def start_twin(lab: Lab, node: int) -> Process:
