@@ -38,6 +38,19 @@ Status CheckNotNeeded(const ClusterStatus& status, std::uint32_t id) {
               more > 0 ? fmt::format(" and of {} more", more) : "");
 }
 
+// For a writer that names an attempt which the stream has not reached. That is its own mistake,
+// unless the cluster has lost the rewinds that led there.
+Status CheckRewindsKept(const ClusterStatus& status, const std::string& name) {
+  const auto stream = std::ranges::find(status.streams, name, &StreamStatus::name);
+  const bool known = stream != status.streams.end();
+  const bool lost_whole = status.may_lack_streams && (!known || stream->attempt == 0);
+  if (!lost_whole && !(known && stream->lost_from && !stream->resumed_at)) return {};
+  return Fail(Code::kDataLost,
+              "stream {} has no record of this attempt, and the cluster has lost part or all of "
+              "its ledger; rewind the stream to the model's checkpoint, and name the new attempt",
+              Quoted(name));
+}
+
 }  // namespace
 
 Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePath make_path,
@@ -157,10 +170,15 @@ Session::Steps<void> Session::Decide(Tries& tries, wire::Request::What look, Dec
     auto looked = Submit(tries, look);
     Result<core::Outcome> outcome = co_await looked;
     if (!outcome) co_return Fail(outcome.error());
-    if (auto* sync = std::get_if<core::StreamCommand>(&look)) {
-      last_epochs_[sync->stream] = sync->epoch = outcome->epoch;
-    }
+    auto* const sync = std::get_if<core::StreamCommand>(&look);
+    if (sync != nullptr) last_epochs_[sync->stream] = sync->epoch = outcome->epoch;
     Result<wire::Request::What> command = decision(*outcome);
+    if (!command && sync != nullptr && attempt_ > core::AttemptOf(outcome->epoch)) {
+      auto surveying = GetStatus(tries);
+      const Result<ClusterStatus> status = co_await surveying;
+      if (!status) co_return Fail(status.error());
+      if (Status kept = CheckRewindsKept(*status, sync->stream); !kept) co_return kept;
+    }
     if (!command) co_return Fail(command.error());
     auto submitted = Submit(tries, std::move(*command));
     outcome = co_await submitted;
