@@ -31,6 +31,8 @@ class History:
         self.exit_codes = dict.fromkeys(PRODUCERS + CONSUMERS, 0)
         self.node = {"id": 0, "pid": 100, "up": True, "state": "up", "leader": True}
         self.node |= {"memory_used": 0, "flash_used": 0, "peak_rss_bytes": 1000}
+        self.node |= {"times_declared_dead": 0}
+        self.node_changes: dict[int, Event] = {}  # by the second that shows them
         self.buffers: dict[int, list[Event]] = {}
         self.unprotected: set[int] = set()
         self.beacons = True
@@ -76,7 +78,8 @@ class History:
             log.append({"type": "stall", "since_ns": ns(machine, start), "ns": ns(machine, stop)})
         for second in sorted(set(range(LAST_SECOND + 1)) - self.unsampled):
             log.append({"type": "status", "ns": ns(machine, second + 0.5), "quorum": True})
-            log[-1] |= {"protected": second not in self.unprotected, "nodes": [self.node]}
+            node = self.node | self.node_changes.get(second, {})
+            log[-1] |= {"protected": second not in self.unprotected, "nodes": [node]}
             log[-1] |= {"asked_ns": ns(machine, second + 0.4)}
             log[-1] |= {"buffers": self.buffers.get(second, []), **self.cover}
         for tick in range(LAST_SECOND * 20 if self.beacons else 0):

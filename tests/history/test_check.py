@@ -129,6 +129,19 @@ class CheckTest(DoctoredHistory):
         self.history.unprotected = {6}
         self.assert_violates()
 
+    def test_spilled_and_evicted_while_open(self) -> None:
+        self.calls["c0 release"]["at"] = 9.8
+        for second in range(3, 8):
+            self.history.show_buffer(second, state="reading")
+        self.history.show_buffer(7, state="reading", memory_bytes=8, flash_bytes=8)
+        self.assert_violates("open_steps_stay_in_memory")
+        self.history.node_changes = {1: {"state": "recovering"}}  # before the step was put
+        self.assert_violates("open_steps_stay_in_memory")
+        self.history.node_changes = {3: {"state": "recovering"}}
+        self.assert_violates()
+        self.history.show_buffer(7, state="reading", memory_bytes=8, flash_bytes=4)
+        self.assert_violates("open_steps_stay_in_memory")
+
     def test_get_that_writes_astray(self) -> None:
         self.calls["c0 get"]["strayed"] = True
         self.assert_violates("gets_keep_to_their_memory")

@@ -125,10 +125,13 @@ io::Coroutine<Status> Producer::Put(WriterPtr writer, Step step, std::uint32_t p
     result = co_await TryPut(writer, step, put, true);
   } while (caller().Again(result, true));
 
-  // A repeat into a step that has lost more than its parity covers. The checker holds it to that.
+  // A repeat into a step that has lost more than its parity covers. The checker holds it to both:
+  // the loss must be real, and the ledger must have this put, as if it had been acknowledged.
   if (!result && result.error().code == Code::kDataLost &&
       !stage().history.BeforeSalvage(stream().name, NameOf(step).epoch)) {
     HistoryOf(step).reported_lost = true;
+    std::uint32_t& acknowledged = HistoryOf(step).producers[rank()].acknowledged;
+    acknowledged = std::max(acknowledged, put + 1);
     co_return Status();
   }
   const bool too_late =
