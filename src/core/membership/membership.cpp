@@ -110,6 +110,10 @@ Status Apply(State& state, const Join& join) {
   for (auto& [generation, buffer] : state.buffers) {
     const Share share = buffer.ShareOf(id);
     state.SetShare(buffer, id, {share.bytes, share.evicted, share.evicted});
+    if (before.info.disk == join.node.disk || share.evicted == 0) continue;
+    // What it had evicted was on the old disk. It is rebuilt in memory, and passed on to flash.
+    buffer.unsynced.try_emplace(id, Unsynced{state.index}).first->second.bytes = share.evicted;
+    state.Reckon(buffer);
   }
   return {};
 }

@@ -55,6 +55,21 @@ std::size_t WidestStripeOn(const Buffer& buffer, NodeId node) {
   return widest;
 }
 
+// The drain of a dead node waits for this buffer's fragments to reach flash: see Drained.
+Status CheckCanSync(const State& state, const Buffer& buffer, NodeId dead) {
+  for (const NodeId holder : std::views::keys(buffer.unsynced)) {
+    const Node& node = state.nodes[holder];
+    const bool fits = node.flash_bytes_due.value <= node.info.flash_bytes;
+    if (!buffer.lost && (fits || node.dead || node.removed)) continue;
+    return Fail(Code::kBackpressure,
+                "node {0} is dead, and may have the only copy on flash of part of {1}, which {2}; "
+                "start it again, release such steps, or give that copy up with `sluice remove {0}`",
+                dead, buffer.Name(),
+                buffer.lost ? "is lost" : fmt::format("node {} has no flash for", holder));
+  }
+  return {};
+}
+
 }  // namespace
 
 bool KeptOnFlash(const Buffer& buffer, NodeId node) {
@@ -120,6 +135,9 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     if (other.domain == own_domain) at_home.room += room;
   }
   for (const Buffer& buffer : std::views::values(state.buffers)) {
+    if (state.nodes[node].dead) {
+      if (Status possible = CheckCanSync(state, buffer, node); !possible) return possible;
+    }
     if (buffer.ShareOf(node).bytes == 0) continue;
     const std::size_t width = WidestStripeOn(buffer, node);
     if (width > domains.size()) {
@@ -130,7 +148,8 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     }
     for (const auto& [holder, share] : buffer.shares) {
       const bool leaves = holder == node || state.nodes[holder].draining;
-      if (!leaves || !MovesOnFlash(state, buffer, holder)) continue;
+      const bool has_flash = state.nodes[holder].info.flash_bytes > 0;
+      if (!leaves || !has_flash || !KeptOnFlash(buffer, holder)) continue;
       anywhere.bytes += share.bytes;
       if (holder == node && width == domains.size() && domains.contains(own_domain)) {
         at_home.bytes += share.bytes;

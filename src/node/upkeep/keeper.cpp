@@ -182,7 +182,7 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   const Mover::Pending moves = mover_.Settle(buffer, held.foreign);
   PlanRepairs(buffer, held, work);
   work.taking_back = moves.taking_back || may_find_more;
-  work.sound = work.sound && !work.taking_back;
+  work.sound = work.sound && !work.taking_back && !OwesFlash(buffer, held);
   Spill(buffer, held, moves.unspilled_bytes, work);
   const std::size_t moving = work.misplaced.size() * steps_.size();
   work.repairs_until =
@@ -190,6 +190,12 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   if (!work.sound || work.reporting_spill) return true;
   work.rests_until = self_.loop.Now() + kRestPerFragment * held.fragments;
   return !work.strays.empty() || moves.any;
+}
+
+bool Keeper::OwesFlash(const core::Buffer& buffer, const Holdings& held) const {
+  const core::Share share = buffer.ShareOf(self_.id());
+  return !buffer.unsynced.contains(self_.id()) &&
+         held.unspilled_bytes > share.bytes - share.spilled;
 }
 
 Keeper::Holdings Keeper::Sift(const core::Buffer& buffer, bool list) {
@@ -335,8 +341,14 @@ void Keeper::Plan(const FragmentId& id, Work& work) const {
 
 bool Keeper::Adopts(const core::Buffer& buffer, const core::PlacementView& placement,
                     std::uint32_t fragment, std::uint64_t round) const {
-  const bool onto_flash = core::MovesOnFlash(state_, buffer, placement.nodes[fragment]);
-  const NodeId adopter = core::AdopterOf(state_, placement, fragment, round, onto_flash);
+  const NodeId holder = placement.nodes[fragment];
+  const bool needs_flash = core::MovesOnFlash(state_, buffer, holder);
+  // A dead node's goes to a node with flash for it too, but does not wait long for one.
+  const bool wants_flash = needs_flash || (round == 0 && core::KeptOnFlash(buffer, holder));
+  NodeId adopter = core::AdopterOf(state_, placement, fragment, round, wants_flash);
+  if (adopter == kNoNode && wants_flash && !needs_flash) {
+    adopter = core::AdopterOf(state_, placement, fragment, round, false);
+  }
   if (adopter != kNoNode) return adopter == self_.id();
   // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
   if (!core::CanAdopt(state_, placement, fragment, self_.id())) return false;

@@ -28,7 +28,7 @@ class Keeper {
 
   // Whether, as of the last audit, nothing is missing here,
   [[nodiscard]] bool Whole() const;
-  // and neither is its flash suspect, nor anything misplaced anywhere.
+  // and neither is its flash suspect or behind the ledger, nor anything misplaced anywhere.
   [[nodiscard]] bool Sound() const;
   [[nodiscard]] bool DoubtsFlash() const { return flash_suspect_; }
 
@@ -78,6 +78,8 @@ class Keeper {
   void Forget(Generation generation);
   // Returns whether the buffer needs looking at again.
   bool Audit(const core::Buffer& buffer, Work& work);
+  // Whether it has rebuilt what the ledger counts as on flash, and has yet to write it there.
+  [[nodiscard]] bool OwesFlash(const core::Buffer& buffer, const Holdings& held) const;
   Holdings Sift(const core::Buffer& buffer, bool list);
   void FenceStrays(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work);
