@@ -6,7 +6,8 @@
 
 **Cause.** It released through a new reader of that consumer, which was owed the news.
 
-**Fix.** Releases come with the declaration, and neither need nor use up news.
+**Fix.** Releases come with the declaration, and neither need nor use up news. Those of a step that the rewind covers are
+[left out](restore_skips_discarded_steps.md).
 
 **Test.** `test_import_after_rewind_fails` in tests/bugs/export.
 

@@ -75,10 +75,17 @@ class StreamImport {
 
   // The cluster that the record is from has told its consumers, or will.
   [[nodiscard]] core::ImportStream RecordToImport() const {
+    core::Stream record = saved_.record;
+    // The number of an unfinished step is free here, and the next to have it is not given up.
+    std::erase_if(record.giving_up, [&](const auto& news) {
+      const Step step = news.first.first;
+      const auto entry = saved_.steps.find(step);
+      return !record.freed.Has(step) && (entry == saved_.steps.end() || !entry->second.fingerprint);
+    });
     const auto steps = std::views::keys(saved_.steps);
     const Checksum cluster = ChecksumOf(as_bytes(std::span(saved_.cluster)));
     return {saved_.landmark.index == 0 ? 0 : HashOf(cluster, saved_.epoch),
-            core::PortableRecord(saved_.record),
+            core::PortableRecord(record),
             {steps.begin(), steps.end()},
             choices_.skip_gaps || saved_.cluster == context_.cluster};
   }

@@ -13,6 +13,13 @@ bool MayGoOn(const Stream& stream) {
   return stream.phase() == Phase::kActive || stream.phase() == Phase::kIdle;
 }
 
+// An import declares each step before it completes the one before, so it has no more to bring.
+bool EndsWithImport(const State& state, const Stream& stream) {
+  if (stream.live.empty() || !stream.unfinished.empty() || stream.HasLiveWriter()) return false;
+  const Buffer& last = state.buffers.at(stream.live.rbegin()->second);
+  return last.origin && last.declared_at == stream.newest.declared_at;
+}
+
 }  // namespace
 
 Claims::Claims(const State& state)
@@ -57,6 +64,7 @@ Room Claims::Headroom(const Buffer& buffer) const {
 
 Claim Claims::Of(const Stream& stream) const {
   if (!MayGoOn(stream) || (stream.phase() == Phase::kIdle && !with_idle_)) return {};
+  if (EndsWithImport(state_, stream)) return {};
   const std::int64_t need = ReservationFor(state_.policy, domains_, stream.newest.expected_bytes,
                                            stream.newest.participants);
   std::int64_t before_gap = 0;

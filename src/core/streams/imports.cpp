@@ -79,6 +79,14 @@ Status CheckReleases(const StreamContext& context, const ImportStep& import,
               NameOf(context.name, import.step));
 }
 
+// A rewind in this cluster has consumers discard their results, so each is due the step again,
+// whatever it had released before the export. Those in the record came before the export.
+bool IsDueAgain(const Stream& stream, const Buffer& buffer) {
+  const Attempt brought = stream.origin ? AttemptOf(stream.origin->epoch) : 0;
+  return buffer.origin && brought < stream.attempt &&
+         FirstDiscardedSince(stream, brought) <= buffer.step;
+}
+
 Status DeclareImported(StreamContext& context, const ImportStep& import) {
   const Declaration shown = import.settings.AppliedTo(import.declaration);
   Declare declare{import.step, {{DigestOf(Encode(import.declaration)), import.declaration}}};
@@ -96,9 +104,10 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
   buffer.origin = {import.settings, DigestOf(Encode(shown)), std::min(attempt, stream.attempt)};
   stream.newest.participants = import.attempt ? shown.participants : 0;
   stream.newest.fill_timeout = shown.fill_timeout;
+  context.state.Reckon(buffer);
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
     if (!import.attempt) NoteProgress(stream, shown.consumers[group].name, kMaxStep + 1);
-    if (!import.releases[group].gave_up) continue;
+    if (!import.releases[group].gave_up || IsDueAgain(stream, buffer)) continue;
     buffer.groups[group].gave_up = true;
     buffer.groups[group].released.AddAll();
   }
@@ -150,7 +159,12 @@ Status Apply(StreamContext& context, const ImportStep& import) {
                        : DeclareImported(context, import);
   Buffer* const live = context.state.FindLive(context.stream, import.step);
   if (!there || live == nullptr) return there;
-  AddReleases(context, *live, import);
+  if (live->lost) {
+    return Fail(Code::kDataLost,
+                "the cluster has lost its own copy of {}; to put it anew, rewind the stream to it",
+                live->Name());
+  }
+  if (!IsDueAgain(context.stream, *live)) AddReleases(context, *live, import);
   return Apply(context, ContinueImport{import.step, import.fingerprint});
 }
 

@@ -235,7 +235,7 @@ def test_import_after_rewind_fails(lab: Lab) -> None:
     second.sluice("rewind", "s", 0).must()
     imported = load(second)
     expect(imported.code == 0, imported)
-    assert second.status()["buffers"][0]["lagging"][0]["unreleased"] == [1]
+    assert second.status()["buffers"][0]["lagging"][0]["unreleased"] == [0, 1]
 
 
 def test_news_that_a_used_stream_cannot_carry_is_a_gap(lab: Lab) -> None:

@@ -7,7 +7,6 @@ from lab import MIB, PATIENCE, SLUICE, Lab, declaration, error_of, expect, fille
 from sluice import errors
 
 
-@open_bug("restore_skips_discarded_steps")
 def test_restore_skips_discarded_steps(lab: Lab) -> None:
     """A consumer that is told to discard its results gets those steps again from the backup."""
     cluster = lab.up()
@@ -25,7 +24,8 @@ def test_restore_skips_discarded_steps(lab: Lab) -> None:
     assert refused.code == DATA_LOST
     assert "rewind the stream" in refused.err
     cluster.sluice("rewind", "s", 0).must()
-    load(cluster).must()
+    for _ in range(2):
+        load(cluster).must()
 
     fast = cluster.connect().reader("s", "fast", timeout=PATIENCE)
     try:
@@ -35,7 +35,6 @@ def test_restore_skips_discarded_steps(lab: Lab) -> None:
     expect(got == due, f"it has results only before step {due}, and is given step {got}")
 
 
-@open_bug("import_calls_lost_step_imported")
 def test_import_calls_lost_step_imported(lab: Lab) -> None:
     """An import into a cluster that has lost the step either brings it back, or fails."""
     cluster = lab.up("--nodes", 8)
@@ -46,9 +45,12 @@ def test_import_calls_lost_step_imported(lab: Lab) -> None:
     cluster.await_status(lambda now: now["buffers"][0]["state"] == "lost")
     imported = load(cluster)
     expect(imported.code != 0 or cluster.gives(0, data), imported)
+    assert "rewind the stream" in imported.err
+    cluster.sluice("rewind", "s", 0).must()
+    load(cluster).must()
+    assert cluster.gives(0, data)
 
 
-@open_bug("keep_open_import_does_not_fit")
 def test_keep_open_import_does_not_fit(lab: Lab) -> None:
     """What a cluster held fits one like it, with the option that the Slurm recipe gives."""
     first = lab.up("--nodes", 4)
@@ -85,7 +87,6 @@ def test_import_stalls_streams_read_in_turn(lab: Lab) -> None:
     expect(error_of(read_in_turn) is None and importer.wait() == 0, "the import stalled")
 
 
-@open_bug("imported_give_up_hits_new_step")
 def test_imported_give_up_hits_new_step(lab: Lab) -> None:
     """The number of an unfinished step is free after a move, even if a group was giving it up."""
     layout = declaration(2, participants=2, consumers={"g": 2, "other": 1}, fill_timeout=1)
