@@ -32,6 +32,7 @@ founding and the landmark of the last export, and any other cluster is refused.
 
 Taking one step of each stream in turn would serve a consumer that reads them in step, and deadlock one that reads them one after the other. So a stream that
 has no room passes its turn. A step may then wait long for the importer while it has room, so a thread restarts the fill timeouts.
+That alone was not enough: [the later streams filled the memory](bugs/import_stalls_streams_read_in_turn.md), so they now begin only as they fit.
 
 ## The check
 

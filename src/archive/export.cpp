@@ -19,6 +19,18 @@ namespace fs = std::filesystem;
 // Steps that are completed meanwhile are saved too, but a running model cannot be caught up with.
 constexpr int kRounds = 3;
 
+// Whether `written` has all that was `seen`: it is from later, or nothing has changed since.
+bool IsUpToDate(const Index::Stream& written, const Index::Stream& seen) {
+  if (written.cluster != seen.cluster || written.epoch < seen.epoch) return false;
+  if (written.landmark.index >= seen.landmark.index) return true;
+  const auto same = [](const auto& one, const auto& other) {
+    return one.first == other.first && one.second.fingerprint == other.second.fingerprint &&
+           Encode(one.second.releases) == Encode(other.second.releases);
+  };
+  return written.record.closed() == seen.record.closed() &&
+         std::ranges::equal(written.steps, seen.steps, same);
+}
+
 class Exporter {
  public:
   Exporter(const fs::path& folder, const std::set<std::string>& wanted, const Options& options,
@@ -37,9 +49,13 @@ class Exporter {
     index_ = std::move(earlier).value_or(Index{});
     const bool leads = options_.part.Leads();
     if (leads) context_.drafts.TakeOver();
+    Index at_start;
     for (int round = 0;; ++round) {
       if (Status looked = Look(); !looked) return looked;
-      if (round == 0) context_.drafts.DiscardDead(live_);
+      if (round == 0) {
+        context_.drafts.DiscardDead(live_);
+        at_start = index_;
+      }
       if (Status written = WriteIndex(); !written) return written;
       std::vector<LiveStep> due;
       std::ranges::copy_if(live_, std::back_inserter(due),
@@ -50,10 +66,31 @@ class Exporter {
     const bool none_failed =
         std::ranges::all_of(outcomes_, [](const auto& step) { return step.second.has_value(); });
     if (none_failed && leads) context_.drafts.DiscardAll();
+    if (none_failed && !leads) {
+      Status noted = AwaitParts(
+          options_.patience, [&] { return CheckIndex(at_start); },
+          [&] { return LastTouched(folder_); });
+      if (!noted) return noted;
+    }
     return Verdict();
   }
 
  private:
+  // Only the leading part writes the index, and an old one would bring back steps that have ended.
+  [[nodiscard]] Status CheckIndex(const Index& seen) const {
+    const Index written = Index::Read(folder_).value_or(Index{});
+    for (const auto& [name, stream] : seen.streams) {
+      const auto found = written.streams.find(name);
+      if (found != written.streams.end() ? IsUpToDate(found->second, stream)
+                                         : stream.steps.empty()) {
+        continue;
+      }
+      return Fail(Code::kNotYet, "part 0 has not noted the present state of stream {}",
+                  Quoted(name));
+    }
+    return {};
+  }
+
   Status Save(const std::vector<LiveStep>& steps) {
     if (options_.part.Leads()) return ForEach(steps, &StepExport::Lead);
     return ForEach(steps, &StepExport::NoteStamp)

@@ -5,8 +5,10 @@
 #include "archive/archive.h"
 #include "archive/step_import.h"
 #include "archive/stream_record.h"
+#include "archive/stream_window.h"
 #include "base/text.h"
 #include "core/streams/portable.h"
+#include "launch/readiness.h"
 
 namespace sluice::archive {
 namespace {
@@ -18,6 +20,24 @@ constexpr std::size_t kStreamsAtOnce = 64;
 
 bool EndsTheImport(const Error& error) {
   return error.code == Code::kCancelled || IsRetryable(error.code);
+}
+
+struct Sizes {
+  std::uint64_t largest_step = 0;
+  std::uint64_t all_steps = 0;
+};
+
+// Without the steps that cannot be imported.
+Sizes SizesOf(const fs::path& folder, const std::string& name, const Index::Stream& saved) {
+  Sizes sizes;
+  for (const auto& [step, entry] : saved.steps) {
+    if (!entry.fingerprint) continue;
+    const Result<Manifest> manifest = ReadSaved(folder, {name, step, *entry.fingerprint});
+    const std::uint64_t bytes = manifest ? manifest->FilledBytes() : 0;
+    sizes.largest_step = std::max(sizes.largest_step, bytes);
+    sizes.all_steps += bytes;
+  }
+  return sizes;
 }
 
 // One stream's way into the cluster: its record, its steps in order, and its end.
@@ -47,6 +67,7 @@ class StreamImport {
     return {};
   }
 
+  [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] bool done() const { return done_; }
   [[nodiscard]] std::uint64_t written_bytes() const { return step_ ? step_->written_bytes() : 0; }
 
@@ -156,25 +177,71 @@ Status AdvanceAny(std::list<StreamImport>& streams) {
   return any;
 }
 
-Status ImportAll(StepImport::Context& context, const Index& index, const ImportChoices& choices) {
-  Shortfall shortfall;
-  std::list<StreamImport> active;
-  const auto written_bytes = [&] {
-    std::uint64_t bytes = 0;
-    for (const StreamImport& stream : active) bytes += stream.written_bytes();
-    return bytes;
-  };
-  for (auto waiting = index.streams.begin();;) {
-    active.remove_if([](const StreamImport& stream) { return stream.done(); });
-    for (; waiting != index.streams.end() && active.size() < kStreamsAtOnce; ++waiting) {
-      active.emplace_back(context, choices, shortfall, waiting->first, waiting->second);
+class Importer {
+ public:
+  Importer(StepImport::Context& context, const Index& index, const ImportChoices& choices)
+      : context_(context), index_(index), choices_(choices), waiting_(index.streams.begin()) {}
+
+  Status Run() {
+    const Timeout patience = context_.options.patience;
+    if (Status seen = launch::Retry(patience, [&] { return Survey(); }); !seen) return seen;
+    for (;;) {
+      active_.remove_if([&](const StreamImport& stream) {
+        if (stream.done()) window_.Finish(stream.name(), sizes_.at(stream.name()).all_steps);
+        return stream.done();
+      });
+      BeginMore();
+      if (active_.empty()) return shortfall_.Verdict("imported");
+      Status advanced = AwaitParts(
+          patience, [&] { return Advance(); }, [&] { return WrittenBytes(); });
+      if (!advanced) return advanced;
     }
-    if (active.empty()) return shortfall.Verdict("imported");
-    Status advanced = AwaitParts(
-        context.options.patience, [&] { return AdvanceAny(active); }, written_bytes);
-    if (!advanced) return advanced;
   }
-}
+
+ private:
+  Status Survey() {
+    return GetQuorateStatus(context_.client, context_.options.patience)
+        .map([&](const ClusterStatus& status) { window_.Survey(status); });
+  }
+
+  [[nodiscard]] bool HasMore() const {
+    return waiting_ != index_.streams.end() && active_.size() < kStreamsAtOnce;
+  }
+
+  // Says whether it began any.
+  bool BeginMore() {
+    const std::size_t before = active_.size();
+    for (; HasMore(); ++waiting_) {
+      const auto& [name, saved] = *waiting_;
+      if (!sizes_.contains(name)) sizes_[name] = SizesOf(context_.folder, name, saved);
+      if (!window_.TryBegin(name, sizes_.at(name).largest_step)) break;
+      active_.emplace_back(context_, choices_, shortfall_, name, saved);
+    }
+    return active_.size() > before;
+  }
+
+  Status Advance() {
+    Status advanced = AdvanceAny(active_);
+    if (advanced || !IsRetryable(advanced.error().code) || !HasMore()) return advanced;
+    // Consumers may have read a finished stream, and be waiting for one that has not begun.
+    return Survey() && BeginMore() ? Status() : advanced;
+  }
+
+  [[nodiscard]] std::uint64_t WrittenBytes() const {
+    std::uint64_t bytes = 0;
+    for (const StreamImport& stream : active_) bytes += stream.written_bytes();
+    return bytes;
+  }
+
+  StepImport::Context& context_;
+  const Index& index_;
+  const ImportChoices& choices_;
+  std::map<std::string, Index::Stream>::const_iterator waiting_;
+  std::map<std::string, Sizes> sizes_;
+  StreamWindow window_;
+  Shortfall shortfall_;
+  std::list<StreamImport> active_;
+};
 
 }  // namespace
 
@@ -196,7 +263,7 @@ Status Import(const fs::path& folder, const std::set<std::string>& streams,
   });
   return Connect(options).and_then([&](const Connected& connected) {
     StepImport::Context context{folder, options, connected.client, connected.cluster};
-    return ImportAll(context, *index, choices);
+    return Importer(context, *index, choices).Run();
   });
 }
 

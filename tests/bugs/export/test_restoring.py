@@ -3,7 +3,7 @@
 from moves import DATA_LOST, INCOMPLETE, await_disks, load, read_on, save
 
 import sluice
-from lab import MIB, PATIENCE, SLUICE, Lab, declaration, error_of, expect, filled, noise, open_bug
+from lab import MIB, PATIENCE, SLUICE, Lab, declaration, error_of, expect, filled, noise
 from sluice import errors
 
 
@@ -66,7 +66,6 @@ def test_keep_open_import_does_not_fit(lab: Lab) -> None:
     expect(imported.code == 0, imported)
 
 
-@open_bug("import_stalls_streams_read_in_turn")
 def test_import_stalls_streams_read_in_turn(lab: Lab) -> None:
     """Streams that do not fit at once come through to a consumer that reads one after another."""
     first = lab.up("--nodes", 4, "--memory", "256MiB")
@@ -111,7 +110,6 @@ def test_imported_give_up_hits_new_step(lab: Lab) -> None:
     expect(answers == [None, None], answers)
 
 
-@open_bug("lone_part_leaves_stale_index")
 def test_lone_part_leaves_stale_index(lab: Lab) -> None:
     """After a part of an export has exited with 0, an import brings no rewound step back."""
     first = lab.up()

@@ -1,0 +1,42 @@
+// Which streams an import may have under way at once.
+//
+// A step that is put stays until it is read. So for a consumer that reads one stream after another,
+// later streams must not fill the room that the first unfinished one needs. Streams are begun in
+// the order of their names, and only while the cluster holds a step of each from that one on.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "archive/crew.h"
+
+namespace sluice::archive {
+
+class StreamWindow {
+ public:
+  // Learns the cluster's size, and how much of the finished streams is still unread.
+  void Survey(const ClusterStatus& status);
+  // Whether the stream may begin, given the size of its largest step. The first always may.
+  [[nodiscard]] bool TryBegin(const std::string& stream, std::uint64_t step_bytes);
+  // `bytes` is the size of all its steps.
+  void Finish(const std::string& stream, std::uint64_t bytes);
+
+ private:
+  struct Share {
+    std::uint64_t room = 0;
+    bool finished = false;
+  };
+
+  // About what admission reserves, for stripes one fragment narrower than usual.
+  [[nodiscard]] std::uint64_t RoomFor(std::uint64_t bytes) const {
+    return bytes + bytes / data_fragments_ * parity_fragments_;
+  }
+
+  std::map<std::string, Share> shares_;
+  std::uint64_t capacity_ = 0;
+  std::uint32_t data_fragments_ = 1;
+  std::uint32_t parity_fragments_ = 0;
+};
+
+}  // namespace sluice::archive
