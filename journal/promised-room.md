@@ -39,6 +39,10 @@ also prefer the nodes that answer soonest. So repair leaves an eighth more than 
 Keeping other streams' claims apart from the reserve for a lost host shut a backlog out of clusters that hold one step of each stream only with that
 reserve. There, claims still share it.
 
+Both precautions then held up work that fitted. The margin stopped repair behind steps that were only declared
+([promised_margin_stops_repair](bugs/promised_margin_stops_repair.md)), and claims beside the reserve stopped a step that a reader needed
+([claim_blocks_second_open_step](bugs/claim_blocks_second_open_step.md)). Now each gives way in those cases.
+
 ## What it costs
 
 These follow from the rules, and were not measured on a cluster.

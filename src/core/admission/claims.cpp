@@ -20,6 +20,25 @@ bool EndsWithImport(const State& state, const Stream& stream) {
   return last.origin && last.declared_at == stream.newest.declared_at;
 }
 
+// Readers have all the stream's earlier steps open, and may keep them until they have this one.
+bool FollowsOpenSteps(const State& state, const Stream& stream, Step step) {
+  const auto open = [&](const auto& live) {
+    return state.buffers.at(live.second).state() == BufferState::kReading;
+  };
+  const auto own = stream.live.find(step);
+  return own != stream.live.begin() && std::all_of(stream.live.begin(), own, open);
+}
+
+// It comes next after the stream's first unfinished step, which may be finished only after it, and
+// no unread step comes before the two.
+bool IsSecondInWriting(const State& state, const Stream& stream, Step step) {
+  const auto own = stream.live.find(step);
+  if (own == stream.live.begin()) return false;
+  const auto first = std::prev(own);
+  return stream.unfinished.contains(first->first) &&
+         (first == stream.live.begin() || FollowsOpenSteps(state, stream, first->first));
+}
+
 }  // namespace
 
 Claims::Claims(const State& state)
@@ -58,8 +77,11 @@ Room Claims::Headroom(const Buffer& buffer) const {
   if (some_unknown_) others += step;
   // Room for a gap that can never be had beside this step would only keep the stream from flash.
   const bool for_gap = others + 2 * step <= all && HasGapBefore(stream, buffer.step);
-  // If the rest of memory cannot hold them and this step, claims can only share the reserve.
-  return {.safe = others + step <= total_ ? others : 0, .all = others + (for_gap ? step : 0)};
+  // Claims share the reserve if the rest of memory cannot hold them and this step. Nor may a
+  // precaution for a host's loss hold up a step without which its stream may never go on.
+  const bool shared = others + step > total_ || FollowsOpenSteps(state_, stream, buffer.step) ||
+                      (sum_.step + step > total_ && IsSecondInWriting(state_, stream, buffer.step));
+  return {.safe = shared ? 0 : others, .all = others + (for_gap ? step : 0)};
 }
 
 Claim Claims::Of(const Stream& stream) const {

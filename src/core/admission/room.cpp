@@ -4,6 +4,7 @@
 #include <functional>
 #include <limits>
 #include <numeric>
+#include <ranges>
 
 namespace sluice::core {
 namespace {
@@ -88,14 +89,42 @@ Room RoomIn(const StripePolicy& policy, std::span<const Domain> domains) {
   return room;
 }
 
+// What repair is about to bring over from nodes that are down or leaving.
+std::int64_t BytesToBringOver(const State& state) {
+  std::uint64_t bytes = 0;
+  for (const Node& node : state.nodes) bytes += Live(node) ? 0 : node.resident_bytes;
+  return static_cast<std::int64_t>(bytes);
+}
+
+// What is promised to each stream's first two unfinished steps. The first may wait for the second.
+std::uint64_t PromisedToNextSteps(const State& state) {
+  std::uint64_t promised = 0;
+  for (const Stream& stream : std::views::values(state.streams)) {
+    for (const Step step : std::views::take(stream.unfinished, 2)) {
+      promised += state.buffers.at(stream.live.at(step)).promised_bytes;
+    }
+  }
+  return promised;
+}
+
+// A live node's part of the room that is unfilled, once `kept` of the promises is set aside.
+std::uint64_t PartBeside(const State& state, std::uint64_t kept) {
+  // The loss has used up the reservations' margin, and busy clients do not fill nodes quite evenly.
+  const std::int64_t spare = FreeRoom(state).all + static_cast<std::int64_t>(state.promised_bytes) -
+                             static_cast<std::int64_t>(kept + kept / 8);
+  return spare > 0 ? spare / std::ranges::count_if(state.nodes, Live) : 0;
+}
+
+bool PromisesCrampRepair(const State& state) {
+  return state.promised_bytes > 0 &&
+         PartBeside(state, state.promised_bytes) < StoredBytes(state.policy.max_fragment_bytes);
+}
+
 }  // namespace
 
 Room FreeRoom(const State& state) {
   Room room = RoomIn(state.policy, Domains(state, Live, false));
-  for (const Node& node : state.nodes) {
-    // Repair is about to bring these bytes over.
-    if (!Live(node)) room.safe -= static_cast<std::int64_t>(node.resident_bytes);
-  }
+  room.safe -= BytesToBringOver(state);
   room.safe -= static_cast<std::int64_t>(state.promised_bytes);
   room.all -= static_cast<std::int64_t>(state.promised_bytes);
   return room;
@@ -131,10 +160,12 @@ std::int64_t ReservationFor(const State& state, const Buffer& buffer) {
 
 std::uint64_t RoomToAdopt(const State& state) {
   if (state.promised_bytes == 0) return std::numeric_limits<std::uint64_t>::max();
-  // The loss has used up the reservations' margin, and busy clients do not fill nodes quite evenly.
-  const auto margin = static_cast<std::int64_t>(state.promised_bytes / 8);
-  const std::int64_t spare = FreeRoom(state).all - margin;
-  return spare > 0 ? spare / std::ranges::count_if(state.nodes, Live) : 0;
+  if (!PromisesCrampRepair(state)) return PartBeside(state, state.promised_bytes);
+  // Later steps give back what repair takes of their room: see shortfall.h.
+  const std::uint64_t part = PartBeside(state, PromisedToNextSteps(state));
+  // If the reserve for this loss is whole, repair may have all of it, and leave no margin.
+  const std::int64_t reserve = BytesToBringOver(state);
+  return reserve <= FreeRoom(state).all ? std::max<std::uint64_t>(part, reserve) : part;
 }
 
 bool RepairIsCramped(const State& state) {
@@ -147,7 +178,7 @@ bool RepairIsCramped(const State& state) {
     return Live(node) && node.memory_used() + wanted > node.info.memory_bytes;
   };
   const bool any_unsound = std::ranges::any_of(state.nodes, unsound);
-  if (any_unsound && RoomToAdopt(state) < StoredBytes(state.policy.max_fragment_bytes)) return true;
+  if (any_unsound && PromisesCrampRepair(state)) return true;
   return std::ranges::any_of(state.nodes, [&](const Node& node) {
     return (any_unsound || node.repair.lacking) && cramped(node);
   });

@@ -22,7 +22,6 @@ def behind_a_rank_that_ran_ahead(lab: Lab) -> LocalCluster:
     return cluster
 
 
-@open_bug("promised_margin_stops_repair")
 @pytest.mark.parametrize("leaves_by", ["death", "drain"])
 def test_promised_margin_stops_repair(lab: Lab, leaves_by: str) -> None:
     """Admission keeps enough free to rebuild what a lost node held."""
@@ -64,7 +63,6 @@ def test_early_rank_held_with_room(lab: Lab) -> None:
         writer.detach()
 
 
-@open_bug("claim_blocks_second_open_step")
 def test_claim_blocks_second_open_step(lab: Lab) -> None:
     """Memory holds a step of each stream, and the one that a reader keeps open to compare."""
     client = lab.up().connect()

@@ -1,0 +1,59 @@
+// What is promised to steps leaves repair its room.
+#include <gtest/gtest.h>
+
+#include "core/admission/room.h"
+#include "core/membership/membership.h"
+#include "scenarios/rig.h"
+
+namespace sluice::test {
+namespace {
+
+// As the keepers would. Whether every fragment found room.
+bool Repairs(Rig& rig, const std::string& stream) {
+  const core::Buffer& buffer = *rig.Find(stream, 0);
+  for (std::size_t index = 0; index < buffer.puts.size(); ++index) {
+    for (const std::uint32_t fragment :
+         core::FindMisplaced(rig.state(), buffer.placements[index])) {
+      const core::PlacementView put = buffer.placements[index];
+      if (StoredBytes(put.striping.Length(fragment)) > core::RoomToAdopt(rig.state())) return false;
+      const Receipt adopter = rig.ReceiptOf(core::AdopterOf(rig.state(), put, fragment, 0, false));
+      rig.Apply(core::BufferCommand{
+          buffer.generation, core::Adopt{adopter, put.put, fragment, rig.state().map_version}});
+    }
+  }
+  return true;
+}
+
+// A step is complete, and steps of `bytes` are declared until one must wait. Then a node dies.
+void ExpectRepairBehindSteps(NodeId nodes, std::uint64_t bytes) {
+  SCOPED_TRACE(testing::Message() << nodes << " nodes, steps of " << bytes);
+  Rig rig({.nodes = nodes});
+  rig.Apply("done", DeclareOf(0, StepOf(4 * kMiB, 1)));
+  ASSERT_FALSE(rig.Apply("done", rig.Store("done", {0, 0, 0, 4 * kMiB, true})).error);
+  rig.Apply("done", core::CloseStream{});
+  for (Step step = 0; step == 0 || rig.Find("ahead", step - 1)->has_room(); ++step) {
+    ASSERT_FALSE(rig.Apply("ahead", DeclareOf(step, StepOf(bytes, 1))).error);
+  }
+  const NodeId lost = rig.Find("done", 0)->placements[0].nodes[0];
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(lost)});
+  EXPECT_TRUE(Repairs(rig, "done"));
+  EXPECT_EQ(rig.state().nodes[lost].stored_bytes, 0);
+  EXPECT_TRUE(rig.Find("ahead", 0)->has_room());
+  EXPECT_FALSE(core::Overpromised(rig.state()));
+}
+
+TEST(RepairRoom, IsLeftByStepsThatAreDeclaredAhead) {
+  for (const NodeId nodes : {5, 10, 24}) {
+    for (std::uint64_t bytes = kMiB; bytes < 8 * kMiB; bytes += 300 * kKiB) {
+      ExpectRepairBehindSteps(nodes, bytes);
+    }
+  }
+}
+
+TEST(RepairRoom, IsLeftByOneStepThatTakesAllButTheReserve) {
+  const Rig empty({.nodes = 24});
+  ExpectRepairBehindSteps(24, core::TotalRoom(empty.state()) * 4 / 5);
+}
+
+}  // namespace
+}  // namespace sluice::test
