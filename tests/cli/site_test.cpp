@@ -77,7 +77,7 @@ TEST_F(Site, AFullSpillDiskIsNamedInTheLogAndTheStatus) {
     until sluice status | grep 'Flash has given errors'; do sleep 0.1; done
     until grep 'flash is full' c/node-*/node.log; do sleep 0.1; done
   )")),
-              HasSubstr("no space left on its disk"));
+              HasSubstr("No space left on device"));
 }
 
 constexpr const char* kHandOff = R"(

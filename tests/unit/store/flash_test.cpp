@@ -332,7 +332,7 @@ TEST_F(FlashTest, AFullDiskIsNews) {
   Fill(1, 1);
   store_->SetSpillOrder({kFirst});
   world_.RunFor(1s);
-  EXPECT_THAT(store_->TakeNews().flash_error.value().message, testing::HasSubstr("no space"));
+  EXPECT_THAT(store_->TakeNews().flash_error.value().message, testing::HasSubstr("No space"));
 }
 
 TEST_F(FlashTest, AFileThatCannotBeRemovedCountsUntilItIs) {
