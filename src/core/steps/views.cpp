@@ -16,6 +16,7 @@ BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, 
                       .participants = buffer.declaration().participants,
                       .missing_count = buffer.sealed.absent(),
                       .attempt = AttemptOf(buffer.epoch)};
+  for (const auto& [array, value] : buffer.shared) status.written_bytes += value.size();
   if (buffer.origin && buffer.complete()) {
     status.participants = buffer.origin->settings.participants;
   }

@@ -29,7 +29,7 @@ from lab import (
 
 def add_onlooker(cluster: Nodes) -> int:
     """Returns a node that has no vote, and no part of the steps that were put before."""
-    cluster.start(3)
+    cluster.start(3, "--host", "h0")  # In a failure domain of its own, it would get a vote.
     status = cluster.await_protected(4)
     assert not status["nodes"][3]["voter"]
     return 3
@@ -61,7 +61,7 @@ def test_partial_down_voids_salvage(lab: Lab, how: str) -> None:
 
 def test_down_on_a_lone_folder_after_a_power_cut(lab: Lab) -> None:
     """Its copy of the ledger is from its joining, also after a restart that found nobody."""
-    cluster = lab.nodes(3, "--host", "one")
+    cluster = lab.nodes(3)
     cluster.start_all()
     node = add_onlooker(cluster)
     cluster.power_off(*range(4))
@@ -93,7 +93,7 @@ def test_down_deletes_live_key(lab: Lab, command: list[str]) -> None:
 
 def test_down_state_dir_never_asks(lab: Lab) -> None:
     """Also k45_down_refuses_falsely. The node's record leads to its cluster."""
-    cluster = lab.nodes(3, "--host", "one")
+    cluster = lab.nodes(3)
     cluster.start_all()
     node = add_onlooker(cluster)
     cluster.put(0, os.urandom(8 * MIB))
@@ -242,7 +242,6 @@ def test_down_misses_memory_dir(lab: Lab) -> None:
     expect(not list(Path("/dev/shm/elsewhere").iterdir()), "the nodes keep their memory")
 
 
-@open_bug("down_deletes_shared_put")
 def test_down_deletes_shared_put(lab: Lab) -> None:
     cluster = lab.up()
     arrays = [sluice.Array("time", "float64", 1, shared=True), sluice.Array("t", "uint8", 4)]
