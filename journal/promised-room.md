@@ -17,7 +17,8 @@ Only the last was built. The others were rejected by arithmetic or by reading.
 | Foresee, and take room back from later steps | Chosen |
 
 The forecast is the lesser of two: by the bytes that are left, and by the ranks that have yet to seal. Until a rank has sealed, it is at most as much again.
-Ranks run ahead only after they seal, so the forecast is good by the time that it matters.
+Ranks run ahead only after they seal, so the forecast is good by the time that it matters. That proved too hopeful when one rank of hundreds had sealed:
+see [one_ranks_puts_suspend_step](bugs/one_ranks_puts_suspend_step.md).
 
 A step that gives its room back needs no new state. It is a step with puts and no reservation, so gateways already hold its puts, its fill timeout
 already pauses, and the spill policy already sees it wait. The first in line is never held, since its need is only foreseen.
@@ -25,7 +26,8 @@ already pauses, and the spill policy already sees it wait. The first in line is 
 ## A late rank that cuts more finely than the others
 
 No forecast sees that coming. Keeping twice its bytes at admission would deadlock a rank that writes step 1 before step 0 in memory for just two steps.
-So the gateway keeps them instead, and only from ranks that have sealed the late step, which cannot be what it waits for.
+So the gateway keeps them instead, and only from ranks that have sealed the late step. We took it that they cannot be what it waits for, but a program that
+serves its ranks in turn proved otherwise: see [early_rank_held_with_room](bugs/early_rank_held_with_room.md).
 
 This covers puts down to about 4 KiB. If only the late rank makes many smaller ones, it has the reserve for a lost host and what later steps have not yet
 stored, and can still run out.

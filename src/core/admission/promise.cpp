@@ -11,6 +11,10 @@ namespace {
 // Far above any cluster's memory. Sums of promises stay within a signed 64-bit number.
 constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 56U;
 
+// A few ranks say little about hundreds: rank 0 often puts all the scalars. Up to this many times
+// their overrun is foreseen. While they are that few, they can fill little of later steps.
+constexpr std::uint64_t kMostOverruns = 8;
+
 std::uint64_t Scaled(std::uint64_t amount, std::uint64_t part, std::uint64_t whole) {
   return static_cast<std::uint64_t>(std::min<__uint128_t>(
       static_cast<__uint128_t>(amount) * part / std::max<std::uint64_t>(whole, 1), kMostBytes));
@@ -38,7 +42,8 @@ std::uint64_t RoomToFill(const Buffer& buffer, std::uint64_t reservation) {
   const std::uint64_t rest =
       Scaled(reservation, Unwritten(buffer), Written(buffer) + Unwritten(buffer));
   if (rest <= left) return left;
-  return rest + ForeseenRest(buffer, buffer.stored_bytes + rest - reservation);
+  const std::uint64_t overrun = buffer.stored_bytes + rest - reservation;
+  return rest + std::min(ForeseenRest(buffer, overrun), kMostOverruns * overrun);
 }
 
 Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes) {
@@ -93,7 +98,17 @@ const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer) {
   const auto mirrored =
       static_cast<std::int64_t>(Scaled(Unwritten(late), 1 + state.policy.parity, 1));
   const std::int64_t beyond_promise = mirrored - static_cast<std::int64_t>(late.promised_bytes);
-  return beyond_promise > 0 && FreeRoom(state).all < beyond_promise ? &late : nullptr;
+  if (beyond_promise <= 0) return nullptr;
+  // The late ranks' own parts of later steps stay empty, and the late step can take that room back.
+  std::int64_t spare = FreeRoom(state).all;
+  for (auto step = std::next(stream.unfinished.begin()); spare < beyond_promise; ++step) {
+    const Buffer* later = step != stream.unfinished.end() ? state.FindLive(stream, *step) : nullptr;
+    if (later == nullptr || !later->reservation) return &late;
+    spare += static_cast<std::int64_t>(
+        std::min(later->promised_bytes,
+                 Scaled(*later->reservation, Unwritten(late), Written(late) + Unwritten(late))));
+  }
+  return nullptr;
 }
 
 }  // namespace sluice::core

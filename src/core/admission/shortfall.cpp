@@ -33,7 +33,7 @@ std::vector<Claimant> Claimants(State& state) {
       Buffer& buffer = *state.FindLive(stream, step);
       if (!buffer.reservation && !IsSuspended(buffer)) continue;
       const std::uint64_t reservation =
-          buffer.reservation ? *buffer.reservation : ReservationFor(state, buffer);
+          buffer.reservation ? *buffer.reservation : RoomToResume(state, buffer);
       claimants.push_back({buffer.expired && buffer.puts.empty(), place++, IsDue(state, buffer),
                            &buffer, static_cast<std::int64_t>(reservation),
                            static_cast<std::int64_t>(RoomToFill(buffer, reservation))});
@@ -44,6 +44,12 @@ std::vector<Claimant> Claimants(State& state) {
 }
 
 }  // namespace
+
+std::uint64_t RoomToResume(const State& state, const Buffer& buffer) {
+  const Buffer* model = ModelFor(state, buffer);
+  return std::max<std::uint64_t>(ReservationFor(state, buffer),
+                                 model != nullptr && model->complete() ? model->stored_bytes : 0);
+}
 
 bool ShareOutShortfall(State& state, Victims& victims) {
   const auto suspended = [&](Generation waiting) { return IsSuspended(state.buffers.at(waiting)); };
@@ -58,6 +64,10 @@ bool ShareOutShortfall(State& state, Victims& victims) {
   while (unfilled() < wanted && victims.EvictOne()) {
   }
 
+  const bool due_waits = std::ranges::any_of(state.line.value, [&](Generation waiting) {
+    const Buffer& buffer = state.buffers.at(waiting);
+    return !buffer.expired && !IsSuspended(buffer) && IsDue(state, buffer);
+  });
   bool changed = false;
   std::int64_t room = unfilled();
   std::set<std::string_view> held;
@@ -65,11 +75,18 @@ bool ShareOutShortfall(State& state, Victims& victims) {
     Buffer& buffer = *claimant.buffer;
     // A need is only foreseen, and nothing comes before this step, so it may as well try.
     const bool first = &claimant == &claimants.front() && claimant.due;
-    const bool goes_on = first || (!held.contains(buffer.stream) &&
-                                   claimant.need <= std::max<std::int64_t>(room, 0));
+    const auto fits = [&](std::int64_t bytes) {
+      return !held.contains(buffer.stream) && bytes <= std::max<std::int64_t>(room, 0);
+    };
+    bool goes_on = first || fits(claimant.need);
     if (goes_on) {
       room -= claimant.need;
     } else {
+      // Only further puts can correct a forecast, so a backlog may still fill its reservation.
+      // Nothing is admitted meanwhile, so it gives way to any step that a reader needs.
+      const auto left = claimant.reservation - static_cast<std::int64_t>(buffer.stored_bytes);
+      goes_on = !claimant.due && !due_waits && left > 0 && fits(left);
+      if (goes_on) room -= left;
       held.insert(buffer.stream);
     }
     if (goes_on == buffer.reservation.has_value()) continue;

@@ -15,6 +15,9 @@ namespace sluice::core {
   return !buffer.reservation && !buffer.puts.empty();
 }
 
+// The reservation that it gets back: no less than a finished step like it took.
+[[nodiscard]] std::uint64_t RoomToResume(const State& state, const Buffer& buffer);
+
 // Evicts what it can, and then deals the room out to the steps that were admitted: each stream's
 // first unfinished one before any second one, and otherwise the oldest first. Whether any gained or
 // lost its reservation.

@@ -104,7 +104,7 @@ std::string Waits::Why(const Buffer& buffer) {
   }
   const bool suspended = IsSuspended(buffer);
   const std::int64_t need =
-      suspended ? static_cast<std::int64_t>(RoomToFill(buffer, ReservationFor(state_, buffer)))
+      suspended ? static_cast<std::int64_t>(RoomToFill(buffer, RoomToResume(state_, buffer)))
                 : RoomToAdmit(state_, buffer);
   const Room room = FreeRoom(state_);
   const std::int64_t free = std::max<std::int64_t>(suspended ? room.all : room.safe, 0);

@@ -34,7 +34,6 @@ def test_promised_margin_stops_repair(lab: Lab, leaves_by: str) -> None:
     expect(cluster.reaches(lambda status: status["protected"], 15), "nothing is rebuilt")
 
 
-@open_bug("one_ranks_puts_suspend_step")
 def test_one_ranks_puts_suspend_step(lab: Lab) -> None:
     """Two steps of 9 MiB fit in 82, though rank 0 makes many tiny puts and seals first."""
     client = lab.up().connect()
@@ -49,18 +48,27 @@ def test_one_ranks_puts_suspend_step(lab: Lab) -> None:
             expect(error_of(partial(put, timeout=5)) is None, f"step {step} lost its room")
 
 
-@open_bug("early_rank_held_with_room")
-def test_early_rank_held_with_room(lab: Lab) -> None:
-    """A converter puts two admitted steps rank by rank, as it reads the ranks' files."""
+def put_rank_by_rank(lab: Lab, *parts: int) -> None:
+    """A converter puts admitted steps rank by rank, as it reads the ranks' files."""
     client = lab.up("--nodes", 10).connect()
-    ranks, part = 8, 12 * MIB
-    declared = declaration(ranks * part, participants=ranks)
+    ranks = 8
     for rank in range(ranks):
         writer = client.writer("s", rank)
-        for step in range(2):
+        for step, part in enumerate(parts):
+            declared = declaration(ranks * part, participants=ranks)
             put = partial(writer.put, step, filled(part), declared, start=(rank * part,))
             expect(error_of(partial(put, timeout=10)) is None, f"rank {rank} is held at {step}")
         writer.detach()
+
+
+def test_early_rank_held_with_room(lab: Lab) -> None:
+    put_rank_by_rank(lab, 12 * MIB, 12 * MIB)
+
+
+@open_bug("early_rank_held_behind_large_step")
+def test_early_rank_held_behind_large_step(lab: Lab) -> None:
+    """The first step would not fit if the other ranks made small puts, which they do not."""
+    put_rank_by_rank(lab, 18 * MIB, 2 * MIB)
 
 
 def test_claim_blocks_second_open_step(lab: Lab) -> None:

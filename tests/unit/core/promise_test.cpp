@@ -95,11 +95,75 @@ TEST(Promise, AlsoIfItAloneMakesSmallPuts) {
   Producer{"other", Patient(30 * kMiB, 1), 0, kGiB}.PutUntil(rig, 1);
   rig.Apply("other", core::CloseStream{});
   ranks[1].PutUntil(rig, 10);
+  EXPECT_EQ(ranks[1].step, 2);
+  ranks[0].PutUntil(rig, 1);
+  EXPECT_TRUE(rig.Find("sst", 0)->complete());
+  EXPECT_TRUE(Fits(rig));
+}
+
+TEST(Promise, AlsoIfItsPartsOfLaterStepsAreTooSmallToMakeUpForThat) {
+  Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
+  std::vector<Producer> ranks = Ranks("sst", Patient(116 * kMiB, 2), kGiB);
+  ranks[0].piece_bytes = kSmall;
+  ranks[1].PutUntil(rig, 1);
+  ranks[1].declaration = Patient(24 * kMiB, 2);
+  ranks[1].PutUntil(rig, 10);
   EXPECT_EQ(ranks[1].step, 1);
   EXPECT_TRUE(rig.Find("sst", 1)->has_room());
   ranks[0].PutUntil(rig, 1);
   EXPECT_TRUE(rig.Find("sst", 0)->complete());
   EXPECT_TRUE(Fits(rig));
+}
+
+TEST(Promise, StepsThatFitCanBePutRankByRank) {
+  for (const Step steps : {2, 3}) {
+    for (const Rank participants : {2, 8}) {
+      Rig rig({.nodes = 10});
+      const std::uint64_t bytes = core::TotalRoom(rig.state()) / steps / 1000 * 800;
+      for (Producer& rank : Ranks("sst", Patient(bytes, participants), kGiB)) {
+        rank.PutUntil(rig, steps);
+        ASSERT_EQ(rank.step, steps) << "rank " << rank.rank << " of " << participants;
+      }
+    }
+  }
+}
+
+// Rank 0 puts its part in pieces of 8 bytes, and is the first to seal.
+std::vector<Producer> RanksWithScalars(Rank participants, std::uint64_t scalars) {
+  std::vector<Producer> ranks =
+      Ranks("sst", Patient(participants * scalars * 8, participants), kGiB);
+  ranks[0].piece_bytes = 8;
+  return ranks;
+}
+
+TEST(Promise, OneRanksTinyPutsDoNotMakeItsStepFillMemory) {
+  Rig rig({.nodes = 3, .ledger_bytes = kGiB});
+  std::vector<Producer> ranks = RanksWithScalars(256, 2000);
+  for (const Rank rank : {0, 1}) ranks[rank].PutUntil(rig, 1);
+  ASSERT_EQ(rig.Find("sst", 0)->sealed.count, 2);
+  EXPECT_FALSE(core::Overpromised(rig.state()));
+  EXPECT_TRUE((Producer{"other", Patient(kMiB, 1), 0, kGiB}.TryPut(rig)));
+}
+
+TEST(Promise, AStepsOwnForecastDoesNotTakeItsReservation) {
+  Rig rig({.nodes = 3, .memory_bytes = 3 * kMiB, .ledger_bytes = kGiB});
+  std::vector<Producer> ranks = RanksWithScalars(32, 2000);
+  for (const Step step : {0, 1}) {
+    for (Producer& rank : ranks) rank.PutUntil(rig, step + 1);
+    EXPECT_TRUE(rig.Find("sst", step)->complete()) << "step " << step;
+  }
+  EXPECT_TRUE(Fits(rig));
+}
+
+TEST(Promise, NorDoesItKeepOutAnotherStreamsFirstStep) {
+  Rig rig({.nodes = 3, .memory_bytes = 3 * kMiB, .ledger_bytes = kGiB});
+  std::vector<Producer> ranks = RanksWithScalars(32, 2000);
+  RunUntil(rig, ranks, 1);
+  for (const Rank rank : {0, 1}) ranks[rank].PutUntil(rig, 2);
+  ASSERT_TRUE(core::Overpromised(rig.state()));
+  EXPECT_TRUE((Producer{"other", Patient(kMiB / 4, 1), 0, kGiB}.TryPut(rig)));
+  RunUntil(rig, ranks, 2);
+  EXPECT_TRUE(rig.Find("sst", 1)->complete());
 }
 
 TEST(Promise, AStepThatWasAdmittedLaterWaitsWithWhatItHas) {
