@@ -7,10 +7,11 @@
 
 **Cause.** A flash folder that was missing beside the node's record was taken for deleted, and made again under the same name.
 
-**Fix.** It is awaited like any other. The exception is a node that can see its peers' folders, and finds that parity covers all that
-lack their flash: it is rebuilt at once, as before.
+**Still open: a fix was tried and undone.** It awaited such a folder like any other, unless parity covered all that lacked theirs. But flash
+that really was deleted on more nodes than that then gave `unavailable` for ever, where the manual promises `data_lost`, and
+`history.disasters` hung after `wipe_too_many`. At its start a node cannot tell the two apart, and a destroyed disk is the likelier.
 
-**Tests.** `test_flash_moved_out_called_lost`.
+What is left to try: make the new folder under another name, and take the old one back when `--flash-dir` shows it. The steps' write-offs
+would have to be undone too.
 
-**Cost.** If such flash really was deleted beyond parity, its steps are `unavailable` until they are released or the nodes are given
-`--discard`. A node with a lone `--state-dir` that lost its flash while all were stopped needs a restart once the others run.
+**Test.** `test_flash_moved_out_called_lost`, which is expected to fail.

@@ -208,25 +208,12 @@ class Succession {
         .and_then([&] { return FindRecordedFlash(); });
   }
 
-  // Whether the other nodes' folders lie beside this one, and have flash enough to rebuild its own.
-  [[nodiscard]] bool PeersCoverFlash() const {
-    const std::vector<NodeFolder> nodes = NodeFolder::FindAll(folder_.ClusterFolder(options_.id));
-    const auto lacking = std::ranges::count_if(nodes, [](const NodeFolder& node) {
-      const NodeRecord record = node.Read().value_or(NodeRecord{});
-      return !record.removed && !record.flash_folder.empty() &&
-             fs::path(record.flash_folder).parent_path() == record.home &&
-             !DataFolder{record.flash_folder}.Exists();
-    });
-    return cluster_ && nodes.size() > 1 && lacking <= cluster_->policy.parity;
-  }
-
-  // It may have been moved, or its device may only be unmounted.
   Status FindRecordedFlash() {
     if (Follow(record_.flash_folder, options_.FlashPlace(folder_)) || record_.discarded) return {};
-    const bool beside_record = fs::path(record_.flash_folder).parent_path() == record_.home;
-    if (beside_record && PeersCoverFlash()) return {};
+    // Beside the record it was deleted. Anywhere else its device may only be unmounted.
+    if (fs::path(record_.flash_folder).parent_path() == record_.home) return {};
     heir_.awaits_flash = Careful() && Examine(FolderStake()).at_risk.Unreleased();
-    if (heir_.awaits_flash || beside_record) return {};
+    if (heir_.awaits_flash) return {};
     // Under its old name, the old folder would pass for this one if it were mounted over it.
     record_.flash_folder = DataFolder::Renamed(options_.FlashPlace(folder_) /
                                                fs::path(record_.flash_folder).filename());

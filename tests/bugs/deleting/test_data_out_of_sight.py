@@ -7,7 +7,7 @@ from pathlib import Path
 
 from operating import Process, SharedFolder, give_away, gives_all, refuses, spill, stop
 
-from lab import MIB, SLUICE, Lab, eventually, expect, run, wait_until
+from lab import MIB, SLUICE, Lab, eventually, expect, open_bug, run, wait_until
 
 
 def test_changed_owner_starts_empty(lab: Lab) -> None:
@@ -63,6 +63,7 @@ def test_purged_flash_is_replaced_once_its_steps_are_released(lab: Lab) -> None:
     expect(eventually(lambda: len(list(scratch.glob("*"))) == 3), "it is awaited for ever")
 
 
+@open_bug("flash_moved_out_called_lost")
 def test_flash_moved_out_called_lost(lab: Lab) -> None:
     """Flash is moved from the nodes' folders to a device, and the first `up` forgets to say so."""
     cluster = lab.up("--flash", "200MiB")
