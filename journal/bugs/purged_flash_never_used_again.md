@@ -15,3 +15,5 @@ not count, or a busy cluster would keep it waiting for ever. The files at the st
 
 **Cost.** A waiting node asks for the status, twice a second at first and every 30 s in the end. If its device is still unmounted then,
 the new folder is made under the mount point, as at a start with no steps. `status` shows the old name until the node restarts.
+
+Its test of which steps matter was too narrow: see [late_mount_loses_unevicted_steps](late_mount_loses_unevicted_steps.md).

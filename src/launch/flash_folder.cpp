@@ -23,13 +23,14 @@ namespace fs = std::filesystem;
 
 using StepNames = std::set<std::tuple<std::string, Step, std::uint32_t>>;
 
-// The unreleased steps that are on flash, or if `among` is given, those of it that are left.
-StepNames StepsOnFlash(const ClusterStatus& status, const std::optional<StepNames>& among) {
+// The unreleased steps that have puts, or if `among` is given, those of it that are left. Any may
+// be on flash: after a restart, the ledger knows that only of the evicted ones.
+StepNames StepsAtStake(const ClusterStatus& status, const std::optional<StepNames>& among) {
   StepNames steps;
   for (const BufferStatus& step : status.buffers) {
     if (step.missing_count == 0 && step.lagging.empty()) continue;
     StepNames::value_type name{step.stream, step.step, step.attempt};
-    if (among ? among->contains(name) : step.flash_bytes > 0) steps.insert(std::move(name));
+    if (among ? among->contains(name) : HasPuts(step)) steps.insert(std::move(name));
   }
   return steps;
 }
@@ -99,7 +100,7 @@ class FlashFolder final : public io::Directory {
         });
   }
 
-  // Steps that reach the other nodes' flash after the first answer cannot be in the missing folder.
+  // Steps that are put after the first answer cannot be in the missing folder.
   void Watch(const AwaitedFlash& awaited) {
     const auto settled = [this] { return settled_.load(); };
     const Instant began = std::chrono::steady_clock::now();
@@ -107,7 +108,7 @@ class FlashFolder final : public io::Directory {
     while (!settled()) {
       const auto status =
           AskCluster(awaited.cluster_file, awaited.cluster_id, kAskPatiently, settled);
-      if (status && status->has_quorum) needing = StepsOnFlash(*status, needing);
+      if (status && status->has_quorum) needing = StepsAtStake(*status, needing);
       if (needing && needing->empty() && Replace(awaited.replace)) return;
       const Instant now = std::chrono::steady_clock::now();
       const Instant next = now + std::clamp<Duration>((now - began) / 10, 500ms, 30s);

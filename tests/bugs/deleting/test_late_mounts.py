@@ -5,7 +5,7 @@ import signal
 
 from operating import gives_all
 
-from lab import MIB, Lab, eventually, expect, open_bug
+from lab import MIB, Lab, eventually, expect
 from lab.cluster import Status
 
 
@@ -13,14 +13,8 @@ def on_flash(status: Status) -> list[int]:
     return [step["step"] for step in status["buffers"] if step["flash_bytes"] >= 15 * MIB]
 
 
-@open_bug("late_mount_loses_unevicted_steps")
 def test_late_mount_loses_unevicted_steps(lab: Lab) -> None:
-    """Steps that were on flash, and still in memory too, are back once the device is mounted.
-
-    A node that awaits its flash gives the folder up when status shows no step with bytes on flash
-    (`StepsOnFlash`). But a restart cuts a node's spilled bytes to its evicted ones, until it has
-    seen its files (`Apply(Join)`). So each node records a new, empty folder at once.
-    """
+    """Steps that were on flash, and still in memory too, are back once the device is mounted."""
     device = lab.folder / "scratch"
     cluster = lab.up("--flash", "200MiB", "--flash-dir", device)
     steps = {step: os.urandom(10 * MIB) for step in range(3)}
