@@ -339,6 +339,15 @@ class NodeProcess {
   [[nodiscard]] FoundingId EndedEmpty() const {
     return OwnsClusterFile() ? 0 : wire::ReadFounding(EndedFileOf(record_), record_.cluster_id);
   }
+  // False if the others keep their notes beside copies of the cluster file, out of this one's
+  // sight.
+  [[nodiscard]] bool AllEndedEmpty() const {
+    return std::ranges::all_of(cluster_.Contacts(), [&](const auto& contact) {
+      NodeRecord other = record_;
+      other.id = contact.first;
+      return wire::ReadFounding(EndedFileOf(other), record_.cluster_id) == EndedEmpty();
+    });
+  }
   void NoteEndedEmpty(FoundingId founding) const {
     if (OwnsClusterFile() || EndedEmpty() == founding) return;
     std::ignore = wire::WriteFounding(EndedFileOf(record_), record_.cluster_id, founding);
@@ -350,7 +359,7 @@ class NodeProcess {
         .foundings = {record_.founding, wire::ReadFounding(FoundedFile(), record_.cluster_id)},
         .has_left = record_.has_left};
     past.foundings.erase(0);
-    past.foundings.erase(EndedEmpty());
+    if (AllEndedEmpty()) past.foundings.erase(EndedEmpty());
     return past;
   }
 

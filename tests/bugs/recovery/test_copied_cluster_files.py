@@ -3,19 +3,13 @@
 import shutil
 import signal
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 DATA_LOST = 6
 
 
-@open_bug("early_stop_hides_later_loss")
 def test_early_stop_hides_later_loss(lab: Lab) -> None:
-    """The first node stops while no step is unreleased, and the others go on and lose a step.
-
-    Only the first node writes `cluster.founded`, beside its own copy, so only it can recall the
-    founding after a wipe. Its `cluster.ended-0` makes it forget that (`RecallPast`), which counts
-    on the others to read the same folder. So the new cluster takes itself for the first.
-    """
+    """The first node stops while no step is unreleased, and the others go on and lose a step."""
     cluster = lab.nodes(3)
     for node in range(3):
         copy = shutil.copytree(cluster.folder, lab.folder / f"etc-{node}")

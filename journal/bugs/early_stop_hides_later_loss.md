@@ -1,0 +1,16 @@
+# early_stop_hides_later_loss
+
+**Found by** a model, testing the fix of [new_stream_called_lost](new_stream_called_lost.md), which caused it.
+
+**How it showed.** Each host had its own copy of the cluster file. Node 0 stopped while nothing was unreleased, the others acknowledged a
+put, and all were wiped. `next` then skipped the lost step in silence.
+
+**Cause.** Node 0's own note that it had ended empty made it forget the founding. That counted on the others to recall it, from a file that
+only node 0's folder had.
+
+**Fix.** A node forgets a founding only if it sees that note from every listed node.
+
+**Test.** `test_early_stop_hides_later_loss`.
+
+**Cost.** Where each host has its own copy, clearing the folders after a clean stop gives the one false `data_lost` of
+new_stream_called_lost.
