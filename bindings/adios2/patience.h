@@ -3,17 +3,31 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 
 #include "sluice/client.h"
 
 namespace sluice::adios {
 
 inline constexpr Timeout kLeastPatience = std::chrono::seconds(1);
+inline constexpr Timeout kStatusPeriod{200};
 
 struct Patience {
   Client client;
   Timeout for_cluster;
 };
+
+// A node that has no leader says so at once.
+inline bool ComesBack(const Client& client, Timeout within) {
+  using Clock = std::chrono::steady_clock;
+  for (const Clock::time_point began = Clock::now();; std::this_thread::sleep_for(kStatusPeriod)) {
+    const Timeout left = within - std::chrono::floor<Timeout>(Clock::now() - began);
+    if (left <= Timeout()) return false;
+    const Result<ClusterStatus> status = client.GetStatus(left);
+    if (status && status->has_quorum) return true;
+  }
+}
 
 // Repeats `call(timeout)` until it has a final result, or the cluster is away. A call that is only
 // slow ends as unavailable too, so the cluster is asked, and if it answers the call gets longer.
@@ -24,8 +38,7 @@ auto Patiently(const Patience& patience, Call call) {
     auto result = call(each);
     if (result || !IsRetryable(result.error().code)) return result;
     if (result.error().code != Code::kUnavailable) continue;
-    const Result<ClusterStatus> status = patience.client.GetStatus(for_cluster);
-    if (!status || !status->has_quorum) return result;
+    if (!ComesBack(patience.client, for_cluster)) return result;
     if (each < kForever / 2) each *= 2;
   }
 }

@@ -2,17 +2,12 @@
 
 import time
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.adios import Paused, adios
 
 
-@open_bug("adios_short_outage_throws")
 def test_adios_short_outage_throws(lab: Lab) -> None:
-    """A reader that waits for a step outlasts a restart of two nodes that takes a few seconds.
-
-    `Patiently` gives up if one try ends as unavailable and `GetStatus` then shows no quorum. But a
-    node that has no leader says so at once, so even a short outage is fatal if a try ends in it.
-    """
+    """A reader that waits for a step outlasts a restart of two nodes that takes a few seconds."""
     cluster, timeout = lab.up(), 20
     reader = Paused("read s; pause; all x; close", OpenTimeoutSecs=timeout)
     reader.resume()
