@@ -47,7 +47,7 @@ class Ranks : public testing::Test {
   }
   void Put(User& user, const User::WriterPtr& writer, Step step, const Declaration& declaration,
            bool seal = true, const Box& box = {}) {
-    Must(user.Wait(StartPut(user, writer, step, declaration, seal, std::move(box))));
+    Must(user.Wait(StartPut(user, writer, step, declaration, seal, box)));
   }
   Call<User::StepPtr> StartNext() { return consumer_.StartOpen(reader_, {}, kForever); }
   // The writer's second put waits until its first step is released.
