@@ -15,3 +15,6 @@ value.
 **Test.** `test_adios_blocks_renumbered`, in tests/bugs/adios.
 
 **Cost.** An array that all ranks put whole lists a block for each, as with BP5.
+
+The test once failed because BP5 gave the first of two blocks with one box. Its reader's threads race for overlapping blocks: of 3,000 gets,
+394 gave the first and 2,606 the last. With `Threads=1` all 3,000 gave the last, as the plugin does, so the test compares with that.

@@ -10,11 +10,10 @@ from lab.adios import adios, throws
 
 def expect_as_with_files(writer: str, reader: str, ranks: int = 1, stream: str = "s") -> list[str]:
     """Returns what both programs printed. Their calls come after their Open."""
-    in_files, seen = (
-        adios(f"write {stream}; {writer}; close", ranks, engine)
-        + adios(f"read {stream}; {reader}; close", 1, engine)
-        for engine in ("BP5", "Plugin")
-    )
+    write, read = f"write {stream}; {writer}; close", f"read {stream}; {reader}; close"
+    # With more threads, BP5 reads blocks that overlap in any order.
+    in_files = adios(write, ranks, "BP5") + adios(read, 1, "BP5", Threads=1)
+    seen = adios(write, ranks) + adios(read)
     assert "failed" not in in_files
     expect(seen == in_files, f"{seen}, where BP5 gives {in_files}")
     return seen
