@@ -14,3 +14,7 @@ only node 0's folder had.
 
 **Cost.** Where each host has its own copy, clearing the folders after a clean stop gives the one false `data_lost` of
 new_stream_called_lost.
+
+With the fix, the test still failed in 6 of 72 runs on a loaded machine. In exactly those, node 0 had stopped before it wrote `cluster.founded`
+at all. That is another bug, `stop_before_founding_is_noted`, which is open and keeps the test's first form. Having every listed node write the
+note should end it, since a stream's first writer already waits for a later write on their disks.

@@ -3,18 +3,21 @@
 import shutil
 import signal
 
-from lab import Lab, expect
+from lab import Lab, Nodes, expect, open_bug, wait_until
 
 DATA_LOST = 6
 
 
-def test_early_stop_hides_later_loss(lab: Lab) -> None:
-    """The first node stops while no step is unreleased, and the others go on and lose a step."""
+def start_with_copies(lab: Lab) -> Nodes:
     cluster = lab.nodes(3)
     for node in range(3):
         copy = shutil.copytree(cluster.folder, lab.folder / f"etc-{node}")
         cluster.start(node, "--cluster", copy / cluster.file.name)
     cluster.await_protected(3)
+    return cluster
+
+
+def expect_news_of_a_loss_after_the_first_has_stopped(cluster: Nodes) -> None:
     cluster.kill(0, how=signal.SIGTERM)
     cluster.put(0, b"acknowledged")
 
@@ -24,3 +27,16 @@ def test_early_stop_hides_later_loss(lab: Lab) -> None:
         cluster.put(step, b"later")
     first = cluster.sluice("next", "s", "--consumer", 0)
     expect(first.code == DATA_LOST, f"step 0 was passed over in silence: {first}")
+
+
+def test_early_stop_hides_later_loss(lab: Lab) -> None:
+    """The first node stops while no step is unreleased, and the others go on and lose a step."""
+    cluster = start_with_copies(lab)
+    wait_until((lab.folder / "etc-0/cluster.founded").exists, "the note of the founding")
+    expect_news_of_a_loss_after_the_first_has_stopped(cluster)
+
+
+@open_bug("stop_before_founding_is_noted", race=True)
+def test_stop_before_founding_is_noted(lab: Lab) -> None:
+    """The same, before the tick at which that node writes `cluster.founded`. No other writes it."""
+    expect_news_of_a_loss_after_the_first_has_stopped(start_with_copies(lab))
