@@ -38,11 +38,11 @@ def decode(is_list: bool, dtype: str | None, values: bytes | Sequence[str]) -> A
 
 def _encode(name: str, value: object) -> Encoded:
     if isinstance(value, str):
-        return Encoded(name, False, None, (str(value),))
+        return Encoded(name, False, None, (_text(value),))
     if isinstance(value, np.ndarray) and value.dtype.kind in "UO":
         return _encode(name, value.tolist())
     if isinstance(value, list | tuple) and all(isinstance(item, str) for item in value):
-        return Encoded(name, True, None, tuple(str(item) for item in value))
+        return Encoded(name, True, None, tuple(_text(item) for item in value))
     if isinstance(value, list | tuple) and any(np.ndim(item) > 0 for item in value):
         raise _unfit(name, value)
     numbers = np.asarray(value)
@@ -53,12 +53,21 @@ def _encode(name: str, value: object) -> Encoded:
     ):
         raise _unfit(name, value)
     if isinstance(value, list | tuple) and any(
-        isinstance(item, int) and item != held
+        _is_integer(item) and int(item) != held
         for item, held in zip(value, numbers.tolist(), strict=True)
     ):
         raise InvalidArgumentError(f"attribute {name!r}: no one type holds all of {value!r:.80}")
     native = numbers.astype(numbers.dtype.newbyteorder("="))
     return Encoded(name, numbers.ndim == 1, native.dtype.name, native.tobytes())
+
+
+def _text(value: str) -> str:
+    """The text that it equals. A subclass, such as an enumeration, may print as another."""
+    return str.__str__(value)
+
+
+def _is_integer(item: Any) -> bool:
+    return isinstance(item, int) or np.asarray(item).dtype.kind in "iu"
 
 
 def _unfit(name: str, value: object) -> InvalidArgumentError:

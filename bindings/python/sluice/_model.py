@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -96,7 +97,7 @@ class Array:
             raise InvalidArgumentError(
                 f"array '{self.name}': {self.dtype} cannot hold the fill value {fill}"
             )
-        return np.array(fill, self.dtype).tobytes()
+        return np.array(int(fill) if self.dtype.kind in "iu" else fill, self.dtype).tobytes()
 
     def _can_hold(self, fill: Any) -> bool:
         """Rounding is fine for floats, but not to infinity or to zero."""
@@ -104,7 +105,9 @@ class Array:
             return False
         if self.dtype.kind in "iu":
             limits = np.iinfo(self.dtype.name)
-            return bool(limits.min <= fill <= limits.max and fill == int(fill))
+            # NumPy would compare its own numbers with the limits after rounding both.
+            whole = int(fill) if -math.inf < fill < math.inf else None
+            return whole is not None and limits.min <= whole <= limits.max and bool(fill == whole)
         if self.dtype.kind not in "fc":
             return True  # The declaration refuses the type.
         with np.errstate(all="ignore"):

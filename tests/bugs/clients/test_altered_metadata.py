@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
 class Calendar(str, enum.Enum):
@@ -26,14 +26,12 @@ def delivered(lab: Lab, fill: Any = None, **attrs: object) -> sluice.Step | None
     return client.reader("s", "g").next()
 
 
-@open_bug("python_metadata_altered")
 def test_python_metadata_altered_text(lab: Lab) -> None:
     """A subclass of `str` arrives as the text that it equals."""
     if step := delivered(lab, calendar=Calendar.NO_LEAP):
         expect(step.attrs["calendar"] == "noleap", step.attrs)
 
 
-@open_bug("python_metadata_altered")
 def test_python_metadata_altered_list(lab: Lab) -> None:
     """NumPy's integers are not rounded to fit in a list with others."""
     seed = 2**60 + 1
@@ -41,7 +39,6 @@ def test_python_metadata_altered_list(lab: Lab) -> None:
         expect(int(step.attrs["seeds"][0]) == seed, step.attrs)
 
 
-@open_bug("python_metadata_altered")
 def test_python_metadata_altered_fill(lab: Lab) -> None:
     """A fill value just past the type's range does not wrap around."""
     if step := delivered(lab, fill=np.uint64(2**63)):
