@@ -17,14 +17,9 @@ namespace {
 using namespace py::literals;
 using Seconds = std::chrono::duration<double>;
 
-// Takes over a new reference from the C API, where null means that an exception is set.
-template <class T = py::object>
-T Own(PyObject* object) {
-  if (object == nullptr) throw py::error_already_set();
-  return py::reinterpret_steal<T>(object);
+std::string Repr(py::handle value) {
+  return Own<py::str>(OrSleep([&] { return PyObject_Repr(value.ptr()); }));
 }
-
-std::string Repr(py::handle value) { return py::repr(value); }
 
 // From the tuples of sluice._attributes.
 std::vector<Attribute> ToAttributes(py::handle encoded) {
@@ -60,12 +55,13 @@ py::bytes FromBytes(const std::vector<std::byte>& bytes) {
 py::dict FromAttributes(const std::vector<Attribute>& attributes) {
   py::dict decoded;
   if (attributes.empty()) return decoded;
-  const py::object decode = py::module_::import("sluice._attributes").attr("decode");
+  const py::object decode = Import("sluice._attributes", "decode");
   for (const Attribute& attribute : attributes) {
     decoded[FromText(attribute.name)] =
-        attribute.is_text
-            ? decode(attribute.is_list, py::none(), FromTexts(attribute.texts))
-            : decode(attribute.is_list, DTypeName(attribute.dtype), FromBytes(attribute.numbers));
+        Call(decode, attribute.is_text
+                         ? py::make_tuple(attribute.is_list, py::none(), FromTexts(attribute.texts))
+                         : py::make_tuple(attribute.is_list, DTypeName(attribute.dtype),
+                                          FromBytes(attribute.numbers)));
   }
   return decoded;
 }
@@ -84,9 +80,9 @@ ArraySpec ToArraySpec(py::handle array) {
   return spec;
 }
 
-// Turns a part of a status into the dataclass of the same name in `classes`, field by field.
+// Turns a part of a status into the dataclass of the same name in sluice.status, field by field.
 template <class T>
-py::object FromStatusPart(const T& part, const py::module_& classes) {
+py::object FromStatusPart(const T& part) {
   if constexpr (std::is_integral_v<T>) {
     return py::cast(part);
   } else if constexpr (std::is_enum_v<T>) {
@@ -97,13 +93,14 @@ py::object FromStatusPart(const T& part, const py::module_& classes) {
     return part ? py::cast(*part) : py::none();
   } else if constexpr (std::is_aggregate_v<T>) {
     py::list fields;
-    boost::pfr::for_each_field(
-        part, [&](const auto& field) { fields.append(FromStatusPart(field, classes)); });
+    boost::pfr::for_each_field(part,
+                               [&](const auto& field) { fields.append(FromStatusPart(field)); });
     const std::string name = boost::core::type_name<T>();
-    return classes.attr(name.substr(name.rfind(':') + 1).c_str())(*fields);
+    return Call(Import("sluice.status", name.substr(name.rfind(':') + 1).c_str()),
+                py::tuple(fields));
   } else {
     py::list items;
-    for (const auto& item : part) items.append(FromStatusPart(item, classes));
+    for (const auto& item : part) items.append(FromStatusPart(item));
     return items;
   }
 }
@@ -154,7 +151,7 @@ Timeout ToTimeout(py::handle seconds) {
 }
 
 DType ToDType(py::handle dtype, std::string_view array) {
-  const std::string name = py::str(dtype);  // Such as "float32", or ">f4" for the other byte order.
+  const std::string name = Str(dtype);  // Such as "float32", or ">f4" for the other byte order.
   for (std::uint8_t number = 0; SizeOf(DType{number}) != 0; ++number) {
     if (DTypeName(DType{number}) == name) return DType{number};
   }
@@ -185,26 +182,27 @@ Declaration ToDeclaration(py::handle declaration) {
 }
 
 py::object FromDeclaration(const Declaration& declaration) {
-  const py::module_ model = py::module_::import("sluice._model");
+  const py::object decode_array = Import("sluice._model", "decode_array");
   py::list arrays;
   for (const ArraySpec& spec : declaration.arrays) {
-    arrays.append(model.attr("decode_array")(
-        FromBytes(spec.fill), FromText(spec.name), DTypeName(spec.dtype), spec.shape,
-        "dims"_a = FromTexts(spec.dims), "units"_a = FromText(spec.units),
-        "attrs"_a = FromAttributes(spec.attributes), "shared"_a = spec.shared));
+    arrays.append(
+        Call(decode_array,
+             py::make_tuple(FromBytes(spec.fill), FromText(spec.name), DTypeName(spec.dtype),
+                            spec.shape),
+             py::dict("dims"_a = FromTexts(spec.dims), "units"_a = FromText(spec.units),
+                      "attrs"_a = FromAttributes(spec.attributes), "shared"_a = spec.shared)));
   }
   py::dict consumers;
   for (const auto& [name, ranks] : declaration.consumers) consumers[FromText(name)] = ranks;
-  return model.attr("Declaration")(
-      arrays, "consumers"_a = consumers, "participants"_a = declaration.participants,
-      "fill_timeout"_a = Seconds(declaration.fill_timeout).count(),
-      "expected_bytes"_a = declaration.expected_bytes, "queue_limit"_a = declaration.queue_limit,
-      "attrs"_a = FromAttributes(declaration.attributes),
-      "keep_newest"_a = declaration.keep_newest);
+  return Call(Import("sluice._model", "Declaration"), py::make_tuple(arrays),
+              py::dict("consumers"_a = consumers, "participants"_a = declaration.participants,
+                       "fill_timeout"_a = Seconds(declaration.fill_timeout).count(),
+                       "expected_bytes"_a = declaration.expected_bytes,
+                       "queue_limit"_a = declaration.queue_limit,
+                       "attrs"_a = FromAttributes(declaration.attributes),
+                       "keep_newest"_a = declaration.keep_newest));
 }
 
-py::object FromStatus(const ClusterStatus& status) {
-  return FromStatusPart(status, py::module_::import("sluice.status"));
-}
+py::object FromStatus(const ClusterStatus& status) { return FromStatusPart(status); }
 
 }  // namespace sluice::python

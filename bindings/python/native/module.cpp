@@ -2,6 +2,7 @@
 //
 // Arguments come as plain objects, so that a wrong one gets a message that names it. They are
 // converted before Await lets go of the GIL.
+#include <chrono>
 #include <optional>
 #include <utility>
 
@@ -182,6 +183,8 @@ void BindClient(const py::module_& module) {
 
 PYBIND11_MODULE(_native, module) {
   module.def("version", &Version);
+  module.def("check_timeout",
+             [](Arg timeout) { return std::chrono::duration<double>(ToTimeout(timeout)).count(); });
   py::class_<Declaration>(module, "Declaration").def(py::init(&ToDeclaration));
   py::class_<IndexList>(module, "IndexList").def(py::init(&MakeList));
   BindWriter(module);

@@ -15,7 +15,14 @@
 namespace sluice::python {
 namespace {
 
-py::object AsNumPy(py::handle data) { return py::module_::import("numpy").attr("asarray")(data); }
+py::object AsNumPy(py::handle data) {
+  return Call(Import("numpy", "asarray"), py::make_tuple(data));
+}
+
+// None if there is no such attribute. It may be a property, which is Python code.
+py::object AttributeOf(py::handle data, const char* name) {
+  return Call(Import("builtins", "getattr"), py::make_tuple(data, name, py::none()));
+}
 
 // The usual codes of the struct module. Asking NumPy is as right, but costs microseconds a piece.
 std::optional<DType> PlainDType(const Py_buffer& buffer) {
@@ -44,14 +51,16 @@ bool IsMasked(py::handle data, int axes) {
 }
 
 bool HidesAny(py::handle data) {
-  return IsMasked(data, 0) && py::module_::import("numpy.ma").attr("is_masked")(data).cast<bool>();
+  return IsMasked(data, 0) &&
+         Call(Import("numpy.ma", "is_masked"), py::make_tuple(data)).cast<bool>();
 }
 
 // The values of something that has no buffer, with their mask. Dask's own conversion drops that.
 py::object Evaluated(py::handle data) {
-  const py::object values = py::hasattr(data, "compute") ? data.attr("compute")()
-                                                         : py::reinterpret_borrow<py::object>(data);
-  return py::module_::import("numpy").attr("asanyarray")(values);
+  const py::object compute = AttributeOf(data, "compute");
+  const py::object values =
+      compute.is_none() ? py::reinterpret_borrow<py::object>(data) : Call(compute);
+  return Call(Import("numpy", "asanyarray"), py::make_tuple(values));
 }
 
 template <class P>
@@ -66,10 +75,9 @@ py::memoryview ViewOf(py::handle data, P& piece) {
       Raise({Code::kInvalidArgument,
              fmt::format("the mask of '{}' would be lost: put its .filled(value)", array)});
     }
-    if (!is_buffer && py::hasattr(data, "dims")) {
-      for (const py::handle dim : data.attr("dims")) {
-        piece.dims.push_back(ToText(py::str(dim), "an axis"));
-      }
+    if (const py::object dims = is_buffer ? py::none() : AttributeOf(data, "dims");
+        !dims.is_none()) {
+      for (const py::handle dim : dims) piece.dims.push_back(ToText(Str(dim), "an axis"));
     }
     return view;
   } else {
@@ -142,8 +150,9 @@ void Append(py::handle triple, Borrowed<P>& borrowed) {
 template <class P>
 Borrowed<P> Borrow(py::handle pieces) {
   Borrowed<P> borrowed;
-  borrowed.pieces.reserve(py::len_hint(pieces));
-  for (const py::handle triple : pieces) Append(triple, borrowed);
+  const auto triples = Own<py::list>(OrSleep([&] { return PySequence_List(pieces.ptr()); }));
+  borrowed.pieces.reserve(triples.size());
+  for (const py::handle triple : triples) Append(triple, borrowed);
   return borrowed;
 }
 

@@ -135,15 +135,9 @@ class SystemFailureError(SluiceError):
     code = 31
 
 
+# For the extension, which raises them.
 _BY_CODE = {
     kind.code: kind
     for kind in SluiceError.__subclasses__() + RetryableError.__subclasses__()
     if kind is not RetryableError
 }
-
-
-def from_code(code: int, message: str, step: int | None = None) -> SluiceError:
-    """Makes the exception that stands for an error code."""
-    error = _BY_CODE[code](message)
-    error.step = step
-    return error

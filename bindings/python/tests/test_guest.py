@@ -223,3 +223,22 @@ time.sleep(0.2)
 print(pending.done())
 """
     assert run_program(Path(sys.executable), program, cluster) == "False\n"
+
+
+def test_raising_an_error_runs_no_code_in_which_a_signal_could_replace_it(
+    client: Client, stream: str
+) -> None:
+    with client.writer(stream) as writer:
+        put_steps(writer, range(1))
+    reader = client.reader(stream, "analysis")
+    reader.next().release()
+    client.rewind(stream, 0)
+    native = reader._handle.get()
+    entered: list[str] = []
+    with pytest.raises(errors.RewoundError) as raised:  # noqa: PT012
+        sys.setprofile(lambda frame, event, _: entered.extend([str(frame)] * (event == "call")))
+        try:
+            native.next(60)
+        finally:
+            sys.setprofile(None)
+    assert (entered, raised.value.step) == ([], 0)

@@ -155,7 +155,9 @@ def test_every_code_has_its_exception() -> None:
     codes = {name: int(number) for name, number in re.findall(r"\bk(\w+) = (\d+),", header)}
     assert codes["Backpressure"] == 1
     for name, code in codes.items():
-        error = pickle.loads(pickle.dumps(errors.from_code(code, "why", 7)))
+        raised = errors._BY_CODE[code]("why")
+        raised.step = 7
+        error = pickle.loads(pickle.dumps(raised))
         assert type(error).__name__.startswith(name)
         assert (error.code, str(error), error.step) == (code, "why", 7)
         assert isinstance(error, errors.RetryableError) == (code < 10)
