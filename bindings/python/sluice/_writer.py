@@ -2,13 +2,21 @@
 
 from __future__ import annotations
 
+import enum
 import threading
+import time
 
 from . import _native
 from ._handle import Handle
 from ._lists import Start
 from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten
-from .errors import CancelledError, RetryableError, SluiceError
+from .errors import CancelledError, RetryableError, SluiceError, UnavailableError
+
+_POLL_SECONDS = 0.005
+
+
+class _Unset(enum.Enum):
+    TIMEOUT = enum.auto()
 
 
 class PendingPut:
@@ -101,18 +109,38 @@ class Writer:
         self._pending.append(put)
         return put
 
-    def close(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
-        """Waits for pending puts, and says that no more steps follow. Does not wait for readers."""
+    def close(self, *, timeout: float | _Unset | None = _Unset.TIMEOUT) -> None:
+        """Waits for pending puts, and says that no more steps follow. Does not wait for readers.
+
+        A `timeout` covers both, and leaves the puts running if it ends first. Without one, they
+        have their own, and the rest has 60 s.
+        """
         if self._handle.is_open:
-            self._collect(block=True)
-            self._handle.get().close(timeout)
+            left = self._await_puts(timeout)
+            self._handle.get().close(left)
             self._handle.drop()
 
-    def detach(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+    def detach(self, *, timeout: float | _Unset | None = _Unset.TIMEOUT) -> None:
         """As `close`, but leaves the stream open: another process will carry on."""
-        self._collect(block=True)
-        self._handle.get().detach(timeout)
+        left = self._await_puts(timeout)
+        self._handle.get().detach(left)
         self._handle.drop()
+
+    def _await_puts(self, timeout: float | _Unset | None) -> float | None:
+        """Returns what is left of `timeout`."""
+        if timeout is None or isinstance(timeout, _Unset):
+            self._collect(block=True)
+            return None if timeout is None else DEFAULT_TIMEOUT
+        deadline = time.monotonic() + _native.check_timeout(timeout)
+        while not all(put.done() for put in list(self._pending)):
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"{self._handle.description} has a start_put that is still running, so it has "
+                    "not ended: call again, or wait for that put"
+                )
+            time.sleep(_POLL_SECONDS)
+        self._collect(block=True)
+        return max(deadline - time.monotonic(), 0)
 
     def _collect(self, *, block: bool) -> None:
         """Forgets the oldest puts that have ended, raising any error that nobody has seen."""
