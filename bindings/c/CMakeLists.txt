@@ -7,7 +7,8 @@ set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(sluice_shared PROPERTIES OUTPUT_NAME sluice EXPORT_NAME sluice
                       VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
                       LINK_DEPENDS ${exports})
+# It is never unloaded, since threads may outlive a dlclose and still have its code to run.
 target_link_options(sluice_shared PRIVATE LINKER:--version-script=${exports} LINKER:--gc-sections
-                    LINKER:--as-needed)
+                    LINKER:--as-needed LINKER:-z,nodelete)
 target_link_libraries(sluice_shared PRIVATE sluice_client INTERFACE $<BUILD_INTERFACE:tl::expected>)
 target_include_directories(sluice_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

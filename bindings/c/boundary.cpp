@@ -1,5 +1,8 @@
 #include "boundary.h"
 
+#include <pthread.h>
+
+#include <algorithm>
 #include <cstring>
 #include <new>
 #include <utility>
@@ -14,9 +17,35 @@ static_assert(SLUICE_SKIP == IndexList::kSkip);
 static_assert(Timeout(SLUICE_FOREVER) == kForever);
 static_assert(Timeout(SLUICE_DEFAULT_TIMEOUT) == kDefaultTimeout);
 
-Error& LastError() {
-  thread_local Error error;
-  return error;
+// A thread's last failure. It has no destructor, since exit() runs those of thread-local objects
+// before the program's own handlers, which may still make calls.
+struct Failure {
+  const char* message = "";
+  std::int64_t step = -1;
+};
+thread_local Failure last_failure;  // NOLINT(*-avoid-non-const-global-variables)
+
+// Makes a copy of `message` the thread's, in place of the last. It is freed as the thread ends,
+// unless that ends the process. False if there is no memory for it.
+bool KeepMessage(std::string_view message) {
+  static const std::optional<pthread_key_t> key = []() -> std::optional<pthread_key_t> {
+    const auto discard = [](void* copy) {
+      last_failure.message = "";
+      delete[] static_cast<char*>(copy);
+    };
+    pthread_key_t made{};
+    if (pthread_key_create(&made, discard) != 0) return std::nullopt;
+    return made;
+  }();
+  // NOLINTNEXTLINE(*-avoid-c-arrays)
+  std::unique_ptr<char[]> copy(new (std::nothrow) char[message.size() + 1]());
+  if (!key || !copy) return false;
+  std::ranges::copy(message, copy.get());
+  const void* const earlier = pthread_getspecific(*key);
+  if (pthread_setspecific(*key, copy.get()) != 0) return false;
+  delete[] static_cast<const char*>(earlier);
+  last_failure.message = copy.release();
+  return true;
 }
 
 std::size_t ToAxes(int axes, std::string_view array) {
@@ -74,17 +103,10 @@ auto ToPieceList(const CPiece* given, const sluice_along* along, std::size_t cou
 
 }  // namespace
 
-sluice_code Report(Error error) noexcept {
-  LastError() = std::move(error);
-  return static_cast<sluice_code>(LastError().code);
-}
-
-sluice_code Report(Code code, const char* message) noexcept {
-  try {
-    return Report(Error{code, message});
-  } catch (const std::bad_alloc&) {
-    return Report(Error{Code::kSystem, "out of memory"});  // Short enough not to allocate.
-  }
+sluice_code Report(Code code, std::string_view message, std::optional<Step> step) noexcept {
+  if (!KeepMessage(message)) last_failure.message = "there is no memory for the message";
+  last_failure.step = step ? static_cast<std::int64_t>(*step) : -1;
+  return static_cast<sluice_code>(code);
 }
 
 void* CopyOut(const void* data, std::size_t bytes) {
@@ -141,12 +163,9 @@ std::vector<Target> ToPieces(const sluice_target* pieces, const sluice_along* al
 
 }  // namespace sluice::c
 
-const char* sluice_error_message() { return sluice::c::LastError().message.c_str(); }
+const char* sluice_error_message() { return sluice::c::last_failure.message; }
 
-int64_t sluice_error_step() {
-  const auto& step = sluice::c::LastError().step;
-  return step ? static_cast<int64_t>(*step) : -1;
-}
+int64_t sluice_error_step() { return sluice::c::last_failure.step; }
 
 // CodeName and Version return string literals, which end in a NUL.
 const char* sluice_code_name(sluice_code code) {

@@ -3,6 +3,7 @@
 
 #include <exception>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -49,19 +50,21 @@ struct sluice_step {
 
 namespace sluice::c {
 
-// Keeps `error` as this thread's last failure, and returns its code.
-sluice_code Report(Error error) noexcept;
-sluice_code Report(Code code, const char* message) noexcept;
+// Keeps this as the thread's last failure, and returns its code.
+sluice_code Report(Code code, std::string_view message, std::optional<Step> step = {}) noexcept;
 
 // Runs the body of a C function, which returns a Status. The conversions below throw
 // std::invalid_argument, so that they can be nested in one expression; it stops here.
 template <class Body>
 sluice_code Guard(const Body& body) noexcept {
   try {
-    Status status = body();
-    return status ? SLUICE_OK : Report(std::move(status.error()));
+    const Status status = body();
+    if (status) return SLUICE_OK;
+    return Report(status.error().code, status.error().message, status.error().step);
   } catch (const std::invalid_argument& refusal) {
     return Report(Code::kInvalidArgument, refusal.what());
+  } catch (const std::bad_alloc&) {
+    return Report(Code::kSystem, "out of memory");
   } catch (const std::exception& failure) {
     return Report(Code::kSystem, failure.what());
   }
