@@ -13,7 +13,6 @@ HERE = Path(__file__).parent
 BAD_SET_UP = 2
 
 
-@open_bug("daemon_thread_segfaults_at_exit", race=True)
 def test_daemon_thread_segfaults_at_exit(lab: Lab) -> None:
     """A Python program may end while a daemon thread is in a put or a get."""
     cluster = lab.up("--memory", "128MiB")
@@ -37,7 +36,6 @@ def test_daemon_thread_segfaults_at_exit(lab: Lab) -> None:
             cluster.connect().rewind(stream, 0)
 
 
-@open_bug("c_error_at_exit_double_free")
 def test_c_error_at_exit_double_free(lab: Lab) -> None:
     """A C call may fail in an atexit handler, where the last message can still be read."""
     program = lab.compile(HERE / "guest.c")
@@ -69,13 +67,15 @@ def test_more_threads_than_promised(lab: Lab) -> None:
     expect(threads <= 5, f"it has {threads}")
 
 
-@open_bug("fortran_cannot_read_unsigned")
 def test_fortran_cannot_read_unsigned(lab: Lab) -> None:
-    """Fortran can read the plain bytes that the command puts."""
+    """Fortran can read the plain bytes that the command puts, and put such bytes itself."""
     program = lab.compile(HERE / "unsigned.f90")
-    lab.up().put(0, bytes([1, 0, 1, 1]))
+    cluster = lab.up()
+    cluster.put(0, bytes([1, 0, 200, 1]))
     said = run(program).must().text.strip()
-    expect(said == "1011", said)
+    expect(said == "1 0 200 1", said)
+    copy = cluster.connect().reader("copy", "g").next()["a"][:].tolist()
+    expect(copy == [1, 0, 200, 1, 1, 0, 200, 1, 255], copy)
 
 
 @open_bug("hung_cluster_file_blocks_calls", race=True)
