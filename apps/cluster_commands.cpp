@@ -189,7 +189,7 @@ class Down {
     const auto turn =
         launch::IsLocalCluster(folder_) ? launch::TakeTurn(folder_, wait_) : io::Descriptor();
     if (!turn) return Fail(turn.error());
-    return TakeDown().map([](const std::vector<std::string>& machines) {
+    return launch::TakeDown(folder_, unreleased_).map([](const std::vector<std::string>& machines) {
       if (machines.empty()) return;
       fmt::print("Nodes remain on {} other machines, such as {}: `sluice down` must run on each\n",
                  machines.size(), Quoted(machines.front()));
@@ -197,24 +197,6 @@ class Down {
   }
 
  private:
-  // A put that comes between the cluster's answer and its stop leaves the nodes stopped.
-  [[nodiscard]] Result<std::vector<std::string>> TakeDown() const {
-    auto cluster = LocalCluster::Open(ThisProgram(), folder_);
-    const launch::Awaited ran = cluster ? cluster->Running() : launch::Awaited();
-    auto taken = launch::TakeDown(folder_, unreleased_);
-    if (taken || taken.error().code != Code::kConflict || ran.empty() ||
-        !cluster->Running().empty()) {
-      return taken;
-    }
-    for (const auto& [node, pid] : ran) {
-      if (Status started = cluster->Start(node); !started) return taken;
-    }
-    return Fail(Code::kConflict,
-                "a put reached the cluster in {} as it was being stopped, so nothing was deleted, "
-                "and its nodes are starting again",
-                Quoted(folder_));
-  }
-
   std::string folder_;
   Unreleased unreleased_ = Unreleased::kRefuse;
   Timeout wait_ = 5min;

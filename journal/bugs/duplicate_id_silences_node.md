@@ -8,11 +8,15 @@ after a restart replaced them.
 **Cause.** Any process may introduce itself under any id, and join in its holder's place.
 
 **Fix.** A node with no record refuses an id whose memory is in use on its host. One past the founders also asks the cluster, and refuses an
-id that answers.
+id that answers. With a `--state-dir` it asks at every start, since it may have been replaced while it was away.
 
-**Tests.** `test_duplicate_id_silences_node`.
+Founders were left out at first, because asking would delay every founding by the time that nobody answers. Now a founder first calls its own
+listed address, before it binds its port, and asks only if something accepts.
 
-**Cost.** A new node's start takes one `status` longer.
+Refusing in the ledger's `Join` was rejected by reasoning. The twin must be fed the ledger before it can propose, and its introduction has
+displaced the real node's address by then.
 
-**Still open.** A twin of a founder on another host is not caught, nor one that has a record already. Asking would delay every founding, so
-this belongs in the ledger's `Join`. `test_a_twin_of_a_founder_is_refused` shows it.
+**Tests.** `test_duplicate_id_silences_node`, `test_a_twin_of_a_founder_is_refused` and `test_a_node_that_was_replaced_is_refused_at_its_return`.
+
+**Cost.** An added node's start takes one `status` longer, or 1 s if its cluster is down. A node that does not answer just then cannot be told from a
+dead one, and is replaced as one.

@@ -11,9 +11,11 @@ drawn at random with repeats, with a patience that doubled each time.
 short at its deadline while it waited for a silent node. So another node is asked only while more than 5 s are left. Until its first answer, a client tries no silent address again before it has tried
 the others.
 
-**Tests.** `test_status_gives_up_on_live_node`.
+That left clusters with four or more silent nodes, since addresses were tried one at a time, for up to 4 s each. After two silent ones, a client that
+is connecting or asking for the status now calls 16 listed nodes at once, each second, and goes to whichever answers. These calls ask nothing, so they take
+no client's place on a node. I first let only a client that had never been answered do that, and 2 of 16 calls still failed: the one live node had said
+that it was busy, and the client had left it for a silent one.
 
-**Cost.** None.
+**Tests.** `test_status_gives_up_on_live_node` and `test_status_finds_one_node_among_many_that_are_silent`.
 
-**Still open.** Addresses are tried one at a time, for up to 4 s each, so with four or more silent the default 10 s may end first. Dialling
-several at once was not built. `test_status_finds_one_node_among_many_that_are_silent` shows it.
+**Cost.** Up to 16 more connections from such a client. Finding the one live node among 1,000 can take a minute of `--wait`.

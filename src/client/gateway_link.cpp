@@ -1,6 +1,7 @@
 #include "client/gateway_link.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/codec.h"
 #include "base/periods.h"
@@ -24,6 +25,7 @@ constexpr int kFirstAnswerMargin = 16;
 constexpr Duration kLeastStay = 250ms;
 
 constexpr std::size_t kFailuresBeforeRereading = 3;
+constexpr std::size_t kSilencesBeforeScouting = 2;
 constexpr std::uint64_t kUnasked = 0;
 
 }  // namespace
@@ -76,8 +78,9 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
     patience_ =
         std::clamp(kFirstAnswerMargin * (loop_.Now() - dialled_at_), kLeastPatience, patience_);
   }
-  failures_ = 0;
+  failures_ = silences_ = 0;
   silent_.clear();
+  scouts_.Recall();
   const core::Landmark& landmark = reply->landmark;
   if (landmark.index > (landmark.era == seen_.era ? seen_.index : 0)) seen_ = landmark;
   if (auto* map = std::get_if<ClusterMap>(&reply->what)) {
@@ -153,6 +156,10 @@ Status GatewayLink::Dial() {
 }
 
 Address GatewayLink::Choose() {
+  if (const std::optional<Address> answering = scouts_.Answered()) {
+    scouts_.Recall();
+    return *answering;
+  }
   std::vector<const Address*> choices;
   for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
     const ClusterMap::Node& node = map_.nodes[id];
@@ -234,6 +241,14 @@ void GatewayLink::Watch(Duration period) {
     if (waiting || now - pinged_at_ >= kLeasePeriod) SendPing();
     return;
   }
+  if (scouts_.Answered().value_or(address_) != address_) return MoveOn("does not answer");
+  // Other calls need most voters, so that trying nodes in turn soon finds one.
+  const bool any_will_do = !std::ranges::all_of(std::views::values(asked_), &Asked::needs_leader);
+  if (any_will_do && silences_ >= kSilencesBeforeScouting && !scouts_.Answered() &&
+      now - scouted_at_ >= kFirstPatience) {
+    scouts_.SendOut(loop_, cluster_);
+    scouted_at_ = now;
+  }
   if (silence < patience_ + slack_) {
     if (node_ && silence >= kShortestTick / 2) hooks_.on_doubt(*node_);
     return;
@@ -241,6 +256,7 @@ void GatewayLink::Watch(Duration period) {
   patience_ = std::min(2 * patience_, kMostGatewayPatience);
   patience_changed_at_ = now;
   if (node_) hooks_.on_silent(*node_);
+  ++silences_;
   if (!ever_answered_) silent_.push_back(address_);
   MoveOn("does not answer");
 }

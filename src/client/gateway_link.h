@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "client/scouts.h"
 #include "io/silence.h"
 #include "wire/cluster_file.h"
 #include "wire/control_messages.h"
@@ -91,6 +92,8 @@ class GatewayLink final : private io::Receiver {
   bool ever_answered_ = false;
   std::vector<Address> silent_;  // Until then.
   std::size_t failures_ = 0;     // In a row.
+  std::size_t silences_ = 0;     // Among those.
+  Scouts scouts_;
 
   std::unique_ptr<io::Channel> channel_;
   Address address_;
@@ -101,6 +104,7 @@ class GatewayLink final : private io::Receiver {
 
   Instant active_at_;  // The last request or reply.
   Instant pinged_at_;
+  Instant scouted_at_;
   bool awaiting_pong_ = false;
   io::Silence silence_;  // Since the ping.
   Duration patience_;

@@ -130,4 +130,14 @@ std::optional<std::string> AddressTowards(std::span<const Address> members) {
   return std::nullopt;
 }
 
+bool Listens(const Address& address) {
+  const auto accepts = [](const io::Endpoint& endpoint) {
+    const io::Descriptor socket(
+        ::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    io::SetOption(socket, SOL_SOCKET, SO_SNDTIMEO, timeval{.tv_sec = 0, .tv_usec = 500'000});
+    return ::connect(socket.get(), endpoint.get(), endpoint.length) == 0;
+  };
+  return std::ranges::any_of(io::Resolve(address).value_or(std::vector<io::Endpoint>()), accepts);
+}
+
 }  // namespace sluice::launch

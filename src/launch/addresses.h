@@ -31,4 +31,7 @@ struct Whereabouts {
 // that resolves to anything but loopback. It sends nothing.
 [[nodiscard]] std::optional<std::string> AddressTowards(std::span<const Address> members);
 
+// Whether something there accepts a connection within a moment.
+[[nodiscard]] bool Listens(const Address& address);
+
 }  // namespace sluice::launch

@@ -21,6 +21,7 @@
 #include "launch/meeting.h"
 #include "launch/node_folder.h"
 #include "launch/process.h"
+#include "launch/rest.h"
 #include "launch/succession.h"
 #include "launch/take_down.h"
 #include "node/arena_file.h"
@@ -47,6 +48,18 @@ class NodeProcess {
     std::move(*lock).KeepOpenUntilExit();  // Others take a free folder for a process that is gone.
     StartLogging();
     node::PrepareProcess();
+    Result<bool> again = Live();
+    while (again.value_or(false)) {
+      memory_lock_ = {};
+      NodeProcess next(options_);
+      again = next.ReadCluster().and_then([&] { return next.Live(); });
+    }
+    return again.map([](bool) {});
+  }
+
+ private:
+  // From its start to its stop. True if it is then to start again.
+  Result<bool> Live() {
     const auto ending = Recall()
                             .and_then([&] { return Bind(); })
                             .and_then([&] { return Meet(); })
@@ -56,10 +69,11 @@ class NodeProcess {
                             .and_then([&] { return OpenFlash(); })
                             .and_then([&] { return Serve(); });
     daemon_.reset();
-    return ending.and_then([&](const Daemon::Ending& how) { return Leave(how); });
+    return ending.and_then([&](const Daemon::Ending& how) { return Leave(how); }).map([&] {
+      return ending->why == Daemon::Exit::kStoppedToKeep && Rest(record_.memory_folder);
+    });
   }
 
- private:
   [[nodiscard]] bool Meets() const { return options_.Meets(); }
   [[nodiscard]] bool IsFounder() const { return options_.id < cluster_.founders.size(); }
 
@@ -234,6 +248,7 @@ class NodeProcess {
         .and_then([&] { return NodeFolder(record_.memory_folder).Claim(); })
         .and_then([&](io::Descriptor lock) {
           memory_lock_ = std::move(lock);
+          Wake(record_.memory_folder);  // The last process may have been killed at rest.
           return DataFolder{record_.memory_folder}.Sign(folder_.path());
         })
         .and_then([&] { return daemon_->OpenMemory(record_.memory_folder, shares_.arena_bytes); });

@@ -33,9 +33,12 @@ std::uint64_t StatusNumber(pid_t pid, std::string_view label) {
 // An id is given out again, at times within seconds. With its start time it names one process.
 class Victim {
  public:
-  explicit Victim(pid_t pid) : pid_(pid), started_(StartTime()) {}
+  Victim(pid_t pid, std::function<bool(pid_t)> rests)
+      : pid_(pid), started_(StartTime()), rests_(std::move(rests)) {}
 
-  [[nodiscard]] bool Runs() const { return IsAlive(pid_) && StartTime() == started_; }
+  [[nodiscard]] bool Runs() const {
+    return IsAlive(pid_) && StartTime() == started_ && !(rests_ && rests_(pid_));
+  }
   void Signal(int signal) const {
     if (!Runs()) return;
     ::kill(pid_, signal);
@@ -55,6 +58,7 @@ class Victim {
 
   pid_t pid_;
   std::string started_;
+  std::function<bool(pid_t)> rests_;
 };
 
 bool SignalAndWait(std::span<const Victim> victims, int signal, Duration patience) {
@@ -117,8 +121,10 @@ bool IsAlive(pid_t pid) {
 
 std::uint64_t PeakRssBytes(pid_t pid) { return StatusNumber(pid, "VmHWM:") * kKiB; }
 
-Status EndProcesses(std::span<const pid_t> pids, int signal) {
-  const std::vector<Victim> victims(pids.begin(), pids.end());
+Status EndProcesses(std::span<const pid_t> pids, int signal,
+                    const std::function<bool(pid_t)>& rests) {
+  std::vector<Victim> victims;
+  for (const pid_t pid : pids) victims.emplace_back(pid, rests);
   if (SignalAndWait(victims, signal, 10s) || SignalAndWait(victims, SIGKILL, 60s)) return {};
   return Fail(Code::kSystem, "not all of the processes {} could be ended", fmt::join(pids, ", "));
 }

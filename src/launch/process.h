@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,7 +30,8 @@ struct Redirects {
 // 0 if the process is gone.
 [[nodiscard]] std::uint64_t PeakRssBytes(pid_t pid);
 
-// Sends `signal`, then SIGKILL to any that linger, and returns once all have ended.
-[[nodiscard]] Status EndProcesses(std::span<const pid_t> pids, int signal);
+// Sends `signal`, then SIGKILL to any that linger, and returns once each has ended or `rests`.
+[[nodiscard]] Status EndProcesses(std::span<const pid_t> pids, int signal,
+                                  const std::function<bool(pid_t)>& rests = {});
 
 }  // namespace sluice::launch

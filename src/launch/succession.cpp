@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "launch/addresses.h"
 #include "launch/machine.h"
 #include "node/arena_file.h"
 
@@ -72,7 +73,11 @@ class Succession {
     }
     record_ = last;
     record_.removed = false;  // It joins again, with whatever it has kept.
-    return Careful() ? CheckMayMoveHere(folder_) : Status();
+    return (Careful() ? CheckMayMoveHere(folder_) : Status()).and_then([&] {
+      // Where the id gives the folder, its lock has settled this.
+      const bool alone = options_.Meets() || IsLocalCluster(folder_.ClusterFolder(options_.id));
+      return alone ? Status() : CheckIdIsFree(1s);
+    });
   }
 
   Status Begin() {
@@ -152,7 +157,7 @@ class Succession {
     Stake stake = OwnStake();
     if (memory) record_.memory_folder = stake.data.emplace_back(*memory).path;
     if (flash) record_.flash_folder = stake.data.emplace_back(*flash).path;
-    if (stake.data.empty()) return CheckIdIsFree();
+    if (stake.data.empty()) return CheckIdIsFree(kAskPatiently);
     if (memory && memory->Signer() == folder_.path()) return {};
     const auto keeper = memory ? NodeFolder::KeeperOf(*memory) : std::nullopt;
     if (memory && (NodeFolder(memory->path).IsClaimed() || (keeper && Careful()))) {
@@ -169,15 +174,20 @@ class Succession {
         "start it with the folder that it had before");
   }
 
-  // Founders are not asked, since all of them start at once, with nobody to answer.
-  [[nodiscard]] Status CheckIdIsFree() const {
-    if (!cluster_ || options_.id < cluster_->founders.size()) return {};
+  // All founders may be starting, with nobody to answer, so one asks only if its address is taken.
+  [[nodiscard]] Status CheckIdIsFree(Timeout patience) const {
+    if (!cluster_) return {};
+    const bool founder = options_.id < cluster_->founders.size();
+    if (founder && !Listens(cluster_->founders[options_.id])) return {};
     const fs::path file = options_.Meets() ? options_.shared_dir : options_.cluster_file;
-    const auto status = AskCluster(file, cluster_->credentials.cluster_id, kAskPatiently);
+    const auto status = AskCluster(file, cluster_->credentials.cluster_id, patience);
     if (!status) return {};
     const auto twin = std::ranges::find(status->nodes, options_.id, &NodeStatus::id);
     if (twin == status->nodes.end() || !twin->up) return {};
-    return Fail(Code::kConflict, "node {} is already running, at {}: give this one another --id",
+    // This folder's last process may have answered just before it ended.
+    if (!founder && twin->address == FormatAddress(record_.control)) return {};
+    return Fail(Code::kConflict,
+                "node {} is already running, at {}: give this one another --id, or stop that one",
                 options_.id, Escaped(twin->address));
   }
 

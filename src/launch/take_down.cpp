@@ -8,6 +8,7 @@
 #include "launch/leftovers.h"
 #include "launch/process.h"
 #include "launch/readiness.h"
+#include "launch/rest.h"
 #include "launch/turn.h"
 #include "node/daemon.h"
 
@@ -55,20 +56,14 @@ class Victims {
 
   // Removing the files of a node that cannot be stopped would leave it where no command finds it.
   [[nodiscard]] Status CheckWithinReach() const {
-    for (const auto& [id, stake] : stakes_) {
-      std::vector<DataFolder> folders = stake.data;
-      for (const NodeFolder& node : stake.nodes) {
-        std::ranges::copy(node.OwnData(), std::back_inserter(folders));
-      }
-      for (const DataFolder& data : folders) {
-        // In this order, a node that starts or ends between the looks is not taken for one.
-        const NodeFolder memory(data.path);
-        if (!memory.IsClaimed() || memory.Pid() || !memory.IsClaimed()) continue;
-        return Fail(Code::kConflict,
-                    "node {} of {} runs where this command cannot see its process, as outside a "
-                    "container: run it where the node was started",
-                    data.node, Quoted(folder_.native()));
-      }
+    for (const DataFolder& data : Data()) {
+      // In this order, a node that starts or ends between the looks is not taken for one.
+      const NodeFolder memory(data.path);
+      if (!memory.IsClaimed() || memory.Pid() || !memory.IsClaimed()) continue;
+      return Fail(Code::kConflict,
+                  "node {} of {} runs where this command cannot see its process, as outside a "
+                  "container: run it where the node was started",
+                  data.node, Quoted(folder_.native()));
     }
     return {};
   }
@@ -83,15 +78,24 @@ class Victims {
     return {};
   }
 
-  // A put may have been acknowledged between the cluster's answer and its stop. The files of nodes
-  // that were not running can have gained nothing, and may list steps that were released since.
-  [[nodiscard]] Status CheckAfterStopping() const {
-    for (auto [id, stake] : stakes_) {
-      stake.key &= !vouched_.contains(id);
-      const Verdict verdict = ExamineFiles(stake);
-      if (Status spare = verdict.Check(folder_, WayOut(stake, verdict)); !spare) return spare;
+  // A put may be acknowledged between the cluster's answer and its stop. The files of nodes that
+  // were not running can have gained nothing, and may list steps that were released since.
+  [[nodiscard]] Status StopAndCheck() const {
+    const std::vector<pid_t> pids = Pids();
+    if (pids.empty()) return {};
+    std::map<pid_t, fs::path> memories;
+    for (const DataFolder& data : Data()) {
+      if (const auto pid = NodeFolder(data.path).Pid()) memories[*pid] = data.path;
     }
-    return {};
+    const auto rests = [&](pid_t pid) {
+      return memories.contains(pid) && IsResting(memories.at(pid));
+    };
+    Status spare = EndProcesses(pids, node::kStopAndKeepSignal, rests).and_then([&] {
+      return CheckAfterStopping(std::ranges::all_of(pids, rests));
+    });
+    if (spare) return spare;
+    for (const auto& [pid, memory] : memories) Wake(memory);
+    return spare;
   }
 
   [[nodiscard]] Status Remove() const {
@@ -108,6 +112,30 @@ class Victims {
   }
 
  private:
+  [[nodiscard]] std::vector<DataFolder> Data() const {
+    std::vector<DataFolder> folders;
+    for (const auto& [id, stake] : stakes_) {
+      std::ranges::copy(stake.data, std::back_inserter(folders));
+      for (const NodeFolder& node : stake.nodes) {
+        std::ranges::copy(node.OwnData(), std::back_inserter(folders));
+      }
+    }
+    return folders;
+  }
+
+  [[nodiscard]] Status CheckAfterStopping(bool will_resume) const {
+    for (auto [id, stake] : stakes_) {
+      stake.key &= !vouched_.contains(id);
+      stake.may_run = false;
+      const Verdict verdict = ExamineFiles(stake);
+      const char* const way_out =
+          will_resume ? "that showed only as its nodes stopped, and they are starting again"
+                      : WayOut(stake, verdict);
+      if (Status spare = verdict.Check(folder_, way_out); !spare) return spare;
+    }
+    return {};
+  }
+
   Stake& StakeOf(const std::string& id) {
     return stakes_.try_emplace(id, Stake{.cluster_id = id, .folder = folder_, .may_run = true})
         .first->second;
@@ -141,13 +169,8 @@ Result<std::vector<std::string>> TakeDown(const fs::path& cluster_folder, Unrele
   const bool careful = unreleased == Unreleased::kRefuse;
   return victims.CheckWithinReach()
       .and_then([&] { return careful ? victims.CheckBeforeStopping() : Status(); })
-      .and_then([&] {
-        const std::vector<pid_t> pids = victims.Pids();
-        if (!careful || pids.empty()) return EndProcesses(pids, SIGTERM);
-        return EndProcesses(pids, node::kStopAndKeepSignal).and_then([&] {
-          return victims.CheckAfterStopping();
-        });
-      })
+      .and_then([&] { return careful ? victims.StopAndCheck() : Status(); })
+      .and_then([&] { return EndProcesses(victims.Pids(), SIGTERM); })
       .and_then([&] { return victims.Remove(); })
       .and_then([&]() -> Result<std::vector<std::string>> {
         if (!cluster && cluster.error().code == Code::kDenied) return Fail(cluster.error());

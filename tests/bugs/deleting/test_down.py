@@ -143,12 +143,15 @@ def test_a_late_put_leaves_a_local_cluster_running(lab: Lab) -> None:
     expect(cluster.gives(0, b"late"), "it was left stopped")
 
 
-@open_bug("down_races_put")
 def test_a_late_put_leaves_other_nodes_running(lab: Lab) -> None:
     cluster = SharedFolder(lab)
     nodes = cluster.start()
     assert down_with_a_late_put(lab, cluster).code == 1
-    expect(all(node.poll() is None for node in nodes), "they were stopped")
+    expect(cluster.gives(0, b"late"), "they were left stopped")
+    assert all(node.poll() is None for node in nodes)
+    cluster.release(0).must()
+    cluster.sluice("down", "--dir", cluster.folder).must()
+    assert [node.wait(PATIENCE) for node in nodes] == [0, 0, 0]
 
 
 def test_node_dir_replaces_live_key(lab: Lab) -> None:

@@ -220,12 +220,23 @@ def test_duplicate_id_silences_node(lab: Lab) -> None:
     expect(refuses(start_twin(lab, 3)), "a second node 3 runs")
 
 
-@open_bug("duplicate_id_silences_node")
 def test_a_twin_of_a_founder_is_refused(lab: Lab) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()
-    twin = start_twin(lab, 1)
-    expect(eventually(lambda: twin.poll() == 1, 5), "a second node 1 runs")
+    expect(refuses(start_twin(lab, 1)), "a second node 1 runs")
+
+
+def test_a_node_that_was_replaced_is_refused_at_its_return(lab: Lab) -> None:
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    first = start_twin(lab, 3)
+    cluster.await_protected(4)
+    first.kill()
+    first.wait()
+    cluster.start(3)
+    cluster.await_status(lambda status: status["nodes"][3]["pid"] != first.pid)
+    cluster.await_protected(4)
+    expect(refuses(start_twin(lab, 3)), "a second node 3 runs")
 
 
 @open_bug("wrong_state_dir_destroys_steps")

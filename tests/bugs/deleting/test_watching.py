@@ -36,7 +36,6 @@ def test_status_gives_up_on_live_node(lab: Lab) -> None:
     expect(not any(codes), codes)
 
 
-@open_bug("status_gives_up_on_live_node")
 def test_status_finds_one_node_among_many_that_are_silent(lab: Lab) -> None:
     codes = statuses_with_one_node_awake(lab, 8, wait=10)
     expect(not any(codes), codes)
