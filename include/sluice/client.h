@@ -128,6 +128,8 @@ class SLUICE_API OpenStep {
   void PutBack() const;
 
  private:
+  friend class client::Porter;
+
   std::shared_ptr<client::StepHandle> handle_;
 };
 

@@ -1,93 +1,85 @@
 #include "archive/chunks.h"
 
 #include <algorithm>
-#include <numeric>
+#include <map>
 #include <set>
 
+#include "archive/points.h"
 #include "geometry/box.h"
 
 namespace sluice::archive {
 namespace {
 
-// A chunk's index list then takes no more memory than a batch, and nor do its widened integers.
+// A chunk's widened integers then take no more memory than a batch.
 constexpr std::uint64_t kMaxChunkElements = kBatchBytes / sizeof(std::int64_t);
-// Boxes take room in every node's ledger, and a list does not.
-constexpr std::size_t kMaxBoxesInChunk = 64;
 constexpr std::size_t kMaxChunksInBatch = 64;
+// A put stores its lists, so a batch should hold the same points of many arrays.
+constexpr std::uint64_t kMaxListedPoints = std::uint64_t{1} << 18U;
 
-// Visits the points of a box that is not empty, in C order.
-template <class Visit>
-void ForEachPoint(const Box& box, Visit visit) {
-  for (Dims point = box.start;;) {
-    visit(point);
-    std::size_t axis = point.size();
-    for (; axis > 0 && ++point[axis - 1] == box.start[axis - 1] + box.count[axis - 1]; --axis) {
-      point[axis - 1] = box.start[axis - 1];
-    }
-    if (axis == 0) return;
+void HalveDownTo(std::uint64_t most, std::span<std::uint64_t> lengths) {
+  while (geometry::Elements(lengths) > most) {
+    std::uint64_t& longest = *std::ranges::max_element(lengths);
+    longest = DivideUp(longest, 2);
   }
-}
-
-// The point's place in C order among those of `within`.
-std::uint64_t PlaceOf(const Dims& point, const Box& within) {
-  std::uint64_t place = 0;
-  for (std::size_t axis = 0; axis < point.size(); ++axis) {
-    place = place * within.count[axis] + point[axis] - within.start[axis];
-  }
-  return place;
 }
 
 // The chunks' places in their grid.
-std::set<Dims> ChunksThatMeet(const std::vector<Box>& boxes, const Dims& shape) {
+std::set<Dims> ChunksThatMeet(const Coverage& coverage, const ArraySpec& array, const Dims& shape) {
   std::set<Dims> places;
-  for (Box box : boxes) {
-    if (geometry::Elements(box.count) == 0) continue;
+  coverage.ForEachBox(geometry::Whole(array.shape), [&](Box box) {
     for (std::size_t axis = 0; axis < shape.size(); ++axis) {
       const std::uint64_t end = DivideUp(box.start[axis] + box.count[axis], shape[axis]);
       box.start[axis] /= shape[axis];
       box.count[axis] = end - box.start[axis];
     }
     ForEachPoint(box, [&](const Dims& place) { places.insert(place); });
-  }
+  });
   return places;
 }
 
-std::vector<Box> FilledIn(const Manifest& manifest, const Chunk& chunk) {
-  std::vector<Box> boxes;
-  for (const Box& filled : manifest.Filled(chunk.array)) {
-    if (auto part = geometry::Intersect(filled, chunk.box)) boxes.push_back(std::move(*part));
+// Array by array, but those that share index lists go together, place by place.
+std::vector<Chunk> ChunksInOrder(const Manifest& manifest) {
+  struct Alike {
+    std::size_t first_array = 0;
+    std::set<Dims> places{};
+  };
+  std::map<std::pair<std::size_t, Dims>, Alike> known;
+  std::multimap<std::pair<std::size_t, Dims>, Chunk> ordered;
+  for (std::size_t index = 0; index < manifest.declaration.arrays.size(); ++index) {
+    const ArraySpec& array = manifest.declaration.arrays[index];
+    const Coverage& coverage = manifest.Filled(index);
+    const Dims shape = ChunkShapeOf(manifest, index);
+    const auto storage = std::make_shared<const Storage>(manifest, index);
+    const std::size_t bytes = geometry::Elements(shape) * SizeOf(storage->dtype());
+    const auto [alike, is_new] = known.try_emplace({manifest.coverage_of[index], shape});
+    if (is_new) alike->second = {index, ChunksThatMeet(coverage, array, shape)};
+    for (const Dims& place : alike->second.places) {
+      Box box{place, shape};
+      std::ranges::transform(place, shape, box.start.begin(), std::multiplies());
+      const std::string key = place.empty() ? "0" : fmt::to_string(fmt::join(place, "."));
+      ordered.emplace(
+          std::pair(coverage.bands.empty() ? index : alike->second.first_array, place),
+          Chunk{index, std::move(box), FileNameFor(array.name) + "/" + key, bytes, 0, 0, storage});
+    }
   }
-  return boxes;
-}
-
-// Visits each run along the last axis, with its first point and its length.
-template <class Visit>
-void ForEachRow(const std::vector<Box>& boxes, Visit visit) {
-  for (Box rows : boxes) {
-    const std::uint64_t length = std::exchange(rows.count[rows.count.size() - 1], 1);
-    ForEachPoint(rows, [&](const Dims& first) { visit(first, length); });
-  }
-}
-
-Result<IndexList> ListOf(const std::vector<Box>& boxes, const Box& chunk, const Box& array) {
-  std::vector<std::int64_t> indices(geometry::Elements(chunk.count), IndexList::kSkip);
-  ForEachRow(boxes, [&](const Dims& first, std::uint64_t length) {
-    const auto row = std::span(indices).subspan(PlaceOf(first, chunk), length);
-    std::iota(row.begin(), row.end(), static_cast<std::int64_t>(PlaceOf(first, array)));
-  });
-  return IndexList::Of(indices, array.count.size());
+  std::vector<Chunk> chunks;
+  chunks.reserve(ordered.size());
+  for (auto& [order, chunk] : ordered) chunks.push_back(std::move(chunk));
+  return chunks;
 }
 
 }  // namespace
 
-Dims ChunkShapeOf(const ArraySpec& array) {
-  const std::uint64_t most = std::min(kMaxChunkElements, kBatchBytes / SizeOf(array.dtype));
-  Dims shape(array.shape);
+Dims ChunkShapeOf(const Manifest& manifest, std::size_t array) {
+  const ArraySpec& spec = manifest.declaration.arrays[array];
+  Dims shape(spec.shape);
   for (std::uint64_t& length : shape) length = std::max<std::uint64_t>(length, 1);
-  while (geometry::Elements(array.shape) != 0 && geometry::Elements(shape) > most) {
-    std::uint64_t& longest = *std::ranges::max_element(shape);
-    longest = DivideUp(longest, 2);
+  if (geometry::Elements(spec.shape) == 0) return shape;
+  const std::span lengths(shape.begin(), shape.end());
+  for (const Band& band : manifest.Filled(array).bands) {
+    HalveDownTo(kMaxListedPoints, lengths.subspan(band.axis, band.axes));
   }
+  HalveDownTo(std::min(kMaxChunkElements, kBatchBytes / SizeOf(spec.dtype)), lengths);
   return shape;
 }
 
@@ -95,24 +87,16 @@ std::vector<Batch> BatchesOf(const Manifest& manifest) {
   std::vector<Batch> batches;
   std::size_t number = 0;
   std::size_t used = 0;
-  for (std::size_t index = 0; index < manifest.declaration.arrays.size(); ++index) {
-    const ArraySpec& array = manifest.declaration.arrays[index];
-    const Dims shape = ChunkShapeOf(array);
-    const auto storage = std::make_shared<const Storage>(manifest, index);
-    const std::size_t bytes = geometry::Elements(shape) * SizeOf(storage->dtype());
-    for (const Dims& place : ChunksThatMeet(manifest.Filled(index), shape)) {
-      if (batches.empty() || used + bytes > kBatchBytes ||
-          batches.back().size() == kMaxChunksInBatch) {
-        batches.emplace_back();
-        used = 0;
-      }
-      Box box{place, shape};
-      std::ranges::transform(place, shape, box.start.begin(), std::multiplies());
-      const std::string key = place.empty() ? "0" : fmt::to_string(fmt::join(place, "."));
-      batches.back().push_back({index, std::move(box), FileNameFor(array.name) + "/" + key, bytes,
-                                used, number++, storage});
-      used += RoundUp(bytes, alignof(std::max_align_t));
+  for (Chunk& chunk : ChunksInOrder(manifest)) {
+    if (batches.empty() || used + chunk.bytes > kBatchBytes ||
+        batches.back().size() == kMaxChunksInBatch) {
+      batches.emplace_back();
+      used = 0;
     }
+    chunk.offset = used;
+    chunk.number = number++;
+    used += RoundUp(chunk.bytes, alignof(std::max_align_t));
+    batches.back().push_back(std::move(chunk));
   }
   return batches;
 }
@@ -123,37 +107,13 @@ std::size_t CountChunks(const std::vector<Batch>& batches) {
 
 std::vector<bool> WhatWasPut(const Manifest& manifest, const Chunk& chunk) {
   std::vector<bool> put(geometry::Elements(chunk.box.count));
-  ForEachRow(FilledIn(manifest, chunk), [&](const Dims& first, std::uint64_t length) {
-    const auto place = static_cast<std::ptrdiff_t>(PlaceOf(first, chunk.box));
-    std::fill_n(put.begin() + place, length, true);
+  manifest.Filled(chunk.array).ForEachBox(chunk.box, [&](const Box& box) {
+    ForEachRow(box, [&](const Dims& first, std::uint64_t length) {
+      const auto place = static_cast<std::ptrdiff_t>(PlaceOf(first, chunk.box));
+      std::fill_n(put.begin() + place, length, true);
+    });
   });
   return put;
-}
-
-Result<std::vector<Target>> PiecesOf(const Manifest& manifest, const Batch& batch,
-                                     ByteSpan buffer) {
-  std::vector<Target> pieces;
-  for (const Chunk& chunk : batch) {
-    const ArraySpec& array = manifest.declaration.arrays[chunk.array];
-    const std::size_t element = SizeOf(array.dtype);
-    std::byte* const data = buffer.data() + chunk.offset;
-    std::vector<Box> boxes = FilledIn(manifest, chunk);
-    if (boxes.size() > kMaxBoxesInChunk) {
-      const Result<IndexList> list = ListOf(boxes, chunk.box, geometry::Whole(array.shape));
-      if (!list) return Fail(list.error());
-      pieces.push_back({array.name, {{0}, {list->size()}}, array.dtype, data, {}, *list});
-      continue;
-    }
-    std::vector<std::int64_t> strides(array.shape.size());
-    std::exclusive_scan(std::make_reverse_iterator(chunk.box.count.end()),
-                        std::make_reverse_iterator(chunk.box.count.begin()), strides.rbegin(),
-                        element, std::multiplies());
-    for (Box& box : boxes) {
-      std::byte* const first = data + PlaceOf(box.start, chunk.box) * element;
-      pieces.push_back({array.name, std::move(box), array.dtype, first, strides});
-    }
-  }
-  return pieces;
 }
 
 }  // namespace sluice::archive

@@ -12,7 +12,7 @@
 namespace sluice::archive {
 
 // Blocks, rather than slabs, meet few of the boxes in which the step was put.
-[[nodiscard]] Dims ChunkShapeOf(const ArraySpec& array);
+[[nodiscard]] Dims ChunkShapeOf(const Manifest& manifest, std::size_t array);
 
 struct Chunk {
   std::size_t array = 0;
@@ -36,9 +36,5 @@ inline constexpr std::size_t kBatchBytes = 32 * kMiB;
 
 // For each of the chunk's elements, in C order, whether it was put.
 [[nodiscard]] std::vector<bool> WhatWasPut(const Manifest& manifest, const Chunk& chunk);
-
-// What was put of the batch's chunks, each of which is in C order at its offset in `buffer`.
-[[nodiscard]] Result<std::vector<Target>> PiecesOf(const Manifest& manifest, const Batch& batch,
-                                                   ByteSpan buffer);
 
 }  // namespace sluice::archive

@@ -148,6 +148,30 @@ Box BoxFrom(const Json& json) {
   return {{numbers.begin(), middle}, {middle, numbers.end()}};
 }
 
+Json BandJson(const Band& band) {
+  return {{"box", BoxJson(band.box)},
+          {"axis", band.axis},
+          {"axes", band.axes},
+          {"points", Each(band.points.blocks(), Hex)}};
+}
+
+Band BandFrom(const Json& json) {
+  std::optional<Runs> points = Runs::Of(Each(json.at("points"), BytesFrom));
+  if (!points) throw std::runtime_error("it has a malformed list");
+  return {BoxFrom(json.at("box")), json.at("axis"), json.at("axes"), std::move(*points)};
+}
+
+Json CoverageJson(const Coverage& coverage) {
+  const Json boxes = Each(coverage.boxes, BoxJson);
+  if (coverage.lists_as_boxes) return boxes;
+  return {{"boxes", boxes}, {"bands", Each(coverage.bands, BandJson)}};
+}
+
+Coverage CoverageFrom(const Json& json) {
+  if (json.is_array()) return {.boxes = Each(json, BoxFrom), .lists_as_boxes = true};
+  return {Each(json.at("boxes"), BoxFrom), Each(json.at("bands"), BandFrom)};
+}
+
 Json FindingsJson(const Findings& findings) {
   return {{"checksums", findings.checksums}, {"clashes", findings.clashes}};
 }
@@ -237,8 +261,13 @@ void CheckSound(const Manifest& manifest) {
     throw std::runtime_error(valid.error().message);
   }
   for (std::size_t array = 0; array < manifest.declaration.arrays.size(); ++array) {
-    for (const Box& box : manifest.coverages.at(manifest.coverage_of.at(array))) {
-      if (geometry::Inside(box, manifest.declaration.arrays[array].shape)) continue;
+    const Coverage& coverage = manifest.coverages.at(manifest.coverage_of.at(array));
+    const auto inside = [&](const Box& box) {
+      return geometry::Inside(box, manifest.declaration.arrays[array].shape);
+    };
+    if (!std::ranges::all_of(coverage.boxes, inside) ||
+        !std::ranges::all_of(coverage.bands, inside, &Band::box) ||
+        !std::ranges::all_of(coverage.bands, &Band::Sound)) {
       throw std::runtime_error("a box lies outside its array");
     }
   }
@@ -271,9 +300,7 @@ Status Findings::Write(const fs::path& folder) const {
 }
 
 std::uint64_t Manifest::FilledBytes(std::size_t array) const {
-  std::uint64_t elements = 0;
-  for (const Box& box : Filled(array)) elements += geometry::Elements(box.count);
-  return elements * SizeOf(declaration.arrays[array].dtype);
+  return Filled(array).Elements() * SizeOf(declaration.arrays[array].dtype);
 }
 
 std::uint64_t Manifest::FilledBytes() const {
@@ -287,21 +314,22 @@ std::uint64_t Manifest::FilledBytes() const {
 Result<Manifest> Manifest::Read(const fs::path& step_folder) {
   return ReadRecord(step_folder, [](const Json& contents) {
     Manifest manifest{contents.at("fingerprint"), DeclarationFrom(contents.at("declaration")),
-                      Each(contents.at("coverages"), [](auto& all) { return Each(all, BoxFrom); })};
+                      Each(contents.at("coverages"), CoverageFrom)};
     contents.at("coverage_of").get_to(manifest.coverage_of);
     manifest.findings = FindingsFrom(contents.at("findings"));
+    manifest.mark = contents.value("mark", kUsualMark);
     CheckSound(manifest);
     return manifest;
   });
 }
 
 Status Manifest::Write(const fs::path& step_folder) const {
-  return WriteRecord(step_folder,
-                     {{"fingerprint", fingerprint},
-                      {"declaration", DeclarationJson(declaration)},
-                      {"coverages", Each(coverages, [](auto& all) { return Each(all, BoxJson); })},
-                      {"coverage_of", coverage_of},
-                      {"findings", FindingsJson(findings)}});
+  return WriteRecord(step_folder, {{"fingerprint", fingerprint},
+                                   {"declaration", DeclarationJson(declaration)},
+                                   {"coverages", Each(coverages, CoverageJson)},
+                                   {"coverage_of", coverage_of},
+                                   {"mark", mark},
+                                   {"findings", FindingsJson(findings)}});
 }
 
 fs::path Manifest::FileIn(const fs::path& step_folder) { return step_folder / kFileName; }

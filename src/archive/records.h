@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/coverage.h"
 #include "base/checksum.h"
 #include "core/streams/stream.h"
 #include "sluice/model.h"
@@ -48,16 +49,20 @@ struct Findings {
   [[nodiscard]] Status Write(const std::filesystem::path& folder) const;
 };
 
+// Marks are below 2^53, because xarray compares as float64.
+inline constexpr std::uint64_t kUsualMark = 8'765'432'101'234'567;
+
 // One step, exactly.
 struct Manifest {
   std::uint64_t fingerprint = 0;
   Declaration declaration;
-  // Sets of disjoint boxes. Each array has the number of the one that is just what was put of it.
-  std::vector<std::vector<Box>> coverages{};
+  // Each array has the number of the one that is just what was put of it.
+  std::vector<Coverage> coverages{};
   std::vector<std::size_t> coverage_of{};
   Findings findings{};
+  std::uint64_t mark = kUsualMark;  // Of the holes among 64-bit integers.
 
-  [[nodiscard]] const std::vector<Box>& Filled(std::size_t array) const {
+  [[nodiscard]] const Coverage& Filled(std::size_t array) const {
     return coverages[coverage_of[array]];
   }
   [[nodiscard]] std::uint64_t FilledBytes(std::size_t array) const;

@@ -4,10 +4,11 @@
 #include <set>
 
 #include "archive/files.h"
+#include "archive/requests.h"
 #include "archive/storage.h"
+#include "archive/survey.h"
 #include "archive/zarr.h"
 #include "base/text.h"
-#include "geometry/box.h"
 #include "launch/data_folder.h"
 #include "launch/readiness.h"
 #include "protocol/declaration.h"
@@ -155,16 +156,10 @@ Status StepExport::Begin() {
 }
 
 Status StepExport::Describe(const OpenStep& step) {
-  manifest_ = {live_.fingerprint, step.declaration()};
-  std::vector<std::vector<Box>>& known = manifest_.coverages;
-  for (const ArraySpec& array : manifest_.declaration.arrays) {
-    Result<std::vector<Box>> holes = step.Holes(array.name, options_.patience);
-    if (!holes) return Fail(holes.error());
-    std::vector<Box> filled = geometry::Uncovered(geometry::Whole(array.shape), std::move(*holes));
-    manifest_.coverage_of.push_back(std::ranges::find(known, filled) - known.begin());
-    if (manifest_.coverage_of.back() == known.size()) known.push_back(std::move(filled));
-  }
-  return {};
+  manifest_ = {.fingerprint = live_.fingerprint,
+               .declaration = step.declaration(),
+               .mark = DrawMark(live_.fingerprint)};
+  return SurveyArrays(step, options_.patience, manifest_);
 }
 
 // Steps start at different parts, so that small ones are spread too.
@@ -194,9 +189,10 @@ Status StepExport::SaveShare(const Part& part) {
 
 Status StepExport::SaveBatch(const Batch& batch, const Client& client, ByteSpan buffer) {
   for (const Chunk& chunk : batch) chunk.storage->Prepare(chunk.In(buffer));
-  Status status = PiecesOf(manifest_, batch, buffer).and_then([&](const auto& pieces) {
-    return Open(client).and_then(
-        [&](const OpenStep& step) { return step.Get(pieces, options_.patience); });
+  Status status = Open(client).and_then([&](const OpenStep& step) {
+    return ForEachRequest(manifest_, batch, buffer, [&](const std::vector<Target>& pieces) {
+      return step.Get(pieces, options_.patience);
+    });
   });
   for (auto chunk = batch.begin(); status && chunk != batch.end(); ++chunk) {
     const ByteSpan bytes = chunk->In(buffer);

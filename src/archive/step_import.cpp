@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/files.h"
+#include "archive/requests.h"
 #include "base/text.h"
 #include "protocol/declaration.h"
 
@@ -118,9 +119,7 @@ Status StepImport::Put(const std::function<void()>& before_seal) {
 Status StepImport::PutShare(Rank rank, const Client& client, ByteSpan buffer) const {
   const Writer writer = client::Porter(client).WriterWithoutLease(stream_, epoch_, rank);
   for (std::size_t number = rank; number < batches_.size(); number += declaration_.participants) {
-    Status put = LoadBatch(batches_[number], buffer).and_then([&](const auto& pieces) {
-      return writer.Put(step_, declaration_, pieces, {false, options_.patience});
-    });
+    Status put = PutBatch(batches_[number], writer, buffer);
     if (!put) return put;
   }
   return rank == 0 ? Status() : writer.Put(step_, declaration_, {}, {true, options_.patience});
@@ -131,19 +130,17 @@ Status StepImport::PutNothing(PutOptions options) const {
       .Put(step_, declaration_, {}, options);
 }
 
-Result<std::vector<Source>> StepImport::LoadBatch(const Batch& batch, ByteSpan buffer) const {
-  if (const Status loaded = LoadChunks(place_, manifest_, batch, buffer); !loaded) {
-    return Fail(loaded.error());
-  }
+Status StepImport::PutBatch(const Batch& batch, const Writer& writer, ByteSpan buffer) const {
+  if (Status loaded = LoadChunks(place_, manifest_, batch, buffer); !loaded) return loaded;
   for (const Chunk& chunk : batch) chunk.storage->Decode(chunk.In(buffer));
-  return PiecesOf(manifest_, batch, buffer).map([](const std::vector<Target>& targets) {
+  return ForEachRequest(manifest_, batch, buffer, [&](const std::vector<Target>& targets) {
     std::vector<Source> sources;
     sources.reserve(targets.size());
     for (const Target& read : targets) {
       sources.push_back(
           {read.array, read.box, read.dtype, read.data, read.strides, read.list, read.axis});
     }
-    return sources;
+    return writer.Put(step_, declaration_, sources, {false, options_.patience});
   });
 }
 

@@ -58,7 +58,7 @@ class StepImport {
   [[nodiscard]] Status Put(const std::function<void()>& before_seal);
   [[nodiscard]] Status PutShare(Rank rank, const Client& client, ByteSpan buffer) const;
   [[nodiscard]] Status PutNothing(PutOptions options) const;
-  [[nodiscard]] Result<std::vector<Source>> LoadBatch(const Batch& batch, ByteSpan buffer) const;
+  [[nodiscard]] Status PutBatch(const Batch& batch, const Writer& writer, ByteSpan buffer) const;
   [[nodiscard]] bool Finish(const std::string& line) const;
   [[nodiscard]] bool Imported() const;
   [[nodiscard]] Result<bool> Skip() const;

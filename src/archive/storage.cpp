@@ -18,10 +18,11 @@ template <std::integral T>
 using Wide = std::conditional_t<std::is_signed_v<T>, typename boost::int_t<kWideBits<T>>::exact,
                                 typename boost::uint_t<kWideBits<T>>::exact>;
 
-// Data is unlikely to hold this number. It is below 2^53, because xarray compares as float64.
-constexpr std::uint64_t kWidestMark = 8'765'432'101'234'567;
 template <std::integral T>
-constexpr Wide<T> kMark = std::min<std::uint64_t>(std::numeric_limits<Wide<T>>::max(), kWidestMark);
+Wide<T> MarkOf(std::uint64_t of_step) {
+  if (sizeof(T) == sizeof of_step) return static_cast<Wide<T>>(of_step);
+  return std::min<std::uint64_t>(std::numeric_limits<Wide<T>>::max(), kUsualMark);
+}
 
 template <class T>
 T ElementOf(ByteView chunk, std::size_t index) {
@@ -37,6 +38,11 @@ void SetElement(ByteSpan chunk, std::size_t index, T value) {
 
 }  // namespace
 
+std::uint64_t DrawMark(std::uint64_t fingerprint) {
+  constexpr std::uint64_t kLeast = std::uint64_t{1} << 52U;
+  return kLeast + HashOf(fingerprint) % kLeast;
+}
+
 Storage::Storage(const Manifest& manifest, std::size_t array)
     : declared_(manifest.declaration.arrays[array].dtype), stored_(declared_) {
   const ArraySpec& spec = manifest.declaration.arrays[array];
@@ -51,7 +57,7 @@ Storage::Storage(const Manifest& manifest, std::size_t array)
       if constexpr (std::integral<T>) {
         stored_ = DTypeOf<Wide<T>>();
         marked_ = true;
-        return FillValue(kMark<T>);
+        return FillValue(MarkOf<T>(manifest.mark));
       } else {
         return FillValue(T(std::numeric_limits<float>::quiet_NaN()));
       }
@@ -73,14 +79,15 @@ bool Storage::Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& p
   return WithType(declared_, [&]<class T>(T) {
     bool distinct = true;
     if constexpr (std::integral<T>) {
+      const auto mark = ElementOf<Wide<T>>(fill_, 0);
       // From the end, so that no element is overwritten before it is read.
       for (std::size_t index = is_data.size(); index-- > 0;) {
         const T narrow = ElementOf<T>(chunk, index);
         const Wide<T> wide =
             is_unsigned_ ? static_cast<Wide<T>>(static_cast<std::make_unsigned_t<T>>(narrow))
                          : Wide<T>{narrow};
-        const Wide<T> value = is_data[index] ? wide : kMark<T>;
-        if (is_data[index] && value == kMark<T>) distinct = false;
+        const Wide<T> value = is_data[index] ? wide : mark;
+        if (is_data[index] && value == mark) distinct = false;
         SetElement(chunk, index, value);
       }
     }

@@ -12,6 +12,10 @@
 
 namespace sluice::archive {
 
+// 64-bit integers have no wider type. Their mark differs from step to step, so that data which
+// holds one step's mark, perhaps from an export, does not hold the next one's.
+[[nodiscard]] std::uint64_t DrawMark(std::uint64_t fingerprint);
+
 class Storage {
  public:
   Storage(const Manifest& manifest, std::size_t array);
@@ -23,7 +27,7 @@ class Storage {
   // A chunk is saved in three moves: Prepare it, get its elements into its start, and Encode it.
   void Prepare(ByteSpan chunk) const;
   // `put` says, when called, which elements are no holes. False if one of those equals the holes'
-  // mark, which only 64-bit integers can, since there is no wider type.
+  // mark, which only 64-bit integers can.
   [[nodiscard]] bool Encode(ByteSpan chunk, const std::function<std::vector<bool>()>& put) const;
   // Leaves the elements at the chunk's start again, in the array's own type.
   void Decode(ByteSpan chunk) const;

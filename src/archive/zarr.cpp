@@ -100,7 +100,7 @@ Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::si
     dims.push_back(fmt::format("{}_dim_{}", spec.name, dims.size()));
   }
   attributes["_ARRAY_DIMENSIONS"] = dims;
-  const Dims chunks = ChunkShapeOf(spec);
+  const Dims chunks = ChunkShapeOf(manifest, array);
   Json description{{"shape", spec.shape},
                    {"chunks", std::vector(chunks.begin(), chunks.end())},
                    {"dtype", TypeCode(storage.dtype())},

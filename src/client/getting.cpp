@@ -145,13 +145,13 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
   }
 }
 
-Session::Steps<std::vector<Box>> Session::Holes(Tries& tries, StepPtr step, std::string array) {
+Session::Steps<Covering> Session::CoveringOf(Tries& tries, StepPtr step, std::string array) {
   tries.Concern(step->reader->stream, step->pin.step);
   const Result<std::uint32_t> index = step->schema->Find(array);
   if (!index) co_return Fail(index.error());
   const ArraySpec& spec = step->schema->declaration().arrays[*index];
   if (geometry::Elements(spec.shape) == 0 || step->shared.contains(*index)) {
-    co_return std::vector<Box>();
+    co_return Covering{*index, {geometry::Whole(spec.shape)}};
   }
   const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(tries, *step);
   if (!known) co_return Fail(known.error());
@@ -162,12 +162,19 @@ Session::Steps<std::vector<Box>> Session::Holes(Tries& tries, StepPtr step, std:
   if (!plan) co_return Fail(plan.error());
   if (Status sound = CheckPlan(*step->schema, wanted, *plan, plan->matches); !sound)
     co_return Fail(sound.error());
-  std::vector<Box> covered;
-  for (core::Plan::Match& match : plan->matches) covered.push_back(std::move(match.stored.box));
-  std::vector<Box> holes = HolesOf((*known)->cut, *index, std::move(covered));
-  if (const std::optional<Error>& lost = (*known)->lost; lost && !holes.empty()) {
-    co_return Fail(*lost);
-  }
+  Covering covering{*index, {}, {*known, &(*known)->cut}, (*known)->lost};
+  for (core::Plan::Match& match : plan->matches)
+    covering.boxes.push_back(std::move(match.stored.box));
+  co_return covering;
+}
+
+Session::Steps<std::vector<Box>> Session::Holes(Tries& tries, StepPtr step, std::string array) {
+  auto asked = CoveringOf(tries, std::move(step), std::move(array));
+  Result<Covering> covering = co_await asked;
+  if (!covering) co_return Fail(covering.error());
+  if (!covering->cut) co_return std::vector<Box>();
+  std::vector<Box> holes = HolesOf(*covering->cut, covering->array, std::move(covering->boxes));
+  if (covering->lost && !holes.empty()) co_return Fail(*covering->lost);
   co_return holes;
 }
 

@@ -26,6 +26,13 @@ Result<wire::StreamImage> Porter::Read(wire::ReadStream request, Timeout timeout
   });
 }
 
+Result<Covering> Porter::CoveringOf(const OpenStep& step, const std::string& array,
+                                    Timeout timeout) {
+  return step.handle_->driver->Run<Covering>(timeout, [&](Session& session, Tries& tries) {
+    return session.CoveringOf(tries, step.handle_->state, array);
+  });
+}
+
 Result<core::Epoch> Porter::Import(const std::string& stream, core::Epoch epoch,
                                    core::Import::Action action, Timeout timeout) const {
   const auto import = [&](Session& session, Tries& tries) {

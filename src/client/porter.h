@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "client/lists/covering.h"
 #include "sluice/client.h"
 #include "wire/export_messages.h"
 
@@ -15,6 +16,8 @@ class Porter {
 
   // Each step in the answer has its fingerprint.
   [[nodiscard]] Result<wire::StreamImage> Read(wire::ReadStream request, Timeout timeout) const;
+  [[nodiscard]] static Result<Covering> CoveringOf(const OpenStep& step, const std::string& array,
+                                                   Timeout timeout);
   // Gives the stream's epoch afterwards. It does not wait for room.
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
                                            core::Import::Action action, Timeout timeout) const;

@@ -11,6 +11,7 @@
 
 #include "client/attendance.h"
 #include "client/gateway_link.h"
+#include "client/lists/covering.h"
 #include "client/lists/known_cuts.h"
 #include "client/states.h"
 #include "client/tries.h"
@@ -90,6 +91,7 @@ class Session {
 
   // getting.cpp
   Steps<void> Get(Tries& tries, StepPtr step, std::vector<Target> pieces);
+  Steps<Covering> CoveringOf(Tries& tries, StepPtr step, std::string array);
   Steps<std::vector<Box>> Holes(Tries& tries, StepPtr step, std::string array);
 
   // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind; its token or

@@ -158,13 +158,7 @@ void AddRun(std::span<const std::uint64_t> shape, std::size_t axis, std::size_t 
 // For holdings that differ only in their lists. Joined, those make few runs.
 void AddCovers(std::span<const std::uint64_t> shape, const Helds& group, std::vector<Box>& covers) {
   const Cut::Portion& portion = *group.front().portion;
-  Box box = geometry::Whole(shape);
-  for (std::size_t axis = 0; axis < portion.box.count.size(); ++axis) {
-    if (axis == portion.axis) continue;
-    const std::size_t in_array = axis < portion.axis ? axis : axis + portion.axes - 1;
-    box.start[in_array] = portion.box.start[axis];
-    box.count[in_array] = portion.box.count[axis];
-  }
+  const Box box = portion.Bounds(shape);
   const std::vector<std::int64_t> all = AllIndices(group);
   for (std::size_t from = 0, to = 1; from < all.size(); from = to++) {
     while (to < all.size() && all[to] == all[to - 1] + 1) ++to;

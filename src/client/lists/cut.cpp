@@ -49,6 +49,17 @@ std::optional<std::uint32_t> Cut::AddPortion(const TableEntry& entry, std::uint3
   return number;
 }
 
+Box Cut::Portion::Bounds(std::span<const std::uint64_t> shape) const {
+  Box bounds = geometry::Whole(shape);
+  for (std::size_t own = 0; own < box.count.size(); ++own) {
+    if (own == axis) continue;
+    const std::size_t in_array = own < axis ? own : own + axes - 1;
+    bounds.start[in_array] = box.start[own];
+    bounds.count[in_array] = box.count[own];
+  }
+  return bounds;
+}
+
 Status Cut::Add(const Digest& layout, const core::Patch& listing, ByteView table) {
   const auto nonsense = [] { return Fail(Code::kSystem, "a put's index lists make no sense"); };
   codec::Reader reader(table);

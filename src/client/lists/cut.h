@@ -29,6 +29,9 @@ class Cut {
     std::uint32_t axes = 1;
     Box box;
     std::uint64_t array_bytes = 0;
+
+    // In an array of this shape, and whole along the list's axes.
+    [[nodiscard]] Box Bounds(std::span<const std::uint64_t> shape) const;
   };
   // Arrays that are in all the same holdings. A model's hundreds of arrays make a few families.
   struct Family {

@@ -21,7 +21,6 @@ from lab import (
     Nodes,
     Outcome,
     expect,
-    open_bug,
     run,
     wait_until,
 )

@@ -1,9 +1,11 @@
-"""Bugs of export and import that are still open."""
+"""Steps with holes, and exports whose own records are damaged or cannot be written."""
 
 import os
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+import pytest
 import xarray
 from moves import load, moved, save
 
@@ -11,7 +13,6 @@ import sluice
 from lab import KIB, SLUICE, Lab, expect, open_bug, run, shell
 
 
-@open_bug("import_tiles_too_large")
 def test_import_tiles_too_large(lab: Lab) -> None:
     """A step with scattered holes takes about as much memory after an import as before."""
     side, tile = 1536, 48
@@ -30,7 +31,6 @@ def test_import_tiles_too_large(lab: Lab) -> None:
     expect(after < 1.25 * before, f"it took {before} bytes, and now takes {after}")
 
 
-@open_bug("export_holes_take_memory")
 def test_export_holes_take_memory(lab: Lab) -> None:
     """An export with one thread stays near its 128 MiB, whatever holes the step has."""
     shape = (10, 360, 720)
@@ -48,7 +48,45 @@ def test_export_holes_take_memory(lab: Lab) -> None:
     expect(usage.ru_maxrss < 300 * KIB, f"it took {usage.ru_maxrss // KIB} MiB")
 
 
-@open_bug("k18_export_hides_int64_array")
+@pytest.mark.parametrize(("axis", "axes"), [(0, 1), (1, 1), (2, 1), (0, 2), (1, 2), (0, 3)])
+def test_lists_with_holes_come_back_as_they_were(lab: Lab, axis: int, axes: int) -> None:
+    """Over several chunks, with lists that hold part of the other axes, beside a box."""
+    shape = [7, 5, 3]
+    shape[axis + axes - 1] = 4_400_000 * shape[axis + axes - 1] // 105 + 1
+    random = np.random.default_rng(axis + axes)
+    values = random.integers(1, 200, shape, "uint8")
+    folded = values.reshape(*shape[:axis], -1, *shape[axis + axes :])
+    owner = random.integers(0, 3, folded.shape[axis])
+    owner[: np.prod(shape[axis + 1 : axis + axes], dtype=int)] = 2
+    held = np.zeros(folded.shape, bool)
+    puts = []
+    for rank in range(2):
+        cells = random.permutation(np.flatnonzero(owner == rank))
+        part: list[Any] = [slice(rank, None)] * folded.ndim
+        start: list[Any] = [rank] * folded.ndim
+        part[axis], start[axis] = cells, sluice.IndexList(cells, axes=axes)
+        held[tuple(part)] = True
+        puts.append([sluice.Piece(name, folded[tuple(part)], start) for name in "ab"])
+    was_put = held.reshape(shape)
+    edge = (slice(None),) * axis + (slice(0, 1),)
+    was_put[edge] = True
+    puts[0] += [sluice.Piece(name, values[edge], (0, 0, 0)) for name in "ab"]
+    arrays = [sluice.Array("a", "uint8", shape, fill=255), sluice.Array("b", "uint8", shape)]
+    first = lab.up("--memory", "128MiB")
+    for rank, pieces in enumerate(puts):
+        layout = sluice.Declaration(arrays, participants=2, consumers={"g": 1})
+        first.connect().writer("s", rank).put(0, pieces, layout)
+
+    second = moved(lab, first, "--memory", "128MiB")
+    saved = xarray.open_dataset("saved/s/0", engine="zarr", consolidated=False)
+    for name in "ab":
+        np.testing.assert_array_equal(saved[name].values, np.where(was_put, values, np.nan))
+    step = second.connect().reader("s", "g").open(0)
+    np.testing.assert_array_equal(step["a"][...], np.where(was_put, values, 255))
+    before, after = (each.status()["buffers"][0] for each in (first, second))
+    assert after["memory_bytes"] < 1.1 * before["memory_bytes"]
+
+
 def test_k18_export_hides_int64_array(lab: Lab) -> None:
     """xarray sees an array of 64-bit integers with a hole, whatever numbers it holds."""
     cluster = lab.up()
