@@ -110,6 +110,10 @@ std::string Holdups(const ClusterStatus& status) {
     if (!named.emplace(buffer.stream, state).second) continue;
     text += fmt::format("Step {} of {} {}.\n", buffer.step, Quoted(buffer.stream), WhyHeld(buffer));
   }
+  if (!status.ledger_full.empty()) {
+    text += fmt::format("New steps may wait for the ledger's memory: {}.\n",
+                        Escaped(status.ledger_full));
+  }
   return text.empty() ? "No step is waiting for anybody.\n" : text;
 }
 

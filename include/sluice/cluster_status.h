@@ -105,6 +105,8 @@ struct BufferStatus {
   std::vector<std::uint32_t> absent_nodes{};
   bool stranded = false;      // Parity does not cover them, so it may be unreadable for now.
   std::uint32_t attempt = 0;  // The stream's, when the step was declared.
+  // The part of `memory_bytes` that a repair or a drain has taken from flash, and sends back there.
+  std::uint64_t moving_bytes = 0;
 };
 
 // Whether any put of it has been acknowledged.
@@ -146,6 +148,8 @@ struct ClusterStatus {
   bool may_lack_streams = false;
   // Running nodes that have this cluster's key, but the ledger of another founding.
   std::vector<std::uint32_t> foreign_nodes{};
+  // If new steps may have to wait for the ledger's memory: what holds that, in words.
+  std::string ledger_full{};
 };
 
 }  // namespace sluice

@@ -23,18 +23,21 @@ bool EndsTheImport(const Error& error) {
 }
 
 struct Sizes {
-  std::uint64_t largest_step = 0;
+  core::StepSize largest_step;
   std::uint64_t all_steps = 0;
+  std::map<Step, core::StepSize> largest_after;
 };
 
 // Without the steps that cannot be imported.
 Sizes SizesOf(const fs::path& folder, const std::string& name, const Index::Stream& saved) {
   Sizes sizes;
-  for (const auto& [step, entry] : saved.steps) {
+  for (const auto& [step, entry] : std::views::reverse(saved.steps)) {
+    core::StepSize& largest = sizes.largest_step;
+    sizes.largest_after[step] = largest;
     if (!entry.fingerprint) continue;
     const Result<Manifest> manifest = ReadSaved(folder, {name, step, *entry.fingerprint});
-    const std::uint64_t bytes = manifest ? manifest->FilledBytes() : 0;
-    sizes.largest_step = std::max(sizes.largest_step, bytes);
+    const auto [bytes, ranks] = manifest ? ImportedSize(*manifest) : core::StepSize{};
+    largest = {std::max(largest.bytes, bytes), std::max(largest.participants, ranks)};
     sizes.all_steps += bytes;
   }
   return sizes;
@@ -44,12 +47,13 @@ Sizes SizesOf(const fs::path& folder, const std::string& name, const Index::Stre
 class StreamImport {
  public:
   StreamImport(StepImport::Context& context, const ImportChoices& choices, Shortfall& shortfall,
-               const std::string& name, const Index::Stream& saved)
+               const std::string& name, const Index::Stream& saved, const Sizes& sizes)
       : context_(context),
         choices_(choices),
         shortfall_(shortfall),
         name_(name),
         saved_(saved),
+        sizes_(sizes),
         at_(saved.steps.begin()) {}
 
   // Does the next thing that it can. It fails with a retryable error if it must wait.
@@ -114,7 +118,10 @@ class StreamImport {
   Status Prepare(std::unique_ptr<StepImport>& step, Place place) {
     if (step) return {};
     return StepImport::Of(context_, name_, epoch_.value(), place->first, place->second)
-        .map([&](std::unique_ptr<StepImport> made) { step = std::move(made); });
+        .map([&](std::unique_ptr<StepImport> made) {
+          step = std::move(made);
+          step->Foresee(sizes_.largest_after.at(place->first));
+        });
   }
 
   // Then some step is unfinished whenever the importer dies, and its readers are told so.
@@ -159,6 +166,7 @@ class StreamImport {
   Shortfall& shortfall_;
   const std::string& name_;
   const Index::Stream& saved_;
+  const Sizes& sizes_;
   std::optional<core::Epoch> epoch_;  // It goes on in no other.
   Place at_;
   std::unique_ptr<StepImport> step_;
@@ -214,8 +222,8 @@ class Importer {
     for (; HasMore(); ++waiting_) {
       const auto& [name, saved] = *waiting_;
       if (!sizes_.contains(name)) sizes_[name] = SizesOf(context_.folder, name, saved);
-      if (!window_.TryBegin(name, sizes_.at(name).largest_step)) break;
-      active_.emplace_back(context_, choices_, shortfall_, name, saved);
+      if (!window_.TryBegin(name, sizes_.at(name).largest_step.bytes)) break;
+      active_.emplace_back(context_, choices_, shortfall_, name, saved, sizes_.at(name));
     }
     return active_.size() > before;
   }

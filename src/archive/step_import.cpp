@@ -27,6 +27,10 @@ Declaration ForImporters(const Manifest& manifest, std::size_t batches) {
 
 Error Unfinished() { return {Code::kIncomplete, "it was unfinished at the export"}; }
 
+core::StepSize ImportedSize(const Manifest& manifest) {
+  return {manifest.FilledBytes(), ForImporters(manifest, BatchesOf(manifest).size()).participants};
+}
+
 Result<std::unique_ptr<StepImport>> StepImport::Of(Context& context, const std::string& stream,
                                                    core::Epoch epoch, Step step,
                                                    const Index::Entry& entry) {
@@ -51,8 +55,8 @@ StepImport::StepImport(Context& context, const std::string& stream, core::Epoch 
 
 Status StepImport::SendDeclaration() const {
   const auto settings = core::PutSettings::Of(manifest_.declaration);
-  core::ImportStep import{step_,    manifest_.fingerprint, entry_.attempt,
-                          settings, declaration_,          entry_.releases};
+  core::ImportStep import{step_,        manifest_.fingerprint, entry_.attempt,  settings,
+                          declaration_, entry_.releases,       largest_to_come_};
   return context_.porter.Import(stream_, epoch_, std::move(import), options_.patience)
       .map([](core::Epoch) {});
 }

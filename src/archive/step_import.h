@@ -21,6 +21,9 @@ namespace sluice::archive {
 // Of a step that was still filling when it was to be exported.
 [[nodiscard]] Error Unfinished();
 
+// As the importers put it.
+[[nodiscard]] core::StepSize ImportedSize(const Manifest& manifest);
+
 class StepImport {
  public:
   // What all the steps of one import share.
@@ -42,6 +45,8 @@ class StepImport {
   StepImport(Context& context, const std::string& stream, core::Epoch epoch, Step step,
              const Index::Entry& entry, Manifest manifest);
 
+  // Has the cluster keep room for the stream's later steps, from this one's declaration on.
+  void Foresee(core::StepSize largest) { largest_to_come_ = largest; }
   [[nodiscard]] Status Declare();
   // Does the next thing that it can, and says whether the cluster has had the whole step by then.
   // It fails at once, with a retryable error, if it must wait for room or for another part.
@@ -79,6 +84,7 @@ class StepImport {
   const std::vector<Batch> batches_;
   const Declaration declaration_;    // The importers' own.
   std::optional<Pulse::Beat> beat_;  // Once it is declared.
+  core::StepSize largest_to_come_;
   bool has_put_ = false;
   Status receipt_;
   std::uint64_t written_bytes_ = 0;

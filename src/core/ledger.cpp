@@ -6,6 +6,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "core/admission/admission.h"
+#include "core/admission/awaited.h"
 #include "core/budget/metadata.h"
 #include "core/membership/disk_copies.h"
 #include "core/membership/lineage.h"

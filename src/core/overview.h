@@ -26,6 +26,7 @@ struct Overview {
   std::uint64_t map_version = 0;
   std::vector<Node> nodes;               // By NodeId.
   std::uint64_t least_ledger_bytes = 0;  // Of those that are not removed.
+  std::uint64_t flash_spread = 0;        // How many those are, if any has flash, and otherwise 0.
   std::uint64_t lendable_bytes = 0;      // By each of them. See budget/loan.h.
   std::uint64_t loan_bytes = 0;          // For steps,
   std::uint64_t dormant_loan_bytes = 0;  // and for dormant streams.
@@ -43,7 +44,7 @@ struct Overview {
   std::vector<Reign> reigns;   // The last few, oldest first.
 
   std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
-  std::uint64_t index_bytes = 0;     // The part of that for each store's index of tiny puts.
+  std::uint64_t index_bytes = 0;     // The part of that for each store's index.
 
   // 0 on a node that has no ledger yet.
   [[nodiscard]] FoundingId founding() const { return index == 0 ? 0 : founded_as; }

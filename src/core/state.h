@@ -62,7 +62,8 @@ struct Records {
   Generation last_generation{};
   Generation overdrawn_by{};  // The last buffer that was let past the metadata budget.
   std::uint64_t last_spill_order = 0;
-  std::uint64_t stream_metadata_bytes = 0;  // The streams' own part of `metadata_bytes`.
+  std::map<std::string, LogIndex> awaited_streams;  // See admission/awaited.h.
+  std::uint64_t stream_metadata_bytes = 0;          // The streams' own part of `metadata_bytes`.
 
   // Kept in step with the above, so that an entry costs no pass over all buffers or streams.
   std::set<Generation> short_of_metadata;

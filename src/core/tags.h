@@ -53,6 +53,8 @@ struct Tags<core::State> {
     field(32, state.era_began_at);
     field(33, state.reigns);
     field(50, state.promised_metadata);
+    field(51, state.flash_spread);
+    field(52, state.awaited_streams);
     field(60, state.rearranged_at);
     field(70, state.founded_as);
     field(71, state.other_foundings);
@@ -124,6 +126,8 @@ struct Tags<core::Stream> {
     field(42, stream.written_at);
     field(43, stream.held_at);
     field(44, stream.recalled_at);
+    field(50, stream.most_open);
+    field(51, stream.largest_to_come);
     field(80, stream.origin);
   }
 };

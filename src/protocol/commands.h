@@ -47,9 +47,10 @@ struct StateHash {
   std::uint64_t voters = 0;
 };
 
-using Command = std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead,
-                             Drain, Remove, ReportRepair, HashState, StateHash, OnDisk,
-                             ForgetStreams, BeginReign, Attest, CombinedCommits, MeetFounding>;
+using Command =
+    std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead, Drain, Remove,
+                 ReportRepair, HashState, StateHash, OnDisk, ForgetStreams, BeginReign, Attest,
+                 CombinedCommits, MeetFounding, AwaitStream, EndAwait>;
 
 // One node's commands, combined. A log entry is a list of encoded batches: see core::EntryOf.
 struct Batch {

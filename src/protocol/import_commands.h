@@ -29,6 +29,12 @@ struct PutSettings {
   }
 };
 
+// What decides how much room a step needs.
+struct StepSize {
+  std::uint64_t bytes = 0;
+  std::uint64_t participants = 0;
+};
+
 // How far one consumer group has got with a step.
 struct GroupReleases {
   std::vector<Rank> ranks;
@@ -52,6 +58,7 @@ struct ImportStep {
   PutSettings settings;
   Declaration declaration;  // The importer's.
   std::vector<GroupReleases> releases;
+  StepSize largest_to_come{};  // Of the stream's later steps.
 };
 
 // These two do nothing unless an import is still filling that very step.

@@ -42,6 +42,15 @@ struct LapseClaim {
   LogIndex finished_at = 0;
 };
 
+// From a gateway: a reader waits for a stream that has no step and no writer.
+struct AwaitStream {
+  std::string name;
+};
+// From the leader: no gateway has said so since that entry, which is long ago.
+struct EndAwait {
+  LogIndex awaited_at = 0;
+};
+
 // From an operator: the names of all dormant streams count as unused.
 struct ForgetStreams {
   LogIndex as_of = kWhenApplied;  // Does nothing if they have been forgotten since.

@@ -23,7 +23,8 @@ inline constexpr std::uint64_t kScratchBytes = 8 * kMiB;
 inline constexpr std::uint64_t kLocalScratchBytes = 520 * kKiB;
 
 // Heap that the index of fragments, in memory and on flash, may use. Past it the store is full.
-// A fragment takes 40 to 110 bytes, so an arena of 4 KiB fragments fits, and one of tiny ones not.
+// A fragment takes 40 to 110 bytes, so an arena of 4 KiB fragments fits. The ledger pays for the
+// rest.
 constexpr std::uint64_t IndexBytesFor(std::uint64_t arena_bytes) { return kMiB + arena_bytes / 64; }
 
 struct Served;

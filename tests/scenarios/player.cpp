@@ -56,7 +56,7 @@ std::string Player::Play(Line& line) {
       {"unpin", &Player::Unpin},     {"release", &Player::Release}, {"retire", &Player::Retire},
       {"close", &Player::Close},     {"abort", &Player::Abort},     {"rewind", &Player::Rewind},
       {"kill", &Player::Kill},       {"advance", &Player::Advance}, {"again", &Player::Again},
-      {"show", &Player::Show}};
+      {"show", &Player::Show},       {"await", &Player::Await}};
   std::string answer = std::invoke(kVerbs.at(line.verb), this, line);
   line.CheckAllUsed();
   return answer;
@@ -149,6 +149,8 @@ std::string Player::Next(Line& line) {
       rig_->state(), line.stream(), rig_->StreamOf(line.stream()), ConsumerOf(line), {}, {});
   return next ? fmt::format("step {}", (*next)->step) : Describe(next.error());
 }
+
+std::string Player::Await(Line& line) { return Send(line, core::AwaitStream{line.stream()}); }
 
 std::string Player::Unpin(Line& line) { return Tell(line, core::Unpin{PinOf(line)}); }
 

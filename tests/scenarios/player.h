@@ -25,6 +25,7 @@ class Player {
   std::string Write(Line& line);
   std::string Open(Line& line);
   std::string Next(Line& line);
+  std::string Await(Line& line);
   std::string Unpin(Line& line);
   std::string Release(Line& line);
   std::string Retire(Line& line);

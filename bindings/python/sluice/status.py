@@ -79,6 +79,7 @@ class BufferStatus:
     absent_nodes: list[int]
     stranded: bool
     attempt: int
+    moving_bytes: int
 
 
 @dataclass(frozen=True)
@@ -116,3 +117,4 @@ class ClusterStatus:
     founding: int
     may_lack_streams: bool
     foreign_nodes: list[int]
+    ledger_full: str

@@ -96,13 +96,24 @@ class Round {
     };
     // An eviction can only raise a claim, so the claims are added up again only when it may fit.
     while (!fits()) {
-      if (!offered_.EvictOne()) return false;
+      if (!offered_.EvictOne()) return FitsInReserve(buffer, need);
       while (!fits() && offered_.EvictOne()) {
       }
       claims_.reset();
     }
     return true;
   }
+
+  // The step after those that readers have open may be needed as an oldest one is. So if backlogs
+  // have taken its room, it too may have the reserve for a host's loss, but for what repair awaits.
+  bool FitsInReserve(const Buffer& buffer, std::int64_t need) {
+    if (!FollowsOpenSteps(state_, state_.streams.at(buffer.stream), buffer.step)) return false;
+    const std::int64_t spare = FreeRoom(state_).all - BytesToBringOver(state_) - need;
+    return spare >= 0 && !Uncovered() && claims().FitsButForBacklogs(buffer, need) &&
+           spare >= claims().Headroom(buffer).all;
+  }
+
+  const Claims& claims() { return claims_ ? *claims_ : claims_.emplace(state_); }
 
   bool RevokeFor(const Buffer& claimant) {
     bool& may_revoke = claimant.expired ? may_revoke_for_expired_ : may_revoke_;
@@ -114,8 +125,7 @@ class Round {
   bool LeavesHeadroom(const Buffer& buffer, const Room& spare) {
     if (spare.all < RoomToReadAhead(state_, state_.streams.at(buffer.stream))) return false;
     if (spare.safe >= MostHeadroom(state_)) return true;
-    if (!claims_) claims_.emplace(state_);
-    const Room headroom = claims_->Headroom(buffer);
+    const Room headroom = claims().Headroom(buffer);
     return spare.safe >= headroom.safe && spare.all >= headroom.all;
   }
 

@@ -3,11 +3,27 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/admission/awaited.h"
 #include "core/admission/room.h"
 #include "core/streams/order.h"
 
 namespace sluice::core {
 namespace {
+
+constexpr std::uint32_t kMostOpenNoted = 64;
+
+StepSize NextStepOf(const Stream& stream) {
+  const StepSize to_come = stream.largest_to_come.value_or(StepSize{});
+  return {std::max(stream.newest.expected_bytes, to_come.bytes),
+          std::max<std::uint64_t>(stream.newest.participants, to_come.participants)};
+}
+
+std::uint32_t StepsAtOnce(const Stream& stream) { return stream.most_open.value_or(2); }
+
+bool HasPinOf(const Buffer& buffer, const Consumer& consumer) {
+  const auto pin = buffer.pins.lower_bound({consumer, Token{}});
+  return pin != buffer.pins.end() && pin->first.first == consumer;
+}
 
 bool MayGoOn(const Stream& stream) {
   return stream.phase() == Phase::kActive || stream.phase() == Phase::kIdle;
@@ -18,15 +34,6 @@ bool EndsWithImport(const State& state, const Stream& stream) {
   if (stream.live.empty() || !stream.unfinished.empty() || stream.HasLiveWriter()) return false;
   const Buffer& last = state.buffers.at(stream.live.rbegin()->second);
   return last.origin && last.declared_at == stream.newest.declared_at;
-}
-
-// Readers have all the stream's earlier steps open, and may keep them until they have this one.
-bool FollowsOpenSteps(const State& state, const Stream& stream, Step step) {
-  const auto open = [&](const auto& live) {
-    return state.buffers.at(live.second).state() == BufferState::kReading;
-  };
-  const auto own = stream.live.find(step);
-  return own != stream.live.begin() && std::all_of(stream.live.begin(), own, open);
 }
 
 // It comes next after the stream's first unfinished step, which may be finished only after it, and
@@ -42,7 +49,10 @@ bool IsSecondInWriting(const State& state, const Stream& stream, Step step) {
 }  // namespace
 
 Claims::Claims(const State& state)
-    : state_(state), domains_(LiveDomains(state)), total_(TotalRoom(state)) {
+    : state_(state),
+      domains_(LiveDomains(state)),
+      total_(TotalRoom(state)),
+      some_awaited_(UnknownStreamIsAwaited(state)) {
   AddUp();
   if (sum_.step > total_) {
     with_idle_ = false;
@@ -58,62 +68,90 @@ void Claims::AddUp() {
     sum_.step += claim.step;
     sum_.for_one += claim.for_one;
     sum_.for_two += claim.for_two;
+    sum_.for_more += claim.for_more;
     some_unknown_ |= stream.newest.participants == 0 && !stream.closed() && stream.HasLiveWriter();
   }
 }
 
-std::int64_t Claims::KeptFor(const Stream& stream) const {
-  const Claim claim = Of(stream);
-  return two_fit_ ? claim.for_two : claim.for_one;
+std::int64_t Claims::Kept(const Claim& claim) const {
+  return two_fit_ ? claim.for_two + std::min(claim.for_more, (total_ - 2 * sum_.step) / 2)
+                  : claim.for_one;
 }
 
 Room Claims::Headroom(const Buffer& buffer) const {
   const Stream& stream = state_.streams.at(buffer.stream);
-  std::int64_t others = (two_fit_ ? sum_.for_two : sum_.for_one) - KeptFor(stream);
+  const Claim own = Of(stream);
+  // Its stream may never go on without it, so nothing that is only a guess may hold it up.
+  const bool follows_open = FollowsOpenSteps(state_, stream, buffer.step);
+  const bool second = IsSecondInWriting(state_, stream, buffer.step);
+  const bool needed = follows_open || second;
+  std::int64_t others = Kept({.for_one = sum_.for_one - own.for_one,
+                              .for_two = sum_.for_two - own.for_two,
+                              .for_more = needed ? 0 : sum_.for_more - own.for_more});
   // Claims that even an empty cluster could not meet must not shut every backlog out for good.
   const std::int64_t all = EmptyRoom(state_).all;
   if (others > all) others = all - all / 16;
-  const std::int64_t step = Of(stream).step;
-  if (some_unknown_) others += step;
+  const bool one_more_fits = sum_.step + own.step <= total_;
+  if (some_unknown_ || (some_awaited_ && one_more_fits && !needed)) others += own.step;
   // Room for a gap that can never be had beside this step would only keep the stream from flash.
-  const bool for_gap = others + 2 * step <= all && HasGapBefore(stream, buffer.step);
-  // Claims share the reserve if the rest of memory cannot hold them and this step. Nor may a
-  // precaution for a host's loss hold up a step without which its stream may never go on.
-  const bool shared = others + step > total_ || FollowsOpenSteps(state_, stream, buffer.step) ||
-                      (sum_.step + step > total_ && IsSecondInWriting(state_, stream, buffer.step));
-  return {.safe = shared ? 0 : others, .all = others + (for_gap ? step : 0)};
+  const bool for_gap = others + 2 * own.step <= all && HasGapBefore(stream, buffer.step);
+  // Claims share the reserve for a host's loss if the rest of memory cannot hold them and this
+  // step.
+  const bool shared = others + own.step > total_ || follows_open || (second && !one_more_fits);
+  return {.safe = shared ? 0 : others, .all = others + (for_gap ? own.step : 0)};
+}
+
+bool Claims::FitsButForBacklogs(const Buffer& buffer, std::int64_t need) const {
+  const Stream& stream = state_.streams.at(buffer.stream);
+  std::int64_t wanted = sum_.step - Of(stream).step + need;
+  for (auto live = stream.live.begin(); live->first < buffer.step; ++live) {
+    wanted += HeldBy(state_.buffers.at(live->second));
+  }
+  return wanted <= total_;
 }
 
 Claim Claims::Of(const Stream& stream) const {
   if (!MayGoOn(stream) || (stream.phase() == Phase::kIdle && !with_idle_)) return {};
   if (EndsWithImport(state_, stream)) return {};
-  const std::int64_t need = ReservationFor(state_.policy, domains_, stream.newest.expected_bytes,
-                                           stream.newest.participants);
+  const auto [bytes, participants] = NextStepOf(stream);
+  const std::int64_t need = ReservationFor(state_.policy, domains_, bytes, participants);
+  const std::int64_t at_once = StepsAtOnce(stream) * need;
   std::int64_t before_gap = 0;
   std::int64_t open = 0;  // Part of that. Its readers may keep it until they have the next.
   std::int64_t after_gap = 0;
   bool gap = false;
   for (const auto& [step, generation] : stream.live) {
-    if ((before_gap >= 2 * need && before_gap - open >= need) || after_gap >= need) break;
+    if ((before_gap >= at_once && before_gap - open >= need) || after_gap >= need) break;
     gap = gap || FollowsGap(stream, step);
     const Buffer& buffer = state_.buffers.at(generation);
     (gap ? after_gap : before_gap) += HeldBy(buffer);
     if (!gap && buffer.state() == BufferState::kReading) open += HeldBy(buffer);
   }
+  const std::int64_t held = before_gap + std::min(need, after_gap);
   const std::int64_t for_one = std::max<std::int64_t>(need - (before_gap - open), 0);
-  return {need, for_one, std::max(2 * need - before_gap - std::min(need, after_gap), for_one)};
+  const std::int64_t for_two = std::max(2 * need - held, for_one);
+  return {need, for_one, for_two, std::max<std::int64_t>(at_once - held - for_two, 0)};
+}
+
+void NoteOpenSteps(const State& state, Stream& stream, const Consumer& consumer, Step step) {
+  std::uint32_t open = 1;
+  for (auto live = stream.live.find(step); live != stream.live.begin() && open < kMostOpenNoted;) {
+    if (!HasPinOf(state.buffers.at((--live)->second), consumer)) break;
+    ++open;
+  }
+  if (open > StepsAtOnce(stream)) stream.most_open = open;
 }
 
 void CountClaim(State& state, Stream& stream) {
-  const StepSize size = MayGoOn(stream)
-                            ? StepSize{stream.newest.expected_bytes, stream.newest.participants}
-                            : StepSize{};
+  const std::uint64_t pairs = MayGoOn(stream) ? DivideUp(StepsAtOnce(stream), 2) : 0;
+  const StepSize step = NextStepOf(stream);
+  const StepSize size{pairs * step.bytes, pairs * step.participants};
   const StepSize before = std::exchange(stream.claimed.value, size);
   state.claimed->bytes += size.bytes - before.bytes;
   state.claimed->participants += size.participants - before.participants;
 }
 
-// A headroom counts no stream's step more than twice, and steps need no less together than apart.
+// A headroom has no more than twice what is counted, and steps need no less together than apart.
 std::int64_t MostHeadroom(const State& state) {
   const auto& [bytes, participants] = state.claimed.value;
   return 2 * ReservationFor(state, bytes, std::min<std::uint64_t>(participants, UINT32_MAX));

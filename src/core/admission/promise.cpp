@@ -111,4 +111,16 @@ const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer) {
   return nullptr;
 }
 
+bool LateRankComesByItself(const State& state, const Buffer& late) {
+  std::set<SessionId> only_late;
+  const Leases& writers = state.streams.at(late.stream).writers;
+  writers.ForEachAttached([&](Rank rank, const auto& /*lease*/, SessionId session) {
+    if (late.sealed.Lacks(rank)) only_late.insert(session);
+  });
+  writers.ForEachAttached([&](Rank rank, const auto& /*lease*/, SessionId session) {
+    if (!late.sealed.Lacks(rank)) only_late.erase(session);
+  });
+  return !only_late.empty();
+}
+
 }  // namespace sluice::core

@@ -89,13 +89,6 @@ Room RoomIn(const StripePolicy& policy, std::span<const Domain> domains) {
   return room;
 }
 
-// What repair is about to bring over from nodes that are down or leaving.
-std::int64_t BytesToBringOver(const State& state) {
-  std::uint64_t bytes = 0;
-  for (const Node& node : state.nodes) bytes += Live(node) ? 0 : node.resident_bytes;
-  return static_cast<std::int64_t>(bytes);
-}
-
 // What is promised to each stream's first two unfinished steps. The first may wait for the second.
 std::uint64_t PromisedToNextSteps(const State& state) {
   std::uint64_t promised = 0;
@@ -121,6 +114,12 @@ bool PromisesCrampRepair(const State& state) {
 }
 
 }  // namespace
+
+std::int64_t BytesToBringOver(const State& state) {
+  std::uint64_t bytes = 0;
+  for (const Node& node : state.nodes) bytes += Live(node) ? 0 : node.resident_bytes;
+  return static_cast<std::int64_t>(bytes);
+}
 
 Room FreeRoom(const State& state) {
   Room room = RoomIn(state.policy, Domains(state, Live, false));

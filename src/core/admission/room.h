@@ -13,6 +13,8 @@ struct Room {
   std::int64_t all = 0;
 };
 
+// What repair is about to bring over from nodes that are down or leaving.
+[[nodiscard]] std::int64_t BytesToBringOver(const State& state);
 // What is neither in use nor reserved, on the nodes that take puts now.
 [[nodiscard]] Room FreeRoom(const State& state);
 // The room of the same cluster when it is empty and all its nodes are up.

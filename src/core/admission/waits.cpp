@@ -9,6 +9,7 @@
 #include "core/admission/promise.h"
 #include "core/admission/room.h"
 #include "core/admission/shortfall.h"
+#include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
 #include "core/streams/order.h"
 
@@ -71,15 +72,51 @@ std::string HoldersOfMemory(const State& state) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+// With its part of a declaration that it shares.
+std::int64_t RecordsOf(const State& state, const Buffer& buffer) {
+  const Interned<Declaration>& declared = state.declarations.at(buffer.declared);
+  return static_cast<std::int64_t>(buffer.metadata_bytes + buffer.puts_metadata +
+                                   buffer.promised_metadata +
+                                   declared.metadata_bytes / declared.references);
+}
+
 }  // namespace
 
-bool Waits::HoldsPuts(const Buffer& buffer) const {
+std::string WhyLedgerIsFull(const State& state) {
+  const auto held = [&](const auto& stream) {
+    return NextStepAwaitsMetadata(state, stream.first, stream.second);
+  };
+  if (!NewStreamsAwaitMetadata(state) && std::ranges::none_of(state.streams, held)) return "";
+  std::vector<Holder> holders;
+  for (const auto& [name, stream] : state.streams) {
+    Holder& holder = holders.emplace_back(Holder{0, name, &stream});
+    for (const Generation generation : std::views::values(stream.live)) {
+      holder.bytes += RecordsOf(state, state.buffers.at(generation));
+    }
+  }
+  std::vector<std::string> parts{fmt::format("{} of its {} are taken",
+                                             FormatSize(state.metadata_bytes),
+                                             FormatSize(MetadataBudget(state)))};
+  List(std::move(holders), DescribeSteps, parts);
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+const Buffer* Waits::LateStepThatHolds(const Buffer& buffer) {
+  const Buffer* late = LateStepAtRisk(state_, buffer);
+  if (late == nullptr) return nullptr;
+  const auto [holds, unknown] = late_steps_.try_emplace(late->generation);
+  if (unknown) holds->second = LateRankComesByItself(state_, *late);
+  return holds->second ? late : nullptr;
+}
+
+bool Waits::HoldsPuts(const Buffer& buffer) {
   if (buffer.complete()) return false;
-  return !buffer.has_room() || overpromised_ || LateStepAtRisk(state_, buffer) != nullptr;
+  if (!overpromised_) overpromised_ = Overpromised(state_);
+  return !buffer.has_room() || *overpromised_ || LateStepThatHolds(buffer) != nullptr;
 }
 
 std::string Waits::Why(const Buffer& buffer) {
-  if (const Buffer* late = buffer.has_room() ? LateStepAtRisk(state_, buffer) : nullptr) {
+  if (const Buffer* late = buffer.has_room() ? LateStepThatHolds(buffer) : nullptr) {
     return fmt::format("the free memory is kept for the ranks that have yet to seal step {}",
                        late->step);
   }

@@ -1,6 +1,7 @@
 // Why a buffer waits for room, in words.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -12,10 +13,12 @@ namespace sluice::core {
 // For one state. It finds out what holds the room only once, however many buffers wait.
 class Waits {
  public:
-  explicit Waits(const State& state) : state_(state), overpromised_(Overpromised(state)) {}
+  explicit Waits(const State& state) : state_(state) {}
 
+  // The step whose sealed ranks must wait to put to this buffer, if there is one. See promise.h.
+  [[nodiscard]] const Buffer* LateStepThatHolds(const Buffer& buffer);
   // Whether some ranks' puts to it would wait.
-  [[nodiscard]] bool HoldsPuts(const Buffer& buffer) const;
+  [[nodiscard]] bool HoldsPuts(const Buffer& buffer);
   // For a buffer of which that is so.
   [[nodiscard]] std::string Why(const Buffer& buffer);
 
@@ -23,8 +26,13 @@ class Waits {
   [[nodiscard]] std::string WithHolders(const std::string& why);
 
   const State& state_;
-  bool overpromised_;
+  std::optional<bool> overpromised_;
+  std::map<Generation, bool> late_steps_;
   std::optional<std::string> holders_;
 };
+
+// As ClusterStatus::ledger_full. A step that the ledger has refused leaves no record, so this goes
+// by whether a stream's next step would be, if it is like its newest.
+[[nodiscard]] std::string WhyLedgerIsFull(const State& state);
 
 }  // namespace sluice::core

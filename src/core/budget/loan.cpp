@@ -1,7 +1,10 @@
 #include "core/budget/loan.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/text.h"
+#include "core/admission/promise.h"
 #include "core/admission/room.h"
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
@@ -71,6 +74,39 @@ std::uint64_t LoanToFill(State& state, const Buffer& buffer, std::int64_t need) 
 
 void SetLoan(State& state, std::uint64_t bytes) {
   if (std::exchange(state.loan_bytes, bytes) != bytes) TellNodes(state);
+}
+
+std::uint64_t LendableBy(const NodeInfo& node) {
+  return node.lends ? node.memory_bytes / 4 * 3 : 0;
+}
+
+Status FitLedgerTo(State& state, const NodeInfo& joining) {
+  const Overview smaller{
+      .least_ledger_bytes = std::min(state.least_ledger_bytes, joining.ledger_bytes),
+      .lendable_bytes = std::min(state.lendable_bytes, LendableBy(joining))};
+  if (smaller.least_ledger_bytes == state.least_ledger_bytes &&
+      smaller.lendable_bytes == state.lendable_bytes) {
+    return {};
+  }
+  std::uint64_t records = state.metadata_bytes;
+  for (const Buffer& buffer : std::views::values(state.buffers)) {
+    if (buffer.complete()) continue;
+    records += std::max(buffer.promised_metadata, ForeseenRest(buffer, buffer.added_metadata));
+  }
+  // A step may not have the last quarter of the ledger's own share.
+  const std::uint64_t needed = Excess(records, OwnBudget(smaller) / 4 * 3);
+  const std::uint64_t most = Excess(smaller.lendable_bytes, state.dormant_loan_bytes);
+  const std::uint64_t before = state.loan_bytes;
+  if (needed <= most && state.dormant_loan_bytes <= smaller.lendable_bytes) {
+    SetLoan(state, std::clamp(before, needed, most));
+    if (state.loan_bytes <= before || IsAffordable(state)) return {};
+    SetLoan(state, before);
+  }
+  return Fail(Code::kTooLarge,
+              "node {} is smaller than the others, and cannot hold the {} of records that the "
+              "ledger has or expects; give it their --memory and --ledger-memory, or start it once "
+              "steps have been released",
+              joining.id, FormatSize(records + state.dormant_loan_bytes));
 }
 
 std::uint64_t MostDormantLoan(const State& state) { return state.lendable_bytes / 6; }

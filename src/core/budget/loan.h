@@ -28,6 +28,11 @@ void SetLoan(State& state, std::uint64_t bytes);
 // Raises the loan by `bytes` or somewhat more, if so much is free. Whether it did.
 [[nodiscard]] bool Borrow(State& state, std::uint64_t bytes, std::int64_t need);
 
+[[nodiscard]] std::uint64_t LendableBy(const NodeInfo& node);
+// Before a node joins, which lowers the budget if it is smaller than the others. Sets the loan so
+// that the records still fit, with those that are foreseen, or refuses the node with kTooLarge.
+[[nodiscard]] Status FitLedgerTo(State& state, const NodeInfo& joining);
+
 // An eighth of the smallest arena.
 [[nodiscard]] std::uint64_t MostDormantLoan(const State& state);
 // Does nothing if that is a rise, and so much is not free.

@@ -51,6 +51,8 @@ constexpr std::uint64_t kWatched = 96;
 constexpr std::uint64_t kPin = Cost(112 + kWatched, 28);
 // The record itself, and what the node's keeper, warden and gateway keep about it.
 constexpr std::uint64_t kBuffer = Cost(1776, 96);
+// A store's index has a table for each step that it holds a part of, however small.
+constexpr std::uint64_t kFragmentTable = 1120;
 constexpr std::uint64_t kStream = Cost(1408, 64);
 constexpr std::uint64_t kGroup = Cost(224, 32);
 constexpr std::uint64_t kBehind = Cost(48, 12);
@@ -80,9 +82,17 @@ std::uint64_t RanksCost(std::uint64_t ranks) { return Cost(112 + Block(ranks / 4
 // Bytes that are kept as they are encoded.
 constexpr std::uint64_t Packed(std::uint64_t bytes) { return Cost(bytes + bytes / 4, bytes); }
 
-std::uint64_t PutCost(const State& state, const Striping& striping, std::uint64_t nodes_bytes) {
-  return kPut + kPlacement + Packed(Placements::BytesOf(striping, nodes_bytes)) +
-         IndexMetadata(state, striping);
+// A store's own memory for its index suffices for an arena of whole blocks, and for nothing on
+// flash. These are twice the most that a fragment takes, since a node may get more than its part.
+std::uint64_t EntriesCost(const State& state, const Striping& put) {
+  constexpr std::uint64_t kInMemory = 220;
+  constexpr std::uint64_t kOnFlash = 150;
+  if (put.bytes < kBlockBytes) return DivideUp(kInMemory * put.width(), Members(state));
+  return state.flash_spread > 0 ? DivideUp(kOnFlash * put.fragments(), state.flash_spread) : 0;
+}
+
+std::uint64_t PutCost(const Striping& striping, std::uint64_t nodes_bytes) {
+  return kPut + kPlacement + Packed(Placements::BytesOf(striping, nodes_bytes));
 }
 
 std::uint64_t TiledCost(std::uint64_t outline_bytes, const Tiling::Addition& addition,
@@ -100,7 +110,7 @@ std::uint64_t EvenPutCost(const State& state, std::uint64_t bytes, std::uint64_t
       Striping::For(std::max<std::uint64_t>(bytes / puts, 1), state.policy.data, state.policy);
   const std::uint64_t nodes_bytes =
       striping.stripes() == 1 ? 2 * striping.width() : 32 + striping.fragments() / 2;
-  return PutCost(state, striping, 2 + nodes_bytes);
+  return PutCost(striping, 2 + nodes_bytes) + EntriesCost(state, striping);
 }
 
 }  // namespace
@@ -136,14 +146,12 @@ std::uint64_t MetadataOf(const BoxList& list) {
          Cost(Block(list.packed.size()), list.packed.size());
 }
 
-std::uint64_t MetadataOf(const State& state, const PackedPlacement& put) {
-  return PutCost(state, put.striping, put.nodes.size());
+std::uint64_t MetadataOf(const State& state, const Buffer& buffer, const PackedPlacement& put) {
+  return PutCost(put.striping, put.nodes.size()) + IndexMetadata(state, buffer, put.striping);
 }
 
-std::uint64_t IndexMetadata(const State& state, const Striping& put) {
-  // Twice the most that one takes, since a node may get more than its part.
-  constexpr std::uint64_t kFragment = 220;
-  return put.bytes < kBlockBytes ? DivideUp(kFragment * put.width(), Members(state)) : 0;
+std::uint64_t IndexMetadata(const State& state, const Buffer& buffer, const Striping& put) {
+  return (buffer.puts.empty() ? kFragmentTable : 0) + EntriesCost(state, put);
 }
 
 std::uint64_t LeasedMetadata(const Leases::Entry& entry) {
@@ -232,7 +240,8 @@ std::uint64_t TiledMetadata(const Boxes& boxes, const Tiling::Addition& addition
 
 std::uint64_t FillingMetadata(const State& state, const Buffer& buffer) {
   const std::uint64_t puts = buffer.declaration().participants;
-  return puts * EvenPutCost(state, buffer.expected_bytes, puts) + Members(state) * kShare;
+  return puts * EvenPutCost(state, buffer.expected_bytes, puts) + Members(state) * kShare +
+         kFragmentTable;
 }
 
 std::uint64_t LeastLayoutsMetadata(const Declaration& declaration) {
@@ -246,7 +255,7 @@ std::uint64_t LeastMetadata(const State& state, const Declaration& declaration) 
   const std::uint64_t ranks = declaration.participants;
   const std::uint64_t put = EvenPutCost(state, ExpectedBytes(declaration), ranks);
   return MetadataOf(declaration) + EmptyBufferMetadata(declaration) +
-         LeastLayoutsMetadata(declaration) +
+         LeastLayoutsMetadata(declaration) + kFragmentTable +
          ranks * (put + LeasedMetadata(Leases::Entry{}) + kSealMark);
 }
 

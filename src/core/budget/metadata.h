@@ -26,10 +26,12 @@ inline constexpr std::uint64_t kLeasePageMetadata = 224;
 
 [[nodiscard]] std::uint64_t MetadataOf(const Declaration& declaration);
 [[nodiscard]] std::uint64_t MetadataOf(const BoxList& list);
-// A put of a live buffer, with this placement.
-[[nodiscard]] std::uint64_t MetadataOf(const State& state, const PackedPlacement& put);
-// The part of that which goes to the stores, whose own indexes suffice only for whole blocks.
-[[nodiscard]] std::uint64_t IndexMetadata(const State& state, const Striping& put);
+// The next put of a live buffer, with this placement.
+[[nodiscard]] std::uint64_t MetadataOf(const State& state, const Buffer& buffer,
+                                       const PackedPlacement& put);
+// The part of that which goes to the stores, for their indexes.
+[[nodiscard]] std::uint64_t IndexMetadata(const State& state, const Buffer& buffer,
+                                          const Striping& put);
 // What a page of leases holds.
 [[nodiscard]] std::uint64_t LeasedMetadata(const Leases::Entry& entry);
 [[nodiscard]] std::uint64_t LeasedMetadata(SessionId session);

@@ -93,7 +93,9 @@ bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Gr
   if (total <= AheadLimit(state)) return true;
   // It leaves an eighth to other streams, and half to an earlier step that may yet turn up.
   if (total > budget / 2 && HasGapBefore(stream, step)) return false;
-  if (IsNextToFinish(stream, buffer)) return total <= FinishingLimit(state);
+  if (IsNextToFinish(stream, buffer) || FollowsOpenSteps(state, stream, step)) {
+    return total <= FinishingLimit(state);
+  }
   if (total <= budget / 64 * 58 && FitsJustAhead(state, stream, step, growth)) return true;
   return total <= budget - budget / 8 && !IsTooFarAhead(state, stream, step, growth);
 }
@@ -191,6 +193,20 @@ Status CheckMetadataRoom(const State& state, const std::string& name, const Stre
               "{} must wait: the ledger is full of other steps; release some, or raise the nodes' "
               "--memory",
               NameOf(name, step));
+}
+
+bool NextStepAwaitsMetadata(const State& state, const std::string& name, const Stream& stream) {
+  if (stream.closed() || MayBorrow(stream, stream.End())) return false;
+  const Buffer& newest = state.buffers.at(stream.live.rbegin()->second);
+  const Interned<Declaration>& declared = state.declarations.at(newest.declared);
+  const std::uint64_t own = EmptyBufferMetadata(newest.declaration()) + EmptyTilingMetadata();
+  const Growth growth{own + (declared.references > 1 ? 0 : declared.metadata_bytes),
+                      own + declared.metadata_bytes};
+  return !CheckMetadataRoom(state, name, stream, stream.End(), growth);
+}
+
+bool NewStreamsAwaitMetadata(const State& state) {
+  return !StreamsAreFew(state) && state.metadata_bytes > MetadataBudget(state) / 8 * 7;
 }
 
 std::uint64_t MetadataToFill(const State& state, const Buffer& buffer) {

@@ -6,7 +6,7 @@
 //   A stream's oldest step               All that is left: see also TryOverdraw.
 //   A new stream's first step            Until 60/64 are used.
 //   Any admitted step                    What it was promised. Below, that counts as used.
-//   A stream's first unfinished step     Until 59/64 are used.
+//   A stream's first unfinished step     Until 59/64 are used. So may the step after its open ones.
 //   A backlog                            Until seven eighths are used, or half if an earlier step
 //                                        may still be declared.
 //   Steps ahead of an unfinished one     A quarter between them, without the loan. Past that, the
@@ -31,6 +31,10 @@ namespace sluice::core {
 // with kTooLarge if waiting would not help.
 [[nodiscard]] Status CheckMetadataRoom(const State& state, const std::string& name,
                                        const Stream& stream, Step step, const Growth& growth);
+// Whether the step after a backlog would be refused, if it were like the newest.
+[[nodiscard]] bool NextStepAwaitsMetadata(const State& state, const std::string& name,
+                                          const Stream& stream);
+[[nodiscard]] bool NewStreamsAwaitMetadata(const State& state);
 // What a buffer is promised for its puts when it is admitted,
 [[nodiscard]] std::uint64_t MetadataToFill(const State& state, const Buffer& buffer);
 // and whether a backlog may promise that.

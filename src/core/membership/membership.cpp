@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "core/admission/room.h"
+#include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/steps/moves.h"
 
@@ -30,12 +31,14 @@ void MapChanged(State& state) {
   ++state.map_version;
   state.disk_due = state.index;  // A salvage waits for the nodes that the disks list as alive.
   state.least_ledger_bytes = state.lendable_bytes = std::numeric_limits<std::uint64_t>::max();
+  bool has_flash = false;
   for (const Node& node : state.nodes) {
     if (node.removed) continue;
     state.least_ledger_bytes = std::min(state.least_ledger_bytes, node.info.ledger_bytes);
-    const std::uint64_t lendable = node.info.lends ? node.info.memory_bytes / 4 * 3 : 0;
-    state.lendable_bytes = std::min(state.lendable_bytes, lendable);
+    state.lendable_bytes = std::min(state.lendable_bytes, LendableBy(node.info));
+    has_flash = has_flash || node.info.flash_bytes > 0;
   }
+  state.flash_spread = has_flash ? Members(state) : 0;
   state.changes->nodes = true;
   state.changes->room = true;
 }
@@ -102,6 +105,7 @@ Status Apply(State& state, const Join& join) {
   const bool restarted = before.info.incarnation != join.node.incarnation;
   if (before.info.incarnation != join.replaces) return Unknown({id});
   if (!restarted && (before.removed || !before.dead)) return {};
+  if (Status fits = before.removed ? FitLedgerTo(state, join.node) : Status(); !fits) return fits;
   Enrol(state, join.node);
   state.nodes[id].recovering = true;
   if (!restarted) return {};

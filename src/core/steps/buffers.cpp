@@ -132,10 +132,10 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
 }
 
 void RecordPut(State& state, Buffer& buffer, const Put& put, const PackedPlacement& placement) {
-  const std::uint64_t metadata_bytes = MetadataOf(state, placement);
+  const std::uint64_t metadata_bytes = MetadataOf(state, buffer, placement);
   buffer.puts_metadata += metadata_bytes;
   state.metadata_bytes += metadata_bytes;
-  const std::uint64_t index_bytes = IndexMetadata(state, placement.striping);
+  const std::uint64_t index_bytes = IndexMetadata(state, buffer, placement.striping);
   buffer.index_bytes += index_bytes;
   state.index_bytes += index_bytes;
   PushBack(buffer.puts, put);

@@ -155,7 +155,7 @@ struct Place {
 Result<Place> MakeRoom(StreamContext& context, Buffer& buffer, const Commit& commit,
                        const PackedPlacement& placement, Cut cut) {
   State& state = context.state;
-  const std::uint64_t own = MetadataOf(state, placement);
+  const std::uint64_t own = MetadataOf(state, buffer, placement);
   for (;;) {
     const Result<Fit> fit =
         cut.tile ? Fit::kFree : FitOf(state, buffer, commit.participant, cut.boxes.value());
@@ -342,6 +342,9 @@ Status Apply(StreamContext& context, Commit& commit) {
   Wake(state, buffer);
   if (commit.seal) {
     buffer.sealed.Add(commit.participant);
+    // What is foreseen for the other ranks goes by those that have sealed.
+    state.ReckonPromise(buffer);
+    if (!buffer.complete()) SpendPromise(state, context.stream, buffer, 0);
     WakeNextStep(context, commit);
     context.stream.last_seals.at(commit.participant) = MarkOf(commit, buffer.declared.low);
   }

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/admission/claims.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
@@ -95,6 +96,7 @@ Status Apply(StreamContext& context, const Pin& pin) {
   holder = {pin.session, std::max(holder.serial, pin.serial)};
   if (buffer.complete()) buffer.handed_to |= BitOf(GroupOf(buffer, pin.consumer).value());
   NoteReached(context.stream, pin.consumer, buffer);
+  NoteOpenSteps(context.state, context.stream, pin.consumer, buffer.step);
   context.state.Reckon(buffer);
   return {};
 }

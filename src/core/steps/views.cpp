@@ -26,6 +26,7 @@ BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, 
     const std::uint64_t on_their_way =
         unsynced != buffer.unsynced.end() ? std::min(unsynced->second.bytes, share.evicted) : 0;
     status.memory_bytes += share.resident() + on_their_way;
+    status.moving_bytes += on_their_way;
     status.flash_bytes += share.spilled - on_their_way;
   }
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
@@ -67,6 +68,7 @@ ClusterStatus StatusOf(const State& state) {
                             .state = node.removed ? StateUntilGone(node) : node.state(),
                             .times_declared_dead = node.times_declared_dead});
   }
+  status.ledger_full = WhyLedgerIsFull(state);
   Waits waits(state);
   for (const auto& [name, stream] : state.streams) {
     if (stream.Unused()) continue;

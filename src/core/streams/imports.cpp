@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/admission/room.h"
 #include "core/budget/metadata.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
@@ -104,6 +105,10 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
   buffer.origin = {import.settings, DigestOf(Encode(shown)), std::min(attempt, stream.attempt)};
   stream.newest.participants = import.attempt ? shown.participants : 0;
   stream.newest.fill_timeout = shown.fill_timeout;
+  const auto [bytes, ranks] = import.largest_to_come;
+  if (ranks <= kMaxRanks && std::cmp_less_equal(bytes, TotalRoom(context.state))) {
+    stream.largest_to_come = import.largest_to_come;
+  }
   context.state.Reckon(buffer);
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
     if (!import.attempt) NoteProgress(stream, shown.consumers[group].name, kMaxStep + 1);

@@ -14,9 +14,21 @@ bool FollowsGap(const Stream& stream, Step step) {
 }
 
 bool HasGapBefore(const Stream& stream, Step step) {
-  return FollowsGap(stream, step) ||
-         std::any_of(stream.live.begin(), stream.live.lower_bound(step),
+  if (FollowsGap(stream, step)) return true;
+  if (stream.live.empty() || stream.live.begin()->first >= step) return false;
+  // A long backlog is usually numbered in ones, and then takes no walk.
+  const Step first = stream.live.begin()->first;
+  if (stream.live.rbegin()->first - first < stream.live.size()) return FollowsGap(stream, first);
+  return std::any_of(stream.live.begin(), stream.live.lower_bound(step),
                      [&](const auto& live) { return FollowsGap(stream, live.first); });
+}
+
+bool FollowsOpenSteps(const State& state, const Stream& stream, Step step) {
+  const auto open = [&](const auto& live) {
+    return state.buffers.at(live.second).state() == BufferState::kReading;
+  };
+  const auto own = stream.live.lower_bound(step);
+  return own != stream.live.begin() && std::all_of(stream.live.begin(), own, open);
 }
 
 bool IsDue(const State& state, const Buffer& buffer) {

@@ -10,6 +10,8 @@ namespace sluice::core {
 [[nodiscard]] bool FollowsGap(const Stream& stream, Step step);
 // Whether a reader that goes in order may need a step that is not yet declared, before this one.
 [[nodiscard]] bool HasGapBefore(const Stream& stream, Step step);
+// Readers have all the stream's earlier steps open, and may keep them until they have this one.
+[[nodiscard]] bool FollowsOpenSteps(const State& state, const Stream& stream, Step step);
 // Whether the buffer may take the last of the room, which is kept for the step that is read next.
 // After a gap, only a reader can tell which that is; but a stream that holds nothing must start.
 [[nodiscard]] bool IsDue(const State& state, const Buffer& buffer);

@@ -25,6 +25,7 @@ void Stream::NoteDeclaration(const Buffer& buffer) {
   const std::uint32_t participants = buffer.declaration().participants;
   newest = {buffer.declared_at, participants, buffer.expected_bytes,
             buffer.declaration().fill_timeout};
+  largest_to_come.reset();
   last_seals.reserve(participants);
   last_seals.resize(std::max<std::size_t>(last_seals.size(), participants));
   missed = {lost.begin(), lost.lower_bound(participants)};

@@ -79,11 +79,6 @@ struct WithdrawnOpens {
   LogIndex pins_from = 0;  // A pin that was sent earlier may be of an open that has left the list.
 };
 
-struct StepSize {
-  std::uint64_t bytes = 0;
-  std::uint64_t participants = 0;
-};
-
 // A hash that tells a participant's sealing puts apart.
 using SealMark = std::uint32_t;
 
@@ -164,7 +159,10 @@ struct Stream {
   std::vector<Digest> checked_cuts;  // The last used is last.
   std::uint64_t table_bytes = 0;     // Of the step that was completed last, or foreseen since.
 
+  // See core/admission/claims.h.
   NewestStep newest;
+  std::optional<StepSize> largest_to_come;  // As the import of the newest step said.
+  std::optional<std::uint32_t> most_open;   // By one consumer at once, if that was over two.
 
   std::uint64_t metadata_bytes = 0;  // Without its buffers'.
   LogIndex finished_at = 0;          // 0 while it is in use.

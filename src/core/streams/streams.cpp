@@ -71,6 +71,8 @@ void Strip(Stream& stream) {
   for (Group& group : std::views::values(stream.groups)) group.declared_at = 0;
   for (Postponed& news : std::views::values(stream.postponed)) news.at = 0;
   stream.withdrawn = {};
+  stream.largest_to_come.reset();
+  stream.most_open.reset();
   stream.checked_cuts = std::vector<Digest>();
   stream.ending.reopened_at = stream.takeovers.opens_from = stream.newest.declared_at =
       stream.finished_at = 0;

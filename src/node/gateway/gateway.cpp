@@ -15,6 +15,8 @@ constexpr Duration kLongestSleep = 1s;
 constexpr Duration kLastChance = 3s;
 // A put may wait for ever, and leaders come and go meanwhile.
 constexpr Duration kRemindLeaderAfter = 10s;
+// Well within the time for which the leader keeps an idle stream's room.
+constexpr Duration kAwaitPeriod = 10s;
 // Even a call that will not wait for room is given the time for a sync.
 constexpr Duration kLeastDiskPatience = 400ms;
 // In place of a stream's name, which is never empty.
@@ -142,14 +144,14 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
     const bool waits = agreed ? lookups_.MustWait(**found, begin)
                               : !declaration && asked_ledger && found.error().code == Code::kNotYet;
     if (waits && !(agreed && Revives(lookups_.StreamOf(**found), **found, asked_ledger))) {
-      if (self_.loop.Now() >= deadline) co_return agreed ? lookups_.NoRoom(**found) : found.error();
       const Instant last_chance = deadline - kLastChance;
       if (agreed) {
         Instant& first = last_chances_.try_emplace((*found)->generation, last_chance).first->second;
         first = std::min(first, last_chance);
       }
-      // A new leader has not heard of it, so it is told again when the time comes.
       const Instant now = self_.loop.Now();
+      if (now >= deadline) co_return agreed ? lookups_.NoRoom(**found) : found.error();
+      // A new leader has not heard of it, so it is told again when the time comes.
       auto changed = Changed(begin.stream, std::min(now < last_chance ? last_chance : deadline,
                                                     now + kRemindLeaderAfter));
       co_await changed;
@@ -196,6 +198,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
         give_up_at = again ? std::min(deadline, began + left) : began;
       }
     }
+    if (!found && found.error().code == Code::kNotYet) NoteAwaited(open.stream);
     if (self_.loop.Now() < give_up_at) {
       if (const auto awaited = lookups_.RoomAwaitedBy(open)) last_chances_[*awaited] = began;
       auto changed = Changed(open.stream, give_up_at);
@@ -303,6 +306,13 @@ Gateway::Answer Gateway::Serve(wire::Disown disown, Instant /*deadline*/) {
   co_return co_await applied;
 }
 
+void Gateway::NoteAwaited(const std::string& stream) {
+  if (!lookups_.IsFinished(stream) || proposer_.Stuck()) return;
+  if (awaited_.try_emplace(stream, self_.loop.Now() + kAwaitPeriod).second) {
+    proposer_.Propose(core::AwaitStream{stream});
+  }
+}
+
 void Gateway::Wake(const std::string& stream) {
   const auto woken = sleepers_.extract(stream);
   if (woken.empty()) return;
@@ -325,6 +335,7 @@ void Gateway::Tick() {
   for (const auto& [stream, sleepers] : sleepers_) {
     if (std::ranges::any_of(sleepers, due)) streams.push_back(stream);
   }
+  std::erase_if(awaited_, [&](const auto& entry) { return entry.second <= self_.loop.Now(); });
   for (const std::string& stream : streams) Wake(stream);
 }
 

@@ -58,6 +58,8 @@ class Gateway {
   io::Signal<core::Outcome> Submit(core::Command command);
   // Many ranks declare the same step at once; the log gets one command for them all.
   io::Signal<core::Outcome> Declare(const wire::Begin& begin);
+  // Has the ledger keep room for a stream that a reader waits for.
+  void NoteAwaited(const std::string& stream);
   io::Signal<bool> Changed(const std::string& stream, Instant deadline);
 
   const Self& self_;
@@ -69,6 +71,7 @@ class Gateway {
   std::map<std::string, std::vector<Sleeper>> sleepers_;
   std::map<DeclareKey, std::vector<Proposer::Done>> declaring_;
   std::map<Generation, Instant> last_chances_;
+  std::map<std::string, Instant> awaited_;  // When the ledger is to be told again.
 };
 
 }  // namespace sluice::node

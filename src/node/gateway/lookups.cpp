@@ -3,7 +3,6 @@
 #include "base/text.h"
 #include "core/admission/promise.h"
 #include "core/admission/room.h"
-#include "core/admission/waits.h"
 #include "core/membership/salvage.h"
 #include "core/steps/lists.h"
 #include "core/steps/verdicts.h"
@@ -122,14 +121,24 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
 
 bool Lookups::MustWait(const core::Buffer& buffer, const wire::Begin& begin) const {
   if (!buffer.has_room()) return true;
-  const core::Buffer* late = core::LateStepAtRisk(state_, buffer);
+  const core::Buffer* late = waits().LateStepThatHolds(buffer);
   return late != nullptr && begin.participant < late->sealed.members.size() &&
          late->sealed.Has(begin.participant);
 }
 
+core::Waits& Lookups::waits() const {
+  const std::pair now(state_.index, state_.outcomes_hash);
+  return std::exchange(waits_at_, now) == now && waits_ ? *waits_ : waits_.emplace(state_);
+}
+
+bool Lookups::IsFinished(const std::string& name) const {
+  const core::Stream* stream = state_.FindStream(name);
+  return stream == nullptr || stream->Finished();
+}
+
 Error Lookups::NoRoom(const core::Buffer& buffer) const {
   return {Code::kBackpressure, fmt::format("{} has no room yet: {}; try again later", buffer.Name(),
-                                           core::Waits(state_).Why(buffer))};
+                                           waits().Why(buffer))};
 }
 
 wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_declaration,

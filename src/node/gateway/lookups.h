@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "core/admission/waits.h"
 #include "core/membership/disk_copies.h"
 #include "core/state.h"
 #include "wire/control_messages.h"
@@ -42,6 +43,8 @@ class Lookups {
     return state_.streams.at(buffer.stream);
   }
 
+  // The stream has no step and no writer, or is unknown.
+  [[nodiscard]] bool IsFinished(const std::string& name) const;
   [[nodiscard]] wire::StepList CompleteSteps(const std::string& name) const;
   [[nodiscard]] wire::StreamImage ImageOf(const wire::ReadStream& read) const;
   [[nodiscard]] bool HasDeclaration(const Digest& digest) const {
@@ -52,7 +55,12 @@ class Lookups {
   }
 
  private:
+  [[nodiscard]] core::Waits& waits() const;
+
   const core::State& state_;
+  // Shared by all the puts that look at one state, since thousands may wait.
+  mutable std::optional<core::Waits> waits_;
+  mutable std::pair<LogIndex, std::uint64_t> waits_at_;
 };
 
 }  // namespace sluice::node

@@ -279,6 +279,11 @@ void Warden::ReviewIdleStreams(Commands& commands) {
     if (now_ - since < std::max<Duration>(stream.newest.fill_timeout, kIdleClaimLasts)) continue;
     commands.emplace_back(core::StreamCommand{name, stream.epoch(), core::LapseClaim{finished_at}});
   }
+  for (const LogIndex awaited_at : std::views::values(state_.awaited_streams)) {
+    const Duration since = idle_since_.try_emplace(awaited_at, now_).first->second;
+    watched.emplace(awaited_at, since);
+    if (now_ - since >= kIdleClaimLasts) commands.emplace_back(core::EndAwait{awaited_at});
+  }
   idle_since_ = std::move(watched);
 }
 

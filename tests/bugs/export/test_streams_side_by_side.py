@@ -2,16 +2,11 @@
 
 from moves import save
 
-from lab import MIB, SLUICE, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, SLUICE, Lab, declaration, error_of, expect, filled
 
 
-@open_bug("import_stalls_at_larger_step")
 def test_import_stalls_at_larger_step(lab: Lab) -> None:
-    """Streams may be read in any order if the cluster holds the largest step of each.
-
-    `StreamWindow` counts a stream's largest step only to decide whether another may begin. The
-    ledger keeps room for steps of the size last declared, so the other's backlog takes the rest.
-    """
+    """Streams may be read in any order if the cluster holds the largest step of each."""
     sizes = {"a": [MIB] * 24 + [24 * MIB], "b": [4 * MIB] * 24}
     first = lab.up("--nodes", 4, "--memory", "256MiB")
     client = first.connect()

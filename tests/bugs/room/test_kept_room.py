@@ -16,7 +16,6 @@ from lab import (
     expect,
     filled,
     noise,
-    open_bug,
 )
 
 
@@ -84,7 +83,6 @@ def test_k27_repair_takes_promised_room(lab: Lab) -> None:
     cluster.await_protected()
 
 
-@open_bug("open_steps_block_next")
 def test_a_reader_that_keeps_two_steps_open_gets_a_third(lab: Lab) -> None:
     client = lab.up().connect()
     size = 2 * MIB
@@ -98,7 +96,6 @@ def test_a_reader_that_keeps_two_steps_open_gets_a_third(lab: Lab) -> None:
     expect(succeeds(put), "the backlog took the room")
 
 
-@open_bug("k28_idle_stream_deadlock")
 def test_k28_idle_stream_deadlock(lab: Lab) -> None:
     """A backlog leaves room for a stream that a reader waits for, and that has had no step."""
     cluster = lab.up("--nodes", 8, "--memory", "96MiB")
@@ -119,7 +116,6 @@ def test_k29_gap_shuts_out_flash(lab: Lab) -> None:
     expect(succeeds(put), "room is kept for step 0")
 
 
-@open_bug("flash_backlog_fills_index")
 def test_flash_backlog_fills_index(lab: Lab) -> None:
     client = lab.up("--flash", "150MiB").connect()
     size = 8 * MIB
@@ -139,7 +135,6 @@ def test_oversize_step_accepted_while_node_dead(lab: Lab) -> None:
     expect(isinstance(error, sluice.errors.TooLargeError), error)
 
 
-@open_bug("full_ledger_not_in_status")
 def test_full_ledger_not_in_status(lab: Lab) -> None:
     cluster = lab.up()
     writer = cluster.connect().writer("s")

@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 
-from lab import KIB, MIB, Lab, LocalCluster, declaration, error_of, expect, filled, open_bug
+from lab import KIB, MIB, Lab, LocalCluster, declaration, error_of, expect, filled
 
 
 def behind_a_rank_that_ran_ahead(lab: Lab) -> LocalCluster:
@@ -65,7 +65,6 @@ def test_early_rank_held_with_room(lab: Lab) -> None:
     put_rank_by_rank(lab, 12 * MIB, 12 * MIB)
 
 
-@open_bug("early_rank_held_behind_large_step")
 def test_early_rank_held_behind_large_step(lab: Lab) -> None:
     """The first step would not fit if the other ranks made small puts, which they do not."""
     put_rank_by_rank(lab, 18 * MIB, 2 * MIB)

@@ -1,13 +1,14 @@
 // An admitted step keeps all that it needs, in memory and in the ledger, however it is cut.
 #include "core/admission/promise.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <ctime>
 
 #include "core/admission/room.h"
 #include "core/admission/shortfall.h"
+#include "core/admission/waits.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/membership/membership.h"
@@ -35,11 +36,16 @@ struct Producer {
   Step step = 0;
   std::uint64_t done = 0;
 
+  void Open(Rig& rig, SessionId process) const {
+    const LogIndex now = rig.state().index;
+    ASSERT_FALSE(
+        rig.Apply(stream, core::SetWriter{rank, Token{now}, process, {}, "host", now}).error);
+  }
   bool TryPut(Rig& rig) {
     if (rig.Find(stream, step) == nullptr) rig.Apply(stream, DeclareOf(step, declaration));
     const core::Buffer* buffer = rig.Find(stream, step);
     if (buffer == nullptr || !buffer->has_room()) return false;
-    if (core::LateStepAtRisk(rig.state(), *buffer) != nullptr) return false;
+    if (core::Waits(rig.state()).LateStepThatHolds(*buffer) != nullptr) return false;
     const std::uint64_t share = declaration.arrays[0].shape[0] / declaration.participants;
     const std::uint64_t end = std::min(done + piece_bytes, share);
     const Slice slice{step, rank, rank * share + done, rank * share + end, end == share};
@@ -105,6 +111,7 @@ TEST(Promise, AlsoIfItsPartsOfLaterStepsAreTooSmallToMakeUpForThat) {
   Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
   std::vector<Producer> ranks = Ranks("sst", Patient(116 * kMiB, 2), kGiB);
   ranks[0].piece_bytes = kSmall;
+  for (const Producer& rank : ranks) rank.Open(rig, SessionId{1 + rank.rank});
   ranks[1].PutUntil(rig, 1);
   ranks[1].declaration = Patient(24 * kMiB, 2);
   ranks[1].PutUntil(rig, 10);
@@ -126,6 +133,32 @@ TEST(Promise, StepsThatFitCanBePutRankByRank) {
       }
     }
   }
+}
+
+// The program opens each writer when it comes to that rank, or all of them at its start.
+TEST(Promise, SoCanASmallStepBehindALargeOne) {
+  for (const bool opens_all : {false, true}) {
+    Rig rig({.nodes = 10});
+    std::vector<Producer> ranks = Ranks("sst", Patient(88 * kMiB, 8), kGiB);
+    for (const Producer& rank : ranks) {
+      if (opens_all) rank.Open(rig, SessionId{1});
+    }
+    for (Producer& rank : ranks) {
+      rank.Open(rig, SessionId{opens_all ? 1 : 1 + rank.rank});
+      rank.PutUntil(rig, 1);
+      rank.declaration = Patient(8 * kMiB, 8);
+      rank.PutUntil(rig, 2);
+      ASSERT_EQ(rank.step, 2) << "rank " << rank.rank;
+    }
+  }
+}
+
+TEST(Promise, TheFirstSealShowsWhatTheOtherRanksWillTake) {
+  Rig rig({.nodes = 10});
+  Ranks("sst", Patient(48 * kMiB, 8), kSmall)[0].PutUntil(rig, 1);
+  const core::Buffer& step = *rig.Find("sst", 0);
+  EXPECT_GE(step.promised_bytes, step.stored_bytes * 7 / 100 * 99);
+  EXPECT_GE(step.promised_metadata, step.added_metadata * 7 / 100 * 99);
 }
 
 // Rank 0 puts its part in pieces of 8 bytes, and is the first to seal.
@@ -298,6 +331,20 @@ TEST(Promise, BacklogsLeaveANewStreamItsRecords) {
   EXPECT_EQ(rig.state().overdrawn_by, Generation{});
 }
 
+TEST(Promise, AndTheStepAfterThoseThatAreOpen) {
+  Rig rig({.ledger_bytes = 4 * kMiB});
+  Producer ice{"ice", Patient(64, 1), 0, 64};
+  ice.PutUntil(rig, 1);
+  Producer{"unread", Patient(64, 1), 0, 64}.PutUntil(rig, 100'000);
+  EXPECT_THAT(core::WhyLedgerIsFull(rig.state()), testing::HasSubstr("stream 'unread' holds"));
+  for (const Step step : {0, 1, 2}) {
+    ASSERT_FALSE(rig.Apply("ice", core::Pin{step, Analyst(), Token{1}}).error);
+    ASSERT_TRUE(ice.TryPut(rig)) << "after step " << step;
+  }
+  for (Step step = 0; step < 20; ++step) rig.Apply("unread", core::Release{step, Analyst()});
+  EXPECT_EQ(core::WhyLedgerIsFull(rig.state()), "");
+}
+
 TEST(Promise, RoomIsWhatClientsCanFill) {
   Rig rig({.nodes = 16});
   const std::int64_t even = core::EmptyRoom(rig.state()).all;
@@ -319,6 +366,24 @@ TEST(Size, DoesNotDependOnNodeIds) {
     return core::MostLoan(rig.state(), 0);
   };
   EXPECT_EQ(loan_with(100), loan_with(3));
+}
+
+TEST(Size, OfANodeThatJoinsLeavesAFillingStepItsRecords) {
+  std::set<bool> joined;
+  for (std::uint64_t memory = kMiB / 4; memory <= 4 * kMiB; memory *= 2) {
+    Rig rig({.nodes = 3, .ledger_bytes = 4 * kMiB, .lends = true});
+    std::vector<Producer> ranks = Ranks("sst", Patient(4 * 8000, 4), 8);
+    ranks[0].PutUntil(rig, 1);
+    core::Join join{rig.Restart(0).node};
+    join.node.id = 3;
+    join.node.host = "new";
+    join.node.memory_bytes = memory;
+    join.node.ledger_bytes = memory / 8;
+    joined.insert(!rig.Apply(join).error);
+    RunUntil(rig, ranks, 1);
+    EXPECT_TRUE(rig.Find("sst", 0)->complete()) << memory;
+  }
+  EXPECT_EQ(joined.size(), 2);
 }
 
 TEST(Size, IsJudgedWithoutEarlierLists) {
