@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from .liveness import troubled_times
-from .record import Call, Event, Record
+from .record import Call, Record
 from .safety import OPENS, RELEASES, sightings
 
 
@@ -19,37 +19,23 @@ def filling_steps_stay_in_memory(record: Record) -> Iterator[str]:
 def open_steps_stay_in_memory(record: Record) -> Iterator[str]:
     """A step may be evicted before it is opened, but must not shrink while one pin lasts.
 
-    Only what a repair or a drain had moved for flash may go, and that adds as much to its bytes
-    there.
+    What a repair or a drain takes from flash only passes through memory, and is left out.
     """
-    seen: dict[tuple[int, str, int | None], list[tuple[float, Event]]] = defaultdict(list)
+    seen: dict[tuple[int, str, int | None], list[tuple[float, int]]] = defaultdict(list)
     for moment, buffer, _ in sightings(record):
-        seen[moment.machine, buffer["stream"], buffer["step"]].append((moment.seconds, buffer))
+        if buffer["state"] == "reading":
+            key = moment.machine, buffer["stream"], buffer["step"]
+            seen[key].append((moment.seconds, buffer["memory_bytes"] - buffer["moving_bytes"]))
     troubled = {machine: troubled_times(record, machine) for machine in record.machines}
     for call, end in _pins(record):
         start, machine = call.returned.seconds, call.process.machine
         samples = seen[machine, call.rank.stream, call.step]
         # A sample is logged after it is taken, so the first may be older than the pin.
-        pinned = [each for at, each in samples if start < at < end and each["state"] == "reading"]
-        sizes = [(each["memory_bytes"], each["flash_bytes"]) for each in pinned[1:]]
-        falls = [sum(then) - sum(now) for then, now in pairwise(sizes) if now[0] < then[0]]
+        sizes = [size for at, size in samples if start < at < end][1:]
         lapses = [*troubled[machine], *call.process.pauses]
-        if not falls or any(low < end and start < high for low, high in lapses):
-            continue
-        if any(falls) or not _nodes_changed(record.machines[machine], samples[0][0], end):
-            yield f"{call}, and its bytes in memory and on flash then went {sizes}"
-
-
-def _nodes_changed(log: list[Event], first_seen: float, until: float) -> bool:
-    """Whether a node was away, restarted, joined or left in the life of a step, so far."""
-    statuses = [(each["ns"] / 1e9, each["nodes"]) for each in log if each["type"] == "status"]
-    unborn = max((at for at, _ in statuses if at < first_seen), default=first_seen)
-    views = [nodes for at, nodes in statuses if unborn <= at <= until]
-    processes = {
-        tuple((node["id"], node["pid"], node["times_declared_dead"]) for node in nodes)
-        for nodes in views
-    }
-    return len(processes) > 1 or any(node["state"] != "up" for nodes in views for node in nodes)
+        shrank = any(later < earlier for earlier, later in pairwise(sizes))
+        if shrank and not any(low < end and start < high for low, high in lapses):
+            yield f"{call}, and its bytes in memory then went {sizes}"
 
 
 def _pins(record: Record) -> Iterator[tuple[Call, float]]:

@@ -20,7 +20,15 @@ PROBE_SECONDS = 0.2
 STALL_SECONDS = 0.1
 NODE_FIELDS = ("id", "host", "pid", "up", "state", "leader", "voter", "times_declared_dead")
 NODE_SIZES = ("memory_used", "flash_used", "peak_rss_bytes")
-BUFFER_FIELDS = ("stream", "step", "state", "written_bytes", "memory_bytes", "flash_bytes")
+BUFFER_FIELDS = (
+    "stream",
+    "step",
+    "state",
+    "written_bytes",
+    "memory_bytes",
+    "flash_bytes",
+    "moving_bytes",
+)
 
 
 class MachineLog:

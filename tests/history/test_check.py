@@ -135,11 +135,12 @@ class CheckTest(DoctoredHistory):
             self.history.show_buffer(second, state="reading")
         self.history.show_buffer(7, state="reading", memory_bytes=8, flash_bytes=8)
         self.assert_violates("open_steps_stay_in_memory")
-        self.history.node_changes = {1: {"state": "recovering"}}  # before the step was put
-        self.assert_violates("open_steps_stay_in_memory")
         self.history.node_changes = {3: {"state": "recovering"}}
+        self.assert_violates("open_steps_stay_in_memory")
+        for second in range(3, 7):
+            self.history.show_buffer(second, state="reading", moving_bytes=8)
         self.assert_violates()
-        self.history.show_buffer(7, state="reading", memory_bytes=8, flash_bytes=4)
+        self.history.show_buffer(7, state="reading", memory_bytes=7, flash_bytes=9)
         self.assert_violates("open_steps_stay_in_memory")
 
     def test_get_that_writes_astray(self) -> None:
