@@ -123,6 +123,22 @@ void MustAll(const Ranks& ranks, const Result<T>& result) {
   }
 }
 
+// Collective: every rank throws if `part` has thrown on any.
+template <class Part>
+void Together(const Ranks& ranks, Part part) {
+  constexpr std::string_view kPrefix = "sluice: ";
+  Status done;
+  try {
+    part();
+  } catch (const std::exception& failure) {
+    if (ranks.size() == 1) throw;
+    const std::string_view why = failure.what();
+    done = Fail(Code::kSystem, "rank {}: {}", ranks.rank(),
+                why.substr(why.starts_with(kPrefix) ? kPrefix.size() : 0));
+  }
+  MustAll(ranks, done);
+}
+
 template <class... Values>
 [[noreturn]] void Refuse(fmt::format_string<Values...> why, Values&&... values) {
   throw std::invalid_argument("sluice: " + fmt::format(why, std::forward<Values>(values)...));

@@ -78,8 +78,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     Put(variable, data, !settings_.borrows);                                                     \
   }                                                                                              \
   void DoGetSync(adios2::Variable<T> variable, T* data) override {                               \
-    DoGetDeferred(variable, data);                                                               \
-    PerformGets();                                                                               \
+    reader_->GetNow([&] { DoGetDeferred(variable, data); });                                     \
   }                                                                                              \
   void DoGetDeferred(adios2::Variable<T> variable, T* data) override {                           \
     adios2::core::Selection selection = SelectionOf(variable);                                   \
@@ -87,8 +86,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   }                                                                                              \
   void DoGetSync(adios2::Variable<T> variable, T* data, const adios2::core::Selection& part)     \
       override {                                                                                 \
-    Get(variable, data, part, false);                                                            \
-    PerformGets();                                                                               \
+    reader_->GetNow([&] { Get(variable, data, part, false); });                                  \
   }                                                                                              \
   void DoGetDeferred(adios2::Variable<T> variable, T* data, const adios2::core::Selection& part) \
       override {                                                                                 \

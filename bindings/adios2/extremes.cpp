@@ -141,17 +141,19 @@ Extremes ExtremesOf(const std::string& type, const Range& range) {
 std::vector<Extremes> ReadExtremes(const OpenStep& step, const std::vector<Variable>& variables,
                                    const Ranks& ranks, const Patience& patience) {
   Scan scan(step, variables, patience);
-  std::size_t turn = 0;
-  for (std::size_t index = 0; index < variables.size(); ++index) {
-    const Variable& variable = variables[index];
-    if (!WithType(variable.type, []<class T> { return std::is_arithmetic_v<T>; })) continue;
-    const DType dtype = DTypeFor(variable.type);
-    for (Box& box : FilledBoxes(step, variable, Scan::kMostBytes / SizeOf(dtype), patience)) {
-      if (turn++ % ranks.size() == ranks.rank()) scan.Add(index, std::move(box), dtype);
-    }
-  }
   std::vector<long double> least;
-  for (const Range& range : scan.Finish()) least.insert(least.end(), {range.first, range.second});
+  Together(ranks, [&] {
+    std::size_t turn = 0;
+    for (std::size_t index = 0; index < variables.size(); ++index) {
+      const Variable& variable = variables[index];
+      if (!WithType(variable.type, []<class T> { return std::is_arithmetic_v<T>; })) continue;
+      const DType dtype = DTypeFor(variable.type);
+      for (Box& box : FilledBoxes(step, variable, Scan::kMostBytes / SizeOf(dtype), patience)) {
+        if (turn++ % ranks.size() == ranks.rank()) scan.Add(index, std::move(box), dtype);
+      }
+    }
+    for (const Range& range : scan.Finish()) least.insert(least.end(), {range.first, range.second});
+  });
   least = ranks.Least(std::move(least));
   std::vector<Extremes> extremes(variables.size());
   for (std::size_t index = 0; index < variables.size(); ++index) {

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
+#include <string>
 #include <thread>
+#include <utility>
 
 #include "sluice/client.h"
 
@@ -16,16 +19,23 @@ inline constexpr Timeout kStatusPeriod{200};
 struct Patience {
   Client client;
   Timeout for_cluster;
+  // The stream and step that are being read, if any. Without their nodes, the cluster is as good as
+  // away.
+  std::optional<std::pair<std::string, Step>> reading{};
 };
 
 // A node that has no leader says so at once.
-inline bool ComesBack(const Client& client, Timeout within) {
+inline bool ComesBack(const Patience& patience, Timeout within) {
+  const auto out_of_reach = [&](const BufferStatus& step) {
+    return step.stranded && patience.reading == std::pair(step.stream, step.step);
+  };
   using Clock = std::chrono::steady_clock;
   for (const Clock::time_point began = Clock::now();; std::this_thread::sleep_for(kStatusPeriod)) {
     const Timeout left = within - std::chrono::floor<Timeout>(Clock::now() - began);
     if (left <= Timeout()) return false;
-    const Result<ClusterStatus> status = client.GetStatus(left);
-    if (status && status->has_quorum) return true;
+    const Result<ClusterStatus> status = patience.client.GetStatus(left);
+    if (status && status->has_quorum && std::ranges::none_of(status->buffers, out_of_reach))
+      return true;
   }
 }
 
@@ -38,7 +48,7 @@ auto Patiently(const Patience& patience, Call call) {
     auto result = call(each);
     if (result || !IsRetryable(result.error().code)) return result;
     if (result.error().code != Code::kUnavailable) continue;
-    if (!ComesBack(patience.client, for_cluster)) return result;
+    if (!ComesBack(patience, for_cluster)) return result;
     if (each < kForever / 2) each *= 2;
   }
 }

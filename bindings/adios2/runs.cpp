@@ -69,17 +69,32 @@ Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, b
               Quoted(stream));
 }
 
+// Opening a writer shows first that no other run has begun, whose steps this would discard.
+Result<std::uint32_t> DiscardTornStep(const std::string& stream, const Run& run,
+                                      const Settings& settings) {
+  const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
+  return Client::Connect({settings.cluster_file, settings.open_timeout, {}, run.attempt})
+      .and_then([&](const Client& client) {
+        return client.OpenWriter(stream, 0, patience).and_then([&](const Writer& /*open*/) {
+          return client.NewAttempt(stream, run.step, patience);
+        });
+      });
+}
+
 }  // namespace
 
 Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
              const Settings& settings) {
   const std::optional<Run> earlier = EarlierRun(stream, ranks, settings);
-  if (appends && earlier) return *earlier;
-  if (appends && !settings.first_step) {
+  const bool goes_on = appends && earlier;
+  if (goes_on && !earlier->torn) return *earlier;
+  if (appends && !earlier && !settings.first_step) {
     Refuse("to append to an earlier run, set the parameter FirstStep to the step that comes next");
   }
   Result<std::uint32_t> attempt;
-  if (ranks.rank() == 0) {
+  if (ranks.rank() == 0 && goes_on) {
+    attempt = DiscardTornStep(stream, *earlier, settings);
+  } else if (ranks.rank() == 0) {
     attempt = Client::Connect({settings.cluster_file, settings.open_timeout})
                   .and_then([&](const Client& client) {
                     return MakeWay(client, stream, earlier.has_value(), settings);
@@ -87,7 +102,7 @@ Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
   }
   MustAll(ranks, attempt);
   return {Must(Decode<std::uint32_t>(ranks.Broadcast(Encode(*attempt)))),
-          settings.first_step.value_or(0)};
+          goes_on ? earlier->step : settings.first_step.value_or(0)};
 }
 
 void RememberRun(const std::string& stream, const Settings& settings, Run run) {

@@ -13,6 +13,7 @@ namespace sluice::adios {
 struct Run {
   std::uint32_t attempt = 0;
   Step step = 0;
+  bool torn = false;  // Some ranks may have put that step, and others not.
 };
 
 // Collective. Only a program's first Open of a stream may discard steps, and only with FirstStep.

@@ -22,6 +22,9 @@ class StepFinder {
   // For the other ranks, while rank 0 has the step open.
   [[nodiscard]] Result<OpenStep> Open(Step step, std::uint64_t fingerprint) const;
   [[nodiscard]] const Patience& patience() const { return patience_; }
+  [[nodiscard]] Patience PatienceToRead(Step step) const {
+    return {patience_.client, patience_.for_cluster, {{stream_, step}}};
+  }
 
  private:
   [[nodiscard]] Patience Connect() const;

@@ -52,7 +52,7 @@ adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
   if (open_) Refuse("BeginStep was called inside a step");
   Choice choice;
   if (ranks_.rank() == 0) {
-    Result<OpenStep> next = finder_.Next(timeout);
+    Result<OpenStep> next = PayRelease(timeout).and_then([&] { return finder_.Next(timeout); });
     choice = next ? Choice{{}, {}, next->step(), next->fingerprint()}
                   : Choice{next.error().code, next.error().message};
     if (next) open_ = std::move(*next);
@@ -65,20 +65,28 @@ adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
   if (choice.failure) throw std::runtime_error("sluice: " + choice.why);
 
   step_ = choice.step;
-  if (!open_) open_ = Must(finder_.Open(step_, choice.fingerprint));
-  ReadHeader();
+  try {
+    ReadHeader(choice.fingerprint);
+  } catch (...) {
+    PutBack();
+    throw;
+  }
   return adios2::StepStatus::OK;
 }
 
-void StepReader::ReadHeader() {
-  const std::optional<Bytes> bytes = ReadBytes(kHeaderArray);
-  header_ = bytes ? Must(Decode<Header>(*bytes)) : HeaderFor(open_->declaration());
-  ReadValues();
+void StepReader::ReadHeader(std::uint64_t fingerprint) {
+  std::optional<Bytes> bytes;
+  Together(ranks_, [&] {
+    if (!open_) open_ = Must(finder_.Open(step_, fingerprint));
+    bytes = ReadBytes(kHeaderArray);
+    header_ = bytes ? Must(Decode<Header>(*bytes)) : HeaderFor(open_->declaration());
+    ReadValues();
+  });
   // ADIOS2 answers Min and Max without asking the engine, so they cannot wait until they are
   // wanted.
   const std::vector<Variable>& variables = header_.catalog.variables;
   if (!bytes && wants_extremes_) {
-    header_.extremes = ReadExtremes(*open_, variables, ranks_, finder_.patience());
+    header_.extremes = ReadExtremes(*open_, variables, ranks_, finder_.PatienceToRead(step_));
   }
   header_.extremes.resize(variables.size());
   blocks_.reset();
@@ -106,7 +114,7 @@ void StepReader::ReadValues() {
     if (got || got.error().code != Code::kHole || !all_put) return Must(got);
     std::erase_if(variables, [&](const Variable& variable) {
       return variable.kind == Kind::kGlobalValue && SpecOf(variable.name)->fill.empty() &&
-             !HolesOf(*open_, variable.name, finder_.patience()).empty();
+             !HolesOf(*open_, variable.name, finder_.PatienceToRead(step_)).empty();
     });
   }
 }
@@ -119,7 +127,8 @@ const ArraySpec* StepReader::SpecOf(std::string_view array) const {
 
 Status StepReader::Fetch(std::span<const Target> targets) const {
   if (targets.empty()) return {};
-  return Patiently(finder_.patience(), [&](Timeout each) { return open_->Get(targets, each); });
+  return Patiently(finder_.PatienceToRead(step_),
+                   [&](Timeout each) { return open_->Get(targets, each); });
 }
 
 std::optional<Bytes> StepReader::ReadBytes(std::string_view array) const {
@@ -214,7 +223,23 @@ void StepReader::GetFromLocal(const Variable& variable, const Found& block, cons
                     geometry::Strided::Of(box.count, to.strides, SizeOf(dtype)), 0);
 }
 
+// Failed gets are not kept for another try, since the exception may have freed their memory.
 void StepReader::PerformGets() {
+  if (dropped_gets_) {
+    Refuse("deferred gets of step {} have failed; after EndStep, BeginStep gives it again", step_);
+  }
+  dropped_gets_ = true;
+  FetchTargets();
+  dropped_gets_ = false;
+}
+
+void StepReader::GetNow(const std::function<void()>& get) {
+  PerformGets();
+  get();
+  FetchTargets();
+}
+
+void StepReader::FetchTargets() {
   const std::vector<Target> targets = std::exchange(targets_, {});
   const Status got = Fetch(targets);
   Must(got || got.error().code != Code::kHole ? got : Fetch(AroundHoles(targets)));
@@ -236,7 +261,7 @@ std::vector<Target> StepReader::AroundHoles(const std::vector<Target>& targets) 
       return first;
     };
     std::vector<Box> holes;
-    for (const Box& hole : HolesOf(*open_, target.array, finder_.patience())) {
+    for (const Box& hole : HolesOf(*open_, target.array, finder_.PatienceToRead(step_))) {
       const std::optional<Box> part = geometry::Intersect(hole, target.box);
       if (!part) continue;
       const auto pattern = geometry::Strided::Of(part->count, target.strides, SizeOf(target.dtype));
@@ -254,16 +279,37 @@ std::vector<Target> StepReader::AroundHoles(const std::vector<Target>& targets) 
 
 void StepReader::EndStep() {
   if (!open_) Refuse("EndStep was called outside a step");
-  PerformGets();
-  ranks_.Barrier();
-  const std::optional<OpenStep> done = std::exchange(open_, std::nullopt);
-  if (ranks_.rank() > 0) return;
-  Must(Patiently(finder_.patience(), [&](Timeout each) { return done->Release(each); }));
+  try {
+    Together(ranks_, [this] { PerformGets(); });
+  } catch (...) {
+    PutBack();
+    throw;
+  }
+  if (ranks_.rank() == 0) owed_ = std::exchange(open_, std::nullopt);
+  PutBack();
+  Must(PayRelease(kForever));
 }
 
 void StepReader::Close() {
-  PerformGets();
+  if (!dropped_gets_) PerformGets();
+  PutBack();
+  Must(PayRelease(kForever));
+}
+
+void StepReader::PutBack() {
+  if (open_) open_->PutBack();
   open_.reset();
+  targets_.clear();
+  dropped_gets_ = false;
+}
+
+Status StepReader::PayRelease(Timeout timeout) {
+  if (!owed_) return {};
+  const auto release = [this](Timeout each) { return owed_->Release(each); };
+  const Status released = timeout == kForever ? Patiently(finder_.patience(), release)
+                                              : release(std::max(timeout, kLeastPatience));
+  if (released || !IsRetryable(released.error().code)) owed_.reset();
+  return released;
 }
 
 }  // namespace sluice::adios

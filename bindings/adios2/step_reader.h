@@ -2,6 +2,7 @@
 // not know how many there are: rank 0 picks each step, and releases it once all are done.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "catalog.h"
@@ -12,7 +13,8 @@
 
 namespace sluice::adios {
 
-// BeginStep and EndStep are collective. The rest need a step.
+// BeginStep and EndStep are collective. If either cannot read on some rank, it throws on all, and
+// the next BeginStep gives the step again. The rest need a step.
 class StepReader {
  public:
   struct Found : Block {
@@ -42,12 +44,19 @@ class StepReader {
   // Of an array. `data` is filled by PerformGets or EndStep at the latest.
   void Get(std::size_t variable, const Wanted& wanted, void* data);
   void PerformGets();
+  // For a Sync get, which `get` makes. If only that one fails, the step may still be released.
+  void GetNow(const std::function<void()>& get);
   void EndStep();
   // A step that is open stays for the group's next run.
   void Close();
 
  private:
-  void ReadHeader();
+  // Collective. Opens the step first, if this rank has not.
+  void ReadHeader(std::uint64_t fingerprint);
+  // Leaves the step, if there is one, without releasing it.
+  void PutBack();
+  [[nodiscard]] Status PayRelease(Timeout timeout);
+  void FetchTargets();
   // Leaves out the global values that nobody put.
   void ReadValues();
   [[nodiscard]] Status Fetch(std::span<const Target> targets) const;
@@ -64,6 +73,8 @@ class StepReader {
 
   Step step_ = 0;
   std::optional<OpenStep> open_;
+  std::optional<OpenStep> owed_;  // It has ended, but its release has not succeeded.
+  bool dropped_gets_ = false;
   Header header_;
   std::map<std::string, std::size_t> places_;
   std::vector<Dims> shapes_;

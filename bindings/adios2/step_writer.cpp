@@ -70,12 +70,14 @@ StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings s
 }
 
 void StepWriter::BeginStep() {
+  CheckNotTorn();
   if (in_step()) Refuse("BeginStep was called inside a step");
   began_ = true;
 }
 
 void StepWriter::Put(Variable variable, Box box, const Box& larger_memory, const void* data,
                      bool copy) {
+  CheckNotTorn();
   const Memory memory = MemoryOf(box.count, larger_memory, SizeOf(DTypeFor(variable.type)));
   Written& written = written_.try_emplace(variable.name, Written{variable}).first->second;
   written.variable = std::move(variable);
@@ -104,6 +106,7 @@ void StepWriter::Reshape(const std::function<Dims(const Variable&)>& shape_of) {
 }
 
 void StepWriter::EndStep(std::vector<Attribute> attributes) {
+  CheckNotTorn();
   if (!in_step()) Refuse("EndStep was called outside a step");
   began_ = false;
   try {
@@ -119,12 +122,21 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
 }
 
 void StepWriter::Close(const std::vector<Attribute>& attributes, bool has_variables) {
+  if (run_.torn) return;
   if (began_) EndStep(attributes);
   const std::vector<std::uint64_t> any =
       ranks_.Sum({written_.size(), attributes.size(), has_variables ? 1U : 0U});
   began_ = any[0] > 0 || (!has_sent_ && any[1] > 0 && any[2] == 0);
   if (began_) EndStep(attributes);
   Must(Patiently(patience_, [&](Timeout each) { return writer_.Close(each); }));
+}
+
+void StepWriter::CheckNotTorn() const {
+  if (!run_.torn) return;
+  Refuse(
+      "step {} could not be put, so this engine takes no more; close it, and open the stream with "
+      "Append to put that step again",
+      run_.step);
 }
 
 void StepWriter::Send(std::vector<Attribute> attributes) {
@@ -185,9 +197,16 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
     }
     ++index;
   }
-  Must(Patiently(patience_, [&](Timeout each) {
+  const Status put = Patiently(patience_, [&](Timeout each) {
     return writer_.Put(run_.step, declaration, pieces, {.timeout = each});
-  }));
+  });
+  try {
+    MustAll(ranks_, put);
+  } catch (...) {
+    run_.torn = true;
+    RememberRun(stream_, settings_, run_);
+    throw;
+  }
 }
 
 // Ranks mostly have the same, so the others send only what rank 0 lacks. The attributes are in

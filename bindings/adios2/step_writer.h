@@ -29,6 +29,7 @@ class StepWriter {
   void Reshape(const std::function<Dims(const Variable&)>& shape_of);
   void EndStep(std::vector<Attribute> attributes);
   // Ends the step if any rank is in one. A program without variables gets one for its attributes.
+  // After a step that could not be put, it does not end the stream.
   void Close(const std::vector<Attribute>& attributes, bool has_variables);
 
  private:
@@ -45,6 +46,7 @@ class StepWriter {
     std::vector<Held> blocks{};
   };
 
+  void CheckNotTorn() const;
   void Send(std::vector<Attribute> attributes);
   [[nodiscard]] Catalog Agree(Catalog mine) const;
   // Also leaves only the lowest rank to send a variable that several ranks put whole.

@@ -54,6 +54,32 @@ class Program {
     }
   }
 
+  // CALL: goes on after its exception, as does a C or Fortran program after an error code.
+  void Try() {
+    try {
+      calls_.at(Word())();
+    } catch (const std::exception& error) {
+      out_ << "rank " << rank_ << " caught: " << error.what() << '\n' << std::flush;
+    }
+  }
+
+  // NAME LENGTH START COUNT VALUE
+  void Fill() {
+    const std::string name = Word();
+    const adios2::Dims shape{Number()};
+    const adios2::Dims start{Number()};
+    const std::size_t count = Number();
+    auto variable = io_.InquireVariable<double>(name);
+    if (!variable) variable = io_.DefineVariable<double>(name, shape, start, {count});
+    engine_.Put(variable, std::vector(count, Word<double>()).data(), adios2::Mode::Sync);
+  }
+
+  void GetLater() {
+    const adios2::Variable<double> variable = Variable();
+    deferred_.assign(variable.SelectionSize(), -1);
+    engine_.Get(variable, deferred_.data());
+  }
+
   // NAME LENGTH START VALUE...: a deferred put, from memory that the next put uses again.
   void Put() {
     const std::string name = Word();
@@ -105,6 +131,7 @@ class Program {
   adios2::Attribute<std::string> handle_;
   std::istringstream words_;
   std::vector<double> scratch_ = std::vector<double>(100);
+  std::vector<double> deferred_;
 
   const std::map<std::string, std::function<void()>> calls_{
       {"write", [this] { Open(adios2::Mode::Write); }},
@@ -132,6 +159,12 @@ class Program {
          io_.DefineAttribute(name, Word(), "", "/", true);
        }},
       {"get", [this] { Print(Variable()); }},
+      {"barrier", [] { MPI_Barrier(MPI_COMM_WORLD); }},
+      {"try", [this] { Try(); }},
+      {"fill", [this] { Fill(); }},
+      {"get-later", [this] { GetLater(); }},
+      {"first", [this] { Say(deferred_.front()); }},
+      {"last", [this] { Say(deferred_.back()); }},
       {"has", [this] { Say(static_cast<bool>(Variable())); }},
       {"all", [this] { PrintAll(); }},
       {"blocks", [this] { Say(engine_.BlocksInfo(Variable(), engine_.CurrentStep()).size()); }},

@@ -74,6 +74,9 @@ class Paused(Program):
         self._process.stdin.write(b"\n")
         self._process.stdin.flush()
 
+    def await_line(self, words: str) -> None:
+        wait_until(lambda: words in self._out.read_text(), words)
+
     def await_pause(self, count: int) -> None:
         wait_until(lambda: self._out.read_text().count("paused\n") == count, "the next pause")
 

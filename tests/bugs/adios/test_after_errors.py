@@ -1,0 +1,90 @@
+"""ADIOS2 programs that go on after a call has thrown, as C and Fortran programs do."""
+
+import pytest
+
+from lab import MIB, Lab, expect, run
+from lab.adios import Paused, adios
+
+
+def test_adios_failed_end_step_mixes_steps(lab: Lab) -> None:
+    """A step holds what the ranks put in that step, also if an outage cuts off one rank's put."""
+    cluster, size = lab.up("--memory", "128MiB"), MIB
+
+    def step(value: int) -> str:
+        fills = f"@0 try fill x {size} 0 1 {value}; @1 try fill x {size} 1 {size - 1} {value}"
+        return f"try begin; {fills}; try end"
+
+    calls = f"write s; pause; {step(10)}; pause; {step(11)}; close; append s; {step(12)}; close"
+    writer = Paused(calls, 2, OpenTimeoutSecs=5)
+    # Rank 1's put now takes over 10 s.
+    limit = ["rate", "8mbit", "burst", "256k", "latency", "20ms"]
+    run("tc", "qdisc", "add", "dev", "lo", "root", "tbf", *limit).must()
+    writer.resume()
+    cluster.await_status(lambda now: [each["missing_count"] for each in now["buffers"]] == [1])
+    cluster.kill()
+    run("tc", "qdisc", "del", "dev", "lo", "root").must()
+    writer.await_line("rank 1 caught")
+    cluster.up()
+    writer.await_pause(2)
+    writer.finish()
+    said = adios("read s; begin; get-later x; end; first; last; begin; close")
+    expect(said == ["12", "12", "end"], said)
+
+
+def test_adios_refused_block_mixes_steps(lab: Lab) -> None:
+    """The same with no fault: the blocks of one step overlap, and only one rank is refused."""
+    lab.up()
+
+    def step(value: int, start: int) -> str:
+        puts = f"@0 try put x 4 0 {value} {value}; @1 try put x 4 {start} {value} {value}"
+        return f"try begin; {puts}; try end"
+
+    calls = f"write s; {step(9, 2)}; {step(10, 1)}; {step(11, 2)}; close"
+    said = adios(f"{calls}; append s; {step(12, 2)}; close", 2)
+    expect(sum("overlaps" in line for line in said) == 2, f"not every rank was told: {said}")
+    said = adios("read s; all x; close")
+    expect(said == ["9 9 9 9", "12 12 12 12", "end"], said)
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_adios_repeated_end_step_drops_gets(lab: Lab, ranks: int) -> None:
+    """A step whose deferred gets have failed, on any rank, is not released, and comes again."""
+    cluster = lab.up()
+    assert adios("write s; begin; put x 1 0 7; end; close") == []
+    failing = f"begin; @{ranks - 1} get-later x; pause; barrier; try end; pause; barrier; try end"
+    reader = Paused(f"read s; {failing}; all x; close", ranks, OpenTimeoutSecs=5)
+    cluster.kill()
+    reader.resume()
+    reader.await_pause(2)
+    cluster.up()
+    said = reader.finish()
+    expect([line for line in said if "caught" not in line] == ["7", "end"], said)
+
+
+def test_adios_get_waits_for_absent_nodes(lab: Lab) -> None:
+    """With a quorum but too few nodes to read a step, `EndStep` throws, and the step is kept."""
+    cluster = lab.up("--nodes", 5)
+    assert adios(f"write s; begin; fill x {MIB} 0 {MIB} 7; end; close") == []
+    reading = "begin; get-later x; end"
+    calls = f"read s; begin; get-later x; pause; try end; pause; {reading}; last; begin; close"
+    reader = Paused(calls, OpenTimeoutSecs=5)
+    cluster.kill(3, 4)
+    reader.resume()
+    reader.await_pause(2)
+    cluster.up()
+    said = reader.finish()
+    expect(said == ["7", "end"], said)
+
+
+def test_adios_forgets_failed_release(lab: Lab) -> None:
+    """A reader that reaches the end of its stream leaves no step behind."""
+    cluster = lab.up()
+    assert adios("write s; begin; put x 1 0 7; end; begin; put x 1 0 8; end; close") == []
+    calls = "read s; begin; get x; pause; try end; pause; all x; close"
+    reader = Paused(calls, OpenTimeoutSecs=5)
+    cluster.kill()
+    reader.resume()
+    reader.await_pause(2)
+    cluster.up()
+    said = reader.finish()
+    expect(said == ["8", "end"] and not cluster.steps(), f"{said}, leaving {cluster.steps()}")
