@@ -55,7 +55,8 @@ struct PutOptions {
 };
 
 // One participant of one stream. It holds a lease: if it goes without Close or Detach, readers are
-// told that a producer was lost. Its calls take effect in the order in which they were made.
+// told that a producer was lost. Its calls take effect in the order in which they were made,
+// except that a put which waits for room lets puts of earlier steps pass.
 class SLUICE_API Writer {
  public:
   explicit Writer(std::shared_ptr<client::WriterHandle> handle) : handle_(std::move(handle)) {}
@@ -249,7 +250,7 @@ class SLUICE_API Client {
   [[nodiscard]] Result<std::uint32_t> NewAttemptIfRead(std::string_view stream, Step first,
                                                        Timeout timeout = kDefaultTimeout) const;
   // Makes room for new names, by forgetting the finished streams that GetStatus no longer lists. A
-  // put to one of those that is repeated afterwards is delivered again.
+  // put to one of those that a new writer repeats is delivered again. Old handles get kTooLarge.
   [[nodiscard]] Status ForgetStreams(Timeout timeout = kDefaultTimeout) const;
 
   // Answers even without a quorum, as long as one node does.

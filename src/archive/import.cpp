@@ -7,6 +7,7 @@
 #include "archive/stream_record.h"
 #include "archive/stream_window.h"
 #include "base/text.h"
+#include "core/streams/give_ups.h"
 #include "core/streams/portable.h"
 #include "launch/readiness.h"
 
@@ -102,8 +103,7 @@ class StreamImport {
   [[nodiscard]] core::ImportStream RecordToImport() const {
     core::Stream record = saved_.record;
     // The number of an unfinished step is free here, and the next to have it is not given up.
-    std::erase_if(record.giving_up, [&](const auto& news) {
-      const Step step = news.first.first;
+    core::ForgetGiveUpsIf(record, [&](Step step) {
       const auto entry = saved_.steps.find(step);
       return !record.freed.Has(step) && (entry == saved_.steps.end() || !entry->second.fingerprint);
     });

@@ -111,6 +111,7 @@ void GatewayLink::OnClosed(const Error& why) {
 void GatewayLink::OnPong(const wire::Pong& pong) {
   awaiting_pong_ = false;
   slack_ = std::clamp<Timeout>(pong.slack, 0ms, 1min);
+  if (pong.healthy) hooks_.on_heard(loop_.Now() - std::exchange(heard_at_, loop_.Now()));
   const auto needs_leader = [](const auto& entry) { return entry.second.needs_leader; };
   if (!pong.healthy && loop_.Now() - dialled_at_ > kLeastStay &&
       std::ranges::all_of(asked_, needs_leader)) {

@@ -28,6 +28,8 @@ class GatewayLink final : private io::Receiver {
     std::function<void(NodeId)> on_silent;
     std::function<bool(NodeId)> suspected;  // by the data path
     std::function<void(NodeId)> on_doubt;   // At each tick while the gateway's answer is overdue.
+    // A renewal has reached a node that has a leader, this long after the last one that did.
+    std::function<void(Duration)> on_heard;
   };
 
   // Destroying it withdraws the request.
@@ -105,6 +107,7 @@ class GatewayLink final : private io::Receiver {
   Instant active_at_;  // The last request or reply.
   Instant pinged_at_;
   Instant scouted_at_;
+  Instant heard_at_ = loop_.Now();
   bool awaiting_pong_ = false;
   io::Silence silence_;  // Since the ping.
   Duration patience_;

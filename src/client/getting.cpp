@@ -14,7 +14,9 @@ Session::Steps<void> Session::Get(Tries& tries, StepPtr step, std::vector<Target
   tries.Concern(step->reader->stream, step->pin.step);
   Result<std::vector<Numbered<Target>>> boxes = CheckPieces(*step->schema, pieces);
   if (!boxes) co_return Fail(boxes.error());
-  const Status shared = GetShared(*step->schema, step->shared, *boxes);
+  const bool wants_any = !boxes->empty();
+  Status shared = GetShared(*step->schema, step->shared, *boxes);
+  if (shared && wants_any && boxes->empty()) shared = co_await CheckNotDiscarded(tries, *step);
   if (!shared || boxes->empty()) co_return shared;
   const auto has_list = [](const Numbered<Target>& each) { return bool{each.piece->list}; };
   if (!step->listed_cut && std::ranges::none_of(*boxes, has_list)) {
@@ -151,6 +153,8 @@ Session::Steps<Covering> Session::CoveringOf(Tries& tries, StepPtr step, std::st
   if (!index) co_return Fail(index.error());
   const ArraySpec& spec = step->schema->declaration().arrays[*index];
   if (geometry::Elements(spec.shape) == 0 || step->shared.contains(*index)) {
+    const Status there = co_await CheckNotDiscarded(tries, *step);
+    if (!there) co_return Fail(there.error());
     co_return Covering{*index, {geometry::Whole(spec.shape)}};
   }
   const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(tries, *step);

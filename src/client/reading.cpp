@@ -11,8 +11,6 @@ namespace {
 
 // After this long, one more round trip is nothing.
 constexpr Duration kForeseenLasts = 20ms;
-// Enough for an election.
-constexpr Timeout kDeliveryPatience = 1s;
 
 core::StreamCommand UnpinOf(const StepState& step) {
   core::Unpin unpin{step.pin};
@@ -21,7 +19,7 @@ core::StreamCommand UnpinOf(const StepState& step) {
 }
 
 core::StreamCommand ConfirmationOf(const ReaderState& reader, const Heard& taken) {
-  return {reader.stream, taken.epoch, core::Confirm{reader.consumer, taken.lost_from}};
+  return {reader.stream, taken.epoch, core::Confirm{reader.consumer, taken.lost_from}, reader.life};
 }
 
 void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
@@ -110,7 +108,10 @@ Session::Steps<core::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
   auto submitted = Submit(tries, resume);
   const Result<core::Outcome> outcome = co_await submitted;
   if (outcome) last_epochs_[reader.stream] = outcome->epoch;
-  if (outcome && !reader.heard) reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
+  if (outcome && !reader.heard) {
+    reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
+    if (core::AttemptOf(outcome->epoch) > 0) reader.life = outcome->life;
+  }
   co_return outcome;
 }
 
@@ -119,14 +120,21 @@ Session::Steps<void> Session::Confirm(Tries& tries, ReaderState& reader) {
   if (taken == reader.confirmed) co_return Status();
   auto submitted = Submit(tries, ConfirmationOf(reader, taken));
   const Result<core::Outcome> outcome = co_await submitted;
-  co_return outcome.map([&](const auto&) { reader.confirmed = taken; });
+  if (!outcome) co_return Fail(outcome.error());
+  if (core::EraOf(outcome->epoch) == core::EraOf(taken.epoch) && core::AttemptOf(taken.epoch) > 0) {
+    if (outcome->epoch < taken.epoch) co_return Fail(core::Forgotten(reader.stream));
+    reader.life = outcome->life;
+  }
+  reader.confirmed = taken;
+  co_return Status();
 }
 
 Session::Steps<bool> Session::Postpone(Tries& tries, const ReaderState& reader) {
   tries.Concern(reader.stream);
   if (reader.taken == reader.confirmed) co_return false;
   const core::StreamCommand postpone{reader.stream, reader.taken.epoch,
-                                     core::Postpone{reader.consumer, reader.taken.lost_from}};
+                                     core::Postpone{reader.consumer, reader.taken.lost_from},
+                                     reader.life};
   auto submitted = Submit(tries, postpone);
   const Result<core::Outcome> outcome = co_await submitted;
   co_return outcome.map([](const auto&) { return true; });
@@ -183,6 +191,7 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
     open.lost_from = reader->heard.value().lost_from;
     open.resumes = !step && !reader->resumed;
     open.waited = tries.Spent();
+    open.life = reader->life;
     withdrawal.command = {open.stream, epoch, core::WithdrawPins{reader->consumer, open.pin.token}};
     auto asked = Ask<wire::Opened>(tries.Left(), open);
     Result<wire::Opened> answer = co_await asked;
@@ -194,6 +203,10 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
       if (answer.error().code == Code::kDataLost) {
         const Result<core::Outcome> resumed = co_await Resume(tries, *reader);
         if (!resumed) co_return Fail(resumed.error());
+        // The salvage may have lost the stream's record, or the entry that forgot an earlier one.
+        if (reader->life && (answer.error().step || reader->life > resumed->life)) {
+          reader->life = resumed->life;
+        }
         if (!answer.error().step) {
           GoOnIn(*reader, epoch, resumed->epoch);
           auto seeking = Seek(tries, reader, step);
@@ -208,8 +221,9 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
       LearnFrom(*reader, epoch, answer.error());
       co_return Fail(answer.error());
     }
-    if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan), loop_.Now()};
+    if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan)};
     if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
+    reader->life = answer->life;
     if (answer->notable) {
       auto noted = NoteDelivered(tries, open, answer->step, /*incomplete=*/false);
       co_await noted;
@@ -225,11 +239,8 @@ Session::Steps<Session::StepPtr> Session::Seek(Tries& tries, ReaderPtr reader,
 
 io::Signal<bool> Session::NoteDelivered(const Tries& tries, const wire::Open& open, Step step,
                                         bool incomplete) {
-  io::Signal<bool> noted;
-  SayGoodbye({open.stream, open.epoch, core::Delivered{step, open.pin.consumer, incomplete}},
-             noted.Setter());
-  loop_.After(std::min(tries.Left(), kDeliveryPatience), [end = noted.Setter()] { end(false); });
-  return noted;
+  return TellBriefly(tries, {open.stream, open.epoch,
+                             core::Delivered{step, open.pin.consumer, incomplete}, open.life});
 }
 
 Session::Steps<Session::StepPtr> Session::Observe(Tries& tries, ReaderPtr observer,
@@ -239,13 +250,14 @@ Session::Steps<Session::StepPtr> Session::Observe(Tries& tries, ReaderPtr observ
       StepState{.reader = observer, .schema = observer->schema, .pinned = false});
   const wire::Observe observe{observer->stream, step,
                               unseen ? observer->newest_observed : std::nullopt,
-                              opened->schema ? opened->schema->digest() : Digest{}};
+                              opened->schema ? opened->schema->digest() : Digest{}, observer->life};
   auto asked = Insist<wire::Opened>(tries, observe);
   Result<wire::Opened> answer = co_await asked;
   if (!answer) co_return Fail(answer.error());
   opened->epoch = answer->epoch;
   if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
   auto& newest = observer->newest_observed;
+  if (std::exchange(observer->life, answer->life) != answer->life) newest.reset();
   const std::pair place(answer->put_in, answer->step);
   if (newest < place || core::EraOf(newest->first) > core::EraOf(answer->epoch)) newest = place;
   co_return opened;
@@ -269,6 +281,8 @@ std::uint64_t Session::FingerprintOf(std::uint64_t noted, core::Epoch put_in,
 Status Session::Describe(StepState& step, wire::Opened& opened) {
   step.pin.step = opened.step;
   step.index = opened.index;
+  step.life = opened.life;
+  step.opened_at = loop_.Now();
   step.attempt = core::AttemptOf(opened.put_in);
   step.listed_cut = opened.listed_cut;
   step.shared = std::move(opened.shared);
@@ -279,22 +293,39 @@ Status Session::Describe(StepState& step, wire::Opened& opened) {
       .map([&](const auto& schema) { step.reader->schema = step.schema = schema; });
 }
 
+bool Session::JustOpened(const StepState& step) const {
+  return step.opened_at > std::max(loop_.Now() - kForeseenLasts, decided_at_);
+}
+
+Session::Steps<void> Session::CheckNotDiscarded(Tries& tries, StepState& step) {
+  if (JustOpened(step)) co_return Status();
+  const wire::Locate nothing{
+      step.reader->stream, step.epoch, step.pin, step.index, {}, {}, {}, step.life};
+  step.pinned = true;
+  auto asked = Insist<core::Plan>(tries, nothing);
+  const Result<core::Plan> plan = co_await asked;
+  step.pinned = true;
+  // What the handle has of a released step is still what was put.
+  if (plan || plan.error().code == Code::kAlreadyFreed) co_return Status();
+  co_return Fail(plan.error());
+}
+
 Session::Steps<core::Plan> Session::Locate(Tries& tries, StepState& step,
                                            const core::Layout& wanted,
                                            std::vector<Digest> past_layouts, std::size_t enough) {
   std::optional<Foreseen> foreseen = std::exchange(step.foreseen, std::nullopt);
   // Whatever this client has done to the step since, the get must reflect.
   if (foreseen && foreseen->wanted == wanted && step.pinned &&
-      step.reader->opened.contains(step.pin.step) &&
-      foreseen->at > std::max(loop_.Now() - kForeseenLasts, decided_at_)) {
+      step.reader->opened.contains(step.pin.step) && JustOpened(step)) {
     co_return std::move(foreseen->plan);
   }
   step.pinned = true;  // The gateway restores a pin that has ended.
   PlanPages pages(wanted);
   while (!pages.done() && (pages.matches() < enough || pages.finished() == 0)) {
     auto asked = Insist<core::Plan>(
-        tries, wire::Locate{step.reader->stream, step.epoch, step.pin, step.index,
-                            pages.NextWanted(), std::exchange(past_layouts, {}), pages.bookmark()});
+        tries,
+        wire::Locate{step.reader->stream, step.epoch, step.pin, step.index, pages.NextWanted(),
+                     std::exchange(past_layouts, {}), pages.bookmark(), step.life});
     Result<core::Plan> page = co_await asked;
     step.pinned = true;  // Also if an Unpin has been answered meanwhile.
     if (!page) co_return page;
@@ -309,8 +340,15 @@ Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step)
   const auto called_in = reader->heard ? std::optional(reader->taken.epoch) : std::nullopt;
   const Result<core::Outcome> now = co_await Resume(tries, *reader);
   if (!now) co_return Fail(now.error());
-  co_return co_await ReleaseIn(tries, *reader, called_in.value_or(now->epoch), step, now->index,
-                               now->read_in);
+  const bool was_unbound = !reader->life;
+  if (was_unbound) reader->life = now->life;
+  const Status released = co_await ReleaseIn(tries, *reader, called_in.value_or(now->epoch), step,
+                                             now->index, now->read_in);
+  // The stream may be yet to begin.
+  if (was_unbound && !released && released.error().code == Code::kInvalidArgument) {
+    reader->life.reset();
+  }
+  co_return released;
 }
 
 Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {
@@ -330,7 +368,7 @@ Session::Steps<void> Session::ReleaseIn(Tries& tries, ReaderState& reader, core:
   // A consumer that was told of the rewind again would throw away a step that never comes back.
   const Status confirmed = co_await Confirm(tries, reader);
   if (!confirmed) co_return confirmed;
-  auto submitted = Submit(tries, core::StreamCommand{reader.stream, epoch, release});
+  auto submitted = Submit(tries, core::StreamCommand{reader.stream, epoch, release, reader.life});
   const Result<core::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) {
     ForgetOpened(reader, step, epoch);

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kGrace = 500ms;
 // A stale cluster file may name a port that a new cluster has, just before it replaces the file.
 constexpr Duration kRefusalPatience = 1s;
+// Enough for an election.
+constexpr Timeout kBriefPatience = 1s;
 // Larger puts would hold up the control messages that they travel with.
 constexpr std::uint64_t kMaxParcelBytes = 8 * kKiB;
 constexpr int kSurveysWithoutQuorum = 3;
@@ -69,7 +71,8 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePat
                     },
                 .on_silent = [this](NodeId node) { data_->Suspect(node); },
                 .suspected = [this](NodeId node) { return data_->Suspected(node); },
-                .on_doubt = [this](NodeId node) { AskAbout(node); }}) {}
+                .on_doubt = [this](NodeId node) { AskAbout(node); },
+                .on_heard = [this](Duration silence) { OnHeardAgain(silence); }}) {}
 
 Session::Steps<void> Session::Connect(Tries& tries) {
   bool moved = false;
@@ -221,11 +224,22 @@ Session::Steps<core::Outcome> Session::Submit(Tries& tries, wire::Request::What 
 }
 
 void Session::SayGoodbye(core::StreamCommand command, std::function<void(bool)> done) {
+  RunUnattended([&](Tries& tries) { return Submit(tries, std::move(command)); }, std::move(done));
+}
+
+io::Signal<bool> Session::TellBriefly(const Tries& tries, core::StreamCommand command) {
+  io::Signal<bool> taken;
+  SayGoodbye(std::move(command), taken.Setter());
+  loop_.After(std::min(tries.Left(), kBriefPatience), [end = taken.Setter()] { end(true); });
+  return taken;
+}
+
+void Session::RunUnattended(const std::function<Steps<core::Outcome>(Tries&)>& make,
+                            std::function<void(bool)> done) {
   // It may end before Run returns, so its place is given up by a task of its own.
   const auto place = goodbyes_.emplace(goodbyes_.end());
   *place = Run<core::Outcome>(
-      kForever, [&](Tries& tries) { return Submit(tries, std::move(command)); },
-      [this, place, done = std::move(done)](const Result<core::Outcome>& outcome) {
+      kForever, make, [this, place, done = std::move(done)](const Result<core::Outcome>& outcome) {
         loop_.Post(lifetime_.Guard([this, place] { goodbyes_.erase(place); }));
         if (done) done(outcome.has_value());
       });

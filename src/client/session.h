@@ -54,9 +54,11 @@ class Session {
   Steps<void> Connect(Tries& tries);
 
   // writing.cpp
-  Steps<WriterPtr> OpenWriter(Tries& tries, std::string stream, Rank participant);
   Steps<void> Put(Tries& tries, WriterPtr writer, PutCall call);
   Steps<Declaration> AwaitRoom(Tries& tries, WriterPtr writer, Step step);
+
+  // leasing.cpp
+  Steps<WriterPtr> OpenWriter(Tries& tries, std::string stream, Rank participant);
   // `state` is kClosed or kDetached.
   Steps<void> EndWriter(Tries& tries, WriterPtr writer, core::Attachment state);
   // Sees to it, without waiting, that the cluster hears of a writer that went without being ended.
@@ -116,7 +118,6 @@ class Session {
   template <class T>
   class Running;
   class Timed;
-  class Turn;
   class Withdrawal;
 
   template <class T>
@@ -135,6 +136,11 @@ class Session {
   // Submits with nobody waiting, for as long as the session lasts. While it does, it renews the
   // lease that the command would end.
   void SayGoodbye(core::StreamCommand command, std::function<void(bool)> done = {});
+  void RunUnattended(const std::function<Steps<core::Outcome>(Tries&)>& make,
+                     std::function<void(bool)> done);
+  // SayGoodbye, for a call that has its answer whatever becomes of the command, and so waits only
+  // briefly. False if the command was refused in that time.
+  io::Signal<bool> TellBriefly(const Tries& tries, core::StreamCommand command);
   [[nodiscard]] core::Epoch LastEpochOf(const std::string& stream) const;
   [[nodiscard]] core::StreamCommand SyncOf(const std::string& stream) const {
     return {stream, LastEpochOf(stream), core::Sync{}};
@@ -152,6 +158,15 @@ class Session {
   [[nodiscard]] Result<core::Epoch> EpochToWriteIn(const std::string& stream,
                                                    core::Epoch present) const;
 
+  // leasing.cpp
+  [[nodiscard]] core::StreamCommand SetWriter(const WriterState& writer, core::Attachment state,
+                                              core::RankClaim claim = core::RankClaim::kOpen) const;
+  void NoteEnded(WriterState& writer);
+  // The leader may have heard no renewal for that long.
+  void OnHeardAgain(Duration silence);
+  Steps<core::Outcome> Reclaim(Tries& tries, WriterPtr writer);
+
+  // writing.cpp
   Steps<wire::Grant> Begin(Tries& tries, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
   Steps<void> Store(Tries& tries, WriterState& writer, PutCall& call);
@@ -160,8 +175,7 @@ class Session {
 
   // Open, for as long as no other call changes what the reader knows.
   Steps<StepPtr> Seek(Tries& tries, ReaderPtr reader, std::optional<Step> step);
-  // Tells the ledger what an open is about to return. It waits only briefly, since the open has its
-  // answer whatever becomes of this.
+  // Tells the ledger what an open is about to return.
   io::Signal<bool> NoteDelivered(const Tries& tries, const wire::Open& open, Step step,
                                  bool incomplete);
   // Fills in what a gateway has said of the step. The schema is the one that the request named.
@@ -174,6 +188,10 @@ class Session {
   // Once it has `enough` matches, and all those of a patch, it leaves the rest.
   Steps<core::Plan> Locate(Tries& tries, StepState& step, const core::Layout& wanted,
                            std::vector<Digest> past_layouts = {}, std::size_t enough = SIZE_MAX);
+  // For an answer that needs no plan: fails if the step has been discarded since it was opened.
+  Steps<void> CheckNotDiscarded(Tries& tries, StepState& step);
+  // Whether what came with the step's open may still be taken as current.
+  [[nodiscard]] bool JustOpened(const StepState& step) const;
   Steps<void> ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch epoch, Step step,
                         LogIndex as_of, std::optional<core::Attempt> read_in = std::nullopt);
 
@@ -228,6 +246,7 @@ class Session {
   SessionId id_;
   std::list<Timed*> running_;
   Attendance attendance_{loop_};
+  std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.
   MakePath make_path_;
   std::unique_ptr<transfer::DataPath> data_;
   std::unique_ptr<transfer::Transfer> second_opinion_;

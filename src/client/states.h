@@ -16,6 +16,14 @@
 
 namespace sluice::client {
 
+struct PutCall;
+
+// A writer's call, running or waiting its turn.
+struct Queued {
+  std::function<void(bool)> wake;
+  const PutCall* put = nullptr;  // Null if it ends the writer.
+};
+
 struct WriterState {
   std::string stream;
   Rank participant = 0;
@@ -23,7 +31,11 @@ struct WriterState {
   Token token{};
   LogIndex opened_at = 0;
   bool ended = false;
-  std::list<std::function<void(bool)>> queue;  // Calls waiting their turn, after the running one.
+  std::optional<core::Life> life{};
+  bool closing = false;     // A close has been sent, and may have taken effect.
+  bool reclaiming = false;  // In the background.
+  std::list<Queued> queue;  // See turn.h.
+  Step highest_queued = 0;  // Since that was last empty.
   // Layouts of non-blocking puts that have not succeeded. Their step must not be sealed blindly.
   std::map<Step, std::set<Digest>> unconfirmed;
   std::shared_ptr<const Schema> schema;  // The last that the cluster accepted, as are the layouts.
@@ -48,6 +60,8 @@ struct Heard {
 struct ReaderState {
   std::string stream;
   core::Consumer consumer;
+  // Set once it has a step or an attempt of the stream, which a later one of that name would not.
+  std::optional<core::Life> life{};
   // News passes from the ledger to a call, from that to its caller, and is then confirmed.
   std::optional<Heard> heard{};
   Heard taken{};
@@ -72,7 +86,6 @@ struct ReaderState {
 struct Foreseen {
   core::Layout wanted;
   core::Plan plan;
-  Instant at;
 };
 
 struct StepState {
@@ -90,6 +103,8 @@ struct StepState {
   std::vector<std::vector<Rank>> released{};
   core::SharedValues shared{};
   std::optional<Digest> listed_cut{};  // If it has index lists.
+  core::Life life = 0;
+  Instant opened_at{};
 };
 
 struct PutCall {
@@ -104,6 +119,7 @@ struct PutCall {
   bool lists_lost = false;                // of those that it could read.
   core::SharedValues shared{};            // Taken out of `pieces` once the schema is known.
   PastPut::Contents contents{};           // Of the other pieces, once they have been checked.
+  std::optional<Instant> waits_since{};   // For its step's room.
 };
 
 }  // namespace sluice::client

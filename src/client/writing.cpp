@@ -7,6 +7,7 @@
 #include "client/lists/sorted_list.h"
 #include "client/session.h"
 #include "client/shared_values.h"
+#include "client/turn.h"
 #include "protocol/declaration.h"
 #include "protocol/listing.h"
 #include "transfer/commit.h"
@@ -86,78 +87,13 @@ Session::Steps<void> DigestFor(core::Commit& commit, transfer::DataPath& path,
   co_return digest.map([&](const Digest& contents) { commit.contents = contents; });
 }
 
-core::StreamCommand SetWriter(const WriterState& writer, core::Attachment state, SessionId session,
-                              const std::string& host, bool dropped = false) {
-  return {writer.stream, writer.epoch,
-          core::SetWriter{writer.participant, writer.token, session, state, host, writer.opened_at,
-                          dropped}};
-}
-
-core::StreamCommand WithdrawalOf(const WriterState& writer) {
-  return {writer.stream, writer.epoch,
-          core::WithdrawWriter{writer.participant, writer.token, writer.opened_at}};
-}
-
 }  // namespace
-
-// A place in a writer's queue of calls.
-class Session::Turn {
- public:
-  Turn(Session& session, WriterState& writer)
-      : session_(session),
-        writer_(writer),
-        place_(writer.queue.insert(writer.queue.end(), reached.Setter())) {
-    if (writer.queue.size() == 1) writer.queue.front()(true);
-  }
-  Turn(const Turn&) = delete;
-  Turn& operator=(const Turn&) = delete;
-  ~Turn() {
-    const bool was_first = place_ == writer_.queue.begin();
-    writer_.queue.erase(place_);
-    if (was_first && !writer_.queue.empty()) {
-      session_.loop_.Post([next = writer_.queue.front()] { next(true); });
-    }
-  }
-
-  io::Signal<bool> reached;
-
- private:
-  Session& session_;
-  WriterState& writer_;
-  std::list<std::function<void(bool)>>::iterator place_;
-};
-
-Session::Steps<Session::WriterPtr> Session::OpenWriter(Tries& tries, std::string stream,
-                                                       Rank participant) {
-  tries.Concern(stream);
-  auto writer = std::make_shared<WriterState>(
-      WriterState{.stream = stream, .participant = participant, .token = Draw<Token>()});
-  Withdrawal withdrawal(*this);
-  auto attaching = Decide(tries, SyncOf(stream), [&](const core::Outcome& now) {
-    return EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
-      writer->epoch = epoch;
-      writer->opened_at = now.index;
-      withdrawal.command = WithdrawalOf(*writer);
-      return SetWriter(*writer, core::Attachment::kAttached, id_, host_);
-    });
-  });
-  const Status attached = co_await attaching;
-  if (!attached) co_return Fail(attached.error());
-  withdrawal.command.reset();
-  attendance_.Add(writer->token, stream);
-  co_return writer;
-}
-
-void Session::UndoOpen(WriterState& unseen) {
-  attendance_.Remove(unseen.token);
-  SayGoodbye(WithdrawalOf(unseen));
-}
 
 Session::Steps<void> Session::Put(Tries& tries, WriterPtr writer, PutCall call) {
   tries.Concern(writer->stream, call.step);
   if (!call.seal && !call.watched) writer->unconfirmed[call.step].insert(BoxesOf(call.pieces));
   if (!call.valid) co_return call.valid;
-  Turn turn(*this, *writer);
+  Turn turn(loop_, *writer, &call);
   co_await turn.reached;
   Attendance::Call attending(attendance_, writer->token, call.step);
   if (writer->ended) co_return Fail(Code::kInvalidArgument, "the writer is closed");
@@ -226,6 +162,12 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     co_return co_await Commit(tries, writer, call, *call.offered, *sources);
   }
   if (!grant) co_return Fail(grant.error());
+  if (grant->unwatched) {
+    // The put does not depend on it, and the next one would try again.
+    auto claimed = TellBriefly(
+        tries, SetWriter(writer, core::Attachment::kAttached, core::RankClaim::kIfUnwatched));
+    co_await claimed;
+  }
   if (grant->committed) co_return Status();
   if (Status checked = CheckContents(writer, call); !checked) co_return checked;
   // The grant has only now brought the step's arrays. A second copy of a small put does no harm.
@@ -260,16 +202,22 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
 
 Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, PutCall& call,
                                            std::optional<wire::Parcel> parcel) {
-  wire::Begin begin{writer.stream,      writer.epoch,      {call.step},
-                    writer.participant, std::move(parcel), OutlineOf(call)};
+  wire::Begin begin{writer.stream,     writer.epoch,    {call.step}, writer.participant,
+                    std::move(parcel), OutlineOf(call), writer.life, writer.token};
   bool send_body =
       call.schema && (!writer.schema || writer.schema->digest() != call.schema->digest());
-  for (;; send_body = true) {
+  call.waits_since = call.waits_since.value_or(loop_.Now());
+  for (bool looked_again = false;; send_body = true) {
     if (call.schema) begin.declare.declaration = {call.schema->digest()};
     if (send_body) begin.declare.declaration->body = call.schema->declaration();
     begin.declare.as_of = gateway_.seen();
     auto asked = Ask<wire::Grant>(tries.Left(), begin);
     Result<wire::Grant> grant = co_await asked;
+    // The stream may have closed since this client last heard of it. That takes no time to mend.
+    if (!grant && grant.error().code == Code::kUnavailable && tries.Left() == Timeout() &&
+        gateway_.seen() > begin.declare.as_of && !std::exchange(looked_again, true)) {
+      continue;
+    }
     if (!grant) co_return grant;
     if (call.schema && grant->needs_body) continue;
     if (!call.schema) {
@@ -278,6 +226,7 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
       call.schema = *schema;
     }
     writer.schema = call.schema;
+    call.waits_since.reset();
     co_return grant;
   }
 }
@@ -290,7 +239,8 @@ Session::Steps<void> Session::Commit(Tries& tries, WriterState& writer, PutCall&
     if (send_body && commit.layout) commit.layout->body = contents.packed.body;
     commit.checked = call.checked_cut;
     commit.lists_lost = call.lists_lost;
-    auto submitted = Submit(tries, core::StreamCommand{writer.stream, writer.epoch, commit});
+    auto submitted =
+        Submit(tries, core::StreamCommand{writer.stream, writer.epoch, commit, writer.life});
     const Result<core::Outcome> outcome = co_await submitted;
     if (!outcome) co_return Fail(outcome.error());
     if (outcome->needs_body) continue;
@@ -301,26 +251,6 @@ Session::Steps<void> Session::Commit(Tries& tries, WriterState& writer, PutCall&
   if (is_new) known.push_back(commit.layout->digest);
   if (known.size() > kKnownLayouts) known.erase(known.begin());
   co_return Status();
-}
-
-Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, core::Attachment state) {
-  tries.Concern(writer->stream);
-  Turn turn(*this, *writer);
-  co_await turn.reached;
-  auto submitted = Submit(tries, SetWriter(*writer, state, id_, host_));
-  const Result<core::Outcome> outcome = co_await submitted;
-  co_return outcome.map([&](const auto&) {
-    writer->ended = true;
-    attendance_.Remove(writer->token);
-  });
-}
-
-void Session::Abandon(WriterState& writer) {
-  // Its lease passes to a session that will never renew it.
-  if (std::exchange(writer.ended, true)) return;
-  attendance_.Remove(writer.token);
-  SayGoodbye(
-      SetWriter(writer, core::Attachment::kAttached, Draw<SessionId>(), host_, /*dropped=*/true));
 }
 
 }  // namespace sluice::client

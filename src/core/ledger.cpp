@@ -72,8 +72,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
                                std::is_same_v<Action, EndHold>) {
             return Apply(context, action);
           } else if constexpr (std::is_same_v<Action, Rewind>) {
-            if (std::ranges::count(context.stream.rewinds, action.token, &PastRewind::token))
-              return {};
+            if (HasTakenEffect(context.stream, epoch, action)) return {};
           }
           if (step) epoch = EpochForStep(context.state, context.stream, epoch, *step);
           if constexpr (std::is_same_v<Action, Release>) {
@@ -228,6 +227,11 @@ Outcome Ledger::Execute(StreamCommand& command) {
     if (Status named = CheckName("stream", command.stream); !named) return OutcomeOf(named);
     entry = state_.streams.emplace(command.stream, Recall(state_, command.stream)).first;
   }
+  if (Status known = CheckLife(command.stream, entry->second, command.epoch, command.life);
+      !known) {
+    if (added) state_.streams.erase(entry);
+    return OutcomeOf(known);
+  }
   StreamContext context{state_, entry->first, entry->second};
   const auto* resume = std::get_if<Resume>(&command.action);
   const bool reveals = RevealsLoss(state_, command);
@@ -243,6 +247,10 @@ Outcome Ledger::Execute(StreamCommand& command) {
   }
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;
+  outcome.displaced = context.displaced;
+  outcome.life = context.stream.life;
+  outcome.closed =
+      context.stream.closed() || context.stream.ending.state == Ending::State::kTentative;
   outcome.epoch = resume != nullptr ? EpochToResume(context.stream, command.epoch, *resume)
                                     : context.stream.epoch();
   if (resume != nullptr) outcome.read_in = LastReadIn(context.stream, resume->consumer);

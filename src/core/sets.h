@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "sluice/cluster_status.h"
@@ -24,14 +25,30 @@ struct RankSet {
   [[nodiscard]] std::vector<Rank> FirstAbsent() const;
 };
 
-// Kept as intervals, in bounded memory: past a limit, the oldest gap is counted as in the set.
+// Kept as intervals, in each of which the members are evenly spaced.
 struct StepSet {
   std::map<Step, Step> intervals;  // first -> one past the last
+  std::map<Step, Step> strides{};  // By first, of the intervals that skip numbers.
 
-  [[nodiscard]] bool Has(Step step) const;
-  // Gives the end of the gap that it had to count as in the set, or 0.
-  Step Add(Step step);
+  [[nodiscard]] bool empty() const { return intervals.empty(); }
+  // What its memory grows with.
+  [[nodiscard]] std::size_t notes() const { return intervals.size() + strides.size(); }
+  [[nodiscard]] std::uint64_t Count() const;
+  // One past its highest member, or 0.
+  [[nodiscard]] Step End() const { return empty() ? 0 : intervals.rbegin()->second; }
+  [[nodiscard]] bool Has(Step step) const { return FirstFrom(step) == step; }
+  [[nodiscard]] std::optional<Step> FirstFrom(Step step) const;
+  [[nodiscard]] Step FirstAbsentFrom(Step step) const;
+  // For one that came from outside.
+  [[nodiscard]] bool Sound() const;
+
+  void Add(Step step);
+  void Erase(Step step);
   void EraseFrom(Step first);
+  // These two leave it `most_notes`. The first counts the numbers in its oldest gaps as members,
+  // but none from `spared` on, and gives the end of the last gap that it closed, or 0.
+  Step CloseOldestGaps(std::size_t most_notes, Step spared = kMaxStep + 1);
+  void EraseOldest(std::size_t most_notes);
 };
 
 }  // namespace sluice::core

@@ -91,7 +91,7 @@ struct Tags<core::Stream> {
     field(1, stream.live);
     field(2, stream.unfinished);
     field(3, stream.remembered);
-    field(4, stream.freed);
+    field(4, stream.freed.intervals);
     field(5, stream.given_up);
     field(6, stream.aborted);
     field(7, stream.freed_steps);
@@ -104,7 +104,6 @@ struct Tags<core::Stream> {
     field(14, stream.ending);
     field(15, stream.attached_writers);
     field(16, stream.closed_writers);
-    field(17, stream.groups);
     field(18, stream.withdrawn);
     field(19, stream.retired);
     field(20, stream.era);
@@ -126,9 +125,15 @@ struct Tags<core::Stream> {
     field(42, stream.written_at);
     field(43, stream.held_at);
     field(44, stream.recalled_at);
+    field(45, stream.freed.strides);
+    field(46, stream.groups);  // Version 2 had them under 17, in another layout.
+    field(47, stream.untold);
+    field(48, stream.former);
+    field(49, stream.life);
     field(50, stream.most_open);
     field(51, stream.largest_to_come);
     field(80, stream.origin);
+    field(100, stream.newest_discarded);
   }
 };
 

@@ -29,7 +29,7 @@ auto CommonPartOf(const Command& command) {
   const auto& sent = std::get<StreamCommand>(command);
   const auto& commit = std::get<Commit>(sent.action);
   return std::tie(sent.stream, sent.epoch, commit.step, commit.generation, commit.as_of,
-                  commit.declared);
+                  commit.declared, sent.life);
 }
 
 bool Alike(const Command& a, const Command& b) {
@@ -37,8 +37,9 @@ bool Alike(const Command& a, const Command& b) {
 }
 
 CombinedCommits CombineRun(std::span<Command> run) {
-  const auto& [stream, epoch, step, generation, as_of, declared] = CommonPartOf(run.front());
+  const auto& [stream, epoch, step, generation, as_of, declared, life] = CommonPartOf(run.front());
   CombinedCommits combined{stream, epoch, step, generation, as_of, declared};
+  combined.life = life;
   std::map<std::pair<NodeId, Incarnation>, std::uint32_t> places;
   for (Command& command : run) {
     auto& commit = std::get<Commit>(std::get<StreamCommand>(command).action);
@@ -81,7 +82,7 @@ StreamCommand Separate(const CombinedCommits& combined, CombinedCommits::Put put
   for (const std::uint32_t place : put.receipts) {
     if (place < combined.receipts.size()) commit.receipts.push_back(combined.receipts[place]);
   }
-  return {combined.stream, combined.epoch, std::move(commit)};
+  return {combined.stream, combined.epoch, std::move(commit), combined.life};
 }
 
 }  // namespace sluice::core

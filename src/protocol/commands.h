@@ -33,6 +33,7 @@ struct StreamCommand {
   std::string stream;
   Epoch epoch = 0;
   Action action;
+  std::optional<Life> life{};  // That of the stream which its handle has used.
 };
 
 // Changes nothing. A replica that has applied it has all that was committed before it was sent.
@@ -69,6 +70,10 @@ struct Outcome {
   std::optional<Digest> to_check{};
   // For a Resume: the attempt that the consumer last read in, if it is behind.
   std::optional<Attempt> read_in{};
+  Life life = 0;
+  bool closed = false;  // The stream is, or only tentative opens have reopened it.
+  // A SetWriter did nothing, because a later writer has had the rank, and has detached.
+  bool displaced = false;
 };
 
 }  // namespace sluice::core

@@ -56,6 +56,7 @@ struct CombinedCommits {
   std::uint64_t declared = 0;
   std::vector<Receipt> receipts{};
   std::vector<Put> puts{};
+  std::optional<Life> life{};
 };
 
 }  // namespace sluice::core

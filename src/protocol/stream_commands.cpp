@@ -11,4 +11,11 @@ Error Rewound(const std::string& name, Step first) {
           first};
 }
 
+Error Forgotten(const std::string& name) {
+  return {Code::kTooLarge,
+          fmt::format("stream {} was forgotten after this handle had used it, and its name now "
+                      "stands for a new stream; open a new writer or reader for that",
+                      Quoted(name))};
+}
+
 }  // namespace sluice::core

@@ -58,5 +58,7 @@ struct ForgetStreams {
 
 // What a caller from before a rewind is told.
 [[nodiscard]] Error Rewound(const std::string& name, Step first);
+// And a handle from before its stream was forgotten.
+[[nodiscard]] Error Forgotten(const std::string& name);
 
 }  // namespace sluice::core

@@ -5,6 +5,7 @@
 // | It names         | By                           | And does nothing if                      |
 // |------------------|------------------------------|------------------------------------------|
 // | What it is about | An Epoch, for a stream       | That was rewound or salvaged since       |
+// |                  | A Life, for a stream         | That was forgotten since                 |
 // |                  | A Generation, for a buffer   | That was freed                           |
 // |                  | An Incarnation, for a node   | That has restarted                       |
 // | Who sent it      | A Token, drawn for one call  | That call was applied or withdrawn       |
@@ -33,6 +34,10 @@ using Attempt = std::uint32_t;
 using Epoch = std::uint64_t;
 constexpr Attempt AttemptOf(Epoch epoch) { return static_cast<Attempt>(epoch % kAttemptsPerEra); }
 constexpr Era EraOf(Epoch epoch) { return epoch - AttemptOf(epoch); }
+
+// Tells a stream from an earlier one of its name: the last entry, before the stream began, in which
+// an operator had dormant streams forgotten.
+using Life = LogIndex;
 
 // The last entry that a command's sender knew of. The command spares whatever began after it.
 inline constexpr LogIndex kWhenApplied = std::numeric_limits<LogIndex>::max();

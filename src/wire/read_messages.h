@@ -26,6 +26,7 @@ struct Open {
   std::optional<Step> lost_from{};  // It has been told that a salvage lost steps from there on.
   bool resumes = false;             // A Next, of a reader to which none has yet given a step.
   Timeout waited{};                 // By earlier requests of this call.
+  std::optional<core::Life> life{};
 };
 struct Opened {
   Step step = 0;
@@ -41,6 +42,7 @@ struct Opened {
   std::vector<std::vector<Rank>> released{};  // Only for an observer: by group.
   bool notable = false;                       // The ledger is to be sent a core::Delivered.
   std::uint64_t fingerprint = 0;              // 0 for a step that an earlier release declared.
+  core::Life life = 0;
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.
@@ -49,6 +51,7 @@ struct Observe {
   std::optional<Step> step;                           // With none, the newest complete one,
   std::optional<std::pair<core::Epoch, Step>> after;  // once that is newer than this.
   Digest known_declaration;
+  std::optional<core::Life> life{};  // In which it was. Every step of a later one is newer.
 };
 
 // Answered by a StepList.
@@ -68,6 +71,7 @@ struct Locate {
   core::Layout wanted;
   std::vector<Digest> past_layouts{};          // Of an earlier plan that covered `wanted`.
   std::optional<core::Plan::Bookmark> from{};  // For a later page.
+  core::Life life = 0;
 };
 
 }  // namespace sluice::wire

@@ -55,6 +55,16 @@ void ExpectSameStep(const core::Buffer& buffer, const migration::v1::Buffer& old
   }
 }
 
+void ExpectSameGroup(const core::Group& group, const migration::v2::Group& old) {
+  EXPECT_EQ(std::tie(group.ranks, group.declared_at, group.reached),
+            std::tie(old.ranks, old.declared_at, old.reached));
+  EXPECT_EQ(Encode(group.newcomers), Encode(old.newcomers));
+  for (Rank rank = 0; rank < old.ranks; ++rank) {
+    EXPECT_EQ(Encode(group.behind.Find(rank)),
+              Encode(rank < old.behind.size() ? old.behind[rank] : std::nullopt));
+  }
+}
+
 class EarlierLog : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2));
 
@@ -87,6 +97,8 @@ TEST_P(EarlierLog, KeepsItsNodesUpToDateBeforeItIsConverted) {
 
 TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
   std::size_t steps = 0;
+  std::size_t behind = 0;
+  std::size_t dormant_behind = 0;
   for (const Log& log : Logs(2)) {
     migration::v2::Ledger old;
     core::Ledger ledger(migration::Open);
@@ -122,8 +134,15 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
       EXPECT_EQ(is.epoch(), was.epoch()) << name;
       EXPECT_EQ(is.freed.intervals, was.freed.intervals) << name;
+      ASSERT_EQ(is.groups.size(), was.groups.size()) << name;
+      for (const auto& [named, group] : was.groups) {
+        ExpectSameGroup(is.groups.at(named), group);
+        (kept != nullptr ? behind : dormant_behind) += group.ranks_behind;
+      }
     }
   }
+  EXPECT_GT(behind, 0);
+  EXPECT_GT(dormant_behind, 0);
   EXPECT_GT(steps, 50);
 }
 

@@ -10,9 +10,14 @@ using client::Tries;
 
 namespace {
 
-// A writer's calls run in order. So a put of the next step holds up the repeat of a failed put of
-// this one, which may be what it is waiting for.
-constexpr Timeout kLongestPutAhead = 3s;
+// A script that runs beside its caller.
+struct Overlapping {
+  explicit Overlapping(Script started) : script(std::move(started)) {
+    script.Start([end = ended.Setter()](Ended) { end(true); });
+  }
+  io::Signal<bool> ended;
+  Script script;
+};
 
 }  // namespace
 
@@ -60,7 +65,15 @@ Script Producer::Run() {
   for (Step step = resume_at(); step < stream().steps; ++step) {
     caller().SetStep(step);
     co_await caller().Sleep(rng().Between(0s, stream().producer_pace));
-    if (rng().Percent(stage().plan.overlap_percent)) co_await PutAhead(*writer, step);
+    std::optional<Overlapping> next_step;
+    if (rng().Percent(stage().plan.overlap_percent)) {
+      stage().report.Count("reached: overlapping puts", address());
+      // Consumers expect steps to be declared in order.
+      const bool runs_ahead = HistoryOf(step).IsDeclared() && step + 1 < stream().steps;
+      Overlapping this_step(TryAllPuts(*writer, step));
+      if (runs_ahead) next_step.emplace(TryAllPuts(*writer, step + 1));
+      co_await this_step.ended;
+    }
     for (std::uint32_t put = 0; put < stream().puts_per_rank; ++put) {
       if (rng().Percent(stream().late_percent)) {
         stage().report.Count("fault: late rank", address());
@@ -69,6 +82,7 @@ Script Producer::Run() {
       const Status stored = co_await Put(*writer, step, put);
       if (!Expect(stored)) co_return {};
     }
+    if (next_step) co_await next_step->ended;
     if (rng().Percent(60)) ResumeAt(step + 1);
   }
 
@@ -81,20 +95,16 @@ Script Producer::Run() {
 }
 
 // The caller repeats them one by one, which is where their errors are judged.
-Script Producer::PutAhead(WriterPtr writer, Step step) {
+Script Producer::TryAllPuts(WriterPtr writer, Step step) {
   const auto unjudged = [](io::Coroutine<Status> call) -> Script {
     std::ignore = co_await call;
     co_return {};
   };
-  // Consumers expect steps to be declared in order.
-  const Step end = std::min(step + (HistoryOf(step).IsDeclared() ? 2 : 1), stream().steps);
   std::vector<Script> calls;
-  for (Step each = step; each < end; ++each) {
-    for (std::uint32_t put = 0; put < stream().puts_per_rank; ++put) {
-      calls.push_back(unjudged(TryPut(writer, each, put, false)));
-    }
+  calls.reserve(stream().puts_per_rank);
+  for (std::uint32_t put = 0; put < stream().puts_per_rank; ++put) {
+    calls.push_back(unjudged(TryPut(writer, step, put, false)));
   }
-  stage().report.Count("reached: overlapping puts", address());
   co_return co_await Together(std::move(calls));
 }
 
@@ -112,9 +122,7 @@ io::Coroutine<Status> Producer::TryPut(WriterPtr writer, Step step, std::uint32_
   const auto start = [&](Tries& a) { return session().Put(a, writer, call); };
 
   raise(HistoryOf(step).producers[rank()].attempted);
-  const Timeout timeout = stage().plan.call_timeout;
-  const Status result = co_await caller().Try<void>(
-      "put", start, blocking ? timeout : std::min(timeout, kLongestPutAhead));
+  const Status result = co_await caller().Try<void>("put", start, stage().plan.call_timeout);
   if (result) raise(HistoryOf(step).producers[rank()].acknowledged);
   co_return result;
 }
@@ -209,10 +217,8 @@ Script Consumer::OnOpened(ReaderPtr reader, StepPtr open, Instant asked_at) {
 Script Consumer::OnRefused(ReaderPtr reader, Error error) {
   const Step step = error.step.value_or(resume_at());
   if (error.code == Code::kIncomplete || error.code == Code::kProducerLost) {
-    const Plan& plan = stage().plan;
-    const bool may_hold_itself_up = plan.overlap_percent > 0 && plan.cancel_percent > 0;
-    const bool all_punctual = plan.faults.empty() && !may_hold_itself_up &&
-                              stream().late_percent == 0 && stream().producer_pace < 100ms;
+    const bool all_punctual =
+        stage().plan.faults.empty() && stream().late_percent == 0 && stream().producer_pace < 100ms;
     stage().report.Require(!all_punctual, "a punctual rank was blamed: {}", Doing());
     HistoryOf(step).reported_incomplete |= error.code == Code::kIncomplete;
     bool& giving_up = HistoryOf(step).groups[group_].giving_up;

@@ -72,8 +72,8 @@ class Producer final : public RankProcess {
   using WriterPtr = client::Session::WriterPtr;
 
   Script Run() override;
-  // One try at each of the step's puts and the next step's, with no wait for the answers.
-  Script PutAhead(WriterPtr writer, Step step);
+  // One try at each of the step's puts, with no wait for one before the next.
+  Script TryAllPuts(WriterPtr writer, Step step);
   io::Coroutine<Status> Put(WriterPtr writer, Step step, std::uint32_t put);
   io::Coroutine<Status> TryPut(WriterPtr writer, Step step, std::uint32_t put, bool blocking);
 };

@@ -53,9 +53,9 @@ constexpr std::uint64_t kPin = Cost(112 + kWatched, 28);
 constexpr std::uint64_t kBuffer = Cost(1776, 96);
 // A store's index has a table for each step that it holds a part of, however small.
 constexpr std::uint64_t kFragmentTable = 1120;
-constexpr std::uint64_t kStream = Cost(1408, 64);
+constexpr std::uint64_t kStream = Cost(1824, 80);
 constexpr std::uint64_t kGroup = Cost(224, 32);
-constexpr std::uint64_t kBehind = Cost(48, 12);
+constexpr std::uint64_t kRunOfRanks = Cost(80, 24);
 
 std::uint64_t NameCost(const std::string& name) { return Cost(HeapOf(name), name.size() + 2); }
 
@@ -179,31 +179,36 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
 }
 
 std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
-  const std::size_t notes = stream.freed.intervals.size() + stream.given_up.size() +
-                            stream.aborted.size() + stream.rewinds.size() + stream.lost.size() +
-                            stream.missed.size() + stream.ending.reopeners.size() +
-                            stream.checked_cuts.size();
+  const std::size_t notes = stream.freed.notes() + stream.former.missed.notes() +
+                            stream.former.detached.notes() + stream.former.closed.notes() +
+                            stream.given_up.size() + stream.aborted.size() + stream.rewinds.size() +
+                            stream.lost.size() + stream.missed.size() +
+                            stream.ending.reopeners.size() + stream.checked_cuts.size();
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
-  std::uint64_t bytes = kStream + 3 * NameCost(name) + notes * kNote +
-                        (stream.retired.size() + stream.giving_up.size()) * kNamedNote;
+  std::uint64_t bytes =
+      kStream + 3 * NameCost(name) + notes * kNote + stream.retired.size() * kNamedNote;
   bytes += stream.last_seals.size() * kSealMark + stream.writers.metadata_bytes +
            stream.takeovers.metadata_bytes;
   bytes += stream.withdrawn.last.size() * kNote;
   for (const auto& [named, group] : stream.groups) {
-    bytes += kGroup + NameCost(named) + group.behind.size() * kBehind;
+    bytes += kGroup + NameCost(named) + group.behind.runs.size() * kRunOfRanks;
     if (group.newcomers) bytes += group.newcomers->heard.size() * kNote;
   }
   for (const Consumer& consumer : std::views::keys(stream.postponed)) {
     bytes += Cost(128, 36) + NameCost(consumer.group);
   }
-  if (stream.origin) bytes += (1 + stream.origin->steps.intervals.size()) * kNote;
+  if (stream.origin) bytes += (1 + stream.origin->steps.notes()) * kNote;
   if (stream.loss) {
     for (const auto& [named, told] : stream.loss->told) {
       bytes += kNote + NameCost(named) + RanksCost(told.members.size());
     }
   }
-  for (const RankSet& told : std::views::values(stream.giving_up)) {
-    bytes += RanksCost(told.members.size());
+  for (const auto& [key, told] : stream.giving_up) {
+    bytes += kNote + NameCost(key.second) + RanksCost(told.members.size());
+  }
+  for (const auto& [named, untold] : stream.untold) {
+    bytes += kGroup + NameCost(named) + untold.steps.notes() * kNote +
+             untold.from.runs.size() * kRunOfRanks;
   }
   return bytes;
 }

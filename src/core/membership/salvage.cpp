@@ -38,8 +38,7 @@ Step FirstMissing(const State& state, const Stream& stream) {
   }
   Step step = 0;
   while (Keeps(state, stream, step) || stream.freed.Has(step)) {
-    step = stream.freed.Has(step) ? std::prev(stream.freed.intervals.upper_bound(step))->second
-                                  : step + 1;
+    step = std::max(stream.freed.FirstAbsentFrom(step), step + 1);
   }
   return step;
 }

@@ -13,7 +13,9 @@
 #include "core/membership/disk_copies.h"
 #include "core/membership/salvage.h"
 #include "core/steps/pools.h"
+#include "core/streams/history.h"
 #include "core/streams/news.h"
+#include "core/streams/roster.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -39,7 +41,7 @@ Buffer TakeOut(State& state, Buffer& buffer) {
   Stream& stream = state.streams.at(buffer.stream);
   stream.live.erase(buffer.step);
   stream.unfinished.erase(buffer.step);
-  stream.known_from = std::max(stream.known_from, stream.freed.Add(buffer.step));
+  NoteFreed(state, stream, buffer.step);
   buffer.freed_as = ++stream.freed_steps;
   UpdateLine(state, stream);
   return std::move(state.buffers.extract(buffer.generation).mapped());
@@ -67,9 +69,8 @@ void Remember(State& state, Buffer buffer) {
 }
 
 bool IsKept(const Stream& stream, const Buffer& buffer) {
-  const auto& freed = stream.freed.intervals;
   return buffer.declaration().keep_newest && buffer.step == stream.live.rbegin()->first &&
-         (freed.empty() || freed.rbegin()->first < buffer.step);
+         stream.freed.End() <= buffer.step;
 }
 
 auto StoredByChoice(const Striping& striping, const PackedNodes& nodes) {
@@ -199,7 +200,7 @@ void FreeIfReleased(State& state, Buffer& buffer) {
   // are.
   const bool may_fill = buffer.epoch == stream.epoch();
   if (may_fill && std::ranges::none_of(buffer.groups, &GroupProgress::gave_up)) return;
-  NoteEnding(stream, stream.given_up, buffer.step);
+  NoteEnding(state, stream, stream.given_up, buffer.step);
   Discard(state, buffer);
 }
 
@@ -210,6 +211,7 @@ void FreeIfOnlyKept(State& state, const Stream& stream, Step later) {
 }
 
 void Discard(State& state, Buffer& buffer) {
+  NoteDiscarded(state.streams.at(buffer.stream), buffer);
   Buffer taken = TakeOut(state, buffer);
   LetGoOfMetadata(state, taken);
 }
@@ -219,13 +221,6 @@ void ForgetRemembered(State& state, Generation generation) {
   state.streams.at(buffer.stream).remembered.erase(buffer.step);
   LetGoOfMetadata(state, buffer);
   state.remembered.erase(generation);
-}
-
-void NoteEnding(Stream& stream, std::set<Step>& steps, Step step) {
-  constexpr std::size_t kNotedSteps = 4096;
-  steps.insert(step);
-  if (steps.size() <= kNotedSteps) return;
-  stream.known_from = std::max(stream.known_from, steps.extract(steps.begin()).value() + 1);
 }
 
 void RebuildLookups(State& state) {

@@ -28,8 +28,6 @@ void FreeIfOnlyKept(State& state, const Stream& stream, Step later);
 // Frees it regardless, and keeps nothing of it.
 void Discard(State& state, Buffer& buffer);
 void ForgetRemembered(State& state, Generation generation);
-// Adds to a stream's bounded list of steps that ended in an unusual way.
-void NoteEnding(Stream& stream, std::set<Step>& steps, Step step);
 
 // Works out the lookups that a snapshot leaves out.
 void RebuildLookups(State& state);

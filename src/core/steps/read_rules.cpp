@@ -8,6 +8,7 @@
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/give_ups.h"
 #include "core/streams/news.h"
 #include "protocol/declaration.h"
 
@@ -15,8 +16,6 @@ namespace sluice::core {
 
 namespace {
 
-// The oldest are forgotten, since a dead consumer never releases.
-constexpr std::size_t kMaxGivingUp = 256;
 constexpr std::size_t kMaxWithdrawnOpens = 64;
 
 bool Lists(const WithdrawnOpens& withdrawn, Token token) {
@@ -65,15 +64,6 @@ Result<bool> GivesUp(const Stream& stream, const Release& release, const Buffer&
               "{} is complete now, and group {} has begun to read it, so consumer {} cannot give "
               "it up: open it",
               buffer.Name(), Quoted(release.consumer.group), release.consumer.rank);
-}
-
-void AcknowledgeGiveUp(Stream& stream, const Release& release) {
-  const auto found = stream.giving_up.find({release.step, release.consumer.group});
-  if (found == stream.giving_up.end() || release.consumer.rank >= found->second.members.size())
-    return;
-  found->second.Add(release.consumer.rank);
-  if (found->second.full()) stream.giving_up.erase(found);
-  if (stream.giving_up.size() > kMaxGivingUp) stream.giving_up.erase(stream.giving_up.begin());
 }
 
 }  // namespace
@@ -165,11 +155,11 @@ Status Apply(StreamContext& context, const Release& release) {
   pins.erase(pins.lower_bound({{consumer.group, first}, {}}),
              pins.lower_bound({{consumer.group, end}, {}}));
   group.gave_up = gives_up;
+  group.released.Add(consumer.rank);
   if (gives_up) {
-    context.stream.giving_up[{release.step, consumer.group}] = group.released;
-    AcknowledgeGiveUp(context.stream, release);
+    NoteGiveUp(context.stream, release.step, consumer.group, group.released);
+    group.released.AddAll();
   }
-  gives_up ? group.released.AddAll() : group.released.Add(consumer.rank);
   buffer->unpinned_at.erase(consumer);  // It can pin no more.
   state.Reckon(*buffer);
   if (gives_up || pins.empty()) state.Touch(*buffer);

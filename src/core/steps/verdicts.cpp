@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "core/admission/waits.h"
+#include "core/streams/give_ups.h"
 #include "core/streams/imports.h"
 #include "core/streams/news.h"
 #include "protocol/declaration.h"
@@ -103,15 +104,12 @@ std::string WhichAreLost(const Stream& stream, const Buffer& buffer) {
   return fmt::format(", and {} went silent", ListRanks(stream, ranks, lost));
 }
 
-std::optional<Step> FirstUntold(const Stream& stream, const Consumer& consumer,
-                                const std::set<Step>& told) {
-  for (const auto& [key, released] : stream.giving_up) {
-    const auto& [step, group] = key;
-    if (group == consumer.group && released.Lacks(consumer.rank) && !told.contains(step)) {
-      return step;
-    }
-  }
-  return std::nullopt;
+tl::unexpected<Error> TooManyGivenUp(const std::string& name, Step step) {
+  return Fail({Code::kTooLarge,
+               fmt::format("{} was given up, and so were later steps that the stream no longer "
+                           "remembers; release it to go on without word of those",
+                           NameOf(name, step)),
+               step});
 }
 
 // A consumer may be left out of some steps. One that is in none is probably a mistake.
@@ -138,6 +136,14 @@ bool GaveUp(const Buffer* buffer, const Consumer& consumer) {
 }
 
 }  // namespace
+
+Status CheckLife(const std::string& name, const Stream& stream, Epoch epoch,
+                 std::optional<Life> life) {
+  if (!life || *life == stream.life || EraOf(epoch) != stream.era) return {};
+  if (*life < stream.life) return Fail(Forgotten(name));
+  return Fail(Code::kUnavailable, "this node has not yet heard that stream {} was begun anew",
+              Quoted(name));
+}
 
 Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,
                   std::optional<Step> step) {
@@ -213,10 +219,8 @@ Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
                                    const Stream& stream, Step step, const Consumer& consumer) {
   if (Status active = CheckNotRetired(name, stream, consumer); !active) return Fail(active.error());
   const Buffer* buffer = state.FindLive(stream, step);
-  const auto giving_up = stream.giving_up.find({step, consumer.group});
-  const bool untold = giving_up != stream.giving_up.end() && giving_up->second.Lacks(consumer.rank);
-  if (untold || GaveUp(buffer, consumer) || GaveUp(state.FindRemembered(stream, step), consumer) ||
-      stream.given_up.contains(step)) {
+  if (IsUntold(stream, step, consumer) || GaveUp(buffer, consumer) ||
+      GaveUp(state.FindRemembered(stream, step), consumer) || stream.given_up.contains(step)) {
     return GivenUp(name, step);
   }
   if (WasLost(stream, step)) return Lost(name, stream, step);
@@ -249,7 +253,10 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
     if (group && !buffer.groups[*group].released.Has(consumer.rank) && !skip.contains(step))
       return &buffer;
   }
-  if (given_up) return GivenUp(name, *given_up);
+  if (given_up) {
+    const bool exact = RemembersGiveUpsFrom(stream, *given_up, consumer);
+    return exact ? GivenUp(name, *given_up) : TooManyGivenUp(name, *given_up);
+  }
   Error error =
       NothingToRead(state, fmt::format("the next step of {}", Quoted(name)), stream).value();
   if (unknown) {

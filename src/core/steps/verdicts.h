@@ -6,6 +6,9 @@
 
 namespace sluice::core {
 
+// Refuses a handle of a stream that was forgotten. One from before a salvage hears of that first.
+[[nodiscard]] Status CheckLife(const std::string& name, const Stream& stream, Epoch epoch,
+                               std::optional<Life> life);
 // Refuses a caller from before a rewind, unless it only concerns a `step` that the rewind kept,
 // and one from before a salvage.
 [[nodiscard]] Status CheckEpoch(const std::string& name, const Stream& stream, Epoch epoch,

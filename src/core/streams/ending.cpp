@@ -7,12 +7,18 @@ void Ending::OnStepDeclared(LogIndex now) {
   Open();
 }
 
-void Ending::OnWriterOpened(Token writer, LogIndex now) {
+void Ending::OnWriterOpened(Token writer, LogIndex now, bool tentative) {
   if (state == State::kClosed) {
-    state = State::kReopened;
+    state = State::kTentative;
     reopened_at = now;
   }
-  if (state == State::kReopened) reopeners.insert(writer);
+  if (state != State::kTentative && reopeners.empty()) return;
+  reopeners.insert(writer);
+  if (!tentative) OnWriterConfirmed(writer);
+}
+
+void Ending::OnWriterConfirmed(Token writer) {
+  if (IsTentative(writer)) state = State::kReopened;
 }
 
 void Ending::OnWriterClosed() {
@@ -30,8 +36,9 @@ void Ending::Close() {
   reopeners.clear();
 }
 
-void Ending::ForgetReopeners() {
-  if (state == State::kReopened) Open();
+void Ending::StopCountingReopeners() {
+  if (state == State::kTentative) state = State::kReopened;
+  reopeners.clear();
 }
 
 void Ending::ForgetWriters() {

@@ -8,6 +8,7 @@
 #include "core/budget/metadata.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
 #include "protocol/declaration.h"
@@ -27,6 +28,7 @@ void Take(Stream& stream, const Stream& record, const ImportStream& import) {
   stream.ending.Open();
   stream.origin = {import.source, stream.epoch()};
   for (const Step step : import.steps) stream.origin->steps.Add(std::min(step, kMaxStep));
+  stream.origin->steps.CloseOldestGaps(kMostNotesOfGaps);
 }
 
 void NoteProgress(Stream& stream, const std::string& name, Step reached) {

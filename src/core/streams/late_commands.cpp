@@ -24,6 +24,7 @@ bool Outdated(const Stream& stream, const StreamCommand::Action& action) {
   if (const auto* close = std::get_if<CloseStream>(&action)) {
     return close->as_of < stream.recalled_at;
   }
+  if (const auto* writer = std::get_if<SetWriter>(&action)) return writer->opened_at < stream.life;
   const auto* declare = std::get_if<Declare>(&action);
   return declare != nullptr && stream.closed() && declare->as_of < written_at &&
          !stream.live.contains(declare->step) && !stream.freed.Has(declare->step);
@@ -41,6 +42,19 @@ Status CheckTimely(StreamContext& context, const StreamCommand::Action& action) 
   if (std::holds_alternative<Rewind>(action)) stream.held_at = context.state.index;
   return Fail(Code::kUnavailable, "stream {} changed during the call; try again",
               Quoted(context.name));
+}
+
+bool HasTakenEffect(const Stream& stream, Epoch epoch, const Rewind& rewind) {
+  if (std::ranges::count(stream.rewinds, rewind.token, &PastRewind::token) > 0) return true;
+  // Dormancy drops the tokens. The rewind that ended the caller's attempt came during its call.
+  if (rewind.as_of >= stream.recalled_at || rewind.as_of < stream.life ||
+      EraOf(epoch) != stream.era || epoch >= stream.epoch() ||
+      stream.epoch() - epoch > stream.rewinds.size() ||
+      (stream.origin && stream.origin->epoch > epoch)) {
+    return false;
+  }
+  const PastRewind& ended_it = stream.rewinds[stream.rewinds.size() - (stream.epoch() - epoch)];
+  return ended_it.token == Token{} && ended_it.first == rewind.first;
 }
 
 bool Writes(const StreamCommand::Action& action) {

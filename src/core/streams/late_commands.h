@@ -10,6 +10,8 @@
 namespace sluice::core {
 
 [[nodiscard]] Status CheckTimely(StreamContext& context, const StreamCommand::Action& action);
+// Whether the rewind, which was sent in `epoch`, is a repeat of one that succeeded.
+[[nodiscard]] bool HasTakenEffect(const Stream& stream, Epoch epoch, const Rewind& rewind);
 // Whether its success counts for the stream's `written_at`.
 [[nodiscard]] bool Writes(const StreamCommand::Action& action);
 

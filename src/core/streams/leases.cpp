@@ -45,6 +45,16 @@ std::optional<WriterLease> Leases::Find(Rank rank) const {
   return page->second.LeaseOf(*entry);
 }
 
+std::size_t Leases::CountBelow(Rank end) const {
+  std::size_t count = 0;
+  for (auto page = pages.begin(); page != pages.lower_bound(end); ++page) {
+    const std::vector<Entry>& entries = page->second.entries;
+    count += page->first == FirstOfPage(end) ? PlaceIn(entries, end) - entries.begin()
+                                             : std::ssize(entries);
+  }
+  return count;
+}
+
 std::map<Rank, WriterLease> Leases::All() const {
   std::map<Rank, WriterLease> all;
   for (const auto& [first, page] : pages) {

@@ -15,7 +15,7 @@ struct WriterLease {
   Token token{};
   SessionId session{};
   Attachment state = Attachment::kAttached;
-  std::string host;
+  std::string host{};
   LogIndex opened_at = 0;
 };
 
@@ -50,6 +50,7 @@ struct Leases {
   [[nodiscard]] bool empty() const { return leases == 0; }
   [[nodiscard]] std::optional<WriterLease> Find(Rank rank) const;
   [[nodiscard]] WriterLease at(Rank rank) const { return Find(rank).value(); }
+  [[nodiscard]] std::size_t CountBelow(Rank end) const;
   // Calls `visit(rank, entry, session)` for each writer that is attached.
   void ForEachAttached(const auto& visit) const {
     for (const auto& [first, page] : pages) {

@@ -14,7 +14,7 @@ constexpr std::size_t kKeptRewinds = 256;
 constexpr std::size_t kMostUnnamedPostponed = 4096;
 
 std::optional<Behind> WhereBehind(const Group& group, Rank rank) {
-  if (rank < group.ranks) return rank < group.behind.size() ? group.behind[rank] : std::nullopt;
+  if (rank < group.ranks) return group.behind.Find(rank);
   if (!group.newcomers) return std::nullopt;
   const auto& [read, heard] = *group.newcomers;
   const auto confirmed = heard.find(rank);
@@ -35,27 +35,24 @@ std::optional<Behind> WhereBehind(const Stream& stream, const Consumer& consumer
 }
 
 void LeaveBehind(Group& group, Attempt ending) {
-  group.behind.resize(group.ranks);
-  for (std::optional<Behind>& behind : group.behind) {
-    if (!behind) {
-      behind = {ending, ending};
-      ++group.ranks_behind;
-    }
-    behind->first =
-        behind->heard == ending ? group.reached : std::min(behind->first, group.reached);
-  }
+  group.behind.Change(0, group.ranks, [&](const std::optional<Behind>& before) {
+    Behind behind = before.value_or(Behind{ending, ending});
+    behind.first = behind.heard == ending ? group.reached : std::min(behind.first, group.reached);
+    return behind;
+  });
   if (!group.newcomers) group.newcomers = {ending};
 }
 
 void Grow(Group& group, std::uint32_t ranks) {
   if (ranks <= group.ranks) return;
   if (group.newcomers) {
-    group.behind.resize(ranks);
-    for (Rank rank = group.ranks; rank < ranks; ++rank) {
-      group.behind[rank] = WhereBehind(group, rank);
-      group.newcomers->heard.erase(rank);
+    auto& [read, heard] = *group.newcomers;
+    group.behind.Set(group.ranks, ranks, Behind{read, read});
+    while (!heard.empty() && heard.begin()->first < ranks) {
+      const Rank rank = heard.begin()->first;
+      group.behind.Set(rank, rank + 1, WhereBehind(group, rank));
+      heard.erase(heard.begin());
     }
-    group.ranks_behind += ranks - group.ranks;
   }
   group.ranks = ranks;
 }
@@ -72,14 +69,12 @@ void MakeRoomForGroup(Stream& stream) {
 }
 
 void CatchUp(Group& group, Rank rank, const Behind& to, Attempt present) {
-  if (rank >= group.behind.size()) return;
-  std::optional<Behind>& behind = group.behind[rank];
+  std::optional<Behind> behind = group.behind.Find(rank);
   if (!behind) return;
   behind->heard = std::max(behind->heard, to.heard);
   behind->read = std::max(behind->read, to.read);
-  if (std::min(behind->heard, behind->read) < present) return;
-  behind.reset();
-  if (--group.ranks_behind == 0) group.behind = decltype(group.behind)();
+  if (std::min(behind->heard, behind->read) >= present) behind.reset();
+  group.behind.Set(rank, rank + 1, behind);
 }
 
 // So that its confirmation has a place.

@@ -14,26 +14,12 @@ bool IsSound(const RankSet& ranks) {
          std::cmp_equal(std::ranges::count(ranks.members, true), ranks.count);
 }
 
-bool IsSound(const StepSet& steps) {
-  std::optional<Step> last_end;
-  for (const auto& [first, end] : steps.intervals) {
-    if (last_end >= first || end <= first || end > kMaxStep + 1) return false;
-    last_end = end;
-  }
-  return true;
-}
-
 bool IsSound(const Group& group, Attempt present) {
-  std::uint32_t ranks_behind = 0;
-  for (const std::optional<Behind>& behind : group.behind) {
-    if (!behind) continue;
-    ++ranks_behind;
-    if (std::max(behind->heard, behind->read) > present) return false;
-  }
+  const auto is_ahead = [&](const Behind& at) { return std::max(at.heard, at.read) > present; };
   const auto is_past = [&](Attempt attempt) { return attempt <= present; };
   const std::optional<Newcomers>& newcomers = group.newcomers;
-  return group.ranks <= kMaxRanks && group.behind.size() <= group.ranks &&
-         ranks_behind == group.ranks_behind &&
+  return group.ranks <= kMaxRanks && group.behind.Sound() && group.behind.End() <= group.ranks &&
+         !group.behind.AnyValue(is_ahead) &&
          (!newcomers || (is_past(newcomers->group_read) &&
                          std::ranges::all_of(std::views::values(newcomers->heard), is_past)));
 }
@@ -45,14 +31,18 @@ bool IsSound(const Stream& stream) {
   const auto sound_group = [&](const auto& entry) {
     return CheckName("group", entry.first) && IsSound(entry.second, stream.attempt);
   };
+  const auto sound_untold = [](const auto& entry) {
+    return entry.second.steps.Sound() && entry.second.from.Sound();
+  };
   const NewestStep& newest = stream.newest;
   const Declaration settings{.arrays = {{"any", DType::kUint8, {1}}},
                              .participants = std::max(newest.participants, 1U),
                              .consumers = {{"any"}},
                              .fill_timeout = newest.fill_timeout};
   return stream.attempt < kAttemptsPerEra && stream.rewinds.size() <= stream.attempt &&
-         stream.rewinds.empty() == (stream.attempt == 0) && IsSound(stream.freed) &&
-         sound_ranks(stream.giving_up) && (!stream.loss || sound_ranks(stream.loss->told)) &&
+         stream.rewinds.empty() == (stream.attempt == 0) && stream.freed.Sound() &&
+         std::ranges::all_of(stream.untold, sound_untold) && sound_ranks(stream.giving_up) &&
+         (!stream.loss || sound_ranks(stream.loss->told)) &&
          std::ranges::all_of(stream.groups, sound_group) && CheckDeclaration(settings);
 }
 
@@ -65,6 +55,7 @@ void CopyPortable(const Stream& from, Stream& to) {
   to.known_from = from.known_from;
   to.freed_steps = from.freed_steps;
   to.giving_up = from.giving_up;
+  to.untold = from.untold;
   to.groups = from.groups;
   for (Group& group : std::views::values(to.groups)) group.declared_at = 0;
   to.dropped_groups_reached = from.dropped_groups_reached;
@@ -104,13 +95,10 @@ bool HasUntoldLoss(const Stream& stream) {
 }
 
 bool OwesNews(const Stream& stream) {
-  const auto untold = [&](const std::optional<Behind>& behind) {
-    return behind && behind->heard < stream.attempt;
-  };
-  return HasUntoldLoss(stream) || !stream.giving_up.empty() ||
-         std::ranges::any_of(std::views::values(stream.groups), [&](const Group& group) {
-           return std::ranges::any_of(group.behind, untold);
-         });
+  const auto untold = [&](const Behind& behind) { return behind.heard < stream.attempt; };
+  return HasUntoldLoss(stream) || !stream.giving_up.empty() || !stream.untold.empty() ||
+         std::ranges::any_of(std::views::values(stream.groups),
+                             [&](const Group& group) { return group.behind.AnyValue(untold); });
 }
 
 }  // namespace sluice::core

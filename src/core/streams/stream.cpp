@@ -17,8 +17,7 @@ bool Stream::Unused() const {
 }
 
 Step Stream::End() const {
-  return std::max(live.empty() ? 0 : live.rbegin()->first + 1,
-                  freed.intervals.empty() ? 0 : freed.intervals.rbegin()->second);
+  return std::max(live.empty() ? 0 : live.rbegin()->first + 1, freed.End());
 }
 
 void Stream::NoteDeclaration(const Buffer& buffer) {
@@ -29,11 +28,14 @@ void Stream::NoteDeclaration(const Buffer& buffer) {
   last_seals.reserve(participants);
   last_seals.resize(std::max<std::size_t>(last_seals.size(), participants));
   missed = {lost.begin(), lost.lower_bound(participants)};
+  former.missed.EraseFrom(participants);
+  newest_discarded = false;
   ending.OnStepDeclared(buffer.declared_at);
 }
 
 void Stream::ForgetWriters() {
   writers = {};
+  former = {};
   takeovers = {.opens_from = takeovers.opens_from};
   last_seals = std::vector<SealMark>();
   lost.clear();

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/rank_runs.h"
 #include "core/sets.h"
 #include "core/steps/buffer.h"
 #include "core/streams/ending.h"
@@ -40,6 +41,7 @@ struct Behind {
   Attempt heard = 0;  // Its program knows of every rewind up to this attempt.
   Attempt read = 0;   // It has opened or released no step of a later one.
   Step first = 0;     // Its results of earlier steps stand, whatever it has yet to hear.
+  bool operator==(const Behind&) const = default;
 };
 
 // The ranks that a group may gain, as when its job restarts larger. They are told what the others
@@ -54,11 +56,23 @@ struct Group {
   std::uint32_t ranks = 0;   // The most that any step gave it.
   LogIndex declared_at = 0;  // Of the last step that named it.
   Step reached = 0;          // Its ranks have opened or released only steps before this one.
-  std::vector<std::optional<Behind>> behind{};  // By rank. Empty when none is.
-  std::uint32_t ranks_behind = 0;
+  RankRuns<Behind> behind{};
   std::optional<Newcomers> newcomers{};
 
-  [[nodiscard]] bool IsOwedNews() const { return ranks_behind > 0 || newcomers; }
+  [[nodiscard]] bool IsOwedNews() const { return !behind.empty() || newcomers; }
+};
+
+// The older steps that a group gave up, of which some of its ranks are still to be told.
+struct Untold {
+  StepSet steps;
+  RankRuns<Step> from;  // The first that each of those ranks has yet to release.
+};
+
+// The ranks whose leases the stream dropped when it went dormant, by how they stood. See roster.h.
+struct FormerWriters {
+  StepSet missed;
+  StepSet detached;
+  StepSet closed;
 };
 
 struct PastRewind {
@@ -119,9 +133,11 @@ struct Stream {
   std::uint64_t freed_steps = 0;
   // By step and group: who has released a step that the group gave up. The rest must be told.
   std::map<std::pair<Step, std::string>, RankSet> giving_up;
+  std::map<std::string, Untold> untold;  // By group. See give_ups.h.
 
   Leases writers;
   Takeovers takeovers;
+  FormerWriters former;
   // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
   // again when its step is forgotten.
   std::vector<SealMark> last_seals;
@@ -140,6 +156,7 @@ struct Stream {
   WithdrawnOpens withdrawn;
   std::set<Retiree> retired;
 
+  Life life = 0;
   Epoch era = 0;
   Attempt attempt = 0;
   Attempt attempt_at_era = 0;       // When the era began.
@@ -163,6 +180,7 @@ struct Stream {
   NewestStep newest;
   std::optional<StepSize> largest_to_come;  // As the import of the newest step said.
   std::optional<std::uint32_t> most_open;   // By one consumer at once, if that was over two.
+  bool newest_discarded = false;  // While it was unfinished, so some of its ranks may never come.
 
   std::uint64_t metadata_bytes = 0;  // Without its buffers'.
   LogIndex finished_at = 0;          // 0 while it is in use.

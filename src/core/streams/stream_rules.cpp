@@ -2,6 +2,8 @@
 #include "base/text.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
+#include "core/streams/give_ups.h"
+#include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "protocol/declaration.h"
 
@@ -18,7 +20,7 @@ Status Apply(StreamContext& context, const Abort& abort) {
   Stream& stream = context.stream;
   Buffer* buffer = context.state.FindLive(stream, abort.step);
   if (buffer != nullptr && buffer->declared_at <= abort.as_of) {
-    NoteEnding(stream, stream.aborted, abort.step);
+    NoteEnding(context.state, stream, stream.aborted, abort.step);
     Discard(context.state, *buffer);
   }
   if (stream.freed.Has(abort.step)) return {};
@@ -51,7 +53,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     if (step >= rewind.first) ForgetRemembered(state, generation);
   }
   stream.freed.EraseFrom(rewind.first);
-  stream.giving_up.erase(stream.giving_up.lower_bound({rewind.first, ""}), stream.giving_up.end());
+  ForgetGiveUpsFrom(stream, rewind.first);
   for (std::set<Step>* noted : {&stream.given_up, &stream.aborted}) {
     noted->erase(noted->lower_bound(rewind.first), noted->end());
   }

@@ -9,6 +9,7 @@
 #include "core/budget/metadata_room.h"
 #include "core/membership/salvage.h"
 #include "core/steps/buffers.h"
+#include "core/streams/roster.h"
 
 namespace sluice::core {
 namespace {
@@ -57,16 +58,7 @@ Status CheckRoomForName(const State& state) {
 // Keeps what its readers and a repeated put are answered by, and nothing that tells it from another
 // stream with the same history.
 void Strip(Stream& stream) {
-  // One rank that readers wait for stays, so that they are still told.
-  const Rank rank = stream.missed.empty() ? kMaxRanks : *stream.missed.begin();
-  const std::optional<WriterLease> missed = stream.writers.Find(rank);
-  const std::uint32_t participants = stream.newest.participants;
-  stream.ForgetWriters();
-  stream.newest.participants = participants;
-  if (missed) {
-    SetLease(stream, rank, *missed);
-    stream.lost = stream.missed = {rank};
-  }
+  DropLeases(stream);
   for (PastRewind& rewind : stream.rewinds) rewind.token = {};
   for (Group& group : std::views::values(stream.groups)) group.declared_at = 0;
   for (Postponed& news : std::views::values(stream.postponed)) news.at = 0;
@@ -102,6 +94,7 @@ void MakeDormant(State& state, const std::string& name) {
 }  // namespace
 
 void ReckonStream(State& state, const std::string& name, Stream& stream) {
+  KeepOneMissed(stream);
   if (state.may_lack_streams && stream.closed()) NoteBeginning(state, stream, std::nullopt);
   const std::uint64_t before = std::exchange(stream.metadata_bytes, MetadataOf(stream, name));
   state.metadata_bytes += stream.metadata_bytes - before;
@@ -120,7 +113,10 @@ void ReckonStream(State& state, const std::string& name, Stream& stream) {
 
 Stream Recall(const State& state, const std::string& name) {
   const Bytes* record = state.dormant.Find(name);
-  if (record == nullptr) return {.era = state.era};
+  if (record == nullptr) {
+    const Life life = state.dormant.forgotten_at;
+    return {.life = life, .era = state.era, .recalled_at = life};
+  }
   Stream stream = Decode<Stream>(*record).value();
   // Nothing is left to tell a late repeat by.
   stream.takeovers.opens_from = stream.withdrawn.pins_from = stream.recalled_at =
@@ -152,6 +148,16 @@ Status MakeRoomForNewStream(State& state, bool dormant) {
 
 void EndDormancy(State& state, const std::string& name) {
   ChangeDormant(state, [&] { state.dormant.Remove(name); });
+}
+
+void RewriteDormant(State& state, const std::function<Bytes(ByteView)>& rewrite) {
+  ChangeDormant(state, [&] {
+    for (DormantStreams::Record& record : std::views::values(state.dormant.records)) {
+      state.dormant.encoded_bytes -= record.encoded.size();
+      record.encoded = rewrite(record.encoded);
+      state.dormant.encoded_bytes += record.encoded.size();
+    }
+  });
 }
 
 Status Apply(State& state, const ForgetStreams& forget) {

@@ -1,6 +1,8 @@
 // What streams cost the ledger, and when finished ones go dormant.
 #pragma once
 
+#include <functional>
+
 #include "core/state.h"
 
 namespace sluice::core {
@@ -25,8 +27,7 @@ void EndDormancy(State& state, const std::string& name);
 // largest first, until they fit the eighth of the budget that they share with the dormant ones.
 // False if none went.
 bool ShedFinishedStreams(State& state, const Stream& spared);
-
-// Gives the rank to this writer, and keeps the stream's counts in step.
-void SetLease(Stream& stream, Rank rank, const WriterLease& lease);
+// For dormant streams that an earlier release encoded.
+void RewriteDormant(State& state, const std::function<Bytes(ByteView)>& rewrite);
 
 }  // namespace sluice::core

@@ -6,22 +6,14 @@
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
-#include "core/streams/streams.h"
+#include "core/streams/roster.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {
 
-void MarkLost(Stream& stream, Rank rank, bool lost) {
-  stream.lost.erase(rank);
-  stream.missed.erase(rank);
-  if (!lost) return;
-  stream.lost.insert(rank);
-  if (rank < stream.newest.participants ||
-      stream.writers.at(rank).opened_at >= stream.newest.declared_at) {
-    stream.missed.insert(rank);
-  }
-}
+// Reopeners are counted up to this many, however short of memory the ledger is.
+constexpr std::size_t kFewReopeners = 64;
 
 // For a rank that was lost, and is back. The steps that lack it wait for it anew.
 void WelcomeBack(StreamContext& context, Rank rank) {
@@ -33,15 +25,6 @@ void WelcomeBack(StreamContext& context, Rank rank) {
       Wake(context.state, buffer);
     }
   }
-}
-
-void RemoveLease(Stream& stream, Rank rank) {
-  const std::optional<WriterLease> lease = stream.writers.Find(rank);
-  if (!lease) return;
-  stream.attached_writers -= lease->state == Attachment::kAttached ? 1 : 0;
-  stream.closed_writers -= lease->state == Attachment::kClosed ? 1 : 0;
-  stream.writers.Erase(rank);
-  MarkLost(stream, rank, false);
 }
 
 // For a rank whose holder's open will not be withdrawn.
@@ -60,42 +43,35 @@ void KeepTakeoversAffordable(StreamContext& context, Rank rank) {
     return;
   }
   ForgetPredecessors(context.stream, rank);
-  context.stream.ending.ForgetReopeners();
+  Ending& ending = context.stream.ending;
+  if (ending.reopeners.size() > kFewReopeners) ending.StopCountingReopeners();
 }
 
 // For an open that arrives after a later one of its rank. It succeeds, so it is next in line if
 // that one is withdrawn. One that is older than a predecessor is taken for a late repeat.
-void NoteOvertaken(StreamContext& context, Rank rank, const WriterLease& lease) {
+void NoteOvertaken(StreamContext& context, Rank rank, const WriterLease& lease, bool tentative) {
   Stream& stream = context.stream;
   if (stream.takeovers.HasSince(rank, lease.opened_at) ||
       lease.opened_at < stream.takeovers.opens_from ||
       stream.writers.at(rank).state != Attachment::kAttached) {
     return;
   }
-  if (!stream.closed()) stream.ending.OnWriterOpened(lease.token, context.state.index);
+  if (!stream.closed()) stream.ending.OnWriterOpened(lease.token, context.state.index, tentative);
   stream.takeovers.Keep(rank, {lease});
   KeepTakeoversAffordable(context, rank);
 }
 
 Status CloseIfAllHave(StreamContext& context) {
-  const Stream& stream = context.stream;
-  // Before the first declaration, only the writers themselves say how many there are. But every
-  // step needs rank 0, however late that opens.
-  const std::size_t needed =
-      stream.newest.participants > 0 ? stream.newest.participants : stream.writers.size();
-  if (stream.ending.state == Ending::State::kOpen ||
-      stream.closed_writers < std::max<std::size_t>(needed, 1))
-    return {};
-  for (Rank rank = 0; rank < std::max(stream.newest.participants, 1U); ++rank) {
-    const std::optional<WriterLease> writer = stream.writers.Find(rank);
-    if (!writer || writer->state != Attachment::kClosed) return {};
-  }
-  return Apply(context, CloseStream{context.state.index});
+  return AllHaveClosed(context.stream) ? Apply(context, CloseStream{context.state.index})
+                                       : Status();
 }
 
 // For a writer that goes without having declared a step, as one that only repeats a put does.
 Status CloseIfLastReopener(StreamContext& context, Token token) {
-  const bool last = context.stream.ending.OnWriterLeft(token);
+  Stream& stream = context.stream;
+  const bool last = stream.ending.ReopenedByAll()
+                        ? stream.attached_writers == 0 && stream.former.missed.empty()
+                        : stream.ending.OnWriterLeft(token);
   return last ? Apply(context, CloseStream{context.state.index}) : Status();
 }
 
@@ -105,39 +81,51 @@ bool Advances(WriterLease& lease, const SetWriter& change) {
   return change.state > lease.state;
 }
 
-void Attach(StreamContext& context, Rank rank, const WriterLease& lease) {
+void Attach(StreamContext& context, Rank rank, const WriterLease& lease, bool tentative) {
   Stream& stream = context.stream;
   const bool was_lost = stream.lost.contains(rank);
   if (const std::optional<WriterLease> holder = stream.writers.Find(rank)) {
     stream.takeovers.Keep(rank, {*holder, was_lost});
   }
-  stream.ending.OnWriterOpened(lease.token, context.state.index);
+  stream.ending.OnWriterOpened(lease.token, context.state.index, tentative);
   SetLease(stream, rank, lease);
   if (was_lost) WelcomeBack(context, rank);
   KeepTakeoversAffordable(context, rank);
 }
 
+WriterLease LeaseFor(const SetWriter& change) {
+  return {change.token, change.session, change.state, change.host, change.opened_at};
+}
+
 // For a writer that has the rank, or takes it.
-Status Record(StreamContext& context, Rank rank, const WriterLease& lease) {
-  if (lease.state == Attachment::kAttached) {
-    Attach(context, rank, lease);
+Status Record(StreamContext& context, const SetWriter& change) {
+  const Rank rank = change.participant;
+  if (change.state == Attachment::kAttached) {
+    Attach(context, rank, LeaseFor(change), change.claim == RankClaim::kTentative);
     return {};
   }
   ForgetPredecessors(context.stream, rank);
-  SetLease(context.stream, rank, lease);
-  if (lease.state == Attachment::kDetached) return CloseIfLastReopener(context, lease.token);
+  SetLease(context.stream, rank, LeaseFor(change));
+  if (change.state == Attachment::kDetached) return CloseIfLastReopener(context, change.token);
   context.stream.ending.OnWriterClosed();
-  return CloseIfAllHave(context);
+  return CloseIfAllHave(context).and_then(
+      [&] { return CloseIfLastReopener(context, change.token); });
+}
+
+// Whether a writer that does not have the rank may take it, if no later one has opened it.
+bool MayTake(const Stream& stream, const SetWriter& change,
+             const std::optional<WriterLease>& holder) {
+  // Dormancy dropped the lease of the lost writer that had the rank, which may be this one.
+  const bool unowned = holder && holder->token == Token{} && holder->state == Attachment::kAttached;
+  if (change.state == Attachment::kDetached) return unowned;
+  if (change.claim < RankClaim::kIfUnowned) return true;
+  if (stream.closed()) return false;
+  if (!holder || unowned) return true;
+  if (change.claim == RankClaim::kIfDetached) return holder->state == Attachment::kDetached;
+  return change.claim == RankClaim::kIfUnwatched && !IsWatched(stream, change.participant);
 }
 
 }  // namespace
-
-void SetLease(Stream& stream, Rank rank, const WriterLease& lease) {
-  RemoveLease(stream, rank);
-  stream.attached_writers += lease.state == Attachment::kAttached ? 1 : 0;
-  stream.closed_writers += lease.state == Attachment::kClosed ? 1 : 0;
-  stream.writers.Set(rank, lease);
-}
 
 Status Apply(StreamContext& context, const SetWriter& change) {
   Stream& stream = context.stream;
@@ -146,10 +134,11 @@ Status Apply(StreamContext& context, const SetWriter& change) {
       change.state > Attachment::kClosed) {
     return Fail(Code::kTooLarge, "rank {} is out of range: ranks end at {}", rank, kMaxRanks - 1);
   }
-  const WriterLease next{change.token, change.session, change.state, change.host, change.opened_at};
-  std::optional<WriterLease> holder = stream.writers.Find(rank);
-  if (holder && holder->token == change.token) {
-    if (Advances(*holder, change)) return Record(context, rank, next);
+  if (change.claim != RankClaim::kTentative) stream.ending.OnWriterConfirmed(change.token);
+  const bool is_new = !stream.writers.Find(rank);
+  std::optional<WriterLease> holder = HolderOf(stream, rank);
+  if (!is_new && holder->token == change.token) {
+    if (Advances(*holder, change)) return Record(context, change);
     if (change.dropped) stream.writers.Set(rank, *holder);
     return {};
   }
@@ -161,20 +150,26 @@ Status Apply(StreamContext& context, const SetWriter& change) {
     return {};
   }
   if (holder && change.opened_at < holder->opened_at) {
-    if (change.state == Attachment::kAttached) NoteOvertaken(context, rank, next);
+    if (change.state == Attachment::kAttached && change.claim < RankClaim::kIfUnowned) {
+      NoteOvertaken(context, rank, LeaseFor(change), change.claim == RankClaim::kTentative);
+    }
+    context.displaced = holder->state == Attachment::kDetached && !stream.closed();
     return {};
   }
-  if (change.state == Attachment::kDetached) return {};
+  if (!MayTake(stream, change, holder)) return {};
   if (change.state == Attachment::kAttached && change.opened_at < stream.takeovers.opens_from) {
     return Fail(Code::kUnavailable, "rank {} took too long to open; try again", rank);
   }
-  const Status room = holder ? Status() : MakeRoomForWriter(context.state, stream);
-  return room.and_then([&] { return Record(context, rank, next); });
+  if (Status room = is_new ? MakeRoomForWriter(context.state, stream) : Status(); !room)
+    return room;
+  RestoreLease(stream, rank);
+  return Record(context, change);
 }
 
 Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
   Stream& stream = context.stream;
-  const auto& [rank, token, opened_at] = withdrawal;
+  const auto& [rank, token, opened_at, if_tentative] = withdrawal;
+  if (if_tentative && !stream.ending.IsTentative(token)) return {};
   stream.takeovers.opens_from =
       std::max(stream.takeovers.opens_from, std::min(opened_at, context.state.index) + 1);
   stream.takeovers.Forget(rank, opened_at, token);

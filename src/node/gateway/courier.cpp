@@ -53,7 +53,7 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, const core::Buffe
   if (commit.contents == parcel.contents) {
     commit.layout = {parcel.layout};
     io::Signal<core::Outcome> applied;
-    proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(commit)},
+    proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(commit), begin.life},
                       applied.Setter());
     const core::Outcome outcome = co_await applied;
     if (!outcome.error && !outcome.needs_body && !outcome.to_check) co_return true;

@@ -33,7 +33,7 @@ class TentativePin {
   core::Command Take(const wire::Open& open) {
     if (unpin_ && std::get<core::Unpin>(unpin_->action).pin.step != open.pin.step) End();
     unpin_ = {open.stream, open.epoch, core::Unpin{open.pin}};
-    return core::StreamCommand{open.stream, open.epoch, open.pin};
+    return core::StreamCommand{open.stream, open.epoch, open.pin, open.life};
   }
   void Keep() { unpin_.reset(); }
   // The command that ends it, for a caller that will await that.
@@ -266,7 +266,7 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
   while (found && !locate.pin.consumer.observes() && !Holds(**found, locate.pin)) {
     // The lease lapsed, perhaps while the client was paused. It is reading again.
     locate.pin.as_of = state_.index;
-    auto pinned = Submit(core::StreamCommand{locate.stream, locate.epoch, locate.pin});
+    auto pinned = Submit(core::StreamCommand{locate.stream, locate.epoch, locate.pin, locate.life});
     core::Outcome outcome = co_await pinned;
     if (outcome.error && outcome.error->code == Code::kCancelled) co_return *outcome.error;
     found = lookups_.BufferFor(locate);
@@ -358,7 +358,8 @@ io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {
   const auto& declaration = begin.declare.declaration;
   const Digest digest = declaration ? declaration->digest : Digest{};
   const bool with_body = declaration && declaration->body && !lookups_.HasDeclaration(digest);
-  const DeclareKey key{begin.stream, begin.epoch, begin.declare.step, digest, with_body};
+  const DeclareKey key{begin.stream,       begin.life, begin.epoch,
+                       begin.declare.step, digest,     with_body};
   io::Signal<core::Outcome> applied;
   std::vector<Proposer::Done>& waiting = declaring_[key];
   waiting.emplace_back(applied.Setter());
@@ -367,7 +368,7 @@ io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {
   core::Declare declare{.step = begin.declare.step, .as_of = begin.declare.as_of};
   if (declaration)
     declare.declaration = with_body ? *declaration : core::Named<Declaration>{digest};
-  proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(declare)},
+  proposer_.Propose(core::StreamCommand{begin.stream, begin.epoch, std::move(declare), begin.life},
                     [this, key](const core::Outcome& outcome) {
                       const auto answered = declaring_.extract(key);
                       for (const Proposer::Done& done : answered.mapped()) done(outcome);

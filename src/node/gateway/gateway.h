@@ -46,7 +46,8 @@ class Gateway {
     Instant until;
     std::function<void(bool)> wake;
   };
-  using DeclareKey = std::tuple<std::string, core::Epoch, Step, Digest, bool>;
+  using DeclareKey =
+      std::tuple<std::string, std::optional<core::Life>, core::Epoch, Step, Digest, bool>;
 
   Answer SubmitToLast(core::Command command, std::string stream, core::Awaits awaits,
                       Instant deadline);

@@ -7,6 +7,7 @@
 #include "core/steps/lists.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/imports.h"
+#include "core/streams/roster.h"
 #include "core/streams/streams.h"
 #include "node/gateway/images.h"
 #include "node/gateway/plan_room.h"
@@ -25,11 +26,13 @@ Result<const core::Buffer*> WithStream(const core::State& state, const std::stri
 // The same on behalf of a caller in `epoch`; `step` is as for CheckEpoch.
 template <class Search>
 Result<const core::Buffer*> SearchStream(const core::State& state, const std::string& name,
-                                         core::Epoch epoch, std::optional<Step> step,
-                                         Search search) {
+                                         core::Epoch epoch, std::optional<core::Life> life,
+                                         std::optional<Step> step, Search search) {
   return WithStream(state, name, [&](const core::Stream& stream) {
     if (step) epoch = core::EpochForStep(state, stream, epoch, *step);
-    return core::CheckEpoch(name, stream, epoch, step).and_then([&] { return search(stream); });
+    return core::CheckLife(name, stream, epoch, life)
+        .and_then([&] { return core::CheckEpoch(name, stream, epoch, step); })
+        .and_then([&] { return search(stream); });
   });
 }
 
@@ -43,9 +46,10 @@ bool NeedsNoBytes(const core::Buffer& buffer, const wire::Outline& put) {
 }  // namespace
 
 Result<const core::Buffer*> Lookups::BufferFor(const wire::Begin& begin) const {
-  return SearchStream(state_, begin.stream, begin.epoch, {}, [&](const core::Stream& stream) {
-    return core::BufferToWrite(state_, begin.stream, stream, begin.declare.step);
-  });
+  return SearchStream(
+      state_, begin.stream, begin.epoch, begin.life, {}, [&](const core::Stream& stream) {
+        return core::BufferToWrite(state_, begin.stream, stream, begin.declare.step);
+      });
 }
 
 Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
@@ -61,6 +65,8 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
     if (open.next_after && !knows && (told || told.error().code == Code::kRewound)) {
       told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });
     }
+    told =
+        core::CheckLife(open.stream, stream, open.epoch, open.life).and_then([&] { return told; });
     return told.and_then([&] {
       return open.next_after
                  ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
@@ -82,16 +88,18 @@ std::optional<Generation> Lookups::RoomAwaitedBy(const wire::Open& open) const {
 
 Result<const core::Buffer*> Lookups::BufferFor(const wire::Observe& observe) const {
   return WithStream(state_, observe.stream, [&](const core::Stream& stream) {
+    const auto after = observe.life == stream.life ? observe.after : std::nullopt;
     return observe.step ? core::BufferToRead(state_, observe.stream, stream, *observe.step, {})
-                        : core::NewestToObserve(state_, observe.stream, stream, observe.after);
+                        : core::NewestToObserve(state_, observe.stream, stream, after);
   });
 }
 
 Result<const core::Buffer*> Lookups::BufferFor(const wire::Locate& locate) const {
   const core::Pin& pin = locate.pin;
-  return SearchStream(state_, locate.stream, locate.epoch, pin.step, [&](const auto& stream) {
-    return core::BufferToRead(state_, locate.stream, stream, pin.step, pin.consumer);
-  });
+  return SearchStream(
+      state_, locate.stream, locate.epoch, locate.life, pin.step, [&](const auto& stream) {
+        return core::BufferToRead(state_, locate.stream, stream, pin.step, pin.consumer);
+      });
 }
 
 std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
@@ -115,6 +123,8 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::Buffer& buffer,
   const bool waits = MustWait(buffer, begin);
   // A step that has expired is woken first, also by a repeat of a rank that has yet to seal.
   if (!closed && (waits ? !grant.repeat_only : buffer.expired)) return std::nullopt;
+  grant.unwatched = !grant.repeat_only && begin.writer != Token{} &&
+                    !core::IsWatched(StreamOf(buffer), begin.participant);
   if (!begin.declare.declaration) grant.declaration = buffer.declaration();
   return grant;
 }
@@ -151,7 +161,8 @@ wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_d
                       .epoch = state_.streams.at(buffer.stream).epoch(),
                       .generation = buffer.generation,
                       .shared = buffer.shared,
-                      .fingerprint = buffer.fingerprint};
+                      .fingerprint = buffer.fingerprint,
+                      .life = StreamOf(buffer).life};
   if (opened.declaration.digest != known_declaration) {
     opened.declaration.body = core::ShownDeclaration(buffer);
   } else if (!expected.empty() && core::Matches(expected, buffer.declaration())) {

@@ -7,6 +7,7 @@
 #include "core/steps/buffers.h"
 #include "core/steps/moves.h"
 #include "core/steps/verdicts.h"
+#include "node/leader/passed_over.h"
 
 namespace sluice::node {
 namespace {
@@ -33,24 +34,6 @@ constexpr Duration kHoldLasts = 2s;
 constexpr Duration kLullWithLostRank = 500ms;
 // Room is kept for an idle stream this long, or for its fill timeout if that is longer.
 constexpr Duration kIdleClaimLasts = 30s;
-
-// Whether an incomplete step only takes room: it would be freed as it completed, no consumer is
-// left to give it up, and a rank that it lacks has gone on. `step_of` gives the step that a writer
-// puts.
-bool IsPassedOver(const core::State& state, const core::Buffer& buffer, const auto& step_of) {
-  const core::Stream& stream = state.streams.at(buffer.stream);
-  if (!core::AllReleased(buffer) || stream.End() == buffer.step + 1) return false;
-  const core::Buffer& newest = state.buffers.at(stream.live.rbegin()->second);
-  if (newest.complete() || stream.remembered.upper_bound(buffer.step) != stream.remembered.end()) {
-    return true;
-  }
-  return std::ranges::any_of(
-      std::views::iota(0U, buffer.declaration().participants), [&](Rank rank) {
-        if (buffer.sealed.Has(rank)) return false;
-        const std::optional<core::WriterLease> writer = stream.writers.Find(rank);
-        return writer && step_of(writer->token) > buffer.step;
-      });
-}
 
 }  // namespace
 
@@ -246,6 +229,12 @@ void Warden::ReviewWriters(Commands& commands) {
       // An open is a sign of life too, and may overtake the renewal that went before it.
       if (writer.opened_at > lease.newest_open)
         lease = {.since = now_, .newest_open = writer.opened_at, .needed = true};
+      if (stream.ending.IsTentative(writer.token)) {
+        if (!HasLapsed(lease, timeouts.writer_lease, timeouts)) return;
+        const core::WithdrawWriter withdrawal{rank, writer.token, writer.opened_at, true};
+        commands.emplace_back(core::StreamCommand{entry.first, stream.epoch(), withdrawal});
+        return;
+      }
       const Duration silence = now_ - lease.since;
       const bool was_lost = stream.lost.contains(rank);
       lease.awaited = lease.awaited || !was_lost;

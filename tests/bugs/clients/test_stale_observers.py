@@ -1,7 +1,7 @@
 """Observers that keep a step open long after it is freed."""
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
 def run_model(client: sluice.Client, stream: str, value: int) -> None:
@@ -9,7 +9,6 @@ def run_model(client: sluice.Client, stream: str, value: int) -> None:
         writer.put(0, filled(4, value), declaration(4))
 
 
-@open_bug("observer_reads_next_run")
 def test_observer_reads_next_run(lab: Lab) -> None:
     """After `forget`, an open step does not give the bytes of a new run of the same name."""
     cluster = lab.up()

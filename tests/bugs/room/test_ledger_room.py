@@ -1,6 +1,5 @@
 """The ledger's memory needs no sizing, and nothing uses up other streams' part of it."""
 
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import count
 
@@ -62,32 +61,6 @@ def test_small_node_joining_stalls_step(lab: Lab) -> None:
     cluster.reaches(lambda status: len(status["nodes"]) == 4, 10)  # Unless it is held back.
     error = error_of(lambda: put_rank(client, ranks - 1, ranks, 2500, wait=10))
     expect(error is None, error)
-
-
-@open_bug("strided_steps_fill_ledger")
-def test_strided_steps_fill_ledger(lab: Lab) -> None:
-    cluster, streams = lab.up("--memory", "64MiB", "--ledger-memory", "6MiB"), 16
-    client = cluster.connect()
-    writers = [client.writer(f"member{member}") for member in range(streams)]
-
-    def run(member: int) -> None:
-        reader = client.reader(f"member{member}", "g")
-        for step in range(0, 25_000, 10):
-            writers[member].put(step, filled(8), declaration(8), timeout=10)
-            reader.release(step)
-
-    with ThreadPoolExecutor(streams) as pool:
-        errors = list(pool.map(lambda member: error_of(partial(run, member)), range(streams)))
-    expect(not any(errors) and refusal_of_new(client, "new") is None, "the ledger is full")
-
-
-@open_bug("rewind_of_large_group_blocks_streams")
-def test_rewind_of_large_group_blocks_streams(lab: Lab) -> None:
-    client = lab.up().connect()
-    client.writer("s").put(0, filled(8), declaration(8, consumers={"g": 1 << 20}))
-    assert client.reader("s", "g").next()["a"][0] == 1
-    client.rewind("s", 0)
-    expect(refusal_of_new(client, "new") is None, "the ledger is full")
 
 
 def test_moves_overfill_ledger(lab: Lab) -> None:

@@ -121,6 +121,32 @@ TEST_P(FailedOpens, OfAStepLeaveNoPin) {
       });
 }
 
+// Its process exits as soon as the call has ended, so it withdraws nothing.
+TEST(OpensOfAClosedStream, LeaveItClosedIfTheyFailAndAreMissedIfTheySucceed) {
+  int failed = 0;
+  for (Duration moment{};; moment += 40us) {
+    SCOPED_TRACE(moment.count());
+    Users users;
+    User other = users.Connect("other");
+    User user = users.Connect("user");
+    other.Administer("s", core::CloseStream{});
+    const auto call = user.StartOpenWriter("s", 0, 1s);
+    users.Pass(moment);
+    const bool undisturbed = call.done();
+    users.world.network().Isolate(user.host());
+    const bool opened = user.Wait(call).has_value();
+    user.Pause();
+    users.Pass(35s);
+    const auto verdict = other.Wait(other.StartOpen(User::OpenReader("s"), 1, 1s));
+    ASSERT_TRUE(opened || FailsWith(verdict, Code::kEndOfStream));
+    failed += opened ? 0 : 1;
+    if (!undisturbed) continue;
+    EXPECT_TRUE(FailsWith(verdict, Code::kProducerLost));
+    break;
+  }
+  EXPECT_GT(failed, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Mishaps, FailedOpens,
                          testing::Values(Mishap::kCancelled, Mishap::kGatewayStalls,
                                          Mishap::kGatewayDies, Mishap::kTimesOut));

@@ -61,17 +61,22 @@ class User {
   WriterPtr OpenWriter(const std::string& stream, Rank rank = 0) {
     return test::Must(Wait(StartOpenWriter(stream, rank)));
   }
-  // An empty step of one participant, with a fill timeout of 2 s.
-  void Put(const WriterPtr& writer, Step step) {
-    const Declaration declaration{
-        .arrays = {{"a", DType::kUint8, {1}}}, .consumers = {{"g", 1}}, .fill_timeout = 2s};
-    const client::PutCall put{step, client::Schema::Of(declaration).value()};
-    test::Must(Wait(Start(kPatience, &client::Session::Put, writer, put)));
+  static Declaration EmptyStep(std::uint32_t participants = 1) {
+    return {.arrays = {{"a", DType::kUint8, {1}}},
+            .participants = participants,
+            .consumers = {{"g", 1}},
+            .fill_timeout = 2s};
   }
-  void Close(const WriterPtr& writer) {
-    test::Must(
-        Wait(Start(kPatience, &client::Session::EndWriter, writer, core::Attachment::kClosed)));
+  Call<void> StartPut(const WriterPtr& writer, Step step,
+                      const Declaration& declaration = EmptyStep(), Timeout timeout = kPatience) {
+    return Start(timeout, &client::Session::Put, writer,
+                 client::PutCall{step, client::Schema::Of(declaration).value()});
   }
+  void Put(const WriterPtr& writer, Step step, std::uint32_t participants = 1) {
+    test::Must(Wait(StartPut(writer, step, EmptyStep(participants))));
+  }
+  void Close(const WriterPtr& writer) { End(writer, core::Attachment::kClosed); }
+  void Detach(const WriterPtr& writer) { End(writer, core::Attachment::kDetached); }
   void Administer(const std::string& stream, const core::StreamCommand::Action& action) {
     test::Must(Wait(Start(kPatience, &client::Session::Administer, stream, action)));
   }
@@ -86,6 +91,9 @@ class User {
   }
   void Release(const StepPtr& step) {
     test::Must(Wait(Start<void, StepPtr>(kPatience, &client::Session::Release, step)));
+  }
+  Status Release(const ReaderPtr& reader, Step step) {
+    return Wait(Start<void, ReaderPtr, Step>(kPatience, &client::Session::Release, reader, step));
   }
   ClusterStatus GetStatus() {
     return test::Must(Wait(Start(kPatience, &client::Session::GetStatus)));
@@ -106,6 +114,10 @@ class User {
   static constexpr Timeout kPatience = 20s;
 
  private:
+  void End(const WriterPtr& writer, core::Attachment state) {
+    test::Must(Wait(Start(kPatience, &client::Session::EndWriter, writer, state)));
+  }
+
   World& world_;
   Cluster& cluster_;
   Process& process_;

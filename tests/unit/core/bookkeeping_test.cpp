@@ -108,7 +108,8 @@ TEST(Bookkeeping, SealsTakeOnlyRoomThatTheirDeclarationWasGiven) {
 class ManyStreams : public testing::Test {
  protected:
   std::optional<Error> Attach(const std::string& stream) {
-    return rig_.Apply(stream, core::SetWriter{0, Token{1}, SessionId{1}}).error;
+    const core::SetWriter open{0, Token{1}, SessionId{1}, {}, "", rig_.state().index};
+    return rig_.Apply(stream, open).error;
   }
 
   void UseAndClose(const std::string& stream) {

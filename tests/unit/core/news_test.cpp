@@ -128,6 +128,16 @@ TEST_F(News, TakesNoRoomOnceEveryRankHasCaughtUp) {
   EXPECT_TRUE(rig_.StreamOf("sst").groups.at("analysis").behind.empty());
 }
 
+TEST_F(News, TakesRoomOnlyForRanksThatDiffer) {
+  Write({3}, kMaxRanks - 1);
+  Open(3, first_);
+  Rewind(1);
+  Confirm({"analysis", 500'000}, 1);
+  EXPECT_LT(rig_.StreamOf("sst").metadata_bytes, 8 * kKiB);
+  EXPECT_EQ(ResumesIn({"analysis", 500'000}), 1);
+  EXPECT_EQ(ResumesIn({"analysis", 500'001}), 0);
+}
+
 TEST_F(News, IsOwedToRanksThatTheGroupGainsBeforeItReadsOn) {
   const core::Consumer early{"analysis", 2};
   const core::Consumer late{"analysis", 3};

@@ -52,7 +52,11 @@ void ExpectEveryFieldTagged() {
   const Record record{};
   std::set<const void*> saved;
   const auto note = [&]<class Field>(const Field& field) {
-    if constexpr (!codec::kIs<Field, Unsaved>) saved.insert(&field);
+    if constexpr (std::is_same_v<Field, core::StepSet>) {  // Version 2 had only its first part.
+      boost::pfr::for_each_field(field, [&](const auto& part) { saved.insert(&part); });
+    } else if constexpr (!codec::kIs<Field, Unsaved>) {
+      saved.insert(&field);
+    }
   };
   boost::pfr::for_each_field(static_cast<const Part&>(record), note);
   (boost::pfr::for_each_field(static_cast<const OtherParts&>(record), note), ...);

@@ -162,6 +162,57 @@ TEST_F(Writers, GetTheirRankBackHoweverManyStreamsHaveFinished) {
   EXPECT_EQ(stream().writers.at(0).token, writer.token);
 }
 
+TEST_F(Writers, ThatOnlyRepeatAPutLeaveALargeStreamClosed) {
+  constexpr Rank kRanks = 6000;
+  Apply(DeclareOf(0, StepOf(100)));
+  for (Rank rank = kRanks; rank-- > 0;) Close(Open(rank));
+  ASSERT_GT(stream().metadata_bytes, core::MetadataBudget(rig_.state()) / 8);
+  for (const Rank repeating : {1, 500}) {
+    std::vector<core::SetWriter> writers;
+    for (Rank rank = 0; rank < repeating; ++rank) writers.push_back(Open(rank));
+    for (const core::SetWriter& writer : writers) {
+      ASSERT_FALSE(stream().closed());
+      Detach(writer);
+    }
+    ASSERT_TRUE(stream().closed());
+  }
+}
+
+TEST_F(Writers, ThatReopenedAStreamMayCloseOrDetach) {
+  Apply(DeclareOf(0, StepOf(100, 2)));
+  Apply(core::CloseStream{});
+  const std::array writers{Open(0), Open(1)};
+  Close(writers[0]);
+  EXPECT_FALSE(stream().closed());
+  Detach(writers[1]);
+  EXPECT_TRUE(stream().closed());
+}
+
+TEST_F(Writers, TakeARankBackOnlyFromOneThatNobodyWatches) {
+  const core::SetWriter model = Open();
+  const auto claim = [&](core::RankClaim terms, Attachment state = Attachment::kAttached) {
+    core::SetWriter again = model;
+    again.opened_at = rig_.state().index;
+    again.claim = terms;
+    again.state = state;
+    Apply(again);
+    return stream().writers.at(0).token == model.token;
+  };
+  const core::SetWriter live = Open();
+  EXPECT_FALSE(claim(core::RankClaim::kIfUnwatched));
+  Apply(core::SetLost{0, live.token});
+  EXPECT_FALSE(claim(core::RankClaim::kIfUnowned));
+  EXPECT_FALSE(claim(core::RankClaim::kIfDetached, Attachment::kClosed));
+  EXPECT_TRUE(claim(core::RankClaim::kIfUnwatched));
+  EXPECT_TRUE(stream().missed.empty());
+  Apply(live);  // A late copy.
+  EXPECT_EQ(stream().writers.at(0).token, model.token);
+
+  Close(Open());
+  EXPECT_FALSE(claim(core::RankClaim::kIfUnwatched));
+  EXPECT_TRUE(stream().closed());
+}
+
 TEST_F(Writers, ThatWereReplacedTakeBoundedRoom) {
   for (int restart = 0; restart < 10'000; ++restart) {
     Open();

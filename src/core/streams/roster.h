@@ -1,0 +1,34 @@
+// Which writer has each rank of a stream, and the counts that follow from that.
+//
+// A dormant stream keeps no leases, only how each rank stood. A rank gets a lease back, of no
+// writer in particular, when a command is about it.
+#pragma once
+
+#include "core/streams/stream.h"
+
+namespace sluice::core {
+
+// Gives the rank to this writer.
+void SetLease(Stream& stream, Rank rank, const WriterLease& lease);
+void RemoveLease(Stream& stream, Rank rank);
+void MarkLost(Stream& stream, Rank rank, bool lost);
+
+// The rank's lease, or the one that it would get back. None if no writer has opened it.
+[[nodiscard]] std::optional<WriterLease> HolderOf(const Stream& stream, Rank rank);
+// Whether the rank has a writer whose death would be noticed.
+[[nodiscard]] bool IsWatched(const Stream& stream, Rank rank);
+
+// For a stream that goes dormant.
+void DropLeases(Stream& stream);
+// Does nothing unless the rank's lease was dropped.
+void RestoreLease(Stream& stream, Rank rank);
+// Readers are told of lost ranks that have leases. So one of the others gets its own back when it
+// is the only one left to tell of.
+void KeepOneMissed(Stream& stream);
+
+// Whether the writers have done what closes the stream.
+[[nodiscard]] bool AllHaveClosed(const Stream& stream);
+// For a live step that is about to be discarded. It may close the stream.
+void NoteDiscarded(Stream& stream, const Buffer& buffer);
+
+}  // namespace sluice::core

@@ -1,0 +1,69 @@
+// Several writers on one rank, and several calls on one writer.
+#include "sim/staged/user.h"
+
+namespace sluice::sim {
+namespace {
+
+using test::FailsWith;
+using test::Must;
+
+class OneRank : public testing::Test {
+ protected:
+  // As `sluice put` does.
+  void Borrow(Step step) {
+    const User::WriterPtr script = other_.OpenWriter("s");
+    other_.Put(script, step);
+    other_.Detach(script);
+  }
+  Result<User::StepPtr> Verdict() {
+    return other_.Wait(other_.StartOpen(User::OpenReader("s"), 9, 5s));
+  }
+
+  Users users_;
+  User model_ = users_.Connect("model");
+  User other_ = users_.Connect("other");
+  const User::WriterPtr writer_ = model_.OpenWriter("s");
+};
+
+TEST_F(OneRank, IsClosedByAWriterThatAnotherHasDisplaced) {
+  Borrow(0);
+  model_.Close(writer_);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
+}
+
+TEST_F(OneRank, IsNotClosedByARepeatOfAnEarlierWritersClose) {
+  model_.Close(writer_);
+  Borrow(0);
+  model_.Close(writer_);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+}
+
+TEST_F(OneRank, IsWatchedAgainOnceADisplacedWriterPuts) {
+  Borrow(0);
+  model_.Put(writer_, 1);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+  model_.Pause();
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "model"));
+}
+
+TEST_F(OneRank, RepeatsARefusedPutWhileItsNextOneWaits) {
+  Declaration declaration = User::EmptyStep();
+  declaration.queue_limit = 1;
+  Must(model_.Wait(model_.StartPut(writer_, 0, declaration)));
+  const auto refused = model_.StartPut(writer_, 1, declaration, 1s);
+  const auto waiting = model_.StartPut(writer_, 2, declaration);
+  ASSERT_TRUE(FailsWith(model_.Wait(refused), Code::kBackpressure));
+  Must(other_.Release(User::OpenReader("s"), 0));
+
+  EXPECT_TRUE(model_.Wait(model_.StartPut(writer_, 1, declaration, 1s)));
+  Must(other_.Release(User::OpenReader("s"), 1));
+  EXPECT_TRUE(model_.Wait(waiting));
+}
+
+TEST_F(OneRank, PutsWithNoTimeToAStreamThatWasJustClosed) {
+  other_.Administer("s", core::CloseStream{});
+  EXPECT_TRUE(model_.Wait(model_.StartPut(writer_, 0, User::EmptyStep(), 0s)));
+}
+
+}  // namespace
+}  // namespace sluice::sim
