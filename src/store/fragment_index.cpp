@@ -11,10 +11,11 @@ namespace {
 constexpr std::size_t kBatch = 1024;
 
 // Nothing if a fresh copy is wanted.
-std::optional<Storing> AnswerToDuplicate(const Copies& copies, std::uint32_t length) {
+std::optional<Storing> AnswerToDuplicate(const Copies& copies, std::uint32_t length,
+                                         bool flash_hung) {
   if (!copies.held()) return std::nullopt;
   if (copies.length != length) return Storing::kOtherLength;
-  if (!copies.unreadable) return Storing::kHeld;
+  if (copies.in_memory() || !(copies.unreadable || flash_hung)) return Storing::kHeld;
   return std::nullopt;
 }
 
@@ -71,7 +72,7 @@ FragmentIndex::Reservation FragmentIndex::Reserve(const FragmentId& id, std::uin
     cache_bytes.lock();
     lock.lock();
   }
-  if (const auto answer = AnswerToDuplicate(Get(id), length)) return {*answer};
+  if (const auto answer = AnswerToDuplicate(Get(id), length, flash_hung_)) return {*answer};
   cache_.MakeRoom(length);
   const std::optional<Slot> slot = arena_.Allocate(length);
   if (!slot) return {Refuse()};
@@ -97,12 +98,15 @@ Storing FragmentIndex::Publish(const FragmentId& id, RecordPin room) {
 
   const Change change(*this);
   const Copies before = Get(id);
-  if (const auto answer = AnswerToDuplicate(before, slot.length)) return *answer;
+  if (const auto answer = AnswerToDuplicate(before, slot.length, flash_hung_)) return *answer;
   if (!before.held() && !IndexHasRoom(id.generation)) return Refuse();
   arena_.Publish(slot);
   pinned_.erase(slot.granule);
   room.index_.reset();
-  Set(id, before, {slot.length, slot.granule});
+  Copies after = before.unreadable ? Copies{} : before;
+  after.length = slot.length;
+  after.granule = slot.granule;
+  Set(id, before, after);
   written_.insert(id.generation);
   return Storing::kHeld;
 }
@@ -149,6 +153,11 @@ void FragmentIndex::NoteFlashRead(const FragmentId& id, SegmentNumber segment, b
   // A copy in memory is simply written again.
   Set(id, before, after.unreadable && after.in_memory() ? after.WithoutFlash() : after);
   if (!succeeded) damaged_.insert(id.generation);
+}
+
+void FragmentIndex::SetFlashHung(bool hung) {
+  const std::scoped_lock lock(mutex_);
+  flash_hung_ = hung;
 }
 
 bool FragmentIndex::CouldCache(std::uint32_t length) const {
@@ -260,7 +269,7 @@ void FragmentIndex::Drop(Generation generation) {
     for (const std::size_t end = std::min(next + kBatch, dropped.size()); next < end; ++next) {
       const Copies& copies = dropped[next];
       if (copies.in_memory() && Withdraw(copies.slot())) unused.push_back(copies.slot());
-      if (copies.on_flash()) ReleaseSegment(copies.segment);
+      if (copies.on_flash()) ReleaseSegment(copies.segment, StoredBytes(copies.length));
     }
     arena_.Free(unused);
     unused.clear();
@@ -374,20 +383,41 @@ std::optional<Generation> FragmentIndex::NextOnFlash(std::optional<Generation> a
 void FragmentIndex::AddSegment(SegmentNumber segment, std::span<const SegmentRecord> records,
                                Origin origin) {
   const Change change(*this);
-  live_records_[segment] = 1;  // Released below, which disposes of a segment that nothing needs.
+  live_bytes_.try_emplace(segment, kHold);
   for (const SegmentRecord& record : records) {
     const Copies before = Get(record.id);
     const bool wanted = before.held() ? !before.on_flash() && before.length == record.length
-                                      : origin == Origin::kRecovered;
+                                      : origin != Origin::kSpilled;
     if (!wanted) continue;
-    ++live_records_[segment];
-    Set(record.id, before,
-        {record.length, before.granule, segment,
-         static_cast<std::uint16_t>(record.offset / kArenaGranuleBytes)});
+    PlaceOnFlash(before, segment, record);
     spilled_.insert(record.id.generation);
     if (!before.held()) written_.insert(record.id.generation);
   }
-  ReleaseSegment(segment);
+  if (origin != Origin::kPartlyRead) ReleaseSegment(segment, kHold);
+}
+
+void FragmentIndex::AddRewrite(SegmentNumber segment, std::span<const SegmentRecord> records,
+                               SegmentNumber earlier) {
+  const Change change(*this);
+  live_bytes_.emplace(segment, kHold);
+  for (const SegmentRecord& record : records) {
+    const Copies before = Get(record.id);
+    if (before.segment == earlier) PlaceOnFlash(before, segment, record);
+  }
+  ReleaseSegment(segment, kHold);
+}
+
+void FragmentIndex::PlaceOnFlash(const Copies& before, SegmentNumber segment,
+                                 const SegmentRecord& record) {
+  live_bytes_.at(segment) += StoredBytes(record.length);
+  Set(record.id, before,
+      {record.length, before.granule, segment,
+       static_cast<std::uint16_t>(record.offset / kArenaGranuleBytes)});
+}
+
+std::map<SegmentNumber, std::uint32_t> FragmentIndex::TakeThinnedSegments() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(thinned_segments_, {});
 }
 
 std::vector<SegmentNumber> FragmentIndex::TakeDeadSegments() {
@@ -418,7 +448,9 @@ void FragmentIndex::Set(const FragmentId& id, const Copies& before, const Copies
   if (before.in_memory() && before.granule != after.granule && Withdraw(before.slot())) {
     arena_.Free(before.slot());
   }
-  if (before.on_flash() && before.segment != after.segment) ReleaseSegment(before.segment);
+  if (before.on_flash() && before.segment != after.segment) {
+    ReleaseSegment(before.segment, StoredBytes(before.length));
+  }
   if (after.in_memory() && !after.on_flash() && spilling_.contains(id.generation)) {
     flash_has_work_ = true;
   }
@@ -455,10 +487,12 @@ bool FragmentIndex::Withdraw(Slot slot) {
   return false;
 }
 
-void FragmentIndex::ReleaseSegment(SegmentNumber segment) {
-  const auto live = live_records_.find(segment);
-  if (--live->second > 0) return;
-  live_records_.erase(live);
+void FragmentIndex::ReleaseSegment(SegmentNumber segment, std::uint32_t bytes) {
+  const auto live = live_bytes_.find(segment);
+  live->second -= bytes;
+  flash_has_work_ |= thinned_segments_.insert_or_assign(segment, live->second).second;
+  if (live->second > 0) return;
+  live_bytes_.erase(live);
   dead_segments_.push_back(segment);
   flash_has_work_ = true;
 }

@@ -83,6 +83,9 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   void DiscardFromFlash(const FragmentId& id, SegmentNumber segment);
   void NoteFlashRead(const FragmentId& id, SegmentNumber segment, bool succeeded);
 
+  // While it hangs, a copy on flash does not make a fragment a duplicate. The copy is kept.
+  void SetFlashHung(bool hung);
+
   // The read cache, whose room counts as free: Reserve takes it back, waiting for one copy at most.
   [[nodiscard]] bool CouldCache(std::uint32_t length) const;
   [[nodiscard]] bool CouldCacheAhead(std::size_t records, std::uint64_t stored_bytes) const;
@@ -130,11 +133,17 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] std::optional<Generation> NextOnFlash(std::optional<Generation> after) const;
 
   enum class Origin : std::uint8_t {
-    kSpilled,    // Fragments that were dropped during the write stay dropped.
-    kRecovered,  // Every fragment is taken back.
+    kSpilled,     // Fragments that were dropped during the write stay dropped.
+    kRecovered,   // Every fragment is taken back.
+    kPartlyRead,  // Likewise, and the segment is kept until it is added again.
   };
   // The segment must be verified and synced.
   void AddSegment(SegmentNumber segment, std::span<const SegmentRecord> records, Origin origin);
+  // Likewise. It takes the place of `earlier` for the records that are still there.
+  void AddRewrite(SegmentNumber segment, std::span<const SegmentRecord> records,
+                  SegmentNumber earlier);
+  // Those that have lost records, with the StoredBytes of the rest.
+  [[nodiscard]] std::map<SegmentNumber, std::uint32_t> TakeThinnedSegments();
   // Those whose last record has gone.
   [[nodiscard]] std::vector<SegmentNumber> TakeDeadSegments();
   // Segments that have not been read may hold generations up to this one.
@@ -149,6 +158,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
     bool retired = false;  // It belongs to no fragment, so the last pin frees it.
   };
   class Change;
+  // Counted among a segment's live bytes while more of its records may yet be added.
+  static constexpr std::uint32_t kHold = 1;
 
   void Unpin(Slot slot);
 
@@ -163,7 +174,8 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] RecordPin PinSlot(Slot slot);
   // Whether the caller is to free it. Otherwise its last pin will.
   [[nodiscard]] bool Withdraw(Slot slot);
-  void ReleaseSegment(SegmentNumber segment);
+  void PlaceOnFlash(const Copies& before, SegmentNumber segment, const SegmentRecord& record);
+  void ReleaseSegment(SegmentNumber segment, std::uint32_t bytes);
   [[nodiscard]] Storing Refuse();
 
   const std::uint64_t owner_;
@@ -181,13 +193,15 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   std::map<Generation, FragmentTable> tables_;
   std::uint64_t heap_bytes_ = 0;
   boost::unordered_flat_map<std::uint32_t, Pinned> pinned_;  // By first granule.
-  boost::unordered_flat_map<SegmentNumber, std::uint32_t> live_records_;
+  boost::unordered_flat_map<SegmentNumber, std::uint32_t> live_bytes_;
+  std::map<SegmentNumber, std::uint32_t> thinned_segments_;
   std::vector<SegmentNumber> dead_segments_;
   std::vector<Generation> spill_order_;
   GenerationSet spilling_;  // The same generations.
   bool flash_has_work_ = false;
   std::optional<Generation> unread_through_;
   bool scan_progressing_ = false;
+  bool flash_hung_ = false;
   GenerationSet written_, spilled_, damaged_;
   std::uint64_t refusals_ = 0;
   std::uint64_t reported_refusals_ = 0;

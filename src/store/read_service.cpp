@@ -185,22 +185,30 @@ void ReadService::ResumeFromMemory(Deferred read, Caller caller, RecordPin pin) 
 // Scratch is taken only when the read's turn comes, or the order would be that of the pool's queue.
 void ReadService::ResumeFromFlash(const Deferred& read, Caller caller,
                                   io::ScratchPool::Lease scratch) {
-  flash_->Enqueue(
-      read->id(), read->plan(),
-      [this, read, caller = std::move(caller), scratch = std::move(scratch)](SegmentFiles& files) {
-        if (caller.alive.expired()) return;
-        const ReplyPlan& plan = read->plan();
-        const io::ScratchPool::Lease reply =
-            scratch ? scratch : flash_scratch_.TryTake(plan.reply_bytes());
-        if (!reply) {
-          return flash_scratch_.Take(plan.reply_bytes(), [=, this](io::ScratchPool::Lease granted) {
-            ResumeFromFlash(read, caller, std::move(granted));
-          });
-        }
-        const std::optional<ByteView> body = files.Read(read->id(), plan);
-        CompleteWith(caller,
-                     body ? InScratch(read->Request(), plan, *body, reply) : NoCopy(read->id()));
-      });
+  FlashTier::Reader reader;
+  reader.read = std::bind_front(&ReadService::FromFlash, this, read, caller, scratch);
+  // Scratch that was given back here would be granted to the next read, and so on down the stack.
+  reader.give_up = [caller = std::move(caller), scratch = std::move(scratch)] {
+    CompleteWith(caller, {.outcome = DataOutcome::kFailed, .scratch = scratch});
+  };
+  flash_->Enqueue(read->id(), read->plan(), std::move(reader));
+}
+
+io::Task ReadService::FromFlash(const Deferred& read, const Caller& caller,
+                                io::ScratchPool::Lease scratch, SegmentFiles& files) {
+  if (caller.alive.expired()) return nullptr;
+  const std::uint64_t bytes = read->plan().reply_bytes();
+  if (!scratch) scratch = flash_scratch_.TryTake(bytes);
+  if (!scratch) {
+    return [=, this] {
+      flash_scratch_.Take(bytes,
+                          std::bind_front(&ReadService::ResumeFromFlash, this, read, caller));
+    };
+  }
+  return [=, this, body = files.Read(read->id(), read->plan())] {
+    CompleteWith(caller, body ? InScratch(read->Request(), read->plan(), *body, scratch)
+                              : NoCopy(read->id()));
+  };
 }
 
 }  // namespace sluice::store

@@ -76,6 +76,9 @@ class ReadService {
   [[nodiscard]] std::optional<ReadAnswer> FromCache(const DeferredRead& read, const Copies& copies);
   void ResumeFromMemory(Deferred read, Caller caller, RecordPin pin);
   void ResumeFromFlash(const Deferred& read, Caller caller, io::ScratchPool::Lease scratch);
+  // As FlashTier::Reader::read.
+  [[nodiscard]] io::Task FromFlash(const Deferred& read, const Caller& caller,
+                                   io::ScratchPool::Lease scratch, SegmentFiles& files);
 
   FragmentIndex& index_;
   FlashTier* flash_;

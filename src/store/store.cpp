@@ -36,10 +36,13 @@ class TieredStore final : public Store {
   }
   bool Scanning(Generation generation) const override { return index_->Scanning(generation); }
   StoreNews TakeNews() override {
+    const bool hung = flash_ && flash_->WatchForHang();
     // Asked first, so that the end of a check is never seen without the damage that it found.
     const bool suspect = flash_ && flash_->Suspect();
     StoreNews news = index_->TakeNews();
     news.flash_suspect = suspect;
+    news.flash_hung = hung;
+    news.flash_blocked = !flash_ || flash_->Blocked();
     if (flash_) news.flash_error = flash_->TakeError();
     return news;
   }

@@ -61,6 +61,10 @@ struct StoreNews {
   bool refused = false;             // The arena had no room for a fragment.
   // Flash has shown a sign of loss and has yet to be checked, or it hangs. Every look says so.
   bool flash_suspect = false;
+  // Reads of flash are failed meanwhile, and a fragment that is only there can be stored again.
+  bool flash_hung = false;
+  // It hangs, there is none, or something is to be spilled and it is full or takes no writes.
+  bool flash_blocked = false;
   std::optional<Error> flash_error{};  // The last.
 };
 

@@ -33,11 +33,14 @@ Status FlashTier::Recover() {
 }
 
 void FlashTier::Enqueue(const FragmentId& id, const ReplyPlan& plan, Reader reader) {
-  {
-    const std::scoped_lock lock(mutex_);
-    readers_.Push(id, loop_.Now(), {id, plan.spans_most() && !plan.for_repair, std::move(reader)},
-                  plan.for_repair);
+  std::unique_lock lock(mutex_);
+  if (hung_) {
+    lock.unlock();
+    return reader.give_up();
   }
+  readers_.Push(id, loop_.Now(), {id, plan.spans_most() && !plan.for_repair, std::move(reader)},
+                plan.for_repair);
+  lock.unlock();
   Wake();
 }
 
@@ -69,6 +72,20 @@ void FlashTier::Wake() {
   }));
 }
 
+bool FlashTier::WatchForHang() {
+  const bool hung = Hung();
+  if (hung_.exchange(hung) == hung) return hung;
+  index_.SetFlashHung(hung);
+  if (!hung) return false;
+  std::unique_lock lock(mutex_);
+  ReadQueue<Read> waiting = std::exchange(readers_, {});
+  const io::Task give_up_current = std::exchange(give_up_current_, nullptr);
+  lock.unlock();
+  if (give_up_current) give_up_current();
+  while (const std::optional<Read> read = waiting.Pop(loop_.Now())) read->reader.give_up();
+  return true;
+}
+
 bool FlashTier::Hung() {
   if (files_.used_bytes() == 0) return false;
   const Instant now = loop_.Now();
@@ -98,7 +115,7 @@ bool FlashTier::Transfer() {
   if (RecoverMore()) return true;
   if (Prefetch()) return true;
   if (!Reached(anticipation_.Pause(loop_.Now()))) return Survey();
-  return Spill() || CheckAndTrim() || Scrub();
+  return Spill() || CheckAndTrim() || Compact() || Scrub();
 }
 
 // Until the node knows what its flash holds, it protects nothing, so this gets half of the device.
@@ -145,12 +162,17 @@ bool FlashTier::Scrub() {
 bool FlashTier::ServeRead() {
   const Instant started = loop_.Now();
   std::unique_lock lock(mutex_);
-  const std::optional<Read> read = readers_.Pop(started);
-  lock.unlock();
+  std::optional<Read> read = readers_.Pop(started);
   if (!read) return false;
+  give_up_current_ = std::move(read->reader.give_up);
+  lock.unlock();
   const ReadAhead::Run run = read_ahead_.From(read->id, read->brings_neighbours ? RunBytes() : 0);
   if (run.size() > 1) files_.Prefetch(run);
-  read->reader(files_);
+  const io::Task finish = read->reader.read(files_);
+  lock.lock();
+  const io::Task still_wanted = std::exchange(give_up_current_, nullptr);
+  lock.unlock();
+  if (still_wanted && finish) finish();
   NoteRead(started);
   return true;
 }
@@ -179,9 +201,18 @@ bool FlashTier::Spill() {
   read_since_spill_ = 0;
   const Instant started = loop_.Now();
   const std::optional<Instant> due = spiller_.DueAt();
-  if (!due || !Reached(*due) || !spiller_.Spill()) return false;
+  if (!due || !Reached(*due) || !spiller_.Spill()) return spiller_.Blocked() && Compact();
   survey_lead_ -= std::min(survey_lead_, Charge(started));
   anticipation_.NoteSpill(TimeTaken(started));
+  return true;
+}
+
+bool FlashTier::Compact() {
+  const Instant started = loop_.Now();
+  const std::optional<Instant> due = compactor_.DueAt(started, spiller_.Blocked());
+  if (!due || !Reached(*due)) return false;
+  compactor_.Compact(started, spiller_.Blocked());
+  survey_lead_ -= std::min(survey_lead_, Charge(started));
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 
+#include "store/flash/compactor.h"
 #include "store/flash/read_queue.h"
 #include "store/flash/scrubber.h"
 #include "store/flash/spiller.h"
@@ -15,14 +16,18 @@ namespace sluice::store {
 // Thread-safe. All I/O after Recover happens on the flash loop, one operation to a task.
 class FlashTier {
  public:
-  using Reader = std::function<void(SegmentFiles&)>;
+  struct Reader {
+    // Called on the flash loop. It returns what is left to do once the device has answered.
+    std::function<io::Task(SegmentFiles&)> read;
+    io::Task give_up;  // Called in place of that, on any thread, if the device hangs.
+  };
 
   FlashTier(const StoreOptions& options, FragmentIndex& index);
 
   // Blocks. Comes before any other call.
   [[nodiscard]] Status Recover();
 
-  // Calls `reader` on the flash loop when its turn comes. The caller bounds how many are waiting.
+  // The caller bounds how many are waiting for their turn.
   void Enqueue(const FragmentId& id, const ReplyPlan& plan, Reader reader);
   // As in Store.
   void ExpectReads(std::vector<FragmentId> fragments);
@@ -39,7 +44,11 @@ class FlashTier {
   void AddUsage(NodeUsage& usage) const { files_.AddUsage(usage); }
   [[nodiscard]] std::optional<FlashSpeed> speed() const { return files_.speed(); }
   // As in StoreNews.
-  [[nodiscard]] bool Suspect() { return scrubber_.Suspect() || Hung(); }
+  [[nodiscard]] bool Suspect() const { return scrubber_.Suspect() || hung_; }
+  [[nodiscard]] bool Blocked() const { return spiller_.Blocked() || hung_; }
+  // Returns whether the device hangs, and if so gives up every read until a later call finds that
+  // it has answered.
+  bool WatchForHang();
   [[nodiscard]] std::optional<Error> TakeError() { return files_.TakeError(); }
 
  private:
@@ -61,6 +70,7 @@ class FlashTier {
   [[nodiscard]] bool Scrub();
   [[nodiscard]] bool ServeRead();
   [[nodiscard]] bool Spill();
+  [[nodiscard]] bool Compact();
   [[nodiscard]] bool Prefetch();
   [[nodiscard]] std::uint64_t RunBytes() const;
   void NoteRead(Instant started);
@@ -75,6 +85,7 @@ class FlashTier {
   FragmentIndex& index_;
   SegmentFiles files_;
   Spiller spiller_;
+  Compactor compactor_{index_, files_};
   Scrubber scrubber_;
   ReadAhead read_ahead_;
   Pacer pacer_;
@@ -89,8 +100,10 @@ class FlashTier {
   std::atomic<Instant> unanswered_since_ = Instant::max();
   std::atomic<bool> reading_ahead_ = false;
   std::atomic<bool> hurried_ = false;
+  std::atomic<bool> hung_ = false;
   std::mutex mutex_;
   ReadQueue<Read> readers_;
+  io::Task give_up_current_;  // For the read that has the device, unless it has been given up.
   std::map<Generation, std::uint64_t> to_trim_;  // With the bytes that may stay in memory.
   io::Lifetime lifetime_;
 };

@@ -39,6 +39,10 @@ bool SegmentName::Resembles(std::string_view name) {
   return name.find(kNamePrefix) != std::string_view::npos;
 }
 
+std::uint64_t SegmentBytesFor(std::uint64_t record_bytes) {
+  return RoundUp(kFirstRecord + record_bytes, io::kDirectAlignment);
+}
+
 SegmentBuilder::SegmentBuilder(ByteSpan buffer, std::uint64_t owner)
     : buffer_(buffer), owner_(owner), end_(kFirstRecord) {
   std::ranges::fill(buffer_.first(kFirstRecord), std::byte{0});

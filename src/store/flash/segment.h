@@ -32,6 +32,9 @@ struct SegmentRecord {
   std::uint32_t offset = 0;
 };
 
+// The size of a segment whose records have so many StoredBytes.
+[[nodiscard]] std::uint64_t SegmentBytesFor(std::uint64_t record_bytes);
+
 // Lays out a segment in the caller's buffer.
 class SegmentBuilder {
  public:

@@ -1,6 +1,7 @@
 #include "store/flash/segment_files.h"
 
 #include <algorithm>
+#include <cstring>
 #include <limits>
 
 #include "base/text.h"
@@ -11,6 +12,8 @@ namespace {
 constexpr std::uint64_t kPageBytes = PageCache::kPageBytes;
 // Bytes can be garbled on their way in, and a device can fail for a moment.
 constexpr int kReadAttempts = 3;
+// In one file. More than this is a failed device, which may take long over each.
+constexpr int kMostBadPages = 8;
 
 // What fits the buffer and can be read directly.
 std::uint64_t UsableBytes(std::uint64_t bytes) {
@@ -82,15 +85,34 @@ Result<bool> SegmentFiles::Load(const SegmentName& name) {
   const File& file = files_.at(name.number);
   ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
   const Status read = contents.empty() ? Status() : ReadFile(file.name, 0, contents);
-  if (!Succeeded(read)) {
-    if (read.error().code != Code::kDataLost) return false;
+  bool whole = true;
+  if (!Succeeded(read) && read.error().code == Code::kDataLost) {
     contents = {};
+  } else if (!read) {
+    // A bad sector must not hide the other records. Its own stay in doubt, as the fault may pass.
+    if (partly_read_.contains(name.number)) return false;
+    const std::optional<int> bad_pages = ReadPageByPage(file, contents);
+    if (!bad_pages) return false;
+    whole = *bad_pages == 0;
+    if (!whole) partly_read_.insert(name.number);
   }
   transferred_ += contents.size();
   const Result<std::vector<SegmentRecord>> records = ParseSegment(contents, owner_);
   if (!records) return Fail(records.error());
-  index_.AddSegment(name.number, *records, FragmentIndex::Origin::kRecovered);
-  return true;
+  using enum FragmentIndex::Origin;
+  index_.AddSegment(name.number, *records, whole ? kRecovered : kPartlyRead);
+  return whole;
+}
+
+std::optional<int> SegmentFiles::ReadPageByPage(const File& file, ByteSpan contents) {
+  int bad_pages = 0;
+  for (std::uint64_t offset = 0; offset < contents.size(); offset += kPageBytes) {
+    const ByteSpan page = contents.subspan(offset, kPageBytes);
+    if (ReadFile(file.name, offset, page)) continue;
+    if (++bad_pages > kMostBadPages) return std::nullopt;
+    std::ranges::fill(page, std::byte{0});
+  }
+  return bad_pages;
 }
 
 void SegmentFiles::PublishUnread(bool progressing) {
@@ -108,12 +130,42 @@ std::optional<SegmentBuilder> SegmentFiles::NewSegment() {
 }
 
 bool SegmentFiles::Write(SegmentBuilder& segment) {
+  const std::optional<SegmentNumber> number = Create(segment, true);
+  if (!number) return false;
+  for (const SegmentRecord& record : segment.records()) spilled_ += StoredBytes(record.length);
+  index_.AddSegment(*number, segment.records(), FragmentIndex::Origin::kSpilled);
+  return true;
+}
+
+// Records only move towards the start, so the new segment is laid out over the old one. One that
+// does not verify stays behind, and keeps the old file until a check has dealt with it.
+bool SegmentFiles::Rewrite(SegmentNumber segment) {
+  const File& file = files_.at(segment);
+  const ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
+  transferred_ += contents.size();
+  const auto records =
+      ReadFile(file.name, 0, contents).and_then([&] { return ParseSegment(contents, owner_); });
+  if (!Succeeded(records)) return false;
+  SegmentBuilder smaller(contents, owner_);
+  for (const auto& [id, length, offset] : *records) {
+    const Copies copies = index_.Find(id).copies;
+    if (copies.segment != segment || copies.segment_offset() != offset) continue;
+    const ByteSpan body = smaller.NextBody(length);
+    if (body.empty() || body.data() > BodyOf(copies).data()) continue;
+    std::memmove(body.data(), BodyOf(copies).data(), body.size());
+    std::ignore = smaller.Add(id, length);
+  }
+  if (smaller.records().empty()) return true;
+  const std::optional<SegmentNumber> number = Create(smaller, false);
+  if (number) index_.AddRewrite(*number, smaller.records(), segment);
+  return number.has_value();
+}
+
+std::optional<SegmentNumber> SegmentFiles::Create(SegmentBuilder& segment, bool leave_room) {
   const ByteView contents = segment.Finish();
   SegmentName name{++last_number_};
-  std::uint64_t stored_bytes = 0;
   for (const SegmentRecord& record : segment.records()) {
     name.newest = std::max(name.newest, record.id.generation);
-    stored_bytes += StoredBytes(record.length);
   }
   File file{name.ToString(), contents.size()};
   used_ += file.bytes;
@@ -122,19 +174,18 @@ bool SegmentFiles::Write(SegmentBuilder& segment) {
   // A write creates a deleted folder again, and so would hide the loss.
   if (!files_.empty()) LookFor(files_.rbegin()->second);
   const Instant started = loop_.Now();
-  const Status written = CheckDiskRoom(file).and_then([&] { return WriteFile(file); });
+  const Status room = leave_room ? CheckDiskRoom(file) : Status();
+  const Status written = room.and_then([&] { return WriteFile(file); });
   // A lasting fault counts once, or a device that takes no more writes would be checked for ever.
   const bool faulty = !written && written.error().code != Code::kBackpressure;
   if (!std::exchange(write_was_faulty_, faulty) && faulty) ++signs_of_loss_;
   if (!Succeeded(written)) {
     garbage_.push_back({std::move(file), false});
-    return false;
+    return std::nullopt;
   }
   writing_.Note(file.bytes, loop_.Now() - started);
-  spilled_ += stored_bytes;
   files_.emplace(name.number, std::move(file));
-  index_.AddSegment(name.number, segment.records(), FragmentIndex::Origin::kSpilled);
-  return true;
+  return name.number;
 }
 
 Status SegmentFiles::CheckDiskRoom(const File& file) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "store/flash/pacing.h"
 #include "store/flash/page_cache.h"
@@ -36,6 +37,11 @@ class SegmentFiles {
   [[nodiscard]] std::optional<SegmentBuilder> NewSegment();
   // Writes it, reads it back, and only then tells the index.
   [[nodiscard]] bool Write(SegmentBuilder& segment);
+  // Writes the segment's live records to a new one, for which flash need have no room.
+  [[nodiscard]] bool Rewrite(SegmentNumber segment);
+  [[nodiscard]] std::uint64_t BytesOf(SegmentNumber segment) const {
+    return files_.at(segment).bytes;
+  }
 
   // The fragment's body, of which only the plan's blocks and checksums are filled in, and
   // verified. Nothing if the device failed, or if the copy was bad and has been discarded.
@@ -78,7 +84,11 @@ class SegmentFiles {
   // Whether the device delivered it.
   [[nodiscard]] Result<bool> Load(const SegmentName& name);
   [[nodiscard]] Result<bool> LoadNext();
+  // Leaves zeros for those that fail, and returns their number. Nothing if there are many.
+  [[nodiscard]] std::optional<int> ReadPageByPage(const File& file, ByteSpan contents);
   void PublishUnread(bool progressing);
+  // Returns its number, once it is synced and read back.
+  [[nodiscard]] std::optional<SegmentNumber> Create(SegmentBuilder& segment, bool leave_room);
   [[nodiscard]] Status CheckDiskRoom(const File& file);
   // Replaces the file by the start of the buffer, and reads it back.
   [[nodiscard]] Status WriteFile(const File& file);
@@ -119,6 +129,7 @@ class SegmentFiles {
   SegmentNumber last_number_ = 0;
   std::map<SegmentNumber, File> files_;
   std::deque<SegmentName> unread_;
+  std::set<SegmentNumber> partly_read_;  // Of those.
   Generation sorted_for_{};
   std::deque<Garbage> garbage_;
   bool write_was_faulty_ = false;

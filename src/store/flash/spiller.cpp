@@ -15,6 +15,7 @@ constexpr Duration kLinger = 20ms;
 std::optional<Instant> Spiller::DueAt() {
   const std::uint64_t bytes = index_.NextToSpill(kWorthwhileBytes).bytes;
   if (bytes == 0) {
+    blocked_ = false;
     waiting_since_.reset();
     queue_ = std::vector<FragmentId>();
     return std::nullopt;
@@ -26,13 +27,17 @@ std::optional<Instant> Spiller::DueAt() {
 
 bool Spiller::Spill() {
   std::optional<SegmentBuilder> segment = files_.NewSegment();
-  if (!segment) return false;
   const bool all_fitted =
+      segment &&
       std::ranges::all_of(index_.NextToSpill(kMaxSegmentBytes).generations,
                           [&](Generation generation) { return Pack(generation, *segment); });
-  if (segment->records().empty()) return all_fitted;
+  if (!segment || segment->records().empty()) {
+    blocked_ = !all_fitted;
+    return all_fitted;
+  }
 
   const bool written = files_.Write(*segment);
+  blocked_ = !written;
   backoff_.Note(written, loop_.Now());
   if (!written) queue_.clear();  // So that the retry keeps the order.
   waiting_since_.reset();

@@ -1,6 +1,7 @@
 // Chooses what goes into the next segment, and when it is written.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <vector>
 
@@ -19,6 +20,8 @@ class Spiller {
   [[nodiscard]] std::optional<Instant> DueAt();
   // Tries to write one segment. False if flash is too full for the next record.
   [[nodiscard]] bool Spill();
+  // From any thread. There is something to spill, and the last try found flash full or failing.
+  [[nodiscard]] bool Blocked() const { return blocked_; }
 
  private:
   // False once the segment is full.
@@ -31,6 +34,7 @@ class Spiller {
   std::vector<FragmentId> queue_;  // Of one generation. The next is at the back.
   std::optional<Instant> waiting_since_;
   Backoff backoff_;
+  std::atomic<bool> blocked_ = false;
 };
 
 }  // namespace sluice::store

@@ -92,6 +92,10 @@ class LyingDirectory final : public io::Directory {
   Status Append(const std::string& name, ByteView more) override { return disk.Append(name, more); }
   Status Sync(const std::string& name) override { return disk.Sync(name); }
   Status Read(const std::string& name, std::uint64_t offset, ByteSpan into) override {
+    if (const auto hook = before_read) hook();
+    if (bad_offset >= offset && bad_offset < offset + into.size()) {
+      return Fail(Code::kSystem, "Input/output error");
+    }
     return disk.Read(name, offset, into).map([&] {
       if (!into.empty() && std::exchange(garble_next_read, false))
         into[into.size() / 2] ^= std::byte{1};
@@ -107,7 +111,9 @@ class LyingDirectory final : public io::Directory {
   bool corrupt_writes = false;
   bool lose_writes = false;
   bool garble_next_read = false;
-  bool unreachable = false;  // For List and Remove.
+  bool unreachable = false;                 // For List and Remove.
+  std::optional<std::uint64_t> bad_offset;  // In every file.
+  std::function<void()> before_read;
 };
 
 class Rig : public testing::Test {
