@@ -140,10 +140,15 @@ Steering::Goal Steering::GoalFor(const std::vector<Candidate>& nodes, const Bala
            !Among(voters, node.seat.node) && !passed_over_until_.contains(node.seat.node);
   });
 
-  // A dead voter may come back, so its place is kept until another node can take it.
-  const bool full = (with_dead_voters != fit && voters.size() >= kFullSet) ||
-                    (fit.size() < kSmallSet && balance.SeatsFor(with_dead_voters) == kFullSet);
-  const std::size_t seats = full ? kFullSet : balance.SeatsFor(fit);
+  // A dead voter would only be waited for. But it keeps its place where the living alone would
+  // leave the ledger to as few domains as may be lost.
+  const bool any_dead = with_dead_voters != fit;
+  std::size_t seats = balance.SeatsFor(fit);
+  if (any_dead) seats = std::max(seats, std::min(voters.size(), balance.FewestSeats()));
+  if (fit.size() < kSmallSet &&
+      ((any_dead && voters.size() >= kFullSet) || balance.SeatsFor(with_dead_voters) == kFullSet)) {
+    seats = kFullSet;
+  }
   return {std::move(voters), seats, balance.Spread(std::move(eligible), seats)};
 }
 

@@ -1,6 +1,7 @@
 // Which nodes should vote.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -42,6 +43,8 @@ class Balance {
   [[nodiscard]] bool asked() const { return domains_ >= kSmallSet; }
   // How many voters these nodes should provide.
   [[nodiscard]] std::size_t SeatsFor(const DomainCounts& nodes) const;
+  // With fewer, an entry could be committed on no more domains than may be lost.
+  [[nodiscard]] std::size_t FewestSeats() const { return std::max(2 * losses_, kSmallSet); }
   // Fills up to `seats`, from the least used domain each time, and otherwise in the order given.
   [[nodiscard]] std::vector<Seat> Spread(std::vector<Candidate> eligible, std::size_t seats) const;
 

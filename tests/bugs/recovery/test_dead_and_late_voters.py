@@ -79,23 +79,6 @@ def test_k07_reboot_drops_surviving_steps(lab: Lab) -> None:
     expect(set(read) & set(steps), "no step can be read")
 
 
-@open_bug("four_of_five_not_enough")
-def test_four_of_five_not_enough(lab: Lab) -> None:
-    """Calls go on once four of five voters run again, one of them empty."""
-    cluster = lab.nodes(5)
-    cluster.start_all()
-    cluster.put(0, b"kept")
-    cluster.wipe(4)
-    cluster.await_status(lambda now: now["protected"] and now["nodes"][4]["state"] == "dead")
-    cluster.pause(2, 3)
-    cluster.kill(2)
-    cluster.power_off(3)
-    for node in (2, 3):
-        cluster.start(node)
-    expect(cluster.gives(0, b"kept", wait=10), "the ledger waits for the dead node")
-
-
-@open_bug("dead_voters_keep_cluster_unprotected")
 def test_dead_voters_keep_cluster_unprotected(lab: Lab) -> None:
     """Protection returns after the loss of one of four hosts, also if that had two voters."""
     cluster = lab.up("--nodes", 6, "--hosts", "a,b,c,d,a,a")

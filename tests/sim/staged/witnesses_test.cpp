@@ -76,9 +76,10 @@ TEST_P(WitnessesTest, TheDeadCannotVouchWithOneOfThreeThatTheDisksListAsAlive) {
   Start(5);
   for (const NodeId node : {3, 4}) machine(node).process->Pause();
   for (const NodeId node : {3, 4}) AwaitDeath(node, 0);
-  for (const NodeId node : {0, 1}) cluster().Kill(machine(node));
+  cluster().Kill(machine(0));
+  HangDisks({1});
   for (const NodeId node : {3, 4}) machine(node).process->Resume();
-  for (const NodeId node : {0, 1}) AwaitDeath(node, 2);
+  AwaitDeath(0, 2);
   EXPECT_LT(StateOf(2).on_disk, StateOf(2).nodes[3].returned_at);
   Revive({0});
   EXPECT_TRUE(world().RunUntil([&] { return StateOf(2).on_disk >= StateOf(2).disk_due; }, 10s));

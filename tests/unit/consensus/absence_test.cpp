@@ -58,6 +58,39 @@ TEST(Absence, OfOneDomainOfFiveGivesNoTwoAMajorityIfTwoMayBeLost) {
   EXPECT_FALSE(group.RunUntil([&] { return MostVotesInADomain(group) > 1; }, 8s));
 }
 
+TEST(Absence, OfOneVoterOfFiveLeavesFourThatOutlastAKillAndAReboot) {
+  Group group(5, 0);
+  group.Found();
+  ASSERT_TRUE(group.Settle(5));
+  group.Kill(4);
+  ASSERT_TRUE(group.Settle(4));
+  group.Restart(2);
+  group.Kill(3);
+  group[3].disk = sim::FakeDirectory();
+  group.Restart(3);
+  EXPECT_TRUE(group.RunUntilCommit(10s));
+  group.Restart(4);
+  EXPECT_TRUE(group.Settle(5));
+}
+
+TEST(Absence, OfADomainWithTwoVotersLeavesTheThreeOthers) {
+  Group group(5, 0, 4);
+  group.Found();
+  ASSERT_TRUE(group.Settle(5));
+  PauseDomain(group, 0, 1h);
+  const auto shrunk = [&] { return group.Voters() == std::vector<NodeId>{1, 2, 3}; };
+  EXPECT_TRUE(group.RunUntil(shrunk, 10s));
+}
+
+TEST(Absence, OfTwoDomainsOfFiveLeavesFourVotersIfTwoMayBeLost) {
+  Group group(5, 0);
+  group.losses = 2;
+  group.Found();
+  ASSERT_TRUE(group.Settle(5));
+  for (const NodeId domain : {3, 4}) PauseDomain(group, domain, 1h);
+  EXPECT_FALSE(group.RunUntil([&] { return group.Voters().size() < 4; }, 10s));
+}
+
 TEST(Absence, OfAVoterThroughCompactionsDoesNotKeepItFromTheLog) {
   for (Duration pause = 300ms; pause <= 2s; pause += 170ms) {
     Group group(3, 0);

@@ -197,12 +197,15 @@ TEST_P(MemberTest, NothingCommitsThatAMajorityCouldNotWrite) {
   EXPECT_TRUE(group.Settle(3));
 }
 
-TEST_P(MemberTest, ReplacesADeadVoterOnlyIfItCan) {
+TEST_P(MemberTest, ReplacesADeadVoterOrElseGivesUpItsSeat) {
   Group& group = Start(6);
   group.Kill(1);
   ASSERT_TRUE(group.Settle(5, 3s));
   group.Kill(2);
   group.Run(5s);
+  EXPECT_THAT(group.Voters(), ElementsAre(0, 3, 4, 5));
+  group.Restart(2);
+  ASSERT_TRUE(group.Settle(5));
   EXPECT_THAT(group.Voters(), ElementsAre(0, 2, 3, 4, 5));
 }
 
