@@ -12,6 +12,9 @@ namespace {
 // One part in this many of each arena is never promised. It absorbs abandoned attempts, and nodes
 // that hear of a free a moment after the next step's producers do.
 constexpr std::uint64_t kSlack = 80;
+// A spare domain that could repair less than one part in this many of the room counts as none.
+// Otherwise a tiny node that joined would put an end to backlogs.
+constexpr std::int64_t kTooSmallToSpare = 4;
 
 struct Domain {
   std::int64_t free = 0;
@@ -89,6 +92,22 @@ Room RoomIn(const StripePolicy& policy, std::span<const Domain> domains) {
   return room;
 }
 
+// What a lost domain held can go only where each stripe has nothing yet, and stripes fill small
+// domains as fast as large ones. So all that is in memory must fit the survivors at full width.
+std::int64_t RoomAfterALoss(const State& state) {
+  const std::vector<Domain> empty = Domains(state, Live, true);
+  const std::int64_t width = DataFragmentsFor(state.policy, empty.size()) + state.policy.parity;
+  const bool has_spare = state.policy.parity > 0 && std::ssize(empty) > width;
+  std::int64_t room = has_spare ? Usable(std::span(empty).subspan(1), width) : 0;
+  if (room <= RoomIn(state.policy, empty).safe / kTooSmallToSpare) {
+    return std::numeric_limits<std::int64_t>::max();
+  }
+  for (const Node& node : state.nodes) {
+    if (Live(node)) room -= static_cast<std::int64_t>(node.resident_bytes);
+  }
+  return room;
+}
+
 // What is promised to each stream's first two unfinished steps. The first may wait for the second.
 std::uint64_t PromisedToNextSteps(const State& state) {
   std::uint64_t promised = 0;
@@ -123,7 +142,7 @@ std::int64_t BytesToBringOver(const State& state) {
 
 Room FreeRoom(const State& state) {
   Room room = RoomIn(state.policy, Domains(state, Live, false));
-  room.safe -= BytesToBringOver(state);
+  room.safe = std::min(room.safe, RoomAfterALoss(state)) - BytesToBringOver(state);
   room.safe -= static_cast<std::int64_t>(state.promised_bytes);
   room.all -= static_cast<std::int64_t>(state.promised_bytes);
   return room;
