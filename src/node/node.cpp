@@ -169,6 +169,8 @@ class StagingNode final : public Node {
       leader_ ? leader_->Receive(std::move(message)) : uplink_.Relay(from, std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Complaints>) {
       if (leader_) leader_->Receive(from, std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::Echo>) {
+      outreach_.Receive(message);
     } else if constexpr (std::is_same_v<Message, wire::Clocks>) {
       if (from == feed_.leader()) clocks_ = {std::move(message), self_.loop.Now()};
     } else if constexpr (std::is_same_v<Message, wire::Summons>) {
@@ -235,7 +237,7 @@ class StagingNode final : public Node {
   void FollowLeadership() {
     if (leader_ && (!member_->Leading() || leader_->term() != member_->term())) leader_.reset();
     if (leader_ || !member_->Leading()) return;
-    leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_, step_timer_);
+    leader_.emplace(self_, state(), *member_, peers_, feed_, proposer_, step_timer_, outreach_);
     leader_->Inherit(clocks_.first, self_.loop.Now() - clocks_.second);
     leader_->Tick();
     FollowFeed();
@@ -334,6 +336,7 @@ class StagingNode final : public Node {
   Gateway gateway_;
   Surveyor surveyor_;
   Lookout lookout_;
+  Outreach outreach_{self_, state(), peers_};
   VitalsMeter vitals_;
   StepTimer step_timer_{state()};  // Every node keeps one, so that a new leader knows the times.
   std::unique_ptr<consensus::Member> member_;

@@ -49,6 +49,14 @@ struct Complaints {
 
 // From the leader, to a node whose heartbeats have stopped. It sends one straight back.
 struct Summons {};
+// It goes from the leader to a voter, on to a node that the leader does not hear, and back that
+// way.
+struct Echo {
+  NodeId leader = kNoNode;
+  NodeId voter = kNoNode;
+  NodeId node = kNoNode;
+  std::uint64_t hops = 0;
+};
 
 // A gateway's survey of the cluster.
 struct Probe {

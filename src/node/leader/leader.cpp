@@ -28,7 +28,7 @@ bool AnyUpstream(const Tree& tree, NodeId node, const std::function<bool(NodeId)
 }  // namespace
 
 Leader::Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
-               Feed& feed, Proposer& proposer, const StepTimer& step_timer)
+               Feed& feed, Proposer& proposer, const StepTimer& step_timer, Outreach& outreach)
     : self_(self),
       state_(state),
       member_(member),
@@ -36,6 +36,7 @@ Leader::Leader(const Self& self, const core::State& state, consensus::Member& me
       feed_(feed),
       proposer_(proposer),
       step_timer_(step_timer),
+      outreach_(outreach),
       term_(member.term()),
       warden_(state),
       jury_(state, term_, feed.shunning(), self.loop.Now()),
@@ -123,7 +124,19 @@ void Leader::ReviewHealth() {
   if (jury_.shunning().Has(self_.id())) Steer();
 }
 
+void Leader::ReviewReach() {
+  const Duration suspect = Timeouts(state_).suspect;
+  std::vector<NodeId> silent;
+  for (const core::Node& node : state_.nodes) {
+    if (!node.removed && warden_.SilenceOf(node.info.id) > suspect) silent.push_back(node.info.id);
+  }
+  std::vector<NodeId> voters;
+  for (const consensus::Seat& voter : member_.Voters()) voters.push_back(voter.node);
+  outreach_.Review(silent, voters);
+}
+
 void Leader::Review() {
+  ReviewReach();
   if (!review_in_flight_) {
     std::vector<core::Command> verdicts = warden_.Review(member_.Voters());
     for (const Receipt& node : jury_.Unreachable(self_.loop.Now())) {
@@ -159,7 +172,10 @@ void Leader::Log(std::vector<core::Command> verdicts) {
 
 void Leader::Steer() {
   std::vector<consensus::Candidate> candidates = warden_.Candidates();
-  for (consensus::Candidate& node : candidates) node.slow = jury_.shunning().Has(node.seat.node);
+  const std::optional<NodeId> heir = outreach_.BetterLeader();
+  for (consensus::Candidate& node : candidates) {
+    node.slow = heir ? node.seat.node != heir : jury_.shunning().Has(node.seat.node);
+  }
   member_.Steer(candidates, core::LossesCovered(state_), self_.loop.Now());
 }
 

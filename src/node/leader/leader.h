@@ -7,6 +7,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "node/health/jury.h"
+#include "node/health/outreach.h"
 #include "node/leader/warden.h"
 #include "node/replication/proposer.h"
 
@@ -15,7 +16,7 @@ namespace sluice::node {
 class Leader {
  public:
   Leader(const Self& self, const core::State& state, consensus::Member& member, Peers& peers,
-         Feed& feed, Proposer& proposer, const StepTimer& step_timer);
+         Feed& feed, Proposer& proposer, const StepTimer& step_timer, Outreach& outreach);
 
   [[nodiscard]] std::uint64_t term() const { return term_; }
 
@@ -32,6 +33,7 @@ class Leader {
   void Flush();
   void CallOnTheSilent();
   void ReviewHealth();
+  void ReviewReach();
   void Review();
   void Log(std::vector<core::Command> verdicts);
   void Steer();
@@ -43,6 +45,7 @@ class Leader {
   Feed& feed_;
   Proposer& proposer_;
   const StepTimer& step_timer_;
+  Outreach& outreach_;
   std::uint64_t term_;
   Warden warden_;
   Jury jury_;

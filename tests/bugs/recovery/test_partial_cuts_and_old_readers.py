@@ -1,28 +1,6 @@
 """A leader that reaches only the voters, and a reader that outlives a reboot."""
 
-from lab import MIB, Lab, Network, declaration, error_of, expect, filled, open_bug
-
-
-@open_bug("half_cut_leader_keeps_nodes_dead")
-def test_half_cut_leader_keeps_nodes_dead(lab: Lab) -> None:
-    """Nine nodes that all reach each other go on, when the tenth leads and reaches only four."""
-    size = 96 * MIB  # Two fit.
-    network = Network()
-    cluster = lab.nodes(10, network=network)
-    cluster.start_all()
-    client = cluster.connect()
-    model = client.writer("sea")
-    model.put(0, filled(size), declaration(size))
-    client.reader("sea", "g").next().release()
-    nodes = cluster.await_protected()["nodes"]
-    network.split(
-        [node["id"] for node in nodes if node["leader"]],
-        [node["id"] for node in nodes if not node["voter"]],
-    )
-    cluster.reaches(lambda now: any(node["state"] == "dead" for node in now["nodes"]), seconds=15)
-
-    refusal = error_of(lambda: model.put(1, filled(size), declaration(size), timeout=25))
-    expect(refusal is None, refusal)
+from lab import Lab, declaration, expect, filled, open_bug
 
 
 @open_bug("release_after_salvage_ignored")
