@@ -56,5 +56,9 @@ void Apply(State& state, Buffer& buffer, const Spilled& spilled);
 void Apply(State& state, Buffer& buffer, const Adopt& adopt);
 void Apply(State& state, Buffer& buffer, const Fence& fence);
 void Apply(State& state, Buffer& buffer, const WriteOff& loss);
+void Apply(State& state, Buffer& buffer, const AskAfterPut& question);
+void Apply(State& state, Buffer& buffer, const VouchForPut& answer);
+void Apply(State& state, Buffer& buffer, const Unspilled& report);
+void Apply(State& state, Buffer& buffer, const Shed& shed);
 
 }  // namespace sluice::core

@@ -156,6 +156,7 @@ void State::DropShares(Buffer& buffer) {
     if (buffer.spill_order != 0) nodes[node].flash_bytes_due.value -= share.bytes;
   }
   buffer.unsynced = {};
+  buffer.shedding = {};
 }
 
 void State::CountFlashDue(const Buffer& buffer) {

@@ -41,9 +41,16 @@ struct SharedTiling {
 
 // What an entry changed that someone may be waiting for. A put that is not the last is no change.
 struct Changes {
+  struct Uncommitted {
+    Generation generation{};
+    PutId put{};
+    bool vouched = false;  // Otherwise it was asked after.
+  };
+
   std::set<std::string> streams;
   std::set<Generation> buffers;  // Freed ones too.
   std::set<Generation> evicted;  // By admission, so none has been opened or freed since.
+  std::vector<Uncommitted> uncommitted;
   bool nodes = false;
   bool on_disk = false;
   bool room = false;  // Admission is worth another look.

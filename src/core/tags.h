@@ -182,6 +182,7 @@ struct Tags<core::Buffer> {
     field(51, buffer.promised_metadata);
     field(60, buffer.reached_flash);
     field(61, buffer.unsynced);
+    field(62, buffer.shedding);
     field(80, buffer.fingerprint);
     field(81, buffer.origin);
   }

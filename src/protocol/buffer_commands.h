@@ -37,6 +37,29 @@ struct Adopt {
 struct Fence {
   PutId put{};
 };
+// Before a Fence, a node asks whether the attempt is still being stored, and any that is receiving
+// it answers. Neither changes the ledger.
+struct AskAfterPut {
+  PutId put{};
+};
+struct VouchForPut {
+  PutId put{};
+};
+// Only so much of the node's share is on its flash, which takes no more for now.
+struct Unspilled {
+  Receipt node;
+  std::uint64_t on_flash_bytes = 0;
+};
+enum class Shedding : std::uint8_t {
+  kNo,
+  kOnFlash,   // As from a node that drains.
+  kInMemory,  // As from a dead one, since none of the share can be read from its flash.
+};
+// The node lacks part of its share and has no room to rebuild it, so others are to take the share.
+struct Shed {
+  Receipt node;
+  Shedding how = Shedding::kNo;
+};
 // The node has found a stripe that lacks more fragments than its parity covers. Does nothing if a
 // fragment has moved since `as_of`, as it may then have been sought in the wrong place.
 struct WriteOff {
@@ -47,8 +70,8 @@ struct WriteOff {
 };
 
 struct BufferCommand {
-  using Action =
-      std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead, WriteOff>;
+  using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead,
+                              WriteOff, AskAfterPut, VouchForPut, Unspilled, Shed>;
   Generation generation{};
   Action action;
 };

@@ -22,8 +22,12 @@ Cluster::~Cluster() {
 
 Machine& Cluster::Add(std::string host) {
   const auto id = static_cast<NodeId>(machines_.size());
-  return machines_.emplace_back(Machine{
-      .id = id, .address = fmt::format("n{}", id), .host = std::move(host), .disk = BlankDisk()});
+  return machines_.emplace_back(Machine{.id = id,
+                                        .address = fmt::format("n{}", id),
+                                        .host = std::move(host),
+                                        .disk = BlankDisk(),
+                                        .flash_bytes = plan_.flash_bytes,
+                                        .flash_bytes_per_s = plan_.flash_bytes_per_s});
 }
 
 void Cluster::ListInstead(const Machine& leaving, const Machine& replacement) {
@@ -47,8 +51,8 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
           .data = {machine.address, kDataPort},
           .ledger_bytes = plan_.ledger_bytes,
           .lends_to_ledger = plan_.nodes % 2 == 1,
-          .flash_bytes = plan_.flash_bytes,
-          .flash_bytes_per_s = plan_.flash_bytes_per_s,
+          .flash_bytes = machine.flash_bytes,
+          .flash_bytes_per_s = machine.flash_bytes_per_s,
           .log_slack_bytes = plan_.log_slack_bytes,
           .tree = plan_.tree,
           .past = past};
@@ -73,18 +77,18 @@ void Cluster::Start(Machine& machine) {
     machine.gone = true;
     world_.After(1ms, [this, &machine] { Kill(machine); });
   };
-  auto started = node::Node::Start(ConfigOf(machine),
-                                   {.control = &control,
-                                    .data = {&data},
-                                    .repair = &repair,
-                                    .flash_loop = &flash,
-                                    .disk_loop = &disk,
-                                    .arena = machine.disk.arena,
-                                    .log = &machine.disk.log,
-                                    .disk = &machine.disk.ledger,
-                                    .flash = plan_.flash_bytes > 0 ? &machine.disk.flash : nullptr,
-                                    .peak_rss_bytes = [] { return std::uint64_t{0}; },
-                                    .on_removed = on_removed});
+  auto started = node::Node::Start(
+      ConfigOf(machine), {.control = &control,
+                          .data = {&data},
+                          .repair = &repair,
+                          .flash_loop = &flash,
+                          .disk_loop = &disk,
+                          .arena = machine.disk.arena,
+                          .log = &machine.disk.log,
+                          .disk = &machine.disk.ledger,
+                          .flash = machine.flash_bytes > 0 ? &machine.disk.flash : nullptr,
+                          .peak_rss_bytes = [] { return std::uint64_t{0}; },
+                          .on_removed = on_removed});
   if (!started) {
     return report_.Require(false, "{} cannot start: {}", machine.address, started.error().message);
   }

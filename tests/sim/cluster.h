@@ -27,6 +27,8 @@ struct Machine {
   std::string address;  // Each has its own, so that it can be cut off alone.
   std::string host;     // Its failure domain.
   Disk disk;
+  std::uint64_t flash_bytes = 0;  // For its next start.
+  std::uint64_t flash_bytes_per_s = 0;
   std::uint32_t starts = 0;
   std::uint32_t reboots = 0;
   std::uint32_t data_losses = 0;  // Other than by a reboot.

@@ -234,26 +234,4 @@ bool CanAdopt(const Overview& state, const PlacementView& placement, std::size_t
   return MayHold(state, state.nodes[node], {others.data(), others.size()});
 }
 
-bool HasFlashFor(const Node& node, std::uint64_t bytes) {
-  return node.flash_bytes_due.value + bytes <= UsableFlash(node);
-}
-
-NodeId AdopterOf(const Overview& state, const PlacementView& placement, std::size_t fragment,
-                 std::uint64_t round, bool onto_flash) {
-  // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
-  constexpr std::uint64_t kGuesses = 32;
-  const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
-  std::uint64_t place = 0;
-  for (std::uint64_t tries = 0; tries < kGuesses + state.nodes.size(); ++tries) {
-    place = tries < kGuesses ? HashOf(placement.put, fragment, round, tries) : place + 1;
-    place %= state.nodes.size();
-    const Node& node = state.nodes[place];
-    if (node.memory_used() + bytes <= node.info.memory_bytes &&
-        (!onto_flash || HasFlashFor(node, bytes)) && CanAdopt(state, placement, fragment, place)) {
-      return place;
-    }
-  }
-  return kNoNode;
-}
-
 }  // namespace sluice::core

@@ -50,11 +50,6 @@ namespace sluice::core {
 // Whether `node` could take a misplaced fragment without doubling up in a domain.
 [[nodiscard]] bool CanAdopt(const Overview& state, const PlacementView& placement,
                             std::size_t fragment, NodeId node);
-// The one node that should take it, the same on every replica; kNoNode if none that can has
-// room, which `onto_flash` means on flash too. Each round draws afresh.
-[[nodiscard]] NodeId AdopterOf(const Overview& state, const PlacementView& placement,
-                               std::size_t fragment, std::uint64_t round, bool onto_flash);
-[[nodiscard]] bool HasFlashFor(const Node& node, std::uint64_t bytes);
 
 // Whether the node is removed, and no reboot can undo that. Until then a salvage may need its disk.
 [[nodiscard]] inline bool HasLeft(const Overview& state, const Node& node) {

@@ -36,7 +36,8 @@ struct Share {
   [[nodiscard]] bool evictable() const { return spilled > evicted; }
 };
 
-// A node has adopted fragments in memory, and has yet to say that all of its share is on flash.
+// A node has adopted or rebuilt fragments in memory, and has yet to say that all of its share is on
+// flash.
 struct Unsynced {
   LogIndex since = 0;
   std::uint64_t bytes = 0;  // Of those, what its share counts as evicted already.
@@ -114,6 +115,7 @@ struct Buffer {
   bool lost = false;           // In part at least. Its shares leave out what is gone: see WriteOff.
   bool reached_flash = false;  // It was complete, and every node had its share there, at some time.
   boost::container::flat_map<NodeId, Unsynced> unsynced;  // See core/steps/moves.h.
+  boost::container::flat_map<NodeId, Shedding> shedding;  // Of every node that ever has.
 
   RankSet sealed;
   std::vector<GroupProgress> groups;  // As in the declaration.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/admission/room.h"
 #include "core/membership/membership.h"
 #include "core/rules.h"
 
@@ -15,11 +16,15 @@ struct FlashNeed {
   std::uint64_t room = 0;
 };
 
+bool HasFlashFor(const Node& node, std::uint64_t bytes) {
+  return node.flash_bytes_due.value + bytes <= UsableFlash(node);
+}
+
 bool MayAdopt(const State& state, const Buffer& buffer, const PlacementView& placement,
               const Adopt& adopt) {
   const NodeId holder = placement.nodes[adopt.fragment];
-  return Misplaced(state, placement, adopt.fragment) &&
-         CanAdopt(state, placement, adopt.fragment, adopt.node.node) &&
+  return MustMove(state, buffer, placement, adopt.fragment) &&
+         CanTake(state, buffer, placement, adopt.fragment, adopt.node.node) &&
          (adopt.on_flash || !MovesOnFlash(state, buffer, holder));
 }
 
@@ -72,23 +77,87 @@ Status CheckCanSync(const State& state, const Buffer& buffer, NodeId dead) {
 
 }  // namespace
 
+std::uint64_t OnFlash(const Buffer& buffer, NodeId node) {
+  const Share share = buffer.ShareOf(node);
+  const auto unsynced = buffer.unsynced.find(node);
+  if (unsynced == buffer.unsynced.end()) return share.spilled;
+  return share.spilled - std::min(unsynced->second.bytes, share.evicted);
+}
+
+Shedding SheddingOf(const Buffer& buffer, NodeId node) {
+  const auto found = buffer.shedding.find(node);
+  return found != buffer.shedding.end() ? found->second : Shedding::kNo;
+}
+
+std::vector<NodeId> Shedders(const Buffer& buffer) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, how] : buffer.shedding) {
+    if (how != Shedding::kNo) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+bool MustMove(const Overview& state, const Buffer& buffer, const PlacementView& placement,
+              std::uint32_t fragment) {
+  return Sheds(buffer, placement.nodes[fragment]) || Misplaced(state, placement, fragment);
+}
+
+std::vector<std::uint32_t> FindMoving(const Overview& state, const Buffer& buffer,
+                                      const PlacementView& placement) {
+  const auto used = [&](NodeId node) { return placement.MayUse(node); };
+  if (std::ranges::none_of(Shedders(buffer), used)) return FindMisplaced(state, placement);
+  std::vector<std::uint32_t> moving;
+  for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
+    if (MustMove(state, buffer, placement, fragment)) moving.push_back(fragment);
+  }
+  return moving;
+}
+
+bool CanTake(const Overview& state, const Buffer& buffer, const PlacementView& placement,
+             std::uint32_t fragment, NodeId node) {
+  return !Sheds(buffer, node) && CanAdopt(state, placement, fragment, node);
+}
+
+NodeId AdopterOf(const Overview& state, const Buffer& buffer, const PlacementView& placement,
+                 std::uint32_t fragment, std::uint64_t round, bool onto_flash) {
+  // Scattered guesses spread repair over all nodes; walking on from the last one finds any.
+  constexpr std::uint64_t kGuesses = 32;
+  const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
+  std::uint64_t place = 0;
+  for (std::uint64_t tries = 0; tries < kGuesses + state.nodes.size(); ++tries) {
+    place =
+        tries < kGuesses ? HashOf(placement.put, std::size_t{fragment}, round, tries) : place + 1;
+    place %= state.nodes.size();
+    const Node& node = state.nodes[place];
+    if (node.memory_used() + bytes <= node.info.memory_bytes &&
+        (!onto_flash || HasFlashFor(node, bytes)) &&
+        CanTake(state, buffer, placement, fragment, place)) {
+      return place;
+    }
+  }
+  return kNoNode;
+}
+
 bool KeptOnFlash(const Buffer& buffer, NodeId node) {
   return buffer.reached_flash || buffer.ShareOf(node).spilled > 0;
 }
 
 bool MovesOnFlash(const Overview& state, const Buffer& buffer, NodeId holder) {
   const Node& node = state.nodes[holder];
-  return !node.dead && !node.removed && node.info.flash_bytes > 0 && KeptOnFlash(buffer, holder);
+  return !node.dead && !node.removed && node.info.flash_bytes > 0 && KeptOnFlash(buffer, holder) &&
+         SheddingOf(buffer, holder) != Shedding::kInMemory;
 }
 
 bool MayTakeBack(const Overview& state, const Buffer& buffer, const PlacementView& placement,
                  std::uint32_t fragment, NodeId node) {
   const Node& taker = state.nodes[node];
   const auto holder = buffer.unsynced.find(placement.nodes[fragment]);
-  if (holder == buffer.unsynced.end() || holder->first == node || taker.dead || taker.removed ||
-      taker.listed_at <= holder->second.since) {
+  if (holder == buffer.unsynced.end() || holder->first == node || taker.dead || taker.removed) {
     return false;
   }
+  const bool has_returned =
+      taker.listed_at > holder->second.since || buffer.shedding.contains(node);
+  if (!has_returned || Sheds(buffer, node)) return false;
   Stripe others = placement.StripeAt(fragment / placement.striping.width());
   others[fragment % others.size()] = kNoNode;
   return StandsApart(state, taker, {others.data(), others.size()});

@@ -3,11 +3,36 @@
 // A copy that is synced is dropped only once the new one is, and the move is on disk. So a fragment
 // leaves a living node's flash only for its adopter's. A dead node's cannot wait for that, and is
 // adopted in memory. If that node returns before flash has taken the fragment, it takes it back.
+//
+// A living node sheds a share that it cannot rebuild for lack of room, which then moves likewise.
 #pragma once
 
 #include "core/state.h"
 
 namespace sluice::core {
+
+// How much of the node's share is said to be on its flash now.
+[[nodiscard]] std::uint64_t OnFlash(const Buffer& buffer, NodeId node);
+[[nodiscard]] Shedding SheddingOf(const Buffer& buffer, NodeId node);
+[[nodiscard]] inline bool Sheds(const Buffer& buffer, NodeId node) {
+  return SheddingOf(buffer, node) != Shedding::kNo;
+}
+[[nodiscard]] std::vector<NodeId> Shedders(const Buffer& buffer);
+
+// Whether a fragment is misplaced, or its node sheds it.
+[[nodiscard]] bool MustMove(const Overview& state, const Buffer& buffer,
+                            const PlacementView& placement, std::uint32_t fragment);
+// All that must.
+[[nodiscard]] std::vector<std::uint32_t> FindMoving(const Overview& state, const Buffer& buffer,
+                                                    const PlacementView& placement);
+// Whether `node` could take such a fragment, room aside.
+[[nodiscard]] bool CanTake(const Overview& state, const Buffer& buffer,
+                           const PlacementView& placement, std::uint32_t fragment, NodeId node);
+// The one node that should take it, the same on every replica; kNoNode if none that can has
+// room, which `onto_flash` means on flash too. Each round draws afresh.
+[[nodiscard]] NodeId AdopterOf(const Overview& state, const Buffer& buffer,
+                               const PlacementView& placement, std::uint32_t fragment,
+                               std::uint64_t round, bool onto_flash);
 
 // Whether the node's part of the buffer has been said to be on flash, and so must stay there.
 [[nodiscard]] bool KeptOnFlash(const Buffer& buffer, NodeId node);

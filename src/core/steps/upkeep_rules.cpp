@@ -50,11 +50,42 @@ void Apply(State& state, Buffer& buffer, const Spilled& spilled) {
   if (spilled.as_of >= buffer.moved_at && !buffer.lost &&
       buffer.unsynced.erase(spilled.node.node) > 0) {
     buffer.unsynced.shrink_to_fit();
+    state.changes->buffers.insert(buffer.generation);  // It may have come after an Unspilled.
     state.Reckon(buffer);
   }
   const auto copied = [](const Share& one) { return one.spilled == one.bytes; };
   buffer.reached_flash |=
       buffer.complete() && std::ranges::all_of(std::views::values(buffer.shares), copied);
+}
+
+void Apply(State& state, Buffer& buffer, const Unspilled& report) {
+  const NodeId node = report.node.node;
+  const std::uint64_t on_flash = report.on_flash_bytes;
+  if (state.FindNode(report.node) == nullptr || on_flash >= OnFlash(buffer, node)) return;
+  const Share share = buffer.ShareOf(node);
+  state.SetShare(buffer, node, {share.bytes, std::max(on_flash, share.evicted), share.evicted});
+  buffer.unsynced.try_emplace(node, Unsynced{state.index}).first->second.bytes =
+      share.evicted - std::min(on_flash, share.evicted);
+  state.Reckon(buffer);
+  state.changes->buffers.insert(buffer.generation);
+}
+
+void Apply(State& state, Buffer& buffer, const Shed& shed) {
+  if (state.FindNode(shed.node) == nullptr || shed.how == SheddingOf(buffer, shed.node.node))
+    return;
+  buffer.shedding[shed.node.node] = shed.how;
+  state.Reckon(buffer);
+  state.changes->buffers.insert(buffer.generation);
+}
+
+void Apply(State& state, Buffer& buffer, const AskAfterPut& question) {
+  state.changes->uncommitted.push_back({buffer.generation, question.put, false});
+  state.changes->buffers.insert(buffer.generation);
+}
+
+void Apply(State& state, Buffer& buffer, const VouchForPut& answer) {
+  state.changes->uncommitted.push_back({buffer.generation, answer.put, true});
+  state.changes->buffers.insert(buffer.generation);
 }
 
 void Apply(State& state, Buffer& buffer, const Fence& fence) {

@@ -3,6 +3,7 @@
 #include "core/admission/room.h"
 #include "core/admission/waits.h"
 #include "core/membership/membership.h"
+#include "core/steps/moves.h"
 #include "core/steps/verdicts.h"
 
 namespace sluice::core {
@@ -22,9 +23,7 @@ BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, 
   }
   if (!buffer.complete()) status.missing = WithHosts(stream, buffer.sealed.FirstAbsent());
   for (const auto& [node, share] : buffer.shares) {
-    const auto unsynced = buffer.unsynced.find(node);
-    const std::uint64_t on_their_way =
-        unsynced != buffer.unsynced.end() ? std::min(unsynced->second.bytes, share.evicted) : 0;
+    const std::uint64_t on_their_way = share.spilled - OnFlash(buffer, node);
     status.memory_bytes += share.resident() + on_their_way;
     status.moving_bytes += on_their_way;
     status.flash_bytes += share.spilled - on_their_way;

@@ -26,10 +26,6 @@ constexpr Duration kRepairReportPeriod = 250ms;
 // An adopter may be cut off, or full of strays. If nothing moves for this long, others are drawn.
 constexpr Duration kAdoptionRound = 5s;
 
-// Fencing a put that is only slow costs it a retry, so that is done early only when room is short.
-constexpr Duration kStrayPatience = 60s;
-constexpr Duration kStrayPatienceWhenFull = 5s;
-
 // An audit walks all that a node holds of a step, so a filling step is audited the less often, the
 // more of it there is. This gives audits about 1% of the thread.
 constexpr Duration kRestPerFragment = 25us;
@@ -67,6 +63,7 @@ Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, 
 void Keeper::OnChanges(const core::Changes& changes) {
   if (!Enrolled()) return;
   if (changes.nodes) RecheckAll();
+  strays_.OnChanges(changes);
   for (const Generation generation : changes.buffers) {
     if (const core::Buffer* buffer = steps_.Find(generation)) {
       Recheck(generation);
@@ -111,7 +108,8 @@ void Keeper::Audit() {
   }
   if (news.refused) refused_at_ = now;
   Log(news);
-  flash_suspect_ = news.flash_suspect;
+  flash_suspect_ = news.flash_suspect && !news.flash_hung;
+  if (std::exchange(flash_hung_, news.flash_hung) != news.flash_hung) RecheckAll();
 
   for (auto entry = work_.begin(); entry != work_.end();) {
     const auto current = entry++;
@@ -124,6 +122,8 @@ void Keeper::Audit() {
     }
   }
   audited_ = true;
+  shedder_.Note(news.flash_blocked,
+                !Whole() && FreeBytes() < StoredBytes(state_.policy.max_fragment_bytes));
 
   std::vector<Generation> order;
   std::ranges::copy(std::views::keys(to_spill_), std::back_inserter(order));
@@ -140,6 +140,9 @@ void Keeper::Log(const store::StoreNews& news) {
   const Instant now = self_.loop.Now();
   if (news.flash_error && flash_warnings_.Due(now, kWarningPeriod)) {
     spdlog::warn("flash is full or failing: {}", news.flash_error->message);
+  }
+  if (news.flash_hung && flash_warnings_.Due(now, kWarningPeriod)) {
+    spdlog::warn("flash hangs, so what it holds will be rebuilt from parity");
   }
   if (!news.damaged.empty() && warnings_.Due(now, kWarningPeriod)) {
     spdlog::warn("a damaged fragment will be rebuilt from parity{}",
@@ -170,32 +173,33 @@ void Keeper::Forget(Generation generation) {
   uncounted_.erase(generation);
   foresight_.Forget(generation);
   mover_.Forget(generation);
+  strays_.Forget(generation);
 }
 
 bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   // Asked first, so that the end of a scan is never seen without what it found.
-  const bool may_find_more = !buffer.unsynced.empty() && store_.Scanning(buffer.generation);
+  const bool scanning = Scanning(buffer.generation);
   // Only a search for what is missing needs a list, which takes as long again.
   Holdings held = Sift(buffer, work.lacking);
   if (!work.lacking && held.bytes < buffer.ShareOf(self_.id()).bytes) held = Sift(buffer, true);
-  FenceStrays(buffer, held, work);
+  strays_.Review(buffer, held.uncommitted, refused_at_);
   const Mover::Pending moves = mover_.Settle(buffer, held.foreign);
   PlanRepairs(buffer, held, work);
-  work.taking_back = moves.taking_back || may_find_more;
-  work.sound = work.sound && !work.taking_back && !OwesFlash(buffer, held);
+  work.taking_back = moves.taking_back || (scanning && !buffer.unsynced.empty());
+  const std::uint64_t on_flash = held.bytes - held.unspilled_bytes;
+  work.sound = work.sound && !work.taking_back && on_flash >= core::OnFlash(buffer, self_.id());
+  if (!scanning) shedder_.Review(buffer, {on_flash, work.lacking});
   Spill(buffer, held, moves.unspilled_bytes, work);
   const std::size_t moving = work.misplaced.size() * steps_.size();
   work.repairs_until =
       self_.loop.Now() + std::min<Duration>(kRestPerMove * moving, kLongestRepairRest);
   if (!work.sound || work.reporting_spill) return true;
   work.rests_until = self_.loop.Now() + kRestPerFragment * held.fragments;
-  return !work.strays.empty() || moves.any;
+  return !held.uncommitted.empty() || moves.any || core::Sheds(buffer, self_.id());
 }
 
-bool Keeper::OwesFlash(const core::Buffer& buffer, const Holdings& held) const {
-  const core::Share share = buffer.ShareOf(self_.id());
-  return !buffer.unsynced.contains(self_.id()) &&
-         held.unspilled_bytes > share.bytes - share.spilled;
+bool Keeper::Scanning(Generation generation) const {
+  return !flash_hung_ && store_.Scanning(generation);
 }
 
 Keeper::Holdings Keeper::Sift(const core::Buffer& buffer, bool list) {
@@ -204,43 +208,30 @@ Keeper::Holdings Keeper::Sift(const core::Buffer& buffer, bool list) {
   // A put has many fragments here, in no order, and its placement is slow to unpack.
   std::vector<std::optional<core::PlacementView>> unpacked(
       std::bit_ceil(std::min(store_.Count(buffer.generation), kUnpackedPuts)));
-  store_.Walk(buffer.generation, [&](const store::HeldFragment& fragment) {
+  store_.Walk(buffer.generation, [&](store::HeldFragment fragment) {
     const FragmentId& id = fragment.id;
+    const bool hung = flash_hung_ && fragment.on_flash;
     std::optional<core::PlacementView>& put =
         unpacked[static_cast<std::uint64_t>(id.put) & (unpacked.size() - 1)];
     if (!put || put->put != id.put) put = buffer.placements.Find(id.put);
     if (!put && !buffer.complete() && !buffer.fenced.contains(id.put)) {
       ++held.uncommitted[id.put];
     } else if (put && id.index < put->nodes.size() && put->nodes[id.index] == self_.id()) {
-      if (fragment.unreadable) return;  // Rebuilt like a missing one.
+      if (fragment.unreadable || (hung && !fragment.in_memory))
+        return;  // Rebuilt like a missing one.
       if (list) held.placed_here.push_back(id);
       ++held.fragments;
       held.bytes += StoredBytes(fragment.length);
-      if (!fragment.on_flash) held.unspilled_bytes += StoredBytes(fragment.length);
+      if (!fragment.on_flash || hung) held.unspilled_bytes += StoredBytes(fragment.length);
     } else if (!put || id.index >= put->nodes.size()) {
       unwanted.push_back(id);
     } else if (!rebuilding_.contains(id)) {
+      fragment.unreadable |= hung;
       held.foreign.push_back(fragment);
     }
   });
   for (const FragmentId& id : unwanted) store_.Drop(id);
   return held;
-}
-
-void Keeper::FenceStrays(const core::Buffer& buffer, const Holdings& held, Work& work) {
-  const Instant now = self_.loop.Now();
-  const bool room_wanted =
-      buffer.state() != BufferState::kFilling || refused_at_ > now - kStrayPatienceWhenFull;
-  std::map<PutId, Stray> strays;
-  for (const auto& [put, fragments] : held.uncommitted) {
-    const auto known = work.strays.find(put);
-    const bool idle = known != work.strays.end() && known->second.fragments == fragments;
-    Stray& stray = strays[put] = idle ? known->second : Stray{fragments, now};
-    if (now - stray.since < (room_wanted ? kStrayPatienceWhenFull : kStrayPatience)) continue;
-    stray.since = now;
-    proposer_.Propose(core::BufferCommand{buffer.generation, core::Fence{put}});
-  }
-  work.strays = std::move(strays);
 }
 
 void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work) {
@@ -251,9 +242,13 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
   work.lacking = held.bytes < share_bytes;
   work.sound = !work.lacking;
   work.to_rebuild.clear();
+  if (std::vector<NodeId> shedders = core::Shedders(buffer); shedders != work.shedders) {
+    work.shedders = std::move(shedders);
+    work.check_placements = true;
+  }
   if (!work.lacking && !work.check_placements && work.misplaced.empty()) return;
   // Reading this node's own flash costs a fraction of rebuilding from the others'.
-  if (buffer.ShareOf(self_.id()).evicted > 0 && store_.Scanning(buffer.generation)) {
+  if (buffer.ShareOf(self_.id()).evicted > 0 && Scanning(buffer.generation)) {
     work.sound = false;
     return;
   }
@@ -303,17 +298,18 @@ void Keeper::OnWrittenOff(Generation generation) {
   }
 }
 
-// Only a change of nodes misplaces a fragment, so the whole step is searched only then.
+// Only a change of nodes or of shedders misplaces a fragment, so the whole step is searched only
+// then.
 void Keeper::PlanAdoptions(const core::Buffer& buffer, Work& work) {
   const std::size_t before = work.misplaced.size();
   const auto is_placed = [&](FragmentInStep fragment) {
-    return !core::Misplaced(state_, buffer.placements[fragment.put], fragment.index);
+    return !core::MustMove(state_, buffer, buffer.placements[fragment.put], fragment.index);
   };
   if (std::exchange(work.check_placements, false)) {
     work.misplaced.clear();
     std::uint32_t put = 0;
     for (const core::PlacementView placement : buffer.placements) {
-      for (const std::uint32_t index : core::FindMisplaced(state_, placement)) {
+      for (const std::uint32_t index : core::FindMoving(state_, buffer, placement)) {
         work.misplaced.push_back({put, index});
       }
       ++put;
@@ -345,13 +341,13 @@ bool Keeper::Adopts(const core::Buffer& buffer, const core::PlacementView& place
   const bool needs_flash = core::MovesOnFlash(state_, buffer, holder);
   // A dead node's goes to a node with flash for it too, but does not wait long for one.
   const bool wants_flash = needs_flash || (round == 0 && core::KeptOnFlash(buffer, holder));
-  NodeId adopter = core::AdopterOf(state_, placement, fragment, round, wants_flash);
+  NodeId adopter = core::AdopterOf(state_, buffer, placement, fragment, round, wants_flash);
   if (adopter == kNoNode && wants_flash && !needs_flash) {
-    adopter = core::AdopterOf(state_, placement, fragment, round, false);
+    adopter = core::AdopterOf(state_, buffer, placement, fragment, round, false);
   }
   if (adopter != kNoNode) return adopter == self_.id();
   // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
-  if (!core::CanAdopt(state_, placement, fragment, self_.id())) return false;
+  if (!core::CanTake(state_, buffer, placement, fragment, self_.id())) return false;
   return StoredBytes(placement.striping.Length(fragment)) <= FreeBytes();
 }
 
@@ -493,6 +489,7 @@ void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, LogI
 
 void Keeper::OnRebuilt(const FragmentId& id, LogIndex as_of, const Status& rebuilt) {
   rebuilding_.erase(id);
+  if (rebuilt) shedder_.NoteRebuilt();
   Recheck(id.generation);
   const core::Buffer* buffer = steps_.Find(id.generation);
   if (buffer != nullptr && !rebuilt) OnNotRebuilt(*buffer, id, as_of, rebuilt.error());

@@ -11,6 +11,8 @@
 #include "node/upkeep/foresight.h"
 #include "node/upkeep/mover.h"
 #include "node/upkeep/repairer.h"
+#include "node/upkeep/shedder.h"
+#include "node/upkeep/strays.h"
 
 namespace sluice::node {
 
@@ -33,11 +35,6 @@ class Keeper {
   [[nodiscard]] bool DoubtsFlash() const { return flash_suspect_; }
 
  private:
-  // An attempt that is stored here but not committed.
-  struct Stray {
-    std::size_t fragments = 0;
-    Instant since;
-  };
   struct FragmentInStep {
     std::uint32_t put = 0;  // An index into its placements.
     std::uint32_t index = 0;
@@ -50,9 +47,9 @@ class Keeper {
     bool from_flash = false;  // Some node has evicted its share.
     bool reporting_spill = false;
     std::vector<FragmentInStep> misplaced;
-    Instant moved_at;       // When their number last changed.
-    Instant repairs_until;  // The last audit has found it enough to do.
-    std::map<PutId, Stray> strays;
+    std::vector<NodeId> shedders;  // When that was drawn up.
+    Instant moved_at;              // When their number last changed.
+    Instant repairs_until;         // The last audit has found it enough to do.
     Instant rests_until;  // Only strays are left to watch, and new fragments can only add to those.
     std::deque<FragmentId> to_rebuild;
     std::map<FragmentId, Instant> retry_at;
@@ -78,10 +75,8 @@ class Keeper {
   void Forget(Generation generation);
   // Returns whether the buffer needs looking at again.
   bool Audit(const core::Buffer& buffer, Work& work);
-  // Whether it has rebuilt what the ledger counts as on flash, and has yet to write it there.
-  [[nodiscard]] bool OwesFlash(const core::Buffer& buffer, const Holdings& held) const;
+  [[nodiscard]] bool Scanning(Generation generation) const;
   Holdings Sift(const core::Buffer& buffer, bool list);
-  void FenceStrays(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanAdoptions(const core::Buffer& buffer, Work& work);
@@ -114,6 +109,8 @@ class Keeper {
   Repairer& repairer_;
   Foresight foresight_{self_, steps_, store_};
   Mover mover_{self_, state_, store_, proposer_, [this](Generation settled) { Recheck(settled); }};
+  Shedder shedder_{self_, proposer_, [this](Generation settled) { Recheck(settled); }};
+  Strays strays_{self_, proposer_};
 
   std::map<Generation, Work> work_;
   std::vector<Generation> repair_queue_;  // The next is at the back.
@@ -129,6 +126,7 @@ class Keeper {
   std::uint64_t lent_bytes_ = 0;  // As the store was last told.
   bool audited_ = false;
   bool flash_suspect_ = false;
+  bool flash_hung_ = false;  // Then no copy there counts, which leaves nothing to doubt.
   bool reporting_repair_ = false;
   Pace repair_reports_;
   Pace warnings_;

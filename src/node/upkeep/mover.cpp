@@ -58,8 +58,8 @@ Mover::Pending Mover::Settle(const core::Buffer& buffer,
 bool Mover::GoOnTakingOver(const core::Buffer& buffer, const store::HeldFragment& fragment) {
   const FragmentId& id = fragment.id;
   const core::PlacementView placement = buffer.placements.Find(id.put).value();
-  if (fragment.unreadable || !core::Misplaced(state_, placement, id.index) ||
-      !core::CanAdopt(state_, placement, id.index, self_.id())) {
+  if (fragment.unreadable || !core::MustMove(state_, buffer, placement, id.index) ||
+      !core::CanTake(state_, buffer, placement, id.index, self_.id())) {
     return false;
   }
   fragment.on_flash ? Propose(id, true) : TakeOver(buffer, id);

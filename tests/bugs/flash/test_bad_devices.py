@@ -22,7 +22,6 @@ def evicted(cluster: Nodes) -> list[int]:
     return [step["step"] for step in cluster.status()["buffers"] if step["memory_bytes"] == 0]
 
 
-@open_bug("failed_flash_never_repaired")
 def test_failed_flash_never_repaired(lab: Lab) -> None:
     """What a dead device held is rebuilt on other nodes, if its own has no room for it."""
     devices = [lab.folder / f"nvme{node}" for node in range(6)]
@@ -32,7 +31,6 @@ def test_failed_flash_never_repaired(lab: Lab) -> None:
     expect(cluster.reaches(lambda status: status["protected"], 25), "it stays unprotected")
 
 
-@open_bug("k25_hung_flash")
 def test_k25_hung_flash(lab: Lab) -> None:
     """Gets go around a device that hangs, and what it held is rebuilt."""
     devices = [lab.folder / f"nvme{node}" for node in range(5)]

@@ -1,23 +1,8 @@
-"""Links that are slow, or pass only small packets."""
+"""Links that pass only small packets."""
 
-from lab import MIB, Lab, Network, expect, noise, open_bug
+from lab import Lab, Network, expect, open_bug
 
 RANK_HOST = 10
-
-
-@open_bug("slow_put_fenced_for_ever")
-def test_slow_put_fenced_for_ever(lab: Lab) -> None:
-    """A put of over 5 s succeeds, also if one node fills up during it and the others have room."""
-    network = Network()
-    cluster = lab.nodes(4, network=network)
-    for node in range(4):
-        cluster.start(node, "--memory", "256MiB" if node < 3 else "64MiB")
-    cluster.await_protected(4)
-    cluster.put(0, noise(60 * MIB), stream="earlier")
-    for node in range(3):
-        network.throttle(node, "32mbit")
-    put = cluster.try_put(0, noise(100 * MIB), wait=35)
-    expect(put.code == 0, "every try is fenced")
 
 
 @open_bug("mtu_black_hole_stalls_gets")

@@ -78,13 +78,13 @@ TEST_F(SlowFlash, AdmissionCountsRebuiltFragmentsForAsLongAsFlashRefusesThem) {
   rig_.cluster.Kill(victim());
   ++victim().data_losses;
   victim().disk = rig_.cluster.BlankDisk();
-  victim().disk.flash.faults().write_failure_percent = 100;
+  for (Machine& one : rig_.cluster.machines()) one.disk.flash.faults().write_failure_percent = 100;
   rig_.cluster.Start(victim());
   ASSERT_TRUE(rig_.Run(60s));
   ASSERT_FALSE(VictimHoldsAll());
   EXPECT_LE(room(), free_memory());
 
-  victim().disk.flash.faults() = {};
+  for (Machine& one : rig_.cluster.machines()) one.disk.flash.faults() = {};
   ASSERT_TRUE(rig_.Await([&] { return VictimHoldsAll(); }, 300s));
   ASSERT_TRUE(rig_.Run(10s));
   EXPECT_LE(room(), free_memory());

@@ -1,6 +1,7 @@
 #include "unit/core/churn.h"
 
 #include "core/membership/membership.h"
+#include "core/steps/moves.h"
 
 namespace sluice::test {
 namespace {
@@ -103,7 +104,7 @@ core::Command Churn::InventForNodes() {
     for (const core::PlacementView placement : buffer.placements) {
       for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
         if (!core::Misplaced(state, placement, fragment)) continue;
-        const NodeId adopter = core::AdopterOf(state, placement, fragment, 0, false);
+        const NodeId adopter = core::AdopterOf(state, buffer, placement, fragment, 0, false);
         if (adopter == kNoNode) continue;
         return core::BufferCommand{generation, core::Adopt{rig_.ReceiptOf(adopter), placement.put,
                                                            fragment, state.map_version}};

@@ -12,6 +12,7 @@
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
 #include "core/membership/membership.h"
+#include "core/steps/moves.h"
 #include "protocol/listing.h"
 #include "scenarios/rig.h"
 #include "sim/fakes/rng.h"
@@ -436,7 +437,8 @@ TEST(Adoption, TakesLessTimeThanThePutsInALongBacklog) {
   for (const auto& [generation, buffer] : rig.state().buffers) {
     const core::PlacementView put = buffer.placements[0];
     for (const std::uint32_t fragment : core::FindMisplaced(rig.state(), put)) {
-      const Receipt adopter = rig.ReceiptOf(core::AdopterOf(rig.state(), put, fragment, 0, false));
+      const Receipt adopter =
+          rig.ReceiptOf(core::AdopterOf(rig.state(), buffer, put, fragment, 0, false));
       adoptions.emplace_back(core::BufferCommand{
           generation, core::Adopt{adopter, put.put, fragment, rig.state().map_version}});
     }

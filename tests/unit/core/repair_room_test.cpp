@@ -3,6 +3,7 @@
 
 #include "core/admission/room.h"
 #include "core/membership/membership.h"
+#include "core/steps/moves.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {
@@ -16,7 +17,8 @@ bool Repairs(Rig& rig, const std::string& stream) {
          core::FindMisplaced(rig.state(), buffer.placements[index])) {
       const core::PlacementView put = buffer.placements[index];
       if (StoredBytes(put.striping.Length(fragment)) > core::RoomToAdopt(rig.state())) return false;
-      const Receipt adopter = rig.ReceiptOf(core::AdopterOf(rig.state(), put, fragment, 0, false));
+      const Receipt adopter =
+          rig.ReceiptOf(core::AdopterOf(rig.state(), buffer, put, fragment, 0, false));
       rig.Apply(core::BufferCommand{
           buffer.generation, core::Adopt{adopter, put.put, fragment, rig.state().map_version}});
     }
@@ -53,6 +55,24 @@ TEST(RepairRoom, IsLeftByStepsThatAreDeclaredAhead) {
 TEST(RepairRoom, IsLeftByOneStepThatTakesAllButTheReserve) {
   const Rig empty({.nodes = 24});
   ExpectRepairBehindSteps(24, core::TotalRoom(empty.state()) * 4 / 5);
+}
+
+// In mebibytes, what a backlog may fill of nodes with so much memory.
+std::int64_t BacklogRoom(const std::vector<std::uint64_t>& memories) {
+  std::vector<core::NodeInfo> founders;
+  for (const std::uint64_t memory : memories) {
+    founders.push_back({.id = static_cast<NodeId>(founders.size()), .memory_bytes = memory * kMiB});
+  }
+  return core::FreeRoom(core::Genesis({}, founders)).safe / static_cast<std::int64_t>(kMiB);
+}
+
+TEST(RepairRoom, IsWhatTheSmallestHostsAllowWhereEveryStripeMayNeedThem) {
+  EXPECT_EQ(BacklogRoom({80, 80, 80, 80, 80, 80}), 5 * 79);
+  EXPECT_EQ(BacklogRoom({160, 160, 160, 160, 80, 80}), 5 * 79);
+}
+
+TEST(RepairRoom, IsNotLeftToAHostThatIsFarTooSmall) {
+  EXPECT_GT(BacklogRoom({800, 800, 800, 16}), 1000);
 }
 
 }  // namespace

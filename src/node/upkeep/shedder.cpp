@@ -1,0 +1,55 @@
+#include "node/upkeep/shedder.h"
+
+#include "core/steps/moves.h"
+
+namespace sluice::node {
+namespace {
+
+// Outlasts a write that fails once, and the rewriting of a file to make room.
+constexpr Duration kBlockedPatience = 2s;
+// Outlasts the evictions and fences that make room.
+constexpr Duration kStarvedPatience = 8s;
+
+}  // namespace
+
+void Shedder::Note(bool flash_blocked, bool starved) {
+  const Instant now = self_.loop.Now();
+  blocked_since_ = flash_blocked ? std::optional(blocked_since_.value_or(now)) : std::nullopt;
+  starved_since_ = starved ? std::optional(starved_since_.value_or(now)) : std::nullopt;
+}
+
+bool Shedder::Blocked() const {
+  return blocked_since_ && self_.loop.Now() - *blocked_since_ >= kBlockedPatience;
+}
+
+void Shedder::Review(const core::Buffer& buffer, const Findings& findings) {
+  if (proposed_.contains(buffer.generation)) return;
+  const core::Shedding wanted = Wanted(buffer, findings);
+  if (Blocked() && findings.on_flash_bytes < core::OnFlash(buffer, self_.id())) {
+    Propose({buffer.generation, core::Unspilled{self_.receipt(), findings.on_flash_bytes}});
+  } else if (wanted != core::SheddingOf(buffer, self_.id())) {
+    Propose({buffer.generation, core::Shed{self_.receipt(), wanted}});
+  }
+}
+
+// The node goes on rebuilding what fits, as there may be no other that can take it. A lost step is
+// left alone, since each move would put off its write-off.
+core::Shedding Shedder::Wanted(const core::Buffer& buffer, const Findings& findings) const {
+  const bool none_on_flash = findings.on_flash_bytes == 0;
+  const bool failed = Blocked() && none_on_flash && buffer.ShareOf(self_.id()).evicted > 0;
+  const bool starved = starved_since_ && self_.loop.Now() - *starved_since_ >= kStarvedPatience;
+  if (!findings.lacking || buffer.lost || !(failed || starved || core::Sheds(buffer, self_.id()))) {
+    return core::Shedding::kNo;
+  }
+  return none_on_flash ? core::Shedding::kInMemory : core::Shedding::kOnFlash;
+}
+
+void Shedder::Propose(const core::BufferCommand& command) {
+  proposed_.insert(command.generation);
+  proposer_.Propose(command, [this, generation = command.generation](const core::Outcome&) {
+    proposed_.erase(generation);
+    on_settled_(generation);
+  });
+}
+
+}  // namespace sluice::node

@@ -1,0 +1,60 @@
+#include "node/upkeep/strays.h"
+
+namespace sluice::node {
+namespace {
+
+// Fencing a put that has only paused costs it a retry, so that is done early only when room is
+// short.
+constexpr Duration kPatience = 60s;
+constexpr Duration kPatienceWhenFull = 5s;
+// A fragment that arrives within this long of the question, before or after, is a sign of life.
+constexpr Duration kHearing = 2s;
+
+}  // namespace
+
+void Strays::OnChanges(const core::Changes& changes) {
+  const Instant now = self_.loop.Now();
+  for (const auto& [generation, put, vouched] : changes.uncommitted) {
+    Stray& stray = strays_[generation][put];
+    if (vouched) {
+      stray.idle_since = now;
+      stray.asked_at.reset();
+    } else if (!stray.asked_at) {
+      stray.asked_at = now;
+    }
+  }
+}
+
+void Strays::Review(const core::Buffer& buffer, const std::map<PutId, std::size_t>& uncommitted,
+                    std::optional<Instant> refused_at) {
+  if (uncommitted.empty()) return Forget(buffer.generation);
+  const Instant now = self_.loop.Now();
+  const bool room_wanted =
+      buffer.state() != BufferState::kFilling || refused_at > now - kPatienceWhenFull;
+  std::map<PutId, Stray>& strays = strays_[buffer.generation];
+  std::erase_if(strays, [&](const auto& stray) { return !uncommitted.contains(stray.first); });
+  for (const auto& [put, fragments] : uncommitted) {
+    Stray& stray = strays[put];
+    if (std::exchange(stray.fragments, fragments) != fragments) {
+      stray.grown_at = stray.idle_since = now;
+    }
+    Review(buffer.generation, put, stray, room_wanted ? kPatienceWhenFull : kPatience);
+  }
+}
+
+void Strays::Review(Generation generation, PutId put, Stray& stray, Duration patience) {
+  const Instant now = self_.loop.Now();
+  const Duration idle = now - stray.idle_since;
+  if (!stray.asked_at) {
+    if (idle < patience - kHearing || !stray.asks.Due(now, kHearing)) return;
+    proposer_.Propose(core::BufferCommand{generation, core::AskAfterPut{put}});
+  } else if (stray.grown_at + kHearing >= *stray.asked_at) {
+    stray.asked_at.reset();
+    proposer_.Propose(core::BufferCommand{generation, core::VouchForPut{put}});
+  } else if (idle >= patience && now - *stray.asked_at >= kHearing) {
+    stray.idle_since = now;
+    proposer_.Propose(core::BufferCommand{generation, core::Fence{put}});
+  }
+}
+
+}  // namespace sluice::node
