@@ -250,7 +250,9 @@ void GatewayLink::Watch(Duration period) {
     scouts_.SendOut(loop_, cluster_);
     scouted_at_ = now;
   }
-  if (silence < patience_ + slack_) {
+  // The leader allows no time for a wait at a node that it is known not to hear.
+  const bool written_off = node_ && shunning_.Silent(*node_);
+  if (silence < (written_off ? std::min(patience_, kLongestLeaseGap) : patience_) + slack_) {
     if (node_ && silence >= kShortestTick / 2) hooks_.on_doubt(*node_);
     return;
   }

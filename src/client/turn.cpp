@@ -34,7 +34,7 @@ Turn::~Turn() {
 bool Turn::MayPass() const {
   const PutCall* first = writer_.queue.front().put;
   const auto comes_before = [this](const Queued& other) {
-    return other.put != nullptr && other.put->step <= place_->put->step;
+    return other.put == nullptr || other.put->step <= place_->put->step;
   };
   return first != nullptr && first->waits_since &&
          loop_.Now() - *first->waits_since >= kWaitsAfter &&
@@ -47,7 +47,7 @@ void Turn::PassWhenItMay() {
     loop_.After(kWaitsAfter, watching_.emplace().Guard([this] { PassWhenItMay(); }));
     return;
   }
-  writer_.queue.splice(writer_.queue.begin(), writer_.queue, place_);
+  // It keeps its place, so that it holds up no call that was made before it.
   loop_.Post([wake = place_->wake] { wake(true); });
 }
 

@@ -17,7 +17,9 @@ std::size_t AffordableNotes(const State& state, const Stream& stream) {
   if (state.stream_metadata_bytes <= budget / 4) return SIZE_MAX;
   const std::uint64_t left =
       Excess(budget / 2, state.stream_metadata_bytes - stream.metadata_bytes);
-  return std::max<std::size_t>(left / state.streams.size() / kShareForEachNote, kLeastNotes);
+  // The others may be a few streams of very many ranks.
+  const std::uint64_t shared = std::max(left, budget / 32);
+  return std::max<std::size_t>(shared / state.streams.size() / kShareForEachNote, kLeastNotes);
 }
 
 }  // namespace

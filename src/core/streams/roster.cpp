@@ -78,9 +78,12 @@ void DropLeases(Stream& stream) {
   const Rank kept = stream.missed.empty() ? kMaxRanks : *stream.missed.begin();
   const std::optional<WriterLease> kept_lease = stream.writers.Find(kept);
   FormerWriters former = std::move(stream.former);
-  for (const auto& [rank, lease] : stream.writers.All()) {
-    const bool counts = lease.state != Attachment::kAttached || stream.missed.contains(rank);
-    if (counts && rank != kept) RanksThatWere(lease.state, former).Add(rank);
+  for (const auto& [first, page] : stream.writers.pages) {
+    for (const Leases::Entry& lease : page.entries) {
+      const Rank rank = first + lease.place;
+      const bool counts = lease.state != Attachment::kAttached || stream.missed.contains(rank);
+      if (counts && rank != kept) RanksThatWere(lease.state, former).Add(rank);
+    }
   }
   Ending ending = std::move(stream.ending);
   ending.StopCountingReopeners();

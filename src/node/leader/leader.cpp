@@ -138,6 +138,7 @@ void Leader::ReviewReach() {
 void Leader::Review() {
   ReviewReach();
   if (!review_in_flight_) {
+    warden_.Hear(jury_.shunning());
     std::vector<core::Command> verdicts = warden_.Review(member_.Voters());
     for (const Receipt& node : jury_.Unreachable(self_.loop.Now())) {
       verdicts.emplace_back(core::DeclareDead{node});

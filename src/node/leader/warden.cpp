@@ -27,6 +27,8 @@ constexpr Duration kForgetAfter = 10s;
 // Longer than a live client is silent, so that the voters usually hear of no clock at all.
 constexpr Duration kWorthTelling = 2 * kLongestLeaseGap;
 constexpr Duration kClocksGoStale = 60s;
+// A new leader first gives the ranks time to reach it, but leaders may follow each other for ever.
+constexpr Duration kLongOverdue = 6s;
 // Time enough for a rewind's caller to look again.
 constexpr Duration kHoldLasts = 2s;
 
@@ -128,6 +130,7 @@ Duration Warden::SilenceOf(NodeId node) const {
 }
 
 void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands) {
+  std::vector<NodeId> silent;
   for (const core::Node& node : state_.nodes) {
     if (node.removed) continue;
     const Receipt receipt{node.info.id, node.info.incarnation};
@@ -140,13 +143,18 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
     if (!node.dead && now_ - watch.since > Timeouts(state_).dead) {
       commands.emplace_back(core::DeclareDead{receipt});
     }
-    if (!node.dead && SilenceOf(receipt.node) > Timeouts(state_).resend) node_silent_at_ = now_;
+    if (!node.dead && SilenceOf(receipt.node) > Timeouts(state_).resend)
+      silent.push_back(receipt.node);
     // A dead voter keeps its seat while no other node can take it, which may be for ever.
     const bool votes =
         !node.dead && std::ranges::count(voters, receipt.node, &consensus::Seat::node) > 0;
     if (!votes && core::Drained(state_, node)) {
       commands.emplace_back(core::Remove{receipt.node, state_.map_version});
     }
+  }
+  // A client whose gateway is late asks another node, and leaves at once if that one is shunned.
+  if (silent.size() > 1 || (silent.size() == 1 && !shunning_.Silent(silent[0]))) {
+    node_silent_at_ = now_;
   }
 }
 
@@ -181,7 +189,9 @@ bool Warden::Overdue(const core::Buffer& buffer, Fill& fill) const {
       core::LacksLostRank(state_.streams.at(buffer.stream), buffer)) {
     return true;
   }
-  if (!buffer.reservation || quiet() < timeout || now_ < fill.not_before) return false;
+  if (!buffer.reservation || quiet() < timeout) return false;
+  if (now_ < fill.not_before && quiet() < timeout + kLongOverdue + Timeouts(state_).slack)
+    return false;
   return !Excuse(buffer, fill, std::max(timeout, Timeouts(state_).suspect));
 }
 
@@ -238,9 +248,12 @@ void Warden::ReviewWriters(Commands& commands) {
       const Duration silence = now_ - lease.since;
       const bool was_lost = stream.lost.contains(rank);
       lease.awaited = lease.awaited || !was_lost;
-      const bool lost = was_lost ? !lease.heard || silence > timeouts.in_touch
-                                 : silence > stream.newest.fill_timeout &&
-                                       HasLapsed(lease, timeouts.writer_lease, timeouts);
+      const Duration timeout = stream.newest.fill_timeout;
+      const bool lapsed =
+          HasLapsed(lease, timeouts.writer_lease, timeouts) ||
+          silence > std::max(timeout, timeouts.writer_lease) + kLongOverdue + timeouts.slack;
+      const bool lost =
+          was_lost ? !lease.heard || silence > timeouts.in_touch : silence > timeout && lapsed;
       if (lost == was_lost) return;
       commands.emplace_back(core::StreamCommand{entry.first, stream.epoch(),
                                                 core::SetLost{rank, writer.token, lost}});

@@ -25,6 +25,7 @@ class Warden {
   [[nodiscard]] std::optional<wire::Clocks> TakeClocks() { return std::exchange(clocks_, {}); }
 
   void Hear(const wire::Heartbeat& heartbeat);
+  void Hear(wire::Shunning shunning) { shunning_ = std::move(shunning); }
   // Time in which the leader itself did not run is not held against anyone.
   void Advance(Duration elapsed);
 
@@ -78,7 +79,8 @@ class Warden {
 
   const core::State& state_;
   Duration now_{};
-  Duration node_silent_at_{};  // When a node that is not dead was last found silent.
+  Duration node_silent_at_{};  // When clients may last have been waiting for a silent node.
+  wire::Shunning shunning_;
   Duration next_step_review_{};
   Duration next_lease_review_{};
   boost::unordered_flat_map<NodeId, NodeWatch> nodes_;

@@ -74,6 +74,61 @@ TEST(Leases, AreNotJudgedByALeaderThatWasDeposed) {
   }
 }
 
+TEST(Leases, LapseOnTimeThoughANodeIsSilent) {
+  for (NodeId node = 0; node < 7; ++node) {
+    Users users(1, PlanFor(7, 0));
+    User user = users.Connect("user");
+    const User::WriterPtr writer = user.OpenWriter("s");
+    user.Put(writer, 0);
+    if (user.GetStatus().nodes[node].leader) continue;
+    users.cluster.machines()[node].process->Pause();
+    user.Pause();
+    EXPECT_TRUE(LostWithin(users, 3s)) << node;
+  }
+}
+
+// Its own link has failed again and again, so it would wait long for a gateway.
+TEST(Leases, OutlastAPauseOfAPatientClientsGateway) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Users users(seed, PlanFor(3 + seed % 5, 0));
+    User user = users.Connect("user");
+    users.world.network().Isolate(user.host());
+    users.Pass(8s);
+    users.world.network().Heal();
+    const User::WriterPtr writer = user.OpenWriter("s");
+    user.Put(writer, 0);
+    user.Gateway().process->Pause();
+    ASSERT_FALSE(LostWithin(users, 8s)) << seed;
+  }
+}
+
+// No term lasts as long as a new leader waits for its clients.
+TEST(Leases, AndFillsAreJudgedThoughLeadersKeepChanging) {
+  Users users(1, PlanFor(5, 0));
+  User live = users.Connect("live");
+  User dead = users.Connect("dead");
+  const std::array writers{live.OpenWriter("s"), dead.OpenWriter("dead"), live.OpenWriter("half")};
+  live.Put(writers[0], 0);
+  dead.Put(writers[1], 0);
+  live.Put(writers[2], 0, 2);
+  dead.Pause();
+  users.Pass(1600ms);
+  const auto leads = [](const Machine& machine) { return machine.node->Leading(); };
+  const auto leader = [&] { return std::ranges::find_if(users.cluster.machines(), leads); };
+  const Instant began = users.world.Now();
+  while (users.world.Now() - began < 12s) {
+    Machine& deposed = *leader();
+    users.cluster.Kill(deposed);
+    users.cluster.Start(deposed);
+    ASSERT_TRUE(
+        users.world.RunUntil([&] { return leader() != users.cluster.machines().end(); }, 5s));
+    ASSERT_FALSE(LostWithin(users, 1500ms));
+  }
+  const core::State& state = leader()->node->ledger().state();
+  EXPECT_FALSE(state.streams.at("dead").lost.empty());
+  EXPECT_TRUE(state.FindLive(state.streams.at("half"), 0)->expired);
+}
+
 TEST(Leases, LapseWhenAProducerFallsSilentWithItsGateway) {
   Users users(1, PlanFor(5, 0));
   User user = users.Connect("user");

@@ -60,6 +60,19 @@ TEST_F(OneRank, RepeatsARefusedPutWhileItsNextOneWaits) {
   EXPECT_TRUE(model_.Wait(waiting));
 }
 
+TEST_F(OneRank, HoldsUpNoEarlierCallWithAPutThatHasPassed) {
+  Declaration limited = User::EmptyStep();
+  limited.queue_limit = 1;
+  model_.Put(writer_, 0);
+  const auto waiting = model_.StartPut(writer_, 2, limited, 1s);
+  const auto next = model_.StartPut(writer_, 3);
+  const auto passing = model_.StartPut(writer_, 1, limited);
+  users_.Pass(2s);
+  const std::vector<BufferStatus> steps = other_.GetStatus().buffers;
+  EXPECT_EQ(std::ranges::count(steps, 3, &BufferStatus::step), 1);
+  EXPECT_FALSE(passing.done());
+}
+
 TEST_F(OneRank, PutsWithNoTimeToAStreamThatWasJustClosed) {
   other_.Administer("s", core::CloseStream{});
   EXPECT_TRUE(model_.Wait(model_.StartPut(writer_, 0, User::EmptyStep(), 0s)));
