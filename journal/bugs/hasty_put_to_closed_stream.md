@@ -6,7 +6,7 @@
 
 **Cause.** The ledger refuses a declaration from before the close, so that the client looks again. One with no time left did not.
 
-**Fix.** It asks once more, if the refusal has shown it a later entry.
+**Fix.** It asks once more, if the refusal has shown it a later entry. The first version also asked again for a put with no declaration, and crashed on that: the simulator found it at seed 164.
 
 **Test.** `OneRank.PutsWithNoTimeToAStreamThatWasJustClosed`.
 
