@@ -270,7 +270,7 @@ std::vector<Target> StepReader::AroundHoles(const std::vector<Target>& targets) 
       }
       holes.push_back(*part);
     }
-    for (const Box& part : geometry::Uncovered(target.box, std::move(holes))) {
+    for (const Box& part : geometry::Uncovered(target.box, holes)) {
       filled.push_back({target.array, part, target.dtype, memory_of(part), target.strides});
     }
   }

@@ -74,6 +74,16 @@ sluice_step::sluice_step(OpenStep opened) : step(std::move(opened)) {
   AddAttributes(*this, step.declaration().attributes);
 }
 
+template <>
+sluice_step* sluice::c::Wrap<sluice_step, OpenStep>(OpenStep made) {
+  try {
+    return std::make_unique<sluice_step>(made).release();
+  } catch (const std::bad_alloc&) {
+    made.PutBack();
+    throw;
+  }
+}
+
 void sluice_reader_free(sluice_reader* reader) { Destroy(reader); }
 
 sluice_code sluice_open(const sluice_reader* reader, uint64_t number, int64_t timeout_ms,

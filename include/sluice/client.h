@@ -118,6 +118,9 @@ class SLUICE_API OpenStep {
   // Disjoint boxes that cover what nobody put of `array`.
   [[nodiscard]] Result<std::vector<Box>> Holes(std::string_view array,
                                                Timeout timeout = kDefaultTimeout) const;
+  // The same for one box of it, which is quicker where holes are many.
+  [[nodiscard]] Result<std::vector<Box>> HolesWithin(std::string_view array, const Box& box,
+                                                     Timeout timeout = kDefaultTimeout) const;
 
   // This consumer is done with the step, for good.
   [[nodiscard]] Status Release(Timeout timeout = kDefaultTimeout) const;
@@ -210,6 +213,9 @@ struct ClientOptions {
 class SLUICE_API Client {
  public:
   [[nodiscard]] static Result<Client> Connect(ClientOptions options = {});
+
+  // As in the cluster file. A client never turns to another cluster that takes that file's place.
+  [[nodiscard]] const std::string& cluster_id() const;
 
   // Takes the rank over from any earlier writer, and reopens a closed stream. If it fails or is
   // cancelled, the client undoes that in the background.

@@ -84,8 +84,8 @@ Result<Coverage> CoverageOf(const client::Covering& covering, const OpenStep& st
   std::uint64_t runs = 0;
   for (const Band& band : coverage.bands) runs += band.points.count();
   if (runs > kMostRunsAsBoxes) return coverage;
-  return step.Holes(array.name, patience).map([&](std::vector<Box> holes) {
-    Coverage joined{geometry::Uncovered(whole, std::move(holes))};
+  return step.Holes(array.name, patience).map([&](const std::vector<Box>& holes) {
+    Coverage joined{geometry::Uncovered(whole, holes)};
     const bool few = joined.boxes.size() <= coverage.boxes.size() + 8 * runs;
     return few ? joined : coverage;
   });

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/shortage.h"
+
 namespace sluice::client {
 namespace {
 
@@ -16,7 +18,7 @@ Attendance::Call::Call(Attendance& attendance, Token writer, Step step)
                                         {writer, step, attendance.loop_.Now()})) {}
 
 Attendance::Call::~Call() {
-  attendance_.Note(*place_);
+  io::Survive([this] { attendance_.Note(*place_); });
   attendance_.running_.erase(place_);
 }
 

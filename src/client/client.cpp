@@ -187,6 +187,12 @@ Result<std::vector<Box>> OpenStep::Holes(std::string_view array, Timeout timeout
     return session.Holes(tries, handle_->state, std::string(array));
   });
 }
+Result<std::vector<Box>> OpenStep::HolesWithin(std::string_view array, const Box& box,
+                                               Timeout timeout) const {
+  return handle_->driver->Run<std::vector<Box>>(timeout, [&](Session& session, Tries& tries) {
+    return session.HolesWithin(tries, handle_->state, std::string(array), box);
+  });
+}
 Status OpenStep::Release(Timeout timeout) const {
   return client::StartRelease(handle_, Mode::kBlocking, timeout).Wait().map([this] {
     handle_->settled = true;
@@ -254,6 +260,8 @@ Result<Client> Client::Connect(ClientOptions options) {
     return Client(std::move(driver));
   });
 }
+
+const std::string& Client::cluster_id() const { return driver_->cluster_id(); }
 
 Result<Writer> Client::OpenWriter(std::string_view stream, Rank participant,
                                   Timeout timeout) const {

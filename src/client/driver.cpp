@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdlib>
 
+#include "client/cluster_source.h"
 #include "io/threads.h"
 #include "transfer/parallel_path.h"
 
@@ -26,6 +27,21 @@ std::string HostName() {
   std::array<char, kMaxNameBytes + 1> name{};
   gethostname(name.data(), kMaxNameBytes);
   return name.data();
+}
+
+// Gives the cluster's id.
+Session::Steps<std::string> Connect(Session& session, Tries& tries) {
+  session.UseThreadForLongWork();
+  const Status connected = co_await session.Connect(tries);
+  co_return connected.map([&] { return session.cluster_id(); });
+}
+
+Error OutOfMemory() {
+  try {
+    return {Code::kSystem, "the client ran out of memory, and takes no more calls: connect again"};
+  } catch (const std::bad_alloc&) {
+    return {Code::kSystem, "out of memory"};  // Short enough not to allocate.
+  }
 }
 
 }  // namespace
@@ -54,17 +70,19 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
     *thread = std::move(*started);
   }
 
-  const Status status = driver->Run<void>(
-      timeout, [](Session& session, Tries& tries) { return session.Connect(tries); });
-  if (status) return driver;
-  return Fail(status.error().code, "cannot use the cluster of {}: {}", file,
-              status.error().message);
+  Result<std::string> id = driver->Run<std::string>(timeout, Connect);
+  if (!id)
+    return Fail(id.error().code, "cannot use the cluster of {}: {}", file, id.error().message);
+  driver->cluster_id_ = std::move(*id);
+  return driver;
 }
 
 Driver::Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options)
     : loop_(std::move(loop)),
       session_(std::make_unique<Session>(
-          *loop_, [file = std::move(options.cluster_file)] { return wire::ReadClusterFile(file); },
+          *loop_, InBackground([file = std::move(options.cluster_file)] {
+            return wire::ReadClusterFile(file);
+          }),
           HostName(),
           [](io::Loop& on, const wire::Credentials& credentials) {
             return transfer::CreateParallelPath(on, credentials,
@@ -81,17 +99,19 @@ Driver::~Driver() {
   }
   background_work_.notify_one();
   keeper_work_.notify_one();
-  loop_->Post([] {});
+  loop_->Wake();
   background_.Join();
   keeper_.Join();
   // The handles' last words: one turn to say them, and one to send them.
-  loop_->RunOnce({});
-  loop_->RunOnce({});
+  if (Turn({})) Turn({});
+  const io::Shortage::Scope scope(&shortage_);
+  session_.reset();
+  loop_.reset();
 }
 
 bool Driver::Done(const Slot& slot) {
   const Lock lock(mutex_);
-  return slot.done;
+  return slot.done || broken_;
 }
 
 bool Driver::Wait(const std::shared_ptr<Slot>& slot) {
@@ -102,32 +122,31 @@ bool Driver::Wait(const std::shared_ptr<Slot>& slot) {
 
 void Driver::Cancel(const std::shared_ptr<Slot>& slot) {
   if (Forked() || Done(*slot)) return;
-  loop_->Post([this, slot] { End(*slot); });
+  Post([this, slot] { End(*slot); });
   Await(*slot, false);
 }
 
-void Driver::Tell(std::function<void(Session&)> task) {
-  if (Forked()) return;
-  loop_->Post([this, task = std::move(task)] { task(*session_); });
+void Driver::NoteTold() {
   const Lock lock(mutex_);
   told_ = true;
   HandOver();
 }
 
 void Driver::Launch(Mode mode, io::Task task) {
-  if (mode == Mode::kBlocking) return loop_->Post(std::move(task));
+  if (mode == Mode::kBlocking) return Post(std::move(task));
   bool starved = false;
   {
     const Lock lock(mutex_);
     ++background_calls_;
     starved = starved_;
   }
-  loop_->Post(std::move(task));
+  Post(std::move(task));
   (starved ? keeper_work_ : background_work_).notify_one();
 }
 
 void Driver::End(Slot& slot) {
   if (std::exchange(slot.ended, true)) return;
+  slot.unlink();
   slot.operation.reset();
   const Lock lock(mutex_);
   slot.done = true;
@@ -135,14 +154,17 @@ void Driver::End(Slot& slot) {
   progress_.notify_all();
 }
 
-bool Driver::Await(const Slot& slot, bool interruptible) {
+bool Driver::Await(Slot& slot, bool interruptible) {
   const Duration limit = interruptible ? kInterruptPeriod : 1h;
   Instant poll_at = loop_->Now() + limit;
   Lock lock(mutex_);
   bool interrupted = false;
   ++blocked_callers_;
   while (!slot.done && !interrupted) {
-    if (driving_) {
+    if (broken_) {
+      slot.Spoil(OutOfMemory());
+      slot.done = true;
+    } else if (driving_) {
       progress_.wait_for(lock, limit);
     } else {
       Drive(lock, limit);
@@ -162,13 +184,26 @@ void Driver::Drive(Lock& lock, Duration limit) {
   driving_ = true;
   told_ = false;
   lock.unlock();
-  loop_->RunOnce(limit);
+  const bool sound = Turn(limit);
   const bool awaiting_pong = session_->AwaitingPong();
   lock.lock();
   driving_ = false;
+  broken_ = !sound;
   awaiting_pong_ = awaiting_pong;
   turned_at_ = loop_->Now();
   progress_.notify_all();
+}
+
+bool Driver::Turn(Duration limit) {
+  const io::Shortage::Scope scope(&shortage_);
+  if (!shortage_.struck()) io::Survive([&] { loop_->RunOnce(limit); });
+  if (!shortage_.struck()) return true;
+  while (!running_.empty()) {
+    Slot& slot = running_.front();
+    running_.pop_front();
+    std::exchange(slot.operation, nullptr);  // It may be the slot's last owner.
+  }
+  return false;
 }
 
 void Driver::HandOver() {
@@ -179,7 +214,7 @@ void Driver::HandOver() {
 void Driver::RunInBackground() {
   io::MakeThreadNicer(kBackgroundNiceness);
   Lock lock(mutex_);
-  while (!stopping_) {
+  while (!stopping_ && !broken_) {
     if (background_calls_ > 0 && !starved_ && !driving_ && blocked_callers_ == 0) {
       Drive(lock, kIdlePeriod);
       if (background_calls_ == 0 || starved_) HandOver();
@@ -191,7 +226,7 @@ void Driver::RunInBackground() {
 
 void Driver::KeepLeases() {
   Lock lock(mutex_);
-  while (!stopping_) {
+  while (!stopping_ && !broken_) {
     const bool work = background_calls_ > 0 ? starved_ : told_ || awaiting_pong_;
     if (work && !driving_ && blocked_callers_ == 0) {
       Drive(lock, kIdlePeriod);

@@ -9,8 +9,11 @@
 #include <memory>
 #include <mutex>
 
+#include <boost/intrusive/list.hpp>
+
 #include "client/session.h"
 #include "io/event_loop.h"
+#include "io/shortage.h"
 #include "io/threads.h"
 #include "sluice/client.h"
 
@@ -23,7 +26,11 @@ class Driver {
   static tl::unexpected<Error> Cancelled() { return Fail(Code::kCancelled, "cancelled"); }
 
   // What a caller and the loop share about one call.
-  struct Slot {
+  struct Slot : boost::intrusive::list_base_hook<
+                    boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    virtual ~Slot() = default;
+    virtual void Spoil(Error why) = 0;
+
     Mode mode = Mode::kBlocking;
     std::unique_ptr<Operation> operation;  // on the loop
     bool ended = false;                    // on the loop
@@ -31,6 +38,8 @@ class Driver {
   };
   template <class T>
   struct Outcome : Slot {
+    void Spoil(Error why) override { result = Fail(std::move(why)); }
+
     Result<T> result = Cancelled();  // Read it once the call is done.
   };
 
@@ -38,7 +47,8 @@ class Driver {
   Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options);
   ~Driver();
 
-  // `make(session, tries)` runs on the loop, and returns one of the session's calls.
+  // `make(session, tries)` runs on the loop, and returns one of the session's calls. If this
+  // throws, the call has not begun.
   template <class T, class Make>
   std::shared_ptr<Outcome<T>> Start(Mode mode, Timeout timeout, Make make) {
     auto slot = std::make_shared<Outcome<T>>();
@@ -50,7 +60,9 @@ class Driver {
             slot->result = std::move(result);
             End(*slot);
           });
-      if (!slot->ended) slot->operation = std::move(operation);
+      if (slot->ended) return;
+      slot->operation = std::move(operation);
+      running_.push_back(*slot);
     });
     return slot;
   }
@@ -62,22 +74,37 @@ class Driver {
     return std::move(slot->result);
   }
 
+  [[nodiscard]] const std::string& cluster_id() const { return cluster_id_; }
   [[nodiscard]] bool Done(const Slot& slot);
   // If the program interrupts the wait, it cancels the call and returns false.
   bool Wait(const std::shared_ptr<Slot>& slot);
   [[nodiscard]] bool Interrupted() const { return interrupted_ && interrupted_(); }
   void Cancel(const std::shared_ptr<Slot>& slot);
-  // Runs `task` on the loop soon, without waiting.
-  void Tell(std::function<void(Session&)> task);
+  // Runs `task(session)` on the loop soon, without waiting. Like Cancel, it never throws.
+  template <class Task>
+  void Tell(Task task) {
+    if (Forked()) return;
+    Post([this, task = std::move(task)] { task(*session_); });
+    NoteTold();
+  }
 
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  template <class Task>
+  void Post(Task task) {
+    const io::Shortage::Scope scope(&shortage_);
+    if (!shortage_.struck()) io::Survive([&] { loop_->Post(std::move(task)); });
+    if (shortage_.struck()) loop_->Wake();
+  }
+  void NoteTold();
   void Launch(Mode mode, io::Task task);
   void End(Slot& slot);
   // False if interrupted.
-  bool Await(const Slot& slot, bool interruptible);
+  bool Await(Slot& slot, bool interruptible);
   void Drive(Lock& lock, Duration limit);
+  // After a shortage, it instead cancels every call for good, and returns false.
+  bool Turn(Duration limit);
   // Wakes the thread that has work to do, if either has. The caller has the lock.
   void HandOver();
   // The background thread runs non-blocking calls, at a low priority. The keeper does the little
@@ -87,10 +114,14 @@ class Driver {
   // A forked child has none of the threads, and must leave the parent's connections alone.
   [[nodiscard]] bool Forked() const;
 
+  io::Shortage shortage_;
   std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<Session> session_;
+  boost::intrusive::list<Slot, boost::intrusive::constant_time_size<false>>
+      running_;  // on the loop
   std::function<bool()> interrupted_;
   int pid_;
+  std::string cluster_id_;
 
   std::mutex mutex_;
   std::condition_variable progress_;  // A call is done, or the loop is free.
@@ -100,6 +131,7 @@ class Driver {
   bool told_ = false;
   bool awaiting_pong_ = false;
   bool stopping_ = false;
+  bool broken_ = false;  // The loop runs no more, and touches no caller's memory.
   std::size_t background_calls_ = 0;
   std::size_t blocked_callers_ = 0;
   Instant turned_at_;

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "client/scouts.h"
+#include "io/shortage.h"
 #include "io/silence.h"
 #include "wire/cluster_file.h"
 #include "wire/control_messages.h"
@@ -38,7 +39,9 @@ class GatewayLink final : private io::Receiver {
     Ticket(GatewayLink& link, std::uint64_t id) : link_(link), id_(id) {}
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
-    ~Ticket() { link_.Withdraw(id_); }
+    ~Ticket() {
+      io::Survive([this] { link_.Withdraw(id_); });
+    }
 
    private:
     GatewayLink& link_;

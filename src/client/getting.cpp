@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/text.h"
 #include "client/lists/coverage.h"
 #include "client/lists/listed_get.h"
 #include "client/session.h"
@@ -78,23 +79,32 @@ Session::Steps<transfer::GetJob> Session::PrepareBoxes(Tries& tries, StepState& 
     co_return Fail(Code::kTooLarge, "the get must be planned in parts");
   }
   if (!std::exchange(step.read, true)) past_plans.NoteFirstGet(targets.layout, *plan);
-  Result<transfer::GetJob> job =
-      PrepareGet(*step.schema, targets, *plan, plan->as_before ? past->Reuse() : plan->matches);
+  const Matches matches = plan->as_before ? past->Reuse() : plan->matches;
+  auto preparing = sideline_.Run([&] { return PrepareGet(*step.schema, targets, *plan, matches); });
+  Result<transfer::GetJob> job = co_await preparing;
   if (job) past_plans.Keep(*step.schema, targets.layout, std::move(*plan), job->bytes());
   co_return job;
 }
 
 Session::Steps<void> Session::GetListed(Tries& tries, const StepPtr& step,
                                         std::shared_ptr<KnownCut> known, Targets pieces) {
-  const ListedGet get(std::move(known), pieces);
+  auto planning = sideline_.Run([&] { return Result<ListedGet>(tl::in_place, known, pieces); });
+  const Result<ListedGet> planned = co_await planning;
+  if (!planned) co_return Fail(planned.error());
+  const ListedGet& get = *planned;
   if (get.boxes().size() > gateway_.max_request_items()) {
     co_return co_await GetInParts(tries, step, pieces, gateway_.max_request_items());
   }
   auto fetched = Fetch(tries, step->reader->stream, step->index,
                        [&] { return PrepareListed(tries, *step, get); });
   const Status got = co_await fetched;
-  if (got) get.Finish();
-  co_return got;
+  if (!got) co_return got;
+  const auto finish = [&] {
+    get.Finish();
+    return Status();
+  };
+  auto finishing = sideline_.Run(finish, get.UnitsToFinish());
+  co_return co_await finishing;
 }
 
 Session::Steps<transfer::GetJob> Session::PrepareListed(Tries& tries, StepState& step,
@@ -115,7 +125,8 @@ Session::Steps<transfer::GetJob> Session::PrepareListed(Tries& tries, StepState&
     of_boxes = co_await located;
     if (!of_boxes) co_return Fail(of_boxes.error());
   }
-  co_return get.Prepare(std::move(*of_layouts), std::move(*of_boxes));
+  auto preparing = sideline_.Run([&] { return get.Prepare(*of_layouts, *of_boxes); });
+  co_return co_await preparing;
 }
 
 Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, LogIndex& index,
@@ -147,12 +158,18 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
   }
 }
 
-Session::Steps<Covering> Session::CoveringOf(Tries& tries, StepPtr step, std::string array) {
+Session::Steps<Covering> Session::CoveringOf(Tries& tries, StepPtr step, std::string array,
+                                             std::optional<Box> within) {
   tries.Concern(step->reader->stream, step->pin.step);
   const Result<std::uint32_t> index = step->schema->Find(array);
   if (!index) co_return Fail(index.error());
   const ArraySpec& spec = step->schema->declaration().arrays[*index];
-  if (geometry::Elements(spec.shape) == 0 || step->shared.contains(*index)) {
+  const Box region = within.value_or(geometry::Whole(spec.shape));
+  if (!geometry::Inside(region, spec.shape)) {
+    co_return Fail(Code::kInvalidArgument, "array {}: the box {} is outside its shape [{}]",
+                   Quoted(array), geometry::Describe(region), fmt::join(spec.shape, ", "));
+  }
+  if (geometry::Elements(region.count) == 0 || step->shared.contains(*index)) {
     const Status there = co_await CheckNotDiscarded(tries, *step);
     if (!there) co_return Fail(there.error());
     co_return Covering{*index, {geometry::Whole(spec.shape)}};
@@ -160,7 +177,7 @@ Session::Steps<Covering> Session::CoveringOf(Tries& tries, StepPtr step, std::st
   const Result<std::shared_ptr<KnownCut>> known = co_await CutOf(tries, *step);
   if (!known) co_return Fail(known.error());
   core::Layout wanted;
-  core::Append(wanted, *index, SizeOf(spec.dtype), geometry::Whole(spec.shape));
+  core::Append(wanted, *index, SizeOf(spec.dtype), region);
   auto located = Locate(tries, *step, wanted);
   Result<core::Plan> plan = co_await located;
   if (!plan) co_return Fail(plan.error());
@@ -172,13 +189,17 @@ Session::Steps<Covering> Session::CoveringOf(Tries& tries, StepPtr step, std::st
   co_return covering;
 }
 
-Session::Steps<std::vector<Box>> Session::Holes(Tries& tries, StepPtr step, std::string array) {
-  auto asked = CoveringOf(tries, std::move(step), std::move(array));
-  Result<Covering> covering = co_await asked;
+Session::Steps<std::vector<Box>> Session::HolesWithin(Tries& tries, StepPtr step, std::string array,
+                                                      std::optional<Box> within) {
+  auto asked = CoveringOf(tries, std::move(step), std::move(array), within);
+  const Result<Covering> covering = co_await asked;
   if (!covering) co_return Fail(covering.error());
   if (!covering->cut) co_return std::vector<Box>();
-  std::vector<Box> holes = HolesOf(*covering->cut, covering->array, std::move(covering->boxes));
-  if (covering->lost && !holes.empty()) co_return Fail(*covering->lost);
+  auto finding = sideline_.Run([&]() -> Result<std::vector<Box>> {
+    return HolesOf(*covering->cut, covering->array, covering->boxes, within);
+  });
+  Result<std::vector<Box>> holes = co_await finding;
+  if (covering->lost && holes && !holes->empty()) co_return Fail(*covering->lost);
   co_return holes;
 }
 

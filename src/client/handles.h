@@ -91,20 +91,18 @@ class Call {
   template <class Make>
   static Pending<T> Start(std::shared_ptr<const void> owner, const std::shared_ptr<Driver>& driver,
                           Mode mode, Timeout timeout, Make make, Hooks hooks) {
-    auto slot = driver->Start<Raw>(mode, timeout, std::move(make));
-    return Pending<T>(
-        std::make_unique<Call>(std::move(owner), driver, std::move(slot), std::move(hooks)));
+    // Nothing may throw once the call has begun, since it uses the caller's memory.
+    auto call = std::make_unique<Call>(std::move(owner), driver, std::move(hooks));
+    call->slot_ = driver->Start<Raw>(mode, timeout, std::move(make));
+    return Pending<T>(std::move(call));
   }
 
-  Call(std::shared_ptr<const void> owner, std::shared_ptr<Driver> driver,
-       std::shared_ptr<Driver::Outcome<Raw>> slot, Hooks hooks)
-      : owner_(std::move(owner)),
-        driver_(std::move(driver)),
-        slot_(std::move(slot)),
-        hooks_(std::move(hooks)) {}
+  Call(std::shared_ptr<const void> owner, std::shared_ptr<Driver> driver, Hooks hooks)
+      : owner_(std::move(owner)), driver_(std::move(driver)), hooks_(std::move(hooks)) {}
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
   ~Call() {
+    if (!slot_) return;
     driver_->Cancel(slot_);
     if (hooks_.undo && !published_) Retract();
   }
@@ -129,15 +127,17 @@ class Call {
       Retract();
       return Driver::Cancelled();
     }
-    if (!slot_->result && hooks_.on_error) hooks_.on_error(*driver_, slot_->result.error());
-    return slot_->result.map([this](const Raw& raw) {
+    Result<T> result = slot_->result.map([this](const Raw& raw) {
       return T(std::make_shared<typename Yield<T>::Handle>(driver_, raw));
     });
+    if (!result && hooks_.on_error) hooks_.on_error(*driver_, result.error());
+    return result;
   }
 
   void Retract() {
-    driver_->Tell(
-        [undo = hooks_.undo, unseen = slot_->result](Session& session) { undo(session, unseen); });
+    driver_->Tell([undo = std::exchange(hooks_.undo, nullptr), slot = slot_](Session& session) {
+      undo(session, slot->result);
+    });
   }
 
   std::shared_ptr<const void> owner_;

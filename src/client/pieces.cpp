@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/effort.h"
 #include "base/text.h"
 #include "client/lists/sorted_list.h"
 #include "geometry/box.h"
@@ -74,9 +75,9 @@ geometry::Strided Select(const Box& part, const Box& whole, std::span<const std:
   return pattern;
 }
 
-Status FillHoles(const Target& target, const ArraySpec& array, std::vector<Box> covered,
+Status FillHoles(const Target& target, const ArraySpec& array, const std::vector<Box>& covered,
                  const geometry::Scatterer& out) {
-  for (const Box& hole : geometry::Uncovered(target.box, std::move(covered))) {
+  for (const Box& hole : geometry::Uncovered(target.box, covered)) {
     if (array.fill.empty()) {
       return Fail(Code::kHole, "nobody put {} of array {}, and it has no fill value",
                   geometry::Describe(hole), Quoted(array.name));
@@ -113,6 +114,7 @@ Status PreparePatch(const Schema& schema, const core::Patch& wanted,
     const core::Patch& stored = match.stored;
     const std::optional<Box> shared = geometry::Intersect(wanted.box, stored.box);
     if (!shared) continue;
+    Exert(std::min(wanted.arrays, stored.arrays) * std::uint64_t{4});
     const geometry::Strided first_source = Select(*shared, stored.box, {}, wanted.element_bytes);
     const std::uint32_t end =
         std::min(wanted.first_array + wanted.arrays, stored.first_array + stored.arrays);
@@ -133,8 +135,7 @@ Status PreparePatch(const Schema& schema, const core::Patch& wanted,
     std::vector<Box> covered;
     for (const Box* cover : covers[index]) covered.push_back(*cover);
     const ArraySpec& array = schema.declaration().arrays[wanted.first_array + index];
-    if (Status filled = FillHoles(*targets[index], array, std::move(covered), holes); !filled)
-      return filled;
+    if (Status filled = FillHoles(*targets[index], array, covered, holes); !filled) return filled;
   }
   return {};
 }
@@ -213,6 +214,8 @@ void Fill(std::byte* base, const geometry::Strided& pattern, ByteView element,
     std::copy_n(chunk.begin(), size, &chunk[size]);
   }
   for (std::uint64_t done = 0; done < bytes; done += chunk.size()) {
+    Exert(DivideUp(std::min(chunk.size(), bytes - done),
+                   std::min<std::uint64_t>(pattern.run_bytes, 32)));
     out.Scatter(ByteView(chunk).first(std::min(chunk.size(), bytes - done)), base, pattern, done);
   }
 }

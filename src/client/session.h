@@ -13,6 +13,7 @@
 #include "client/gateway_link.h"
 #include "client/lists/covering.h"
 #include "client/lists/known_cuts.h"
+#include "client/sideline.h"
 #include "client/states.h"
 #include "client/tries.h"
 #include "io/coroutine.h"
@@ -52,6 +53,9 @@ class Session {
 
   // Must succeed before any other call.
   Steps<void> Connect(Tries& tries);
+  [[nodiscard]] const std::string& cluster_id() const { return gateway_.credentials().cluster_id; }
+  // For a loop in real time.
+  void UseThreadForLongWork() { sideline_.UseThread(); }
 
   // writing.cpp
   Steps<void> Put(Tries& tries, WriterPtr writer, PutCall call);
@@ -93,8 +97,14 @@ class Session {
 
   // getting.cpp
   Steps<void> Get(Tries& tries, StepPtr step, std::vector<Target> pieces);
-  Steps<Covering> CoveringOf(Tries& tries, StepPtr step, std::string array);
-  Steps<std::vector<Box>> Holes(Tries& tries, StepPtr step, std::string array);
+  // With `within`, it has only the boxes that meet that.
+  Steps<Covering> CoveringOf(Tries& tries, StepPtr step, std::string array,
+                             std::optional<Box> within = std::nullopt);
+  Steps<std::vector<Box>> Holes(Tries& tries, StepPtr step, std::string array) {
+    return HolesWithin(tries, std::move(step), std::move(array), std::nullopt);
+  }
+  Steps<std::vector<Box>> HolesWithin(Tries& tries, StepPtr step, std::string array,
+                                      std::optional<Box> within);
 
   // session.cpp. `action` is a Declare, CloseStream, Abort, Retire or Rewind; its token or
   // `as_of` is filled in here.
@@ -227,8 +237,11 @@ class Session {
                          const core::Commit& commit, const PutContents& contents,
                          const core::Outcome& asked);
   Steps<core::Plan> Inspect(Tries& tries, wire::Inspect inspect, Generation generation);
-  // Adds the step's tables to `known`, apart from those that are lost.
-  Steps<void> ReadTables(Tries& tries, const Lookup& lookup, KnownCut& known);
+  // Leaves out those that are lost.
+  Steps<std::vector<Table>> ReadTables(Tries& tries, const Lookup& lookup,
+                                       std::optional<Error>& lost);
+  // Makes an empty cut that of these tables, and frees them as it goes.
+  Steps<void> JoinTables(std::span<Table> tables, Cut& cut);
   Steps<void> FetchTables(Tries& tries, const Lookup& lookup, std::span<Table> tables,
                           std::optional<Error>& lost);
   static Steps<transfer::GetJob> PrepareTables(const Lookup& lookup, std::span<Table> tables);
@@ -252,6 +265,7 @@ class Session {
   std::unique_ptr<transfer::Transfer> second_opinion_;
   std::uint64_t max_parcel_bytes_ = 0;
   KnownCuts known_cuts_;
+  Sideline sideline_{loop_};
   Instant decided_at_;  // When Decide last had an answer.
   // The news that readers which have gone had given their callers. By stream and consumer.
   std::map<std::pair<std::string, core::Consumer>, Heard> unconfirmed_;
@@ -269,7 +283,7 @@ class Session::Withdrawal {
   Withdrawal(const Withdrawal&) = delete;
   Withdrawal& operator=(const Withdrawal&) = delete;
   ~Withdrawal() {
-    if (command) session_.SayGoodbye(std::move(*command));
+    if (command) io::Survive([this] { session_.SayGoodbye(std::move(*command)); });
   }
 
   std::optional<core::StreamCommand> command;

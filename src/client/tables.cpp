@@ -30,9 +30,11 @@ Session::Steps<std::shared_ptr<KnownCut>> Session::CutOf(Tries& tries, StepState
   const Lookup lookup{step.reader->stream, step.index,
                       std::bind_front(locate, std::ref(*this), std::ref(tries), std::ref(step))};
   auto known = std::make_shared<KnownCut>(step.schema);
-  const Status read = co_await ReadTables(tries, lookup, *known);
-  if (!read) co_return Fail(read.error());
-  known->cut.FindFamilies();
+  Result<std::vector<Table>> tables = co_await ReadTables(tries, lookup, known->lost);
+  if (!tables) co_return Fail(tables.error());
+  auto joining = JoinTables(*tables, known->cut);
+  const Status joined = co_await joining;
+  if (!joined) co_return Fail(joined.error());
   const Result<std::vector<core::Patch>> boxes = co_await BoxesAmongLists(lookup, known->cut);
   if (!boxes) co_return Fail(boxes.error());
   std::vector<bool>& with_boxes = known->with_boxes;
@@ -56,18 +58,22 @@ Session::Steps<void> Session::CheckLists(Tries& tries, const WriterState& writer
       }};
   KnownCut known(call.schema);
   Cut& cut = known.cut;
-  Status sound = co_await ReadTables(tries, lookup, known);
+  Result<std::vector<Table>> tables = co_await ReadTables(tries, lookup, known.lost);
+  if (!tables) co_return Fail(tables.error());
   // An earlier try of this put may have been committed.
-  if (sound && contents.head && commit.layout &&
-      std::ranges::count(cut.puts(), commit.layout->digest, &Cut::Put::layout) == 0) {
-    sound = cut.Add(commit.layout->digest, contents.layout.back(), contents.Table());
+  if (contents.head && commit.layout &&
+      std::ranges::count(*tables, commit.layout->digest, &Table::layout) == 0) {
+    tables->push_back({commit.layout->digest, contents.layout.back(), contents.Table()});
   }
-  if (!sound) co_return sound;
-  cut.FindFamilies();
+  auto joining = JoinTables(*tables, cut);
+  const Status joined = co_await joining;
+  if (!joined) co_return joined;
   Result<std::vector<core::Patch>> boxes = co_await BoxesAmongLists(lookup, cut);
   if (!boxes) co_return Fail(boxes.error());
   boxes->insert(boxes->end(), contents.layout.begin(), contents.layout.end());
-  co_return CheckDisjoint(cut, *boxes).map([&] {
+  auto checking = sideline_.Run([&] { return CheckDisjoint(cut, *boxes); });
+  const Status apart = co_await checking;
+  co_return apart.map([&] {
     call.checked_cut = asked.to_check;
     call.lists_lost = known.lost.has_value();
   });
@@ -92,7 +98,8 @@ Session::Steps<core::Plan> Session::Inspect(Tries& tries, wire::Inspect inspect,
   co_return pages.Take();
 }
 
-Session::Steps<void> Session::ReadTables(Tries& tries, const Lookup& lookup, KnownCut& known) {
+Session::Steps<std::vector<Session::Table>> Session::ReadTables(Tries& tries, const Lookup& lookup,
+                                                                std::optional<Error>& lost) {
   auto located = lookup.locate(core::AllListings(), {});
   Result<core::Plan> plan = co_await located;
   if (!plan) co_return Fail(plan.error());
@@ -106,13 +113,25 @@ Session::Steps<void> Session::ReadTables(Tries& tries, const Lookup& lookup, Kno
     }
     tables.push_back({plan->layouts[put], stored, Bytes(listing->table_bytes)});
   }
-  if (tables.empty()) co_return Status();
-  Status read = co_await FetchTables(tries, lookup, tables, known.lost);
-  for (Table& table : tables) {
-    if (!read || table.bytes.empty()) continue;
-    read = known.cut.Add(table.layout, table.listing, std::exchange(table.bytes, {}));
-  }
-  co_return read;
+  if (tables.empty()) co_return tables;
+  const Status read = co_await FetchTables(tries, lookup, tables, lost);
+  if (!read) co_return Fail(read.error());
+  std::erase_if(tables, [](const Table& table) { return table.bytes.empty(); });
+  co_return tables;
+}
+
+Session::Steps<void> Session::JoinTables(std::span<Table> tables, Cut& cut) {
+  std::uint64_t bytes = 0;
+  for (const Table& table : tables) bytes += table.bytes.size();
+  const auto join = [tables, &cut]() -> Status {
+    for (Table& table : tables) {
+      Status added = cut.Add(table.layout, table.listing, std::exchange(table.bytes, {}));
+      if (!added) return added;
+    }
+    cut.FindFamilies();
+    return {};
+  };
+  return sideline_.Run(join, bytes);
 }
 
 Session::Steps<void> Session::FetchTables(Tries& tries, const Lookup& lookup,

@@ -27,7 +27,7 @@ Turn::~Turn() {
   const bool was_first = place_ == writer_.queue.begin();
   writer_.queue.erase(place_);
   if (was_first && !writer_.queue.empty()) {
-    loop_.Post([wake = writer_.queue.front().wake] { wake(true); });
+    io::Survive([this] { loop_.Post([wake = writer_.queue.front().wake] { wake(true); }); });
   }
 }
 

@@ -55,8 +55,7 @@ std::optional<wire::Outline> OutlineOf(const PutCall& call) {
 }
 
 // The ledger cannot see a put's lists overlap each other, and would take the put.
-Status CheckOwnLists(const WriterState& writer, const PutCall& call, const PutContents& contents) {
-  if (!contents.may_overlap || Knows(writer, contents.packed.digest)) return {};
+Status CheckOwnLists(const PutCall& call, const PutContents& contents) {
   Cut own(call.schema);
   return own.Add({}, contents.layout.back(), contents.Table()).and_then([&] {
     own.FindFamilies();
@@ -65,17 +64,21 @@ Status CheckOwnLists(const WriterState& writer, const PutCall& call, const PutCo
 }
 
 // Sets the call's contents, if it has none and its schema is known.
-Status CheckContents(const WriterState& writer, PutCall& call) {
-  if (call.contents || !call.schema) return {};
-  if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) return taken;
+Session::Steps<void> CheckContents(Sideline& sideline, const WriterState& writer, PutCall& call) {
+  if (call.contents || !call.schema) co_return Status();
+  if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) co_return taken;
   call.contents = writer.past_put.Find(*call.schema, call.pieces);
-  if (call.contents) return {};
+  if (call.contents) co_return Status();
   Result<PutContents> contents = ContentsOf(*call.schema, writer.participant, call.pieces);
-  if (!contents) return Fail(contents.error());
+  if (!contents) co_return Fail(contents.error());
   contents->packed = core::Pack(contents->layout);
-  return CheckOwnLists(writer, call, *contents).map([&] {
-    call.contents = std::make_shared<const PutContents>(*std::move(contents));
-  });
+  if (contents->may_overlap && !Knows(writer, contents->packed.digest)) {
+    auto checking = sideline.Run([&] { return CheckOwnLists(call, *contents); });
+    const Status apart = co_await checking;
+    if (!apart) co_return apart;
+  }
+  call.contents = std::make_shared<const PutContents>(*std::move(contents));
+  co_return Status();
 }
 
 // In place of StoreFor, for a put that can only be a repeat.
@@ -140,7 +143,8 @@ Session::Steps<Declaration> Session::AwaitRoom(Tries& tries, WriterPtr writer, S
 
 Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& call) {
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
-  if (Status checked = CheckContents(writer, call); !checked) co_return checked;
+  Status checked = co_await CheckContents(sideline_, writer, call);
+  if (!checked) co_return checked;
   const PastPut::Contents& sources = call.contents;
   std::optional<wire::Parcel> parcel;
   if (sources) parcel = ParcelOf(writer, *sources, call.seal, max_parcel_bytes_);
@@ -169,7 +173,8 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
     co_await claimed;
   }
   if (grant->committed) co_return Status();
-  if (Status checked = CheckContents(writer, call); !checked) co_return checked;
+  checked = co_await CheckContents(sideline_, writer, call);
+  if (!checked) co_return checked;
   // The grant has only now brought the step's arrays. A second copy of a small put does no harm.
   if (grant->may_be_repeat && !grant->repeat_only &&
       core::BytesOf(sources->layout) > max_parcel_bytes_) {
@@ -181,7 +186,7 @@ Session::Steps<void> Session::Store(Tries& tries, WriterState& writer, PutCall& 
   commit.declared = call.schema->digest().low;
   commit.shared = call.shared;
   const auto disown = [this, generation = grant->generation](PutId put) {
-    gateway_.Tell(wire::Disown{generation, put});
+    io::Survive([&] { gateway_.Tell(wire::Disown{generation, put}); });  // Destructors call it.
   };
   if (!sources->layout.empty()) {
     commit.layout = {sources->packed.digest};

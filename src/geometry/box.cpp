@@ -5,30 +5,75 @@
 #include <numeric>
 
 #include "base/basics.h"
+#include "base/effort.h"
 
 namespace sluice::geometry {
 namespace {
 
-// Cuts `region` in two along a face of `cover`, which lies inside it and is smaller.
-std::pair<Box, Box> SplitAtFace(const Box& region, const Box& cover) {
+// A part of the region that is being searched for holes.
+struct Part {
+  Box box;
+  std::vector<const Box*> covers;  // Those that meet it.
+};
+
+struct Plane {
   std::size_t axis = 0;
-  while (cover.count[axis] == region.count[axis]) ++axis;
-  const std::uint64_t cut = cover.start[axis] > region.start[axis]
-                                ? cover.start[axis]
-                                : cover.start[axis] + cover.count[axis];
-  std::pair halves{region, region};
-  halves.first.count[axis] = cut - region.start[axis];
-  halves.second.start[axis] = cut;
-  halves.second.count[axis] -= halves.first.count[axis];
-  return halves;
+  std::uint64_t at = 0;
+};
+
+std::uint64_t EndOf(const Box& box, std::size_t axis) { return box.start[axis] + box.count[axis]; }
+
+bool IsCovered(const Part& part) {
+  std::uint64_t covered = 0;
+  for (const Box* cover : part.covers) {
+    std::uint64_t elements = 1;
+    for (std::size_t axis = 0; axis < part.box.count.size(); ++axis) {
+      elements *= std::min(EndOf(*cover, axis), EndOf(part.box, axis)) -
+                  std::max(cover->start[axis], part.box.start[axis]);
+    }
+    covered += elements;
+  }
+  return covered >= Elements(part.box.count);
 }
 
-std::vector<Box> Clip(const std::vector<Box>& boxes, const Box& region) {
-  std::vector<Box> clipped;
-  for (const Box& box : boxes) {
-    if (auto shared = Intersect(box, region)) clipped.push_back(std::move(*shared));
+// The median of the covers' faces along one axis, so that parts shrink by halves whatever the
+// covers' order. It is the first axis on which that cuts few covers, or else the fewest.
+Plane PlaneThrough(const Part& part) {
+  Plane best;
+  std::size_t fewest = SIZE_MAX;
+  std::vector<std::uint64_t> faces;
+  for (std::size_t axis = 0; axis < part.box.count.size() && fewest > part.covers.size() / 8;
+       ++axis) {
+    faces.clear();
+    for (const Box* cover : part.covers) {
+      if (cover->start[axis] > part.box.start[axis]) faces.push_back(cover->start[axis]);
+      if (EndOf(*cover, axis) < EndOf(part.box, axis)) faces.push_back(EndOf(*cover, axis));
+    }
+    if (faces.empty()) continue;
+    const auto median = faces.begin() + (std::ssize(faces) - 1) / 2;
+    std::ranges::nth_element(faces, median);
+    const std::size_t cut = std::ranges::count_if(part.covers, [&](const Box* cover) {
+      return cover->start[axis] < *median && *median < EndOf(*cover, axis);
+    });
+    if (cut >= fewest) continue;
+    fewest = cut;
+    best = {axis, *median};
   }
-  return clipped;
+  return best;
+}
+
+std::pair<Part, Part> Halve(const Part& part) {
+  const auto [axis, at] = PlaneThrough(part);
+  Part low{part.box, {}};
+  Part high{part.box, {}};
+  low.box.count[axis] = at - part.box.start[axis];
+  high.box.start[axis] = at;
+  high.box.count[axis] -= low.box.count[axis];
+  for (const Box* cover : part.covers) {
+    if (cover->start[axis] < at) low.covers.push_back(cover);
+    if (EndOf(*cover, axis) > at) high.covers.push_back(cover);
+  }
+  return {std::move(low), std::move(high)};
 }
 
 }  // namespace
@@ -64,24 +109,25 @@ std::optional<Box> Intersect(const Box& a, const Box& b) {
   return shared;
 }
 
-std::vector<Box> Uncovered(const Box& region, std::vector<Box> covers) {
+std::vector<Box> Uncovered(const Box& region, const std::vector<Box>& covers) {
+  Exert(covers.size() * 4);
+  std::vector<Part> pending{{region, {}}};
+  for (const Box& cover : covers) {
+    if (Intersect(cover, region)) pending.back().covers.push_back(&cover);
+  }
   std::vector<Box> holes;
-  std::vector<std::pair<Box, std::vector<Box>>> pending;
-  covers = Clip(covers, region);
-  pending.emplace_back(region, std::move(covers));
   while (!pending.empty()) {
-    auto [part, inside] = std::move(pending.back());
+    Part part = std::move(pending.back());
     pending.pop_back();
-    std::uint64_t covered = 0;
-    for (const Box& cover : inside) covered += Elements(cover.count);
-    if (covered >= Elements(part.count)) continue;
-    if (inside.empty()) {
-      holes.push_back(std::move(part));
+    Exert(16 + part.covers.size() * 4);
+    if (IsCovered(part)) continue;
+    if (part.covers.empty()) {
+      holes.push_back(std::move(part.box));
       continue;
     }
-    const auto [low, high] = SplitAtFace(part, inside[inside.size() / 2]);
-    pending.emplace_back(high, Clip(inside, high));
-    pending.emplace_back(low, Clip(inside, low));
+    auto [low, high] = Halve(part);
+    pending.push_back(std::move(high));
+    pending.push_back(std::move(low));
   }
   return holes;
 }

@@ -18,7 +18,7 @@ namespace sluice::geometry {
 // Nothing if they share no element.
 [[nodiscard]] std::optional<Box> Intersect(const Box& a, const Box& b);
 // Disjoint boxes that make up what the disjoint `covers` leave of `region`.
-[[nodiscard]] std::vector<Box> Uncovered(const Box& region, std::vector<Box> covers);
+[[nodiscard]] std::vector<Box> Uncovered(const Box& region, const std::vector<Box>& covers);
 // "[0:4, 8:12]"
 [[nodiscard]] std::string Describe(const Box& box);
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/codec.h"
+#include "base/effort.h"
 
 namespace sluice::geometry {
 namespace {
@@ -22,6 +23,7 @@ SharedIndices MeetRange(const Choice& any, const Choice& range) {
 
 // Searches the longer in steps that double, so a short list costs little against a long one.
 SharedIndices MeetLists(const Choice& shorter, const Choice& longer) {
+  Exert(shorter.count * 2);
   std::vector<std::int64_t> in_shorter;
   std::vector<std::int64_t> in_longer;
   const std::span<const std::int64_t> values = longer.picks.values();
@@ -88,6 +90,7 @@ Bytes Picks::Packed() const {
 
 std::optional<Picks> Picks::Unpack(ByteView packed) {
   if (packed.empty()) return Picks();
+  Exert(packed.size() / 2);
   codec::Reader reader(packed);
   std::vector<std::int64_t> values(reader.Length());
   std::uint64_t next = 0;
@@ -131,6 +134,7 @@ Choice Compose(const Choice& outer, const Choice& inner) {
   if (inner.count == 0) return {};
   if (inner.picks.empty()) return outer.Slice(inner.first, inner.count);
   if (outer.picks.empty()) return {outer.first + inner.first, inner.count, inner.picks};
+  Exert(inner.count / 2);
   std::vector<std::int64_t> values(inner.count);
   for (std::uint64_t at = 0; at < inner.count; ++at) values[at] = outer[inner[at]];
   return Choice::Of(Picks(std::move(values)));

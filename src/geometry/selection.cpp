@@ -3,6 +3,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/effort.h"
 #include "geometry/box.h"
 
 namespace sluice::geometry {
@@ -49,6 +50,7 @@ Axis Fuse(Axes axes) {
     const std::vector<std::int64_t> outer_indices = std::exchange(indices, {});
     const std::vector<std::int64_t> outer_places = std::exchange(places, {});
     for (std::size_t outer = 0; outer < outer_indices.size(); ++outer) {
+      Exert(axis.indices.count);
       for (std::uint64_t at = 0; at < axis.indices.count; ++at) {
         indices.push_back(outer_indices[outer] * ExtentOf(axis) + axis.indices[at]);
         places.push_back(outer_places[outer] + axis.places[at] * (axis.stride / fused.stride));
@@ -87,6 +89,7 @@ std::optional<Shared> Probe(const Axis& list, Axes axes) {
   std::int64_t first_index = 0;
   const std::uint64_t end = list.indices.CountBelow(highest + 1);
   for (std::uint64_t at = list.indices.CountBelow(lowest); at < end; ++at) {
+    Exert(axes.size());
     const std::optional<std::int64_t> place = PlaceOf(list.indices[at], axes, stride);
     if (!place) continue;
     if (in_list.empty()) first_index = list.indices[at];
@@ -166,6 +169,7 @@ Box Selection::Bounds(std::span<const std::uint64_t> shape) const {
 }
 
 std::optional<Overlap> Meet(const Selection& first, const Selection& second) {
+  Exert(4 * first.axes.size());
   Overlap overlap;
   for (std::size_t i = 0, j = 0; i < first.axes.size();) {
     const std::size_t i_from = i;

@@ -6,13 +6,13 @@
 #pragma once
 
 #include <coroutine>
-#include <exception>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <utility>
 
 #include "io/loop.h"
+#include "io/shortage.h"
 
 namespace sluice::io {
 
@@ -52,10 +52,13 @@ class [[nodiscard]] Coroutine {
   struct promise_type {
     struct Finish : std::suspend_always {
       void await_suspend(std::coroutine_handle<promise_type> self) const noexcept {
+        if (!self.promise().value) return;
         // The callback may destroy the coroutine, so nothing may be left in its frame.
         const std::function<void(T)> callback = std::move(self.promise().done);
-        T result = std::move(*self.promise().value);
-        callback(std::move(result));
+        Survive([&] {
+          T result = std::move(*self.promise().value);
+          callback(std::move(result));
+        });
       }
     };
 
@@ -63,7 +66,10 @@ class [[nodiscard]] Coroutine {
     std::suspend_always initial_suspend() { return {}; }
     Finish final_suspend() noexcept { return {}; }
     void return_value(T result) { value.emplace(std::move(result)); }
-    void unhandled_exception() { std::terminate(); }
+    // Where a shortage is survived, the coroutine never ends. Anything else ends the process.
+    void unhandled_exception() noexcept {
+      Survive([] { throw; });
+    }
 
     std::optional<T> value;
     std::function<void(T)> done;

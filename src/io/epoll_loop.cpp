@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "io/host_neighbours.h"
+#include "io/shortage.h"
 #include "io/tcp_channel.h"
 
 namespace sluice::io {
@@ -28,8 +29,10 @@ void Mailbox::Post(Task task) {
   // Rung under the lock, since the task may be what lets another thread destroy the loop.
   const std::scoped_lock lock(mutex_);
   tasks_.push_back(std::move(task));
-  if (std::exchange(asleep_, false)) eventfd_write(bell_.get(), 1);
+  if (std::exchange(asleep_, false)) Ring();
 }
+
+void Mailbox::Ring() { eventfd_write(bell_.get(), 1); }
 
 bool Mailbox::AllowSleep() {
   const std::scoped_lock lock(mutex_);
@@ -174,7 +177,7 @@ int EpollLoop::Collect(std::span<epoll_event> events, Duration limit) {
 void EpollLoop::ServeSockets() {
   decltype(to_serve_) due;
   due.swap(to_serve_);
-  while (!due.empty()) {
+  while (!due.empty() && !Shortage::HasStruckThisThread()) {
     Watcher& watcher = due.front();
     due.pop_front();
     watcher.Serve(std::exchange(watcher.events_, 0));
@@ -184,20 +187,22 @@ void EpollLoop::ServeSockets() {
 void EpollLoop::RunTimers() {
   if (timers_.empty()) return;
   const Instant now = Now();
-  while (!timers_.empty() && timers_.begin()->first < now) {
+  while (!timers_.empty() && timers_.begin()->first < now && !Shortage::HasStruckThisThread()) {
     timers_.extract(timers_.begin()).mapped()();
   }
 }
 
 void EpollLoop::RunTasks() {
   mailbox_->TakeInto(running_);
-  for (Task& task : running_) std::exchange(task, nullptr)();
+  for (Task& task : running_) {
+    if (!Shortage::HasStruckThisThread()) std::exchange(task, nullptr)();
+  }
   running_.clear();
 }
 
 void EpollLoop::SendNow() {
   std::vector<std::shared_ptr<Errand>> errands;
-  while (!to_flush_.empty()) {
+  while (!to_flush_.empty() && !Shortage::HasStruckThisThread()) {
     Watcher& watcher = to_flush_.front();
     to_flush_.pop_front();
     std::shared_ptr<Errand> errand = senders_.empty() ? nullptr : watcher.Delegate();

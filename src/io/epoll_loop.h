@@ -48,6 +48,7 @@ class Mailbox {
   explicit Mailbox(Descriptor bell) : bell_(std::move(bell)) {}
 
   void Post(Task task);
+  void Ring();
   // False if tasks are waiting. Otherwise the next Post rings the bell, until NoteAwake.
   [[nodiscard]] bool AllowSleep();
   void NoteAwake();
@@ -75,6 +76,7 @@ class EpollLoop final : public EventLoop {
   void Run() override;
   void Stop() override;
   void RunOnce(Duration limit) override;
+  void Wake() override { mailbox_->Ring(); }
   void LendFrom(const MappedFile& file) override { lender_ = &file; }
   void StayAwakeWhenBusy(std::vector<EventLoop*> data_loops) override;
   void LeaveRepliesTo(std::vector<Loop*> senders) override { senders_ = std::move(senders); }

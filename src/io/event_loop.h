@@ -21,6 +21,8 @@ class EventLoop : public Loop {
   virtual void Stop() = 0;  // from any thread
   // Waits up to `limit` for something to do, then does all that is due.
   virtual void RunOnce(Duration limit) = 0;
+  // Ends the present wait, or else the next. From any thread, and it needs no memory.
+  virtual void Wake() = 0;
 
   // Channels lend the socket the pages of a long span of `file`, instead of copying them. Such
   // bytes can still change after their frame's owner is let go, so the receiver must check them

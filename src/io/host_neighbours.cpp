@@ -1,6 +1,7 @@
 #include "io/host_neighbours.h"
 
 #include <fcntl.h>
+#include <glob.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -32,13 +33,14 @@ Descriptor Open(const std::filesystem::path& path, int flags) {
   return Descriptor(open(path.c_str(), flags | O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
 }
 
+// A directory_iterator would end the process if memory ran out.
 void RemoveLeftovers() {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(kFolder, error), end; entry != end;
-       entry.increment(error)) {
-    if (!entry->path().filename().native().starts_with(Prefix())) continue;
-    RemoveIfUnused(Open(entry->path(), 0), entry->path());
-  }
+  glob_t found{};
+  const std::unique_ptr<glob_t, decltype(&globfree)> owner(&found, &globfree);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): only its expansion of a tilde is.
+  glob(fmt::format("{}/{}*", kFolder, Prefix()).c_str(), GLOB_NOSORT, nullptr, &found);
+  for (const char* path : std::span(found.gl_pathv, found.gl_pathc))
+    RemoveIfUnused(Open(path, 0), path);
 }
 
 // Empty if this process cannot share it. It never waits for a lock, whose holder may be stopped.

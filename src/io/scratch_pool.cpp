@@ -1,12 +1,13 @@
 #include "io/scratch_pool.h"
 
 #include <algorithm>
-#include <deque>
+#include <list>
 #include <mutex>
 #include <vector>
 
 #include "base/extent_allocator.h"
 #include "io/aligned_buffer.h"
+#include "io/shortage.h"
 
 namespace sluice::io {
 
@@ -37,7 +38,7 @@ class ScratchPool::Shared : public std::enable_shared_from_this<Shared> {
   }
 
   void DismissWaiters() {
-    std::deque<Waiter> dismissed;
+    std::list<Waiter> dismissed;
     const std::scoped_lock lock(mutex_);
     dismissed.swap(waiters_);
   }
@@ -58,7 +59,9 @@ class ScratchPool::Shared : public std::enable_shared_from_this<Shared> {
           extent_(extent) {}
     Loan(const Loan&) = delete;
     Loan& operator=(const Loan&) = delete;
-    ~Loan() { pool_->Return(extent_); }
+    ~Loan() {
+      Survive([this] { pool_->Return(extent_); });
+    }
 
     const ByteSpan bytes;
 
@@ -98,7 +101,7 @@ class ScratchPool::Shared : public std::enable_shared_from_this<Shared> {
   const AlignedBuffer memory_;
   mutable std::mutex mutex_;
   ExtentAllocator allocator_;
-  std::deque<Waiter> waiters_;
+  std::list<Waiter> waiters_;  // Unlike a deque, an empty one takes no memory.
 };
 
 ScratchPool::ScratchPool(std::uint64_t bytes) : shared_(std::make_shared<Shared>(bytes)) {}

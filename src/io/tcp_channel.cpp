@@ -34,8 +34,8 @@ std::optional<std::chrono::system_clock::time_point> StampOf(const msghdr& messa
 
 TcpChannel::TcpChannel(EpollLoop& loop, const Address& address) : loop_(loop), peer_(address) {
   ResolveInBackground(address, [mailbox = loop.mailbox(), alive = Alive(self_)](Endpoints found) {
-    mailbox->Post([alive, found = std::move(found)] {
-      if (const auto self = alive.lock()) (*self)->OnResolved(found);
+    mailbox->Post([alive, found = std::move(found)]() mutable {
+      if (const auto self = alive.lock()) (*self)->OnResolved(std::move(found));
     });
   });
 }

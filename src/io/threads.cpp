@@ -9,6 +9,8 @@
 #include <memory>
 #include <system_error>
 
+#include "io/shortage.h"
+
 namespace sluice::io {
 
 namespace {
@@ -72,7 +74,12 @@ Result<Thread> Thread::Start(std::function<void()> body) {
 }
 
 Status Thread::StartDetached(std::function<void()> body) {
-  return Create(std::move(body), PTHREAD_CREATE_DETACHED).map([](pthread_t /*id*/) {});
+  auto forlorn = [body = std::move(body)] {
+    Shortage own;
+    const Shortage::Scope scope(&own);
+    Survive(body);
+  };
+  return Create(std::move(forlorn), PTHREAD_CREATE_DETACHED).map([](pthread_t /*id*/) {});
 }
 
 void Thread::Join() {

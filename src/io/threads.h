@@ -26,6 +26,7 @@ class Thread {
   // It has every signal blocked, so the program's signals stay with its own threads.
   [[nodiscard]] static Result<Thread> Start(std::function<void()> body);
   // Nobody waits for this one. It starts detached, since glibc's pthread_detach races with its end.
+  // If it runs out of memory, it ends as if it had hung.
   [[nodiscard]] static Status StartDetached(std::function<void()> body);
 
   void Join();  // Does nothing if there is no thread.

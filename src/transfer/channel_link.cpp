@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "io/shortage.h"
 
 namespace sluice::transfer {
 namespace {
@@ -35,7 +36,8 @@ void ChannelLink::Tell(Request request) {
 void ChannelLink::Disconnect() {
   DropConnection();
   // Later, because the calls of a cancelled transfer go one after another.
-  if (!waiting_.empty()) loop_.Post(lifetime_.Guard([this] { SendWaiting(); }));
+  if (waiting_.empty()) return;
+  io::Survive([&] { loop_.Post(lifetime_.Guard([this] { SendWaiting(); })); });
 }
 
 void ChannelLink::MoveTo(Address address) {

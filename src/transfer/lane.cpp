@@ -1,7 +1,6 @@
 #include "transfer/lane.h"
 
-#include <future>
-
+#include "io/shortage.h"
 #include "io/threads.h"
 
 namespace sluice::transfer {
@@ -22,19 +21,24 @@ class Lane::Crossing final : public Transfer {
             [report, result = std::move(result)]() mutable { report(std::move(result)); });
       });
     });
+    ++lane.crossings_;
   }
   Crossing(const Crossing&) = delete;
   Crossing& operator=(const Crossing&) = delete;
 
   ~Crossing() override {
+    --lane_.crossings_;
     if (!done_) return;
-    const auto stopped = std::make_shared<std::promise<void>>();
-    const std::future<void> seen = stopped->get_future();
-    lane_.loop_->Post([this, stopped] {
-      running_.reset();
-      stopped->set_value();
+    bool stopped = false;
+    io::Survive([&] {
+      lane_.loop_->Post([this, &stopped] {
+        running_.reset();
+        lane_.Announce(stopped);
+      });
     });
-    seen.wait();
+    if (io::Shortage::HasStruckThisThread()) lane_.loop_->Wake();
+    std::unique_lock lock(lane_.mutex_);
+    lane_.announced_.wait(lock, [&] { return stopped || lane_.ended_; });
   }
 
  private:
@@ -48,7 +52,8 @@ Result<std::unique_ptr<Lane>> Lane::Create(io::Loop& home, wire::Credentials cre
   auto loop = io::EventLoop::Create();
   if (!loop) return Fail(loop.error());
   auto lane = std::make_unique<Lane>(home, std::move(*loop), std::move(credentials));
-  auto thread = io::Thread::Start([loop = lane->loop_.get()] { loop->Run(); });
+  auto thread =
+      io::Thread::Start(std::bind_front(&Lane::Run, lane.get(), io::Shortage::OfThisThread()));
   if (!thread) return Fail(thread.error());
   lane->thread_ = std::move(*thread);
   return lane;
@@ -60,8 +65,23 @@ Lane::Lane(io::Loop& home, std::unique_ptr<io::EventLoop> loop, wire::Credential
       path_(DataPath::Create(*loop_, std::move(credentials))) {}
 
 Lane::~Lane() {
-  loop_->Stop();
+  ending_ = true;
+  loop_->Wake();
   thread_.Join();
+}
+
+void Lane::Run(io::Shortage* shortage) {
+  const io::Shortage::Scope scope(shortage);
+  while (!ending_ && !io::Shortage::HasStruckThisThread()) {
+    io::Survive([this] { loop_->RunOnce(1h); });
+  }
+  Announce(ended_);
+}
+
+void Lane::Announce(bool& fact) {
+  const std::scoped_lock lock(mutex_);
+  fact = true;
+  announced_.notify_all();
 }
 
 void Lane::SetMap(const ClusterMap& map) {

@@ -1,9 +1,13 @@
 // A data path on a thread of its own, used from another loop.
 #pragma once
 
+#include <atomic>
+#include <condition_variable>
 #include <memory>
+#include <mutex>
 
 #include "io/event_loop.h"
+#include "io/shortage.h"
 #include "io/threads.h"
 #include "transfer/transfer.h"
 
@@ -22,6 +26,9 @@ class Lane {
   Lane& operator=(const Lane&) = delete;
   ~Lane();
 
+  // None of its transfers exists, so it may be destroyed.
+  [[nodiscard]] bool idle() const { return crossings_ == 0; }
+
   // These keep DataPath's contracts. Cancelling a transfer waits for the lane's current turn.
   void SetMap(const ClusterMap& map);
   void Suspect(NodeId node);
@@ -32,9 +39,17 @@ class Lane {
   template <class T>
   class Crossing;
 
+  void Run(io::Shortage* shortage);
+  void Announce(bool& fact);
+
   io::Loop& home_;
   std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<DataPath> path_;  // on loop_
+  std::size_t crossings_ = 0;
+  std::atomic<bool> ending_ = false;
+  std::mutex mutex_;
+  std::condition_variable announced_;
+  bool ended_ = false;  // Its thread has, and touches no transfer again.
   io::Thread thread_;
 };
 

@@ -170,11 +170,26 @@ class ParallelPath final : public DataPath {
     wanted = std::min(wanted, bytes / parallelism_.least_section_bytes);
     auto& lanes = team.lanes;
     while (lanes.size() + 1 < wanted) {
+      if (!MakeRoomForLane(team)) return lanes.size() + 1;
       auto lane = Lane::Create(loop_, credentials_);
       if (!lane) return lanes.size() + 1;
       lanes.emplace_back(std::move(*lane))->SetMap(map_);
     }
     return wanted;
+  }
+
+  // The limit on threads is for all teams together, so another's idle lane may have to end.
+  bool MakeRoomForLane(const Team& own) {
+    std::size_t threads = 1;
+    ForEachLane([&](Lane& /*lane*/) { ++threads; });
+    if (threads < parallelism_.most_threads) return true;
+    for (auto& [niceness, team] : teams_) {
+      const auto idle = std::ranges::find_if(team.lanes, &Lane::idle);
+      if (&team == &own || idle == team.lanes.end()) continue;
+      team.lanes.erase(idle);
+      return true;
+    }
+    return false;
   }
 
   // Sets `next_threads` by how busy this thread has been when `done` is called.

@@ -80,6 +80,20 @@ IndexList MakeList(const py::buffer& indices, Arg axes) {
                ToUint32(axes, "the number of axes"));
 }
 
+// How many there are, and each one's start and count as packed numbers of 64 bits.
+py::tuple Holes(const OpenStep& step, Arg array, Arg start, Arg count, Arg timeout) {
+  const Box within{ToNaturals(start, "a start"), ToNaturals(count, "a count")};
+  const std::vector<Box> holes =
+      Await(&OpenStep::HolesWithin, step, ToText(array, "an array"), within, ToTimeout(timeout));
+  std::vector<std::uint64_t> numbers;
+  for (const Box& hole : holes) {
+    numbers.insert(numbers.end(), hole.start.begin(), hole.start.end());
+    numbers.insert(numbers.end(), hole.count.begin(), hole.count.end());
+  }
+  return py::make_tuple(holes.size(), py::bytes(reinterpret_cast<const char*>(numbers.data()),
+                                                std::span(numbers).size_bytes()));
+}
+
 void BindWriter(const py::module_& module) {
   py::class_<PendingPut>(module, "PendingPut")
       .def("done", [](const PendingPut& self) { return self.call.Done(); })
@@ -105,16 +119,7 @@ void BindReader(const py::module_& module) {
              const Borrowed<Target> memory = Borrow<Target>(pieces);
              Await(&OpenStep::Get, self, memory.pieces, ToTimeout(timeout));
            })
-      .def("holes",
-           [](const OpenStep& self, Arg array, Arg timeout) {
-             py::list holes;
-             for (const Box& box :
-                  Await(&OpenStep::Holes, self, ToText(array, "an array"), ToTimeout(timeout))) {
-               holes.append(py::make_tuple(std::vector<std::uint64_t>(box.start),
-                                           std::vector<std::uint64_t>(box.count)));
-             }
-             return holes;
-           })
+      .def("holes", &Holes)
       .def("release", Timed(&OpenStep::Release))
       .def("unpin", Timed(&OpenStep::Unpin))
       .def("put_back", &OpenStep::PutBack);
@@ -139,6 +144,7 @@ void BindClient(const py::module_& module) {
                                                      .connect_timeout = ToTimeout(timeout),
                                                      .interrupted = SignalHandlerRaised});
       }))
+      .def("cluster_id", [](const Client& self) { return FromText(self.cluster_id()); })
       .def("open_writer",
            [](const Client& self, Arg stream, Arg participant, Arg timeout) {
              return Await(&Client::OpenWriter, self, ToText(stream, "a stream"),

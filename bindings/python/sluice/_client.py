@@ -32,7 +32,7 @@ class Client:
     """
 
     def __init__(self, native: _native.Client, cluster_file: bytes) -> None:
-        self._cluster_file = cluster_file
+        self._cluster = cluster_file, native.cluster_id()
         self._handle = Handle(native, "the client")
 
     def __enter__(self) -> Client:
@@ -62,13 +62,13 @@ class Client:
         """Reads a stream as one rank of a group. `timeout` bounds each of the reader's waits."""
         native = self._handle.get().open_reader(stream, group, rank)
         handle = Handle(native, f"reader {group}/{rank} of stream '{stream}'")
-        return Reader(handle, Origin(self._cluster_file, stream), timeout)
+        return Reader(handle, Origin(*self._cluster, stream), timeout)
 
     def observer(self, stream: str, *, timeout: float | None = DEFAULT_TIMEOUT) -> Observer:
         """Looks at a stream as no consumer. `timeout` bounds each of the observer's waits."""
         native = self._handle.get().open_observer(stream)
         handle = Handle(native, f"observer of stream '{stream}'")
-        return Observer(handle, Origin(self._cluster_file, stream), timeout)
+        return Observer(handle, Origin(*self._cluster, stream), timeout)
 
     def declare(
         self,

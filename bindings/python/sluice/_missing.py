@@ -73,16 +73,40 @@ def _decoded(values: NDArray[Any], coding: Coding) -> NDArray[Any]:
 def _in_holes(variable: Variable, index: _Index) -> NDArray[np.bool_]:
     """Which of the elements that `index` selects nobody put."""
     picks = [_picked(term, length) for length, term in zip(variable.shape, index, strict=True)]
-    orders = [np.argsort(np.atleast_1d(pick)) for pick in picks]
-    ascending = [np.atleast_1d(pick)[order] for pick, order in zip(picks, orders, strict=True)]
-    mask = np.zeros([len(axis) for axis in ascending], bool)
-    for hole in variable.holes():
-        within = [
-            order[slice(*np.searchsorted(axis, (span.start, span.stop)))]
-            for order, axis, span in zip(orders, ascending, hole, strict=True)
-        ]
-        mask[np.ix_(*within)] = True
+    if not picks:
+        return np.array(bool(variable.holes()))
+    axes = [np.unique(pick, return_inverse=True) for pick in picks]
+    ascending = [indices for indices, _ in axes]
+    start = [max(int(indices[0]), 0) for indices in ascending]  # A list may skip entries.
+    count = [int(indices[-1]) + 1 - first for indices, first in zip(ascending, start, strict=True)]
+    mask = _marked(ascending, variable._holes_within(start, count))
+    for axis, (_, places) in enumerate(axes):
+        mask = mask.take(places.ravel(), axis)
     return mask.reshape([len(pick) for pick in picks if np.ndim(pick)])
+
+
+def _marked(ascending: list[NDArray[np.int64]], boxes: NDArray[np.int64]) -> NDArray[np.bool_]:
+    """Which points of a grid lie in disjoint boxes, of which there may be millions.
+
+    Each box marks its corners with 1 and -1, and sums along every axis then fill it with ones.
+    """
+    corners = np.empty((len(boxes), 0), np.int64)
+    owners, signs = np.arange(len(boxes)), np.ones(len(boxes), np.int8)
+    for axis, indices in enumerate(ascending):
+        low = np.searchsorted(indices, boxes[owners, 0, axis])
+        high = np.searchsorted(indices, boxes[owners, :, axis].sum(axis=1))
+        begins = low < high
+        ends = begins & (high < len(indices))
+        corners = np.concatenate(
+            [np.column_stack([corners, low])[begins], np.column_stack([corners, high])[ends]]
+        )
+        owners = np.concatenate([owners[begins], owners[ends]])
+        signs = np.concatenate([signs[begins], -signs[ends]])
+    marks = np.zeros([len(indices) for indices in ascending], np.int8)
+    np.add.at(marks, tuple(corners.T), signs)
+    for axis in range(marks.ndim):
+        np.cumsum(marks, axis, np.int8, out=marks)
+    return marks.view(np.bool_)
 
 
 def _picked(term: int | slice | IndexList, length: int) -> NDArray[np.int64]:

@@ -25,6 +25,7 @@ class Origin(NamedTuple):
     """Where a reader's or an observer's steps come from, for another process to find them."""
 
     cluster_file: bytes
+    cluster_id: str
     stream: str
 
 
@@ -292,7 +293,7 @@ class Variable:
         step = self._step
         step._handed_on = True
         place = (step._origin, step.number, step._fingerprint, step.timeout)
-        return observed_variable, (*place, self.name)
+        return observed_variable, (*place, self._array)
 
     def __getitem__(self, index: Any) -> Any:
         """An array, or a NumPy scalar if the index leaves no axis."""
@@ -327,8 +328,13 @@ class Variable:
 
     def holes(self) -> list[tuple[slice, ...]]:
         """Disjoint boxes that cover what nobody put, each usable as an index."""
-        boxes = self._step._handle.get().holes(self.name, self._step.timeout)
+        boxes = self._holes_within([0] * self.ndim, self.shape).tolist()
         return [
             tuple(slice(first, first + length) for first, length in zip(start, count, strict=True))
             for start, count in boxes
         ]
+
+    def _holes_within(self, start: Sequence[int], count: Sequence[int]) -> NDArray[np.int64]:
+        """Each hole's start and count, for each axis."""
+        found, numbers = self._step._handle.get().holes(self.name, start, count, self._step.timeout)
+        return np.frombuffer(numbers, np.int64).reshape(found, 2, self.ndim)

@@ -203,8 +203,9 @@ def test_a_pickled_variable_never_reads_another_attempt(client: sluice.Client, s
     client.rewind(stream, 0)
     with client.writer(stream) as writer:
         writer.put(0, {"t": -FIELD}, declare(Array("t", "float64", FIELD.shape)))
+    unpickled = pickle.loads(pickled)
     with pytest.raises(errors.AlreadyFreedError, match="replaced"):
-        pickle.loads(pickled)
+        unpickled.read()
     new = client.observer(stream).latest()["t"]
     assert dask.array.from_array(new).name != dask.array.from_array(old).name
 

@@ -7,7 +7,7 @@ import pytest
 import xarray
 from numpy.testing import assert_array_equal
 
-from sluice import Array, Client, Declaration, Piece, Step
+from sluice import Array, Client, Declaration, IndexList, Piece, Step
 from sluice.errors import InvalidArgumentError
 
 INTEGERS = ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8"]
@@ -80,3 +80,26 @@ def test_a_data_array_with_its_axes_swapped_is_refused(client: Client, stream: s
     swapped = xarray.DataArray(np.eye(2), dims=("x", "y"))
     with pytest.raises(InvalidArgumentError, match="transpose"):
         step_of(client, stream, array, Piece("t", swapped))
+
+
+def test_scattered_holes_among_zeros_are_found_in_any_selection(
+    client: Client, stream: str
+) -> None:
+    random = np.random.default_rng(1)
+    shape = (3, 9, 11)
+    wet = random.random(shape[1:]) < 0.6
+    cells = IndexList(np.flatnonzero(wet), axes=2)
+    array = Array("rain", "f4", shape, dims=("t", "y", "x"), fill=0)
+    expected = xarray.DataArray(np.full(shape, np.nan), dims=array.dims)
+    expected[:2] = np.where(wet, 0, np.nan)
+    levels = [Piece("rain", np.zeros((1, len(cells)), "f4"), (t, cells)) for t in (0, 1)]
+    with step_of(client, stream, array, *levels) as step:
+        for _ in range(50):
+            isel: dict[str, Any] = {}
+            for dim, length in zip(array.dims, shape, strict=True):
+                first, last = (int(end) for end in random.integers(length, size=2))
+                isel[dim] = [first, slice(first, last, 2), slice(first, None, -1)][last % 3]
+            assert_array_equal(step.to_xarray(isel=isel)["rain"], expected.isel(isel))
+        picked = [7, 2, 2, 10]
+        got = step.to_xarray(isel={"x": IndexList(picked)})["rain"]
+        assert_array_equal(got, expected.isel(x=picked))

@@ -7,12 +7,15 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/codec.h"
+#include "base/effort.h"
 #include "base/text.h"
 #include "geometry/box.h"
 #include "geometry/box_index.h"
 
 namespace sluice::client {
 namespace {
+
+constexpr std::uint64_t kUnitsPerBox = 8;
 
 // A holding with its list unpacked.
 struct Held {
@@ -41,16 +44,27 @@ std::vector<Helds> Unpack(const Cut& cut, const Cut::Family& family, KeyOf key_o
   return groups;
 }
 
-std::vector<std::int64_t> AllIndices(const Helds& group) {
+// Those in [low, high), in order.
+std::vector<std::int64_t> AllIndices(const Helds& group, std::int64_t low = 0,
+                                     std::int64_t high = INT64_MAX) {
   std::size_t count = 0;
-  for (const Held& held : group) count += held.indices().count;
+  for (const Held& held : group)
+    count += held.indices().CountBelow(high) - held.indices().CountBelow(low);
+  Exert(count * 4);
   std::vector<std::int64_t> all;
   all.reserve(count);
   for (const Held& held : group) {
+    Exert(1);
     const geometry::Choice& indices = held.indices();
-    for (std::uint64_t at = 0; at < indices.count; ++at) all.push_back(indices[at]);
+    const std::uint64_t end = indices.CountBelow(high);
+    for (std::uint64_t at = indices.CountBelow(low); at < end; ++at) all.push_back(indices[at]);
   }
-  boost::sort::spreadsort::integer_sort(all.begin(), all.end());
+  std::uint16_t looks = 0;
+  const auto shifted = [&looks](std::int64_t index, unsigned bits) {
+    if (++looks == 0) Exert(1);  // So that the sort can be stopped.
+    return index >> bits;
+  };
+  boost::sort::spreadsort::integer_sort(all.begin(), all.end(), shifted);
   return all;
 }
 
@@ -77,6 +91,7 @@ Status CheckSharers(const ArraySpec& array, const Helds& group,
   std::vector<geometry::BoxIndex::Range> ranges(group.front().portion->box.count.size());
   geometry::BoxIndex earlier(ranges.size());
   for (const std::size_t sharer : sharers) {
+    Exert(kUnitsPerBox);
     const auto& [start, count] = group[sharer].portion->box;
     for (std::size_t axis = 0; axis < ranges.size(); ++axis) {
       ranges[axis] = {start[axis], start[axis] + count[axis]};
@@ -103,10 +118,14 @@ Status CheckGroup(const ArraySpec& array, const Helds& group) {
   const auto sought = geometry::Choice::Of(geometry::Picks(std::move(repeated)));
   for (std::size_t held = 0; held < group.size(); ++held) {
     const geometry::Choice found = Meet(sought, group[held].indices()).in_first;
-    for (std::uint64_t at = 0; at < found.count; ++at) sharers[found[at]].push_back(held);
+    for (std::uint64_t at = 0; at < found.count; ++at) {
+      Exert(4);
+      sharers[found[at]].push_back(held);
+    }
   }
   boost::unordered_flat_set<Digest> seen;
   for (const std::span<const std::size_t> some : sharers) {
+    Exert(some.size());
     if (!seen.insert(DigestOf(std::as_bytes(some))).second) continue;
     if (Status apart = CheckSharers(array, group, some); !apart) return apart;
   }
@@ -146,6 +165,7 @@ void AddRun(std::span<const std::uint64_t> shape, std::size_t axis, std::size_t 
     box.count[axis] = std::max<std::uint64_t>(rows, 1);
     const std::uint64_t origin = box.start[axis] * inner;
     const std::uint64_t end = std::min(to, origin + box.count[axis] * inner);
+    Exert(kUnitsPerBox);
     if (rows > 0) {
       covers.push_back(box);
     } else {
@@ -156,10 +176,19 @@ void AddRun(std::span<const std::uint64_t> shape, std::size_t axis, std::size_t 
 }
 
 // For holdings that differ only in their lists. Joined, those make few runs.
-void AddCovers(std::span<const std::uint64_t> shape, const Helds& group, std::vector<Box>& covers) {
+void AddCovers(std::span<const std::uint64_t> shape, const Helds& group, const Box& region,
+               std::vector<Box>& covers) {
   const Cut::Portion& portion = *group.front().portion;
   const Box box = portion.Bounds(shape);
-  const std::vector<std::int64_t> all = AllIndices(group);
+  if (!geometry::Intersect(box, region)) return;
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+  for (std::size_t axis = portion.axis; axis < portion.axis + portion.axes; ++axis) {
+    first = first * shape[axis] + region.start[axis];
+    last = last * shape[axis] + region.start[axis] + region.count[axis] - 1;
+  }
+  const std::vector<std::int64_t> all =
+      AllIndices(group, static_cast<std::int64_t>(first), static_cast<std::int64_t>(last + 1));
   for (std::size_t from = 0, to = 1; from < all.size(); from = to++) {
     while (to < all.size() && all[to] == all[to - 1] + 1) ++to;
     AddRun(shape, portion.axis, portion.axes, all[from], all[to - 1] + 1, box, covers);
@@ -178,6 +207,7 @@ Status CheckDisjoint(const Cut& cut, std::span<const core::Patch> boxes) {
     by_decomposition.try_emplace(family.decomposition, Work{&family});
   }
   for (const core::Patch& patch : boxes) {
+    Exert(patch.arrays);
     for (auto array = patch.first_array; array < patch.first_array + patch.arrays; ++array) {
       const Cut::Family* family = cut.FamilyOf(array);
       if (family == nullptr || !geometry::Inside(patch.box, cut.array(array).shape)) continue;
@@ -200,16 +230,19 @@ Status CheckDisjoint(const Cut& cut, std::span<const core::Patch> boxes) {
   return {};
 }
 
-std::vector<Box> HolesOf(const Cut& cut, std::uint32_t array, std::vector<Box> covers) {
+std::vector<Box> HolesOf(const Cut& cut, std::uint32_t array, std::vector<Box> covers,
+                         const std::optional<Box>& within) {
   const std::vector<std::uint64_t>& shape = cut.array(array).shape;
+  const Box region = within.value_or(geometry::Whole(shape));
   if (const Cut::Family* family = cut.FamilyOf(array)) {
     const auto without_list = [](Cut::Portion portion) {
       portion.list = portion.array_bytes = portion.box.count[portion.axis] = 0;
       return Encode(portion);
     };
-    for (const Helds& group : Unpack(cut, *family, without_list)) AddCovers(shape, group, covers);
+    for (const Helds& group : Unpack(cut, *family, without_list))
+      AddCovers(shape, group, region, covers);
   }
-  return geometry::Uncovered(geometry::Whole(shape), std::move(covers));
+  return geometry::Uncovered(region, covers);
 }
 
 }  // namespace sluice::client

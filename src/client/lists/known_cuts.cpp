@@ -4,7 +4,14 @@
 
 namespace sluice::client {
 
+std::shared_ptr<const Routes> KnownCut::Find(const Digest& key) {
+  const std::scoped_lock lock(plans_mutex);
+  const auto found = plans.find(key);
+  return found != plans.end() ? found->second : nullptr;
+}
+
 void KnownCut::Keep(const Digest& key, const std::shared_ptr<const Routes>& plan) {
+  const std::scoped_lock lock(plans_mutex);
   if (plan_bytes > KnownCuts::kMostBytes) {
     plans.clear();
     plan_bytes = 0;

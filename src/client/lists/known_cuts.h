@@ -1,8 +1,10 @@
 // What a client keeps of the index lists that it has read, since later steps are usually cut alike.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "client/lists/routes.h"
@@ -16,14 +18,17 @@ struct KnownCut {
   [[nodiscard]] bool MayHaveBoxes(std::uint32_t array) const {
     return cut.FamilyOf(array) == nullptr || with_boxes[array];
   }
+  // Any thread may call these two. Null if there is none.
+  [[nodiscard]] std::shared_ptr<const Routes> Find(const Digest& key);
   void Keep(const Digest& key, const std::shared_ptr<const Routes>& plan);
 
   Cut cut;
   std::vector<bool> with_boxes;  // By array, for those that have a family.
   // Some tables are lost. What the rest do not cover may then have been put all the same.
   std::optional<Error> lost;
+  std::mutex plans_mutex;
   boost::unordered_flat_map<Digest, std::shared_ptr<const Routes>> plans;
-  std::uint64_t plan_bytes = 0;
+  std::atomic<std::uint64_t> plan_bytes = 0;
 };
 
 class KnownCuts {

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <map>
 
+#include "base/effort.h"
 #include "base/text.h"
 #include "client/lists/alike.h"
 #include "client/lists/coverage.h"
+#include "geometry/box.h"
 
 namespace sluice::client {
 namespace {
@@ -107,10 +109,8 @@ void ListedGet::FindPlans(const std::vector<bool>& may_shuffle) {
     const Digest key = KeyOf(cut_, first, may_shuffle[first.array])
                            .Add(decomposition.low, decomposition.high)
                            .digest();
-    if (const auto found = known_->plans.find(key); found != known_->plans.end()) {
-      group.plan = found->second;
-      continue;
-    }
+    group.plan = known_->Find(key);
+    if (group.plan) continue;
     Missing& missing = by_decomposition[decomposition];
     const auto [number, is_new] = missing.numbers.try_emplace(key, missing.keys.size());
     if (is_new) {
@@ -133,6 +133,7 @@ void ListedGet::AddListed(const Group& group, transfer::GetJob& job) const {
   const Choice arrays = Choice::Of(ArraysOf(group.pieces));
   const Choice bases = BasesOf(group.pieces);
   boost::unordered_flat_map<std::uint32_t, Choice> places_in_set;
+  Exert(group.plan->routes.size() * 8);
   for (const Routes::Route& route : group.plan->routes) {
     const Cut::Holding& holding = group.family->holdings[route.holding];
     const auto [places, is_new] = places_in_set.try_emplace(holding.set);
@@ -185,7 +186,8 @@ Error ListedGet::WhyUncovered(const Group& group, std::uint32_t array, Matches m
     if (has_array(boxes_[index]) && has_array(stored)) covers.push_back(stored.box);
   }
   std::uint64_t first = std::numeric_limits<std::uint64_t>::max();
-  for (const Box& hole : HolesOf(cut_, array, std::move(covers))) {
+  for (const Box& hole :
+       HolesOf(cut_, array, std::move(covers), group.selection.Bounds(spec.shape))) {
     const auto overlap = Meet(geometry::Selection::Of(spec.shape, hole, {}, 1), group.selection);
     if (overlap) first = std::min(first, overlap->position);
   }
@@ -194,14 +196,15 @@ Error ListedGet::WhyUncovered(const Group& group, std::uint32_t array, Matches m
                       fmt::join(geometry::IndexAt(first, spec.shape), ", "), Quoted(spec.name))};
 }
 
-Result<transfer::GetJob> ListedGet::Prepare(core::Plan of_layouts, core::Plan of_boxes) const {
+Result<transfer::GetJob> ListedGet::Prepare(const core::Plan& of_layouts,
+                                            const core::Plan& of_boxes) const {
   if (Status sound = CheckPlan(cut_.schema(), boxes_, of_boxes, of_boxes.matches); !sound) {
     return Fail(sound.error());
   }
   const core::Plan& either = layouts_.empty() ? of_boxes : of_layouts;
   transfer::GetJob job{.generation = either.generation, .on_flash = either.on_flash};
-  job.puts = std::move(of_layouts.puts);
-  std::ranges::move(of_boxes.puts, std::back_inserter(job.puts));
+  job.puts = of_layouts.puts;
+  std::ranges::copy(of_boxes.puts, std::back_inserter(job.puts));
   for (const Group& group : groups_) {
     std::vector<std::uint64_t> covered(group.pieces.size(), group.plan ? group.plan->elements : 0);
     const Matches matches = OwnMatches(of_boxes.matches, group.first_box, group.end_box);
@@ -224,6 +227,17 @@ Result<transfer::GetJob> ListedGet::Prepare(core::Plan of_layouts, core::Plan of
     }
   }
   return job;
+}
+
+std::uint64_t ListedGet::UnitsToFinish() const {
+  std::uint64_t elements = 0;
+  for (const Group& group : groups_) {
+    const Target& piece = group.first();
+    if (group.shuffles() || (piece.list && piece.list.sorted().repeated_index)) {
+      elements += group.pieces.size() * geometry::Elements(piece.box.count);
+    }
+  }
+  return elements / 4;
 }
 
 void ListedGet::Finish() const {

@@ -21,9 +21,12 @@ class ListedGet {
   [[nodiscard]] const core::Layout& boxes() const { return boxes_; }
 
   // Takes the answers, and returns the job that reads what was put. May be called again.
-  [[nodiscard]] Result<transfer::GetJob> Prepare(core::Plan of_layouts, core::Plan of_boxes) const;
+  [[nodiscard]] Result<transfer::GetJob> Prepare(const core::Plan& of_layouts,
+                                                 const core::Plan& of_boxes) const;
   // Call it once, when such a job has succeeded.
   void Finish() const;
+  // As for Exert.
+  [[nodiscard]] std::uint64_t UnitsToFinish() const;
 
  private:
   // Pieces that are alike but for their array and their memory.

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/effort.h"
 #include "client/lists/sorted_list.h"
 #include "geometry/box.h"
 
@@ -24,6 +25,7 @@ struct Met {
 void OwnPicks(geometry::Spreads& spreads) {
   for (Spread& spread : spreads) {
     const std::span<const std::int64_t> picks = spread.places.picks.values();
+    Exert(picks.size() / 4);
     if (!picks.empty()) spread.places.picks = geometry::Picks({picks.begin(), picks.end()});
   }
 }
@@ -95,6 +97,7 @@ Shuffle PlanShuffle(const Rows& rows, std::span<Met> all) {
   for (const Met& met : all) {
     landed += static_cast<std::int64_t>(met.overlap.in_second[rows.spread].places.count);
   }
+  Exert(rows.row_bytes / rows.run_bytes);
   std::vector<std::int64_t> order(rows.row_bytes / rows.run_bytes, landed);
   landed = 0;
   for (Met& met : all) {
@@ -125,6 +128,7 @@ void Shuffle::Apply(std::byte* base, ByteView fill, Bytes& scratch) const {
   }
   const std::uint64_t bytes = rows.bytes();
   for (std::uint64_t position = 0; position < bytes; position += row_bytes) {
+    Exert(row_bytes / order.run_bytes / 4);
     std::byte* row = base + rows.OffsetOf(position);
     std::memcpy(scratch.data(), row, landed_bytes);
     geometry::Gather(scratch.data(), order, 0, {row, row_bytes});

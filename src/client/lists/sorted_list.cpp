@@ -3,6 +3,7 @@
 #include <boost/sort/spreadsort/integer_sort.hpp>
 
 #include "base/codec.h"
+#include "base/effort.h"
 #include "geometry/box.h"
 
 namespace sluice {
@@ -117,6 +118,7 @@ void CopyRepeats(const Target& piece, const geometry::Selection& selection) {
   Bytes chunk(std::min(from.bytes(), 64 * kKiB));
   for (std::uint64_t done = 0; done < from.bytes(); done += chunk.size()) {
     const ByteSpan some = ByteSpan(chunk).first(std::min(chunk.size(), from.bytes() - done));
+    Exert(some.size() / 16);
     geometry::Gather(base, from, done, some);
     geometry::Scatter(some, base, to, done);
   }

@@ -105,6 +105,7 @@ bool Board::Update(const Seat& seat, const Claim& claim) {
   if (shared.ticket != seat.ticket || (queue.WordOf(seat.index) & queue.BitOf(seat.index)) == 0) {
     return false;
   }
+  shared.generation.store(seat.generation, kRelaxed);
   shared.claimed.store(claim.bytes, kRelaxed);
   shared.alive_at.store(claim.alive_at, kRelaxed);
   shared.ring_at = claim.ring_at;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "io/shortage.h"
 
 namespace sluice::transfer {
 namespace {
@@ -22,6 +23,9 @@ constexpr std::uint64_t kSpellBytes = 2 * kMiB;
 // Repair aims for a queue this many times shorter than ranks do, so it gives way while they put or
 // get, and fills the time in between. See journal/repair-under-load.md.
 constexpr int kRepairDeference = 6;
+
+// A job lets those of older steps pass for this long. Ever new ones would otherwise shut it out.
+constexpr Duration kLongestDeference = 1s;
 
 // Bounds a client's memory. On a long path it is what one thread can move in a round trip.
 std::uint64_t MostInFlight(Duration path) {
@@ -56,7 +60,7 @@ std::optional<Board::Seat> Flow::Sit(Traffic traffic, Generation generation, std
 
 void Flow::Schedule(Group& group) {
   if (std::exchange(group.due, true)) return;
-  loop_.Post(lifetime_.Guard([this, &group] { Work(group); }));
+  io::Survive([&] { loop_.Post(lifetime_.Guard([this, &group] { Work(group); })); });
 }
 
 void Flow::ScheduleSeated() {
@@ -68,6 +72,7 @@ void Flow::ScheduleSeated() {
 void Flow::Work(Group& group) {
   const bool seated = &group != &unseated_;
   const auto traffic = static_cast<Traffic>(seated ? &group - seated_.data() : 0);
+  Promote(group);
   if (seated) {
     for (const auto& [place, job] : group.jobs) Publish(*job, false);
     board_->Allot(traffic);
@@ -92,6 +97,19 @@ void Flow::Work(Group& group) {
   }
   group.due = false;
   if (spent_bytes_ >= kSpellBytes) Schedule(group);
+}
+
+void Flow::Promote(Group& group) {
+  const Instant overdue = loop_.Now() - kLongestDeference;
+  for (auto next = group.jobs.begin(); next != group.jobs.end();) {
+    const auto own = next++;
+    Job& job = *own->second;
+    if (job.place_.first == Generation{} || job.began_at_ > overdue) continue;
+    auto entry = group.jobs.extract(own);
+    job.place_.first = entry.key().first = Generation{};
+    group.jobs.insert(std::move(entry));
+    if (job.seat_) job.seat_->generation = Generation{};
+  }
 }
 
 bool Flow::NearItsTurn(const Job& job) const {
@@ -145,7 +163,8 @@ Job::Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes
       place_(generation, flow.next_serial_++),
       total_bytes_(bytes),
       left_bytes_(bytes),
-      moved_at_(flow.loop_.Now()) {
+      began_at_(flow.loop_.Now()),
+      moved_at_(began_at_) {
   group_.jobs.emplace(place_, this);
   Wake();
   if (seat_) flow.Publish(*this, false);  // At once, or those who arrive next would pass it.

@@ -52,6 +52,8 @@ class Flow {
   void Schedule(Group& group);
   void ScheduleSeated();
   void Work(Group& group);
+  // Counts the jobs that have waited long as being of the oldest step.
+  void Promote(Group& group);
   [[nodiscard]] bool NearItsTurn(const Job& job) const;
   void Publish(Job& job, bool waiting);
   void RenewLater();
@@ -141,6 +143,7 @@ class Job : public Transfer {
   std::uint64_t total_bytes_;
   std::uint64_t left_bytes_;
   std::uint64_t in_flight_bytes_ = 0;
+  Instant began_at_;
   Instant moved_at_;
   bool awake_ = false;
   bool prepared_ = false;

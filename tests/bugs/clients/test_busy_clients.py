@@ -6,10 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, declaration, error_of, eventually, expect, filled, open_bug, shell
+from lab import MIB, Lab, declaration, error_of, eventually, expect, filled, shell
 
 
-@open_bug("holes_hang_past_timeout", "holes_freeze_client")
 def test_holes_hang_past_timeout(lab: Lab) -> None:
     """A get that meets a hole, in a mesh whose levels were put apart, ends by its timeout."""
     cells, levels = 400_000, 4
@@ -31,7 +30,6 @@ def test_holes_hang_past_timeout(lab: Lab) -> None:
     expect(eventually(lambda: reader.poll() is not None, 15), "the get outlasted its timeout")
 
 
-@open_bug("list_check_loses_live_rank")
 def test_list_check_loses_live_rank(lab: Lab) -> None:
     """A rank whose put is checking a large decomposition is not reported as missing."""
     cells, ranks = 80_000_000, 16
@@ -49,7 +47,6 @@ def test_list_check_loses_live_rank(lab: Lab) -> None:
     expect(error is None, error)
 
 
-@open_bug("observers_starve_consumer", race=True)
 def test_observers_starve_consumer(lab: Lab) -> None:
     """On a slow link, observers of an old step do not stop their host from getting a newer one."""
     size, observers = 8 * MIB, 8

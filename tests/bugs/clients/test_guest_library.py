@@ -47,7 +47,6 @@ def test_c_error_at_exit_double_free(lab: Lab) -> None:
         expect(ended.code == 0 and lines[1:] == [lines[0], "rewound"], ended)
 
 
-@open_bug("no_memory_hangs_or_aborts")
 def test_no_memory_hangs_or_aborts(lab: Lab) -> None:
     """A call that runs out of address space returns a code, by its timeout of 5 s."""
     program = lab.compile(HERE / "guest.c")
@@ -58,7 +57,14 @@ def test_no_memory_hangs_or_aborts(lab: Lab) -> None:
         expect(ended.code == 0, ended)
 
 
-@open_bug("more_threads_than_promised")
+def test_any_allocation_may_fail(lab: Lab) -> None:
+    """Wherever memory runs out, calls return, and none that succeeds is wrong."""
+    program = lab.compile(HERE / "short_of_memory.cpp")
+    lab.up("--memory", "256MiB")
+    ended = run(program, os.environ.get("SLUICE_ALLOCATION_STRIDE", 17), 100_000)
+    expect(ended.code == 0 and int(ended.text) > 0, ended)
+
+
 def test_more_threads_than_promised(lab: Lab) -> None:
     """A client has two threads, and three more for large calls."""
     program = lab.compile(HERE / "guest.c")
@@ -78,7 +84,6 @@ def test_fortran_cannot_read_unsigned(lab: Lab) -> None:
     expect(copy == [1, 0, 200, 1, 1, 0, 200, 1, 255], copy)
 
 
-@open_bug("hung_cluster_file_blocks_calls", race=True)
 def test_hung_cluster_file_blocks_calls(lab: Lab) -> None:
     """A put ends by its timeout, although the cluster file's folder hangs as the nodes restart."""
     cluster = lab.up()

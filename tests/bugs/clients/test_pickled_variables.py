@@ -1,14 +1,14 @@
 """Variables in other processes."""
 
 import multiprocessing
+import pickle
 
 import numpy as np
 
-from lab import PATIENCE, Lab, declaration, error_of, eventually, expect, filled, open_bug
+from lab import PATIENCE, Lab, declaration, error_of, eventually, expect, filled
 from sluice import errors
 
 
-@open_bug("freed_variable_hangs_pool")
 def test_freed_variable_hangs_pool(lab: Lab) -> None:
     """A task whose variable's step has been freed raises that, and does not hang its pool."""
     with multiprocessing.get_context("fork").Pool(1) as pool:
@@ -21,7 +21,6 @@ def test_freed_variable_hangs_pool(lab: Lab) -> None:
         expect(isinstance(error_of(task.get), errors.AlreadyFreedError), "it gave something else")
 
 
-@open_bug("workers_keep_old_cluster")
 def test_workers_keep_old_cluster(lab: Lab) -> None:
     """A worker that has read one cluster's variable reads that of the next in the same folder."""
     with multiprocessing.get_context("fork").Pool(1) as pool:
@@ -38,3 +37,13 @@ def test_workers_keep_old_cluster(lab: Lab) -> None:
                 f"run {value}",
             )
             cluster.sluice("down", "--dir", cluster.folder, "--discard").must()
+
+
+def test_a_rewound_variable_says_so_at_once(lab: Lab) -> None:
+    """Its step was complete, so a worker does not wait for it."""
+    client = lab.up().connect()
+    client.writer("s").put(0, filled(4), declaration(4))
+    pickled = pickle.dumps(client.observer("s", timeout=None).latest()["a"])
+    client.rewind("s", 0)
+    variable = pickle.loads(pickled)
+    expect(isinstance(error_of(variable.read), errors.RewoundError), "it gave something else")

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/effort.h"
 #include "geometry/box_index.h"
 #include "sim/fakes/rng.h"
 
@@ -105,6 +106,21 @@ TEST(BoxIndex, FindsEachMeetingBoxOnceAtEverySize) {
       index.Add(RangesOf(boxes.emplace_back(RandomBox(rng, axes, 40, rng.OneOf({2, 40})))));
     }
   }
+}
+
+TEST(Box, FindingHolesTakesNoTimeThatGrowsWithTheSquareOfTheCovers) {
+  constexpr std::uint64_t kRuns = 20'000;
+  std::vector<Box> bands;  // Two sorted runs, as from levels that were put apart.
+  std::vector<Box> weave;  // Columns beside rows.
+  for (const std::uint64_t side : {0, 1}) {
+    for (std::uint64_t at = 0; at < 2 * kRuns; at += 2) {
+      bands.push_back({{at, side}, {1, 1 + side}});
+      weave.push_back(side == 0 ? Box{{0, at}, {2 * kRuns, 1}} : Box{{at, 2 * kRuns}, {1, 5}});
+    }
+  }
+  const Effort effort(1000 * kRuns);
+  EXPECT_EQ(Uncovered({{0, 0}, {2 * kRuns, 3}}, bands).size(), kRuns);
+  EXPECT_LT(Uncovered({{0, 0}, {2 * kRuns, 2 * kRuns + 5}}, weave).size(), 3 * kRuns);
 }
 
 }  // namespace

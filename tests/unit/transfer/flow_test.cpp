@@ -124,6 +124,18 @@ TEST(Flow, AnOlderStepGoesFirst) {
   EXPECT_LT(host.Await(host.Put(bytes, Generation{8})), TimeFor(5 * bytes.size()));
 }
 
+TEST(Flow, EverNewTransfersOfAnOlderStepDoNotShutANewerOneOut) {
+  Host host({.bytes_per_s = 20 * kMiB});
+  const Bytes bytes = host.rig.RandomBytes(2 * kMiB);
+  for (int rank = 0; rank < 8; ++rank) host.Put(bytes, Generation{8});
+  const Host::Rank& newer = host.Put(bytes, Generation{9});
+  for (std::size_t rank = 0; rank < 80 && !newer.took; ++rank) {
+    host.Await(host.ranks[rank < 8 ? rank : rank + 1]);
+    host.Put(bytes, Generation{8});
+  }
+  EXPECT_LT(newer.took.value_or(1h), 1s + TimeFor(4 * bytes.size(), 20 * kMiB));
+}
+
 TEST(Flow, SmallPutsDoNotQueueBehindLargeOnes) {
   Host host;
   const Bytes large = host.rig.RandomBytes(16 * kMiB);
