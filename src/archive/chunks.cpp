@@ -12,7 +12,6 @@ namespace {
 
 // A chunk's widened integers then take no more memory than a batch.
 constexpr std::uint64_t kMaxChunkElements = kBatchBytes / sizeof(std::int64_t);
-constexpr std::size_t kMaxChunksInBatch = 64;
 // A put stores its lists, so a batch should hold the same points of many arrays.
 constexpr std::uint64_t kMaxListedPoints = std::uint64_t{1} << 18U;
 
@@ -83,13 +82,13 @@ Dims ChunkShapeOf(const Manifest& manifest, std::size_t array) {
   return shape;
 }
 
-std::vector<Batch> BatchesOf(const Manifest& manifest) {
+std::vector<Batch> BatchesOf(const Manifest& manifest, std::size_t most_chunks) {
   std::vector<Batch> batches;
   std::size_t number = 0;
   std::size_t used = 0;
   for (Chunk& chunk : ChunksInOrder(manifest)) {
     if (batches.empty() || used + chunk.bytes > kBatchBytes ||
-        batches.back().size() == kMaxChunksInBatch) {
+        batches.back().size() == most_chunks) {
       batches.emplace_back();
       used = 0;
     }

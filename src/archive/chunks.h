@@ -29,9 +29,14 @@ struct Chunk {
 // What one get or put moves.
 using Batch = std::vector<Chunk>;
 inline constexpr std::size_t kBatchBytes = 32 * kMiB;
+// Each file takes a sync, so small ones are shared out among threads.
+inline constexpr std::size_t kChunksToSave = 64;
+// Small puts are striped narrowly, and so take more memory.
+inline constexpr std::size_t kChunksToPut = 4096;
 
 // Every chunk of which anything was put.
-[[nodiscard]] std::vector<Batch> BatchesOf(const Manifest& manifest);
+[[nodiscard]] std::vector<Batch> BatchesOf(const Manifest& manifest,
+                                           std::size_t most_chunks = kChunksToSave);
 [[nodiscard]] std::size_t CountChunks(const std::vector<Batch>& batches);
 
 // For each of the chunk's elements, in C order, whether it was put.

@@ -50,7 +50,7 @@ StepImport::StepImport(Context& context, const std::string& stream, core::Epoch 
       entry_(entry),
       place_(FolderOf(context.folder, stream, step)),
       manifest_(std::move(manifest)),
-      batches_(BatchesOf(manifest_)),
+      batches_(BatchesOf(manifest_, kChunksToPut)),
       declaration_(ForImporters(manifest_, batches_.size())) {}
 
 Status StepImport::SendDeclaration() const {

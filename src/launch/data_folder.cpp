@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "io/ownership.h"
+#include "node/arena_file.h"
 #include "wire/settings_file.h"
 
 namespace sluice::launch {
@@ -67,6 +68,12 @@ std::vector<DataFolder> DataFolder::FindIn(const fs::path& parent) {
 }
 
 bool DataFolder::Exists() const { return io::IsOwn(path); }
+
+bool DataFolder::IsEmpty() const {
+  if (At(path).value_or(DataFolder{}).kind == DataKind::kMemory) return node::ArenaBytes(path) == 0;
+  std::error_code unreadable;
+  return fs::is_empty(path, unreadable);
+}
 
 std::uint64_t DataFolder::BytesUsed() const {
   constexpr std::uint64_t kStatBlockBytes = 512;

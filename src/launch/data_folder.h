@@ -36,6 +36,8 @@ struct DataFolder {
 
   // Another user's folder of that name counts as none, here and below.
   [[nodiscard]] bool Exists() const;
+  // It has neither an arena nor a spill file.
+  [[nodiscard]] bool IsEmpty() const;
   // What its files take of their file system.
   [[nodiscard]] std::uint64_t BytesUsed() const;
   [[nodiscard]] Status Remove() const;

@@ -51,7 +51,7 @@ class FlashFolder final : public io::Directory {
     const auto write = [&](const Real& real) { return real->Write(name, contents); };
     Status written = Open().and_then(write);
     KeepTurn();
-    if (written || written.error().code != Code::kDenied) return written;
+    if (written || (written.error().code != Code::kDenied && !IsEmptyAndCovered())) return written;
     return Rename().and_then([&] { return Open(); }).and_then(write);
   }
   Status Append(const std::string& name, ByteView more) override {
@@ -83,6 +83,8 @@ class FlashFolder final : public io::Directory {
     if (!turn) return Fail(turn.error());
     return node::Daemon::OpenFlash(path_).map([&](std::unique_ptr<Directory> opened) {
       turn_ = std::move(*turn);
+      std::error_code gone;
+      opened_at_ = fs::canonical(path_, gone);
       settled_ = true;
       return real_ = std::move(opened);
     });
@@ -133,6 +135,16 @@ class FlashFolder final : public io::Directory {
     if (auto turn = TakeTurn(path_, 1s); turn && *turn) turn_ = std::move(*turn);
   }
 
+  // By a device that was mounted after the start. An open folder that was moved or unmounted would
+  // have another path by now.
+  bool IsEmptyAndCovered() {
+    const std::scoped_lock lock(mutex_);
+    const fs::path opened = fmt::format("/proc/self/fd/{}", turn_.get());
+    std::error_code unknown;
+    return real_ && !DataFolder{path_}.Exists() &&
+           fs::read_symlink(opened, unknown) == opened_at_ && fs::is_empty(opened, unknown);
+  }
+
   Status Rename() {
     const std::scoped_lock lock(mutex_);
     return rename_().map([&](fs::path path) {
@@ -143,6 +155,7 @@ class FlashFolder final : public io::Directory {
 
   std::mutex mutex_;
   fs::path path_;
+  fs::path opened_at_;  // With links resolved.
   std::optional<AwaitedFlash> awaited_;
   RenameFlash rename_;
   io::Descriptor turn_;  // Shows `sluice clean` that the folder is in use.

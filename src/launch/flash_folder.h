@@ -23,7 +23,7 @@ struct AwaitedFlash {
 
 // If it is `awaited`, nothing is created: every call fails, which proves no file lost, until the
 // folder is back, or every step from before this start is released. `rename` is for when it
-// has been deleted, and another user has taken its name.
+// has been deleted, and another user has taken its name, or a mount has covered it.
 [[nodiscard]] Result<std::unique_ptr<io::Directory>> OpenFlashFolder(
     std::filesystem::path path, const std::optional<AwaitedFlash>& awaited, RenameFlash rename);
 

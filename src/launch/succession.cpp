@@ -31,6 +31,10 @@ class Succession {
     return (resumes ? Resume() : Begin())
         .and_then([&] { return NeedsRoom(resumes) ? MakeRoom() : Status(); })
         .and_then([&] { return record_.memory_folder.empty() ? FindUnrecorded() : FindRecorded(); })
+        .and_then(
+            [&] { return CheckIsIn("--memory-dir", options_.memory_dir, record_.memory_folder); })
+        .and_then(
+            [&] { return CheckIsIn("--flash-dir", options_.flash_dir, record_.flash_folder); })
         .map([&] {
           record_.machine = HostName();
           record_.home = folder_.path();
@@ -197,6 +201,21 @@ class Succession {
     const DataFolder moved{place / fs::path(recorded).filename()};
     if (moved.Exists()) recorded = moved.path;
     return moved.Exists();
+  }
+
+  // It would go on in the old place, which its operator may then clear. Nor can it take a copy in
+  // the new one, which may be out of date.
+  [[nodiscard]] Status CheckIsIn(std::string_view option, const fs::path& given,
+                                 const fs::path& recorded) const {
+    std::error_code absent;
+    if (given.empty() || !DataFolder{recorded}.Exists() || DataFolder{recorded}.IsEmpty() ||
+        fs::equivalent(given, recorded.parent_path(), absent)) {
+      return {};
+    }
+    return Fail(Code::kConflict,
+                "node {} has its data in {}, and not in {} {}: move that folder there, delete it "
+                "if it has been copied since the node last ran, or give the option as before",
+                options_.id, Quoted(recorded.native()), option, Quoted(given.native()));
   }
 
   [[nodiscard]] Stake FolderStake() const {

@@ -1,0 +1,71 @@
+"""Imports that do not bring back all that was saved, or that hide what was not."""
+
+import numpy as np
+import pytest
+from moves import DATA_LOST, await_disks, load, read_on, save
+
+import sluice
+from lab import Lab, expect, open_bug
+
+
+@pytest.mark.parametrize(
+    "again", [False, pytest.param(True, marks=open_bug("export_during_restore_empties_backup"))]
+)
+def test_export_during_restore_empties_backup(lab: Lab, again: bool) -> None:
+    """A regular export falls between the rewind that a restore needs and its import."""
+    cluster = lab.up()
+    for step in range(5):
+        cluster.put(step, b"only copy")
+    save(cluster).must()
+    await_disks(cluster)
+    cluster.reboot()
+    assert "rewind" in load(cluster).err
+    cluster.sluice("rewind", "s", 0).must()
+    if again:
+        save(cluster)
+    imported = load(cluster)
+    expect(cluster.steps() == list(range(5)), f"the saved steps are gone: {imported}")
+
+
+@pytest.mark.parametrize(
+    "restored", [False, pytest.param(True, marks=open_bug("restore_hides_later_loss"))]
+)
+def test_restore_hides_later_loss(lab: Lab, restored: bool) -> None:
+    """Steps 3 and 4 were acknowledged after the last export, and then every node was wiped."""
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    for step in range(3):
+        cluster.put(step, b"saved")
+    save(cluster).must()
+    for step in (3, 4):
+        cluster.put(step, b"lost")
+    cluster.wipe(0, 1, 2)
+    cluster.start_all()
+    assert cluster.status()["may_lack_streams"]
+
+    if restored and load(cluster).code == DATA_LOST:
+        return
+    cluster.put(5, b"later")
+    cluster.sluice("close", "s").must()
+    seen = read_on(cluster)
+    expect(f"exit {DATA_LOST}" in seen, f"nobody was told of steps 3 and 4: {seen}")
+
+
+@pytest.mark.parametrize("count", [50, 1000])
+def test_import_of_small_arrays_does_not_fit(lab: Lab, count: int) -> None:
+    """A backlog of steps of 1 MB, in that many arrays, fits a cluster like the one that held it."""
+    saved = lab.device("saved", "1g")
+    values = np.ones(256_000 // count, np.float32)
+    arrays = [sluice.Array(f"t{number}", "float32", values.shape) for number in range(count)]
+    declared = sluice.Declaration(arrays, consumers={"g": 1})
+    pieces = {array.name: values for array in arrays}
+    first = lab.up("--nodes", 4)
+    writer = first.connect().writer("s")
+    for step in range(48):
+        writer.put(step, pieces, declared)
+    writer.detach()
+    first.sluice("export", "--to", saved, quiet=True).must()
+
+    second = lab.up("--nodes", 4, name="second")
+    imported = second.sluice("import", "--from", saved, "--wait", 10, quiet=True)
+    expect(imported.code == 0, imported.err)
