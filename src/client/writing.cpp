@@ -219,8 +219,9 @@ Session::Steps<wire::Grant> Session::Begin(Tries& tries, WriterState& writer, Pu
     auto asked = Ask<wire::Grant>(tries.Left(), begin);
     Result<wire::Grant> grant = co_await asked;
     // The stream may have closed since this client last heard of it. That takes no time to mend.
-    if (!grant && grant.error().code == Code::kUnavailable && tries.Left() == Timeout() &&
-        gateway_.seen() > begin.declare.as_of && !std::exchange(looked_again, true)) {
+    if (!grant && grant.error().code == Code::kUnavailable && call.schema &&
+        tries.Left() == Timeout() && gateway_.seen() > begin.declare.as_of &&
+        !std::exchange(looked_again, true)) {
       continue;
     }
     if (!grant) co_return grant;
