@@ -136,7 +136,7 @@ class Up {
     std::size_t running = 0;
     for (std::uint32_t node = 0; node < options.nodes; ++node) running += cluster.Pid(node) ? 1 : 0;
     const std::string leftovers = launch::NameLeftovers(options.MemoryPlace(), "");
-    if (!leftovers.empty()) fmt::print(stderr, "sluice: {}\n", leftovers);
+    if (!leftovers.empty()) Say("sluice: " + leftovers);
     fmt::print("{} nodes are up, each with {} of memory and {} flash. Set SLUICE_CLUSTER to {}\n",
                running, FormatSize(options.memory),
                options.flash == 0 ? "no" : FormatSize(options.flash) + " of",

@@ -23,10 +23,12 @@ CLI::Validator Transform(const Parse& parse, const std::string& type_name) {
 
 }  // namespace
 
+void Say(const std::string& line) { std::fputs((line + "\n").c_str(), stderr); }
+
 ExitCode Report(const Status& status) {
   if (status) return kDone;
   const Error& error = status.error();
-  fmt::print(stderr, "sluice: {}\n", Escaped(error.message));
+  Say("sluice: " + Escaped(error.message));
   if (IsRetryable(error.code)) return kRetryLater;
   if (error.code == Code::kIncomplete) return kIncompleteBuffer;
   if (error.code == Code::kDataLost) return kDataLost;

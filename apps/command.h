@@ -23,6 +23,8 @@ enum ExitCode : int {
   kRetryLater = 75,
 };
 
+// To standard error. If that is full or closed, the exit code must still tell.
+void Say(const std::string& line);
 // Prints a failure, and returns the exit code for `status`.
 [[nodiscard]] ExitCode Report(const Status& status);
 // Ends the command as wrong usage if `status` is a failure.

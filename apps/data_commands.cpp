@@ -260,7 +260,7 @@ class Get {
     if (!step) return Fail(step.error());
     step_ = step->step();
     Status done = Write(*step);
-    if (latest && done) fmt::print(stderr, "step {}\n", step_);
+    if (latest && done) Say(fmt::format("step {}", step_));
     if (latest && !done && done.error().code == Code::kAlreadyFreed) {
       return Fail(Code::kNotYet, "stream {} step {} was freed while it was read; try again",
                   Quoted(consumer_.stream), step_);

@@ -34,8 +34,8 @@ int ReportWrongUsage(const CLI::App& program, const CLI::ParseError& error) {
   // A mistyped name explains more than the missing option or command that follows from it.
   const std::string cause =
       unknown.empty() ? error.what() : fmt::format("did not expect {}", Quoted(unknown.front()));
-  fmt::print(stderr, "sluice: {}\nSee `sluice {}--help`.\n", Escaped(cause),
-             chosen.empty() ? "" : chosen.front()->get_name() + " ");
+  Say(fmt::format("sluice: {}\nSee `sluice {}--help`.", Escaped(cause),
+                  chosen.empty() ? "" : chosen.front()->get_name() + " "));
   return kWrongUsage;
 }
 

@@ -23,7 +23,7 @@ Result<node::HeldArena> HoldArenaFor(const NodeRecord& record) {
     std::error_code ended;
     const bool same =
         fs::equivalent("/proc/self/ns/pid", fmt::format("/proc/{}/ns/pid", *pid), ended);
-    if (same) return node::HoldArena(record.memory_folder);
+    if (same) return node::HoldArena(record.memory_folder, *pid);
     if (ended || memory.Pid() != pid) return node::HeldArena();
   }
   if (!memory.IsClaimed()) return node::HeldArena();

@@ -35,6 +35,14 @@ std::optional<ClusterStatus> Ask(const Stake& stake, Timeout patience) {
   return AskCluster(*file, stake.cluster_id, patience);
 }
 
+// A cluster that was founded anew from the same file knows nothing of the earlier one's steps.
+bool SpeaksFor(const Stake& stake, const ClusterStatus& status) {
+  return status.has_quorum && std::ranges::all_of(stake.nodes, [&](const NodeFolder& node) {
+           const FoundingId founding = RecordOf(node).founding;
+           return founding == 0 || founding == status.founding;
+         });
+}
+
 // Every step needs each node that is a member, if only for its copy of the ledger: a salvage keeps
 // no step unless enough of those are left.
 Holdings StepsThatNeed(const Stake& stake, ClusterStatus status) {
@@ -133,15 +141,15 @@ Verdict Examine(const Stake& stake) {
   }
   const bool files_cannot_clear = stake.refilled || (stake.nodes.empty() && stake.data.empty());
   std::optional<ClusterStatus> status = Ask(stake, files_cannot_clear ? kAskPatiently : 1s);
-  if (status && status->has_quorum) return {StepsThatNeed(stake, *status), true, true};
+  if (status && SpeaksFor(stake, *status)) return {StepsThatNeed(stake, *status), true, true};
   // Without a quorum the answer may come from a node that has just started, and knows nothing.
   Holdings at_risk = ExamineFiles(stake).at_risk;
   // Only the cluster can lift a doubt, and a busy one may need longer to be heard.
   if (!files_cannot_clear && !at_risk.doubt.empty()) {
     if (auto later = Ask(stake, kAskPatiently)) status = std::move(later);
-    if (status && status->has_quorum) return {StepsThatNeed(stake, *status), true, true};
+    if (status && SpeaksFor(stake, *status)) return {StepsThatNeed(stake, *status), true, true};
   }
-  if (status && at_risk.step_count == 0) {
+  if (status && at_risk.step_count == 0 && (stake.key || !status->has_quorum)) {
     Holdings named = Holdings::Of(*status);
     if (named.Unreleased()) at_risk = std::move(named);
   }

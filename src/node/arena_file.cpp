@@ -29,6 +29,26 @@ Result<std::uint64_t> NoneUnlessHeld(const fs::path& memory_folder) {
               Quoted(memory_folder.native()));
 }
 
+bool NamesDeletedArena(const std::string& target, const fs::path& memory_folder) {
+  return target.ends_with(ArenaIn(memory_folder.filename()).native() + " (deleted)");
+}
+
+// Once a holder has been killed, only the node has the arena open.
+io::Descriptor OpenArena(const fs::path& memory_folder, pid_t node) {
+  std::error_code gone;
+  const fs::path arena = ArenaIn(memory_folder);
+  if (ArenaBytes(memory_folder).value_or(0) != 0) {
+    return io::Descriptor(::open(arena.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+  }
+  if (!io::IsOwn(memory_folder) || !fs::is_symlink(arena, gone)) return {};
+  for (fs::directory_iterator open(fmt::format("/proc/{}/fd", node), gone); open != end(open);
+       open.increment(gone)) {
+    if (!NamesDeletedArena(fs::read_symlink(*open, gone), memory_folder)) continue;
+    return io::Descriptor(::open(open->path().c_str(), O_RDWR | O_CLOEXEC));
+  }
+  return {};
+}
+
 }  // namespace
 
 fs::path ArenaIn(const fs::path& memory_folder) { return memory_folder / "arena"; }
@@ -41,8 +61,7 @@ Result<std::uint64_t> ArenaBytes(const fs::path& memory_folder) {
     // The holder's id may have gone to another process since.
     if (!io::IsOwn(holder.parent_path())) return NoneUnlessHeld(memory_folder);
     const std::string held = fs::read_symlink(holder, error);
-    const std::string own = ArenaIn(memory_folder.filename()).native() + " (deleted)";
-    if (!error && !held.ends_with(own)) return NoneUnlessHeld(memory_folder);
+    if (!error && !NamesDeletedArena(held, memory_folder)) return NoneUnlessHeld(memory_folder);
     if (error == std::errc::no_such_file_or_directory) return NoneUnlessHeld(memory_folder);
   }
   const std::uint64_t bytes = fs::file_size(arena, error);
@@ -57,10 +76,9 @@ bool MayHideArena(const fs::path& memory_folder) {
   return fs::symlink_status(ArenaIn(memory_folder), unreadable).type() != fs::file_type::not_found;
 }
 
-Result<HeldArena> HoldArena(const fs::path& memory_folder) {
-  if (ArenaBytes(memory_folder).value_or(0) == 0) return HeldArena();
+Result<HeldArena> HoldArena(const fs::path& memory_folder, pid_t node) {
   const fs::path arena = ArenaIn(memory_folder);
-  HeldArena held{io::Descriptor(::open(arena.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC)), {}};
+  HeldArena held{OpenArena(memory_folder, node), {}};
   if (!held.arena) return held;
   held.lock = io::Descriptor(
       ::open(LockIn(memory_folder).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));

@@ -26,7 +26,7 @@ struct HeldArena {
 
 // Makes the arena last only while the result, or the node, has it open. Empty if there is no arena
 // to be taken yet.
-[[nodiscard]] Result<HeldArena> HoldArena(const std::filesystem::path& memory_folder);
+[[nodiscard]] Result<HeldArena> HoldArena(const std::filesystem::path& memory_folder, pid_t node);
 // False once the node has deleted it.
 [[nodiscard]] bool IsArenaOf(const std::filesystem::path& memory_folder,
                              const io::Descriptor& held);

@@ -1,6 +1,8 @@
 #include "wire/cluster_file.h"
 
 #include <sodium.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -249,13 +251,15 @@ Status ListNodes(const std::filesystem::path& file_or_folder, const NodeAddresse
   const std::filesystem::path path = canonical(ClusterFileIn(file_or_folder), error);
   if (error) return Fail(FileError("read", file_or_folder, error.value()));
   return ReadJson(path, [&](json document) -> Status {
-    const std::filesystem::perms allowed = status(path, error).permissions();
+    struct stat before {};
+    if (::stat(path.c_str(), &before) != 0) return Fail(FileError("read", path, errno));
     document.erase("nodes");
     AddNodes(nodes, document);
     if (Status written = WriteJson(path, document); !written) return written;
-    permissions(path, allowed, error);
-    if (error) return Fail(FileError("write", path, error.value()));
-    return {};
+    // Only root may keep the owner, and only a member the group.
+    std::ignore = ::lchown(path.c_str(), ::geteuid() == 0 ? before.st_uid : -1, before.st_gid);
+    if (::chmod(path.c_str(), before.st_mode & ALLPERMS) == 0) return {};
+    return Fail(FileError("write", path, errno));
   });
 }
 

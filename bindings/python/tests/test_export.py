@@ -151,7 +151,7 @@ def test_xarray_masks_what_the_attributes_say_beside_the_holes(
         np.testing.assert_array_equal(after[name][:3], put)
 
 
-def test_zarr_does_not_see_an_array_whose_data_would_pass_for_holes(
+def test_zarr_sees_an_array_that_holds_the_usual_mark_of_holes(
     client: sluice.Client, stream: str, move: Move, capfd: pytest.CaptureFixture[str]
 ) -> None:
     mark = 8_765_432_101_234_567
@@ -159,10 +159,10 @@ def test_zarr_does_not_see_an_array_whose_data_would_pass_for_holes(
     with client.writer(stream) as writer:
         writer.put(0, pieces, declare(*(sluice.Array(n, "i8", (2,)) for n in pieces)), start=(0,))
     after = move(stream).reader(stream, "analysis").next()
-    assert "do not see array 'clash'" in capfd.readouterr().out
+    assert "do not see array" not in capfd.readouterr().out
     assert (after["clash"][0], mask_of(after, "clash").tolist()) == (mark, [False, True])
     opened = xarray.open_dataset(move.folder / stream / "0", engine="zarr", consolidated=False)
-    assert list(opened) == ["near"]
+    np.testing.assert_array_equal(opened["clash"], [mark, np.nan])
     np.testing.assert_array_equal(opened["near"], [mark - 1, np.nan])
 
 

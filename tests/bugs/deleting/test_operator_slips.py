@@ -1,0 +1,65 @@
+"""Commands that are run twice, elsewhere or by root."""
+
+import contextlib
+import signal
+import subprocess
+from pathlib import Path
+
+from operating import OTHER_USER, SharedFolder, give_away, stop
+
+from lab import SLUICE, Lab, eventually, expect, open_bug, wait_until
+
+
+def test_down_asks_other_founding(lab: Lab) -> None:
+    """A stopped node's steps are not vouched for by a cluster that was founded anew beside it."""
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    cluster.put(0, b"kept")
+    cluster.kill(0, 1, 2, how=signal.SIGTERM)
+    for node in range(3):
+        cluster.start(node, "--state-dir", f"trial-{node}", "--memory-dir", "/dev/shm/trial")
+    cluster.await_protected(3)
+    down = cluster.sluice("down", "--dir", cluster.state_folder(0))
+    expect(down.code == 1, "step 0 was deleted without --discard")
+
+
+def test_restarted_holder_holds_nothing(lab: Lab) -> None:
+    """`discard-on-exit` is killed and run again. It then keeps the data."""
+    cluster = lab.use(SharedFolder(lab))
+    nodes = cluster.start()
+    cluster.put(0, b"kept")
+
+    def hold() -> list["subprocess.Popen[bytes]"]:
+        words = [SLUICE, "discard-on-exit", "--dir", cluster.folder, "--run", 1, "--id"]
+        return [lab.spawn(*words, node) for node in range(3)]
+
+    holders = hold()
+    arenas = list(Path("/dev/shm").glob("*/arena"))
+    wait_until(lambda: all(arena.is_symlink() for arena in arenas), "the holders")
+    stop(holders, signal.SIGKILL)
+    hold()
+    expect(eventually(lambda: all(arena.exists() for arena in arenas)), "they hold nothing")
+    stop(nodes)
+    cluster.start()
+    expect(cluster.gives(0, b"kept"), "a restart of the nodes lost step 0")
+
+
+def test_drain_by_root_takes_cluster_file(lab: Lab) -> None:
+    """An administrator drains a node of a user's cluster, which its owner can still use."""
+    cluster = lab.up("--nodes", 4)
+    give_away(cluster.file)
+    cluster.sluice("drain", 3).must()
+    expect(cluster.file.stat().st_uid == OTHER_USER, "only root can read cluster.json now")
+
+
+@open_bug("shared_folder_refuses_new_host")
+def test_shared_folder_refuses_new_host(lab: Lab) -> None:
+    """With no step unreleased, a node may go on from another host."""
+    cluster = lab.use(SharedFolder(lab))
+    nodes = [cluster.node(node, host=f"h{node}") for node in range(3)]
+    cluster.await_protected(3)
+    stop(nodes[2:])
+    moved = cluster.node(2, "1", "--discard", host="spare")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        moved.wait(5)
+    expect(moved.poll() is None, "it was refused, even with --discard")
