@@ -24,18 +24,23 @@ struct Patience {
   std::optional<std::pair<std::string, Step>> reading{};
 };
 
+enum class Presence : std::uint8_t { kThere, kBack, kAway };
+
 // A node that has no leader says so at once.
-inline bool ComesBack(const Patience& patience, Timeout within) {
+inline Presence AwaitCluster(const Patience& patience, Timeout within) {
   const auto out_of_reach = [&](const BufferStatus& step) {
     return step.stranded && patience.reading == std::pair(step.stream, step.step);
   };
   using Clock = std::chrono::steady_clock;
+  Presence presence = Presence::kThere;
   for (const Clock::time_point began = Clock::now();; std::this_thread::sleep_for(kStatusPeriod)) {
     const Timeout left = within - std::chrono::floor<Timeout>(Clock::now() - began);
-    if (left <= Timeout()) return false;
-    const Result<ClusterStatus> status = patience.client.GetStatus(left);
+    if (left <= Timeout()) return Presence::kAway;
+    const Result<ClusterStatus> status = patience.client.GetStatus(
+        presence == Presence::kThere ? std::min(left, kLeastPatience) : left);
     if (status && status->has_quorum && std::ranges::none_of(status->buffers, out_of_reach))
-      return true;
+      return presence;
+    presence = Presence::kBack;
   }
 }
 
@@ -44,12 +49,19 @@ inline bool ComesBack(const Patience& patience, Timeout within) {
 template <class Call>
 auto Patiently(const Patience& patience, Call call) {
   const Timeout for_cluster = std::max(patience.for_cluster, kLeastPatience);
+  int returns = 0;
   for (Timeout each = for_cluster;;) {
     auto result = call(each);
     if (result || !IsRetryable(result.error().code)) return result;
-    if (result.error().code != Code::kUnavailable) continue;
-    if (!ComesBack(patience, for_cluster)) return result;
-    if (each < kForever / 2) each *= 2;
+    if (result.error().code != Code::kUnavailable) {
+      each = for_cluster;
+      continue;
+    }
+    const Presence presence = AwaitCluster(patience, for_cluster);
+    if (presence == Presence::kAway) return result;
+    // A cluster that always seems to have just come back may only be slow itself.
+    const bool slow = presence == Presence::kThere || ++returns % 4 == 0;
+    if (slow && each < kForever / 2) each *= 2;
   }
 }
 

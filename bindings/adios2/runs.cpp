@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "catalog.h"
+#include "client/porter.h"
 #include "patience.h"
 
 namespace sluice::adios {
@@ -46,10 +47,15 @@ Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, b
                               const Settings& settings) {
   const Step first = settings.first_step.value_or(0);
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
-  if (settings.first_step && !reopens) {
-    return client.NewAttempt(stream, first, patience);
-  }
-  Result<std::uint32_t> attempt = client.NewAttemptIfRead(stream, first, patience);
+  // Readers would be told of a rewind, so a stream that has no history is spared one.
+  Result<std::uint32_t> attempt =
+      client::Porter(client)
+          .Read({stream}, patience)
+          .and_then([&](const wire::StreamImage& image) -> Result<std::uint32_t> {
+            if (image.record.empty()) return 0;
+            if (settings.first_step && !reopens) return client.NewAttempt(stream, first, patience);
+            return client.NewAttemptIfRead(stream, first, patience);
+          });
   if (!attempt && attempt.error().code == Code::kUnavailable) {
     if (const Result<ClusterStatus> status = client.GetStatus(patience);
         status && !status->has_quorum) {

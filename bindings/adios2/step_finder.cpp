@@ -35,7 +35,7 @@ Reader StepFinder::OpenReader() const {
 Result<OpenStep> StepFinder::Next(Timeout timeout) {
   const Instant began = Clock::now();
   if (!writer_due_) writer_due_ = began + settings_.open_timeout;
-  for (;;) {
+  for (bool asked_again = false;;) {
     const Timeout left = LeftOf(timeout, began);
     Result<OpenStep> next = NextPastRewinds(left);
     if (next) {
@@ -49,11 +49,27 @@ Result<OpenStep> StepFinder::Next(Timeout timeout) {
     if (code == Code::kRewound || code == Code::kDataLost) {
       std::ignore = reader_.Confirm(settings_.open_timeout);
     }
-    const bool ended = code == Code::kEndOfStream || code == Code::kProducerLost;
-    if (has_read_ || !ended || Clock::now() >= *writer_due_) return next;
+    if (has_read_ || Clock::now() >= *writer_due_) return next;
+    if (!IsOfEndedRun(code)) {
+      // The new run may have begun between that answer and the status.
+      const bool refused = code == Code::kInvalidArgument || code == Code::kAborted;
+      if (!refused || std::exchange(asked_again, true)) return next;
+      continue;
+    }
     if (left == Timeout()) return Fail(Code::kNotYet, "the writer has not begun");
     std::this_thread::sleep_for(std::min(left, kPollPeriod));
   }
+}
+
+bool StepFinder::IsOfEndedRun(Code code) const {
+  if (code == Code::kEndOfStream || code == Code::kProducerLost) return true;
+  if (code != Code::kInvalidArgument && code != Code::kAborted) return false;
+  // That run did not have this group, or retired it. A live one has the same answers.
+  const Result<ClusterStatus> status =
+      patience_.client.GetStatus(std::max(patience_.for_cluster, kLeastPatience));
+  if (!status) return false;
+  const auto stream = std::ranges::find(status->streams, stream_, &StreamStatus::name);
+  return stream == status->streams.end() || stream->closed || stream->lost_count > 0;
 }
 
 // A reader that is running hears of every rewind, and a new one only of those that concern its
@@ -86,14 +102,17 @@ Result<OpenStep> StepFinder::Ask(Timeout timeout) const {
   return Patiently(patience_, [&](Timeout each) { return reader_.Next(each); });
 }
 
-// A rewind may be one that rank 0 has dealt with. It is not if the step is gone, or is another.
+// A rewind or a loss may be one that rank 0 has dealt with. It is not if the step is gone, or is
+// another.
 Result<OpenStep> StepFinder::Open(Step step, std::uint64_t fingerprint) const {
   Error news{Code::kRewound, fmt::format("the writer restarted while step {} was opened", step)};
-  for (;;) {
+  for (bool told_of_loss = false;;) {
     Result<OpenStep> same = reader_.Open(step, std::max(settings_.open_timeout, kDefaultTimeout));
     if (same) return same->fingerprint() == fingerprint ? same : Fail(news);
     if (same.error().code == Code::kNotYet) return Fail(news);
-    if (same.error().code != Code::kRewound) return same;
+    const bool first_loss =
+        same.error().code == Code::kDataLost && !std::exchange(told_of_loss, true);
+    if (same.error().code != Code::kRewound && !first_loss) return same;
     news = same.error();
   }
 }

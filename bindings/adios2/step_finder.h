@@ -10,8 +10,8 @@
 
 namespace sluice::adios {
 
-// Each run of a writer begins with a rewind, and may begin after its reader. So a rewind is an
-// error only if it discarded a step that the group had reached, and is not the start of the run
+// Each later run of a writer begins with a rewind, and may begin after its reader. So a rewind is
+// an error only if it discarded a step that the group had reached, and is not the start of the run
 // that this program reads.
 class StepFinder {
  public:
@@ -29,6 +29,8 @@ class StepFinder {
  private:
   [[nodiscard]] Patience Connect() const;
   [[nodiscard]] Reader OpenReader() const;
+  // Whether an error may only say how an earlier run of the writer ended.
+  [[nodiscard]] bool IsOfEndedRun(Code code) const;
   [[nodiscard]] Result<OpenStep> NextPastRewinds(Timeout timeout);
   [[nodiscard]] Result<OpenStep> Ask(Timeout timeout) const;
 

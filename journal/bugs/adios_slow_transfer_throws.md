@@ -10,4 +10,4 @@
 
 **Test.** `test_adios_slow_transfer_throws`.
 
-**Cost.** A transfer that needs longer is begun several times. While the ledger answers but a step's nodes do not, a get waits, as it did in 0.2.0.
+**Cost.** A transfer that needs longer is begun several times.

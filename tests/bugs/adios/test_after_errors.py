@@ -88,3 +88,41 @@ def test_adios_forgets_failed_release(lab: Lab) -> None:
     cluster.up()
     said = reader.finish()
     expect(said == ["8", "end"] and not cluster.steps(), f"{said}, leaving {cluster.steps()}")
+
+
+def test_adios_ranks_split_after_loss(lab: Lab) -> None:
+    """After `BeginStep` has told of the loss and of the restart, the next one goes on."""
+    cluster = lab.up()
+    assert adios("write s; begin; put x 1 0 7; end; begin; put x 1 0 8; end; close") == []
+    calls = "read s; begin; end; pause; try begin; pause; try begin; pause; all x; close"
+    reader = Paused(calls, 2)
+    cluster.reboot()
+    reader.resume()
+    reader.await_pause(2)
+    assert adios("write s; begin; put x 1 0 17; end; close", FirstStep=0) == []
+    reader.resume()
+    reader.await_pause(3)
+    said = reader.finish()
+    expect(said[-2:] == ["17", "end"], said)
+
+
+def test_adios_failed_begin_step_stays_open(lab: Lab) -> None:
+    """Once an unreadable step is aborted, the next `BeginStep` goes on."""
+    cluster = lab.up("--nodes", 5)
+    # Only some steps lose the fragment that `BeginStep` reads, so there are many.
+    steps = "begin; fill x 100000 0 100000 7; end; " * 30
+    assert adios(f"write s; {steps} close") == []
+    cluster.reboot(3, 4)
+    cluster.await_status(lambda now: any(each["state"] == "lost" for each in now["buffers"]))
+    client = cluster.connect()
+    for step in range(30):
+        reader = Paused("read s; try begin; pause; try begin; close")
+        client.abort("s", step)
+        said = reader.finish()
+        if reader.before:
+            stuck = "failed" in said or any(
+                f"step {step}:" in line or "inside" in line for line in said
+            )
+            expect(not stuck, f"after {reader.before} and an abort: {said}")
+            return
+    raise AssertionError("no step lost its header")
