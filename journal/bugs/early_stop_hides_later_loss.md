@@ -8,13 +8,11 @@ put, and all were wiped. `next` then skipped the lost step in silence.
 **Cause.** Node 0's own note that it had ended empty made it forget the founding. That counted on the others to recall it, from a file that
 only node 0's folder had.
 
-**Fix.** A node forgets a founding only if it sees that note from every listed node.
+**Fix.** A node forgets a founding only if every listed node has that note.
 
 **Test.** `test_early_stop_hides_later_loss`.
 
-**Cost.** Where each host has its own copy, clearing the folders after a clean stop gives the one false `data_lost` of
-new_stream_called_lost.
+**Cost.** None, since the nodes tell each other of their notes.
 
 With the fix, the test still failed in 6 of 72 runs on a loaded machine. In exactly those, node 0 had stopped before it wrote `cluster.founded`
-at all. That is another bug, `stop_before_founding_is_noted`, which is open and keeps the test's first form. Having every listed node write the
-note should end it, since a stream's first writer already waits for a later write on their disks.
+at all. That was another bug, [stop_before_founding_is_noted](stop_before_founding_is_noted.md).

@@ -341,55 +341,53 @@ class NodeProcess {
                          .on_founded = std::bind_front(&NodeProcess::NoteFounding, this)});
   }
 
-  [[nodiscard]] fs::path FoundedFile() const {
-    return wire::FoundedFileFor(
-        fs::absolute(Meets() ? options_.shared_dir : options_.cluster_file));
+  [[nodiscard]] fs::path ClusterFilePath() const {
+    return wire::ClusterFileIn(fs::absolute(Meets() ? options_.shared_dir : options_.cluster_file));
   }
   [[nodiscard]] bool OwnsClusterFile() const {
-    return Meets() || IsLocalCluster(FoundedFile().parent_path());
+    return Meets() || IsLocalCluster(ClusterFilePath().parent_path());
+  }
+  // Beside a file from `sluice init`, each node has its own, since it may be taken down alone.
+  [[nodiscard]] fs::path FoundedFile() const {
+    fs::path file = wire::FoundedFileFor(ClusterFilePath());
+    return OwnsClusterFile() ? file : file += fmt::format("-{}", options_.id);
   }
 
-  // The founding that held nothing when this node last stopped, or 0. A founding anew is in doubt
-  // unless every listed node says that of the last, since the others may have gone on.
+  // The founding that held nothing when this node last stopped, or 0. A note that cannot be removed
+  // may have outlasted a later run.
   [[nodiscard]] FoundingId EndedEmpty() const {
-    return OwnsClusterFile() ? 0 : wire::ReadFounding(EndedFileOf(record_), record_.cluster_id);
+    const fs::path note = EndedFileOf(record_);
+    if (OwnsClusterFile() || ::access(note.parent_path().c_str(), W_OK) != 0) return 0;
+    return wire::ReadFounding(note, record_.cluster_id);
   }
-  // False if the others keep their notes beside copies of the cluster file, out of this one's
-  // sight.
-  [[nodiscard]] bool AllEndedEmpty() const {
-    return std::ranges::all_of(cluster_.Contacts(), [&](const auto& contact) {
-      NodeRecord other = record_;
-      other.id = contact.first;
-      return wire::ReadFounding(EndedFileOf(other), record_.cluster_id) == EndedEmpty();
-    });
-  }
-  void NoteEndedEmpty(FoundingId founding) const {
-    if (OwnsClusterFile() || EndedEmpty() == founding) return;
-    std::ignore = wire::WriteFounding(EndedFileOf(record_), record_.cluster_id, founding);
+  void NoteEndedEmpty() const {
+    if (OwnsClusterFile()) return;
+    std::ignore = wire::WriteFounding(EndedFileOf(record_), record_.cluster_id, record_.founding);
   }
 
   [[nodiscard]] node::Past RecallPast() const {
     node::Past past{
         .known = OwnsClusterFile(),
         .foundings = {record_.founding, wire::ReadFounding(FoundedFile(), record_.cluster_id)},
+        .ended_empty = EndedEmpty(),
         .has_left = record_.has_left};
     past.foundings.erase(0);
-    if (AllEndedEmpty()) past.foundings.erase(EndedEmpty());
     return past;
   }
 
-  // Only the first node in the cluster file can found. That file's folder may be read-only.
+  // The cluster file's folder may be read-only.
   void NoteFounding(FoundingId founding) {
     const std::scoped_lock lock(record_mutex_);
-    NoteEndedEmpty(0);
-    const bool first = options_.id == cluster_.Contacts().begin()->first;
-    if (first && !OwnsClusterFile()) record_.founded_file = FoundedFile();
+    if (!OwnsClusterFile()) {
+      ::unlink(EndedFileOf(record_).c_str());
+      record_.founded_file = FoundedFile();
+    }
     if (std::exchange(record_.founding, founding) != founding) {
       if (Status written = folder_.Write(record_); !written) {
         spdlog::warn("{}", written.error().message);
       }
     }
-    if (!first || wire::ReadFounding(FoundedFile(), record_.cluster_id) == founding) return;
+    if (wire::ReadFounding(FoundedFile(), record_.cluster_id) == founding) return;
     std::ignore = wire::WriteFounding(FoundedFile(), record_.cluster_id, founding);
   }
 
@@ -398,7 +396,7 @@ class NodeProcess {
     record_.has_left |= record_.removed;
     if (ending.why == Daemon::Exit::kStopped && ending.uneventful && ending.holdings.current &&
         !ending.holdings.Unreleased()) {
-      NoteEndedEmpty(record_.founding);
+      NoteEndedEmpty();
     }
     if (ending.why == Daemon::Exit::kOrphaned || (record_.removed && !ending.needed)) {
       folder_.RemoveLedger();

@@ -32,6 +32,7 @@ struct Seek {
   bool blank = false;              // It has nothing of any earlier cluster.
   std::set<NodeId> unreached{};    // Answered by Whereabouts.
   std::set<FoundingId> recalls{};  // Foundings of which a record has outlived its ledger.
+  FoundingId ended_empty = 0;      // It held no unreleased step when the node last stopped.
 };
 // A node that has restarted knows only the addresses in its last snapshot, and needs the others to
 // refound the ledger. The nodes that the cluster file lists have them, since all seek them out.

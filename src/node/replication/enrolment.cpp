@@ -131,6 +131,11 @@ std::set<FoundingId> Enrolment::Recalled() const {
   for (const Seeker& seeker : std::views::values(seekers_)) {
     foundings.insert(seeker.seek.recalls.begin(), seeker.seek.recalls.end());
   }
+  // One node's word is not enough, since the others may have gone on.
+  std::erase_if(foundings, [this](FoundingId founding) {
+    return std::ranges::all_of(
+        contacts_, [&](NodeId node) { return seekers_.at(node).seek.ended_empty == founding; });
+  });
   return foundings;
 }
 
@@ -145,8 +150,8 @@ void Enrolment::ConsiderFounding() {
 }
 
 void Enrolment::Seek() {
-  const wire::Seek seek{self_.info, member_.seat().id, Blank(), peers_.TakeUnreached(),
-                        past_.foundings};
+  const wire::Seek seek{self_.info,      member_.seat().id, Blank(), peers_.TakeUnreached(),
+                        past_.foundings, past_.ended_empty};
   if (seek.blank) peers_.Send(contacts_.front(), seek);
   // Asking everyone in turn finds a leader at last, but must not connect all nodes to all while a
   // large cluster starts.

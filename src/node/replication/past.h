@@ -12,6 +12,7 @@ struct Past {
   // starts this node has made the cluster file too.
   bool known = true;
   std::set<FoundingId> foundings{};  // By the node's record, and the one beside the cluster file.
+  FoundingId ended_empty = 0;        // It held no unreleased step when the node last stopped.
   bool has_left = false;  // An earlier process was removed from this cluster, and so saw it.
 };
 

@@ -73,7 +73,8 @@ def test_next_job_overwrites_export(lab: Lab) -> None:
     nodes.put(0, b"first job")
     save(nodes).must()
     nodes.wipe(0, 1, 2)
-    (nodes.folder / "cluster.founded").unlink(missing_ok=True)
+    for note in nodes.folder.glob("cluster.founded-*"):
+        note.unlink()
     nodes.start_all()
     nodes.put(0, b"second job")
     nodes.put(0, b"another stream", stream="t")

@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from lab import Lab, Nodes, expect, open_bug, wait_until
+from lab import Lab, Nodes, expect, wait_until
 
 DATA_LOST = 6
 
@@ -32,11 +32,25 @@ def expect_news_of_a_loss_after_the_first_has_stopped(cluster: Nodes) -> None:
 def test_early_stop_hides_later_loss(lab: Lab) -> None:
     """The first node stops while no step is unreleased, and the others go on and lose a step."""
     cluster = start_with_copies(lab)
-    wait_until((lab.folder / "etc-0/cluster.founded").exists, "the note of the founding")
+    wait_until((lab.folder / "etc-0/cluster.founded-0").exists, "the note of the founding")
     expect_news_of_a_loss_after_the_first_has_stopped(cluster)
 
 
-@open_bug("stop_before_founding_is_noted", race=True)
 def test_stop_before_founding_is_noted(lab: Lab) -> None:
-    """The same, before the tick at which that node writes `cluster.founded`. No other writes it."""
-    expect_news_of_a_loss_after_the_first_has_stopped(start_with_copies(lab))
+    """The same, if that node stops before it has noted the founding."""
+    cluster = start_with_copies(lab)
+    cluster.kill(0)
+    for note in (lab.folder / "etc-0").glob("cluster.founded*"):
+        note.unlink()
+    expect_news_of_a_loss_after_the_first_has_stopped(cluster)
+
+
+def test_a_good_stop_is_known_from_copies(lab: Lab) -> None:
+    """Every node stops with no step unreleased, so the next job's streams are in no doubt."""
+    cluster = start_with_copies(lab)
+    notes = [lab.folder / f"etc-{node}/cluster.founded-{node}" for node in range(3)]
+    wait_until(lambda: all(note.exists() for note in notes), "the notes of the founding")
+    cluster.kill(0, 1, 2, how=signal.SIGTERM)
+    cluster.wipe(0, 1, 2)
+    cluster.start_all()
+    expect(not cluster.status()["may_lack_streams"], "its new streams are in doubt")

@@ -1,6 +1,7 @@
 """The notes by which empty nodes know that their cluster had been founded."""
 
 import shutil
+import signal
 
 import pytest
 
@@ -19,12 +20,12 @@ def test_k01_wiped_nodes_silent(lab: Lab, note: str) -> None:
     """Scripts hear that every node has lost its ledger, if either note is left."""
     cluster = used_cluster(lab)
     first = cluster.status()["founding"]
-    beside = cluster.folder / "cluster.founded"
-    assert cluster.reaches(lambda _: beside.exists())
+    beside = [cluster.folder / f"cluster.founded-{node}" for node in range(3)]
+    assert cluster.reaches(lambda _: all(path.exists() for path in beside))
     if note == "node.json":
         cluster.power_off(0, 1, 2)
-        beside.unlink()
         for node in range(3):
+            beside[node].unlink()
             shutil.rmtree(cluster.state_folder(node) / "ledger")
     else:
         cluster.wipe(0, 1, 2)
@@ -44,3 +45,39 @@ def test_down_leaves_no_note_of_the_founding(lab: Lab) -> None:
     cluster.kill(0, 1, 2)
     cluster.start_all()
     expect(not cluster.status()["may_lack_streams"], "its new streams are in doubt")
+
+
+@pytest.mark.parametrize("drained", [False, True])
+def test_first_node_takes_founding_note(lab: Lab, drained: bool) -> None:
+    """The first node's folder is taken down, and the others go on and lose a step."""
+    cluster = lab.nodes(4)
+    cluster.start_all()
+    if drained:
+        cluster.sluice("drain", 0).must()
+        assert cluster.processes[0].wait() == 0
+    cluster.sluice("down", "--dir", cluster.state_folder(0)).must()
+    cluster.put(0, b"acknowledged")
+    cluster.wipe(1, 2, 3)
+    for node in range(1 if drained else 0, 4):
+        cluster.start(node)
+    cluster.await_protected(3 if drained else 4)
+    cluster.put(2, b"later")
+    expect(cluster.sluice("next", "s", "--consumer", 0).code == 6, "step 0 was passed over")
+
+
+def test_stale_end_notes_hide_loss(lab: Lab) -> None:
+    """The cluster file's disk is full when the nodes start again after a clean stop."""
+    cluster = lab.nodes(3)
+    disk = lab.device("home", "1m")
+    run("mv", cluster.folder, disk).must()
+    cluster.folder.symlink_to(disk / cluster.folder.name)
+    cluster.start_all()
+    assert cluster.reaches(lambda _: len(list(cluster.folder.glob("cluster.founded-?"))) == 3)
+    cluster.kill(0, 1, 2, how=signal.SIGTERM)
+    run("cp", "/dev/zero", disk / "other-files")
+    cluster.start_all()
+    cluster.put(0, b"acknowledged")
+    cluster.wipe(0, 1, 2)
+    cluster.start_all()
+    cluster.put(2, b"later")
+    expect(cluster.sluice("next", "s", "--consumer", 0).code == 6, "step 0 was passed over")
