@@ -312,6 +312,8 @@ void Libraft::Follow(const Membership& membership) {
 
 void Libraft::Hurry() { raft_->election_timer_start = 0; }
 
+void Libraft::PutOffElection() { raft_->election_timer_start = Millis(now_); }
+
 void Libraft::ExpectRoundTrip(Duration round_trip) {
   if (round_trip * 3 / 2 > election_timeout_) BackOff(2 * round_trip);
 }

@@ -50,6 +50,8 @@ class Libraft {
   void Follow(const Membership& membership);
   // Makes the next Tick() call an election.
   void Hurry();
+  // On a follower, starts the election timeout again.
+  void PutOffElection();
   // Lengthens the election timeout for a while, if votes could not return within it.
   void ExpectRoundTrip(Duration round_trip);
   // Once it has asked for a snapshot, the library sends that follower no entries until the snapshot

@@ -71,6 +71,11 @@ class RaftMember final : public Member {
 
   void Distrust(NodeId leader) override { raft_seat_.Distrust(leader); }
 
+  void HearPartOfMessage(NodeId from, Instant now) override {
+    clock_.Advance(now);
+    raft_seat_.HearPartOfMessage(from);
+  }
+
   void Tick(Instant now) override {
     clock_.Advance(now);
     raft_seat_.Tick();

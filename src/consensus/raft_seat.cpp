@@ -26,6 +26,7 @@ SeatId RaftSeat::DrawSeat(NodeId node) {
 
 void RaftSeat::Vacate() {
   seat_ = DrawSeat(self_);
+  leader_ = {};
   Occupy(Log());
 }
 
@@ -62,6 +63,20 @@ void RaftSeat::Distrust(NodeId leader) {
   raft_->Hurry();
 }
 
+void RaftSeat::HearPartOfMessage(NodeId from) {
+  const auto [leader, term] = leader_;
+  if (leader == 0 || NodeOf(leader) != from || term != raft_->term()) return;
+  HearLeader();
+  raft_->PutOffElection();
+  Send(host_, from, RaftMessage{seat_, leader, term, AppendReply{}});
+}
+
+void RaftSeat::HearLeader() {
+  leader_heard_ = now_;
+  distrusts_leader_ = false;
+  early_campaigns_ = 0;
+}
+
 bool RaftSeat::Led() const { return raft_->leader() || now_ - leader_heard_ < kLoyalty; }
 
 bool RaftSeat::Leading() const {
@@ -80,9 +95,8 @@ void RaftSeat::Receive(RaftMessage message, std::vector<Entry> entries) {
   auto* const append = std::get_if<Append>(&message.body);
   auto* const snapshot = std::get_if<Snapshot>(&message.body);
   if (current && (append != nullptr || snapshot != nullptr)) {
-    leader_heard_ = now_;
-    distrusts_leader_ = false;
-    early_campaigns_ = 0;
+    leader_ = {message.from, message.term};
+    HearLeader();
   }
   if (current && append != nullptr && !SkipCompacted(*append, entries)) return;
   if (snapshot != nullptr && live_ && snapshot->base.index <= log_.committed()) return;

@@ -23,8 +23,9 @@ class RaftSeat {
   bool Start(Snapshot snapshot, std::vector<Entry> entries);
   // Calls an election without waiting for the timeout.
   void Campaign();
-  // See Member::Distrust.
+  // See Member for these two.
   void Distrust(NodeId leader);
+  void HearPartOfMessage(NodeId from);
   void ExpectRoundTrip(Duration round_trip) { raft_->ExpectRoundTrip(round_trip); }
   [[nodiscard]] SeatId DrawSeat(NodeId node);
 
@@ -52,6 +53,7 @@ class RaftSeat {
   };
 
   void Occupy(const Log& log);
+  void HearLeader();
   [[nodiscard]] bool SkipCompacted(Append& append, std::vector<Entry>& entries) const;
   void Install(Snapshot snapshot);
   void Submit(Libraft::Effects effects, Entry entry);
@@ -71,6 +73,7 @@ class RaftSeat {
   SeatId seat_ = 0;
   bool live_ = false;
   std::optional<Libraft> raft_;
+  std::pair<SeatId, Term> leader_{};  // The last that was heard.
   Instant leader_heard_;
   // Since then:
   bool distrusts_leader_ = false;

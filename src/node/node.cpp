@@ -279,6 +279,14 @@ class StagingNode final : public Node {
     if (feed_.InTouch()) uplink_.Send(std::move(heartbeat));
   }
 
+  void HearLongMessages() {
+    for (const NodeId from : std::set{feed_.leader(), feed_.upstream()}) {
+      if (!port_.LongMessageArrives(from)) continue;
+      member_->HearPartOfMessage(from, self_.loop.Now());
+      if (from == feed_.upstream()) feed_.HearPartOfMessage();
+    }
+  }
+
   void Tick() {
     const Instant now = self_.loop.Now();
     const Timeouts timeouts(state());
@@ -286,6 +294,7 @@ class StagingNode final : public Node {
     vitals_.Tick(now, store_->served().received_bytes + store_->served().sent_bytes);
     lookout_.Tick(Votes());
     if (lookout_.FindsSilent(feed_.leader())) member_->Distrust(feed_.leader());
+    HearLongMessages();
     member_->Tick(now);
     if (const auto error = member_->TakeWriteError(); error && warnings_.Due(now, kWarningPeriod)) {
       spdlog::error("a write to the ledger's log failed: {}", error->message);

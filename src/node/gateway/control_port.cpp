@@ -40,6 +40,12 @@ class ControlPort::Connection final : public io::Receiver {
 
   [[nodiscard]] std::size_t UnsentBytes() const { return channel_->UnsentBytes(); }
 
+  bool LongMessageArrives() {
+    const std::uint64_t received = channel_->ReceivedBytes();
+    return std::exchange(accounted_bytes_, received) != received &&
+           !std::exchange(ended_one_, false);
+  }
+
   // Sends a client what has changed since it was last told.
   void Update() {
     if (!client_) return;
@@ -53,6 +59,7 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   io::Landing OnHead(ByteView head, std::size_t /*body_bytes*/) override {
+    ended_one_ = true;
     Result<wire::ControlMessage> message = Decode<wire::ControlMessage>(head);
     const bool understood =
         message && channel_->UnsentBytes() < kMaxUnreadReplyBytes &&
@@ -75,6 +82,7 @@ class ControlPort::Connection final : public io::Receiver {
       return false;
     }
     peer_ = introduction.from;
+    if (kin) port_.last_from_[peer_] = serial_;
     channel_->Limit(wire::kMaxReplyBytes, 0);
     return true;
   }
@@ -176,7 +184,9 @@ class ControlPort::Connection final : public io::Receiver {
   std::unique_ptr<io::Channel> channel_;
   Instant accepted_at_ = parts_.self.loop.Now();
   NodeId peer_ = kNoNode;
-  wire::Origin origin_;  // The peer's.
+  wire::Origin origin_;                // The peer's.
+  std::uint64_t accounted_bytes_ = 0;  // As of the last LongMessageArrives,
+  bool ended_one_ = false;             // and whether a message has been whole since.
   bool client_ = false;
   bool refused_ = false;
   // What the client has seen of the ledger, until this one is known to have taken that in.
@@ -219,6 +229,12 @@ std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {
 }
 
 wire::Heartbeat ControlPort::TakeLeases() { return std::exchange(leases_, {}); }
+
+bool ControlPort::LongMessageArrives(NodeId from) {
+  const auto serial = last_from_.find(from);
+  const auto found = connections_.find(serial != last_from_.end() ? serial->second : 0);
+  return found != connections_.end() && found->second->LongMessageArrives();
+}
 
 std::size_t ControlPort::UnsentBytes() {
   std::size_t sum = 0;

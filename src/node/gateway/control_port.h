@@ -38,6 +38,8 @@ class ControlPort {
   void Announce();
   // The clients heard from since the last call.
   [[nodiscard]] wire::Heartbeat TakeLeases();
+  // Whether bytes have come from the node since this was last asked, but no whole message.
+  [[nodiscard]] bool LongMessageArrives(NodeId from);
   // Of the plans that clients have yet to take, and the replies among them.
   [[nodiscard]] std::size_t UnsentBytes();
 
@@ -56,7 +58,8 @@ class ControlPort {
   wire::Heartbeat leases_;
   std::pair<std::uint64_t, Bytes> map_reply_;  // version, encoding
   std::uint64_t serial_ = 0;
-  std::set<std::uint64_t> backed_up_;  // The connections that may have plans to send.
+  std::set<std::uint64_t> backed_up_;          // The connections that may have plans to send.
+  std::map<NodeId, std::uint64_t> last_from_;  // Each peer's newest connection.
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
 };
 

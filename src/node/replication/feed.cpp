@@ -149,6 +149,11 @@ void Feed::Receive(NodeId /*from*/, const wire::Snapshot& snapshot) {
   replica_.Restore(snapshot.snapshot);
 }
 
+void Feed::HearPartOfMessage() {
+  upstream_heard_at_ = self_.loop.Now();
+  if (InTouch()) heard_at_ = upstream_heard_at_;
+}
+
 void Feed::Tick() {
   const Instant now = self_.loop.Now();
   const Timeouts timeouts(state_);

@@ -52,6 +52,8 @@ class Feed {
   void Receive(NodeId from, const wire::Subscribe& subscription);
   void Receive(NodeId from, const wire::Entry& entry);
   void Receive(NodeId from, const wire::Snapshot& snapshot);
+  // Pulses are behind a long message from the upstream, which is still arriving.
+  void HearPartOfMessage();
   void Tick();
 
  private:
