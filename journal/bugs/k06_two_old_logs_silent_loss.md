@@ -8,8 +8,7 @@ It found its ledger to differ, and reloaded it. The consumer got steps 0 and 2 a
 **Cause.** A client that had seen a later state told the ledger so, but a node did not.
 
 **Fix.** A node notes its landmark when it starts or loses touch, and attests it when it next hears of a leader. A ledger that never got
-there puts every stream in doubt. This also ends the silence in `newer_voter_ignored`. That voter still cannot rejoin until the log has
-passed its own index.
+there puts every stream in doubt. This also ends the silence in [newer_voter_ignored](newer_voter_ignored.md).
 
 **Test.** `WitnessesTest.AVoterThatReturnsLastTellsOthersThatWerePutBack`.
 

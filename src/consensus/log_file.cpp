@@ -123,6 +123,13 @@ bool LogFile::Replace(Snapshot snapshot, std::vector<Entry> entries) {
   return true;
 }
 
+void LogFile::Clear() {
+  log_ = {};
+  witnessed_ = 0;
+  condition_ = Condition::kTorn;
+  if (Status removed = directory_.Remove(kName); !removed) write_error_ = removed.error();
+}
+
 bool LogFile::CompactIfDue() {
   if (appended_bytes_ <= std::max(slack_bytes_, state_bytes_)) return false;
   // Some committed entries stay, so that a slightly late follower needs no snapshot.

@@ -49,6 +49,8 @@ class LogFile {
   void BringBack();
   // Swaps in another log, all or nothing, and restores the host from it.
   [[nodiscard]] bool Replace(Snapshot snapshot, std::vector<Entry> entries);
+  // Leaves only the term, and that only in memory.
+  void Clear();
   // Moves the base up, once enough has been appended to pay for a snapshot. Returns whether it did.
   bool CompactIfDue();
 

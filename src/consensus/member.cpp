@@ -101,6 +101,12 @@ class RaftMember final : public Member {
     if (Leading()) steering_.Step(nodes, losses);
   }
 
+  void DropLog() override {
+    file_.Clear();
+    raft_seat_.Vacate();
+    owed_ = 0;
+  }
+
   [[nodiscard]] std::optional<Error> TakeWriteError() override { return file_.TakeWriteError(); }
 
   [[nodiscard]] Seat seat() const override { return {self_, raft_seat_.seat()}; }

@@ -45,6 +45,9 @@ class Member {
   // of their domains at once. Call it about every 100 ms.
   virtual void Steer(const std::vector<Candidate>& nodes, std::size_t losses, Instant now) = 0;
 
+  // For when the host has gone back to another history. It starts again with an empty seat.
+  virtual void DropLog() = 0;
+
   // Why the log could not be written, if that has happened since this was last asked.
   [[nodiscard]] virtual std::optional<Error> TakeWriteError() = 0;
 

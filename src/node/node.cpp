@@ -144,6 +144,15 @@ class StagingNode final : public Node {
     gateway_.WakeAll();
   }
 
+  void OnReloaded(bool gone_back) {
+    if (gone_back) {
+      member_->DropLog();
+      feed_.GoBack();
+      disk_copy_.OnGoneBack();
+    }
+    OnRestored();
+  }
+
   void Deliver(NodeId from, wire::PeerMessage message) {
     std::visit([&](auto& held) { Receive(from, std::move(held)); }, message);
   }
@@ -182,6 +191,7 @@ class StagingNode final : public Node {
         referee_.Compare(message.index - 1, message.outcomes_hash);
       } else if constexpr (std::is_same_v<Message, wire::Pulse>) {
         referee_.Compare(message.index, message.outcomes_hash);
+        referee_.Hear(message);
       }
       feed_.Receive(from, message);
       FollowFeed();
@@ -339,7 +349,8 @@ class StagingNode final : public Node {
   Feed feed_;
   Uplink uplink_;
   Proposer proposer_;
-  Referee referee_{self_, ledger_, peers_, feed_, proposer_, [this] { OnRestored(); }};
+  Referee referee_{self_, ledger_,   peers_,
+                   feed_, proposer_, std::bind_front(&StagingNode::OnReloaded, this)};
   Repairer repairer_;
   Keeper keeper_;
   Gateway gateway_;

@@ -20,6 +20,7 @@ struct BeginReign {
 // A client has seen the ledger there. If this one never was, it puts every stream in doubt.
 struct Attest {
   Landmark seen;
+  bool by_node = false;  // Unlike a client, a node is surely of this founding.
 };
 // A node of another founding of this cluster has been heard, and clients have used that one.
 struct MeetFounding {

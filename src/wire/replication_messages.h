@@ -24,6 +24,7 @@ struct Pulse {
   Shunning shunning{};
   std::uint64_t outcomes_hash = 0;  // The leader's, at `index`.
   FoundingId founding = 0;
+  Era era = 0;  // At `index`.
 };
 // From a node that knows of no leader. Answered by a Pulse, if there is one.
 struct Seek {

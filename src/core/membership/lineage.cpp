@@ -27,8 +27,10 @@ Status Apply(State& state, const Attest& attest) {
   const Landmark& seen = attest.seen;
   // The handles of any other era are refused as it is.
   const bool trusted = seen.era == state.era || state.Continues(seen.era);
-  if (trusted && !HasPassed(state, seen)) {
-    PutAllInDoubt(state, NextEra(state.era, HashOf(seen.reign, seen.index)));
+  // The ledger was put back to before a salvage.
+  const bool later = attest.by_node && seen.era > state.era && seen.index >= state.index;
+  if (later || (trusted && !HasPassed(state, seen))) {
+    PutAllInDoubt(state, NextEra(std::max(state.era, seen.era), HashOf(seen.reign, seen.index)));
   }
   return {};
 }

@@ -135,6 +135,12 @@ void DiskCopy::OnApplied(ByteView entry) {
   WriteIfOwed();
 }
 
+void DiskCopy::OnGoneBack() {
+  has_file_ = false;
+  written_ = reported_ = 0;
+  writing_in_vain_ = writing_;
+}
+
 void DiskCopy::Tick(bool votes) {
   const Instant now = self_.loop.Now();
   const bool advanced = std::exchange(on_disk_, state_.on_disk) != state_.on_disk;
@@ -200,13 +206,14 @@ Bytes DiskCopy::WholeFile() {
 
 void DiskCopy::OnWritten(const Note& note, bool copied, const Status& written) {
   writing_ = false;
+  const bool in_vain = std::exchange(writing_in_vain_, false);
   if (!written) {
     StopFollowing();
     rests_until_ = self_.loop.Now() + kWritePeriod;
     return Warn(written.error());
   }
   note_ = note;
-  if (!copied) return;
+  if (!copied || in_vain) return;
   written_ = note.through;
   has_file_ = true;
   // Also if a later entry has come due meanwhile, which on a busy ledger one always has.

@@ -39,6 +39,8 @@ class DiskCopy {
   // After the ledger has applied an entry, or jumped to a snapshot.
   void OnApplied(ByteView entry);
   void OnRestored() { StopFollowing(); }
+  // After it has given up its history for another, of which this disk has nothing.
+  void OnGoneBack();
   void Tick(bool votes);
 
  private:
@@ -78,6 +80,7 @@ class DiskCopy {
   std::optional<Bytes> unwritten_;
   std::size_t room_for_entries_ = 0;  // In the file, until a new snapshot is cheaper.
   bool writing_ = false;
+  bool writing_in_vain_ = false;  // The ledger has gone back since.
   Instant rests_until_;
   Instant satisfied_at_;   // When the ledger last had nothing due, or its disks advanced.
   LogIndex on_disk_ = 0;   // As of the last tick.

@@ -172,7 +172,7 @@ void Enrolment::CallOnFormerFounders() {
 // The others may have gone on from older folders meanwhile, and this node alone may know.
 void Enrolment::Attest() {
   const std::optional<core::Landmark> seen = std::exchange(unattested_, std::nullopt);
-  if (seen && seen->index != 0) proposer_.Propose(core::Attest{*seen});
+  if (seen && seen->index != 0) proposer_.Propose(core::Attest{*seen, /*by_node=*/true});
 }
 
 void Enrolment::MeetForeigners() {

@@ -55,6 +55,12 @@ void Feed::Restart() {
   NoteProgress(replica_.Applied());
 }
 
+void Feed::GoBack() {
+  subscribers_.clear();
+  Restart();
+  Subscribe(true);
+}
+
 void Feed::Pulse(std::uint64_t term, const wire::Shunning& shunning) {
   Receive(self_.id(), {.term = term,
                        .serial = pulse_.serial + 1,
@@ -63,7 +69,8 @@ void Feed::Pulse(std::uint64_t term, const wire::Shunning& shunning) {
                        .index = replica_.Applied(),
                        .shunning = shunning,
                        .outcomes_hash = state_.outcomes_hash,
-                       .founding = state_.founding()});
+                       .founding = state_.founding(),
+                       .era = state_.era});
 }
 
 void Feed::Greet(NodeId node) {

@@ -39,6 +39,8 @@ class Feed {
   void Publish(LogIndex index, ByteView entry);
   // To be called when the replica has jumped to a snapshot.
   void Restart();
+  // The same, if that may be behind where it was.
+  void GoBack();
   // On the leader, about every 50 ms.
   void Pulse(std::uint64_t term, const wire::Shunning& shunning);
   // Tells a node who leads, if that is known.

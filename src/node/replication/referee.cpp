@@ -19,7 +19,7 @@ Duration PeriodOf(const core::Overview& state) {
 }  // namespace
 
 Referee::Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
-                 Proposer& proposer, std::function<void()> on_reloaded)
+                 Proposer& proposer, std::function<void(bool)> on_reloaded)
     : self_(self),
       ledger_(ledger),
       peers_(peers),
@@ -38,6 +38,18 @@ void Referee::Compare(LogIndex index, std::uint64_t outcomes_hash) {
   doubted_at_ = index;
   std::ignore = rounds_.Due(self_.loop.Now(), {});  // So that no second round cuts this one short.
   CallRound();
+}
+
+// Within one history, eras only rise. A leader whose index does not may have been deposed.
+void Referee::Hear(const wire::Pulse& pulse) {
+  const core::State& state = ledger_.state();
+  if (pulse.term != feed_.term() || pulse.founding != state.founding()) return;
+  first_pulse_at_ = std::min(first_pulse_at_.value_or(pulse.index), pulse.index);
+  if (pulse.era <= state.era || pulse.index > state.index || pulse.index == first_pulse_at_) return;
+  if (!std::exchange(left_out_of_, pulse.era)) {
+    spdlog::error("the cluster was put back to before this node's ledger; taking the leader's");
+  }
+  sources_ = {pulse.leader};
 }
 
 void Referee::CallRound() {
@@ -106,6 +118,10 @@ void Referee::Receive(NodeId from, wire::Reload /*request*/) {
 // The replica never moves back, or ahead of the entries that its subscribers have been sent.
 void Referee::Receive(const wire::Reloaded& reply) {
   if (!reloading()) return;
+  if (std::exchange(left_out_of_, std::nullopt) > ledger_.state().era) {
+    if (ledger_.Replace(reply.snapshot)) EndReload(true);
+    return;
+  }
   if (reply.index > ledger_.state().index) {
     early_ = reply;
     return;
@@ -113,10 +129,15 @@ void Referee::Receive(const wire::Reloaded& reply) {
   const std::optional<std::vector<Bytes>> newer = feed_.EntriesAfter(reply.index);
   if (!newer || !ledger_.Replace(reply.snapshot)) return;
   for (const Bytes& entry : *newer) std::ignore = ledger_.ApplyEntry(entry, {});
+  EndReload(false);
+}
+
+void Referee::EndReload(bool gone_back) {
   sources_.clear();
   round_.reset();
+  if (gone_back) doubted_at_.reset();
   unchecked_ = true;
-  on_reloaded_();
+  on_reloaded_(gone_back);
 }
 
 }  // namespace sluice::node

@@ -7,6 +7,9 @@
 //
 // That is too dear to do often. So entries and pulses also carry their sender's running hash of its
 // decisions. A replica that has another stops answering, and calls for a comparison at once.
+//
+// A replica may also be ahead of a cluster that was put back (core/membership/lineage.h). Once that
+// has begun another era, the replica gives up its own history for the leader's.
 #pragma once
 
 #include <functional>
@@ -20,14 +23,16 @@ namespace sluice::node {
 
 class Referee {
  public:
+  // `on_reloaded` is told whether the replica has given up its history.
   Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
-          Proposer& proposer, std::function<void()> on_reloaded);
+          Proposer& proposer, std::function<void(bool gone_back)> on_reloaded);
 
   // While it does, or may, nothing is answered or dropped by this replica's word.
   [[nodiscard]] bool differs() const { return reloading() || doubted_at_.has_value(); }
 
   // Another replica had this `outcomes_hash` at that entry.
   void Compare(LogIndex index, std::uint64_t outcomes_hash);
+  void Hear(const wire::Pulse& pulse);
   void OnApplied(const core::Applied& applied);
   // `voters` is 0 on a node that has no vote.
   void Tick(bool leads, std::size_t voters);
@@ -43,6 +48,7 @@ class Referee {
 
   [[nodiscard]] bool reloading() const { return !sources_.empty(); }
   void CallRound();
+  void EndReload(bool gone_back);
   void Count(const core::StateHash& vote);
   // Ends the round if a majority has voted and, unless it is `over`, has voted alike.
   void Judge(bool over);
@@ -52,14 +58,16 @@ class Referee {
   Peers& peers_;
   const Feed& feed_;
   Proposer& proposer_;
-  std::function<void()> on_reloaded_;
+  std::function<void(bool)> on_reloaded_;
 
   std::optional<Round> round_;
   std::optional<LogIndex> doubted_at_;  // Until a round at a later entry has ended.
   bool unchecked_ = false;              // Commands have been applied since the last round began.
   std::size_t voters_ = 0;
   std::vector<NodeId> sources_;  // The voters that had the right hash, if this replica had not.
-  std::optional<wire::Reloaded> early_;  // Until the replica has come as far.
+  std::optional<wire::Reloaded> early_;     // Until the replica has come as far.
+  std::optional<LogIndex> first_pulse_at_;  // The lowest index that a leader has told of.
+  std::optional<Era> left_out_of_;          // An era that its own history does not lead to.
   bool proposing_ = false;
   Pace rounds_;
   Pace doubts_;
