@@ -21,7 +21,7 @@ Only the chosen ones were built, apart from the last row.
 | Put every unknown stream in doubt from the first call | Built first. A reader that came before its writers got `data_lost` for a stream that was new. Six of the first 400 or so simulator seeds failed on that, rightly |
 
 So a stream is put in doubt only on evidence that it had a past: its first step is not 0, or it is closed without any. A reader of a lost
-stream whose writers never return gets `not_yet`, with the cause. That is what is left of `lost_voters_hide_streams`.
+stream whose writers never return gets `not_yet`, with the cause.
 A first step of 1 is judged by what follows it, since writers that swap pairs of steps, as some in the history check do, begin so.
 
 A cluster that was stopped with nothing unreleased has no past to lose, and [says so](bugs/new_stream_called_lost.md).

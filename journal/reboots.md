@@ -1,5 +1,7 @@
 # Surviving a reboot of most or all hosts
 
+**Partly superseded** by [withheld-steps.md](withheld-steps.md): past the parity a salvage now withholds steps, and nodes with no vote keep up.
+
 **Problem.** The ledger lived only in `/dev/shm`. When every host rebooted, the nodes founded an empty cluster under the old id, and
 running clients carried on: a reader saw steps 0, 5, 6, 7 and a clean end, and half of an array read back as fill values. When most
 voters rebooted, the [salvage](salvage.md) dropped every step, also those that were whole on flash, because a lost entry might have

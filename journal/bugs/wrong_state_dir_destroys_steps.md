@@ -15,6 +15,6 @@ host.
 
 **Cost.** A node that has really lost its own folder but not its flash needs `--discard` while its cluster is down.
 
-**Still open.** After a reboot, with flash inside the state folder, nothing on the host tells the slip from a destroyed disk. Only a salvage
-that waited for the operator before giving up steps could help, and today's promise is that it needs none.
-`test_wrong_state_dirs_after_a_reboot_with_flash_inside_them` shows it.
+After a reboot, with flash inside the state folder, nothing on the host tells the slip from a destroyed disk. So the salvage now
+[withholds the steps](../withheld-steps.md) until the disks return: see `WithheldTest` and
+`test_wrong_state_dirs_after_a_reboot_with_flash_inside_them`.

@@ -340,6 +340,7 @@ Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step)
   const auto called_in = reader->heard ? std::optional(reader->taken.epoch) : std::nullopt;
   const Result<core::Outcome> now = co_await Resume(tries, *reader);
   if (!now) co_return Fail(now.error());
+  const bool was_open = reader->opened.contains(step);
   const bool was_unbound = !reader->life;
   if (was_unbound) reader->life = now->life;
   const Status released = co_await ReleaseIn(tries, *reader, called_in.value_or(now->epoch), step,
@@ -348,7 +349,8 @@ Session::Steps<void> Session::Release(Tries& tries, ReaderPtr reader, Step step)
   if (was_unbound && !released && released.error().code == Code::kInvalidArgument) {
     reader->life.reset();
   }
-  co_return released;
+  // The step that it had open went with a salvage, and another has its number.
+  co_return was_open && !released && released.error().code == Code::kDataLost ? Status() : released;
 }
 
 Session::Steps<void> Session::Release(Tries& tries, StepPtr step) {

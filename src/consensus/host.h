@@ -45,6 +45,8 @@ class Host {
 
   // Whether those other nodes have lately brought word of a leader.
   [[nodiscard]] virtual bool InTouch() const = 0;
+  // How many nodes have their turn before this one.
+  [[nodiscard]] virtual std::size_t PlaceOf(NodeId self) { return self; }
   [[nodiscard]] virtual Disk OnDisk() const = 0;
   // Starts writing the ballot to it.
   virtual void Pledge(std::uint64_t ballot) = 0;

@@ -11,7 +11,7 @@ bool Salvage::Stranded() const {
 }
 
 void Salvage::StandBack() {
-  stranded_at_ = now_ + kStrandedAfter + canvass_.self() * kStrandedLaterPerNode;
+  stranded_at_ = now_ + kStrandedAfter + host_.PlaceOf(canvass_.self()) * kStrandedLaterPerNode;
 }
 
 // A seat that has yet to be sent its founding has lost nothing.

@@ -12,6 +12,7 @@
 #include "core/membership/lineage.h"
 #include "core/membership/membership.h"
 #include "core/membership/salvage.h"
+#include "core/membership/withheld.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/prefetch.h"
@@ -74,9 +75,11 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
           } else if constexpr (std::is_same_v<Action, Rewind>) {
             if (HasTakenEffect(context.stream, epoch, action)) return {};
           }
-          if (step) epoch = EpochForStep(context.state, context.stream, epoch, *step);
           if constexpr (std::is_same_v<Action, Release>) {
-            if (EraOf(epoch) != context.stream.era) return {};  // Its step went with a salvage.
+            epoch = EpochForRelease(context.state, context.stream, epoch, action.step);
+            if (WentWithSalvage(context.state, context.stream, epoch, action)) return {};
+          } else if (step) {
+            epoch = EpochForStep(context.state, context.stream, epoch, *step);
           }
           Status current = CheckEpoch(context.name, context.stream, epoch, step);
           if (current && !step && !MayPrecedeRewind(context.stream, command)) {
@@ -244,6 +247,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
   Outcome outcome = OutcomeOf(room ? Dispatch(context, command.epoch, command.action) : room);
   if ((must_last && !outcome.error) || (rested && !AtRest(context.stream))) {
     context.stream.disk_due = state_.disk_due = state_.index;
+    if (std::holds_alternative<Confirm>(command.action)) context.stream.confirmed_at = state_.index;
   }
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;

@@ -2,6 +2,7 @@
 // no more of it.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -17,6 +18,9 @@ struct Reign {
   bool cut_short = false;  // By a salvage, which may lack its later entries.
 };
 
+// The id of each node's. See membership/withheld.h.
+using MissingDisks = std::map<NodeId, std::uint64_t>;
+
 struct Overview {
   LogIndex index = 0;
   // Of every decision so far, so that replicas can be compared at each entry for next to nothing.
@@ -24,8 +28,9 @@ struct Overview {
   StripePolicy policy;
   bool domains_are_hosts = false;
   std::uint64_t map_version = 0;
-  std::vector<Node> nodes;               // By NodeId.
-  std::uint64_t least_ledger_bytes = 0;  // Of those that are not removed.
+  std::vector<Node> nodes;    // By NodeId.
+  std::uint32_t members = 0;  // Those that are not removed. 0 in an earlier release's ledger.
+  std::uint64_t least_ledger_bytes = 0;  // Of those.
   std::uint64_t flash_spread = 0;        // How many those are, if any has flash, and otherwise 0.
   std::uint64_t lendable_bytes = 0;      // By each of them. See budget/loan.h.
   std::uint64_t loan_bytes = 0;          // For steps,
@@ -42,12 +47,15 @@ struct Overview {
   LogIndex on_disk = 0;        // The last that is known to have.
   LogIndex rearranged_at = 0;  // The last death, removal, or move of a fragment that goes to flash.
   std::vector<Reign> reigns;   // The last few, oldest first.
+  std::map<LogIndex, MissingDisks> missing_disks;  // By the salvage that withholds steps for them.
 
   std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
   std::uint64_t index_bytes = 0;     // The part of that for each store's index.
 
   // 0 on a node that has no ledger yet.
   [[nodiscard]] FoundingId founding() const { return index == 0 ? 0 : founded_as; }
+  // For all that grows with the cluster, since ids may be far apart.
+  [[nodiscard]] std::size_t NodeCount() const { return members != 0 ? members : nodes.size(); }
   [[nodiscard]] std::uint64_t lent_bytes() const { return loan_bytes + dormant_loan_bytes; }
   // A bound on the memory that the whole ledger takes.
   [[nodiscard]] std::uint64_t whole_bytes() const { return metadata_bytes + dormant_loan_bytes; }

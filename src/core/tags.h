@@ -59,6 +59,8 @@ struct Tags<core::State> {
     field(70, state.founded_as);
     field(71, state.other_foundings);
     field(72, state.may_lack_streams);
+    field(73, state.missing_disks);
+    field(74, state.members);
   }
 };
 
@@ -132,6 +134,8 @@ struct Tags<core::Stream> {
     field(49, stream.life);
     field(50, stream.most_open);
     field(51, stream.largest_to_come);
+    field(70, stream.withheld_at);
+    field(71, stream.confirmed_at);
     field(80, stream.origin);
     field(100, stream.newest_discarded);
   }

@@ -15,6 +15,7 @@
 #include "node/replication/enrolment.h"
 #include "node/replication/referee.h"
 #include "node/replication/replica.h"
+#include "node/replication/voucher.h"
 #include "port/data_server.h"
 #include "store/served.h"
 #include "transfer/stand_in.h"
@@ -85,6 +86,7 @@ class StagingNode final : public Node {
   Status Open(const NodeConfig& config) {
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
     self_.info.disk = disk_copy_.disk().id;
+    voucher_.emplace(self_, state(), *store_, feed_, proposer_);
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
                                           self_.loop.Now(), config.log_slack_bytes);
     if (!member) return Fail(member.error());
@@ -217,7 +219,7 @@ class StagingNode final : public Node {
   }
 
   [[nodiscard]] bool Spared() const {
-    const std::size_t nodes = state().nodes.size();
+    const std::size_t nodes = state().NodeCount();
     if (leader_) return nodes >= kNodesToSpareTheLeader;
     return nodes >= kNodesToSpareTheVoters && Votes();
   }
@@ -326,6 +328,7 @@ class StagingNode final : public Node {
       stand_in_.SetMap(core::MapOf(state()));
     }
     referee_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
+    if (voucher_ && !referee_.differs() && voucher_->Tick()) voucher_.reset();
     if (!referee_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
     enrolment_->Tick();
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
@@ -360,6 +363,7 @@ class StagingNode final : public Node {
   VitalsMeter vitals_;
   StepTimer step_timer_{state()};  // Every node keeps one, so that a new leader knows the times.
   std::unique_ptr<consensus::Member> member_;
+  std::optional<Voucher> voucher_;
   std::optional<Enrolment> enrolment_;
   std::optional<Leader> leader_;
   std::pair<wire::Clocks, Instant> clocks_;  // The leader's, and when they came.

@@ -13,8 +13,8 @@ inline constexpr Duration kComplaintLasts = 3 * kComplaintPeriod;
 
 struct Timeouts {
   explicit Timeouts(const core::Overview& state)
-      : slack(1ms * state.nodes.size() + 5ms * (state.whole_bytes() / kMiB)),
-        heartbeat_period(std::max<Duration>(100ms, 250us * state.nodes.size())) {}
+      : slack(1ms * state.NodeCount() + 5ms * (state.whole_bytes() / kMiB)),
+        heartbeat_period(std::max<Duration>(100ms, 250us * state.NodeCount())) {}
 
   // How late a healthy node may be. A large ledger holds its control thread up, and a large
   // cluster's bursts queue on the links.

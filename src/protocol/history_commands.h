@@ -1,6 +1,8 @@
 // Commands by which a ledger that was put back to an earlier moment finds that out.
 #pragma once
 
+#include <vector>
+
 #include "protocol/terms.h"
 
 namespace sluice::core {
@@ -25,6 +27,21 @@ struct Attest {
 // A node of another founding of this cluster has been heard, and clients have used that one.
 struct MeetFounding {
   FoundingId other = 0;
+};
+
+// A disk that a salvage had to do without is back. See core/membership/withheld.h.
+struct Vouch {
+  struct Released {
+    Generation generation{};
+    std::uint32_t group = 0;
+    Rank rank = 0;
+  };
+  LogIndex salvage = 0;  // Its first index.
+  NodeId node = kNoNode;
+  bool intact = true;  // Otherwise it is not to be awaited, and says nothing.
+  // What it knows of the withheld steps, and the ledger does not.
+  std::vector<Generation> ended{};
+  std::vector<Released> releases{};
 };
 
 }  // namespace sluice::core

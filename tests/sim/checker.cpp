@@ -22,6 +22,11 @@ std::uint64_t EvictedBytes(const core::Buffer& buffer) {
   return bytes;
 }
 
+// No fault brings a missing disk back, so to its readers such a step is gone.
+bool IsWithheld(const core::State& state, const core::Buffer& buffer) {
+  return state.FindStream(buffer.stream)->withheld_at != 0;
+}
+
 // In its own view. It may also have an old copy of a fragment that has moved.
 bool IsPlacedOn(const Machine& machine, const FragmentId& id) {
   const core::Buffer* buffer = machine.node->ledger().state().FindBuffer(id.generation);
@@ -113,6 +118,10 @@ void Checker::EnterEra(const core::State& state) {
   report_.Count("reached: ledger salvaged");
   history_.survivors = lasting_;
   for (const core::Buffer& buffer : std::views::values(state.buffers)) {
+    if (IsWithheld(state, buffer)) {
+      report_.Count("reached: step is withheld", buffer.Name());
+      continue;
+    }
     const StepName name = NameOf(buffer);
     report_.Count("reached: step survives a salvage", buffer.Name());
     report_.Require(name.step < history_.RewoundTo(name.stream, name.epoch),
@@ -143,6 +152,7 @@ void Checker::Advance(const core::State& state) {
   }
   const auto earlier = std::exchange(buffers_, {});
   for (const auto& [generation, buffer] : state.buffers) {
+    if (IsWithheld(state, buffer)) continue;
     const StepName name = NameOf(buffer);
     buffers_.emplace(name, buffer);
     for (const core::PlacementView placement : buffer.placements) CheckStriping(buffer, placement);
@@ -158,6 +168,7 @@ void Checker::Advance(const core::State& state) {
                     "promise 3: {} was freed before all its consumers released it", buffer.Name());
   }
   index_ = state.index;
+  withholds_ = buffers_.size() < state.buffers.size();
 }
 
 void Checker::CheckWriters(const std::string& name, const core::Stream& stream) {

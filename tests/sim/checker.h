@@ -19,6 +19,7 @@ class Checker {
   // Until the next AllowLoss: whatever flash alone now holds, but for that of the `wiped`.
   void ExpectEvictedStepsToLast(const std::vector<Machine*>& wiped);
   void AllowSalvage(bool allowed) { salvage_allowed_ = allowed; }
+  [[nodiscard]] bool withholds() const { return withholds_; }
   [[nodiscard]] Era era() const { return era_; }
 
   // What the nodes still hold or disagree on, in words. Empty once all is clean.
@@ -61,6 +62,7 @@ class Checker {
   Report& report_;
   bool flash_harmed_ = false;  // Some fault may have taken a copy off flash.
   bool loss_allowed_ = false;
+  bool withholds_ = false;  // The ledger has steps that wait for missing disks.
   bool salvage_allowed_ = false;
 
   std::vector<Sighting> sightings_;

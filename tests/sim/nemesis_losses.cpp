@@ -202,17 +202,10 @@ Script Nemesis::LoseLedger() {
       return !machine.node || machine.node->ledger().state().FindStream(stream.name) != nullptr;
     });
   };
-  // If every node in the cluster file came back empty, they would found a new cluster. And a
-  // survivor that has missed a node's removal would wait for an operator to start that node.
-  std::uint64_t map_version = 0;
-  for (const Machine* machine : victims) {
-    if (!machine->node) continue;
-    map_version = std::max(map_version, machine->node->ledger().state().map_version);
-  }
+  // If every node in the cluster file came back empty, they would found a new cluster.
   const auto survives = [&](const auto& contact) {
     const Machine& machine = cluster_.machines()[contact.first];
-    return machine.node && std::ranges::count(victims, &machine) == 0 &&
-           machine.node->ledger().state().map_version >= map_version;
+    return machine.node && std::ranges::count(victims, &machine) == 0;
   };
   const bool listed = std::ranges::any_of(cluster_.file().Contacts(), survives);
   if (listed && std::ranges::all_of(plan_.streams, known)) co_await WipeVoters(victims);
@@ -243,9 +236,14 @@ Script Nemesis::WipeVoters(Victims victims) {
 }
 
 Script Nemesis::RecoverFromSalvage() {
-  co_await operator_.AwaitProtection();
+  // Withheld steps are lost ones, and keep the cluster unprotected until they are rewound.
+  const auto settled = [this](const ClusterStatus& status) {
+    return status.is_protected || (status.has_quorum && checker_.withholds());
+  };
+  co_await operator_.AwaitStatus("protection", settled);
   checker_.AllowSalvage(false);
   for (const StreamPlan& stream : plan_.streams) co_await RestartFromCheckpoint(stream);
+  co_await operator_.AwaitProtection();
   co_return {};
 }
 

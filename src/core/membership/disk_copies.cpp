@@ -117,7 +117,7 @@ Awaits AwaitedBy(const StreamCommand::Action& action) {
   const auto* writer = std::get_if<SetWriter>(&action);
   const bool opens = writer != nullptr && writer->state == Attachment::kAttached;
   if (opens || IsOneOf<Release, Abort, Rewind, Retire, Import>(action)) return Awaits::kStream;
-  return IsOneOf<Resume>(action) ? Awaits::kEra : Awaits::kNothing;
+  return IsOneOf<Resume, Confirm>(action) ? Awaits::kNews : Awaits::kNothing;
 }
 
 Awaits AwaitedByReader(std::optional<Code> refusal, bool resumes) {
@@ -128,8 +128,11 @@ Awaits AwaitedByReader(std::optional<Code> refusal, bool resumes) {
 }
 
 LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awaits) {
-  if (awaits != Awaits::kStream) return awaits == Awaits::kEra ? state.era_began_at : 0;
+  if (awaits <= Awaits::kEra) return awaits == Awaits::kEra ? state.era_began_at : 0;
   const Stream* const known = state.FindStream(stream);
+  if (awaits == Awaits::kNews) {
+    return std::max(state.era_began_at, known != nullptr ? known->confirmed_at : 0);
+  }
   return std::max(state.era_began_at, known != nullptr ? known->disk_due : state.disk_due);
 }
 

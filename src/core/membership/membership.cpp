@@ -30,6 +30,7 @@ NodeId DomainFor(const State& state, const NodeInfo& joining) {
 void MapChanged(State& state) {
   ++state.map_version;
   state.disk_due = state.index;  // A salvage waits for the nodes that the disks list as alive.
+  state.members = std::ranges::count(state.nodes, false, &Node::removed);
   state.least_ledger_bytes = state.lendable_bytes = std::numeric_limits<std::uint64_t>::max();
   bool has_flash = false;
   for (const Node& node : state.nodes) {

@@ -23,7 +23,7 @@ struct Node {
   LogIndex on_disk = 0;      // As it last reported.
   LogIndex joined_at = 0;    // For the first time, or after its removal.
   LogIndex returned_at = 0;  // After it was last declared dead.
-  LogIndex listed_at = 0;    // Since when it has been alive, with its present disk.
+  LogIndex listed_at = 0;    // Since when it has been dead, or alive with its present disk.
   LogIndex removed_at = 0;
   Unsaved<std::uint64_t> flash_bytes_due;  // Its shares of the buffers that go to flash.
 

@@ -4,6 +4,7 @@
 
 #include "core/membership/disk_copies.h"
 #include "core/membership/lineage.h"
+#include "core/membership/withheld.h"
 #include "core/steps/buffers.h"
 #include "core/streams/news.h"
 #include "core/streams/streams.h"
@@ -50,14 +51,20 @@ Step FirstInDoubt(const State& state, const Stream& stream) {
   return news ? std::min(first, earlier->first) : first;
 }
 
-// They stay out of the freed steps, so that they read as lost.
 void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
-  const StepSet freed = stream.freed;
-  const std::uint64_t freed_steps = stream.freed_steps;
-  for (const Step step : steps) Discard(state, *state.FindLive(stream, step));
+  DropAsLost(state, stream, steps);
   while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
-  stream.freed = freed;
-  stream.freed_steps = freed_steps;
+}
+
+// Takes those that it withholds out of `doubted`.
+void Withhold(const State& state, const NewEra& next, Stream& stream, std::vector<Step>& doubted) {
+  if (stream.withheld_at != 0 && !stream.live.empty()) return doubted.clear();
+  const bool diskless = HadNoDisks(state, next.forgetful);
+  const std::size_t withheld = std::erase_if(doubted, [&](Step step) {
+    const Buffer& buffer = *state.FindLive(stream, step);
+    return !next.forgetful.empty() && buffer.lasting() && (!diskless || buffer.evicted());
+  });
+  stream.withheld_at = withheld > 0 ? state.index : 0;
 }
 
 std::optional<Step> LowestStep(const Stream& stream) {
@@ -77,11 +84,13 @@ void Salvage(State& state, const NewEra& next) {
   if (!next.vouched) state.vouched_since = next.era;
   state.may_lack_streams |= !next.vouched;
   for (auto& [name, stream] : state.streams) {
-    const std::vector<Step> dropped = StepsToDrop(state, stream);
+    std::vector<Step> dropped = StepsToDrop(state, stream);
+    Withhold(state, next, stream, dropped);
     SalvageRecord(state, stream);
     Drop(state, stream, dropped);
     ReckonStream(state, name, stream);
   }
+  AwaitDisks(state, next.forgetful);
 }
 
 void PutAllInDoubt(State& state, Era era) {
@@ -125,6 +134,23 @@ Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step s
   const Buffer* const buffer = state.FindLive(stream, step);
   if (buffer == nullptr || EraOf(buffer->epoch) > EraOf(epoch)) return epoch;
   return stream.era + std::min(AttemptOf(epoch), stream.attempt_at_era);
+}
+
+Epoch EpochForRelease(const State& state, const Stream& stream, Epoch epoch, Step step) {
+  const Buffer* const buffer = state.FindLive(stream, step);
+  const bool withheld = stream.withheld_at != 0 && buffer != nullptr &&
+                        EraOf(buffer->epoch) <= EraOf(epoch) && EraOf(epoch) < stream.era;
+  if (!withheld && !LostNothingSince(state, stream, epoch)) {
+    return EpochForStep(state, stream, epoch, step);
+  }
+  return stream.era + std::min(AttemptOf(epoch), stream.attempt_at_era);
+}
+
+bool WentWithSalvage(const State& state, const Stream& stream, Epoch epoch,
+                     const Release& release) {
+  if (EraOf(epoch) == stream.era) return false;
+  const Buffer* const buffer = state.FindLive(stream, release.step);
+  return buffer == nullptr || !state.Continues(EraOf(epoch)) || buffer->declared_at > release.as_of;
 }
 
 bool LostNothingSince(const State& state, const Stream& stream, Epoch epoch) {

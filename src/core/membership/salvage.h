@@ -2,8 +2,9 @@
 //
 // Those entries may have released, aborted or rewound any step that was only in memory, so none of
 // those is kept. The end of a step that was sent to flash is on disk before anyone is told of it
-// (disk_copies.h), so those stay if the disks vouch for the state. Each stream that may have lost a
-// step remembers where, and takes no more until it is rewound.
+// (disk_copies.h), so those stay if the disks vouch for the state, and are withheld (withheld.h)
+// if not. Each stream that may have lost a step remembers where, and takes no more until it is
+// rewound.
 #pragma once
 
 #include "core/state.h"
@@ -13,7 +14,8 @@ namespace sluice::core {
 struct NewEra {
   LogIndex first_index = 0;
   Era era = 0;
-  bool vouched = false;  // The state has every entry that was reported on disk.
+  bool vouched = false;          // The state has every entry that was reported on disk.
+  std::set<NodeId> forgetful{};  // If not: steps are withheld until these have their disks back.
 };
 
 void Salvage(State& state, const NewEra& next);
@@ -31,6 +33,13 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
 // For a caller in `epoch` who has the step open. If salvages since have kept that very step, this
 // is the epoch that stands for the caller's in the present era. Otherwise it is the caller's own.
 [[nodiscard]] Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step);
+// The same for its release, which must also count if the step is withheld, and may be by number.
+[[nodiscard]] Epoch EpochForRelease(const State& state, const Stream& stream, Epoch epoch,
+                                    Step step);
+// Whether a release in that epoch has nothing left to do. Otherwise one of an earlier era names a
+// step that has been written since, and its caller has yet to hear of the loss.
+[[nodiscard]] bool WentWithSalvage(const State& state, const Stream& stream, Epoch epoch,
+                                   const Release& release);
 
 // Whether `epoch` is of an earlier era, and the salvages since have cost the stream nothing.
 [[nodiscard]] bool LostNothingSince(const State& state, const Stream& stream, Epoch epoch);

@@ -10,9 +10,10 @@ namespace sluice::core {
 namespace {
 
 BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, bool explain_wait) {
+  const bool lost = buffer.lost || stream.withheld_at != 0;
   BufferStatus status{.stream = buffer.stream,
                       .step = buffer.step,
-                      .state = buffer.lost ? BufferState::kLost : buffer.state(),
+                      .state = lost ? BufferState::kLost : buffer.state(),
                       .written_bytes = buffer.written_bytes,
                       .participants = buffer.declaration().participants,
                       .missing_count = buffer.sealed.absent(),

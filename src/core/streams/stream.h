@@ -162,9 +162,11 @@ struct Stream {
   Attempt attempt_at_era = 0;       // When the era began.
   std::vector<PastRewind> rewinds;  // The last few. The first stands for all before it too.
   std::optional<Loss> loss;
+  LogIndex withheld_at = 0;  // The salvage that keeps all its live steps from readers, or 0.
   std::optional<StreamOrigin> origin;
   // See core/membership/disk_copies.h.
   LogIndex disk_due = 0;         // The last of its entries that must reach disk.
+  LogIndex confirmed_at = 0;     // The last of those in which a consumer confirmed news.
   LogIndex out_of_order_at = 0;  // The first that declared a step below another, or 0.
 
   // See late_commands.h.

@@ -1,5 +1,6 @@
 // The ends of a stream, and of its steps.
 #include "base/text.h"
+#include "core/membership/withheld.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/streams/give_ups.h"
@@ -35,7 +36,8 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     return Fail(Code::kTooLarge, "a stream can be rewound {} times; go on under another name",
                 stream.attempt);
   }
-  if (rewind.spares_steps && stream.live.lower_bound(rewind.first) != stream.live.end()) {
+  if (rewind.spares_steps && stream.withheld_at == 0 &&
+      stream.live.lower_bound(rewind.first) != stream.live.end()) {
     stream.held_at = 0;  // It will not come again.
     return Fail(Code::kConflict, "{} is not read yet",
                 NameOf(context.name, stream.live.lower_bound(rewind.first)->first));
@@ -46,6 +48,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
                 "rewind to step {} or later, or go on under another name",
                 Quoted(context.name), kMaxGroupsNoted, stream.dropped_groups_reached);
   }
+  GiveUpWithheld(state, stream);
   for (const auto& [step, generation] : std::map(stream.live)) {
     if (step >= rewind.first) Discard(state, state.buffers.at(generation));
   }

@@ -26,10 +26,11 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
                           core::HasPassed(state, request.seen)};
   if (request.only) {
     const core::Buffer* const buffer = state.FindLive(stream, *request.only);
-    if (buffer != nullptr) image.steps.push_back(ImageOf(*buffer));
+    if (buffer != nullptr && stream.withheld_at == 0) image.steps.push_back(ImageOf(*buffer));
     return image;
   }
   if (!stream.Unused()) image.record = core::PortableRecord(stream);
+  if (stream.withheld_at != 0) return image;
   for (const Generation generation : std::views::values(stream.live)) {
     const core::Buffer& buffer = state.buffers.at(generation);
     wire::StepImage& step = image.steps.emplace_back(ImageOf(buffer));

@@ -78,7 +78,7 @@ void Leader::Flush() {
   for (std::size_t bytes = 0; !batches_.empty() && bytes < kMaxEntryBytes; batches_.pop_front()) {
     bytes += entry.emplace_back(std::move(batches_.front())).size();
   }
-  if (batches_.empty()) flusher_.HoldFor(kEntryGapPerNode * state_.nodes.size());
+  if (batches_.empty()) flusher_.HoldFor(kEntryGapPerNode * state_.NodeCount());
   // If it is lost, its nodes send their batches again.
   member_.Propose(core::EntryOf(std::move(entry)), self_.loop.Now());
   FlushSoon();

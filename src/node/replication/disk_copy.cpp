@@ -24,6 +24,14 @@ constexpr std::size_t kUnwrittenShare = 32;
 constexpr Duration kStepInAfter = 2s;
 constexpr Duration kStepInLaterPerNode = 100ms;
 
+// A node with no vote writes a whole snapshot, so each waits a turn longer than the one before it.
+// The first few then stay close behind, and all together ask little of a folder that they share.
+Duration RefreshDelay(const core::Overview& state, std::size_t place) {
+  constexpr Duration kTurn = 100ms;
+  constexpr Duration kTurnPerMiB = 250ms;
+  return kWritePeriod + place * (kTurn + kTurnPerMiB * (state.whole_bytes() / kMiB));
+}
+
 Bytes BegunRecord() {
   Bytes record;
   std::ignore = io::BeginRecord(record);
@@ -73,7 +81,8 @@ DiskCopy::DiskCopy(const Self& self, core::Ledger& ledger, Proposer& proposer,
       disk_loop_(disk_loop),
       owner_(owner),
       slack_bytes_(slack_bytes),
-      satisfied_at_(self.loop.Now()) {}
+      satisfied_at_(self.loop.Now()),
+      fresh_at_(satisfied_at_) {}
 
 Result<core::Ledger> DiskCopy::Read(io::Directory& directory) {
   core::Ledger ledger(migration::Open);
@@ -147,9 +156,12 @@ void DiskCopy::Tick(bool votes) {
   if (advanced || state_.on_disk >= state_.disk_due || !Enrolled()) satisfied_at_ = now;
   if (note_.disk.pledged < ballot_) Write();
   if (!Enrolled()) return;
-  keeping_up_ = votes || now - satisfied_at_ > kStepInAfter + self_.id() * kStepInLaterPerNode;
+  const std::size_t place = place_.In(state_, self_.id());
+  keeping_up_ = votes || now - satisfied_at_ > kStepInAfter + place * kStepInLaterPerNode;
   if (!keeping_up_) StopFollowing();
-  const bool behind = !has_file_ || (votes && written_ < state_.index);
+  if (writing_ || note_.through >= state_.disk_due) fresh_at_ = now;
+  const bool stale = now - fresh_at_ > RefreshDelay(state_, place);
+  const bool behind = !has_file_ || stale || (votes && written_ < state_.index);
   if (behind && !writing_ && writes_.Due(now, kWritePeriod)) Write();
   WriteIfOwed();
 }

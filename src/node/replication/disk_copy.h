@@ -2,7 +2,8 @@
 //
 // The file holds a snapshot, and the committed entries after it. Every node writes one when it has
 // none. Voters keep theirs a second behind at most, and catch up at once when the ledger has an
-// entry due (core/membership/disk_copies.h). All writing is done on the disk's own loop.
+// entry due (core/membership/disk_copies.h). The others catch up with those at their leisure, in
+// case no voter's disk is left. All writing is done on the disk's own loop.
 //
 // A node that reports an entry on disk promises that its next process will either have that entry,
 // or give its disk another id. A copy that has lost its end looks like one whose last append was
@@ -14,6 +15,7 @@
 #include "consensus/host.h"
 #include "core/ledger.h"
 #include "io/directory.h"
+#include "node/replication/place_in_line.h"
 #include "node/replication/proposer.h"
 
 namespace sluice::node {
@@ -83,9 +85,11 @@ class DiskCopy {
   bool writing_in_vain_ = false;  // The ledger has gone back since.
   Instant rests_until_;
   Instant satisfied_at_;   // When the ledger last had nothing due, or its disks advanced.
+  Instant fresh_at_;       // When this copy last had all that was due, or was being written.
   LogIndex on_disk_ = 0;   // As of the last tick.
   LogIndex written_ = 0;   // The last entry that this process has synced,
   LogIndex reported_ = 0;  // and the last that it has told the ledger of.
+  PlaceInLine place_;
   Pace writes_;
   Pace warnings_;
   io::Lifetime lifetime_;

@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "core/membership/disk_copies.h"
+#include "core/membership/withheld.h"
 #include "migration/migration.h"
 
 namespace sluice::node {
@@ -44,7 +48,20 @@ bool Replica::OutlastLosses(const std::set<NodeId>& nodes) const {
 }
 
 bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& disks) const {
-  return core::MayHaveBeenLeftBehind(state(), disks);
+  return std::ranges::any_of(state().nodes, [&](const core::Node& node) {
+    if (node.removed || disks.contains(node.info.id)) return false;
+    if (!HasLeftSince(node)) return node.dead && core::MayHaveBeenLeftBehind(state(), disks);
+    // A removal is on disk before the file shows it, so disks that vouch would know of it.
+    return !node.dead && core::DisksVouch(state(), core::Forgetful(state(), disks));
+  });
+}
+
+// The cluster file listed it at the founding, and only a removal takes a node off that list.
+// Release 0.1.0 did not record when a node joined.
+bool Replica::HasLeftSince(const core::Node& node) const {
+  const wire::NodeAddresses& listed = self_.cluster.nodes;
+  return node.joined_at == 0 && state().founding() != kUnnamedFounding && !listed.empty() &&
+         !listed.contains(node.info.id);
 }
 
 consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
@@ -57,7 +74,7 @@ consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
     const NodeId id = node.info.id;
     if (id == kNoNode) continue;
     if (id >= state().nodes.size()) peers_.Learn(id, node.info.control);
-    if (node.removed || node.dead) {
+    if (node.removed || node.dead || HasLeftSince(node)) {
       roster.living.erase(id);
       (node.removed ? roster.others : roster.dead).insert(id);
     } else {
@@ -68,19 +85,33 @@ consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
 }
 
 // Entries that were never applied may never have been committed. They only narrow what is in doubt,
-// and are left out if steps are kept.
+// and are left out if steps are kept or withheld. Release 0.1.0 has nothing but those.
 Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Disks& disks,
                        LogIndex first_index) {
   const std::set<NodeId> forgetful = core::Forgetful(state(), disks);
   const bool vouched = core::DisksVouch(state(), forgetful);
-  core::Ledger copy = CopyWith(unapplied.first(vouched ? 0 : unapplied.size()));
+  core::NewEra next{first_index, NextEra(state().era, self_.loop.Random()), vouched};
+  core::Ledger copy = CopyWith({});
+  copy.EndMigration();
+  const bool diskless = core::HadNoDisks(state(), forgetful);
+  const bool on_flash =
+      std::ranges::any_of(std::views::values(copy.state().buffers), &core::Buffer::lasting);
+  if (!vouched && (diskless || on_flash)) next.forgetful = forgetful;
+  if (!vouched && (diskless || !on_flash)) {
+    copy = core::Ledger();
+    copy = CopyWith(unapplied);
+    copy.EndMigration();
+  }
   const std::size_t known = copy.state().buffers.size();
-  copy.Salvage({first_index, NextEra(state().era, self_.loop.Random()), vouched});
-  spdlog::error("the ledger's last entries are lost; of the {} steps that it knows, it keeps {}",
-                known,
-                vouched ? fmt::format("the {} that were sent to flash", copy.state().buffers.size())
-                        : fmt::format("none, because nodes {} have lost their disks too",
-                                      fmt::join(forgetful, ", ")));
+  copy.Salvage(next);
+  spdlog::error(
+      "the ledger's last entries are lost; of the {} steps that it knows, it keeps the {} that "
+      "were sent to flash{}",
+      known, copy.state().buffers.size(),
+      vouched || diskless
+          ? ""
+          : fmt::format(", and withholds them because nodes {} have lost their disks too",
+                        fmt::join(forgetful, ", ")));
   return copy.Snapshot();
 }
 

@@ -6,6 +6,7 @@
 
 #include "core/ledger.h"
 #include "node/replication/feed.h"
+#include "node/replication/place_in_line.h"
 
 namespace sluice::node {
 
@@ -30,6 +31,7 @@ class Replica final : public consensus::Host {
   [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }
   void Restore(ByteView snapshot) override;
   [[nodiscard]] bool InTouch() const override { return feed_.InTouch(); }
+  [[nodiscard]] std::size_t PlaceOf(NodeId self) override { return place_.In(state(), self); }
   [[nodiscard]] consensus::Disk OnDisk() const override { return hooks_.disk(); }
   void Pledge(std::uint64_t ballot) override { hooks_.pledge(ballot); }
   [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& nodes) const override;
@@ -41,6 +43,8 @@ class Replica final : public consensus::Host {
 
  private:
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }
+  // Whether a node that the state lists is known to have been removed after it.
+  [[nodiscard]] bool HasLeftSince(const core::Node& node) const;
   [[nodiscard]] core::Ledger CopyWith(std::span<const ByteView> entries) const;
 
   const Self& self_;
@@ -48,6 +52,7 @@ class Replica final : public consensus::Host {
   Peers& peers_;
   Feed& feed_;
   Hooks hooks_;
+  PlaceInLine place_;
   std::optional<Error> unreadable_;
 };
 

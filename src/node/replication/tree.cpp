@@ -7,7 +7,7 @@ namespace sluice::node {
 Tree::Tree(const core::Overview& state, std::size_t founders, TreeShape shape,
            const wire::Shunning& shunning) {
   const std::size_t nodes = std::max(state.nodes.size(), founders);
-  if (nodes <= shape.flat_nodes) return;
+  if ((state.nodes.empty() ? founders : state.NodeCount()) <= shape.flat_nodes) return;
   places_.resize(nodes);
   std::map<NodeId, std::vector<NodeId>> placed;  // by domain
   for (NodeId id = nodes; id-- > 0;) {
@@ -15,6 +15,7 @@ Tree::Tree(const core::Overview& state, std::size_t founders, TreeShape shape,
     Place& place = places_[id];
     place.avoided = shunning.Has(id) || (node != nullptr && (node->dead || node->removed));
     place.detour_choices = heads_.size();
+    if (node != nullptr && node->info.id == kNoNode) continue;  // Ids may be far apart.
     if (node != nullptr && node->domain != kNoNode) {
       std::vector<NodeId>& fellows = placed[node->domain];
       if (!fellows.empty()) place.parent = fellows[(fellows.size() - 1) / shape.fan_out];

@@ -39,7 +39,7 @@ void Uplink::Tick() {
 
 void Uplink::Flush() {
   if (waiting_.batches.empty() && waiting_.heartbeats.empty() && waiting_.reports.empty()) return;
-  if (!waiting_.batches.empty()) flusher_.HoldFor(kGapPerNode * state_.nodes.size());
+  if (!waiting_.batches.empty()) flusher_.HoldFor(kGapPerNode * state_.NodeCount());
   peers_.Send(feed_.upstream(), std::exchange(waiting_, {}));
 }
 

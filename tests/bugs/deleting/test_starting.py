@@ -239,7 +239,6 @@ def test_a_node_that_was_replaced_is_refused_at_its_return(lab: Lab) -> None:
     expect(refuses(start_twin(lab, 3)), "a second node 3 runs")
 
 
-@open_bug("wrong_state_dir_destroys_steps")
 def test_wrong_state_dirs_after_a_reboot_with_flash_inside_them(lab: Lab) -> None:
     """Nothing on those hosts tells their nodes from ones whose disks were destroyed."""
     cluster = lab.nodes(3, *FLASH)

@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from lab import KIB, Lab, LocalCluster, expect, noise, open_bug, run
+from lab import KIB, Lab, LocalCluster, eventually, expect, noise, open_bug, run
 
 
 def lose_ledgers(cluster: LocalCluster, nodes: list[int]) -> None:
@@ -13,7 +13,6 @@ def lose_ledgers(cluster: LocalCluster, nodes: list[int]) -> None:
         shutil.rmtree(cluster.folder / f"node-{node}" / "ledger")
 
 
-@open_bug("newer_voter_ignored")
 def test_newer_voter_ignored(lab: Lab) -> None:
     """A voter with a newer log, which starts after the others were put back, rejoins them."""
     cluster = lab.nodes(5)
@@ -40,21 +39,21 @@ def test_newer_voter_ignored(lab: Lab) -> None:
     expect(rejoined, "node 4 runs, and stays dead")
 
 
-@open_bug("lost_voters_hide_streams")
 def test_lost_voters_hide_streams(lab: Lab) -> None:
     """When all voters lose their disks, a consumer is told that its stream is lost."""
     cluster = lab.up("--nodes", 8)
     voters = [node["id"] for node in cluster.await_protected()["nodes"] if node["voter"]]
     copies = [cluster.folder / f"node-{node}/ledger/ledger.copy" for node in range(8)]
     assert cluster.reaches(lambda _: all(copy.exists() for copy in copies))
-    cluster.put(0, b"acknowledged")
+    cluster.put(0, b"acknowledged", stream="ocean")
+    others = [copy for node, copy in enumerate(copies) if node not in voters]
+    eventually(lambda: any(b"ocean" in copy.read_bytes() for copy in others), seconds=20)
     lose_ledgers(cluster, voters)
     cluster.up()
-    told = cluster.sluice("next", "s", "--consumer", 0, "--wait", 3)
+    told = cluster.sluice("next", "ocean", "--consumer", 0, "--wait", 3)
     expect(told.code == 6, told)
 
 
-@open_bug("k30_salvage_awaits_drained_node")
 def test_k30_salvage_awaits_drained_node(lab: Lab) -> None:
     """A salvage from the copy of a node with no vote does not wait for one that was drained."""
     cluster = lab.up("--nodes", 7)

@@ -3,7 +3,6 @@
 from lab import Lab, declaration, expect, filled, open_bug
 
 
-@open_bug("release_after_salvage_ignored")
 def test_release_after_salvage_ignored(lab: Lab) -> None:
     """After a reboot that cost its stream nothing, a reader can still skip a step."""
     cluster = lab.up()

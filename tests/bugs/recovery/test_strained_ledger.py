@@ -22,7 +22,6 @@ from lab import (
 )
 
 
-@open_bug("k12_told_twice_after_reboot")
 def test_k12_told_twice_after_reboot(lab: Lab) -> None:
     """A consumer that has read on after a rewind is not told of it again after a reboot."""
     folder = lab.device("small", "16m")
@@ -134,7 +133,6 @@ def test_large_entry_livelock(lab: Lab) -> None:
     expect(refusal is None, refusal)
 
 
-@open_bug("high_id_slows_cluster")
 def test_high_id_slows_cluster(lab: Lab) -> None:
     """Four nodes find a dead one as soon, whatever id the fourth has."""
     cluster = lab.nodes(3)

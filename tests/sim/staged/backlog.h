@@ -115,7 +115,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   }
   Status Put(Step step, Timeout timeout = User::kPatience) {
     const Declaration declaration{.arrays = {{"a", DType::kUint32, {values_}}},
-                                  .consumers = {{"g", 1}}};
+                                  .consumers = groups_};
     const std::vector<std::uint32_t> values = ValuesOf(step);
     const client::PutCall put{step,
                               client::Schema::Of(declaration).value(),
@@ -181,6 +181,7 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   std::optional<Users> users_;
   std::optional<User> user_;
   User::WriterPtr writer_;
+  std::vector<ConsumerGroup> groups_{{"g", 1}};
   std::uint64_t values_ = 0;
   std::uint64_t attempt_ = 0;
 };

@@ -243,6 +243,38 @@ TEST_P(RebootTest, AConsumerIsNotToldToDiscardWhatItHasReleasedSinceARewind) {
   EXPECT_EQ(Must(next)->pin.step, 1);
 }
 
+TEST_P(RebootTest, AConsumerReadsOnOnlyOnceItsConfirmationIsOnDisk) {
+  Start(3);
+  Must(Put(0));
+  user().Release(Must(Open(0)));
+  RestartModelAt(0);
+  HangDisks({0, 1});
+  EXPECT_TRUE(FailsWith(Open(0), Code::kUnavailable, "disk"));
+  user_.emplace(world(), cluster(), "successor");
+  EXPECT_TRUE(FailsWith(Open(0), Code::kUnavailable, "disk"));
+  ResumeDisks({0});
+  EXPECT_TRUE(Ok(Read(0)));
+}
+
+TEST_P(RebootTest, AnOldReadersReleaseOfALaterStepCountsOrFails) {
+  for (const bool closed : {true, false}) {
+    Start(3);
+    Must(Put(0));
+    const User::StepPtr first = Must(Open(0));
+    user().Release(first);
+    if (closed) user().Close(writer_);
+    world().RunFor(2s);
+    Reboot(All());
+    if (!closed) user().Administer("s", core::Rewind{1});
+    writer_ = user().OpenWriter("s");
+    Must(Put(1));
+    const Status released = user().Wait(user().Start<void, User::ReaderPtr, Step>(
+        User::kPatience, &client::Session::Release, first->reader, 1));
+    EXPECT_TRUE(closed ? Ok(released) : FailsWith(released, Code::kDataLost));
+    EXPECT_EQ(user().GetStatus().buffers.empty(), closed);
+  }
+}
+
 TEST_P(RebootTest, HandlesFromBeforeAreToldEvenIfEveryDiskIsEmpty) {
   Start(3);
   Must(Put(0));
@@ -407,7 +439,6 @@ TEST_P(RebootTest, OtherNodesStandInForVotersWhoseDisksHang) {
 TEST_P(RebootTest, OtherNodesStayOutWhileTheVotersDisksAreOnlySlow) {
   Start(8);
   const Nodes voters = Voters();
-  const std::uint64_t writes = machine(voters.size()).disk.ledger.counts().writes;
   std::vector<Call<User::WriterPtr>> opens;
   while (opens.size() < 60) {
     HangDisks(voters);
@@ -419,7 +450,8 @@ TEST_P(RebootTest, OtherNodesStayOutWhileTheVotersDisksAreOnlySlow) {
     world().RunFor(1us);
   }
   for (const auto& open : opens) EXPECT_TRUE(Ok(user().Wait(open)));
-  EXPECT_EQ(machine(voters.size()).disk.ledger.counts().writes, writes);
+  EXPECT_EQ(StateOf(0).nodes[voters.size()].on_disk, 0);
+  EXPECT_LT(machine(voters.size()).disk.ledger.counts().writes, 15);
 }
 
 TEST_P(RebootTest, ACopyThatIsDeletedOrRefusedIsWrittenAgain) {

@@ -145,6 +145,69 @@ TEST_P(WitnessesTest, AVoterThatReturnsLastTellsOthersThatWerePutBack) {
   EXPECT_TRUE(FailsWith(Read(3), Code::kDataLost));
 }
 
+TEST_P(WitnessesTest, AVoterThatIsFarAheadOfOthersThatWerePutBackRejoinsThem) {
+  for (const bool salvaged : {false, true}) {
+    Start(5);
+    values_ = 16;
+    std::vector<Disk> copies;
+    for (const NodeId node : All()) copies.push_back(machine(node).disk);
+    if (salvaged) Reboot(All());
+    RestartModelAt(0);
+    for (Step step = 1; step < 200; ++step) Must(Put(step));
+    world().RunFor(2s);
+    user_.reset();
+    for (const NodeId node : All()) cluster().Kill(machine(node));
+    for (const NodeId node : {0, 1, 2, 3}) machine(node).disk = copies[node];
+    Revive({0, 1, 2, 3});
+    AwaitDeath(4, 0);
+    Revive({4});
+    world().RunFor(5s);
+    user_.emplace(world(), cluster(), "newcomer");
+    EXPECT_EQ(Voters(), All());
+    EXPECT_TRUE(user().GetStatus().is_protected);
+    EXPECT_TRUE(FailsWith(Read(3), Code::kDataLost));
+
+    // Neither its log nor its copy brings the old history back.
+    RestartModelAt(0);
+    for (const NodeId node : All()) cluster().Kill(machine(node));
+    PowerUp();
+    EXPECT_TRUE(Ok(Put(1)));
+    Reboot(All());
+    RestartModelAt(0);
+    EXPECT_EQ(user().GetStatus().buffers.size(), 1);
+  }
+}
+
+TEST_P(WitnessesTest, ANodeWithNoVoteSoonKnowsOfAStreamAndARemoval) {
+  Start(8);
+  const Nodes voters = Voters();
+  const NodeId leaving = All().back();
+  user().Put(user().OpenWriter("late"), 0);
+  cluster().Kill(machine(leaving));
+  AwaitDeath(leaving, 0);
+  Must(user().Wait(user().Start(User::kPatience, &client::Session::Dismiss, leaving, false)));
+  world().RunFor(3s);
+  user_.reset();
+  CutPower(All());
+  for (const NodeId node : voters) machine(node).disk = cluster().BlankDisk();
+  Revive({0, 1, 2, 3, 4, 5, 6});
+  user_.emplace(world(), cluster(), "newcomer");
+  EXPECT_TRUE(FailsWith(Next(User::OpenReader("late")), Code::kDataLost));
+}
+
+TEST_P(WitnessesTest, AFounderThatTheFileNoLongerListsIsAwaitedOnlyIfTheDisksVouch) {
+  for (const bool vouch : {false, true}) {
+    Start(7);
+    const Nodes voters = Voters();
+    cluster().ListInstead(machine(6), machine(5));
+    CutPower(All());
+    for (const NodeId node : vouch ? Nodes() : voters) machine(node).disk = cluster().BlankDisk();
+    Revive({0, 1, 2, 3, 4, 5});
+    world().RunFor(15s);
+    EXPECT_EQ(user().GetStatus().has_quorum, !vouch);
+  }
+}
+
 TEST_P(WitnessesTest, TheFirstVotersAfterASalvageAreOnDifferentHosts) {
   Plan plan = PlanFor(9, 0);
   plan.nodes_per_host = 3;

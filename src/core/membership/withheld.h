@@ -1,0 +1,35 @@
+// Steps on flash that a salvage can neither vouch for nor prove useless.
+//
+// With more disks lost than are covered, the lost entries may have ended any step. But those disks
+// may only be unmounted or misnamed. So such steps stay in the ledger, and their fragments in the
+// stores, but no reader gets them. A disk that returns says which of them it saw end. Once no more
+// disks are missing than are covered, the rest can be read again. A rewind gives them up.
+//
+// Release 0.1.0 kept no ledger on disk, so there it is each node's flash that speaks: a node that
+// has seen a step end has deleted its part.
+#pragma once
+
+#include <set>
+
+#include "core/state.h"
+
+namespace sluice::core {
+
+// The id of every disk in a ledger that release 0.1.0 left.
+inline constexpr std::uint64_t kNoDiskYet = 0;
+
+// Whether that goes for all of these nodes. Their flash is sure to have had only what was evicted.
+[[nodiscard]] bool HadNoDisks(const Overview& state, const std::set<NodeId>& nodes);
+// For a salvage that begins at the state's index, lacks these nodes' disks, and has marked the
+// streams whose steps it withholds.
+void AwaitDisks(State& state, const std::set<NodeId>& forgetful);
+[[nodiscard]] Status Apply(State& state, const Vouch& vouch);
+
+// They stay out of the freed steps, so that they read as lost.
+void DropAsLost(State& state, Stream& stream, const std::vector<Step>& steps);
+// For a stream that is being rewound.
+void GiveUpWithheld(State& state, Stream& stream);
+// For a reader of one of the stream's live steps.
+[[nodiscard]] Error WhyWithheld(const State& state, const Stream& stream, const Buffer& buffer);
+
+}  // namespace sluice::core
