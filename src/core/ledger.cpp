@@ -117,6 +117,19 @@ std::uint64_t FoldSums(const State& state) {
                 state.buffers.size(), state.last_generation, state.lent_bytes(), state.map_version);
 }
 
+// Reads an encoded state only as far as that field, which comes before the records.
+std::uint64_t LoanIn(ByteView encoded) {
+  codec::Reader reader(encoded);
+  State head;
+  auto next = reader.Next<unsigned>();
+  codec::Tags<State>::Visit(head, [&](unsigned tag, auto& field) {
+    if (tag != next) return;
+    reader.Read(field);
+    next = static_cast<void*>(&field) == &head.loan_bytes ? 0 : reader.Next<unsigned>();
+  });
+  return reader.ok() ? head.loan_bytes : 0;
+}
+
 }  // namespace
 
 Bytes EntryOf(std::vector<Bytes> batches) {
@@ -143,6 +156,7 @@ Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
   }
   EndMigration();
   ++state_.index;
+  const std::uint64_t lent = state_.lent_bytes();
   Applied applied;
   // Raft's own entries are empty. What is malformed ends early, at one place on every replica.
   codec::Reader reader(entry);
@@ -151,6 +165,7 @@ Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
   }
   if (!entry.empty()) ExtendReign(state_);
   if (state_.changes->room) Admit(state_);
+  if (on_loan_ && state_.lent_bytes() > lent) on_loan_(state_.lent_bytes());
   if (applied.had_commands) state_.outcomes_hash = FoldSums(state_);
   applied.changes = std::exchange(state_.changes.value, {});
   if (applied.hash) applied.hash = ChecksumOf(Snapshot());
@@ -301,6 +316,7 @@ Status Ledger::Replace(ByteView snapshot) {
   const Bytes old = Encode(std::exchange(state_, {}));
   codec::Reader head(snapshot);
   std::ignore = head.Next<std::pair<std::byte, LogIndex>>();
+  if (on_loan_) on_loan_(LoanIn(head.rest()));
   Result<State> state = Decode<State>(head.rest());
   state_ = state ? std::move(*state) : Decode<State>(old).value();
   RebuildLookups(state_);

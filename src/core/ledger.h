@@ -2,6 +2,7 @@
 // I/O, no clock and no randomness, and it sees extents, never payload.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -43,8 +44,12 @@ using Migration = Result<std::unique_ptr<EarlierLedger>> (*)(ByteView snapshot);
 
 class Ledger {
  public:
+  using OnLoan = std::function<void(std::uint64_t bytes)>;
+
   // Empty, at index 0, until it is restored.
-  explicit Ledger(Migration migration = NoMigration) : migration_(migration) {}
+  // `on_loan` is told what it borrows: before a snapshot is unpacked, and after an entry raises it.
+  explicit Ledger(Migration migration = NoMigration, OnLoan on_loan = nullptr)
+      : migration_(migration), on_loan_(std::move(on_loan)) {}
   explicit Ledger(State state) : state_(std::move(state)) {}
 
   // While an earlier release's entries are being applied, only its index, its nodes and what they
@@ -71,6 +76,7 @@ class Ledger {
   Outcome Execute(StreamCommand& command);
 
   Migration migration_ = NoMigration;
+  OnLoan on_loan_;
   std::unique_ptr<EarlierLedger> earlier_;
   State state_;
 };

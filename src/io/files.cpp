@@ -271,6 +271,41 @@ class RealMapping final : public MappedFile {
     return posix_fallocate(descriptor(), part.data() - bytes().data(), std::ssize(part)) == 0;
   }
 
+  [[nodiscard]] std::vector<ByteSpan> Holes() const override {
+    std::vector<ByteSpan> holes;
+    const auto size = static_cast<off_t>(size_);
+    for (off_t end = 0; end < size;) {
+      const off_t first = lseek(descriptor(), end, SEEK_HOLE);
+      if (first < 0 || first >= size) break;
+      end = lseek(descriptor(), first, SEEK_DATA);
+      if (end <= first) end = size;
+      holes.push_back(bytes().subspan(first, end - first));
+    }
+    return holes;
+  }
+
+  // Whoever uses it writes to its start first, and only once it is allocated.
+  [[nodiscard]] bool WasUsed() const {
+    std::uint64_t start = 0;
+    return pread(descriptor(), &start, sizeof start, 0) > 0 && start != 0;
+  }
+
+  // Paging a hole in would fill it. The rest is only advice.
+  [[nodiscard]] int MapAroundHoles() const {
+    constexpr int kPopulateRead = 22;  // MADV_POPULATE_READ, from Linux 5.14.
+    const std::vector<ByteSpan> holes = Holes();
+    if (const int error = Map(holes.empty() ? MAP_POPULATE : 0); error != 0 || holes.empty()) {
+      return error;
+    }
+    std::byte* first = bytes().data();
+    for (const ByteSpan hole : holes) {
+      madvise(first, hole.data() - first, kPopulateRead);
+      first = hole.data() + hole.size();
+    }
+    madvise(first, bytes().data() + size_ - first, kPopulateRead);
+    return 0;
+  }
+
   // The size is set first and at once, so a process that dies here leaves a file that can be
   // reopened.
   [[nodiscard]] int Allocate(bool is_new) const {
@@ -333,11 +368,13 @@ Result<std::unique_ptr<MappedFile>> MappedFile::Open(const fs::path& path, std::
                 found, bytes);
   }
   auto mapping = std::make_unique<RealMapping>(std::move(file), std::move(locked), bytes);
-  if (const int error = mapping->Allocate(found == 0); error != 0) {
+  const bool used = mapping->WasUsed();
+  if (const int error = used ? 0 : mapping->Allocate(found == 0); error != 0) {
     if (found == 0) unlink(path.c_str());
     return Cannot(fmt::format("allocate {} bytes for", bytes), path, error);
   }
-  if (const int error = mapping->Map(MAP_POPULATE); error != 0) return Cannot("map", path, error);
+  const int error = used ? mapping->MapAroundHoles() : mapping->Map(MAP_POPULATE);
+  if (error != 0) return Cannot("map", path, error);
   return mapping;
 }
 

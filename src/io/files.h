@@ -20,7 +20,8 @@ enum class Caching { kBuffered, kDirect };
                                                                Caching caching);
 
 // A shared mapping of a file that is allocated and paged in whole, so that using it cannot fail.
-// A new file is all zeros. The file is locked: a second process gets an error.
+// Only one that was in use before keeps its Holes. A new file is all zeros. The file is locked: a
+// second process gets an error.
 class MappedFile : public Pages {
  public:
   // An existing file of another size is an error.

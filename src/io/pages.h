@@ -1,6 +1,8 @@
 // Memory that the process can do without for a while.
 #pragma once
 
+#include <vector>
+
 #include "base/basics.h"
 
 namespace sluice::io {
@@ -11,6 +13,8 @@ class Pages {
   virtual void GiveUp(ByteSpan bytes) = 0;
   // until this has succeeded.
   [[nodiscard]] virtual bool TakeBack(ByteSpan bytes) = 0;
+  // Those that are with the system now, such as an earlier process may have given up.
+  [[nodiscard]] virtual std::vector<ByteSpan> Holes() const = 0;
 
  protected:
   ~Pages() = default;

@@ -69,6 +69,10 @@ class NodeProcess {
                             .and_then([&] { return OpenFlash(); })
                             .and_then([&] { return Serve(); });
     daemon_.reset();
+    if (ending && ending->refusal) {
+      std::ignore = Leave(*ending);
+      return Fail(*ending->refusal);
+    }
     return ending.and_then([&](const Daemon::Ending& how) { return Leave(how); }).map([&] {
       return ending->why == Daemon::Exit::kStoppedToKeep && Rest(record_.memory_folder);
     });

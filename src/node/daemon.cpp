@@ -197,7 +197,11 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   NodeIo node_io = Io();
   node_io.peak_rss_bytes = options.peak_rss_bytes;
   node_io.on_founded = options.on_founded;
-  node_io.on_removed = [&removed] { removed = true; };
+  std::optional<Error> refusal;
+  node_io.on_removed = [&](const std::optional<Error>& why) {
+    refusal = why;
+    removed = true;
+  };
   const auto started = Node::Start(config, std::move(node_io));
   if (!started) return Fail(started.error());
   Node& node = **started;
@@ -231,7 +235,8 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
     return other.removed || listed.contains(other.info.id);
   });
   const bool uneventful = all_listed && state.era_began_at == 0 && !state.may_lack_streams;
-  return Ending{exit.get(), !emptied, std::move(holdings), uneventful};
+  const bool needed = refusal ? !node.store().Generations().empty() : !emptied;
+  return Ending{exit.get(), needed, std::move(holdings), uneventful, refusal};
 }
 
 Result<io::EventLoop*> Daemon::AddLoop() {

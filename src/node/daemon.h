@@ -33,6 +33,7 @@ class Daemon {
     Holdings holdings;
     // That copy has no loss to tell of, and no node that the cluster file does not list.
     bool uneventful = false;
+    std::optional<Error> refusal;  // It counts as removed, because it may not join.
   };
 
   struct RunOptions {

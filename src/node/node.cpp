@@ -334,12 +334,13 @@ class StagingNode final : public Node {
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
     uplink_.Tick();
     self_.loop.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));
-    if (enrolment_->Dismissed() && io_.on_removed) std::exchange(io_.on_removed, nullptr)();
+    if (enrolment_->Dismissed() && io_.on_removed)
+      std::exchange(io_.on_removed, nullptr)(enrolment_->refusal());
   }
 
   NodeIo io_;
   Self self_;
-  core::Ledger ledger_{migration::Open};
+  core::Ledger ledger_{migration::Open, [this](std::uint64_t bytes) { keeper_.ExpectLoan(bytes); }};
   std::unique_ptr<store::Store> store_;
   std::vector<std::unique_ptr<port::DataServer>> data_servers_;
   transfer::StandIn stand_in_{

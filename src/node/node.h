@@ -58,8 +58,9 @@ struct NodeIo {
   io::Directory* disk = nullptr;   // Buffered, and outlives a reboot: for a copy of the ledger.
   io::Directory* flash = nullptr;  // Direct; null for none.
   std::function<std::uint64_t()> peak_rss_bytes;
-  // Called on the control loop once the node has been removed from the cluster, and may exit.
-  std::function<void()> on_removed;
+  // Called on the control loop once the node has been removed from the cluster, and may exit. Or
+  // with the reason why it may not join.
+  std::function<void(const std::optional<Error>& refusal)> on_removed;
   // Called on the disk's loop, once the node has a ledger: to record what Past::foundings is to
   // say.
   std::function<void(FoundingId)> on_founded;

@@ -326,20 +326,26 @@ std::optional<FragmentId> FragmentIndex::PopEvictable(Generation generation,
   return id;
 }
 
-std::optional<std::pair<Slot, Spans>> FragmentIndex::SetAside(std::uint32_t length) {
+Spans FragmentIndex::SetAside(std::uint32_t bytes) {
   const std::scoped_lock cache_bytes(cache_bytes_mutex_);
   const std::scoped_lock lock(mutex_);
-  cache_.MakeRoom(length);
-  const std::optional<Slot> slot = arena_.Allocate(length);
-  if (!slot) return std::nullopt;
-  aside_bytes_ += StoredBytes(length);
-  return {{*slot, arena_.Record(*slot)}};
+  cache_.MakeRoom(bytes);
+  Spans parts = arena_.SetAside(bytes);
+  for (const ByteSpan part : parts) aside_bytes_ += part.size();
+  return parts;
 }
 
-void FragmentIndex::PutBack(Slot slot) {
+bool FragmentIndex::SetAside(ByteSpan part) {
   const std::scoped_lock lock(mutex_);
-  arena_.Free(slot);
-  aside_bytes_ -= StoredBytes(slot.length);
+  if (!arena_.SetAside(part)) return false;
+  aside_bytes_ += part.size();
+  return true;
+}
+
+void FragmentIndex::PutBack(ByteSpan part) {
+  const std::scoped_lock lock(mutex_);
+  arena_.PutBack(part);
+  aside_bytes_ -= part.size();
 }
 
 void FragmentIndex::AllowHeap(std::uint64_t bytes) {

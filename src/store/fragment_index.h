@@ -114,9 +114,10 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   [[nodiscard]] std::optional<FragmentId> TakeNextToTrim(Generation generation,
                                                          std::uint64_t resident_bytes);
 
-  // Takes the room of a record out of the arena's capacity, if it is free, and puts it back.
-  [[nodiscard]] std::optional<std::pair<Slot, Spans>> SetAside(std::uint32_t length);
-  void PutBack(Slot slot);
+  // As in Arena. What is set aside does not count as capacity.
+  [[nodiscard]] Spans SetAside(std::uint32_t bytes);
+  [[nodiscard]] bool SetAside(ByteSpan part);
+  void PutBack(ByteSpan part);
   // On top of its own.
   void AllowHeap(std::uint64_t bytes);
 

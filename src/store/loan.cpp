@@ -6,36 +6,55 @@ namespace sluice::store {
 namespace {
 
 // Each takes the kernel up to half a millisecond.
-constexpr int kPiecesAtOnce = 32;
+constexpr std::uint64_t kPieceBytes = kMiB;
+constexpr std::uint64_t kBytesAtOnce = 32 * kPieceBytes;
 
 }  // namespace
 
-void Loan::Set(std::uint64_t bytes) {
-  for (int pieces = 0; pieces < kPiecesAtOnce; ++pieces) {
-    if (bytes_ > bytes) {
-      if (!TakeBackLast()) return;
-      continue;
+Status Loan::Resume() {
+  if (pages_ == nullptr) return {};
+  for (const ByteSpan hole : pages_->Holes()) {
+    for (std::uint64_t at = 0; at < hole.size(); at += kPieceBytes) {
+      const ByteSpan piece = hole.subspan(at, std::min(kPieceBytes, hole.size() - at));
+      // A copy of the file may have holes wherever it had zeros.
+      if (index_.SetAside(piece)) {
+        Lend(piece);
+      } else if (!pages_->TakeBack(piece)) {
+        return Fail(Code::kSystem, "cannot allocate the arena: its file system is full");
+      }
     }
-    // A record is a little longer than its fragment, and the loan is never exceeded.
-    const std::uint64_t length =
-        std::min<std::uint64_t>((bytes - bytes_) / 8 * 7, kMaxFragmentBytes);
-    const auto piece = length >= kBlockBytes ? index_.SetAside(length) : std::nullopt;
-    if (!piece) return;
-    bytes_ += StoredBytes(length);
-    for (const ByteSpan span : pieces_.emplace_back(Piece{piece->first, piece->second}).spans) {
-      if (pages_ != nullptr) pages_->GiveUp(span);
-    }
+  }
+  return {};
+}
+
+std::uint64_t Loan::Set(std::uint64_t bytes) {
+  const std::uint64_t before = bytes_;
+  while (bytes_ > bytes && before - bytes_ < kBytesAtOnce) {
+    if (!TakeBackLast()) return bytes_ - bytes;
+  }
+  RaiseTo(std::min(bytes, before + kBytesAtOnce));
+  return 0;
+}
+
+void Loan::RaiseTo(std::uint64_t bytes) {
+  while (bytes_ + kBlockBytes <= bytes) {
+    const Spans pieces = index_.SetAside(std::min(bytes - bytes_, kPieceBytes));
+    if (pieces.empty()) return;
+    for (const ByteSpan piece : pieces) Lend(piece);
   }
 }
 
+void Loan::Lend(ByteSpan piece) {
+  pieces_.push_back(piece);
+  bytes_ += piece.size();
+  if (pages_ != nullptr) pages_->GiveUp(piece);
+}
+
 bool Loan::TakeBackLast() {
-  const Piece& piece = pieces_.back();
-  const auto take_back = [this](ByteSpan span) {
-    return pages_ == nullptr || pages_->TakeBack(span);
-  };
-  if (!std::ranges::all_of(piece.spans, take_back)) return false;
-  index_.PutBack(piece.slot);
-  bytes_ -= StoredBytes(piece.slot.length);
+  const ByteSpan piece = pieces_.back();
+  if (pages_ != nullptr && !pages_->TakeBack(piece)) return false;
+  index_.PutBack(piece);
+  bytes_ -= piece.size();
   pieces_.pop_back();
   return true;
 }

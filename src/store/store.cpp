@@ -18,7 +18,7 @@ class TieredStore final : public Store {
   }
 
   Status Recover() {
-    const Status recovered = index_->Recover();
+    const Status recovered = index_->Recover().and_then([this] { return loan_.Resume(); });
     return recovered && flash_ ? flash_->Recover() : recovered;
   }
 
@@ -75,10 +75,11 @@ class TieredStore final : public Store {
     index_->Trim(generation, resident_bytes);
   }
   void Trim(const FragmentId& id) override { index_->Trim(id); }
-  void LendToLedger(std::uint64_t arena_bytes, std::uint64_t index_bytes) override {
+  std::uint64_t LendToLedger(std::uint64_t arena_bytes, std::uint64_t index_bytes) override {
     index_->AllowHeap(index_bytes);
-    loan_.Set(arena_bytes);
+    return loan_.Set(arena_bytes);
   }
+  void LendAtOnce(std::uint64_t arena_bytes) override { loan_.RaiseTo(arena_bytes); }
 
   void ExpectReads(std::vector<FragmentId> fragments) override {
     if (flash_) flash_->ExpectReads(std::move(fragments));

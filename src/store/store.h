@@ -74,7 +74,7 @@ class Store {
  public:
   // Takes back every record that verifies, those on flash mostly in the background. That may
   // include dropped ones, whose segment was still in use. Fails only on a format from a later
-  // release.
+  // release, or a sparse copy of an arena that cannot be allocated.
   [[nodiscard]] static Result<std::unique_ptr<Store>> Open(const StoreOptions& options);
   virtual ~Store() = default;
 
@@ -122,7 +122,10 @@ class Store {
 
   // Keeps `arena_bytes` free of fragments and out of memory, as far as they are free now and a
   // moment's work allows, so call it again. Lets the index of fragments take `index_bytes` more.
-  virtual void LendToLedger(std::uint64_t arena_bytes, std::uint64_t index_bytes) = 0;
+  // Returns how much more is out of the arena, because the system will not give it back.
+  virtual std::uint64_t LendToLedger(std::uint64_t arena_bytes, std::uint64_t index_bytes) = 0;
+  // Raises the loan to this, however long that takes. What an earlier process had lent stays lent.
+  virtual void LendAtOnce(std::uint64_t arena_bytes) = 0;
 
   // For DataServer.
   [[nodiscard]] virtual Served& served() = 0;

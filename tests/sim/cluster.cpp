@@ -72,7 +72,7 @@ void Cluster::Start(Machine& machine) {
   machine.flash_has_failed = machine.disk.flash.faults().read_failure_percent > 0;
   spdlog::info("* start {}", machine.address);
 
-  const auto on_removed = [this, &machine] {
+  const auto on_removed = [this, &machine](const std::optional<Error>& /*refusal*/) {
     report_.Count("reached: node removed", machine.address);
     machine.gone = true;
     world_.After(1ms, [this, &machine] { Kill(machine); });

@@ -78,6 +78,7 @@ void Enrolment::Tick() {
 }
 
 bool Enrolment::Dismissed() const {
+  if (refusal_) return true;
   const core::Node* node = state_.FindNode(self_.receipt());
   return node != nullptr ? core::HasLeft(state_, *node) : enrolled_in_ == state_.era;
 }
@@ -213,7 +214,10 @@ void Enrolment::Found() {
 
 void Enrolment::Propose(core::Command command) {
   proposing_ = true;
-  proposer_.Propose(std::move(command), [this](const core::Outcome&) { proposing_ = false; });
+  proposer_.Propose(std::move(command), [this](const core::Outcome& outcome) {
+    proposing_ = false;
+    if (outcome.error && outcome.error->code == Code::kTooLarge) refusal_ = outcome.error;
+  });
 }
 
 }  // namespace sluice::node

@@ -20,8 +20,10 @@ class Enrolment {
   void Receive(NodeId from, wire::Seek seek);
   void Tick();
 
-  // The node was removed, or another process has taken its id.
+  // The node was removed or may not join, or another process has taken its id.
   [[nodiscard]] bool Dismissed() const;
+  // Why it may not join, if so.
+  [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
   // What a cluster that is not yet founded is waiting for, if this node knows.
   [[nodiscard]] std::string Awaiting() const;
   // For the operator, while Peers has foreigners.
@@ -63,6 +65,7 @@ class Enrolment {
   std::vector<NodeId> contacts_;
   std::size_t next_to_ask_ = 0;
   bool proposing_ = false;
+  std::optional<Error> refusal_;
   std::optional<core::Landmark> unattested_;  // Where its ledger stood when it lost touch.
   std::optional<std::uint64_t> enrolled_in_;  // An era. A salvage may forget that it joined.
   Pace seeks_;

@@ -76,8 +76,13 @@ void Keeper::OnChanges(const core::Changes& changes) {
   if (state_.lent_bytes() != lent_bytes_) Lend();
 }
 
+// Until the node has joined, its ledger may be an old one, with a smaller loan than it will have.
+void Keeper::ExpectLoan(std::uint64_t bytes) {
+  if (!Enrolled()) store_.LendAtOnce(bytes);
+}
+
 void Keeper::Lend() {
-  store_.LendToLedger(state_.lent_bytes(), state_.index_bytes);
+  withheld_bytes_ = store_.LendToLedger(state_.lent_bytes(), state_.index_bytes);
   lent_bytes_ = state_.lent_bytes();
 }
 
@@ -98,8 +103,8 @@ Keeper::Work& Keeper::Recheck(Generation generation) {
 }
 
 void Keeper::Audit() {
-  Lend();
   if (!Enrolled()) return;
+  Lend();
   const Instant now = self_.loop.Now();
   const store::StoreNews news = store_.TakeNews();
   for (const Generation generation : news.written) work_.try_emplace(generation);
@@ -464,7 +469,7 @@ void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
 }
 
 void Keeper::ReportRepair() {
-  core::RepairLoad load{.lacking = !Whole()};
+  core::RepairLoad load{.unspilled_bytes = withheld_bytes_, .lacking = !Whole()};
   for (const std::uint64_t bytes : std::views::values(uncounted_)) load.unspilled_bytes += bytes;
   if (reporting_repair_ || load == state_.nodes[self_.id()].repair ||
       !repair_reports_.Due(self_.loop.Now(), kRepairReportPeriod)) {

@@ -22,6 +22,8 @@ class Keeper {
          Proposer& proposer, Repairer& repairer);
 
   // After each entry. Evictions, and all but the largest frees, take effect before this returns.
+  // The ledger is about to take so much of the arena's memory.
+  void ExpectLoan(std::uint64_t bytes);
   void OnChanges(const core::Changes& changes);
   // After a snapshot, when anything may have changed.
   void RecheckAll();
@@ -123,7 +125,8 @@ class Keeper {
   std::set<Generation> spill_reports_;
   std::vector<Generation> spill_order_;
   std::optional<Instant> refused_at_;
-  std::uint64_t lent_bytes_ = 0;  // As the store was last told.
+  std::optional<std::uint64_t> lent_bytes_;  // As the store was last told.
+  std::uint64_t withheld_bytes_ = 0;         // Beyond that: the system will not give them back.
   bool audited_ = false;
   bool flash_suspect_ = false;
   bool flash_hung_ = false;  // Then no copy there counts, which leaves nothing to doubt.

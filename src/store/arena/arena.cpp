@@ -147,6 +147,26 @@ void Arena::Free(std::span<const Slot> slots) {
   if (run.count > 0) allocator_.Free(run);
 }
 
+Spans Arena::SetAside(std::uint32_t bytes) {
+  const std::uint32_t count = bytes / kArenaGranuleBytes;
+  if (count > allocator_.free_granules()) return {};
+  if (const std::optional<Extent> whole = allocator_.Take(count)) return {BytesOf(*whole)};
+  Spans spans;
+  for (const Extent extent : allocator_.TakeScattered(count)) spans.push_back(BytesOf(extent));
+  return spans;
+}
+
+bool Arena::SetAside(ByteSpan part) {
+  const std::ptrdiff_t offset = part.data() - records_.data();
+  return offset >= 0 && offset + part.size() <= records_.size() &&
+         (offset | part.size()) % kArenaGranuleBytes == 0 && allocator_.Claim(ExtentOf(part));
+}
+
+Extent Arena::ExtentOf(ByteSpan part) const {
+  return {static_cast<std::uint32_t>((part.data() - records_.data()) / kArenaGranuleBytes),
+          static_cast<std::uint32_t>(part.size() / kArenaGranuleBytes)};
+}
+
 ByteSpan Arena::BytesOf(Extent extent) const {
   return records_.subspan(extent.first * kArenaGranuleBytes, extent.count * kArenaGranuleBytes);
 }

@@ -63,7 +63,13 @@ class Arena {
   // Neighbours that come in the order of their addresses are freed as one.
   void Free(std::span<const Slot> slots);
 
+  // These take whole granules that are free, for no record: so many bytes, or just this part.
+  [[nodiscard]] Spans SetAside(std::uint32_t bytes);
+  [[nodiscard]] bool SetAside(ByteSpan part);
+  void PutBack(ByteSpan part) { allocator_.Free(ExtentOf(part)); }
+
  private:
+  [[nodiscard]] Extent ExtentOf(ByteSpan part) const;
   [[nodiscard]] ByteSpan BytesOf(Extent extent) const;
   void WriteLinks(const std::vector<Extent>& extents);
   [[nodiscard]] std::vector<Extent> FollowLinks(Slot slot) const;

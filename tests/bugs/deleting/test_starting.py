@@ -255,7 +255,6 @@ def test_wrong_state_dirs_after_a_reboot_with_flash_inside_them(lab: Lab) -> Non
     expect(gives_all(cluster, steps), "a step is gone")
 
 
-@open_bug("lent_memory_lost_to_full_shm")
 def test_lent_memory_lost_to_full_shm(lab: Lab) -> None:
     """The ledger has borrowed from the arenas, and another program takes the room that it freed."""
     memory = lab.device("memory", "480m")

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, LocalCluster, declaration, expect, filled, open_bug
+from lab import MIB, Lab, LocalCluster, declaration, expect, filled
 
 
 def peak_bytes(cluster: LocalCluster) -> int:
@@ -61,7 +61,6 @@ def test_k39_get_plans_pass_memory(lab: Lab) -> None:
     expect(peak_bytes(cluster) <= 96 * MIB, peak_bytes(cluster))
 
 
-@open_bug("k39_restart_passes_memory")
 def test_k39_restart_passes_memory(lab: Lab) -> None:
     """A node that restarts does not take back the memory that its arena has lent to the ledger."""
     cluster = lab.nodes(3, "--memory", "128MiB")

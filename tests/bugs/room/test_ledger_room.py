@@ -6,7 +6,7 @@ from itertools import count
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, eventually, expect, filled
 
 
 def boxes_of(rank: int, ranks: int, boxes: int, seed: int = 0) -> list[sluice.Piece]:
@@ -50,7 +50,6 @@ def test_k34_out_of_order_stalls(lab: Lab) -> None:
         expect(error_of(put) is None, "step 1 waits for step 0")
 
 
-@open_bug("small_node_joining_stalls_step")
 def test_small_node_joining_stalls_step(lab: Lab) -> None:
     cluster, ranks = lab.nodes(3, "--memory", "400MiB"), 200
     cluster.start_all()
@@ -58,9 +57,12 @@ def test_small_node_joining_stalls_step(lab: Lab) -> None:
     for rank in range(ranks - 1):
         put_rank(client, rank, ranks, 2500)
     cluster.start(3, "--memory", "64MiB")
-    cluster.reaches(lambda status: len(status["nodes"]) == 4, 10)  # Unless it is held back.
+    expect(eventually(lambda: cluster.processes[3].poll(), 30), "the node was not refused")
+    assert b"is smaller than the others" in cluster.log_file(3).read_bytes()
     error = error_of(lambda: put_rank(client, ranks - 1, ranks, 2500, wait=10))
     expect(error is None, error)
+    cluster.start(3, "--memory", "400MiB")
+    cluster.await_status(lambda status: len(status["nodes"]) == 4)
 
 
 def test_moves_overfill_ledger(lab: Lab) -> None:

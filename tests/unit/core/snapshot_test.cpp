@@ -25,6 +25,19 @@ std::set<Bytes> PlansOf(const core::State& state) {
   return found;
 }
 
+TEST(Snapshot, TellsItsLoanBeforeItIsUnpacked) {
+  Rig rig({.ledger_bytes = 64 * kKiB, .lends = true});
+  std::vector<std::pair<std::uint64_t, LogIndex>> told;
+  core::Ledger replica(core::NoMigration, [&](std::uint64_t bytes) {
+    told.emplace_back(bytes, replica.state().index);
+  });
+  ASSERT_FALSE(rig.Apply("sst", DeclareOf(0, StepOf(kMiB, 1000))).error);
+  const std::uint64_t loan = rig.state().loan_bytes;
+  ASSERT_GT(loan, 0);
+  ASSERT_TRUE(replica.Restore(rig.ledger().Snapshot()));
+  EXPECT_EQ(told, (decltype(told){{loan, 0}}));
+}
+
 // From every index one replica is restored, and follows the log for a while.
 TEST(Snapshot, AtAnyIndexContinuesIdentically) {
   constexpr std::size_t kFollowers = 12;

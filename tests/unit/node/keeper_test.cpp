@@ -40,7 +40,11 @@ class ListedStore final : public store::Store {
   void ExpectReads(std::vector<FragmentId> /*fragments*/) override {}
   void SetSpillOrder(std::vector<Generation> /*generations*/) override {}
   void HurrySpills(bool /*hurry*/) override {}
-  void LendToLedger(std::uint64_t /*arena_bytes*/, std::uint64_t /*index_bytes*/) override {}
+  std::uint64_t LendToLedger(std::uint64_t /*arena_bytes*/,
+                             std::uint64_t /*index_bytes*/) override {
+    return 0;
+  }
+  void LendAtOnce(std::uint64_t /*arena_bytes*/) override {}
   void Trim(Generation /*generation*/, std::uint64_t /*resident_bytes*/) override {}
   void Trim(const FragmentId& /*id*/) override {}
   void LeaveDiskRoom(std::uint64_t /*bytes*/) override {}
