@@ -21,6 +21,8 @@ constexpr Duration kAwaitPeriod = 10s;
 constexpr Duration kLeastDiskPatience = 400ms;
 // In place of a stream's name, which is never empty.
 const std::string kDiskSleepers;
+// Nor does it have a NUL.
+const std::string kOutageSleepers(1, '\0');
 
 // A pin taken for a client, which ends unless the client is told of it.
 class TentativePin {
@@ -68,6 +70,7 @@ Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer,
       state_(state),
       lookups_(state),
       proposer_(proposer),
+      feed_(feed),
       courier_(self, state, proposer, feed),
       unsent_bytes_(std::move(unsent_bytes)) {}
 
@@ -126,7 +129,8 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline) {
   if (!parcel_room) begin.parcel.reset();
   wire::Reply::What answer = co_await AwaitRoom(begin, deadline);
   auto* grant = std::get_if<wire::Grant>(&answer);
-  if (begin.parcel && grant != nullptr && !grant->needs_body && !grant->repeat_only) {
+  if (begin.parcel && grant != nullptr && !grant->needs_body && !grant->repeat_only &&
+      !InOutage()) {
     grant->committed = co_await courier_.Deliver(begin, *lookups_.FindLive(grant->generation));
   }
   co_return answer;
@@ -157,6 +161,11 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
       co_await changed;
       continue;
     }
+    if (InOutage()) {
+      auto over = Changed(kOutageSleepers, Instant::max());
+      co_await over;
+      continue;
+    }
     auto declared = Declare(begin);
     core::Outcome outcome = co_await declared;
     asked_ledger = true;
@@ -175,6 +184,11 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       // Pinning ahead of the last seal takes the log off the path from that seal to the reader.
       const core::Buffer& buffer = **found;
       open.pin.step = buffer.step;
+      if (!Holds(buffer, open.pin) && InOutage()) {
+        auto over = Changed(kOutageSleepers, Instant::max());
+        co_await over;
+        continue;
+      }
       if (!Holds(buffer, open.pin)) {
         open.pin.as_of = state_.index;
         auto pinned = Submit(pin.Take(open));
@@ -198,7 +212,10 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
         give_up_at = again ? std::min(deadline, began + left) : began;
       }
     }
-    if (!found && found.error().code == Code::kNotYet) NoteAwaited(open.stream);
+    if (!found &&
+        (found.error().code == Code::kNotYet || found.error().code == Code::kProducerLost)) {
+      NoteAwaited(open.stream);
+    }
     if (self_.loop.Now() < give_up_at) {
       if (const auto awaited = lookups_.RoomAwaitedBy(open)) last_chances_[*awaited] = began;
       auto changed = Changed(open.stream, give_up_at);
@@ -307,7 +324,7 @@ Gateway::Answer Gateway::Serve(wire::Disown disown, Instant /*deadline*/) {
 }
 
 void Gateway::NoteAwaited(const std::string& stream) {
-  if (!lookups_.IsFinished(stream) || proposer_.Stuck()) return;
+  if (!lookups_.IsFinished(stream) || InOutage()) return;
   if (awaited_.try_emplace(stream, self_.loop.Now() + kAwaitPeriod).second) {
     proposer_.Propose(core::AwaitStream{stream});
   }
@@ -331,6 +348,7 @@ void Gateway::Tick() {
   const auto due = [now = self_.loop.Now()](const Sleeper& sleeper) {
     return sleeper.until <= now;
   };
+  if (!InOutage()) Wake(kOutageSleepers);
   std::vector<std::string> streams;
   for (const auto& [stream, sleepers] : sleepers_) {
     if (std::ranges::any_of(sleepers, due)) streams.push_back(stream);
@@ -348,10 +366,16 @@ std::vector<std::pair<Generation, Timeout>> Gateway::TakePatience() {
   return patience;
 }
 
-io::Signal<core::Outcome> Gateway::Submit(core::Command command) {
+bool Gateway::InOutage() const { return !feed_.Current() || proposer_.Stuck(); }
+
+io::Coroutine<core::Outcome> Gateway::Submit(core::Command command) {
+  while (InOutage()) {
+    auto over = Changed(kOutageSleepers, Instant::max());
+    co_await over;
+  }
   io::Signal<core::Outcome> applied;
   proposer_.Propose(std::move(command), applied.Setter());
-  return applied;
+  co_return co_await applied;
 }
 
 io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {

@@ -56,7 +56,10 @@ class Gateway {
   // Gives the answer, which was true `as_of` that entry, once `entry` is on disk.
   Answer OnceOnDisk(LogIndex entry, wire::Reply::What answer, LogIndex as_of, Instant deadline);
   Answer AwaitRoom(const wire::Begin& begin, Instant deadline);
-  io::Signal<core::Outcome> Submit(core::Command command);
+  // Clients then keep leaving this node and coming back. The proposer would keep every copy of
+  // their commands, so those wait in their calls, and end with them.
+  [[nodiscard]] bool InOutage() const;
+  io::Coroutine<core::Outcome> Submit(core::Command command);
   // Many ranks declare the same step at once; the log gets one command for them all.
   io::Signal<core::Outcome> Declare(const wire::Begin& begin);
   // Has the ledger keep room for a stream that a reader waits for.
@@ -67,6 +70,7 @@ class Gateway {
   const core::Overview& state_;
   Lookups lookups_;
   Proposer& proposer_;
+  const Feed& feed_;
   Courier courier_;
   std::function<std::size_t()> unsent_bytes_;
   std::map<std::string, std::vector<Sleeper>> sleepers_;

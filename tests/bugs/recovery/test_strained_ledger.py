@@ -54,7 +54,6 @@ def test_k12_told_twice_after_reboot(lab: Lab) -> None:
     expect(0 not in rewound, "it is told to discard step 0, which will not come again")
 
 
-@open_bug("outage_fills_memory")
 def test_outage_fills_memory(lab: Lab) -> None:
     """A node does not keep growing while its clients wait for a quorum."""
     ranks, boxes = 64, 2000
