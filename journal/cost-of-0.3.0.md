@@ -12,7 +12,10 @@ cores that ran nothing else. Every run is listed, in order, and every value was 
 | `late-producer` | 0.784, 0.752, 0.792 | 0.678, 0.687, 0.683 | 39, 36, 37 | 36, 37, 36 |
 | `fill-to-refusal` | 1.96, 1.94, 1.97 | 1.95, 1.97, 1.97 | 15, 16, 15 | 17, 15, 15 |
 
-Only `late-producer` is clearly slower, by 13%. I did not find out why. An unfinished step no longer leaves memory, which is the likely cause.
+Only `late-producer` is clearly lower, by 13%, and it is not slower. Its figure counts only completed steps, and its readers give up every step that a
+killed rank misses. In one more run of each, on a loaded machine, 0.2.0 completed 26 of the 40 steps in 14.4 s, and the fixes 22 in 14.0 s. With 80 steps,
+16 and 19 were given up. So the other ranks get three or four steps further before the rank returns, probably because readers now hear of it half a second
+sooner. My first guess, that unfinished steps no longer leave memory, would have made it fewer.
 The first run with the fixes was the worst in most rows, and its cores waited 16 s for their host, against 3 to 6 in the other runs.
 
 `fill-to-refusal` held 2.9 GiB in all six runs, so with one stream the share of memory that holds data is as it was. With several, a backlog is

@@ -13,8 +13,7 @@ same size always covers the mirroring, so such steps are not held.
 Counting only the bytes that are stored was rejected: a grant comes before its bytes, so many early ranks could pass the check at once. Dropping the
 hold was rejected too, since a late rank's small puts could then be stuck behind smaller later steps, which only an abort would free.
 
-**Still open:** `early_rank_held_behind_large_step`. If a step would not fit mirrored and the later ones are much smaller, the hold remains, and it starts
-no spill. When the early rank asks, nothing tells a converter that will make large puts from a late rank that will make small ones.
+That left the hold in place behind a step that would not fit mirrored: see [early_rank_held_behind_large_step](early_rank_held_behind_large_step.md).
 
 **Test:** `Promise.StepsThatFitCanBePutRankByRank`, and `test_early_rank_held_with_room` in `tests/bugs/room/test_precautions.py`.
 `Promise.AlsoIfItsPartsOfLaterStepsAreTooSmallToMakeUpForThat` shows the hold where it is needed.

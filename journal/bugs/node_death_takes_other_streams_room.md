@@ -9,13 +9,10 @@ happened to a reader that kept one step open until it had the next.
 use it.
 
 **Fix:** Claims are kept beside the reserve, unless the rest of memory could never hold them. A stream also claims one step beyond those that are
-open. A reader that first opens a second step after another backlog has filled memory can still be held, with no flash: nothing tells of that need in
-time.
+open. For a reader that opens more, see [open_steps_block_next](open_steps_block_next.md).
 
 **Test:** `a_backlog_leaves_claims_beside_the_reserve.txt` among the scenarios, and `tests/bugs/room/test_room_for_other_streams.py`.
 
 **Cost:** With several streams, a backlog in memory is shorter by the others' claims, up to one host's memory. In the scenario of three nodes of 16
 MiB with an idle stream of 13 MiB steps, a backlog of 2 MiB steps went from six to one. That also held up a step that a reader needed: see
 [claim_blocks_second_open_step](claim_blocks_second_open_step.md).
-
-**Also reported as:** `open_steps_block_next`

@@ -134,6 +134,7 @@ struct Tags<core::Stream> {
     field(49, stream.life);
     field(50, stream.most_open);
     field(51, stream.largest_to_come);
+    field(52, stream.fine_cut);
     field(70, stream.withheld_at);
     field(71, stream.confirmed_at);
     field(80, stream.origin);

@@ -19,7 +19,11 @@ bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& pr
 
 bool Steps::RoomIsWanted() const { return !state_.line->empty() || core::RoomIsVital(state_); }
 
-std::uint64_t Steps::RoomToAdopt() const { return core::RoomToAdopt(state_); }
+std::uint64_t Steps::RoomToAdopt() const {
+  const std::pair now(state_.index, state_.outcomes_hash);
+  if (std::exchange(room_to_adopt_at_, now) != now) room_to_adopt_ = core::RoomToAdopt(state_);
+  return room_to_adopt_;
+}
 
 const core::Buffer* Steps::After(const core::Buffer& buffer) const {
   const auto& live = state_.streams.at(buffer.stream).live;

@@ -35,6 +35,9 @@ class Steps {
 
  private:
   const core::State& state_;
+  // It is asked for each step under repair, and may walk all streams.
+  mutable std::uint64_t room_to_adopt_ = 0;
+  mutable std::optional<std::pair<LogIndex, std::uint64_t>> room_to_adopt_at_;
 };
 
 }  // namespace sluice::node

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/admission/awaited.h"
+#include "core/admission/promise.h"
 #include "core/admission/room.h"
 #include "core/streams/order.h"
 
@@ -25,9 +26,8 @@ bool HasPinOf(const Buffer& buffer, const Consumer& consumer) {
   return pin != buffer.pins.end() && pin->first.first == consumer;
 }
 
-bool MayGoOn(const Stream& stream) {
-  return stream.phase() == Phase::kActive || stream.phase() == Phase::kIdle;
-}
+// A producer that is lost may return.
+bool MayGoOn(const Stream& stream) { return !stream.closed() && !stream.claim_lapsed; }
 
 // An import declares each step before it completes the one before, so it has no more to bring.
 bool EndsWithImport(const State& state, const Stream& stream) {
@@ -114,7 +114,8 @@ Claim Claims::Of(const Stream& stream) const {
   if (!MayGoOn(stream) || (stream.phase() == Phase::kIdle && !with_idle_)) return {};
   if (EndsWithImport(state_, stream)) return {};
   const auto [bytes, participants] = NextStepOf(stream);
-  const std::int64_t need = ReservationFor(state_.policy, domains_, bytes, participants);
+  const std::int64_t need = std::max(ReservationFor(state_.policy, domains_, bytes, participants),
+                                     TookBefore(stream, bytes));
   const std::int64_t at_once = StepsAtOnce(stream) * need;
   std::int64_t before_gap = 0;
   std::int64_t open = 0;  // Part of that. Its readers may keep it until they have the next.
@@ -145,7 +146,8 @@ void NoteOpenSteps(const State& state, Stream& stream, const Consumer& consumer,
 void CountClaim(State& state, Stream& stream) {
   const std::uint64_t pairs = MayGoOn(stream) ? DivideUp(StepsAtOnce(stream), 2) : 0;
   const StepSize step = NextStepOf(stream);
-  const StepSize size{pairs * step.bytes, pairs * step.participants};
+  const std::uint64_t bytes = std::max<std::uint64_t>(step.bytes, TookBefore(stream, step.bytes));
+  const StepSize size{pairs * bytes, pairs * step.participants};
   const StepSize before = std::exchange(stream.claimed.value, size);
   state.claimed->bytes += size.bytes - before.bytes;
   state.claimed->participants += size.participants - before.participants;

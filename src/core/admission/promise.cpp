@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/admission/room.h"
+#include "core/streams/order.h"
 
 namespace sluice::core {
 namespace {
@@ -65,6 +66,19 @@ Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t by
               FormatSize(buffer.stored_bytes), FormatSize(room));
 }
 
+void NoteCut(const State& state, Stream& stream, const Buffer& buffer) {
+  stream.fine_cut.reset();
+  if (buffer.puts.size() > buffer.sealed.members.size() &&
+      std::cmp_greater(buffer.stored_bytes, ReservationFor(state, buffer))) {
+    stream.fine_cut = {buffer.expected_bytes, buffer.stored_bytes};
+  }
+}
+
+std::int64_t TookBefore(const Stream& stream, std::uint64_t expected_bytes) {
+  const FineCut cut = stream.fine_cut.value_or(FineCut{});
+  return cut.expected_bytes == expected_bytes ? static_cast<std::int64_t>(cut.stored_bytes) : 0;
+}
+
 const Buffer* ModelFor(const State& state, const Buffer& buffer) {
   const auto& live = state.streams.at(buffer.stream).live;
   const auto own = live.find(buffer.step);
@@ -78,6 +92,13 @@ std::int64_t RoomToAdmit(const State& state, const Buffer& buffer) {
   const bool finely_cut = model != nullptr && model->puts.size() > model->sealed.members.size();
   const std::int64_t usual = ReservationFor(state, buffer);
   if (finely_cut) return std::max<std::int64_t>(usual, model->stored_bytes + model->promised_bytes);
+  const std::int64_t took = TookBefore(state.streams.at(buffer.stream), buffer.expected_bytes);
+  if (took > usual) {
+    // It is a guess, which must not keep the step out for good.
+    const std::int64_t most =
+        IsDue(state, buffer) ? FreeRoom(state).all : EmptyLiveRoom(state).safe;
+    if (most >= usual) return std::min(took, most);
+  }
   if (usual <= FreeRoom(state).all || usual <= EmptyLiveRoom(state).all) return usual;
   // It could never have that much, so it does without what is only a precaution: the room for its
   // stream's last tables, and for stripes that narrow once more while a host is down.

@@ -24,6 +24,13 @@ namespace sluice::core {
 // Refuses a put of so many bytes if it would take the step past all that the cluster can hold.
 [[nodiscard]] Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes);
 
+// For a step that has just been completed. The stream's next ones are probably cut alike, and its
+// record may be gone by then.
+void NoteCut(const State& state, Stream& stream, const Buffer& buffer);
+// What the stream's last complete step took, if it had so many bytes and outgrew the usual
+// reservation. Otherwise 0.
+[[nodiscard]] std::int64_t TookBefore(const Stream& stream, std::uint64_t expected_bytes);
+
 // The live step before this one, if it is declared alike, and so probably cut alike.
 [[nodiscard]] const Buffer* ModelFor(const State& state, const Buffer& buffer);
 // What a buffer needs for its admission: no less than that step takes.

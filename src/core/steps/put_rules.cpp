@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "core/admission/promise.h"
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
@@ -351,6 +352,7 @@ Status Apply(StreamContext& context, Commit& commit) {
   if (!buffer.complete()) return {};
   buffer.fenced.clear();
   NoteComplete(buffer);
+  NoteCut(state, context.stream, buffer);
   NoteImported(context.stream, buffer);
   RememberCut(context.stream, buffer, commit);
   state.Reckon(buffer);

@@ -104,12 +104,18 @@ struct NewestStep {
   Timeout fill_timeout = Declaration{}.fill_timeout;
 };
 
+// A step that small puts made larger than the usual reservation.
+struct FineCut {
+  std::uint64_t expected_bytes = 0;
+  std::uint64_t stored_bytes = 0;
+};
+
 // Whether more steps are to be expected. The first that applies:
 //
 // | Phase         | When                          | With no step, readers get | Room is kept  |
 // |---------------|-------------------------------|---------------------------|---------------|
 // | kClosed       | See ending.h                  | kEndOfStream              | no            |
-// | kProducerLost | A rank in `missed` is silent  | kProducerLost             | no            |
+// | kProducerLost | A rank in `missed` is silent  | kProducerLost             | as below      |
 // | kActive       | It has steps or a live writer | kNotYet                   | yes           |
 // | kIdle         | It has had neither, briefly   | kNotYet                   | see claims.h  |
 // | kAbandoned    | It has had neither for long   | kNotYet                   | no            |
@@ -181,6 +187,7 @@ struct Stream {
   // See core/admission/claims.h.
   NewestStep newest;
   std::optional<StepSize> largest_to_come;  // As the import of the newest step said.
+  std::optional<FineCut> fine_cut;          // Of the step that was completed last.
   std::optional<std::uint32_t> most_open;   // By one consumer at once, if that was over two.
   bool newest_discarded = false;  // While it was unfinished, so some of its ranks may never come.
 

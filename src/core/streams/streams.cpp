@@ -65,6 +65,7 @@ void Strip(Stream& stream) {
   stream.withdrawn = {};
   stream.largest_to_come.reset();
   stream.most_open.reset();
+  stream.fine_cut.reset();
   stream.checked_cuts = std::vector<Digest>();
   stream.ending.reopened_at = stream.takeovers.opens_from = stream.newest.declared_at =
       stream.finished_at = 0;

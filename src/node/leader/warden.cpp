@@ -275,7 +275,7 @@ void Warden::ReviewIdleStreams(Commands& commands) {
   std::map<LogIndex, Duration> watched;
   for (const auto& [finished_at, name] : state_.finished_streams) {
     const core::Stream& stream = state_.streams.at(name);
-    if (stream.phase() != core::Phase::kIdle) continue;
+    if (stream.closed() || stream.claim_lapsed) continue;
     const Duration since = idle_since_.try_emplace(finished_at, now_).first->second;
     watched.emplace(finished_at, since);
     if (now_ - since < std::max<Duration>(stream.newest.fill_timeout, kIdleClaimLasts)) continue;

@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 
-from lab import KIB, MIB, Lab, LocalCluster, declaration, error_of, expect, filled
+from lab import KIB, MIB, Lab, LocalCluster, declaration, error_of, expect, filled, open_bug
 
 
 def behind_a_rank_that_ran_ahead(lab: Lab) -> LocalCluster:
@@ -68,6 +68,17 @@ def test_early_rank_held_with_room(lab: Lab) -> None:
 def test_early_rank_held_behind_large_step(lab: Lab) -> None:
     """The first step would not fit if the other ranks made small puts, which they do not."""
     put_rank_by_rank(lab, 18 * MIB, 2 * MIB)
+
+
+@open_bug("ranks_in_turn_held")
+def test_ranks_in_turn_held(lab: Lab) -> None:
+    """As above, but each rank is a client of its own, and has opened its writer beforehand."""
+    cluster, ranks = lab.up("--nodes", 10), 8
+    writers = [cluster.connect().writer("s", rank) for rank in range(ranks)]
+    for step, part in enumerate((18 * MIB, 2 * MIB)):
+        declared = declaration(ranks * part, participants=ranks)
+        put = partial(writers[0].put, step, filled(part), declared, timeout=3)
+        expect(error_of(put) is None, f"rank 0 is held at step {step}")
 
 
 def test_claim_blocks_second_open_step(lab: Lab) -> None:

@@ -162,6 +162,20 @@ TEST(Promise, TheFirstSealShowsWhatTheOtherRanksWillTake) {
   EXPECT_GE(step.promised_metadata, step.added_metadata * 7 / 100 * 99);
 }
 
+TEST(Promise, ABacklogLeavesWhatAStreamsStepsReallyTake) {
+  Rig rig({.nodes = 10});
+  Producer fine{"fine", Patient(50 * kMiB, 1), 0, kSmall};
+  fine.PutUntil(rig, 1);
+  rig.Apply("fine", core::Release{0, Analyst()});
+  Producer backlog{"backlog", Patient(4 * kMiB, 1), 0, kGiB};
+  backlog.PutUntil(rig, 100);
+  ASSERT_TRUE(fine.TryPut(rig));
+  backlog.PutUntil(rig, 100);
+  fine.PutUntil(rig, 2);
+  EXPECT_EQ(fine.step, 2);
+  EXPECT_TRUE(Fits(rig));
+}
+
 // Rank 0 puts its part in pieces of 8 bytes, and is the first to seal.
 std::vector<Producer> RanksWithScalars(Rank participants, std::uint64_t scalars) {
   std::vector<Producer> ranks =

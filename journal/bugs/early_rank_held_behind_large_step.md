@@ -1,0 +1,19 @@
+# A rank was held for late ranks that only its own program could serve
+
+**Found by:** a model, testing the fixes to promised room. Release 0.2.0 did not have it.
+
+**How it showed:** One process put a step of 144 MiB and one of 16 MiB rank by rank, in 267 MiB. Rank 0's put to the second step waited for ever.
+
+**Cause:** Ranks that have sealed a step are held unless the other ranks' parts would fit even mirrored. The hold ends when those ranks come, and here
+they came only after the held put.
+
+**Fix:** Ranks are held only for a late rank that can come by itself: one whose writer is open on a client where no rank has sealed the step. Gateways
+work that out once for each state of the ledger, since it walks the writers.
+
+Processes that all open their writers, and then take turns to put a large step and a small one each, are still held. They look exactly like a late
+rank that will make small puts: see [room for what nobody has declared](../undeclared-needs.md).
+
+**Test:** `Promise.SoCanASmallStepBehindALargeOne`, and `test_early_rank_held_behind_large_step` in `tests/bugs/room/test_precautions.py`.
+
+**Cost:** A late rank that has not opened its writer, or shares a client with an early one, keeps its reservation and its part of later steps, but
+nothing more for small puts that it alone makes.

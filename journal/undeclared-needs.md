@@ -1,0 +1,37 @@
+# Room for what nobody has declared
+
+Admission keeps room for needs that it can see. Four deadlocks with no flash came from needs that it could not: a reader's third open step, a stream
+that only a reader had named, an import's larger step, and a late rank's small puts. Each was shown on real processes by a test that waited for good.
+
+## Why no rule covers every program
+
+Take two programs on one cluster. The first puts ten steps of `ocean` before it reads any, and they just fit. The second puts the same ten, and then
+keeps five steps of `ice` open. Up to the tenth put they make the same calls. A rule that admits it stalls the second, since an acknowledged step cannot
+be dropped. A rule that holds it stalls the first. Flash or a queue limit resolves that, and nothing else can.
+
+The hold for a late rank has such a pair too. A large step is followed by a small one, and rank 0 has sealed the first. If rank 1 is a process that
+will make small puts, rank 0 must wait. If it is a process that waits for rank 0 to finish both steps, rank 0 must not.
+
+So each rule below uses a sign that does tell the programs apart, and gives way where it is only a guess.
+
+| Need | Sign | Rule |
+|---|---|---|
+| The step after the open ones | All earlier steps are pinned | It may use the reserve for a lost host, as an oldest step may |
+| Many open steps | One consumer has had that many before | They are claimed, out of half of the spare memory |
+| A stream with no writer | A reader waits for it | Its claim does not lapse. If its size is unknown, it is left one of the backlog's steps |
+| An import's larger step | The export lists it | It is claimed |
+| A late rank's small puts | Its writer is open, on a client with no early rank | Early ranks wait |
+
+## Options that were rejected
+
+None of these was built.
+
+| Option | Why not |
+|---|---|
+| Give the reserve only to a step that a reader has pinned | A program that puts and reads in one thread never gets as far as the pin |
+| Give it to every step after an open one | Most readers have a step open most of the time, so one stream with large steps would never keep a reserve |
+| Claim as many steps as are open in all | The ranks of a large group are spread over several steps, and need none of them at once |
+| Claim a consumer's most steps with no cap | One look at a whole backlog, as xarray takes, would shut every other backlog out for good |
+| End the hold at the late step's fill timeout | Every rank that takes its turn would wait that long, and a rank that is really late would lose its room |
+| Hold only if the mirrored parts could fit at all | As ranks seal, there comes one at which they just could |
+| Let idle streams' claims share the reserve, as 0.2.0 did | A script's stream is idle between any two commands, and a host's loss would then take its room |
