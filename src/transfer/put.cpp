@@ -12,6 +12,8 @@ namespace {
 // Each one that fails leaves fragments behind, until the ledger has them dropped.
 constexpr int kMaxTries = 8;
 constexpr int kMaxNodesPerFragment = 32;
+// To begin such a try again costs more than to wait for a silent node once more.
+constexpr Duration kLongTry = 4s;
 
 std::uint64_t BytesToSend(const Context& context, const PutJob& job) {
   const StripePolicy& policy = context.links.map().policy;
@@ -49,6 +51,7 @@ class PutTransfer final : public Job {
     Checksum encoded_as = 0;  // Of the checksums that the digest and the parity were made with.
     InFlight in_flight;
     int nodes_tried = 0;
+    bool asked_twice = false;
     Instant asked_at;
   };
 
@@ -57,6 +60,7 @@ class PutTransfer final : public Job {
     Placement placement;
     std::uint32_t next_fragment = 0;
     std::uint32_t end_fragment = 0;
+    Instant began_at{};
     Placer::Route route{};                   // of the stripe being sent
     std::optional<StripeEncoder> encoder{};  // likewise
     Digest digest{};
@@ -97,7 +101,8 @@ class PutTransfer final : public Job {
     const auto& [put, striping, first, end] = section;
     try_.emplace(Try{{put, striping, std::vector<NodeId>(striping.fragments(), kNoNode)},
                      static_cast<std::uint32_t>(first * striping.width()),
-                     static_cast<std::uint32_t>(end * striping.width())});
+                     static_cast<std::uint32_t>(end * striping.width()),
+                     context_.loop.Now()});
   }
 
   // With too few nodes left there is no way around the suspects, so they get time to answer.
@@ -143,9 +148,16 @@ class PutTransfer final : public Job {
     return std::span(try_->placement.nodes).subspan(fragment - fragment % width, width);
   }
 
-  void Place(Store& store) {
+  // On a slow link, one connection can starve while the others work. So a node that gave no answer
+  // is asked once more, if no other can take its place in a long try.
+  void Place(Store& store, std::optional<NodeId> silent = std::nullopt) {
     try_->placement.nodes[store.index] = kNoNode;
-    const std::optional<NodeId> node = context_.placer.Pick(store.route, StripeOf(store.index));
+    std::optional<NodeId> node = context_.placer.Pick(store.route, StripeOf(store.index));
+    if (!node && silent && context_.links.StandingOf(*silent) == Standing::kSuspect &&
+        context_.loop.Now() - try_->began_at > kLongTry &&
+        !std::exchange(store.asked_twice, true)) {
+      node = silent;
+    }
     if (!node || ++store.nodes_tried > kMaxNodesPerFragment) return Restart();
     SendTo(*node, store);
   }
@@ -204,7 +216,7 @@ class PutTransfer final : public Job {
       const bool full = answer && answer->outcome == wire::DataOutcome::kFull;
       if (full) context_.placer.NoteFull(node);
       NoteTrouble(node, full ? Code::kBackpressure : Code::kUnavailable);
-      return Place(store);
+      return Place(store, answer ? std::nullopt : std::optional(node));
     }
     const Incarnation incarnation = answer->from.incarnation;
     if (try_->receipts.emplace(node, incarnation).first->second != incarnation) {
