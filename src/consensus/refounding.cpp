@@ -92,7 +92,7 @@ void Refounding::Poll() {
   }
   if (!unfounded.empty() && now_ >= offer_due_) Offer(unfounded);
 
-  if (salvage_.Lost(testimonies) && canvass_.Foremost(testimonies)) {
+  if (salvage_.Lost(testimonies) && canvass_.Foremost(testimonies) && now_ >= outranked_until_) {
     if (std::optional<Snapshot> salvaged = salvage_.Pursue()) Launch(std::move(*salvaged));
   } else {
     salvage_.DismissWitnesses();
@@ -146,8 +146,11 @@ void Refounding::OnInquire(NodeId from, Inquire inquire) {
 }
 
 void Refounding::OnRenounce(NodeId from, const Renounce& renounce) {
-  // It may be a node that this member's shorter log does not name, and so never asks.
-  if (renounce.last > log_.last()) outranked_until_ = now_ + kTestimonyLifetime;
+  // It may be a node that this member's shorter log does not name, and so never asks. Or one
+  // that its state calls dead or removed. Two salvages would undo each other's grants for ever.
+  const bool wins_tie =
+      StartsEra(renounce.ballot) && renounce.last == log_.last() && from < canvass_.self();
+  if (renounce.last > log_.last() || wins_tie) outranked_until_ = now_ + kTestimonyLifetime;
   canvass_.Grant(from, renounce);
   OnInquire(from, renounce.inquire);
 }

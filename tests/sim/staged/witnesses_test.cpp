@@ -116,6 +116,28 @@ TEST_P(WitnessesTest, ALongDeadVoterIsNeitherAwaitedNorALostDisk) {
   }
 }
 
+TEST_P(WitnessesTest, ADeadVoterThatBringsItsLogToASalvageTakesItOver) {
+  for (const bool removed : {false, true}) {
+    Start(5);
+    cluster().Kill(machine(4));
+    AwaitDeath(4, 0);
+    if (removed) {
+      Must(user().Wait(user().Start(User::kPatience, &client::Session::Dismiss, 4U, false)));
+    }
+    const Steps evicted = FillFlash();
+    CutPower({0, 1, 2, 3});
+    Link link = users_->plan.link;
+    link.latency = 30ms;  // So that grants take longer than a poll, as they do on a real disk.
+    for (const NodeId node : All()) world().network().SetLink(machine(node).address, link);
+    for (const Nodes& nodes : {Nodes{0, 1, 2}, {4}, {3}}) {
+      Revive(nodes);
+      world().RunFor(7s);
+    }
+    ASSERT_TRUE(user().GetStatus().has_quorum);
+    ExpectKept(evicted);
+  }
+}
+
 TEST_P(WitnessesTest, ARemovedNodeThatCoordinatesIsNoLostDisk) {
   Start(5);
   cluster().Kill(machine(0));
