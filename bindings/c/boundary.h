@@ -79,19 +79,19 @@ T* Required(T* pointer, std::string_view name) {
 }
 
 template <class Handle, class Made>
-Handle* Wrap(Made made) {
+Handle* Wrap(Made& made) {
   return std::make_unique<Handle>(Handle{std::move(made)}).release();
 }
 // A step that cannot be handed to the caller is put back.
 template <>
-sluice_step* Wrap<sluice_step, OpenStep>(OpenStep made);
+sluice_step* Wrap<sluice_step, OpenStep>(OpenStep& made);
 
 // Guard for a function that makes a handle from the Result that `make` returns.
 template <class Handle, class Make>
 sluice_code Create(Handle** handle, const Make& make) noexcept {
   return Guard([&] {
     *Required(handle, "place for the new handle") = nullptr;
-    return make().map([&](auto made) { *handle = Wrap<Handle>(std::move(made)); });
+    return make().map([&](auto made) { *handle = Wrap<Handle>(made); });
   });
 }
 

@@ -75,7 +75,7 @@ sluice_step::sluice_step(OpenStep opened) : step(std::move(opened)) {
 }
 
 template <>
-sluice_step* sluice::c::Wrap<sluice_step, OpenStep>(OpenStep made) {
+sluice_step* sluice::c::Wrap<sluice_step, OpenStep>(OpenStep& made) {
   try {
     return std::make_unique<sluice_step>(made).release();
   } catch (const std::bad_alloc&) {

@@ -10,6 +10,6 @@
 
 Failing each of a hand-over's 1,250 allocations in turn, once and for good, found more: destructors that allocate, `directory_iterator`, and a call that had begun before its handle was made. Two libraries still end the process if a small allocation fails at the wrong moment. The JSON library allocates as it frees a document, so the client looks for 4 MiB before it reads the cluster file. `tl::expected` copies under `noexcept`, which remains where an error's message is copied.
 
-**Test.** `test_no_memory_hangs_or_aborts`, and `test_any_allocation_may_fail`, which tries every 17th allocation, or all with `SLUICE_ALLOCATION_STRIDE=1`.
+**Test.** `test_no_memory_hangs_or_aborts`, and `test_any_allocation_may_fail`, which tries every 17th allocation after the connection, or all with `SLUICE_ALLOCATION_STRIDE=1`.
 
 **Cost.** After such a failure the program must connect again.

@@ -128,7 +128,7 @@ void Shuffle::Apply(std::byte* base, ByteView fill, Bytes& scratch) const {
   }
   const std::uint64_t bytes = rows.bytes();
   for (std::uint64_t position = 0; position < bytes; position += row_bytes) {
-    Exert(row_bytes / order.run_bytes / 4);
+    Exert(row_bytes / 16);
     std::byte* row = base + rows.OffsetOf(position);
     std::memcpy(scratch.data(), row, landed_bytes);
     geometry::Gather(scratch.data(), order, 0, {row, row_bytes});

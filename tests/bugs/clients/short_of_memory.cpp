@@ -2,7 +2,6 @@
 // that one allocation, and then for good. `short_of_memory STRIDE CELLS` tries every STRIDE-th.
 // It fails if a call reports success and is wrong, and prints how many times a call failed.
 #include <sluice/sluice.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -11,6 +10,7 @@
 #include <cstdlib>
 #include <new>
 #include <numeric>
+#include <string>
 #include <vector>
 
 namespace {
@@ -19,11 +19,9 @@ constexpr std::int64_t kPatience = 90'000;
 constexpr std::int64_t kNever = INT64_MAX;
 std::atomic<std::int64_t> allocations_left = kNever;
 std::atomic<bool> for_good = false;
-// The cluster file is read on a thread of its own, which looks for room first, and is left alone.
-std::atomic<bool> connecting = false;
 
 void* Allocate(std::size_t bytes, std::size_t alignment) {
-  const std::int64_t left = connecting && gettid() != getpid() ? 1 : allocations_left--;
+  const std::int64_t left = allocations_left--;
   void* memory = nullptr;
   if (left == 0 || (left < 0 && for_good) || posix_memalign(&memory, alignment, bytes) != 0) {
     throw std::bad_alloc();
@@ -57,15 +55,15 @@ class HandOver {
             "the set-up");
   }
 
-  bool Run(const char* stream) {
+  bool Run(const char* stream, std::int64_t allowed) {
     sluice_client* client = nullptr;
     sluice_writer* writer = nullptr;
     sluice_reader* reader = nullptr;
-    connecting = true;
-    bool done = Ok(sluice_connect(nullptr, kPatience, &client));
-    connecting = false;
-    done = done && Ok(sluice_open_writer(client, stream, 0, kPatience, &writer)) &&
-           Ok(sluice_open_reader(client, stream, "g", 0, &reader));
+    // Reading the cluster file looks for room first, which these failures would not show in.
+    Require(Ok(sluice_connect(nullptr, kPatience, &client)), "connecting");
+    allocations_left = allowed;
+    bool done = Ok(sluice_open_writer(client, stream, 0, kPatience, &writer)) &&
+                Ok(sluice_open_reader(client, stream, "g", 0, &reader));
     // Only a second large transfer has more threads.
     for (std::uint64_t step = 0; done && step < 2; ++step) {
       done = Put(writer, step) && Get(reader, step);
@@ -99,9 +97,9 @@ class HandOver {
     const sluice_target all{"x", SLUICE_INT32, 1, nullptr, &cells_, got_.data(), nullptr};
     std::ranges::fill(got_, 0);
     sluice_step* step = nullptr;
-    // This is about memory, so it asks again where a call that failed has left the client usable.
-    const bool opened =
-        Ok(sluice_next(reader, kPatience, &step)) || Ok(sluice_next(reader, kPatience, &step));
+    const auto next = [&] { return Ok(sluice_next(reader, kPatience, &step)); };
+    bool opened = next();
+    if (!opened) opened = next();  // The failure may have left the client usable.
     Require(!opened || sluice_step_number(step) == number, "a step was skipped");
     const bool got = opened && Ok(sluice_get(step, &all, 1, kPatience));
     Require(!got || got_ == values_, "a get gave other values");
@@ -125,8 +123,8 @@ void* operator new(std::size_t bytes, std::align_val_t alignment) {
 }
 
 int main(int /*count*/, char** arguments) {
-  const std::int64_t stride = std::atoll(arguments[1]);
-  HandOver hand_over(std::atoll(arguments[2]));
+  const std::int64_t stride = std::stoll(arguments[1]);
+  HandOver hand_over(std::stoll(arguments[2]));
   sluice_client* tidier = nullptr;
   Require(Ok(sluice_connect(nullptr, kPatience, &tidier)), "the set-up");
   int failures = 0;
@@ -135,8 +133,7 @@ int main(int /*count*/, char** arguments) {
     for (std::int64_t allowed = 0, left = -1; left < 0; allowed += stride) {
       char stream[32];
       std::snprintf(stream, sizeof stream, "s%d-%ld", lasts, allowed);
-      allocations_left = allowed;
-      failures += hand_over.Run(stream) ? 0 : 1;
+      failures += hand_over.Run(stream, allowed) ? 0 : 1;
       left = allocations_left.exchange(kNever);
       // The shortage may have struck this client's idle threads as well.
       while (sluice_rewind(tidier, stream, 0, kPatience) != SLUICE_OK) {
