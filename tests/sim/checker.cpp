@@ -111,6 +111,19 @@ void Checker::ExpectEvictedStepsToLast(const std::vector<Machine*>& wiped) {
   }
 }
 
+void Checker::ExpectStepsOnFlashToLast(const ClusterStatus& status) {
+  for (const auto& [name, buffer] : buffers_) {
+    const auto said = [&, &held = buffer](const BufferStatus& step) {
+      return step.stream == held.stream && step.step == held.step &&
+             step.attempt == core::AttemptOf(held.epoch) && step.flash_bytes == held.stored_bytes &&
+             (step.state == BufferState::kReady || step.state == BufferState::kReading);
+    };
+    if (buffer.stored_bytes == 0 || std::ranges::none_of(status.buffers, said)) continue;
+    report_.Count("reached: step said to be on flash meets a reboot", buffer.Name());
+    lasting_.insert(name);
+  }
+}
+
 void Checker::EnterEra(const core::State& state) {
   era_ = state.era;
   if (eras_.size() == 1) return;

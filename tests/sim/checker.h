@@ -18,6 +18,8 @@ class Checker {
   void AllowLoss();
   // Until the next AllowLoss: whatever flash alone now holds, but for that of the `wiped`.
   void ExpectEvictedStepsToLast(const std::vector<Machine*>& wiped);
+  // Likewise, those that a protected cluster has just said are wholly on flash.
+  void ExpectStepsOnFlashToLast(const ClusterStatus& status);
   void AllowSalvage(bool allowed) { salvage_allowed_ = allowed; }
   [[nodiscard]] bool withholds() const { return withholds_; }
   [[nodiscard]] Era era() const { return era_; }

@@ -22,12 +22,17 @@ Cluster::~Cluster() {
 
 Machine& Cluster::Add(std::string host) {
   const auto id = static_cast<NodeId>(machines_.size());
-  return machines_.emplace_back(Machine{.id = id,
-                                        .address = fmt::format("n{}", id),
-                                        .host = std::move(host),
-                                        .disk = BlankDisk(),
-                                        .flash_bytes = plan_.flash_bytes,
-                                        .flash_bytes_per_s = plan_.flash_bytes_per_s});
+  Machine& machine = machines_.emplace_back(Machine{.id = id,
+                                                    .address = fmt::format("n{}", id),
+                                                    .host = std::move(host),
+                                                    .disk = BlankDisk(),
+                                                    .flash_bytes = plan_.flash_bytes,
+                                                    .flash_bytes_per_s = plan_.flash_bytes_per_s});
+  if (plan_.odd_flash && world_.rng().Percent(20)) {
+    machine.flash_bytes = plan_.arena_bytes * world_.rng().OneOf({0U, 1U, 20U});
+    machine.flash_bytes_per_s = plan_.arena_bytes * world_.rng().OneOf({0U, 1U});
+  }
+  return machine;
 }
 
 void Cluster::ListInstead(const Machine& leaving, const Machine& replacement) {

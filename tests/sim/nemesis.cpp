@@ -100,6 +100,8 @@ Script Nemesis::Inject(Fault fault) {
       return Join();
     case Fault::kDrain:
       return WithStepsHeld(Drain());
+    case Fault::kOutlast:
+      return Outlast();
     case Fault::kKillRank:
       return KillRank();
     case Fault::kPauseRank:

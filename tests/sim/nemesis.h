@@ -67,6 +67,14 @@ class Nemesis {
   Script ChooseMostVoters(Victims& victims);
   Script RecoverFromSalvage();
   Script RebootMost();
+  // `promised` is the status that the first power cut follows, if there is one.
+  Script Reboot(Victims victims, Victims spoilt, std::vector<Disk> older,
+                std::optional<ClusterStatus> promised);
+  Script Outlast();
+  Script MoveFragments();
+  Script PauseUntilDead();
+  Script LoseDevice();
+  Script RebootOnceProtected();
   Script TemptFate();
   void HangDisks(std::uint64_t percent, Duration span);
   DiskLoss AnyLossOfDisks();

@@ -18,12 +18,17 @@ Script Nemesis::RebootMost() {
   std::vector<Disk> older;
   for (const Machine* machine : spoilt) older.push_back(machine->disk);
   co_await TemptFate();
+  co_return co_await Reboot(victims, spoilt, older, std::nullopt);
+}
 
+Script Nemesis::Reboot(Victims victims, Victims spoilt, std::vector<Disk> older,
+                       std::optional<ClusterStatus> promised) {
   report_.Count("fault: reboot most or all hosts");
   checker_.AllowSalvage(true);
   do {
     checker_.AllowLoss();
     checker_.ExpectEvictedStepsToLast(spoilt);
+    if (const auto status = std::exchange(promised, {})) checker_.ExpectStepsOnFlashToLast(*status);
     for (; !spoilt.empty(); spoilt.pop_back(), older.pop_back()) {
       Spoil(*spoilt.back(), AnyLossOfDisks(), std::move(older.back()));
     }

@@ -121,6 +121,10 @@ Plan Plan::Draw(Rng& rng) {
   if (rng.Percent(40)) plan.tree = {.flat_nodes = 0, .fan_out = rng.Between(1, 2)};
   // Even these short logs are then compacted, so that a node that is behind needs a snapshot.
   if (rng.Percent(50)) plan.log_slack_bytes = rng.OneOf({256U, 4096U});
+  Rng aside(HashOf(Rng(rng).Next()));
+  plan.odd_flash = plan.flash_bytes > plan.arena_bytes && aside.Percent(30);
+  if (plan.odd_flash)
+    plan.faults.insert(plan.faults.end(), 1 + plan.faults.size() / 3, Fault::kOutlast);
   return plan;
 }
 

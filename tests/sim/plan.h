@@ -58,6 +58,7 @@ enum class Fault : std::uint8_t {
   kRetire,
   kKillRank,
   kPauseRank,
+  kOutlast,  // Only with `odd_flash`, and so not counted below.
 };
 inline constexpr std::size_t kFaultKinds = static_cast<std::size_t>(Fault::kPauseRank) + 1;
 
@@ -71,6 +72,8 @@ struct Plan {
   std::size_t log_slack_bytes = consensus::kLogSlackBytes;
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
+  // Some nodes have none, or little, or slow, and a fault is often followed by a reboot of all.
+  bool odd_flash = false;
   Link link;
   Duration post_jitter{};
 

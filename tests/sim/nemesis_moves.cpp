@@ -1,0 +1,85 @@
+// Faults that move a backlog's fragments, each followed by a reboot as soon as it is protected.
+#include "sim/nemesis.h"
+
+namespace sluice::sim {
+namespace {
+
+// Repair may have to wait for releases.
+constexpr Duration kLongestHold = 40s;
+
+}  // namespace
+
+Script Nemesis::Outlast() {
+  if (history_.holding || destroying_) co_return {};
+  history_.holding = true;
+  const io::Lifetime hold;
+  loop_.After(kLongestHold, hold.Guard([this] { history_.holding = false; }));
+  co_await io::Sleep(loop_, rng_.Between(1s, 6s));
+  co_await MoveFragments();
+  co_await Destroy(RebootOnceProtected());
+  history_.holding = false;
+  co_return {};
+}
+
+Script Nemesis::MoveFragments() {
+  switch (rng_.Below(5)) {
+    case 0:
+      return Drain();
+    case 1:
+      return PauseUntilDead();
+    case 2:
+      return Destroy(LoseNode());
+    case 3:
+      return Destroy(LoseDisk());
+    default:
+      return LoseDevice();
+  }
+}
+
+Script Nemesis::PauseUntilDead() {
+  Process& process = *AnyMachine().process;
+  report_.Count("fault: pause node until it is dead", process.host());
+  process.Pause();
+  co_await io::Sleep(loop_, rng_.Between(6s, 10s));
+  process.Resume();
+  co_return {};
+}
+
+Script Nemesis::LoseDevice() {
+  Machine& machine = AnyMachine();
+  FakeLoop& flash = *machine.loops[3];
+  const bool hangs = rng_.Percent(50);
+  report_.Count(hangs ? "fault: flash hangs for long" : "fault: flash fails for long",
+                machine.address);
+  if (hangs) {
+    flash.Pause();
+  } else {
+    machine.disk.flash.faults() = {.read_failure_percent = 100, .write_failure_percent = 100};
+    machine.flash_has_failed = true;
+  }
+  co_await io::Sleep(loop_, rng_.Between(12s, 25s));
+  flash.Resume();
+  machine.disk.flash.faults() = {};
+  co_return {};
+}
+
+Script Nemesis::RebootOnceProtected() {
+  if (draining_ || std::exchange(changing_a_stream_, true)) co_return {};
+  ClusterStatus promised;
+  const auto is_protected = [&](const ClusterStatus& status) {
+    promised = status;
+    return status.is_protected;
+  };
+  co_await operator_.AwaitStatus("protection", is_protected);
+  history_.holding = false;
+  Victims all;
+  for (Machine& machine : cluster_.machines()) {
+    if (!machine.gone) all.push_back(&machine);
+  }
+  const Victims spoilt = rng_.Percent(50) ? OnHosts(plan_.policy.parity) : Victims();
+  std::vector<Disk> older;
+  for (const Machine* machine : spoilt) older.push_back(machine->disk);
+  co_return co_await Reboot(all, spoilt, older, promised);
+}
+
+}  // namespace sluice::sim
