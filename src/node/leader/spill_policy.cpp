@@ -65,8 +65,11 @@ bool ReadersMayNeedMore(const core::State& state, const core::Stream& stream) {
   const core::Buffer& oldest = state.buffers.at(stream.live.begin()->second);
   if (!oldest.complete()) return true;
   std::vector<bool> seen;
-  for (const core::GroupProgress& group : oldest.groups) {
-    seen.push_back(stream.freed_steps > 0 || group.released.count > 0);
+  for (const ConsumerGroup& group : oldest.declaration().consumers) {
+    const auto known = stream.groups.find(group.name);
+    const bool has_read =
+        stream.freed_steps > 0 && (known == stream.groups.end() || known->second.reached > 0);
+    seen.push_back(has_read || oldest.groups[seen.size()].released.count > 0);
   }
   const auto see = [&](const core::Consumer& consumer) {
     if (const auto group = core::FindGroup(oldest.declaration(), consumer.group))

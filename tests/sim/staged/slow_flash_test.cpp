@@ -147,10 +147,10 @@ class AWaitingReader : public testing::Test {
   }
 
   // False if it takes over a minute, which is twice as long as flash takes to write them all.
-  bool PutThrough(Step last) {
+  bool PutThrough(Step last, const std::vector<ConsumerGroup>& groups = {{"g", 1}}) {
     const Instant deadline = users_.world.Now() + 1min;
     const Declaration declaration{.arrays = {{"a", DType::kUint8, {bytes_.size()}}},
-                                  .consumers = {{"g", 1}}};
+                                  .consumers = groups};
     for (; next_ <= last; ++next_) {
       const client::PutCall call{next_,
                                  client::Schema::Of(declaration).value(),
@@ -181,6 +181,10 @@ TEST_F(AWaitingReader, GetsTheStepThatItHasOpenedHoweverFarAhead) {
   const auto open = analysis_.StartOpen(reader_, kBeyondMemory, 1h);
   ASSERT_TRUE(PutThrough(kBeyondMemory));
   EXPECT_TRUE(analysis_.Wait(open));
+}
+
+TEST_F(AWaitingReader, DoesNotExcuseAGroupThatHasNeverCome) {
+  EXPECT_TRUE(PutThrough(kBeyondMemory, {{"archive", 1}}));
 }
 
 TEST_F(AWaitingReader, GetsTheStepThatIsAlreadyWaitingForRoom) {
