@@ -133,7 +133,7 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
                                     std::function<Steps<transfer::GetJob>()> prepare) {
   Status outcome;
   // Fragments also go missing because they have moved. They are lost only if the ledger, asked
-  // afterwards, still places them where they were sought.
+  // afterwards, still places them where they were sought, and knows of no other copy.
   std::optional<std::pair<Bytes, std::uint64_t>> missed;
   for (;;) {
     auto prepared = prepare();
@@ -142,19 +142,26 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
     std::pair sought(Encode(job->puts), gateway_.map_version());
     if (std::exchange(missed, std::nullopt) == sought) co_return outcome;
 
+    const wire::CheckLoss check{job->generation};
     io::Signal<Status> done;
     const auto transfer = data_->Get(std::move(*job), done.Setter());
     outcome = co_await done;
     if (outcome) co_return outcome;
     if (outcome.error().code == Code::kDataLost) {
-      missed = std::move(sought);
       const Result<core::Outcome> synced = co_await Sync(tries, stream);
       if (!synced) co_return Fail(synced.error());
+      auto checking = Submit(tries, check);
+      const Result<core::Outcome> proven = co_await checking;
+      if (proven) {
+        missed = std::move(sought);
+        index = proven->index;
+        continue;
+      }
       index = synced->index;
-    } else {
-      const bool again = co_await tries.Retry(outcome.error());
-      if (!again) co_return outcome;
+      outcome = Fail(proven.error());
     }
+    const bool again = co_await tries.Retry(outcome.error());
+    if (!again) co_return outcome;
   }
 }
 

@@ -60,5 +60,6 @@ void Apply(State& state, Buffer& buffer, const AskAfterPut& question);
 void Apply(State& state, Buffer& buffer, const VouchForPut& answer);
 void Apply(State& state, Buffer& buffer, const Unspilled& report);
 void Apply(State& state, Buffer& buffer, const Shed& shed);
+void Apply(State& state, Buffer& buffer, const Searched& searched);
 
 }  // namespace sluice::core

@@ -157,6 +157,7 @@ void State::DropShares(Buffer& buffer) {
   }
   buffer.unsynced = {};
   buffer.shedding = {};
+  buffer.copies_left_on = {};
 }
 
 void State::CountFlashDue(const Buffer& buffer) {

@@ -188,6 +188,7 @@ struct Tags<core::Buffer> {
     field(60, buffer.reached_flash);
     field(61, buffer.unsynced);
     field(62, buffer.shedding);
+    field(63, buffer.copies_left_on);
     field(80, buffer.fingerprint);
     field(81, buffer.origin);
   }

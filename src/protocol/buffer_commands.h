@@ -60,8 +60,14 @@ struct Shed {
   Receipt node;
   Shedding how = Shedding::kNo;
 };
+// The node has taken back all that it can of what was adopted in its absence. Does nothing if a
+// fragment has moved since `as_of`.
+struct Searched {
+  Receipt node;
+  LogIndex as_of = 0;
+};
 // The node has found a stripe that lacks more fragments than its parity covers. Does nothing if a
-// fragment has moved since `as_of`, as it may then have been sought in the wrong place.
+// fragment has moved or turned up since `as_of`, or while another node may still have a copy.
 struct WriteOff {
   Receipt node;
   LogIndex as_of = 0;
@@ -71,7 +77,7 @@ struct WriteOff {
 
 struct BufferCommand {
   using Action = std::variant<Expire, EndPins, StartSpill, Spilled, Adopt, Fence, CopyAhead,
-                              WriteOff, AskAfterPut, VouchForPut, Unspilled, Shed>;
+                              WriteOff, AskAfterPut, VouchForPut, Unspilled, Shed, Searched>;
   Generation generation{};
   Action action;
 };

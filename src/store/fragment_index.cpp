@@ -245,7 +245,9 @@ bool FragmentIndex::Holds(Generation generation) const {
 StoreNews FragmentIndex::TakeNews() {
   const std::scoped_lock lock(mutex_);
   const bool refused = std::exchange(reported_refusals_, refusals_) != refusals_;
-  return {Drain(written_), Drain(spilled_), Drain(damaged_), refused};
+  StoreNews news{Drain(written_), Drain(spilled_), Drain(damaged_), refused};
+  news.unread_through = unread_through_;
+  return news;
 }
 
 void FragmentIndex::Drop(Generation generation) {

@@ -65,6 +65,8 @@ struct StoreNews {
   bool flash_hung = false;
   // It hangs, there is none, or something is to be spilled and it is full or takes no writes.
   bool flash_blocked = false;
+  // Spill files that have yet to be taken back may hold generations up to this one.
+  std::optional<Generation> unread_through{};
   std::optional<Error> flash_error{};  // The last.
 };
 

@@ -37,7 +37,7 @@ struct Request {
   // The ledger's own commands are answered by a core::Outcome.
   using What = std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey,
                             core::Barrier, core::Drain, core::Remove, Disown, Inspect, Observe,
-                            ListSteps, core::ForgetStreams, ReadStream>;
+                            ListSteps, core::ForgetStreams, ReadStream, CheckLoss>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;

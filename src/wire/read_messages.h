@@ -62,6 +62,12 @@ struct StepList {
   std::vector<Step> complete;
 };
 
+// More of a stripe is absent than its parity covers. Answered by a core::Outcome, which has an
+// error if that is no proof of a loss.
+struct CheckLoss {
+  Generation generation{};
+};
+
 // Asks where boxes of an open step are. Answered by a core::Plan.
 struct Locate {
   std::string stream;

@@ -174,7 +174,9 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
   return EmptyBufferMetadata(buffer.declaration()) + NameCost(buffer.stream) +
          buffer.placements.moves.size() * kMovedPut + buffer.placements.moved * kMove +
          CostOf(buffer.shared) +
-         (buffer.shares.size() + buffer.unsynced.size() + buffer.shedding.size()) * kShare +
+         (buffer.shares.size() + buffer.unsynced.size() + buffer.shedding.size() +
+          buffer.copies_left_on.size()) *
+             kShare +
          buffer.fenced.size() * kNote +
          (buffer.pins.size() + buffer.unpinned_at.size() + buffer.told_incomplete.size()) * pin;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 
 #include "base/codec.h"
 #include "core/sets.h"
@@ -111,11 +112,13 @@ struct Buffer {
   boost::container::flat_map<NodeId, Share> shares;
   std::set<PutId> fenced;
   LogIndex all_fenced_at = 0;  // So is every attempt that began before this.
-  LogIndex moved_at = 0;       // When a fragment was last adopted.
+  LogIndex moved_at = 0;       // When a fragment was last adopted, or turned up again.
   bool lost = false;           // In part at least. Its shares leave out what is gone: see WriteOff.
   bool reached_flash = false;  // It was complete, and every node had its share there, at some time.
   boost::container::flat_map<NodeId, Unsynced> unsynced;  // See core/steps/moves.h.
   boost::container::flat_map<NodeId, Shedding> shedding;  // Of every node that ever has.
+  // Nodes that may have the only copy on flash of a fragment that an unsynced one has adopted.
+  boost::container::flat_set<NodeId> copies_left_on;
 
   RankSet sealed;
   std::vector<GroupProgress> groups;  // As in the declaration.

@@ -13,6 +13,17 @@ bool LacksMoreThanParity(const PlacementView& placement, const std::vector<bool>
   return false;
 }
 
+Status CheckNoCopiesLeft(const Overview& state, const Buffer& buffer) {
+  for (const NodeId node : buffer.copies_left_on) {
+    if (buffer.lost || state.nodes[node].removed) continue;
+    return Fail(Code::kUnavailable,
+                "part of {0} may be only on the flash of node {1}; start that node with its flash, "
+                "or give it up with `sluice remove {1}`",
+                buffer.Name(), node);
+  }
+  return {};
+}
+
 Status CheckStillHeld(const Overview& state, const Buffer& buffer, std::uint32_t put) {
   if (buffer.lost) {
     return Fail(Code::kDataLost,

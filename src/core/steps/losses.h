@@ -11,6 +11,10 @@ namespace sluice::core {
 [[nodiscard]] bool LacksMoreThanParity(const PlacementView& placement,
                                        const std::vector<bool>& present);
 
+// A fragment that its holder lacks is not lost while a node that had it before may have a copy.
+// Fails with kUnavailable until each such node has looked, or is removed.
+[[nodiscard]] Status CheckNoCopiesLeft(const Overview& state, const Buffer& buffer);
+
 // A repeat is acknowledged for the bytes that the first put stored, so it fails if those are gone,
 // or may be. `put` is an index into the buffer's.
 [[nodiscard]] Status CheckStillHeld(const Overview& state, const Buffer& buffer, std::uint32_t put);

@@ -31,6 +31,7 @@ bool MayAdopt(const State& state, const Buffer& buffer, const PlacementView& pla
 void MoveShare(State& state, Buffer& buffer, NodeId from, const Adopt& adopt, std::uint64_t bytes) {
   const NodeId to = adopt.node.node;
   const Share left = buffer.ShareOf(from);
+  if (!adopt.on_flash && KeptOnFlash(buffer, from)) buffer.copies_left_on.insert(from);
   const std::uint64_t rest = left.bytes - std::min(left.bytes, bytes);
   state.SetShare(buffer, from, {rest, std::min(left.spilled, rest), std::min(left.evicted, rest)});
   if (rest == 0 && !buffer.lost) buffer.unsynced.erase(from);
@@ -41,8 +42,10 @@ void MoveShare(State& state, Buffer& buffer, NodeId from, const Adopt& adopt, st
   const Share taken = buffer.ShareOf(to);
   state.SetShare(buffer, to,
                  {taken.bytes + bytes, taken.spilled + spilled, taken.evicted + evicted});
-  if (adopt.on_flash || buffer.spill_order == 0) return;
-  buffer.unsynced.try_emplace(to, Unsynced{state.index}).first->second.bytes += evicted;
+  if (!adopt.on_flash && buffer.spill_order != 0) {
+    buffer.unsynced.try_emplace(to, Unsynced{state.index}).first->second.bytes += evicted;
+  }
+  if (buffer.unsynced.empty()) buffer.copies_left_on = {};
 }
 
 // The most failure domains that one of its stripes with a fragment on the node needs.

@@ -4,6 +4,7 @@
 
 #include "core/rules.h"
 #include "core/steps/buffers.h"
+#include "core/steps/losses.h"
 #include "core/steps/moves.h"
 
 namespace sluice::core {
@@ -50,6 +51,7 @@ void Apply(State& state, Buffer& buffer, const Spilled& spilled) {
   if (spilled.as_of >= buffer.moved_at && !buffer.lost &&
       buffer.unsynced.erase(spilled.node.node) > 0) {
     buffer.unsynced.shrink_to_fit();
+    if (buffer.unsynced.empty()) buffer.copies_left_on = {};
     state.changes->buffers.insert(buffer.generation);  // It may have come after an Unspilled.
     state.Reckon(buffer);
   }
@@ -76,6 +78,14 @@ void Apply(State& state, Buffer& buffer, const Shed& shed) {
   buffer.shedding[shed.node.node] = shed.how;
   state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
+}
+
+void Apply(State& state, Buffer& buffer, const Searched& searched) {
+  const Node* node = state.FindNode(searched.node);
+  if (node == nullptr || node->dead || buffer.moved_at > searched.as_of) return;
+  buffer.copies_left_on.erase(searched.node.node);
+  buffer.copies_left_on.shrink_to_fit();
+  state.Reckon(buffer);
 }
 
 void Apply(State& state, Buffer& buffer, const AskAfterPut& question) {
@@ -105,13 +115,17 @@ void Apply(State& state, Buffer& buffer, const Fence& fence) {
 // any other step, since no node waits for the rest.
 void Apply(State& state, Buffer& buffer, const WriteOff& loss) {
   if (state.FindNode(loss.node) == nullptr || buffer.moved_at > loss.as_of) return;
+  if (!CheckNoCopiesLeft(state, buffer)) return;
   buffer.lost = true;
   const Share share = buffer.ShareOf(loss.node.node);
   if (share.bytes == loss.share_bytes && loss.left_bytes <= buffer.stored_bytes) {
     const std::uint64_t left = loss.left_bytes;
     state.SetShare(buffer, loss.node.node,
                    {left, std::min(share.spilled, left), std::min(share.evicted, left)});
-    if (left > share.bytes) NoteRegained(buffer);
+    if (left > share.bytes) {
+      buffer.moved_at = state.index;  // Other nodes may now be able to rebuild theirs.
+      NoteRegained(buffer);
+    }
   }
   state.Reckon(buffer);
   state.Touch(buffer);

@@ -149,10 +149,7 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
                               : !declaration && asked_ledger && found.error().code == Code::kNotYet;
     if (waits && !(agreed && Revives(lookups_.StreamOf(**found), **found, asked_ledger))) {
       const Instant last_chance = deadline - kLastChance;
-      if (agreed) {
-        Instant& first = last_chances_.try_emplace((*found)->generation, last_chance).first->second;
-        first = std::min(first, last_chance);
-      }
+      if (agreed) NoteLastChance((*found)->generation, last_chance);
       const Instant now = self_.loop.Now();
       if (now >= deadline) co_return agreed ? lookups_.NoRoom(**found) : found.error();
       // A new leader has not heard of it, so it is told again when the time comes.
@@ -217,7 +214,9 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       NoteAwaited(open.stream);
     }
     if (self_.loop.Now() < give_up_at) {
-      if (const auto awaited = lookups_.RoomAwaitedBy(open)) last_chances_[*awaited] = began;
+      if (const auto awaited = lookups_.RoomAwaitedBy(open)) {
+        NoteLastChance(awaited->first, self_.loop.Now() + awaited->second);
+      }
       auto changed = Changed(open.stream, give_up_at);
       co_await changed;
     } else if (!std::exchange(current, true)) {
@@ -266,6 +265,13 @@ Gateway::Answer Gateway::Serve(wire::ListSteps list, Instant /*deadline*/) {
   auto synced = Submit(core::Barrier{});
   co_await synced;
   co_return lookups_.CompleteSteps(list.stream);
+}
+
+Gateway::Answer Gateway::Serve(wire::CheckLoss check, Instant /*deadline*/) {
+  auto synced = Submit(core::Barrier{});
+  core::Outcome outcome = co_await synced;
+  if (Status proven = lookups_.CheckLoss(check.generation); !proven) outcome.error = proven.error();
+  co_return outcome;
 }
 
 Gateway::Answer Gateway::Serve(wire::ReadStream read, Instant /*deadline*/) {
@@ -355,6 +361,11 @@ void Gateway::Tick() {
   }
   std::erase_if(awaited_, [&](const auto& entry) { return entry.second <= self_.loop.Now(); });
   for (const std::string& stream : streams) Wake(stream);
+}
+
+void Gateway::NoteLastChance(Generation generation, Instant last_chance) {
+  Instant& first = last_chances_.try_emplace(generation, last_chance).first->second;
+  first = std::min(first, last_chance);
 }
 
 std::vector<std::pair<Generation, Timeout>> Gateway::TakePatience() {

@@ -27,6 +27,7 @@ class Gateway {
   Answer Serve(wire::Observe observe, Instant deadline);
   Answer Serve(wire::ListSteps list, Instant deadline);
   Answer Serve(wire::ReadStream read, Instant deadline);
+  Answer Serve(wire::CheckLoss check, Instant deadline);
   Answer Serve(wire::Locate locate, Instant deadline);
   Answer Serve(wire::Inspect inspect, Instant deadline);
   Answer Serve(wire::Disown disown, Instant deadline);
@@ -62,6 +63,7 @@ class Gateway {
   io::Coroutine<core::Outcome> Submit(core::Command command);
   // Many ranks declare the same step at once; the log gets one command for them all.
   io::Signal<core::Outcome> Declare(const wire::Begin& begin);
+  void NoteLastChance(Generation generation, Instant last_chance);
   // Has the ledger keep room for a stream that a reader waits for.
   void NoteAwaited(const std::string& stream);
   io::Signal<bool> Changed(const std::string& stream, Instant deadline);

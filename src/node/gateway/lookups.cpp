@@ -5,12 +5,14 @@
 #include "core/admission/room.h"
 #include "core/membership/salvage.h"
 #include "core/steps/lists.h"
+#include "core/steps/losses.h"
 #include "core/steps/verdicts.h"
 #include "core/streams/imports.h"
 #include "core/streams/roster.h"
 #include "core/streams/streams.h"
 #include "node/gateway/images.h"
 #include "node/gateway/plan_room.h"
+#include "protocol/declaration.h"
 
 namespace sluice::node {
 namespace {
@@ -76,14 +78,28 @@ Result<const core::Buffer*> Lookups::BufferFor(const wire::Open& open) const {
   });
 }
 
-std::optional<Generation> Lookups::RoomAwaitedBy(const wire::Open& open) const {
+std::optional<std::pair<Generation, Duration>> Lookups::RoomAwaitedBy(
+    const wire::Open& open) const {
+  // Other groups that free a step in this time are only slower, and flash would slow them more.
+  constexpr Duration kPatienceWithOtherGroups = 3s;
   const core::Stream* stream = state_.FindStream(open.stream);
   if (stream == nullptr || !stream->in_line.value) return std::nullopt;
-  const Step oldest = stream->live.begin()->first;
-  const bool awaited = state_.buffers.at(*stream->in_line.value).step <= open.pin.step &&
-                       oldest < open.pin.step &&
-                       core::BufferToRead(state_, open.stream, *stream, oldest, open.pin.consumer);
-  return awaited ? stream->in_line.value : std::nullopt;
+  const Generation awaited = *stream->in_line.value;
+  const core::Buffer& oldest = state_.buffers.at(stream->live.begin()->second);
+  if (state_.buffers.at(awaited).step > open.pin.step || oldest.step >= open.pin.step) {
+    return std::nullopt;
+  }
+  if (core::BufferToRead(state_, open.stream, *stream, oldest.step, open.pin.consumer)) {
+    return std::pair(awaited, Duration());
+  }
+  const auto group = core::FindGroup(oldest.declaration(), open.pin.consumer.group);
+  if (group && !oldest.groups[*group].released.full()) return std::nullopt;
+  return std::pair(awaited, kPatienceWithOtherGroups);
+}
+
+Status Lookups::CheckLoss(Generation generation) const {
+  const core::Buffer* buffer = state_.FindBuffer(generation);
+  return buffer != nullptr ? core::CheckNoCopiesLeft(state_, *buffer) : Status();
 }
 
 Result<const core::Buffer*> Lookups::BufferFor(const wire::Observe& observe) const {

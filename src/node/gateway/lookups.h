@@ -25,9 +25,12 @@ class Lookups {
   [[nodiscard]] const core::Buffer* FindLive(Generation generation) const {
     return state_.FindBuffer(generation);
   }
-  // The step that must get room before this open can end, if its reader has yet to release the
-  // oldest. Waiting for that reader to make the room would then be in vain.
-  [[nodiscard]] std::optional<Generation> RoomAwaitedBy(const wire::Open& open) const;
+  // The step that must get room before this open can end, and how long to leave it to readers to
+  // make that room. It would be in vain if this one has yet to release the oldest step.
+  [[nodiscard]] std::optional<std::pair<Generation, Duration>> RoomAwaitedBy(
+      const wire::Open& open) const;
+
+  [[nodiscard]] Status CheckLoss(Generation generation) const;
 
   // The answer to a Begin, if the buffer allows one now.
   [[nodiscard]] std::optional<wire::Reply::What> GrantFor(const core::Buffer& buffer,

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "core/membership/membership.h"
+#include "core/steps/losses.h"
 #include "core/steps/moves.h"
 #include "node/memory_shares.h"
 
@@ -113,6 +114,7 @@ void Keeper::Audit() {
   }
   if (news.refused) refused_at_ = now;
   Log(news);
+  unread_through_ = news.unread_through;
   flash_suspect_ = news.flash_suspect && !news.flash_hung;
   if (std::exchange(flash_hung_, news.flash_hung) != news.flash_hung) RecheckAll();
 
@@ -127,8 +129,7 @@ void Keeper::Audit() {
     }
   }
   audited_ = true;
-  shedder_.Note(news.flash_blocked,
-                !Whole() && FreeBytes() < StoredBytes(state_.policy.max_fragment_bytes));
+  shedder_.Note(news.flash_blocked, !Whole() && Full());
 
   std::vector<Generation> order;
   std::ranges::copy(std::views::keys(to_spill_), std::back_inserter(order));
@@ -176,6 +177,7 @@ void Keeper::Forget(Generation generation) {
   work_.erase(generation);
   to_spill_.erase(generation);
   uncounted_.erase(generation);
+  proven_at_.erase(generation);
   foresight_.Forget(generation);
   mover_.Forget(generation);
   strays_.Forget(generation);
@@ -185,10 +187,14 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   // Asked first, so that the end of a scan is never seen without what it found.
   const bool scanning = Scanning(buffer.generation);
   // Only a search for what is missing needs a list, which takes as long again.
-  Holdings held = Sift(buffer, work.lacking);
-  if (!work.lacking && held.bytes < buffer.ShareOf(self_.id()).bytes) held = Sift(buffer, true);
+  const bool list = work.lacking || MayRegain(buffer);
+  Holdings held = Sift(buffer, list);
+  if (!list && held.bytes < buffer.ShareOf(self_.id()).bytes) held = Sift(buffer, true);
   strays_.Review(buffer, held.uncommitted, refused_at_);
   const Mover::Pending moves = mover_.Settle(buffer, held.foreign);
+  if (unread_through_ < buffer.generation && !moves.taking_back && !moves.unreadable) {
+    mover_.ReportSearched(buffer);
+  }
   PlanRepairs(buffer, held, work);
   work.taking_back = moves.taking_back || (scanning && !buffer.unsynced.empty());
   const std::uint64_t on_flash = held.bytes - held.unspilled_bytes;
@@ -200,11 +206,17 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
       self_.loop.Now() + std::min<Duration>(kRestPerMove * moving, kLongestRepairRest);
   if (!work.sound || work.reporting_spill) return true;
   work.rests_until = self_.loop.Now() + kRestPerFragment * held.fragments;
-  return !held.uncommitted.empty() || moves.any || core::Sheds(buffer, self_.id());
+  return !held.uncommitted.empty() || moves.any || core::Sheds(buffer, self_.id()) ||
+         buffer.copies_left_on.contains(self_.id());
 }
 
 bool Keeper::Scanning(Generation generation) const {
   return !flash_hung_ && store_.Scanning(generation);
+}
+
+bool Keeper::MayRegain(const core::Buffer& buffer) const {
+  const auto proven = proven_at_.find(buffer.generation);
+  return buffer.lost && (proven == proven_at_.end() || proven->second != buffer.moved_at);
 }
 
 Keeper::Holdings Keeper::Sift(const core::Buffer& buffer, bool list) {
@@ -251,7 +263,8 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
     work.shedders = std::move(shedders);
     work.check_placements = true;
   }
-  if (!work.lacking && !work.check_placements && work.misplaced.empty()) return;
+  work.seeks = work.lacking || MayRegain(buffer);
+  if (!work.seeks && !work.check_placements && work.misplaced.empty()) return;
   // Reading this node's own flash costs a fraction of rebuilding from the others'.
   if (buffer.ShareOf(self_.id()).evicted > 0 && Scanning(buffer.generation)) {
     work.sound = false;
@@ -261,9 +274,9 @@ void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work&
   work.from_flash = buffer.evicted();
   const Instant now = self_.loop.Now();
   std::erase_if(work.retry_at, [&](const auto& entry) { return entry.second <= now; });
-  if (work.lacking) PlanOwn(buffer, held, work);
+  if (work.seeks) PlanOwn(buffer, held, work);
   PlanAdoptions(buffer, work);
-  work.sound = !work.lacking && work.misplaced.empty();
+  work.sound = !work.seeks && work.misplaced.empty();
 }
 
 void Keeper::PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& work) {
@@ -280,7 +293,9 @@ void Keeper::PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& wor
       Plan(id, work);
     }
   }
-  if (all_lost && !work.lost.empty()) WriteOff(buffer, held.bytes, work);
+  if (!all_lost) return;
+  if (buffer.lost) proven_at_[buffer.generation] = buffer.moved_at;
+  if (work.lacking && !work.lost.empty()) WriteOff(buffer, held.bytes, work);
 }
 
 void Keeper::WriteOff(const core::Buffer& buffer, std::uint64_t left_bytes, Work& work) {
@@ -360,6 +375,8 @@ std::uint64_t Keeper::FreeBytes() const {
   const NodeUsage usage = store_.Usage();
   return usage.memory_capacity - usage.memory_used;
 }
+
+bool Keeper::Full() const { return FreeBytes() < StoredBytes(state_.policy.max_fragment_bytes); }
 
 bool Keeper::MayStartRepair() const {
   return transfers_ < kMaxRebuilding &&
@@ -469,7 +486,8 @@ void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
 }
 
 void Keeper::ReportRepair() {
-  core::RepairLoad load{.unspilled_bytes = withheld_bytes_, .lacking = !Whole()};
+  const bool awaits_room = Full() && std::ranges::any_of(std::views::values(work_), &Work::seeks);
+  core::RepairLoad load{.unspilled_bytes = withheld_bytes_, .lacking = !Whole() || awaits_room};
   for (const std::uint64_t bytes : std::views::values(uncounted_)) load.unspilled_bytes += bytes;
   if (reporting_repair_ || load == state_.nodes[self_.id()].repair ||
       !repair_reports_.Due(self_.loop.Now(), kRepairReportPeriod)) {
@@ -487,6 +505,7 @@ void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, LogI
   Work& work = work_[id.generation];
   work.retry_at[id] = now + (lost ? kLostRetry : kRepairRetry);
   if (!lost || as_of < buffer.moved_at) return;
+  if (!core::CheckNoCopiesLeft(state_, buffer)) return;
   work.lost[id] = as_of;
   work.why_lost = error.message;
   if (!buffer.lost) WriteOff(buffer, buffer.ShareOf(self_.id()).bytes, work);

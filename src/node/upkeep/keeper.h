@@ -44,6 +44,7 @@ class Keeper {
   struct Work {
     bool check_placements = false;  // The nodes have changed since `misplaced` was drawn up.
     bool lacking = false;
+    bool seeks = false;        // What it lacks, or what was written off.
     bool taking_back = false;  // Or it may yet find on its flash what to take back.
     bool sound = true;
     bool from_flash = false;  // Some node has evicted its share.
@@ -78,6 +79,8 @@ class Keeper {
   // Returns whether the buffer needs looking at again.
   bool Audit(const core::Buffer& buffer, Work& work);
   [[nodiscard]] bool Scanning(Generation generation) const;
+  // Whether something that was written off here may have become possible to rebuild.
+  [[nodiscard]] bool MayRegain(const core::Buffer& buffer) const;
   Holdings Sift(const core::Buffer& buffer, bool list);
   void PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work);
   void PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& work);
@@ -88,6 +91,7 @@ class Keeper {
   [[nodiscard]] bool Adopts(const core::Buffer& buffer, const core::PlacementView& placement,
                             std::uint32_t fragment, std::uint64_t round) const;
   [[nodiscard]] std::uint64_t FreeBytes() const;
+  [[nodiscard]] bool Full() const;
   [[nodiscard]] bool MayStartRepair() const;
   // `incoming_bytes` are of fragments that it can adopt only once they are on flash.
   void Spill(const core::Buffer& buffer, const Holdings& held, std::uint64_t incoming_bytes,
@@ -123,6 +127,9 @@ class Keeper {
   // Bytes that only the arena holds, beyond what the ledger counts as resident.
   std::map<Generation, std::uint64_t> uncounted_;
   std::set<Generation> spill_reports_;
+  // For lost steps: the `moved_at` as of which all that this node lacks is proven lost.
+  std::map<Generation, LogIndex> proven_at_;
+  std::optional<Generation> unread_through_;
   std::vector<Generation> spill_order_;
   std::optional<Instant> refused_at_;
   std::optional<std::uint64_t> lent_bytes_;  // As the store was last told.

@@ -74,6 +74,7 @@ void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment&
     return store_.Drop(id);
   }
   pending.any = true;
+  pending.unreadable |= copy.unreadable;
   if (!copy.unreadable && core::MayTakeBack(state_, buffer, placement, id.index, self_.id()) &&
       std::exchange(taken_back_[id], state_.map_version) != state_.map_version) {
     pending.taking_back = true;
@@ -81,6 +82,16 @@ void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment&
   } else if (copy.in_memory) {
     store_.Trim(id);  // The ledger counts this room as free.
   }
+}
+
+void Mover::ReportSearched(const core::Buffer& buffer) {
+  const Generation generation = buffer.generation;
+  if (!buffer.copies_left_on.contains(self_.id()) || state_.nodes[self_.id()].dead ||
+      core::Sheds(buffer, self_.id()) || !reporting_.insert(generation).second) {
+    return;
+  }
+  proposer_.Propose(core::BufferCommand{generation, core::Searched{self_.receipt(), state_.index}},
+                    [this, generation](const core::Outcome&) { reporting_.erase(generation); });
 }
 
 void Mover::Forget(Generation generation) {

@@ -18,6 +18,7 @@ class Mover {
   struct Pending {
     bool any = false;                   // So the buffer needs looking at again.
     bool taking_back = false;           // The ledger has yet to agree.
+    bool unreadable = false;            // An old copy that may be wanted.
     std::uint64_t unspilled_bytes = 0;  // They wait for this node's flash.
   };
 
@@ -40,6 +41,8 @@ class Mover {
   // Adopts, keeps or drops each. They are all that the store has of the buffer's committed puts
   // and should not, apart from those that are being rebuilt.
   Pending Settle(const core::Buffer& buffer, std::span<const store::HeldFragment> foreign);
+  // Tells the ledger that it has no more to take back, if the ledger waits to hear that.
+  void ReportSearched(const core::Buffer& buffer);
   void Forget(Generation generation);
 
  private:
@@ -60,6 +63,7 @@ class Mover {
   std::map<FragmentId, std::uint64_t> awaiting_flash_;  // With their StoredBytes.
   std::uint64_t awaiting_bytes_ = 0;
   std::set<FragmentId> proposed_;
+  std::set<Generation> reporting_;
   // With the map's version. Once is enough, and two nodes might otherwise take turns for ever.
   std::map<FragmentId, std::uint64_t> taken_back_;
 };

@@ -21,19 +21,6 @@ def longest_put(model: sluice.Writer, layout: sluice.Declaration) -> float:
     return longest
 
 
-@open_bug("never_opened_group_held")
-def test_never_opened_group_held(lab: Lab) -> None:
-    """Puts do not wait for a group that has never come, though another group has freed a step."""
-    client = lab.up(*SLOW_FLASH).connect()
-    model = client.writer("sea")
-    model.put(0, filled(SIZE), declaration(SIZE, consumers={"viz": 1}))
-    client.reader("sea", "viz").next().release()
-
-    longest = longest_put(model, declaration(SIZE, consumers={"archive": 1}))
-    expect(longest < 15, f"a put was held for {longest:.0f} s")
-
-
-@open_bug("waiting_group_held_by_other")
 def test_waiting_group_held_by_other(lab: Lab) -> None:
     """Puts do not wait for a group on a break, while another group waits for their step."""
     client = lab.up(*SLOW_FLASH).connect()

@@ -67,6 +67,28 @@ TEST_P(LostStepsTest, TheyLeaveMemoryAndWhatIsLeftStaysReadable) {
   EXPECT_EQ(readable_values(), before);
 }
 
+TEST_P(LostStepsTest, TheyAreRebuiltOnceEnoughOfThemTurnsUp) {
+  const Steps evicted = StartWithBacklog(5);
+  for (const NodeId node : {3, 4}) cluster().Kill(machine(node));
+  const auto files = std::exchange(machine(3).disk.flash.files(), {});
+  machine(4).disk.flash.files().clear();
+  PowerUp();
+  world().RunFor(30s);
+  ASSERT_TRUE(FailsWith(Read(*evicted.begin()), Code::kDataLost));
+  ASSERT_FALSE(user().GetStatus().is_protected);
+
+  cluster().Kill(machine(3));
+  // Under numbers that no later file has.
+  for (const auto& [name, contents] : files) {
+    machine(3).disk.flash.files()["segment-900" + name.substr(name.find('-') + 1)] = contents;
+  }
+  PowerUp();
+  world().RunFor(30s);
+  EXPECT_TRUE(user().GetStatus().is_protected);
+  cluster().Kill(machine(0));
+  for (const Step step : evicted) EXPECT_TRUE(Ok(Read(step)));
+}
+
 TEST_P(LostStepsTest, StepsThatARebootCaughtOnTheirWayToFlashDoNotStopTheCluster) {
   Start(3);
   for (const NodeId node : All()) machine(node).loops[3]->Pause();

@@ -98,7 +98,7 @@ TEST_P(FlashMovesTest, ANodeThatReturnsTakesBackWhatNoOtherFlashHas) {
   ExpectReadable(kept);
 }
 
-TEST_P(FlashMovesTest, NodesThatReturnOnlyAfterTheRebootMendTheLoss) {
+TEST_P(FlashMovesTest, NothingIsLostWhileNodesThatHaveTheOnlyCopiesMayReturn) {
   const Steps kept = ReleaseAllButOne(StartWithSpareNodes());
   FillFlash(All());
   const Nodes late = TwoHolders(*kept.begin());
@@ -109,10 +109,28 @@ TEST_P(FlashMovesTest, NodesThatReturnOnlyAfterTheRebootMendTheLoss) {
     if (std::ranges::count(late, node) == 0) cluster().Start(machine(node));
   }
   world().RunFor(20s);
+  EXPECT_NE(user().GetStatus().buffers.at(0).state, BufferState::kLost);
+  EXPECT_TRUE(FailsWith(Read(*kept.begin()), Code::kUnavailable, "only on the flash of node"));
   PowerUp();
   world().RunFor(20s);
   ExpectReadable(kept);
   EXPECT_TRUE(user().GetStatus().is_protected);
+}
+
+TEST_P(FlashMovesTest, ItIsLostOnceTheyAreRemovedOrHaveReturnedEmpty) {
+  const Steps kept = ReleaseAllButOne(StartWithSpareNodes());
+  FillFlash(All());
+  const Nodes late = TwoHolders(*kept.begin());
+  for (const NodeId node : late) KillAndRepairAround(node);
+  world().RunFor(5s);
+  Must(user().Wait(user().Start(User::kPatience, &client::Session::Dismiss, late[0], false)));
+  machine(late[0]).gone = true;
+  world().RunFor(5s);
+  machine(late[1]).disk = cluster().BlankDisk();
+  Reboot(All());
+  world().RunFor(20s);
+  EXPECT_EQ(user().GetStatus().buffers.at(0).state, BufferState::kLost);
+  EXPECT_TRUE(FailsWith(Read(*kept.begin()), Code::kDataLost));
 }
 
 TEST_P(FlashMovesTest, OldCopiesGoOnceTheNewOnesAreOnFlash) {
