@@ -20,18 +20,19 @@ So each rule below uses a sign that does tell the programs apart, and gives way 
 | Many open steps | One consumer has had that many before | They are claimed, out of half of the spare memory |
 | A stream with no writer | A reader waits for it | Its claim does not lapse. If its size is unknown, it is left one of the backlog's steps |
 | An import's larger step | The export lists it | It is claimed |
-| A late rank's small puts | Its writer is open, on a client with no early rank | Early ranks wait |
+| A late rank's small puts | Nothing shows that an early rank's program serves it | Early ranks wait |
 
 ## Options that were rejected
 
-None of these was built.
+Only the first was built.
 
 | Option | Why not |
 |---|---|
+| Hold early ranks only for a late rank whose writer is open | A rank that starts late has none, and [lost its room](bugs/unopened_late_rank_loses_room.md) |
 | Give the reserve only to a step that a reader has pinned | A program that puts and reads in one thread never gets as far as the pin |
 | Give it to every step after an open one | Most readers have a step open most of the time, so one stream with large steps would never keep a reserve |
 | Claim as many steps as are open in all | The ranks of a large group are spread over several steps, and need none of them at once |
 | Claim a consumer's most steps with no cap | One look at a whole backlog, as xarray takes, would shut every other backlog out for good |
 | End the hold at the late step's fill timeout | Every rank that takes its turn would wait that long, and a rank that is really late would lose its room |
-| Hold only if the mirrored parts could fit at all | As ranks seal, there comes one at which they just could |
+| Go only by whether the mirrored parts could fit at all | As ranks seal, there comes one at which they just could |
 | Let idle streams' claims share the reserve, as 0.2.0 did | A script's stream is idle between any two commands, and a host's loss would then take its room |

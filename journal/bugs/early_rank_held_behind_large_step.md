@@ -7,13 +7,13 @@
 **Cause:** Ranks that have sealed a step are held unless the other ranks' parts would fit even mirrored. The hold ends when those ranks come, and here
 they came only after the held put.
 
-**Fix:** Ranks are held only for a late rank that can come by itself: one whose writer is open on a client where no rank has sealed the step. Gateways
-work that out once for each state of the ledger, since it walks the writers.
+**Fix:** Ranks are not held if their own client has the late ranks' writers open. Nor are they held for ranks with no writer, once the writer of a
+rank that has sealed is gone, or if the mirrored parts could never fit. Gateways work that out once for each state of the ledger, since it walks the
+writers. The first form of this went too far: see [unopened_late_rank_loses_room](unopened_late_rank_loses_room.md).
 
 Processes that all open their writers, and then take turns to put a large step and a small one each, are still held. They look exactly like a late
 rank that will make small puts: see [room for what nobody has declared](../undeclared-needs.md).
 
 **Test:** `Promise.SoCanASmallStepBehindALargeOne`, and `test_early_rank_held_behind_large_step` in `tests/bugs/room/test_precautions.py`.
 
-**Cost:** A late rank that has not opened its writer, or shares a client with an early one, keeps its reservation and its part of later steps, but
-nothing more for small puts that it alone makes.
+**Cost:** A late rank that shows one of those signs keeps its reservation and its part of later steps, but nothing more for small puts that it alone makes.

@@ -29,6 +29,11 @@ std::uint64_t Unwritten(const Buffer& buffer) {
   return std::max(buffer.expected_bytes + buffer.lists.room, Written(buffer)) - Written(buffer);
 }
 
+// What the rest of the step takes in small puts.
+std::uint64_t Mirrored(const State& state, const Buffer& buffer) {
+  return Scaled(Unwritten(buffer), 1 + state.policy.parity, 1);
+}
+
 }  // namespace
 
 std::uint64_t ForeseenRest(const Buffer& buffer, std::uint64_t so_far) {
@@ -116,8 +121,7 @@ const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer) {
   if (stream.unfinished.empty() || *stream.unfinished.begin() >= buffer.step) return nullptr;
   const Buffer& late = *state.FindLive(stream, *stream.unfinished.begin());
   if (!late.reservation || late.sealed.count == 0 || late.epoch != stream.epoch()) return nullptr;
-  const auto mirrored =
-      static_cast<std::int64_t>(Scaled(Unwritten(late), 1 + state.policy.parity, 1));
+  const auto mirrored = static_cast<std::int64_t>(Mirrored(state, late));
   const std::int64_t beyond_promise = mirrored - static_cast<std::int64_t>(late.promised_bytes);
   if (beyond_promise <= 0) return nullptr;
   // The late ranks' own parts of later steps stay empty, and the late step can take that room back.
@@ -133,15 +137,19 @@ const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer) {
 }
 
 bool LateRankComesByItself(const State& state, const Buffer& late) {
-  std::set<SessionId> only_late;
-  const Leases& writers = state.streams.at(late.stream).writers;
-  writers.ForEachAttached([&](Rank rank, const auto& /*lease*/, SessionId session) {
-    if (late.sealed.Lacks(rank)) only_late.insert(session);
-  });
-  writers.ForEachAttached([&](Rank rank, const auto& /*lease*/, SessionId session) {
-    if (!late.sealed.Lacks(rank)) only_late.erase(session);
-  });
-  return !only_late.empty();
+  std::set<SessionId> of_late;
+  std::set<SessionId> of_sealed;
+  bool in_turns = false;
+  for (const auto& [rank, writer] : state.streams.at(late.stream).writers.All()) {
+    const bool attached = writer.state == Attachment::kAttached;
+    if (rank >= late.sealed.members.size()) continue;
+    if (attached) (late.sealed.Has(rank) ? of_sealed : of_late).insert(writer.session);
+    in_turns = in_turns || (!attached && late.sealed.Has(rank));
+  }
+  if (!std::ranges::includes(of_sealed, of_late)) return true;
+  // One that has yet to open its writer is waited for too, unless that could be of no use.
+  return of_late.empty() && !in_turns &&
+         std::cmp_less_equal(late.stored_bytes + Mirrored(state, late), EmptyLiveRoom(state).all);
 }
 
 }  // namespace sluice::core

@@ -41,8 +41,8 @@ void NoteCut(const State& state, Stream& stream, const Buffer& buffer);
 // The step for whose late ranks the ranks that have sealed it must not yet put to this buffer, if
 // there is one. The late ones may cut their parts more finely than any have so far.
 [[nodiscard]] const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer);
-// They are held only if a late rank has a writer open, in a process where no rank has sealed the
-// step. Any other may be served by the very program that is held. It walks the stream's writers.
+// They are not held if the program that would be held seems to serve the late ranks too: it has
+// their writers open as well, or goes from one rank's writer to the next. It walks the writers.
 [[nodiscard]] bool LateRankComesByItself(const State& state, const Buffer& late);
 
 }  // namespace sluice::core

@@ -37,10 +37,11 @@ struct Producer {
   Step step = 0;
   std::uint64_t done = 0;
 
-  void Open(Rig& rig, SessionId process) const {
+  core::SetWriter Open(Rig& rig, SessionId process) const {
     const LogIndex now = rig.state().index;
-    ASSERT_FALSE(
-        rig.Apply(stream, core::SetWriter{rank, Token{now}, process, {}, "host", now}).error);
+    core::SetWriter writer{rank, Token{now}, process, {}, "host", now};
+    EXPECT_FALSE(rig.Apply(stream, writer).error);
+    return writer;
   }
   bool TryPut(Rig& rig) {
     if (rig.Find(stream, step) == nullptr) rig.Apply(stream, DeclareOf(step, declaration));
@@ -109,18 +110,21 @@ TEST(Promise, AlsoIfItAloneMakesSmallPuts) {
 }
 
 TEST(Promise, AlsoIfItsPartsOfLaterStepsAreTooSmallToMakeUpForThat) {
-  Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
-  std::vector<Producer> ranks = Ranks("sst", Patient(116 * kMiB, 2), kGiB);
-  ranks[0].piece_bytes = kSmall;
-  for (const Producer& rank : ranks) rank.Open(rig, SessionId{1 + rank.rank});
-  ranks[1].PutUntil(rig, 1);
-  ranks[1].declaration = Patient(24 * kMiB, 2);
-  ranks[1].PutUntil(rig, 10);
-  EXPECT_EQ(ranks[1].step, 1);
-  EXPECT_TRUE(rig.Find("sst", 1)->has_room());
-  ranks[0].PutUntil(rig, 1);
-  EXPECT_TRUE(rig.Find("sst", 0)->complete());
-  EXPECT_TRUE(Fits(rig));
+  for (const Rank opened : {0, 1, 2}) {
+    SCOPED_TRACE(opened);
+    Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
+    std::vector<Producer> ranks = Ranks("sst", Patient(116 * kMiB, 2), kGiB);
+    ranks[0].piece_bytes = kSmall;
+    for (Rank rank = 2 - opened; rank < 2; ++rank) ranks[rank].Open(rig, SessionId{1 + rank});
+    ranks[1].PutUntil(rig, 1);
+    ranks[1].declaration = Patient(24 * kMiB, 2);
+    ranks[1].PutUntil(rig, 10);
+    EXPECT_EQ(ranks[1].step, 1);
+    EXPECT_TRUE(rig.Find("sst", 1)->has_room());
+    ranks[0].PutUntil(rig, 1);
+    EXPECT_TRUE(rig.Find("sst", 0)->complete());
+    EXPECT_TRUE(Fits(rig));
+  }
 }
 
 TEST(Promise, StepsThatFitCanBePutRankByRank) {
@@ -145,11 +149,13 @@ TEST(Promise, SoCanASmallStepBehindALargeOne) {
       if (opens_all) rank.Open(rig, SessionId{1});
     }
     for (Producer& rank : ranks) {
-      rank.Open(rig, SessionId{opens_all ? 1 : 1 + rank.rank});
+      core::SetWriter writer = rank.Open(rig, SessionId{opens_all ? 1 : 1 + rank.rank});
       rank.PutUntil(rig, 1);
       rank.declaration = Patient(8 * kMiB, 8);
       rank.PutUntil(rig, 2);
       ASSERT_EQ(rank.step, 2) << "rank " << rank.rank;
+      writer.state = core::Attachment::kDetached;
+      if (!opens_all) rig.Apply("sst", writer);
     }
   }
 }
