@@ -1,6 +1,7 @@
 #include "node/steps.h"
 
 #include "core/admission/admission.h"
+#include "core/admission/claims.h"
 #include "core/admission/room.h"
 #include "core/steps/losses.h"
 #include "core/steps/views.h"
@@ -19,10 +20,15 @@ bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& pr
 
 bool Steps::RoomIsWanted() const { return !state_.line->empty() || core::RoomIsVital(state_); }
 
-std::uint64_t Steps::RoomToAdopt() const {
+std::uint64_t Steps::RoomToAdopt(NodeId self, const core::Share& share, std::uint64_t bytes) const {
   const std::pair now(state_.index, state_.outcomes_hash);
-  if (std::exchange(room_to_adopt_at_, now) != now) room_to_adopt_ = core::RoomToAdopt(state_);
-  return room_to_adopt_;
+  if (rooms_.at != now) rooms_ = {now, core::RoomToAdopt(state_)};
+  if (share.evicted == 0 || share.resident() >= bytes ||
+      core::HasFlashFor(state_.nodes[self], bytes)) {
+    return rooms_.for_any;
+  }
+  if (!rooms_.for_evicted) rooms_.for_evicted = core::RoomToAdoptEvicted(state_, self);
+  return std::min(rooms_.for_any, *rooms_.for_evicted);
 }
 
 const core::Buffer* Steps::After(const core::Buffer& buffer) const {

@@ -26,7 +26,9 @@ class Steps {
   [[nodiscard]] const core::Buffer* After(const core::Buffer& buffer) const;
   // Whether a step or a repair waits for memory.
   [[nodiscard]] bool RoomIsWanted() const;
-  [[nodiscard]] std::uint64_t RoomToAdopt() const;
+  // How much this node may be taking over at once, if that is `bytes` of another's share.
+  [[nodiscard]] std::uint64_t RoomToAdopt(NodeId self, const core::Share& share,
+                                          std::uint64_t bytes) const;
 
   // All that the ledger alone knows.
   [[nodiscard]] ClusterStatus Describe() const;
@@ -34,10 +36,15 @@ class Steps {
   void NoteAbsences(ClusterStatus& status, const std::vector<bool>& present) const;
 
  private:
+  // They are asked for each fragment under repair, and may walk all streams.
+  struct Rooms {
+    std::optional<std::pair<LogIndex, std::uint64_t>> at{};
+    std::uint64_t for_any = 0;
+    std::optional<std::uint64_t> for_evicted{};
+  };
+
   const core::State& state_;
-  // It is asked for each step under repair, and may walk all streams.
-  mutable std::uint64_t room_to_adopt_ = 0;
-  mutable std::optional<std::pair<LogIndex, std::uint64_t>> room_to_adopt_at_;
+  mutable Rooms rooms_;
 };
 
 }  // namespace sluice::node

@@ -1,6 +1,7 @@
 #include "core/admission/claims.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include "core/admission/awaited.h"
@@ -110,6 +111,19 @@ bool Claims::FitsButForBacklogs(const Buffer& buffer, std::int64_t need) const {
   return wanted <= total_;
 }
 
+std::int64_t Claims::OfStreamsWithNoBacklog() const {
+  const auto in_backlog = [&](Generation generation) {
+    const Buffer& buffer = state_.buffers.at(generation);
+    return buffer.state() == BufferState::kReady || buffer.evicted();
+  };
+  std::int64_t claimed = 0;
+  for (const Stream& stream : std::views::values(state_.streams)) {
+    if (std::ranges::none_of(std::views::values(stream.live), in_backlog))
+      claimed += Of(stream).for_one;
+  }
+  return claimed;
+}
+
 Claim Claims::Of(const Stream& stream) const {
   if (!MayGoOn(stream) || (stream.phase() == Phase::kIdle && !with_idle_)) return {};
   if (EndsWithImport(state_, stream)) return {};
@@ -157,6 +171,12 @@ void CountClaim(State& state, Stream& stream) {
 std::int64_t MostHeadroom(const State& state) {
   const auto& [bytes, participants] = state.claimed.value;
   return 2 * ReservationFor(state, bytes, std::min<std::uint64_t>(participants, UINT32_MAX));
+}
+
+std::uint64_t RoomToAdoptEvicted(const State& state, NodeId node) {
+  const std::uint64_t kept = state.promised_bytes + Claims(state).OfStreamsWithNoBacklog();
+  if (kept == 0) return std::numeric_limits<std::uint64_t>::max();
+  return RoomBeside(state, node, kept);
 }
 
 std::int64_t HeldBy(const Buffer& buffer) {

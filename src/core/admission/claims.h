@@ -33,6 +33,8 @@ class Claims {
   // What must still be free once a backlog has taken this buffer on. Other streams' room is apart
   // from the reserve for a node's loss, which repair may take, and a second step may not.
   [[nodiscard]] Room Headroom(const Buffer& buffer) const;
+  // A step of each stream whose readers have none left to open.
+  [[nodiscard]] std::int64_t OfStreamsWithNoBacklog() const;
   // Whether memory holds it, its stream's earlier steps and a step of every other stream.
   [[nodiscard]] bool FitsButForBacklogs(const Buffer& buffer, std::int64_t need) const;
 
@@ -57,6 +59,10 @@ void NoteOpenSteps(const State& state, Stream& stream, const Consumer& consumer,
 void CountClaim(State& state, Stream& stream);
 // No buffer's headroom is more. It takes no walk.
 [[nodiscard]] std::int64_t MostHeadroom(const State& state);
+
+// How much the node may be taking over at once of what was evicted, if it has no flash for that. No
+// reserve was kept for it, so it leaves the node's part of all that is promised or needed next.
+[[nodiscard]] std::uint64_t RoomToAdoptEvicted(const State& state, NodeId node);
 
 // The memory that the buffer fills, or has reserved.
 [[nodiscard]] std::int64_t HeldBy(const Buffer& buffer);

@@ -119,11 +119,13 @@ std::uint64_t PromisedToNextSteps(const State& state) {
   return promised;
 }
 
+// A loss has used up the reservations' margin, and busy clients do not fill nodes quite evenly.
+std::uint64_t WithMargin(std::uint64_t kept) { return kept + kept / 8; }
+
 // A live node's part of the room that is unfilled, once `kept` of the promises is set aside.
 std::uint64_t PartBeside(const State& state, std::uint64_t kept) {
-  // The loss has used up the reservations' margin, and busy clients do not fill nodes quite evenly.
   const std::int64_t spare = FreeRoom(state).all + static_cast<std::int64_t>(state.promised_bytes) -
-                             static_cast<std::int64_t>(kept + kept / 8);
+                             static_cast<std::int64_t>(WithMargin(kept));
   return spare > 0 ? spare / std::ranges::count_if(state.nodes, Live) : 0;
 }
 
@@ -184,6 +186,16 @@ std::uint64_t RoomToAdopt(const State& state) {
   // If the reserve for this loss is whole, repair may have all of it, and leave no margin.
   const std::int64_t reserve = BytesToBringOver(state);
   return reserve <= FreeRoom(state).all ? std::max<std::uint64_t>(part, reserve) : part;
+}
+
+std::uint64_t RoomBeside(const State& state, NodeId node, std::uint64_t kept) {
+  const Node& own = state.nodes[node];
+  if (!Live(own)) return 0;
+  // Clients deal fragments evenly, so a small node's part is no smaller.
+  const std::uint64_t part =
+      (WithMargin(kept) + BytesToBringOver(state)) / std::ranges::count_if(state.nodes, Live);
+  const std::uint64_t taken = own.memory_used() + own.info.memory_bytes / kSlack + part;
+  return own.info.memory_bytes - std::min(own.info.memory_bytes, taken);
 }
 
 bool RepairIsCramped(const State& state) {

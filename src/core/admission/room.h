@@ -37,11 +37,16 @@ struct Room {
 }
 // How much each node may be taking over from others at once, and leave what is promised to steps.
 [[nodiscard]] std::uint64_t RoomToAdopt(const State& state);
+// What a node has free beyond its part of `kept`, and of what repair will bring into memory.
+[[nodiscard]] std::uint64_t RoomBeside(const State& state, NodeId node, std::uint64_t kept);
 // Fragments are waiting to be moved or rebuilt, and some node may be unable to take its part.
 [[nodiscard]] bool RepairIsCramped(const State& state);
 // A tenth is left for uneven placement, and for files that are partly dead.
 [[nodiscard]] inline std::uint64_t UsableFlash(const Node& node) {
   return node.info.flash_bytes / 10 * 9;
+}
+[[nodiscard]] inline bool HasFlashFor(const Node& node, std::uint64_t bytes) {
+  return node.flash_bytes_due.value + bytes <= UsableFlash(node);
 }
 
 // Failure domains with a node that takes puts,

@@ -16,10 +16,6 @@ struct FlashNeed {
   std::uint64_t room = 0;
 };
 
-bool HasFlashFor(const Node& node, std::uint64_t bytes) {
-  return node.flash_bytes_due.value + bytes <= UsableFlash(node);
-}
-
 bool MayAdopt(const State& state, const Buffer& buffer, const PlacementView& placement,
               const Adopt& adopt) {
   const NodeId holder = placement.nodes[adopt.fragment];

@@ -456,19 +456,20 @@ void Keeper::StartRepairs() {
 
 void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
   const std::uint64_t free_bytes = FreeBytes();
-  const std::uint64_t room_to_adopt = steps_.RoomToAdopt();
   const bool refusal_due = refused_at_ < self_.loop.Now() - kRefusalPeriod;
   for (; MayStartRepair() && !work.to_rebuild.empty(); work.to_rebuild.pop_front()) {
     const FragmentId id = work.to_rebuild.front();
     const core::PlacementView placement = buffer.placements.Find(id.put).value();
     const std::uint64_t bytes = StoredBytes(placement.striping.Length(id.index));
     // The ledger has counted its own fragments already, but no others until they are adopted.
-    const bool adopts = placement.nodes[id.index] != self_.id();
-    if (adopts && (rebuilding_.size() + 1) * bytes > room_to_adopt) continue;
+    const NodeId holder = placement.nodes[id.index];
+    const std::uint64_t at_once = (rebuilding_.size() + 1) * bytes;
+    if (holder != self_.id() &&
+        at_once > steps_.RoomToAdopt(self_.id(), buffer.ShareOf(holder), at_once))
+      continue;
     // What would be read only to be refused is left for the next audit.
     const bool probe = transfers_ == 0 && refusal_due;
     if (transfer_bytes_ + bytes > free_bytes && !probe) continue;
-    const NodeId holder = placement.nodes[id.index];
     if (holder != self_.id() && core::MovesOnFlash(state_, buffer, holder) &&
         !mover_.MayBringToFlash(transfer_bytes_ + bytes)) {
       continue;

@@ -1,6 +1,7 @@
 """A backlog, or a dead node, must not take the room of a step that a reader needs next."""
 
 import itertools
+import time
 
 import numpy as np
 
@@ -46,6 +47,26 @@ def test_node_death_takes_other_streams_room(lab: Lab) -> None:
     cluster.reaches(lambda status: status["protected"], seconds=15)
 
     refusal = error_of(lambda: ice.put(1, filled(size), declaration(size), timeout=10))
+    expect(refusal is None, refusal)
+
+
+def test_repair_takes_other_streams_room(lab: Lab) -> None:
+    """The same when the backlog has filled flash, so that repair can only bring it into memory."""
+    size = 8 * MIB
+    cluster = lab.up("--nodes", 4, "--flash", "100MiB")
+    client = cluster.connect()
+    ice = client.writer("ice")
+    ice.put(0, filled(size), declaration(size))
+    client.reader("ice", "g").next().release()
+    run_ahead(client.writer("ocean"), size)
+    cluster.kill(1)
+    cluster.await_status(lambda status: status["nodes"][1]["state"] == "dead")
+    repaired = [-2, -1]
+    while repaired[-1] != repaired[-2]:
+        time.sleep(6)  # Longer than a round of adoptions.
+        repaired.append(sum(node["repaired_bytes"] for node in cluster.status()["nodes"]))
+
+    refusal = error_of(lambda: ice.put(1, filled(size), declaration(size), timeout=20))
     expect(refusal is None, refusal)
 
 

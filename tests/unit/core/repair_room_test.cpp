@@ -1,6 +1,7 @@
 // What is promised to steps leaves repair its room.
 #include <gtest/gtest.h>
 
+#include "core/admission/claims.h"
 #include "core/admission/room.h"
 #include "core/membership/membership.h"
 #include "core/steps/moves.h"
@@ -55,6 +56,25 @@ TEST(RepairRoom, IsLeftByStepsThatAreDeclaredAhead) {
 TEST(RepairRoom, IsLeftByOneStepThatTakesAllButTheReserve) {
   const Rig empty({.nodes = 24});
   ExpectRepairBehindSteps(24, core::TotalRoom(empty.state()) * 4 / 5);
+}
+
+TEST(RepairRoom, ForWhatFlashCannotTakeLeavesTheStepsThatReadersNeed) {
+  Rig rig({.nodes = 4});
+  const auto write = [&](const std::string& stream) {
+    rig.Apply(stream, DeclareOf(0, StepOf(8 * kMiB, 1)));
+    ASSERT_FALSE(rig.Apply(stream, rig.Store(stream, {0, 0, 0, 8 * kMiB})).error);
+  };
+  write("ocean");
+  write("ice");
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(3)});
+  EXPECT_GT(core::RoomToAdoptEvicted(rig.state(), 0), 16 * kMiB);
+  rig.Apply("ice", core::Release{0, {"analysis", 0}});
+  std::int64_t left = core::FreeRoom(rig.state()).all - core::BytesToBringOver(rig.state());
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_GT(core::RoomToAdoptEvicted(rig.state(), node), 0);
+    left -= static_cast<std::int64_t>(core::RoomToAdoptEvicted(rig.state(), node));
+  }
+  EXPECT_GE(left, core::ReservationFor(rig.state(), 8 * kMiB, 1));
 }
 
 // In mebibytes, what a backlog may fill of nodes with so much memory.
