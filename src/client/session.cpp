@@ -186,6 +186,7 @@ Session::Steps<void> Session::Decide(Tries& tries, wire::Request::What look, Dec
     auto submitted = Submit(tries, std::move(*command));
     outcome = co_await submitted;
     decided_at_ = loop_.Now();
+    if (outcome && outcome->needs_body) continue;  // The leader left it out.
     if (outcome) co_return Status();
     if (!IsRetryable(outcome.error().code)) co_return Fail(outcome.error());
     const bool again = co_await tries.Retry(outcome.error());

@@ -35,6 +35,8 @@ class Host {
  public:
   // May drop, delay or repeat the message.
   virtual void Send(NodeId to, Bytes message) = 0;
+  // Whether earlier messages to that node have yet to leave.
+  [[nodiscard]] virtual bool Backlogged(NodeId /*to*/) const { return false; }
   [[nodiscard]] virtual LogIndex Applied() const = 0;
   // Only for index Applied() + 1. Raft's own entries arrive empty.
   virtual void Apply(LogIndex index, ByteView entry) = 0;

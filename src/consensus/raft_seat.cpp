@@ -200,13 +200,22 @@ void RaftSeat::Transmit(std::vector<Libraft::Outgoing> messages) {
         SendSnapshot(message);
         append->previous = log_.base();
       }
-      if (Silence(message.to) < kAbsence) {
-        entries = log_.After(append->previous.index).first(outgoing.entries);
-      }
+      entries = EntriesFor(message.to, append->previous.index, outgoing.entries);
     }
     const NodeId to = NodeOf(message.to);
     Send(host_, to, std::move(message), entries);
   }
+}
+
+// The library repeats what a late follower has not confirmed, which would make it later still.
+Entries RaftSeat::EntriesFor(SeatId seat, LogIndex after, std::size_t count) {
+  if (Silence(seat) >= kAbsence) return {};
+  if (const auto follower = followers_.find(seat); follower != followers_.end()) {
+    LogIndex& sent_through = follower->second.sent_through;
+    if (after < sent_through && host_.Backlogged(NodeOf(seat))) return {};
+    if (count > 0) sent_through = std::max(sent_through, after + count);
+  }
+  return log_.After(after).first(count);
 }
 
 // It stands at the commit index, not the base, so it never has less than the inherited log that it

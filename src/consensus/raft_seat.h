@@ -50,6 +50,7 @@ class RaftSeat {
   struct Follower {
     Instant heard;
     Instant snapshot_due;
+    LogIndex sent_through = 0;
   };
 
   void Occupy(const Log& log);
@@ -59,6 +60,7 @@ class RaftSeat {
   void Submit(Libraft::Effects effects, Entry entry);
   void Perform(Libraft::Effects effects);
   void Transmit(std::vector<Libraft::Outgoing> messages);
+  [[nodiscard]] Entries EntriesFor(SeatId seat, LogIndex after, std::size_t count);
   void SendSnapshot(RaftMessage message);
   void Settle();
   void TrackFollowers();

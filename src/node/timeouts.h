@@ -11,6 +11,11 @@ namespace sluice::node {
 // How long the leader heeds a watcher's complaint, unless it is repeated.
 inline constexpr Duration kComplaintLasts = 3 * kComplaintPeriod;
 
+// How long a batch may take to reach every node over slow links. Small ones need nothing extra.
+constexpr Duration SlowLinkAllowance(std::size_t batch_bytes) {
+  return batch_bytes < 256 * kKiB ? 0ms : 10ms * static_cast<Duration::rep>(batch_bytes / kKiB);
+}
+
 struct Timeouts {
   explicit Timeouts(const core::Overview& state)
       : slack(1ms * state.NodeCount() + 5ms * (state.whole_bytes() / kMiB)),

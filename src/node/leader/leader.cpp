@@ -40,6 +40,7 @@ Leader::Leader(const Self& self, const core::State& state, consensus::Member& me
       term_(member.term()),
       warden_(state),
       jury_(state, term_, feed.shunning(), self.loop.Now()),
+      bodies_(state),
       flusher_(self.loop, [this] { Flush(); }),
       ticked_at_(self.loop.Now()) {
   spdlog::info("node {} leads in term {}", self.id(), term_);
@@ -76,7 +77,12 @@ void Leader::Flush() {
   if (member_.Uncommitted() >= kMaxUncommittedEntries || !member_.Leading()) return;
   std::vector<Bytes> entry;
   for (std::size_t bytes = 0; !batches_.empty() && bytes < kMaxEntryBytes; batches_.pop_front()) {
-    bytes += entry.emplace_back(std::move(batches_.front())).size();
+    Bytes& batch = entry.emplace_back(std::move(batches_.front()));
+    if (SlowLinkAllowance(batch.size()) > 0s) {
+      bodies_.Trim(batch, state_.index + member_.Uncommitted() + 1);
+      sending_until_ = std::max(sending_until_, self_.loop.Now() + SlowLinkAllowance(batch.size()));
+    }
+    bytes += batch.size();
   }
   if (batches_.empty()) flusher_.HoldFor(kEntryGapPerNode * state_.NodeCount());
   // If it is lost, its nodes send their batches again.
@@ -174,8 +180,9 @@ void Leader::Log(std::vector<core::Command> verdicts) {
 void Leader::Steer() {
   std::vector<consensus::Candidate> candidates = warden_.Candidates();
   const std::optional<NodeId> heir = outreach_.BetterLeader();
+  const bool sending = self_.loop.Now() < sending_until_;
   for (consensus::Candidate& node : candidates) {
-    node.slow = heir ? node.seat.node != heir : jury_.shunning().Has(node.seat.node);
+    node.slow = heir ? node.seat.node != heir : !sending && jury_.shunning().Has(node.seat.node);
   }
   member_.Steer(candidates, core::LossesCovered(state_), self_.loop.Now());
 }

@@ -8,6 +8,7 @@
 
 #include "node/health/jury.h"
 #include "node/health/outreach.h"
+#include "node/leader/logged_bodies.h"
 #include "node/leader/warden.h"
 #include "node/replication/proposer.h"
 
@@ -51,9 +52,11 @@ class Leader {
   Jury jury_;
   std::deque<Bytes> batches_;
   std::map<NodeId, boost::circular_buffer<Token>> taken_;  // Each node's last few batches.
+  LoggedBodies bodies_;
   Flusher flusher_;
   bool review_in_flight_ = false;
   Instant ticked_at_;
+  Instant sending_until_;  // A large batch, which would make any leader look slow.
   Pace pulses_;
   Pace greetings_;
   Pace reviews_;

@@ -32,6 +32,8 @@ class Feed {
   [[nodiscard]] bool InTouch() const { return Lately(heard_at_); }
   // and whether this replica had caught up with it then.
   [[nodiscard]] bool Current() const { return Lately(current_at_); }
+  // Whether it has every entry that the leader is known to have applied.
+  [[nodiscard]] bool CaughtUp() const { return replica_.Applied() >= pulse_.index; }
 
   // Those up to the replica's index, if all are still kept.
   [[nodiscard]] std::optional<std::vector<Bytes>> EntriesAfter(LogIndex index) const;

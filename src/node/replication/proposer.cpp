@@ -43,6 +43,8 @@ void Proposer::OnSkipped() {
 void Proposer::Tick() {
   if (!feed_.InTouch()) return;
   for (auto& [serial, flight] : in_flight_) {
+    // A new leader may have it among its entries, and a second copy would hold up everything.
+    if (SlowLinkAllowance(flight.proposal.batch.size()) > 0s && !feed_.CaughtUp()) continue;
     if (flight.route != feed_.route() || self_.loop.Now() >= flight.resend_at) Send(flight);
   }
 }
@@ -75,6 +77,7 @@ void Proposer::Send(InFlight& flight) {
   const Instant now = self_.loop.Now();
   const Timeouts timeouts(state_);
   flight.resend_at = now + std::clamp(now - flight.first_sent_at, timeouts.resend, timeouts.stuck);
+  flight.resend_at += SlowLinkAllowance(flight.proposal.batch.size());
   flight.route = feed_.route();
   uplink_.Send(flight.proposal);
 }

@@ -26,6 +26,7 @@ class Replica final : public consensus::Host {
   [[nodiscard]] const std::optional<Error>& unreadable() const { return unreadable_; }
 
   void Send(NodeId to, Bytes message) override;
+  [[nodiscard]] bool Backlogged(NodeId to) const override { return peers_.UnsentBytes(to) > 0; }
   [[nodiscard]] LogIndex Applied() const override { return state().index; }
   void Apply(LogIndex index, ByteView entry) override;
   [[nodiscard]] Bytes Snapshot() const override { return ledger_.Snapshot(); }

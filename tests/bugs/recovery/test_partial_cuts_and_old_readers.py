@@ -1,6 +1,6 @@
 """A leader that reaches only the voters, and a reader that outlives a reboot."""
 
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, expect, filled
 
 
 def test_release_after_salvage_ignored(lab: Lab) -> None:

@@ -16,7 +16,6 @@ from lab import (
     eventually,
     expect,
     filled,
-    open_bug,
     run,
     wait_until,
 )
@@ -117,7 +116,6 @@ def test_hung_folder_stops_leader(lab: Lab) -> None:
     expect(refusal is None, refusal)
 
 
-@open_bug("large_entry_livelock")
 def test_large_entry_livelock(lab: Lab) -> None:
     """On slow links, a declaration of 1 MB takes seconds, and not dozens of elections."""
     network = Network()
