@@ -98,11 +98,12 @@ class Up {
     cluster.set_unreleased(leftovers_);
     Status ready = leftovers_ == Unreleased::kRefuse ? cluster.CheckIsHere() : Status();
     if (ready && moved) ready = cluster.Follow(kept.memory_dir, kept.flash_dir);
-    if (!ready) return ready;
-    while (Given("--nodes") && cluster.options().nodes < options_.nodes) {
-      if (const auto added = cluster.Add(); !added) return Fail(added.error());
+    while (ready && Given("--nodes") && cluster.options().nodes < options_.nodes) {
+      ready = cluster.Add().map([](NodeId) {});
     }
-    return cluster.Up(wait_);
+    if (ready) ready = cluster.Up(wait_);
+    if (!ready) cluster.ForgetUnborn(kept.nodes);
+    return ready;
   }
 
   [[nodiscard]] const char* ChangedFlag(const LocalOptions& old) const {
@@ -166,9 +167,12 @@ class Add {
                   cluster.error().message);
     }
     if (Status here = cluster->CheckIsHere(); !here) return here;
-    return cluster->Add().and_then([&](NodeId node) {
+    const std::uint32_t before = cluster->options().nodes;
+    Status joined = cluster->Add().and_then([&](NodeId node) {
       return cluster->WaitUntilJoined(node, wait_).map([&] { fmt::print("{}\n", node); });
     });
+    if (!joined) cluster->ForgetUnborn(before);
+    return joined;
   }
 
  private:

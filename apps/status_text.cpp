@@ -102,12 +102,12 @@ std::string Holdups(const ClusterStatus& status) {
     text += fmt::format("Stream {} has lost {}.\n", Quoted(stream.name),
                         NameProducers(stream.lost_producers, stream.lost_count));
   }
-  std::set<std::pair<std::string_view, BufferState>> named;
+  std::set<std::tuple<std::string_view, BufferState, bool>> named;
   for (const BufferStatus& buffer : status.buffers) {
     if (buffer.missing_count == 0 && buffer.lagging.empty()) continue;  // Kept for observers.
     const BufferState state =
         buffer.state == BufferState::kReading ? BufferState::kReady : buffer.state;
-    if (!named.emplace(buffer.stream, state).second) continue;
+    if (!named.emplace(buffer.stream, state, buffer.stranded).second) continue;
     text += fmt::format("Step {} of {} {}.\n", buffer.step, Quoted(buffer.stream), WhyHeld(buffer));
   }
   if (!status.ledger_full.empty()) {

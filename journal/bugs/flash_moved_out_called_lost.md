@@ -7,11 +7,16 @@
 
 **Cause.** A flash folder that was missing beside the node's record was taken for deleted, and made again under the same name.
 
-**Still open: a fix was tried and undone.** It awaited such a folder like any other, unless parity covered all that lacked theirs. But flash
-that really was deleted on more nodes than that then gave `unavailable` for ever, where the manual promises `data_lost`, and
-`history.disasters` hung after `wipe_too_many`. At its start a node cannot tell the two apart, and a destroyed disk is the likelier.
+**Fix.** The new folder takes another name. When a later start finds the old one in its `--flash-dir`, it moves the new folder's spill files there, with
+higher numbers, and goes on in it. The steps are whole again once their nodes have them. A folder that was given up for a late mount is taken back likewise.
 
-What is left to try: make the new folder under another name, and take the old one back when `--flash-dir` shows it. The steps' write-offs
-would have to be undone too.
+Two fixes failed first:
 
-**Test.** `test_flash_moved_out_called_lost`, which is expected to fail.
+- Awaiting such a folder like any other. Flash that really was deleted on more nodes than the parity covers then gave `unavailable` for ever, where the
+  manual promises `data_lost`, and `history.disasters` hung. At its start a node cannot tell the two apart.
+- Keeping the name, and preferring the moved folder if the new one is empty. Within a second of the wrong start it no longer was. Nor can the files simply
+  be put together: both folders count from 1, and a node deletes the second file of a number.
+
+**Test.** `test_flash_moved_out_called_lost`.
+
+**Cost.** Readers get `data_lost` between the two starts.

@@ -12,6 +12,7 @@ namespace {
 
 // A chunk's widened integers then take no more memory than a batch.
 constexpr std::uint64_t kMaxChunkElements = kBatchBytes / sizeof(std::int64_t);
+constexpr std::size_t kFewBoxes = 64;
 // A put stores its lists, so a batch should hold the same points of many arrays.
 constexpr std::uint64_t kMaxListedPoints = std::uint64_t{1} << 18U;
 
@@ -36,7 +37,7 @@ std::set<Dims> ChunksThatMeet(const Coverage& coverage, const ArraySpec& array, 
   return places;
 }
 
-// Array by array, but those that share index lists go together, place by place.
+// Array by array, but those that share lists or many boxes go together, place by place.
 std::vector<Chunk> ChunksInOrder(const Manifest& manifest) {
   struct Alike {
     std::size_t first_array = 0;
@@ -52,12 +53,14 @@ std::vector<Chunk> ChunksInOrder(const Manifest& manifest) {
     const std::size_t bytes = geometry::Elements(shape) * SizeOf(storage->dtype());
     const auto [alike, is_new] = known.try_emplace({manifest.coverage_of[index], shape});
     if (is_new) alike->second = {index, ChunksThatMeet(coverage, array, shape)};
+    const bool shares =
+        !coverage.of_format_1 && (!coverage.bands.empty() || coverage.boxes.size() > kFewBoxes);
     for (const Dims& place : alike->second.places) {
       Box box{place, shape};
       std::ranges::transform(place, shape, box.start.begin(), std::multiplies());
       const std::string key = place.empty() ? "0" : fmt::to_string(fmt::join(place, "."));
       ordered.emplace(
-          std::pair(coverage.bands.empty() ? index : alike->second.first_array, place),
+          std::pair(shares ? alike->second.first_array : index, place),
           Chunk{index, std::move(box), FileNameFor(array.name) + "/" + key, bytes, 0, 0, storage});
     }
   }

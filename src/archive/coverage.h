@@ -32,7 +32,7 @@ struct Band {
 struct Coverage {
   std::vector<Box> boxes{};
   std::vector<Band> bands{};
-  bool lists_as_boxes = false;  // As in format 1, where each run of a list is a box.
+  bool of_format_1 = false;  // There each run of a list is a box.
 
   [[nodiscard]] std::uint64_t Elements() const;
   // None of them is empty.

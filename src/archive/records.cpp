@@ -163,12 +163,12 @@ Band BandFrom(const Json& json) {
 
 Json CoverageJson(const Coverage& coverage) {
   const Json boxes = Each(coverage.boxes, BoxJson);
-  if (coverage.lists_as_boxes) return boxes;
+  if (coverage.of_format_1) return boxes;
   return {{"boxes", boxes}, {"bands", Each(coverage.bands, BandJson)}};
 }
 
 Coverage CoverageFrom(const Json& json) {
-  if (json.is_array()) return {.boxes = Each(json, BoxFrom), .lists_as_boxes = true};
+  if (json.is_array()) return {.boxes = Each(json, BoxFrom), .of_format_1 = true};
   return {Each(json.at("boxes"), BoxFrom), Each(json.at("bands"), BandFrom)};
 }
 

@@ -11,7 +11,8 @@ namespace sluice::archive {
 namespace {
 
 // Well within what the smallest node takes.
-constexpr std::size_t kMostPieces = 4096;
+constexpr std::size_t kMostBoxes = 4096;
+constexpr std::size_t kMostPieces = 8 * kMostBoxes;
 // A list takes about 50 bytes an entry while it is used.
 constexpr std::size_t kMostEntries = std::size_t{1} << 20U;
 // Where each run of a list is a box, more than these might not fit a ledger.
@@ -32,25 +33,30 @@ class Requests {
   Requests(const Manifest& manifest, ByteSpan buffer, const Send& send)
       : manifest_(manifest), buffer_(buffer), send_(send) {}
 
-  void Add(const Chunk& chunk) {
-    const Coverage& coverage = manifest_.Filled(chunk.array);
+  // For the same place of arrays with one coverage. A put is cut between boxes and not between
+  // arrays, since the ledger keeps a box once for all the arrays that have it in one put.
+  void Add(std::span<const Chunk> alike) {
+    const Chunk& first = alike.front();
+    const Coverage& coverage = manifest_.Filled(first.array);
     std::vector<Box> boxes;
     for (const Box& box : coverage.boxes) {
-      if (auto part = geometry::Intersect(box, chunk.box)) boxes.push_back(std::move(*part));
+      if (auto part = geometry::Intersect(box, first.box)) boxes.push_back(std::move(*part));
     }
-    if (coverage.lists_as_boxes && coverage.boxes.size() > kMostBoxesInArray &&
+    if (coverage.of_format_1 && coverage.boxes.size() > kMostBoxesInArray &&
         boxes.size() > kMostBoxesInChunk) {
-      const auto inside = geometry::Intersect(chunk.box, geometry::Whole(ArrayOf(chunk).shape));
-      return AddBand(chunk, Band::Of(boxes, inside.value_or(chunk.box)), {});
+      const auto inside = geometry::Intersect(first.box, geometry::Whole(ArrayOf(first).shape));
+      const Band band = Band::Of(boxes, inside.value_or(first.box));
+      for (const Chunk& chunk : alike) AddBand(chunk, band, NameOf(chunk, 0));
+      return;
     }
-    for (Box& box : boxes) {
-      MakeRoom(0);
-      pieces_.push_back(PieceOf(chunk, std::move(box)));
+    for (const Box& box : boxes) {
+      if (boxes_ == kMostBoxes || pieces_.size() + alike.size() > kMostPieces)
+        std::ignore = Flush();
+      ++boxes_;
+      for (const Chunk& chunk : alike) pieces_.push_back(PieceOf(chunk, box));
     }
     for (std::size_t band = 0; band < coverage.bands.size(); ++band) {
-      AddBand(chunk, coverage.bands[band],
-              Encode(ListName{manifest_.coverage_of[chunk.array], band, chunk.box,
-                              ArrayOf(chunk).shape}));
+      for (const Chunk& chunk : alike) AddBand(chunk, coverage.bands[band], NameOf(chunk, band));
     }
   }
 
@@ -58,7 +64,7 @@ class Requests {
     if (status_ && !pieces_.empty()) status_ = send_(pieces_);
     pieces_.clear();
     shared_.clear();
-    entries_ = 0;
+    boxes_ = entries_ = 0;
     return status_;
   }
 
@@ -67,9 +73,9 @@ class Requests {
     return manifest_.declaration.arrays[chunk.array];
   }
 
-  void MakeRoom(std::size_t entries) {
-    if (pieces_.size() == kMostPieces || entries_ + entries > kMostEntries) std::ignore = Flush();
-    entries_ += entries;
+  [[nodiscard]] Bytes NameOf(const Chunk& chunk, std::size_t band) const {
+    return Encode(
+        ListName{manifest_.coverage_of[chunk.array], band, chunk.box, ArrayOf(chunk).shape});
   }
 
   [[nodiscard]] Target PieceOf(const Chunk& chunk, Box box) const {
@@ -91,7 +97,7 @@ class Requests {
     const auto known = shared_.find(key);
     const IndexList list = known != shared_.end() ? known->second : ListOf(chunk, band, *part);
     if (!list) return;
-    if (!key.empty()) shared_.emplace(key, list);
+    shared_.emplace(key, list);
     AddListed(chunk, band, *part, list);
   }
 
@@ -106,7 +112,8 @@ class Requests {
                 static_cast<std::int64_t>(PlaceOf(run.start, whole, band.axis, band.axes)));
     });
     if (indices.empty()) return {};
-    MakeRoom(indices.size());
+    if (entries_ + indices.size() > kMostEntries) std::ignore = Flush();
+    entries_ += indices.size();
     Result<IndexList> list = IndexList::Of(indices, band.axes);
     if (!list && status_) status_ = Fail(list.error());
     return std::move(list).value_or(IndexList());
@@ -132,6 +139,7 @@ class Requests {
   const Send& send_;
   Status status_;
   std::vector<Target> pieces_;
+  std::size_t boxes_ = 0;
   std::size_t entries_ = 0;
   std::map<Bytes, IndexList> shared_;
 };
@@ -141,7 +149,13 @@ class Requests {
 Status ForEachRequest(const Manifest& manifest, const Batch& batch, ByteSpan buffer,
                       const std::function<Status(const std::vector<Target>&)>& send) {
   Requests requests(manifest, buffer, send);
-  for (const Chunk& chunk : batch) requests.Add(chunk);
+  for (auto first = batch.begin(); first != batch.end();) {
+    const auto end = std::find_if(first, batch.end(), [&](const Chunk& chunk) {
+      return chunk.box != first->box ||
+             manifest.coverage_of[chunk.array] != manifest.coverage_of[first->array];
+    });
+    requests.Add({std::exchange(first, end), end});
+  }
   return requests.Flush();
 }
 

@@ -57,7 +57,13 @@ Status StepImport::SendDeclaration() const {
   const auto settings = core::PutSettings::Of(manifest_.declaration);
   core::ImportStep import{step_,        manifest_.fingerprint, entry_.attempt,  settings,
                           declaration_, entry_.releases,       largest_to_come_};
-  return context_.porter.Import(stream_, epoch_, std::move(import), options_.patience)
+  return context_.porter.Read({stream_, step_}, options_.patience)
+      .and_then([&](const wire::StreamImage& image) {
+        for (const wire::StepImage& step : image.steps) {
+          if (step.fingerprint == manifest_.fingerprint) import.known_as = step.generation;
+        }
+        return context_.porter.Import(stream_, epoch_, std::move(import), options_.patience);
+      })
       .map([](core::Epoch) {});
 }
 

@@ -46,9 +46,12 @@ std::uint64_t DrawMark(std::uint64_t fingerprint) {
 Storage::Storage(const Manifest& manifest, std::size_t array)
     : declared_(manifest.declaration.arrays[array].dtype), stored_(declared_) {
   const ArraySpec& spec = manifest.declaration.arrays[array];
-  is_unsigned_ = std::ranges::any_of(spec.attributes, [](const Attribute& attribute) {
-    return attribute.name == "_Unsigned" && attribute.texts == std::vector<std::string>{"true"};
-  });
+  // Mending must write the bytes that the checksums are of, and format 1 ignored that attribute.
+  is_unsigned_ =
+      !manifest.Filled(array).of_format_1 &&
+      std::ranges::any_of(spec.attributes, [](const Attribute& attribute) {
+        return attribute.name == "_Unsigned" && attribute.texts == std::vector<std::string>{"true"};
+      });
   // A declared fill value marks what is missing, unless it is zero, which may well be data.
   if (std::ranges::any_of(spec.fill, [](std::byte part) { return part != std::byte{}; })) {
     fill_ = spec.fill;

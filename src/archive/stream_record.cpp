@@ -1,5 +1,6 @@
 #include "archive/stream_record.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "core/streams/news.h"
@@ -8,11 +9,31 @@
 namespace sluice::archive {
 namespace {
 
+bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record) {
+  const core::Attempt attempt = entry.attempt.value_or(0);
+  return attempt < record.attempt && core::FirstDiscardedSince(record, attempt) <= step;
+}
+
 // For a step that the cluster no longer has. Only a salvage drops one that has not ended.
 bool HasEnded(Step step, const Index::Entry& entry, const core::Stream& record, core::Epoch now) {
-  const core::Attempt attempt = entry.attempt.value_or(0);
   return entry.seen_in == core::EraOf(now) || record.freed.Has(step) ||
-         (attempt < record.attempt && core::FirstDiscardedSince(record, attempt) <= step);
+         WasRewound(step, entry, record);
+}
+
+// A restore begins with a rewind, which then does not say that the steps are unwanted.
+Status CheckNotRestoring(const Index::Stream& saved, const wire::StreamImage& image,
+                         const core::Stream& record) {
+  if (!image.awaits_restore) return {};
+  for (const auto& [step, entry] : saved.steps) {
+    const auto live = std::ranges::find(image.steps, step, &wire::StepImage::step);
+    const bool back = record.freed.Has(step) || (live != image.steps.end() && live->complete);
+    if (back || !entry.fingerprint || !WasRewound(step, entry, record)) continue;
+    return Fail(Code::kConflict,
+                "it was rewound after a loss, and the folder may have the only copy of step {}: "
+                "finish importing it, let the model go on, or choose another folder",
+                step);
+  }
+  return {};
 }
 
 std::map<Step, Index::Entry> EntriesOf(const wire::StreamImage& image) {
@@ -46,6 +67,7 @@ Result<std::set<Step>> Update(Index::Stream& saved, const wire::StreamImage& ima
   Result<core::Stream> record =
       image.record.empty() ? core::Stream() : core::OpenRecord(image.record);
   if (!record) return Fail(record.error());
+  if (Status free = CheckNotRestoring(saved, image, *record); !free) return Fail(free.error());
   std::map<Step, Index::Entry> entries = EntriesOf(image);
   std::set<Step> clashes;
   for (auto& [step, entry] : saved.steps) {

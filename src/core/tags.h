@@ -138,6 +138,8 @@ struct Tags<core::Stream> {
     field(70, stream.withheld_at);
     field(71, stream.confirmed_at);
     field(80, stream.origin);
+    field(81, stream.awaits_restore);
+    field(82, stream.restored_to);
     field(100, stream.newest_discarded);
   }
 };

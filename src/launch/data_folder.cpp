@@ -75,6 +75,23 @@ bool DataFolder::IsEmpty() const {
   return fs::is_empty(path, unreadable);
 }
 
+std::optional<DataFolder> DataFolder::MovedTo(const fs::path& place) const {
+  const DataFolder there{place / path.filename()};
+  return !Exists() && there.Exists() ? std::optional(there) : std::nullopt;
+}
+
+std::optional<DataFolder> DataFolder::ForerunnerIn(const fs::path& place) const {
+  const std::optional<DataFolder> own = At(path);
+  if (!own || own->kind != DataKind::kFlash) return std::nullopt;
+  for (DataFolder other : FindIn(place)) {
+    const fs::path found = std::exchange(other.path, path);
+    if (other == *own && found.filename() != path.filename() && !DataFolder{found}.IsEmpty()) {
+      return DataFolder{found};
+    }
+  }
+  return std::nullopt;
+}
+
 std::uint64_t DataFolder::BytesUsed() const {
   constexpr std::uint64_t kStatBlockBytes = 512;
   std::uint64_t bytes = 0;

@@ -111,7 +111,7 @@ class FlashFolder final : public io::Directory {
       const auto status =
           AskCluster(awaited.cluster_file, awaited.cluster_id, kAskPatiently, settled);
       if (status && status->has_quorum) needing = StepsAtStake(*status, needing);
-      if (needing && needing->empty() && Replace(awaited.replace)) return;
+      if (needing && needing->empty() && Replace()) return;
       const Instant now = std::chrono::steady_clock::now();
       const Instant next = now + std::clamp<Duration>((now - began) / 10, 500ms, 30s);
       while (!settled() && std::chrono::steady_clock::now() < next) {
@@ -120,10 +120,10 @@ class FlashFolder final : public io::Directory {
     }
   }
 
-  Status Replace(const RenameFlash& replace) {
+  Status Replace() {
     const std::scoped_lock lock(mutex_);
     if (settled_ || DataFolder{path_}.Exists()) return {};
-    return replace().map([&](fs::path path) { path_ = std::move(path); });
+    return rename_().map([&](fs::path path) { path_ = std::move(path); });
   }
 
   // A write creates a deleted folder again, and the turn was the old one's.

@@ -14,16 +14,15 @@ namespace sluice::launch {
 // Creates a folder under another name, and returns it once that is in the node's record.
 using RenameFlash = std::function<Result<std::filesystem::path>()>;
 
-// Whom to ask whether a missing folder still matters, and how to make another once it does not.
+// Whom to ask whether a missing folder still matters.
 struct AwaitedFlash {
   std::filesystem::path cluster_file;
   std::string cluster_id;
-  RenameFlash replace;
 };
 
 // If it is `awaited`, nothing is created: every call fails, which proves no file lost, until the
-// folder is back, or every step from before this start is released. `rename` is for when it
-// has been deleted, and another user has taken its name, or a mount has covered it.
+// folder is back, or every step from before this start is released. `rename` is for then, and for
+// when it has been deleted, and another user has taken its name, or a mount has covered it.
 [[nodiscard]] Result<std::unique_ptr<io::Directory>> OpenFlashFolder(
     std::filesystem::path path, const std::optional<AwaitedFlash>& awaited, RenameFlash rename);
 

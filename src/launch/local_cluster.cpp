@@ -149,7 +149,7 @@ Status LocalCluster::CheckIsHere() const {
 bool LocalCluster::HasDataIn(const fs::path& place) const {
   for (std::uint32_t node = 0; node < options_.nodes; ++node) {
     for (const fs::path& data : DataDirs(node)) {
-      if (!DataFolder{data}.Exists() && DataFolder{place / data.filename()}.Exists()) return true;
+      if (DataFolder{data}.MovedTo(place) || DataFolder{data}.ForerunnerIn(place)) return true;
     }
   }
   return false;
@@ -247,6 +247,17 @@ Result<NodeId> LocalCluster::Add() {
       .and_then([&] { return Save(); })
       .and_then([&] { return Start(node); })
       .map([&] { return node; });
+}
+
+void LocalCluster::ForgetUnborn(std::uint32_t nodes_before) {
+  while (options_.nodes > nodes_before && !Pid(options_.nodes - 1)) {
+    const NodeFolder last = Folder(options_.nodes - 1);
+    const bool unborn = last.Read().value_or(NodeRecord{}).founding == 0;
+    if (!unborn || last.Inspect().Unreleased() || !last.Remove()) break;
+    --options_.nodes;
+    ports_.resize(2 * std::size_t{options_.nodes});
+    std::ignore = Save();
+  }
 }
 
 std::optional<pid_t> LocalCluster::Pid(NodeId node) const {

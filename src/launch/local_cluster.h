@@ -93,6 +93,8 @@ class LocalCluster {
   [[nodiscard]] Status Wipe(NodeId node);     // Kill, then delete all that it stored.
   [[nodiscard]] Status Restart(NodeId node);  // Kill, then Start.
   [[nodiscard]] Result<NodeId> Add();  // Starts a node, under a drained one's id if there is one.
+  // Takes back the last adds whose nodes ended before they had a ledger, or every `up` would fail.
+  void ForgetUnborn(std::uint32_t nodes_before);
 
   [[nodiscard]] Awaited Running() const;
   // Empty if the node is not running.

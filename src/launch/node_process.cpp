@@ -271,19 +271,14 @@ class NodeProcess {
     }
     const fs::path parent =
         kept ? fs::path(record_.flash_folder).parent_path() : options_.FlashPlace(folder_);
-    const auto rename = [this, parent] {
-      const std::scoped_lock lock(record_mutex_);
-      return Reserve(parent, DataKind::kFlash, record_.flash_folder).map([&] {
-        return fs::path(record_.flash_folder);
-      });
-    };
+    const auto replace = [this, parent] { return ReplaceFlash(parent); };
     std::optional<AwaitedFlash> awaited;
     if (awaits_flash_) {
       awaited = {fs::absolute(Meets() ? options_.shared_dir : options_.cluster_file),
-                 record_.cluster_id, [this, parent] { return ReplaceFlash(parent); }};
+                 record_.cluster_id};
     }
     return (awaits_flash_ ? Status() : Reserve(parent, DataKind::kFlash, record_.flash_folder))
-        .and_then([&] { return OpenFlashFolder(record_.flash_folder, awaited, rename); })
+        .and_then([&] { return OpenFlashFolder(record_.flash_folder, awaited, replace); })
         .map([&](std::unique_ptr<io::Directory> flash) { daemon_->UseFlash(std::move(flash)); });
   }
 

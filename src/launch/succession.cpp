@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "launch/addresses.h"
 #include "launch/machine.h"
+#include "launch/spill_files.h"
 #include "node/arena_file.h"
 
 namespace sluice::launch {
@@ -195,12 +196,11 @@ class Succession {
                 options_.id, Escaped(twin->address));
   }
 
-  // A data folder keeps its name when the place around it is moved.
+  // False if it is in neither place.
   static bool Follow(std::string& recorded, const fs::path& place) {
-    if (recorded.empty() || DataFolder{recorded}.Exists()) return true;
-    const DataFolder moved{place / fs::path(recorded).filename()};
-    if (moved.Exists()) recorded = moved.path;
-    return moved.Exists();
+    if (recorded.empty()) return true;
+    if (const auto moved = DataFolder{recorded}.MovedTo(place)) recorded = moved->path;
+    return DataFolder{recorded}.Exists();
   }
 
   // It would go on in the old place, which its operator may then clear. Nor can it take a copy in
@@ -238,15 +238,27 @@ class Succession {
   }
 
   Status FindRecordedFlash() {
-    if (Follow(record_.flash_folder, options_.FlashPlace(folder_)) || record_.discarded) return {};
-    // Beside the record it was deleted. Anywhere else its device may only be unmounted.
-    if (fs::path(record_.flash_folder).parent_path() == record_.home) return {};
-    heir_.awaits_flash = Careful() && Examine(FolderStake()).at_risk.Unreleased();
+    const fs::path place = options_.FlashPlace(folder_);
+    if (record_.discarded) return {};
+    if (Follow(record_.flash_folder, place)) return TakeBackFlash(place);
+    // Beside the record it was deleted, or moved out. Anywhere else it may only be unmounted.
+    const bool beside = fs::path(record_.flash_folder).parent_path() == record_.home;
+    if (beside && DataFolder{record_.flash_folder}.ForerunnerIn(place)) return TakeBackFlash(place);
+    heir_.awaits_flash = !beside && Careful() && Examine(FolderStake()).at_risk.Unreleased();
     if (heir_.awaits_flash) return {};
     // Under its old name, the old folder would pass for this one if it were mounted over it.
-    record_.flash_folder = DataFolder::Renamed(options_.FlashPlace(folder_) /
-                                               fs::path(record_.flash_folder).filename());
+    record_.flash_folder = DataFolder::Renamed(place / fs::path(record_.flash_folder).filename());
     return {};
+  }
+
+  Status TakeBackFlash(const fs::path& place) {
+    const DataFolder present{record_.flash_folder};
+    const std::optional<DataFolder> earlier = present.ForerunnerIn(place);
+    if (!earlier) return {};
+    record_.flash_folder = earlier->path;
+    return MoveSpillFiles(present, *earlier)
+        .and_then([&] { return folder_.Write(record_); })
+        .and_then([&] { return present.Remove(); });
   }
 
   const NodeOptions& options_;

@@ -59,6 +59,8 @@ struct ImportStep {
   Declaration declaration;  // The importer's.
   std::vector<GroupReleases> releases;
   StepSize largest_to_come{};  // Of the stream's later steps.
+  // If the importer has seen it here. The ledger lacks the fingerprints of earlier releases' steps.
+  std::optional<Generation> known_as{};
 };
 
 // These two do nothing unless an import is still filling that very step.

@@ -36,6 +36,7 @@ struct StreamImage {
   bool has_passed = false;  // The landmark that was `seen`.
   Bytes record{};           // See core/streams/portable.h. Empty if the stream is unused.
   std::vector<StepImage> steps{};
+  bool awaits_restore = false;  // As in core::Stream.
 };
 
 }  // namespace sluice::wire

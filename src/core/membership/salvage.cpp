@@ -122,6 +122,15 @@ void SalvageRecord(const State& state, Stream& stream) {
 void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step) {
   const bool closed_unused = stream.loss && stream.loss->resumed_at == kNotBegun;
   if (closed_unused && step) stream.loss->resumed_at = step;
+  if (const std::optional<Step> end = stream.restored_to) {
+    const Step next = step.value_or(kNotBegun);
+    if (next < *end) return;
+    stream.restored_to.reset();
+    if (next == *end || !state.may_lack_streams) return;
+    const bool untold = stream.loss && !AllKnowOfLoss(stream, *stream.loss);
+    const Step first = untold ? std::min(*end, stream.loss->first) : *end;
+    return NoteLoss(stream, {.first = first, .last_epoch = stream.epoch(), .resumed_at = next});
+  }
   // Step 1 may only have overtaken step 0, so it is judged by what follows it.
   if (!state.may_lack_streams || stream.loss || stream.End() > 2 || step == 1) return;
   if (stream.attempt > 0 && FirstDiscardedSince(stream, 0) == 0) return;  // It was begun anew.

@@ -22,12 +22,17 @@ bool MayTake(const Stream& stream, const Stream& record) {
          (stream.attached_writers == 0 || record.attempt == 0);
 }
 
-void Take(Stream& stream, const Stream& record, const ImportStream& import) {
+void Take(const State& state, Stream& stream, const Stream& record, const ImportStream& import) {
   CopyPortable(record, stream);
   if (stream.loss) stream.loss->era = stream.era;
   stream.ending.Open();
   stream.origin = {import.source, stream.epoch()};
   for (const Step step : import.steps) stream.origin->steps.Add(std::min(step, kMaxStep));
+  if (!state.may_lack_streams || record.closed()) return;
+  stream.restored_to = stream.End();
+  for (const Step step : import.steps) {
+    stream.restored_to = std::max(stream.restored_to, std::optional(std::min(step, kMaxStep) + 1));
+  }
   stream.origin->steps.CloseOldestGaps(kMostNotesOfGaps);
 }
 
@@ -67,7 +72,7 @@ Status Apply(StreamContext& context, const ImportStream& import) {
                 "the nodes' --memory",
                 Quoted(context.name));
   }
-  takes ? Take(stream, *record, import) : LearnProgress(stream, *record);
+  takes ? Take(state, stream, *record, import) : LearnProgress(stream, *record);
   context.Changed();
   return {};
 }
@@ -93,12 +98,14 @@ bool IsDueAgain(const Stream& stream, const Buffer& buffer) {
 Status DeclareImported(StreamContext& context, const ImportStep& import) {
   const Declaration shown = import.settings.AppliedTo(import.declaration);
   Declare declare{import.step, {{DigestOf(Encode(import.declaration)), import.declaration}}};
+  const bool restores = context.stream.awaits_restore;
   Status declared = CheckDeclaration(shown)
                         .and_then([&] { return CheckReleases(context, import, shown); })
                         .and_then([&] { return Apply(context, declare); });
   if (!declared) return declared;
 
   Stream& stream = context.stream;
+  stream.awaits_restore = restores;
   Buffer& buffer = *context.state.FindLive(stream, import.step);
   // Only a stream that has its first cluster's attempts can number the step's among them.
   const bool same_attempts = stream.origin && stream.origin->epoch == stream.epoch();
@@ -159,7 +166,8 @@ Status Apply(StreamContext& context, const ImportStep& import) {
   const Result<const Buffer*> found =
       BufferToWrite(context.state, context.name, context.stream, import.step);
   if (!found && found.error().code != Code::kNotYet) return Fail(found.error());
-  if (found && (*found)->fingerprint != import.fingerprint) {
+  if (found && (*found)->fingerprint != import.fingerprint &&
+      (*found)->generation != import.known_as) {
     return Fail(Code::kConflict, "the cluster has another step of that number");
   }
   Status there = found ? CheckReleases(context, import, (*found)->declaration())

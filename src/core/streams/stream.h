@@ -170,6 +170,10 @@ struct Stream {
   std::optional<Loss> loss;
   LogIndex withheld_at = 0;  // The salvage that keeps all its live steps from readers, or 0.
   std::optional<StreamOrigin> origin;
+  // It was rewound over lost steps, and only imports have put any since.
+  bool awaits_restore = false;
+  // Where an import left it, in a cluster that may have had later steps, until a writer goes on.
+  std::optional<Step> restored_to;
   // See core/membership/disk_copies.h.
   LogIndex disk_due = 0;         // The last of its entries that must reach disk.
   LogIndex confirmed_at = 0;     // The last of those in which a consumer confirmed news.

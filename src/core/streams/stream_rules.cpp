@@ -50,8 +50,11 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   }
   GiveUpWithheld(state, stream);
   for (const auto& [step, generation] : std::map(stream.live)) {
-    if (step >= rewind.first) Discard(state, state.buffers.at(generation));
+    if (step < rewind.first) continue;
+    stream.awaits_restore |= static_cast<bool>(state.buffers.at(generation).lost);
+    Discard(state, state.buffers.at(generation));
   }
+  if (rewind.first <= stream.restored_to) stream.restored_to.reset();
   for (const auto& [step, generation] : std::map(stream.remembered)) {
     if (step >= rewind.first) ForgetRemembered(state, generation);
   }
@@ -65,7 +68,10 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   stream.ForgetWriters();
   stream.retired.clear();
   stream.ending.Open();
-  if (stream.loss && stream.loss->Covers(rewind.first)) stream.loss->resumed_at = rewind.first;
+  if (stream.loss && stream.loss->Covers(rewind.first)) {
+    stream.awaits_restore |= !stream.loss->resumed_at;
+    stream.loss->resumed_at = rewind.first;
+  }
   NoteRewind(stream, rewind);
   // Their writers are gone, and no step mixes attempts.
   for (const Step step : std::set(stream.unfinished)) {

@@ -30,6 +30,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     return image;
   }
   if (!stream.Unused()) image.record = core::PortableRecord(stream);
+  image.awaits_restore = stream.awaits_restore;
   if (stream.withheld_at != 0) return image;
   for (const Generation generation : std::views::values(stream.live)) {
     const core::Buffer& buffer = state.buffers.at(generation);

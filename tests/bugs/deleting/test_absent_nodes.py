@@ -7,7 +7,6 @@ def stranded_steps(status: Status) -> list[int]:
     return [step["step"] for step in status["buffers"] if step["stranded"]]
 
 
-@open_bug("status_hides_unreadable_step")
 def test_status_hides_unreadable_step(lab: Lab) -> None:
     """`status` names a step that cannot be read, also behind an older one that can."""
     cluster = lab.up("--nodes", 5)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from operating import Process, SharedFolder, give_away, gives_all, refuses, spill, stop
 
-from lab import MIB, SLUICE, Lab, eventually, expect, open_bug, run, wait_until
+from lab import MIB, SLUICE, Lab, eventually, expect, run, wait_until
 
 
 def test_changed_owner_starts_empty(lab: Lab) -> None:
@@ -63,7 +63,6 @@ def test_purged_flash_is_replaced_once_its_steps_are_released(lab: Lab) -> None:
     expect(eventually(lambda: len(list(scratch.glob("*"))) == 3), "it is awaited for ever")
 
 
-@open_bug("flash_moved_out_called_lost")
 def test_flash_moved_out_called_lost(lab: Lab) -> None:
     """Flash is moved from the nodes' folders to a device, and the first `up` forgets to say so."""
     cluster = lab.up("--flash", "200MiB")
@@ -72,9 +71,12 @@ def test_flash_moved_out_called_lost(lab: Lab) -> None:
     device.mkdir()
     for node in cluster.kill(how=signal.SIGTERM):
         shutil.move(node["data_dirs"][1], device)
-    cluster.sluice("up", "--dir", cluster.folder)  # It may refuse.
+    cluster.sluice("up", "--dir", cluster.folder, "--wait", 5)
+    cluster.await_status(lambda status: any(step["state"] == "lost" for step in status["buffers"]))
     moved = cluster.sluice("up", "--dir", cluster.folder, "--flash-dir", device)
     expect(moved.code == 0 and gives_all(cluster, steps), moved)
+    cluster.await_protected(3)
+    assert all(step["state"] != "lost" for step in cluster.status()["buffers"])
 
 
 def test_holder_in_container_loses_arena(lab: Lab) -> None:

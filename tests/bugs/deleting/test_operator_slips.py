@@ -7,7 +7,7 @@ from pathlib import Path
 
 from operating import OTHER_USER, SharedFolder, give_away, stop
 
-from lab import SLUICE, Lab, eventually, expect, open_bug, wait_until
+from lab import SLUICE, Lab, eventually, expect, open_bug, run, wait_until
 
 
 def test_down_asks_other_founding(lab: Lab) -> None:
@@ -63,3 +63,15 @@ def test_shared_folder_refuses_new_host(lab: Lab) -> None:
     with contextlib.suppress(subprocess.TimeoutExpired):
         moved.wait(5)
     expect(moved.poll() is None, "it was refused, even with --discard")
+
+
+def test_failed_add_breaks_up(lab: Lab) -> None:
+    """A node that could not start is not one that every later `up` must start."""
+    memory = lab.device("memory", "200m")
+    cluster = lab.up("--memory-dir", memory)
+    run("cp", "/dev/zero", memory / "other-files")
+    assert cluster.sluice("add", "--dir", cluster.folder).code == 1
+    again = cluster.sluice("up", "--dir", cluster.folder)
+    expect(again.code == 0, again)
+    (memory / "other-files").unlink()
+    assert cluster.sluice("add", "--dir", cluster.folder).must().text == "3\n"

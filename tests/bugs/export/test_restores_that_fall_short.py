@@ -5,12 +5,10 @@ import pytest
 from moves import DATA_LOST, await_disks, load, read_on, save
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@pytest.mark.parametrize(
-    "again", [False, pytest.param(True, marks=open_bug("export_during_restore_empties_backup"))]
-)
+@pytest.mark.parametrize("again", [False, True])
 def test_export_during_restore_empties_backup(lab: Lab, again: bool) -> None:
     """A regular export falls between the rewind that a restore needs and its import."""
     cluster = lab.up()
@@ -25,11 +23,25 @@ def test_export_during_restore_empties_backup(lab: Lab, again: bool) -> None:
         save(cluster)
     imported = load(cluster)
     expect(cluster.steps() == list(range(5)), f"the saved steps are gone: {imported}")
+    save(cluster, "s").must()
 
 
-@pytest.mark.parametrize(
-    "restored", [False, pytest.param(True, marks=open_bug("restore_hides_later_loss"))]
-)
+def test_a_model_that_goes_on_after_a_loss_ends_the_saved_steps(lab: Lab) -> None:
+    cluster = lab.up()
+    for step in range(3):
+        cluster.put(step, b"first attempt")
+    save(cluster).must()
+    await_disks(cluster)
+    cluster.reboot()
+    cluster.sluice("rewind", "s", 0).must()
+    cluster.put(0, b"second attempt", "--attempt", 1)
+    save(cluster, "s").must()
+    second = lab.up(name="second")
+    load(second)
+    assert second.steps() == [0]
+
+
+@pytest.mark.parametrize("restored", [False, True])
 def test_restore_hides_later_loss(lab: Lab, restored: bool) -> None:
     """Steps 3 and 4 were acknowledged after the last export, and then every node was wiped."""
     cluster = lab.nodes(3)
@@ -49,6 +61,20 @@ def test_restore_hides_later_loss(lab: Lab, restored: bool) -> None:
     cluster.sluice("close", "s").must()
     seen = read_on(cluster)
     expect(f"exit {DATA_LOST}" in seen, f"nobody was told of steps 3 and 4: {seen}")
+
+
+def test_a_restore_that_lacks_nothing_reports_no_loss(lab: Lab) -> None:
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    for step in range(3):
+        cluster.put(step, b"saved")
+    save(cluster).must()
+    cluster.wipe(0, 1, 2)
+    cluster.start_all()
+    load(cluster).must()
+    cluster.put(3, b"later")
+    cluster.sluice("close", "s").must()
+    assert read_on(cluster)[:4] == [0, 1, 2, 3]
 
 
 @pytest.mark.parametrize("count", [50, 1000])

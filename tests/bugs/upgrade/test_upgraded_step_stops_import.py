@@ -3,10 +3,9 @@
 import pytest
 from stored_clusters import unpack
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("upgraded_step_stops_import")
 @pytest.mark.parametrize("store", ["0.1.0-stopped", "0.2.0-stopped"])
 def test_upgraded_step_stops_import(lab: Lab, store: str) -> None:
     """An import passes the steps that the cluster still has, and goes on to those that it lacks."""
