@@ -6,7 +6,7 @@
 
 **Cause.** After three failures to reach a node, the client read the file again, on its loop.
 
-**Fix.** A thread of its own reads it, one read at a time. The loop waits 100 ms for it, and then goes on with the addresses that it has. That holds for the first connection too.
+**Fix.** A thread of its own reads it, one read at a time. The loop waits 100 ms for it, and then goes on with the addresses that it has. The first read gets 500 ms, and a connection then tries again until its timeout.
 
 **Test.** `test_hung_cluster_file_blocks_calls`.
 

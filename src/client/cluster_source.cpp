@@ -11,6 +11,9 @@ namespace {
 
 // The loop waits this long for each read, which is no more than it takes to notice an interrupt.
 constexpr Duration kUsualRead = 100ms;
+// Until then the loop has nothing else to do, and a connection with a timeout of 0 gets only one
+// try.
+constexpr Duration kFirstRead = 500ms;
 
 // The JSON library ends the process if memory runs out as it frees a document.
 bool HasMemoryToParse() {
@@ -20,25 +23,45 @@ bool HasMemoryToParse() {
   return room != MAP_FAILED && munmap(room, kBytes) == 0;
 }
 
+class BackgroundSource {
+ public:
+  using File = Result<wire::ClusterFile>;
+
+  explicit BackgroundSource(ClusterSource source)
+      : source_([source = std::move(source)]() -> File {
+          if (!HasMemoryToParse()) return Fail(Code::kSystem, "out of memory");
+          return source();
+        }) {}
+
+  File Read() {
+    if (!reading_.valid()) {
+      const auto read = std::make_shared<std::packaged_task<File()>>(source_);
+      std::future<File> result = read->get_future();
+      if (!io::Thread::StartDetached([read] { (*read)(); })) return source_();
+      reading_ = std::move(result);
+      reading_.wait_for(std::exchange(patience_, kUsualRead));
+    }
+    if (reading_.wait_for(0s) != std::future_status::ready)
+      return Fail(Code::kUnavailable, "{}", why_not_);
+    File file = reading_.get();
+    why_not_ = file ? kSilent : file.error().message;
+    return file;
+  }
+
+ private:
+  static constexpr const char* kSilent = "the file system of the cluster file does not answer";
+
+  ClusterSource source_;
+  std::future<File> reading_;
+  Duration patience_ = kFirstRead;
+  std::string why_not_ = kSilent;  // One slow read does not hide what the last one found.
+};
+
 }  // namespace
 
 ClusterSource InBackground(ClusterSource source) {
-  using File = Result<wire::ClusterFile>;
-  const auto careful = [source = std::move(source)]() -> File {
-    if (!HasMemoryToParse()) return Fail(Code::kSystem, "out of memory");
-    return source();
-  };
-  return [careful, reading = std::make_shared<std::future<File>>()]() -> File {
-    if (!reading->valid()) {
-      const auto read = std::make_shared<std::packaged_task<File()>>(careful);
-      std::future<File> result = read->get_future();
-      if (!io::Thread::StartDetached([read] { (*read)(); })) return careful();
-      *reading = std::move(result);
-      reading->wait_for(kUsualRead);
-    }
-    if (reading->wait_for(0s) == std::future_status::ready) return reading->get();
-    return Fail(Code::kUnavailable, "the file system of the cluster file does not answer");
-  };
+  return std::bind_front(&BackgroundSource::Read,
+                         std::make_shared<BackgroundSource>(std::move(source)));
 }
 
 }  // namespace sluice::client
