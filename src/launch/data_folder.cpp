@@ -77,7 +77,8 @@ bool DataFolder::IsEmpty() const {
 
 std::optional<DataFolder> DataFolder::MovedTo(const fs::path& place) const {
   const DataFolder there{place / path.filename()};
-  return !Exists() && there.Exists() ? std::optional(there) : std::nullopt;
+  const bool moved = there.Exists() && (!Exists() || (IsEmpty() && !there.IsEmpty()));
+  return moved ? std::optional(there) : std::nullopt;
 }
 
 std::optional<DataFolder> DataFolder::ForerunnerIn(const fs::path& place) const {

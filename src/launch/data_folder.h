@@ -38,7 +38,7 @@ struct DataFolder {
   [[nodiscard]] bool Exists() const;
   // It has neither an arena nor a spill file.
   [[nodiscard]] bool IsEmpty() const;
-  // If it is missing, and `place` has it: a folder keeps its name when it is moved.
+  // If it is missing or emptied, and `place` has it: a folder keeps its name when it is moved.
   [[nodiscard]] std::optional<DataFolder> MovedTo(const std::filesystem::path& place) const;
   // Spill files in `place` that were missing when this folder was made, under another name,
   // instead.
