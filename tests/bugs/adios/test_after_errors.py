@@ -8,7 +8,7 @@ from lab.adios import Paused, adios
 
 def test_adios_failed_end_step_mixes_steps(lab: Lab) -> None:
     """A step holds what the ranks put in that step, also if an outage cuts off one rank's put."""
-    cluster, size = lab.up("--memory", "128MiB"), MIB
+    cluster, size = lab.up("--memory", "128MiB"), 4 * MIB
 
     def step(value: int) -> str:
         fills = f"@0 try fill x {size} 0 1 {value}; @1 try fill x {size} 1 {size - 1} {value}"
@@ -16,7 +16,7 @@ def test_adios_failed_end_step_mixes_steps(lab: Lab) -> None:
 
     calls = f"write s; pause; {step(10)}; pause; {step(11)}; close; append s; {step(12)}; close"
     writer = Paused(calls, 2, OpenTimeoutSecs=5)
-    # Rank 1's put now takes over 10 s.
+    # Rank 1's put now takes over 30 s.
     limit = ["rate", "8mbit", "burst", "256k", "latency", "20ms"]
     run("tc", "qdisc", "add", "dev", "lo", "root", "tbf", *limit).must()
     writer.resume()

@@ -38,10 +38,12 @@ def test_list_check_loses_live_rank(lab: Lab) -> None:
     lists = [sluice.IndexList(np.flatnonzero(owner == rank)) for rank in range(ranks)]
     mesh = declaration(cells, participants=ranks, fill_timeout=2)
     client = cluster.connect()
+    last, last_values = cluster.connect().writer("s", ranks - 1), filled(len(lists[-1]))
     for rank, own in enumerate(lists[:-1]):
         client.writer("s", rank).put(0, filled(len(own)), mesh, start=(own,))
-    last = cluster.connect().writer("s", ranks - 1)
-    put = last.start_put(0, filled(len(lists[-1])), mesh, start=(lists[-1],))
+    put = last.start_put(0, last_values, mesh, start=(lists[-1],))
+    # On a busy machine, the rank may really have been late until its put began.
+    assert eventually(lambda: client.status().buffers[0].state != "incomplete")
     error = error_of(lambda: client.reader("s", "g").open(0))
     put.wait()
     expect(error is None, error)
