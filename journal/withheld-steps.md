@@ -35,6 +35,18 @@ once, for disks that had just spoken. The tail is now left out whenever the copy
 - For 0.1.0 the evidence is a node's flash: one that applied a step's end has deleted its part. That is no proof for the last milliseconds
   before the stop, or for a release by only some consumers, and matters only if the one log that is left was behind.
 
+## What is still open
+
+- **Steps that the salvaged copy never knew** (`stale_survivor_destroys_steps`). If every node with a recent copy is mislaid, the ledger has no record to
+  withhold, and the returning nodes delete those fragments. They would have to bring the records with them: declarations, tilings, placements and the
+  stream's own, within the ledger's budget, and only from the furthest of the returning copies. That was not built. It would also let a salvage stop
+  waiting for a dead node that may have gone on, which it does today because going on could delete such steps.
+- **Steps in the survivors' memory** (`k07_reboot_drops_surviving_steps`). No disk can vouch for those. The survivors are in the same state whether or not
+  the rebooted voters acknowledged a release in their last moment, so serving such a step, even to an observer, may bring a released one back. A proof
+  would need each release to wait for a disk, or for more of the step's holders than the parity covers. Neither was built.
+- **A new stream that begins above step 0** ([new_stream_called_lost](bugs/new_stream_called_lost.md)). The one disk that is left is the same
+  whether all hosts lost power together, or that host first while the others went on with a stream. One of the two answers must be wrong.
+
 ## What it costs
 
 After a real loss of disks, the steps hold their room and keep the cluster from `protected` until their stream is rewound. Each start keeps

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import pytest
 from operating import Process, SharedFolder, gives_all, log_in, refuses, spill, stop, unmounted
 
 import sluice
@@ -239,10 +240,17 @@ def test_a_node_that_was_replaced_is_refused_at_its_return(lab: Lab) -> None:
     expect(refuses(start_twin(lab, 3)), "a second node 3 runs")
 
 
-def test_wrong_state_dirs_after_a_reboot_with_flash_inside_them(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "behind", [False, pytest.param(True, marks=open_bug("stale_survivor_destroys_steps"))]
+)
+def test_wrong_state_dirs_after_a_reboot_with_flash_inside_them(lab: Lab, behind: bool) -> None:
     """Nothing on those hosts tells their nodes from ones whose disks were destroyed."""
     cluster = lab.nodes(3, *FLASH)
     cluster.start_all()
+    if behind:
+        assert eventually((cluster.state_folder(0) / "ledger/ledger.copy").exists)
+        cluster.kill(0)
+        cluster.await_status(lambda status: status["nodes"][0]["state"] == "dead")
     steps = spill(cluster)
     cluster.power_off(0, 1, 2)
     cluster.start(0)
