@@ -36,7 +36,7 @@ report every put since the last ping.
 A rank that never opened a writer is still judged by the whole step's silence. Judging it from the step's start would report a program that puts its ranks one after another.
 
 While any node is silent, every lease gains up to 4 s. Giving that only to the clients of that node looked wrong: a client may have just moved to it. One node
-that is shunned as silent [no longer counts](bugs/k23_silent_node_delays_loss.md).
+that is shunned as silent [now counts only for its own](bugs/k23_silent_node_delays_loss.md).
 
 Ten runs of a separate checker, of two minutes each under partitions and kills, flagged one wait as too long. The killed rank had sealed that step, and the readers were
 waiting for a live rank whose put a network fault held up for 4 s.

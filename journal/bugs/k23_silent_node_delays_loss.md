@@ -6,10 +6,9 @@
 
 **Cause.** Every lease gained 4 s while a node was silent, since its client might be waiting for that node.
 
-**Fix.** A client whose gateway is late already asks another node who is shunned, and leaves at that news. So one node that is shunned as silent earns no extra time. A client that comes
-back to such a node waits for it at most 500 ms. With several silent nodes the extra time stays, since the one that is asked may be silent too. Having each renewal carry its
-client's patience was considered: a new client's is 1 s, which would have kept half of the delay.
+**Fix.** Clients do not move to a node that is shunned, and one that does waits for it at most 500 ms. So a single such node earns extra time only for the leases that it last renewed.
+The first version gave those none either, and [blamed live ranks](cut_off_leader_loses_live_ranks.md).
 
 **Test.** `Leases.LapseOnTimeThoughANodeIsSilent`, and `OutlastAPauseOfAPatientClientsGateway` for the other side.
 
-**Cost.** None.
+**Cost.** None. A producer that dies while its own gateway, the last leader or several nodes are silent is still reported up to 4 s late: the leader cannot tell it from a live one that is moving.

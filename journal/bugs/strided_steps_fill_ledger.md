@@ -6,8 +6,9 @@
 
 **Cause.** Each such step took an interval of 144 bytes, up to 4,096 a stream, and nothing could take that memory back. The lists of aborted and given-up steps were alike.
 
-**Fix.** An interval has a stride. Uneven numbers still take one note each, so once the streams' own records take a quarter of the ledger, each list keeps only an even share of what
-the other streams leave of a half. An even share of a fixed part was not enough: streams that came one after another each kept a share of their own time, and those add up without bound.
+**Fix.** An interval has a stride. Uneven numbers still take one note each, so once those take a quarter of the ledger, the longest lists are cut to one length.
+Two versions in which each stream kept to a share by itself failed. With an even share of a fixed part, streams that came one after another each kept the share of their own time, and those
+add up without bound. A share of what the others left [hit short histories](busy_ledger_refuses_unused_numbers.md).
 
 **Test.** `Forgetting.IsNotNeededForNumbersThatGoUpEvenly` and `KeepsTheHistoriesOfManyStreamsFromFillingTheLedger`.
 

@@ -29,7 +29,8 @@ bool MayHaveLapsed(const WriterState& writer, Duration silence) {
 
 core::StreamCommand Session::SetWriter(const WriterState& writer, Attachment state,
                                        RankClaim claim) const {
-  const LogIndex opened_at = claim < RankClaim::kIfUnowned ? writer.opened_at : gateway_.seen();
+  LogIndex opened_at = claim < RankClaim::kIfUnowned ? writer.opened_at : gateway_.seen();
+  if (claim == RankClaim::kIfDetached) opened_at = writer.closes_as_of.value_or(0);
   return {writer.stream, writer.epoch,
           core::SetWriter{writer.participant, writer.token, id_, state, host_, opened_at,
                           /*dropped=*/false, claim},
@@ -77,13 +78,16 @@ Session::Steps<void> Session::EndWriter(Tries& tries, WriterPtr writer, Attachme
   tries.Concern(writer->stream);
   Turn turn(loop_, *writer);
   co_await turn.reached;
-  // A repeat must not close what a later writer has left open since the first took effect.
-  const bool may_claim =
-      state == Attachment::kClosed && !writer->ended && !std::exchange(writer->closing, true);
+  // However often it is repeated, a close spares the writers that open after its first look.
+  if (state == Attachment::kClosed && !writer->closes_as_of) {
+    auto looked = Submit(tries, core::Barrier{});
+    const Result<core::Outcome> now = co_await looked;
+    if (!now) co_return Fail(now.error());
+    if (!writer->ended) writer->closes_as_of = now->index;
+  }
   auto submitted = Submit(tries, SetWriter(*writer, state));
   Result<core::Outcome> outcome = co_await submitted;
-  if (outcome && outcome->displaced && may_claim) {
-    writer->closing = false;
+  if (outcome && outcome->displaced && state == Attachment::kClosed && writer->closes_as_of) {
     auto claimed = Submit(tries, SetWriter(*writer, state, RankClaim::kIfDetached));
     outcome = co_await claimed;
   }

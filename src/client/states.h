@@ -32,7 +32,7 @@ struct WriterState {
   LogIndex opened_at = 0;
   bool ended = false;
   std::optional<core::Life> life{};
-  bool closing = false;     // A close has been sent, and may have taken effect.
+  std::optional<LogIndex> closes_as_of{};
   bool reclaiming = false;  // In the background.
   std::list<Queued> queue;  // See turn.h.
   Step highest_queued = 0;  // Since that was last empty.

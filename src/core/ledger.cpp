@@ -17,6 +17,7 @@
 #include "core/steps/buffers.h"
 #include "core/steps/prefetch.h"
 #include "core/steps/verdicts.h"
+#include "core/streams/history.h"
 #include "core/streams/imports.h"
 #include "core/streams/late_commands.h"
 #include "core/streams/news.h"
@@ -164,6 +165,7 @@ Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
     ApplyBatch(reader.View(), origin, applied);
   }
   if (!entry.empty()) ExtendReign(state_);
+  if (applied.had_commands) TrimHistories(state_);
   if (state_.changes->room) Admit(state_);
   if (on_loan_ && state_.lent_bytes() > lent) on_loan_(state_.lent_bytes());
   if (applied.had_commands) state_.outcomes_hash = FoldSums(state_);

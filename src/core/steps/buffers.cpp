@@ -41,7 +41,7 @@ Buffer TakeOut(State& state, Buffer& buffer) {
   Stream& stream = state.streams.at(buffer.stream);
   stream.live.erase(buffer.step);
   stream.unfinished.erase(buffer.step);
-  NoteFreed(state, stream, buffer.step);
+  NoteFreed(stream, buffer.step);
   buffer.freed_as = ++stream.freed_steps;
   UpdateLine(state, stream);
   return std::move(state.buffers.extract(buffer.generation).mapped());
@@ -201,7 +201,7 @@ void FreeIfReleased(State& state, Buffer& buffer) {
   // are.
   const bool may_fill = buffer.epoch == stream.epoch();
   if (may_fill && std::ranges::none_of(buffer.groups, &GroupProgress::gave_up)) return;
-  NoteEnding(state, stream, stream.given_up, buffer.step);
+  NoteEnding(stream, stream.given_up, buffer.step);
   Discard(state, buffer);
 }
 

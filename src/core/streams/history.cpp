@@ -1,42 +1,75 @@
 #include "core/streams/history.h"
 
 #include <algorithm>
+#include <ranges>
 
-#include "core/budget/loan.h"
 #include "core/budget/metadata.h"
+#include "core/streams/streams.h"
 
 namespace sluice::core {
 namespace {
 
-// Nothing else can take a history's memory back. So once the streams' own records take a quarter of
-// the ledger, each list keeps only a part of an even share of what the others leave of a half.
-std::size_t AffordableNotes(const State& state, const Stream& stream) {
-  constexpr std::uint64_t kShareForEachNote = 512;
-  constexpr std::size_t kLeastNotes = 8;
-  const std::uint64_t budget = OwnBudget(state);
-  if (state.stream_metadata_bytes <= budget / 4) return SIZE_MAX;
-  const std::uint64_t left =
-      Excess(budget / 2, state.stream_metadata_bytes - stream.metadata_bytes);
-  // The others may be a few streams of very many ranks.
-  const std::uint64_t shared = std::max(left, budget / 32);
-  return std::max<std::size_t>(shared / state.streams.size() / kShareForEachNote, kLeastNotes);
+constexpr std::size_t kLeastNotes = 8;
+// About what the ledger counts for one.
+constexpr std::uint64_t kNoteBytes = 144;
+// A look walks all streams.
+constexpr LogIndex kEntriesBetweenLooks = 64;
+
+std::array<std::size_t, 3> LengthsOf(const Stream& stream) {
+  return {stream.freed.notes(), stream.given_up.size(), stream.aborted.size()};
+}
+
+void KeepNewest(Stream& stream, std::set<Step>& steps, std::size_t most) {
+  while (steps.size() > most) {
+    stream.known_from = std::max(stream.known_from, steps.extract(steps.begin()).value() + 1);
+  }
+}
+
+// The length that the longest lists must be cut to, for all to fit in `notes`. None if they do.
+std::optional<std::size_t> LengthThatFits(const State& state, std::size_t notes) {
+  std::vector<std::size_t> lengths;
+  for (const Stream& stream : std::views::values(state.streams)) {
+    std::ranges::copy_if(LengthsOf(stream), std::back_inserter(lengths),
+                         [](std::size_t length) { return length > kLeastNotes; });
+  }
+  std::ranges::sort(lengths, std::greater());
+  for (; !lengths.empty(); lengths.pop_back()) {
+    const std::size_t even = notes / lengths.size();
+    if (lengths.back() > even) return std::max(even, kLeastNotes);
+    notes -= lengths.back();
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
-void NoteFreed(const State& state, Stream& stream, Step step) {
+void NoteFreed(Stream& stream, Step step) {
   stream.freed.Add(step);
-  const Step oldest_live = stream.live.empty() ? kMaxStep + 1 : stream.live.begin()->first;
-  stream.known_from =
-      std::max({stream.known_from, stream.freed.CloseOldestGaps(kMostNotesOfGaps),
-                stream.freed.CloseOldestGaps(AffordableNotes(state, stream), oldest_live)});
+  stream.known_from = std::max(stream.known_from, stream.freed.CloseOldestGaps(kMostNotesOfGaps));
 }
 
-void NoteEnding(const State& state, Stream& stream, std::set<Step>& steps, Step step) {
+void NoteEnding(Stream& stream, std::set<Step>& steps, Step step) {
   steps.insert(step);
-  while (steps.size() > std::min(kMostEndingsNoted, AffordableNotes(state, stream))) {
-    stream.known_from = std::max(stream.known_from, steps.extract(steps.begin()).value() + 1);
+  KeepNewest(stream, steps, kMostEndingsNoted);
+}
+
+void TrimHistories(State& state) {
+  const std::uint64_t budget = OwnBudget(state);
+  if (state.index % kEntriesBetweenLooks != 0 || state.stream_metadata_bytes <= budget / 8 * 3) {
+    return;
   }
+  const std::optional<std::size_t> most = LengthThatFits(state, budget / 4 / kNoteBytes);
+  if (!most) return;
+  for (auto& [name, stream] : state.streams) {
+    if (std::ranges::max(LengthsOf(stream)) <= *most) continue;
+    const Step oldest_live = stream.live.empty() ? kMaxStep + 1 : stream.live.begin()->first;
+    stream.known_from =
+        std::max(stream.known_from, stream.freed.CloseOldestGaps(*most, oldest_live));
+    KeepNewest(stream, stream.given_up, *most);
+    KeepNewest(stream, stream.aborted, *most);
+    ReckonStream(state, name, stream);
+  }
+  state.changes->room = true;
 }
 
 }  // namespace sluice::core

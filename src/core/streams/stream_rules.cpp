@@ -21,7 +21,7 @@ Status Apply(StreamContext& context, const Abort& abort) {
   Stream& stream = context.stream;
   Buffer* buffer = context.state.FindLive(stream, abort.step);
   if (buffer != nullptr && buffer->declared_at <= abort.as_of) {
-    NoteEnding(context.state, stream, stream.aborted, abort.step);
+    NoteEnding(stream, stream.aborted, abort.step);
     Discard(context.state, *buffer);
   }
   if (stream.freed.Has(abort.step)) return {};

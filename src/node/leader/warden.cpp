@@ -63,6 +63,7 @@ void Warden::Hear(const wire::Heartbeat& heartbeat) {
     Lease& lease = leases_[session];
     lease.since = now_;
     lease.heard = true;
+    lease.gateway = heartbeat.node;
   }
   for (const auto& [writer, step] : heartbeat.putting) putting_[writer] = {step, now_};
   for (const Generation generation : heartbeat.receiving) {
@@ -152,8 +153,10 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
       commands.emplace_back(core::Remove{receipt.node, state_.map_version});
     }
   }
-  // A client whose gateway is late asks another node, and leaves at once if that one is shunned.
-  if (silent.size() > 1 || (silent.size() == 1 && !shunning_.Silent(silent[0]))) {
+  // Clients do not move to a node that is shunned. But after an election they all move.
+  if (silent.size() == 1 && shunning_.Silent(silent[0]) && nodes_[silent[0]].heard_at) {
+    shunned_ = {silent[0], now_};
+  } else if (!silent.empty()) {
     node_silent_at_ = now_;
   }
 }
@@ -238,7 +241,10 @@ void Warden::ReviewWriters(Commands& commands) {
       Lease& lease = LeaseOf(session);
       // An open is a sign of life too, and may overtake the renewal that went before it.
       if (writer.opened_at > lease.newest_open)
-        lease = {.since = now_, .newest_open = writer.opened_at, .needed = true};
+        lease = {.since = now_,
+                 .newest_open = writer.opened_at,
+                 .gateway = lease.gateway,
+                 .needed = true};
       if (stream.ending.IsTentative(writer.token)) {
         if (!HasLapsed(lease, timeouts.writer_lease, timeouts)) return;
         const core::WithdrawWriter withdrawal{rank, writer.token, writer.opened_at, true};
@@ -305,7 +311,9 @@ void Warden::ReviewHolds(Commands& commands) {
 // it has had the time to leave that node. It also needs the time to reach a new leader.
 bool Warden::HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const {
   if (now_ <= period) return false;
-  return now_ - std::max(lease.since, node_silent_at_) > period ||
+  const bool may_be_there = lease.gateway == kNoNode || lease.gateway == shunned_.first;
+  const Duration shunned_at = may_be_there ? shunned_.second : Duration();
+  return now_ - std::max({lease.since, node_silent_at_, shunned_at}) > period ||
          now_ - lease.since > period + timeouts.lease_grace;
 }
 

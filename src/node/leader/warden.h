@@ -50,6 +50,7 @@ class Warden {
   struct Lease {
     Duration since{};
     LogIndex newest_open = 0;  // Of its writers.
+    NodeId gateway = kNoNode;  // Of its last renewal.
     bool heard = false;        // Otherwise `since` is when it was first needed, or opened a writer.
     bool needed = false;
     bool awaited = false;  // It has a writer that is not lost.
@@ -79,7 +80,8 @@ class Warden {
 
   const core::State& state_;
   Duration now_{};
-  Duration node_silent_at_{};  // When clients may last have been waiting for a silent node.
+  Duration node_silent_at_{};  // When any client may last have been at a silent node.
+  std::pair<NodeId, Duration> shunned_{kNoNode, {}};  // The same for that node's own clients.
   wire::Shunning shunning_;
   Duration next_step_review_{};
   Duration next_lease_review_{};

@@ -1,6 +1,8 @@
 // A producer that is alive is not called lost for the cluster's own troubles.
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "sim/staged/user.h"
 
 namespace sluice::sim {
@@ -80,7 +82,7 @@ TEST(Leases, LapseOnTimeThoughANodeIsSilent) {
     User user = users.Connect("user");
     const User::WriterPtr writer = user.OpenWriter("s");
     user.Put(writer, 0);
-    if (user.GetStatus().nodes[node].leader) continue;
+    if (user.GetStatus().nodes[node].leader || user.Gateway().id == node) continue;
     users.cluster.machines()[node].process->Pause();
     user.Pause();
     EXPECT_TRUE(LostWithin(users, 3s)) << node;
@@ -99,6 +101,28 @@ TEST(Leases, OutlastAPauseOfAPatientClientsGateway) {
     user.Put(writer, 0);
     user.Gateway().process->Pause();
     ASSERT_FALSE(LostWithin(users, 8s)) << seed;
+  }
+}
+
+// The node goes on answering its clients, and takes a while to notice.
+TEST(Leases, OutlastACutBetweenAGatewayAndItsPeers) {
+  constexpr NodeId kNodes = 5;
+  for (int trial = 0; trial < 4 * kNodes; ++trial) {
+    Users users(trial, PlanFor(kNodes, 0));
+    std::list<User> clients;
+    std::vector<User::WriterPtr> writers;
+    for (Rank rank = 0; rank < 20; ++rank) {
+      User& user = clients.emplace_back(users.world, users.cluster, fmt::format("user{}", rank));
+      user.Put(writers.emplace_back(user.OpenWriter("s", rank)), 0, 20);
+      users.Pass(20ms);
+    }
+    const std::string& cut_off = users.cluster.machines()[trial % kNodes].address;
+    for (const Machine& peer : users.cluster.machines()) {
+      if (peer.address == cut_off) continue;
+      users.world.network().Cut(cut_off, peer.address);
+      if (trial % 2 == 0) users.world.network().Cut(peer.address, cut_off);
+    }
+    EXPECT_FALSE(LostWithin(users, 8s)) << trial;
   }
 }
 

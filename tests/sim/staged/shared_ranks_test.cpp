@@ -31,6 +31,16 @@ TEST_F(OneRank, IsClosedByAWriterThatAnotherHasDisplaced) {
   EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
 }
 
+TEST_F(OneRank, IsClosedByADisplacedWritersSecondTry) {
+  Borrow(0);
+  users_.world.network().Isolate(model_.host());
+  ASSERT_FALSE(model_.Wait(
+      model_.Start(1s, &client::Session::EndWriter, writer_, core::Attachment::kClosed)));
+  users_.world.network().Heal();
+  model_.Close(writer_);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
+}
+
 TEST_F(OneRank, IsNotClosedByARepeatOfAnEarlierWritersClose) {
   model_.Close(writer_);
   Borrow(0);

@@ -73,6 +73,18 @@ TEST_F(Forgetting, KeepsTheHistoriesOfManyStreamsFromFillingTheLedger) {
   EXPECT_LT(rig_.state().metadata_bytes, core::MetadataBudget(rig_.state()) / 2);
 }
 
+TEST_F(Forgetting, SparesAShortHistoryWhateverElseFillsTheLedger) {
+  const auto use = [&](const std::string& name, Step steps) {
+    ASSERT_FALSE(rig_.Apply(name, core::SetWriter{0, Token{1}, SessionId{1}}).error);
+    for (Step root = 0; root < steps; ++root) HandOver(root * root, name);
+  };
+  for (int idle = 0; idle < 1000; ++idle) use(fmt::format("idle{}", idle), 0);
+  use("sst", 100);
+  for (int member = 0; member < 16; ++member) use(fmt::format("member{}", member), 2000);
+  EXPECT_GT(rig_.StreamOf("member0").known_from, 0);
+  HandOver(2);
+}
+
 class ManyGiveUps : public Forgetting {
  protected:
   void GiveUp(Step step) {
