@@ -6,6 +6,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "core/admission/claims.h"
+
 namespace sluice::core {
 namespace {
 
@@ -94,14 +96,17 @@ Room RoomIn(const StripePolicy& policy, std::span<const Domain> domains) {
 
 // What a lost domain held can go only where each stripe has nothing yet, and stripes fill small
 // domains as fast as large ones. So all that is in memory must fit the survivors at full width.
+// A node that is down is a first loss, and does not make its domain a small one.
 std::int64_t RoomAfterALoss(const State& state) {
-  const std::vector<Domain> empty = Domains(state, Live, true);
+  const std::vector<Domain> empty = Domains(state, Staying, true);
   const std::int64_t width = DataFragmentsFor(state.policy, empty.size()) + state.policy.parity;
   const bool has_spare = state.policy.parity > 0 && std::ssize(empty) > width;
   std::int64_t room = has_spare ? Usable(std::span(empty).subspan(1), width) : 0;
   if (room <= RoomIn(state.policy, empty).safe / kTooSmallToSpare) {
     return std::numeric_limits<std::int64_t>::max();
   }
+  // Steps must still get in, be read and leave for flash, in every stream at once.
+  room = std::max(room, 2 * MostHeadroom(state));
   for (const Node& node : state.nodes) {
     if (Live(node)) room -= static_cast<std::int64_t>(node.resident_bytes);
   }

@@ -91,6 +91,19 @@ TEST(RepairRoom, IsWhatTheSmallestHostsAllowWhereEveryStripeMayNeedThem) {
   EXPECT_EQ(BacklogRoom({160, 160, 160, 160, 80, 80}), 5 * 79);
 }
 
+TEST(RepairRoom, OnASmallHostLeavesRoomForLargeStepsToFollowOneAnother) {
+  Rig rig({.nodes = 4, .memory_bytes = 256 * kMiB});
+  core::Join small{rig.state().nodes[0].info};
+  small.node.id = 4;
+  small.node.host = "small";
+  small.node.memory_bytes = 96 * kMiB;
+  ASSERT_FALSE(rig.Apply(small).error);
+  for (Step step = 0; step < 3; ++step) {
+    rig.Apply("s", DeclareOf(step, StepOf(120 * kMiB, 1)));
+    EXPECT_TRUE(rig.Find("s", step)->has_room()) << step;
+  }
+}
+
 TEST(RepairRoom, IsNotLeftToAHostThatIsFarTooSmall) {
   EXPECT_GT(BacklogRoom({800, 800, 800, 16}), 1000);
 }
