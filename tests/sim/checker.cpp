@@ -6,8 +6,10 @@
 
 #include "core/ledger.h"
 #include "core/membership/membership.h"
+#include "core/steps/moves.h"
 #include "protocol/declaration.h"
 #include "sim/dataset.h"
+#include "store/flash/segment.h"
 #include "store/store.h"
 
 namespace sluice::sim {
@@ -367,6 +369,11 @@ void Checker::CheckStarved(const core::State& state, const core::Buffer& buffer,
       for (const auto& [generation, other] : state.buffers) {
         const core::Share share = other.ShareOf(machine.id);
         if (other.MayLeaveMemory()) room += share.spilled - share.evicted;
+      }
+      // What is on a draining node's flash moves only to flash, where it takes a file of its own.
+      if (misplaced && core::MovesOnFlash(state, buffer, placement.nodes[fragment])) {
+        const std::uint64_t taken = usage.flash_used + store::SegmentBytesFor(1);
+        room = std::min(room, usage.flash_capacity - std::min(usage.flash_capacity, taken));
       }
       report_.Require(!could_take || room < StoredBytes(placement.striping.Length(fragment)),
                       "repair of {} is stuck, though {} has room", buffer.Name(), machine.address);

@@ -73,7 +73,7 @@ TEST_P(PoorLinksTest, ASlowPutIsNotFencedByANodeThatFillsUpDuringIt) {
   slow.bytes_per_s = 32 * kKiB;
   world().network().SetLink("user", slow);
   const Instant began = world().Now();
-  EXPECT_TRUE(Ok(Put(0, 2min)));
+  EXPECT_TRUE(Ok(Put(0, 2 * User::kPatience - 1s)));
   EXPECT_GT(world().Now() - began, 10s);
 }
 
