@@ -103,7 +103,7 @@ Storing FragmentIndex::Publish(const FragmentId& id, RecordPin room) {
   arena_.Publish(slot);
   pinned_.erase(slot.granule);
   room.index_.reset();
-  Copies after = before.unreadable ? Copies{} : before;
+  Copies after = before;
   after.length = slot.length;
   after.granule = slot.granule;
   Set(id, before, after);
@@ -150,9 +150,8 @@ void FragmentIndex::NoteFlashRead(const FragmentId& id, SegmentNumber segment, b
   if (before.segment != segment) return;
   Copies after = before;
   after.unreadable = !succeeded;
-  // A copy in memory is simply written again.
-  Set(id, before, after.unreadable && after.in_memory() ? after.WithoutFlash() : after);
-  if (!succeeded) damaged_.insert(id.generation);
+  Set(id, before, after);
+  (succeeded ? spilled_ : damaged_).insert(id.generation);
 }
 
 void FragmentIndex::SetFlashHung(bool hung) {
@@ -220,7 +219,9 @@ void FragmentIndex::Walk(Generation generation, const FragmentVisitor& visit) co
   const auto table = tables_.find(generation);
   if (table == tables_.end()) return;
   table->second.ForEach([&](const FragmentId& id, const Copies& copies) {
-    visit({id, copies.length, copies.in_memory(), copies.on_flash(), copies.unreadable});
+    const bool shadowed = copies.in_memory() && copies.unreadable;
+    visit({id, copies.length, copies.in_memory(), copies.on_flash() && !shadowed,
+           copies.unreadable && !shadowed, shadowed});
   });
 }
 
@@ -394,7 +395,8 @@ void FragmentIndex::AddSegment(SegmentNumber segment, std::span<const SegmentRec
   live_bytes_.try_emplace(segment, kHold);
   for (const SegmentRecord& record : records) {
     const Copies before = Get(record.id);
-    const bool wanted = before.held() ? !before.on_flash() && before.length == record.length
+    const bool wanted = before.held() ? !before.spilled() && before.segment != segment &&
+                                            before.length == record.length
                                       : origin != Origin::kSpilled;
     if (!wanted) continue;
     PlaceOnFlash(before, segment, record);
@@ -417,6 +419,7 @@ void FragmentIndex::AddRewrite(SegmentNumber segment, std::span<const SegmentRec
 
 void FragmentIndex::PlaceOnFlash(const Copies& before, SegmentNumber segment,
                                  const SegmentRecord& record) {
+  if (before.unreadable) spilled_.insert(record.id.generation);
   live_bytes_.at(segment) += StoredBytes(record.length);
   Set(record.id, before,
       {record.length, before.granule, segment,
@@ -459,7 +462,7 @@ void FragmentIndex::Set(const FragmentId& id, const Copies& before, const Copies
   if (before.on_flash() && before.segment != after.segment) {
     ReleaseSegment(before.segment, StoredBytes(before.length));
   }
-  if (after.in_memory() && !after.on_flash() && spilling_.contains(id.generation)) {
+  if (after.in_memory() && !after.spilled() && spilling_.contains(id.generation)) {
     flash_has_work_ = true;
   }
 

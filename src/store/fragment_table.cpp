@@ -7,9 +7,9 @@ std::uint64_t ResidentBytes(const Copies& copies) {
   return copies.in_memory() ? StoredBytes(copies.length) : 0;
 }
 std::uint64_t UnspilledBytes(const Copies& copies) {
-  return copies.on_flash() ? 0 : ResidentBytes(copies);
+  return copies.spilled() ? 0 : ResidentBytes(copies);
 }
-bool Evictable(const Copies& copies) { return copies.in_memory() && copies.on_flash(); }
+bool Evictable(const Copies& copies) { return copies.in_memory() && copies.spilled(); }
 
 }  // namespace
 

@@ -21,10 +21,11 @@ struct Copies {
   std::uint32_t granule = kNoGranule;
   SegmentNumber segment = 0;
   std::uint16_t segment_granule = 0;
-  bool unreadable = false;  // The device failed the last read of the only copy.
+  bool unreadable = false;  // The device failed the last read of the copy on flash.
 
   [[nodiscard]] bool in_memory() const { return granule != kNoGranule; }
   [[nodiscard]] bool on_flash() const { return segment != 0; }
+  [[nodiscard]] bool spilled() const { return on_flash() && !unreadable; }
   [[nodiscard]] bool held() const { return in_memory() || on_flash(); }
   [[nodiscard]] Slot slot() const { return {granule, length}; }
   [[nodiscard]] FlashPlace place() const { return {segment, segment_granule}; }
@@ -32,7 +33,7 @@ struct Copies {
     return segment_granule * kArenaGranuleBytes;
   }
   [[nodiscard]] Copies WithoutMemory() const {
-    return {length, kNoGranule, segment, segment_granule};
+    return {length, kNoGranule, segment, segment_granule, unreadable};
   }
   [[nodiscard]] Copies WithoutFlash() const { return {length, granule}; }
 };

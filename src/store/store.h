@@ -48,8 +48,11 @@ struct HeldFragment {
   bool in_memory = false;
   bool on_flash = false;
   // Reads of the flash copy keep failing. The fault may pass, so this is no proof of loss, but the
-  // fragment is worth rebuilding: storing it again replaces that copy.
+  // fragment is worth rebuilding.
   bool unreadable = false;
+  // Such a copy lies beside the one in memory, and is kept until that is spilled. It does not count
+  // as `on_flash` or `unreadable`.
+  bool shadowed = false;
 };
 using FragmentVisitor = std::function<void(const HeldFragment&)>;
 
@@ -115,7 +118,7 @@ class Store {
   // `resident_bytes` (in StoredBytes) left in the arena. While flash is suspect this happens in the
   // background, since each copy there is read first.
   virtual void Trim(Generation generation, std::uint64_t resident_bytes) = 0;
-  // Gives up the fragment's memory at once, if it is synced on flash.
+  // Gives up the fragment's memory at once, if it has a copy on flash, readable or not.
   virtual void Trim(const FragmentId& id) = 0;
 
   // Readers are about to want these, which are of one generation. Any that are only on flash are

@@ -70,12 +70,14 @@ void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment&
                           Pending& pending) {
   const FragmentId& id = copy.id;
   const core::PlacementView placement = buffer.placements.Find(id.put).value();
-  if (!copy.on_flash || !core::NeedsOldCopies(state_, buffer, placement.nodes[id.index])) {
+  const bool unreadable = copy.unreadable || copy.shadowed;
+  if (!(copy.on_flash || copy.shadowed) ||
+      !core::NeedsOldCopies(state_, buffer, placement.nodes[id.index])) {
     return store_.Drop(id);
   }
   pending.any = true;
-  pending.unreadable |= copy.unreadable;
-  if (!copy.unreadable && core::MayTakeBack(state_, buffer, placement, id.index, self_.id()) &&
+  pending.unreadable |= unreadable;
+  if (!unreadable && core::MayTakeBack(state_, buffer, placement, id.index, self_.id()) &&
       std::exchange(taken_back_[id], state_.map_version) != state_.map_version) {
     pending.taking_back = true;
     Propose(id, true);

@@ -133,8 +133,8 @@ bool FlashTier::CheckAndTrim() {
   if (!id) return false;
   const Instant started = loop_.Now();
   files_.ForgetPages();
-  files_.Verify(*id);  // A copy that fails is discarded, and so stays in memory.
-  index_.Trim(*id);
+  files_.Verify(*id);
+  if (index_.Find(*id).copies.spilled()) index_.Trim(*id);
   survey_lead_ = Charge(started);
   return true;
 }

@@ -47,7 +47,7 @@ bool Scrubber::Refill(Pass& pass) {
     pass.generation = index_.NextOnFlash(pass.generation);
     if (!pass.generation) return false;
     for (const HeldFragment& held : index_.Inventory(*pass.generation)) {
-      if (held.on_flash) pass.queue.push_back(held.id);
+      if (held.on_flash || held.shadowed) pass.queue.push_back(held.id);
     }
     std::ranges::sort(pass.queue, std::greater{});  // As they were written.
     files_.ForgetPages();

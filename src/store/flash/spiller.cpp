@@ -49,7 +49,7 @@ bool Spiller::Pack(Generation generation, SegmentBuilder& segment) {
   for (; !queue_.empty(); queue_.pop_back()) {
     const FragmentId& id = queue_.back();
     const auto [copies, pin] = index_.Find(id);
-    if (!pin || copies.on_flash()) continue;
+    if (!pin || copies.spilled()) continue;
     const ByteSpan body = segment.NextBody(copies.length);
     if (body.empty()) return false;
     CopyOut(pin->Body(), body);

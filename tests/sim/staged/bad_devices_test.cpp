@@ -108,19 +108,22 @@ TEST_P(BadDeviceTest, WhereNoOtherNodeCouldHelpItsOwnMemoryDoes) {
 }
 
 TEST_P(BadDeviceTest, OneThatReturnsTakesBackWhatNoOtherFlashHas) {
-  const Steps evicted = StartWithBacklog(5);
-  for (const char* host : {"late5", "late6"}) cluster().Start(cluster().Add(host));
-  world().RunFor(5s);
-  for (const NodeId node : All()) machine(node).disk.flash.faults().capacity_bytes = 0;
-  for (const NodeId node : {4, 3}) {
-    FlashLoop(node).Pause();
-    world().RunFor(30s);
-    EXPECT_EQ(StatedOnFlash(node), 0);
-    FlashLoop(node).Resume();
-    world().RunFor(10s);
+  for (const bool hangs : {true, false}) {
+    const Steps evicted = StartWithBacklog(5);
+    for (const char* host : {"late5", "late6"}) cluster().Start(cluster().Add(host));
+    world().RunFor(5s);
+    for (const NodeId node : All()) machine(node).disk.flash.faults().capacity_bytes = 0;
+    for (const NodeId node : {4, 3}) {
+      hangs ? FlashLoop(node).Pause() : Fail(node);
+      world().RunFor(30s);
+      EXPECT_EQ(StatedOnFlash(node), 0);
+      FlashLoop(node).Resume();
+      machine(node).disk.flash.faults() = {.capacity_bytes = 0};
+      world().RunFor(15s);
+    }
+    Reboot(All());
+    ExpectKept(evicted);
   }
-  Reboot(All());
-  ExpectKept(evicted);
 }
 
 }  // namespace

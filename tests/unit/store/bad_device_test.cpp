@@ -58,6 +58,32 @@ TEST_F(BadDevice, AFragmentThatIsRebuiltWhileItHangsKeepsItsCopyThere) {
   EXPECT_TRUE(Spilled(1));
 }
 
+TEST_F(BadDevice, ACopyThatCannotBeReadIsKeptUntilItsReplacementIsSynced) {
+  flash_.disk.faults() = {.read_failure_percent = 100, .write_failure_percent = 100};
+  world_.RunFor(20s);
+  Fill(1, 8);
+  world_.RunFor(20s);
+  store_->Trim(Generation{1}, 0);
+  EXPECT_EQ(Count(1, &HeldFragment::in_memory), 8);
+  EXPECT_EQ(Count(1, &HeldFragment::on_flash), 0);
+
+  flash_.disk.faults() = {.write_failure_percent = 100};
+  std::ranges::fill(arena_, std::byte{0});
+  Start();
+  world_.RunFor(1s);
+  ExpectReadable(1, 8);
+}
+
+TEST_F(BadDevice, ARecordOnABadSectorIsWrittenAgain) {
+  flash_.bad_offset = 3 * kUsualBytes + kUsualBytes / 2;
+  world_.RunFor(20s);
+  ASSERT_EQ(Count(1, &HeldFragment::unreadable), 1);
+  Fill(1, 8);
+  Evict(1);
+  EXPECT_EQ(Count(1, &HeldFragment::in_memory), 0);
+  ExpectReadable(1, 8);
+}
+
 TEST_F(BadDevice, ABadSectorHidesOnlyItsOwnRecordFromARestart) {
   flash_.bad_offset = 3 * kUsualBytes + kUsualBytes / 2;
   Start();
