@@ -187,8 +187,9 @@ def whole_group_hears_of_a_give_up(record: Record) -> Iterator[str]:
 
 
 def _may_be_read(record: Record, give_up: Call) -> bool:
-    """Whether an open of the group got the step, or failed in a way that leaves its pin a while."""
-    return any(
+    """Whether the step may be complete, and an open of the group got it or may have left a pin."""
+    puts = [put for put in record.beside(give_up, "put") if record.may_explain(put, give_up)]
+    return not unsealed(record, give_up.rank.stream, puts) and any(
         each.op in {"next", "open"}
         and (each.rank.stream, each.rank.group) == (give_up.rank.stream, give_up.rank.group)
         and (each.step == give_up.step or not each.ok)

@@ -175,6 +175,10 @@ class CheckTest(DoctoredHistory):
         del self.calls["c1 told"]
         self.assert_violates("whole_group_hears_of_a_give_up")
 
+    def test_give_up_refused_though_the_step_is_unfinished(self) -> None:
+        self.history.call("refused", "c1", "give_up", 12, "conflict", step=1)
+        self.assert_violates("whole_group_hears_of_a_give_up")
+
     def test_end_of_an_open_stream(self) -> None:
         del self.calls["p1 close"]
         self.assert_violates("errors_have_a_cause")

@@ -285,7 +285,8 @@ Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
   const Status released = co_await caller().Insist<void>("release", release);
   // It is too late to give up a step that the group has begun to read.
   if (!released && released.error().code == Code::kConflict && !open &&
-      HistoryOf(step).reported_incomplete) {
+      HistoryOf(step).reported_incomplete && HistoryOf(step).MayBeComplete() &&
+      stream().declaration.consumers[group_].ranks > 1) {
     stage().report.Count("reached: too late to give a step up");
     co_return {};
   }
