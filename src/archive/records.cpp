@@ -162,7 +162,7 @@ Band BandFrom(const Json& json) {
 }
 
 Json CoverageJson(const Coverage& coverage) {
-  const Json boxes = Each(coverage.boxes, BoxJson);
+  Json boxes = Each(coverage.boxes, BoxJson);
   if (coverage.of_format_1) return boxes;
   return {{"boxes", boxes}, {"bands", Each(coverage.bands, BandJson)}};
 }

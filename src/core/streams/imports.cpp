@@ -28,12 +28,12 @@ void Take(const State& state, Stream& stream, const Stream& record, const Import
   stream.ending.Open();
   stream.origin = {import.source, stream.epoch()};
   for (const Step step : import.steps) stream.origin->steps.Add(std::min(step, kMaxStep));
-  if (!state.may_lack_streams || record.closed()) return;
+  stream.origin->steps.CloseOldestGaps(kMostNotesOfGaps);
+  if (!state.may_lack_streams) return;
   stream.restored_to = stream.End();
   for (const Step step : import.steps) {
     stream.restored_to = std::max(stream.restored_to, std::optional(std::min(step, kMaxStep) + 1));
   }
-  stream.origin->steps.CloseOldestGaps(kMostNotesOfGaps);
 }
 
 void NoteProgress(Stream& stream, const std::string& name, Step reached) {

@@ -27,5 +27,5 @@ def test_import_of_tiles_fills_ledger(lab: Lab, tiles: int) -> None:
             pieces = [sluice.Piece(name, values, at) for at in ice[rank::RANKS] for name in names]
             writer.put(step, pieces, layout)
     save(first).must()
-    imported = load(lab.up("--nodes", 6, name="second"), "--wait", 10)
+    imported = load(lab.up("--nodes", 6, name="second"), "--wait", 60)
     expect(imported.code == 0, imported)

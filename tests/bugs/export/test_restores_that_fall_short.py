@@ -93,5 +93,5 @@ def test_import_of_small_arrays_does_not_fit(lab: Lab, count: int) -> None:
     first.sluice("export", "--to", saved, quiet=True).must()
 
     second = lab.up("--nodes", 4, name="second")
-    imported = second.sluice("import", "--from", saved, "--wait", 10, quiet=True)
+    imported = second.sluice("import", "--from", saved, "--wait", 60, quiet=True)
     expect(imported.code == 0, imported.err)

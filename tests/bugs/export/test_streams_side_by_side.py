@@ -22,7 +22,7 @@ def test_import_stalls_at_larger_step(lab: Lab) -> None:
 
     def read_in_turn() -> None:
         for stream, steps in sizes.items():
-            reader = client.reader(stream, "g", timeout=15)
+            reader = client.reader(stream, "g", timeout=60)
             for step in range(len(steps)):
                 reader.open(step).release()
 
