@@ -354,7 +354,7 @@ void Gateway::Tick() {
   const auto due = [now = self_.loop.Now()](const Sleeper& sleeper) {
     return sleeper.until <= now;
   };
-  if (!InOutage()) Wake(kOutageSleepers);
+  if (TakesCommands()) Wake(kOutageSleepers);
   std::vector<std::string> streams;
   for (const auto& [stream, sleepers] : sleepers_) {
     if (std::ranges::any_of(sleepers, due)) streams.push_back(stream);
@@ -377,7 +377,10 @@ std::vector<std::pair<Generation, Timeout>> Gateway::TakePatience() {
   return patience;
 }
 
-bool Gateway::InOutage() const { return !feed_.Current() || proposer_.Stuck(); }
+bool Gateway::TakesCommands() const { return feed_.Current() && !proposer_.Stuck(); }
+
+// It lasts until the calls that have waited are woken, so that no later command overtakes theirs.
+bool Gateway::InOutage() const { return !TakesCommands() || sleepers_.contains(kOutageSleepers); }
 
 io::Coroutine<core::Outcome> Gateway::Submit(core::Command command) {
   while (InOutage()) {

@@ -57,6 +57,7 @@ class Gateway {
   // Gives the answer, which was true `as_of` that entry, once `entry` is on disk.
   Answer OnceOnDisk(LogIndex entry, wire::Reply::What answer, LogIndex as_of, Instant deadline);
   Answer AwaitRoom(const wire::Begin& begin, Instant deadline);
+  [[nodiscard]] bool TakesCommands() const;
   // Clients then keep leaving this node and coming back. The proposer would keep every copy of
   // their commands, so those wait in their calls, and end with them.
   [[nodiscard]] bool InOutage() const;

@@ -149,3 +149,13 @@ def test_full_ledger_not_in_status(lab: Lab) -> None:
     pending = writer.start_put(step, filled(1), declared, timeout=4)
     expect(eventually(lambda: b"ledger" in cluster.sluice("status").out, 3), "it gives no reason")
     assert error_of(pending.wait)
+
+
+@open_bug("two_parities_stop_puts")
+def test_two_parities_stop_puts(lab: Lab) -> None:
+    """While a node of a protected cluster is down, puts go to the other nodes."""
+    cluster = lab.up("--nodes", 3, "--parity", 2)
+    cluster.kill(0)
+    cluster.await_status(lambda status: status["nodes"][0]["state"] == "dead")
+    put = cluster.try_put(0, b"x", wait=2)
+    expect(put.code == 0, put)
