@@ -22,7 +22,7 @@ constexpr Duration kLeastDiskPatience = 400ms;
 // In place of a stream's name, which is never empty.
 const std::string kDiskSleepers;
 // Nor does it have a NUL.
-const std::string kOutageSleepers(1, '\0');
+std::string OutageSleepers() { return {'\0'}; }
 
 // A pin taken for a client, which ends unless the client is told of it.
 class TentativePin {
@@ -159,7 +159,7 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
       continue;
     }
     if (InOutage()) {
-      auto over = Changed(kOutageSleepers, Instant::max());
+      auto over = Changed(OutageSleepers(), Instant::max());
       co_await over;
       continue;
     }
@@ -182,7 +182,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       const core::Buffer& buffer = **found;
       open.pin.step = buffer.step;
       if (!Holds(buffer, open.pin) && InOutage()) {
-        auto over = Changed(kOutageSleepers, Instant::max());
+        auto over = Changed(OutageSleepers(), Instant::max());
         co_await over;
         continue;
       }
@@ -354,7 +354,7 @@ void Gateway::Tick() {
   const auto due = [now = self_.loop.Now()](const Sleeper& sleeper) {
     return sleeper.until <= now;
   };
-  if (TakesCommands()) Wake(kOutageSleepers);
+  if (TakesCommands()) Wake(OutageSleepers());
   std::vector<std::string> streams;
   for (const auto& [stream, sleepers] : sleepers_) {
     if (std::ranges::any_of(sleepers, due)) streams.push_back(stream);
@@ -380,11 +380,11 @@ std::vector<std::pair<Generation, Timeout>> Gateway::TakePatience() {
 bool Gateway::TakesCommands() const { return feed_.Current() && !proposer_.Stuck(); }
 
 // It lasts until the calls that have waited are woken, so that no later command overtakes theirs.
-bool Gateway::InOutage() const { return !TakesCommands() || sleepers_.contains(kOutageSleepers); }
+bool Gateway::InOutage() const { return !TakesCommands() || sleepers_.contains(OutageSleepers()); }
 
 io::Coroutine<core::Outcome> Gateway::Submit(core::Command command) {
   while (InOutage()) {
-    auto over = Changed(kOutageSleepers, Instant::max());
+    auto over = Changed(OutageSleepers(), Instant::max());
     co_await over;
   }
   io::Signal<core::Outcome> applied;

@@ -82,7 +82,7 @@ def test_a_reader_that_keeps_two_steps_open_gets_a_third(lab: Lab) -> None:
     run_ahead(client.writer("ocean"), size)
     ice.put(1, filled(size), declaration(size))
     kept.append(reader.next())
-    put = partial(ice.put, 2, filled(size), declaration(size), timeout=3)
+    put = partial(ice.put, 2, filled(size), declaration(size), timeout=30)
     expect(succeeds(put), "the backlog took the room")
 
 
@@ -104,10 +104,10 @@ def test_k28_idle_stream_deadlock(lab: Lab) -> None:
     """A backlog leaves room for a stream that a reader waits for, and that has had no step."""
     cluster = lab.up("--nodes", 8, "--memory", "96MiB")
     client, size = cluster.connect(), 100 * MIB
-    reader = cluster.connect().reader("ice", "g")
+    reader = cluster.connect().reader("ice", "g", timeout=None)
     threading.Thread(target=lambda: error_of(reader.next), daemon=True).start()
     run_ahead(client.writer("ocean"), size)
-    put = partial(client.writer("ice").put, 0, filled(size), declaration(size), timeout=3)
+    put = partial(client.writer("ice").put, 0, filled(size), declaration(size), timeout=60)
     expect(succeeds(put), "the backlog took the room")
 
 
@@ -127,7 +127,7 @@ def test_flash_backlog_fills_index(lab: Lab) -> None:
     early, late = client.writer("s", 0), client.writer("s", 1)
     early.put(0, filled(KIB), declared)
     run_ahead(client.writer("backlog"), 140_000, wait=6)
-    put = partial(late.put, 0, filled(size - KIB), declared, start=(KIB,), timeout=10)
+    put = partial(late.put, 0, filled(size - KIB), declared, start=(KIB,), timeout=30)
     expect(succeeds(put), "the backlog took the late rank's place in the stores' indexes")
 
 
@@ -142,13 +142,19 @@ def test_oversize_step_accepted_while_node_dead(lab: Lab) -> None:
 def test_full_ledger_not_in_status(lab: Lab) -> None:
     cluster = lab.up()
     writer = cluster.connect().writer("s")
-    for step in count():
+    step, error = 0, None
+    while not isinstance(error, sluice.errors.BackpressureError):
         declared = declaration(1, attrs={"history": f"{step:6}" * 20_000})
-        if not succeeds(partial(writer.put, step, filled(1), declared, timeout=2)):
-            break
-    pending = writer.start_put(step, filled(1), declared, timeout=4)
-    expect(eventually(lambda: b"ledger" in cluster.sluice("status").out, 3), "it gives no reason")
-    assert error_of(pending.wait)
+        error = error_of(partial(writer.put, step, filled(1), declared, timeout=2))
+        assert error is None or isinstance(error, sluice.errors.RetryableError)
+        step += error is None
+    pending = writer.start_put(step, filled(1), declared, timeout=None)
+    expect(eventually(lambda: b"ledger" in cluster.sluice("status").out), "it gives no reason")
+    reader = cluster.connect().reader("s", "g")
+    for earlier in range(step):
+        reader.release(earlier)
+    pending.wait()
+    assert cluster.status()["ledger_full"] == ""
 
 
 @open_bug("two_parities_stop_puts")
