@@ -8,9 +8,9 @@
 **Cause:** A stream had no claim from the moment that one of its ranks was lost, though a lost rank may return, and a stream with no writer at all
 keeps its room for 30 s.
 
-**Fix:** A loss no longer matters to a claim. A stream with no step and no live writer keeps it for as long as an idle stream does. A
+**Fix:** A loss no longer ends a claim at once. A stream with no step and no live writer keeps it for as long as an idle stream does. A
 reader that is told of the loss renews it.
 
 **Test:** The scenario `a_lost_producer_keeps_its_streams_room.txt`.
 
-**Cost:** A job that has crashed and left steps keeps its claim until they are gone, or its stream is closed.
+**Cost:** A job that has crashed keeps its claim for 30 s. One that left steps kept it for good: see [crashed_job_ends_backlogs](crashed_job_ends_backlogs.md).

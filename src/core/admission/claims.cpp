@@ -37,6 +37,13 @@ bool EndsWithImport(const State& state, const Stream& stream) {
   return last.origin && last.declared_at == stream.newest.declared_at;
 }
 
+// Its producers may be gone for good, and its claim cannot lapse while it has steps. If they
+// return, those steps pass their room on when they are released, unless readers keep them open.
+bool LeftByLostProducers(const State& state, const Stream& stream) {
+  return stream.phase() == Phase::kProducerLost && !stream.HasLiveWriter() &&
+         !stream.live.empty() && !FollowsOpenSteps(state, stream, stream.End());
+}
+
 // It comes next after the stream's first unfinished step, which may be finished only after it, and
 // no unread step comes before the two.
 bool IsSecondInWriting(const State& state, const Stream& stream, Step step) {
@@ -126,7 +133,7 @@ std::int64_t Claims::OfStreamsWithNoBacklog() const {
 
 Claim Claims::Of(const Stream& stream) const {
   if (!MayGoOn(stream) || (stream.phase() == Phase::kIdle && !with_idle_)) return {};
-  if (EndsWithImport(state_, stream)) return {};
+  if (EndsWithImport(state_, stream) || LeftByLostProducers(state_, stream)) return {};
   const auto [bytes, participants] = NextStepOf(stream);
   const std::int64_t need = std::max(ReservationFor(state_.policy, domains_, bytes, participants),
                                      TookBefore(stream, bytes));

@@ -2,7 +2,7 @@
 //
 // A stream with no step and no writer is idle. It may be a script's, between two commands, or
 // it may be over. So its claim counts only while memory holds a step of every stream, and the
-// leader soon ends it.
+// leader soon ends it. It also ends that of a stream with no step whose writers are all lost.
 //
 // Streams that have declared nothing yet, and have a writer or a waiting reader, share the room of
 // one of the backlog's steps. A stream that nobody has opened has no claim: its first step gets the

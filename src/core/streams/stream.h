@@ -115,7 +115,7 @@ struct FineCut {
 // | Phase         | When                          | With no step, readers get | Room is kept  |
 // |---------------|-------------------------------|---------------------------|---------------|
 // | kClosed       | See ending.h                  | kEndOfStream              | no            |
-// | kProducerLost | A rank in `missed` is silent  | kProducerLost             | as below      |
+// | kProducerLost | A rank in `missed` is silent  | kProducerLost             | see claims.h  |
 // | kActive       | It has steps or a live writer | kNotYet                   | yes           |
 // | kIdle         | It has had neither, briefly   | kNotYet                   | see claims.h  |
 // | kAbandoned    | It has had neither for long   | kNotYet                   | no            |
