@@ -11,6 +11,9 @@
 namespace sluice::core {
 namespace {
 
+// By the check before a drain. It takes some tens of milliseconds.
+constexpr std::uint64_t kMostStripesCounted = 200'000;
+
 struct FlashNeed {
   std::uint64_t bytes = 0;
   std::uint64_t room = 0;
@@ -57,6 +60,31 @@ std::size_t WidestStripeOn(const Buffer& buffer, NodeId node) {
     }
   }
   return widest;
+}
+
+// Adds up, by domain, the node's fragments that only one of the `domains` could take. It looks at
+// no more than `stripes_left`, so a long backlog's sum is too low.
+void CountForcedMoves(const State& state, const Buffer& buffer, NodeId node,
+                      std::map<NodeId, FlashNeed>& domains, std::uint64_t& stripes_left) {
+  for (const PlacementView placement : buffer.placements) {
+    const Striping& striping = placement.striping;
+    if (striping.width() < domains.size() || !placement.MayUse(node)) continue;
+    for (std::uint64_t index = 0; index < striping.stripes(); ++index, --stripes_left) {
+      if (stripes_left == 0) return;
+      const Stripe stripe = placement.StripeAt(index);
+      const std::size_t column = std::ranges::find(stripe, node) - stripe.begin();
+      if (column == stripe.size()) continue;
+      std::vector<FlashNeed*> open;
+      for (auto& [domain, need] : domains) {
+        const auto in_it = [&, &wanted = domain](NodeId other) {
+          return other != node && other != kNoNode && state.nodes[other].domain == wanted;
+        };
+        if (std::ranges::none_of(stripe, in_it)) open.push_back(&need);
+      }
+      if (open.size() != 1) continue;
+      open.front()->bytes += StoredBytes(striping.Length(index * striping.width() + column));
+    }
+  }
 }
 
 // The drain of a dead node waits for this buffer's fragments to reach flash: see Drained.
@@ -190,16 +218,17 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
 
 Status CheckCanEmpty(const State& state, NodeId node) {
   const NodeId own_domain = state.nodes[node].domain;
-  std::set<NodeId> domains;
+  std::map<NodeId, FlashNeed> domains;
+  std::uint64_t stripes_left = kMostStripesCounted;
   FlashNeed anywhere;
   FlashNeed at_home;  // A stripe that spans every domain leaves the fragment no other.
   for (const Node& other : state.nodes) {
     // One that is dead may return, and the drain can wait for that.
     if (other.info.id == node || other.removed || other.draining) continue;
-    domains.insert(other.domain);
     const std::uint64_t size = other.info.flash_bytes;
     const std::uint64_t room = size - std::min(size, other.flash_bytes_due.value);
     anywhere.room += room;
+    domains[other.domain].room += room;
     if (other.domain == own_domain) at_home.room += room;
   }
   for (const Buffer& buffer : std::views::values(state.buffers)) {
@@ -219,12 +248,14 @@ Status CheckCanEmpty(const State& state, NodeId node) {
       const bool has_flash = state.nodes[holder].info.flash_bytes > 0;
       if (!leaves || !has_flash || !KeptOnFlash(buffer, holder)) continue;
       anywhere.bytes += share.bytes;
-      if (holder == node && width == domains.size() && domains.contains(own_domain)) {
-        at_home.bytes += share.bytes;
-      }
+      if (holder != node || width != domains.size()) continue;
+      if (domains.contains(own_domain)) at_home.bytes += share.bytes;
+      CountForcedMoves(state, buffer, node, domains, stripes_left);
     }
   }
-  for (const FlashNeed& need : {anywhere, at_home}) {
+  std::vector<FlashNeed> needs{anywhere, at_home};
+  std::ranges::copy(std::views::values(domains), std::back_inserter(needs));
+  for (const FlashNeed& need : needs) {
     if (need.bytes <= need.room) continue;
     return Fail(Code::kBackpressure,
                 "draining node {} means moving {} that is on flash, and the nodes that could take "

@@ -34,6 +34,14 @@ def test_drain_waits_for_host_mate(lab: Lab) -> None:
     expect(drain.code != WAIT_IS_OVER, "the drain was neither refused nor finished")
 
 
+def test_drain_stalls_on_uneven_hosts(lab: Lab) -> None:
+    """Most of the node's fragments can go only to the other host of one node."""
+    cluster = lab.up("--nodes", 6, "--hosts", "a,b,c,d", "--flash", "50MiB", "--threads", 1)
+    put_backlog(cluster, 14, 8 * MIB)
+    drain = cluster.sluice("drain", 3, "--wait", 20)
+    expect(drain.code != WAIT_IS_OVER, "the drain was neither refused nor finished")
+
+
 def test_drain_of_dead_node_never_ends(lab: Lab) -> None:
     """A node without flash could adopt some of the dead node's fragments."""
     cluster = lab.nodes(4, "--flash", "200MiB")
