@@ -3,7 +3,7 @@
 import signal
 from pathlib import Path
 
-from lab import MIB, Lab, Nodes, expect, noise, open_bug, wait_until
+from lab import MIB, Lab, Nodes, Status, expect, noise, open_bug, wait_until
 
 STEP_BYTES = 12 * MIB
 
@@ -22,13 +22,17 @@ def evicted(cluster: Nodes) -> list[int]:
     return [step["step"] for step in cluster.status()["buffers"] if step["memory_bytes"] == 0]
 
 
+def is_noticed(status: Status) -> bool:
+    return not status["protected"] or any(node["repaired_bytes"] for node in status["nodes"])
+
+
 def test_failed_flash_never_repaired(lab: Lab) -> None:
     """What a dead device held is rebuilt on other nodes, if its own has no room for it."""
     devices = [lab.folder / f"nvme{node}" for node in range(6)]
     cluster = start_with_backlog(lab, devices, 30)
     devices[5].rename(lab.folder / "gone")
-    cluster.await_status(lambda status: not status["protected"])
-    expect(cluster.reaches(lambda status: status["protected"], 25), "it stays unprotected")
+    cluster.await_status(is_noticed)
+    expect(cluster.reaches(lambda status: status["protected"]), "it stays unprotected")
 
 
 def test_k25_hung_flash(lab: Lab) -> None:
@@ -44,10 +48,10 @@ def test_k25_hung_flash(lab: Lab) -> None:
     assert steps
     device.send_signal(signal.SIGSTOP)
     try:
-        cluster.await_status(lambda status: not status["protected"])
+        cluster.await_status(is_noticed)
         for step in steps:
             expect(cluster.gives(step, noise(STEP_BYTES, step), wait=10), f"no step {step}")
-        expect(cluster.reaches(lambda status: status["protected"], 25), "it stays unprotected")
+        expect(cluster.reaches(lambda status: status["protected"]), "it stays unprotected")
     finally:
         device.send_signal(signal.SIGCONT)
 

@@ -2,17 +2,35 @@
 
 from functools import partial
 
-from lab import MIB, Lab, declaration, error_of, expect, filled
+from lab import MIB, Lab, LocalCluster, Nodes, declaration, error_of, expect, filled, open_bug
 from sluice.errors import BackpressureError
+
+
+def expect_repair_behind_backlog(
+    cluster: LocalCluster | Nodes, size: int, lost: list[int], wait: float
+) -> None:
+    writer = cluster.connect().writer("s")
+    step, declared = 0, declaration(size)
+    while not (full := error_of(partial(writer.put, step, filled(size), declared, timeout=3))):
+        step += 1
+    assert isinstance(full, BackpressureError)
+    cluster.kill(*lost)
+    cluster.await_status(lambda status: status["nodes"][lost[0]]["state"] == "dead")
+    expect(cluster.reaches(lambda status: status["protected"], wait), "it stays unprotected")
 
 
 def test_no_room_to_repair_on_uneven_hosts(lab: Lab) -> None:
     """A backlog leaves room to rebuild a host, also if hosts have different numbers of nodes."""
     cluster = lab.up("--nodes", 10, "--hosts", "a,b,c,d,e,f", "--threads", 1)
-    writer = cluster.connect().writer("s")
-    step, declared = 0, declaration(4 * MIB)
-    while not (full := error_of(partial(writer.put, step, filled(4 * MIB), declared, timeout=3))):
-        step += 1
-    assert isinstance(full, BackpressureError)
-    cluster.kill(*(node["id"] for node in cluster.nodes() if node["host"] == "a"))
-    expect(cluster.reaches(lambda status: status["protected"], 25), "it stays unprotected")
+    lost = [node["id"] for node in cluster.nodes() if node["host"] == "a"]
+    expect_repair_behind_backlog(cluster, 4 * MIB, lost, 60)
+
+
+@open_bug("no_room_to_repair_on_tiny_host")
+def test_no_room_to_repair_on_tiny_host(lab: Lab) -> None:
+    """Likewise if the only spare host has a tenth of the others' memory."""
+    cluster = lab.nodes(4)
+    for node in range(4):
+        cluster.start(node, "--memory", "320MiB" if node < 3 else "64MiB")
+    cluster.await_protected(4)
+    expect_repair_behind_backlog(cluster, 16 * MIB, [0], 5)

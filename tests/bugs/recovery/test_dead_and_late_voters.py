@@ -84,4 +84,18 @@ def test_dead_voters_keep_cluster_unprotected(lab: Lab) -> None:
     lost = [node["id"] for node in cluster.await_protected()["nodes"] if node["host"] == "a"]
     cluster.kill(*lost)
     cluster.await_status(lambda now: all(now["nodes"][node]["state"] == "dead" for node in lost))
-    expect(cluster.reaches(lambda now: now["protected"], seconds=8), "it stays unprotected")
+    expect(cluster.reaches(lambda now: now["protected"]), "it stays unprotected")
+
+
+@open_bug("empty_voter_waits_for_silent_one")
+def test_empty_voter_waits_for_silent_one(lab: Lab) -> None:
+    """Calls go on with four of five voters, one of them empty, before the fifth is called dead."""
+    cluster = lab.nodes(5)
+    cluster.start_all()
+    cluster.put(0, b"kept")
+    cluster.pause(2, 3, 4)
+    cluster.kill(2, 4)
+    cluster.power_off(3)
+    for node in (2, 3):
+        cluster.start(node)
+    expect(cluster.reaches(lambda now: now["quorum"], 5), "the ledger waits for the fifth")

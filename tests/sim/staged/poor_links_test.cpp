@@ -45,6 +45,8 @@ TEST_P(PoorLinksTest, ALeaderThatReachesOnlyTheVotersHandsOver) {
   Cut(Leader(), cut);
   world().RunFor(30s);
   for (const NodeId node : cut) EXPECT_EQ(StateOf(witness).nodes[node].times_declared_dead, 0);
+  values_ *= 5;  // More than the voters alone could hold.
+  EXPECT_TRUE(Ok(Put(0)));
 }
 
 TEST_P(PoorLinksTest, ALeaderStaysWhenTheSilentNodesAreSilentToAll) {
