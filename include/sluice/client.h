@@ -215,7 +215,7 @@ class SLUICE_API Client {
   [[nodiscard]] static Result<Client> Connect(ClientOptions options = {});
 
   // As in the cluster file. A client never turns to another cluster that takes that file's place.
-  [[nodiscard]] const std::string& cluster_id() const;
+  [[nodiscard]] std::string_view cluster_id() const;
 
   // Takes the rank over from any earlier writer, and reopens a closed stream. If it fails or is
   // cancelled, the client undoes that in the background.

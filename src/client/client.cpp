@@ -261,7 +261,7 @@ Result<Client> Client::Connect(ClientOptions options) {
   });
 }
 
-const std::string& Client::cluster_id() const { return driver_->cluster_id(); }
+std::string_view Client::cluster_id() const { return driver_->cluster_id(); }
 
 Result<Writer> Client::OpenWriter(std::string_view stream, Rank participant,
                                   Timeout timeout) const {

@@ -52,17 +52,25 @@ def test_k17_adios_open_discards_new_step(lab: Lab) -> None:
     new = Paused("".join(f"pause; try-write {stream};" for stream in streams) + "pause")
     one = sluice.Declaration([sluice.Array("x", "f8", 1)], consumers={"adios2": 1})
     acknowledged = set()
+    put_first, open_first = 0, 1  # The other rounds are races.
     with cluster.connect() as client:
         for index, stream in enumerate(streams):
             old = client.writer(stream)
-            new.resume()
+            if index != put_first:
+                new.resume()
+            if index == open_first:
+                new.await_pause(index + 2)
             time.sleep(index % 50 * 1e-4)
             with contextlib.suppress(sluice.errors.RewoundError):
                 old.put(0, {"x": np.ones(1)}, one)
                 acknowledged.add(stream)
+            if index == put_first:
+                new.resume()
             new.await_pause(index + 2)
     assert new.finish() == []
     kept = {step["stream"] for step in cluster.status()["buffers"]}
+    expect(streams[put_first] in acknowledged, "a put was refused before the new writer came")
+    expect(streams[open_first] not in acknowledged, "the earlier run could still put")
     expect(acknowledged <= kept, f"the steps of {acknowledged - kept} are gone")
 
 
