@@ -8,6 +8,6 @@
 
 **Fix.** The ledger counts its members, and a node's turn is its place among them. The tree leaves out ids that were never used.
 
-**Test.** `test_high_id_slows_cluster`.
+**Test.** `NodeIds`.
 
 **Cost.** None. Walks over all ids remain, and cost microseconds.

@@ -8,6 +8,6 @@
 
 **Fix.** The confirmation itself waits, and so does each new reader of the stream, which may be the successor of one that was killed meanwhile.
 
-**Test.** `RebootTest.AConsumerReadsOnOnlyOnceItsConfirmationIsOnDisk`, and `test_k12_told_twice_after_reboot`.
+**Test.** `RebootTest.AConsumerReadsOnOnlyOnceItsConfirmationIsOnDisk`.
 
 **Cost.** The wait for one sync moves from the first release after a rewind to the first open.

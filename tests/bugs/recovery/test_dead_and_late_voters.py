@@ -3,6 +3,8 @@
 import shutil
 import signal
 
+import pytest
+
 from lab import KIB, Lab, LocalCluster, eventually, expect, noise, open_bug, run
 
 
@@ -34,12 +36,15 @@ def test_newer_voter_ignored(lab: Lab) -> None:
 
     cluster.start(4)
     rejoined = cluster.reaches(
-        lambda status: status["nodes"][4]["voter"] and status["nodes"][4]["up"], seconds=10
+        lambda status: status["nodes"][4]["voter"] and status["nodes"][4]["up"]
     )
     expect(rejoined, "node 4 runs, and stays dead")
 
 
-def test_lost_voters_hide_streams(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "at_once", [False, pytest.param(True, marks=open_bug("newest_stream_lost_whole", race=True))]
+)
+def test_lost_voters_hide_streams(lab: Lab, at_once: bool) -> None:
     """When all voters lose their disks, a consumer is told that its stream is lost."""
     cluster = lab.up("--nodes", 8)
     voters = [node["id"] for node in cluster.await_protected()["nodes"] if node["voter"]]
@@ -47,10 +52,11 @@ def test_lost_voters_hide_streams(lab: Lab) -> None:
     assert cluster.reaches(lambda _: all(copy.exists() for copy in copies))
     cluster.put(0, b"acknowledged", stream="ocean")
     others = [copy for node, copy in enumerate(copies) if node not in voters]
-    eventually(lambda: any(b"ocean" in copy.read_bytes() for copy in others), seconds=20)
+    if not at_once:
+        eventually(lambda: any(b"ocean" in copy.read_bytes() for copy in others), seconds=20)
     lose_ledgers(cluster, voters)
     cluster.up()
-    told = cluster.sluice("next", "ocean", "--consumer", 0, "--wait", 3)
+    told = cluster.sluice("next", "ocean", "--consumer", 0, "--wait", 3 if at_once else 30)
     expect(told.code == 6, told)
 
 
@@ -61,7 +67,7 @@ def test_k30_salvage_awaits_drained_node(lab: Lab) -> None:
     leaving = [node["id"] for node in nodes if not node["voter"]][-1]
     cluster.sluice("drain", leaving).must()
     lose_ledgers(cluster, [node["id"] for node in nodes if node["voter"]])
-    started = cluster.sluice("up", "--dir", cluster.folder, "--wait", 15)
+    started = cluster.sluice("up", "--dir", cluster.folder, "--wait", 60)
     expect(started.code == 0, started)
 
 

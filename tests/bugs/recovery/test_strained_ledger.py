@@ -1,4 +1,4 @@
-"""The ledger on full or hung folders, on slow links, and through a long outage."""
+"""The ledger on hung folders, on slow links, and through a long outage."""
 
 import signal
 import time
@@ -19,38 +19,6 @@ from lab import (
     run,
     wait_until,
 )
-
-
-def test_k12_told_twice_after_reboot(lab: Lab) -> None:
-    """A consumer that has read on after a rewind is not told of it again after a reboot."""
-    folder = lab.device("small", "16m")
-    cluster = lab.up(name="small/cluster")
-    client = cluster.connect()
-    reader = client.reader("s", "g", timeout=4)
-    client.writer("s").put(0, filled(8), declaration(8))
-    reader.next().release()
-    client.rewind("s", 0)
-    model = client.writer("s")
-    model.put(0, filled(8, 2), declaration(8))
-    run("dd", "if=/dev/zero", f"of={folder}/filler", "bs=4k")
-    for step in range(300):  # These use up the last pages of the ledger's files.
-        client.declare("other", step, declaration(8))
-        client.abort("other", step)
-    time.sleep(2)  # The copies are written once a second.
-    told = error_of(reader.next)
-    assert isinstance(told, sluice.errors.RewoundError | sluice.errors.RetryableError)
-    if error_of(reader.next) is not None:
-        return  # It was held back until the disks know, and has no result to lose.
-
-    cluster.power_off()
-    (folder / "filler").unlink()
-    cluster.up()
-    client = cluster.connect()
-    client.rewind("s", 1)
-    reader = client.reader("s", "g", timeout=2)
-    news = [error_of(reader.next) for _ in range(3)]
-    rewound = [error.step for error in news if isinstance(error, sluice.errors.RewoundError)]
-    expect(0 not in rewound, "it is told to discard step 0, which will not come again")
 
 
 def test_outage_fills_memory(lab: Lab) -> None:
@@ -128,15 +96,3 @@ def test_large_entry_livelock(lab: Lab) -> None:
     large = declaration(16, attrs={"history": "x" * 1_000_000})
     refusal = error_of(lambda: client.declare("s", 0, large, timeout=12))
     expect(refusal is None, refusal)
-
-
-def test_high_id_slows_cluster(lab: Lab) -> None:
-    """Four nodes find a dead one as soon, whatever id the fourth has."""
-    cluster = lab.nodes(3)
-    cluster.start_all()
-    cluster.start(4095)
-    nodes = cluster.await_protected(4)["nodes"]
-    cluster.kill(next(node["id"] for node in nodes if not node["leader"]))
-    client = cluster.connect()
-    found = eventually(lambda: any(n.state == "dead" for n in client.status().nodes), seconds=9)
-    expect(found, "it takes over 9 s, not 5")
