@@ -1,8 +1,8 @@
 # Steps that a salvage cannot vouch for
 
 **Problem.** With more disks lost than the parity covers, a salvage dropped every step, and the keepers deleted the spill files. But a
-[mistyped or unmounted folder](bugs/wrong_state_dir_destroys_steps.md) looks the same as a destroyed disk, and
-[release 0.1.0](bugs/upgrade_reboot_drops_flash.md) had no disks at all. Serving the steps would be wrong, since the lost entries may have
+[mistyped or unmounted folder](bugs/wrong_state_dir_destroys_steps.md) looks the same as a destroyed disk.
+Serving the steps would be wrong, since the lost entries may have
 released, aborted or rewound them.
 
 **Choice.** They stay in the ledger, but no reader gets them. The ledger notes the ids of the missing disks. A node that starts with one of
@@ -30,10 +30,8 @@ once, for disks that had just spoken. The tail is now left out whenever the copy
 
 ## What it rests on
 
-- A rewind between the two starts may be known only to the disks of the wrong folders. Then the cluster has been put back, and the steps
-  return as [they do in that case](trusting-disks.md#a-cluster-that-is-put-back), with their streams in doubt.
-- For 0.1.0 the evidence is a node's flash: one that applied a step's end has deleted its part. That is no proof for the last milliseconds
-  before the stop, or for a release by only some consumers, and matters only if the one log that is left was behind.
+A rewind between the two starts may be known only to the disks of the wrong folders. Then the cluster has been put back, and the steps
+return as [they do in that case](trusting-disks.md#a-cluster-that-is-put-back), with their streams in doubt.
 
 ## What is still open
 
@@ -41,6 +39,8 @@ once, for disks that had just spoken. The tail is now left out whenever the copy
   withhold, and the returning nodes delete those fragments. They would have to bring the records with them: declarations, tilings, placements and the
   stream's own, within the ledger's budget, and only from the furthest of the returning copies. That was not built. It would also let a salvage stop
   waiting for a dead node that may have gone on, which it does today because going on could delete such steps.
+- **Steps of 0.1.0 after a reboot** (`upgrade_reboot_drops_flash`). Letting each node's flash vouch was built, and
+  [undone](bugs/upgrade_revives_ended_steps.md).
 - **Steps in the survivors' memory** (`k07_reboot_drops_surviving_steps`). No disk can vouch for those. The survivors are in the same state whether or not
   the rebooted voters acknowledged a release in their last moment, so serving such a step, even to an observer, may bring a released one back. A proof
   would need each release to wait for a disk, or for more of the step's holders than the parity covers. Neither was built.

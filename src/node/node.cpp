@@ -86,7 +86,7 @@ class StagingNode final : public Node {
   Status Open(const NodeConfig& config) {
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
     self_.info.disk = disk_copy_.disk().id;
-    voucher_.emplace(self_, state(), *store_, feed_, proposer_);
+    voucher_.emplace(self_, state(), feed_, proposer_);
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
                                           self_.loop.Now(), config.log_slack_bytes);
     if (!member) return Fail(member.error());

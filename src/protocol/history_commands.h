@@ -38,7 +38,6 @@ struct Vouch {
   };
   LogIndex salvage = 0;  // Its first index.
   NodeId node = kNoNode;
-  bool intact = true;  // Otherwise it is not to be awaited, and says nothing.
   // What it knows of the withheld steps, and the ledger does not.
   std::vector<Generation> ended{};
   std::vector<Released> releases{};

@@ -59,10 +59,8 @@ void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
 // Takes those that it withholds out of `doubted`.
 void Withhold(const State& state, const NewEra& next, Stream& stream, std::vector<Step>& doubted) {
   if (stream.withheld_at != 0 && !stream.live.empty()) return doubted.clear();
-  const bool diskless = HadNoDisks(state, next.forgetful);
   const std::size_t withheld = std::erase_if(doubted, [&](Step step) {
-    const Buffer& buffer = *state.FindLive(stream, step);
-    return !next.forgetful.empty() && buffer.lasting() && (!diskless || buffer.evicted());
+    return !next.forgetful.empty() && state.FindLive(stream, step)->lasting();
   });
   stream.withheld_at = withheld > 0 ? state.index : 0;
 }

@@ -66,7 +66,7 @@ void ForgetUnawaitedDisks(State& state) {
 
 bool HadNoDisks(const Overview& state, const std::set<NodeId>& nodes) {
   return std::ranges::all_of(nodes, [&](NodeId node) {
-    return node >= state.nodes.size() || state.nodes[node].info.disk == kNoDiskYet;
+    return node >= state.nodes.size() || state.nodes[node].info.disk == 0;
   });
 }
 
@@ -84,10 +84,6 @@ Status Apply(State& state, const Vouch& vouch) {
   if (missing == state.missing_disks.end() || !missing->second.contains(vouch.node)) return {};
   MissingDisks& disks = missing->second;
   state.disk_due = state.index;
-  if (!vouch.intact) {
-    disks[vouch.node] = kUnknownDisk;
-    return {};
-  }
   Learn(state, vouch);
   disks.erase(vouch.node);
   if (DisksVouch(state, NodesOf(disks))) HandBack(state, vouch.salvage);
@@ -111,14 +107,6 @@ void GiveUpWithheld(State& state, Stream& stream) {
 
 Error WhyWithheld(const State& state, const Stream& stream, const Buffer& buffer) {
   const MissingDisks& disks = state.missing_disks.at(stream.withheld_at);
-  const auto scans = [&](const auto& entry) {
-    return entry.second == kNoDiskYet && !state.nodes[entry.first].dead &&
-           !state.nodes[entry.first].removed;
-  };
-  if (std::ranges::any_of(disks, scans)) {
-    return {Code::kUnavailable,
-            fmt::format("{} is held back until the nodes have read their flash", buffer.Name())};
-  }
   return {Code::kDataLost,
           fmt::format("{} was lost with the disks of nodes {}. If those are only unmounted or "
                       "misnamed, start the nodes with them again; to go on without them, rewind "

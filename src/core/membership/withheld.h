@@ -4,9 +4,6 @@
 // may only be unmounted or misnamed. So such steps stay in the ledger, and their fragments in the
 // stores, but no reader gets them. A disk that returns says which of them it saw end. Once no more
 // disks are missing than are covered, the rest can be read again. A rewind gives them up.
-//
-// Release 0.1.0 kept no ledger on disk, so there it is each node's flash that speaks: a node that
-// has seen a step end has deleted its part.
 #pragma once
 
 #include <set>
@@ -15,10 +12,7 @@
 
 namespace sluice::core {
 
-// The id of every disk in a ledger that release 0.1.0 left.
-inline constexpr std::uint64_t kNoDiskYet = 0;
-
-// Whether that goes for all of these nodes. Their flash is sure to have had only what was evicted.
+// Whether none of them has a disk that could return, since release 0.1.0 kept no ledger there.
 [[nodiscard]] bool HadNoDisks(const Overview& state, const std::set<NodeId>& nodes);
 // For a salvage that begins at the state's index, lacks these nodes' disks, and has marked the
 // streams whose steps it withholds.

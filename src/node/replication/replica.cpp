@@ -85,7 +85,7 @@ consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
 }
 
 // Entries that were never applied may never have been committed. They only narrow what is in doubt,
-// and are left out if steps are kept or withheld. Release 0.1.0 has nothing but those.
+// and are left out if steps are kept or withheld.
 Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Disks& disks,
                        LogIndex first_index) {
   const std::set<NodeId> forgetful = core::Forgetful(state(), disks);
@@ -93,25 +93,24 @@ Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Dis
   core::NewEra next{first_index, NextEra(state().era, self_.loop.Random()), vouched};
   core::Ledger copy = CopyWith({});
   copy.EndMigration();
-  const bool diskless = core::HadNoDisks(state(), forgetful);
-  const bool on_flash =
+  const bool withholds =
+      !vouched && !core::HadNoDisks(state(), forgetful) &&
       std::ranges::any_of(std::views::values(copy.state().buffers), &core::Buffer::lasting);
-  if (!vouched && (diskless || on_flash)) next.forgetful = forgetful;
-  if (!vouched && (diskless || !on_flash)) {
+  if (withholds) next.forgetful = forgetful;
+  if (!vouched && !withholds) {
     copy = core::Ledger();
     copy = CopyWith(unapplied);
     copy.EndMigration();
   }
   const std::size_t known = copy.state().buffers.size();
   copy.Salvage(next);
+  const std::size_t kept = copy.state().buffers.size();
   spdlog::error(
-      "the ledger's last entries are lost; of the {} steps that it knows, it keeps the {} that "
-      "were sent to flash{}",
-      known, copy.state().buffers.size(),
-      vouched || diskless
-          ? ""
-          : fmt::format(", and withholds them because nodes {} have lost their disks too",
-                        fmt::join(forgetful, ", ")));
+      "the ledger's last entries are lost; of the {} steps that it knows, it {}", known,
+      vouched
+          ? fmt::format("keeps the {} that were sent to flash", kept)
+          : fmt::format("withholds {} and keeps none, because nodes {} have lost their disks too",
+                        kept, fmt::join(forgetful, ", ")));
   return copy.Snapshot();
 }
 

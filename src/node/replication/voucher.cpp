@@ -2,18 +2,10 @@
 
 #include <ranges>
 
-#include "core/membership/withheld.h"
-
 namespace sluice::node {
 
-Voucher::Voucher(const Self& self, const core::State& state, const store::Store& store,
-                 const Feed& feed, Proposer& proposer)
-    : self_(self),
-      state_(state),
-      store_(store),
-      feed_(feed),
-      proposer_(proposer),
-      copied_through_(state.index) {
+Voucher::Voucher(const Self& self, const core::State& state, const Feed& feed, Proposer& proposer)
+    : self_(self), state_(state), feed_(feed), proposer_(proposer), copied_through_(state.index) {
   for (const auto& [generation, buffer] : state.buffers) {
     if (buffer.lasting()) lasting_.emplace(generation, buffer.groups);
   }
@@ -21,21 +13,13 @@ Voucher::Voucher(const Self& self, const core::State& state, const store::Store&
 
 bool Voucher::Tick() {
   if (!feed_.Current()) return false;
-  std::vector<core::Vouch> vouches;
   for (const auto& [salvage, disks] : state_.missing_disks) {
     const auto missed = disks.find(self_.id());
-    if (missed == disks.end()) continue;
+    if (missed == disks.end() || missed->second != self_.info.disk) continue;
     core::Vouch vouch{salvage, self_.id()};
-    if (missed->second == self_.info.disk) {
-      TellFromCopy(vouch);
-    } else if (missed->second != core::kNoDiskYet) {
-      continue;
-    } else if (!TellFromFlash(vouch)) {
-      return false;
-    }
-    vouches.push_back(std::move(vouch));
+    TellFromCopy(vouch);
+    proposer_.Propose(std::move(vouch));
   }
-  for (core::Vouch& vouch : vouches) proposer_.Propose(std::move(vouch));
   return true;
 }
 
@@ -62,18 +46,6 @@ void Voucher::TellFromCopy(core::Vouch& vouch) const {
       }
     }
   }
-}
-
-bool Voucher::TellFromFlash(core::Vouch& vouch) const {
-  for (const core::Buffer* buffer : WithheldAt(vouch.salvage)) {
-    if (buffer->ShareOf(self_.id()).evicted == 0) continue;
-    if (store_.Scanning(buffer->generation)) return false;
-    if (store_.Count(buffer->generation) == 0) vouch.ended.push_back(buffer->generation);
-  }
-  // Empty flash may be lost, or unmounted.
-  vouch.intact = vouch.ended.empty() || store_.Usage().flash_used > 0;
-  if (!vouch.intact) vouch.ended.clear();
-  return true;
 }
 
 }  // namespace sluice::node

@@ -6,15 +6,13 @@
 
 #include "core/state.h"
 #include "node/replication/proposer.h"
-#include "store/store.h"
 
 namespace sluice::node {
 
 class Voucher {
  public:
   // `state` is what the node's copy on disk has, and nothing else yet.
-  Voucher(const Self& self, const core::State& state, const store::Store& store, const Feed& feed,
-          Proposer& proposer);
+  Voucher(const Self& self, const core::State& state, const Feed& feed, Proposer& proposer);
 
   // Returns whether it has said all that it has to. That must be ahead of the node's joining, which
   // replaces the copy.
@@ -23,12 +21,9 @@ class Voucher {
  private:
   [[nodiscard]] std::vector<const core::Buffer*> WithheldAt(LogIndex salvage) const;
   void TellFromCopy(core::Vouch& vouch) const;
-  // False while the flash is still being read.
-  [[nodiscard]] bool TellFromFlash(core::Vouch& vouch) const;
 
   const Self& self_;
   const core::State& state_;
-  const store::Store& store_;
   const Feed& feed_;
   Proposer& proposer_;
 

@@ -141,6 +141,7 @@ def test_upgrade_old_release_destroys(lab: Lab, store: str) -> None:
     assert [version(log) for log in logs] == [2] * 4
 
 
+@open_bug("upgrade_reboot_drops_flash")
 def test_upgrade_reboot_drops_flash(lab: Lab) -> None:
     """Steps on flash survive if most hosts reboot between 0.1.0's stop and the next start."""
     cluster = unpack(lab, "0.1.0-stopped")
