@@ -24,8 +24,22 @@ const std::string kDiskSleepers;
 // Nor does it have a NUL.
 std::string OutageSleepers() { return {'\0'}; }
 
+bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
+  const auto found = buffer.pins.find({pin.consumer, pin.token});
+  return found != buffer.pins.end() && found->second.serial >= pin.serial;
+}
+
+// Whether a put that must wait for room should first make its step `filling` again. Only a step
+// that has been admitted can expire while the put waits, and then for another rank's sake.
+bool Revives(const core::Stream& stream, const core::Buffer& buffer, bool asked_ledger) {
+  return buffer.expired && !core::LacksLostRank(stream, buffer) &&
+         !(buffer.reservation && asked_ledger);
+}
+
+}  // namespace
+
 // A pin taken for a client, which ends unless the client is told of it.
-class TentativePin {
+class Gateway::TentativePin {
  public:
   explicit TentativePin(Proposer& proposer) : proposer_(proposer) {}
   TentativePin(const TentativePin&) = delete;
@@ -49,20 +63,6 @@ class TentativePin {
   Proposer& proposer_;
   std::optional<core::StreamCommand> unpin_;
 };
-
-bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
-  const auto found = buffer.pins.find({pin.consumer, pin.token});
-  return found != buffer.pins.end() && found->second.serial >= pin.serial;
-}
-
-// Whether a put that must wait for room should first make its step `filling` again. Only a step
-// that has been admitted can expire while the put waits, and then for another rank's sake.
-bool Revives(const core::Stream& stream, const core::Buffer& buffer, bool asked_ledger) {
-  return buffer.expired && !core::LacksLostRank(stream, buffer) &&
-         !(buffer.reservation && asked_ledger);
-}
-
-}  // namespace
 
 Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed,
                  std::function<std::size_t()> unsent_bytes)
@@ -171,6 +171,7 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
   }
 }
 
+// Thousands of these may wait, so whatever needs a large frame is left to Conclude.
 Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
   TentativePin pin(proposer_);
   const Instant began = self_.loop.Now();
@@ -187,22 +188,16 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
         continue;
       }
       if (!Holds(buffer, open.pin)) {
-        open.pin.as_of = state_.index;
-        auto pinned = Submit(pin.Take(open));
+        auto pinned = SubmitPin(open, pin);
         core::Outcome outcome = co_await pinned;
         if (outcome.error && outcome.error->code == Code::kCancelled) co_return *outcome.error;
         current = true;
         continue;
       }
       if (buffer.complete()) {
-        wire::Opened opened = lookups_.OpenedOf(buffer, open.known_declaration, open.expected);
-        opened.notable = core::IsNotable(lookups_.StreamOf(buffer), buffer, open.pin.consumer);
-        auto telling = TellReader(open.stream, std::move(opened), deadline, open.resumes);
-        wire::Reply::What answer = co_await telling;
-        if (std::holds_alternative<wire::Opened>(answer)) pin.Keep();
-        co_return answer;
-      }
-      if (core::IsOverdue(lookups_.StreamOf(buffer), buffer)) {
+        give_up_at = began;
+        current = true;
+      } else if (core::IsOverdue(lookups_.StreamOf(buffer), buffer)) {
         const bool again = open.known_incomplete.contains(buffer.step);
         const Timeout timeout = buffer.declaration().fill_timeout;
         const Timeout left = timeout - std::clamp(open.waited, Timeout(), timeout);
@@ -220,26 +215,48 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       auto changed = Changed(open.stream, give_up_at);
       co_await changed;
     } else if (!std::exchange(current, true)) {
-      auto synced = Submit(core::Barrier{});
+      auto synced = CatchUp();
       co_await synced;
     } else {
-      Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
-      // A pin that is there at the last seal counts as a read, and the group could not give up.
-      if (auto unpin = found && why.code == Code::kIncomplete ? pin.Give() : std::nullopt) {
-        const Generation generation = (*found)->generation;
-        auto unpinned = Submit(std::move(*unpin));
-        co_await unpinned;
-        const core::Buffer* buffer = lookups_.FindLive(generation);
-        if (buffer != nullptr && buffer->complete()) continue;
-      }
-      auto telling = TellReader(open.stream, std::move(why), deadline);
-      co_return co_await telling;
+      auto concluding = Conclude(open, found, pin, deadline);
+      std::optional<wire::Reply::What> answer = co_await concluding;
+      if (answer) co_return std::move(*answer);
     }
   }
 }
 
+Gateway::Submitted Gateway::SubmitPin(wire::Open& open, TentativePin& pin) {
+  open.pin.as_of = state_.index;
+  return Submit(pin.Take(open));
+}
+
+io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
+    const wire::Open& open, const Result<const core::Buffer*>& found, TentativePin& pin,
+    Instant deadline) {
+  if (found && (*found)->complete()) {
+    const core::Buffer& buffer = **found;
+    wire::Opened opened = lookups_.OpenedOf(buffer, open.known_declaration, open.expected);
+    opened.notable = core::IsNotable(lookups_.StreamOf(buffer), buffer, open.pin.consumer);
+    auto telling = TellReader(open.stream, std::move(opened), deadline, open.resumes);
+    wire::Reply::What answer = co_await telling;
+    if (std::holds_alternative<wire::Opened>(answer)) pin.Keep();
+    co_return answer;
+  }
+  Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
+  // A pin that is there at the last seal counts as a read, and the group could not give up.
+  if (auto unpin = found && why.code == Code::kIncomplete ? pin.Give() : std::nullopt) {
+    const Generation generation = (*found)->generation;
+    auto unpinned = Submit(std::move(*unpin));
+    co_await unpinned;
+    const core::Buffer* buffer = lookups_.FindLive(generation);
+    if (buffer != nullptr && buffer->complete()) co_return std::nullopt;
+  }
+  auto telling = TellReader(open.stream, std::move(why), deadline);
+  co_return co_await telling;
+}
+
 Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
-  auto synced = Submit(core::Barrier{});
+  auto synced = CatchUp();
   co_await synced;
   for (;;) {
     const Result<const core::Buffer*> found = lookups_.BufferFor(observe);
@@ -262,27 +279,27 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
 }
 
 Gateway::Answer Gateway::Serve(wire::ListSteps list, Instant /*deadline*/) {
-  auto synced = Submit(core::Barrier{});
+  auto synced = CatchUp();
   co_await synced;
   co_return lookups_.CompleteSteps(list.stream);
 }
 
 Gateway::Answer Gateway::Serve(wire::CheckLoss check, Instant /*deadline*/) {
-  auto synced = Submit(core::Barrier{});
+  auto synced = CatchUp();
   core::Outcome outcome = co_await synced;
   if (Status proven = lookups_.CheckLoss(check.generation); !proven) outcome.error = proven.error();
   co_return outcome;
 }
 
 Gateway::Answer Gateway::Serve(wire::ReadStream read, Instant /*deadline*/) {
-  auto synced = Submit(core::Barrier{});
+  auto synced = CatchUp();
   co_await synced;
   co_return lookups_.ImageOf(read);
 }
 
 Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
   if (state_.index < locate.index) {
-    auto synced = Submit(core::Barrier{});
+    auto synced = CatchUp();
     co_await synced;
   }
   Result<const core::Buffer*> found = lookups_.BufferFor(locate);
@@ -307,7 +324,7 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
 
 Gateway::Answer Gateway::Serve(wire::Inspect inspect, Instant /*deadline*/) {
   if (state_.index < inspect.index) {
-    auto synced = Submit(core::Barrier{});
+    auto synced = CatchUp();
     co_await synced;
   }
   const wire::Begin begin{inspect.stream, inspect.epoch, {inspect.step}};
@@ -354,7 +371,7 @@ void Gateway::Tick() {
   const auto due = [now = self_.loop.Now()](const Sleeper& sleeper) {
     return sleeper.until <= now;
   };
-  if (TakesCommands()) Wake(OutageSleepers());
+  ReviewOutage();
   std::vector<std::string> streams;
   for (const auto& [stream, sleepers] : sleepers_) {
     if (std::ranges::any_of(sleepers, due)) streams.push_back(stream);
@@ -380,16 +397,31 @@ std::vector<std::pair<Generation, Timeout>> Gateway::TakePatience() {
 bool Gateway::TakesCommands() const { return feed_.Current() && !proposer_.Stuck(); }
 
 // It lasts until the calls that have waited are woken, so that no later command overtakes theirs.
-bool Gateway::InOutage() const { return !TakesCommands() || sleepers_.contains(OutageSleepers()); }
+bool Gateway::InOutage() const {
+  return !TakesCommands() || !deferred_.empty() || sleepers_.contains(OutageSleepers());
+}
 
-io::Coroutine<core::Outcome> Gateway::Submit(core::Command command) {
-  while (InOutage()) {
-    auto over = Changed(OutageSleepers(), Instant::max());
-    co_await over;
+Gateway::Submitted Gateway::Submit(core::Command command) {
+  Submitted applied;
+  if (InOutage()) {
+    applied.deferred = std::make_shared<Deferred>(Deferred{std::move(command), applied.Setter()});
+    deferred_.push_back(applied.deferred);
+  } else {
+    proposer_.Propose(std::move(command), applied.Setter());
   }
-  io::Signal<core::Outcome> applied;
-  proposer_.Propose(std::move(command), applied.Setter());
-  co_return co_await applied;
+  return applied;
+}
+
+Gateway::Submitted Gateway::CatchUp() { return Submit(core::Barrier{}); }
+
+void Gateway::ReviewOutage() {
+  std::erase_if(deferred_, [](const auto& call) { return call.expired(); });
+  if (!TakesCommands()) return;
+  for (const std::weak_ptr<Deferred>& call : std::exchange(deferred_, {})) {
+    const std::shared_ptr<Deferred> waiting = call.lock();
+    proposer_.Propose(std::move(waiting->command), std::move(waiting->done));
+  }
+  Wake(OutageSleepers());
 }
 
 io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {

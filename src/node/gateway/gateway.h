@@ -47,6 +47,14 @@ class Gateway {
     Instant until;
     std::function<void(bool)> wake;
   };
+  struct Deferred {
+    core::Command command;
+    Proposer::Done done;
+  };
+  struct Submitted : io::Signal<core::Outcome> {
+    std::shared_ptr<Deferred> deferred;  // If it came during an outage.
+  };
+  class TentativePin;
   using DeclareKey =
       std::tuple<std::string, std::optional<core::Life>, core::Epoch, Step, Digest, bool>;
 
@@ -56,12 +64,20 @@ class Gateway {
                     bool resumes = false);
   // Gives the answer, which was true `as_of` that entry, once `entry` is on disk.
   Answer OnceOnDisk(LogIndex entry, wire::Reply::What answer, LogIndex as_of, Instant deadline);
+  // The answer to an open that waits no longer, or none if it is to look again.
+  io::Coroutine<std::optional<wire::Reply::What>> Conclude(const wire::Open& open,
+                                                           const Result<const core::Buffer*>& found,
+                                                           TentativePin& pin, Instant deadline);
   Answer AwaitRoom(const wire::Begin& begin, Instant deadline);
   [[nodiscard]] bool TakesCommands() const;
   // Clients then keep leaving this node and coming back. The proposer would keep every copy of
   // their commands, so those wait in their calls, and end with them.
   [[nodiscard]] bool InOutage() const;
-  io::Coroutine<core::Outcome> Submit(core::Command command);
+  void ReviewOutage();
+  Submitted Submit(core::Command command);
+  Submitted SubmitPin(wire::Open& open, TentativePin& pin);
+  // Ends once the replica has all that was committed before.
+  Submitted CatchUp();
   // Many ranks declare the same step at once; the log gets one command for them all.
   io::Signal<core::Outcome> Declare(const wire::Begin& begin);
   void NoteLastChance(Generation generation, Instant last_chance);
@@ -77,6 +93,7 @@ class Gateway {
   Courier courier_;
   std::function<std::size_t()> unsent_bytes_;
   std::map<std::string, std::vector<Sleeper>> sleepers_;
+  std::vector<std::weak_ptr<Deferred>> deferred_;
   std::map<DeclareKey, std::vector<Proposer::Done>> declaring_;
   std::map<Generation, Instant> last_chances_;
   std::map<std::string, Instant> awaited_;  // When the ledger is to be told again.
