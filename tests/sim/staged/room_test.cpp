@@ -120,6 +120,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RoomTest, testing::Range<std::uint64_t>(1, 41));
 
 // A reader needs a step of every stream before it releases any.
 TEST_P(RoomTest, AStepWithRoomIsFinishedThoughNothingIsReleased) {
+  // The streams begin together. Nothing is promised to one that nobody has opened, and a rank that
+  // connects while the cluster is being founded may open its writer many steps late.
+  for (const auto& rank : rig_->workload.ranks()) rank->process().loop().Pause();
+  ASSERT_TRUE(rig_->Run(2s));
+  for (const auto& rank : rig_->workload.ranks()) rank->process().loop().Resume();
   SetPaused<Producer>(true);
   SetPaused<Consumer>(true);
   ASSERT_TRUE(rig_->Run(4s));
