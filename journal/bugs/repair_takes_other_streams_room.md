@@ -11,6 +11,8 @@ cluster.
 **Fix:** A node adopts an evicted fragment that its flash has no room for only beside its own part of what must stay free: the promises, the rest of
 the repair, and the next step of each stream that has no backlog.
 
+That first went by the ledger alone, and failed in 1 of 10 runs. Fragments whose adoption is on its way count too.
+
 **Test:** `RepairRoom.ForWhatFlashCannotTakeLeavesTheStepsThatReadersNeed`, and `test_repair_takes_other_streams_room` in
 `tests/bugs/room/test_room_for_other_streams.py`.
 

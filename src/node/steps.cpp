@@ -3,6 +3,7 @@
 #include "core/admission/admission.h"
 #include "core/admission/claims.h"
 #include "core/admission/room.h"
+#include "core/budget/loan.h"
 #include "core/steps/losses.h"
 #include "core/steps/views.h"
 
@@ -20,15 +21,20 @@ bool LacksMoreThanParity(const core::Buffer& buffer, const std::vector<bool>& pr
 
 bool Steps::RoomIsWanted() const { return !state_.line->empty() || core::RoomIsVital(state_); }
 
-std::uint64_t Steps::RoomToAdopt(NodeId self, const core::Share& share, std::uint64_t bytes) const {
+std::uint64_t Steps::RoomToAdopt(NodeId self, const core::Share& share, std::uint64_t bytes,
+                                 std::uint64_t used_bytes) const {
   const std::pair now(state_.index, state_.outcomes_hash);
   if (rooms_.at != now) rooms_ = {now, core::RoomToAdopt(state_)};
+  // Fragments that are rebuilt, and whose adoption is on its way.
+  const core::Node& node = state_.nodes[self];
+  const std::uint64_t uncounted =
+      core::Excess(used_bytes, node.resident_bytes + node.repair.unspilled_bytes);
   if (share.evicted == 0 || share.resident() >= bytes ||
-      core::HasFlashFor(state_.nodes[self], bytes)) {
+      core::HasFlashFor(node, uncounted + bytes)) {
     return rooms_.for_any;
   }
   if (!rooms_.for_evicted) rooms_.for_evicted = core::RoomToAdoptEvicted(state_, self);
-  return std::min(rooms_.for_any, *rooms_.for_evicted);
+  return std::min(rooms_.for_any, core::Excess(*rooms_.for_evicted, uncounted));
 }
 
 const core::Buffer* Steps::After(const core::Buffer& buffer) const {

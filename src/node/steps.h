@@ -26,9 +26,10 @@ class Steps {
   [[nodiscard]] const core::Buffer* After(const core::Buffer& buffer) const;
   // Whether a step or a repair waits for memory.
   [[nodiscard]] bool RoomIsWanted() const;
-  // How much this node may be taking over at once, if that is `bytes` of another's share.
+  // How much this node may be taking over at once, if that is `bytes` of another's share, and its
+  // store has `used_bytes` in memory.
   [[nodiscard]] std::uint64_t RoomToAdopt(NodeId self, const core::Share& share,
-                                          std::uint64_t bytes) const;
+                                          std::uint64_t bytes, std::uint64_t used_bytes) const;
 
   // All that the ledger alone knows.
   [[nodiscard]] ClusterStatus Describe() const;

@@ -456,6 +456,7 @@ void Keeper::StartRepairs() {
 
 void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
   const std::uint64_t free_bytes = FreeBytes();
+  const std::uint64_t used_bytes = store_.Usage().memory_used;
   const bool refusal_due = refused_at_ < self_.loop.Now() - kRefusalPeriod;
   for (; MayStartRepair() && !work.to_rebuild.empty(); work.to_rebuild.pop_front()) {
     const FragmentId id = work.to_rebuild.front();
@@ -465,7 +466,7 @@ void Keeper::StartRepairs(const core::Buffer& buffer, Work& work) {
     const NodeId holder = placement.nodes[id.index];
     const std::uint64_t at_once = (rebuilding_.size() + 1) * bytes;
     if (holder != self_.id() &&
-        at_once > steps_.RoomToAdopt(self_.id(), buffer.ShareOf(holder), at_once))
+        at_once > steps_.RoomToAdopt(self_.id(), buffer.ShareOf(holder), at_once, used_bytes))
       continue;
     // What would be read only to be refused is left for the next audit.
     const bool probe = transfers_ == 0 && refusal_due;
