@@ -90,7 +90,7 @@ class Round {
   bool FindRoomForBacklog(Buffer& buffer, std::int64_t need) {
     if (!HasMetadataRoomToFill(state_, buffer)) return false;
     const auto fits = [&] {
-      const Room room = FreeRoom(state_);
+      const Room room = FreeRoom(state_, need);
       return room.safe >= need && LeavesHeadroom(buffer, {room.safe - need, room.all - need}) &&
              !Uncovered();
     };

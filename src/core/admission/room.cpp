@@ -97,7 +97,7 @@ Room RoomIn(const StripePolicy& policy, std::span<const Domain> domains) {
 // What a lost domain held can go only where each stripe has nothing yet, and stripes fill small
 // domains as fast as large ones. So all that is in memory must fit the survivors at full width.
 // A node that is down is a first loss, and does not make its domain a small one.
-std::int64_t RoomAfterALoss(const State& state) {
+std::int64_t RoomAfterALoss(const State& state, std::int64_t step) {
   const std::vector<Domain> empty = Domains(state, Staying, true);
   const std::int64_t width = DataFragmentsFor(state.policy, empty.size()) + state.policy.parity;
   const bool has_spare = state.policy.parity > 0 && std::ssize(empty) > width;
@@ -106,7 +106,7 @@ std::int64_t RoomAfterALoss(const State& state) {
     return std::numeric_limits<std::int64_t>::max();
   }
   // Steps must still get in, be read and leave for flash, in every stream at once.
-  room = std::max(room, 2 * MostHeadroom(state));
+  room = std::max({room, 2 * MostHeadroom(state), 4 * step});
   for (const Node& node : state.nodes) {
     if (Live(node)) room -= static_cast<std::int64_t>(node.resident_bytes);
   }
@@ -147,9 +147,9 @@ std::int64_t BytesToBringOver(const State& state) {
   return static_cast<std::int64_t>(bytes);
 }
 
-Room FreeRoom(const State& state) {
+Room FreeRoom(const State& state, std::int64_t step) {
   Room room = RoomIn(state.policy, Domains(state, Live, false));
-  room.safe = std::min(room.safe, RoomAfterALoss(state)) - BytesToBringOver(state);
+  room.safe = std::min(room.safe, RoomAfterALoss(state, step)) - BytesToBringOver(state);
   room.safe -= static_cast<std::int64_t>(state.promised_bytes);
   room.all -= static_cast<std::int64_t>(state.promised_bytes);
   return room;

@@ -15,8 +15,9 @@ struct Room {
 
 // What repair is about to bring over from nodes that are down or leaving.
 [[nodiscard]] std::int64_t BytesToBringOver(const State& state);
-// What is neither in use nor reserved, on the nodes that take puts now.
-[[nodiscard]] Room FreeRoom(const State& state);
+// What is neither in use nor reserved, on the nodes that take puts now. Small hosts do not limit
+// it to less than a few steps that need `step`.
+[[nodiscard]] Room FreeRoom(const State& state, std::int64_t step = 0);
 // The room of the same cluster when it is empty and all its nodes are up.
 [[nodiscard]] Room EmptyRoom(const State& state);
 // The same without the nodes that are down.

@@ -143,7 +143,7 @@ std::string Waits::Why(const Buffer& buffer) {
   const std::int64_t need =
       suspended ? static_cast<std::int64_t>(RoomToFill(buffer, RoomToResume(state_, buffer)))
                 : RoomToAdmit(state_, buffer);
-  const Room room = FreeRoom(state_);
+  const Room room = FreeRoom(state_, need);
   const std::int64_t free = std::max<std::int64_t>(suspended ? room.all : room.safe, 0);
   std::string why = fmt::format("it needs {} {} memory and {} is free{}", FormatSize(need),
                                 suspended ? "more" : "of", FormatSize(free),

@@ -86,6 +86,19 @@ std::int64_t BacklogRoom(const std::vector<std::uint64_t>& memories) {
   return core::FreeRoom(core::Genesis({}, founders)).safe / static_cast<std::int64_t>(kMiB);
 }
 
+TEST(RepairRoom, LeavesAStepThatWaitsItsRoomBesideASmallHost) {
+  Rig rig({.nodes = 5, .memory_bytes = 88 * kMiB, .flash_bytes = kGiB});
+  core::Join smaller = rig.Restart(4);
+  smaller.node.memory_bytes = 27 * kMiB;
+  rig.Apply(smaller);
+  for (const Step step : {0, 1, 2}) {
+    rig.Apply("s", DeclareOf(step, StepOf(step < 2 ? 120 * kMiB : 1000)));
+  }
+  ASSERT_FALSE(rig.Apply("s", rig.Store("s", {0, 0, 0, 120 * kMiB})).error);
+  rig.Advance(10s);
+  EXPECT_TRUE(rig.Find("s", 1)->has_room());
+}
+
 TEST(RepairRoom, IsWhatTheSmallestHostsAllowWhereEveryStripeMayNeedThem) {
   EXPECT_EQ(BacklogRoom({80, 80, 80, 80, 80, 80}), 5 * 79);
   EXPECT_EQ(BacklogRoom({160, 160, 160, 160, 80, 80}), 5 * 79);
