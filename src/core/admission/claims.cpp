@@ -119,14 +119,14 @@ bool Claims::FitsButForBacklogs(const Buffer& buffer, std::int64_t need) const {
 }
 
 std::int64_t Claims::OfStreamsWithNoBacklog() const {
-  const auto in_backlog = [&](Generation generation) {
-    const Buffer& buffer = state_.buffers.at(generation);
-    return buffer.state() == BufferState::kReady || buffer.evicted();
+  const auto evicted = [&](Generation generation) {
+    return state_.buffers.at(generation).evicted();
   };
   std::int64_t claimed = 0;
   for (const Stream& stream : std::views::values(state_.streams)) {
-    if (std::ranges::none_of(std::views::values(stream.live), in_backlog))
+    if (std::ranges::count_if(std::views::values(stream.live), evicted) <= 1) {
       claimed += Of(stream).for_one;
+    }
   }
   return claimed;
 }

@@ -33,7 +33,7 @@ class Claims {
   // What must still be free once a backlog has taken this buffer on. Other streams' room is apart
   // from the reserve for a node's loss, which repair may take, and a second step may not.
   [[nodiscard]] Room Headroom(const Buffer& buffer) const;
-  // A step of each stream whose readers have none left to open.
+  // For the next step of each stream that has at most one step out of memory.
   [[nodiscard]] std::int64_t OfStreamsWithNoBacklog() const;
   // Whether memory holds it, its stream's earlier steps and a step of every other stream.
   [[nodiscard]] bool FitsButForBacklogs(const Buffer& buffer, std::int64_t need) const;

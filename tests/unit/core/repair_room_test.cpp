@@ -67,11 +67,13 @@ TEST(RepairRoom, ForWhatFlashCannotTakeLeavesTheStepsThatReadersNeed) {
   write("ocean");
   write("ice");
   rig.Apply(core::DeclareDead{rig.ReceiptOf(3)});
-  EXPECT_GT(core::RoomToAdoptEvicted(rig.state(), 0), 16 * kMiB);
-  rig.Apply("ice", core::Release{0, {"analysis", 0}});
-  std::int64_t left = core::FreeRoom(rig.state()).all - core::BytesToBringOver(rig.state());
+  rig.Apply("ocean", core::CloseStream{});
+  // The unread step frees less than the next one must reserve.
+  std::int64_t left = core::FreeRoom(rig.state()).all - core::BytesToBringOver(rig.state()) +
+                      core::HeldBy(*rig.Find("ice", 0));
   for (const NodeId node : {0, 1, 2}) {
     EXPECT_GT(core::RoomToAdoptEvicted(rig.state(), node), 0);
+    ASSERT_LT(core::RoomToAdoptEvicted(rig.state(), node), 16 * kMiB);
     left -= static_cast<std::int64_t>(core::RoomToAdoptEvicted(rig.state(), node));
   }
   EXPECT_GE(left, core::ReservationFor(rig.state(), 8 * kMiB, 1));
