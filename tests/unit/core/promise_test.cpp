@@ -170,7 +170,7 @@ TEST(Promise, TheFirstSealShowsWhatTheOtherRanksWillTake) {
 
 TEST(Promise, ABacklogLeavesWhatAStreamsStepsReallyTake) {
   Rig rig({.nodes = 10});
-  Producer fine{"fine", Patient(50 * kMiB, 1), 0, kSmall};
+  Producer fine{"fine", Patient(64 * kMiB, 1), 0, kSmall};
   fine.PutUntil(rig, 1);
   rig.Apply("fine", core::Release{0, Analyst()});
   Producer backlog{"backlog", Patient(4 * kMiB, 1), 0, kGiB};
