@@ -191,6 +191,7 @@ struct Tags<core::Buffer> {
     field(61, buffer.unsynced);
     field(62, buffer.shedding);
     field(63, buffer.copies_left_on);
+    field(64, buffer.needs_left_copies);
     field(80, buffer.fingerprint);
     field(81, buffer.origin);
   }

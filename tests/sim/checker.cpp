@@ -170,6 +170,7 @@ void Checker::Advance(const core::State& state) {
     if (IsWithheld(state, buffer)) continue;
     const StepName name = NameOf(buffer);
     buffers_.emplace(name, buffer);
+    if (buffer.needs_left_copies) rescued_.insert(generation);
     for (const core::PlacementView placement : buffer.placements) CheckStriping(buffer, placement);
     if (const auto before = earlier.find(name); before != earlier.end()) {
       CheckEviction(before->second, buffer, state.index == index_ + 1);
@@ -211,7 +212,7 @@ void Checker::CheckStriping(const core::Buffer& buffer, const core::PlacementVie
   for (std::size_t fragment = 0; sound && fragment < striping.fragments(); ++fragment) {
     const NodeId node = placement.nodes[fragment];
     sound = (node == kNoNode) == (striping.Length(fragment) == 0);
-    if (node == kNoNode) continue;
+    if (node == kNoNode || rescued_.contains(buffer.generation)) continue;
     for (std::size_t other = fragment - fragment % striping.width(); other < fragment; ++other) {
       const NodeId neighbour = placement.nodes[other];
       sound = sound && (neighbour == kNoNode ||

@@ -76,6 +76,7 @@ class Checker {
   Era era_ = 0;
   LogIndex index_ = 0;
   std::map<StepName, core::Buffer> buffers_;
+  std::set<Generation> rescued_;  // From a loss, at the price of two fragments on one host.
   std::set<Generation> evicted_;
   std::set<StepName> lost_;
   std::uint64_t history_version_ = 0;

@@ -119,6 +119,7 @@ struct Buffer {
   boost::container::flat_map<NodeId, Shedding> shedding;  // Of every node that ever has.
   // Nodes that may have the only copy on flash of a fragment that an unsynced one has adopted.
   boost::container::flat_set<NodeId> copies_left_on;
+  bool needs_left_copies = false;  // Without them it would have been written off.
 
   RankSet sealed;
   std::vector<GroupProgress> groups;  // As in the declaration.

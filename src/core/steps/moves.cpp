@@ -44,7 +44,7 @@ void MoveShare(State& state, Buffer& buffer, NodeId from, const Adopt& adopt, st
   if (!adopt.on_flash && buffer.spill_order != 0) {
     buffer.unsynced.try_emplace(to, Unsynced{state.index}).first->second.bytes += evicted;
   }
-  if (buffer.unsynced.empty()) buffer.copies_left_on = {};
+  ForgetLeftCopiesIfSynced(buffer);
 }
 
 // The most failure domains that one of its stripes with a fragment on the node needs.
@@ -184,10 +184,18 @@ bool MayTakeBack(const Overview& state, const Buffer& buffer, const PlacementVie
   }
   const bool has_returned =
       taker.listed_at > holder->second.since || buffer.shedding.contains(node);
-  if (!has_returned || Sheds(buffer, node)) return false;
+  return has_returned && !Sheds(buffer, node) &&
+         !IsCrowdedOut(state, buffer, placement, fragment, node);
+}
+
+// Two fragments in one domain are misplaced, which is better than lost.
+bool IsCrowdedOut(const Overview& state, const Buffer& buffer, const PlacementView& placement,
+                  std::uint32_t fragment, NodeId node) {
+  if (buffer.needs_left_copies || !buffer.unsynced.contains(placement.nodes[fragment]))
+    return false;
   Stripe others = placement.StripeAt(fragment / placement.striping.width());
   others[fragment % others.size()] = kNoNode;
-  return StandsApart(state, taker, {others.data(), others.size()});
+  return !StandsApart(state, state.nodes[node], {others.data(), others.size()});
 }
 
 bool NeedsOldCopies(const Overview& state, const Buffer& buffer, NodeId holder) {
@@ -271,6 +279,12 @@ bool Drained(const State& state, const Node& node) {
   return node.draining && node.stored_bytes == 0 &&
          (!(node.dead || node.recovering) ||
           std::ranges::none_of(std::views::values(state.buffers), unsynced));
+}
+
+void ForgetLeftCopiesIfSynced(Buffer& buffer) {
+  if (!buffer.unsynced.empty()) return;
+  buffer.copies_left_on = {};
+  buffer.needs_left_copies = false;
 }
 
 // A node that still has proof of a loss will write it off again.

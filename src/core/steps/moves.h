@@ -41,6 +41,10 @@ namespace sluice::core {
 // Whether `node`, which has a copy of the fragment on flash, may take it back from its holder.
 [[nodiscard]] bool MayTakeBack(const Overview& state, const Buffer& buffer,
                                const PlacementView& placement, std::uint32_t fragment, NodeId node);
+// Whether it may not only because repair has since put another of the stripe into its domain.
+[[nodiscard]] bool IsCrowdedOut(const Overview& state, const Buffer& buffer,
+                                const PlacementView& placement, std::uint32_t fragment,
+                                NodeId node);
 // Whether a reboot may still need another node's copy on flash of a fragment that `holder` has.
 [[nodiscard]] bool NeedsOldCopies(const Overview& state, const Buffer& buffer, NodeId holder);
 
@@ -49,6 +53,7 @@ namespace sluice::core {
 // Whether the node is draining, and nothing can be wanted of it any more.
 [[nodiscard]] bool Drained(const State& state, const Node& node);
 
+void ForgetLeftCopiesIfSynced(Buffer& buffer);
 // After a node has got back what was written off.
 void NoteRegained(Buffer& buffer);
 

@@ -51,7 +51,7 @@ void Apply(State& state, Buffer& buffer, const Spilled& spilled) {
   if (spilled.as_of >= buffer.moved_at && !buffer.lost &&
       buffer.unsynced.erase(spilled.node.node) > 0) {
     buffer.unsynced.shrink_to_fit();
-    if (buffer.unsynced.empty()) buffer.copies_left_on = {};
+    ForgetLeftCopiesIfSynced(buffer);
     state.changes->buffers.insert(buffer.generation);  // It may have come after an Unspilled.
     state.Reckon(buffer);
   }
@@ -115,7 +115,10 @@ void Apply(State& state, Buffer& buffer, const Fence& fence) {
 // any other step, since no node waits for the rest.
 void Apply(State& state, Buffer& buffer, const WriteOff& loss) {
   if (state.FindNode(loss.node) == nullptr || buffer.moved_at > loss.as_of) return;
-  if (!CheckNoCopiesLeft(state, buffer)) return;
+  if (!CheckNoCopiesLeft(state, buffer)) {
+    buffer.needs_left_copies = true;
+    return;
+  }
   buffer.lost = true;
   const Share share = buffer.ShareOf(loss.node.node);
   if (share.bytes == loss.share_bytes && loss.left_bytes <= buffer.stored_bytes) {

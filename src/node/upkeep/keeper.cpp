@@ -192,7 +192,7 @@ bool Keeper::Audit(const core::Buffer& buffer, Work& work) {
   if (!list && held.bytes < buffer.ShareOf(self_.id()).bytes) held = Sift(buffer, true);
   strays_.Review(buffer, held.uncommitted, refused_at_);
   const Mover::Pending moves = mover_.Settle(buffer, held.foreign);
-  if (unread_through_ < buffer.generation && !moves.taking_back && !moves.unreadable) {
+  if (unread_through_ < buffer.generation && !moves.taking_back && !moves.in_reserve) {
     mover_.ReportSearched(buffer);
   }
   PlanRepairs(buffer, held, work);
@@ -507,7 +507,10 @@ void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, LogI
   Work& work = work_[id.generation];
   work.retry_at[id] = now + (lost ? kLostRetry : kRepairRetry);
   if (!lost || as_of < buffer.moved_at) return;
-  if (!core::CheckNoCopiesLeft(state_, buffer)) return;
+  if (!core::CheckNoCopiesLeft(state_, buffer)) {
+    if (!buffer.needs_left_copies) WriteOff(buffer, buffer.ShareOf(self_.id()).bytes, work);
+    return;
+  }
   work.lost[id] = as_of;
   work.why_lost = error.message;
   if (!buffer.lost) WriteOff(buffer, buffer.ShareOf(self_.id()).bytes, work);

@@ -76,7 +76,8 @@ void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment&
     return store_.Drop(id);
   }
   pending.any = true;
-  pending.unreadable |= unreadable;
+  pending.in_reserve |=
+      unreadable || core::IsCrowdedOut(state_, buffer, placement, id.index, self_.id());
   if (!unreadable && core::MayTakeBack(state_, buffer, placement, id.index, self_.id()) &&
       std::exchange(taken_back_[id], state_.map_version) != state_.map_version) {
     pending.taking_back = true;

@@ -18,7 +18,7 @@ class Mover {
   struct Pending {
     bool any = false;                   // So the buffer needs looking at again.
     bool taking_back = false;           // The ledger has yet to agree.
-    bool unreadable = false;            // An old copy that may be wanted.
+    bool in_reserve = false;            // An old copy that it cannot take back yet.
     std::uint64_t unspilled_bytes = 0;  // They wait for this node's flash.
   };
 

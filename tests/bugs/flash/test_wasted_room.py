@@ -26,7 +26,7 @@ def test_no_room_to_repair_on_uneven_hosts(lab: Lab) -> None:
     expect_repair_behind_backlog(cluster, 4 * MIB, lost, 60)
 
 
-@open_bug("no_room_to_repair_on_tiny_host")
+@open_bug("no_room_to_repair_on_tiny_host", race=True)
 def test_no_room_to_repair_on_tiny_host(lab: Lab) -> None:
     """Likewise if the only spare host has a tenth of the others' memory."""
     cluster = lab.nodes(4)

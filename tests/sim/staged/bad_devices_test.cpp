@@ -119,7 +119,7 @@ TEST_P(BadDeviceTest, OneThatReturnsTakesBackWhatNoOtherFlashHas) {
       EXPECT_EQ(StatedOnFlash(node), 0);
       FlashLoop(node).Resume();
       machine(node).disk.flash.faults() = {.capacity_bytes = 0};
-      world().RunFor(15s);
+      world().RunFor(hangs ? 10s : 15s);  // Unreadable copies wait for the next check.
     }
     Reboot(All());
     ExpectKept(evicted);
