@@ -48,7 +48,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Telling consumers of a rewind](attempts.md) | The ledger owes the news to the consumer, not to its process |
 | [Unstructured meshes](index-lists.md) | Index lists travel as payload, and the ledger holds only their digest |
 | [Observers and shared values](observers-and-attributes.md) | An observer pins nothing. Small shared arrays ride in the commit |
-| [What a stream keeps when it goes dormant, or is forgotten](what-a-stream-keeps.md) | What a stream keeps when it goes dormant, and how a handle tells a forgotten stream from the next of its name |
+| [What a stream keeps when it goes dormant, or is forgotten](what-a-stream-keeps.md) | Which ranks have closed or been lost. A handle names the life of the stream that it used |
 | [Room for what nobody has declared](undeclared-needs.md) | Which needs admission can foresee, and why no rule covers every program |
 
 ## Moving bytes
@@ -104,8 +104,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Telling one founding from another](foundings.md) | Each has a random id, and two that meet put their streams in doubt |
 | [Lost steps](lost-steps.md) | A node writes off what it has proven lost, and the rest of the step goes on as usual |
 | [Running out of descriptors](descriptors.md) | The limit is shared out at the start |
-| [Repairing around a living node](shedding.md) | Repairing around a living node |
-| [Steps that a salvage cannot vouch for](withheld-steps.md) | Steps that a salvage cannot vouch for, and the copies of nodes with no vote |
+| [Repairing around a living node](shedding.md) | Others take over the fragments that its flash or its memory cannot keep |
+| [Steps that a salvage cannot vouch for](withheld-steps.md) | They are withheld until the missing disks return, and nodes with no vote keep their copies fresh |
 
 ## Commands, sites and languages
 
