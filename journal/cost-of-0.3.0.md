@@ -20,3 +20,19 @@ The first run with the fixes was the worst in most rows, and its cores waited 16
 
 `fill-to-refusal` held 2.9 GiB in all six runs, so with one stream the share of memory that holds data is as it was. With several, a backlog is
 [shorter by up to a host's memory](promised-room.md). A node's process is about 1 MiB larger.
+
+## After the fixes of rank B
+
+The same method, at efe14e7 and e4d7c29. This machine was noisier: its cores waited 81 to 242 s for their host in each run of 44 to 55 s, and less as
+the runs went on. So compare within this table only, and expect no difference under about 15% to show.
+
+| Workload | GB/s written, 0.2.0 | With the fixes | Median stall in ms, 0.2.0 | With the fixes |
+|---|---|---|---|---|
+| `tidewater-one-machine` | 2.99, 3.01, 3.11 | 2.92, 3.18, 3.12 | 618, 540, 584 | 655, 584, 561 |
+| `bulk` | 6.51, 7.00, 7.84 | 7.10, 8.41, 7.66 | 146, 126, 108 | 124, 103, 118 |
+| `tiny` | 0.089, 0.125, 0.138 | 0.112, 0.126, 0.124 | 10.0, 7.1, 6.4 | 7.9, 7.0, 7.1 |
+| `lockstep` | 1.21, 1.59, 1.84 | 1.46, 1.79, 1.54 | 16.9, 12.4, 10.9 | 13.8, 11.2, 13.2 |
+| `late-producer` | 0.747, 0.781, 0.684 | 0.680, 0.690, 0.675 | 48, 45, 41 | 42, 43, 44 |
+| `fill-to-refusal` | 1.73, 1.81, 1.82 | 1.82, 1.85, 1.85 | 24, 22, 20 | 20, 20, 19 |
+
+`late-producer` is as above, and nothing else is lower than the noise allows. The share of memory that holds data was not measured again.
