@@ -102,16 +102,20 @@ class FlashFolder final : public io::Directory {
         });
   }
 
-  // Steps that are put after the first answer cannot be in the missing folder.
   void Watch(const AwaitedFlash& awaited) {
     const auto settled = [this] { return settled_.load(); };
     const Instant began = std::chrono::steady_clock::now();
-    std::optional<StepNames> needing;
+    while (awaited.at_join.wait_for(100ms) != std::future_status::ready) {
+      if (settled()) return;
+    }
+    StepNames needing = StepsAtStake(awaited.at_join.get(), std::nullopt);
     while (!settled()) {
       const auto status =
           AskCluster(awaited.cluster_file, awaited.cluster_id, kAskPatiently, settled);
-      if (status && status->has_quorum) needing = StepsAtStake(*status, needing);
-      if (needing && needing->empty() && Replace()) return;
+      if (status && status->has_quorum) {
+        needing = StepsAtStake(*status, needing);
+        if (needing.empty() && Replace()) return;
+      }
       const Instant now = std::chrono::steady_clock::now();
       const Instant next = now + std::clamp<Duration>((now - began) / 10, 500ms, 30s);
       while (!settled() && std::chrono::steady_clock::now() < next) {

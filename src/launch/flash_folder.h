@@ -3,11 +3,13 @@
 
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "io/directory.h"
+#include "sluice/cluster_status.h"
 
 namespace sluice::launch {
 
@@ -18,6 +20,7 @@ using RenameFlash = std::function<Result<std::filesystem::path>()>;
 struct AwaitedFlash {
   std::filesystem::path cluster_file;
   std::string cluster_id;
+  std::shared_future<ClusterStatus> at_join;  // Later steps cannot be in the missing folder.
 };
 
 // If it is `awaited`, nothing is created: every call fails, which proves no file lost, until the

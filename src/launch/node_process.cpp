@@ -274,8 +274,10 @@ class NodeProcess {
     const auto replace = [this, parent] { return ReplaceFlash(parent); };
     std::optional<AwaitedFlash> awaited;
     if (awaits_flash_) {
+      const auto joined = std::make_shared<std::promise<ClusterStatus>>();
       awaited = {fs::absolute(Meets() ? options_.shared_dir : options_.cluster_file),
-                 record_.cluster_id};
+                 record_.cluster_id, joined->get_future()};
+      on_joined_ = [joined](ClusterStatus view) { joined->set_value(std::move(view)); };
     }
     return (awaits_flash_ ? Status() : Reserve(parent, DataKind::kFlash, record_.flash_folder))
         .and_then([&] { return OpenFlashFolder(record_.flash_folder, awaited, replace); })
@@ -337,7 +339,8 @@ class NodeProcess {
                          .metrics_bind = {bind_host_, options_.metrics_port},
                          .owner = options_.owner,
                          .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); },
-                         .on_founded = std::bind_front(&NodeProcess::NoteFounding, this)});
+                         .on_founded = std::bind_front(&NodeProcess::NoteFounding, this),
+                         .on_joined = on_joined_});
   }
 
   [[nodiscard]] fs::path ClusterFilePath() const {
@@ -425,7 +428,8 @@ class NodeProcess {
   wire::ClusterFile cluster_;
   bool replaces_run_ = false;
   bool awaits_flash_ = false;
-  bool stopped_before_ = false;  // No earlier process has left anything untold.
+  std::function<void(ClusterStatus)> on_joined_;  // Only if it does.
+  bool stopped_before_ = false;                   // No earlier process has left anything untold.
   node::Holdings held_before_;
   std::string bind_host_;
   io::Descriptor memory_lock_;  // Leads `sluice down` to this process once `folder_` is deleted.

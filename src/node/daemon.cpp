@@ -197,6 +197,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   NodeIo node_io = Io();
   node_io.peak_rss_bytes = options.peak_rss_bytes;
   node_io.on_founded = options.on_founded;
+  node_io.on_joined = options.on_joined;
   std::optional<Error> refusal;
   node_io.on_removed = [&](const std::optional<Error>& why) {
     refusal = why;

@@ -44,7 +44,8 @@ class Daemon {
     Address metrics_bind;        // Port 0: no metrics.
     pid_t owner = 0;  // If not 0, the node exits once this process is no longer its parent.
     std::function<std::uint64_t()> peak_rss_bytes;
-    std::function<void(FoundingId)> on_founded;  // See NodeIo.
+    std::function<void(FoundingId)> on_founded;    // See NodeIo.
+    std::function<void(ClusterStatus)> on_joined;  // Likewise.
   };
 
   // Binds the control port. Port 0 takes a free one.

@@ -330,6 +330,9 @@ class StagingNode final : public Node {
     referee_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
     if (voucher_ && !referee_.differs() && voucher_->Tick()) voucher_.reset();
     if (!referee_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
+    if (io_.on_joined && state().FindNode(self_.receipt()) != nullptr) {
+      std::exchange(io_.on_joined, {})(View());
+    }
     enrolment_->Tick();
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
     uplink_.Tick();

@@ -64,6 +64,8 @@ struct NodeIo {
   // Called on the disk's loop, once the node has a ledger: to record what Past::foundings is to
   // say.
   std::function<void(FoundingId)> on_founded;
+  // Called on the control loop with its View, once the ledger first lists this process.
+  std::function<void(ClusterStatus)> on_joined;
 };
 
 class Node {
