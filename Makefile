@@ -22,10 +22,12 @@ cmake -S . -B $(2) -G Ninja --log-level=WARNING $(3) $(CMAKE_FLAGS)
 endef
 
 # $(call run_tests,folder,options)
+# Tests in simulated time take every core, so they run before the others and never beside them.
 define run_tests
 $(call configure,test,$(1),-DBUILD_TESTING=ON $(2))
 cmake --build $(1)
-ctest --test-dir $(1) -j $(TEST_JOBS) --output-on-failure --no-tests=error --output-junit junit.xml
+ctest --test-dir $(1) -L simulated -j $$(nproc) --output-on-failure --output-junit junit-simulated.xml; first=$$?; \
+ctest --test-dir $(1) -LE simulated -j $(TEST_JOBS) --output-on-failure --no-tests=error --output-junit junit.xml && exit $$first
 endef
 
 .PHONY: all demo tidewater test test-asan test-tsan fuzz lint install portable clean

@@ -1,3 +1,7 @@
+if(SLUICE_SANITIZER STREQUAL "thread")
+  return()  # Each target has one thread.
+endif()
+
 file(GLOB targets CONFIGURE_DEPENDS *_target.cpp *_targets.cpp)
 # The hooks need libFuzzer only to be linked, so every build compiles and lints them.
 add_library(sluice_fuzz_targets STATIC ${targets} libfuzzer_hooks.cpp)

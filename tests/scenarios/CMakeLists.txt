@@ -6,4 +6,4 @@ add_executable(scenario_test line.cpp player.cpp scenario_test.cpp)
 target_link_libraries(scenario_test PRIVATE sluice_ledger_rig GTest::gtest_main)
 target_compile_definitions(scenario_test
                            PRIVATE SLUICE_SCENARIOS="${CMAKE_CURRENT_SOURCE_DIR}/scripts")
-gtest_discover_tests(scenario_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES)
+sluice_discover_simulated(scenario_test NO_PRETTY_VALUES)
