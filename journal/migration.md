@@ -34,8 +34,8 @@ cluster that ran under the old ABI **and** had a full ledger could replay differ
 
 ## What is not carried over
 
-Freed steps that were remembered to recognise a retry, and the predecessors of writers' leases. Both serve calls in flight, and the
-old clients cannot reach the new nodes. A repeat of a put to a step that is still live is recognised as before.
+The predecessors of writers' leases. They serve calls in flight, and the old clients cannot reach the new nodes. I first left out the freed steps
+that are remembered to recognise a repeat for the same reason, but [a restarted rank repeats too](bugs/k21_repeat_refused_after_upgrade.md).
 
 ## Version 3: freezing the ledger of 0.2.0
 

@@ -75,7 +75,7 @@ class Version2 final : public core::EarlierLedger {
     return Reread<core::State>(
         Encode(v2::State{static_cast<const v2::Overview&>(ledger_.state())}));
   }
-  [[nodiscard]] core::State Converted() const override { return Convert(ledger_.EncodedState()); }
+  [[nodiscard]] core::State Converted() const override { return Convert(EncodedState(ledger_)); }
 
  private:
   v2::Ledger ledger_{OpenVersion1};

@@ -148,6 +148,7 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
 
 TEST(Version1Log, IsConvertedWithEveryStepAtTheFirstNewEntry) {
   std::size_t steps = 0;
+  std::size_t freed = 0;
   for (const Log& log : Logs(1)) {
     auto old = Must(Decode<migration::v1::State>(ByteView(log.snapshot).subspan(1)));
     migration::v1::RebuildLookups(old);
@@ -168,7 +169,11 @@ TEST(Version1Log, IsConvertedWithEveryStepAtTheFirstNewEntry) {
       EXPECT_EQ(state.streams.at(name).epoch(), stream.epoch());
       EXPECT_EQ(state.streams.at(name).freed.intervals, stream.freed.intervals);
     }
+    for (const auto& [generation, buffer] : state.remembered) {
+      EXPECT_EQ(buffer.puts.size(), old.remembered.at(generation).puts.size());
+    }
     steps += state.buffers.size();
+    freed += state.remembered.size();
 
     // One replica followed the log, and the other had a snapshot of its end.
     for (core::Ledger* replica : {&ledger, &converted}) replica->ApplyEntry(core::EntryOf({}), {});
@@ -176,6 +181,7 @@ TEST(Version1Log, IsConvertedWithEveryStepAtTheFirstNewEntry) {
     EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
   }
   EXPECT_GT(steps, 50);
+  EXPECT_GT(freed, 0);
 }
 
 }  // namespace

@@ -45,6 +45,8 @@ v2::Layout Convert(const v1::Layout& old) {
 }
 
 v2::PackedPlacement PlacementOf(const v1::Buffer& buffer, std::size_t put) {
+  // A freed step has none, and is freed again at once.
+  if (buffer.placed.empty()) return v2::Pack(Placement{PutId{put + 1}, {1, 1, 1, 0}, {0}});
   const auto& [id, striping, first_node] = buffer.placed.at(put);
   const auto nodes =
       std::span(buffer.fragment_nodes).subspan(first_node, v1::FragmentsOf(striping));
@@ -187,6 +189,25 @@ v2::State Convert(const v1::State& old) {
     v2::UpdateLine(state, stream);
     v2::ReckonStream(state, name, stream);
   }
+  state.changes = {};
+  return state;
+}
+
+v2::State ConvertWithFreedSteps(const v1::State& old) {
+  v2::State state = Convert(old);
+  std::map<Digest, v1::TilingId> tilings;
+  for (const v1::Buffer& freed : std::views::values(old.remembered)) {
+    v2::Stream& stream = state.streams.at(freed.stream);
+    v2::Stream before = stream;
+    AddBuffer(state, old, freed, tilings);
+    v2::Buffer& buffer = state.buffers.at(freed.generation);
+    buffer.written_bytes = freed.written_bytes;
+    v2::FreeIfReleased(state, buffer);
+    before.remembered = std::move(stream.remembered);
+    stream = std::move(before);
+  }
+  state.disk_due = old.index;
+  state.last_generation = old.last_generation;
   state.changes = {};
   return state;
 }

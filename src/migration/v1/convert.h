@@ -8,7 +8,9 @@
 namespace sluice::migration {
 
 [[nodiscard]] Declaration Convert(const v1::Declaration& declaration);
-// What was kept of freed steps, to recognise a retry, is left out: no client outlives an upgrade.
+// What was kept of freed steps, to recognise a repeat, is left out.
 [[nodiscard]] v2::State Convert(const v1::State& old);
+// Only for a ledger that has no entry of 0.2.0.
+[[nodiscard]] v2::State ConvertWithFreedSteps(const v1::State& old);
 
 }  // namespace sluice::migration

@@ -8,9 +8,17 @@ namespace {
 
 constexpr std::byte kVersion1{1};
 
+bool IsVersion1(ByteView snapshot) { return !snapshot.empty() && snapshot[0] == kVersion1; }
+
+Result<v1::State> Read(ByteView snapshot) {
+  Result<v1::State> state = Decode<v1::State>(snapshot.subspan(1));
+  if (state) v1::RebuildLookups(*state);
+  return state;
+}
+
 class Version1 final : public v2::EarlierLedger {
  public:
-  explicit Version1(v1::State state) : state_(std::move(state)) { v1::RebuildLookups(state_); }
+  explicit Version1(v1::State state) : state_(std::move(state)) {}
 
   bool Apply(ByteView entry) override {
     v1::ApplyEntry(state_, entry);
@@ -30,10 +38,17 @@ class Version1 final : public v2::EarlierLedger {
 }  // namespace
 
 Result<std::unique_ptr<v2::EarlierLedger>> OpenVersion1(ByteView snapshot) {
-  if (snapshot.empty() || snapshot[0] != kVersion1) return v2::NoMigration(snapshot);
-  Result<v1::State> state = Decode<v1::State>(snapshot.subspan(1));
+  if (!IsVersion1(snapshot)) return v2::NoMigration(snapshot);
+  Result<v1::State> state = Read(snapshot);
   if (!state) return Fail(state.error());
   return std::make_unique<Version1>(std::move(*state));
+}
+
+Bytes EncodedState(const v2::Ledger& ledger) {
+  if (const Bytes snapshot = ledger.Snapshot(); IsVersion1(snapshot)) {
+    return Encode(ConvertWithFreedSteps(Read(snapshot).value()));
+  }
+  return ledger.EncodedState();
 }
 
 }  // namespace sluice::migration

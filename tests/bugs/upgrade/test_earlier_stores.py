@@ -152,7 +152,6 @@ def test_upgrade_reboot_drops_flash(lab: Lab) -> None:
     expect(error is None, error)
 
 
-@open_bug("k21_repeat_refused_after_upgrade")
 def test_k21_repeat_refused_after_upgrade(lab: Lab) -> None:
     """A put of the step that was freed last may be repeated, as after any other restart."""
     cluster = unpack(lab, "0.1.0-stopped")

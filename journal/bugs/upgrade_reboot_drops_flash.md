@@ -1,0 +1,17 @@
+# upgrade_reboot_drops_flash
+
+**Open: no fix is possible.**
+
+**Found by** a model, testing upgrades.
+
+**How it shows.** 0.1.0 is stopped, most of its hosts reboot, and a later release starts. The steps on flash are reported lost.
+
+**Cause.** 0.1.0 kept its ledger only in memory, and wrote nothing to disk when it stopped. It would have lost these steps at that reboot itself.
+
+**What was tried.** Letting each node's flash vouch for the survivor's log [gave readers rewound steps](upgrade_revives_ended_steps.md), and was undone.
+
+**Why nothing else can work.** Take two histories. In one, all three nodes stop together. In the other, the survivor stops first, and the other two
+acknowledge a rewind and stop before they have deleted a file. After the reboot both leave the same log, records and spill files. Serving the steps
+is right in the first and a wrong answer in the second, so they must be reported lost in both.
+
+**Test.** `test_upgrade_reboot_drops_flash` in tests/bugs/upgrade, which is expected to fail.
