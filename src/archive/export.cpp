@@ -31,6 +31,32 @@ bool IsUpToDate(const Index::Stream& written, const Index::Stream& seen) {
          std::ranges::equal(written.steps, seen.steps, same);
 }
 
+// Without Zarr's and the export's own files. None if the folder cannot be listed.
+std::optional<std::set<fs::path>> VisibleEntries(const fs::path& folder) {
+  std::set<fs::path> entries;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (!entry->path().filename().native().starts_with('.')) entries.insert(entry->path());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) return std::nullopt;
+  return entries;
+}
+
+// Whether the cluster has every step that `folder` has of this stream.
+bool HasOnlyStepsOf(const fs::path& folder, const std::string& stream,
+                    const wire::StreamImage& image) {
+  auto saved = VisibleEntries(folder / FileNameFor(stream));
+  if (!saved) return false;
+  for (const wire::StepImage& step : image.steps) {
+    if (saved->empty() || !step.complete) continue;
+    if (ReadSaved(folder, {stream, step.step, step.fingerprint})) {
+      saved->erase(FolderOf(folder, stream, step.step));
+    }
+  }
+  return saved->empty();
+}
+
 class Exporter {
  public:
   Exporter(const fs::path& folder, const std::set<std::string>& wanted, const Options& options,
@@ -43,9 +69,11 @@ class Exporter {
 
   Status Run() {
     Result<Index> earlier = Index::Read(folder_);
-    if (!earlier && earlier.error().code != Code::kUnavailable) {
-      return Fail(Code::kSystem, "{}. Export to another folder", earlier.error().message);
-    }
+    const Status readable =
+        earlier || earlier.error().code == Code::kUnavailable
+            ? Status()
+            : Fail(Code::kSystem, "{}. Export to another folder", earlier.error().message);
+    if (!readable && earlier.error().code != Code::kDataLost) return readable;
     index_ = std::move(earlier).value_or(Index{});
     const bool leads = options_.part.Leads();
     if (leads) context_.drafts.TakeOver();
@@ -53,6 +81,7 @@ class Exporter {
     for (int round = 0;; ++round) {
       if (Status looked = Look(); !looked) return looked;
       if (round == 0) {
+        if (!readable && leads && !HasOnlyLiveSteps()) return readable;
         context_.drafts.DiscardDead(live_);
         at_start = index_;
       }
@@ -132,6 +161,7 @@ class Exporter {
     if (!names) return Fail(names.error());
     live_.clear();
     streams_.clear();
+    withholding_.clear();
     for (const std::string& name : *names) {
       if (Status looked = LookAt(name); !looked) return looked;
     }
@@ -149,7 +179,8 @@ class Exporter {
       if (wanted_.empty()) return {};
       return Fail(Code::kInvalidArgument, "the cluster has no stream {}", Quoted(name));
     }
-    const Status ours = is_ours ? CheckNotPutBack(*image) : CheckUnclaimed(name);
+    if (image->withholds_steps) withholding_.insert(name);
+    const Status ours = is_ours ? CheckNotPutBack(*image) : CheckUnclaimed(name, *image);
     streams_[name] = ours.and_then([&] {
       Index::Stream& saved = index_.streams[name];
       saved.cluster = cluster_;
@@ -166,17 +197,25 @@ class Exporter {
   }
 
   // Steps of another cluster may have the same numbers, and nobody may have read them.
-  [[nodiscard]] Status CheckUnclaimed(const std::string& stream) const {
-    std::error_code unreadable;
+  [[nodiscard]] Status CheckUnclaimed(const std::string& stream,
+                                      const wire::StreamImage& image) const {
     // The leading part may have made the stream's folder since this one read the index.
     if (!index_.streams.contains(stream) &&
-        (!options_.part.Leads() || !fs::exists(folder_ / FileNameFor(stream), unreadable))) {
+        (!options_.part.Leads() || HasOnlyStepsOf(folder_, stream, image))) {
       return {};
     }
     return Fail(Code::kConflict,
                 "{} has one of that name that is not known to be from this cluster, as it is now "
                 "founded: choose another folder",
                 Quoted(folder_.native()));
+  }
+
+  // Then an index that was damaged can have named nothing that a new one will lack.
+  [[nodiscard]] bool HasOnlyLiveSteps() const {
+    std::set<fs::path> claimed;
+    for (const auto& [name, stream] : index_.streams) claimed.insert(folder_ / FileNameFor(name));
+    const auto entries = VisibleEntries(folder_);
+    return entries && std::ranges::includes(claimed, *entries);
   }
 
   [[nodiscard]] Status CheckNotPutBack(const wire::StreamImage& image) const {
@@ -202,7 +241,8 @@ class Exporter {
         continue;
       }
       const Index::Stream& stream = index_.streams.at(name);
-      if (const Status whole = CheckNoLoss(stream); !whole) {
+      if (const Status whole = withholding_.contains(name) ? Fail(Withheld()) : CheckNoLoss(stream);
+          !whole) {
         shortfall.Note(fmt::format("stream {} was not exported whole", Quoted(name)),
                        whole.error());
       }
@@ -212,6 +252,12 @@ class Exporter {
       }
     }
     return shortfall.Verdict("exported");
+  }
+
+  [[nodiscard]] static Error Withheld() {
+    return {Code::kDataLost,
+            "its ledger was salvaged, and the cluster withholds its steps on flash until the "
+            "missing disks return"};
   }
 
   [[nodiscard]] static Error Clash() {
@@ -246,6 +292,7 @@ class Exporter {
   // At the last look: each stream's clashes or why it is refused, and the steps that were complete.
   std::map<std::string, Result<std::set<Step>>> streams_;
   std::set<LiveStep> live_;
+  std::set<std::string> withholding_;
   bool may_lack_streams_ = false;
   std::map<LiveStep, Status> outcomes_;
 };

@@ -61,8 +61,10 @@ class StreamImport {
   Status Advance() {
     if (!epoch_) return Begin();
     if (at_ == saved_.steps.end()) return End();
-    const Result<bool> whole =
-        Prepare(step_, at_).and_then([&] { return step_->Advance([this] { DeclareNext(); }); });
+    const Result<bool> whole = Prepare(step_, at_).and_then([&] {
+      if (!had_gap_) step_->Follow(Source());
+      return step_->Advance([this] { DeclareNext(); });
+    });
     if (whole && !*whole) return {};
     if (!whole && EndsTheImport(whole.error())) return Fail(whole.error());
     if (!whole) NoteGap(whole.error());
@@ -99,6 +101,12 @@ class StreamImport {
     return {};
   }
 
+  // As in core::ImportStream.
+  [[nodiscard]] std::uint64_t Source() const {
+    const Checksum cluster = ChecksumOf(as_bytes(std::span(saved_.cluster)));
+    return saved_.landmark.index == 0 ? 0 : HashOf(cluster, saved_.epoch);
+  }
+
   // The cluster that the record is from has told its consumers, or will.
   [[nodiscard]] core::ImportStream RecordToImport() const {
     core::Stream record = saved_.record;
@@ -108,8 +116,7 @@ class StreamImport {
       return !record.freed.Has(step) && (entry == saved_.steps.end() || !entry->second.fingerprint);
     });
     const auto steps = std::views::keys(saved_.steps);
-    const Checksum cluster = ChecksumOf(as_bytes(std::span(saved_.cluster)));
-    return {saved_.landmark.index == 0 ? 0 : HashOf(cluster, saved_.epoch),
+    return {Source(),
             core::PortableRecord(record),
             {steps.begin(), steps.end()},
             choices_.skip_gaps || saved_.cluster == context_.cluster};
@@ -131,6 +138,7 @@ class StreamImport {
   }
 
   void NoteGap(const Error& error) {
+    had_gap_ = true;
     shortfall_.Note(name_, at_->first, error);
     if (step_ && choices_.skip_gaps) step_->Abort();
   }
@@ -171,6 +179,7 @@ class StreamImport {
   Place at_;
   std::unique_ptr<StepImport> step_;
   std::unique_ptr<StepImport> next_;
+  bool had_gap_ = false;
   bool done_ = false;
 };
 

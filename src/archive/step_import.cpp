@@ -121,7 +121,7 @@ Status StepImport::Put(const std::function<void()>& before_seal) {
                                    return PutShare(ranks[number], client, buffer);
                                  });
   if (!put || !options_.part.Leads()) return put;
-  receipt_ = SaveText(ReceiptPath(), ReceiptText()).and_then([&] { return SyncFolder(place_); });
+  if (Status left = LeaveReceipts(); !left) return left;
   before_seal();
   return PutNothing({true, options_.patience});
 }
@@ -166,15 +166,33 @@ bool StepImport::Imported() const {
 }
 
 Result<bool> StepImport::Skip() const {
-  const std::string text = ReceiptText();
-  std::string found(text.size(), '\0');
-  if (!Load(ReceiptPath(), as_writable_bytes(std::span(found))) || found != text) {
+  const Result<bool> has_receipt = HasReceipt();
+  if (!has_receipt) return has_receipt;
+  if (!*has_receipt) {
     return Fail(Code::kConflict,
                 "the cluster has freed a step of that number, and the folder has no receipt to "
                 "show that it was this one; to put it anyway, rewind the stream");
   }
   return Finish(fmt::format("Skipped {}: it was imported before, and has been freed",
                             core::NameOf(stream_, step_)));
+}
+
+Status StepImport::LeaveReceipts() {
+  receipt_ = SaveText(ReceiptPath(), ReceiptText()).and_then([&] { return SyncFolder(place_); });
+  if (source_ == 0) return {};
+  const core::ContinueImport receipt{step_, manifest_.fingerprint, source_};
+  return context_.porter.Import(stream_, epoch_, receipt, options_.patience).map([](core::Epoch) {
+  });
+}
+
+Result<bool> StepImport::HasReceipt() const {
+  const std::string text = ReceiptText();
+  std::string found(text.size(), '\0');
+  if (Load(ReceiptPath(), as_writable_bytes(std::span(found))) && found == text) return true;
+  return context_.porter.Read({stream_, step_}, options_.patience)
+      .map([&](const wire::StreamImage& image) {
+        return source_ != 0 && image.import_source == source_ && step_ < image.imported_to;
+      });
 }
 
 fs::path StepImport::ReceiptPath() const {

@@ -47,6 +47,8 @@ class StepImport {
 
   // Has the cluster keep room for the stream's later steps, from this one's declaration on.
   void Foresee(core::StepSize largest) { largest_to_come_ = largest; }
+  // Names the export, if the cluster has had all its earlier steps.
+  void Follow(std::uint64_t source) { source_ = source; }
   [[nodiscard]] Status Declare();
   // Does the next thing that it can, and says whether the cluster has had the whole step by then.
   // It fails at once, with a retryable error, if it must wait for room or for another part.
@@ -69,7 +71,10 @@ class StepImport {
   [[nodiscard]] Result<bool> Skip() const;
 
   // A cluster soon forgets what a freed step was. So a file beside the step records that a cluster
-  // was given it, and tells a repeat from another step of that number.
+  // was given it, and tells a repeat from another step of that number. The folder may be read-only,
+  // so the stream's record notes that too, up to the first gap.
+  [[nodiscard]] Status LeaveReceipts();
+  [[nodiscard]] Result<bool> HasReceipt() const;
   [[nodiscard]] std::filesystem::path ReceiptPath() const;
   [[nodiscard]] std::string ReceiptText() const;
 
@@ -85,6 +90,7 @@ class StepImport {
   const Declaration declaration_;    // The importers' own.
   std::optional<Pulse::Beat> beat_;  // Once it is declared.
   core::StepSize largest_to_come_;
+  std::uint64_t source_ = 0;
   bool has_put_ = false;
   Status receipt_;
   std::uint64_t written_bytes_ = 0;

@@ -67,6 +67,7 @@ struct ImportStep {
 struct ContinueImport {
   Step step = 0;
   std::uint64_t fingerprint = 0;
+  std::uint64_t receipt_for = 0;  // The source of an export that has been put up to this step.
 };
 struct AbortImport {
   Step step = 0;

@@ -36,7 +36,11 @@ struct StreamImage {
   bool has_passed = false;  // The landmark that was `seen`.
   Bytes record{};           // See core/streams/portable.h. Empty if the stream is unused.
   std::vector<StepImage> steps{};
-  bool awaits_restore = false;  // As in core::Stream.
+  bool awaits_restore = false;   // As in core::Stream.
+  bool withholds_steps = false;  // They are left out.
+  // Every step below this, of the export with that source, has come by its import.
+  std::uint64_t import_source = 0;
+  Step imported_to = 0;
 };
 
 }  // namespace sluice::wire

@@ -158,7 +158,12 @@ Buffer* FindUnfinished(StreamContext& context, Step step, std::uint64_t fingerpr
 
 Status Apply(StreamContext& context, const ContinueImport& sign) {
   Buffer* const buffer = FindUnfinished(context, sign.step, sign.fingerprint);
-  if (buffer != nullptr && buffer->epoch == context.stream.epoch()) Wake(context.state, *buffer);
+  if (buffer == nullptr || buffer->epoch != context.stream.epoch()) return {};
+  Wake(context.state, *buffer);
+  std::optional<StreamOrigin>& origin = context.stream.origin;
+  if (sign.receipt_for != 0 && origin && origin->source == sign.receipt_for) {
+    origin->imported_to = std::max(origin->imported_to, sign.step + 1);
+  }
   return {};
 }
 

@@ -126,6 +126,7 @@ struct StreamOrigin {
   std::uint64_t source = 0;  // As in ImportStream.
   Epoch epoch = 0;           // In which that left the stream.
   StepSet steps{};           // Of the export.
+  Step imported_to = 0;      // All of the export's steps below this have come by its import.
 };
 
 struct Stream {

@@ -24,6 +24,10 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
                           const wire::ReadStream& request) {
   wire::StreamImage image{stream.epoch(), core::LandmarkOf(state),
                           core::HasPassed(state, request.seen)};
+  if (stream.origin) {
+    image.import_source = stream.origin->source;
+    image.imported_to = stream.origin->imported_to;
+  }
   if (request.only) {
     const core::Buffer* const buffer = state.FindLive(stream, *request.only);
     if (buffer != nullptr && stream.withheld_at == 0) image.steps.push_back(ImageOf(*buffer));
@@ -31,6 +35,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   }
   if (!stream.Unused()) image.record = core::PortableRecord(stream);
   image.awaits_restore = stream.awaits_restore;
+  image.withholds_steps = stream.withheld_at != 0 && !stream.live.empty();
   if (stream.withheld_at != 0) return image;
   for (const Generation generation : std::views::values(stream.live)) {
     const core::Buffer& buffer = state.buffers.at(generation);

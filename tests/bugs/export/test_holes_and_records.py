@@ -7,10 +7,10 @@ from typing import Any
 import numpy as np
 import pytest
 import xarray
-from moves import load, moved, save
+from moves import DATA_LOST, load, moved, save
 
 import sluice
-from lab import KIB, SLUICE, Lab, expect, open_bug, run, shell
+from lab import KIB, MIB, SLUICE, Lab, expect, run, shell
 
 
 def test_import_tiles_too_large(lab: Lab) -> None:
@@ -97,18 +97,27 @@ def test_k18_export_hides_int64_array(lab: Lab) -> None:
     expect("id" in step, "the array is hidden")
 
 
-@open_bug("export_cannot_mend_index")
 def test_export_cannot_mend_index(lab: Lab) -> None:
-    """A repeat mends the folder's index, as it does every other file."""
+    """A repeat mends the folder's index, unless that may name a step that only the folder has."""
     cluster = lab.up()
     cluster.put(0, b"data")
     save(cluster).must()
-    Path("saved/.sluice.json").write_text("{")
-    repeated = save(cluster)
-    expect(repeated.code == 0, repeated)
+    index = Path("saved/.sluice.json")
+    index.write_text("{")
+    expect(save(cluster).code == 0, "a damaged index was not mended")
+    index.unlink()
+    expect(save(cluster).code == 0, "a missing index was not mended")
+    second = lab.up(name="second")
+    load(second).must()
+    expect(second.gives(0, b"data"), "the new index lacks the step")
+
+    index.write_text("{")
+    second.release(0).must()
+    second.put(1, b"another")
+    refused = save(second)
+    expect(refused.code == 1 and index.read_text() == "{", refused)
 
 
-@open_bug("k18_read_only_import_false_gaps")
 def test_k18_read_only_import_false_gaps(lab: Lab) -> None:
     """An import from a read-only folder can be repeated after its steps were read."""
     first = lab.up()
@@ -123,3 +132,21 @@ def test_k18_read_only_import_false_gaps(lab: Lab) -> None:
     repeated = load(second)
     run("umount", "saved").must()
     expect(repeated.code == 0, repeated)
+
+
+def test_export_passes_withheld_steps(lab: Lab) -> None:
+    """An export does not succeed while the cluster has steps that it cannot give."""
+    cluster = lab.nodes(3, "--flash", "256MiB")
+    cluster.start_all()
+    for step in range(4):
+        cluster.put(step, os.urandom(20 * MIB))
+    cluster.await_status(lambda status: any(s["memory_bytes"] == 0 for s in status["buffers"]))
+    cluster.power_off(0, 1, 2)
+    cluster.start(0)
+    for node in (1, 2):
+        cluster.start(node, "--state-dir", lab.folder / f"typo-{node}")
+    cluster.await_status(lambda status: status["quorum"])
+    assert cluster.sluice("next", "s", "--consumer", 0).code == DATA_LOST
+    cluster.sluice("confirm", "s", "--consumer", 0).must()
+    exported = save(cluster, "s")
+    expect(exported.code == DATA_LOST, exported)
