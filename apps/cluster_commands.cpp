@@ -18,7 +18,15 @@ using launch::ThisProgram;
 using launch::Unreleased;
 
 void AddFolder(CLI::App& app, std::string& folder) {
-  app.add_option("--dir", folder, "The cluster's folder")->required()->check(NotEmpty());
+  const auto no_file = [](const std::string& path) -> std::string {
+    std::error_code absent;
+    if (!fs::is_regular_file(path, absent)) return {};
+    return fmt::format("{} is a file: name the cluster's folder", Quoted(path));
+  };
+  app.add_option("--dir", folder, "The cluster's folder")
+      ->required()
+      ->check(NotEmpty())
+      ->check(no_file);
 }
 
 void AddStartTimeout(CLI::App& app, Timeout& wait) {
@@ -231,7 +239,7 @@ class Clean {
  private:
   void Print(const launch::Leftover& leftover) const {
     const fs::path folder = leftover.ClusterFolder();
-    // Release 0.1.0 did not sign its memory, and flash is never signed.
+    // Release 0.1.0 did not sign its memory, nor 0.2.0 its flash.
     const bool is_signed = std::ranges::any_of(
         leftover.data, [](const launch::DataFolder& data) { return data.Signer().has_value(); });
     const char* const unknown = is_signed

@@ -11,7 +11,8 @@
 namespace sluice::cli {
 namespace {
 
-constexpr Timeout kLeastPatience = 2s;
+// As much as any call may take past its timeout.
+constexpr Timeout kLeastPatience = 1s;
 
 // A clock that stands still while the process is suspended. Its first use starts it.
 Instant AwakeNow() {

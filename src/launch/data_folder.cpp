@@ -1,8 +1,11 @@
 #include "launch/data_folder.h"
 
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <array>
+#include <climits>
 #include <random>
 #include <regex>
 
@@ -18,6 +21,8 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = "sluice-";
 constexpr const char* kSignatureName = "owner";
+// An attribute and no file, so that a folder with no spills is empty.
+constexpr const char* kFlashSignature = "user.sluice.owner";
 
 const char* NameOf(DataKind kind) { return kind == DataKind::kMemory ? "memory" : "flash"; }
 
@@ -117,11 +122,21 @@ Status DataFolder::Remove() const {
 }
 
 Status DataFolder::Sign(const fs::path& node_folder) const {
-  return wire::WriteText(path / kSignatureName, fs::absolute(node_folder).native());
+  const std::string signature = fs::absolute(node_folder);
+  if (kind == DataKind::kMemory) return wire::WriteText(path / kSignatureName, signature);
+  if (::setxattr(path.c_str(), kFlashSignature, signature.data(), signature.size(), 0) == 0) {
+    return {};
+  }
+  return Fail(wire::FileError("sign", path, errno));
 }
 
 std::optional<fs::path> DataFolder::Signer() const {
   if (!Exists()) return std::nullopt;
+  if (kind == DataKind::kFlash) {
+    std::array<char, PATH_MAX> text{};
+    const ssize_t bytes = ::getxattr(path.c_str(), kFlashSignature, text.data(), text.size());
+    return bytes > 0 ? std::optional(fs::path(text.begin(), text.begin() + bytes)) : std::nullopt;
+  }
   const auto signature = wire::ReadText(path / kSignatureName);
   return signature ? std::optional<fs::path>(*signature) : std::nullopt;
 }

@@ -74,7 +74,9 @@ std::vector<Leftover> FindData(const std::vector<fs::path>& places) {
       if (cluster == found.end()) cluster = found.insert(cluster, {folder.cluster_id});
       AddOnce(cluster->data, folder);
       const auto keeper = NodeFolder::KeeperOf(folder);
-      if (!keeper) continue;
+      if (!keeper || std::ranges::count(cluster->nodes, keeper->path(), &NodeFolder::path) > 0) {
+        continue;
+      }
       cluster->nodes.push_back(*keeper);
       for (const DataFolder& more : keeper->OwnData()) AddOnce(cluster->data, more);
     }

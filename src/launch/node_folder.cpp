@@ -95,8 +95,9 @@ std::optional<NodeFolder> NodeFolder::KeeperOf(const DataFolder& data) {
   if (!signer) return std::nullopt;
   NodeFolder folder(*signer);
   const auto record = folder.Read();
-  if (!record || record->memory_folder != data.path || !folder.IsHere()) return std::nullopt;
-  return folder;
+  if (!record || !folder.IsHere()) return std::nullopt;
+  const bool recorded = record->memory_folder == data.path || record->flash_folder == data.path;
+  return recorded ? std::optional(folder) : std::nullopt;
 }
 
 fs::path NodeFolder::ClusterFolder(NodeId node) const {

@@ -62,6 +62,7 @@ class NodeProcess {
   Result<bool> Live() {
     const auto ending = Recall()
                             .and_then([&] { return Bind(); })
+                            .and_then([&] { return changes_host_ ? ListNewAddress() : Status(); })
                             .and_then([&] { return Meet(); })
                             .map([&] { ChooseHost(); })
                             .and_then([&] { return OpenMemory(); })
@@ -116,6 +117,7 @@ class NodeProcess {
       record_ = std::move(heir.record);
       replaces_run_ = heir.replaces_run;
       awaits_flash_ = heir.awaits_flash;
+      changes_host_ = heir.changes_host;
       record_.logs_to_file |= options_.log_to_file;
       if (!Meets()) record_.cluster_file = fs::absolute(options_.cluster_file);
       stopped_before_ = record_.stopped || record_.memory_folder.empty();
@@ -180,12 +182,27 @@ class NodeProcess {
     });
   }
 
-  void ChooseHost() {
-    if (!options_.interface.empty()) return;
+  [[nodiscard]] std::string HostTowardsOthers() const {
     std::vector<Address> members;
     for (const auto& [node, address] : cluster_.Contacts()) members.push_back(address);
-    record_.control.host = IsFounder() ? cluster_.founders[options_.id].host
-                                       : AddressTowards(members).value_or(record_.control.host);
+    return AddressTowards(members).value_or(record_.control.host);
+  }
+
+  // Once every node has moved, clients would find none.
+  Status ListNewAddress() {
+    if (options_.interface.empty()) record_.control.host = HostTowardsOthers();
+    wire::NodeAddresses nodes = cluster_.Contacts();
+    nodes[options_.id] = record_.control;
+    return wire::ListNodes(ClusterFilePath(), nodes);
+  }
+
+  void ChooseHost() {
+    if (!options_.interface.empty()) return;
+    const wire::NodeAddresses listed = cluster_.Contacts();
+    record_.control.host = !IsFounder() ? HostTowardsOthers()
+                           : Meets() && listed.contains(options_.id)
+                               ? listed.at(options_.id).host
+                               : cluster_.founders[options_.id].host;
   }
 
   Status OpenMemory() {
@@ -227,6 +244,8 @@ class NodeProcess {
           "its arena is a file of {}, and `ulimit -f` allows {}: raise that, or lower --memory",
           FormatSize(shares_.arena_bytes), FormatSize(io::LargestFileBytes()));
     }
+    // Only a node that runs can discard what it has allocated.
+    if (options_.discard_on_exit) node::BlockStopSignals();
     if (kept) return OpenMemoryIn(parent);
     return CheckRoom(parent, room).and_then([&] { return OpenMemoryIn(parent); });
   }
@@ -281,7 +300,16 @@ class NodeProcess {
     }
     return (awaits_flash_ ? Status() : Reserve(parent, DataKind::kFlash, record_.flash_folder))
         .and_then([&] { return OpenFlashFolder(record_.flash_folder, awaited, replace); })
-        .map([&](std::unique_ptr<io::Directory> flash) { daemon_->UseFlash(std::move(flash)); });
+        .map([&](std::unique_ptr<io::Directory> flash) {
+          SignFlash();
+          daemon_->UseFlash(std::move(flash));
+        });
+  }
+
+  // Without it, `sluice clean` only says less.
+  void SignFlash() const {
+    const DataFolder flash{.path = record_.flash_folder, .kind = DataKind::kFlash};
+    if (flash.Exists()) std::ignore = flash.Sign(folder_.path());
   }
 
   // Under its old name, the old folder would pass for this one if it were mounted over it. After a
@@ -296,7 +324,11 @@ class NodeProcess {
           return folder_.Write(next);
         });
     if (!made) ::rmdir(path.c_str());
-    return made.map([&] { return fs::path(record_.flash_folder = path); });
+    return made.map([&] {
+      record_.flash_folder = path;
+      SignFlash();
+      return fs::path(path);
+    });
   }
 
   // Records a data folder before creating it, so that no crash can hide it from `sluice down`.
@@ -428,6 +460,7 @@ class NodeProcess {
   wire::ClusterFile cluster_;
   bool replaces_run_ = false;
   bool awaits_flash_ = false;
+  bool changes_host_ = false;
   std::function<void(ClusterStatus)> on_joined_;  // Only if it does.
   bool stopped_before_ = false;                   // No earlier process has left anything untold.
   node::Holdings held_before_;

@@ -55,9 +55,10 @@ class Succession {
 
   Status Resume() {
     const NodeRecord& last = *last_;
-    const bool same = options_.Meets()
-                          ? last.machine == HostName() && last.founders == options_.founders
-                          : last.cluster_id == OwnStake().cluster_id;
+    heir_.changes_host = options_.Meets() && last.machine != HostName();
+    const bool same = options_.Meets() ? last.founders == options_.founders &&
+                                             (!heir_.changes_host || IsMissedByItsCluster(last))
+                                       : last.cluster_id == OwnStake().cluster_id;
     if (!same || last.id != options_.id) {
       return Fail(Code::kConflict, "{} belongs to node {} on {}, of a cluster set up otherwise: {}",
                   Quoted(folder_.path().native()), last.id, Quoted(last.machine),
@@ -78,11 +79,21 @@ class Succession {
     }
     record_ = last;
     record_.removed = false;  // It joins again, with whatever it has kept.
+    if (heir_.changes_host) record_.control = {};
     return (Careful() ? CheckMayMoveHere(folder_) : Status()).and_then([&] {
       // Where the id gives the folder, its lock has settled this.
       const bool alone = options_.Meets() || IsLocalCluster(folder_.ClusterFolder(options_.id));
       return alone ? Status() : CheckIdIsFree(1s);
     });
+  }
+
+  // Otherwise this may be another job, which has only been given the same name.
+  [[nodiscard]] bool IsMissedByItsCluster(const NodeRecord& last) const {
+    const auto status =
+        AskCluster(wire::ClusterFileIn(options_.shared_dir), last.cluster_id, kAskPatiently);
+    return status && std::ranges::none_of(status->nodes, [&](const NodeStatus& node) {
+             return node.id == last.id && node.up;
+           });
   }
 
   Status Begin() {

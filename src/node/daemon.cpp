@@ -73,17 +73,6 @@ bool BypassesPageCache(const std::filesystem::path& folder) {
   return !refused;
 }
 
-// Threads started afterwards inherit the mask, so only AwaitExit sees these.
-sigset_t BlockStopSignals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, kStopAndKeepSignal);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
-}
-
 Daemon::Exit AwaitExit(const sigset_t& signals, const std::atomic<bool>& removed, pid_t owner) {
   constexpr timespec kPeriod{.tv_sec = 0, .tv_nsec = 250'000'000};
   while (true) {
@@ -127,6 +116,17 @@ void PrepareProcess() {
   RaiseToHardLimit(RLIMIT_FSIZE);
   BoundAllocator();
   std::signal(SIGPIPE, SIG_IGN);
+}
+
+// Threads started afterwards inherit the mask, so only AwaitExit sees these.
+sigset_t BlockStopSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, kStopAndKeepSignal);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
 }
 
 Result<Daemon> Daemon::Bind(const Address& control) {

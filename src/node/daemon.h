@@ -19,6 +19,8 @@ inline constexpr int kStopAndKeepSignal = SIGUSR2;
 
 // Readies the whole process for a node: limits on files, allocator and SIGPIPE. Call it first.
 void PrepareProcess();
+// From now on the signals that stop a node wait until it runs. Returns them.
+sigset_t BlockStopSignals();
 
 // Each step comes apart from the next because a node must know its port to meet its peers, and
 // must have met them to know its share of the machine. Call them in order, on the main thread.

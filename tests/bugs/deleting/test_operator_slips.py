@@ -1,13 +1,13 @@
 """Commands that are run twice, elsewhere or by root."""
 
-import contextlib
+import shutil
 import signal
 import subprocess
 from pathlib import Path
 
 from operating import OTHER_USER, SharedFolder, give_away, stop
 
-from lab import SLUICE, Lab, eventually, expect, open_bug, run, wait_until
+from lab import PATIENCE, SLUICE, Lab, eventually, expect, run, wait_until
 
 
 def test_down_asks_other_founding(lab: Lab) -> None:
@@ -52,17 +52,26 @@ def test_drain_by_root_takes_cluster_file(lab: Lab) -> None:
     expect(cluster.file.stat().st_uid == OTHER_USER, "only root can read cluster.json now")
 
 
-@open_bug("shared_folder_refuses_new_host")
 def test_shared_folder_refuses_new_host(lab: Lab) -> None:
-    """With no step unreleased, a node may go on from another host."""
+    """Each node in turn goes on from another host, and clients still find the step."""
     cluster = lab.use(SharedFolder(lab))
     nodes = [cluster.node(node, host=f"h{node}") for node in range(3)]
     cluster.await_protected(3)
-    stop(nodes[2:])
-    moved = cluster.node(2, "1", "--discard", host="spare")
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        moved.wait(5)
-    expect(moved.poll() is None, "it was refused, even with --discard")
+    cluster.put(0, b"kept")
+
+    def moves(node: int, address: str) -> bool:
+        stop([nodes[node]])
+        shutil.rmtree(next(Path("/dev/shm").glob(f"*-{node}-memory")))
+        nodes[node] = cluster.node(node, "1", "--interface", address, host=f"spare{node}")
+        return cluster.reaches(
+            lambda status: status["protected"] and address in status["nodes"][node]["address"]
+        )
+
+    for node in range(3):
+        expect(moves(node, f"127.9.9.{node + 1}"), f"node {node} did not come back")
+    expect(cluster.gives(0, b"kept"), "step 0 is gone")
+    stop(nodes)
+    expect(cluster.node(0, host="other-job").wait(PATIENCE) == 1, "it took over a stopped run")
 
 
 def test_failed_add_breaks_up(lab: Lab) -> None:
@@ -75,3 +84,10 @@ def test_failed_add_breaks_up(lab: Lab) -> None:
     expect(again.code == 0, again)
     (memory / "other-files").unlink()
     assert cluster.sluice("add", "--dir", cluster.folder).must().text == "3\n"
+
+
+def test_down_ignores_cluster_file(lab: Lab) -> None:
+    """`down` does not report success where it has stopped nothing."""
+    cluster = lab.up()
+    down = cluster.sluice("down", "--dir", cluster.file, "--discard")
+    expect(down.code != 0 and "is a file" in down.err, down)

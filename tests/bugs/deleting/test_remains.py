@@ -14,7 +14,6 @@ from lab import (
     eventually,
     expect,
     noise,
-    open_bug,
     run,
 )
 
@@ -63,7 +62,6 @@ def test_clean_deletes_live_flash(lab: Lab) -> None:
     expect(cluster.gives(0, evicted), "`clean` removed the spill files of nodes that were running")
 
 
-@open_bug("clean_calls_rebooted_cluster_deleted")
 def test_clean_calls_rebooted_cluster_deleted(lab: Lab) -> None:
     """After a reboot, `clean` names the folder and the steps of a cluster that can start again."""
     flash = lab.folder / "flash"
@@ -74,7 +72,6 @@ def test_clean_calls_rebooted_cluster_deleted(lab: Lab) -> None:
     expect(f"'{cluster.folder}'" in listed and "step 0 of 's'" in listed, listed)
 
 
-@open_bug("cancel_at_start_leaves_arena")
 def test_cancel_at_start_leaves_arena(lab: Lab) -> None:
     """Nodes with --discard-on-exit leave no arena, even if they are stopped as they allocate it."""
     options = ["--dir", "staging", "--nodes", 3, "--interface", "127.0.0.1", "--memory", "512MiB"]

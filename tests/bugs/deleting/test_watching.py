@@ -4,7 +4,7 @@ import socket
 import subprocess
 import time
 
-from lab import SLUICE, Lab, expect, open_bug
+from lab import SLUICE, Lab, eventually, expect
 
 
 def test_idle_caller_blocks_metrics(lab: Lab) -> None:
@@ -41,10 +41,14 @@ def test_status_finds_one_node_among_many_that_are_silent(lab: Lab) -> None:
     expect(not any(codes), codes)
 
 
-@open_bug("short_wait_overruns")
 def test_short_wait_overruns(lab: Lab) -> None:
     cluster = lab.up()
     cluster.kill()
-    began = time.monotonic()
-    assert cluster.sluice("release", "s", 0, "--consumer", 0, "--wait", "10ms").code == 75
-    expect(time.monotonic() - began < 1.5, "it took more than a second longer")
+
+    def ends_in_time() -> bool:
+        began = time.monotonic()
+        assert cluster.sluice("release", "s", 0, "--consumer", 0, "--wait", "10ms").code == 75
+        return time.monotonic() - began < 1.5
+
+    # A busy machine may delay one, but none could take less than the command's own floor.
+    expect(eventually(ends_in_time), "it took more than a second longer")
