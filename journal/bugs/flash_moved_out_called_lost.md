@@ -21,5 +21,4 @@ Two fixes failed first:
 
 **Cost.** Readers get `data_lost` between the two starts.
 
-**Still open.** In 7 of 48 runs on a loaded machine, a step was read whole but stayed `lost`, with every share at its full size. The ledger clears that mark
-only when a share grows back, so the likely cause is a stop between the mark and any share's shrinking. `test_whole_step_stays_lost` shows it.
+The steps could then stay `lost`: see [whole_step_stays_lost](whole_step_stays_lost.md).

@@ -6,6 +6,7 @@
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
+#include "core/steps/losses.h"
 #include "core/steps/moves.h"
 
 namespace sluice::core {
@@ -126,7 +127,9 @@ Status Apply(State& state, const Join& join) {
 Status Apply(State& state, const Recovered& recovered) {
   Node* node = state.FindNode(recovered.node);
   if (node == nullptr) return Unknown(recovered.node);
-  if (std::exchange(node->recovering, false)) MapChanged(state);
+  if (!std::exchange(node->recovering, false)) return {};
+  MapChanged(state);
+  ReviewLosses(state);
   return {};
 }
 
@@ -183,9 +186,11 @@ Status Apply(State& state, const ReportRepair& report) {
   Node* node = state.FindNode(report.node);
   if (node == nullptr) return Unknown(report.node);
   if (report.as_of < node->repair_reported_at) return {};
+  const bool mended = node->repair.lacking && !report.load.lacking;
   node->repair = {std::min(report.load.unspilled_bytes, node->info.memory_bytes),
                   report.load.lacking};
   node->repair_reported_at = state.index;
+  if (mended) ReviewLosses(state);
   state.changes->room = true;
   return {};
 }

@@ -1,6 +1,16 @@
 #include "core/steps/losses.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace sluice::core {
+namespace {
+
+bool HasAllItsFragments(const Node& node) {
+  return !node.dead && !node.removed && !node.recovering && !node.repair.lacking;
+}
+
+}  // namespace
 
 bool LacksMoreThanParity(const PlacementView& placement, const std::vector<bool>& present) {
   const Striping& striping = placement.striping;
@@ -33,14 +43,33 @@ Status CheckStillHeld(const Overview& state, const Buffer& buffer, std::uint32_t
   }
   std::vector<bool> present;
   present.reserve(state.nodes.size());
-  for (const Node& node : state.nodes) {
-    present.push_back(!node.dead && !node.removed && !node.recovering && !node.repair.lacking);
-  }
+  for (const Node& node : state.nodes) present.push_back(HasAllItsFragments(node));
   if (!LacksMoreThanParity(buffer.placements[put], present)) return {};
   return Fail(Code::kUnavailable,
               "{} has this put already, but on more dead or recovering nodes than its parity "
               "covers: `sluice status` names them",
               buffer.Name());
+}
+
+bool NothingWrittenOff(const Buffer& buffer) {
+  std::uint64_t held = 0;
+  for (const Share& share : std::views::values(buffer.shares)) held += share.bytes;
+  return held == buffer.stored_bytes;
+}
+
+void ReviewLoss(State& state, Buffer& buffer) {
+  const auto whole = [&](const auto& share) {
+    return share.second.bytes == 0 || HasAllItsFragments(state.nodes[share.first]);
+  };
+  if (!buffer.lost || !NothingWrittenOff(buffer) || !std::ranges::all_of(buffer.shares, whole)) {
+    return;
+  }
+  buffer.lost = false;
+  state.Touch(buffer);
+}
+
+void ReviewLosses(State& state) {
+  for (Buffer& buffer : std::views::values(state.buffers)) ReviewLoss(state, buffer);
 }
 
 }  // namespace sluice::core

@@ -19,4 +19,10 @@ namespace sluice::core {
 // or may be. `put` is an index into the buffer's.
 [[nodiscard]] Status CheckStillHeld(const Overview& state, const Buffer& buffer, std::uint32_t put);
 
+// Whether its shares leave nothing out. They do only once a node has tried all that it lacks.
+[[nodiscard]] bool NothingWrittenOff(const Buffer& buffer);
+// A step with nothing written off is lost only while one of its holders lacks something, or may.
+void ReviewLoss(State& state, Buffer& buffer);
+void ReviewLosses(State& state);
+
 }  // namespace sluice::core

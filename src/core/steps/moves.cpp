@@ -7,6 +7,7 @@
 #include "core/admission/room.h"
 #include "core/membership/membership.h"
 #include "core/rules.h"
+#include "core/steps/losses.h"
 
 namespace sluice::core {
 namespace {
@@ -218,6 +219,7 @@ void Apply(State& state, Buffer& buffer, const Adopt& adopt) {
   buffer.moved_at = state.index;
   MoveShare(state, buffer, from, adopt, StoredBytes(placement.striping.Length(adopt.fragment)));
   if (takes_back) NoteRegained(buffer);
+  ReviewLoss(state, buffer);
   if (buffer.spill_order != 0) state.disk_due = state.rearranged_at = state.index;
   state.Reckon(buffer);
   state.changes->buffers.insert(buffer.generation);
@@ -289,9 +291,7 @@ void ForgetLeftCopiesIfSynced(Buffer& buffer) {
 
 // A node that still has proof of a loss will write it off again.
 void NoteRegained(Buffer& buffer) {
-  std::uint64_t held = 0;
-  for (const auto& [node, share] : buffer.shares) held += share.bytes;
-  if (held == buffer.stored_bytes) buffer.lost = false;
+  if (NothingWrittenOff(buffer)) buffer.lost = false;
 }
 
 }  // namespace sluice::core

@@ -114,7 +114,8 @@ void Apply(State& state, Buffer& buffer, const Fence& fence) {
 // What is left stays readable, and so keeps its room. But it can now be spilled and evicted like
 // any other step, since no node waits for the rest.
 void Apply(State& state, Buffer& buffer, const WriteOff& loss) {
-  if (state.FindNode(loss.node) == nullptr || buffer.moved_at > loss.as_of) return;
+  Node* const witness = state.FindNode(loss.node);
+  if (witness == nullptr || buffer.moved_at > loss.as_of) return;
   if (!CheckNoCopiesLeft(state, buffer)) {
     buffer.needs_left_copies = true;
     return;
@@ -129,6 +130,11 @@ void Apply(State& state, Buffer& buffer, const WriteOff& loss) {
       buffer.moved_at = state.index;  // Other nodes may now be able to rebuild theirs.
       NoteRegained(buffer);
     }
+  }
+  // The mark then rests on this node's word, until it next says that it lacks nothing.
+  if (buffer.lost && NothingWrittenOff(buffer)) {
+    witness->repair.lacking = true;
+    witness->repair_reported_at = state.index;
   }
   state.Reckon(buffer);
   state.Touch(buffer);

@@ -89,6 +89,7 @@ void Keeper::Lend() {
 
 void Keeper::RecheckAll() {
   audited_ = false;
+  rechecked_at_ = state_.index;
   for (const Generation generation : store_.Generations()) Recheck(generation);
   for (const Generation generation : steps_.Generations()) {
     Work& work = Recheck(generation);
@@ -214,9 +215,14 @@ bool Keeper::Scanning(Generation generation) const {
   return !flash_hung_ && store_.Scanning(generation);
 }
 
+// A fragment may turn up when one moves, or when a node returns with what it lacked.
+LogIndex Keeper::ProofsFrom(const core::Buffer& buffer) const {
+  return std::max(buffer.moved_at, rechecked_at_);
+}
+
 bool Keeper::MayRegain(const core::Buffer& buffer) const {
   const auto proven = proven_at_.find(buffer.generation);
-  return buffer.lost && (proven == proven_at_.end() || proven->second != buffer.moved_at);
+  return buffer.lost && (proven == proven_at_.end() || proven->second != ProofsFrom(buffer));
 }
 
 Keeper::Holdings Keeper::Sift(const core::Buffer& buffer, bool list) {
@@ -253,7 +259,7 @@ Keeper::Holdings Keeper::Sift(const core::Buffer& buffer, bool list) {
 
 void Keeper::PlanRepairs(const core::Buffer& buffer, const Holdings& held, Work& work) {
   const std::uint64_t share_bytes = buffer.ShareOf(self_.id()).bytes;
-  std::erase_if(work.lost, [&](const auto& proof) { return proof.second < buffer.moved_at; });
+  std::erase_if(work.lost, [&](const auto& proof) { return proof.second < ProofsFrom(buffer); });
   // Spill files that were written off may be put back.
   if (buffer.lost && held.bytes > share_bytes) WriteOff(buffer, held.bytes, work);
   work.lacking = held.bytes < share_bytes;
@@ -294,7 +300,7 @@ void Keeper::PlanOwn(const core::Buffer& buffer, const Holdings& held, Work& wor
     }
   }
   if (!all_lost) return;
-  if (buffer.lost) proven_at_[buffer.generation] = buffer.moved_at;
+  if (buffer.lost) proven_at_[buffer.generation] = ProofsFrom(buffer);
   if (work.lacking && !work.lost.empty()) WriteOff(buffer, held.bytes, work);
 }
 
@@ -506,7 +512,7 @@ void Keeper::OnNotRebuilt(const core::Buffer& buffer, const FragmentId& id, LogI
   const bool lost = error.code == Code::kDataLost;
   Work& work = work_[id.generation];
   work.retry_at[id] = now + (lost ? kLostRetry : kRepairRetry);
-  if (!lost || as_of < buffer.moved_at) return;
+  if (!lost || as_of < ProofsFrom(buffer)) return;
   if (!core::CheckNoCopiesLeft(state_, buffer)) {
     if (!buffer.needs_left_copies) WriteOff(buffer, buffer.ShareOf(self_.id()).bytes, work);
     return;

@@ -79,6 +79,8 @@ class Keeper {
   // Returns whether the buffer needs looking at again.
   bool Audit(const core::Buffer& buffer, Work& work);
   [[nodiscard]] bool Scanning(Generation generation) const;
+  // The entry before which no proof that a fragment is lost still holds.
+  [[nodiscard]] LogIndex ProofsFrom(const core::Buffer& buffer) const;
   // Whether something that was written off here may have become possible to rebuild.
   [[nodiscard]] bool MayRegain(const core::Buffer& buffer) const;
   Holdings Sift(const core::Buffer& buffer, bool list);
@@ -127,8 +129,9 @@ class Keeper {
   // Bytes that only the arena holds, beyond what the ledger counts as resident.
   std::map<Generation, std::uint64_t> uncounted_;
   std::set<Generation> spill_reports_;
-  // For lost steps: the `moved_at` as of which all that this node lacks is proven lost.
+  // For lost steps: the ProofsFrom as of which all that this node lacks is proven lost.
   std::map<Generation, LogIndex> proven_at_;
+  LogIndex rechecked_at_ = 0;  // When the nodes last changed, or may have.
   std::optional<Generation> unread_through_;
   std::vector<Generation> spill_order_;
   std::optional<Instant> refused_at_;

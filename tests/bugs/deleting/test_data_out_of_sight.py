@@ -7,7 +7,7 @@ from pathlib import Path
 
 from operating import Process, SharedFolder, give_away, gives_all, refuses, spill, stop
 
-from lab import MIB, SLUICE, Lab, LocalCluster, eventually, expect, open_bug, run, wait_until
+from lab import MIB, SLUICE, Lab, eventually, expect, run, wait_until
 
 
 def test_changed_owner_starts_empty(lab: Lab) -> None:
@@ -63,7 +63,7 @@ def test_purged_flash_is_replaced_once_its_steps_are_released(lab: Lab) -> None:
     expect(eventually(lambda: len(list(scratch.glob("*"))) == 3), "it is awaited for ever")
 
 
-def move_flash_out_and_say_so_late(lab: Lab) -> tuple[LocalCluster, dict[int, bytes]]:
+def test_flash_moved_out_called_lost(lab: Lab) -> None:
     """Flash is moved from the nodes' folders to a device, and the first `up` forgets to say so."""
     cluster = lab.up("--flash", "200MiB")
     steps = spill(cluster)
@@ -75,17 +75,7 @@ def move_flash_out_and_say_so_late(lab: Lab) -> tuple[LocalCluster, dict[int, by
     cluster.await_status(lambda status: any(step["state"] == "lost" for step in status["buffers"]))
     moved = cluster.sluice("up", "--dir", cluster.folder, "--flash-dir", device)
     moved.must()
-    return cluster, steps
-
-
-def test_flash_moved_out_called_lost(lab: Lab) -> None:
-    expect(gives_all(*move_flash_out_and_say_so_late(lab)), "the moved flash was not taken back")
-
-
-@open_bug("whole_step_stays_lost", race=True)
-def test_whole_step_stays_lost(lab: Lab) -> None:
-    """Steps whose spill files have all come back are no longer shown as lost."""
-    cluster, _ = move_flash_out_and_say_so_late(lab)
+    expect(gives_all(cluster, steps), "the moved flash was not taken back")
     expect(cluster.reaches(lambda status: status["protected"], 20), "readable steps are still lost")
 
 

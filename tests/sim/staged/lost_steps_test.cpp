@@ -14,6 +14,43 @@ class LostStepsTest : public Backlog {
     world().RunFor(10s);
   }
 
+  // Two of five nodes start without their spill files, and node 3 gets to no rebuild. Once `enough`
+  // holds of a step, `returning` of them start again with those files.
+  Steps MislayFilesUntil(const std::function<bool(const core::Buffer&)>& enough,
+                         const Nodes& returning) {
+    Steps evicted = StartWithBacklog(5);
+    std::map<NodeId, FakeDirectory> true_flash;
+    for (const NodeId node : {3, 4}) {
+      cluster().Kill(machine(node));
+      true_flash.emplace(node, machine(node).disk.flash);
+      machine(node).disk.flash.files().clear();
+    }
+    for (const NodeId node : {3, 4}) cluster().Start(machine(node));
+    machine(3).loops[2]->Pause();
+    const auto reached = [&] {
+      return std::ranges::any_of(std::views::values(StateOf(0).buffers), enough);
+    };
+    EXPECT_TRUE(world().RunUntil(reached, 30s));
+    for (const NodeId node : returning) {
+      cluster().Kill(machine(node));
+      PutBack(node, true_flash.at(node).files());
+    }
+    PowerUp();
+    world().RunFor(30s);
+    return evicted;
+  }
+  // Under numbers that no later file has.
+  void PutBack(NodeId node, const auto& files) {
+    for (const auto& [name, contents] : files) {
+      machine(node).disk.flash.files()["segment-900" + name.substr(name.find('-') + 1)] = contents;
+    }
+  }
+  void ExpectProtected(const Steps& steps) {
+    EXPECT_TRUE(user().GetStatus().is_protected);
+    cluster().Kill(machine(0));
+    for (const Step step : steps) EXPECT_TRUE(Ok(Read(step)));
+  }
+
   static constexpr Step kLost = 3;
 };
 
@@ -78,15 +115,23 @@ TEST_P(LostStepsTest, TheyAreRebuiltOnceEnoughOfThemTurnsUp) {
   ASSERT_FALSE(user().GetStatus().is_protected);
 
   cluster().Kill(machine(3));
-  // Under numbers that no later file has.
-  for (const auto& [name, contents] : files) {
-    machine(3).disk.flash.files()["segment-900" + name.substr(name.find('-') + 1)] = contents;
-  }
+  PutBack(3, files);
   PowerUp();
   world().RunFor(30s);
-  EXPECT_TRUE(user().GetStatus().is_protected);
-  cluster().Kill(machine(0));
-  for (const Step step : evicted) EXPECT_TRUE(Ok(Read(step)));
+  ExpectProtected(evicted);
+}
+
+TEST_P(LostStepsTest, TheyAreWholeIfAllTurnsUpBeforeAnyIsWrittenOff) {
+  ExpectProtected(MislayFilesUntil(&core::Buffer::lost, {3, 4}));
+}
+
+TEST_P(LostStepsTest, WhatOneNodeWroteOffIsRebuiltIfTheOtherReturnsBeforeItDoes) {
+  const auto written_off = [](const core::Buffer& buffer) {
+    std::uint64_t held = 0;
+    for (const auto& [node, share] : buffer.shares) held += share.bytes;
+    return held < buffer.stored_bytes;
+  };
+  ExpectProtected(MislayFilesUntil(written_off, {3}));
 }
 
 TEST_P(LostStepsTest, StepsThatARebootCaughtOnTheirWayToFlashDoNotStopTheCluster) {
