@@ -12,6 +12,13 @@ be dropped. A rule that holds it stalls the first. Flash or a queue limit resolv
 The hold for a late rank has such a pair too. A large step is followed by a small one, and rank 0 has sealed the first. If rank 1 is a process that
 will make small puts, rank 0 must wait. If it is a process that waits for rank 0 to finish both steps, rank 0 must not.
 
+A second look asked whether a hold could give way once everything is stalled on it. It cannot tell that: a rank that waits at a barrier for the held one
+and a rank that is slow send the same renewals. And the two mistakes differ. A put that is held is undone by nothing, and goes in once the late ranks
+come. A put that is let in cannot be taken back. So the hold stays wherever both programs of a pair could be served by some rule.
+
+The first pair could be settled for the second program by admitting no backlog at all without flash. Nothing less does it, since a reader may keep
+any number of steps open, and a stream that nobody has opened may need all of memory. That would stop the model whenever analysis is one step behind.
+
 So each rule below uses a sign that does tell the programs apart, and gives way where it is only a guess.
 
 | Need | Sign | Rule |
@@ -20,7 +27,8 @@ So each rule below uses a sign that does tell the programs apart, and gives way 
 | Many open steps | One consumer has had that many before | They are claimed, out of half of the spare memory |
 | A stream with no writer | A reader waits for it | Its claim does not lapse. If its size is unknown, it is left one of the backlog's steps |
 | An import's larger step | The export lists it | It is claimed |
-| A late rank's small puts | Nothing shows that an early rank's program serves it | Early ranks wait |
+| A late rank's small puts | Nothing shows that an early rank's program serves it | Early ranks wait, as far as the step could still be declared at that size, unless two have had their turn |
+| Small puts in a first step | No rank has sealed it | Other streams' backlogs leave room for them |
 
 ## Options that were rejected
 

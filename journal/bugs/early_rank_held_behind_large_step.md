@@ -11,8 +11,8 @@ they came only after the held put.
 rank that has sealed is gone, or if the mirrored parts could never fit. Gateways work that out once for each state of the ledger, since it walks the
 writers. The first form of this went too far: see [unopened_late_rank_loses_room](unopened_late_rank_loses_room.md).
 
-Processes that all open their writers, and then take turns to put a large step and a small one each, are still held. They look exactly like a late
-rank that will make small puts: see [room for what nobody has declared](../undeclared-needs.md).
+Processes that all open their writers, and then take turns to put a large step and a small one each, were still held: see
+[ranks_in_turn_held](ranks_in_turn_held.md).
 
 **Test:** `Promise.SoCanASmallStepBehindALargeOne`, and `test_early_rank_held_behind_large_step` in `tests/bugs/room/test_precautions.py`.
 

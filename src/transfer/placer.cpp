@@ -18,7 +18,6 @@ constexpr std::size_t kSmallRing = 16;
 constexpr std::uint64_t kHugeBytesPerNode = 4 * kMiB;
 // A client's arc moves on by one node for each so many bytes, so even a lone rank loads all nodes.
 constexpr std::uint64_t kDriftBytes = 32 * kMiB;
-constexpr std::uint64_t kTinyDriftBytes = 256 * kKiB;
 // A heavy put's arc starts up to this far from its home. So a machine's ranks, being neighbours, do
 // not all crowd the same few nodes, and yet a reader of neighbours has a bounded number to ask.
 constexpr std::size_t kMostScatter = 64;
@@ -172,7 +171,9 @@ Placer::Route Placer::TinyRoute(Generation generation, std::size_t home, std::ui
   if (std::exchange(tiny_generation_, generation) != generation) tiny_bytes_ = 0;
   // Multiples of the golden ratio spread evenly, whichever generations a stream happens to get.
   const double turns = static_cast<double>(generation) * std::numbers::phi;
-  const std::size_t start = PlaceOf(turns, StickyArcSize(false)) + tiny_bytes_ / kTinyDriftBytes;
+  // They move on once a node has had as much as one fragment of a large put would give it.
+  const std::size_t start =
+      PlaceOf(turns, StickyArcSize(false)) + tiny_bytes_ / links_.map().policy.max_fragment_bytes;
   tiny_bytes_ += StoredBytes(bytes);
   return {home, ring_.size(), start};
 }

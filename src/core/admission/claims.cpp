@@ -54,6 +54,16 @@ bool IsSecondInWriting(const State& state, const Stream& stream, Step step) {
          (first == stream.live.begin() || FollowsOpenSteps(state, stream, first->first));
 }
 
+// Until a rank has sealed its first step, little shows how finely that is cut.
+std::int64_t ForUnknownCut(const State& state, const Stream& stream) {
+  if (stream.live.empty() || stream.freed_steps > 0) return 0;
+  if (stream.unfinished.size() < stream.live.size()) return 0;
+  const Buffer& first = state.buffers.at(stream.live.begin()->second);
+  const bool abandoned = first.expired && first.puts.empty();
+  if (!first.reservation || first.sealed.count > 0 || first.origin || abandoned) return 0;
+  return static_cast<std::int64_t>(MoreForSmallPuts(state, first));
+}
+
 }  // namespace
 
 Claims::Claims(const State& state)
@@ -77,13 +87,14 @@ void Claims::AddUp() {
     sum_.for_one += claim.for_one;
     sum_.for_two += claim.for_two;
     sum_.for_more += claim.for_more;
+    sum_.for_cut += claim.for_cut;
     some_unknown_ |= stream.newest.participants == 0 && !stream.closed() && stream.HasLiveWriter();
   }
 }
 
 std::int64_t Claims::Kept(const Claim& claim) const {
-  return two_fit_ ? claim.for_two + std::min(claim.for_more, (total_ - 2 * sum_.step) / 2)
-                  : claim.for_one;
+  if (two_fit_) return claim.for_two + std::min(claim.for_more, (total_ - 2 * sum_.step) / 2);
+  return claim.for_one + std::min(claim.for_cut, std::max<std::int64_t>(total_ - sum_.step, 0));
 }
 
 Room Claims::Headroom(const Buffer& buffer) const {
@@ -93,9 +104,14 @@ Room Claims::Headroom(const Buffer& buffer) const {
   const bool follows_open = FollowsOpenSteps(state_, stream, buffer.step);
   const bool second = IsSecondInWriting(state_, stream, buffer.step);
   const bool needed = follows_open || second;
+  // A rank that has sealed the first is more likely to be just running ahead.
+  const bool runs_ahead =
+      second &&
+      state_.buffers.at(std::prev(stream.live.find(buffer.step))->second).sealed.count > 0;
   std::int64_t others = Kept({.for_one = sum_.for_one - own.for_one,
                               .for_two = sum_.for_two - own.for_two,
-                              .for_more = needed ? 0 : sum_.for_more - own.for_more});
+                              .for_more = needed ? 0 : sum_.for_more - own.for_more,
+                              .for_cut = needed && !runs_ahead ? 0 : sum_.for_cut - own.for_cut});
   // Claims that even an empty cluster could not meet must not shut every backlog out for good.
   const std::int64_t all = EmptyRoom(state_).all;
   if (others > all) others = all - all / 16;
@@ -152,7 +168,8 @@ Claim Claims::Of(const Stream& stream) const {
   const std::int64_t held = before_gap + std::min(need, after_gap);
   const std::int64_t for_one = std::max<std::int64_t>(need - (before_gap - open), 0);
   const std::int64_t for_two = std::max(2 * need - held, for_one);
-  return {need, for_one, for_two, std::max<std::int64_t>(at_once - held - for_two, 0)};
+  return {need, for_one, for_two, std::max<std::int64_t>(at_once - held - for_two, 0),
+          ForUnknownCut(state_, stream)};
 }
 
 void NoteOpenSteps(const State& state, Stream& stream, const Consumer& consumer, Step step) {

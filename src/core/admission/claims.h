@@ -21,6 +21,9 @@ struct Claim {
   // Beyond that, for as many steps as one of its consumers has had open at once. All streams
   // together get at most half of what two steps of each leave.
   std::int64_t for_more = 0;
+  // Beyond `for_one`, in case its first step is cut into small puts. A second step's room covers
+  // it.
+  std::int64_t for_cut = 0;
 };
 
 // Every stream's claim, as of its construction, which walks them all.

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/admission/room.h"
+#include "core/budget/loan.h"
 #include "core/streams/order.h"
 
 namespace sluice::core {
@@ -34,6 +35,13 @@ std::uint64_t Mirrored(const State& state, const Buffer& buffer) {
   return Scaled(Unwritten(buffer), 1 + state.policy.parity, 1);
 }
 
+// Two ranks or more have put all the stream's steps, and at most one has begun to follow them. The
+// others seem to wait for that one, since ranks that run side by side are held side by side.
+bool RanksTakeTurns(const State& state, const Stream& stream, const Buffer& late) {
+  const std::uint64_t through = state.FindLive(stream, *stream.unfinished.rbegin())->sealed.count;
+  return through >= 2 && late.sealed.count <= through + 1;
+}
+
 }  // namespace
 
 std::uint64_t ForeseenRest(const Buffer& buffer, std::uint64_t so_far) {
@@ -50,6 +58,10 @@ std::uint64_t RoomToFill(const Buffer& buffer, std::uint64_t reservation) {
   if (rest <= left) return left;
   const std::uint64_t overrun = buffer.stored_bytes + rest - reservation;
   return rest + std::min(ForeseenRest(buffer, overrun), kMostOverruns * overrun);
+}
+
+std::uint64_t MoreForSmallPuts(const State& state, const Buffer& buffer) {
+  return Excess(Mirrored(state, buffer), buffer.promised_bytes);
 }
 
 Status CheckStillFits(const State& state, const Buffer& buffer, std::uint64_t bytes) {
@@ -121,9 +133,12 @@ const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer) {
   if (stream.unfinished.empty() || *stream.unfinished.begin() >= buffer.step) return nullptr;
   const Buffer& late = *state.FindLive(stream, *stream.unfinished.begin());
   if (!late.reservation || late.sealed.count == 0 || late.epoch != stream.epoch()) return nullptr;
-  const auto mirrored = static_cast<std::int64_t>(Mirrored(state, late));
-  const std::int64_t beyond_promise = mirrored - static_cast<std::int64_t>(late.promised_bytes);
-  if (beyond_promise <= 0) return nullptr;
+  const std::uint64_t more = MoreForSmallPuts(state, late);
+  if (more == 0 || RanksTakeTurns(state, stream, late)) return nullptr;
+  // No step may count on more than the largest that can be declared.
+  const std::uint64_t most = Excess(TotalRoom(state), late.stored_bytes + late.promised_bytes);
+  const auto beyond_promise = static_cast<std::int64_t>(std::min(more, most));
+  if (beyond_promise == 0) return nullptr;
   // The late ranks' own parts of later steps stay empty, and the late step can take that room back.
   std::int64_t spare = FreeRoom(state).all;
   for (auto step = std::next(stream.unfinished.begin()); spare < beyond_promise; ++step) {

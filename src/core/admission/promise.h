@@ -16,6 +16,8 @@ namespace sluice::core {
 
 // The room that an unfinished buffer with this reservation has yet to fill.
 [[nodiscard]] std::uint64_t RoomToFill(const Buffer& buffer, std::uint64_t reservation);
+// What it would take beyond its promise, if all the rest came in puts that are mirrored.
+[[nodiscard]] std::uint64_t MoreForSmallPuts(const State& state, const Buffer& buffer);
 // Its puts take more than was reserved for them.
 [[nodiscard]] inline bool Outgrown(const Buffer& buffer) {
   return buffer.reservation && buffer.stored_bytes + buffer.promised_bytes > *buffer.reservation;

@@ -70,15 +70,26 @@ def test_early_rank_held_behind_large_step(lab: Lab) -> None:
     put_rank_by_rank(lab, 18 * MIB, 2 * MIB)
 
 
-@open_bug("ranks_in_turn_held")
-def test_ranks_in_turn_held(lab: Lab) -> None:
+def take_turns(lab: Lab, ranks: int, *parts: int, timeout: float) -> None:
     """As above, but each rank is a client of its own, and has opened its writer beforehand."""
-    cluster, ranks = lab.up("--nodes", 10), 8
+    cluster = lab.up("--nodes", 10)
     writers = [cluster.connect().writer("s", rank) for rank in range(ranks)]
-    for step, part in enumerate((18 * MIB, 2 * MIB)):
-        declared = declaration(ranks * part, participants=ranks)
-        put = partial(writers[0].put, step, filled(part), declared, timeout=3)
-        expect(error_of(put) is None, f"rank 0 is held at step {step}")
+    for rank, writer in enumerate(writers):
+        for step, part in enumerate(parts):
+            declared = declaration(ranks * part, participants=ranks)
+            put = partial(writer.put, step, filled(part), declared, start=(rank * part,))
+            expect(error_of(partial(put, timeout=timeout)) is None, f"{rank} is held at {step}")
+
+
+@pytest.mark.parametrize("small", [2 * MIB, 7 * MIB])
+def test_ranks_in_turn_held(lab: Lab, small: int) -> None:
+    take_turns(lab, 8, 18 * MIB, small, timeout=20)
+
+
+@open_bug("first_rank_in_turn_held")
+def test_first_rank_in_turn_held(lab: Lab) -> None:
+    """Its part of the second step is more than the reserve for a lost host."""
+    take_turns(lab, 2, 77 * MIB, 29 * MIB, timeout=3)
 
 
 def test_claim_blocks_second_open_step(lab: Lab) -> None:

@@ -59,7 +59,7 @@ std::vector<std::uint64_t> DrawArenas(Rng& rng, const Plan& plan, std::int64_t p
 class RoomTest : public testing::TestWithParam<std::uint64_t> {
  protected:
   RoomTest() {
-    Rng rng(GetParam());
+    Rng& rng = rng_;
     Plan plan = PlanFor(rng.OneOf({3U, 4U, 6U, 10U, 12U}), kSteps);
     plan.nodes_per_host = plan.nodes >= 6 ? rng.OneOf({1U, 1U, 2U}) : 1;
     plan.flash_bytes = rng.OneOf<std::uint64_t>({0, 0, 16 * kMiB});
@@ -73,13 +73,54 @@ class RoomTest : public testing::TestWithParam<std::uint64_t> {
       machine.disk.arena = Bytes(arenas[machine.id]);
   }
 
-  // The first rank of that kind in each stream.
-  template <class Kind>
-  void SetPaused(bool paused) {
+  void PauseAll() {
+    for (const auto& rank : rig_->workload.ranks()) rank->process().loop().Pause();
+  }
+
+  // Nothing can be promised to a stream whose size nobody knows: see journal/undeclared-needs.md.
+  testing::AssertionResult DeclareFirstSteps() {
+    PauseAll();
+    testing::AssertionResult result = rig_->Run(2s);
     for (const StreamPlan& stream : rig_->plan.streams) {
-      FakeLoop& loop = rig_->workload.RanksOf<Kind>(stream).front()->process().loop();
-      paused ? loop.Pause() : loop.Resume();
+      rig_->workload.RanksOf<Producer>(stream).back()->process().loop().Resume();
+      const auto declared = [&] {
+        const core::Stream* known = state().FindStream(stream.name);
+        return known != nullptr && !known->live.empty();
+      };
+      if (result) result = Await(declared);
+      PauseAll();
     }
+    return result;
+  }
+
+  // In a drawn order. A stream may have filled all that it can before the next one goes on, and so
+  // may a rank. The first rank of each stream comes last.
+  testing::AssertionResult ResumeProducers(Duration lateness) {
+    std::vector<std::vector<RankProcess*>> streams;
+    for (const StreamPlan& stream : rig_->plan.streams) {
+      streams.push_back(rig_->workload.RanksOf<Producer>(stream));
+    }
+    std::swap(streams.front(), streams[rng_.Below(streams.size())]);
+    testing::AssertionResult result = testing::AssertionSuccess();
+    const auto run = [&](Duration lead) {
+      const Instant end = rig_->world.Now() + lead;
+      if (result) result = Await([&] { return rig_->world.Now() >= end; });
+    };
+    const auto resume = [&](RankProcess* rank, Duration lead) {
+      rank->process().loop().Resume();
+      run(lead);
+    };
+    for (const std::vector<RankProcess*>& ranks : streams) {
+      for (RankProcess* rank : std::views::drop(ranks, 1)) {
+        resume(rank, rng_.OneOf<Duration>({0s, 0s, 5ms, 100ms}));
+      }
+      if (rng_.Percent(30)) resume(ranks.front(), 200ms);
+    }
+    run(lateness);
+    for (const std::vector<RankProcess*>& ranks : streams) {
+      resume(ranks.front(), rng_.OneOf<Duration>({0s, 100ms}));
+    }
+    return result;
   }
 
   const core::State& state() { return rig_->Leader().node->ledger().state(); }
@@ -113,6 +154,7 @@ class RoomTest : public testing::TestWithParam<std::uint64_t> {
     });
   }
 
+  Rng rng_{GetParam()};
   std::optional<Rig> rig_;
 };
 
@@ -120,17 +162,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RoomTest, testing::Range<std::uint64_t>(1, 41));
 
 // A reader needs a step of every stream before it releases any.
 TEST_P(RoomTest, AStepWithRoomIsFinishedThoughNothingIsReleased) {
-  // The streams begin together. Nothing is promised to one that nobody has opened, and a rank that
-  // connects while the cluster is being founded may open its writer many steps late.
-  for (const auto& rank : rig_->workload.ranks()) rank->process().loop().Pause();
-  ASSERT_TRUE(rig_->Run(2s));
-  for (const auto& rank : rig_->workload.ranks()) rank->process().loop().Resume();
-  SetPaused<Producer>(true);
-  SetPaused<Consumer>(true);
-  ASSERT_TRUE(rig_->Run(4s));
-  SetPaused<Producer>(false);
+  ASSERT_TRUE(DeclareFirstSteps());
   for (Step step = 0; step < kSteps; ++step) {
+    ASSERT_TRUE(ResumeProducers(step == 0 ? 4s : 200ms));
     ASSERT_TRUE(Await([&] { return AllHave(step) && NoneWithRoomIsUnfinished(); })) << step;
+    PauseAll();
     for (const StreamPlan& stream : rig_->plan.streams) {
       RankProcess& reader = *rig_->workload.RanksOf<Consumer>(stream).front();
       reader.process().loop().Resume();

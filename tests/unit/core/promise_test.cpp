@@ -160,6 +160,37 @@ TEST(Promise, SoCanASmallStepBehindALargeOne) {
   }
 }
 
+// Each rank is a process of its own, and all have opened their writers.
+TEST(Promise, AlsoByProcessesThatTakeTurns) {
+  for (const std::uint64_t small : {8 * kMiB, 28 * kMiB}) {
+    for (std::uint64_t large = 64 * kMiB; large <= 92 * kMiB; large += kMiB) {
+      Rig rig({.nodes = 10});
+      std::vector<Producer> ranks = Ranks("sst", Patient(large, 8), kGiB);
+      for (const Producer& rank : ranks) rank.Open(rig, SessionId{1 + rank.rank});
+      for (Producer& rank : ranks) {
+        rank.PutUntil(rig, 1);
+        rank.declaration = Patient(small, 8);
+        rank.PutUntil(rig, 2);
+        ASSERT_EQ(rank.step, 2) << "rank " << rank.rank << " behind " << large / kMiB << " MiB";
+      }
+    }
+  }
+}
+
+TEST(Promise, ButRanksThatRunSideBySideAreStillHeld) {
+  Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
+  std::vector<Producer> ranks = Ranks("sst", Patient(132 * kMiB, 4), kGiB);
+  ranks[0].piece_bytes = kSmall;
+  for (Producer& rank : ranks) rank.Open(rig, SessionId{1 + rank.rank});
+  const std::span early = std::span(ranks).subspan(1);
+  RunUntil(rig, early, 1);
+  for (Producer& rank : early) rank.declaration = Patient(20 * kMiB, 4);
+  RunUntil(rig, early, 10);
+  ranks[0].PutUntil(rig, 1);
+  EXPECT_TRUE(rig.Find("sst", 0)->complete());
+  EXPECT_TRUE(Fits(rig));
+}
+
 TEST(Promise, TheFirstSealShowsWhatTheOtherRanksWillTake) {
   Rig rig({.nodes = 10});
   Ranks("sst", Patient(48 * kMiB, 8), kSmall)[0].PutUntil(rig, 1);
@@ -180,6 +211,30 @@ TEST(Promise, ABacklogLeavesWhatAStreamsStepsReallyTake) {
   fine.PutUntil(rig, 2);
   EXPECT_EQ(fine.step, 2);
   EXPECT_TRUE(Fits(rig));
+}
+
+TEST(Promise, AndWhatAFirstStepMayTakeBeforeItsCutIsKnown) {
+  for (const Rank participants : {1, 8}) {  // With one late, the others run ahead.
+    Rig rig({.nodes = 10});
+    Producer fine{"fine", Patient(52 * kMiB, 1), 0, kSmall};
+    ASSERT_TRUE(fine.TryPut(rig));
+    std::vector<Producer> ranks = Ranks("other", Patient(28 * kMiB, participants), kGiB);
+    RunUntil(rig, std::span(ranks).subspan(participants / 8), 100);
+    RunUntil(rig, ranks, 100);
+    fine.PutUntil(rig, 1);
+    EXPECT_EQ(fine.step, 1) << participants;
+    EXPECT_TRUE(Fits(rig));
+  }
+}
+
+TEST(Promise, ThatHoldsUpNoProgramThatServesTwoStreamsRankByRank) {
+  Rig rig({.nodes = 10});
+  std::vector<Producer> large = Ranks("large", Patient(60 * kMiB, 4), kGiB);
+  for (Producer& small : Ranks("small", Patient(28 * kMiB, 4), kGiB)) {
+    large[small.rank].PutUntil(rig, 1);
+    small.PutUntil(rig, 2);
+    ASSERT_EQ(small.step, 2) << "rank " << small.rank;
+  }
 }
 
 // Rank 0 puts its part in pieces of 8 bytes, and is the first to seal.
