@@ -10,7 +10,7 @@ backlogs left less, and a step that the reader needed could not be finished.
 **Fix:** A stream notes what its last complete step took, if small puts made that more. Its claim and its next steps of that size go by it. An oldest
 step is still admitted with the usual reservation if no more is free.
 
-**Test:** `Promise.ABacklogLeavesWhatAStreamsStepsReallyTake`. `RoomTest` in `tests/sim/staged/room_test.cpp` found it while its ranks still started at
-uneven times. With streams that begin together, 160 seeds pass without the fix.
+**Test:** `Promise.ABacklogLeavesWhatAStreamsStepsReallyTake`. `RoomTest` in `tests/sim/staged/room_test.cpp` found it, and its seed 24 fails
+without the fix.
 
 **Cost:** Backlogs beside such a stream are shorter by the difference.

@@ -70,9 +70,8 @@ def test_early_rank_held_behind_large_step(lab: Lab) -> None:
     put_rank_by_rank(lab, 18 * MIB, 2 * MIB)
 
 
-def take_turns(lab: Lab, ranks: int, *parts: int, timeout: float) -> None:
+def take_turns(cluster: LocalCluster, ranks: int, *parts: int, timeout: float) -> None:
     """As above, but each rank is a client of its own, and has opened its writer beforehand."""
-    cluster = lab.up("--nodes", 10)
     writers = [cluster.connect().writer("s", rank) for rank in range(ranks)]
     for rank, writer in enumerate(writers):
         for step, part in enumerate(parts):
@@ -83,13 +82,13 @@ def take_turns(lab: Lab, ranks: int, *parts: int, timeout: float) -> None:
 
 @pytest.mark.parametrize("small", [2 * MIB, 7 * MIB])
 def test_ranks_in_turn_held(lab: Lab, small: int) -> None:
-    take_turns(lab, 8, 18 * MIB, small, timeout=20)
+    take_turns(lab.up("--nodes", 10), 8, 18 * MIB, small, timeout=20)
 
 
 @open_bug("first_rank_in_turn_held")
 def test_first_rank_in_turn_held(lab: Lab) -> None:
     """Its part of the second step is more than the reserve for a lost host."""
-    take_turns(lab, 2, 77 * MIB, 29 * MIB, timeout=3)
+    take_turns(lab.up("--nodes", 14), 2, 110 * MIB, 40 * MIB, timeout=3)
 
 
 def test_claim_blocks_second_open_step(lab: Lab) -> None:
