@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <new>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include <tl/expected.hpp>
 
@@ -26,14 +28,14 @@ enum class Code : std::uint8_t {
   kAlreadyFreed = 13,  // The step was released, and its bytes are gone.
   kAborted = 14,       // The step was aborted or given up, or this consumer was retired.
   kRewound = 15,       // The stream was rewound. A writer must stop; a reader may call again.
-  kDataLost = 16,      // More is proven gone than the parity, or the ledger's voters, cover.
+  kDataLost = 16,      // More is gone than the parity covers, or a salvage cannot vouch for it.
 
   // Fix the call.
   kInvalidArgument = 20,
-  kOverlap = 21,      // Another participant has put part of this box.
+  kOverlap = 21,      // Part of a box or index list is in another, of this put or any other.
   kConflict = 22,     // It differs from what was declared or put before.
   kTooLarge = 23,     // It can never fit, or passes a stated limit.
-  kNoSuchArray = 24,  // The step is complete and has no such array.
+  kNoSuchArray = 24,  // The step's declaration has no such array or attribute.
   kHole = 25,         // Nobody put part of the box, and the array has no fill value.
   kDenied = 26,       // Wrong cluster, key or protocol version.
 
@@ -48,6 +50,42 @@ struct Error {
   // salvaged (the first step in doubt).
   std::optional<std::uint64_t> step{};
 };
+
+}  // namespace sluice
+
+// tl::expected copies its error under noexcept, which would end a program that is out of memory.
+// So this copy gives up the message instead.
+template <>
+class tl::unexpected<sluice::Error> {
+ public:
+  explicit unexpected(sluice::Error error) noexcept : error_(std::move(error)) {}
+  unexpected(const unexpected& other) noexcept
+      : error_{other.error_.code, CopyOf(other.error_.message), other.error_.step} {}
+  unexpected(unexpected&&) noexcept = default;
+  unexpected& operator=(unexpected other) noexcept {
+    error_ = std::move(other.error_);
+    return *this;
+  }
+  ~unexpected() = default;
+
+  [[nodiscard]] const sluice::Error& value() const& { return error_; }
+  [[nodiscard]] sluice::Error& value() & { return error_; }
+  [[nodiscard]] const sluice::Error&& value() const&& { return std::move(error_); }
+  [[nodiscard]] sluice::Error&& value() && { return std::move(error_); }
+
+ private:
+  static std::string CopyOf(const std::string& message) {
+    try {
+      return message;
+    } catch (const std::bad_alloc&) {
+      return "(no memory)";  // Short enough not to allocate.
+    }
+  }
+
+  sluice::Error error_;
+};
+
+namespace sluice {
 
 template <class T>
 using Result = tl::expected<T, Error>;

@@ -87,7 +87,8 @@ struct Declaration {
   std::vector<ArraySpec> arrays;
   std::uint32_t participants = 1;
   std::vector<ConsumerGroup> consumers;
-  // The step turns incomplete when it receives nothing, or a missing rank is silent, for this long.
+  // Readers get kIncomplete once the step has had room but received nothing for this long, or a
+  // missing rank's process has been silent for this long.
   Timeout fill_timeout = std::chrono::seconds(30);
   // The most that all participants will put, where holes make that less than the arrays' size.
   std::optional<std::uint64_t> expected_bytes{};

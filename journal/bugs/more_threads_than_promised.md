@@ -11,3 +11,6 @@
 **Test.** `test_more_threads_than_promised`.
 
 **Cost.** A program that alternates the two kinds starts its lanes, and their connections, anew each time.
+
+**Threads that last only for one job** remain beyond the five. A read of the cluster file or a lookup of a name can hang, and cannot be interrupted, so on any thread that the client needs or must join it
+would [break the timeouts](hung_cluster_file_blocks_calls.md). Long work on lists has one for [the lease's sake](list_check_loses_live_rank.md). That one could go if the work were cut into slices, which was not tried.

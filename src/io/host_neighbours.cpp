@@ -10,7 +10,7 @@
 
 #include <filesystem>
 
-#include "io/file_size_limit.h"
+#include "io/shared_segment.h"
 
 namespace sluice::io {
 namespace {
@@ -44,21 +44,15 @@ void RemoveLeftovers() {
 }
 
 // Empty if this process cannot share it. It never waits for a lock, whose holder may be stopped.
-Descriptor Join(const std::filesystem::path& path, std::size_t bytes) {
-  if (bytes > LargestFileBytes()) return {};
+Descriptor Join(const std::filesystem::path& path) {
   for (int tries = 0; tries < kMostTries; ++tries, sched_yield()) {
-    Descriptor file = Open(path, O_CREAT);
+    Descriptor file = Open(path, O_CREAT | O_APPEND);
     struct stat info {};
     if (!file) break;
     if (flock(file.get(), LOCK_SH | LOCK_NB) < 0) continue;
     if (fstat(file.get(), &info) < 0 || info.st_uid != geteuid()) break;
     if (info.st_nlink == 0) continue;
     if (info.st_size == 0) RemoveLeftovers();
-    // Allocated now, since a full file system would otherwise show as SIGBUS.
-    if (Uninterrupted([&] { return fallocate(file.get(), 0, 0, static_cast<off_t>(bytes)); }) < 0) {
-      RemoveIfUnused(file, path);
-      break;
-    }
     return file;
   }
   return {};
@@ -81,9 +75,11 @@ class HostNeighbours final : public Neighbours, private Watcher {
     struct stat network {};
     stat("/proc/self/ns/net", &network);
     path_ = fmt::format("{}/{}{}-{}", kFolder, Prefix(), network.st_ino, name);
-    file_ = Join(path_, bytes);
-    void* const at = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
-                          file_ ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS, file_.get(), 0);
+    file_ = Join(path_);
+    if (file_) shared_ = ShareSegment(file_, bytes, bell_);
+    void* const at =
+        shared_ ? shared_.get()
+                : mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (at == MAP_FAILED) throw std::bad_alloc();
     memory_ = {static_cast<std::byte*>(at), bytes};
 
@@ -96,7 +92,7 @@ class HostNeighbours final : public Neighbours, private Watcher {
   HostNeighbours& operator=(const HostNeighbours&) = delete;
   ~HostNeighbours() override {
     loop_.Unwatch(socket_);
-    munmap(memory_.data(), memory_.size());
+    if (!shared_) munmap(memory_.data(), memory_.size());
     if (file_) RemoveIfUnused(file_, path_);
   }
 
@@ -121,6 +117,7 @@ class HostNeighbours final : public Neighbours, private Watcher {
   Descriptor socket_;
   std::filesystem::path path_;
   Descriptor file_;
+  SharedSegment shared_;
   ByteSpan memory_;
 };
 

@@ -1,4 +1,5 @@
-// Neighbours through a file in /dev/shm, with datagrams for bells. Internal to this layer.
+// Neighbours through a segment that a file in /dev/shm names, with datagrams for bells. Internal to
+// this layer.
 #pragma once
 
 #include "io/epoll_loop.h"

@@ -115,6 +115,23 @@ class HandOver {
   sluice_declaration* layout_ = nullptr;
 };
 
+// An error is copied on its way out. Each allocation of a call that cannot succeed fails in turn.
+void MakeMistakes() {
+  for (std::int64_t allowed = 0, left = -1; left < 0; ++allowed) {
+    sluice_client* client = nullptr;
+    sluice_reader* reader = nullptr;
+    Require(Ok(sluice_connect(nullptr, kPatience, &client)) &&
+                Ok(sluice_open_reader(client, "never written", "g", 0, &reader)),
+            "the set-up");
+    allocations_left = allowed;
+    const sluice_code code = sluice_reader_release(reader, 0, kPatience);
+    left = allocations_left.exchange(kNever);
+    Require(code == SLUICE_INVALID_ARGUMENT || code == SLUICE_SYSTEM, "a mistake's answer");
+    sluice_reader_free(reader);
+    sluice_client_free(client);
+  }
+}
+
 }  // namespace
 
 void* operator new(std::size_t bytes) { return Allocate(bytes, alignof(std::max_align_t)); }
@@ -125,6 +142,7 @@ void* operator new(std::size_t bytes, std::align_val_t alignment) {
 int main(int /*count*/, char** arguments) {
   const std::int64_t stride = std::stoll(arguments[1]);
   HandOver hand_over(std::stoll(arguments[2]));
+  MakeMistakes();
   sluice_client* tidier = nullptr;
   Require(Ok(sluice_connect(nullptr, kPatience, &tidier)), "the set-up");
   int failures = 0;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "io/event_loop.h"
 
@@ -12,10 +13,13 @@ class NeighboursTest : public testing::Test {
   std::unique_ptr<Neighbours> Meet(const std::string& suffix = "") {
     return loop_->Meet(name_ + suffix, 4096, [this] { ++rings_; });
   }
-  [[nodiscard]] bool HasAFile() const {
-    return std::ranges::any_of(std::filesystem::directory_iterator("/dev/shm"),
-                               [&](auto& entry) { return entry.path().native().ends_with(name_); });
+  [[nodiscard]] std::filesystem::path File() const {
+    for (const auto& entry : std::filesystem::directory_iterator("/dev/shm")) {
+      if (entry.path().native().ends_with(name_)) return entry;
+    }
+    return {};
   }
+  [[nodiscard]] bool HasAFile() const { return !File().empty(); }
 
   std::unique_ptr<EventLoop> loop_ = EventLoop::Create().value();
   std::string name_ = fmt::format("test-{:x}", loop_->Random());
@@ -46,6 +50,31 @@ TEST_F(NeighboursTest, TheLastToLeaveRemovesTheFile) {
   EXPECT_TRUE(HasAFile());
   second.reset();
   EXPECT_FALSE(HasAFile());
+}
+
+TEST_F(NeighboursTest, TheirMemoryOutlastsTheFilesContents) {
+  const auto first = Meet();
+  first->memory()[7] = std::byte{1};
+  std::filesystem::resize_file(File(), 0);
+  EXPECT_EQ(first->memory()[7], std::byte{1});
+  const auto second = Meet();
+  second->memory()[7] = std::byte{2};
+  EXPECT_EQ(Meet()->memory()[7], std::byte{2});
+}
+
+TEST_F(NeighboursTest, TheyPassOverWhatKilledOnesLeftInTheFile) {
+  auto killed = Meet();
+  const std::filesystem::path file = File();
+  std::stringstream left;
+  left << std::ifstream(file).rdbuf();
+  killed->memory()[7] = std::byte{1};
+  killed.reset();
+  std::ofstream(file) << left.str();
+
+  const auto first = Meet();
+  EXPECT_EQ(first->memory()[7], std::byte{0});
+  first->memory()[7] = std::byte{2};
+  EXPECT_EQ(Meet()->memory()[7], std::byte{2});
 }
 
 TEST_F(NeighboursTest, OneWhoCannotShareHasMemoryOfItsOwn) {

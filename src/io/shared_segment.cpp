@@ -1,0 +1,66 @@
+#include "io/shared_segment.h"
+
+#include <sys/shm.h>
+
+#include <array>
+#include <cstring>
+
+#include "io/file_size_limit.h"
+
+namespace sluice::io {
+namespace {
+
+struct Entry {
+  std::int64_t id = 0;
+  std::uint64_t mark = 0;  // Also at the segment's end.
+};
+// A list grows only when processes race, or all of its users were killed.
+using List = std::array<Entry, 1024>;
+
+SharedSegment Attach(int id) {
+  void* const at = shmat(id, nullptr, 0);
+  return SharedSegment(reinterpret_cast<std::intptr_t>(at) == -1 ? nullptr
+                                                                 : static_cast<std::byte*>(at));
+}
+
+SharedSegment AttachFirst(const Descriptor& list, std::size_t bytes) {
+  List entries{};
+  const ssize_t length = pread(list.get(), entries.data(), sizeof entries, 0);
+  for (const Entry& entry : std::span(entries).first(std::max(length, 0L) / sizeof(Entry))) {
+    const int id = static_cast<int>(entry.id);
+    const auto is_ours = [&] {
+      shmid_ds info{};
+      return shmctl(id, IPC_STAT, &info) == 0 && info.shm_perm.cuid == geteuid() &&
+             info.shm_segsz == bytes + sizeof entry.mark;
+    };
+    // Its number stands for this very segment only once it is attached.
+    SharedSegment segment = is_ours() ? Attach(id) : nullptr;
+    if (segment && is_ours() &&
+        std::memcmp(segment.get() + bytes, &entry.mark, sizeof entry.mark) == 0) {
+      return segment;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void DetachSegment::operator()(std::byte* memory) const { shmdt(memory); }
+
+SharedSegment ShareSegment(const Descriptor& list, std::size_t bytes, std::uint64_t mark) {
+  if (SharedSegment listed = AttachFirst(list, bytes)) return listed;
+  const auto end = static_cast<std::uint64_t>(lseek(list.get(), 0, SEEK_END));
+  if (end >= sizeof(List) || LargestFileBytes() < 2 * sizeof(List)) return nullptr;
+
+  const int id = shmget(IPC_PRIVATE, bytes + sizeof mark, 0600);
+  if (id < 0) return nullptr;
+  const SharedSegment own = Attach(id);
+  shmctl(id, IPC_RMID, nullptr);  // Linux lets others attach it all the same.
+  if (!own) return nullptr;
+  std::memcpy(own.get() + bytes, &mark, sizeof mark);
+  const Entry entry{id, mark};
+  std::ignore = write(list.get(), &entry, sizeof entry);
+  return AttachFirst(list, bytes);  // Of those that race, all take the one that was listed first.
+}
+
+}  // namespace sluice::io
