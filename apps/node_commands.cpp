@@ -207,21 +207,10 @@ class Init {
   StripePolicy policy_;
 };
 
-Result<wire::NodeAddresses> AddressesIn(const ClusterStatus& status) {
-  if (!status.has_quorum) return Fail(Code::kUnavailable, "{}", status.awaiting);
-  wire::NodeAddresses nodes;
-  for (const NodeStatus& node : status.nodes) {
-    auto address = wire::ParseAddress(node.address);
-    if (!address) return Fail(address.error());
-    nodes.emplace(node.id, std::move(*address));
-  }
-  return nodes;
-}
-
 enum class Dismissal : std::uint8_t { kDrain, kRemove };
 
-// Asks for a node's departure, and waits until the cluster no longer lists it. The cluster file is
-// brought up to date before, in case this is interrupted, and after.
+// Asks for a node's departure, and waits until the cluster no longer lists it. The request brings
+// the cluster file up to date, in case this is interrupted, and the end does so again.
 template <Dismissal kHow>
 class Dismiss {
  public:
@@ -234,8 +223,7 @@ class Dismiss {
   Status Run() {
     const auto client = connection_.Connect();
     if (!client) return Fail(client.error());
-    return UpdateClusterFile(*client)
-        .and_then([&] { return kDrains ? Status() : AwaitRemovable(*client); })
+    return (kDrains ? Status() : AwaitRemovable(*client))
         .and_then([&] { return Request(*client); })
         .and_then([&] {
           return launch::Retry(connection_.Remaining(), [&] { return CheckGone(*client); });
@@ -303,11 +291,9 @@ class Dismiss {
 
   [[nodiscard]] Status UpdateClusterFile(const Client& client) const {
     return launch::Retry(connection_.Remaining(), [&] {
-      return client.GetStatus(connection_.Remaining())
-          .and_then(AddressesIn)
-          .and_then([&](const auto& nodes) {
-            return wire::ListNodes(connection_.cluster_file(), nodes);
-          });
+      return client.GetStatus(connection_.Remaining()).and_then([&](const ClusterStatus& status) {
+        return wire::ListNodesOf(connection_.cluster_file(), status);
+      });
     });
   }
 

@@ -105,11 +105,6 @@ Status Administer(Driver& driver, std::string_view stream, core::StreamCommand::
   });
 }
 
-Status Dismiss(Driver& driver, std::uint32_t node, bool drain, Timeout timeout) {
-  return driver.Run<void>(
-      timeout, [&](Session& session, Tries& tries) { return session.Dismiss(tries, node, drain); });
-}
-
 }  // namespace
 }  // namespace client
 
@@ -329,16 +324,4 @@ Result<ClusterStatus> Client::GetStatus(Timeout timeout) const {
   return driver_->Run<ClusterStatus>(
       timeout, [](Session& session, Tries& tries) { return session.GetStatus(tries); });
 }
-Status Client::DrainNode(std::uint32_t node, Timeout timeout) const {
-  return client::Dismiss(*driver_, node, true, timeout);
-}
-Status Client::RemoveNode(std::uint32_t node, Timeout timeout) const {
-  return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
-    return session.RemoveUnlessNeeded(tries, node);
-  });
-}
-Status Client::DiscardNode(std::uint32_t node, Timeout timeout) const {
-  return client::Dismiss(*driver_, node, false, timeout);
-}
-
 }  // namespace sluice

@@ -78,7 +78,8 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
 }
 
 Driver::Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options)
-    : loop_(std::move(loop)),
+    : cluster_file_(options.cluster_file),
+      loop_(std::move(loop)),
       session_(std::make_unique<Session>(
           *loop_, InBackground([file = std::move(options.cluster_file)] {
             return wire::ReadClusterFile(file);

@@ -74,6 +74,7 @@ class Driver {
     return std::move(slot->result);
   }
 
+  [[nodiscard]] const std::string& cluster_file() const { return cluster_file_; }
   [[nodiscard]] const std::string& cluster_id() const { return cluster_id_; }
   [[nodiscard]] bool Done(const Slot& slot);
   // If the program interrupts the wait, it cancels the call and returns false.
@@ -114,6 +115,7 @@ class Driver {
   // A forked child has none of the threads, and must leave the parent's connections alone.
   [[nodiscard]] bool Forked() const;
 
+  std::string cluster_file_;
   io::Shortage shortage_;
   std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<Session> session_;

@@ -102,12 +102,12 @@ Session::Steps<core::Outcome> Session::Resume(Tries& tries, ReaderState& reader)
     if (!confirmed) co_return confirmed;
     unconfirmed_.erase(consumer);
   }
-  const core::StreamCommand resume{reader.stream,
-                                   reader.heard ? reader.heard->epoch : LastEpochOf(reader.stream),
-                                   core::Resume{reader.consumer, !reader.heard}};
+  const core::StreamCommand resume{
+      reader.stream, reader.heard ? reader.heard->epoch : met_.LastEpochOf(reader.stream),
+      core::Resume{reader.consumer, !reader.heard}};
   auto submitted = Submit(tries, resume);
   const Result<core::Outcome> outcome = co_await submitted;
-  if (outcome) last_epochs_[reader.stream] = outcome->epoch;
+  if (outcome) met_.Note(reader.stream, outcome->epoch);
   if (outcome && !reader.heard) {
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
     if (core::AttemptOf(outcome->epoch) > 0) reader.life = outcome->life;

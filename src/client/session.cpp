@@ -174,7 +174,10 @@ Session::Steps<void> Session::Decide(Tries& tries, wire::Request::What look, Dec
     Result<core::Outcome> outcome = co_await looked;
     if (!outcome) co_return Fail(outcome.error());
     auto* const sync = std::get_if<core::StreamCommand>(&look);
-    if (sync != nullptr) last_epochs_[sync->stream] = sync->epoch = outcome->epoch;
+    if (sync != nullptr) {
+      sync->epoch = outcome->epoch;
+      met_.Note(sync->stream, sync->epoch);
+    }
     Result<wire::Request::What> command = decision(*outcome);
     if (!command && sync != nullptr && attempt_ > core::AttemptOf(outcome->epoch)) {
       auto surveying = GetStatus(tries);
@@ -244,11 +247,6 @@ void Session::RunUnattended(const std::function<Steps<core::Outcome>(Tries&)>& m
         loop_.Post(lifetime_.Guard([this, place] { goodbyes_.erase(place); }));
         if (done) done(outcome.has_value());
       });
-}
-
-core::Epoch Session::LastEpochOf(const std::string& stream) const {
-  const auto found = last_epochs_.find(stream);
-  return found != last_epochs_.end() ? found->second : 0;
 }
 
 Session::Steps<core::Outcome> Session::Sync(Tries& tries, const std::string& stream) {

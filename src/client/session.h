@@ -13,6 +13,7 @@
 #include "client/gateway_link.h"
 #include "client/lists/covering.h"
 #include "client/lists/known_cuts.h"
+#include "client/met_streams.h"
 #include "client/sideline.h"
 #include "client/states.h"
 #include "client/tries.h"
@@ -151,9 +152,8 @@ class Session {
   // SayGoodbye, for a call that has its answer whatever becomes of the command, and so waits only
   // briefly. False if the command was refused in that time.
   io::Signal<bool> TellBriefly(const Tries& tries, core::StreamCommand command);
-  [[nodiscard]] core::Epoch LastEpochOf(const std::string& stream) const;
   [[nodiscard]] core::StreamCommand SyncOf(const std::string& stream) const {
-    return {stream, LastEpochOf(stream), core::Sync{}};
+    return {stream, met_.LastEpochOf(stream), core::Sync{}};
   }
   // Waits for the gateway to catch up with the ledger.
   Steps<core::Outcome> Sync(Tries& tries, const std::string& stream);
@@ -269,8 +269,7 @@ class Session {
   Instant decided_at_;  // When Decide last had an answer.
   // The news that readers which have gone had given their callers. By stream and consumer.
   std::map<std::pair<std::string, core::Consumer>, Heard> unconfirmed_;
-  // By stream. They outlast the handles, to show a cluster that has lost its disks what it had.
-  std::map<std::string, core::Epoch> last_epochs_;
+  MetStreams met_;
   GatewayLink gateway_;
   std::list<std::unique_ptr<Operation>> goodbyes_;
   io::Lifetime lifetime_;

@@ -11,6 +11,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "base/text.h"
+#include "sluice/cluster_status.h"
 #include "wire/settings_file.h"
 
 namespace sluice::wire {
@@ -261,6 +262,17 @@ Status ListNodes(const std::filesystem::path& file_or_folder, const NodeAddresse
     if (::chmod(path.c_str(), before.st_mode & ALLPERMS) == 0) return {};
     return Fail(FileError("write", path, errno));
   });
+}
+
+Status ListNodesOf(const std::filesystem::path& file_or_folder, const ClusterStatus& status) {
+  if (!status.has_quorum) return Fail(Code::kUnavailable, "{}", status.awaiting);
+  NodeAddresses nodes;
+  for (const NodeStatus& node : status.nodes) {
+    auto address = ParseAddress(node.address);
+    if (!address) return Fail(address.error());
+    nodes.emplace(node.id, std::move(*address));
+  }
+  return ListNodes(file_or_folder, nodes);
 }
 
 }  // namespace sluice::wire

@@ -11,6 +11,10 @@
 #include "base/striping.h"
 #include "wire/handshake.h"
 
+namespace sluice {
+struct ClusterStatus;
+}  // namespace sluice
+
 namespace sluice::wire {
 
 using NodeAddresses = std::map<NodeId, Address>;
@@ -60,5 +64,8 @@ inline constexpr const char* kClusterFileName = "cluster.json";
 // file.
 [[nodiscard]] Status ListNodes(const std::filesystem::path& file_or_folder,
                                const NodeAddresses& nodes);
+// The same with the nodes that the cluster has. kUnavailable if it has no quorum to vouch for them.
+[[nodiscard]] Status ListNodesOf(const std::filesystem::path& file_or_folder,
+                                 const ClusterStatus& status);
 
 }  // namespace sluice::wire

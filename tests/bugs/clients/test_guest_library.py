@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import sluice
-from lab import Lab, declaration, error_of, eventually, expect, filled, open_bug, run, wait_until
+from lab import Lab, declaration, error_of, eventually, expect, filled, run, wait_until
 
 HERE = Path(__file__).parent
 BAD_SET_UP = 2
@@ -116,7 +116,6 @@ def heap_bytes() -> int:
     return int(counts[4] + counts[7])  # Mapped, and in use.
 
 
-@open_bug("k40_client_grows_with_names")
 def test_k40_client_grows_with_names(lab: Lab) -> None:
     """A client keeps nothing without bound for the streams that it has finished with."""
     names = 700
@@ -135,7 +134,6 @@ def test_k40_client_grows_with_names(lab: Lab) -> None:
     expect(growth < 100, f"{growth} bytes for each name")
 
 
-@open_bug("truncated_flow_file_kills_ranks")
 def test_truncated_flow_file_kills_ranks(lab: Lab) -> None:
     """Whatever happens to the host's file for flow control costs its ranks only time."""
     lab.up("--memory", "128MiB")
@@ -152,3 +150,18 @@ def test_truncated_flow_file_kills_ranks(lab: Lab) -> None:
         os.truncate(file, 0)
     rank.communicate()
     expect(rank.returncode == 0, f"the rank ended with {rank.returncode}")
+
+
+def test_socket_takes_standard_error(lab: Lab) -> None:
+    """A program whose standard streams are closed prints to none of the client's descriptors."""
+    lab.up("--memory", "128MiB")
+    rank = lab.rank("""
+        print()
+        for stream in range(3):
+            os.close(stream)
+        writer = sluice.connect().writer("s")
+        writer.put(0, filled(4 * MIB), declaration(4 * MIB))
+        os._exit(10 + sum(os.path.lexists(f"/proc/self/fd/{stream}") for stream in range(3)))
+    """)
+    assert rank.wait() >= 10
+    expect(rank.returncode == 10, f"the client has {rank.returncode - 10} of them")

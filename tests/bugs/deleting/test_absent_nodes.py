@@ -1,6 +1,6 @@
 """What an operator can see and reach once some nodes have gone."""
 
-from lab import MIB, Lab, Status, await_exit, expect, noise, open_bug
+from lab import MIB, Lab, Status, await_exit, expect, noise
 
 
 def stranded_steps(status: Status) -> list[int]:
@@ -22,7 +22,6 @@ def test_status_hides_unreadable_step(lab: Lab) -> None:
     expect("Step 1 of 's' may be unreadable" in text, text)
 
 
-@open_bug("library_drain_strands_cluster")
 def test_library_drain_strands_cluster(lab: Lab) -> None:
     """New clients find a cluster that a program has moved to other nodes."""
     cluster = lab.up()
