@@ -251,7 +251,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 
 adios2::MinVarInfo* Engine::MinBlocksInfo(const std::string& name, std::size_t /*step*/) const {
   if (!reader_) Refuse("only a reader can list the blocks of {}, inside a step", Quoted(name));
-  const std::size_t index = reader_->Find(name);
+  const std::size_t index = reader_->FindBlocks(name);
+  std::ignore = reader_->BlocksOf(index);  // If it throws, no empty description must stay behind.
   const auto [lent, is_new] = lent_.try_emplace(name);
   if (is_new) Describe(index, lent->second);
   return new adios2::MinVarInfo(lent->second.info);  // NOLINT(*-owning-memory): the caller's.

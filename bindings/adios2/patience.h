@@ -65,4 +65,34 @@ auto Patiently(const Patience& patience, Call call) {
   }
 }
 
+// For calls that have timeouts of their own, and are repeated by the program.
+class Absence {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  // A call's result, which becomes final once the cluster has been away for too long.
+  template <class T>
+  Result<T> Judge(const Patience& patience, Clock::time_point began, Result<T> result) {
+    if (result || result.error().code != Code::kUnavailable) {
+      last_.reset();
+      return result;
+    }
+    const Timeout for_cluster = std::max(patience.for_cluster, kLeastPatience);
+    // The cluster may have been back while the program did something else for long.
+    const Clock::duration unseen =
+        std::min<Clock::duration>(began - last_.value_or(began), for_cluster / 4);
+    away_ = (last_ ? away_ + unseen : Clock::duration()) + (Clock::now() - began);
+    last_ = Clock::now();
+    if (away_ < for_cluster) return result;
+    last_.reset();
+    if (AwaitCluster(patience, kLeastPatience) == Presence::kAway)
+      result.error().code = Code::kSystem;
+    return result;
+  }
+
+ private:
+  std::optional<Clock::time_point> last_;  // Of the calls in a row that found no cluster.
+  Clock::duration away_{};
+};
+
 }  // namespace sluice::adios

@@ -52,7 +52,9 @@ adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
   if (open_) Refuse("BeginStep was called inside a step");
   Choice choice;
   if (ranks_.rank() == 0) {
+    const Absence::Clock::time_point began = Absence::Clock::now();
     Result<OpenStep> next = PayRelease(timeout).and_then([&] { return finder_.Next(timeout); });
+    if (timeout != kForever) next = absence_.Judge(finder_.patience(), began, std::move(next));
     choice = next ? Choice{{}, {}, next->step(), next->fingerprint()}
                   : Choice{next.error().code, next.error().message};
     if (next) open_ = std::move(*next);
@@ -75,6 +77,7 @@ adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
 }
 
 void StepReader::ReadHeader(std::uint64_t fingerprint) {
+  blocks_.reset();
   std::optional<Bytes> bytes;
   Together(ranks_, [&] {
     if (!open_) open_ = Must(finder_.Open(step_, fingerprint));
@@ -89,7 +92,6 @@ void StepReader::ReadHeader(std::uint64_t fingerprint) {
     header_.extremes = ReadExtremes(*open_, variables, ranks_, finder_.PatienceToRead(step_));
   }
   header_.extremes.resize(variables.size());
-  blocks_.reset();
 }
 
 void StepReader::ReadValues() {
@@ -142,6 +144,11 @@ std::optional<Bytes> StepReader::ReadBytes(std::string_view array) const {
 
 std::size_t StepReader::Find(const std::string& name) const {
   if (!open_) Refuse("a stream can be read only between BeginStep and EndStep");
+  return FindBlocks(name);
+}
+
+std::size_t StepReader::FindBlocks(const std::string& name) const {
+  if (!open_ && !blocks_) Refuse("a step's blocks must first be asked for before its EndStep");
   const auto place = places_.find(name);
   if (place == places_.end()) Refuse("step {} has no variable {}", step_, Quoted(name));
   return place->second;
@@ -287,7 +294,7 @@ void StepReader::EndStep() {
   }
   if (ranks_.rank() == 0) owed_ = std::exchange(open_, std::nullopt);
   PutBack();
-  Must(PayRelease(kForever));
+  MustAll(ranks_, PayRelease(kForever));
 }
 
 void StepReader::Close() {

@@ -36,6 +36,8 @@ class StepReader {
   [[nodiscard]] adios2::StepStatus BeginStep(Timeout timeout);
   // The variable's place in the header.
   [[nodiscard]] std::size_t Find(const std::string& name) const;
+  // The same for BlocksOf. Once that has been called in a step, it works until the next one.
+  [[nodiscard]] std::size_t FindBlocks(const std::string& name) const;
   // As its Sluice array has it.
   [[nodiscard]] const Dims& ShapeOf(std::size_t variable) const { return shapes_[variable]; }
   // Of a global value.
@@ -69,6 +71,7 @@ class StepReader {
 
   Ranks ranks_;
   StepFinder finder_;
+  Absence absence_;
   bool wants_extremes_;
 
   Step step_ = 0;

@@ -144,6 +144,12 @@ class Program {
        [this] {
          Say(engine_.BeginStep(adios2::StepMode::Read, 0.1F) == adios2::StepStatus::NotReady);
        }},
+      {"poll",
+       [this] {
+         while (engine_.BeginStep(adios2::StepMode::Read, 0.1F) == adios2::StepStatus::NotReady) {
+         }
+       }},
+      {"count", [this] { Say(Variable().Count().at(0)); }},
       {"end", [this] { engine_.EndStep(); }},
       {"between", [this] { Say(engine_.BetweenStepPairs()); }},
       {"put", [this] { Put(); }},

@@ -3,7 +3,7 @@
 import pytest
 
 from lab import MIB, Lab, expect, run
-from lab.adios import Paused, adios
+from lab.adios import Paused, adios, throws
 
 
 def test_adios_failed_end_step_mixes_steps(lab: Lab) -> None:
@@ -126,3 +126,41 @@ def test_adios_failed_begin_step_stays_open(lab: Lab) -> None:
             expect(not stuck, f"after {reader.before} and an abort: {said}")
             return
     raise AssertionError("no step lost its header")
+
+
+def test_adios_release_fails_on_one_rank(lab: Lab) -> None:
+    """If `EndStep` cannot release the step, it throws on every rank."""
+    cluster = lab.up()
+    assert adios("write s; begin; put x 1 0 7; end; close") == []
+    calls = "read s; begin; barrier; pause; try end; barrier; pause; all x; close"
+    reader = Paused(calls, 2, OpenTimeoutSecs=5)
+    cluster.kill()
+    reader.resume()
+    reader.await_pause(2)
+    cluster.up()
+    expect(reader.has_said("rank 0 caught") and reader.has_said("rank 1 caught"), "one went on")
+    assert reader.finish() == ["end"]
+
+
+def test_adios_polls_dead_cluster(lab: Lab) -> None:
+    """A reader that gives `BeginStep` a timeout is told of a dead cluster too."""
+    cluster = lab.up()
+    reader = Paused("read s; pause; poll", OpenTimeoutSecs=5)
+    cluster.kill()
+    said = reader.finish()
+    expect(throws(said, "sluice"), said)
+
+
+def test_adios_blocks_vanish_after_outage(lab: Lab) -> None:
+    """A `BlocksInfo` that has thrown gives the blocks when it is repeated, and `Count` lasts."""
+    cluster = lab.up()
+    assert adios("write s; begin; put x 3 0 7; put x 3 1 8 9; end; close") == []
+    calls = "read s; begin; pause; try blocks x; pause; blocks x; block 1 x; end; count x; close"
+    reader = Paused(calls, OpenTimeoutSecs=5)
+    cluster.kill()
+    reader.resume()
+    reader.await_pause(2)
+    assert reader.has_said("caught")
+    cluster.up()
+    said = reader.finish()
+    expect(said == ["2", "2"], said)

@@ -74,8 +74,11 @@ class Paused(Program):
         self._process.stdin.write(b"\n")
         self._process.stdin.flush()
 
+    def has_said(self, words: str) -> bool:
+        return words in self._out.read_text()
+
     def await_line(self, words: str) -> None:
-        wait_until(lambda: words in self._out.read_text(), words)
+        wait_until(lambda: self.has_said(words), words)
 
     def await_pause(self, count: int) -> None:
         wait_until(lambda: self._out.read_text().count("paused\n") == count, "the next pause")
