@@ -48,12 +48,14 @@ bool KeepMessage(std::string_view message) {
   return true;
 }
 
+// An array with too many passes a limit. A piece with too many matches no array.
+template <class TooMany = std::invalid_argument>
 std::size_t ToAxes(int axes, std::string_view array) {
-  if (axes < 0 || axes > SLUICE_MAX_AXES) {
-    throw std::invalid_argument(
-        fmt::format("array {} has {} axes; the limit is {}", Quoted(array), axes, kMaxAxes));
-  }
-  return static_cast<std::size_t>(axes);
+  if (axes >= 0 && axes <= SLUICE_MAX_AXES) return static_cast<std::size_t>(axes);
+  const std::string why =
+      fmt::format("array {} has {} axes; the limit is {}", Quoted(array), axes, kMaxAxes);
+  if (axes < 0) throw std::invalid_argument(why);
+  throw TooMany(why);
 }
 
 template <class T>
@@ -133,7 +135,7 @@ DType ToDType(sluice_dtype dtype, std::string_view name) {
 
 ArraySpec ToSpec(const sluice_array& array) {
   ArraySpec spec{.name = Required(array.name, "array's name")};
-  const std::size_t axes = ToAxes(array.axes, spec.name);
+  const std::size_t axes = ToAxes<std::length_error>(array.axes, spec.name);
   spec.dtype = ToDType(array.dtype, spec.name);
   spec.shape = PerAxis(array.shape, axes, "array's shape");
   if (array.fill != nullptr) {

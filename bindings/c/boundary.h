@@ -54,7 +54,7 @@ namespace sluice::c {
 sluice_code Report(Code code, std::string_view message, std::optional<Step> step = {}) noexcept;
 
 // Runs the body of a C function, which returns a Status. The conversions below throw
-// std::invalid_argument, so that they can be nested in one expression; it stops here.
+// std::invalid_argument or std::length_error, so that they can be nested in one expression.
 template <class Body>
 sluice_code Guard(const Body& body) noexcept {
   try {
@@ -63,6 +63,8 @@ sluice_code Guard(const Body& body) noexcept {
     return Report(status.error().code, status.error().message, status.error().step);
   } catch (const std::invalid_argument& refusal) {
     return Report(Code::kInvalidArgument, refusal.what());
+  } catch (const std::length_error& excess) {
+    return Report(Code::kTooLarge, excess.what());
   } catch (const std::bad_alloc&) {
     return Report(Code::kSystem, "out of memory");
   } catch (const std::exception& failure) {

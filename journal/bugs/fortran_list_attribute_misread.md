@@ -19,8 +19,7 @@ Two of my first experiments showed no fault at all, because the pointer was also
 it. I then chose `contiguous`, until a test of the second column failed.
 
 **Fix.** Lists, `start`, `shape` and numeric attributes are all assumed-rank targets, read in one place (`arguments.f90.in`), and refused if
-`is_sound` says so. Lists of texts cannot be: gfortran 12 misreads even a literal through an assumed-rank character dummy. So a pointer to
-character components, given as `dims` or as an attribute, is still misread, and the manual says so.
+`is_sound` says so. Lists of texts [followed later](fortran_texts_misread.md).
 
 **Test.** `handed_over.f90`, under gfortran and flang with six sets of flags.
 

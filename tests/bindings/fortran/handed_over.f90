@@ -4,7 +4,17 @@ module mesh
   type :: cell
     integer :: id, neighbour
   end type
+  type :: axis
+    character(4) :: name
+    character(8) :: units
+  end type
 contains
+  subroutine names_of(axes, names)
+    type(axis), target, intent(in) :: axes(:)
+    character(4), pointer, intent(out) :: names(:)
+    names => axes%name
+  end subroutine
+
   subroutine components_of(cells, ids)
     type(cell), target, intent(in) :: cells(:)
     integer, pointer, intent(out) :: ids(:)
@@ -18,6 +28,7 @@ program handed_over
   implicit none
   call associated_attribute()
   call pointers_to_components()
+  call texts()
   call last_bound_of_minus_one()
 contains
 
@@ -90,6 +101,48 @@ contains
     call expect(all(row == [0, 20, 30]), "the list is the ids")
     call step%attribute("ids", attribute, status); call ok()
     call expect(all(attribute%integers == [2, 3]), "the numbers are the ids")
+  end subroutine
+
+  ! fortran_texts_misread
+  subroutine texts()
+    type(axis), target :: axes(2) = [axis("lon", "east"), axis("lat", "north")]
+    character(4), pointer :: names(:)
+    character(4) :: spaced(3) = ["lon", "   ", "lat"]
+    character(:), allocatable :: deferred(:)
+    type(sluice_array) :: array
+    type(sluice_attribute) :: attribute
+    integer :: n
+
+    call names_of(axes, names)
+    deferred = ["lon", "lat"]
+    call begin("texts")
+    call layout%set_array("1", sluice_int32, status, [1, 1], dims=names)
+    if (misplaced()) call layout%set_array("1", sluice_int32, status, [1, 1], dims=axes%name)
+    call ok()
+    call layout%set_attribute("1", names, status)
+    if (misplaced()) call layout%set_attribute("1", axes%name, status)
+    call ok()
+    associate (strided => spaced(::2))
+      call layout%set_array("2", sluice_int32, status, [1, 1], dims=strided); call ok()
+      call layout%set_attribute("2", strided, status); call ok()
+    end associate
+    call layout%set_array("3", sluice_int32, status, [1, 1], dims=deferred); call ok()
+    call layout%set_attribute("3", deferred, status); call ok()
+    call layout%set_attribute("one", trim(names(2))//"itude", status); call ok()
+    call layout%set_attribute("none", deferred(2:1), status); call ok()
+    call writer%seal(0, status, layout); call ok()
+
+    call open_next()
+    do n = 1, 3
+      call step%inquire(achar(48 + n), array, status); call ok()
+      call expect(all(array%dims == ["lon", "lat"]), "the axes have their names")
+      call step%attribute(achar(48 + n), attribute, status); call ok()
+      call expect(all(attribute%texts == ["lon", "lat"]), "the texts are the names")
+    end do
+    call step%attribute("one", attribute, status); call ok()
+    call expect(attribute%text == "latitude" .and. .not. attribute%is_list, "one text is no list")
+    call step%attribute("none", attribute, status); call ok()
+    call expect(size(attribute%texts) == 0, "a list may be empty")
   end subroutine
 
   ! fortran_upper_bound_refused

@@ -29,6 +29,8 @@ program mistakes
   call refused(sluice_invalid_argument, "dims")
   call layout%set_array("t", 99, status, [4, 3])
   call refused(sluice_invalid_argument, "element type")
+  call layout%set_array("t", sluice_float32, status, [1, 1, 1, 1, 1, 1, 1, 1, 1])
+  call refused(sluice_too_large, "9 axes")
   padded = "t"
   call layout%set_array(padded, sluice_float32, status, [4, 3]); call ok()
 
