@@ -11,4 +11,4 @@ a dead one, which would then be reported again.
 
 **Test.** `OneRank`, in `shared_ranks_test.cpp`, and `Writers.TakeARankBackOnlyFromOneThatNobodyWatches`.
 
-**Cost.** One more command in such a put or close. Until then the rank counts as detached, so a death in between is not reported.
+**Cost.** One more command in such a put or close. Until then the rank counts as detached, so a death in between was [not reported](displaced_writer_dies_unreported.md).

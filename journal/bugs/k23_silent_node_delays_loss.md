@@ -6,9 +6,14 @@
 
 **Cause.** Every lease gained 4 s while a node was silent, since its client might be waiting for that node.
 
-**Fix.** Clients do not move to a node that is shunned, and one that does waits for it at most 500 ms. So a single such node earns extra time only for the leases that it last renewed.
+**Fix.** Clients do not move to a node that is shunned, and one that does waits for it at most 500 ms. So such nodes, while they are under half of all, earn extra time only for the leases that they last renewed.
 The first version gave those none either, and [blamed live ranks](cut_off_leader_loses_live_ranks.md).
 
-**Test.** `Leases.LapseOnTimeThoughANodeIsSilent`, and `OutlastAPauseOfAPatientClientsGateway` for the other side.
+**Test.** `Leases.LapseOnTimeThoughANodeIsSilent` and `AreJudgedRightlyThoughSeveralNodesAreSilent`, and `OutlastAPauseOfAPatientClientsGateway` for the other side.
 
-**Cost.** None. A producer that dies while its own gateway, the last leader or several nodes are silent is still reported up to 4 s late: the leader cannot tell it from a live one that is moving.
+**Cost.** None.
+
+**Still open** for a producer that dies while its own gateway, the last leader or half of the nodes are silent, with a fill timeout under about 6.5 s. Until a live client has left a silent
+node, the leader hears exactly what it would hear of a dead one: nothing. So any verdict at the timeout itself also falls on live ranks, which the first version showed. Renewing through two nodes would
+double every client's connections and pings, and only move the case to two silent nodes. The slack could be made shorter, but not nothing. `test_k23_silent_node_delays_loss` pauses the leader, and
+`Leases.LapseWhenAProducerFallsSilentWithItsGateway` bounds the other case.

@@ -141,6 +141,8 @@ struct Tags<core::Stream> {
     field(81, stream.awaits_restore);
     field(82, stream.restored_to);
     field(100, stream.newest_discarded);
+    field(101, stream.displaced_close_at);
+    field(102, stream.groups_lost_in);
   }
 };
 

@@ -39,7 +39,8 @@ struct WithdrawWriter {
   bool if_tentative = false;  // From the leader: does nothing if the open has been confirmed.
 };
 
-// From the leader: a writer's lease lapsed, or was heard again.
+// From the leader: a writer's lease lapsed, or was heard again. One that is heard takes its rank
+// back from a later writer that has detached.
 struct SetLost {
   Rank participant = 0;
   Token token{};

@@ -109,6 +109,7 @@ void SalvageRecord(const State& state, Stream& stream) {
   const bool drops = !StepsToDrop(state, stream).empty();
   const bool in_doubt = drops || !Vouched(state, stream) || !AtRest(stream);
   const Loss loss{.first = FirstInDoubt(state, stream), .last_epoch = stream.epoch()};
+  if (!Vouched(state, stream)) NoteUnknownGroups(stream);
   stream.era = state.era;
   in_doubt ? NoteLoss(stream, loss) : NoteUnknownProgress(stream);
   if (drops) stream.ending.Open();
@@ -133,7 +134,9 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
   if (!state.may_lack_streams || stream.loss || stream.End() > 2 || step == 1) return;
   if (stream.attempt > 0 && FirstDiscardedSince(stream, 0) == 0) return;  // It was begun anew.
   const Step first = std::min(step.value_or(kNotBegun), LowestStep(stream).value_or(kNotBegun));
-  if (first > 0) NoteLoss(stream, {.last_epoch = stream.epoch(), .resumed_at = first});
+  if (first == 0) return;
+  NoteLoss(stream, {.last_epoch = stream.epoch(), .resumed_at = first});
+  NoteUnknownGroups(stream);
 }
 
 Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step) {
@@ -175,6 +178,7 @@ bool RevealsLoss(const State& state, const StreamCommand& command) {
 
 void NoteRevealedLoss(Stream& stream, Epoch epoch) {
   if (!stream.loss) {
+    NoteUnknownGroups(stream);
     // Newcomers may have begun it anew. That counts as a rewind to where they began.
     NoteLoss(stream, {.last_epoch = epoch, .resumed_at = LowestStep(stream)});
   } else if (epoch > stream.loss->last_epoch) {

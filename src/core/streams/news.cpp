@@ -21,11 +21,14 @@ std::optional<Behind> WhereBehind(const Group& group, Rank rank) {
   return Behind{confirmed != heard.end() ? std::max(confirmed->second, read) : read, read};
 }
 
-// A group that no step has named. After an import with no record, it may have read anything.
+// A group that no step has named. Where the record is lost, or an import brought none, it may have
+// read anything.
 Group UnnamedGroup(const Stream& stream) {
-  if (!stream.origin || stream.origin->source != 0) return {};
-  if (stream.attempt == 0) return {.reached = kMaxStep + 1};
-  return {.reached = FirstDiscardedSince(stream, 0), .newcomers = Newcomers{}};
+  const bool imported_bare = stream.origin && stream.origin->source == 0;
+  if (!imported_bare && !stream.groups_lost_in) return {};
+  const Attempt since = imported_bare ? 0 : stream.groups_lost_in.value();
+  if (stream.attempt <= since) return {.reached = kMaxStep + 1};
+  return {.reached = FirstDiscardedSince(stream, since), .newcomers = Newcomers{since}};
 }
 
 std::optional<Behind> WhereBehind(const Stream& stream, const Consumer& consumer) {
@@ -154,6 +157,10 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
 
 void NoteUnknownProgress(Stream& stream) {
   for (Group& group : std::views::values(stream.groups)) group.reached = kMaxStep + 1;
+}
+
+void NoteUnknownGroups(Stream& stream) {
+  if (!stream.groups_lost_in) stream.groups_lost_in = stream.attempt;
 }
 
 void NoteLoss(Stream& stream, Loss loss) {

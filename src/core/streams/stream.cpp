@@ -36,6 +36,7 @@ void Stream::NoteDeclaration(const Buffer& buffer) {
 void Stream::ForgetWriters() {
   writers = {};
   former = {};
+  displaced_close_at = 0;
   takeovers = {.opens_from = takeovers.opens_from};
   last_seals = std::vector<SealMark>();
   lost.clear();

@@ -144,6 +144,7 @@ struct Stream {
 
   Leases writers;
   Takeovers takeovers;
+  LogIndex displaced_close_at = 0;  // When a writer last closed whose rank a later one had.
   FormerWriters former;
   // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
   // again when its step is forgotten.
@@ -158,7 +159,8 @@ struct Stream {
 
   // Those that are owed news, and the kMaxGroupsNoted others that were named last.
   std::map<std::string, Group> groups;
-  Step dropped_groups_reached = 0;  // They could not be told of a rewind to an earlier step.
+  Step dropped_groups_reached = 0;        // They could not be told of a rewind to an earlier step.
+  std::optional<Attempt> groups_lost_in;  // The record of some may have gone with the disks.
   std::map<Consumer, Postponed> postponed;
   WithdrawnOpens withdrawn;
   std::set<Retiree> retired;

@@ -48,6 +48,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
                 "rewind to step {} or later, or go on under another name",
                 Quoted(context.name), kMaxGroupsNoted, stream.dropped_groups_reached);
   }
+  if (state.may_lack_streams && stream.attempt == 0 && stream.End() == 0) NoteUnknownGroups(stream);
   GiveUpWithheld(state, stream);
   for (const auto& [step, generation] : std::map(stream.live)) {
     if (step < rewind.first) continue;

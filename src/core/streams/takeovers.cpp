@@ -6,10 +6,22 @@
 
 namespace sluice::core {
 
+namespace {
+
+// A writer that has taken its rank back counts as having opened then.
+auto PlaceOf(auto& predecessors, Rank rank, LogIndex opened_at, Token token) {
+  const auto end = predecessors.lower_bound({rank + 1, 0});
+  for (auto place = predecessors.lower_bound({rank, opened_at}); place != end; ++place) {
+    if (place->second.lease.token == token) return place;
+  }
+  return predecessors.end();
+}
+
+}  // namespace
+
 WriterLease* Takeovers::Find(Rank rank, LogIndex opened_at, Token token) {
-  const auto found = predecessors.find({rank, opened_at});
-  const bool same = found != predecessors.end() && found->second.lease.token == token;
-  return same ? &found->second.lease : nullptr;
+  const auto found = PlaceOf(predecessors, rank, opened_at, token);
+  return found != predecessors.end() ? &found->second.lease : nullptr;
 }
 
 bool Takeovers::HasSince(Rank rank, LogIndex opened_at) const {
@@ -23,8 +35,9 @@ void Takeovers::Keep(Rank rank, const Predecessor& writer) {
 }
 
 void Takeovers::Forget(Rank rank, LogIndex opened_at, Token token) {
-  if (Find(rank, opened_at, token) == nullptr) return;
-  metadata_bytes -= MetadataOf(predecessors.extract({rank, opened_at}).mapped());
+  const auto found = PlaceOf(predecessors, rank, opened_at, token);
+  if (found == predecessors.end()) return;
+  metadata_bytes -= MetadataOf(predecessors.extract(found).mapped());
 }
 
 std::optional<Predecessor> Takeovers::TakeNewest(Rank rank) {

@@ -9,7 +9,8 @@
 
 namespace sluice::core {
 
-// A lease whose rank a later open took. It comes back if that open is withdrawn.
+// A lease whose rank a later open took. It comes back if that open is withdrawn, or if that
+// writer detaches and the leader then hears this one.
 struct Predecessor {
   WriterLease lease;
   bool lost = false;
@@ -20,7 +21,7 @@ struct Takeovers {
   LogIndex opens_from = 0;  // An open that began earlier may have been withdrawn.
   std::uint64_t metadata_bytes = 0;
 
-  // Null unless that writer is a predecessor.
+  // Null unless that writer is a predecessor, which opened no earlier than this.
   [[nodiscard]] WriterLease* Find(Rank rank, LogIndex opened_at, Token token);
   // Whether the rank has a predecessor that began to open no earlier than this.
   [[nodiscard]] bool HasSince(Rank rank, LogIndex opened_at) const;

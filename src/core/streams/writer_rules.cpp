@@ -34,6 +34,32 @@ void ForgetPredecessors(Stream& stream, Rank rank) {
   }
 }
 
+// For a rank whose holder detaches. Earlier writers that may still be running stay, for the leader
+// to listen for. One of the holder's own client has been replaced on purpose.
+void KeepOnlyRunning(Stream& stream, const SetWriter& detach) {
+  std::vector<Predecessor> running;
+  while (std::optional<Predecessor> last = stream.takeovers.TakeNewest(detach.participant)) {
+    const WriterLease& lease = last->lease;
+    stream.ending.OnWriterLeft(lease.token);
+    if (lease.state == Attachment::kAttached && !last->lost && lease.session != detach.session) {
+      running.push_back(*std::move(last));
+    }
+  }
+  for (const Predecessor& writer : running) stream.takeovers.Keep(detach.participant, writer);
+}
+
+// Whether the rank's earlier writer closed while its holder had it, and no step has come since.
+// That counts as it would have after the holder's detach.
+bool ClosedMeanwhile(const Stream& stream, Rank rank) {
+  const std::optional<WriterLease> holder = stream.writers.Find(rank);
+  if (!holder || !stream.takeovers.HasSince(rank, 0) ||
+      stream.displaced_close_at < std::max(holder->opened_at + 1, stream.newest.declared_at)) {
+    return false;
+  }
+  const auto last = std::prev(stream.takeovers.predecessors.lower_bound({rank + 1, 0}));
+  return last->second.lease.state == Attachment::kClosed;
+}
+
 // An open is never refused for the sake of its withdrawal: the rank may be the one that a full
 // ledger waits for. So when steps may need the memory, the open becomes final.
 void KeepTakeoversAffordable(StreamContext& context, Rank rank) {
@@ -101,15 +127,47 @@ WriterLease LeaseFor(const SetWriter& change) {
 Status Record(StreamContext& context, const SetWriter& change) {
   const Rank rank = change.participant;
   if (change.state == Attachment::kAttached) {
+    if (change.claim >= RankClaim::kIfUnowned)
+      context.stream.takeovers.Forget(rank, 0, change.token);
     Attach(context, rank, LeaseFor(change), change.claim == RankClaim::kTentative);
     return {};
   }
+  WriterLease lease = LeaseFor(change);
+  if (lease.state == Attachment::kDetached && !ClosedMeanwhile(context.stream, rank)) {
+    KeepOnlyRunning(context.stream, change);
+    SetLease(context.stream, rank, lease);
+    return CloseIfLastReopener(context, change.token);
+  }
+  lease.state = Attachment::kClosed;
   ForgetPredecessors(context.stream, rank);
-  SetLease(context.stream, rank, LeaseFor(change));
-  if (change.state == Attachment::kDetached) return CloseIfLastReopener(context, change.token);
+  SetLease(context.stream, rank, lease);
   context.stream.ending.OnWriterClosed();
   return CloseIfAllHave(context).and_then(
       [&] { return CloseIfLastReopener(context, change.token); });
+}
+
+void NoteOfPredecessor(StreamContext& context, WriterLease& earlier, const SetWriter& change) {
+  if (!Advances(earlier, change)) return;
+  earlier.state = change.state;
+  if (change.state != Attachment::kClosed) return;
+  context.stream.ending.OnWriterClosed();
+  context.stream.displaced_close_at = context.state.index;
+}
+
+// The leader has heard an earlier writer since the rank's holder detached, or has given up on it.
+// Like a put that takes the rank back, this reopens no stream.
+void HandBack(StreamContext& context, const SetLost& verdict, const WriterLease& holder) {
+  Stream& stream = context.stream;
+  const WriterLease* earlier = stream.takeovers.Find(verdict.participant, 0, verdict.token);
+  if (earlier == nullptr) return;
+  WriterLease lease = *earlier;
+  stream.takeovers.Forget(verdict.participant, 0, verdict.token);
+  if (verdict.lost || lease.state != Attachment::kAttached ||
+      stream.ending.state > Ending::State::kClosing) {
+    return;
+  }
+  lease.opened_at = holder.opened_at + 1;  // So that any later open still takes the rank.
+  Attach(context, verdict.participant, lease, /*tentative=*/false);
 }
 
 // Whether a writer that does not have the rank may take it, if no later one has opened it.
@@ -144,10 +202,14 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   }
   // A successor's lease is not this writer's to take or end. But the successor may be withdrawn.
   if (WriterLease* earlier = stream.takeovers.Find(rank, change.opened_at, change.token)) {
-    if (!Advances(*earlier, change)) return {};
-    earlier->state = change.state;
-    if (change.state == Attachment::kClosed) stream.ending.OnWriterClosed();
-    return {};
+    const bool vacant = holder && holder->state == Attachment::kDetached;
+    if (change.claim >= RankClaim::kIfUnowned || (vacant && change.state == Attachment::kClosed)) {
+      // That is judged below, as for any earlier writer.
+      if (change.state == Attachment::kClosed) earlier->state = change.state;
+    } else {
+      NoteOfPredecessor(context, *earlier, change);
+      return {};
+    }
   }
   if (holder && change.opened_at < holder->opened_at) {
     if (change.state == Attachment::kAttached && change.claim < RankClaim::kIfUnowned) {
@@ -187,6 +249,7 @@ Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
 
 Status Apply(StreamContext& context, const SetLost& change) {
   const std::optional<WriterLease> writer = context.stream.writers.Find(change.participant);
+  if (writer && writer->state == Attachment::kDetached) HandBack(context, change, *writer);
   if (!writer || writer->token != change.token || writer->state != Attachment::kAttached) return {};
   const bool was_lost = context.stream.lost.contains(change.participant);
   MarkLost(context.stream, change.participant, change.lost);

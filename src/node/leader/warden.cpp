@@ -86,6 +86,7 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   }
   if (now_ < next_lease_review_) return commands;
   ReviewWriters(commands);
+  ReviewDisplaced(commands);
   ReviewPins(commands);
   ReviewIdleStreams(commands);
   ReviewHolds(commands);
@@ -153,12 +154,16 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
       commands.emplace_back(core::Remove{receipt.node, state_.map_version});
     }
   }
-  // Clients do not move to a node that is shunned. But after an election they all move.
-  if (silent.size() == 1 && shunning_.Silent(silent[0]) && nodes_[silent[0]].heard_at) {
-    shunned_ = {silent[0], now_};
-  } else if (!silent.empty()) {
+  if (silent.empty()) return;
+  // Clients do not move to a node that is shunned, while they have many others to choose from. But
+  // after an election they all move.
+  const auto avoided = [&](NodeId node) { return shunning_.Silent(node) && nodes_[node].heard_at; };
+  if (2 * silent.size() >= state_.NodeCount() || !std::ranges::all_of(silent, avoided)) {
     node_silent_at_ = now_;
+    return;
   }
+  shunned_at_ = now_;
+  for (const NodeId node : silent) nodes_[node].shunned_at = now_;
 }
 
 void Warden::ReviewFills(Commands& commands) {
@@ -267,6 +272,28 @@ void Warden::ReviewWriters(Commands& commands) {
   }
 }
 
+// A renewal proves that a writer outlived the later one only if it cannot have been on its way.
+void Warden::ReviewDisplaced(Commands& commands) {
+  const Timeouts timeouts(state_);
+  std::map<Token, Duration> watched;
+  for (const auto& [name, stream] : state_.streams) {
+    if (stream.attached_writers + stream.closed_writers == stream.writers.size()) continue;
+    for (const auto& [place, earlier] : stream.takeovers.predecessors) {
+      const std::optional<core::WriterLease> holder = stream.writers.Find(place.first);
+      if (!holder || holder->state != core::Attachment::kDetached) continue;
+      const Token token = earlier.lease.token;
+      const Duration since = vacant_since_.try_emplace(token, now_).first->second;
+      watched.emplace(token, since);
+      const Lease& lease = LeaseOf(earlier.lease.session);
+      const bool runs = lease.heard && lease.since > since + timeouts.in_touch;
+      if (!runs && !HasLapsed(lease, timeouts.writer_lease, timeouts)) continue;
+      commands.emplace_back(
+          core::StreamCommand{name, stream.epoch(), core::SetLost{place.first, token, !runs}});
+    }
+  }
+  vacant_since_ = std::move(watched);
+}
+
 void Warden::ReviewPins(Commands& commands) {
   const Timeouts timeouts(state_);
   for (const auto& [generation, buffer] : state_.buffers) {
@@ -311,8 +338,8 @@ void Warden::ReviewHolds(Commands& commands) {
 // it has had the time to leave that node. It also needs the time to reach a new leader.
 bool Warden::HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const {
   if (now_ <= period) return false;
-  const bool may_be_there = lease.gateway == kNoNode || lease.gateway == shunned_.first;
-  const Duration shunned_at = may_be_there ? shunned_.second : Duration();
+  const auto gateway = nodes_.find(lease.gateway);
+  const Duration shunned_at = gateway != nodes_.end() ? gateway->second.shunned_at : shunned_at_;
   return now_ - std::max({lease.since, node_silent_at_, shunned_at}) > period ||
          now_ - lease.since > period + timeouts.lease_grace;
 }

@@ -44,6 +44,7 @@ class Warden {
     bool dead = false;
     Duration since{};
     std::optional<Duration> heard_at;
+    Duration shunned_at{};  // When it was last silent, and only its own clients could be there.
     std::uint64_t seat = 0;
     std::pair<std::uint64_t, std::uint64_t> pulse;  // Of the heartbeat that named `seat`.
   };
@@ -68,6 +69,7 @@ class Warden {
   void ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands);
   void ReviewFills(Commands& commands);
   void ReviewWriters(Commands& commands);
+  void ReviewDisplaced(Commands& commands);
   void ReviewPins(Commands& commands);
   void ReviewIdleStreams(Commands& commands);
   void ReviewHolds(Commands& commands);
@@ -81,7 +83,7 @@ class Warden {
   const core::State& state_;
   Duration now_{};
   Duration node_silent_at_{};  // When any client may last have been at a silent node.
-  std::pair<NodeId, Duration> shunned_{kNoNode, {}};  // The same for that node's own clients.
+  Duration shunned_at_{};      // The latest of the nodes'.
   wire::Shunning shunning_;
   Duration next_step_review_{};
   Duration next_lease_review_{};
@@ -89,6 +91,7 @@ class Warden {
   std::map<Generation, Fill> fills_;
   std::map<LogIndex, Duration> idle_since_;  // By the entry in which streams finished.
   std::map<LogIndex, Duration> held_since_;  // By the entry in which they were held.
+  std::map<Token, Duration> vacant_since_;   // By writer whose rank's holder has detached.
   std::optional<wire::Clocks> clocks_;
   bool reviewed_fills_ = false;
   boost::unordered_flat_map<SessionId, Lease> leases_;

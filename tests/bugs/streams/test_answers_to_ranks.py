@@ -5,6 +5,7 @@ import signal
 import time
 
 import numpy as np
+import pytest
 
 import sluice
 from lab import Lab, error_of, expect, open_bug
@@ -25,9 +26,36 @@ def test_k13_get_after_rewind_returned(lab: Lab) -> None:
     expect(error_of(lambda: step["time"][...]), "the discarded value was returned")
 
 
+@pytest.mark.parametrize("first", [0, 1])
+def test_release_after_wipe_frees_unread(lab: Lab, first: int) -> None:
+    """A script's release of a step that went with every disk spares the new one of that number."""
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    for step in range(3):
+        cluster.put(step, b"old")
+    assert cluster.gives(2, b"old")
+    cluster.wipe(0, 1, 2)
+    cluster.start_all()
+    attempt = ["--attempt", cluster.sluice("rewind", "s", first).must().text.strip()]
+    for step in range(first, 3):
+        shape = ["--bytes", 3, "--participants", 1, "--consumers", 1]
+        cluster.sluice("declare", "s", step, *shape, *attempt).must()
+        place = ["--participant", 0, "--offset", 0]
+        cluster.sluice("put", "s", step, *place, *attempt, "-", stdin=b"new").must()
+
+    released = cluster.sluice("release", "s", 2, "--consumer", 0)
+    expect(released.code == 5, released)
+    news: list[int] = []
+    while (found := cluster.sluice("next", "s", "--consumer", 0)).code != 0 and len(news) < 3:
+        news.append(found.code)
+        cluster.sluice("confirm", "s", "--consumer", 0).must()
+    expect(news == ([6, 5] if first else [5]) and found.text.strip() == str(first), (news, found))
+    expect(cluster.gives(2, b"new"), "the new step is gone")
+
+
 @open_bug("k23_silent_node_delays_loss")
 def test_k23_silent_node_delays_loss(lab: Lab) -> None:
-    """A producer that dies while two nodes are paused is reported within the fill timeout."""
+    """A producer that dies as the leader is paused is reported within the fill timeout."""
     cluster = lab.up("--nodes", 7)
     reader = cluster.connect().reader("s", "g")
     rank = lab.rank("""
@@ -37,8 +65,7 @@ def test_k23_silent_node_delays_loss(lab: Lab) -> None:
         input()
     """)
     reader.next().release()
-    for node in [node for node in cluster.nodes() if not node["voter"]][:2]:
-        os.kill(node["pid"], signal.SIGSTOP)
+    os.kill(next(node["pid"] for node in cluster.nodes() if node["leader"]), signal.SIGSTOP)
     rank.kill()
     died_at = time.monotonic()
 

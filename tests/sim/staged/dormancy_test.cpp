@@ -54,6 +54,15 @@ TEST_F(Dormancy, KeepsTheClosesThatHaveCome) {
   EXPECT_TRUE(FailsWith(Next(), Code::kEndOfStream));
 }
 
+TEST_F(Dormancy, LetsAGroupBeRetired) {
+  user_.Put(user_.OpenWriter("s"), 0);
+  user_.Administer("s", core::CloseStream{});
+  Release(0);
+  CrowdOut();
+  user_.Administer("s", core::Retire{{"g"}});
+  EXPECT_TRUE(FailsWith(Next(), Code::kAborted));
+}
+
 TEST_F(Dormancy, LetsPausedRanksReturnAndStillMissesTheOthers) {
   User second = users_.Connect("second");
   const std::array writers{user_.OpenWriter("s", 0), second.OpenWriter("s", 1)};

@@ -104,7 +104,10 @@ TEST_P(FoundingsTest, AFoundingAnewTellsReadersOfWhatWritersDoNotWriteAgain) {
 
   user().Administer("anew", core::Rewind{0});
   user().Put(user().OpenWriter("anew"), 3);
-  EXPECT_TRUE(Ok(Hear(User::OpenReader("anew"))));
+  EXPECT_TRUE(FailsWith(user().Release(User::OpenReader("anew"), 3), Code::kRewound));
+  const User::ReaderPtr restarted = User::OpenReader("anew");
+  EXPECT_TRUE(FailsWith(Hear(restarted), Code::kRewound));
+  EXPECT_TRUE(Ok(Hear(restarted)));
 
   user().Close(user().OpenWriter("finished"));
   EXPECT_TRUE(FailsWith(Hear(User::OpenReader("finished")), Code::kDataLost));

@@ -89,6 +89,26 @@ TEST(Leases, LapseOnTimeThoughANodeIsSilent) {
   }
 }
 
+// The client's gateway is among them in every other trial, and then it stays alive.
+TEST(Leases, AreJudgedRightlyThoughSeveralNodesAreSilent) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Users users(seed, PlanFor(9, 0));
+    User user = users.Connect("user");
+    const User::WriterPtr writer = user.OpenWriter("s");
+    user.Put(writer, 0);
+    const NodeId gateway = user.Gateway().id;
+    const bool dies = seed % 2 == 0;
+    std::vector<NodeId> silent;
+    if (!dies) silent.push_back(gateway);
+    for (const NodeStatus& node : user.GetStatus().nodes) {
+      if (!node.voter && node.id != gateway && silent.size() < 3) silent.push_back(node.id);
+    }
+    for (const NodeId node : silent) users.cluster.machines()[node].process->Pause();
+    if (dies) user.Pause();
+    EXPECT_EQ(LostWithin(users, dies ? 3s : 8s), dies) << seed;
+  }
+}
+
 // Its own link has failed again and again, so it would wait long for a gateway.
 TEST(Leases, OutlastAPauseOfAPatientClientsGateway) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {

@@ -338,6 +338,7 @@ TEST_P(RebootTest, AModelWithNoHandleLeftTellsAnEmptyClusterAsItRewinds) {
   user_.emplace(world(), cluster(), "newcomer");
   const User::ReaderPtr reader = User::OpenReader("s");
   EXPECT_TRUE(FailsWith(Hear(reader), Code::kDataLost, "from step 0 on"));
+  EXPECT_TRUE(FailsWith(Hear(reader), Code::kRewound, "to step 2"));
   EXPECT_TRUE(Ok(Get(Must(Hear(reader)))));
 }
 

@@ -56,6 +56,48 @@ TEST_F(OneRank, IsWatchedAgainOnceADisplacedWriterPuts) {
   EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "model"));
 }
 
+TEST_F(OneRank, IsWatchedAgainIfADisplacedWriterOutlivesTheOthers) {
+  Borrow(0);
+  Borrow(1);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+  model_.Pause();
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "model"));
+}
+
+TEST_F(OneRank, IsNotHandedBackToAWriterThatDiedBeforeItsSuccessorOpened) {
+  model_.Put(writer_, 0);
+  model_.Pause();
+  Borrow(1);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+}
+
+TEST_F(OneRank, IsNotHandedBackToAWriterThatHasDetached) {
+  Borrow(0);
+  users_.Pass(3s);
+  Borrow(1);
+  model_.Detach(writer_);
+  users_.Pass(3s);
+  model_.Pause();
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+}
+
+TEST_F(OneRank, IsClosedByAWriterThatClosedWhileAnotherHadIt) {
+  const User::WriterPtr script = other_.OpenWriter("s");
+  other_.Put(script, 0);
+  model_.Close(writer_);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+  other_.Detach(script);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
+}
+
+TEST_F(OneRank, IsNotClosedByAWriterWhoseSuccessorWentOn) {
+  const User::WriterPtr successor = other_.OpenWriter("s");
+  model_.Close(writer_);
+  other_.Put(successor, 0);
+  other_.Detach(successor);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+}
+
 TEST_F(OneRank, RepeatsARefusedPutWhileItsNextOneWaits) {
   Declaration declaration = User::EmptyStep();
   declaration.queue_limit = 1;
