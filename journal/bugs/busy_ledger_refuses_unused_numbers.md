@@ -10,4 +10,4 @@
 
 **Test.** `Forgetting.SparesAShortHistoryWhateverElseFillsTheLedger`.
 
-**Cost.** That look walks all streams.
+**Cost.** That look walks all streams. Histories are still cut when they take a quarter of the ledger. No fix can spare them all: the full lists of 16,384 streams would take about 27 GiB on every node.

@@ -10,4 +10,5 @@
 
 **Test.** `OneRank.RepeatsARefusedPutWhileItsNextOneWaits`. The simulator's ranks now repeat a step's puts while the next step's are pending, with no cap on those and no excuse for being late.
 
-**Cost.** None.
+**Cost.** A writer's calls no longer take effect in strict order. No fix could keep that: with a queue limit of 1, the later step cannot go in until the earlier one is freed, so either the repeat passes or
+one of the two must fail.

@@ -13,7 +13,8 @@ from .errors import EndOfStreamError
 class Observer(Opener):
     """Reads a stream's steps and holds nothing up, made by `Client.observer`.
 
-    A step may be freed while it is open. Reading it then raises AlreadyFreedError.
+    A step may be freed while it is open. Reading it then raises AlreadyFreedError, or AbortedError
+    or RewoundError if it was discarded.
     """
 
     _consumes = False

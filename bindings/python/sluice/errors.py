@@ -103,7 +103,7 @@ class TooLargeError(SluiceError):
 
 
 class NoSuchArrayError(SluiceError, KeyError):
-    """The step is complete and has no such array."""
+    """The step's declaration has no such array."""
 
     code = 24
 
