@@ -142,13 +142,15 @@ class Exporter {
     return index_.Write(folder_).and_then([&] { return WriteGroup(folder_); });
   }
 
-  // With none named: those that the cluster lists, and those that were saved from it before.
+  // With none named: those that the cluster lists, that owe news, or were saved from it before.
   [[nodiscard]] Result<std::set<std::string>> StreamsToSave() {
     if (!wanted_.empty()) return wanted_;
-    return GetQuorateStatus(context_.client, options_.patience).map([&](const auto& status) {
-      may_lack_streams_ = status.may_lack_streams;
-      std::set<std::string> names;
-      for (const StreamStatus& stream : status.streams) names.insert(stream.name);
+    const Result<ClusterStatus> status = GetQuorateStatus(context_.client, options_.patience);
+    if (!status) return Fail(status.error());
+    may_lack_streams_ = status->may_lack_streams;
+    return context_.porter.Read({}, options_.patience).map([&](const wire::StreamImage& image) {
+      std::set<std::string> names(image.unlisted.begin(), image.unlisted.end());
+      for (const StreamStatus& stream : status->streams) names.insert(stream.name);
       for (const auto& [name, stream] : index_.streams) {
         if (stream.cluster == cluster_) names.insert(name);
       }

@@ -246,8 +246,14 @@ Status StepExport::Collect(const Part& part) {
 
 Status StepExport::CollectOrSave(const Part& part) {
   if (ShareOf(part).empty()) return {};
-  Status collected = Await(options_.patience, [&] { return Collect(part); });
-  if (collected || collected.error().code == Code::kCancelled) return collected;
+  Status live;  // No part reports a step that has gone.
+  Status collected = Await(options_.patience, [&] {
+    Status reported = Collect(part);
+    if (reported || !IsRetryable(reported.error().code)) return reported;
+    live = CheckLive();
+    return live ? reported : live;
+  });
+  if (collected || collected.error().code == Code::kCancelled || !live) return collected;
   return SaveShare(part).map([&] {
     options_.tell(fmt::format("Part {} has not saved its share of {}, so part 0 did", part.index,
                               core::NameOf(live_.stream, live_.step)));

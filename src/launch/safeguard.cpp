@@ -66,7 +66,7 @@ Holdings StepsThatNeed(const Stake& stake, ClusterStatus status) {
 
 // The other nodes of the cluster whose folders lie beside those at stake.
 std::vector<NodeFolder> Peers(const Stake& stake) {
-  const bool alone = stake.nodes.size() == 1;
+  const bool alone = stake.nodes.size() == 1 && stake.nodes.front().Read();
   const fs::path around =
       alone ? stake.nodes.front().ClusterFolder(RecordOf(stake.nodes.front()).id) : stake.folder;
   std::vector<NodeFolder> peers = NodeFolder::FindAll(around);

@@ -12,7 +12,7 @@ namespace sluice::wire {
 
 // Answered at once by a StreamImage, which has all that was committed before.
 struct ReadStream {
-  std::string stream;
+  std::string stream;          // If it is empty, the image has only `unlisted`.
   std::optional<Step> only{};  // Asks for that step alone, without releases or the record.
   core::Landmark seen{};
 };
@@ -41,6 +41,7 @@ struct StreamImage {
   // Every step below this, of the export with that source, has come by its import.
   std::uint64_t import_source = 0;
   Step imported_to = 0;
+  std::vector<std::string> unlisted{};  // The dormant streams that owe their consumers news.
 };
 
 }  // namespace sluice::wire

@@ -9,6 +9,7 @@
 #include "core/budget/metadata_room.h"
 #include "core/membership/salvage.h"
 #include "core/steps/buffers.h"
+#include "core/streams/portable.h"
 #include "core/streams/roster.h"
 
 namespace sluice::core {
@@ -85,6 +86,7 @@ void MakeDormant(State& state, const std::string& name) {
   state.finished_streams.erase({stream.finished_at, entry->first});
 
   Strip(stream);
+  if (OwesNews(stream)) stream.dormant_name = entry->first;
   if (!stream.Unused())
     ChangeDormant(state, [&] { state.dormant.Add(entry->first, Encode(stream)); });
   state.dormant.added_at = state.index;
@@ -119,12 +121,22 @@ Stream Recall(const State& state, const std::string& name) {
     return {.life = life, .era = state.era, .recalled_at = life};
   }
   Stream stream = Decode<Stream>(*record).value();
+  stream.dormant_name = {};
   // Nothing is left to tell a late repeat by.
   stream.takeovers.opens_from = stream.withdrawn.pins_from = stream.recalled_at =
       state.dormant.added_at;
   stream.disk_due = state.disk_due;
   if (stream.era != state.era) SalvageRecord(state, stream);
   return stream;
+}
+
+std::vector<std::string> DormantThatOweNews(const State& state) {
+  std::vector<std::string> names;
+  for (const DormantStreams::Record& record : std::views::values(state.dormant.records)) {
+    std::string name = Decode<Stream>(record.encoded).value().dormant_name;
+    if (!name.empty()) names.push_back(std::move(name));
+  }
+  return names;
 }
 
 Status MakeRoomForNewStream(State& state, bool dormant) {

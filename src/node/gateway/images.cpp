@@ -50,6 +50,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
 }  // namespace
 
 wire::StreamImage ImageOf(const core::State& state, const wire::ReadStream& request) {
+  if (request.stream.empty()) return {.unlisted = core::DormantThatOweNews(state)};
   if (const core::Stream* stream = state.FindStream(request.stream)) {
     return ImageOf(state, *stream, request);
   }

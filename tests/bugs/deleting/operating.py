@@ -80,9 +80,11 @@ class SharedFolder(Cluster):
         self._lab = lab
         self._options = options
 
-    def node(self, node: int, name: str = "1", *options: object, host: str = "") -> Process:
+    def node(
+        self, node: int, name: str = "1", *options: object, host: str = "", founders: int = 3
+    ) -> Process:
         named = ["unshare", "--uts", "sh", "-c", f'hostname {host}; exec "$@"', "-"] if host else []
-        place = ["--dir", self.folder, "--nodes", 3, "--id", node, "--run", name]
+        place = ["--dir", self.folder, "--nodes", founders, "--id", node, "--run", name]
         address = [] if "--interface" in options else ["--interface", "127.0.0.1"]
         sizes = ["--memory", "64MiB", "--threads", 1]
         words = [*named, SLUICE, "node", *place, *address, *sizes, *self._options, *options]

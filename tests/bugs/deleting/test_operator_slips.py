@@ -91,3 +91,13 @@ def test_down_ignores_cluster_file(lab: Lab) -> None:
     cluster = lab.up()
     down = cluster.sluice("down", "--dir", cluster.file, "--discard")
     expect(down.code != 0 and "is a file" in down.err, down)
+
+
+def test_larger_run_refused(lab: Lab) -> None:
+    """A new run replaces a smaller one that was stopped with no step."""
+    cluster = lab.use(SharedFolder(lab))
+    stop(cluster.start())
+    larger = [cluster.node(node, "2", founders=4) for node in range(4)]
+    waiting = lab.spawn(SLUICE, "wait", "--dir", cluster.folder, "--run", 2)
+    assert eventually(lambda: any(process.poll() is not None for process in [waiting, *larger]))
+    expect(waiting.poll() == 0, f"the nodes exited with {[node.poll() for node in larger]}")

@@ -1,16 +1,29 @@
 """Steps with holes, and exports whose own records are damaged or cannot be written."""
 
 import os
+import time
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 import xarray
-from moves import DATA_LOST, load, moved, save
+from moves import DATA_LOST, await_disks, load, moved, save
 
 import sluice
-from lab import KIB, MIB, SLUICE, Lab, expect, run, shell
+from lab import (
+    KIB,
+    MIB,
+    SLUICE,
+    Lab,
+    declaration,
+    eventually,
+    expect,
+    filled,
+    run,
+    shell,
+    wait_until,
+)
 
 
 def test_import_tiles_too_large(lab: Lab) -> None:
@@ -150,3 +163,34 @@ def test_export_passes_withheld_steps(lab: Lab) -> None:
     cluster.sluice("confirm", "s", "--consumer", 0).must()
     exported = save(cluster, "s")
     expect(exported.code == DATA_LOST, exported)
+
+
+def test_export_hides_dormant_loss(lab: Lab) -> None:
+    """An export exits with 6 until the stream is rewound, or its consumers have been told."""
+    cluster = lab.up()
+    cluster.put(0, b"unread")
+    await_disks(cluster)
+    cluster.reboot()
+    assert cluster.sluice("export", "--to", "before").code == DATA_LOST
+    client = cluster.connect()
+    for number in range(1000):
+        with client.writer(f"member-{number}") as writer:
+            writer.put(0, filled(1), declaration(1))
+        client.reader(f"member-{number}", "g").release(0)
+    assert "s" not in [stream["name"] for stream in cluster.status()["streams"]]
+    saved = save(cluster)
+    expect(saved.code == DATA_LOST and "'s'" in saved.err, saved)
+
+
+def test_export_part_awaits_freed_step(lab: Lab) -> None:
+    """No part is lost, so none waits out --wait."""
+    cluster = lab.up()
+    for step in range(1, 7):
+        cluster.put(step, b"data")
+    export = [SLUICE, "export", "--to", "saved", "--wait", "1h", "--part"]
+    leader = lab.spawn(*export, "0/2")
+    wait_until(Path("saved/.sluice.json").exists, "part 0's index")
+    time.sleep(1)  # For it to begin the step, which leaves no trace.
+    cluster.release(1).must()
+    parts = [leader, lab.spawn(*export, "1/2")]
+    expect(eventually(lambda: [part.poll() for part in parts] == [0, 0]), "they stand still")
