@@ -186,9 +186,7 @@ class Exporter {
     streams_[name] = ours.and_then([&] {
       Index::Stream& saved = index_.streams[name];
       saved.cluster = cluster_;
-      return Update(saved, *image, [&](Step step, std::uint64_t fingerprint) {
-        return ReadSaved(folder_, {name, step, fingerprint}).has_value();
-      });
+      return Update(folder_, name, saved, *image);
     });
     const Result<std::set<Step>>& clashes = streams_[name];
     for (const wire::StepImage& step : image->steps) {

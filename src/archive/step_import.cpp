@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "archive/files.h"
+#include "archive/receipts.h"
 #include "archive/requests.h"
 #include "base/text.h"
 #include "protocol/declaration.h"
@@ -90,7 +90,7 @@ Result<bool> StepImport::Advance(const std::function<void()>& before_seal) {
   }
   const wire::StepImage& step = image->steps.front();
   written_bytes_ = step.written_bytes;
-  if (step.complete) return Imported();
+  if (step.complete) return (has_put_ ? Status() : CheckReadable()).map([&] { return Imported(); });
   if (core::AttemptOf(step.put_in) != core::AttemptOf(epoch_)) {
     return Fail(Code::kConflict, "a rewind came before it was whole: rewind the stream to it");
   }
@@ -154,6 +154,28 @@ Status StepImport::PutBatch(const Batch& batch, const Writer& writer, ByteSpan b
   });
 }
 
+Status StepImport::CheckReadable() const {
+  std::vector<const Batch*> share;
+  for (std::size_t number = 0; number < batches_.size(); ++number) {
+    if (options_.part.Has(step_ + number)) share.push_back(&batches_[number]);
+  }
+  const auto read = [&](std::size_t number, const Client& client, ByteSpan buffer) {
+    return client.OpenObserver(stream_)
+        .and_then([&](const Observer& observer) { return observer.Open(step_, options_.patience); })
+        .and_then([&](const OpenStep& step) {
+          return ForEachRequest(manifest_, *share[number], buffer, [&](const auto& pieces) {
+            return step.Get(pieces, options_.patience);
+          });
+        });
+  };
+  Status readable = context_.crew.Run(share.size(), read);
+  if (readable || readable.error().code == Code::kAlreadyFreed) return {};
+  if (readable.error().code == Code::kCancelled) return readable;
+  readable.error().message +=
+      ". The cluster cannot give its own copy: to put it anew, rewind the stream to it";
+  return readable;
+}
+
 bool StepImport::Finish(const std::string& line) const {
   if (options_.part.Leads()) options_.tell(line);
   return true;
@@ -178,7 +200,8 @@ Result<bool> StepImport::Skip() const {
 }
 
 Status StepImport::LeaveReceipts() {
-  receipt_ = SaveText(ReceiptPath(), ReceiptText()).and_then([&] { return SyncFolder(place_); });
+  receipt_ = WriteReceipt(context_.folder, {stream_, step_, manifest_.fingerprint},
+                          context_.cluster, core::AttemptOf(epoch_));
   if (source_ == 0) return {};
   const core::ContinueImport receipt{step_, manifest_.fingerprint, source_};
   return context_.porter.Import(stream_, epoch_, receipt, options_.patience).map([](core::Epoch) {
@@ -186,21 +209,12 @@ Status StepImport::LeaveReceipts() {
 }
 
 Result<bool> StepImport::HasReceipt() const {
-  const std::string text = ReceiptText();
-  std::string found(text.size(), '\0');
-  if (Load(ReceiptPath(), as_writable_bytes(std::span(found))) && found == text) return true;
+  const LiveStep saved{stream_, step_, manifest_.fingerprint};
+  if (ReadReceipt(context_.folder, saved, context_.cluster)) return true;
   return context_.porter.Read({stream_, step_}, options_.patience)
       .map([&](const wire::StreamImage& image) {
         return source_ != 0 && image.import_source == source_ && step_ < image.imported_to;
       });
-}
-
-fs::path StepImport::ReceiptPath() const {
-  return place_ / (".imported-" + FileNameFor(context_.cluster));
-}
-
-std::string StepImport::ReceiptText() const {
-  return fmt::format("{:016x}\n", manifest_.fingerprint);
 }
 
 }  // namespace sluice::archive

@@ -66,17 +66,15 @@ class StepImport {
   [[nodiscard]] Status PutShare(Rank rank, const Client& client, ByteSpan buffer) const;
   [[nodiscard]] Status PutNothing(PutOptions options) const;
   [[nodiscard]] Status PutBatch(const Batch& batch, const Writer& writer, ByteSpan buffer) const;
+  // For a step that was there already. Only a read shows that the cluster still has it.
+  [[nodiscard]] Status CheckReadable() const;
   [[nodiscard]] bool Finish(const std::string& line) const;
   [[nodiscard]] bool Imported() const;
   [[nodiscard]] Result<bool> Skip() const;
 
-  // A cluster soon forgets what a freed step was. So a file beside the step records that a cluster
-  // was given it, and tells a repeat from another step of that number. The folder may be read-only,
-  // so the stream's record notes that too, up to the first gap.
+  // See receipts.h. The folder may be read-only, so the stream's record has one too.
   [[nodiscard]] Status LeaveReceipts();
   [[nodiscard]] Result<bool> HasReceipt() const;
-  [[nodiscard]] std::filesystem::path ReceiptPath() const;
-  [[nodiscard]] std::string ReceiptText() const;
 
   Context& context_;
   const Options& options_;

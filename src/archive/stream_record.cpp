@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "archive/receipts.h"
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
 
@@ -36,6 +37,24 @@ Status CheckNotRestoring(const Index::Stream& saved, const wire::StreamImage& im
   return {};
 }
 
+// Release 0.2.0 did not say whether a step came before a rewind or after it.
+Status CheckAttemptsKnown(const Index::Stream& saved, const std::map<Step, Index::Entry>& live,
+                          const core::Stream& record) {
+  for (const auto& [step, entry] : saved.steps) {
+    const bool may_be_lost = record.loss && record.loss->Covers(step) && !record.freed.Has(step);
+    if (entry.attempt || !entry.fingerprint || live.contains(step) || !may_be_lost ||
+        !WasRewound(step, entry, record)) {
+      continue;
+    }
+    return Fail(
+        Code::kConflict,
+        "the folder is from release 0.2.0, and may have the only copy of step {}, which the "
+        "cluster may have lost: rewind the stream and import it, or choose another folder",
+        step);
+  }
+  return {};
+}
+
 std::map<Step, Index::Entry> EntriesOf(const wire::StreamImage& image) {
   std::map<Step, Index::Entry> entries;
   for (const wire::StepImage& step : std::views::reverse(image.steps)) {
@@ -62,20 +81,30 @@ void NarrowLoss(Index::Stream& saved) {
 
 }  // namespace
 
-Result<std::set<Step>> Update(Index::Stream& saved, const wire::StreamImage& image,
-                              const HasFiles& has_files) {
+Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::string& name,
+                              Index::Stream& saved, const wire::StreamImage& image) {
   Result<core::Stream> record =
       image.record.empty() ? core::Stream() : core::OpenRecord(image.record);
   if (!record) return Fail(record.error());
-  if (Status free = CheckNotRestoring(saved, image, *record); !free) return Fail(free.error());
   std::map<Step, Index::Entry> entries = EntriesOf(image);
+  // The rewind with which a step was restored has not discarded it.
+  for (auto& [step, entry] : saved.steps) {
+    if (!entry.fingerprint || record->freed.Has(step) || !WasRewound(step, entry, *record))
+      continue;
+    const auto restored_in = ReadReceipt(folder, {name, step, *entry.fingerprint}, saved.cluster);
+    entry.attempt = std::max(entry.attempt, restored_in);
+  }
+  Status free = CheckNotRestoring(saved, image, *record).and_then([&] {
+    return CheckAttemptsKnown(saved, entries, *record);
+  });
+  if (!free) return Fail(free.error());
   std::set<Step> clashes;
   for (auto& [step, entry] : saved.steps) {
     const auto live = entries.find(step);
     const bool is_taken = live != entries.end();
     if (!entry.fingerprint || (is_taken && live->second.fingerprint == entry.fingerprint) ||
         HasEnded(step, entry, *record, image.epoch) ||
-        (is_taken && !has_files(step, *entry.fingerprint))) {
+        (is_taken && !ReadSaved(folder, {name, step, *entry.fingerprint}))) {
       continue;
     }
     if (is_taken) clashes.insert(step);

@@ -1,7 +1,7 @@
 // How an export's record of a stream follows the cluster's, from one export to the next.
 #pragma once
 
-#include <functional>
+#include <filesystem>
 #include <set>
 
 #include "archive/records.h"
@@ -9,14 +9,12 @@
 
 namespace sluice::archive {
 
-// Whether the folder has the files of a step with that fingerprint.
-using HasFiles = std::function<bool(Step step, std::uint64_t fingerprint)>;
-
 // Takes over the cluster's record and its steps. A step that was saved before is dropped or
 // replaced only on proof that it has ended: otherwise the folder may have its last copy. Gives the
 // numbers under which the cluster has another step than such a one.
-[[nodiscard]] Result<std::set<Step>> Update(Index::Stream& saved, const wire::StreamImage& image,
-                                            const HasFiles& has_files);
+[[nodiscard]] Result<std::set<Step>> Update(const std::filesystem::path& folder,
+                                            const std::string& name, Index::Stream& saved,
+                                            const wire::StreamImage& image);
 
 // Fails with kDataLost if steps that were never saved may have been lost, unknown to a consumer.
 [[nodiscard]] Status CheckNoLoss(const Index::Stream& saved);

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <mutex>
 
 #include "base/text.h"
@@ -481,6 +482,7 @@ fs::path NodeOptions::FlashPlace(const NodeFolder& folder) const {
 
 Status RunNode(const NodeOptions& options) {
   ::umask(S_IRWXG | S_IRWXO);
+  std::signal(SIGUSR1, SIG_IGN);  // A job's warning of its time limit may reach all its steps.
   return NodeProcess(options).Run();
 }
 

@@ -1,4 +1,7 @@
 // The ends of a stream, and of its steps.
+#include <algorithm>
+#include <ranges>
+
 #include "base/text.h"
 #include "core/membership/withheld.h"
 #include "core/rules.h"
@@ -9,6 +12,19 @@
 #include "protocol/declaration.h"
 
 namespace sluice::core {
+namespace {
+
+// It is not called lost while its holders may return, but they may never.
+bool MayBeLost(const State& state, const Buffer& buffer) {
+  const auto is_absent = [&](NodeId id) {
+    const Node& node = state.nodes[id];
+    return node.dead || node.removed || node.recovering;
+  };
+  const auto absent = std::ranges::count_if(std::views::keys(buffer.shares), is_absent);
+  return buffer.lost || std::cmp_greater(absent, state.policy.parity);
+}
+
+}  // namespace
 
 Status Apply(StreamContext& context, const CloseStream& close) {
   if (context.stream.ending.reopened_at > close.as_of) return {};
@@ -52,7 +68,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   GiveUpWithheld(state, stream);
   for (const auto& [step, generation] : std::map(stream.live)) {
     if (step < rewind.first) continue;
-    stream.awaits_restore |= static_cast<bool>(state.buffers.at(generation).lost);
+    stream.awaits_restore |= MayBeLost(state, state.buffers.at(generation));
     Discard(state, state.buffers.at(generation));
   }
   if (rewind.first <= stream.restored_to) stream.restored_to.reset();
@@ -70,7 +86,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   stream.retired.clear();
   stream.ending.Open();
   if (stream.loss && stream.loss->Covers(rewind.first)) {
-    stream.awaits_restore |= !stream.loss->resumed_at;
+    stream.awaits_restore = true;
     stream.loss->resumed_at = rewind.first;
   }
   NoteRewind(stream, rewind);

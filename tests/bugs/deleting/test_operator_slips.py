@@ -101,3 +101,19 @@ def test_larger_run_refused(lab: Lab) -> None:
     waiting = lab.spawn(SLUICE, "wait", "--dir", cluster.folder, "--run", 2)
     assert eventually(lambda: any(process.poll() is not None for process in [waiting, *larger]))
     expect(waiting.poll() == 0, f"the nodes exited with {[node.poll() for node in larger]}")
+
+
+def test_usr1_destroys_steps(lab: Lab) -> None:
+    """The job's warning reaches its steps too, as from `scancel --signal` without `--batch`."""
+    cluster = lab.use(SharedFolder(lab))
+    words = [SLUICE, "discard-on-exit", "--dir", cluster.folder, "--run", 1, "--id"]
+    holders = [lab.spawn(*words, node) for node in range(3)]
+    nodes = cluster.start()
+    cluster.put(0, b"unread")
+    arenas = list(Path("/dev/shm").glob("*/arena"))
+    wait_until(lambda: all(arena.is_symlink() for arena in arenas), "the holders")
+    for process in nodes + holders:
+        process.send_signal(signal.SIGUSR1)
+    stop(nodes)
+    cluster.start()
+    expect(cluster.gives(0, b"unread"), "step 0 is gone")

@@ -1,0 +1,36 @@
+#include "archive/receipts.h"
+
+#include <fstream>
+
+#include "archive/files.h"
+
+namespace sluice::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path PathOf(const fs::path& folder, const LiveStep& step, const std::string& cluster) {
+  return FolderOf(folder, step.stream, step.step) / (".imported-" + FileNameFor(cluster));
+}
+
+}  // namespace
+
+Status WriteReceipt(const fs::path& folder, const LiveStep& step, const std::string& cluster,
+                    core::Attempt attempt) {
+  const fs::path path = PathOf(folder, step, cluster);
+  return SaveText(path, fmt::format("{:016x}\n{}\n", step.fingerprint, attempt)).and_then([&] {
+    return SyncFolder(path.parent_path());
+  });
+}
+
+std::optional<core::Attempt> ReadReceipt(const fs::path& folder, const LiveStep& step,
+                                         const std::string& cluster) {
+  std::ifstream file(PathOf(folder, step, cluster));
+  std::uint64_t fingerprint = 0;
+  if (!(file >> std::hex >> fingerprint) || fingerprint != step.fingerprint) return std::nullopt;
+  core::Attempt attempt = 0;  // Release 0.2.0 wrote none.
+  file >> std::dec >> attempt;
+  return attempt;
+}
+
+}  // namespace sluice::archive

@@ -1,0 +1,83 @@
+"""A backup keeps the only copy of a step through every stage of a restore."""
+
+from pathlib import Path
+
+from moves import DATA_LOST, TRY_AGAIN, await_disks, load, save
+
+from lab import MIB, Cluster, Lab, Nodes, expect, noise
+
+STEPS = [0, 1, 2]
+
+
+def back_up(cluster: Cluster, data: bytes = b"only copy") -> None:
+    for step in STEPS:
+        cluster.put(step, data)
+    save(cluster).must()
+
+
+def lose_two_hosts(lab: Lab) -> Nodes:
+    cluster = lab.nodes(5)
+    cluster.start_all()
+    back_up(cluster, noise(2 * MIB))
+    cluster.wipe(3, 4)
+    cluster.await_status(lambda status: [n["state"] for n in status["nodes"]].count("dead") == 2)
+    return cluster
+
+
+def test_import_passes_unreadable_steps(lab: Lab) -> None:
+    """The cluster lists the steps, and does not yet call them lost."""
+    imported = load(lose_two_hosts(lab), "--wait", 3)
+    expect(imported.code == TRY_AGAIN and b"Imported" not in imported.out, imported)
+
+
+def test_import_passes_steps_whose_flash_is_gone(lab: Lab) -> None:
+    """The spill files were purged, and no get has missed them yet."""
+    cluster = lab.up("--flash", "300MiB")
+    for step in range(4):
+        cluster.put(step, noise(20 * MIB, step))
+    cluster.await_status(lambda status: any(s["memory_bytes"] == 0 for s in status["buffers"]))
+    save(cluster).must()
+    for file in list(Path("cluster").rglob("segment-*")):
+        file.unlink()
+    imported = load(cluster)
+    expect(imported.code == DATA_LOST, imported)
+
+
+def test_rewind_over_stranded_steps_empties_backup(lab: Lab) -> None:
+    """A regular export falls between the rewind that the restore needs and its import."""
+    cluster = lose_two_hosts(lab)
+    cluster.sluice("rewind", "s", 0).must()
+    save(cluster)
+    imported = load(cluster)
+    expect(cluster.steps() == STEPS, imported)
+
+
+def test_second_rewind_empties_backup(lab: Lab) -> None:
+    """The same, after the model had gone on from its checkpoint."""
+    cluster = lab.up()
+    back_up(cluster)
+    await_disks(cluster)
+    cluster.reboot()
+    cluster.sluice("rewind", "s", 3).must()
+    cluster.put(3, b"later", "--attempt", 1)
+    cluster.sluice("rewind", "s", 0).must()
+    save(cluster)
+    imported = load(cluster)
+    expect(cluster.steps() == STEPS, imported)
+
+
+def test_export_drops_restored_steps(lab: Lab) -> None:
+    """Steps are restored, the model goes on, and the hosts reboot once more."""
+    cluster = lab.up()
+    back_up(cluster)
+    await_disks(cluster)
+    cluster.reboot()
+    cluster.sluice("rewind", "s", 0).must()
+    load(cluster).must()
+    cluster.put(3, b"later", "--attempt", 1)
+    await_disks(cluster)
+    cluster.reboot()
+    save(cluster, "s")
+    second = lab.up(name="second")
+    imported = load(second)
+    expect(second.steps() == STEPS, imported)
