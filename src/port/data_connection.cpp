@@ -77,6 +77,9 @@ io::Landing DataConnection::OnHead(ByteView head, std::size_t body_bytes) {
     BeginRead(*request, head);
   } else if (std::holds_alternative<wire::ReadNotice>(request->what) && server_.notice) {
     Reply(request->id, DataOutcome::kDone, {.body = {*server_.notice}, .owner = server_.notice});
+  } else if (const auto* ping = std::get_if<wire::PaddedPing>(&request->what)) {
+    const auto echo = std::make_shared<Bytes>(ping->padding);
+    Reply(request->id, DataOutcome::kDone, {.body = {*echo}, .owner = echo});
   } else {
     Reply(request->id, DataOutcome::kDone);
   }

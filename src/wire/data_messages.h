@@ -58,6 +58,13 @@ struct CheckFragment {
 // Answered at once, ahead of reads that wait for flash.
 struct DataPing {};
 
+// Likewise, with a body as long as its padding. Some links pass only small packets.
+struct PaddedPing {
+  Bytes padding;
+};
+// More than a jumbo frame holds, and little enough for a new connection to send at once.
+inline constexpr std::size_t kPingPaddingBytes = 9 * kKiB;
+
 // The reply's body is the node's encoded Shunning, if it has one.
 struct ReadNotice {};
 
@@ -75,8 +82,8 @@ struct Routing {
 };
 
 struct DataRequest {
-  using What =
-      std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment, ReadNotice>;
+  using What = std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment,
+                            ReadNotice, PaddedPing>;
   std::uint64_t id = 0;
   What what;
   Routing routing{.insists = true};

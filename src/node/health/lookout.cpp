@@ -14,6 +14,8 @@ constexpr Duration kIdleRoundPeriod = 250ms;
 constexpr Duration kIdleAfter = 2s;
 // After a partition, TCP's own retries can take minutes.
 constexpr Duration kRedialPeriod = 1s;
+// Each time, the next subject's ping is padded.
+constexpr Duration kPaddingPeriod = 250ms;
 
 }  // namespace
 
@@ -35,8 +37,10 @@ class Lookout::Subject final : transfer::Link::Observer {
   void Ask() {
     if (link_.busy()) return;
     waited_ = waited_.value_or(Duration());
-    link_.Ask(ping_);
+    link_.Ask(padded_ ? padded_ping_ : ping_);
   }
+  // Its pings are padded until one of those is answered.
+  void Pad() { padded_ = true; }
 
   [[nodiscard]] Receipt receipt() const { return receipt_; }
 
@@ -44,14 +48,15 @@ class Lookout::Subject final : transfer::Link::Observer {
 
  private:
   struct Ping final : transfer::Call {
-    explicit Ping(Subject& owner) : Call(wire::DataPing{}), subject(owner) {}
-    void OnAnswer(const transfer::Answer& answer) override { subject.OnAnswer(answer); }
+    Ping(Subject& owner, transfer::Request request) : Call(std::move(request)), subject(owner) {}
+    void OnAnswer(const transfer::Answer& answer) override { subject.OnAnswer(*this, answer); }
     Subject& subject;
   };
 
   // With no answer the wait goes on, and the next round asks again.
-  void OnAnswer(const transfer::Answer& answer) {
+  void OnAnswer(const Ping& ping, const transfer::Answer& answer) {
     if (!answer) return;
+    if (&ping == &padded_ping_) padded_ = false;
     const Duration waited = std::exchange(waited_, std::nullopt).value_or(Duration());
     const Duration took =
         std::min(answer->round_trip.value_or(transfer::RoundTrip()).whole, waited + kTickPeriod);
@@ -63,7 +68,9 @@ class Lookout::Subject final : transfer::Link::Observer {
   io::Loop& loop_;
   Receipt receipt_;
   transfer::ChannelLink link_;
-  Ping ping_{*this};
+  Ping ping_{*this, wire::DataPing{}};
+  Ping padded_ping_{*this, wire::PaddedPing{Bytes(wire::kPingPaddingBytes)}};
+  bool padded_ = true;
   std::optional<Duration> waited_;  // Since the first ping that is still unanswered.
   Pace redials_;
 };
@@ -80,6 +87,7 @@ void Lookout::Tick(bool votes) {
   for (const auto& [node, subject] : subjects_) subject->Wait(std::min(elapsed, kTickPeriod));
 
   const bool new_round = rounds_.Due(now, RoundPeriod(now));
+  if (new_round && paddings_.Due(now, kPaddingPeriod)) PadNextPing();
   std::vector<const Opinion*> others;
   for (const auto& [node, subject] : subjects_) {
     others.clear();
@@ -117,6 +125,14 @@ void Lookout::ChooseSubjects(NodeId leader) {
     std::unique_ptr<Subject>& subject = subjects_[node];
     if (!subject) subject = std::make_unique<Subject>(self_, state_.nodes[node].info);
   }
+}
+
+void Lookout::PadNextPing() {
+  auto next = subjects_.upper_bound(last_padded_);
+  if (next == subjects_.end()) next = subjects_.begin();
+  if (next == subjects_.end()) return;
+  last_padded_ = next->first;
+  next->second->Pad();
 }
 
 Duration Lookout::RoundPeriod(Instant now) {

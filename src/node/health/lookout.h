@@ -1,7 +1,8 @@
 // Watches a few other nodes, and complains to the leader of those that are slow or silent.
 //
 // It pings their data ports. Those threads do the same work on every node, and no ledger holds them
-// up, so neither a leader's load nor a voter's snapshot is taken for sickness.
+// up, so neither a leader's load nor a voter's snapshot is taken for sickness. Some pings are
+// padded, so a node whose link drops large packets is silent too.
 #pragma once
 
 #include <map>
@@ -26,6 +27,7 @@ class Lookout {
   class Subject;
 
   void ChooseSubjects(NodeId leader);
+  void PadNextPing();
   [[nodiscard]] Duration RoundPeriod(Instant now);
   void Complain(Instant now);
 
@@ -39,6 +41,8 @@ class Lookout {
   std::tuple<std::uint64_t, NodeId, decltype(wire::Shunning::version)> chosen_for_{0, kNoNode, {}};
   std::optional<Instant> ticked_at_;
   Pace rounds_;
+  Pace paddings_;
+  NodeId last_padded_ = kNoNode;
   LogIndex seen_index_ = 0;
   Instant active_at_;
   // The last complaint: in which term, and of which nodes, with whether each was silent.

@@ -42,6 +42,10 @@ TEST_F(DataServerTest, RepliesNameTheNode) {
   EXPECT_EQ(reply.from.incarnation, kSelf.incarnation);
 }
 
+TEST_F(DataServerTest, APaddedPingComesBackAsLong) {
+  EXPECT_EQ(peer_->Ask(wire::PaddedPing{Bytes(9000)}).body.size(), 9000);
+}
+
 TEST_F(DataServerTest, ServesBlocksAndSelectionsFromMemoryAndFlashAlike) {
   const std::uint32_t length = 100'000;
   ASSERT_EQ(peer_->Put(Id(1), length), DataOutcome::kDone);
