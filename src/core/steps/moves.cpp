@@ -88,17 +88,26 @@ void CountForcedMoves(const State& state, const Buffer& buffer, NodeId node,
   }
 }
 
-// The drain of a dead node waits for this buffer's fragments to reach flash: see Drained.
-Status CheckCanSync(const State& state, const Buffer& buffer, NodeId dead) {
+// Whether the node may have the only synced copy of a fragment that another has adopted.
+bool MayHaveOnlyCopy(const Buffer& buffer, const Node& node) {
+  return buffer.copies_left_on.contains(node.info.id) ||
+         ((node.dead || node.recovering) && !buffer.unsynced.empty());
+}
+
+// The drain of such a node waits for this buffer's fragments to reach flash: see Drained.
+Status CheckCanSync(const State& state, const Buffer& buffer, const Node& leaving) {
   for (const NodeId holder : std::views::keys(buffer.unsynced)) {
     const Node& node = state.nodes[holder];
     const bool fits = node.flash_bytes_due.value <= node.info.flash_bytes;
     if (!buffer.lost && (fits || node.dead || node.removed)) continue;
     return Fail(Code::kBackpressure,
-                "node {0} is dead, and may have the only copy on flash of part of {1}, which {2}; "
-                "start it again, release such steps, or give that copy up with `sluice remove {0}`",
-                dead, buffer.Name(),
-                buffer.lost ? "is lost" : fmt::format("node {} has no flash for", holder));
+                "node {0} {3}may have the only copy on flash of part of {1}, which {2}; {4} give "
+                "that copy up with `sluice remove {0}`",
+                leaving.info.id, buffer.Name(),
+                buffer.lost ? "is lost" : fmt::format("node {} has no flash for", holder),
+                leaving.dead ? "is dead, and " : "",
+                leaving.dead ? "start it again, release such steps, or"
+                             : "release such steps, or stop the node and");
   }
   return {};
 }
@@ -183,8 +192,9 @@ bool MayTakeBack(const Overview& state, const Buffer& buffer, const PlacementVie
   if (holder == buffer.unsynced.end() || holder->first == node || taker.dead || taker.removed) {
     return false;
   }
-  const bool has_returned =
-      taker.listed_at > holder->second.since || buffer.shedding.contains(node);
+  // Its return may be older than the fragment's last move.
+  const bool has_returned = taker.listed_at > holder->second.since ||
+                            buffer.shedding.contains(node) || buffer.copies_left_on.contains(node);
   return has_returned && !Sheds(buffer, node) &&
          !IsCrowdedOut(state, buffer, placement, fragment, node);
 }
@@ -242,8 +252,9 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     if (other.domain == own_domain) at_home.room += room;
   }
   for (const Buffer& buffer : std::views::values(state.buffers)) {
-    if (state.nodes[node].dead) {
-      if (Status possible = CheckCanSync(state, buffer, node); !possible) return possible;
+    if (state.nodes[node].dead || buffer.copies_left_on.contains(node)) {
+      Status possible = CheckCanSync(state, buffer, state.nodes[node]);
+      if (!possible) return possible;
     }
     if (buffer.ShareOf(node).bytes == 0) continue;
     const std::size_t width = WidestStripeOn(buffer, node);
@@ -275,12 +286,10 @@ Status CheckCanEmpty(const State& state, NodeId node) {
   return {};
 }
 
-// One that was dead may have the only synced copy of what was adopted meanwhile.
 bool Drained(const State& state, const Node& node) {
-  const auto unsynced = [](const Buffer& buffer) { return !buffer.unsynced.empty(); };
+  const auto needs_it = [&](const Buffer& buffer) { return MayHaveOnlyCopy(buffer, node); };
   return node.draining && node.stored_bytes == 0 &&
-         (!(node.dead || node.recovering) ||
-          std::ranges::none_of(std::views::values(state.buffers), unsynced));
+         std::ranges::none_of(std::views::values(state.buffers), needs_it);
 }
 
 void ForgetLeftCopiesIfSynced(Buffer& buffer) {

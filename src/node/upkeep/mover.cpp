@@ -78,8 +78,9 @@ void Mover::SettleOldCopy(const core::Buffer& buffer, const store::HeldFragment&
   pending.any = true;
   pending.in_reserve |=
       unreadable || core::IsCrowdedOut(state_, buffer, placement, id.index, self_.id());
+  const std::pair occasion(state_.map_version, buffer.needs_left_copies);
   if (!unreadable && core::MayTakeBack(state_, buffer, placement, id.index, self_.id()) &&
-      std::exchange(taken_back_[id], state_.map_version) != state_.map_version) {
+      std::exchange(taken_back_[id], occasion) != occasion) {
     pending.taking_back = true;
     Propose(id, true);
   } else if (copy.in_memory) {

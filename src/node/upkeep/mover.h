@@ -64,8 +64,9 @@ class Mover {
   std::uint64_t awaiting_bytes_ = 0;
   std::set<FragmentId> proposed_;
   std::set<Generation> reporting_;
-  // With the map's version. Once is enough, and two nodes might otherwise take turns for ever.
-  std::map<FragmentId, std::uint64_t> taken_back_;
+  // With the map's version, and whether the step could not do without it, since the ledger may have
+  // refused until then. Once is enough, and two nodes might otherwise take turns for ever.
+  std::map<FragmentId, std::pair<std::uint64_t, bool>> taken_back_;
 };
 
 }  // namespace sluice::node
