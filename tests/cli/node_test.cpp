@@ -280,7 +280,7 @@ TEST_F(Nodes, FormAClusterFromAListWhichAnotherJoins) {
 
 TEST_F(Nodes, AreDrainedAgainIfTheyReturnUnseen) {
   StartJob("100");
-  Process& leaving = StartTask(3, "100");
+  StartTask(3, "100");
   const auto listed_as = [&](const std::string& state) {
     return Eventually([&] {
       const nlohmann::json nodes = cluster.Status().at("nodes");
@@ -306,10 +306,10 @@ TEST_F(Nodes, AreDrainedAgainIfTheyReturnUnseen) {
   Process drain(SluiceCommand(Line("drain 3 --wait 90s", {"--cluster", cluster.cluster_file()})));
   ASSERT_TRUE(listed_as("draining"));
   drain.Signal(SIGSTOP);
-  // A look that the command has begun must end first, or its answer could say that the node left.
-  ASSERT_TRUE(listed_as("draining"));
-  StartTask(2, "100");
-  EXPECT_TRUE(Exits(leaving.Wait(), 0));
+  // A look that the command has begun could still be answered, and say that the node has left.
+  processes.clear();
+  for (const int task : {0, 1, 2}) StartTask(task, "100");
+  EXPECT_TRUE(Exits(StartTask(3, "100").Wait(), 0));
   StartTask(3, "100");
   ASSERT_TRUE(listed_as("up"));
 
