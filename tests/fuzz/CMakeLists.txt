@@ -5,7 +5,7 @@ endif()
 file(GLOB targets CONFIGURE_DEPENDS *_target.cpp *_targets.cpp)
 # The hooks need libFuzzer only to be linked, so every build compiles and lints them.
 add_library(sluice_fuzz_targets STATIC ${targets} libfuzzer_hooks.cpp)
-target_link_libraries(sluice_fuzz_targets PUBLIC sluice_bench sluice_fakes sluice_scratch)
+target_link_libraries(sluice_fuzz_targets PUBLIC sluice_bench sluice_simulator sluice_scratch)
 target_compile_definitions(sluice_fuzz_targets PRIVATE
                            SLUICE_WORKLOADS="${PROJECT_SOURCE_DIR}/bench/workloads")
 

@@ -98,6 +98,8 @@ class Replicas {
     return !wire::StatusJson(StatusOf(state())).empty();
   }
 
+  [[nodiscard]] Bytes Snapshot() const { return first_.Snapshot(); }
+
   void CheckAccounts() const {
     Check(first_.Snapshot() == second_.Snapshot(), "replicas hold the same state");
     for (NodeId node = 0; node < state().nodes.size(); ++node) {
@@ -285,8 +287,37 @@ Corpus<Script> Scripts() {
           {JoinWithEndlessMemory(), PutUnderAnUnknownDigest()}};
 }
 
+// A snapshot of the right shape is trusted. Any other must leave the ledger as it was.
+bool AcceptsSnapshot(ByteView snapshot) {
+  Ledger ledger = Founded();
+  const Bytes before = ledger.Snapshot();
+  codec::Reader head(snapshot);
+  const auto format = head.Next<std::pair<std::byte, LogIndex>>().first;
+  if (const auto state = Decode<State>(head.rest()); state && format == before.front()) {
+    const Bytes encoded = Encode(*state);
+    Check(Decode<State>(encoded).map(Encode<State>) == encoded, "decoding undoes encoding");
+    return true;
+  }
+  Check(!ledger.Replace(snapshot) && ledger.Snapshot() == before, "a bad snapshot changes nothing");
+  return false;
+}
+
+Corpus<Bytes> Snapshots() {
+  Corpus<Bytes> corpus;
+  for (const Script& script : Scripts().sound) {
+    Replicas replicas;
+    for (const Event& event : script) {
+      std::visit(replicas, event);
+      corpus.sound.push_back(replicas.Snapshot());
+    }
+    corpus.refused.emplace_back(corpus.sound.back()).pop_back();
+  }
+  return corpus;
+}
+
 }  // namespace
 
 FuzzTarget LedgerTarget() { return StructuredTarget("ledger", Accepts, Scripts); }
+FuzzTarget SnapshotTarget() { return {"snapshot", AcceptsSnapshot, Snapshots}; }
 
 }  // namespace sluice::fuzz

@@ -64,6 +64,10 @@ inline FuzzTarget TextTarget(std::string name, bool (*accepts)(std::string_view)
 }
 
 FuzzTarget LedgerTarget();
+FuzzTarget SnapshotTarget();
+FuzzTarget ConsensusTarget();
+FuzzTarget PeerTarget();
+FuzzTarget FrameTarget();
 FuzzTarget ControlTarget();
 FuzzTarget ReplyTarget();
 FuzzTarget PlanTarget();
@@ -79,7 +83,8 @@ FuzzTarget QuantityTarget();
 inline std::vector<FuzzTarget> AllTargets() {
   return {LedgerTarget(),   ControlTarget(),   ReplyTarget(),       PlanTarget(),
           TableTarget(),    HandshakeTarget(), DataTarget(),        LogTarget(),
-          RecoveryTarget(), WorkloadTarget(),  ClusterFileTarget(), QuantityTarget()};
+          RecoveryTarget(), WorkloadTarget(),  ClusterFileTarget(), QuantityTarget(),
+          SnapshotTarget(), ConsensusTarget(), PeerTarget(),        FrameTarget()};
 }
 
 }  // namespace sluice::fuzz
