@@ -119,8 +119,8 @@ bool Accepts(const Traffic& traffic) {
   ByteView unsent = contents;
   for (std::size_t turn = 0; !unsent.empty() && !collector.closed; ++turn) {
     const std::size_t size = turn < kMostSmallWrites ? InTurn(traffic.writes, turn) : unsent.size();
-    const ssize_t sent =
-        send(sender.get(), unsent.data(), std::min(size, unsent.size()), MSG_NOSIGNAL | MSG_DONTWAIT);
+    const ssize_t sent = send(sender.get(), unsent.data(), std::min(size, unsent.size()),
+                              MSG_NOSIGNAL | MSG_DONTWAIT);
     if (sent > 0) unsent = unsent.subspan(sent);
     loop->RunOnce(0s);
   }
