@@ -19,6 +19,7 @@ struct StepHistory {
   struct Group {
     std::set<Rank> releasing;  // Have asked, whatever the answer.
     bool giving_up = false;    // One of them asked after being told that the step is incomplete.
+    int opens = 0;             // That got the step, or may have waited for it as it completed.
   };
 
   explicit StepHistory(const StreamPlan& plan)

@@ -169,8 +169,13 @@ Script Consumer::Run() {
   for (ended_ = false; !ended_ || Outdated();) {
     caller().SetStep(resume_at());
     const Instant asked_at = stage().world.Now();
+    const std::vector<StepHistory::Group*> awaited = Awaited();
+    for (StepHistory::Group* group : awaited) ++group->opens;
     const Result<StepPtr> opened =
         co_await caller().Try<StepPtr>("open", open, stage().plan.call_timeout);
+    if (!opened && opened.error().code == Code::kIncomplete) {
+      for (StepHistory::Group* group : awaited) --group->opens;
+    }
     if (!opened && opened.error().code == Code::kDataLost) OnLost(opened.error());
     if (!opened) client::Session::NoteTaken(*reader, opened.error());
     if (Enter(reader->heard.value_or(client::Heard{}).epoch)) {
@@ -190,8 +195,18 @@ Script Consumer::Run() {
   co_return {};
 }
 
+std::vector<StepHistory::Group*> Consumer::Awaited() {
+  std::vector<StepHistory::Group*> awaited;
+  for (Step step = resume_at(); step < stream().steps; ++step) {
+    awaited.push_back(&HistoryOf(step).groups[group_]);
+    if (!uses_next_ || !MayHaveReleased(step)) break;
+  }
+  return awaited;
+}
+
 Script Consumer::OnOpened(ReaderPtr reader, StepPtr open, Instant asked_at) {
   const Step step = open->pin.step;
+  ++HistoryOf(step).groups[group_].opens;
   Report& report = stage().report;
   report.Require(HistoryOf(step).MayBeComplete(),
                  "promise 1: opened before every participant has sealed: {}", Doing());
@@ -286,6 +301,7 @@ Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
   // It is too late to give up a step that the group has begun to read.
   if (!released && released.error().code == Code::kConflict && !open &&
       HistoryOf(step).reported_incomplete && HistoryOf(step).MayBeComplete() &&
+      HistoryOf(step).groups[group_].opens > 0 &&
       stream().declaration.consumers[group_].ranks > 1) {
     stage().report.Count("reached: too late to give a step up");
     co_return {};

@@ -89,6 +89,8 @@ class Consumer final : public RankProcess {
   using StepPtr = client::Session::StepPtr;
 
   Script Run() override;
+  // Its group's part in each step that an open may now wait for.
+  std::vector<StepHistory::Group*> Awaited();
   Script OnOpened(ReaderPtr reader, StepPtr open, Instant asked_at);
   Script OnRefused(ReaderPtr reader, Error error);
   Script Read(StepPtr open);
