@@ -3,7 +3,7 @@
 set -euo pipefail
 root=$(cd "$(dirname "$0")/../.." && pwd)
 export SLUICE_BUILD=${SLUICE_BUILD:-$root/build}
-export PYTHONPATH=$SLUICE_BUILD/python:$root/tests/bugs
+export PYTHONPATH=$SLUICE_BUILD/python:$root/tests/bugs:$root/tests
 export PYTHONDONTWRITEBYTECODE=1
 
 apart=(unshare --mount --net --uts --pid --fork --mount-proc --kill-child)

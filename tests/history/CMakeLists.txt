@@ -22,5 +22,11 @@ add_test(NAME history.membership
          COMMAND ${local} --disaster-seconds 8 --seconds 20 --faults membership)
 add_test(NAME history.producers
          COMMAND ${local} --seconds 9 --faults calm --streams mortal mortal-pair)
+add_test(NAME history.upkeep
+         COMMAND ${local} --disasters upkeep --disaster-seconds 40 --seconds 1 --faults losses --streams tiny)
+if(NOT SLUICE_SANITIZER)
+  add_test(NAME history.partitions COMMAND ${local} --seconds 40 --faults partitions)
+  set_tests_properties(history.partitions PROPERTIES SKIP_RETURN_CODE 77)
+endif()
 get_directory_property(tests TESTS)
 set_tests_properties(${tests} PROPERTIES WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests LABELS history TIMEOUT 600)

@@ -9,17 +9,19 @@ import tempfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from .changes import Changes
 from .check import report
 from .cluster import ClusterError, LocalCluster
 from .commands import Commands
-from .disasters import LOSSES, Disasters
+from .disasters import DECKS, LOSSES, Disasters
 from .faults import Ailments, Losses, calm
 from .host import VERBS, Host
 from .machine import MachineLog
 from .nemesis import Fault, Nemesis
+from .partitions import Partitions, RoutedCluster, enter_own_network
 from .record import Record
 from .workload import DOOMED_STREAMS, STREAMS, USUAL_STREAMS, Settings, Workload
 
@@ -69,8 +71,9 @@ def parse_arguments() -> argparse.Namespace:
     for name, default in CLUSTER_OPTIONS.items():
         local.add_argument(f"--{name}", dest=name, default=default, help="as for `sluice up`")
     local.add_argument("--memory", type=parse_size, default="64MiB", help="of each node")
-    local.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS)
+    local.add_argument("--faults", nargs="+", choices=(*KINDS, "partitions"), default=KINDS)
     local.add_argument("--disaster-seconds", type=float, default=0, help="go past the parity first")
+    local.add_argument("--disasters", choices=DECKS, default=DECKS[0])
     local.add_argument("--keep", action="store_true", help="keep the record of a good run too")
     local.add_argument("--sanitized", action="store_true", help="nodes may outgrow --memory")
     local.set_defaults(run=run_local)
@@ -158,7 +161,8 @@ def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
         # No join without a drain, which lists it: the cluster file must name a node that survives.
         between = [losses.crash, losses.lose_disk, losses.kill_all, changes.drain_and_lose]
         doomed = replace(settings, seconds=args.disaster_seconds, streams=DOOMED_STREAMS)
-        under_load(doomed, nemesis.log, Disasters(nemesis, changes, between).run)
+        disasters = Disasters(nemesis, changes, between)
+        under_load(doomed, nemesis.log, partial(disasters.run, getattr(disasters, args.disasters)))
     decks: dict[str, list[Fault]] = {
         "losses": losses.deck(),
         "ailments": Ailments(nemesis).deck(),
@@ -166,12 +170,16 @@ def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
         "commands": operator.deck(),
         "calm": [calm],
     }
+    if isinstance(nemesis.cluster, RoutedCluster):
+        decks["partitions"] = Partitions(nemesis, nemesis.cluster).deck()
+        settings = replace(settings, hosts=nemesis.cluster.client_hosts())
     faults = [fault for kind in args.faults for fault in decks[kind]]
     rests = REST_SECONDS if "losses" in args.faults else REST_SECONDS[:-1]  # Others take longer.
     under_load(settings, nemesis.log, lambda seconds: nemesis.run(seconds, faults, rests))
     nemesis.cluster.check_for_crashes()
     copy_logs(nemesis.cluster, nemesis.log.folder)
-    operator.take_down()
+    if not isinstance(nemesis.cluster, RoutedCluster):  # Its nodes are not of `sluice up`.
+        operator.take_down()
 
 
 def copy_logs(cluster: LocalCluster, folder: Path) -> None:
@@ -180,11 +188,16 @@ def copy_logs(cluster: LocalCluster, folder: Path) -> None:
 
 
 def run_local(args: argparse.Namespace) -> bool:
+    routed = "partitions" in args.faults
+    if routed:
+        if args.disaster_seconds or {"membership", "commands"} & set(args.faults):
+            sys.exit("partitions go only with losses, ailments and calm")
+        enter_own_network()
     folder = Path(tempfile.mkdtemp(prefix=f"sluice-history-{args.seed}-"))
     log = MachineLog(folder, 0)
-    cluster = LocalCluster(args.sluice, folder / "cluster", args.patience)
-    options = (f"--{name}={vars(args)[name]}" for name in CLUSTER_OPTIONS if vars(args)[name])
-    cluster.up(f"--memory={args.memory}", *options)
+    kind = RoutedCluster if routed else LocalCluster
+    cluster = kind(args.sluice, folder / "cluster", args.patience)
+    cluster.found({name: vars(args)[name] for name in (*CLUSTER_OPTIONS, "memory")})
     log.write("founded", nodes=list(range(int(args.nodes))))
     if not args.sanitized:
         log.write("memory", bytes=args.memory)

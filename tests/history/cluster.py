@@ -37,6 +37,10 @@ def output_of(ended: Ended) -> str:
     return ended.stdout.decode()
 
 
+def flags_of(options: dict[str, str | None]) -> list[str]:
+    return [f"--{name}={value}" for name, value in options.items() if value]
+
+
 class LocalCluster:
     def __init__(self, sluice: Path, folder: Path, patience: float) -> None:
         self.folder = folder
@@ -44,8 +48,13 @@ class LocalCluster:
         self.sluice = sluice
         self._patience = patience
 
-    def up(self, *options: str) -> None:
-        self._run("up", f"--dir={self.folder}", *options)
+    def found(self, options: dict[str, str | None]) -> None:
+        """They are those of `sluice up`, without their dashes."""
+        self._run("up", f"--dir={self.folder}", *flags_of(options))
+
+    def up(self) -> None:
+        """Starts the nodes that are not running."""
+        self._run("up", f"--dir={self.folder}")
 
     def down(self) -> None:
         self._run("down", f"--dir={self.folder}", "--discard")
@@ -128,9 +137,9 @@ def limp(nodes: list[Event], seconds: float, pause_seconds: float) -> None:
         time.sleep(pause_seconds / 4)
 
 
-def reboot(nodes: list[Event]) -> None:
+def reboot(nodes: list[Event], leaving: int | None = None) -> None:
     """Leaves the nodes stopped, with only what they had on disk, and zeros after the ledger."""
-    kill(nodes)
+    kill(nodes, leaving)
     delete_memory_folders(nodes)
     for folder in folders_of(nodes):
         for path in Path(folder).glob("ledger.copy"):

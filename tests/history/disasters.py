@@ -2,16 +2,20 @@
 
 import time
 from collections.abc import Callable, Sequence
+from operator import itemgetter
 
 from .changes import Changes
-from .cluster import domains_of, is_settled, kill, reboot, wipe
-from .nemesis import Fault, Nemesis
+from .cluster import domains_of, frozen, has_a_dead_node, is_settled, kill, reboot, remains_of, wipe
+from .nemesis import REPAIR_SECONDS, Fault, Nemesis
 from .record import Event
 
 # What a disaster may take beyond steps in memory: most of the voters' logs, more disks than are
 # covered, or every record of the cluster.
 LOSSES = ("voters", "disks", "everything")
 HOARDING_SECONDS = 4
+DECKS = ("losses", "upkeep")
+
+Disaster = Callable[[Event], None]
 
 
 class Disasters:
@@ -22,19 +26,27 @@ class Disasters:
         self._changes = changes
         self._between = between
 
-    def run(self, seconds: float) -> None:
+    def losses(self) -> list[Disaster]:
+        deck = [self.reboot_most_voters, self.reboot_too_many, self.reboot_all_twice]
+        deck += [self.wipe_most_voters, self.wipe_too_many, self.reboot_all_and_lose_disks]
+        deck += [self.discard_a_last_copy, self.wipe_all]
+        self._random.shuffle(deck)
+        return [*deck, self.reboot_all]
+
+    def upkeep(self) -> list[Disaster]:
+        """Fragments on flash move, and every host reboots the moment that it is called safe."""
+        deck: list[Disaster] = [self.drain_then_reboot_all, self.reboot_all_while_draining]
+        deck += [self.pause_then_reboot_all, self.repair_then_reboot_all]
+        deck += [self.rebuild_then_reboot_all]
+        return self._random.sample(deck, len(deck))
+
+    def run(self, shuffled: Callable[[], list[Disaster]], seconds: float) -> None:
         """With other faults between them, which must not make the cluster forget the loss."""
         end = time.monotonic() + seconds
-        deck: list[Callable[[Event], None]] = []
+        deck: list[Disaster] = []
         time.sleep(2)
         while time.monotonic() < end:
-            if not deck:
-                deck = [self.reboot_most_voters, self.reboot_too_many, self.reboot_all_twice]
-                deck += [self.wipe_most_voters, self.wipe_too_many, self.reboot_all_and_lose_disks]
-                deck += [self.discard_a_last_copy]
-                self._random.shuffle(deck)
-                # Scripts cannot be checked once nothing at all remembers them.
-                deck = [self.wipe_all, *deck, self.reboot_all]
+            deck = deck or shuffled()
             disaster = deck.pop()
             if self._random.randrange(4):
                 self._cluster.await_status(has_evicted_steps, HOARDING_SECONDS)
@@ -72,6 +84,49 @@ class Disasters:
 
     def wipe_all(self, status: Event) -> None:
         self._strike(status, rebooted=status["nodes"], wiped=status["nodes"])
+
+    def drain_then_reboot_all(self, status: Event) -> None:
+        leaver = self._random.choice(status["nodes"])
+        status = self._changes.make_room_to_leave(leaver)
+        others = [node for node in status["nodes"] if node["id"] != leaver["id"]]
+        self._nemesis.log.write("leaving", node=leaver["id"])
+        self._cluster.dismiss("drain", leaver["id"])
+        self._nemesis.log.write("left", node=leaver["id"], remains=remains_of(leaver))
+        self.reboot_all_and_lose_disks(status | {"nodes": others})
+
+    def reboot_all_while_draining(self, status: Event) -> None:
+        leaver = self._random.choice(status["nodes"])
+        with self._changes.draining(leaver) as now:
+            self._nemesis.log.write("disaster", loses=["voters"])
+            reboot(now["nodes"], leaving=leaver["id"])
+            self._nemesis.restart()
+        self._nemesis.log.write("recovered")
+
+    def pause_then_reboot_all(self, status: Event) -> None:
+        """The others repair around the nodes, which then take their fragments back."""
+        with frozen(self._nemesis.victims(status)):
+            self._cluster.await_health(has_a_dead_node)
+            self._nemesis.hesitate()
+        self.reboot_all_and_lose_disks(self._cluster.await_health())
+
+    def repair_then_reboot_all(self, status: Event) -> None:
+        """The destroyed nodes stay down until then."""
+        destroyed = self._nemesis.victims(status)
+        kill(destroyed)
+        wipe(destroyed)
+        repaired = self._cluster.await_status(itemgetter("protected"), REPAIR_SECONDS)
+        if repaired is None:
+            self._nemesis.restart()
+            return
+        living = [node for node in repaired["nodes"] if node["up"]]
+        self.reboot_all_and_lose_disks(repaired | {"nodes": living})
+
+    def rebuild_then_reboot_all(self, status: Event) -> None:
+        emptied = self._nemesis.victims(status)
+        kill(emptied)
+        wipe(emptied)
+        self._nemesis.restart()
+        self.reboot_all_and_lose_disks(self._cluster.await_health())
 
     def discard_a_last_copy(self, status: Event) -> None:
         """After `remove --discard`, readers are told of the loss, and do not wait for ever."""

@@ -32,7 +32,7 @@ def open_steps_stay_in_memory(record: Record) -> Iterator[str]:
         samples = seen[machine, call.rank.stream, call.step]
         # A sample is logged after it is taken, so the first may be older than the pin.
         sizes = [size for at, size in samples if start < at < end][1:]
-        lapses = [*troubled[machine], *call.process.pauses]
+        lapses = [*troubled[machine], *call.process.absences]
         shrank = any(later < earlier for earlier, later in pairwise(sizes))
         if shrank and not any(low < end and start < high for low, high in lapses):
             yield f"{call}, and its bytes in memory then went {sizes}"

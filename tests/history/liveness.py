@@ -2,16 +2,17 @@
 
 import signal
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import groupby, pairwise
 from math import inf
 
 from .order import Moment
-from .record import Call, Event, Rank, Record
+from .record import Call, Event, Process, Rank, Record
 from .safety import OPENS, RELEASES, unsealed
 
 SLACK_SECONDS = 3.0  # for scheduling delays on a busy machine
 BLIND_SECONDS = 1.5  # Samples of the status that are further apart say nothing of the time between.
+MOST_STALL_SECONDS = 10.0  # that one wait is excused
 
 Interval = tuple[float, float]
 
@@ -42,8 +43,14 @@ def gaps(window: Interval, intervals: list[Interval]) -> list[Interval]:
     return found
 
 
-def longest_gap(window: Interval, excused: list[Interval]) -> float:
-    return max((end - start for start, end in gaps(window, excused)), default=0)
+def longest_wait(process: Process, window: Interval, excused: Sequence[Interval] = ()) -> float:
+    """A pause or an excuse starts the wait afresh. A stall only takes off its own time."""
+
+    def waited(start: float, end: float) -> float:
+        running = sum(high - low for low, high in gaps((start, end), process.stalls))
+        return max(running, end - start - MOST_STALL_SECONDS)
+
+    return max((waited(*gap) for gap in gaps(window, [*excused, *process.pauses])), default=0)
 
 
 def calls_keep_their_timeouts(record: Record) -> Iterator[str]:
@@ -54,7 +61,7 @@ def calls_keep_their_timeouts(record: Record) -> Iterator[str]:
 
 def lateness(call: Call) -> float:
     timeout: float = call.details["timeout_ms"] / 1000
-    return longest_gap(span_of(call), call.process.pauses) - timeout
+    return longest_wait(call.process, span_of(call)) - timeout
 
 
 def stretches(
@@ -70,7 +77,8 @@ def stretches(
         times = [sample["ns"] / 1e9 for sample in run]
         blind = [(start, end) for start, end in pairwise(times) if end - start > BLIND_SECONDS]
         if seen:
-            yield from ((seen, stretch) for stretch in gaps((times[0], times[-1]), blind))
+            whole = gaps((times[0], times[-1]), [*blind, *record.cuts(machine)])
+            yield from ((seen, stretch) for stretch in whole)
 
 
 def troubled_times(record: Record, machine: int) -> list[Interval]:
@@ -105,8 +113,8 @@ def readers_hear_of_missing_producers(record: Record) -> Iterator[str]:
         start, end = span_of(call)
         if end - start <= limit:
             continue
-        excused = [*troubled[machine], *call.process.pauses, *_excuses(record, call, step)]
-        if (waited := longest_gap((start, end), excused)) > limit:
+        excused = [*troubled[machine], *_excuses(record, call, step)]
+        if (waited := longest_wait(call.process, (start, end), excused)) > limit:
             yield f"{call}, after {waited:.1f} s in which unsealed step {step} received nothing"
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from statistics import median
 
-from .liveness import SLACK_SECONDS, is_healthy, longest_gap, span_of, stretches, troubled_times
+from .liveness import SLACK_SECONDS, is_healthy, longest_wait, span_of, stretches, troubled_times
 from .record import Event, Record
 from .safety import parts_of
 
@@ -24,8 +24,8 @@ def late_ranks_find_their_room(record: Record) -> Iterator[str]:
         if stream.fine or stream.swapped:
             continue
         if any(record.done_before(other, put) for other in record.beside(put, "put")):
-            excused = [*troubled[put.process.machine], *put.process.pauses]
-            if (held := longest_gap((start, end), excused)) > SLACK_SECONDS:
+            excused = troubled[put.process.machine]
+            if (held := longest_wait(put.process, (start, end), excused)) > SLACK_SECONDS:
                 yield f"{put}, after {held:.1f} s, though the step had room"
 
 

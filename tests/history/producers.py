@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
 
-from .liveness import SLACK_SECONDS, Interval, gaps, longest_gap, span_of, troubled_times, waits
+from .liveness import SLACK_SECONDS, Interval, gaps, longest_wait, span_of, troubled_times, waits
 from .order import Moment
 from .record import Call, Rank, Record, Stream
 from .safety import given_up, parts_of, unsealed
@@ -28,7 +28,7 @@ def named_ranks(call: Call) -> set[int]:
 class Producer:
     """When one rank was there, through all its processes. Times are its own machine's."""
 
-    def __init__(self, record: Record, calls: list[Call], troubled: list[Interval]) -> None:
+    def __init__(self, record: Record, calls: list[Call]) -> None:
         self._order = record.order
         self._machine = calls[0].process.machine
         self._lease = lease_seconds(record.streams[calls[0].rank.stream])
@@ -45,8 +45,8 @@ class Producer:
                 held.append((call.returned.seconds, end))
             if attached and not closing and call.process.ended < until:
                 self._deaths.append((call.process.ended, until))
-        pauses = {pause for call in calls for pause in call.process.pauses}
-        silent = [*gaps((-inf, inf), held), *pauses, *troubled]
+        processes = {call.process.name: call.process for call in calls}.values()
+        silent = [*gaps((-inf, inf), held), *(span for each in processes for span in each.absences)]
         # A lease begins with an attach. Otherwise it takes a while to be sure of a renewal.
         attaches = {start for start, _ in held}
         heard = [
@@ -81,12 +81,9 @@ def producers_of(record: Record) -> dict[str, dict[int, Producer]]:
     for call in record.calls:
         if call.op in {"attach", "close"}:
             calls[call.rank].append(call)
-    troubled = {machine: troubled_times(record, machine) for machine in record.machines}
     producers: dict[str, dict[int, Producer]] = defaultdict(dict)
     for rank, own in calls.items():
-        producers[rank.stream][rank.number] = Producer(
-            record, own, troubled[own[0].process.machine]
-        )
+        producers[rank.stream][rank.number] = Producer(record, own)
     return producers
 
 
@@ -117,7 +114,7 @@ def readers_hear_of_lost_producers(record: Record) -> Iterator[str]:
                 # A new leader starts the lease afresh.
                 for calm, until in gaps(death, troubled[machine]):
                     overdue = max(start, calm + lease_seconds(stream)), min(end, until)
-                    if (late := longest_gap(overdue, call.process.pauses)) > SLACK_SECONDS:
+                    if (late := longest_wait(call.process, overdue)) > SLACK_SECONDS:
                         yield f"{call}, {late:.1f} s after dead rank {rank}'s lease had run out"
 
 
@@ -175,5 +172,5 @@ def delays_of_the_news(record: Record) -> Iterator[float]:
             for start, end in producers[stream.name][rank].deaths(machine):
                 wait = start, call.returned.seconds
                 waited = call.invoked.seconds < start + RENEWAL_SECONDS < wait[1] < end
-                if waited and gaps(wait, [*troubled[machine], *call.process.pauses]) == [wait]:
+                if waited and gaps(wait, [*troubled[machine], *call.process.absences]) == [wait]:
                     yield wait[1] - start - lease_seconds(stream)

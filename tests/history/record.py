@@ -15,6 +15,7 @@ Event = dict[str, Any]
 
 RETRYABLE = frozenset({"backpressure", "unavailable", "not_yet"})
 NO_ANSWER = "no_answer"  # The process ended during the call.
+LONG_STALL_SECONDS = 0.5  # Half of what it takes to lose the shortest lease.
 
 
 class Rank(NamedTuple):
@@ -66,8 +67,15 @@ class Process:
     # It died between these two. A busy machine may take seconds to notice.
     last_alive: float = -inf
     ended: float = inf
-    # When it was stopped, or its machine had no time for it.
-    pauses: list[tuple[float, float]] = field(default_factory=list)
+    pauses: list[tuple[float, float]] = field(default_factory=list)  # when it was stopped
+    stalls: list[tuple[float, float]] = field(default_factory=list)  # of its whole machine
+    cuts: list[tuple[float, float]] = field(default_factory=list)  # of any part of the network
+
+    @property
+    def absences(self) -> list[tuple[float, float]]:
+        """When it may have been unable to renew a lease."""
+        long = [(start, end) for start, end in self.stalls if end - start > LONG_STALL_SECONDS]
+        return [*self.pauses, *long, *self.cuts]
 
 
 @dataclass
@@ -133,7 +141,7 @@ class Record:
             for event in events:
                 self._follow_processes(event, machine)
         for name, process in self.processes.items():
-            process.pauses += self.stalls(process.machine)
+            process.stalls, process.cuts = self.stalls(process.machine), self.cuts(process.machine)
             for last in logs[name][-1:]:
                 process.last_alive = max(process.last_alive, last["ns"] / 1e9)
         self.order = Order(
@@ -166,8 +174,10 @@ class Record:
             yield from ((moment_of(each, machine), each) for each in events if each["type"] == kind)
 
     def stalls(self, machine: int) -> list[tuple[float, float]]:
-        stalls = (each for each in self.machines[machine] if each["type"] == "stall")
-        return [(stall["since_ns"] / 1e9, stall["ns"] / 1e9) for stall in stalls]
+        return self._spans(machine, "stall")
+
+    def cuts(self, machine: int) -> list[tuple[float, float]]:
+        return self._spans(machine, "healed")
 
     def steps(self, stream: str) -> list[int]:
         return sorted(step for name, step in self._by_step if name == stream and step is not None)
@@ -186,6 +196,10 @@ class Record:
     def done_before(self, first: Call, second: Call) -> bool:
         """Whether `first` had certainly succeeded when `second` was invoked."""
         return first.ok and self.order.before(first.returned, second.invoked)
+
+    def _spans(self, machine: int, kind: str) -> list[tuple[float, float]]:
+        ends = (each for each in self.machines[machine] if each["type"] == kind)
+        return [(end["since_ns"] / 1e9, end["ns"] / 1e9) for end in ends]
 
     def _follow_processes(self, event: Event, machine: int) -> None:
         match event["type"]:

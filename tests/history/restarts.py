@@ -69,8 +69,8 @@ class Model:
         self._writers = self._stale_writers = Era(0, 0)
         self._rewind_is_news = False
         self._last_rewind: Era | None = None
-        self._released_since_rewind = False  # a step that was opened since
-        self._closed = False  # A stream that is, and keeps its steps, has lost nothing.
+        # A stream that is closed at a disaster, and keeps its steps, has lost nothing.
+        self._closed: Era | None = None  # of the first close that may have counted
         self._rewinds = range(1)  # One that timed out may have counted.
         self.survivors_read = 0
         self._new_reader()
@@ -111,11 +111,10 @@ class Model:
         elif call.op == "abort" and step in self._steps:
             self._steps[step].owed = False
         elif call.op == "close":
-            self._closed |= call.may_take_effect
+            self._closed = self._closed or (era if call.may_take_effect else None)
         elif call.op == "rewind":
-            self._closed &= not call.ok
+            self._closed = None if call.ok else self._closed
             self._rewind_is_news, self._last_rewind = True, era
-            self._released_since_rewind = False
             for number, attempt in self._steps.items():
                 attempt.owed &= number < step
             self._rewinds = range(self._rewinds.start + call.ok, self._rewinds.stop + 1)
@@ -127,7 +126,7 @@ class Model:
 
     def _lost_since(self, then: Era, era: Era) -> set[str]:
         """For a handle. It must be told if the ledger has lost what only memory held."""
-        if self._disasters.surely(then, era, "voters") and not self._closed:
+        if self._disasters.surely(then, self._closed or era, "voters"):
             return {"data_lost"}
         return {"ok", "data_lost"} if self._disasters.maybe(then, era, "voters") else {"ok"}
 
@@ -142,10 +141,9 @@ class Model:
     def _answers(self, call: Call, era: Era) -> set[str]:
         attempt = self._steps.get(call.details.get("step", 0))
         lost = {"data_lost"} if self._may_be_lost(attempt, era) else set()
-        # That the consumer was told is on disk once it has released a step.
-        holders = ("voters", "disks") if self._released_since_rewind else ("voters",)
+        # That the consumer was told is on disk before it opens another step.
         forgotten = self._last_rewind and all(
-            self._disasters.maybe(self._last_rewind, era, holder) for holder in holders
+            self._disasters.maybe(self._last_rewind, era, holder) for holder in FATAL
         )
         rewound = {"rewound"} if self._rewind_is_news or forgotten else set()
         match call.op:
@@ -160,8 +158,6 @@ class Model:
                 return {"rewound" if answer == "ok" else answer for answer in answers}
             case "late_put":  # by a command that began before a rewind
                 return {"rewound", *lost}
-            case "rewind" if self._disasters.maybe(era, era, "voters"):
-                return {"ok", "data_lost"}  # The disaster came during this very call.
             case "declare":
                 return {"ok", *lost}
             case "get" if self._has_handles:
@@ -170,10 +166,14 @@ class Model:
                 return {"ok", "already_freed", "aborted", *lost, *rewound}
             case "open" | "get":
                 return {"ok", *lost, *rewound}
-            case "abort" if lost or self._disasters.maybe(era, era, "voters"):
+            case "abort" if lost:  # The ledger may no longer know the step.
                 return {"ok", "data_lost", "invalid_argument"}
+            case "rewind" | "abort" if self._disasters.maybe(era, era, "voters"):
+                return {"ok", "data_lost"}  # The disaster came during this very call.
             case "release" if not self._has_handles:
-                return {"ok", *rewound}
+                # A cluster that is founded anew has never heard of the step.
+                anew = self._disasters.maybe(self._opened.era, era, "everything")
+                return {"ok", *rewound, *(["invalid_argument", "data_lost"] if anew else [])}
             case "next":
                 answers = self._lost_since(self._informed(era), era)
                 if "ok" in answers:
@@ -224,13 +224,11 @@ class Model:
         if step not in self._steps:
             yield f"{call}, which was released, aborted, rewound or passed over"
         self._opened = self._steps.get(step, Attempt(era))
-        counted = not self._disasters.maybe(Era(0, 0), era, "disks")
-        if (
-            counted
-            and "attempt" in call.details
-            and call.details["attempt"] not in self._opened.number
-        ):
-            yield f"{call}, as attempt {call.details['attempt']}, not one in {self._opened.number}"
+        numbers = self._opened.number
+        if self._disasters.maybe(Era(0, 0), era, "disks"):  # Rewinds may have gone with them.
+            numbers = range(numbers.stop)
+        if "attempt" in call.details and call.details["attempt"] not in numbers:
+            yield f"{call}, as attempt {call.details['attempt']}, not one in {numbers}"
 
     def _succeed(self, call: Call, era: Era) -> Iterator[str]:
         step = call.details.get("step", 0)
@@ -263,7 +261,6 @@ class Model:
                 del self._steps[step]
                 if not self._disasters.maybe(self._opened.era, era):
                     self._finished = self._opened.era
-                    self._released_since_rewind = not self._rewind_is_news
                     if self._last_rewind and self._last_rewind.most < era.least:
                         self._last_rewind = None
             case "abort":
@@ -313,8 +310,4 @@ def _replay(record: Record) -> Iterator[tuple[Model, Call, Era]]:
         if model := models.get(call.rank.stream):
             least = sum(record.order.before(moment, call.invoked) for moment in ended)
             most = sum(not record.order.before(call.returned, moment) for moment, _ in begun)
-            era = Era(least, most)
-            # With no disk and no handle left, nothing remembers what a script did.
-            scripted = record.streams[call.rank.stream].scripted
-            if not (scripted and disasters.maybe(Era(0, 0), era, "everything")):
-                yield model, call, era
+            yield model, call, Era(least, most)

@@ -187,13 +187,20 @@ def whole_group_hears_of_a_give_up(record: Record) -> Iterator[str]:
 
 
 def _may_be_read(record: Record, give_up: Call) -> bool:
-    """Whether the step may be complete, and an open of the group got it or may have left a pin."""
+    """Whether the step may be complete, and an open of the group got it or waited for it."""
     puts = [put for put in record.beside(give_up, "put") if record.may_explain(put, give_up)]
+
+    def may_have_got_it(call: Call) -> bool:
+        if call.ok or call.op == "open":
+            return call.step == give_up.step
+        over = min(call.returned, Moment(call.process.machine, call.process.ended))
+        return not all(record.order.before(over, put.invoked) for put in puts)
+
     return not unsealed(record, give_up.rank.stream, puts) and any(
-        each.op in {"next", "open"}
+        each.op in OPENS
         and (each.rank.stream, each.rank.group) == (give_up.rank.stream, give_up.rank.group)
-        and (each.step == give_up.step or not each.ok)
         and record.may_explain(each, give_up)
+        and may_have_got_it(each)
         for each in record.calls
     )
 

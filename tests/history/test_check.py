@@ -179,6 +179,14 @@ class CheckTest(DoctoredHistory):
         self.history.call("refused", "c1", "give_up", 12, "conflict", step=1)
         self.assert_violates("whole_group_hears_of_a_give_up")
 
+    def test_give_up_refused_though_nobody_can_have_opened_the_step(self) -> None:
+        self.history.put("late seal", "p1", 12, 1, "dd")
+        self.history.call("refused", "c1", "give_up", 14, "conflict", step=1)
+        self.history.call("timed out", "c0", "next", 9, "not_yet")
+        self.assert_violates("whole_group_hears_of_a_give_up")
+        self.calls["timed out"]["at"] = 13
+        self.assert_violates()
+
     def test_end_of_an_open_stream(self) -> None:
         del self.calls["p1 close"]
         self.assert_violates("errors_have_a_cause")
@@ -205,6 +213,18 @@ class CheckTest(DoctoredHistory):
         self.history.stalls = [(49, 51)]
         self.assert_violates("calls_keep_their_timeouts")
         self.history.stalls = [(49, 53)]
+        self.assert_violates()
+
+    def test_short_stalls_do_not_start_a_wait_afresh(self) -> None:
+        self.calls["c0 end"] |= {"timeout_ms": 10, "took": 5}
+        self.history.stalls = [(52.4, 52.7)]
+        self.assert_violates("calls_keep_their_timeouts")
+
+    def test_stalls_excuse_only_so_much(self) -> None:
+        self.history.call("slow", "c0", "next", 30, "not_yet", took=14)
+        self.history.stalls = [(30, 44)]
+        self.assert_violates("calls_keep_their_timeouts")
+        self.calls["slow"]["took"] = 12
         self.assert_violates()
 
     def test_call_that_never_returns(self) -> None:

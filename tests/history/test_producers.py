@@ -56,6 +56,13 @@ class LostProducerTest(DoctoredHistory):
         del self.history.ends["p1"]
         self.assert_violates("only_silent_producers_are_lost")
         self.history.unprotected = {32, 33}
+        self.assert_violates("only_silent_producers_are_lost")
+
+    def test_only_a_long_stall_can_silence_a_producer(self) -> None:
+        del self.history.ends["p1"]
+        self.history.stalls = [(30 + 0.4 * n, 30.4 + 0.4 * n) for n in range(10)]
+        self.assert_violates("only_silent_producers_are_lost")
+        self.history.stalls = [(32, 34)]
         self.assert_violates()
 
     def test_death_that_is_noticed_late(self) -> None:

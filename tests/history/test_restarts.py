@@ -159,6 +159,12 @@ class RebootTest(Restarts):
         self.events["put 3"] = call("survey", evicted=[])
         assert self.violations()
 
+    def test_close_that_follows_the_disaster_must_fail(self) -> None:
+        self.events["end"] = call("close")
+        assert self.violations()
+        self.events["end"] = call("close", "data_lost")
+        assert not self.violations()
+
     def test_evicted_step_is_lost_only_with_disks(self) -> None:
         del self.events["next 2"], self.events["get 2"], self.events["release 2"]
         self.events["told"]["step"] = 2
@@ -282,7 +288,7 @@ class RestartedConsumerTest(Restarts):
             ("end", {"code": "rewound"}),
         )
 
-    def test_only_lost_disks_repeat_a_rewind_after_a_release(self) -> None:
+    def test_only_lost_disks_repeat_a_rewind_after_an_open(self) -> None:
         del self.events["end"]
         self.events |= {
             "disaster": {"type": "disaster", "loses": ["voters"]},
@@ -295,7 +301,7 @@ class RestartedConsumerTest(Restarts):
         assert not self.violations()
         self.events["disaster"]["loses"] = ["voters"]
         del self.events["release again"]
-        assert not self.violations()
+        assert self.violations()
 
 
 class ScriptTest(Restarts):
@@ -319,6 +325,17 @@ class ScriptTest(Restarts):
 
     def test_wrong_answers(self) -> None:
         self.assert_rejects(("late put", {"code": "ok"}), ("release", {"code": "ok"}))
+
+    def test_it_is_judged_after_every_disk_was_emptied(self) -> None:
+        del self.events["end"]
+        self.events |= {
+            "disaster": {"type": "disaster", "loses": ["voters", "disks", "everything"]},
+            "recovered": {"type": "recovered"},
+            "last put": call("put", "data_lost", 1),
+        }
+        assert not self.violations()
+        self.events["last put"]["code"] = "ok"
+        assert self.violations()
 
     def test_release_frees_the_new_step_unread(self) -> None:
         del self.events["next"], self.events["get again"], self.events["release again"]

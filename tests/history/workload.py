@@ -7,10 +7,11 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
-from itertools import count
+from itertools import count, cycle
 from pathlib import Path
 from random import Random
 
@@ -35,6 +36,7 @@ class Settings:
     pace_ms: int
     streams: list[str]
     peers: list[tuple[str, int]]  # every client machine, this one too; empty if it is alone
+    hosts: Sequence[Sequence[str]] = ((),)  # Ranks take turns to start with each of these prefixes.
 
 
 ONE_GROUP = {"maps": 2}
@@ -107,7 +109,10 @@ class Workload:
             watches = [pool.submit(log_stalls, self._log, stop)]
             if peers := self._settings.peers:
                 watches.append(pool.submit(exchange_beacons, self._log, peers, stop))
-            tasks = [pool.submit(self._run_rank, *rank) for rank in own]
+            tasks = [
+                pool.submit(self._run_rank, *rank, host)
+                for rank, host in zip(own, cycle(self._settings.hosts))
+            ]
             try:
                 while time.monotonic() < self._deadline:
                     done = all(task.done() for task in tasks)
@@ -125,7 +130,7 @@ class Workload:
         log_status(self._log, status, asked_ns)
         return status is not None and is_healthy(status) and is_empty(status)
 
-    def _run_rank(self, stream: Stream, group: str, number: int) -> None:
+    def _run_rank(self, stream: Stream, group: str, number: int, host: Sequence[str]) -> None:
         rank_name = f"{stream.name}.{group or 'producer'}-{number}"
         random = Random(rank_name)
         reached = 0
@@ -142,7 +147,8 @@ class Workload:
             }
             path = self._log.folder / f"{name}.jsonl"
             self._log.write("started", process=name, **options)
-            exit_code = self._run_process(path, [*self._program(stream), json.dumps(options)])
+            command = [*host, *self._program(stream), json.dumps(options)]
+            exit_code = self._run_process(path, command)
             self._log.write("ended", process=name, exit_code=exit_code)
             if exit_code != -signal.SIGKILL or time.monotonic() > self._deadline:
                 return

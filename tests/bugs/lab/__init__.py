@@ -1,10 +1,10 @@
 """What the tests of reported bugs share. See ../README.md."""
 
+from history.network import Network
 from lab.cluster import Cluster, Status
 from lab.commands import BUILD, ROOT, SLUICE, Outcome, run, shell
 from lab.lab import Lab
 from lab.local_cluster import LocalCluster
-from lab.network import Network
 from lab.nodes import Nodes
 from lab.steps import KIB, MIB, declaration, error_of, filled, noise
 from lab.verdicts import expect, open_bug

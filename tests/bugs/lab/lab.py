@@ -8,10 +8,10 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
+from history.network import Network
 from lab.cluster import Cluster
 from lab.commands import BUILD, run, shell
 from lab.local_cluster import LocalCluster
-from lab.network import Network
 from lab.nodes import Nodes
 
 SomeCluster = TypeVar("SomeCluster", bound=Cluster)

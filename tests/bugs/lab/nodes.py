@@ -6,9 +6,9 @@ import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
+from history.network import Network
 from lab.cluster import Cluster
 from lab.commands import SLUICE, run
-from lab.network import Network
 
 CONTROL_PORT = 7000
 DATA_PORT = 7001

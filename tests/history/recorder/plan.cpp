@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::array kTypes{DType::kUint8, DType::kInt16, DType::kFloat32, DType::kFloat64};
 // So that the usual streams' largest steps still fit three of the smallest nodes.
-constexpr std::uint64_t kLargeArraysInAStep = 6;
+constexpr std::uint64_t kLargeArraysInAStep = 7;
 
 ArrayPlan::Edges UnevenEdges(Dice& dice, std::uint64_t about) {
   ArrayPlan::Edges edges{};

@@ -58,22 +58,7 @@ class Restarter {
   Status WriteOrClose() {
     closed_ = process_.WindingDown();
     if (closed_) return writers_.Close();
-    return writers_.PutAll(written_, Plan(written_), [&] { MakeRoom(); }).map([&] { ++written_; });
-  }
-
-  // After a loss, lost steps and the gaps that they leave hold room until the steps before are
-  // released, and this process is its own only consumer. Otherwise flash must make the room.
-  void MakeRoom() {
-    const Result<ClusterStatus> status = writing_.GetStatus(kPatientTimeout);
-    const bool stranded = status && std::ranges::any_of(status->buffers, [](const auto& step) {
-                            return step.stranded || step.state == BufferState::kLost;
-                          });
-    if (!stranded && (!written_at_loss_ || read_ > *written_at_loss_)) return;
-    constexpr Step kNews = 2;  // A loss and a rewind.
-    for (Step tries = written_ - read_ + kNews; tries > 0 && read_ < written_; --tries) {
-      if (!open_) std::ignore = Open("next");
-      if (open_) std::ignore = ReadAndRelease();
-    }
+    return writers_.PutAll(written_, Plan(written_)).map([&] { ++written_; });
   }
 
   // Until a few of its steps have left memory, or flash is half full. Records which have.
@@ -139,7 +124,6 @@ class Restarter {
   }
 
   Status Recover() {
-    written_at_loss_ = written_;
     if (!OneIn(4)) process_.Sleep(300, 1200);
     if (writers_.attached() && !closed_) {
       std::ignore = writers_.Put(0, written_, Plan(written_), "lost_put");
@@ -188,7 +172,6 @@ class Restarter {
   Step read_ = 0;     // the first step that is not released
   Step written_ = 0;  // the first that is not wholly put
   bool closed_ = false;
-  std::optional<Step> written_at_loss_;
 };
 
 }  // namespace

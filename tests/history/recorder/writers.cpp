@@ -33,8 +33,7 @@ Status Writers::Close() {
   });
 }
 
-Status Writers::Put(Rank rank, Step step, const StepPlan& plan, std::string_view op,
-                    const std::function<void()>& on_no_room) {
+Status Writers::Put(Rank rank, Step step, const StepPlan& plan, std::string_view op) {
   std::vector<Block> blocks;
   for (const ArrayPlan& array : plan.arrays) {
     for (const Tile& tile : array.tiles) {
@@ -43,21 +42,14 @@ Status Writers::Put(Rank rank, Step step, const StepPlan& plan, std::string_view
     }
   }
   const std::vector<Source> pieces = SourcesOf(blocks, stream());
-  const Json details{{"step", step}, {"cells", HashesOf(blocks)}};
-  return Persist([&] {
-    const Timeout timeout = process_->Invoke(op, details);
-    Status put =
-        process_->Return(writers_[rank].Put(step, plan.declaration, pieces, {.timeout = timeout}));
-    if (on_no_room && timeout == kPatientTimeout && Failed(put, Code::kBackpressure)) on_no_room();
-    return put;
+  return process_->Do(op, {{"step", step}, {"cells", HashesOf(blocks)}}, [&](Timeout timeout) {
+    return writers_[rank].Put(step, plan.declaration, pieces, {.timeout = timeout});
   });
 }
 
-Status Writers::PutAll(Step step, const StepPlan& plan, const std::function<void()>& on_no_room) {
+Status Writers::PutAll(Step step, const StepPlan& plan) {
   Status put;
-  for (Rank rank = 0; put && rank < stream().participants; ++rank) {
-    put = Put(rank, step, plan, "put", on_no_room);
-  }
+  for (Rank rank = 0; put && rank < stream().participants; ++rank) put = Put(rank, step, plan);
   return put;
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <string_view>
 #include <vector>
 
@@ -19,10 +18,8 @@ class Writers {
   Status Attach(const Client& client);
   Status Close();
   // Puts fresh noise in the rank's tiles, and seals.
-  Status Put(Rank rank, Step step, const StepPlan& plan, std::string_view op = "put",
-             const std::function<void()>& on_no_room = {});
-  // `on_no_room` is called after a put has waited for room for a whole patient timeout.
-  Status PutAll(Step step, const StepPlan& plan, const std::function<void()>& on_no_room = {});
+  Status Put(Rank rank, Step step, const StepPlan& plan, std::string_view op = "put");
+  Status PutAll(Step step, const StepPlan& plan);
 
  private:
   [[nodiscard]] const StreamPlan& stream() const { return process_->options().stream; }

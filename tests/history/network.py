@@ -1,17 +1,19 @@
 """Hosts with a network namespace each, behind a router that can drop their packets.
 
-The test's own namespace is the router, so its own calls are never cut off. A client that should be
-gets a host too.
+The caller's own namespace is the router, so its own calls are never cut off. A client that should
+be gets a host too.
 """
 
 import subprocess
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from lab.commands import run, shell
-from lab.waiting import wait_until
-
 ROUTER = "10.77.0.1"
+
+
+def shell(script: str) -> None:
+    subprocess.run(["sh", "-ec", script], check=True)
 
 
 class Network:
@@ -51,12 +53,14 @@ class Network:
 
     @staticmethod
     def _nft(*lines: str) -> None:
-        run("nft", "-f", "-", stdin="\n".join(["add table ip lab", *lines, ""]).encode()).must()
+        script = "\n".join(["add table ip lab", *lines, ""])
+        subprocess.run(["nft", "-f", "-"], input=script.encode(), check=True)
 
     def _add(self, host: int) -> None:
         holder = self._holders[host] = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
         here, there = Path("/proc/self/ns/net"), Path(f"/proc/{holder.pid}/ns/net")
-        wait_until(lambda: there.readlink() != here.readlink(), "a network namespace")
+        while there.readlink() == here.readlink():  # It fails once the holder has ended.
+            time.sleep(0.01)
         shell(f"""
             ip link add v{host} mtu 9000 type veth peer name eth0 mtu 9000 netns {holder.pid}
             ip addr add {ROUTER}/32 dev v{host}

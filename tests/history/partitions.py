@@ -1,0 +1,165 @@
+"""A cluster on this machine whose nodes and clients can be cut off from each other."""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from itertools import product
+
+from .cluster import LocalCluster, flags_of
+from .nemesis import Fault, Nemesis
+from .network import Network
+from .record import Event
+
+CONTROL_PORT = 7000
+DATA_PORT = 7001
+CLIENTS = (200, 201, 202)  # The numbers of their hosts. A node's host has the node's id.
+CUT_SECONDS = (0.4, 2, 2, 7)  # The longest outlasts a declaration of death.
+RESET = "meta l4proto tcp reject with tcp reset"
+SKIPPED = 77
+INSIDE = "SLUICE_HISTORY_HAS_OWN_NETWORK"
+
+Link = tuple[int, int]  # from one host to another
+
+
+def enter_own_network() -> None:
+    """Starts the program again in namespaces of its own, which nothing that it starts outlives."""
+    if INSIDE in os.environ:
+        subprocess.run(
+            ["sh", "-ec", "ip link set lo up; mount -t tmpfs tmpfs /dev/shm"], check=True
+        )
+        return
+    apart = ["unshare", "--mount", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
+    apart += ["--map-root-user"] if os.geteuid() else []
+    if subprocess.run([*apart, "true"], check=False).returncode:
+        sys.exit(SKIPPED)
+    os.execvpe(apart[0], [*apart, sys.executable, *sys.orig_argv[1:]], os.environ | {INSIDE: "1"})
+
+
+class RoutedCluster(LocalCluster):
+    """Each node has a network namespace. The status is asked for from the router between them."""
+
+    def found(self, options: dict[str, str | None]) -> None:
+        self.network = Network()
+        self.nodes = list(range(int(options.pop("nodes") or 0)))
+        self._hosts = (options.pop("hosts") or ",".join(f"h{n}" for n in self.nodes)).split(",")
+        parity, self._options = options.pop("parity"), flags_of(options)
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        founders = (f"{self.network.address(node)}:{CONTROL_PORT}" for node in self.nodes)
+        self._run("init", f"--dir={self.folder}", f"--parity={parity}", *founders)
+        self.up()
+
+    def up(self) -> None:
+        for node in self.nodes:
+            if node not in self._processes or self._processes[node].poll() is not None:
+                self._start(node)
+        self._run("wait", f"--cluster={self.file}", f"--wait={self._patience}")
+
+    def down(self) -> None:
+        for process in self._processes.values():
+            process.kill()
+            process.wait()
+
+    def client_hosts(self) -> list[list[str]]:
+        return [self._on(host) for host in CLIENTS]
+
+    def _on(self, host: int) -> list[str]:
+        return [str(word) for word in self.network.on(host)]
+
+    def _start(self, node: int) -> None:
+        command = [*self._on(node), str(self.sluice), "node", "--log-to-file", f"--id={node}"]
+        command += [f"--cluster={self.file}", f"--state-dir={self.folder}/node-{node}"]
+        command += [f"--interface={self.network.address(node)}", f"--data-port={DATA_PORT}"]
+        command += [f"--host={self._hosts[node % len(self._hosts)]}", *self._options]
+        self._processes[node] = subprocess.Popen(command, start_new_session=True)
+
+
+def between(some: Iterable[int], others: Iterable[int]) -> list[Link]:
+    links = list(product(some, others))
+    return [*links, *((b, a) for a, b in links)]
+
+
+class Partitions:
+    def __init__(self, nemesis: Nemesis, cluster: RoutedCluster) -> None:
+        self._nemesis = nemesis
+        self._random = nemesis.random
+        self._cluster = cluster
+
+    def deck(self) -> list[Fault]:
+        deck: list[Fault] = [self.isolate, self.cut_from_some, self.cut_from_clients]
+        deck += [self.cut_with_a_client, self.cut_one_way, self.cut_in_half, self.cut_at_random]
+        return [*deck, self.close_a_port, self.lose_packets, self.flap, self.cut_then_lose]
+
+    def isolate(self, nodes: list[Event]) -> None:
+        ids, rest = self._sides(nodes)
+        self._part(between(ids, [*rest, *CLIENTS]))
+
+    def cut_from_some(self, nodes: list[Event]) -> None:
+        ids, rest = self._sides(nodes)
+        self._part(between(ids, self._random.sample(rest, self._random.randint(1, len(rest)))))
+
+    def cut_from_clients(self, nodes: list[Event]) -> None:
+        self._part(between(self._sides(nodes)[0], CLIENTS))
+
+    def cut_with_a_client(self, nodes: list[Event]) -> None:
+        """Its ranks reach only the minority, which must not answer them by what it last knew."""
+        ids, rest = self._sides(nodes)
+        self._part(between([*ids, self._random.choice(CLIENTS)], rest))
+
+    def cut_one_way(self, nodes: list[Event]) -> None:
+        ids, rest = self._sides(nodes)
+        senders, receivers = self._random.sample([ids, [*rest, *CLIENTS]], 2)
+        self._hold(product(senders, receivers), "drop")
+
+    def cut_in_half(self, _nodes: list[Event]) -> None:
+        self._part(between(self._cluster.nodes[::2], self._cluster.nodes[1::2]))
+
+    def cut_at_random(self, _nodes: list[Event]) -> None:
+        links = list(product([*self._cluster.nodes, *CLIENTS], self._cluster.nodes))
+        self._part(self._random.sample(links, len(links) // 4))
+
+    def close_a_port(self, nodes: list[Event]) -> None:
+        ids, rest = self._sides(nodes)
+        port = self._random.choice((CONTROL_PORT, DATA_PORT))
+        self._hold(product([*rest, *CLIENTS], ids), f"tcp dport {port} drop")
+
+    def lose_packets(self, nodes: list[Event]) -> None:
+        ids, rest = self._sides(nodes)
+        self._hold(between(ids, [*rest, *CLIENTS]), "numgen random mod 4 == 0 drop")
+
+    def flap(self, nodes: list[Event]) -> None:
+        for _ in range(4):
+            with self._cut(between(*self._sides(nodes)), "drop"):
+                time.sleep(self._random.uniform(0.2, 1.2))
+            time.sleep(self._random.uniform(0, 0.4))
+
+    def cut_then_lose(self, nodes: list[Event]) -> None:
+        """More nodes are wiped the moment that the status says protected without these."""
+        ids, rest = self._sides(nodes)
+        with self._cut(between(ids, [*rest, *CLIENTS]), "drop"):
+            time.sleep(1)
+            self._nemesis.lose_more_once_protected()
+        self._nemesis.restart()
+
+    def _sides(self, nodes: list[Event]) -> tuple[list[int], list[int]]:
+        ids = [node["id"] for node in nodes]
+        return ids, [node for node in self._cluster.nodes if node not in ids]
+
+    def _part(self, links: Iterable[Link]) -> None:
+        self._hold(links, self._random.choice(("drop", "drop", RESET)))
+
+    def _hold(self, links: Iterable[Link], rule: str) -> None:
+        with self._cut(links, rule):
+            time.sleep(self._random.choice(CUT_SECONDS))
+
+    @contextmanager
+    def _cut(self, links: Iterable[Link], rule: str) -> Iterator[None]:
+        since_ns = time.monotonic_ns()
+        self._cluster.network.cut(links, rule)
+        try:
+            yield
+        finally:
+            self._cluster.network.heal()
+            self._nemesis.log.write("healed", since_ns=since_ns)
