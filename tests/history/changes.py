@@ -105,7 +105,9 @@ class Changes:
             drain = pool.submit(self._cluster.dismiss, "drain", node["id"])
             self._nemesis.hesitate()
             yield status
-            drain.result()
+            # If `remove` has overtaken it, a drain must say that the node's files still count.
+            if not (keeps_files and "keep its files" in str(drain.exception())):
+                drain.result()
         # If it was killed as it left, then starting it again may have made it join anew.
         for again in self._cluster.await_health()["nodes"]:
             if again["id"] == node["id"]:
