@@ -52,7 +52,7 @@ disk queue or on four cores. **Which test failed is not known.** Repeating found
 | Ctrl-C while `bench` waits 110 ms for its first status | It said "cancelled" for "interrupted": 5 of 5 | Product | It looks for the signal first |
 | Reading peaks, and not only passes | Nodes came within 1.1 MiB of their limit | Product | [Repair has a share](ledger-memory.md#repair-had-no-share) |
 | Every process frozen for 0.2 to 1.5 s | Python tests with short timeouts got `unavailable` for `not_yet`, which is right when no answer comes | Tests | None. Asking again was built, and taken out: it hid a planted bug, and one second try would hide a bug in the first call |
-| Random delays under 280 ms | A paused `drain` already held the answer that its node had left: 13 of 153 | Test | It waits for one more status: 1 of 175, so the window is narrower, not shut |
+| Random delays under 280 ms | A paused `drain` already held the answer that its node had left: 13 of 153 | Test | Waiting for one more status left 1 of 175, since another node may answer that one first. All nodes are now killed while it is paused, so no call of it survives |
 | Reading | Tests chose a port on a shared address and bound it later | Tests | Each test has loopback addresses of its own |
 | `ulimit -n 1024` | A Python test leaked descriptors, doubling them at each call | Test | It copies only sockets |
 | `umask 077` | Another user could not run what the install tests had built | Test | They set their own |

@@ -36,3 +36,8 @@ The running hash takes 1.4 ns a command and 8 ns an entry, in a loop of its own 
 over 100 µs, so it was not timed in place.
 
 While it reloads it may still send its state to a node that is catching up. That node's join causes another comparison.
+
+**A tie can go to the damaged replica.** A model tried it in the simulator, by changing one replica's state while another node was down. With
+3 nodes the damaged state replaced the sound one in 3 of 6 placements, and with 4 or 6 nodes in none of 42. Two replicas alone cannot show which of them is right. Leaving
+a tie unjudged would stop the cluster until the third is back, and that one may take its state from either. It was not built. No signal, partition or fault of a disk
+is known to damage a replica so, and it has not been shown on real processes.

@@ -11,7 +11,7 @@ crash left.
 
 **libFuzzer, in process, under ASan and UBSan.** It needs clang 22, since clang 14 cannot compile
 the code. The fake network and disk let the handshake and the data port run with no sockets.
-`make fuzz` runs all eleven targets. `build-fuzz/bin/sluice_fuzz --TARGET FILE` repeats one input.
+`make fuzz` runs all targets. `build-fuzz/bin/sluice_fuzz --TARGET FILE` repeats one input.
 
 **Change fields, not only bytes.** The encoding has no tags and must be consumed exactly, so I
 expected most changes of bytes to stop at the decoder. `tests/fuzz/mutate.h` walks any message as
@@ -77,10 +77,23 @@ Each target ran for 90 s on one core. The eight that read binary input found not
 the groups, and that list was not escaped. The command escapes the message again, so no terminal saw it. It is fixed,
 and such a workload is in the corpus.
 
+## Between nodes
+
+Four targets were added for 0.3.0. All sixteen then ran for 200 s each, on one core of a loaded machine, and **found nothing**.
+
+| Target | Input | What must hold | Runs | Edges |
+|---|---|---|---|---|
+| `peer` | Every kind of message between nodes, sent to three running nodes of the simulator | No node crashes | 15,000 | 9,286 |
+| `consensus` | Raft's and refounding's messages to one member, with ticks between | Entries are applied in order, and the log loads afterwards | 176,000 | 2,400 |
+| `snapshot` | A snapshot's bytes | One that does not decode leaves the ledger as it was. Any other is encoded and decoded alike | 579,000 | 4,805 |
+| `frame` | Bytes on a real socket, in any pieces, with any landing for the bodies | The frames are those of a plain reading of the whole | 66,000 | 697 |
+
+`peer` founds a cluster for each input, so it makes only 74 runs a second, and its cluster holds no steps. libraft is not instrumented.
+`ledger` made 76,000 runs, over 12,572 edges.
+
 ## Not covered
 
-- The contents of a snapshot. `Restore` checks its shape and trusts its meaning. It comes only from
+- The meaning of a snapshot. `Restore` checks its shape and trusts the rest. It comes only from
   a checksummed log or from a peer that holds the key.
-- Raft's messages, and other messages between nodes, past decoding.
+- The snapshots of earlier releases.
 - The gateway's coroutines. The `ledger` target calls the checks that they call.
-- The TCP frame reader, since the fake network carries whole frames.

@@ -130,6 +130,11 @@ class Model:
             return {"data_lost"}
         return {"ok", "data_lost"} if self._disasters.maybe(then, era, "voters") else {"ok"}
 
+    def _may_pass_for_new(self, era: Era) -> bool:
+        """A script of attempt 0 looks new to a cluster that is founded anew. Readers are told."""
+        first = not self._has_handles and 0 in self._rewinds
+        return first and self._disasters.maybe(self._resumed or era, era, "everything")
+
     def _survived(self, attempt: Attempt | None, era: Era) -> bool:
         """Such a step may be offered before the loss of others is told."""
         return attempt is not None and self._disasters.maybe(attempt.era, era, "voters")
@@ -149,6 +154,8 @@ class Model:
         match call.op:
             case "put" | "close" if self._has_handles:
                 return self._lost_since(self._writers, era)
+            case "put" | "close" if self._may_pass_for_new(era):
+                return {"ok", "data_lost"}
             case "put" | "attach" | "close":
                 return self._lost_since(self._resumed or Era(0, era.most), era)
             case "lost_put":  # by a writer that has been told of a loss
@@ -240,6 +247,7 @@ class Model:
             case "attach":
                 self._writers, self._resumed = era, self._resumed or era
             case "put":
+                self._resumed = era if self._may_pass_for_new(era) else self._resumed
                 self._steps[step].owed, self._resumed = True, self._resumed or era
             case "survey":
                 for number in self._steps.keys() & call.details["evicted"]:
