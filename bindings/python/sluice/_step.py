@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import starmap
-from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, TypeVar
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -19,6 +19,8 @@ from .errors import InvalidArgumentError, NoSuchArrayError, RetryableError, Slui
 
 if TYPE_CHECKING:
     import xarray
+
+_Answer = TypeVar("_Answer")
 
 
 class Origin(NamedTuple):
@@ -146,7 +148,7 @@ class Step(Mapping[str, "Variable"]):
         `pieces` is a list of `Piece`, or a dict of arrays by name that all begin at `start`.
         After an error their contents are unspecified.
         """
-        self._handle.get().get(flatten(pieces, start), self.timeout)
+        self._call(lambda native: native.get(flatten(pieces, start), self.timeout))
         self._was_read = True
 
     def to_xarray(
@@ -182,6 +184,9 @@ class Step(Mapping[str, "Variable"]):
         if self._handle.is_open:
             self._handle.get().unpin(self.timeout)
             self._handle.drop()
+
+    def _call(self, read: Callable[[_native.Step], _Answer]) -> _Answer:
+        return read(self._handle.get())
 
     def _release_if_read(self) -> None:
         """An iterator cannot tell a step that was skipped from one that is kept for later."""
@@ -336,5 +341,7 @@ class Variable:
 
     def _holes_within(self, start: Sequence[int], count: Sequence[int]) -> NDArray[np.int64]:
         """Each hole's start and count, for each axis."""
-        found, numbers = self._step._handle.get().holes(self.name, start, count, self._step.timeout)
+        found, numbers = self._step._call(
+            lambda native: native.holes(self.name, start, count, self._step.timeout)
+        )
         return np.frombuffer(numbers, np.int64).reshape(found, 2, self.ndim)

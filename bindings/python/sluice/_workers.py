@@ -2,12 +2,13 @@
 
 import functools
 import os
+from collections.abc import Callable
 
 from . import _native
 from ._handle import Handle
 from ._model import Array
 from ._observer import Observer
-from ._step import Origin, Step, Variable
+from ._step import Origin, Step, Variable, _Answer
 from .errors import (
     AlreadyFreedError,
     EndOfStreamError,
@@ -15,6 +16,7 @@ from .errors import (
     NotYetError,
     ProducerLostError,
     RewoundError,
+    SystemFailureError,
 )
 
 _REPLACED = "since its variable was pickled: the stream was rewound, or the cluster is another"
@@ -42,6 +44,15 @@ class _Unopened(Step):
     def _handle(self) -> Handle[_native.Step]:  # type: ignore[override]
         place = (self._origin, self.number, self._fingerprint, self.timeout)
         return _step(os.getpid(), *place)._handle
+
+    def _call(self, read: Callable[[_native.Step], _Answer]) -> _Answer:
+        try:
+            return super()._call(read)
+        except (SystemFailureError, MemoryError):
+            # A client that has run out of memory takes no more calls, and a worker has no other.
+            _step.cache_clear()
+            _client.cache_clear()
+            raise
 
 
 # Tasks come by the thousand, and each brings its variable. A forked child needs its own.

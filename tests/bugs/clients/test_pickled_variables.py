@@ -47,3 +47,23 @@ def test_a_rewound_variable_says_so_at_once(lab: Lab) -> None:
     client.rewind("s", 0)
     variable = pickle.loads(pickled)
     expect(isinstance(error_of(variable.read), errors.RewoundError), "it gave something else")
+
+
+def test_worker_keeps_broken_client(lab: Lab) -> None:
+    """A worker whose client has run out of memory reads again once there is some."""
+    lab.up("--memory", "256MiB")
+    worker = lab.rank("""
+        import pickle, resource
+        client.writer("s").put(0, filled(16 * MIB, 7), declaration(16 * MIB))
+        variable = pickle.loads(pickle.dumps(client.observer("s").latest()["a"]))
+        out = np.zeros(32 * MIB, np.uint8)[::2]
+        variable[0]
+        used = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+        resource.setrlimit(resource.RLIMIT_AS, (used, resource.RLIM_INFINITY))
+        error = error_of(lambda: variable.read(out=out))
+        resource.setrlimit(resource.RLIMIT_AS, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+        assert "connect again" in str(error), error
+        print()
+        assert variable[1] == 7
+    """)
+    expect(worker.wait() == 0, "it could read no more")
