@@ -8,6 +8,7 @@ module mesh
     character(4) :: name
     character(8) :: units
   end type
+  character(:), allocatable :: deferred(:)
 contains
   subroutine names_of(axes, names)
     type(axis), target, intent(in) :: axes(:)
@@ -108,7 +109,6 @@ contains
     type(axis), target :: axes(2) = [axis("lon", "east"), axis("lat", "north")]
     character(4), pointer :: names(:)
     character(4) :: spaced(3) = ["lon", "   ", "lat"]
-    character(:), allocatable :: deferred(:)
     type(sluice_array) :: array
     type(sluice_attribute) :: attribute
     integer :: n
