@@ -11,6 +11,8 @@ namespace {
 
 // After this long, one more round trip is nothing.
 constexpr Duration kForeseenLasts = 20ms;
+// Even a Next that will not wait for a step gives an earlier one the time for its round trip.
+constexpr Timeout kLeastWaitForTurn = 250ms;
 
 core::StreamCommand UnpinOf(const StepState& step) {
   core::Unpin unpin{step.pin};
@@ -65,11 +67,20 @@ void RestartOpens(const ReaderState& reader) {
 // A place among a reader's opens.
 class Place {
  public:
-  Place(ReaderState& reader, bool next)
-      : reader_(reader), own_(reader.opening.insert(reader.opening.end(), {next})) {}
+  Place(io::Loop& loop, ReaderState& reader, bool next)
+      : loop_(loop), reader_(reader), own_(reader.opening.insert(reader.opening.end(), {next})) {}
   Place(const Place&) = delete;
   Place& operator=(const Place&) = delete;
-  ~Place() { reader_.opening.erase(own_); }
+  ~Place() {
+    const bool held_up_others = own_ == FirstNext();
+    reader_.opening.erase(own_);
+    if (!held_up_others || FirstNext() == reader_.opening.end()) return;
+    io::Survive([this] { loop_.Post(FirstNext()->restart); });
+  }
+
+  // Calls of Next take turns, so that results which are taken in order have the steps in order, and
+  // the end of the stream after them.
+  [[nodiscard]] bool MustWait() const { return own_->next && own_ != FirstNext(); }
 
   void OnRestart(std::function<void()> restart) { own_->restart = std::move(restart); }
 
@@ -80,7 +91,7 @@ class Place {
   void HandOut(Error news) {
     auto oldest = reader_.opening.begin();
     if (news.code == Code::kDataLost) {
-      oldest = own_->next ? std::ranges::find_if(reader_.opening, &Opening::next) : own_;
+      oldest = own_->next ? FirstNext() : own_;
     }
     oldest->news = std::move(news);
     ++reader_.news_in_calls;
@@ -88,6 +99,11 @@ class Place {
   }
 
  private:
+  [[nodiscard]] std::list<Opening>::iterator FirstNext() const {
+    return std::ranges::find_if(reader_.opening, &Opening::next);
+  }
+
+  io::Loop& loop_;
   ReaderState& reader_;
   std::list<Opening>::iterator own_;
 };
@@ -153,10 +169,19 @@ Session::Steps<Session::StepPtr> Session::Open(Tries& tries, ReaderPtr reader,
                                                std::optional<Step> step) {
   tries.Concern(reader->stream, step);
   reader->blind = false;
-  Place place(*reader, !step);
+  Place place(loop_, *reader, !step);
   while (!place.news()) {
     io::Signal<std::optional<Result<StepPtr>>> ended;
     place.OnRestart([end = ended.Setter()] { end(std::nullopt); });
+    if (place.MustWait()) {
+      const Timeout left = std::max(tries.Left(), kLeastWaitForTurn - tries.Spent());
+      if (left <= Timeout()) {
+        co_return Fail(Code::kNotYet, "an earlier Next of this reader is still waiting for a step");
+      }
+      loop_.After(std::min<Timeout>(left, 1s), [end = ended.Setter()] { end(std::nullopt); });
+      co_await ended;
+      continue;
+    }
     auto seeking = Seek(tries, reader, step);
     seeking.Start(ended.Setter());
     std::optional<Result<StepPtr>> found = co_await ended;

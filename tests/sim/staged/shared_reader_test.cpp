@@ -68,6 +68,36 @@ TEST_F(SharedReader, HearsOfARewindInItsOldestCall) {
   EXPECT_EQ(StepOf(second), 0);
 }
 
+TEST_F(SharedReader, GivesStepsInTheOrderOfItsCallsAndThenTheEnd) {
+  users_.world.network().Isolate("user");
+  const auto first = StartNext();
+  model_.Put(model_.OpenWriter("s"), 1);
+  model_.Administer("s", core::CloseStream{});
+  for (int failure = 0; failure < 30; ++failure) {
+    users_.Pass(100ms);
+    users_.world.network().Reset("user");
+  }
+  users_.world.network().Heal();
+  const auto second = StartNext();
+
+  EXPECT_EQ(StepOf(first), 1);
+  EXPECT_TRUE(FailsWith(user_.Wait(second), Code::kEndOfStream));
+}
+
+TEST_F(SharedReader, EndsALaterCallByItsOwnTimeoutAndGoesOnPastADroppedOne) {
+  auto dropped = StartNext();
+  const auto hasty = StartNext(2s);
+  const auto patient = StartNext();
+  users_.Pass(2100ms);
+  ASSERT_TRUE(hasty.done());
+  EXPECT_TRUE(FailsWith(user_.Wait(hasty), Code::kNotYet));
+  dropped.operation.reset();
+  model_.Put(model_.OpenWriter("s"), 1);
+  users_.Pass(100ms);
+  ASSERT_TRUE(patient.done());
+  EXPECT_EQ(StepOf(patient), 1);
+}
+
 TEST_F(SharedReader, HearsOfARewindThatADroppedCallKeptFromAWaitingOne) {
   const auto dropped = StartNext();
   const auto waiting = StartNext();
