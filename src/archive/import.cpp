@@ -202,6 +202,11 @@ class Importer {
   Status Run() {
     const Timeout patience = context_.options.patience;
     if (Status seen = launch::Retry(patience, [&] { return Survey(); }); !seen) return seen;
+    std::uint64_t bytes = 0;
+    for (const auto& [name, saved] : index_.streams) {
+      bytes += (sizes_[name] = SizesOf(context_.folder, name, saved)).all_steps;
+    }
+    context_.export_may_fit = window_.MayHold(bytes);
     for (;;) {
       active_.remove_if([&](const StreamImport& stream) {
         if (stream.done()) window_.Finish(stream.name(), sizes_.at(stream.name()).all_steps);
@@ -230,7 +235,6 @@ class Importer {
     const std::size_t before = active_.size();
     for (; HasMore(); ++waiting_) {
       const auto& [name, saved] = *waiting_;
-      if (!sizes_.contains(name)) sizes_[name] = SizesOf(context_.folder, name, saved);
       if (!window_.TryBegin(name, sizes_.at(name).largest_step.bytes)) break;
       active_.emplace_back(context_, choices_, shortfall_, name, saved, sizes_.at(name));
     }

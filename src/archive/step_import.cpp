@@ -57,6 +57,7 @@ Status StepImport::SendDeclaration() const {
   const auto settings = core::PutSettings::Of(manifest_.declaration);
   core::ImportStep import{step_,        manifest_.fingerprint, entry_.attempt,  settings,
                           declaration_, entry_.releases,       largest_to_come_};
+  import.export_may_fit = context_.export_may_fit;
   return context_.porter.Read({stream_, step_}, options_.patience)
       .and_then([&](const wire::StreamImage& image) {
         for (const wire::StepImage& step : image.steps) {

@@ -35,6 +35,7 @@ class StepImport {
     const client::Porter porter{client};
     Crew crew{options};
     Pulse pulse{porter};
+    bool export_may_fit = false;  // As in core::ImportStep.
   };
 
   // Fails if the export lacks the step.

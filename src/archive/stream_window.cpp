@@ -8,11 +8,11 @@ namespace sluice::archive {
 void StreamWindow::Survey(const ClusterStatus& status) {
   data_fragments_ = std::max(status.data_fragments, 2U) - 1;
   parity_fragments_ = status.parity_fragments;
-  capacity_ = 0;
+  whole_capacity_ = 0;
   for (const NodeStatus& node : status.nodes) {
-    capacity_ += node.usage.memory_capacity + node.usage.flash_capacity;
+    whole_capacity_ += node.usage.memory_capacity + node.usage.flash_capacity;
   }
-  capacity_ -= capacity_ / 10;  // Placement is uneven.
+  capacity_ = whole_capacity_ - whole_capacity_ / 10;  // Placement is uneven.
   for (Share& share : std::views::values(shares_)) {
     if (share.finished) share.room = 0;
   }

@@ -19,6 +19,10 @@ class StreamWindow {
   void Survey(const ClusterStatus& status);
   // Whether the stream may begin, given the size of its largest step. The first always may.
   [[nodiscard]] bool TryBegin(const std::string& stream, std::uint64_t step_bytes);
+  // Whether so many bytes could fit at once, at best.
+  [[nodiscard]] bool MayHold(std::uint64_t bytes) const {
+    return bytes + bytes / (data_fragments_ + 1) * parity_fragments_ <= whole_capacity_;
+  }
   // `bytes` is the size of all its steps.
   void Finish(const std::string& stream, std::uint64_t bytes);
 
@@ -34,6 +38,7 @@ class StreamWindow {
   }
 
   std::map<std::string, Share> shares_;
+  std::uint64_t whole_capacity_ = 0;
   std::uint64_t capacity_ = 0;
   std::uint32_t data_fragments_ = 1;
   std::uint32_t parity_fragments_ = 0;

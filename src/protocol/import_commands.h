@@ -61,6 +61,7 @@ struct ImportStep {
   StepSize largest_to_come{};  // Of the stream's later steps.
   // If the importer has seen it here. The ledger lacks the fingerprints of earlier releases' steps.
   std::optional<Generation> known_as{};
+  bool export_may_fit = false;  // All of it at once, as it did in the cluster that it is from.
 };
 
 // These two do nothing unless an import is still filling that very step.

@@ -41,6 +41,17 @@ std::int64_t RoomToReadAhead(const State& state, const Stream& stream) {
   return 3 * bytes < EmptyRoom(state).all ? bytes : 0;
 }
 
+// What a cluster holds depends on the order in which it came: a stream that begins last has its
+// first step in the reserve for a host's loss. An import puts that step first, so its last ones go
+// there.
+bool RestoresFullCluster(const State& state, const Buffer& buffer, std::int64_t need) {
+  const auto flash_is_full = [&](const Node& node) {
+    return TakesPuts(node.state()) && !HasFlashFor(node, need);
+  };
+  return buffer.origin && buffer.origin->export_may_fit &&
+         std::ranges::any_of(state.nodes, flash_is_full);
+}
+
 // Offers room to the waiting buffers in turn. What it learns from a search of the whole ledger
 // holds for the rest of them, so thousands may wait at little cost.
 class Round {
@@ -107,9 +118,12 @@ class Round {
   // The step after those that readers have open may be needed as an oldest one is. So if backlogs
   // have taken its room, it too may have the reserve for a host's loss, but for what repair awaits.
   bool FitsInReserve(const Buffer& buffer, std::int64_t need) {
-    if (!FollowsOpenSteps(state_, state_.streams.at(buffer.stream), buffer.step)) return false;
+    const bool restores = RestoresFullCluster(state_, buffer, need);
+    if (!restores && !FollowsOpenSteps(state_, state_.streams.at(buffer.stream), buffer.step)) {
+      return false;
+    }
     const std::int64_t spare = FreeRoom(state_).all - BytesToBringOver(state_) - need;
-    return spare >= 0 && !Uncovered() && claims().FitsButForBacklogs(buffer, need) &&
+    return spare >= 0 && !Uncovered() && (restores || claims().FitsButForBacklogs(buffer, need)) &&
            spare >= claims().Headroom(buffer).all;
   }
 

@@ -5,6 +5,8 @@
 namespace sluice::core {
 
 bool OverQueueLimit(const State& state, const Buffer& buffer) {
+  // Steps that are put out of order can pass the limit, and an import brings back what there was.
+  if (buffer.origin) return false;
   const std::uint32_t limit = buffer.declaration().queue_limit;
   const auto& live = state.streams.at(buffer.stream).live;
   return limit > 0 && live.size() > limit && std::next(live.begin(), limit)->first <= buffer.step;

@@ -82,6 +82,7 @@ struct Buffer {
     PutSettings settings;
     Digest declared;  // With those.
     Attempt attempt = 0;
+    bool export_may_fit = false;  // As in ImportStep.
   };
 
   Generation generation{};

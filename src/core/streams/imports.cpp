@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/admission/line.h"
 #include "core/admission/room.h"
 #include "core/budget/metadata.h"
 #include "core/steps/buffers.h"
@@ -111,7 +112,9 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
   const bool same_attempts = stream.origin && stream.origin->epoch == stream.epoch();
   const Attempt attempt = same_attempts ? import.attempt.value_or(0) : stream.attempt;
   buffer.fingerprint = import.fingerprint;
-  buffer.origin = {import.settings, DigestOf(Encode(shown)), std::min(attempt, stream.attempt)};
+  buffer.origin = {import.settings, DigestOf(Encode(shown)), std::min(attempt, stream.attempt),
+                   import.export_may_fit};
+  UpdateLine(context.state, stream);
   stream.newest.participants = import.attempt ? shown.participants : 0;
   stream.newest.fill_timeout = shown.fill_timeout;
   const auto [bytes, ranks] = import.largest_to_come;
