@@ -10,8 +10,6 @@
 namespace sluice::archive {
 namespace {
 
-namespace fs = std::filesystem;
-
 // A repeat must make the same puts, so this does not follow the number of threads or parts.
 constexpr std::size_t kMaxParticipants = 256;
 // For room, before the other streams have their turn.
@@ -189,7 +187,7 @@ bool StepImport::Imported() const {
 }
 
 Result<bool> StepImport::Skip() const {
-  const Result<bool> has_receipt = HasReceipt();
+  Result<bool> has_receipt = HasReceipt();
   if (!has_receipt) return has_receipt;
   if (!*has_receipt) {
     return Fail(Code::kConflict,

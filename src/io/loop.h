@@ -34,6 +34,9 @@ class Receiver {
   virtual Landing OnHead(ByteView head, std::size_t body_bytes) = 0;
   // Follows each OnHead that had a body, skipped or not.
   virtual void OnBody() {}
+  // A head that may be long has begun to arrive. If this is false, the rest of it stays with the
+  // kernel until Channel::Resume. It must not destroy the channel.
+  virtual bool MayGather(std::size_t /*head_bytes*/) { return true; }
   // The last call. kDenied if either end refused the other; else retryable.
   virtual void OnClosed(const Error& why) = 0;
 
@@ -52,6 +55,8 @@ class Channel {
   virtual void Send(Frame frame) = 0;
   // A larger head or body from the peer closes the channel, before anything is allocated for it.
   virtual void Limit(std::size_t head_bytes, std::size_t body_bytes) = 0;
+  // See Receiver::MayGather, which not every kind of channel calls.
+  virtual void Resume() {}
   [[nodiscard]] virtual std::size_t UnsentBytes() const = 0;
   // When the bytes last received reached this machine, which may be well before they were read.
   // A channel that was accepted does not know, and gives the present time.

@@ -62,6 +62,12 @@ void TcpChannel::Limit(std::size_t head_bytes, std::size_t body_bytes) {
   max_body_bytes_ = body_bytes;
 }
 
+void TcpChannel::Resume() {
+  if (long_head_ != LongHead::kHeldBack) return;
+  long_head_ = LongHead::kGathering;
+  loop_.ServeAgain(*this);
+}
+
 Instant TcpChannel::LastArrival() const {
   const Duration age = arrived_at_ ? std::chrono::system_clock::now() - *arrived_at_ : 0s;
   return loop_.Now() - std::max<Duration>(age, 0s);
@@ -176,6 +182,10 @@ void TcpChannel::Cork(bool corked) {
 void TcpChannel::Receive(const Alive& alive) {
   const std::uint64_t start = received_bytes_;
   while (readable_) {
+    if (long_head_ == LongHead::kHeldBack) {
+      if (peer_done_) Abandon("the peer closed the connection");
+      return;
+    }
     if (received_bytes_ - start >= kBytesPerTurn) return loop_.ServeAgain(*this);
     std::size_t lookahead = received_bytes_ == start ? kFirstLookahead : loop_.scratch().size();
     if (large_body_) lookahead = kLookaheadAfterLargeBody;
@@ -235,7 +245,7 @@ std::optional<ByteView> TcpChannel::Assemble(ByteView& bytes, std::size_t length
   if (partial_.empty() && bytes.size() >= length) return bytes.first(length);
   if (partial_.size() < length) {
     const ByteView more = bytes.first(std::min(bytes.size(), length - partial_.size()));
-    partial_.reserve(length);
+    if (long_head_ != LongHead::kHeldBack) partial_.reserve(length);
     partial_.insert(partial_.end(), more.begin(), more.end());
     bytes = bytes.subspan(more.size());
   }
@@ -254,8 +264,15 @@ bool TcpChannel::TakeHead(ByteView& bytes, const Alive& alive) {
                         max_body_bytes_));
     return false;
   }
-  const std::optional<ByteView> whole = Assemble(bytes, sizeof prefix + prefix.head_bytes);
+  const std::size_t length = sizeof prefix + prefix.head_bytes;
+  if (long_head_ == LongHead::kNone && length > kFirstLookahead &&
+      partial_.size() + bytes.size() < length) {
+    const bool may = receiver_->MayGather(prefix.head_bytes);
+    long_head_ = may ? LongHead::kGathering : LongHead::kHeldBack;
+  }
+  const std::optional<ByteView> whole = Assemble(bytes, length);
   if (!whole) return true;
+  long_head_ = LongHead::kNone;
   if (partial_.empty()) bytes = bytes.subspan(whole->size());
 
   const Bytes keeps_head = std::exchange(partial_, {});

@@ -19,6 +19,7 @@ class TcpChannel : public Channel, private Watcher {
   void Start(Receiver& receiver) override;
   void Send(Frame frame) override;
   void Limit(std::size_t head_bytes, std::size_t body_bytes) override;
+  void Resume() override;
   [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
   [[nodiscard]] Instant LastArrival() const override;
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return received_bytes_; }
@@ -30,6 +31,7 @@ class TcpChannel : public Channel, private Watcher {
 
  private:
   enum class State : std::uint8_t { kResolving, kConnecting, kOpen, kFailed, kReported };
+  enum class LongHead : std::uint8_t { kNone, kHeldBack, kGathering };
   // Expires if a callback destroys the channel.
   using Alive = std::weak_ptr<TcpChannel*>;
 
@@ -60,6 +62,7 @@ class TcpChannel : public Channel, private Watcher {
   Address peer_;
   Descriptor socket_;
   State state_ = State::kResolving;
+  LongHead long_head_ = LongHead::kNone;
   bool accepted_ = false;
   bool readable_ = false;
   bool writable_ = false;

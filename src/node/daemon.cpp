@@ -188,8 +188,8 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
   const auto data_listener = io::Listener::Bind(data_loops, options.data_bind);
   if (!data_listener) return Fail(data_listener.error());
   config.data.port = (*data_listener)->port();
-  config.descriptors =
-      ShareDescriptors(DescriptorLimit().rlim_cur, config.cluster.founders.size(), loops_.size());
+  config.descriptors = ShareDescriptors(DescriptorLimit().rlim_cur, config.cluster.founders.size(),
+                                        loops_.size(), arena_->bytes().size());
   control_listener_->Limit(config.descriptors.port, io::Listener::IdleOnes::kKeep);
   (*data_listener)->Limit(config.descriptors.port, io::Listener::IdleOnes::kClose);
 

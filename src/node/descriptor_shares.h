@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <limits>
 
+#include "base/basics.h"
+
 namespace sluice::node {
 
 struct DescriptorShares {
@@ -17,18 +19,22 @@ struct DescriptorShares {
   std::size_t clients = kNoLimit;
   // A node takes new clients only up to this many, to leave room for those of a node that fails.
   std::size_t new_clients = kNoLimit;
+  bool by_memory = false;  // It is what limits the ports, and not `limit`.
 };
 
 [[nodiscard]] constexpr DescriptorShares ShareDescriptors(std::size_t limit, std::size_t nodes,
-                                                          std::size_t threads) {
+                                                          std::size_t threads,
+                                                          std::uint64_t arena_bytes) {
   constexpr std::size_t kFilesAndSpare = 128;
   constexpr std::size_t kPerThread = 5;  // Its loop's two, a pipe, and one for its statistics.
   constexpr std::size_t kPerNode = 3;    // Dialled for control, for repair and for tiny puts.
   const std::size_t own =
       std::clamp(kFilesAndSpare + kPerThread * threads + kPerNode * nodes, limit / 8, limit / 2);
-  const std::size_t port = (limit - own) / 2;
+  // A connection takes about 1.5 KiB. The first ones are part of a node's fixed share of memory.
+  const std::size_t affordable = 3584 + nodes + arena_bytes / kMiB;
+  const std::size_t port = std::min((limit - own) / 2, affordable);
   const std::size_t clients = port - port / 8 - std::min(nodes, port / 2);
-  return {limit, port, clients, clients * 2 / 3};
+  return {limit, port, clients, clients * 2 / 3, port == affordable};
 }
 
 }  // namespace sluice::node

@@ -94,6 +94,8 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
     pending_->limit = {head_bytes, body_bytes};
   }
 
+  void Resume() override { inner_->Resume(); }
+
   [[nodiscard]] std::size_t UnsentBytes() const override {
     return pending_ ? pending_->held_bytes : inner_->UnsentBytes();
   }
@@ -133,6 +135,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
   }
 
   void OnBody() override { receiver_->OnBody(); }
+  bool MayGather(std::size_t head_bytes) override { return receiver_->MayGather(head_bytes); }
 
   void OnClosed(const Error& why) override {
     if (!pending_) return receiver_->OnClosed(why);

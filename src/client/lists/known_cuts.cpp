@@ -12,7 +12,9 @@ std::shared_ptr<const Routes> KnownCut::Find(const Digest& key) {
 
 void KnownCut::Keep(const Digest& key, const std::shared_ptr<const Routes>& plan) {
   const std::scoped_lock lock(plans_mutex);
-  if (plan_bytes > KnownCuts::kMostBytes) {
+  // A cut that is past the limit by itself would otherwise be planned anew for every get.
+  const std::uint64_t own = cut.bytes() < KnownCuts::kMostBytes ? cut.bytes() : 0;
+  if (own + plan_bytes + plan->bytes > KnownCuts::kMostBytes) {
     plans.clear();
     plan_bytes = 0;
   }

@@ -256,6 +256,15 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
   return {};
 }
 
+Status MakeRoomForPin(State& state, const Buffer& buffer) {
+  const std::uint64_t over = Excess(state.metadata_bytes, MetadataBudget(state) + OwnBudget(state));
+  if (over == 0 || Borrow(state, over, ReservationFor(state, buffer))) return {};
+  return Fail(Code::kBackpressure,
+              "{} cannot be opened yet: the ledger is full of readers' open steps; release some, "
+              "or raise the nodes' --memory",
+              buffer.Name());
+}
+
 bool BorrowForNewStream(State& state) {
   return StreamsAreFew(state) &&
          Borrow(state, Excess(state.metadata_bytes, MetadataBudget(state)), 0);

@@ -43,6 +43,9 @@ namespace sluice::core {
 // for the rest of them, as far as that is free.
 void SpendPromise(State& state, const Stream& stream, Buffer& buffer, std::uint64_t added);
 [[nodiscard]] Status MakeRoomForWriter(State& state, const Stream& stream);
+// Pins go before all else, since only reading frees anything. They are counted at over twice what
+// they take, so they may pass the budget by the ledger's own share, and then borrow.
+[[nodiscard]] Status MakeRoomForPin(State& state, const Buffer& buffer);
 // For a ledger that is past its budget. Whether it no longer is.
 [[nodiscard]] bool BorrowForNewStream(State& state);
 

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "core/admission/claims.h"
+#include "core/budget/metadata_room.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/verdicts.h"
@@ -80,6 +81,9 @@ Status Apply(StreamContext& context, const Pin& pin) {
   Buffer& buffer = *context.state.FindLive(context.stream, pin.step);
   const auto unpinned = buffer.unpinned_at.find(pin.consumer);
   if (unpinned != buffer.unpinned_at.end() && unpinned->second > pin.as_of) return {};
+  if (!buffer.pins.contains({pin.consumer, pin.token})) {
+    if (Status room = MakeRoomForPin(context.state, buffer); !room) return room;
+  }
   if (buffer.state() == BufferState::kReady) context.state.Touch(buffer);
   if (!buffer.has_room()) context.state.changes->room = true;  // It may be due now.
   PinHolder& holder = buffer.pins[{pin.consumer, pin.token}];

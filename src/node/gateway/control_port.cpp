@@ -4,6 +4,8 @@
 
 #include "core/membership/lineage.h"
 #include "core/membership/membership.h"
+#include "io/silence.h"
+#include "node/gateway/plan_room.h"
 #include "node/memory_shares.h"
 
 namespace sluice::node {
@@ -13,6 +15,10 @@ namespace {
 constexpr std::size_t kMaxUnreadReplyBytes = 64 * kMiB;
 // On a full port: enough for a handshake, or to read a refusal.
 constexpr Duration kCallerPatience = 250ms;
+// For a client whose long message has stopped moving, while others wait for its memory.
+constexpr Duration kStallPatience = 2s;
+// Shorter ones are within what a call is allowed.
+constexpr std::size_t kLongMessageBytes = 2 * kKiB;
 
 // A call takes about 2 KiB. The first ones are part of a node's fixed share.
 std::size_t MostCalls(std::uint64_t arena_bytes) {
@@ -30,6 +36,8 @@ class ControlPort::Connection final : public io::Receiver {
   }
   ~Connection() {
     port_.calls_ -= open_.size();
+    port_.held_back_.erase(serial_);
+    port_.gathering_.erase(serial_);
     port_.backed_up_.erase(serial_);
     if (client_) --port_.clients_;
   }
@@ -39,6 +47,28 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   [[nodiscard]] std::size_t UnsentBytes() const { return channel_->UnsentBytes(); }
+
+  // For each tick in which others wait for it.
+  [[nodiscard]] bool Stalled() {
+    return silence_.Listen(channel_.get(), kTickPeriod) > kStallPatience;
+  }
+
+  bool MayGather(std::size_t head_bytes) override {
+    if (!client_) return true;
+    room_ = port_.intake_.TryTake(serial_, head_bytes);
+    (room_ ? port_.gathering_ : port_.held_back_).insert(serial_);
+    return room_ != nullptr;
+  }
+
+  void LetIn(Intake::Room room) {
+    room_ = std::move(room);
+    port_.held_back_.erase(serial_);
+    port_.gathering_.insert(serial_);
+    channel_->Resume();
+  }
+
+  // Its pings are behind the request that waits, and neither end must take the other for silent.
+  void AnswerUnreadPing() { Serve(0, wire::Ping{session_}, {}); }
 
   bool LongMessageArrives() {
     const std::uint64_t received = channel_->ReceivedBytes();
@@ -60,10 +90,15 @@ class ControlPort::Connection final : public io::Receiver {
 
   io::Landing OnHead(ByteView head, std::size_t /*body_bytes*/) override {
     ended_one_ = true;
+    port_.gathering_.erase(serial_);
+    if (client_ && !room_ && head.size() > kLongMessageBytes) {
+      room_ = port_.intake_.Take(head.size());
+    }
     Result<wire::ControlMessage> message = Decode<wire::ControlMessage>(head);
     const bool understood =
         message && channel_->UnsentBytes() < kMaxUnreadReplyBytes &&
         std::visit([this](auto& held) { return Handle(std::move(held)); }, *message);
+    room_.reset();
     if (!understood) OnClosed({});
     return {};
   }
@@ -71,6 +106,11 @@ class ControlPort::Connection final : public io::Receiver {
   void OnClosed(const Error& /*why*/) override { port_.connections_.erase(std::uint64_t{serial_}); }
 
  private:
+  struct Call {
+    Intake::Room room;
+    Gateway::Answer answer;
+  };
+
   bool Handle(const wire::Introduce& introduction) {
     if (introduction.from >= kMaxNodes) return false;
     origin_ = introduction.origin;
@@ -121,6 +161,7 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   void Serve(std::uint64_t id, const wire::Ping& ping, Instant /*deadline*/) {
+    session_ = ping.session;
     wire::Heartbeat& leases = port_.leases_;
     leases.sessions.push_back(ping.session);
     leases.putting.insert(leases.putting.end(), ping.putting.begin(), ping.putting.end());
@@ -136,8 +177,19 @@ class ControlPort::Connection final : public io::Receiver {
   template <class What>
   void Serve(std::uint64_t id, What what, Instant deadline) {
     if (unattested_ && core::HasPassed(parts_.state, *unattested_)) unattested_.reset();
-    Gateway::Answer answer = parts_.gateway.Serve(std::move(what), deadline);
-    Start(id, unattested_ ? Attested(std::move(answer), deadline) : std::move(answer));
+    // A call that may wait for other clients must not keep their requests out meanwhile.
+    constexpr bool kIsCommand =
+        std::is_same_v<What, core::Command> || std::is_same_v<What, core::StreamCommand>;
+    Gateway::Answer answer = AnswerTo(std::move(what), deadline);
+    Start(id, unattested_ ? Attested(std::move(answer), deadline) : std::move(answer),
+          kIsCommand ? std::move(room_) : nullptr);
+  }
+
+  Gateway::Answer AnswerTo(wire::Begin begin, Instant deadline) {
+    return parts_.gateway.Serve(std::move(begin), deadline, std::move(room_));
+  }
+  Gateway::Answer AnswerTo(auto what, Instant deadline) {
+    return parts_.gateway.Serve(std::move(what), deadline);
   }
 
   Gateway::Answer Attested(Gateway::Answer answer, Instant deadline) {
@@ -148,16 +200,16 @@ class ControlPort::Connection final : public io::Receiver {
     co_return co_await answer;
   }
 
-  void Start(std::uint64_t id, Gateway::Answer answer) {
+  void Start(std::uint64_t id, Gateway::Answer answer, Intake::Room room = nullptr) {
     if (port_.calls_ >= port_.most_calls_) {
       return Reply(id, Error{Code::kBackpressure,
                              fmt::format("node {} has its limit of {} calls in progress",
                                          parts_.self.id(), port_.most_calls_)});
     }
-    const auto [entry, added] = open_.try_emplace(id, std::move(answer));
+    const auto [entry, added] = open_.try_emplace(id, Call{std::move(room), std::move(answer)});
     if (!added) return;
     ++port_.calls_;
-    entry->second.Start([this, id](wire::Reply::What what) {
+    entry->second.answer.Start([this, id](wire::Reply::What what) {
       if (parts_.referee.differs()) {
         what = Error{Code::kUnavailable,
                      fmt::format("node {} is reloading its ledger", parts_.self.id())};
@@ -173,9 +225,10 @@ class ControlPort::Connection final : public io::Receiver {
     Update();
     const bool is_plan = std::holds_alternative<core::Plan>(what);
     const bool marks = id != 0 && !unattested_;
-    channel_->Send({Encode(wire::Reply{
-        id, std::move(what), marks ? core::LandmarkOf(parts_.state) : core::Landmark()})});
-    if (is_plan) port_.backed_up_.insert(serial_);
+    Bytes head = Encode(wire::Reply{id, std::move(what),
+                                    marks ? core::LandmarkOf(parts_.state) : core::Landmark()});
+    if (is_plan || head.size() > kLongMessageBytes) port_.backed_up_.insert(serial_);
+    channel_->Send({std::move(head)});
   }
 
   ControlPort& port_;
@@ -193,11 +246,17 @@ class ControlPort::Connection final : public io::Receiver {
   std::optional<core::Landmark> unattested_;
   std::uint64_t map_version_ = 0;
   decltype(wire::Shunning::version) shunning_version_;
-  std::map<std::uint64_t, Gateway::Answer> open_;
+  SessionId session_{};
+  Intake::Room room_;  // Of the request that is arriving, or being handled.
+  io::Silence silence_;
+  std::map<std::uint64_t, Call> open_;
 };
 
 ControlPort::ControlPort(Parts parts)
-    : parts_(std::move(parts)), most_calls_(MostCalls(parts_.self.info.memory_bytes)) {}
+    : parts_(std::move(parts)),
+      most_calls_(MostCalls(parts_.self.info.memory_bytes)),
+      intake_(parts_.self.loop, parts_.self.info.memory_bytes,
+              std::bind_front(&ControlPort::LetIn, this)) {}
 
 ControlPort::~ControlPort() = default;
 
@@ -208,7 +267,21 @@ void ControlPort::Accept(std::unique_ptr<io::Channel> channel) {
       *this, serial_, wire::Admit(self.loop, std::move(channel), self.cluster.credentials));
 }
 
+void ControlPort::LetIn(std::uint64_t serial, Intake::Room room) {
+  const auto found = connections_.find(serial);
+  if (found != connections_.end()) found->second->LetIn(std::move(room));
+}
+
+void ControlPort::CloseStalled(const std::set<std::uint64_t>& serials) {
+  for (const std::uint64_t serial : std::set(serials)) {
+    if (connections_.at(serial)->Stalled()) connections_.erase(serial);
+  }
+}
+
 void ControlPort::Tick() {
+  for (const std::uint64_t serial : held_back_) connections_.at(serial)->AnswerUnreadPing();
+  if (!held_back_.empty()) CloseStalled(gathering_);
+  if (!HasRoomForLongReply(UnsentBytes(), parts_.self.info.memory_bytes)) CloseStalled(backed_up_);
   if (connections_.size() < parts_.descriptors.port) return;
   std::erase_if(connections_, [](const auto& entry) { return entry.second->Loitering(); });
 }
@@ -220,10 +293,14 @@ void ControlPort::Announce() {
 std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {
   const DescriptorShares& shares = parts_.descriptors;
   if (clients_ < (first.attached ? shares.clients : shares.new_clients)) return std::nullopt;
+  const std::string why =
+      shares.by_memory
+          ? "each takes memory: add nodes, or raise their --memory"
+          : fmt::format("it may open only {} files: raise `ulimit -Hn` where the nodes start",
+                        shares.limit);
   Error refusal{Code::kBackpressure,
-                fmt::format("node {} has no room for more than its {} clients, because it may open "
-                            "only {} files: raise `ulimit -Hn` where the nodes start",
-                            parts_.self.id(), clients_, shares.limit)};
+                fmt::format("node {} has no room for more than its {} clients, because {}",
+                            parts_.self.id(), clients_, why)};
   if (warnings_.Due(parts_.self.loop.Now(), kWarningPeriod)) spdlog::warn("{}", refusal.message);
   return refusal;
 }

@@ -8,6 +8,7 @@
 
 #include "node/descriptor_shares.h"
 #include "node/gateway/gateway.h"
+#include "node/gateway/intake.h"
 #include "node/gateway/surveyor.h"
 #include "node/replication/referee.h"
 
@@ -32,7 +33,8 @@ class ControlPort {
   ~ControlPort();
 
   void Accept(std::unique_ptr<io::Channel> channel);
-  // While the port is full, hangs up on callers that have not become peers or clients in time.
+  // Hangs up on callers that hold what others wait for: a place on a full port, without having
+  // become peers or clients in time, or the memory of a long message that has stopped moving.
   void Tick();
   // Tells every client which nodes are shunned now.
   void Announce();
@@ -40,13 +42,15 @@ class ControlPort {
   [[nodiscard]] wire::Heartbeat TakeLeases();
   // Whether bytes have come from the node since this was last asked, but no whole message.
   [[nodiscard]] bool LongMessageArrives(NodeId from);
-  // Of the plans that clients have yet to take, and the replies among them.
+  // Of the long replies that clients have yet to take, and the short ones among them.
   [[nodiscard]] std::size_t UnsentBytes();
 
  private:
   class Connection;
 
   const Bytes& MapReply();
+  void LetIn(std::uint64_t serial, Intake::Room room);
+  void CloseStalled(const std::set<std::uint64_t>& serials);
   // Why there is no room for one more client, if so.
   [[nodiscard]] std::optional<Error> RefusalOf(const wire::Ping& first);
 
@@ -58,7 +62,10 @@ class ControlPort {
   wire::Heartbeat leases_;
   std::pair<std::uint64_t, Bytes> map_reply_;  // version, encoding
   std::uint64_t serial_ = 0;
-  std::set<std::uint64_t> backed_up_;          // The connections that may have plans to send.
+  Intake intake_;
+  std::set<std::uint64_t> held_back_;          // The connections whose long requests wait,
+  std::set<std::uint64_t> gathering_;          // those whose are arriving,
+  std::set<std::uint64_t> backed_up_;          // and those that may have long replies to send.
   std::map<NodeId, std::uint64_t> last_from_;  // Each peer's newest connection.
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
 };

@@ -23,10 +23,17 @@ constexpr Duration kLeastDiskPatience = 400ms;
 const std::string kDiskSleepers;
 // Nor does it have a NUL.
 std::string OutageSleepers() { return {'\0'}; }
+std::string TickSleepers() { return {'\0', 't'}; }
 
 bool Holds(const core::Buffer& buffer, const core::Pin& pin) {
   const auto found = buffer.pins.find({pin.consumer, pin.token});
   return found != buffer.pins.end() && found->second.serial >= pin.serial;
+}
+
+// Any other error shows in the replica too, where the caller looks next.
+bool IsRefusalOfPin(const core::Outcome& outcome) {
+  return outcome.error &&
+         (outcome.error->code == Code::kCancelled || outcome.error->code == Code::kBackpressure);
 }
 
 // Whether a put that must wait for room should first make its step `filling` again. Only a step
@@ -124,10 +131,11 @@ Gateway::Answer Gateway::OnceOnDisk(LogIndex entry, wire::Reply::What answer, Lo
   co_return Error{Code::kUnavailable, "the ledger was salvaged during the call; try again"};
 }
 
-Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline) {
+Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline, Intake::Room room) {
   const Courier::Room parcel_room = begin.parcel ? courier_.MakeRoom(*begin.parcel) : nullptr;
   if (!parcel_room) begin.parcel.reset();
-  wire::Reply::What answer = co_await AwaitRoom(begin, deadline);
+  wire::Reply::What answer = co_await AwaitRoom(begin, deadline, room);
+  room.reset();
   auto* grant = std::get_if<wire::Grant>(&answer);
   if (begin.parcel && grant != nullptr && !grant->needs_body && !grant->repeat_only &&
       !InOutage()) {
@@ -136,9 +144,24 @@ Gateway::Answer Gateway::Serve(wire::Begin begin, Instant deadline) {
   co_return answer;
 }
 
-Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
-  const std::optional<core::Named<Declaration>>& declaration = begin.declare.declaration;
+Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room) {
+  std::optional<core::Named<Declaration>>& declaration = begin.declare.declaration;
+  // Thousands of these may wait, so none keeps its copy. The client is asked for it again if need
+  // be.
+  const auto drop_body = [&] {
+    if (declaration) declaration->body.reset();
+    room.reset();
+  };
   for (bool asked_ledger = false;;) {
+    if (!declaration || asked_ledger || lookups_.HasDeclaration(declaration->digest) ||
+        InOutage()) {
+      drop_body();
+    }
+    if (!declaration && !MayReplyAtLength()) {
+      auto later = NextTick();
+      co_await later;
+      continue;
+    }
     // A stale grant is harmless, because the commit goes through the log.
     const Result<const core::Buffer*> found = lookups_.BufferFor(begin);
     const bool agreed = found && (!declaration || declaration->digest == (*found)->declared);
@@ -164,10 +187,11 @@ Gateway::Answer Gateway::AwaitRoom(const wire::Begin& begin, Instant deadline) {
       continue;
     }
     auto declared = Declare(begin);
+    if (declaration) declaration->body.reset();
     core::Outcome outcome = co_await declared;
     asked_ledger = true;
     if (outcome.error) co_return std::move(*outcome.error);
-    if (outcome.needs_body && !declaration->body) co_return wire::Grant{.needs_body = true};
+    if (outcome.needs_body) co_return wire::Grant{.needs_body = true};
   }
 }
 
@@ -190,7 +214,7 @@ Gateway::Answer Gateway::Serve(wire::Open open, Instant deadline) {
       if (!Holds(buffer, open.pin)) {
         auto pinned = SubmitPin(open, pin);
         core::Outcome outcome = co_await pinned;
-        if (outcome.error && outcome.error->code == Code::kCancelled) co_return *outcome.error;
+        if (IsRefusalOfPin(outcome)) co_return std::move(outcome.error).value();
         current = true;
         continue;
       }
@@ -239,6 +263,8 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     opened.notable = core::IsNotable(lookups_.StreamOf(buffer), buffer, open.pin.consumer);
     auto telling = TellReader(open.stream, std::move(opened), deadline, open.resumes);
     wire::Reply::What answer = co_await telling;
+    auto describing = Describe(answer, open.known_declaration);
+    co_await describing;
     if (std::holds_alternative<wire::Opened>(answer)) pin.Keep();
     co_return answer;
   }
@@ -255,6 +281,25 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
   co_return co_await telling;
 }
 
+io::Coroutine<bool> Gateway::Describe(wire::Reply::What& answer, const Digest& known) {
+  auto* opened = std::get_if<wire::Opened>(&answer);
+  if (opened == nullptr || opened->declaration.digest == known) co_return false;
+  while (!MayReplyAtLength()) {
+    auto later = NextTick();
+    co_await later;
+  }
+  opened->declaration.body = lookups_.DeclarationOf(*opened);
+  if (opened->declaration.body) co_return true;
+  answer = Error{Code::kUnavailable, "the step ended while it was being opened; try again"};
+  co_return false;
+}
+
+bool Gateway::MayReplyAtLength() const {
+  return HasRoomForLongReply(unsent_bytes_(), self_.info.memory_bytes);
+}
+
+io::Signal<bool> Gateway::NextTick() { return Changed(TickSleepers(), self_.loop.Now()); }
+
 Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
   auto synced = CatchUp();
   co_await synced;
@@ -266,7 +311,10 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
         opened.released.push_back(group.released.Members());
       }
       auto telling = TellReader(observe.stream, std::move(opened), deadline);
-      co_return co_await telling;
+      wire::Reply::What answer = co_await telling;
+      auto describing = Describe(answer, observe.known_declaration);
+      co_await describing;
+      co_return answer;
     }
     Error why = found ? lookups_.WhyUnfinished(**found) : found.error();
     if (!IsRetryable(why.code) || self_.loop.Now() >= deadline) {
@@ -308,7 +356,7 @@ Gateway::Answer Gateway::Serve(wire::Locate locate, Instant deadline) {
     locate.pin.as_of = state_.index;
     auto pinned = Submit(core::StreamCommand{locate.stream, locate.epoch, locate.pin, locate.life});
     core::Outcome outcome = co_await pinned;
-    if (outcome.error && outcome.error->code == Code::kCancelled) co_return *outcome.error;
+    if (IsRefusalOfPin(outcome)) co_return std::move(outcome.error).value();
     found = lookups_.BufferFor(locate);
   }
   if (!found) {

@@ -7,6 +7,7 @@
 
 #include "io/coroutine.h"
 #include "node/gateway/courier.h"
+#include "node/gateway/intake.h"
 #include "node/gateway/lookups.h"
 #include "node/replication/proposer.h"
 
@@ -22,7 +23,8 @@ class Gateway {
 
   Answer Serve(core::Command command, Instant deadline);
   Answer Serve(core::StreamCommand command, Instant deadline);
-  Answer Serve(wire::Begin begin, Instant deadline);
+  // It keeps `room` only while it needs the request's declaration.
+  Answer Serve(wire::Begin begin, Instant deadline, Intake::Room room);
   Answer Serve(wire::Open open, Instant deadline);
   Answer Serve(wire::Observe observe, Instant deadline);
   Answer Serve(wire::ListSteps list, Instant deadline);
@@ -68,7 +70,12 @@ class Gateway {
   io::Coroutine<std::optional<wire::Reply::What>> Conclude(const wire::Open& open,
                                                            const Result<const core::Buffer*>& found,
                                                            TentativePin& pin, Instant deadline);
-  Answer AwaitRoom(const wire::Begin& begin, Instant deadline);
+  Answer AwaitRoom(wire::Begin& begin, Instant deadline, Intake::Room& room);
+  // Adds its declaration to an Opened, unless that is `known`, and says whether it did. A step's
+  // readers are all woken at once, so each copy is made only when it can be sent.
+  io::Coroutine<bool> Describe(wire::Reply::What& answer, const Digest& known);
+  [[nodiscard]] bool MayReplyAtLength() const;
+  io::Signal<bool> NextTick();
   [[nodiscard]] bool TakesCommands() const;
   // Clients then keep leaving this node and coming back. The proposer would keep every copy of
   // their commands, so those wait in their calls, and end with them.

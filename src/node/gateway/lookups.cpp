@@ -179,14 +179,19 @@ wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_d
                       .shared = buffer.shared,
                       .fingerprint = buffer.fingerprint,
                       .life = StreamOf(buffer).life};
-  if (opened.declaration.digest != known_declaration) {
-    opened.declaration.body = core::ShownDeclaration(buffer);
-  } else if (!expected.empty() && core::Matches(expected, buffer.declaration())) {
+  if (opened.declaration.digest == known_declaration && !expected.empty() &&
+      core::Matches(expected, buffer.declaration())) {
     // All of a step's readers are answered at once, and the reader may not want it.
     opened.plan = core::PlanFor(buffer, expected, {}, {.size = 2 * kLeastPage});
     if (opened.plan->rest) opened.plan.reset();
   }
   return opened;
+}
+
+std::optional<Declaration> Lookups::DeclarationOf(const wire::Opened& opened) const {
+  const core::Buffer* buffer = FindLive(opened.generation);
+  if (buffer == nullptr || core::ShownDigest(*buffer) != opened.declaration.digest) return {};
+  return core::ShownDeclaration(*buffer);
 }
 
 Error Lookups::WhyUnfinished(const core::Buffer& buffer) const {

@@ -1,4 +1,5 @@
-// Keeps the plans that wait in a node's connections within a fixed amount of memory.
+// Keeps the plans and declarations that wait in a node's connections within a fixed amount of
+// memory.
 #pragma once
 
 #include <algorithm>
@@ -17,6 +18,12 @@ inline constexpr std::size_t kLeastPage = 128;
   constexpr std::size_t kBytesPerMatch = 64;
   const std::size_t left = kMostUnsentBytes - std::min(kMostUnsentBytes, unsent_bytes);
   return std::clamp(left / 2 / kBytesPerMatch, kLeastPage, core::kFullPage);
+}
+
+// A declaration is not sent in pages, so those who ask for one take turns. Plans alone leave room.
+[[nodiscard]] constexpr bool HasRoomForLongReply(std::size_t unsent_bytes,
+                                                 std::uint64_t arena_bytes) {
+  return unsent_bytes < 2 * kMiB + arena_bytes / 2048;
 }
 
 }  // namespace sluice::node

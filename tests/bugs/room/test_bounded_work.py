@@ -1,5 +1,6 @@
 """No legal call takes a node past its memory, or stops it for everyone else."""
 
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -7,7 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, LocalCluster, declaration, expect, filled
+from lab import MIB, Lab, LocalCluster, declaration, error_of, expect, filled, run
+
+LONG = {"history": "x" * 900_000}
 
 
 def peak_bytes(cluster: LocalCluster) -> int:
@@ -76,3 +79,58 @@ def test_k39_restart_passes_memory(lab: Lab) -> None:
             time.sleep(0.002)
         restart.result()
     expect((most - before) * 512 < 4 * MIB, "the loan was held twice")
+
+
+def test_long_requests_pass_memory(lab: Lab) -> None:
+    """Many ranks wait for room, each with its copy of a long declaration."""
+    cluster, ranks = lab.up(), 144
+    client = cluster.connect()
+    client.writer("s").put(0, filled(8), declaration(8))
+    declared = declaration(ranks, participants=ranks, queue_limit=1, attrs=LONG)
+    clients = [cluster.connect() for _ in range(ranks)]
+    writers = [each.writer("s", rank) for rank, each in enumerate(clients)]
+    puts = [w.start_put(1, filled(1), declared, start=(r,)) for r, w in enumerate(writers)]
+    # These are answered only after the requests before them have been read.
+    for each in clients:
+        each.status()
+    client.reader("s", "g").release(0)
+    for put in puts:
+        put.wait()
+    expect(peak_bytes(cluster) <= 64 * MIB, peak_bytes(cluster))
+
+
+def test_long_replies_pass_memory(lab: Lab) -> None:
+    """Many readers are told of a long declaration at once."""
+    cluster, ranks = lab.up(), 144
+    declared = declaration(8, consumers={"g": ranks}, attrs=LONG)
+    writer = cluster.connect().writer("s")
+    writer.put(0, filled(8), declared, seal=False)
+    clients = [cluster.connect() for _ in range(ranks)]
+    with ThreadPoolExecutor(ranks) as pool:
+        steps = [pool.submit(each.reader("s", "g", r).next) for r, each in enumerate(clients)]
+        for each in clients:
+            each.status()
+        writer.put(0, [], declared)
+        assert all(step.result().attrs == LONG for step in steps)
+    expect(peak_bytes(cluster) <= 64 * MIB, peak_bytes(cluster))
+
+
+def test_paused_readers_hold_up_no_long_reply(lab: Lab) -> None:
+    """What the kernel does not take of their replies fills the room for those."""
+    run("sysctl", "-w", "net.ipv4.tcp_wmem=4096 16384 65536").must()
+    cluster, paused = lab.up(), 15
+    declared = declaration(8, consumers={"g": paused + 1}, attrs=LONG)
+    writer = cluster.connect().writer("s")
+    writer.put(0, filled(8), declared, seal=False)
+    ranks = lab.rank(f"""
+        import threading
+        for rank in range({paused}):
+            each = sluice.connect()
+            threading.Thread(target=each.reader("s", "g", rank).next).start()
+            each.status()
+        print()
+        time.sleep(600)
+    """)
+    ranks.send_signal(signal.SIGSTOP)
+    writer.put(0, [], declared)
+    expect(error_of(cluster.connect().reader("s", "g", paused).next) is None, "it got no turn")

@@ -252,5 +252,15 @@ TEST(Lists, MistakesAreNamed) {
   EXPECT_TRUE(FailsWith(IndexList::Of({}, 0), kInvalid, "1 to 8 axes"));
 }
 
+TEST(KnownCut, KeepsItsPlansWithinTheLimit) {
+  KnownCut known(
+      Must(Schema::Of({.arrays = {{"a", DType::kUint8, {1}}}, .consumers = {{"g", 1}}})));
+  for (std::uint64_t get = 0; get < 10; ++get) {
+    known.Keep({get}, std::make_shared<const Routes>(Routes{.bytes = 100 * kMiB}));
+    EXPECT_NE(known.Find({get}), nullptr);
+    EXPECT_LE(known.plan_bytes, KnownCuts::kMostBytes);
+  }
+}
+
 }  // namespace
 }  // namespace sluice::client

@@ -421,6 +421,25 @@ TEST(Promise, AndTheStepAfterThoseThatAreOpen) {
   EXPECT_EQ(core::WhyLedgerIsFull(rig.state()), "");
 }
 
+TEST(Pins, BorrowMemoryAndThenWaitForReleases) {
+  constexpr Rank kReaders = 200'000;
+  Rig rig({.nodes = 3, .memory_bytes = 4 * kMiB, .ledger_bytes = 4 * kMiB, .lends = true});
+  Declaration declaration = Patient(64, 1);
+  declaration.consumers = {{"analysis", kReaders}};
+  Producer{"sst", declaration, 0, 64}.PutUntil(rig, 1);
+  const auto pin = [&](Rank rank) {
+    return rig.Apply("sst", core::Pin{0, {"analysis", rank}, Token{1}}).error;
+  };
+  Rank pinned = 0;
+  while (pinned < kReaders && !pin(pinned)) ++pinned;
+  ASSERT_LT(pinned, kReaders);
+  EXPECT_EQ(pin(pinned)->code, Code::kBackpressure);
+  EXPECT_GT(rig.state().loan_bytes, kMiB);
+  EXPECT_FALSE(pin(0));
+  for (const Rank rank : {0, 1}) rig.Apply("sst", core::Release{0, {"analysis", rank}});
+  EXPECT_FALSE(pin(pinned));
+}
+
 TEST(Promise, RoomIsWhatClientsCanFill) {
   Rig rig({.nodes = 16});
   const std::int64_t even = core::EmptyRoom(rig.state()).all;

@@ -213,5 +213,25 @@ TYPED_TEST(ChannelTest, TasksRunInOrderAndTimersNeverEarly) {
   EXPECT_THAT(timers, testing::UnorderedElementsAre(1ms, 500ms));
 }
 
+using RealChannelTest = ChannelTest<Real>;
+
+TEST_F(RealChannelTest, ALongHeadStaysWithTheKernelUntilItMayCome) {
+  server_.may_gather = false;
+  client_.channel->Send({Pattern(kMiB)});
+  client_.channel->Send({BytesOf("next")});
+  ASSERT_TRUE(io_.RunUntil([&] { return !server_.long_heads.empty(); }));
+  io_.RunUntil([turns = 0]() mutable { return ++turns > 5; });
+  EXPECT_LT(server_.channel->ReceivedBytes(), 16 * kKiB);
+  server_.channel->Resume();
+  AwaitHeads(2);
+  EXPECT_EQ(BytesOf(server_.heads[0]), Pattern(kMiB));
+  EXPECT_THAT(server_.long_heads, ElementsAre(kMiB));
+
+  client_.channel->Send({Pattern(32 * kKiB)});
+  ASSERT_TRUE(io_.RunUntil([&] { return server_.long_heads.size() == 2; }));
+  client_.channel.reset();
+  EXPECT_TRUE(io_.RunUntil([&] { return server_.closed.has_value(); }));
+}
+
 }  // namespace
 }  // namespace sluice::io

@@ -36,12 +36,18 @@ struct Recorder final : Receiver {
     if (arriving.empty()) return {};
     return {ByteSpan(arriving).first(body_bytes / 3), ByteSpan(arriving).subspan(body_bytes / 3)};
   }
+  bool MayGather(std::size_t head_bytes) override {
+    long_heads.push_back(head_bytes);
+    return may_gather;
+  }
   void OnBody() override { bodies.push_back(std::move(arriving)); }
   void OnClosed(const Error& why) override {
     closed = why;
     channel.reset();
   }
 
+  bool may_gather = true;
+  std::vector<std::size_t> long_heads;
   std::vector<std::string> heads;
   std::vector<Bytes> bodies;
   Bytes arriving;
