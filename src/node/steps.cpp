@@ -53,9 +53,9 @@ void Steps::NoteAbsences(ClusterStatus& status, const std::vector<bool>& present
     }
     // A lost step's parity is spent. The test of the count spares a walk over every stripe.
     const std::size_t absent = step.absent_nodes.size();
-    step.stranded = buffer.lost
-                        ? absent > 0
-                        : absent > state_.policy.parity && LacksMoreThanParity(buffer, present);
+    step.stranded = buffer.lost ? absent > 0
+                                : absent > std::min(state_.policy.parity, 1U) &&
+                                      LacksMoreThanParity(buffer, present);
   }
 }
 

@@ -5,8 +5,11 @@
 #include <map>
 #include <numbers>
 #include <numeric>
+#include <set>
 
 #include <boost/container/small_vector.hpp>
+
+#include "base/coverage.h"
 
 namespace sluice::transfer {
 namespace {
@@ -71,7 +74,9 @@ Placer::Placer(io::Loop& loop, const Links& links, const Flow& flow)
 void Placer::OnNewMap() {
   const ClusterMap& map = links_.map();
   std::map<NodeId, std::vector<NodeId>> by_domain;
+  std::set<NodeId> members;
   for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    if (map.nodes[node].state != NodeState::kRemoved) members.insert(map.nodes[node].domain);
     if (TakesPuts(map.nodes[node].state)) by_domain[map.nodes[node].domain].push_back(node);
   }
   std::multimap<double, NodeId> by_angle;  // Each domain's nodes, spaced evenly around the ring.
@@ -84,7 +89,8 @@ void Placer::OnNewMap() {
   ring_.clear();
   for (const auto& [angle, node] : by_angle) ring_.push_back(node);
   domains_ = by_domain.size();
-  max_data_ = DataFragmentsFor(map.policy, domains_);
+  doubles_up_ = DoublesUp(map.policy, domains_, members.size());
+  max_data_ = DataFragmentsFor(map.policy, Columns(domains_));
   full_until_.resize(map.nodes.size(), Instant::min());
 }
 
@@ -98,17 +104,18 @@ Result<Striping> Placer::Plan(std::uint64_t bytes) const {
                 policy.parity + 1, domains_);
   }
   const std::size_t widest = max_data_ + policy.parity;
-  const std::size_t reachable =
-      CountDomains(links_, ring_, widest, [this](NodeId node) { return Reachable(node); });
+  const auto columns = [&](const auto& eligible) {
+    return Columns(CountDomains(links_, ring_, widest, eligible));
+  };
+  const std::size_t reachable = columns([this](NodeId node) { return Reachable(node); });
   if (reachable <= policy.parity) {
     return Fail(Code::kUnavailable, "a put needs {} failure domains, and cannot reach {}",
                 policy.parity + 1, DescribeAll(links_, Suspects()));
   }
-  const std::size_t usable = CountDomains(
-      links_, ring_, widest, [this](NodeId node) { return Reachable(node) && !Full(node); });
-  const std::size_t unshunned = CountDomains(links_, ring_, widest, [this](NodeId node) {
-    return Reachable(node) && !Full(node) && !Shunned(node);
-  });
+  const std::size_t usable =
+      columns([this](NodeId node) { return Reachable(node) && !Full(node); });
+  const std::size_t unshunned =
+      columns([this](NodeId node) { return Reachable(node) && !Full(node) && !Shunned(node); });
   const std::size_t reserved_width = std::max<std::size_t>(widest - 1, policy.parity + 1);
   const std::size_t width = std::max(unshunned, std::min(reachable, reserved_width));
   const Striping striping = Striping::For(bytes, width - policy.parity, policy);
@@ -118,6 +125,10 @@ Result<Striping> Placer::Plan(std::uint64_t bytes) const {
                 DescribeAll(links_, Those(ring_, [this](NodeId node) { return Full(node); })));
   }
   return striping;
+}
+
+std::size_t Placer::Columns(std::size_t domains) const {
+  return doubles_up_ && domains == 2 ? 3 : domains;
 }
 
 bool Placer::Heavy(const Striping& striping) const {
@@ -180,7 +191,9 @@ Placer::Route Placer::TinyRoute(Generation generation, std::size_t home, std::ui
 
 bool Placer::CanJoin(NodeId node, std::span<const NodeId> stripe) const {
   const auto domain_of = [this](NodeId member) { return links_.DomainOf(member); };
-  return std::ranges::find(stripe, domain_of(node), domain_of) == stripe.end() &&
+  const auto in_domain = std::ranges::count(stripe, domain_of(node), domain_of);
+  const bool last_of_three = stripe.size() == 3 && std::ranges::count(stripe, kNoNode) == 1;
+  return (in_domain == 0 || (doubles_up_ && last_of_three && in_domain == 1)) &&
          TakesPuts(links_.map().nodes[node].state) && Reachable(node) && !Full(node);
 }
 

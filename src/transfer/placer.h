@@ -48,6 +48,8 @@ class Placer {
   [[nodiscard]] bool Shunned(NodeId node) const;
   [[nodiscard]] bool Full(NodeId node) const;
   [[nodiscard]] bool CanJoin(NodeId node, std::span<const NodeId> stripe) const;
+  // How wide a stripe so many domains can hold.
+  [[nodiscard]] std::size_t Columns(std::size_t domains) const;
   // Whether its fragments cost the network more by their bytes than by their number. Only then is
   // it worth more connections to spread them out.
   [[nodiscard]] bool Heavy(const Striping& striping) const;
@@ -60,6 +62,7 @@ class Placer {
   const Flow& flow_;
   std::vector<NodeId> ring_;
   std::size_t domains_ = 0;
+  bool doubles_up_ = false;  // See base/coverage.h.
   std::uint32_t max_data_ = 0;
   std::vector<Instant> full_until_;  // By NodeId.
 

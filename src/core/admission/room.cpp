@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "core/admission/claims.h"
+#include "core/membership/membership.h"
 
 namespace sluice::core {
 namespace {
@@ -83,7 +84,12 @@ std::int64_t Usable(std::span<const Domain> domains, std::int64_t width) {
   return std::min(rest / columns * width, DealtEvenly(domains, width));
 }
 
-Room RoomIn(const StripePolicy& policy, std::span<const Domain> domains) {
+Room RoomIn(const State& state, std::span<const Domain> domains) {
+  if (domains.size() == 2 && PutsDoubleUp(state)) {
+    const std::int64_t room = domains.back().free / 2 * 3;  // Either may get two copies of three.
+    return {room, room};
+  }
+  const StripePolicy& policy = state.policy;
   const std::int64_t width = NarrowData(policy, domains.size()) + policy.parity;
   Room room{.all = Usable(domains, width)};
   room.safe = room.all;
@@ -102,7 +108,7 @@ std::int64_t RoomAfterALoss(const State& state, std::int64_t step) {
   const std::int64_t width = DataFragmentsFor(state.policy, empty.size()) + state.policy.parity;
   const bool has_spare = state.policy.parity > 0 && std::ssize(empty) > width;
   std::int64_t room = has_spare ? Usable(std::span(empty).subspan(1), width) : 0;
-  if (room <= RoomIn(state.policy, empty).safe / kTooSmallToSpare) {
+  if (room <= RoomIn(state, empty).safe / kTooSmallToSpare) {
     return std::numeric_limits<std::int64_t>::max();
   }
   // Steps must still get in, be read and leave for flash, in every stream at once.
@@ -148,16 +154,16 @@ std::int64_t BytesToBringOver(const State& state) {
 }
 
 Room FreeRoom(const State& state, std::int64_t step) {
-  Room room = RoomIn(state.policy, Domains(state, Live, false));
+  Room room = RoomIn(state, Domains(state, Live, false));
   room.safe = std::min(room.safe, RoomAfterALoss(state, step)) - BytesToBringOver(state);
   room.safe -= static_cast<std::int64_t>(state.promised_bytes);
   room.all -= static_cast<std::int64_t>(state.promised_bytes);
   return room;
 }
 
-Room EmptyRoom(const State& state) { return RoomIn(state.policy, Domains(state, Staying, true)); }
+Room EmptyRoom(const State& state) { return RoomIn(state, Domains(state, Staying, true)); }
 
-Room EmptyLiveRoom(const State& state) { return RoomIn(state.policy, Domains(state, Live, true)); }
+Room EmptyLiveRoom(const State& state) { return RoomIn(state, Domains(state, Live, true)); }
 
 std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
                             std::uint32_t participants) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/coverage.h"
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
@@ -15,6 +16,16 @@ namespace {
 constexpr std::size_t kMinHostDomains = 3;
 // Far above any arena. Sums over all nodes stay within a signed 64-bit number.
 constexpr std::uint64_t kMaxNodeMemoryBytes = std::uint64_t{1} << 48U;
+
+bool IsMember(const Node& node) { return !node.removed; }
+
+std::size_t CountDomains(const Overview& state, const auto& counts) {
+  std::set<NodeId> domains;
+  for (const Node& node : state.nodes) {
+    if (counts(node)) domains.insert(node.domain);
+  }
+  return domains.size();
+}
 
 NodeId DomainFor(const State& state, const NodeInfo& joining) {
   if (!state.domains_are_hosts) return joining.id;
@@ -64,6 +75,7 @@ void Enrol(State& state, const NodeInfo& info) {
 bool SurelyInPlace(const Overview& state, const PlacementView& placement) {
   const PackedNodes& packed = placement.nodes.packed;
   Stripe choices;
+  if (MayHaveDoubledUp(placement.striping)) return false;
   if (placement.nodes.moves != nullptr || packed.choices() > Stripe::static_capacity) return false;
   for (std::size_t place = 0; place < packed.choices(); ++place) {
     choices.push_back(packed.Choice(place));
@@ -196,13 +208,13 @@ Status Apply(State& state, const ReportRepair& report) {
 }
 
 std::uint32_t LossesCovered(const Overview& state) {
-  std::set<NodeId> domains;
-  for (const Node& node : state.nodes) {
-    if (!node.removed) domains.insert(node.domain);
-  }
-  // A majority of the ledger's voters must outlast them.
-  const std::uint32_t parity = state.policy.parity;
-  return domains.size() > 2 * parity ? parity : std::min(parity, 1U);
+  return LossesCoveredBy(state.policy, CountDomains(state, IsMember));
+}
+
+bool PutsDoubleUp(const Overview& state) {
+  if (state.policy.parity < 2) return false;
+  const auto live = [](const Node& node) { return TakesPuts(node.state()); };
+  return DoublesUp(state.policy, CountDomains(state, live), CountDomains(state, IsMember));
 }
 
 ClusterMap MapOf(const Overview& state) {

@@ -18,6 +18,8 @@ namespace sluice::core {
 // How many failure domains the cluster is meant to be able to lose at once. A dead node still
 // counts: only an operator, by removing it, settles for less.
 [[nodiscard]] std::uint32_t LossesCovered(const Overview& state);
+// See base/coverage.h.
+[[nodiscard]] bool PutsDoubleUp(const Overview& state);
 
 [[nodiscard]] ClusterMap MapOf(const Overview& state);
 

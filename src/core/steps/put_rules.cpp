@@ -1,6 +1,7 @@
 // Declaring a step, and committing puts to it.
 #include <algorithm>
 
+#include "base/coverage.h"
 #include "base/text.h"
 #include "core/admission/promise.h"
 #include "core/admission/room.h"
@@ -85,6 +86,15 @@ Status DeclareNew(StreamContext& context, Step step, Named<Declaration>& named) 
   return room;
 }
 
+// Whether its nodes take puts, and are in more than one failure domain.
+bool OutlastsOneLoss(const State& state, const Stripe& stripe) {
+  const auto live = [&](NodeId id) { return id != kNoNode && TakesPuts(state.nodes[id].state()); };
+  const auto apart = [&](NodeId id) {
+    return state.nodes[id].domain != state.nodes[stripe.front()].domain;
+  };
+  return std::ranges::all_of(stripe, live) && std::ranges::any_of(stripe, apart);
+}
+
 // The first of the placement's nodes that may not hold what it was given.
 std::optional<NodeId> FindUnsound(const State& state, const PlacementView& placement,
                                   const std::vector<Receipt>& receipts) {
@@ -97,13 +107,15 @@ std::optional<NodeId> FindUnsound(const State& state, const PlacementView& place
   }
   const Striping& striping = placement.striping;
   const std::uint64_t stripes = striping.stripes();
+  bool doubles_up = false;
   for (std::uint64_t index = 0; index < stripes; ++index) {
     const Stripe stripe = placement.StripeAt(index);
     for (std::size_t column = 0; column < stripe.size(); ++column) {
       const bool empty = index + 1 == stripes && striping.Length(index, column) == 0;
-      if ((stripe[column] == kNoNode) != empty || Misplaced(state, stripe, column)) {
-        return stripe[column];
-      }
+      if ((stripe[column] == kNoNode) != empty) return stripe[column];
+      if (!Misplaced(state, stripe, column)) continue;
+      doubles_up = doubles_up || (MayHaveDoubledUp(striping) && PutsDoubleUp(state));
+      if (!doubles_up || !OutlastsOneLoss(state, stripe)) return stripe[column];
     }
   }
   return std::nullopt;

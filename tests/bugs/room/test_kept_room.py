@@ -157,11 +157,18 @@ def test_full_ledger_not_in_status(lab: Lab) -> None:
     assert cluster.status()["ledger_full"] == ""
 
 
-@open_bug("two_parities_stop_puts")
 def test_two_parities_stop_puts(lab: Lab) -> None:
     """While a node of a protected cluster is down, puts go to the other nodes."""
     cluster = lab.up("--nodes", 3, "--parity", 2)
     cluster.kill(0)
     cluster.await_status(lambda status: status["nodes"][0]["state"] == "dead")
-    put = cluster.try_put(0, b"x", wait=2)
-    expect(put.code == 0, put)
+    steps = {0: b"x", 1: noise(4 * MIB, 1)}
+    for step, data in steps.items():
+        put = cluster.try_put(step, data)
+        expect(put.code == 0, put)
+    cluster.up()
+    cluster.await_status(lambda status: status["protected"])
+    used = {node["memory_used"] for node in cluster.status()["nodes"]}
+    expect(min(used) > 4 * MIB, "the node that returned did not get its copy")
+    cluster.kill(1)
+    expect(all(cluster.gives(*step) for step in steps.items()), "one more loss took a step")
