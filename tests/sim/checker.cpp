@@ -90,10 +90,16 @@ void Checker::AllowLoss() {
 void Checker::ExpectEvictedStepsToLast(const std::vector<Machine*>& wiped) {
   const auto on_flash = [&](NodeId node, const FragmentId& id) {
     const Machine& machine = cluster_.machines()[node];
-    const auto held = sightings_[node].in_memory.find(id);
     return !machine.gone && std::ranges::count(wiped, &machine) == 0 &&
            sightings_[node].data_losses == machine.data_losses &&
-           held != sightings_[node].in_memory.end() && !held->second;
+           sightings_[node].on_flash.contains(id);
+  };
+  // Until its holder has synced a fragment, the copy of an earlier holder stands in for it.
+  const auto kept = [&](const core::Buffer& buffer, NodeId holder, const FragmentId& id) {
+    if (sightings_[holder].on_flash.contains(id)) return on_flash(holder, id);
+    return buffer.unsynced.contains(holder) &&
+           std::ranges::any_of(cluster_.machines(),
+                               [&](const Machine& one) { return on_flash(one.id, id); });
   };
   for (const auto& [name, buffer] : buffers_) {
     bool lasts = buffer.complete() && evicted_.contains(buffer.generation);
@@ -102,7 +108,7 @@ void Checker::ExpectEvictedStepsToLast(const std::vector<Machine*>& wiped) {
       for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
         if (fragment % placement.striping.width() == 0) missing = 0;
         const NodeId node = placement.nodes[fragment];
-        if (node == kNoNode || on_flash(node, {buffer.generation, placement.put, fragment}))
+        if (node == kNoNode || kept(buffer, node, {buffer.generation, placement.put, fragment}))
           continue;
         if (++missing > placement.striping.parity) lasts = false;
       }

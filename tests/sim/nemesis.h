@@ -71,6 +71,8 @@ class Nemesis {
   Script Reboot(Victims victims, Victims spoilt, std::vector<Disk> older,
                 std::optional<ClusterStatus> promised);
   Script Outlast();
+  // For as long as steps are held at most.
+  void FillFlash(std::uint64_t percent);
   Script MoveFragments();
   Script PauseUntilDead();
   Script LoseDevice();

@@ -15,10 +15,28 @@ Script Nemesis::Outlast() {
   const io::Lifetime hold;
   loop_.After(kLongestHold, hold.Guard([this] { history_.holding = false; }));
   co_await io::Sleep(loop_, rng_.Between(1s, 6s));
-  co_await MoveFragments();
+  // What is rebuilt then stays in memory, and its only synced copy with its old holder.
+  const bool disks_fill = rng_.Percent(50);
+  if (disks_fill) FillFlash(rng_.OneOf({50U, 100U, 100U}));
+  for (std::uint64_t moves = disks_fill ? rng_.Between(1, 4) : 1; moves > 0; --moves) {
+    co_await MoveFragments();
+  }
   co_await Destroy(RebootOnceProtected());
   history_.holding = false;
   co_return {};
+}
+
+void Nemesis::FillFlash(std::uint64_t percent) {
+  report_.Count("fault: other programs fill the flash disks");
+  const auto limit = [this](NodeId node, std::uint64_t bytes) {
+    cluster_.machines()[node].disk.flash.faults().capacity_bytes = bytes;
+  };
+  for (const Machine& machine : cluster_.machines()) {
+    if (!rng_.Percent(percent)) continue;
+    limit(machine.id, 0);
+    loop_.After(kLongestHold,
+                std::bind_front(limit, machine.id, FakeDirectory::Faults().capacity_bytes));
+  }
 }
 
 Script Nemesis::MoveFragments() {
