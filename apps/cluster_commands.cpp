@@ -1,5 +1,7 @@
 // up, add, down and clean: whole clusters on this machine.
 
+#include <boost/algorithm/string/trim.hpp>
+
 #include "base/text.h"
 #include "launch/leftovers.h"
 #include "launch/local_cluster.h"
@@ -48,7 +50,8 @@ class Up {
     AddFolder(app, folder_);
     AddNodeCount(app, options_.nodes, "How many nodes")->capture_default_str();
     app.add_option("--hosts", options_.hosts, "Pretend host names, dealt to the nodes in turn")
-        ->delimiter(',');
+        ->delimiter(',')
+        ->transform([](const std::string& name) { return boost::algorithm::trim_copy(name); });
     AddPort(app, "--metrics-port", options_.metrics_port, "Node i serves metrics on this port + i");
     AddStartTimeout(app, wait_);
     AddDiscard(app, leftovers_,
@@ -85,6 +88,9 @@ class Up {
   // A turn needs the folder, and a cluster that cannot be should not leave one behind.
   Status PrepareToFound() {
     RequireUsage(wire::CheckFounding(options_.nodes, options_.policy));
+    if (options_.metrics_port + options_.nodes - 1 > UINT16_MAX) {
+      throw CLI::ValidationError("--metrics-port", "the last node's port would be past 65535");
+    }
     return launch::CheckPossible(options_).and_then([&] { return launch::CreateFolders(folder_); });
   }
 
@@ -201,6 +207,10 @@ class Down {
     const auto turn =
         launch::IsLocalCluster(folder_) ? launch::TakeTurn(folder_, wait_) : io::Descriptor();
     if (!turn) return Fail(turn.error());
+    if (std::error_code unknown; !fs::exists(folder_, unknown) && !unknown) {
+      fmt::print("{} does not exist, so only what a deleted cluster there has left is removed\n",
+                 Quoted(folder_));
+    }
     return launch::TakeDown(folder_, unreleased_).map([](const std::vector<std::string>& machines) {
       if (machines.empty()) return;
       fmt::print("Nodes remain on {} other machines, such as {}: `sluice down` must run on each\n",

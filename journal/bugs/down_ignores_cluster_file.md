@@ -6,7 +6,7 @@
 
 **Cause.** A path with no nodes in it counts as a cluster that is already down. `--cluster` takes a file or a folder, so the slip is a natural one.
 
-**Fix.** `up`, `add` and `down` refuse a file. They do not take its folder instead, which may hold another cluster than the file names.
+**Fix.** `up`, `add` and `down` refuse a file. They do not take its folder instead, which may hold another cluster than the file names. A folder that does not exist still gives 0, since a deleted cluster's nodes are found that way, but `down` now says so.
 
 **Test.** `test_down_ignores_cluster_file` in tests/bugs/deleting.
 

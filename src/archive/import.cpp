@@ -273,6 +273,10 @@ Status Import(const fs::path& folder, const std::set<std::string>& streams,
     return Fail(Code::kInvalidArgument, "{} is no export: {}", Quoted(folder.native()),
                 index.error().message);
   }
+  if (!index && Manifest::Read(folder)) {
+    return Fail(Code::kInvalidArgument, "{} is one step: name the export that it is in",
+                Quoted(folder.native()));
+  }
   if (!index) return Fail(index.error());
   for (const std::string& stream : streams) {
     if (index->streams.contains(stream)) continue;

@@ -91,6 +91,16 @@ def test_down_ignores_cluster_file(lab: Lab) -> None:
     cluster = lab.up()
     down = cluster.sluice("down", "--dir", cluster.file, "--discard")
     expect(down.code != 0 and "is a file" in down.err, down)
+    mistyped = cluster.sluice("down", "--dir", "typo")
+    expect("does not exist" in mistyped.text, mistyped)
+
+
+def test_up_misreads_typed_options(lab: Lab) -> None:
+    """Blanks after commas make no other hosts, and a port that is too high is named."""
+    cluster = lab.up("--hosts", "a, b, a")
+    expect([node["host"] for node in cluster.status()["nodes"]] == ["a", "b", "a"], "other hosts")
+    refused = run(SLUICE, "up", "--dir", "other", "--metrics-port", 65535)
+    expect(refused.code == 2 and "65535" in refused.err, refused)
 
 
 def test_larger_run_refused(lab: Lab) -> None:

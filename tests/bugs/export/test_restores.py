@@ -81,3 +81,10 @@ def test_export_drops_restored_steps(lab: Lab) -> None:
     second = lab.up(name="second")
     imported = load(second)
     expect(second.steps() == STEPS, imported)
+
+
+def test_import_calls_step_folder_damaged(lab: Lab) -> None:
+    cluster = lab.up()
+    back_up(cluster)
+    imported = cluster.sluice("import", "--from", "saved/s/0")
+    expect(imported.code != DATA_LOST and "is one step" in imported.err, imported)
