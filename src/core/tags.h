@@ -139,8 +139,8 @@ struct Tags<core::Stream> {
     field(71, stream.confirmed_at);
     field(80, stream.origin);
     field(81, stream.awaits_restore);
-    field(85, stream.dormant_name);
     field(82, stream.restored_to);
+    field(83, stream.dormant_name);
     field(100, stream.newest_discarded);
     field(101, stream.displaced_close_at);
     field(102, stream.groups_lost_in);
