@@ -40,7 +40,8 @@ process-wide list, by which plugins had worked out which engine was whose.
 ## Any number of readers
 
 A step names its consumers before it is put, and an ADIOS2 writer knows nothing of its readers. Several readers may hold one
-consumer's step open, so a reader program is one consumer: its rank 0 picks the step, and releases it after a barrier.
+consumer's step open, so a reader program is one consumer: its rank 0 picks the step, and releases it after a barrier. The other ranks
+[only observe it](bugs/adios_late_rank_swallows_rewind.md).
 
 ## Agreeing on a step
 

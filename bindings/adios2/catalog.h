@@ -31,6 +31,9 @@ struct Variable {
 
   bool operator==(const Variable&) const = default;
   [[nodiscard]] bool IsString() const { return type == adios2::GetType<std::string>(); }
+  [[nodiscard]] bool IsArray() const {
+    return kind == Kind::kGlobalArray || kind == Kind::kLocalArray;
+  }
   [[nodiscard]] bool IsLocal() const { return kind >= Kind::kLocalArray; }
 };
 

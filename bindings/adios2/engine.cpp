@@ -31,12 +31,11 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
       return adios2::StepStatus::OK;
     }
     constexpr float kYears = 1e9;
-    const adios2::StepStatus status = reader_->BeginStep(
+    const Timeout timeout =
         timeout_seconds < 0 || timeout_seconds > kYears
             ? kForever
-            : std::chrono::ceil<Timeout>(std::chrono::duration<float>(timeout_seconds)));
-    if (status == adios2::StepStatus::OK) Show(reader_->header());
-    return status;
+            : std::chrono::ceil<Timeout>(std::chrono::duration<float>(timeout_seconds));
+    return reader_->BeginStep(timeout, [this] { Show(reader_->header()); });
   }
 
   void EndStep() override {
@@ -78,19 +77,18 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     Put(variable, data, !settings_.borrows);                                                     \
   }                                                                                              \
   void DoGetSync(adios2::Variable<T> variable, T* data) override {                               \
-    reader_->GetNow([&] { DoGetDeferred(variable, data); });                                     \
+    Get(variable, data, SelectionOf(variable), true, adios2::Mode::Sync);                        \
   }                                                                                              \
   void DoGetDeferred(adios2::Variable<T> variable, T* data) override {                           \
-    adios2::core::Selection selection = SelectionOf(variable);                                   \
-    Get(variable, data, selection, true);                                                        \
+    Get(variable, data, SelectionOf(variable), true, adios2::Mode::Deferred);                    \
   }                                                                                              \
   void DoGetSync(adios2::Variable<T> variable, T* data, const adios2::core::Selection& part)     \
       override {                                                                                 \
-    reader_->GetNow([&] { Get(variable, data, part, false); });                                  \
+    Get(variable, data, part, false, adios2::Mode::Sync);                                        \
   }                                                                                              \
   void DoGetDeferred(adios2::Variable<T> variable, T* data, const adios2::core::Selection& part) \
       override {                                                                                 \
-    Get(variable, data, part, false);                                                            \
+    Get(variable, data, part, false, adios2::Mode::Deferred);                                    \
   }
   ADIOS2_FOREACH_STDTYPE_1ARG(SLUICE_PUT_AND_GET)
 #undef SLUICE_PUT_AND_GET
@@ -171,9 +169,24 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
   // A global variable keeps the number of a block that its box has since replaced.
   template <class T>
   void Get(adios2::Variable<T> variable, T* data, const adios2::core::Selection& selection,
-           bool box_replaces_block) {
+           bool box_replaces_block, adios2::Mode mode) {
     const std::size_t index = reader_->Find(variable.Name());
     const Variable& about = reader_->header().catalog.variables[index];
+    Wanted wanted{{}, {}, LargerMemoryOf(selection)};
+    if (selection.GetSelectionType() == adios2::SelectionType::BoundingBox) {
+      wanted.box = {Turn(selection.GetStart()), Turn(selection.GetCount())};
+    }
+    const bool replaced = box_replaces_block && wanted.box && about.kind != Kind::kLocalArray;
+    if (selection.HasBlockSelection() && !replaced) wanted.block = selection.GetBlockID();
+    reader_->Read(index, wanted, mode == adios2::Mode::Sync, [&] {
+      Check<T>(about, selection);
+      if (about.kind != Kind::kGlobalValue) return reader_->Get(index, wanted, data);
+      *data = ValueOf<T>(index);
+    });
+  }
+
+  template <class T>
+  static void Check(const Variable& about, const adios2::core::Selection& selection) {
     if (about.type != adios2::GetType<T>()) {
       Refuse("variable {} is of type {}", Quoted(about.name), about.type);
     }
@@ -181,21 +194,11 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
       Refuse("variable {} has a step selection, but a stream is read a step at a time",
              Quoted(about.name));
     }
-    if (about.kind == Kind::kGlobalValue) {
-      if (selection.HasBlockSelection() && selection.GetBlockID() > 0) {
-        Refuse("of the global value {}, only the lowest rank's is kept, so it has no block {}",
-               Quoted(about.name), selection.GetBlockID());
-      }
-      *data = ValueOf<T>(index);
-      return;
+    if (about.kind == Kind::kGlobalValue && selection.HasBlockSelection() &&
+        selection.GetBlockID() > 0) {
+      Refuse("of the global value {}, only the lowest rank's is kept, so it has no block {}",
+             Quoted(about.name), selection.GetBlockID());
     }
-    StepReader::Wanted wanted{{}, {}, LargerMemoryOf(selection)};
-    if (selection.GetSelectionType() == adios2::SelectionType::BoundingBox) {
-      wanted.box = {Turn(selection.GetStart()), Turn(selection.GetCount())};
-    }
-    const bool replaced = box_replaces_block && wanted.box && about.kind != Kind::kLocalArray;
-    if (selection.HasBlockSelection() && !replaced) wanted.block = selection.GetBlockID();
-    reader_->Get(index, wanted, data);
   }
 
   template <class T>
@@ -252,7 +255,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 adios2::MinVarInfo* Engine::MinBlocksInfo(const std::string& name, std::size_t /*step*/) const {
   if (!reader_) Refuse("only a reader can list the blocks of {}, inside a step", Quoted(name));
   const std::size_t index = reader_->FindBlocks(name);
-  std::ignore = reader_->BlocksOf(index);  // If it throws, no empty description must stay behind.
+  reader_->FetchBlocks(index);  // If it throws, no empty description must stay behind.
   const auto [lent, is_new] = lent_.try_emplace(name);
   if (is_new) Describe(index, lent->second);
   return new adios2::MinVarInfo(lent->second.info);  // NOLINT(*-owning-memory): the caller's.

@@ -5,6 +5,10 @@
 namespace sluice::adios {
 namespace {
 
+bool IsArithmetic(const std::string& type) {
+  return WithType(type, []<class T> { return std::is_arithmetic_v<T>; });
+}
+
 template <class T>
 Range RangeOfRun(const std::byte* run, std::size_t count) {
   // Lanes that are independent can be vectorised without a licence to reorder.
@@ -138,6 +142,15 @@ Extremes ExtremesOf(const std::string& type, const Range& range) {
   return extremes;
 }
 
+Extremes ExtremesOfValue(const std::string& type, const std::string& value) {
+  Extremes extremes;
+  if (IsArithmetic(type) && value.size() <= extremes.least.size()) {
+    std::memcpy(extremes.least.data(), value.data(), value.size());
+  }
+  extremes.most = extremes.least;
+  return extremes;
+}
+
 std::vector<Extremes> ReadExtremes(const OpenStep& step, const std::vector<Variable>& variables,
                                    const Ranks& ranks, const Patience& patience) {
   Scan scan(step, variables, patience);
@@ -146,7 +159,7 @@ std::vector<Extremes> ReadExtremes(const OpenStep& step, const std::vector<Varia
     std::size_t turn = 0;
     for (std::size_t index = 0; index < variables.size(); ++index) {
       const Variable& variable = variables[index];
-      if (!WithType(variable.type, []<class T> { return std::is_arithmetic_v<T>; })) continue;
+      if (!IsArithmetic(variable.type)) continue;
       const DType dtype = DTypeFor(variable.type);
       for (Box& box : FilledBoxes(step, variable, Scan::kMostBytes / SizeOf(dtype), patience)) {
         if (turn++ % ranks.size() == ranks.rank()) scan.Add(index, std::move(box), dtype);

@@ -20,6 +20,7 @@ void Widen(Range& range, const Range& by);
 [[nodiscard]] Range RangeOf(const std::string& type, const std::byte* data,
                             const geometry::Strided& pattern);
 [[nodiscard]] Extremes ExtremesOf(const std::string& type, const Range& range);
+[[nodiscard]] Extremes ExtremesOfValue(const std::string& type, const std::string& value);
 
 [[nodiscard]] std::vector<Box> HolesOf(const OpenStep& step, const std::string& array,
                                        const Patience& patience);

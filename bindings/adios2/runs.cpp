@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <random>
 
 #include "base/codec.h"
 #include "base/text.h"
@@ -32,13 +33,14 @@ std::optional<Run> EarlierRun(const std::string& stream, const Ranks& ranks,
     const auto found = OfProcess().runs.find({settings.cluster_file, stream});
     if (found != OfProcess().runs.end()) own = Encode(found->second);
   }
+  const auto place = [](const Run& run) {
+    return std::tuple(run.attempt, run.step, run.sent.has_value());
+  };
   std::optional<Run> latest;
   for (const Bytes& bytes : ranks.AllGather(own)) {
     if (bytes.empty()) continue;
     const auto run = Must(Decode<Run>(bytes));
-    if (!latest || std::pair(latest->attempt, latest->step) < std::pair(run.attempt, run.step)) {
-      latest = run;
-    }
+    if (!latest || place(*latest) < place(run)) latest = run;
   }
   return latest;
 }
@@ -75,15 +77,58 @@ Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, b
               Quoted(stream));
 }
 
+std::uint64_t Draw() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+Token TokenOf(const Run& run, std::uint32_t attempt) { return Token{HashOf(run.key, attempt)}; }
+
+Result<Client> Connect(const Settings& settings, std::optional<std::uint32_t> attempt = {}) {
+  return Client::Connect({settings.cluster_file, settings.open_timeout, {}, attempt});
+}
+
 // Opening a writer shows first that no other run has begun, whose steps this would discard.
-Result<std::uint32_t> DiscardTornStep(const std::string& stream, const Run& run,
-                                      const Settings& settings) {
+Result<Run> RewindToTornStep(const std::string& stream, const Run& run, const Settings& settings) {
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
-  return Client::Connect({settings.cluster_file, settings.open_timeout, {}, run.attempt})
+  const Run next{run.attempt + 1, run.step, run.key};
+  return Connect(settings, run.attempt)
       .and_then([&](const Client& client) {
         return client.OpenWriter(stream, 0, patience).and_then([&](const Writer& /*open*/) {
-          return client.NewAttempt(stream, run.step, patience);
+          return client::Porter(client).Rewind(stream, run.step, TokenOf(run, next.attempt),
+                                               patience);
         });
+      })
+      .map([&] { return next; });
+}
+
+// Ranks that are not here may have appended meanwhile, so the ledger says where the run stands.
+Result<Run> GoOn(const std::string& stream, const Run& run, const Settings& settings) {
+  const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
+  const Result<wire::StreamImage> image = Connect(settings).and_then([&](const Client& client) {
+    return client::Porter(client).Read({stream, run.step}, patience);
+  });
+  if (!image) return Fail(image.error());
+  const std::uint32_t attempt = core::AttemptOf(image->epoch);
+  // If another run has begun, opening the writers says so.
+  if (attempt != run.attempt && image->rewound_by != TokenOf(run, attempt)) return run;
+
+  const Run after_all{attempt, std::max(run.step, image->end), run.key};
+  if (!run.sent || image->declared.value_or(*run.sent) != *run.sent) return after_all;
+  if (attempt == run.attempt && image->end <= run.step + 1) {
+    return RewindToTornStep(stream, run, settings);
+  }
+  if (image->steps.empty() || image->steps.front().complete) return after_all;
+  return Connect(settings, attempt)
+      .and_then([&](const Client& client) { return client.Abort(stream, run.step, patience); })
+      .map([&] { return after_all; });
+}
+
+Result<Run> BeginAnew(const std::string& stream, bool reopens, const Settings& settings) {
+  return Connect(settings)
+      .and_then([&](const Client& client) { return MakeWay(client, stream, reopens, settings); })
+      .map([&](std::uint32_t attempt) {
+        return Run{attempt, settings.first_step.value_or(0), Draw()};
       });
 }
 
@@ -92,23 +137,20 @@ Result<std::uint32_t> DiscardTornStep(const std::string& stream, const Run& run,
 Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
              const Settings& settings) {
   const std::optional<Run> earlier = EarlierRun(stream, ranks, settings);
-  const bool goes_on = appends && earlier;
-  if (goes_on && !earlier->torn) return *earlier;
   if (appends && !earlier && !settings.first_step) {
     Refuse("to append to an earlier run, set the parameter FirstStep to the step that comes next");
   }
-  Result<std::uint32_t> attempt;
-  if (ranks.rank() == 0 && goes_on) {
-    attempt = DiscardTornStep(stream, *earlier, settings);
-  } else if (ranks.rank() == 0) {
-    attempt = Client::Connect({settings.cluster_file, settings.open_timeout})
-                  .and_then([&](const Client& client) {
-                    return MakeWay(client, stream, earlier.has_value(), settings);
-                  });
+  Result<Run> found;
+  if (ranks.rank() == 0) {
+    found = appends && earlier ? GoOn(stream, *earlier, settings)
+                               : BeginAnew(stream, earlier.has_value(), settings);
+    if (found) found->opening = Draw();
   }
-  MustAll(ranks, attempt);
-  return {Must(Decode<std::uint32_t>(ranks.Broadcast(Encode(*attempt)))),
-          goes_on ? earlier->step : settings.first_step.value_or(0)};
+  MustAll(ranks, found);
+  const auto run = Must(Decode<Run>(ranks.Broadcast(Encode(*found))));
+  // Its rewind stands, also if the writers then fail to open.
+  RememberRun(stream, settings, run);
+  return run;
 }
 
 void RememberRun(const std::string& stream, const Settings& settings, Run run) {

@@ -1,8 +1,10 @@
 // What a writer's Open does to the steps that its stream already has.
 #pragma once
 
+#include <optional>
 #include <string>
 
+#include "base/checksum.h"
 #include "ranks.h"
 #include "settings.h"
 #include "sluice/client.h"
@@ -13,10 +15,14 @@ namespace sluice::adios {
 struct Run {
   std::uint32_t attempt = 0;
   Step step = 0;
-  bool torn = false;  // Some ranks may have put that step, and others not.
+  std::uint64_t key = 0;  // Drawn as the run begins. It marks the rewinds of its torn steps.
+  // Drawn by each Open. It is in the declarations, and tells them from those of other ranks.
+  std::uint64_t opening = 0;
+  bool torn = false;             // The step's EndStep has failed.
+  std::optional<Digest> sent{};  // Its declaration, if some ranks may have put it.
 };
 
-// Collective. Only a program's first Open of a stream may discard steps, and only with FirstStep.
+// Collective. Only these ranks' first Open of a stream may discard steps, and only with FirstStep.
 [[nodiscard]] Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
                            const Settings& settings);
 // For this process's later Opens of the stream.

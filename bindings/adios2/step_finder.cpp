@@ -20,7 +20,8 @@ StepFinder::StepFinder(std::string stream, Settings settings)
     : stream_(std::move(stream)),
       settings_(std::move(settings)),
       patience_(Connect()),
-      reader_(OpenReader()) {}
+      reader_(OpenReader()),
+      observer_(Must(patience_.client.OpenObserver(stream_))) {}
 
 Patience StepFinder::Connect() const {
   if (settings_.groups.size() != 1) Refuse("a reader's parameter Group must name one group");
@@ -102,19 +103,14 @@ Result<OpenStep> StepFinder::Ask(Timeout timeout) const {
   return Patiently(patience_, [&](Timeout each) { return reader_.Next(each); });
 }
 
-// A rewind or a loss may be one that rank 0 has dealt with. It is not if the step is gone, or is
-// another.
+// The step was complete, so only a cluster that is slow to answer is worth a longer wait.
 Result<OpenStep> StepFinder::Open(Step step, std::uint64_t fingerprint) const {
-  Error news{Code::kRewound, fmt::format("the writer restarted while step {} was opened", step)};
-  for (bool told_of_loss = false;;) {
-    Result<OpenStep> same = reader_.Open(step, std::max(settings_.open_timeout, kDefaultTimeout));
-    if (same) return same->fingerprint() == fingerprint ? same : Fail(news);
-    if (same.error().code == Code::kNotYet) return Fail(news);
-    const bool first_loss =
-        same.error().code == Code::kDataLost && !std::exchange(told_of_loss, true);
-    if (same.error().code != Code::kRewound && !first_loss) return same;
-    news = same.error();
+  Result<OpenStep> same = observer_.Open(step, kLeastPatience);
+  if (!same && same.error().code == Code::kUnavailable) {
+    same = observer_.Open(step, std::max(settings_.open_timeout, kDefaultTimeout));
   }
+  if (!same || same->fingerprint() == fingerprint) return same;
+  return Fail(Code::kRewound, "the writer restarted while step {} was opened", step);
 }
 
 }  // namespace sluice::adios

@@ -19,7 +19,8 @@ class StepFinder {
 
   // For rank 0. The group's next run is not given a kRewound or kDataLost again.
   [[nodiscard]] Result<OpenStep> Next(Timeout timeout);
-  // For the other ranks, while rank 0 has the step open.
+  // For the other ranks, while rank 0 has the step open. They only observe, so that they can never
+  // take news from rank 0.
   [[nodiscard]] Result<OpenStep> Open(Step step, std::uint64_t fingerprint) const;
   [[nodiscard]] const Patience& patience() const { return patience_; }
   [[nodiscard]] Patience PatienceToRead(Step step) const {
@@ -38,6 +39,7 @@ class StepFinder {
   Settings settings_;
   Patience patience_;
   Reader reader_;
+  Observer observer_;
   // Until then, a stream that has ended may be one of an earlier run.
   std::optional<Instant> writer_due_;
   bool has_read_ = false;

@@ -48,8 +48,27 @@ void CheckWithin(const Variable& variable, const Box& box, const Dims& shape) {
 StepReader::StepReader(const std::string& stream, Ranks ranks, const Settings& settings)
     : ranks_(ranks), finder_(stream, settings), wants_extremes_(settings.extremes) {}
 
-adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
+adios2::StepStatus StepReader::BeginStep(Timeout timeout, const std::function<void()>& show) {
   if (open_) Refuse("BeginStep was called inside a step");
+  for (bool asked_again = false;; asked_again = true) {
+    std::uint64_t fingerprint = 0;
+    const adios2::StepStatus status = Choose(timeout, fingerprint);
+    if (status != adios2::StepStatus::OK) return status;
+    const Result<OpenStep> own = open_ ? *open_ : finder_.Open(step_, fingerprint);
+    try {
+      ReadHeader(own);
+      Together(ranks_, show);
+      return status;
+    } catch (...) {
+      PutBack();
+      // If the step went before a rank had opened it, rank 0 has yet to hear why.
+      const bool gone = !own && own.error().code != Code::kUnavailable;
+      if (asked_again || ranks_.Sum({gone ? 1U : 0U}).front() == 0) throw;
+    }
+  }
+}
+
+adios2::StepStatus StepReader::Choose(Timeout timeout, std::uint64_t& fingerprint) {
   Choice choice;
   if (ranks_.rank() == 0) {
     const Absence::Clock::time_point began = Absence::Clock::now();
@@ -67,20 +86,15 @@ adios2::StepStatus StepReader::BeginStep(Timeout timeout) {
   if (choice.failure) throw std::runtime_error("sluice: " + choice.why);
 
   step_ = choice.step;
-  try {
-    ReadHeader(choice.fingerprint);
-  } catch (...) {
-    PutBack();
-    throw;
-  }
+  fingerprint = choice.fingerprint;
   return adios2::StepStatus::OK;
 }
 
-void StepReader::ReadHeader(std::uint64_t fingerprint) {
+void StepReader::ReadHeader(const Result<OpenStep>& step) {
   blocks_.reset();
   std::optional<Bytes> bytes;
   Together(ranks_, [&] {
-    if (!open_) open_ = Must(finder_.Open(step_, fingerprint));
+    open_ = Must(step);
     bytes = ReadBytes(kHeaderArray);
     header_ = bytes ? Must(Decode<Header>(*bytes)) : HeaderFor(open_->declaration());
     ReadValues();
@@ -92,6 +106,11 @@ void StepReader::ReadHeader(std::uint64_t fingerprint) {
     header_.extremes = ReadExtremes(*open_, variables, ranks_, finder_.PatienceToRead(step_));
   }
   header_.extremes.resize(variables.size());
+  // Of a global value, only one rank's is kept.
+  for (std::size_t index = 0; index < variables.size(); ++index) {
+    if (variables[index].kind != Kind::kGlobalValue) continue;
+    header_.extremes[index] = ExtremesOfValue(variables[index].type, values_[index]);
+  }
 }
 
 void StepReader::ReadValues() {
@@ -240,10 +259,17 @@ void StepReader::PerformGets() {
   dropped_gets_ = false;
 }
 
-void StepReader::GetNow(const std::function<void()>& get) {
-  PerformGets();
-  get();
-  FetchTargets();
+void StepReader::Read(std::size_t variable, const Wanted& wanted, bool now,
+                      const std::function<void()>& get) {
+  unmet_.Try({variable, wanted}, [&] {
+    if (now) PerformGets();
+    get();
+    if (now) FetchTargets();
+  });
+}
+
+void StepReader::FetchBlocks(std::size_t variable) {
+  unmet_.Try({variable, std::nullopt}, [&] { std::ignore = BlocksOf(variable); });
 }
 
 void StepReader::FetchTargets() {
@@ -287,7 +313,13 @@ std::vector<Target> StepReader::AroundHoles(const std::vector<Target>& targets) 
 void StepReader::EndStep() {
   if (!open_) Refuse("EndStep was called outside a step");
   try {
-    Together(ranks_, [this] { PerformGets(); });
+    Together(ranks_, [this] {
+      PerformGets();
+      if (const std::optional<std::size_t> variable = unmet_.FirstVariable()) {
+        Refuse("a read of variable {} has failed, so step {} is kept, and BeginStep gives it again",
+               Quoted(header_.catalog.variables[*variable].name), step_);
+      }
+    });
   } catch (...) {
     PutBack();
     throw;
@@ -307,6 +339,7 @@ void StepReader::PutBack() {
   if (open_) open_->PutBack();
   open_.reset();
   targets_.clear();
+  unmet_ = {};
   dropped_gets_ = false;
 }
 

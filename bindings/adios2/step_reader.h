@@ -10,6 +10,7 @@
 #include "settings.h"
 #include "sluice/client.h"
 #include "step_finder.h"
+#include "unmet_reads.h"
 
 namespace sluice::adios {
 
@@ -21,11 +22,6 @@ class StepReader {
     std::uint32_t writer = 0;
     std::uint64_t first = 0;  // The elements in the variable's earlier blocks.
   };
-  struct Wanted {
-    std::optional<std::size_t> block;
-    std::optional<Box> box;  // Within the block, if there is one.
-    Box larger_memory;
-  };
 
   StepReader(const std::string& stream, Ranks ranks, const Settings& settings);
 
@@ -33,7 +29,8 @@ class StepReader {
   [[nodiscard]] bool in_step() const { return open_.has_value(); }
   [[nodiscard]] const Header& header() const { return header_; }
 
-  [[nodiscard]] adios2::StepStatus BeginStep(Timeout timeout);
+  // `show` hands the step to the program, and may fail as the rest may.
+  [[nodiscard]] adios2::StepStatus BeginStep(Timeout timeout, const std::function<void()>& show);
   // The variable's place in the header.
   [[nodiscard]] std::size_t Find(const std::string& name) const;
   // The same for BlocksOf. Once that has been called in a step, it works until the next one.
@@ -43,18 +40,22 @@ class StepReader {
   // Of a global value.
   [[nodiscard]] const std::string& ValueOf(std::size_t variable) const { return values_[variable]; }
   [[nodiscard]] const std::vector<Found>& BlocksOf(std::size_t variable);
+  // For a program that asks for them.
+  void FetchBlocks(std::size_t variable);
+  // A get of the program's, which `get` makes, with ValueOf or Get. `now` is for a Sync one.
+  void Read(std::size_t variable, const Wanted& wanted, bool now, const std::function<void()>& get);
   // Of an array. `data` is filled by PerformGets or EndStep at the latest.
   void Get(std::size_t variable, const Wanted& wanted, void* data);
   void PerformGets();
-  // For a Sync get, which `get` makes. If only that one fails, the step may still be released.
-  void GetNow(const std::function<void()>& get);
+  // It keeps the step unless every rank has had all that it asked for.
   void EndStep();
   // A step that is open stays for the group's next run.
   void Close();
 
  private:
-  // Collective. Opens the step first, if this rank has not.
-  void ReadHeader(std::uint64_t fingerprint);
+  // These two are collective. Rank 0 opens the step that it chooses.
+  [[nodiscard]] adios2::StepStatus Choose(Timeout timeout, std::uint64_t& fingerprint);
+  void ReadHeader(const Result<OpenStep>& step);
   // Leaves the step, if there is one, without releasing it.
   void PutBack();
   [[nodiscard]] Status PayRelease(Timeout timeout);
@@ -78,6 +79,7 @@ class StepReader {
   std::optional<OpenStep> open_;
   std::optional<OpenStep> owed_;  // It has ended, but its release has not succeeded.
   bool dropped_gets_ = false;
+  UnmetReads unmet_;
   Header header_;
   std::map<std::string, std::size_t> places_;
   std::vector<Dims> shapes_;

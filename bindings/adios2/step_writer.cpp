@@ -65,9 +65,7 @@ StepWriter::StepWriter(std::string stream, bool appends, Ranks ranks, Settings s
       settings_(std::move(settings)),
       run_(BeginRun(stream_, appends, ranks_, settings_)),
       patience_(Connect(run_, ranks_, settings_)),
-      writer_(Open(stream_, ranks_, patience_)) {
-  RememberRun(stream_, settings_, run_);
-}
+      writer_(Open(stream_, ranks_, patience_)) {}
 
 void StepWriter::BeginStep() {
   CheckNotTorn();
@@ -79,18 +77,16 @@ void StepWriter::Put(Variable variable, Box box, const Box& larger_memory, const
                      bool copy) {
   CheckNotTorn();
   const Memory memory = MemoryOf(box.count, larger_memory, SizeOf(DTypeFor(variable.type)));
+  Held block{std::move(box), static_cast<const std::byte*>(data) + memory.offset, memory.strides};
+  if (copy || (variable.IsLocal() && !larger_memory.count.empty())) Pack(variable, block);
   Written& written = written_.try_emplace(variable.name, Written{variable}).first->second;
   written.variable = std::move(variable);
-  // As in a file, the last put of a box counts.
-  if (written.variable.kind == Kind::kGlobalValue) written.blocks.clear();
+  // As in a file, the last put of a value or a box counts.
+  if (!written.variable.IsArray()) written.blocks.clear();
   if (written.variable.kind == Kind::kGlobalArray) {
-    for (Held& earlier : written.blocks) earlier.sent = earlier.sent && earlier.box != box;
+    for (Held& earlier : written.blocks) earlier.sent = earlier.sent && earlier.box != block.box;
   }
-  Held& block = written.blocks.emplace_back(
-      Held{std::move(box), static_cast<const std::byte*>(data) + memory.offset, memory.strides});
-  if (copy || (written.variable.IsLocal() && !larger_memory.count.empty())) {
-    Pack(written.variable, block);
-  }
+  written.blocks.push_back(std::move(block));
 }
 
 void StepWriter::CopyBorrowed() {
@@ -113,6 +109,8 @@ void StepWriter::EndStep(std::vector<Attribute> attributes) {
     Send(std::move(attributes));
   } catch (...) {
     written_.clear();
+    run_.torn = true;
+    RememberRun(stream_, settings_, run_);
     throw;
   }
   written_.clear();
@@ -177,6 +175,7 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
       .consumers = {},
       .expected_bytes = header_bytes.size() + all.back(),
       .queue_limit = settings_.queue_limit};
+  declaration.arrays.front().attributes = {sluice::Attribute::Of("opening", run_.opening)};
   for (const std::string& group : settings_.groups) declaration.consumers.push_back({group});
   std::vector<Source> pieces = {BytesAt(kBlocksArray, before.back(), blocks_bytes)};
   if (ranks_.rank() == 0) pieces.push_back(BytesAt(kHeaderArray, 0, header_bytes));
@@ -203,8 +202,7 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
   try {
     MustAll(ranks_, put);
   } catch (...) {
-    run_.torn = true;
-    RememberRun(stream_, settings_, run_);
+    run_.sent = DigestOf(Encode(declaration));
     throw;
   }
 }
@@ -251,9 +249,7 @@ std::vector<Extremes> StepWriter::Survey(const Catalog& catalog) {
     Range range(kInfinity, kInfinity);
     for (Held& block : BlocksOf(variable)) {
       if (IsWhole(variable, block.box)) owner = ranks_.rank();
-      const bool is_array =
-          variable.kind == Kind::kGlobalArray || variable.kind == Kind::kLocalArray;
-      if ((is_array && !settings_.extremes) || ElementsIn(block.box.count) == 0) continue;
+      if ((variable.IsArray() && !settings_.extremes) || ElementsIn(block.box.count) == 0) continue;
       const Range own = RangeOf(
           variable.type, block.data,
           geometry::Strided::Of(block.box.count, block.strides, SizeOf(DTypeFor(variable.type))));

@@ -43,6 +43,12 @@ Result<core::Epoch> Porter::Import(const std::string& stream, core::Epoch epoch,
   });
 }
 
+Status Porter::Rewind(const std::string& stream, Step first, Token token, Timeout timeout) const {
+  return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.Administer(tries, stream, core::Rewind{.first = first, .token = token});
+  });
+}
+
 Writer Porter::WriterWithoutLease(const std::string& stream, core::Epoch epoch,
                                   Rank participant) const {
   auto handle = std::make_shared<WriterHandle>(

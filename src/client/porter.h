@@ -1,4 +1,4 @@
-// The calls that only an export or an import makes.
+// The calls that only an export, an import or the ADIOS2 engine makes.
 #pragma once
 
 #include <memory>
@@ -21,6 +21,9 @@ class Porter {
   // Gives the stream's epoch afterwards. It does not wait for room.
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
                                            core::Import::Action action, Timeout timeout) const;
+  // As Client::Rewind, but the stream's image shows by the token whether it has taken effect.
+  [[nodiscard]] Status Rewind(const std::string& stream, Step first, Token token,
+                              Timeout timeout) const;
   // It takes no rank from the stream's own writers, and is neither closed nor detached.
   [[nodiscard]] Writer WriterWithoutLease(const std::string& stream, core::Epoch epoch,
                                           Rank participant) const;

@@ -116,7 +116,7 @@ Session::Steps<core::Epoch> Session::Order(Tries& tries, std::string stream,
                                            core::StreamCommand::Action action) {
   tries.Concern(stream);
   auto* const rewind = std::get_if<core::Rewind>(&action);
-  if (rewind != nullptr) rewind->token = Draw<Token>();
+  if (rewind != nullptr && rewind->token == Token{}) rewind->token = Draw<Token>();
   const bool writes = rewind == nullptr && !std::holds_alternative<core::Retire>(action);
   Result<core::Epoch> epoch;
   auto deciding = Decide(tries, SyncOf(stream), [&](const core::Outcome& now) {

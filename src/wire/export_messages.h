@@ -42,6 +42,9 @@ struct StreamImage {
   std::uint64_t import_source = 0;
   Step imported_to = 0;
   std::vector<std::string> unlisted{};  // The dormant streams that owe their consumers news.
+  Step end = 0;                         // One past its highest step, live or freed.
+  Token rewound_by{};                   // Of its last rewind, while that is remembered.
+  std::optional<Digest> declared{};     // Of the `only` step, while that is live or remembered.
 };
 
 }  // namespace sluice::wire

@@ -28,9 +28,13 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     image.import_source = stream.origin->source;
     image.imported_to = stream.origin->imported_to;
   }
+  image.end = stream.End();
+  if (!stream.rewinds.empty()) image.rewound_by = stream.rewinds.back().token;
   if (request.only) {
-    const core::Buffer* const buffer = state.FindLive(stream, *request.only);
+    const core::Buffer* buffer = state.FindLive(stream, *request.only);
     if (buffer != nullptr && stream.withheld_at == 0) image.steps.push_back(ImageOf(*buffer));
+    if (buffer == nullptr) buffer = state.FindRemembered(stream, *request.only);
+    if (buffer != nullptr) image.declared = buffer->declared;
     return image;
   }
   if (!stream.Unused()) image.record = core::PortableRecord(stream);

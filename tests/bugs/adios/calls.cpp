@@ -4,6 +4,7 @@
 // rank its exception, since mpiexec garbles the output of a program that aborts.
 #include <adios2.h>
 #include <mpi.h>
+#include <unistd.h>
 
 #include <bit>
 #include <fstream>
@@ -43,7 +44,15 @@ class Program {
     if (rank_ == 0) out_ << answer << '\n' << std::flush;
   }
 
-  void Open(adios2::Mode mode) { engine_ = io_.Open(Word(), mode); }
+  void Open(adios2::Mode mode) { engine_ = io_.Open(Word(), mode, ranks_); }
+
+  // NAME VALUE. A local one is read as an array.
+  void PutValue(const adios2::Dims& shape) {
+    const std::string name = Word();
+    auto variable = io_.InquireVariable<double>(name);
+    if (!variable) variable = io_.DefineVariable<double>(name, shape);
+    engine_.Put(variable, std::stod(Word()));
+  }
 
   void TryToWrite() {
     try {
@@ -126,6 +135,7 @@ class Program {
   adios2::ADIOS adios_;
   adios2::IO io_;
   int rank_;
+  MPI_Comm ranks_ = MPI_COMM_WORLD;  // That the next Open is for.
   std::ostream& out_;
   adios2::Engine engine_;
   adios2::Attribute<std::string> handle_;
@@ -138,6 +148,15 @@ class Program {
       {"try-write", [this] { TryToWrite(); }},
       {"append", [this] { Open(adios2::Mode::Append); }},
       {"read", [this] { Open(adios2::Mode::Read); }},
+      {"split", [this] { MPI_Comm_split(MPI_COMM_WORLD, rank_ < Word<int>(), 0, &ranks_); }},
+      {"cluster", [this] { setenv("SLUICE_CLUSTER", Word().c_str(), 1); }},
+      {"value", [this] { PutValue({}); }},
+      {"local-value", [this] { PutValue({adios2::LocalValueDim}); }},
+      {"max", [this] { Say(Variable().Max()); }},
+      {"await-file",
+       [this] {
+         for (const std::string file = Word(); access(file.c_str(), F_OK) != 0;) usleep(10'000);
+       }},
       {"close", [this] { engine_.Close(); }},
       {"begin", [this] { Begin(); }},
       {"not-ready",

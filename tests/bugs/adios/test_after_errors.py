@@ -164,3 +164,46 @@ def test_adios_blocks_vanish_after_outage(lab: Lab) -> None:
     cluster.up()
     said = reader.finish()
     expect(said == ["2", "2"], said)
+
+
+def test_adios_failed_begin_frees_step(lab: Lab) -> None:
+    """A step stays if its variable has the name of one that the IO already has, on any rank."""
+    lab.up()
+    assert adios("write s; begin; put x 1 0 7; end; close") == []
+    said = adios("write out; @1 put x 1 0 1; close; read s; try begin; try end; close", 2)
+    expect(sum("already defined" in line for line in said) == 2, f"not all were told: {said}")
+    expect(adios("read s; all x; close") == ["7", "end"], "the step was freed unread")
+
+
+@pytest.mark.parametrize(
+    ("failing", "after", "kept"),
+    [
+        ("block 1 x; try get-later x", "", True),
+        ("try get x", "block 1 x; get x", True),
+        ("try get x", "get x", False),
+    ],
+)
+def test_adios_failed_block_get_frees_step(lab: Lab, failing: str, after: str, kept: bool) -> None:
+    """A step of which any read has failed stays, unless that read has succeeded since."""
+    cluster = lab.up()
+    assert adios("write s; begin; put x 2 0 1; put x 2 1 2; end; close") == []
+    calls = f"read s; begin; pause; {failing}; pause; {after}; try end; close"
+    reader = Paused(calls, OpenTimeoutSecs=5)
+    cluster.kill()
+    reader.resume()
+    reader.await_pause(2)
+    assert reader.has_said("caught")
+    cluster.up()
+    said = reader.finish()
+    expect(any("is kept" in line for line in said) == kept, said)
+    expect(cluster.steps() == ([0] if kept else []), cluster.steps())
+
+
+def test_a_refused_get_keeps_the_step_until_its_variable_is_read(lab: Lab) -> None:
+    cluster = lab.up()
+    assert adios("write s; begin; put x 1 0 7; put x 1 0 8; end; close") == []
+    refused = "read s; begin; block 0 x; try get-later x"
+    said = adios(f"{refused}; try end; close")
+    expect(cluster.steps() == [0], f"the step was freed unread: {said}")
+    said = adios(f"{refused}; block 1 x; get x; end; close")
+    expect(said[1:] == ["8"] and not cluster.steps(), said)

@@ -95,3 +95,12 @@ def test_adios_unput_scalar_blocks_reader(lab: Lab) -> None:
         writer.put(0, {"time": 2.5}, declaration)
     seen = adios("read s; begin; has mean; get time; get x; end; close")
     expect(seen == ["0", "2.5", "0 1 1 0"], seen)
+
+
+def test_adios_values_differ_from_files(lab: Lab) -> None:
+    """A rank's last local value counts, and a global value is its own `Max`."""
+    lab.up()
+    local = "local-value v 5; @0 local-value v 50; @1 local-value v 51"
+    writer = f"begin; {local}; @0 value g 4; @1 value g 5; end"
+    said = expect_as_with_files(writer, "begin; get v; get g; max g; end", 2)
+    assert said == ["50 51", "4", "4"]

@@ -3,8 +3,10 @@
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
+import pytest
 
 import sluice
 from lab import Lab, expect
@@ -147,3 +149,35 @@ def test_k36_adios2_hangs_on_dead_cluster(lab: Lab) -> None:
     with ThreadPoolExecutor(3) as pool:
         for said in pool.map(Paused.finish, (writer, in_step, waiting)):
             expect(throws(said, "sluice: "), said)
+
+
+@pytest.mark.parametrize("values", [(11,), (11, 12)])
+def test_adios_late_rank_swallows_rewind(lab: Lab, values: tuple[int, ...]) -> None:
+    """A reader hears of a rewind that comes when only its rank 0 has opened the next step."""
+    cluster = lab.up()
+    write(0, 1, 2)
+    reader = Paused(f"read s; {read(2)} pause; @1 await-file go; try begin; all x; close", 2)
+    reader.resume()
+    cluster.await_status(lambda now: [each["state"] for each in now["buffers"]] == ["reading"])
+    write(*values, first=1)
+    Path("go").touch()
+    said = reader.finish()
+    expect(sum("rewound to step 1" in line for line in said) == 2, f"not all were told: {said}")
+    expect([line for line in said if "caught" not in line] == [*map(str, values), "end"], said)
+
+
+def test_a_late_rank_leaves_the_news_of_a_loss_in_order(lab: Lab) -> None:
+    """Every rank hears once of the loss, and once of the rewind that followed it."""
+    cluster = lab.up()
+    write(0, 1)
+    calls = f"read s; {read(1)} pause; @1 await-file go; try begin; try begin; all x; close"
+    reader = Paused(calls, 2)
+    reader.resume()
+    cluster.await_status(lambda now: [each["state"] for each in now["buffers"]] == ["reading"])
+    cluster.reboot()
+    write(11, first=1)
+    Path("go").touch()
+    said = reader.finish()
+    for news in ("was lost", "rewound to step 1"):
+        expect(sum(news in line for line in said) == 2, f"not all were told once: {said}")
+    expect([line for line in said if "caught" not in line] == ["11", "end"], said)
