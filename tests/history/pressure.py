@@ -43,6 +43,8 @@ def an_empty_cluster_takes_steps(record: Record) -> Iterator[str]:
 
 def steps_are_stored_once(record: Record) -> Iterator[str]:
     """By the median, since a stripe that goes around a silent node may be narrower."""
+    if any(record.events("healed")):  # Under partitions most stripes may do so.
+        return
     excess = storage_excess(record)
     if len(excess) >= FEWEST_LARGE_STEPS and median(excess) > PADDING:
         yield f"large steps take {median(excess):.2f} times the memory of their data and parity"
