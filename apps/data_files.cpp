@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/param.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -155,6 +156,10 @@ Status OutputFile::Open(const fs::path& path) {
 
 void OutputFile::OpenDraft(const struct stat* replaced) {
   std::error_code unreadable;  // Opening then says why.
+  // A link is followed also if its target has yet to be made.
+  for (int links = 0; links < MAXSYMLINKS && fs::is_symlink(path_, unreadable); ++links) {
+    path_ = path_.parent_path() / fs::read_symlink(path_, unreadable);
+  }
   const fs::path resolved = fs::weakly_canonical(fs::absolute(path_, unreadable), unreadable);
   if (!unreadable) path_ = resolved;
   const fs::path draft = path_.parent_path() / fmt::format(".sluice-{:x}", std::random_device()());

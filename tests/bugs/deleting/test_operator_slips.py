@@ -127,3 +127,12 @@ def test_usr1_destroys_steps(lab: Lab) -> None:
     stop(nodes)
     cluster.start()
     expect(cluster.gives(0, b"unread"), "step 0 is gone")
+
+
+def test_get_replaces_dangling_link(lab: Lab) -> None:
+    """As the shell's `>` does, `get -o` makes the file that a link names."""
+    cluster = lab.up()
+    cluster.put(0, b"data")
+    Path("link").symlink_to("target")
+    cluster.sluice("get", "s", 0, "--consumer", 0, "-o", "link").must()
+    expect(Path("link").is_symlink() and Path("target").read_bytes() == b"data", "it was replaced")
