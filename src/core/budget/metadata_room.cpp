@@ -103,8 +103,10 @@ bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Gr
 // Its late ranks may start again from some steps back.
 bool AwaitsRepeats(const State& state, const Stream& stream) {
   if (stream.unfinished.empty()) return false;
-  return stream.unfinished.size() > 2 || !stream.lost.empty() ||
-         state.FindLive(stream, *stream.unfinished.begin())->expired;
+  // Nothing tells a rank that has just died from one that is a moment behind the others.
+  const Buffer& first = *state.FindLive(stream, *stream.unfinished.begin());
+  return first.sealed.count > 0 || stream.unfinished.size() > 2 || !stream.lost.empty() ||
+         first.expired;
 }
 
 // What the step would cost, with all that it refers to and its stream's writers. One that is not

@@ -39,14 +39,13 @@ def test_outage_fills_memory(lab: Lab) -> None:
         for rank in range(ranks)
     ]
     cluster.kill(2, 3, 4)
-    puts = [writer.start_put(0, own, step) for writer, own in zip(writers, pieces, strict=True)]
 
     def resident() -> int:
         sizes = (status.read_text().split("RssAnon:")[1].split()[0] for status in survivors)
         return sum(map(int, sizes)) << 10
 
-    time.sleep(4)  # Until each put has been sent once.
     before = resident()
+    puts = [writer.start_put(0, own, step) for writer, own in zip(writers, pieces, strict=True)]
     grew = eventually(lambda: resident() > before + 12 * MIB, seconds=20)
     cluster.up()
     for put in puts:

@@ -394,6 +394,26 @@ TEST_F(LateRank, AndAfterAnotherStreamHasFilledTheLedger) {
   EXPECT_TRUE(RepeatsStep0());
 }
 
+// The ledger is so small that the very first step ahead of the late rank finds it full.
+TEST(Promise, NorDoesASecondStepForgetWhatALateRankMayRepeat) {
+  std::size_t tried = 0;
+  for (std::uint64_t ledger = 256 * kKiB; ledger < 768 * kKiB; ledger += 16 * kKiB) {
+    Rig rig({.ledger_bytes = ledger, .lends = true});
+    std::vector<Producer> ranks = Ranks("sst", Patient(512 * 64, 512), 64);
+    for (const Step step : {0, 1}) {
+      RunUntil(rig, ranks, step + 1);
+      rig.Apply("sst", core::Release{step, Analyst()});
+    }
+    RunUntil(rig, std::span(ranks).subspan(1), 3);
+    const std::size_t remembered = rig.state().remembered.size();
+    RunUntil(rig, std::span(ranks).subspan(1), 4);
+    EXPECT_EQ(ranks[1].step, 4) << ledger;
+    EXPECT_EQ(rig.state().remembered.size(), remembered) << ledger;
+    tried += remembered == 2 ? 1 : 0;
+  }
+  EXPECT_GT(tried, 0);
+}
+
 TEST(Promise, BacklogsLeaveANewStreamItsRecords) {
   Rig rig({.ledger_bytes = 4 * kMiB});
   std::vector<Producer> ahead;
