@@ -117,9 +117,10 @@ def test_long_replies_pass_memory(lab: Lab) -> None:
 
 def test_paused_readers_hold_up_no_long_reply(lab: Lab) -> None:
     """What the kernel does not take of their replies fills the room for those."""
-    run("sysctl", "-w", "net.ipv4.tcp_wmem=4096 16384 65536").must()
-    cluster, paused = lab.up(), 15
-    declared = declaration(8, consumers={"g": paused + 1}, attrs=LONG)
+    for side in "rw":
+        run("sysctl", "-w", f"net.ipv4.tcp_{side}mem=4096 65536 131072").must()
+    cluster, paused = lab.up(), 18
+    declared = declaration(8, consumers={"g": paused + 4}, attrs=LONG)
     writer = cluster.connect().writer("s")
     writer.put(0, filled(8), declared, seal=False)
     ranks = lab.rank(f"""
@@ -133,4 +134,5 @@ def test_paused_readers_hold_up_no_long_reply(lab: Lab) -> None:
     """)
     ranks.send_signal(signal.SIGSTOP)
     writer.put(0, [], declared)
-    expect(error_of(cluster.connect().reader("s", "g", paused).next) is None, "it got no turn")
+    for rank in range(paused, paused + 4):
+        expect(error_of(cluster.connect().reader("s", "g", rank).next) is None, "it got no turn")
