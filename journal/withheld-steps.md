@@ -35,22 +35,15 @@ return as [they do in that case](trusting-disks.md#a-cluster-that-is-put-back), 
 
 ## What is still open
 
-- **Steps that the salvaged copy never knew** (`stale_survivor_destroys_steps`). If every node with a recent copy is mislaid, the ledger has no record to
-  withhold, and the returning nodes delete those fragments. They would have to bring the records with them: declarations, tilings, placements and the
-  stream's own, within the ledger's budget, and only from the furthest of the returning copies. That was not built. It would also let a salvage stop
-  waiting for a dead node that may have gone on, which it does today because going on could delete such steps.
 - **Steps of 0.1.0 after a reboot** (`upgrade_reboot_drops_flash`). Letting each node's flash vouch was built, and
   [undone](bugs/upgrade_revives_ended_steps.md).
-- **Steps in the survivors' memory** (`k07_reboot_drops_surviving_steps`). No disk can vouch for those. The survivors are in the same state whether or not
-  the rebooted voters acknowledged a release in their last moment, so serving such a step, even to an observer, may bring a released one back. A proof
-  would need each release to wait for a disk, or for more of the step's holders than the parity covers. Neither was built.
-- **A new stream that begins above step 0** ([new_stream_called_lost](bugs/new_stream_called_lost.md)). The one disk that is left is the same
-  whether all hosts lost power together, or that host first while the others went on with a stream. One of the two answers must be wrong.
+- Steps in the survivors' memory, and streams that no disk in reach knows: see [what no survivor can know](what-no-survivor-knows.md).
+
+Steps that the salvaged copy never knew are [brought by the disks that return](brought-steps.md).
 
 ## What it costs
 
-After a real loss of disks, the steps hold their room and keep the cluster from `protected` until their stream is rewound. Each start keeps
-a list of the steps on flash until the node has heard from a leader.
+After a real loss of disks, the steps hold their room and keep the cluster from `protected` until their stream is rewound.
 
 ## Nodes with no vote
 

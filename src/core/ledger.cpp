@@ -8,6 +8,7 @@
 #include "core/admission/admission.h"
 #include "core/admission/awaited.h"
 #include "core/budget/metadata.h"
+#include "core/membership/brought.h"
 #include "core/membership/disk_copies.h"
 #include "core/membership/lineage.h"
 #include "core/membership/membership.h"
@@ -266,6 +267,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
     context.stream.disk_due = state_.disk_due = state_.index;
     if (std::holds_alternative<Confirm>(command.action)) context.stream.confirmed_at = state_.index;
   }
+  if (!outcome.error) NoteMeanwhile(state_, context.stream, command);
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;
   outcome.displaced = context.displaced;

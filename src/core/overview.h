@@ -18,8 +18,15 @@ struct Reign {
   bool cut_short = false;  // By a salvage, which may lack its later entries.
 };
 
-// The id of each node's. See membership/withheld.h.
-using MissingDisks = std::map<NodeId, std::uint64_t>;
+// What a salvage that lacked too many disks has heard of them since. See membership/withheld.h.
+struct MissingDisks {
+  Era era = 0;  // Of the copy that it went on from.
+  Unheard unheard{};
+  std::set<std::uint64_t> heard{};
+  LogIndex known_through = 0;  // The ledger has every step on flash of the copy that ends here.
+  LogIndex furthest = 0;       // Past that, while a further copy's are being brought.
+  LogIndex brought_at = 0;
+};
 
 struct Overview {
   LogIndex index = 0;
@@ -47,7 +54,7 @@ struct Overview {
   LogIndex on_disk = 0;        // The last that is known to have.
   LogIndex rearranged_at = 0;  // The last death, removal, or move of a fragment that goes to flash.
   std::vector<Reign> reigns;   // The last few, oldest first.
-  std::map<LogIndex, MissingDisks> missing_disks;  // By the salvage that withholds steps for them.
+  std::map<LogIndex, MissingDisks> missing_disks;  // By the first index of the salvage.
 
   std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
   std::uint64_t index_bytes = 0;     // The part of that for each store's index.

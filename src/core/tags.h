@@ -59,8 +59,8 @@ struct Tags<core::State> {
     field(70, state.founded_as);
     field(71, state.other_foundings);
     field(72, state.may_lack_streams);
-    field(73, state.missing_disks);
     field(74, state.members);
+    field(75, state.missing_disks);
   }
 };
 
@@ -84,6 +84,8 @@ struct Tags<core::Node> {
     field(15, node.listed_at);
     field(60, node.removed_at);
     field(70, node.returned_at);
+    field(71, node.disk_since);
+    field(72, node.earlier_disk);
   }
 };
 
@@ -137,6 +139,9 @@ struct Tags<core::Stream> {
     field(52, stream.fine_cut);
     field(70, stream.withheld_at);
     field(71, stream.confirmed_at);
+    field(72, stream.went_on_after);
+    field(73, stream.ended_meanwhile);
+    field(74, stream.handed_back_in);
     field(80, stream.origin);
     field(81, stream.awaits_restore);
     field(82, stream.restored_to);

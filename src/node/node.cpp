@@ -86,7 +86,7 @@ class StagingNode final : public Node {
   Status Open(const NodeConfig& config) {
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
     self_.info.disk = disk_copy_.disk().id;
-    voucher_.emplace(self_, state(), feed_, proposer_);
+    voucher_.emplace(self_, state(), feed_, proposer_, disk_copy_);
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
                                           self_.loop.Now(), config.log_slack_bytes);
     if (!member) return Fail(member.error());
@@ -328,12 +328,13 @@ class StagingNode final : public Node {
       stand_in_.SetMap(core::MapOf(state()));
     }
     referee_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
-    if (voucher_ && !referee_.differs() && voucher_->Tick()) voucher_.reset();
+    if (state().FindNode(self_.receipt()) != nullptr) voucher_.reset();
+    if (voucher_ && !referee_.differs()) voucher_->Tick();
     if (!referee_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
     if (io_.on_joined && state().FindNode(self_.receipt()) != nullptr) {
       std::exchange(io_.on_joined, {})(View());
     }
-    enrolment_->Tick();
+    enrolment_->Tick(/*may_join=*/!voucher_ || !voucher_->HasToSpeak());
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
     uplink_.Tick();
     self_.loop.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));

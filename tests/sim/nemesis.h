@@ -18,6 +18,7 @@ class Nemesis {
 
   void Start() { Launch(Storm()); }
   void AwaitProtection() { Launch(operator_.AwaitProtection()); }
+  void GiveUpMissingDisks() { Launch(operator_.Forget()); }
   // The storm is over, every fault has been undone, and any wait for protection has ended.
   [[nodiscard]] bool Calm() const { return active_ == 0; }
   // In words, for when it is not.

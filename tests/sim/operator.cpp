@@ -36,6 +36,15 @@ Script Operator::Drain(NodeId node) {
   co_return {};
 }
 
+Script Operator::Forget() {
+  const auto forget = [this](client::Tries& tries) {
+    return caller_.session().ForgetStreams(tries);
+  };
+  const Status forgotten = co_await caller_.Try<void>("forget", forget, kPatience);
+  if (!forgotten) awaiting_ = fmt::format("forget ({})", forgotten.error().message);
+  co_return {};
+}
+
 Script Operator::Remove(NodeId node) {
   while (true) {
     const Status removed = co_await Dismiss(node, false);

@@ -16,6 +16,7 @@ class Operator {
   Script Drain(NodeId node);
   // Until the node has been declared dead, and so can be removed.
   Script Remove(NodeId node);
+  Script Forget();
   Script Rewind(std::string stream, Step first);
   Script Abort(std::string stream, Step step);
   Script Retire(std::string stream, core::Retiree who);

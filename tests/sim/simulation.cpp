@@ -3,6 +3,7 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
+#include "core/ledger.h"
 #include "sim/nemesis.h"
 
 namespace sluice::sim {
@@ -67,6 +68,8 @@ class Simulation {
     nemesis_.AwaitProtection();
     Await([&] { return nemesis_.Calm(); }, kPhaseLimit,
           [&] { return "awaiting " + nemesis_.Awaiting(); });
+    // Until then, the files of steps that they might bring are kept.
+    if (std::ranges::any_of(cluster_.machines(), AwaitsDisks)) nemesis_.GiveUpMissingDisks();
     AwaitEmpty();
     OrphanAStep();
     AwaitEmpty();
@@ -82,6 +85,10 @@ class Simulation {
     if (stage_.world.RunUntil(over, limit)) return;
     checker_.LogState();
     stage_.report.Require(false, "no progress: {}{}", otherwise(), workload_.Unfinished());
+  }
+
+  static bool AwaitsDisks(const Machine& machine) {
+    return machine.node && !machine.node->ledger().state().missing_disks.empty();
   }
 
   void AwaitEmpty() {

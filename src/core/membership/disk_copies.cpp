@@ -128,8 +128,13 @@ Awaits AwaitedByReader(std::optional<Code> refusal, bool resumes) {
 }
 
 LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awaits) {
-  if (awaits <= Awaits::kEra) return awaits == Awaits::kEra ? state.era_began_at : 0;
+  if (awaits == Awaits::kNothing) return 0;
+  if (awaits == Awaits::kEra) return state.era_began_at;
   const Stream* const known = state.FindStream(stream);
+  if (awaits == Awaits::kUse) {
+    // A reopening was not due if the stream still had a writer.
+    return known != nullptr ? std::min(known->ending.reopened_at, known->disk_due) : 0;
+  }
   if (awaits == Awaits::kNews) {
     return std::max(state.era_began_at, known != nullptr ? known->confirmed_at : 0);
   }

@@ -4,16 +4,17 @@
 // host, so each makes its entry due. Something then waits until more failure domains than may be
 // lost have reported that entry on disk:
 //
-//   a complete step is sent to flash                 its eviction
-//   such a step is released or aborted               the caller
-//   a stream is rewound, or a consumer retired       the caller
-//   an import brings a stream's record               the caller
-//   a consumer confirms that it has been told        the caller, and the stream's new readers and
-//   releases a stream that was at rest comes into use         the writers that open it a stream's
-//   first step that comes out of order    that step's admission the ledger is salvaged readers a
-//   node joins, returns or has a new disk          its vote a fragment of a step on flash moves the
-//   deletion of its old copy, and `protected` a node is declared dead or removed `protected`, and
-//   the removed node's exit
+// - a complete step is sent to flash: its eviction, and its bytes on flash in the status
+// - such a step is released or aborted: the caller
+// - a stream is rewound, or a consumer retired: the caller
+// - an import brings a stream's record: the caller
+// - a consumer confirms that it has been told: the caller, the stream's new readers and releases
+// - a stream that was at rest comes into use: the writers that open it, and its puts
+// - a stream's first step that comes out of order: that step's admission
+// - the ledger is salvaged: readers
+// - a node joins, returns or has a new disk: its vote
+// - a fragment of a step on flash moves: the deletion of its old copy, and `protected`
+// - a node is declared dead or removed: `protected`, and the removed node's exit
 #pragma once
 
 #include <map>
@@ -37,6 +38,7 @@ void NoteOrder(State& state, Stream& stream, Step step);
 // What must be on disk before an answer is sent.
 enum class Awaits : std::uint8_t {
   kNothing,
+  kUse,     // The stream's last reopening, or a reboot would find it closed and nothing lost.
   kEra,     // Until then another reboot would begin another in its place.
   kNews,    // That, and the stream's confirmations, or a consumer could be told twice.
   kStream,  // All of its entries that are due, so that a repeat waits as long as the original.

@@ -7,6 +7,7 @@
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
+#include "core/membership/withheld.h"
 #include "core/steps/losses.h"
 #include "core/steps/moves.h"
 
@@ -63,6 +64,7 @@ void Enrol(State& state, const NodeInfo& info) {
   if (node.removed) node.joined_at = state.index;
   if (node.dead) node.returned_at = state.index;
   if (node.removed || node.dead || node.info.disk != info.disk) node.listed_at = state.index;
+  if (node.info.disk != info.disk) NoteNewDisk(state, node);
   node.info = info;
   node.lent_bytes = state.lent_bytes();
   node.draining = node.draining && !node.removed;

@@ -60,7 +60,9 @@ void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
 void Withhold(const State& state, const NewEra& next, Stream& stream, std::vector<Step>& doubted) {
   if (stream.withheld_at != 0 && !stream.live.empty()) return doubted.clear();
   const std::size_t withheld = std::erase_if(doubted, [&](Step step) {
-    return !next.forgetful.empty() && state.FindLive(stream, step)->lasting();
+    const Buffer& buffer = *state.FindLive(stream, step);
+    // A later entry may never have been committed.
+    return next.missing && buffer.lasting() && buffer.lasting_from <= next.missing->known_through;
   });
   stream.withheld_at = withheld > 0 ? state.index : 0;
 }
@@ -88,7 +90,7 @@ void Salvage(State& state, const NewEra& next) {
     Drop(state, stream, dropped);
     ReckonStream(state, name, stream);
   }
-  AwaitDisks(state, next.forgetful);
+  AwaitDisks(state, next.missing);
 }
 
 void PutAllInDoubt(State& state, Era era) {
@@ -148,7 +150,9 @@ Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step s
 
 Epoch EpochForRelease(const State& state, const Stream& stream, Epoch epoch, Step step) {
   const Buffer* const buffer = state.FindLive(stream, step);
-  const bool withheld = stream.withheld_at != 0 && buffer != nullptr &&
+  const bool handed_back =
+      stream.handed_back_in != 0 && stream.handed_back_in >= state.vouched_since;
+  const bool withheld = (stream.withheld_at != 0 || handed_back) && buffer != nullptr &&
                         EraOf(buffer->epoch) <= EraOf(epoch) && EraOf(epoch) < stream.era;
   if (!withheld && !LostNothingSince(state, stream, epoch)) {
     return EpochForStep(state, stream, epoch, step);

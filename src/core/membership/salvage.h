@@ -14,8 +14,9 @@ namespace sluice::core {
 struct NewEra {
   LogIndex first_index = 0;
   Era era = 0;
-  bool vouched = false;          // The state has every entry that was reported on disk.
-  std::set<NodeId> forgetful{};  // If not: steps are withheld until these have their disks back.
+  bool vouched = false;  // The state has every entry that was reported on disk.
+  // If not, and disks may yet return: steps are withheld for them.
+  std::optional<MissingDisks> missing{};
 };
 
 void Salvage(State& state, const NewEra& next);
@@ -33,7 +34,8 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
 // For a caller in `epoch` who has the step open. If salvages since have kept that very step, this
 // is the epoch that stands for the caller's in the present era. Otherwise it is the caller's own.
 [[nodiscard]] Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step);
-// The same for its release, which must also count if the step is withheld, and may be by number.
+// The same for its release, which must also count if the step is or was withheld, and may be by
+// number.
 [[nodiscard]] Epoch EpochForRelease(const State& state, const Stream& stream, Epoch epoch,
                                     Step step);
 // Whether a release in that epoch has nothing left to do. Otherwise one of an earlier era names a

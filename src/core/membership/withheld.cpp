@@ -4,7 +4,9 @@
 #include <limits>
 #include <ranges>
 
+#include "core/membership/brought.h"
 #include "core/membership/disk_copies.h"
+#include "core/membership/membership.h"
 #include "core/steps/buffers.h"
 #include "core/streams/streams.h"
 
@@ -13,10 +15,28 @@ namespace {
 
 // No node ever returns with it.
 constexpr std::uint64_t kUnknownDisk = std::numeric_limits<std::uint64_t>::max();
+// Beside those that withhold steps.
+constexpr std::size_t kMostSalvagesNoted = 16;
 
-std::set<NodeId> NodesOf(const MissingDisks& disks) {
-  const auto nodes = std::views::keys(disks);
-  return {nodes.begin(), nodes.end()};
+LogIndex LastSentToFlash(const State& state) {
+  LogIndex last = 0;
+  for (const Buffer& buffer : std::views::values(state.buffers)) {
+    last = std::max(last, buffer.lasting_from);
+  }
+  return last;
+}
+
+// Whether the ledger has all that was reported on disk, if only these disks are not heard.
+bool CanDoWithout(const Overview& state, const DiskIds& disks) {
+  std::set<NodeId> nodes;
+  std::size_t unlisted = 0;  // Only a further copy knows them, or they have been removed since.
+  for (const auto& [node, disk] : disks) {
+    nodes.insert(node);
+    if (disk != kUnknownDisk && (node >= state.nodes.size() || state.nodes[node].removed)) {
+      ++unlisted;
+    }
+  }
+  return DisksVouch(state, nodes) && unlisted <= std::max(LossesCovered(state), 1U);
 }
 
 // Passes over a step that has been freed since.
@@ -49,17 +69,37 @@ void HandBack(State& state, LogIndex salvage) {
   for (auto& [name, stream] : state.streams) {
     if (stream.withheld_at != salvage) continue;
     stream.withheld_at = 0;
+    stream.handed_back_in = state.era;
     state.changes->streams.insert(name);
   }
 }
 
 void ForgetUnawaitedDisks(State& state) {
-  std::set<LogIndex> salvages;
+  std::set<LogIndex> withholding;
   for (const Stream& stream : std::views::values(state.streams)) {
-    salvages.insert(stream.withheld_at);
+    withholding.insert(stream.withheld_at);
   }
-  std::erase_if(state.missing_disks,
-                [&](const auto& entry) { return !salvages.contains(entry.first); });
+  for (auto entry = state.missing_disks.begin(); entry != state.missing_disks.end();) {
+    const bool spare =
+        !TakesSteps(state, entry->first) || state.missing_disks.size() > kMostSalvagesNoted;
+    entry = spare && !withholding.contains(entry->first) ? state.missing_disks.erase(entry)
+                                                         : std::next(entry);
+  }
+}
+
+void HandBackIfVouched(State& state, LogIndex salvage) {
+  MissingDisks& missing = state.missing_disks.at(salvage);
+  const auto heard = [&](const auto& disk) { return missing.heard.contains(disk.second); };
+  std::erase_if(missing.unheard.disks, heard);
+  if (missing.known_through < missing.furthest) return;
+  DiskIds disks = missing.unheard.disks;
+  const bool vouched = CanDoWithout(state, disks);
+  for (const auto& earlier : missing.unheard.earlier) {
+    if (heard(earlier)) disks.erase(earlier.first);
+  }
+  if (vouched || CanDoWithout(state, disks)) HandBack(state, salvage);
+  // Otherwise the disks that stood in may yet bring steps of their own.
+  if (vouched) state.missing_disks.erase(salvage);
 }
 
 }  // namespace
@@ -70,23 +110,58 @@ bool HadNoDisks(const Overview& state, const std::set<NodeId>& nodes) {
   });
 }
 
-void AwaitDisks(State& state, const std::set<NodeId>& forgetful) {
-  MissingDisks& missing = state.missing_disks[state.index];
+void NoteNewDisk(const State& state, Node& node) {
+  node.on_disk = 0;
+  if (node.info.disk == 0) return;
+  if (node.earlier_disk == 0 || LastSentToFlash(state) >= node.disk_since) {
+    node.earlier_disk = node.info.disk;
+  }
+  node.disk_since = state.index;
+}
+
+Unheard UnheardOf(const State& copy, const std::set<NodeId>& forgetful) {
+  const LogIndex last_sent = LastSentToFlash(copy);
+  Unheard unheard;
   for (const NodeId id : forgetful) {
-    const bool known = id < state.nodes.size() && state.nodes[id].info.id == id;
-    missing[id] = known ? state.nodes[id].info.disk : kUnknownDisk;
+    const bool known = id < copy.nodes.size() && copy.nodes[id].info.id == id;
+    unheard.disks[id] = known ? copy.nodes[id].info.disk : kUnknownDisk;
+    if (known && last_sent < copy.nodes[id].disk_since) {
+      unheard.earlier[id] = copy.nodes[id].earlier_disk;
+    }
+  }
+  return unheard;
+}
+
+MissingDisks MissedBy(const State& copy, const DiskIds& disks) {
+  const auto heard = std::views::values(disks);
+  return {.era = copy.era,
+          .unheard = UnheardOf(copy, Forgetful(copy, disks)),
+          .heard = {heard.begin(), heard.end()},
+          .known_through = copy.index,
+          .furthest = copy.index};
+}
+
+void AwaitDisks(State& state, const std::optional<MissingDisks>& missing) {
+  if (missing) {
+    state.missing_disks[state.index] = *missing;
+    HandBackIfVouched(state, state.index);
   }
   ForgetUnawaitedDisks(state);
 }
 
 Status Apply(State& state, const Vouch& vouch) {
-  const auto missing = state.missing_disks.find(vouch.salvage);
-  if (missing == state.missing_disks.end() || !missing->second.contains(vouch.node)) return {};
-  MissingDisks& disks = missing->second;
+  const auto found = state.missing_disks.find(vouch.salvage);
+  if (found == state.missing_disks.end()) return {};
+  MissingDisks& missing = found->second;
+  if (vouch.as_of < std::max(missing.brought_at, state.era_began_at)) return {};
+  if (!missing.heard.insert(vouch.disk).second) return {};
   state.disk_due = state.index;
   Learn(state, vouch);
-  disks.erase(vouch.node);
-  if (DisksVouch(state, NodesOf(disks))) HandBack(state, vouch.salvage);
+  if (KnowsMore(missing, vouch.through)) {
+    missing.known_through = missing.furthest = vouch.through;
+    missing.unheard = vouch.unheard;
+  }
+  HandBackIfVouched(state, vouch.salvage);
   ForgetUnawaitedDisks(state);
   return {};
 }
@@ -106,7 +181,7 @@ void GiveUpWithheld(State& state, Stream& stream) {
 }
 
 Error WhyWithheld(const State& state, const Stream& stream, const Buffer& buffer) {
-  const MissingDisks& disks = state.missing_disks.at(stream.withheld_at);
+  const DiskIds& disks = state.missing_disks.at(stream.withheld_at).unheard.disks;
   return {Code::kDataLost,
           fmt::format("{} was lost with the disks of nodes {}. If those are only unmounted or "
                       "misnamed, start the nodes with them again; to go on without them, rewind "

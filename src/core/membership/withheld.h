@@ -2,8 +2,9 @@
 //
 // With more disks lost than are covered, the lost entries may have ended any step. But those disks
 // may only be unmounted or misnamed. So such steps stay in the ledger, and their fragments in the
-// stores, but no reader gets them. A disk that returns says which of them it saw end. Once no more
-// disks are missing than are covered, the rest can be read again. A rewind gives them up.
+// stores, but no reader gets them. A disk that returns brings those that the ledger never knew
+// (brought.h), and says which of them it saw end. Once no more disks are missing than are covered,
+// the rest can be read again. A rewind gives them up.
 #pragma once
 
 #include <set>
@@ -14,9 +15,15 @@ namespace sluice::core {
 
 // Whether none of them has a disk that could return, since release 0.1.0 kept no ledger there.
 [[nodiscard]] bool HadNoDisks(const Overview& state, const std::set<NodeId>& nodes);
-// For a salvage that begins at the state's index, lacks these nodes' disks, and has marked the
-// streams whose steps it withholds.
-void AwaitDisks(State& state, const std::set<NodeId>& forgetful);
+// For a node that is about to be given another disk. If that only stands in for one that is
+// mislaid, and the node then has the old one again, its folder has been put back.
+void NoteNewDisk(const State& state, Node& node);
+// By this copy, once the `forgetful` nodes have failed to show the disks that it knows.
+[[nodiscard]] Unheard UnheardOf(const State& copy, const std::set<NodeId>& forgetful);
+// For a salvage that goes on from this copy, and has heard these disks.
+[[nodiscard]] MissingDisks MissedBy(const State& copy, const DiskIds& disks);
+// For one that begins at the state's index, and has marked the streams whose steps it withholds.
+void AwaitDisks(State& state, const std::optional<MissingDisks>& missing);
 [[nodiscard]] Status Apply(State& state, const Vouch& vouch);
 
 // They stay out of the freed steps, so that they read as lost.

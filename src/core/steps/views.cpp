@@ -9,7 +9,8 @@
 namespace sluice::core {
 namespace {
 
-BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, bool explain_wait) {
+BufferStatus StatusOf(const State& state, Waits& waits, const Stream& stream, const Buffer& buffer,
+                      bool explain_wait) {
   const bool lost = buffer.lost || stream.withheld_at != 0;
   BufferStatus status{.stream = buffer.stream,
                       .step = buffer.step,
@@ -23,11 +24,13 @@ BufferStatus StatusOf(Waits& waits, const Stream& stream, const Buffer& buffer, 
     status.participants = buffer.origin->settings.participants;
   }
   if (!buffer.complete()) status.missing = WithHosts(stream, buffer.sealed.FirstAbsent());
+  // A reboot keeps no copy on flash of which the ledger's own copies know nothing.
+  const bool on_record = buffer.lasting_from <= state.on_disk;
   for (const auto& [node, share] : buffer.shares) {
     const std::uint64_t on_their_way = share.spilled - OnFlash(buffer, node);
     status.memory_bytes += share.resident() + on_their_way;
     status.moving_bytes += on_their_way;
-    status.flash_bytes += share.spilled - on_their_way;
+    status.flash_bytes += (on_record ? share.spilled : share.evicted) - on_their_way;
   }
   for (std::size_t group = 0; group < buffer.groups.size(); ++group) {
     const RankSet& released = buffer.groups[group].released;
@@ -82,7 +85,7 @@ ClusterStatus StatusOf(const State& state) {
     bool older_waits = false;
     for (const auto& [step, generation] : stream.live) {
       const Buffer& buffer = state.buffers.at(generation);
-      status.buffers.push_back(StatusOf(waits, stream, buffer, !older_waits));
+      status.buffers.push_back(StatusOf(state, waits, stream, buffer, !older_waits));
       older_waits = older_waits || !status.buffers.back().waiting_for.empty();
     }
   }

@@ -172,6 +172,10 @@ struct Stream {
   std::vector<PastRewind> rewinds;  // The last few. The first stands for all before it too.
   std::optional<Loss> loss;
   LogIndex withheld_at = 0;  // The salvage that keeps all its live steps from readers, or 0.
+  Era handed_back_in = 0;
+  // See core/membership/brought.h for these two. An observer stands for an abort.
+  LogIndex went_on_after = 0;
+  std::map<std::pair<Consumer, Epoch>, StepSet> ended_meanwhile;
   std::optional<StreamOrigin> origin;
   // It was rewound over lost steps, and only imports have put any since.
   bool awaits_restore = false;

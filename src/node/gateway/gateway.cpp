@@ -165,6 +165,13 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
     // A stale grant is harmless, because the commit goes through the log.
     const Result<const core::Buffer*> found = lookups_.BufferFor(begin);
     const bool agreed = found && (!declaration || declaration->digest == (*found)->declared);
+    const LogIndex in_use = agreed ? lookups_.EntryAwaited(begin.stream, core::Awaits::kUse) : 0;
+    if (state_.on_disk < in_use) {
+      auto lasting = OnceOnDisk(in_use, core::Outcome(), state_.index, deadline);
+      wire::Reply::What answer = co_await lasting;
+      if (std::holds_alternative<Error>(answer)) co_return answer;
+      continue;
+    }
     if (auto answer = agreed ? lookups_.GrantFor(**found, begin) : std::nullopt)
       co_return std::move(*answer);
 

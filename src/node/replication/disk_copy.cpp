@@ -94,6 +94,16 @@ Result<core::Ledger> DiskCopy::Read(io::Directory& directory) {
       });
 }
 
+void DiskCopy::Reread(std::function<void(Result<std::shared_ptr<const core::Ledger>>)> done) {
+  disk_loop_.Post([&directory = directory_, &loop = self_.loop,
+                   done = lifetime_.Guard(std::move(done))]() mutable {
+    auto copy = Read(directory).map([](core::Ledger&& ledger) {
+      return std::make_shared<const core::Ledger>(std::move(ledger));
+    });
+    loop.Post([done = std::move(done), copy = std::move(copy)]() mutable { done(copy); });
+  });
+}
+
 Status DiskCopy::Load() {
   return LoadCopy().and_then([this] { return LoadNote(); });
 }

@@ -34,6 +34,8 @@ class DiskCopy {
 
   // Gives the empty ledger what the file has. Fails if it cannot be read, or is of a later release.
   [[nodiscard]] Status Load();
+  // Reads it again, on the disk's loop. It is replaced only once this process has joined.
+  void Reread(std::function<void(Result<std::shared_ptr<const core::Ledger>>)> done);
   // See consensus::Host.
   [[nodiscard]] consensus::Disk disk() const { return note_.disk; }
   void Pledge(std::uint64_t ballot);

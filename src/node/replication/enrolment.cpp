@@ -51,7 +51,7 @@ void Enrolment::Receive(NodeId from, wire::Seek seek) {
   if (seekers_.size() >= contacts_.size()) ConsiderFounding();
 }
 
-void Enrolment::Tick() {
+void Enrolment::Tick(bool may_join) {
   MeetForeigners();
   if (!feed_.InTouch()) {
     if (!unattested_) unattested_ = core::LandmarkOf(state_);
@@ -64,7 +64,7 @@ void Enrolment::Tick() {
   if (feed_.leader() == self_.id()) CallOnFormerFounders();
   const core::Node* node = state_.FindNode(self_.receipt());
   if (node != nullptr) enrolled_in_ = state_.era;
-  if (proposing_ || !feed_.Current() || Dismissed()) return;
+  if (proposing_ || !may_join || !feed_.Current() || Dismissed()) return;
   if (node != nullptr && node->removed) return;
   // It was declared dead though it can talk, because nobody can reach its data.
   if (node != nullptr && node->dead && feed_.shunning().Silent(self_.id())) return;

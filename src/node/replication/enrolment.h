@@ -18,7 +18,7 @@ class Enrolment {
             bool has_fragments);
 
   void Receive(NodeId from, wire::Seek seek);
-  void Tick();
+  void Tick(bool may_join);
 
   // The node was removed or may not join, or another process has taken its id.
   [[nodiscard]] bool Dismissed() const;

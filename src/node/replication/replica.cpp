@@ -93,10 +93,13 @@ Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Dis
   core::NewEra next{first_index, NextEra(state().era, self_.loop.Random()), vouched};
   core::Ledger copy = CopyWith({});
   copy.EndMigration();
+  if (!vouched && !core::HadNoDisks(state(), forgetful)) {
+    next.missing = core::MissedBy(copy.state(), disks);
+  }
   const bool withholds =
-      !vouched && !core::HadNoDisks(state(), forgetful) &&
-      std::ranges::any_of(std::views::values(copy.state().buffers), &core::Buffer::lasting);
-  if (withholds) next.forgetful = forgetful;
+      next.missing &&
+      (!state().missing_disks.empty() ||
+       std::ranges::any_of(std::views::values(copy.state().buffers), &core::Buffer::lasting));
   if (!vouched && !withholds) {
     copy = core::Ledger();
     copy = CopyWith(unapplied);

@@ -59,7 +59,8 @@ Keeper::Keeper(const Self& self, const core::State& state, store::Store& store, 
       store_(store),
       feed_(feed),
       proposer_(proposer),
-      repairer_(repairer) {}
+      repairer_(repairer),
+      unclaimed_(state, store) {}
 
 void Keeper::OnChanges(const core::Changes& changes) {
   if (!Enrolled()) return;
@@ -126,9 +127,12 @@ void Keeper::Audit() {
       const bool due = now >= std::max(work.rests_until, work.repairs_until);
       if (due && !Audit(*buffer, work)) work_.erase(current);
     } else if (steps_.HeardOf(current->first)) {
-      Forget(current->first);
+      unclaimed_.Keep(current->first) ? ForgetWork(current->first) : Forget(current->first);
     }
   }
+  // A store that refuses with memory to spare has a full index.
+  const bool needs_room = (news.flash_blocked && !news.flash_hung) || (news.refused && !Full());
+  for (const Generation generation : unclaimed_.GiveUp(needs_room)) Forget(generation);
   audited_ = true;
   shedder_.Note(news.flash_blocked, !Whole() && Full());
 
@@ -171,6 +175,10 @@ bool Keeper::Enrolled() const { return state_.FindNode(self_.receipt()) != nullp
 
 void Keeper::Forget(Generation generation) {
   store_.Count(generation) > kDroppedAtOnce ? repairer_.Drop(generation) : store_.Drop(generation);
+  ForgetWork(generation);
+}
+
+void Keeper::ForgetWork(Generation generation) {
   // Its rebuilds would find the other fragments gone, and hold up the rest to wait for a dead node.
   if (std::ranges::count(rebuilding_, generation, &FragmentId::generation) > 0) {
     repairer_.Cancel(generation);

@@ -13,6 +13,7 @@
 #include "node/upkeep/repairer.h"
 #include "node/upkeep/shedder.h"
 #include "node/upkeep/strays.h"
+#include "node/upkeep/unclaimed.h"
 
 namespace sluice::node {
 
@@ -76,6 +77,7 @@ class Keeper {
   void Log(const store::StoreNews& news);
   Work& Recheck(Generation generation);
   void Forget(Generation generation);
+  void ForgetWork(Generation generation);
   // Returns whether the buffer needs looking at again.
   bool Audit(const core::Buffer& buffer, Work& work);
   [[nodiscard]] bool Scanning(Generation generation) const;
@@ -119,6 +121,7 @@ class Keeper {
   Mover mover_{self_, state_, store_, proposer_, [this](Generation settled) { Recheck(settled); }};
   Shedder shedder_{self_, proposer_, [this](Generation settled) { Recheck(settled); }};
   Strays strays_{self_, proposer_};
+  Unclaimed unclaimed_;
 
   std::map<Generation, Work> work_;
   std::vector<Generation> repair_queue_;  // The next is at the back.

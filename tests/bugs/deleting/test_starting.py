@@ -20,7 +20,6 @@ from lab import (
     LocalCluster,
     eventually,
     expect,
-    open_bug,
     run,
     wait_until,
 )
@@ -240,9 +239,7 @@ def test_a_node_that_was_replaced_is_refused_at_its_return(lab: Lab) -> None:
     expect(refuses(start_twin(lab, 3)), "a second node 3 runs")
 
 
-@pytest.mark.parametrize(
-    "behind", [False, pytest.param(True, marks=open_bug("stale_survivor_destroys_steps"))]
-)
+@pytest.mark.parametrize("behind", [False, True])
 def test_wrong_state_dirs_after_a_reboot_with_flash_inside_them(lab: Lab, behind: bool) -> None:
     """Nothing on those hosts tells their nodes from ones whose disks were destroyed."""
     cluster = lab.nodes(3, *FLASH)

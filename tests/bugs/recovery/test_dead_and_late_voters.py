@@ -105,3 +105,24 @@ def test_empty_voter_waits_for_silent_one(lab: Lab) -> None:
     for node in (2, 3):
         cluster.start(node)
     expect(cluster.reaches(lambda now: now["quorum"], 5), "the ledger waits for the fifth")
+
+
+@open_bug("salvage_awaits_drained_joiner")
+def test_salvage_awaits_drained_joiner(lab: Lab) -> None:
+    """Nor does a salvage wait for a drained node that was no founder."""
+    cluster = lab.nodes(6)
+    cluster.start_all()
+    cluster.start(6)
+    status = cluster.await_protected(7)
+    survivor = next(node["id"] for node in status["nodes"] if not node["voter"])
+    copy = cluster.state_folder(survivor) / "ledger/ledger.copy"
+    assert eventually(lambda: cluster.address(6).encode() in copy.read_bytes(), seconds=20)
+    cluster.power_off(survivor)
+    cluster.await_status(lambda now: now["nodes"][survivor]["state"] == "dead")
+    cluster.sluice("drain", 6).must()
+    cluster.power_off(*cluster.running())
+    for node in range(6):
+        if node != survivor:
+            shutil.rmtree(cluster.state_folder(node) / "ledger")
+        cluster.start(node)
+    expect(cluster.reaches(lambda now: now["quorum"], 10), "it waits for node 6")

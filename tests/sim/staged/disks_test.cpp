@@ -56,6 +56,33 @@ TEST_P(DisksTest, NodesThatNoDiskNamesCannotVouchForARelease) {
   EXPECT_FALSE(user().Wait(StartRelease(Must(Open(*evicted.begin())), 10s)));
 }
 
+TEST_P(DisksTest, APutThatReopensItsStreamWaitsForTheDisks) {
+  Start(3);
+  Must(Put(0));
+  user().Release(Must(Open(0)));
+  user().Close(user().OpenWriter("s"));  // It takes the rank.
+  world().RunFor(2s);
+  HangDisks(All());
+  EXPECT_TRUE(FailsWith(Put(1, 5s), Code::kUnavailable, "their own folders"));
+  ResumeDisks(All());
+  EXPECT_TRUE(Ok(Put(1)));
+}
+
+TEST_P(DisksTest, AStepShowsAsOnFlashOnlyOnceTheDisksKnowThat) {
+  Start(3);
+  HangDisks(All());
+  for (Step step = 0; step < 4; ++step) Must(Put(step));
+  const auto on_flash = [&] {
+    world().RunFor(3s);
+    return std::ranges::count_if(user().GetStatus().buffers,
+                                 [](const BufferStatus& step) { return step.flash_bytes > 0; });
+  };
+  EXPECT_EQ(on_flash(), 0);
+  ASSERT_GT(machine(0).disk.flash.UsedBytes(), 0);
+  ResumeDisks(All());
+  EXPECT_GT(on_flash(), 0);
+}
+
 TEST_P(DisksTest, ASalvageWaitsUntilItsBallotIsOnDisk) {
   const Steps evicted = StartWithBacklog(3);
   CutPower(All());

@@ -26,6 +26,36 @@ class WithheldTest : public Backlog {
     for (const Step step : steps) EXPECT_TRUE(FailsWith(Read(step), Code::kDataLost, "unmounted"));
   }
 
+  // The copies of the `stale` nodes know none of the steps. Returns the evicted steps.
+  Steps StartBehindTheBackOf(std::uint32_t nodes, const Nodes& stale) {
+    Start(nodes);
+    world().RunFor(5s);
+    FillDisks(stale);
+    return PutBacklog();
+  }
+  Steps PutBacklog() {
+    for (Step step = 0; step < kBacklog; ++step) Must(Put(step));
+    world().RunFor(3s);
+    Steps evicted = Evicted();
+    Check(evicted.size() >= 4, "the backlog outgrows memory");
+    return evicted;
+  }
+  void RebootStaleWithout(const Nodes& nodes) {
+    CutPower(All());
+    MendDisks(All());
+    RebootWithout(nodes);
+  }
+  // Each node changes between its own folder and the one that stands in for it.
+  void RebootSwapping(const Nodes& nodes) {
+    CutPower(All());
+    for (const NodeId node : nodes) {
+      std::swap(machine(node).disk,
+                mislaid_.try_emplace(node, cluster().BlankDisk()).first->second);
+    }
+    PowerUp();
+    world().RunFor(15s);
+  }
+
   std::map<NodeId, Disk> mislaid_;
 };
 
@@ -113,6 +143,17 @@ TEST_P(WithheldTest, AReleaseCountsMeanwhile) {
   ExpectKept(evicted, {*evicted.begin()});
 }
 
+TEST_P(WithheldTest, AReleaseCountsAfterTheyAreHandedBack) {
+  const Steps evicted = StartWithBacklog(3);
+  const User::StepPtr open = Must(Open(*evicted.begin()));
+  world().RunFor(2s);
+  RebootWithout({1, 2});
+  Return({1, 2});
+  Reboot(All());
+  user().Release(open);
+  ExpectKept(evicted, {*evicted.begin()});
+}
+
 TEST_P(WithheldTest, ARewindGivesThemUp) {
   const Steps evicted = StartWithBacklog(3);
   RebootWithout({1, 2});
@@ -124,6 +165,165 @@ TEST_P(WithheldTest, ARewindGivesThemUp) {
   EXPECT_EQ(machine(0).disk.flash.UsedBytes(), 0);
   Return({1, 2});
   for (const Step step : evicted) EXPECT_TRUE(FailsWith(Read(step), Code::kDataLost));
+}
+
+TEST_P(WithheldTest, ReturningDisksBringTheStepsThatNoSurvivorKnew) {
+  for (const auto& [nodes, stale, mislaid] :
+       {std::tuple(3, Nodes{0}, Nodes{1, 2}), {9, {5, 6, 7, 8}, {0, 1, 2, 3, 4}}}) {
+    const Steps evicted = StartBehindTheBackOf(nodes, stale);
+    RebootStaleWithout(mislaid);
+    for (const Step step : evicted) EXPECT_TRUE(FailsWith(Read(step), Code::kDataLost));
+    Reboot(All());
+    world().RunFor(10s);
+    Return(mislaid);
+    ExpectKept(evicted);
+    Reboot(All());
+    ExpectKept(evicted);
+    for (const Step step : evicted) user().Release(Must(Open(step)));
+    RestartModelAt(0);
+    world().RunFor(5s);
+    EXPECT_TRUE(user().GetStatus().is_protected);
+    for (const NodeId node : All()) EXPECT_EQ(machine(node).disk.flash.UsedBytes(), 0);
+  }
+}
+
+TEST_P(WithheldTest, OnlyTheFurthestCopyDecidesWhichOfThemThereAre) {
+  for (const Nodes& order : {Nodes{1, 2, 3, 4}, {2, 1, 3, 4}}) {
+    const Steps evicted = StartBehindTheBackOf(5, {0});
+    FillDisks({1});
+    std::vector<FakeDirectory> flash;
+    for (const NodeId node : All()) flash.push_back(machine(node).disk.flash);
+    const Steps ended{*evicted.begin(), *evicted.rbegin()};
+    user().Release(Must(Open(*evicted.begin())));
+    user().Administer("s", core::Abort{*evicted.rbegin()});
+    world().RunFor(2s);
+    CutPower(All());
+    for (const NodeId node : All()) machine(node).disk.flash = flash[node];
+    RebootStaleWithout({1, 2, 3, 4});
+    for (const NodeId node : order) {
+      Return({node});
+      for (const Step step : ended) EXPECT_FALSE(Read(step));
+    }
+    ExpectKept(evicted, ended);
+  }
+}
+
+TEST_P(WithheldTest, AReleaseCountsBeforeItsStepIsBrought) {
+  const Steps evicted = StartBehindTheBackOf(3, {0});
+  const User::StepPtr open = Must(Open(*evicted.begin()));
+  RebootStaleWithout({1, 2});
+  user().Release(open);
+  Return({1, 2});
+  ExpectKept(evicted, {*evicted.begin()});
+}
+
+TEST_P(WithheldTest, NoStepIsBroughtToAStreamThatHasGoneOn) {
+  const Steps evicted = StartBehindTheBackOf(3, {0});
+  RebootStaleWithout({1, 2});
+  user().Administer("s", core::Rewind{0});
+  Reboot(All());
+  world().RunFor(10s);
+  Return({1, 2});
+  for (const Step step : evicted) EXPECT_FALSE(Read(step));
+  for (const NodeId node : All()) EXPECT_EQ(machine(node).disk.flash.UsedBytes(), 0);
+}
+
+TEST_P(WithheldTest, ARewindThatOnlyTheMissingDisksKnowComesWithItsSteps) {
+  StartWithBacklog(3);
+  const User::ReaderPtr reader = User::OpenReader("s");
+  user().Release(Must(Next(reader)));
+  world().RunFor(2s);
+  FillDisks({0});
+  RestartModelAt(0);
+  const Steps evicted = PutBacklog();
+  RebootStaleWithout({1, 2});
+  Return({1, 2});
+  const User::ReaderPtr restarted = User::OpenReader("s");
+  std::set<Code> news;
+  for (int i = 0; i < 2; ++i) {
+    if (const Result<User::StepPtr> next = Hear(restarted); !next) news.insert(next.error().code);
+  }
+  EXPECT_THAT(news, testing::UnorderedElementsAre(Code::kDataLost, Code::kRewound));
+  ExpectKept(evicted);
+}
+
+TEST_P(WithheldTest, FilesOfUnknownStepsMakeWayForNewOnes) {
+  StartBehindTheBackOf(3, {0});
+  RebootStaleWithout({1, 2});
+  FakeDirectory& flash = machine(0).disk.flash;
+  const std::uint64_t unclaimed = flash.UsedBytes();
+  ASSERT_GT(unclaimed, 0);
+  RestartModelAt(0);
+  for (Step step = 1; step < 49; ++step) ASSERT_TRUE(Ok(Put(step))) << step;
+  user().Administer("s", core::Rewind{0});
+  world().RunFor(5s);
+  EXPECT_EQ(flash.UsedBytes(), 0);
+}
+
+TEST_P(WithheldTest, TheTrueFoldersAreEnoughWhicheverStoodInMeanwhile) {
+  const Steps evicted = StartWithBacklog(3);
+  world().RunFor(3s);
+  RebootSwapping({1, 2});
+  RebootSwapping({0, 1});
+  RebootSwapping({0, 2});
+  ExpectKept(evicted);
+  // But those that stood in are not.
+  RebootSwapping({0, 2});
+  ExpectWithheld(evicted);
+}
+
+TEST_P(WithheldTest, TheyAreEnoughEvenIfTwoStartsHadNoFolderInCommon) {
+  const Steps evicted = StartWithBacklog(4);
+  world().RunFor(3s);
+  RebootSwapping({0, 1});
+  user().Administer("s", core::Abort{*evicted.begin()});
+  RebootSwapping(All());
+  user().Administer("s", core::Abort{*evicted.rbegin()});
+  RebootSwapping({2, 3});
+  ExpectKept(evicted, {*evicted.begin(), *evicted.rbegin()});
+}
+
+// Some copies stop early, and each of several starts has other wrong folders.
+TEST_P(WithheldTest, NoSeriesOfWrongFoldersLosesAStepOrBringsOneBack) {
+  for (const std::uint32_t nodes : {3, 4, 5, 7}) {
+    Start(nodes);
+    mislaid_.clear();
+    Rng& rng = world().rng();
+    world().RunFor(5s);
+    Nodes may_stop = All();
+    Steps ended;
+    for (Step step = 0; step < kBacklog; ++step) {
+      if (may_stop.size() > nodes / 2 + 1 && rng.Between(0, 3) == 0) {
+        std::swap(rng.Pick(may_stop), may_stop.back());
+        FillDisks({may_stop.back()});
+        may_stop.pop_back();
+      }
+      Must(Put(step));
+      if (const Steps evicted = Evicted(); !evicted.empty() && rng.Between(0, 4) == 0) {
+        user().Release(Must(Open(*ended.insert(*evicted.begin()).first)));
+        world().RunFor(100ms);
+      }
+    }
+    world().RunFor(3s);
+    const Steps evicted = Evicted();
+    CutPower(All());
+    MendDisks(All());
+    std::set<NodeId> wrong;
+    for (std::uint64_t starts = rng.Between(1, 3); starts > 0; --starts) {
+      const NodeId right = rng.Below(nodes);
+      Nodes swapped;
+      for (const NodeId node : All()) {
+        if (wrong.contains(node) == (node != right && rng.Between(0, 2) > 0)) continue;
+        swapped.push_back(node);
+        if (wrong.erase(node) == 0) wrong.insert(node);
+      }
+      RebootSwapping(swapped);
+      for (const Step step : ended) EXPECT_FALSE(Read(step)) << step;
+    }
+    RebootSwapping({wrong.begin(), wrong.end()});
+    SCOPED_TRACE(nodes);
+    ExpectKept(evicted, ended);
+  }
 }
 
 }  // namespace

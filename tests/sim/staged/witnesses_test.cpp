@@ -59,6 +59,27 @@ TEST_P(WitnessesTest, ItIsAwaitedIfNoOtherDiskWouldKnowOfItsReturn) {
   ExpectKept(evicted);
 }
 
+// To nodes 0 and 1 this is the same as if node 2 were dead for good, and node 1 had lost the last
+// of two disks. But the cluster is protected, and loses only one.
+TEST_P(WitnessesTest, ItMayEvenBeServingWithNodesThatNoCopyInReachKnows) {
+  LeaveTheFirstNodeBehind();
+  Nodes running{2};
+  for (const char* host : {"late3", "late4"}) {
+    running.push_back(cluster().Add(host).id);
+    Revive({running.back()});
+  }
+  world().RunFor(30s);
+  ASSERT_TRUE(user().GetStatus().is_protected);
+  CutPower({0, 1});
+  machine(1).disk = cluster().BlankDisk();
+  for (const NodeId node : running) machine(node).process->Pause();
+  Revive({0, 1});
+  world().RunFor(30s);
+  for (const NodeId node : running) machine(node).process->Resume();
+  world().RunFor(10s);
+  for (Step step = 0; step < kBacklog; ++step) EXPECT_TRUE(Ok(Read(step)));
+}
+
 TEST_P(WitnessesTest, ANodeThatHasReturnedCannotVouchUntilEnoughOtherDisksKnowOfIt) {
   const Steps evicted = StartWithBacklog(5);
   machine(4).process->Pause();

@@ -1,0 +1,43 @@
+# What no survivor can know
+
+**Problem.** After a loss past the parity, some answers are needlessly poor: a wait, or a loss that is reported and is not real.
+
+**Choice.** They stay. In each case a second history leaves the same nodes in the same state, and there the better answer would be a silent loss
+or a wrong one. Each is given here with that history.
+
+## Steps in the survivors' memory
+
+`k07_reboot_drops_surviving_steps`. Three of five voters reboot. In their last moment they may have been cut off, elected a leader and acknowledged
+a release. So a step that the others hold whole may have been released, and a released step never comes back.
+
+| Option | Verdict |
+|---|---|
+| Keep every complete step | It brings released steps back |
+| Keep them for observers only | The same for observers. They would also hold memory until a rewind, which other streams may need |
+| Trust a leader that survived | Only if each election first reached the disks, so releases would wait for a disk after every election. It helps in two cases of five |
+| Have a release wait until more of the step's holders than the parity covers have applied it | Sound, and not built. Every release would wait for nodes with no vote, and for the repair of any that is down. It saves only steps of a few stripes: with 3 of 64 hosts lost, one 8+1 stripe in 20 is gone anyway |
+
+## A stream that nobody knows
+
+`new_stream_called_lost` and `newest_stream_lost_whole`. The disks that are left are the same whether all hosts lost power together, or these first,
+while the others went on with a new stream. So a writer that begins at step 1 may be new or may be going on, and a reader that finds nothing may be early
+or too late. Having a first writer wait for more disks moves the line, and for all of them would stop it at one dead host. Calling every unknown
+stream lost was [built and undone](foundings.md).
+
+## One voter empty, and one silent
+
+`empty_voter_waits_for_silent_one`. Of five voters two run, one has restarted, one is empty and one is silent. The last three are a majority, and may have committed
+alone. Only the restarted one's log says that they did not, and nothing shows whether that log is its latest. If it is not, two voters have lost memory,
+which the ledger must outlast, and which two parities cover. A time limit would turn a paused node into a silent loss.
+
+## A node that the copy calls dead
+
+A salvage waits for the dead where [no intact disk would know of their return](witnesses.md). One reason was that going on would delete their steps, and
+[that is gone](brought-steps.md). The other remains: they may be serving. In `ItMayEvenBeServingWithNodesThatNoCopyInReachKnows`, a protected cluster loses
+one disk and is paused, and looks to two of its nodes like one that needs a salvage. That would take it over when it woke.
+
+## A joiner that has left
+
+`salvage_awaits_drained_joiner`. The cluster file shows that a founder has left, since it listed them all. A joiner that it lacks may have come after
+the list was made. A list of removed ids would mend the test, but an id may join again, with the file unchanged or another host's copy of it.
+A salvage would then pass over a node that may be serving. The wait names the node, and an empty one ends it.

@@ -1,0 +1,31 @@
+#include "node/upkeep/unclaimed.h"
+
+#include "core/membership/brought.h"
+
+namespace sluice::node {
+
+bool Unclaimed::Keep(Generation generation) {
+  if (!core::MayBeBrought(state_, generation)) return false;
+  for (const store::HeldFragment& fragment : store_.Inventory(generation)) {
+    if (!fragment.on_flash && !fragment.shadowed) {
+      store_.Drop(fragment.id);
+    } else if (fragment.in_memory) {
+      store_.Trim(fragment.id);
+    }
+  }
+  kept_.insert(generation);
+  return true;
+}
+
+std::set<Generation> Unclaimed::GiveUp(bool room_is_needed) {
+  std::set<Generation> given_up;
+  std::erase_if(kept_, [&](Generation generation) {
+    if (state_.FindBuffer(generation) != nullptr) return true;
+    if (!room_is_needed && core::MayBeBrought(state_, generation)) return false;
+    given_up.insert(generation);
+    return true;
+  });
+  return given_up;
+}
+
+}  // namespace sluice::node

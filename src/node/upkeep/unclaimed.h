@@ -1,0 +1,27 @@
+// Fragments on flash of steps that a salvaged ledger does not know, but that a returning disk may
+// yet bring (core/membership/brought.h). They stay until then, or until their room is needed.
+#pragma once
+
+#include <set>
+
+#include "core/state.h"
+#include "store/store.h"
+
+namespace sluice::node {
+
+class Unclaimed {
+ public:
+  Unclaimed(const core::State& state, store::Store& store) : state_(state), store_(store) {}
+
+  // For a generation that the ledger lacks. Whether it stays, and then only on flash.
+  [[nodiscard]] bool Keep(Generation generation);
+  // Those that stay no longer.
+  [[nodiscard]] std::set<Generation> GiveUp(bool room_is_needed);
+
+ private:
+  const core::State& state_;
+  store::Store& store_;
+  std::set<Generation> kept_;
+};
+
+}  // namespace sluice::node
