@@ -12,8 +12,9 @@ Phase Stream::phase() const {
 }
 
 bool Stream::Unused() const {
-  return live.empty() && freed_steps == 0 && writers.empty() && attempt == 0 && !closed() &&
-         !loss && !origin;
+  const bool had_writers = !writers.empty() || !former.detached.empty() || !former.closed.empty();
+  return live.empty() && freed_steps == 0 && !had_writers && attempt == 0 && !closed() && !loss &&
+         !origin;
 }
 
 Step Stream::End() const {

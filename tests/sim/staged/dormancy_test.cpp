@@ -54,6 +54,16 @@ TEST_F(Dormancy, KeepsTheClosesThatHaveCome) {
   EXPECT_TRUE(FailsWith(Next(), Code::kEndOfStream));
 }
 
+TEST_F(Dormancy, KeepsTheRanksOfAStreamThatHasHadNoStep) {
+  user_.Detach(user_.OpenWriter("s", 1));
+  CrowdOut();
+  user_.Close(user_.OpenWriter("s", 0));
+  EXPECT_TRUE(FailsWith(Next(), Code::kNotYet));
+  CrowdOut();
+  user_.Close(user_.OpenWriter("s", 1));
+  EXPECT_TRUE(FailsWith(Next(), Code::kEndOfStream));
+}
+
 TEST_F(Dormancy, LetsAGroupBeRetired) {
   user_.Put(user_.OpenWriter("s"), 0);
   user_.Administer("s", core::CloseStream{});
