@@ -10,6 +10,8 @@
 is alive, would also cover closures and threads. But it would refuse every loop that keeps a variable for its shape, so a loop that reads
 one array still releases a step whose other variables the program has kept by its own means.
 
-**Test.** `test_loop_frees_delayed`. `test_a_relay_has_read_what_it_puts` shows that a put's own look at its data marks nothing.
+A step that is itself the argument was missed at first, and is now marked likewise.
+
+**Test.** `test_loop_frees_delayed` and `test_loop_frees_delayed_step`. `test_a_relay_has_read_what_it_puts` shows that a put's own look at its data marks nothing.
 
 **Cost.** As for loop_frees_lazy.

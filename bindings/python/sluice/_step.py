@@ -113,6 +113,12 @@ class Step(Mapping[str, "Variable"]):
         """The step's own attributes."""
         return self.declaration.attrs
 
+    @property
+    def __dask_graph__(self) -> NoReturn:
+        """Dask looks for this in every argument of a task. A step is no graph."""
+        self._handed_on = True
+        raise AttributeError("__dask_graph__")
+
     def __enter__(self) -> Step:
         return self
 

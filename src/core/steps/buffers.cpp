@@ -117,8 +117,11 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
   NoteOrder(state, stream, step);
   NoteBeginning(state, stream, step);
   stream.awaits_restore = false;
-  // A group that a reboot made the ledger forget would not be told of the rewind that follows.
-  const auto known = [&](const ConsumerGroup& group) { return stream.groups.contains(group.name); };
+  // A consumer that a reboot made the ledger forget would not be told of the rewind that follows.
+  const auto known = [&](const ConsumerGroup& group) {
+    const auto noted = stream.groups.find(group.name);
+    return noted != stream.groups.end() && noted->second.ranks >= group.ranks;
+  };
   if (!std::ranges::all_of(buffer.declaration().consumers, known)) {
     stream.disk_due = state.disk_due = state.index;
   }

@@ -25,6 +25,21 @@ def test_loop_frees_delayed(lab: Lab) -> None:
     expect(cluster.steps() == [0, 1, 2], "steps were freed before their field was read")
 
 
+def test_loop_frees_delayed_step(lab: Lab) -> None:
+    """Nor one that is itself a task's argument."""
+    cluster = lab.up()
+    cluster.put(0, b"1234")
+    cluster.sluice("close", "s").must()
+
+    def start_tasks() -> None:
+        for step in cluster.connect().reader("s", "consumers"):
+            step["bytes"][0]
+            dask.delayed(len)(step)
+
+    error_of(start_tasks)
+    expect(cluster.steps() == [0], "the step was freed before its task ran")
+
+
 def test_empty_times_are_floats(lab: Lab) -> None:
     """A rank whose selection is empty gets the types that the others get."""
     client = lab.up().connect()

@@ -366,6 +366,21 @@ TEST_P(RebootTest, StepsInMemoryNeverWaitForADisk) {
   }
 }
 
+TEST_P(RebootTest, ARankThatItsGroupHasGainedReleasesOnlyOnceTheDisksKnowIt) {
+  Start(3);
+  Must(Put(0));
+  user().Release(Must(Open(0)));
+  HangDisks(All());
+  Declaration grown = User::EmptyStep();
+  grown.consumers[0].ranks = 2;
+  Must(user().Wait(user().StartPut(writer_, 1, grown)));
+  const User::ReaderPtr gained = User::OpenReader("s");
+  gained->consumer.rank = 1;
+  EXPECT_TRUE(FailsWith(user().Release(gained, 1), Code::kUnavailable, "disk"));
+  ResumeDisks(All());
+  EXPECT_TRUE(Ok(user().Release(gained, 1)));
+}
+
 TEST_P(RebootTest, EvictionsAndTheEndsOfEvictedStepsWaitForTheDisks) {
   const Steps evicted = StartWithBacklog(3);
   HangDisks({0, 1});
