@@ -6,7 +6,7 @@
 
 **Cause.** Its host was part of what makes a run the same, since two jobs may share the run name `default`. And a founder always took its first address.
 
-**Fix.** It may move while its cluster answers and has no running node of that id. The usual check for steps that need its old memory follows. It lists its new address in `cluster.json` before it records the new host, so clients find a cluster of which every node has moved. With nobody answering it is refused as before: all nodes of a second job would otherwise wait for each other at the old addresses.
+**Fix.** It may move while its cluster answers and has no running node of that id. The usual check for steps that need its old memory follows. It lists its new address in `cluster.json`, so clients find a cluster of which every node has moved. With nobody answering it is refused as before: all nodes of a second job would otherwise wait for each other at the old addresses.
 
 **Test.** `test_shared_folder_refuses_new_host` in tests/bugs/deleting moves all three founders in turn.
 

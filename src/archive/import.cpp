@@ -66,11 +66,12 @@ class StreamImport {
       return step_->Advance([this] { DeclareNext(); });
     });
     if (whole && !*whole) return {};
-    if (!whole && EndsTheImport(whole.error())) return Fail(whole.error());
+    const bool unreadable = step_ && step_->unreadable();
+    if (!whole && !unreadable && EndsTheImport(whole.error())) return Fail(whole.error());
     if (!whole) NoteGap(whole.error());
     step_ = std::exchange(next_, nullptr);
     ++at_;
-    if (!whole && !choices_.skip_gaps) Stop();
+    if (!whole && !choices_.skip_gaps) Stop(unreadable ? whole.error().code : Code::kDataLost);
     return {};
   }
 
@@ -144,11 +145,11 @@ class StreamImport {
   }
 
   // Readers take steps in order, so one that is left out would go unnoticed by them.
-  void Stop() {
+  void Stop(Code code) {
     for (; at_ != saved_.steps.end(); ++at_) {
       shortfall_.Note(name_, at_->first,
                       at_->second.fingerprint
-                          ? Error{Code::kDataLost, "it follows a gap, which --skip-gaps passes"}
+                          ? Error{code, "it follows a gap, which --skip-gaps passes"}
                           : Unfinished());
     }
     done_ = true;

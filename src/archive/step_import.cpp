@@ -153,7 +153,7 @@ Status StepImport::PutBatch(const Batch& batch, const Writer& writer, ByteSpan b
   });
 }
 
-Status StepImport::CheckReadable() const {
+Status StepImport::CheckReadable() {
   std::vector<const Batch*> share;
   for (std::size_t number = 0; number < batches_.size(); ++number) {
     if (options_.part.Has(step_ + number)) share.push_back(&batches_[number]);
@@ -170,6 +170,7 @@ Status StepImport::CheckReadable() const {
   Status readable = context_.crew.Run(share.size(), read);
   if (readable || readable.error().code == Code::kAlreadyFreed) return {};
   if (readable.error().code == Code::kCancelled) return readable;
+  unreadable_ = true;
   readable.error().message +=
       ". The cluster cannot give its own copy: to put it anew, rewind the stream to it";
   return readable;

@@ -58,6 +58,8 @@ class StepImport {
   // So that readers do not wait for it. A step that is complete, or is another's, stays.
   void Abort() const;
 
+  // The cluster has the step, and all patience was spent on trying to read it.
+  [[nodiscard]] bool unreadable() const { return unreadable_; }
   // By all parts, when last seen.
   [[nodiscard]] std::uint64_t written_bytes() const { return written_bytes_; }
 
@@ -68,7 +70,7 @@ class StepImport {
   [[nodiscard]] Status PutNothing(PutOptions options) const;
   [[nodiscard]] Status PutBatch(const Batch& batch, const Writer& writer, ByteSpan buffer) const;
   // For a step that was there already. Only a read shows that the cluster still has it.
-  [[nodiscard]] Status CheckReadable() const;
+  [[nodiscard]] Status CheckReadable();
   [[nodiscard]] bool Finish(const std::string& line) const;
   [[nodiscard]] bool Imported() const;
   [[nodiscard]] Result<bool> Skip() const;
@@ -91,6 +93,7 @@ class StepImport {
   core::StepSize largest_to_come_;
   std::uint64_t source_ = 0;
   bool has_put_ = false;
+  bool unreadable_ = false;
   Status receipt_;
   std::uint64_t written_bytes_ = 0;
 };

@@ -86,6 +86,7 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
   Result<core::Stream> record =
       image.record.empty() ? core::Stream() : core::OpenRecord(image.record);
   if (!record) return Fail(record.error());
+  if (Status free = CheckNotRestoring(saved, image, *record); !free) return Fail(free.error());
   std::map<Step, Index::Entry> entries = EntriesOf(image);
   // The rewind with which a step was restored has not discarded it.
   for (auto& [step, entry] : saved.steps) {
@@ -94,10 +95,16 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
     const auto restored_in = ReadReceipt(folder, {name, step, *entry.fingerprint}, saved.cluster);
     entry.attempt = std::max(entry.attempt, restored_in);
   }
-  Status free = CheckNotRestoring(saved, image, *record).and_then([&] {
-    return CheckAttemptsKnown(saved, entries, *record);
-  });
-  if (!free) return Fail(free.error());
+  if (Status known = CheckAttemptsKnown(saved, entries, *record); !known) {
+    return Fail(known.error());
+  }
+  // An import of that very step is under way.
+  for (const wire::StepImage& step : image.steps) {
+    const auto entry = saved.steps.find(step.step);
+    const bool is_saved =
+        entry != saved.steps.end() && entry->second.fingerprint == step.fingerprint;
+    if (is_saved && !step.complete) entries[step.step] = entry->second;
+  }
   std::set<Step> clashes;
   for (auto& [step, entry] : saved.steps) {
     const auto live = entries.find(step);

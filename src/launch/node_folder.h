@@ -38,6 +38,7 @@ struct NodeRecord {
   std::string flash_folder;
   bool removed = false;
   bool has_left = false;   // It was removed once, so its cluster has certainly been founded.
+  bool has_moved = false;  // Since its run was founded, to another machine.
   bool stopped = false;    // It ended in good order, and `holdings` has all that it held.
   bool discarded = false;  // Its data folders were given up on purpose, so nobody need miss them.
   bool logs_to_file = false;

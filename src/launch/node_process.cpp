@@ -25,6 +25,7 @@
 #include "launch/rest.h"
 #include "launch/succession.h"
 #include "launch/take_down.h"
+#include "launch/turn.h"
 #include "node/arena_file.h"
 #include "node/daemon.h"
 
@@ -63,9 +64,9 @@ class NodeProcess {
   Result<bool> Live() {
     const auto ending = Recall()
                             .and_then([&] { return Bind(); })
-                            .and_then([&] { return changes_host_ ? ListNewAddress() : Status(); })
                             .and_then([&] { return Meet(); })
                             .map([&] { ChooseHost(); })
+                            .and_then([&] { return record_.has_moved ? ListAddress() : Status(); })
                             .and_then([&] { return OpenMemory(); })
                             .and_then([&] { return daemon_->OpenDisk(folder_.ledger_folder()); })
                             .and_then([&] { return OpenFlash(); })
@@ -118,7 +119,6 @@ class NodeProcess {
       record_ = std::move(heir.record);
       replaces_run_ = heir.replaces_run;
       awaits_flash_ = heir.awaits_flash;
-      changes_host_ = heir.changes_host;
       record_.logs_to_file |= options_.log_to_file;
       if (!Meets()) record_.cluster_file = fs::absolute(options_.cluster_file);
       stopped_before_ = record_.stopped || record_.memory_folder.empty();
@@ -183,27 +183,24 @@ class NodeProcess {
     });
   }
 
-  [[nodiscard]] std::string HostTowardsOthers() const {
+  void ChooseHost() {
+    if (!options_.interface.empty()) return;
     std::vector<Address> members;
     for (const auto& [node, address] : cluster_.Contacts()) members.push_back(address);
-    return AddressTowards(members).value_or(record_.control.host);
+    record_.control.host = IsFounder() && !record_.has_moved
+                               ? cluster_.founders[options_.id].host
+                               : AddressTowards(members).value_or(record_.control.host);
   }
 
   // Once every node has moved, clients would find none.
-  Status ListNewAddress() {
-    if (options_.interface.empty()) record_.control.host = HostTowardsOthers();
-    wire::NodeAddresses nodes = cluster_.Contacts();
-    nodes[options_.id] = record_.control;
-    return wire::ListNodes(ClusterFilePath(), nodes);
-  }
-
-  void ChooseHost() {
-    if (!options_.interface.empty()) return;
-    const wire::NodeAddresses listed = cluster_.Contacts();
-    record_.control.host = !IsFounder() ? HostTowardsOthers()
-                           : Meets() && listed.contains(options_.id)
-                               ? listed.at(options_.id).host
-                               : cluster_.founders[options_.id].host;
+  [[nodiscard]] Status ListAddress() const {
+    const auto turn = TakeTurn(options_.shared_dir, options_.meeting_timeout);
+    if (!turn) return Fail(turn.error());
+    return wire::ReadOwnClusterFile(ClusterFilePath()).and_then([&](const wire::ClusterFile& now) {
+      wire::NodeAddresses nodes = now.Contacts();
+      const bool listed = std::exchange(nodes[options_.id], record_.control) == record_.control;
+      return listed ? Status() : wire::ListNodes(ClusterFilePath(), nodes);
+    });
   }
 
   Status OpenMemory() {
@@ -461,7 +458,6 @@ class NodeProcess {
   wire::ClusterFile cluster_;
   bool replaces_run_ = false;
   bool awaits_flash_ = false;
-  bool changes_host_ = false;
   std::function<void(ClusterStatus)> on_joined_;  // Only if it does.
   bool stopped_before_ = false;                   // No earlier process has left anything untold.
   node::Holdings held_before_;

@@ -55,9 +55,9 @@ class Succession {
 
   Status Resume() {
     const NodeRecord& last = *last_;
-    heir_.changes_host = options_.Meets() && last.machine != HostName();
+    const bool changes_host = options_.Meets() && last.machine != HostName();
     const bool same = options_.Meets() ? last.founders == options_.founders &&
-                                             (!heir_.changes_host || IsMissedByItsCluster(last))
+                                             (!changes_host || IsMissedByItsCluster(last))
                                        : last.cluster_id == OwnStake().cluster_id;
     if (!same || last.id != options_.id) {
       return Fail(Code::kConflict, "{} belongs to node {} on {}, of a cluster set up otherwise: {}",
@@ -79,7 +79,8 @@ class Succession {
     }
     record_ = last;
     record_.removed = false;  // It joins again, with whatever it has kept.
-    if (heir_.changes_host) record_.control = {};
+    if (changes_host) record_.control = {};
+    record_.has_moved |= changes_host;
     return (Careful() ? CheckMayMoveHere(folder_) : Status()).and_then([&] {
       // Where the id gives the folder, its lock has settled this.
       const bool alone = options_.Meets() || IsLocalCluster(folder_.ClusterFolder(options_.id));

@@ -12,7 +12,6 @@ struct Inheritance {
   NodeRecord record;          // With the data folders where they are now.
   bool replaces_run = false;  // The node's folder is another run's, until its own is founded.
   bool awaits_flash = false;  // The recorded flash folder is missing, and steps may need it.
-  bool changes_host = false;  // It goes on in its run from another machine.
 };
 
 // For a node that has claimed `folder`. `cluster` is empty if its run has yet to be founded.

@@ -38,7 +38,7 @@ struct StreamImage {
   std::vector<StepImage> steps{};
   bool awaits_restore = false;   // As in core::Stream.
   bool withholds_steps = false;  // They are left out.
-  // Every step below this, of the export with that source, has come by its import.
+  // If the one step that was asked for is of the export that began the stream: as in StreamOrigin.
   std::uint64_t import_source = 0;
   Step imported_to = 0;
   std::vector<std::string> unlisted{};  // The dormant streams that owe their consumers news.

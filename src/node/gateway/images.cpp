@@ -24,7 +24,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
                           const wire::ReadStream& request) {
   wire::StreamImage image{stream.epoch(), core::LandmarkOf(state),
                           core::HasPassed(state, request.seen)};
-  if (stream.origin) {
+  if (request.only && stream.origin && stream.origin->steps.Has(*request.only)) {
     image.import_source = stream.origin->source;
     image.imported_to = stream.origin->imported_to;
   }

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from moves import DATA_LOST, TRY_AGAIN, await_disks, load, save
+from moves import DATA_LOST, TRY_AGAIN, await_disks, load, moved, save
 
 from lab import MIB, Cluster, Lab, Nodes, expect, noise
 
@@ -28,6 +28,8 @@ def test_import_passes_unreadable_steps(lab: Lab) -> None:
     """The cluster lists the steps, and does not yet call them lost."""
     imported = load(lose_two_hosts(lab), "--wait", 3)
     expect(imported.code == TRY_AGAIN and b"Imported" not in imported.out, imported)
+    # Tried again instead, it would hold up every step of the other streams.
+    expect("3 steps were not imported" in imported.err, imported)
 
 
 def test_import_passes_steps_whose_flash_is_gone(lab: Lab) -> None:
@@ -88,3 +90,32 @@ def test_import_calls_step_folder_damaged(lab: Lab) -> None:
     back_up(cluster)
     imported = cluster.sluice("import", "--from", "saved/s/0")
     expect(imported.code != DATA_LOST and "is one step" in imported.err, imported)
+
+
+def test_export_drops_half_restored_step(lab: Lab) -> None:
+    """One part of a restore is lost, and a regular export comes before the repeat."""
+    cluster = lab.nodes(5, "--memory", "256MiB")
+    cluster.start_all()
+    data = noise(70 * MIB)  # Of several batches.
+    cluster.put(0, data)
+    save(cluster).must()
+    cluster.power_off(3, 4)
+    cluster.start(3)
+    cluster.start(4)
+    cluster.await_status(lambda status: status["buffers"][0]["state"] == "lost")
+    cluster.sluice("rewind", "s", 0).must()
+    assert load(cluster, "--part", "0/2", "--wait", 3).code == TRY_AGAIN
+    save(cluster)
+    imported = load(cluster)
+    expect(imported.code == 0 and cluster.gives(0, data), imported)
+
+
+def test_older_backup_called_imported(lab: Lab) -> None:
+    """An import does not succeed with steps that this cluster was never given."""
+    first = lab.up()
+    first.put(0, b"monday")
+    first.sluice("export", "--to", "monday").must()
+    first.release(0).must()
+    first.put(1, b"tuesday")
+    imported = moved(lab, first).sluice("import", "--from", "monday")
+    expect(imported.code != 0, imported)
