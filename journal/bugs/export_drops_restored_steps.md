@@ -10,4 +10,4 @@
 
 **Test.** `test_export_drops_restored_steps` in tests/bugs/export.
 
-**Cost.** An import that could leave no receipt in this folder, as one from a copy, is not known to it. The copy then still has the steps.
+**Cost.** A few bytes. An import that can leave no receipt [needed more](export_drops_restored_steps_again.md).

@@ -23,14 +23,13 @@ Status WriteReceipt(const fs::path& folder, const LiveStep& step, const std::str
   });
 }
 
-std::optional<core::Attempt> ReadReceipt(const fs::path& folder, const LiveStep& step,
+std::optional<ImportReceipt> ReadReceipt(const fs::path& folder, const LiveStep& step,
                                          const std::string& cluster) {
   std::ifstream file(PathOf(folder, step, cluster));
   std::uint64_t fingerprint = 0;
   if (!(file >> std::hex >> fingerprint) || fingerprint != step.fingerprint) return std::nullopt;
-  core::Attempt attempt = 0;  // Release 0.2.0 wrote none.
-  file >> std::dec >> attempt;
-  return attempt;
+  core::Attempt attempt = 0;
+  return file >> std::dec >> attempt ? ImportReceipt{attempt} : ImportReceipt{};
 }
 
 }  // namespace sluice::archive

@@ -13,8 +13,12 @@ namespace sluice::archive {
 // `cluster` is as in Connected.
 [[nodiscard]] Status WriteReceipt(const std::filesystem::path& folder, const LiveStep& step,
                                   const std::string& cluster, core::Attempt attempt);
-// The attempt in which that cluster was last given that very step, if it ever was.
-[[nodiscard]] std::optional<core::Attempt> ReadReceipt(const std::filesystem::path& folder,
+
+struct ImportReceipt {
+  std::optional<core::Attempt> attempt;  // Of the last import. Release 0.2.0 wrote none.
+};
+// None unless that cluster was given that very step.
+[[nodiscard]] std::optional<ImportReceipt> ReadReceipt(const std::filesystem::path& folder,
                                                        const LiveStep& step,
                                                        const std::string& cluster);
 

@@ -37,19 +37,24 @@ Status CheckNotRestoring(const Index::Stream& saved, const wire::StreamImage& im
   return {};
 }
 
-// Release 0.2.0 did not say whether a step came before a rewind or after it.
+// Release 0.2.0 did not say whether a step came before a rewind or after it. Nor does an import
+// that could leave no receipt here.
 Status CheckAttemptsKnown(const Index::Stream& saved, const std::map<Step, Index::Entry>& live,
-                          const core::Stream& record) {
+                          const core::Stream& record, core::Attempt imported_in) {
   for (const auto& [step, entry] : saved.steps) {
     const bool may_be_lost = record.loss && record.loss->Covers(step) && !record.freed.Has(step);
-    if (entry.attempt || !entry.fingerprint || live.contains(step) || !may_be_lost ||
+    if (!entry.fingerprint || live.contains(step) || !may_be_lost ||
         !WasRewound(step, entry, record)) {
+      continue;
+    }
+    if (entry.attempt &&
+        (imported_in <= *entry.attempt || WasRewound(step, {.attempt = imported_in}, record))) {
       continue;
     }
     return Fail(
         Code::kConflict,
-        "the folder is from release 0.2.0, and may have the only copy of step {}, which the "
-        "cluster may have lost: rewind the stream and import it, or choose another folder",
+        "the folder may have the only copy of step {}, which the cluster may have had since "
+        "its rewind, and lost: rewind the stream and import it, or choose another folder",
         step);
   }
   return {};
@@ -92,10 +97,10 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
   for (auto& [step, entry] : saved.steps) {
     if (!entry.fingerprint || record->freed.Has(step) || !WasRewound(step, entry, *record))
       continue;
-    const auto restored_in = ReadReceipt(folder, {name, step, *entry.fingerprint}, saved.cluster);
-    entry.attempt = std::max(entry.attempt, restored_in);
+    const auto receipt = ReadReceipt(folder, {name, step, *entry.fingerprint}, saved.cluster);
+    if (receipt) entry.attempt = std::max(entry.attempt, receipt->attempt);
   }
-  if (Status known = CheckAttemptsKnown(saved, entries, *record); !known) {
+  if (Status known = CheckAttemptsKnown(saved, entries, *record, image.imported_in); !known) {
     return Fail(known.error());
   }
   // An import of that very step is under way.

@@ -186,6 +186,11 @@ Address GatewayLink::Choose() {
   return choices.empty() ? address_ : *choices[loop_.Random() % choices.size()];
 }
 
+void GatewayLink::ConnectWithin(Timeout left) {
+  if (left < duration_cast<Timeout>(2 * patience_))
+    patience_ = std::max<Duration>(left / 2, kLeastPatience);
+}
+
 void GatewayLink::Identify() {
   const auto node = std::ranges::find(map_.nodes, address_, &ClusterMap::Node::control);
   node_.reset();

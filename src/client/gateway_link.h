@@ -55,6 +55,8 @@ class GatewayLink final : private io::Receiver {
   // Sends a request whose reply, or loss, does not matter.
   void Tell(wire::Request::What what);
   void MoveOn(std::string_view why);
+  // Leaves time for a second node, if the first is silent.
+  void ConnectWithin(Timeout left);
   // Takes news of which nodes are shunned, from another node.
   void Heed(wire::Shunning shunning);
 

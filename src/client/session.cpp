@@ -75,6 +75,7 @@ Session::Session(io::Loop& loop, ClusterSource source, std::string host, MakePat
                 .on_heard = [this](Duration silence) { OnHeardAgain(silence); }}) {}
 
 Session::Steps<void> Session::Connect(Tries& tries) {
+  gateway_.ConnectWithin(tries.Left());
   bool moved = false;
   std::optional<Error> no_room;  // It says more than a full node's silence at a later try would.
   for (std::optional<Instant> refused_at;;) {

@@ -146,6 +146,7 @@ struct Tags<core::Stream> {
     field(81, stream.awaits_restore);
     field(82, stream.restored_to);
     field(83, stream.dormant_name);
+    field(84, stream.imported_in);
     field(100, stream.newest_discarded);
     field(101, stream.displaced_close_at);
     field(102, stream.groups_lost_in);

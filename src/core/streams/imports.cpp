@@ -74,6 +74,7 @@ Status Apply(StreamContext& context, const ImportStream& import) {
                 Quoted(context.name));
   }
   takes ? Take(state, stream, *record, import) : LearnProgress(stream, *record);
+  stream.imported_in = stream.attempt;
   context.Changed();
   return {};
 }

@@ -52,3 +52,18 @@ def test_short_wait_overruns(lab: Lab) -> None:
 
     # A busy machine may delay one, but none could take less than the command's own floor.
     expect(eventually(ends_in_time), "it took more than a second longer")
+
+
+def test_short_wait_fails_on_silent_node(lab: Lab) -> None:
+    """A third of the commands try the silent node first."""
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    cluster.put(0, b"x")
+    cluster.pause(2)
+    cluster.await_status(lambda status: status["nodes"][2]["state"] == "dead")
+
+    def connects() -> bool:
+        return "cannot use" not in cluster.sluice("next", "s", "--consumer", 0, "--wait", 1).err
+
+    # A busy machine may spoil a round. With the bug, one in 3,000 would pass.
+    expect(eventually(lambda: all(connects() for _ in range(20))), "they give up at that node")

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from moves import DATA_LOST, TRY_AGAIN, await_disks, load, moved, save
 
-from lab import MIB, Cluster, Lab, Nodes, expect, noise
+from lab import MIB, Cluster, Lab, Nodes, expect, noise, shell
 
 STEPS = [0, 1, 2]
 
@@ -119,3 +119,20 @@ def test_older_backup_called_imported(lab: Lab) -> None:
     first.put(1, b"tuesday")
     imported = moved(lab, first).sluice("import", "--from", "monday")
     expect(imported.code != 0, imported)
+
+
+def test_export_drops_restored_steps_again(lab: Lab) -> None:
+    """The restore reads a read-only mount of the folder, and so leaves no receipt."""
+    cluster = lab.up()
+    back_up(cluster)
+    cluster.sluice("rewind", "s", 0).must()
+    shell("mkdir view; mount --bind saved view; mount -o remount,ro,bind view")
+    cluster.sluice("import", "--from", "view").must()
+    shell("umount view")
+    cluster.put(3, b"later", "--attempt", 1)
+    await_disks(cluster)
+    cluster.reboot()
+    save(cluster, "s")
+    second = lab.up(name="second")
+    imported = load(second)
+    expect(second.steps() == STEPS, imported)
