@@ -10,6 +10,7 @@ small one.
 
 **Fix.** A backlog may hold only what the survivors of the largest host could hold at the stripes' full width. Where that is under
 a quarter of the usual room, the small host counts as no spare at all, or one tiny node would end every backlog.
+[no_room_to_repair_on_tiny_host](no_room_to_repair_on_tiny_host.md) replaced that exception.
 
 **Test.** `test_no_room_to_repair_on_uneven_hosts`, and `RepairRoom` in the ledger's tests.
 

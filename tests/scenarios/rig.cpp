@@ -88,7 +88,7 @@ core::Commit Rig::Store(const std::string& stream, const Slice& slice) {
   commit.layout = core::Pack(layout);
   commit.contents = DigestOf(Encode(slice.contents));
 
-  const StripePolicy& policy = state().policy;
+  const StripePolicy policy = core::PolicyInUse(state());
   const Striping striping = Striping::For(
       core::BytesOf(layout), DataFragmentsFor(policy, core::LiveDomains(state())), policy);
   commit.placement = core::Pack(Placement{PutId{++last_id_}, striping, Place(state(), striping)});

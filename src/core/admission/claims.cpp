@@ -69,6 +69,7 @@ std::int64_t ForUnknownCut(const State& state, const Stream& stream) {
 Claims::Claims(const State& state)
     : state_(state),
       domains_(LiveDomains(state)),
+      policy_(PolicyInUse(state)),
       total_(TotalRoom(state)),
       some_awaited_(UnknownStreamIsAwaited(state)) {
   AddUp();
@@ -151,8 +152,8 @@ Claim Claims::Of(const Stream& stream) const {
   if (!MayGoOn(stream) || (stream.phase() == Phase::kIdle && !with_idle_)) return {};
   if (EndsWithImport(state_, stream) || LeftByLostProducers(state_, stream)) return {};
   const auto [bytes, participants] = NextStepOf(stream);
-  const std::int64_t need = std::max(ReservationFor(state_.policy, domains_, bytes, participants),
-                                     TookBefore(stream, bytes));
+  const std::int64_t need =
+      std::max(ReservationFor(policy_, domains_, bytes, participants), TookBefore(stream, bytes));
   const std::int64_t at_once = StepsAtOnce(stream) * need;
   std::int64_t before_gap = 0;
   std::int64_t open = 0;  // Part of that. Its readers may keep it until they have the next.

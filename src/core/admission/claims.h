@@ -48,6 +48,7 @@ class Claims {
 
   const State& state_;
   std::size_t domains_;
+  StripePolicy policy_;
   std::int64_t total_;
   bool some_awaited_;  // See awaited.h.
   Claim sum_;

@@ -124,7 +124,7 @@ std::int64_t RoomToAdmit(const State& state, const Buffer& buffer) {
 }
 
 std::int64_t LeastRoomFor(const State& state, const Buffer& buffer) {
-  return ReservationFor(state.policy, std::min(LiveDomains(state) + 1, StayingDomains(state)),
+  return ReservationFor(PolicyInUse(state), std::min(LiveDomains(state) + 1, StayingDomains(state)),
                         buffer.expected_bytes, buffer.declaration().participants);
 }
 

@@ -15,19 +15,20 @@ namespace {
 // One part in this many of each arena is never promised. It absorbs abandoned attempts, and nodes
 // that hear of a free a moment after the next step's producers do.
 constexpr std::uint64_t kSlack = 80;
-// A spare domain that could repair less than one part in this many of the room counts as none.
-// Otherwise a tiny node that joined would put an end to backlogs.
+// Stripes are too wide if the survivors of a loss could hold less than one part in this many of
+// what they could in mirrors. Otherwise a tiny node that joined would put an end to backlogs.
 constexpr std::int64_t kTooSmallToSpare = 4;
 
 struct Domain {
   std::int64_t free = 0;
   std::int64_t resident = 0;  // What its loss would bring into the others' memory to stay.
   std::int64_t nodes = 0;
+  std::int64_t size = 0;
 };
 
 // The roomiest first.
 template <class Counts>
-std::vector<Domain> Domains(const State& state, Counts counts, bool empty) {
+std::vector<Domain> Domains(const Overview& state, Counts counts, bool empty) {
   std::vector<std::optional<Domain>> by_id(state.nodes.size());
   for (const Node& node : state.nodes) {
     if (!counts(node)) continue;
@@ -38,6 +39,7 @@ std::vector<Domain> Domains(const State& state, Counts counts, bool empty) {
     domain.free += static_cast<std::int64_t>(usable - std::min(usable, used));
     domain.resident += static_cast<std::int64_t>(empty ? 0 : node.resident_bytes);
     ++domain.nodes;
+    domain.size += static_cast<std::int64_t>(usable);
     by_id[node.domain] = domain;
   }
   std::vector<Domain> domains;
@@ -84,12 +86,26 @@ std::int64_t Usable(std::span<const Domain> domains, std::int64_t width) {
   return std::min(rest / columns * width, DealtEvenly(domains, width));
 }
 
-Room RoomIn(const State& state, std::span<const Domain> domains) {
+StripePolicy PolicyFor(StripePolicy policy, std::vector<Domain> staying) {
+  const std::uint32_t widest = DataFragmentsFor(policy, staying.size());
+  if (policy.parity == 0 || staying.size() <= widest + policy.parity) return policy;
+  for (Domain& domain : staying) domain.free = domain.size;  // Only that is fixed for a map.
+  std::ranges::sort(staying, std::greater(), &Domain::free);
+  const auto after_a_loss = [&](std::uint32_t data) {
+    return Usable(std::span(staying).subspan(1), data + policy.parity);
+  };
+  const std::int64_t too_little = after_a_loss(1) / kTooSmallToSpare;
+  for (std::uint32_t data = widest; data > 1 && after_a_loss(data) <= too_little;) {
+    policy.data = --data;
+  }
+  return policy;
+}
+
+Room RoomIn(const State& state, const StripePolicy& policy, std::span<const Domain> domains) {
   if (domains.size() == 2 && PutsDoubleUp(state)) {
     const std::int64_t room = domains.back().free / 2 * 3;  // Either may get two copies of three.
     return {room, room};
   }
-  const StripePolicy& policy = state.policy;
   const std::int64_t width = NarrowData(policy, domains.size()) + policy.parity;
   Room room{.all = Usable(domains, width)};
   room.safe = room.all;
@@ -103,14 +119,13 @@ Room RoomIn(const State& state, std::span<const Domain> domains) {
 // What a lost domain held can go only where each stripe has nothing yet, and stripes fill small
 // domains as fast as large ones. So all that is in memory must fit the survivors at full width.
 // A node that is down is a first loss, and does not make its domain a small one.
-std::int64_t RoomAfterALoss(const State& state, std::int64_t step) {
-  const std::vector<Domain> empty = Domains(state, Staying, true);
-  const std::int64_t width = DataFragmentsFor(state.policy, empty.size()) + state.policy.parity;
-  const bool has_spare = state.policy.parity > 0 && std::ssize(empty) > width;
-  std::int64_t room = has_spare ? Usable(std::span(empty).subspan(1), width) : 0;
-  if (room <= RoomIn(state, empty).safe / kTooSmallToSpare) {
+std::int64_t RoomAfterALoss(const State& state, const StripePolicy& policy,
+                            std::span<const Domain> empty, std::int64_t step) {
+  const std::int64_t width = DataFragmentsFor(policy, empty.size()) + policy.parity;
+  if (policy.parity == 0 || std::ssize(empty) <= width) {
     return std::numeric_limits<std::int64_t>::max();
   }
+  std::int64_t room = Usable(empty.subspan(1), width);
   // Steps must still get in, be read and leave for flash, in every stream at once.
   room = std::max({room, 2 * MostHeadroom(state), 4 * step});
   for (const Node& node : state.nodes) {
@@ -147,6 +162,10 @@ bool PromisesCrampRepair(const State& state) {
 
 }  // namespace
 
+StripePolicy PolicyInUse(const Overview& state) {
+  return PolicyFor(state.policy, Domains(state, Staying, true));
+}
+
 std::int64_t BytesToBringOver(const State& state) {
   std::uint64_t bytes = 0;
   for (const Node& node : state.nodes) bytes += Live(node) ? 0 : node.resident_bytes;
@@ -154,20 +173,27 @@ std::int64_t BytesToBringOver(const State& state) {
 }
 
 Room FreeRoom(const State& state, std::int64_t step) {
-  Room room = RoomIn(state, Domains(state, Live, false));
-  room.safe = std::min(room.safe, RoomAfterALoss(state, step)) - BytesToBringOver(state);
+  const std::vector<Domain> empty = Domains(state, Staying, true);
+  const StripePolicy policy = PolicyFor(state.policy, empty);
+  Room room = RoomIn(state, policy, Domains(state, Live, false));
+  room.safe =
+      std::min(room.safe, RoomAfterALoss(state, policy, empty, step)) - BytesToBringOver(state);
   room.safe -= static_cast<std::int64_t>(state.promised_bytes);
   room.all -= static_cast<std::int64_t>(state.promised_bytes);
   return room;
 }
 
-Room EmptyRoom(const State& state) { return RoomIn(state, Domains(state, Staying, true)); }
+Room EmptyRoom(const State& state) {
+  return RoomIn(state, PolicyInUse(state), Domains(state, Staying, true));
+}
 
-Room EmptyLiveRoom(const State& state) { return RoomIn(state, Domains(state, Live, true)); }
+Room EmptyLiveRoom(const State& state) {
+  return RoomIn(state, PolicyInUse(state), Domains(state, Live, true));
+}
 
 std::int64_t ReservationFor(const State& state, std::uint64_t expected_bytes,
                             std::uint32_t participants) {
-  return ReservationFor(state.policy, LiveDomains(state), expected_bytes, participants);
+  return ReservationFor(PolicyInUse(state), LiveDomains(state), expected_bytes, participants);
 }
 
 std::int64_t ReservationFor(const StripePolicy& policy, std::size_t domains,

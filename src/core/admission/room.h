@@ -13,6 +13,10 @@ struct Room {
   std::int64_t all = 0;
 };
 
+// The cluster's own, with narrower stripes if repair could not do without a host that is far
+// smaller than the others. It changes only with the map.
+[[nodiscard]] StripePolicy PolicyInUse(const Overview& state);
+
 // What repair is about to bring over from nodes that are down or leaving.
 [[nodiscard]] std::int64_t BytesToBringOver(const State& state);
 // What is neither in use nor reserved, on the nodes that take puts now. Small hosts do not limit

@@ -221,7 +221,7 @@ bool PutsDoubleUp(const Overview& state) {
 
 ClusterMap MapOf(const Overview& state) {
   ClusterMap map{.version = state.map_version,
-                 .policy = state.policy,
+                 .policy = PolicyInUse(state),
                  .max_request_items = MaxRequestItems(state),
                  .era = state.era};
   for (const Node& node : state.nodes) {

@@ -40,7 +40,7 @@ Status CheckEverFits(StreamContext& context, Step step, const Declaration& decla
   // The verdict is final, so it goes neither by nodes that are down nor by a guess at index lists.
   const std::uint64_t bytes = ExpectedBytes(declaration);
   const std::int64_t need =
-      ReservationFor(state.policy, StayingDomains(state), bytes, declaration.participants);
+      ReservationFor(PolicyInUse(state), StayingDomains(state), bytes, declaration.participants);
   const std::int64_t total = TotalRoom(state);
   if (need > total) {
     return Fail(Code::kTooLarge,

@@ -54,10 +54,12 @@ NodeState StateUntilGone(const Node& node) {
 }  // namespace
 
 ClusterStatus StatusOf(const State& state) {
-  ClusterStatus status{.losses_covered = LossesCovered(state),
-                       .domains_are_hosts = state.domains_are_hosts,
-                       .data_fragments = DataFragmentsFor(state.policy, LiveDomains(state)),
-                       .parity_fragments = state.policy.parity};
+  ClusterStatus status{
+      .losses_covered = LossesCovered(state),
+      .domains_are_hosts = state.domains_are_hosts,
+      .data_fragments = std::max(DataFragmentsFor(PolicyInUse(state), LiveDomains(state)),
+                                 PutsDoubleUp(state) ? 1U : 0U),
+      .parity_fragments = state.policy.parity};
   status.founding = state.founding();
   status.may_lack_streams = state.may_lack_streams;
   for (const Node& node : state.nodes) {

@@ -19,6 +19,14 @@ def expect_repair_behind_backlog(
     expect(cluster.reaches(lambda status: status["protected"], wait), "it stays unprotected")
 
 
+def three_hosts_and(lab: Lab, fourth: str) -> Nodes:
+    cluster = lab.nodes(4)
+    for node in range(4):
+        cluster.start(node, "--memory", "320MiB" if node < 3 else fourth)
+    cluster.await_protected(4)
+    return cluster
+
+
 def test_no_room_to_repair_on_uneven_hosts(lab: Lab) -> None:
     """A backlog leaves room to rebuild a host, also if hosts have different numbers of nodes."""
     cluster = lab.up("--nodes", 10, "--hosts", "a,b,c,d,e,f", "--threads", 1)
@@ -26,11 +34,12 @@ def test_no_room_to_repair_on_uneven_hosts(lab: Lab) -> None:
     expect_repair_behind_backlog(cluster, 4 * MIB, lost, 60)
 
 
-@open_bug("no_room_to_repair_on_tiny_host", race=True)
 def test_no_room_to_repair_on_tiny_host(lab: Lab) -> None:
     """Likewise if the only spare host has a tenth of the others' memory."""
-    cluster = lab.nodes(4)
-    for node in range(4):
-        cluster.start(node, "--memory", "320MiB" if node < 3 else "64MiB")
-    cluster.await_protected(4)
-    expect_repair_behind_backlog(cluster, 16 * MIB, [0], 5)
+    expect_repair_behind_backlog(three_hosts_and(lab, "64MiB"), 16 * MIB, [0], 60)
+
+
+@open_bug("no_room_to_repair_large_steps", race=True)
+def test_no_room_to_repair_large_steps(lab: Lab) -> None:
+    """Likewise if it has a third, and holds its parts of fewer than four steps."""
+    expect_repair_behind_backlog(three_hosts_and(lab, "128MiB"), 64 * MIB, [0], 5)

@@ -79,13 +79,18 @@ TEST(RepairRoom, ForWhatFlashCannotTakeLeavesTheStepsThatReadersNeed) {
   EXPECT_GE(left, core::ReservationFor(rig.state(), 8 * kMiB, 1));
 }
 
-// In mebibytes, what a backlog may fill of nodes with so much memory.
-std::int64_t BacklogRoom(const std::vector<std::uint64_t>& memories) {
+// Each node has so many mebibytes.
+core::State ClusterOf(const std::vector<std::uint64_t>& memories) {
   std::vector<core::NodeInfo> founders;
   for (const std::uint64_t memory : memories) {
     founders.push_back({.id = static_cast<NodeId>(founders.size()), .memory_bytes = memory * kMiB});
   }
-  return core::FreeRoom(core::Genesis({}, founders)).safe / static_cast<std::int64_t>(kMiB);
+  return core::Genesis({}, founders);
+}
+
+// What a backlog may fill of them.
+std::int64_t BacklogRoom(const std::vector<std::uint64_t>& memories) {
+  return core::FreeRoom(ClusterOf(memories)).safe / static_cast<std::int64_t>(kMiB);
 }
 
 TEST(RepairRoom, LeavesAStepThatWaitsItsRoomBesideASmallHost) {
@@ -121,6 +126,17 @@ TEST(RepairRoom, OnASmallHostLeavesRoomForLargeStepsToFollowOneAnother) {
 
 TEST(RepairRoom, IsNotLeftToAHostThatIsFarTooSmall) {
   EXPECT_GT(BacklogRoom({800, 800, 800, 16}), 1000);
+}
+
+TEST(RepairRoom, IsKeptByStripesThatCanDoWithoutSuchAHost) {
+  const auto data_fragments = [](const std::vector<std::uint64_t>& memories) {
+    return DataFragmentsFor(core::MapOf(ClusterOf(memories)).policy, memories.size());
+  };
+  EXPECT_EQ(data_fragments({800, 800, 800, 800, 800}), 3);
+  EXPECT_EQ(data_fragments({800, 800, 800, 800, 800, 16}), 3);
+  EXPECT_EQ(data_fragments({800, 800, 800, 800, 800, 16, 16}), 3);
+  EXPECT_EQ(data_fragments({800, 800, 800, 800, 800, 400}), 4);
+  EXPECT_EQ(data_fragments({800, 800, 800, 16}), 1);
 }
 
 }  // namespace
