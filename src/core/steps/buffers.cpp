@@ -211,7 +211,9 @@ void FreeIfReleased(State& state, Buffer& buffer) {
 void FreeIfOnlyKept(State& state, const Stream& stream, Step later) {
   if (stream.live.empty() || stream.live.rbegin()->first > later) return;
   Buffer& newest = state.buffers.at(stream.live.rbegin()->second);
-  if (newest.complete() && AllReleased(newest)) Remember(state, TakeOut(state, newest));
+  if (!newest.complete() || !AllReleased(newest)) return;
+  if (newest.lasting()) state.streams.at(newest.stream).disk_due = state.disk_due = state.index;
+  Remember(state, TakeOut(state, newest));
 }
 
 void Discard(State& state, Buffer& buffer) {

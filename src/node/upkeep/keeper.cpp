@@ -70,6 +70,8 @@ void Keeper::OnChanges(const core::Changes& changes) {
     if (const core::Buffer* buffer = steps_.Find(generation)) {
       Recheck(generation);
       foresight_.Look(*buffer);
+    } else if (unclaimed_.FreeMayBeUndone(generation) && unclaimed_.Keep(generation)) {
+      ForgetWork(generation);
     } else {
       Forget(generation);
     }

@@ -4,8 +4,20 @@
 
 namespace sluice::node {
 
+bool Unclaimed::FreeMayBeUndone(Generation generation) const {
+  const auto freed = state_.remembered.find(generation);
+  if (freed == state_.remembered.end()) return false;
+  const core::Buffer& buffer = freed->second;
+  return buffer.lasting() && buffer.declaration().keep_newest &&
+         state_.on_disk < state_.streams.at(buffer.stream).disk_due;
+}
+
+bool Unclaimed::MayReturn(Generation generation) const {
+  return core::MayBeBrought(state_, generation) || FreeMayBeUndone(generation);
+}
+
 bool Unclaimed::Keep(Generation generation) {
-  if (!core::MayBeBrought(state_, generation)) return false;
+  if (!MayReturn(generation)) return false;
   for (const store::HeldFragment& fragment : store_.Inventory(generation)) {
     if (!fragment.on_flash && !fragment.shadowed) {
       store_.Drop(fragment.id);
@@ -21,7 +33,7 @@ std::set<Generation> Unclaimed::GiveUp(bool room_is_needed) {
   std::set<Generation> given_up;
   std::erase_if(kept_, [&](Generation generation) {
     if (state_.FindBuffer(generation) != nullptr) return true;
-    if (!room_is_needed && core::MayBeBrought(state_, generation)) return false;
+    if (!room_is_needed && MayReturn(generation)) return false;
     given_up.insert(generation);
     return true;
   });
