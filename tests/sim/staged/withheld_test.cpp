@@ -188,7 +188,7 @@ TEST_P(WithheldTest, ReturningDisksBringTheStepsThatNoSurvivorKnew) {
 }
 
 TEST_P(WithheldTest, OnlyTheFurthestCopyDecidesWhichOfThemThereAre) {
-  for (const Nodes& order : {Nodes{1, 2, 3, 4}, {2, 1, 3, 4}}) {
+  for (const Nodes& order : {Nodes{1, 2, 3, 4}, {2, 3, 1, 4}}) {
     const Steps evicted = StartBehindTheBackOf(5, {0});
     FillDisks({1});
     std::vector<FakeDirectory> flash;
