@@ -209,8 +209,8 @@ class Init {
 
 enum class Dismissal : std::uint8_t { kDrain, kRemove };
 
-// Asks for a node's departure, and waits until the cluster no longer lists it. The request brings
-// the cluster file up to date, in case this is interrupted, and the end does so again.
+// Asks for a node's departure, and waits until the cluster no longer lists it. The request takes
+// it off the cluster file at once. This can keep it there for as long as it holds data.
 template <Dismissal kHow>
 class Dismiss {
  public:
@@ -225,6 +225,7 @@ class Dismiss {
     if (!client) return Fail(client.error());
     return (kDrains ? Status() : AwaitRemovable(*client))
         .and_then([&] { return Request(*client); })
+        .and_then([&] { return kDrains ? UpdateClusterFile(*client) : Status(); })
         .and_then([&] {
           return launch::Retry(connection_.Remaining(), [&] { return CheckGone(*client); });
         })

@@ -11,9 +11,11 @@ rank was borrowed.
 its way, and forgets one whose lease lapses. So a writer that died before its successor opened is still not reported again. A close that came while the rank was borrowed counts at the
 detach, unless a step was declared in between.
 
+My first version kept one time of such a close for the whole stream. A model, testing it, made one rank's late close revive another's stale one, which ended the stream falsely. It is now a set of ranks.
+
 Telling the displaced client, so that it claims the rank itself, was the other option. It needs a new message, and polling for as long as borrowers follow each other.
 
-**Test.** `OneRank.IsWatchedAgainIfADisplacedWriterOutlivesTheOthers` and `IsClosedByAWriterThatClosedWhileAnotherHadIt`, with three more for the other side.
+**Test.** `OneRank.IsWatchedAgainIfADisplacedWriterOutlivesTheOthers` and `IsClosedByAWriterThatClosedWhileAnotherHadIt`, with five more beside them.
 
 **Cost.** A writer that dies within about 2 s of the detach passes for one that had died before. One that was replaced while it hung is reported lost when it is killed, if no
 other has the rank then.

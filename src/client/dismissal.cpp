@@ -1,6 +1,9 @@
-// Sending a node away. The cluster file is rewritten first, since that node may be the last one
-// that it lists.
+// Sending a node away. The cluster file is rewritten before, since that node may be the last one
+// that it lists, and after, since a founding anew would wait for a listed node that has left.
+#include <future>
+
 #include "client/driver.h"
+#include "io/threads.h"
 #include "sluice/client.h"
 #include "wire/cluster_file.h"
 
@@ -10,6 +13,10 @@ namespace {
 using client::Driver;
 using client::Session;
 using client::Tries;
+using Clock = std::chrono::steady_clock;
+
+constexpr Timeout kLeastFilePatience = 1s;
+constexpr Timeout kInterruptPeriod = 100ms;
 
 Session::Steps<ClusterStatus> StatusWithQuorum(Session& session, Tries& tries) {
   for (;;) {
@@ -23,42 +30,65 @@ Session::Steps<ClusterStatus> StatusWithQuorum(Session& session, Tries& tries) {
 }
 
 // A file that has gone, or has become another cluster's, leads nobody here.
-Status ListNodes(const Driver& driver, const ClusterStatus& status) {
-  const Result<wire::ClusterFile> file = wire::ReadClusterFile(driver.cluster_file());
+Status ListNodes(const std::string& path, const std::string& cluster_id,
+                 const ClusterStatus& status) {
+  const Result<wire::ClusterFile> file = wire::ReadClusterFile(path);
   if (!file) return file.error().code == Code::kUnavailable ? Status() : Fail(file.error());
-  if (file->credentials.cluster_id != driver.cluster_id()) return {};
-  return wire::ListNodesOf(driver.cluster_file(), status);
+  return file->credentials.cluster_id == cluster_id ? wire::ListNodesOf(path, status) : Status();
+}
+
+// On a thread of its own, since the file system may hang.
+Status ListNodes(const Driver& driver, const ClusterStatus& status, Timeout timeout) {
+  const auto listing = std::make_shared<std::packaged_task<Status()>>(
+      [path = driver.cluster_file(), id = driver.cluster_id(), status] {
+        return ListNodes(path, id, status);
+      });
+  std::future<Status> listed = listing->get_future();
+  if (Status started = io::Thread::StartDetached([listing] { (*listing)(); }); !started) {
+    return started;
+  }
+  for (Timeout left = std::max(timeout, kLeastFilePatience); left > Timeout();
+       left -= kInterruptPeriod) {
+    if (listed.wait_for(kInterruptPeriod) == std::future_status::ready) return listed.get();
+    if (driver.Interrupted()) return Driver::Cancelled();
+  }
+  return Fail(Code::kUnavailable, "the file system of the cluster file does not answer");
 }
 
 template <class Request>
-Status Dismiss(Driver& driver, Timeout timeout, const Request& request) {
-  using Clock = std::chrono::steady_clock;
-  const Clock::time_point began = Clock::now();
-  return driver.Run<ClusterStatus>(timeout, StatusWithQuorum)
-      .and_then([&](const ClusterStatus& status) { return ListNodes(driver, status); })
+Status Dismiss(Driver& driver, std::uint32_t node, Timeout timeout, const Request& request) {
+  const auto left = [timeout, began = Clock::now()] {
+    const auto spent = std::chrono::floor<Timeout>(Clock::now() - began);
+    return timeout == kForever ? kForever : timeout - std::min(spent, timeout);
+  };
+  Result<ClusterStatus> status = driver.Run<ClusterStatus>(timeout, StatusWithQuorum);
+  if (!status) return Fail(status.error());
+  std::vector<NodeStatus>& nodes = status->nodes;
+  std::erase_if(nodes, [](const NodeStatus& each) { return each.state == NodeState::kDraining; });
+  return ListNodes(driver, *status, left())
+      .and_then([&] { return driver.Run<void>(left(), request); })
       .and_then([&] {
-        const auto spent = std::chrono::floor<Timeout>(Clock::now() - began);
-        return driver.Run<void>(timeout == kForever ? kForever : timeout - std::min(spent, timeout),
-                                request);
+        std::erase_if(nodes, [&](const NodeStatus& each) { return each.id == node; });
+        return ListNodes(driver, *status, left());
       });
 }
 
 }  // namespace
 
 Status Client::DrainNode(std::uint32_t node, Timeout timeout) const {
-  return Dismiss(*driver_, timeout, [&](Session& session, Tries& tries) {
+  return Dismiss(*driver_, node, timeout, [&](Session& session, Tries& tries) {
     return session.Dismiss(tries, node, /*drain=*/true);
   });
 }
 
 Status Client::RemoveNode(std::uint32_t node, Timeout timeout) const {
-  return Dismiss(*driver_, timeout, [&](Session& session, Tries& tries) {
+  return Dismiss(*driver_, node, timeout, [&](Session& session, Tries& tries) {
     return session.RemoveUnlessNeeded(tries, node);
   });
 }
 
 Status Client::DiscardNode(std::uint32_t node, Timeout timeout) const {
-  return Dismiss(*driver_, timeout, [&](Session& session, Tries& tries) {
+  return Dismiss(*driver_, node, timeout, [&](Session& session, Tries& tries) {
     return session.Dismiss(tries, node, /*drain=*/false);
   });
 }

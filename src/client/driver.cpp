@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <filesystem>
 
 #include "client/cluster_source.h"
 #include "io/threads.h"
@@ -27,6 +28,12 @@ std::string HostName() {
   std::array<char, kMaxNameBytes + 1> name{};
   gethostname(name.data(), kMaxNameBytes);
   return name.data();
+}
+
+std::string FromAnyFolder(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path whole = std::filesystem::absolute(path, error);
+  return error ? path : whole.native();
 }
 
 // Gives the cluster's id.
@@ -78,7 +85,7 @@ Result<std::shared_ptr<Driver>> Driver::Create(ClientOptions options) {
 }
 
 Driver::Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options)
-    : cluster_file_(options.cluster_file),
+    : cluster_file_(FromAnyFolder(options.cluster_file)),
       loop_(std::move(loop)),
       session_(std::make_unique<Session>(
           *loop_, InBackground([file = std::move(options.cluster_file)] {

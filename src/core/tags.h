@@ -148,8 +148,9 @@ struct Tags<core::Stream> {
     field(83, stream.dormant_name);
     field(84, stream.imported_in);
     field(100, stream.newest_discarded);
-    field(101, stream.displaced_close_at);
+    field(101, stream.closed_meanwhile.intervals);
     field(102, stream.groups_lost_in);
+    field(103, stream.closed_meanwhile.strides);
   }
 };
 

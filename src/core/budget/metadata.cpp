@@ -182,11 +182,11 @@ std::uint64_t MetadataOf(const Buffer& buffer) {
 }
 
 std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
-  const std::size_t notes = stream.freed.notes() + stream.former.missed.notes() +
-                            stream.former.detached.notes() + stream.former.closed.notes() +
-                            stream.given_up.size() + stream.aborted.size() + stream.rewinds.size() +
-                            stream.lost.size() + stream.missed.size() +
-                            stream.ending.reopeners.size() + stream.checked_cuts.size();
+  const std::size_t notes =
+      stream.freed.notes() + stream.former.missed.notes() + stream.former.detached.notes() +
+      stream.former.closed.notes() + stream.closed_meanwhile.notes() + stream.given_up.size() +
+      stream.aborted.size() + stream.rewinds.size() + stream.lost.size() + stream.missed.size() +
+      stream.ending.reopeners.size() + stream.checked_cuts.size();
   constexpr std::uint64_t kNamedNote = kNote + Cost(kMaxNameBytes + 64, kMaxNameBytes);
   std::uint64_t bytes =
       kStream + 3 * NameCost(name) + notes * kNote + stream.retired.size() * kNamedNote;

@@ -31,6 +31,9 @@ void Take(const State& state, Stream& stream, const Stream& record, const Import
   for (const Step step : import.steps) stream.origin->steps.Add(std::min(step, kMaxStep));
   stream.origin->steps.CloseOldestGaps(kMostNotesOfGaps);
   if (!state.may_lack_streams) return;
+  // Consumers may have read on since the export.
+  NoteUnknownProgress(stream);
+  NoteUnknownGroups(stream);
   stream.restored_to = stream.End();
   for (const Step step : import.steps) {
     stream.restored_to = std::max(stream.restored_to, std::optional(std::min(step, kMaxStep) + 1));

@@ -31,13 +31,14 @@ void Stream::NoteDeclaration(const Buffer& buffer) {
   missed = {lost.begin(), lost.lower_bound(participants)};
   former.missed.EraseFrom(participants);
   newest_discarded = false;
+  closed_meanwhile = {};
   ending.OnStepDeclared(buffer.declared_at);
 }
 
 void Stream::ForgetWriters() {
   writers = {};
   former = {};
-  displaced_close_at = 0;
+  closed_meanwhile = {};
   takeovers = {.opens_from = takeovers.opens_from};
   last_seals = std::vector<SealMark>();
   lost.clear();

@@ -144,7 +144,9 @@ struct Stream {
 
   Leases writers;
   Takeovers takeovers;
-  LogIndex displaced_close_at = 0;  // When a writer last closed whose rank a later one had.
+  // The ranks that an earlier writer has closed, since their holder opened and the newest step
+  // came.
+  StepSet closed_meanwhile;
   FormerWriters former;
   // By participant, and sized when a step is declared. One whose acknowledgement was lost may ask
   // again when its step is forgotten.

@@ -48,18 +48,6 @@ void KeepOnlyRunning(Stream& stream, const SetWriter& detach) {
   for (const Predecessor& writer : running) stream.takeovers.Keep(detach.participant, writer);
 }
 
-// Whether the rank's earlier writer closed while its holder had it, and no step has come since.
-// That counts as it would have after the holder's detach.
-bool ClosedMeanwhile(const Stream& stream, Rank rank) {
-  const std::optional<WriterLease> holder = stream.writers.Find(rank);
-  if (!holder || !stream.takeovers.HasSince(rank, 0) ||
-      stream.displaced_close_at < std::max(holder->opened_at + 1, stream.newest.declared_at)) {
-    return false;
-  }
-  const auto last = std::prev(stream.takeovers.predecessors.lower_bound({rank + 1, 0}));
-  return last->second.lease.state == Attachment::kClosed;
-}
-
 // An open is never refused for the sake of its withdrawal: the rank may be the one that a full
 // ledger waits for. So when steps may need the memory, the open becomes final.
 void KeepTakeoversAffordable(StreamContext& context, Rank rank) {
@@ -126,6 +114,9 @@ WriterLease LeaseFor(const SetWriter& change) {
 // For a writer that has the rank, or takes it.
 Status Record(StreamContext& context, const SetWriter& change) {
   const Rank rank = change.participant;
+  // That close counts as it would have just after this detach.
+  const bool closed_meanwhile = context.stream.closed_meanwhile.Has(rank);
+  if (closed_meanwhile) context.stream.closed_meanwhile.Erase(rank);
   if (change.state == Attachment::kAttached) {
     if (change.claim >= RankClaim::kIfUnowned)
       context.stream.takeovers.Forget(rank, 0, change.token);
@@ -133,7 +124,7 @@ Status Record(StreamContext& context, const SetWriter& change) {
     return {};
   }
   WriterLease lease = LeaseFor(change);
-  if (lease.state == Attachment::kDetached && !ClosedMeanwhile(context.stream, rank)) {
+  if (lease.state == Attachment::kDetached && !closed_meanwhile) {
     KeepOnlyRunning(context.stream, change);
     SetLease(context.stream, rank, lease);
     return CloseIfLastReopener(context, change.token);
@@ -150,8 +141,10 @@ void NoteOfPredecessor(StreamContext& context, WriterLease& earlier, const SetWr
   if (!Advances(earlier, change)) return;
   earlier.state = change.state;
   if (change.state != Attachment::kClosed) return;
-  context.stream.ending.OnWriterClosed();
-  context.stream.displaced_close_at = context.state.index;
+  Stream& stream = context.stream;
+  stream.ending.OnWriterClosed();
+  if (!stream.closed_meanwhile.Has(change.participant))
+    stream.closed_meanwhile.Add(change.participant);
 }
 
 // The leader has heard an earlier writer since the rank's holder detached, or has given up on it.

@@ -130,6 +130,7 @@ contains
     call layout%set_attribute("3", deferred, status); call ok()
     call layout%set_attribute("one", trim(names(2))//"itude", status); call ok()
     call layout%set_attribute("none", deferred(2:1), status); call ok()
+    call layout%set_attribute("none", pack(spaced, spaced == "time"), status); call ok()
     call writer%seal(0, status, layout); call ok()
 
     call open_next()

@@ -53,6 +53,31 @@ def test_release_after_wipe_frees_unread(lab: Lab, first: int) -> None:
     expect(cluster.gives(2, b"new"), "the new step is gone")
 
 
+def test_release_after_restore_frees_unread(lab: Lab) -> None:
+    """Nor does it free the new step if the stream was restored from an older export."""
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    for step in range(2):
+        cluster.put(step, b"old")
+    cluster.sluice("export", "--to", lab.folder / "backup").must()
+    for step in range(2):
+        assert cluster.gives(step, b"old")
+        cluster.release(step).must()
+    cluster.put(2, b"old")
+    assert cluster.gives(2, b"old")
+    cluster.wipe(0, 1, 2)
+    cluster.start_all()
+    cluster.sluice("import", "--from", lab.folder / "backup").must()
+    attempt = ["--attempt", cluster.sluice("rewind", "s", 2).must().text.strip()]
+    shape = ["--bytes", 3, "--participants", 1, "--consumers", 1]
+    cluster.sluice("declare", "s", 2, *shape, *attempt).must()
+    place = ["--participant", 0, "--offset", 0]
+    cluster.sluice("put", "s", 2, *place, *attempt, "-", stdin=b"new").must()
+
+    released = cluster.release(2)
+    expect(released.code == 5 and 2 in cluster.steps(), (released, cluster.steps()))
+
+
 @open_bug("k23_silent_node_delays_loss")
 def test_k23_silent_node_delays_loss(lab: Lab) -> None:
     """A producer that dies as the leader is paused is reported within the fill timeout."""

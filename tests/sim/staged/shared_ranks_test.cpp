@@ -90,6 +90,24 @@ TEST_F(OneRank, IsClosedByAWriterThatClosedWhileAnotherHadIt) {
   EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
 }
 
+TEST_F(OneRank, IsClosedByAWriterThatClosedDuringASecondBorrowing) {
+  Borrow(0);
+  const User::WriterPtr script = other_.OpenWriter("s");
+  model_.Close(writer_);
+  other_.Detach(script);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
+}
+
+TEST_F(OneRank, IsNotClosedByTheLateCloseOfAnother) {
+  const User::WriterPtr slow = model_.OpenWriter("s", 1);
+  model_.Close(writer_);
+  const std::array next{other_.OpenWriter("s", 0), other_.OpenWriter("s", 1)};
+  for (const User::WriterPtr& writer : next) other_.Put(writer, 0, 2);
+  model_.Close(slow);
+  for (const User::WriterPtr& writer : next) other_.Detach(writer);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+}
+
 TEST_F(OneRank, IsNotClosedByAWriterWhoseSuccessorWentOn) {
   const User::WriterPtr successor = other_.OpenWriter("s");
   model_.Close(writer_);

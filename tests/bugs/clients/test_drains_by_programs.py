@@ -1,0 +1,58 @@
+"""A program that drains nodes keeps the cluster file true."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import sluice
+from lab import PATIENCE, Lab, await_exit, error_of, eventually, expect, wait_until
+
+
+def test_library_drain_blocks_founding(lab: Lab) -> None:
+    """The nodes that a cluster has left found it anew."""
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    cluster.start(3)
+    cluster.await_protected(4)
+    cluster.connect().drain_node(3)
+    cluster.processes[3].wait(PATIENCE)
+    cluster.wipe(0, 1, 2)
+    for node in range(3):
+        cluster.start(node)
+    expect(
+        cluster.reaches(lambda status: status["quorum"], PATIENCE), "it waits for the drained node"
+    )
+
+
+def test_hung_cluster_file_blocks_drain(lab: Lab) -> None:
+    """A drain ends by its timeout, although the cluster file's folder hangs."""
+    cluster = lab.up("--nodes", 5)
+    shared = lab.folder / "shared"
+    shared.mkdir()
+    server = lab.spawn("bindfs", "-f", cluster.folder, shared)
+    wait_until(shared.is_mount, "the shared folder")
+    client = sluice.connect(shared / "cluster.json")
+    server.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        try:
+            call = pool.submit(error_of, lambda: client.drain_node(4, timeout=2))
+            ended = eventually(call.done, 15)
+        finally:
+            server.send_signal(signal.SIGCONT)
+    expect(ended, "the drain outlasted its timeout")
+
+
+def test_drain_after_chdir_strands_cluster(lab: Lab) -> None:
+    """A program that named the cluster file by a relative path may change its folder."""
+    cluster = lab.up()
+    cluster.put(0, b"kept")
+    cluster.up("--nodes", 6)
+    cluster.await_protected(6)
+    os.chdir(lab.folder)
+    client = sluice.connect("cluster/cluster.json")
+    (lab.folder / "run").mkdir()
+    os.chdir("run")
+    for founder in cluster.nodes(0, 1, 2):
+        client.drain_node(founder["id"])
+        await_exit([founder["pid"]])
+    expect(cluster.gives(0, b"kept", wait=5), "cluster.json lists only nodes that have left")
