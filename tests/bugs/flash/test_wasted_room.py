@@ -2,7 +2,18 @@
 
 from functools import partial
 
-from lab import MIB, Lab, LocalCluster, Nodes, declaration, error_of, expect, filled, open_bug
+from lab import (
+    MIB,
+    Lab,
+    LocalCluster,
+    Nodes,
+    declaration,
+    error_of,
+    expect,
+    filled,
+    open_bug,
+    wait_until,
+)
 from sluice.errors import BackpressureError
 
 
@@ -11,9 +22,15 @@ def expect_repair_behind_backlog(
 ) -> None:
     writer = cluster.connect().writer("s")
     step, declared = 0, declaration(size)
-    while not (full := error_of(partial(writer.put, step, filled(size), declared, timeout=3))):
-        step += 1
-    assert isinstance(full, BackpressureError)
+
+    def fills_up() -> bool:
+        """A put that is merely slow is repeated."""
+        nonlocal step
+        while not (error := error_of(partial(writer.put, step, filled(size), declared, timeout=3))):
+            step += 1
+        return isinstance(error, BackpressureError)
+
+    wait_until(fills_up, "the backlog to fill memory")
     cluster.kill(*lost)
     cluster.await_status(lambda status: status["nodes"][lost[0]]["state"] == "dead")
     expect(cluster.reaches(lambda status: status["protected"], wait), "it stays unprotected")
