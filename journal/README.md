@@ -7,7 +7,7 @@ within one table.
 
 To begin, read [the main job](main-job.md), [parity](parity.md), [the ledger's shape](ledger-shape.md) and
 [flow control](flow-control.md). Options that were built and lost are in [alternatives](alternatives/README.md), and the programs
-that measured things are in [trials](trials). [Bugs](bugs) has a file for each reported bug that was fixed.
+that measured things are in [trials](trials). [Bugs](bugs) has a file for each reported bug.
 
 ## What to build
 
@@ -106,6 +106,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Running out of descriptors](descriptors.md) | The limit is shared out at the start |
 | [Repairing around a living node](shedding.md) | Others take over the fragments that its flash or its memory cannot keep |
 | [Steps that a salvage cannot vouch for](withheld-steps.md) | They are withheld until the missing disks return, and nodes with no vote keep their copies fresh |
+| [Steps that only the mislaid disks know](brought-steps.md) | Returning disks bring their records, and keepers hold on to spill files that the ledger does not know |
+| [What no survivor knows](what-no-survivor-knows.md) | Why five answers after a loss past the parity cannot be better |
 
 ## Commands, sites and languages
 
@@ -133,6 +135,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Tests on real processes](cluster-tests.md) | They ask for states, and assume no timing |
 | [The history check](history-check.md) | Clients record hashes under faults, and a separate program judges them |
 | [Checking past the promises](checking-reboots.md) | After any disaster, no loss in silence and none without need |
+| [Making the history check strict again](stricter-history.md) | Eased rules are put back. It has partitions on one machine, and reboots after upkeep |
+| [Keeping CI within its time](ci-time.md) | Simulated tests run first on all cores, and not under ThreadSanitizer |
 | [Fuzzing](fuzzing.md) | libFuzzer, with mutations of fields as well as bytes |
 | [Reading the code whole](review.md) | It found faults in the handles and bindings, where the simulator does not go |
 | [The benchmark's own cost](benchmark-overhead.md) | Cheap values and a cheap barrier |

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <deque>
 #include <list>
 #include <ranges>
 
@@ -198,7 +199,7 @@ Status AdvanceAny(std::list<StreamImport>& streams) {
 class Importer {
  public:
   Importer(StepImport::Context& context, const Index& index, const ImportChoices& choices)
-      : context_(context), index_(index), choices_(choices), waiting_(index.streams.begin()) {}
+      : context_(context), index_(index), choices_(choices) {}
 
   Status Run() {
     const Timeout patience = context_.options.patience;
@@ -206,7 +207,11 @@ class Importer {
     std::uint64_t bytes = 0;
     for (const auto& [name, saved] : index_.streams) {
       bytes += (sizes_[name] = SizesOf(context_.folder, name, saved)).all_steps;
+      waiting_.push_back(name);
     }
+    // The ledger may lack room for all the names.
+    std::ranges::stable_partition(
+        waiting_, [&](const std::string& name) { return !index_.streams.at(name).steps.empty(); });
     context_.export_may_fit = window_.MayHold(bytes);
     for (;;) {
       active_.remove_if([&](const StreamImport& stream) {
@@ -228,14 +233,14 @@ class Importer {
   }
 
   [[nodiscard]] bool HasMore() const {
-    return waiting_ != index_.streams.end() && active_.size() < kStreamsAtOnce;
+    return !waiting_.empty() && active_.size() < kStreamsAtOnce;
   }
 
   // Says whether it began any.
   bool BeginMore() {
     const std::size_t before = active_.size();
-    for (; HasMore(); ++waiting_) {
-      const auto& [name, saved] = *waiting_;
+    for (; HasMore(); waiting_.pop_front()) {
+      const auto& [name, saved] = *index_.streams.find(waiting_.front());
       if (!window_.TryBegin(name, sizes_.at(name).largest_step.bytes)) break;
       active_.emplace_back(context_, choices_, shortfall_, name, saved, sizes_.at(name));
     }
@@ -258,7 +263,7 @@ class Importer {
   StepImport::Context& context_;
   const Index& index_;
   const ImportChoices& choices_;
-  std::map<std::string, Index::Stream>::const_iterator waiting_;
+  std::deque<std::string> waiting_;
   std::map<std::string, Sizes> sizes_;
   StreamWindow window_;
   Shortfall shortfall_;

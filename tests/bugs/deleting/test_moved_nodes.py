@@ -5,7 +5,7 @@ import shutil
 from operating import Process, stop
 
 from history.network import Network
-from lab import SLUICE, Cluster, Lab, Status, expect
+from lab import PATIENCE, SLUICE, Cluster, Lab, Status, expect
 
 
 def test_nodes_that_move_together(lab: Lab) -> None:
@@ -46,3 +46,7 @@ def test_nodes_that_move_together(lab: Lab) -> None:
         cluster.await_status(lambda status: up(status) == 4)
         nodes[node] = start(node, node + 2)
         expect(cluster.reaches(lambda status: up(status) == 5), cluster.file.read_text())
+    cluster.sluice("drain", 4).must()
+    nodes[4].wait(PATIENCE)
+    start(4, 6)
+    expect(cluster.reaches(lambda status: up(status) == 5), "the drained node did not rejoin")

@@ -1,10 +1,11 @@
 """A backup keeps the only copy of a step through every stage of a restore."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from moves import DATA_LOST, TRY_AGAIN, await_disks, load, moved, save
 
-from lab import MIB, Cluster, Lab, Nodes, expect, noise, shell
+from lab import MIB, Cluster, Lab, Nodes, declaration, expect, filled, noise, shell
 
 STEPS = [0, 1, 2]
 
@@ -136,3 +137,23 @@ def test_export_drops_restored_steps_again(lab: Lab) -> None:
     second = lab.up(name="second")
     imported = load(second)
     expect(second.steps() == STEPS, imported)
+
+
+def test_dormant_streams_crowd_out_import(lab: Lab) -> None:
+    """The new cluster has room for fewer names, and its one unread step has the last."""
+    cluster = lab.up("--memory", "256MiB")
+    cluster.put(0, b"unread", stream="z")
+    client = cluster.connect()
+
+    def finish(name: str) -> None:
+        with client.writer(name) as writer:
+            writer.put(0, filled(1), declaration(1))
+        client.reader(name, "g").release(0)
+        client.rewind(name, 0)
+
+    with ThreadPoolExecutor(64) as pool:  # Each waits for the disks.
+        list(pool.map(finish, (f"m{number}" for number in range(4500))))
+    save(cluster).must()
+    second = lab.up(name="second")
+    imported = load(second)
+    expect(second.steps("z") == [0], imported)
