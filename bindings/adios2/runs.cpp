@@ -1,5 +1,6 @@
 #include "runs.h"
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <random>
@@ -24,25 +25,25 @@ Remembered& OfProcess() {
   return remembered;
 }
 
-// The latest that any rank knows, since other ranks may have opened the stream before.
-std::optional<Run> EarlierRun(const std::string& stream, const Ranks& ranks,
-                              const Settings& settings) {
+// What the ranks know, the latest last, since other ranks may have opened the stream before.
+std::vector<Run> EarlierRuns(const std::string& stream, const Ranks& ranks,
+                             const Settings& settings) {
   Bytes own;
   {
     const std::scoped_lock lock(OfProcess().mutex);
     const auto found = OfProcess().runs.find({settings.cluster_file, stream});
     if (found != OfProcess().runs.end()) own = Encode(found->second);
   }
+  std::vector<Run> runs;
+  for (const Bytes& bytes : ranks.AllGather(own)) {
+    if (!bytes.empty()) runs.push_back(Must(Decode<Run>(bytes)));
+  }
   const auto place = [](const Run& run) {
     return std::tuple(run.attempt, run.step, run.sent.has_value());
   };
-  std::optional<Run> latest;
-  for (const Bytes& bytes : ranks.AllGather(own)) {
-    if (bytes.empty()) continue;
-    const auto run = Must(Decode<Run>(bytes));
-    if (!latest || place(*latest) < place(run)) latest = run;
-  }
-  return latest;
+  std::ranges::stable_sort(runs, {}, place);
+  runs.erase(std::ranges::unique(runs, {}, place).begin(), runs.end());
+  return runs;
 }
 
 Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, bool reopens,
@@ -102,6 +103,21 @@ Result<Run> RewindToTornStep(const std::string& stream, const Run& run, const Se
       .map([&] { return next; });
 }
 
+// For a step that others have followed.
+Status AbortIfTorn(const std::string& stream, const Run& run, std::uint32_t attempt,
+                   const Settings& settings) {
+  const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
+  return Connect(settings, attempt).and_then([&](const Client& client) {
+    return client::Porter(client)
+        .Read({stream, run.step}, patience)
+        .and_then([&](const wire::StreamImage& image) {
+          const bool torn =
+              !image.steps.empty() && !image.steps.front().complete && image.declared == run.sent;
+          return torn ? client.Abort(stream, run.step, patience) : Status();
+        });
+  });
+}
+
 // Ranks that are not here may have appended meanwhile, so the ledger says where the run stands.
 Result<Run> GoOn(const std::string& stream, const Run& run, const Settings& settings) {
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
@@ -118,10 +134,16 @@ Result<Run> GoOn(const std::string& stream, const Run& run, const Settings& sett
   if (attempt == run.attempt && image->end <= run.step + 1) {
     return RewindToTornStep(stream, run, settings);
   }
-  if (image->steps.empty() || image->steps.front().complete) return after_all;
-  return Connect(settings, attempt)
-      .and_then([&](const Client& client) { return client.Abort(stream, run.step, patience); })
-      .map([&] { return after_all; });
+  return AbortIfTorn(stream, run, attempt, settings).map([&] { return after_all; });
+}
+
+Result<Run> GoOn(const std::string& stream, std::span<const Run> runs, const Settings& settings) {
+  Result<Run> next = GoOn(stream, runs.back(), settings);
+  for (const Run& earlier : runs.first(runs.size() - 1)) {
+    if (!next || !earlier.sent) continue;
+    next = AbortIfTorn(stream, earlier, next->attempt, settings).map([&] { return *next; });
+  }
+  return next;
 }
 
 Result<Run> BeginAnew(const std::string& stream, bool reopens, const Settings& settings) {
@@ -136,14 +158,14 @@ Result<Run> BeginAnew(const std::string& stream, bool reopens, const Settings& s
 
 Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
              const Settings& settings) {
-  const std::optional<Run> earlier = EarlierRun(stream, ranks, settings);
-  if (appends && !earlier && !settings.first_step) {
+  const std::vector<Run> earlier = EarlierRuns(stream, ranks, settings);
+  if (appends && earlier.empty() && !settings.first_step) {
     Refuse("to append to an earlier run, set the parameter FirstStep to the step that comes next");
   }
   Result<Run> found;
   if (ranks.rank() == 0) {
-    found = appends && earlier ? GoOn(stream, *earlier, settings)
-                               : BeginAnew(stream, earlier.has_value(), settings);
+    found = appends && !earlier.empty() ? GoOn(stream, earlier, settings)
+                                        : BeginAnew(stream, !earlier.empty(), settings);
     if (found) found->opening = Draw();
   }
   MustAll(ranks, found);

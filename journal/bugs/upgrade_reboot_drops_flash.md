@@ -1,6 +1,6 @@
 # upgrade_reboot_drops_flash
 
-**Open: no fix is possible.**
+**Open: no automatic fix is possible.**
 
 **Found by** a model, testing upgrades.
 
@@ -12,6 +12,6 @@
 
 **Why nothing else can work.** Take two histories. In one, all three nodes stop together. In the other, the survivor stops first, and the other two
 acknowledge a rewind and stop before they have deleted a file. After the reboot both leave the same log, records and spill files. Serving the steps
-is right in the first and a wrong answer in the second, so they must be reported lost in both.
+is right in the first and a wrong answer in the second, so they must be reported lost in both. Only an operator may know which it was, and there is no option for saying so.
 
 **Test.** `test_upgrade_reboot_drops_flash` in tests/bugs/upgrade, which is expected to fail.

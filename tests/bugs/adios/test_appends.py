@@ -88,3 +88,12 @@ def test_adios_first_step_in_turns(lab: Lab) -> None:
     lab.up()
     assert adios(f"split 1; {turn(step(0), 0)} {turn(step(1), 1)}", 2, FirstStep=0) == []
     expect_steps(0, 1)
+
+
+def test_adios_torn_step_forgotten(lab: Lab) -> None:
+    """The next `Append` of the ranks that tore a step discards it, also if others join them."""
+    cluster = lab.up()
+    tear = "@0 put x 3 0 9 9; @1 put x 3 1 9 9; @0 try end; @1 try end; @0 close; @1 close"
+    torn = f"write s; {step(0)}; close; split 2; @0 append s; @1 append s; {tear}; barrier;"
+    assert len(adios(torn + turn(step(1), 2) + f"split 3; append s; {step(2)}; close", 3)) == 2
+    expect(cluster.steps() == [0, 2, 3], cluster.steps())

@@ -62,7 +62,8 @@ def test_shared_folder_refuses_new_host(lab: Lab) -> None:
     def moves(node: int, address: str) -> bool:
         stop([nodes[node]])
         shutil.rmtree(next(Path("/dev/shm").glob(f"*-{node}-memory")))
-        nodes[node] = cluster.node(node, "1", "--interface", address, host=f"spare{node}")
+        options = ["--interface", address, *(["--discard"] if node == 2 else [])]
+        nodes[node] = cluster.node(node, "1", *options, host=f"spare{node}")
         return cluster.reaches(
             lambda status: status["protected"] and address in status["nodes"][node]["address"]
         )

@@ -50,8 +50,9 @@ def test_short_wait_overruns(lab: Lab) -> None:
         assert cluster.sluice("release", "s", 0, "--consumer", 0, "--wait", "10ms").code == 75
         return time.monotonic() - began < 1.5
 
-    # A busy machine may delay one, but none could take less than the command's own floor.
-    expect(eventually(ends_in_time), "it took more than a second longer")
+    # A busy machine may spoil a round.
+    in_time = eventually(lambda: all(ends_in_time() for _ in range(3)))
+    expect(in_time, "it took more than a second longer")
 
 
 def test_short_wait_fails_on_silent_node(lab: Lab) -> None:
