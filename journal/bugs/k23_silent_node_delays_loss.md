@@ -15,5 +15,6 @@ The first version gave those none either, and [blamed live ranks](cut_off_leader
 
 **Still open** for a producer that dies while its own gateway, the last leader or half of the nodes are silent, with a fill timeout under about 6.5 s. Until a live client has left a silent
 node, the leader hears exactly what it would hear of a dead one: nothing. So any verdict at the timeout itself also falls on live ranks, which the first version showed. Renewing through two nodes would
-double every client's connections and pings, and only move the case to two silent nodes. The slack could be made shorter, but not nothing. `test_k23_silent_node_delays_loss` pauses the leader, and
+double every client's connections and pings, and only move the case to two silent nodes. So some slack is needed. But 4.5 s is a choice of tuning, from a client's longest wait for a gateway, and is not proven necessary. A shorter one was not tried.
+`test_k23_silent_node_delays_loss` pauses the leader, or two non-voters that may include the gateway, and
 `Leases.LapseWhenAProducerFallsSilentWithItsGateway` bounds the other case.

@@ -79,8 +79,12 @@ def test_release_after_restore_frees_unread(lab: Lab) -> None:
 
 
 @open_bug("k23_silent_node_delays_loss")
-def test_k23_silent_node_delays_loss(lab: Lab) -> None:
-    """A producer that dies as the leader is paused is reported within the fill timeout."""
+@pytest.mark.parametrize("paused", ["leader", "two non-voters"])
+def test_k23_silent_node_delays_loss(lab: Lab, paused: str) -> None:
+    """A producer that dies while nodes are paused is reported within the fill timeout.
+
+    With two non-voters it is late only if one of them is its gateway.
+    """
     cluster = lab.up("--nodes", 7)
     reader = cluster.connect().reader("s", "g")
     rank = lab.rank("""
@@ -90,7 +94,13 @@ def test_k23_silent_node_delays_loss(lab: Lab) -> None:
         input()
     """)
     reader.next().release()
-    os.kill(next(node["pid"] for node in cluster.nodes() if node["leader"]), signal.SIGSTOP)
+    chosen = [
+        node
+        for node in cluster.nodes()
+        if (node["leader"] if paused == "leader" else not node["voter"])
+    ]
+    for node in chosen[:2]:
+        os.kill(node["pid"], signal.SIGSTOP)
     rank.kill()
     died_at = time.monotonic()
 
