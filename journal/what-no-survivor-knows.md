@@ -3,7 +3,8 @@
 **Problem.** After a loss past the parity, some answers are needlessly poor: a wait, or a loss that is reported and is not real.
 
 **Choice.** They stay. In each case a second history leaves the same nodes in the same state, and there the better answer would be a silent loss
-or a wrong one. Each is given here with that history.
+or a wrong one. Each is given here with that history. Two of them could be told apart at a price, and so are choices and not proofs: the steps in memory,
+for which a sound fix is not built, and the joiner that has left, which is unsafe only because an id may be used again.
 
 ## Steps in the survivors' memory
 

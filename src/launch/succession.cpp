@@ -258,6 +258,8 @@ class Succession {
     if (beside && DataFolder{record_.flash_folder}.ForerunnerIn(place)) return TakeBackFlash(place);
     heir_.awaits_flash = !beside && Careful() && Examine(FolderStake()).at_risk.Unreleased();
     if (heir_.awaits_flash) return {};
+    // A late mount has covered its stand-in. The device may have steps that are kept for observers.
+    if (DataFolder{record_.flash_folder}.ForerunnerIn(place)) return TakeBackFlash(place);
     // Under its old name, the old folder would pass for this one if it were mounted over it.
     record_.flash_folder = DataFolder::Renamed(place / fs::path(record_.flash_folder).filename());
     return {};

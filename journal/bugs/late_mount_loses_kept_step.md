@@ -1,0 +1,17 @@
+# late_mount_loses_kept_step
+
+**Found by** a model, following a lead from the fix of [late_mount_loses_unevicted_steps](late_mount_loses_unevicted_steps.md).
+
+**How it showed.** The only step on flash was released, and kept for observers. The hosts rebooted, and the nodes started before flash was mounted.
+The step gave `data_lost`, also after the mount and another restart.
+
+**Cause.** With no step unreleased, each node took a new flash folder. The mount covered that, so the next start took yet another, and never looked for the first.
+
+**Fix.** It looks for the earlier folder before it takes a new one.
+
+**Test.** `test_late_mount_loses_kept_step`.
+
+**Cost.** None.
+
+**Still open** as `kept_step_awaits_no_mount`: until that restart the step is called lost. Waiting for the mount was not built. A kept step may never
+be freed, so after a real purge the node would go without flash for good.
