@@ -24,7 +24,9 @@ bool Steps::RoomIsWanted() const { return !state_.line->empty() || core::RoomIsV
 std::uint64_t Steps::RoomToAdopt(NodeId self, const core::Share& share, std::uint64_t bytes,
                                  std::uint64_t used_bytes) const {
   const std::pair now(state_.index, state_.outcomes_hash);
-  if (rooms_.at != now) rooms_ = {now, core::RoomToAdopt(state_)};
+  if (rooms_.at != now) {
+    rooms_ = {now, std::max(core::RoomToAdopt(state_), core::RoomBeyondPromises(state_, self))};
+  }
   // Fragments that are rebuilt, and whose adoption is on its way.
   const core::Node& node = state_.nodes[self];
   const std::uint64_t uncounted =

@@ -225,6 +225,15 @@ std::uint64_t RoomToAdopt(const State& state) {
   return reserve <= FreeRoom(state).all ? std::max<std::uint64_t>(part, reserve) : part;
 }
 
+std::uint64_t RoomBeyondPromises(const State& state, NodeId node) {
+  const std::size_t width = state.policy.parity + 1;
+  const Node& own = state.nodes[node];
+  if (LiveDomains(state) != width) return 0;
+  const std::uint64_t taken =
+      own.memory_used() + own.info.memory_bytes / kSlack + WithMargin(state.promised_bytes) / width;
+  return own.info.memory_bytes - std::min(own.info.memory_bytes, taken);
+}
+
 std::uint64_t RoomBeside(const State& state, NodeId node, std::uint64_t kept) {
   const Node& own = state.nodes[node];
   if (!Live(own)) return 0;

@@ -42,6 +42,9 @@ struct Room {
 }
 // How much each node may be taking over from others at once, and leave what is promised to steps.
 [[nodiscard]] std::uint64_t RoomToAdopt(const State& state);
+// Where every stripe needs every live domain, the fullest limits the room, and a node may take over
+// all that it has free beyond one copy of what is promised. Otherwise 0.
+[[nodiscard]] std::uint64_t RoomBeyondPromises(const State& state, NodeId node);
 // What a node has free beyond its part of `kept`, and of what repair will bring into memory.
 [[nodiscard]] std::uint64_t RoomBeside(const State& state, NodeId node, std::uint64_t kept);
 // Fragments are waiting to be moved or rebuilt, and some node may be unable to take its part.

@@ -17,9 +17,7 @@ from lab import (
 from sluice.errors import BackpressureError
 
 
-def expect_repair_behind_backlog(
-    cluster: LocalCluster | Nodes, size: int, lost: list[int], wait: float
-) -> None:
+def fill_memory(cluster: LocalCluster | Nodes, size: int) -> None:
     writer = cluster.connect().writer("s")
     step, declared = 0, declaration(size)
 
@@ -31,6 +29,12 @@ def expect_repair_behind_backlog(
         return isinstance(error, BackpressureError)
 
     wait_until(fills_up, "the backlog to fill memory")
+
+
+def expect_repair_behind_backlog(
+    cluster: LocalCluster | Nodes, size: int, lost: list[int], wait: float
+) -> None:
+    fill_memory(cluster, size)
     cluster.kill(*lost)
     cluster.await_status(lambda status: status["nodes"][lost[0]]["state"] == "dead")
     expect(cluster.reaches(lambda status: status["protected"], wait), "it stays unprotected")
@@ -60,3 +64,14 @@ def test_no_room_to_repair_on_tiny_host(lab: Lab) -> None:
 def test_no_room_to_repair_large_steps(lab: Lab) -> None:
     """Likewise if it has a third, and holds its parts of fewer than four steps."""
     expect_repair_behind_backlog(three_hosts_and(lab, "128MiB"), 64 * MIB, [0], 5)
+
+
+def test_doubled_copies_never_move(lab: Lab) -> None:
+    """With two parities, a third host that returns gets its copies of a full backlog."""
+    cluster = lab.nodes(3, "--memory", "96MiB", init=["--parity", 2])
+    cluster.start_all()
+    cluster.power_off(2)
+    cluster.await_status(lambda status: status["nodes"][2]["state"] == "dead")
+    fill_memory(cluster, 2 * MIB)
+    cluster.start(2)
+    expect(cluster.reaches(lambda status: status["protected"], 60), "it stays unprotected")
