@@ -15,6 +15,7 @@
 #include "core/steps/overlaps.h"
 #include "core/steps/pools.h"
 #include "core/steps/shared_values.h"
+#include "core/streams/news.h"
 #include "core/streams/portable.h"
 #include "core/streams/streams.h"
 #include "protocol/declaration.h"
@@ -171,13 +172,20 @@ void TakeReleases(const Stream& stream, Buffer& buffer, const BroughtStep& recor
   for (const auto& [by, steps] : stream.ended_meanwhile) {
     const auto& [consumer, epoch] = by;
     const std::optional<std::size_t> group = FindGroup(buffer.declaration(), consumer.group);
+    // The salvaged ledger could not tell that a release by number was of an earlier attempt's step.
+    const Attempt attempt = AttemptOf(buffer.epoch);
+    const bool outdated = EraOf(epoch) != EraOf(buffer.epoch) &&
+                          LastReadIn(stream, consumer).value_or(attempt) < attempt;
+    if (outdated) continue;
     if (group && epoch >= buffer.epoch && steps.Has(buffer.step)) release(*group, consumer.rank);
   }
 }
 
-bool AbortedMeanwhile(const Stream& stream, Step step) {
+bool AbortedMeanwhile(const Stream& stream, const BroughtStep& record) {
   return std::ranges::any_of(stream.ended_meanwhile, [&](const auto& entry) {
-    return entry.first.first.observes() && entry.second.Has(step);
+    const auto& [consumer, epoch] = entry.first;
+    return consumer.observes() && AttemptOf(epoch) >= AttemptOf(record.epoch) &&
+           entry.second.Has(record.step);
   });
 }
 
@@ -204,7 +212,7 @@ Status Take(const Target& to, BroughtStep& record) {
   State& state = to.state;
   Stream& stream = to.stream;
   if (stream.withheld_at != to.salvage || stream.remembered.contains(record.step) ||
-      AbortedMeanwhile(stream, record.step)) {
+      AbortedMeanwhile(stream, record)) {
     return {};
   }
   const auto malformed = [&] {
@@ -248,7 +256,7 @@ bool MayBeBrought(const State& state, Generation generation) {
     const auto& [salvage, missing] = entry;
     // A step from before the salvaged copy's era is known to it, or has ended.
     const std::uint64_t first = EraStart(std::min(missing.known_through, salvage - 1));
-    return TakesSteps(state, salvage) && first <= number && number < salvage;
+    return TakesSteps(state, salvage) && first <= number && number < salvage + kEraSpan / 2;
   });
 }
 

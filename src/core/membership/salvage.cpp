@@ -67,6 +67,14 @@ void Withhold(const State& state, const NewEra& next, Stream& stream, std::vecto
   stream.withheld_at = withheld > 0 ? state.index : 0;
 }
 
+// The missing disks may have had a salvage of their own at the same index, and may bring its steps.
+// It has counted from there, or like this one from a random place in the upper half of the span.
+std::uint64_t GenerationsLeftFree(const NewEra& next) {
+  constexpr std::uint64_t kPlaces = 1U << 20U;
+  if (!next.missing) return 0;
+  return kEraSpan / 2 + next.era / kAttemptsPerEra % kPlaces * (kEraSpan / 4 / kPlaces);
+}
+
 std::optional<Step> LowestStep(const Stream& stream) {
   std::set<Step> firsts;
   if (!stream.live.empty()) firsts.insert(stream.live.begin()->first);
@@ -79,7 +87,7 @@ std::optional<Step> LowestStep(const Stream& stream) {
 void Salvage(State& state, const NewEra& next) {
   CutReignShort(state);
   state.index = state.era_began_at = state.disk_due = state.map_version = next.first_index;
-  state.last_generation = Generation{next.first_index};
+  state.last_generation = Generation{next.first_index + GenerationsLeftFree(next)};
   state.era = next.era;
   if (!next.vouched) state.vouched_since = next.era;
   state.may_lack_streams |= !next.vouched;
