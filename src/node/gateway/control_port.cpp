@@ -53,6 +53,12 @@ class ControlPort::Connection final : public io::Receiver {
     return silence_.Listen(channel_.get(), kTickPeriod) > kStallPatience;
   }
 
+  [[nodiscard]] std::string Host() const { return channel_->Peer().host; }
+  // For longer than a client that runs, unless it is held back.
+  [[nodiscard]] bool Unheard() const {
+    return client_ && parts_.self.loop.Now() - heard_at_ > kStallPatience / 2;
+  }
+
   bool MayGather(std::size_t head_bytes) override {
     if (!client_) return true;
     room_ = port_.intake_.TryTake(serial_, head_bytes);
@@ -90,6 +96,7 @@ class ControlPort::Connection final : public io::Receiver {
 
   io::Landing OnHead(ByteView head, std::size_t /*body_bytes*/) override {
     ended_one_ = true;
+    heard_at_ = parts_.self.loop.Now();
     port_.gathering_.erase(serial_);
     if (client_ && !room_ && head.size() > kLongMessageBytes) {
       room_ = port_.intake_.Take(head.size());
@@ -236,6 +243,7 @@ class ControlPort::Connection final : public io::Receiver {
   std::uint64_t serial_;
   std::unique_ptr<io::Channel> channel_;
   Instant accepted_at_ = parts_.self.loop.Now();
+  Instant heard_at_ = accepted_at_;
   NodeId peer_ = kNoNode;
   wire::Origin origin_;                // The peer's.
   std::uint64_t accounted_bytes_ = 0;  // As of the last LongMessageArrives,
@@ -273,9 +281,18 @@ void ControlPort::LetIn(std::uint64_t serial, Intake::Room room) {
 }
 
 void ControlPort::CloseStalled(const std::set<std::uint64_t>& serials) {
+  std::set<std::string> hosts;
   for (const std::uint64_t serial : std::set(serials)) {
-    if (connections_.at(serial)->Stalled()) connections_.erase(serial);
+    if (!connections_.at(serial)->Stalled()) continue;
+    hosts.insert(connections_.at(serial)->Host());
+    connections_.erase(serial);
   }
+  if (hosts.empty()) return;
+  // Its host or its job has probably stopped, and each of those ranks would stall in its turn.
+  std::erase_if(connections_, [&](const auto& entry) {
+    return entry.second->Unheard() && !gathering_.contains(entry.first) &&
+           hosts.contains(entry.second->Host());
+  });
 }
 
 void ControlPort::Tick() {

@@ -157,13 +157,13 @@ Gateway::Answer Gateway::AwaitRoom(wire::Begin& begin, Instant deadline, Intake:
         InOutage()) {
       drop_body();
     }
-    if (!declaration && !MayReplyAtLength()) {
+    // A stale grant is harmless, because the commit goes through the log.
+    const Result<const core::Buffer*> found = lookups_.BufferFor(begin);
+    if (!declaration && found && !MayDescribe(**found)) {
       auto later = NextTick();
       co_await later;
       continue;
     }
-    // A stale grant is harmless, because the commit goes through the log.
-    const Result<const core::Buffer*> found = lookups_.BufferFor(begin);
     const bool agreed = found && (!declaration || declaration->digest == (*found)->declared);
     const LogIndex in_use = agreed ? lookups_.EntryAwaited(begin.stream, core::Awaits::kUse) : 0;
     if (state_.on_disk < in_use) {
@@ -291,7 +291,8 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
 io::Coroutine<bool> Gateway::Describe(wire::Reply::What& answer, const Digest& known) {
   auto* opened = std::get_if<wire::Opened>(&answer);
   if (opened == nullptr || opened->declaration.digest == known) co_return false;
-  while (!MayReplyAtLength()) {
+  for (const core::Buffer* buffer = lookups_.FindLive(opened->generation);
+       buffer != nullptr && !MayDescribe(*buffer); buffer = lookups_.FindLive(opened->generation)) {
     auto later = NextTick();
     co_await later;
   }
@@ -301,8 +302,9 @@ io::Coroutine<bool> Gateway::Describe(wire::Reply::What& answer, const Digest& k
   co_return false;
 }
 
-bool Gateway::MayReplyAtLength() const {
-  return HasRoomForLongReply(unsent_bytes_(), self_.info.memory_bytes);
+bool Gateway::MayDescribe(const core::Buffer& buffer) const {
+  return !lookups_.HasLongDeclaration(buffer) ||
+         HasRoomForLongReply(unsent_bytes_(), self_.info.memory_bytes);
 }
 
 io::Signal<bool> Gateway::NextTick() { return Changed(TickSleepers(), self_.loop.Now()); }

@@ -74,7 +74,7 @@ class Gateway {
   // Adds its declaration to an Opened, unless that is `known`, and says whether it did. A step's
   // readers are all woken at once, so each copy is made only when it can be sent.
   io::Coroutine<bool> Describe(wire::Reply::What& answer, const Digest& known);
-  [[nodiscard]] bool MayReplyAtLength() const;
+  [[nodiscard]] bool MayDescribe(const core::Buffer& buffer) const;
   io::Signal<bool> NextTick();
   [[nodiscard]] bool TakesCommands() const;
   // Clients then keep leaving this node and coming back. The proposer would keep every copy of

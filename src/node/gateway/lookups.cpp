@@ -188,6 +188,11 @@ wire::Opened Lookups::OpenedOf(const core::Buffer& buffer, const Digest& known_d
   return opened;
 }
 
+bool Lookups::HasLongDeclaration(const core::Buffer& buffer) const {
+  // The ledger counts several times its length.
+  return state_.declarations.at(buffer.declared).metadata_bytes > 16 * kKiB;
+}
+
 std::optional<Declaration> Lookups::DeclarationOf(const wire::Opened& opened) const {
   const core::Buffer* buffer = FindLive(opened.generation);
   if (buffer == nullptr || core::ShownDigest(*buffer) != opened.declaration.digest) return {};

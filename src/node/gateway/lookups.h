@@ -40,6 +40,8 @@ class Lookups {
   [[nodiscard]] Error NoRoom(const core::Buffer& buffer) const;
   [[nodiscard]] wire::Opened OpenedOf(const core::Buffer& buffer, const Digest& known_declaration,
                                       const core::Layout& expected = {}) const;
+  // Too long to be part of what any call may take.
+  [[nodiscard]] bool HasLongDeclaration(const core::Buffer& buffer) const;
   // OpenedOf leaves it out. None if the step has ended since.
   [[nodiscard]] std::optional<Declaration> DeclarationOf(const wire::Opened& opened) const;
   [[nodiscard]] Error WhyUnfinished(const core::Buffer& buffer) const;

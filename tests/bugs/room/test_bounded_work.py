@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, LocalCluster, declaration, error_of, expect, filled, run
+from lab import MIB, Lab, LocalCluster, Network, declaration, error_of, expect, filled, run
 
 LONG = {"history": "x" * 900_000}
 
@@ -136,3 +136,34 @@ def test_paused_readers_hold_up_no_long_reply(lab: Lab) -> None:
     writer.put(0, [], declared)
     for rank in range(paused, paused + 4):
         expect(error_of(cluster.connect().reader("s", "g", rank).next) is None, "it got no turn")
+
+
+def test_dead_host_blocks_long_requests(lab: Lab) -> None:
+    """A host vanishes while its ranks send long declarations. Another stream's put goes on."""
+    network, host = Network(), 10
+    cluster = lab.nodes(3, "--memory", "64MiB", network=network)
+    cluster.start_all()
+    program = """
+        writers = [sluice.connect().writer("s", rank) for rank in range(192)]
+        declared = declaration(192, participants=192, attrs={"history": "x" * 400_000})
+        print()
+        sys.stdin.readline()
+        puts = [w.start_put(0, filled(1), declared, start=(r,)) for r, w in enumerate(writers)]
+        time.sleep(0.3)  # Most are then under way.
+        print("sending")
+        time.sleep(600)
+    """
+    job = lab.rank(program, *network.on(host))
+    assert job.stdin is not None
+    assert job.stdout is not None
+    other = cluster.connect().writer("other")
+    slow = ["root", "tbf", "rate", "100mbit", "burst", "64k", "latency", "200ms"]
+    run(*network.on(host), "tc", "qdisc", "replace", "dev", "eth0", *slow).must()
+    job.stdin.write(b"\n")
+    job.stdin.flush()
+    assert b"sending\n" in iter(job.stdout.readline, b"")
+    run(*network.on(host), "ip", "link", "set", "eth0", "down").must()
+    job.kill()
+    declared = declaration(8, attrs={"grid": "y" * 20_000})
+    error = error_of(lambda: other.put(0, filled(8), declared, timeout=15))
+    expect(error is None, error)
