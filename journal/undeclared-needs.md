@@ -7,7 +7,7 @@ that only a reader had named, an import's larger step, and a late rank's small p
 
 Take two programs on one cluster. The first puts ten steps of `ocean` before it reads any, and they just fit. The second puts the same ten, and then
 keeps five steps of `ice` open. Up to the tenth put they make the same calls. A rule that admits it stalls the second, since an acknowledged step cannot
-be dropped. A rule that holds it stalls the first. Flash or a queue limit resolves that, and nothing else can.
+be dropped. A rule that holds it stalls the first. With today's calls, only flash or a queue limit resolves that. A way to declare open steps and small puts would too.
 
 The hold for a late rank has such a pair too. A large step is followed by a small one, and rank 0 has sealed the first. If rank 1 is a process that
 will make small puts, rank 0 must wait. If it is a process that waits for rank 0 to finish both steps, rank 0 must not.

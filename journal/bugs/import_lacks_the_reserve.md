@@ -10,6 +10,10 @@ there. The import puts it first, so the same bytes end with a backlog.
 **Fix:** The importer says whether the whole export may fit at once. If so, its steps may use the reserve when flash is full, and still leave other streams
 their next steps. Letting every import do so was rejected: one that is too large would take the room in which its consumers write their results.
 
+My first form of that check went by raw capacity alone. A model that tested it showed that an export which only just passed, or one into a cluster that held
+other steps, then took the whole reserve, and its consumer's first result had no room (`import_takes_results_room`). Now the cluster's other streams count,
+and all but one step of each exported stream must fit outside the reserve.
+
 **Test:** `test_import_lacks_the_reserve` and `test_an_export_that_cannot_fit_leaves_the_reserve`, in `tests/bugs/export/test_full_clusters.py`.
 
 **Cost:** An import reads all its manifests before it begins. After one that fills memory, repair may wait for a release, as in the first cluster.

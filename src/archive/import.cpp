@@ -203,16 +203,17 @@ class Importer {
 
   Status Run() {
     const Timeout patience = context_.options.patience;
-    if (Status seen = launch::Retry(patience, [&] { return Survey(); }); !seen) return seen;
-    std::uint64_t bytes = 0;
     for (const auto& [name, saved] : index_.streams) {
-      bytes += (sizes_[name] = SizesOf(context_.folder, name, saved)).all_steps;
+      const Sizes& sizes = sizes_[name] = SizesOf(context_.folder, name, saved);
+      whole_.streams.insert(name);
+      whole_.bytes += sizes.all_steps;
+      whole_.one_step_of_each += sizes.largest_step.bytes;
       waiting_.push_back(name);
     }
     // The ledger may lack room for all the names.
     std::ranges::stable_partition(
         waiting_, [&](const std::string& name) { return !index_.streams.at(name).steps.empty(); });
-    context_.export_may_fit = window_.MayHold(bytes);
+    if (Status seen = launch::Retry(patience, [&] { return Survey(); }); !seen) return seen;
     for (;;) {
       active_.remove_if([&](const StreamImport& stream) {
         if (stream.done()) window_.Finish(stream.name(), sizes_.at(stream.name()).all_steps);
@@ -229,7 +230,10 @@ class Importer {
  private:
   Status Survey() {
     return GetQuorateStatus(context_.client, context_.options.patience)
-        .map([&](const ClusterStatus& status) { window_.Survey(status); });
+        .map([&](const ClusterStatus& status) {
+          window_.Survey(status);
+          context_.export_may_fit = MayHold(status, whole_);
+        });
   }
 
   [[nodiscard]] bool HasMore() const {
@@ -265,6 +269,7 @@ class Importer {
   const ImportChoices& choices_;
   std::deque<std::string> waiting_;
   std::map<std::string, Sizes> sizes_;
+  ExportSize whole_;
   StreamWindow window_;
   Shortfall shortfall_;
   std::list<StreamImport> active_;

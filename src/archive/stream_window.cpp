@@ -5,14 +5,35 @@
 
 namespace sluice::archive {
 
+bool MayHold(const ClusterStatus& status, const ExportSize& size) {
+  std::uint64_t capacity = 0;
+  std::uint64_t reserve = 0;
+  std::map<std::string, std::uint64_t> by_host;
+  for (const NodeStatus& node : status.nodes) {
+    const std::uint64_t memory = node.usage.memory_capacity;
+    capacity += memory + node.usage.flash_capacity;
+    reserve = std::max(reserve, status.domains_are_hosts ? by_host[node.host] += memory : memory);
+  }
+  std::uint64_t others = 0;
+  for (const BufferStatus& buffer : status.buffers) {
+    if (size.streams.contains(buffer.stream)) continue;
+    others += std::max(buffer.memory_bytes, buffer.flash_bytes);
+  }
+  const auto with = [&](std::uint64_t bytes) {
+    return others + bytes + bytes / std::max(status.data_fragments, 1U) * status.parity_fragments;
+  };
+  return with(size.bytes) <= capacity &&
+         with(size.bytes - size.one_step_of_each) + reserve <= capacity;
+}
+
 void StreamWindow::Survey(const ClusterStatus& status) {
   data_fragments_ = std::max(status.data_fragments, 2U) - 1;
   parity_fragments_ = status.parity_fragments;
-  whole_capacity_ = 0;
+  capacity_ = 0;
   for (const NodeStatus& node : status.nodes) {
-    whole_capacity_ += node.usage.memory_capacity + node.usage.flash_capacity;
+    capacity_ += node.usage.memory_capacity + node.usage.flash_capacity;
   }
-  capacity_ = whole_capacity_ - whole_capacity_ / 10;  // Placement is uneven.
+  capacity_ -= capacity_ / 10;  // Placement is uneven.
   for (Share& share : std::views::values(shares_)) {
     if (share.finished) share.room = 0;
   }

@@ -7,11 +7,21 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 #include "archive/crew.h"
 
 namespace sluice::archive {
+
+struct ExportSize {
+  std::set<std::string> streams;
+  std::uint64_t bytes = 0;
+  std::uint64_t one_step_of_each = 0;  // Its largest.
+};
+// Whether the cluster could have come to hold all of it, beside its other streams, at best. Only a
+// step of each stream may then be in the reserve for a lost host.
+[[nodiscard]] bool MayHold(const ClusterStatus& status, const ExportSize& size);
 
 class StreamWindow {
  public:
@@ -19,10 +29,6 @@ class StreamWindow {
   void Survey(const ClusterStatus& status);
   // Whether the stream may begin, given the size of its largest step. The first always may.
   [[nodiscard]] bool TryBegin(const std::string& stream, std::uint64_t step_bytes);
-  // Whether so many bytes could fit at once, at best.
-  [[nodiscard]] bool MayHold(std::uint64_t bytes) const {
-    return bytes + bytes / (data_fragments_ + 1) * parity_fragments_ <= whole_capacity_;
-  }
   // `bytes` is the size of all its steps.
   void Finish(const std::string& stream, std::uint64_t bytes);
 
@@ -38,7 +44,6 @@ class StreamWindow {
   }
 
   std::map<std::string, Share> shares_;
-  std::uint64_t whole_capacity_ = 0;
   std::uint64_t capacity_ = 0;
   std::uint32_t data_fragments_ = 1;
   std::uint32_t parity_fragments_ = 0;

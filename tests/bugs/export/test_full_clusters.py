@@ -3,6 +3,7 @@
 from functools import partial
 from itertools import count
 
+import pytest
 from moves import TRY_AGAIN, load, save
 
 from lab import MIB, Lab, LocalCluster, declaration, error_of, expect, filled
@@ -30,11 +31,15 @@ def test_import_lacks_the_reserve(lab: Lab) -> None:
     expect(loaded.code == 0, loaded)
 
 
-def test_an_export_that_cannot_fit_leaves_the_reserve(lab: Lab) -> None:
-    first = lab.up("--nodes", 7)
-    fill(first, "ocean", 2 * MIB)
+@pytest.mark.parametrize(("held", "saved"), [(0, 48), (0, 36), (16, 20)])
+def test_an_export_that_cannot_fit_leaves_the_reserve(lab: Lab, held: int, saved: int) -> None:
+    """A backlog of 27 steps fits, and 37 would fill the reserve too."""
+    first, second = lab.up("--nodes", 7), lab.up("--nodes", 4, name="second")
+    for cluster, stream, steps in ((first, "ocean", saved), (second, "ice", held)):
+        with cluster.connect().writer(stream) as writer:
+            for step in range(steps):
+                writer.put(step, filled(2 * MIB), declaration(2 * MIB))
     save(first).must()
-    second = lab.up("--nodes", 4, name="second")
     assert load(second, "--wait", 2).code == TRY_AGAIN
     put = partial(second.connect().writer("results").put, 0, filled(8 * MIB), declaration(8 * MIB))
     expect(error_of(put) is None, "the import took a new stream's room")

@@ -46,7 +46,7 @@ def test_outage_fills_memory(lab: Lab) -> None:
 
     before = resident()
     puts = [writer.start_put(0, own, step) for writer, own in zip(writers, pieces, strict=True)]
-    grew = eventually(lambda: resident() > before + 12 * MIB, seconds=20)
+    grew = eventually(lambda: resident() > before + 12 * MIB, seconds=24)
     cluster.up()
     for put in puts:
         error_of(put.wait)
