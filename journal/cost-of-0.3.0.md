@@ -36,3 +36,19 @@ the runs went on. So compare within this table only, and expect no difference un
 | `fill-to-refusal` | 1.73, 1.81, 1.82 | 1.82, 1.85, 1.85 | 24, 22, 20 | 20, 20, 19 |
 
 `late-producer` is as above, and nothing else is lower than the noise allows. The share of memory that holds data was not measured again.
+
+## After the fixes of rank C
+
+The same method, at efe14e7 and f448fbe. The cores waited 1.4, 0.6 and 4.5 s for their host in the runs of 0.2.0, and 0.4, 8.4 and 22 s in the others.
+
+| Workload | GB/s written, 0.2.0 | With the fixes | Median stall in ms, 0.2.0 | With the fixes |
+|---|---|---|---|---|
+| `tidewater-one-machine` | 3.87, 4.12, 3.99 | 4.05, 3.80, 3.48 | 483, 428, 439 | 442, 467, 534 |
+| `bulk` | 9.36, 9.51, 9.07 | 9.14, 9.38, 9.13 | 94, 90, 101 | 105, 91, 101 |
+| `tiny` | 0.223, 0.256, 0.221 | 0.232, 0.198, 0.185 | 3.8, 3.3, 3.8 | 3.6, 4.3, 4.7 |
+| `lockstep` | 2.67, 2.82, 2.73 | 2.84, 2.44, 2.43 | 7.5, 7.2, 7.3 | 7.2, 8.3, 8.1 |
+| `late-producer` | 0.761, 0.761, 0.761 | 0.697, 0.690, 0.689 | 38, 36, 39 | 34, 36, 35 |
+| `fill-to-refusal` | 2.00, 2.00, 1.98 | 1.97, 1.96, 1.99 | 15, 14, 15 | 15, 15, 16 |
+
+The medians of `tiny` and `lockstep` are 11% lower, and that of `tidewater-one-machine` 5%. The two slow runs are those that waited for their host, and
+the quiet one is level with 0.2.0. So I take it for noise, but three runs do not show that.

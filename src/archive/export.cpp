@@ -69,7 +69,7 @@ class Exporter {
 
   Status Run() {
     Result<Index> earlier = Index::Read(folder_);
-    const Status readable =
+    Status readable =
         earlier || earlier.error().code == Code::kUnavailable
             ? Status()
             : Fail(Code::kSystem, "{}. Export to another folder", earlier.error().message);

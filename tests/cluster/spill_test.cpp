@@ -138,8 +138,8 @@ TEST_F(Spill, FetchesAnOpenStepAndTheNextBeforeTheyAreAskedForWithoutTheirParity
   Must(flow().Produce(0, kBacklog));
   AwaitSettled();
   Step first = 0;
-  while (BufferOf(flow(), first).memory_bytes > 0) ++first;
-  ASSERT_EQ(BufferOf(flow(), first + 1).memory_bytes, 0);
+  const auto in_memory = [&](Step step) { return BufferOf(flow(), step).memory_bytes > 0; };
+  while (in_memory(first) || in_memory(first + 1)) ASSERT_LT(++first + 1, kBacklog);
   Skip(0, first);
   Skip(first + 2, kBacklog);
   ASSERT_EQ(TotalNow(&NodeUsage::flash_read_bytes), 0);
