@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from .cluster import domains_of, has_a_dead_node, kill, remains_of, wipe
+from .cluster import CommandError, domains_of, has_a_dead_node, kill, remains_of, wipe
 from .nemesis import Fault, Nemesis
 from .record import Event
 
@@ -106,7 +106,9 @@ class Changes:
             self._nemesis.hesitate()
             yield status
             # If `remove` has overtaken it, a drain must say that the node's files still count.
-            if not (keeps_files and "keep its files" in str(drain.exception())):
+            error = drain.exception()
+            refused = isinstance(error, CommandError) and error.exit_code == 1
+            if not (keeps_files and refused and "keep its files" in str(error)):
                 drain.result()
         # If it was killed as it left, then starting it again may have made it join anew.
         for again in self._cluster.await_health()["nodes"]:

@@ -27,13 +27,19 @@ class ClusterError(Exception):
     """The cluster did not start or did not recover, or a node died by itself."""
 
 
+class CommandError(ClusterError):
+    def __init__(self, ended: Ended) -> None:
+        super().__init__(f"sluice {ended.args[1]} failed: {ended.stderr.decode()}")
+        self.exit_code = ended.returncode
+
+
 def run_sluice(sluice: Path, *words: str, stdin: bytes = b"") -> Ended:
     return subprocess.run([str(sluice), *words], input=stdin, capture_output=True, check=False)
 
 
 def output_of(ended: Ended) -> str:
     if ended.returncode:
-        raise ClusterError(f"sluice {ended.args[1]} failed: {ended.stderr.decode()}")
+        raise CommandError(ended)
     return ended.stdout.decode()
 
 
