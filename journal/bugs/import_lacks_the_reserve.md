@@ -1,5 +1,7 @@
 # A full cluster's export did not fit an identical one
 
+Also reported as `full_backlog_one_step_short`.
+
 **Found by:** a model, testing export, in one of 14 moves of a full cluster with five streams.
 
 **How it showed:** A backlog filled five nodes, and a second stream then put one step. The import stopped some steps short of the backlog's end.
