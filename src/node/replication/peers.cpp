@@ -37,6 +37,7 @@ class Peers::Link final : public io::Receiver {
 
   std::unique_ptr<io::Channel> channel;
   std::optional<wire::Origin> introduced_as;  // On that channel.
+  Address dialled;                            // Last.
   std::optional<Address> learned;
   std::optional<Address> overheard;
   std::optional<Instant> failed_at;
@@ -73,6 +74,7 @@ void Peers::SendPrepared(NodeId to, Bytes head) {
     const std::optional<Address> address = AddressOf(to, link);
     if ((!address || link.failed_at) && to >= self_.cluster.founders.size()) unreached_.insert(to);
     if (!address) return;
+    link.dialled = *address;
     link.channel = wire::Dial(self_.loop, *address, self_.cluster.credentials);
     link.channel->Limit(kKiB, 0);
     link.channel->Start(link);
@@ -135,7 +137,12 @@ bool Peers::FailedSince(NodeId node, Instant since) const {
 }
 
 bool Peers::BrokeSince(NodeId node, Instant since) const {
-  return FailedSince(node, since) && links_.at(node)->silence.length() < kLongestSilence;
+  if (!FailedSince(node, since)) return false;
+  const Link& link = *links_.at(node);
+  // A refusal at an address that it has left says nothing of it.
+  const bool has_left = node < state_.nodes.size() && state_.nodes[node].info.id == node &&
+                        state_.nodes[node].info.control != link.dialled;
+  return !has_left && link.silence.length() < kLongestSilence;
 }
 
 void Peers::Tick() {
