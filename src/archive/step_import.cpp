@@ -170,6 +170,10 @@ Status StepImport::CheckReadable() {
   Status readable = context_.crew.Run(share.size(), read);
   if (readable || readable.error().code == Code::kAlreadyFreed) return {};
   if (readable.error().code == Code::kCancelled) return readable;
+  // The ledger may not know of the loss yet, and an export would then drop what is rewound.
+  const auto noted =
+      context_.porter.Import(stream_, epoch_, core::AwaitRestore{}, options_.patience);
+  if (!noted) return Fail(noted.error());
   unreadable_ = true;
   readable.error().message +=
       ". The cluster cannot give its own copy: to put it anew, rewind the stream to it";

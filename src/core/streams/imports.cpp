@@ -25,6 +25,7 @@ bool MayTake(const Stream& stream, const Stream& record) {
 
 void Take(const State& state, Stream& stream, const Stream& record, const ImportStream& import) {
   CopyPortable(record, stream);
+  if (!stream.groups_lost_in) stream.groups_lost_in = record.groups_lost_in;
   if (stream.loss) stream.loss->era = stream.era;
   stream.ending.Open();
   stream.origin = {import.source, stream.epoch()};
@@ -203,6 +204,11 @@ Status Apply(StreamContext& context, const AbortImport& abort) {
 Status Apply(StreamContext& context, const CloseImported& close) {
   if (context.stream.HasLiveWriter() || context.stream.End() > close.end) return {};
   return Apply(context, CloseStream{});
+}
+
+Status Apply(StreamContext& context, const AwaitRestore& /*notice*/) {
+  context.stream.awaits_restore = true;
+  return {};
 }
 
 bool TookRecordInThisEra(const Stream& stream) {

@@ -46,6 +46,15 @@ bool IsSound(const Stream& stream) {
          std::ranges::all_of(stream.groups, sound_group) && CheckDeclaration(settings);
 }
 
+// With nothing else of the stream.
+Stream RecordOf(const Stream& stream) {
+  Stream record;
+  CopyPortable(stream, record);
+  record.groups_lost_in = stream.groups_lost_in;
+  if (stream.closed()) record.ending.Close();
+  return record;
+}
+
 }  // namespace
 
 void CopyPortable(const Stream& from, Stream& to) {
@@ -69,22 +78,14 @@ void CopyPortable(const Stream& from, Stream& to) {
   to.newest.fill_timeout = from.newest.fill_timeout;
 }
 
-Bytes PortableRecord(const Stream& stream) {
-  Stream record;
-  CopyPortable(stream, record);
-  if (stream.closed()) record.ending.Close();
-  return Encode(record);
-}
+Bytes PortableRecord(const Stream& stream) { return Encode(RecordOf(stream)); }
 
 Result<Stream> OpenRecord(ByteView record) {
   const Result<Stream> decoded = Decode<Stream>(record);
   if (!decoded || !IsSound(*decoded)) {
     return Fail(Code::kInvalidArgument, "the stream's record is not one that this release knows");
   }
-  Stream stream;
-  CopyPortable(*decoded, stream);
-  if (decoded->closed()) stream.ending.Close();
-  return stream;
+  return RecordOf(*decoded);
 }
 
 bool HasUntoldLoss(const Stream& stream) {

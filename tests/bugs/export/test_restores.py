@@ -5,7 +5,7 @@ from pathlib import Path
 
 from moves import DATA_LOST, TRY_AGAIN, await_disks, load, moved, save
 
-from lab import MIB, Cluster, Lab, Nodes, declaration, expect, filled, noise, shell
+from lab import MIB, Cluster, Lab, Nodes, declaration, expect, filled, noise, open_bug, shell
 
 STEPS = [0, 1, 2]
 
@@ -33,8 +33,8 @@ def test_import_passes_unreadable_steps(lab: Lab) -> None:
     expect("3 steps were not imported" in imported.err, imported)
 
 
-def test_import_passes_steps_whose_flash_is_gone(lab: Lab) -> None:
-    """The spill files were purged, and no get has missed them yet."""
+def purge_flash(lab: Lab) -> Cluster:
+    """Steps 0 to 3 are saved. Their spill files are gone, and no get has missed them yet."""
     cluster = lab.up("--flash", "300MiB")
     for step in range(4):
         cluster.put(step, noise(20 * MIB, step))
@@ -42,8 +42,31 @@ def test_import_passes_steps_whose_flash_is_gone(lab: Lab) -> None:
     save(cluster).must()
     for file in list(Path("cluster").rglob("segment-*")):
         file.unlink()
-    imported = load(cluster)
+    return cluster
+
+
+def test_import_passes_steps_whose_flash_is_gone(lab: Lab) -> None:
+    imported = load(purge_flash(lab))
     expect(imported.code == DATA_LOST, imported)
+
+
+def restore_around_an_export(cluster: Cluster) -> None:
+    """A regular export falls between a restore's rewind and its import."""
+    cluster.sluice("rewind", "s", 0).must()
+    save(cluster)
+    imported = load(cluster)
+    expect(cluster.steps() == [0, 1, 2, 3], imported)
+
+
+def test_advised_rewind_empties_backup(lab: Lab) -> None:
+    cluster = purge_flash(lab)
+    assert "rewind" in load(cluster).err
+    restore_around_an_export(cluster)
+
+
+@open_bug("rewind_over_unnoticed_purge")
+def test_rewind_over_unnoticed_purge(lab: Lab) -> None:
+    restore_around_an_export(purge_flash(lab))
 
 
 def test_rewind_over_stranded_steps_empties_backup(lab: Lab) -> None:

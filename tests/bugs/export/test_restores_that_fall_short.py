@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from moves import DATA_LOST, await_disks, load, read_on, save
+from moves import DATA_LOST, END, REWOUND, await_disks, load, read_on, save
 
 import sluice
 from lab import Lab, expect
@@ -95,3 +95,24 @@ def test_import_of_small_arrays_does_not_fit(lab: Lab, count: int) -> None:
     second = lab.up("--nodes", 4, name="second")
     imported = second.sluice("import", "--from", saved, "--wait", 60, quiet=True)
     expect(imported.code == 0, imported.err)
+
+
+@pytest.mark.parametrize("rewound", ["before the move", "after it"])
+def test_export_forgets_lost_groups(lab: Lab, rewound: str) -> None:
+    """A group read steps, and the only record of that was wiped. Its results are then stale."""
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    cluster.put(0, b"first attempt")
+    cluster.release(0).must()
+    cluster.wipe(0, 1, 2)
+    cluster.start_all()
+    cluster.sluice("rewind", "s", 0 if rewound == "before the move" else 1).must()
+    save(cluster, "s").must()
+
+    second = lab.up(name="second")
+    load(second).must()
+    attempt = 1 if rewound == "before the move" else int(second.sluice("rewind", "s", 0).must().out)
+    second.put(0, b"second attempt", "--attempt", attempt)
+    second.sluice("close", "s", "--attempt", attempt).must()
+    seen = read_on(second)
+    expect(seen[-3:] == [f"exit {REWOUND}", 0, f"exit {END}"], seen)
