@@ -136,6 +136,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [The history check](history-check.md) | Clients record hashes under faults, and a separate program judges them |
 | [Checking past the promises](checking-reboots.md) | After any disaster, no loss in silence and none without need |
 | [Making the history check strict again](stricter-history.md) | Eased rules are put back. It has partitions on one machine, and reboots after upkeep |
+| [Promises that are narrower than they were](narrower-promises.md) | Each with its reason, and the limits that have no fix |
 | [Keeping CI within its time](ci-time.md) | Simulated tests run first on all cores, and not under ThreadSanitizer |
 | [Fuzzing](fuzzing.md) | libFuzzer, with mutations of fields as well as bytes |
 | [Reading the code whole](review.md) | It found faults in the handles and bindings, where the simulator does not go |

@@ -1,0 +1,30 @@
+# Promises that are narrower than they were
+
+The rule for 0.3.0 was to weaken no promise. A model that had written none of the fixes compared the manual with the list of what 0.2.0 promised, and
+found these sentences narrower. In most, 0.2.0 said more than it did, and a test showed that. In the others two promises could not both hold, and the one
+that guards data won. Those that still fail a user are among the README's known issues.
+
+| 0.2.0 said | Now | Why |
+|---|---|---|
+| Only what is proven gone is `data_lost` | So is what a salvage cannot vouch for. Its files are kept | A mislaid disk and a destroyed one [look alike](withheld-steps.md). 0.2.0 answered the same, and deleted the files |
+| After a salvage, new streams show nothing unusual | Past the parity, one that does not begin at 0 gets one `data_lost` | [No survivor knows](what-no-survivor-knows.md) whether it is new. 0.2.0 hid real losses |
+| A salvage goes on once the living have answered | After a loss that `protected` does not cover, it waits for the dead too | They [may be alive, and serving](witnesses.md) |
+| A voter may come back empty | It counts only once all have answered | Otherwise an acknowledged entry [can vanish in silence](what-no-survivor-knows.md) |
+| A short list of calls waits for the disks | The list is longer | Each addition is something that a reboot [made the ledger forget](trusting-disks.md), after a caller had been told |
+| Slow flash is used at once for a waiting reader | Other groups first get 3 s | Otherwise a quick group [sends every step through it](bugs/never_opened_group_held.md) |
+| No backlog blocks the step that a reader needs next | With no flash, only if the need could be foreseen | A backlog cannot be dropped, and [nobody has declared the need](undeclared-needs.md) |
+| Enough is kept free to lose a host | Backlogs keep it free. A step that a reader needs next may use it | The choice is between a certain deadlock and [a repair that may wait](promised-room.md) |
+| A writer's calls take effect in order | A put that waits for room lets earlier steps' puts pass | Otherwise [one of the two must fail](bugs/k33_repeat_behind_next_put.md) |
+| A stream remembers 4,096 aborts and gaps | Fewer, once all such lists take a quarter of the ledger | Full lists of all streams [would take 27 GiB](bugs/busy_ledger_refuses_unused_numbers.md) |
+| A client has two threads, and three for large calls | And one for each job that could stop its lease | A lookup [cannot be interrupted](bugs/more_threads_than_promised.md) |
+| `--flash` caps the folder | It can pass that by one file | The old file stays until [its rewrite is synced](bugs/released_steps_keep_flash_full.md) |
+| Any part of an export can finish alone | Without part 0, only if there is nothing new to note | A stale index [brings rewound steps back](bugs/lone_part_leaves_stale_index.md) |
+
+## Where the manual promises less than was asked for, and stays so
+
+| Limit | Why there is no fix |
+|---|---|
+| A second loss is covered only once `status` says protected, and three domains are not repaired until a node comes | One parity covers one loss, and a rebuilt fragment needs a domain outside its stripe |
+| How long a put waits is not promised | Room comes only from a release or from flash. The other choice is to drop a step |
+| A silent reader's pin ends after 3 s, and observers pin nothing | A dead reader would otherwise hold memory for ever. An evicted step is still read, from flash |
+| The sizes for a step of 2 TB are arithmetic | No machines of that size were to be had. The manual says so |
