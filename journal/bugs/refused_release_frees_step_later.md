@@ -10,6 +10,6 @@ step unread.
 **Fix.** The look that comes before a release gives the attempt that the consumer last read in, and the release carries it. Every copy gets
 the same answer.
 
-**Test.** `News.RefusesALateCopyOfABlindReleaseAsItDidTheFirst`.
+**Test.** `News.RefusesALateCopyOfABlindReleaseAsItDidTheFirst`, and `test_refused_release_frees_step_later` for the client's part.
 
 **Cost.** None.

@@ -6,8 +6,25 @@ from pathlib import Path
 import numpy as np
 from moves import DATA_LOST, INCOMPLETE, REWOUND, TRY_AGAIN, load, moved, read_on, save
 
-from lab import MIB, PATIENCE, SLUICE, Lab, declaration, error_of, expect, filled, noise, run
+from lab import (
+    MIB,
+    PATIENCE,
+    SLUICE,
+    Lab,
+    Status,
+    declaration,
+    error_of,
+    expect,
+    filled,
+    noise,
+    run,
+)
 from sluice import errors
+
+
+def _only_on_flash(now: Status) -> list[int]:
+    """The steps after the first that have left memory."""
+    return [step["step"] for step in now["buffers"] if step["step"] and not step["memory_bytes"]]
 
 
 def test_import_aborts_kept_steps(lab: Lab) -> None:
@@ -19,12 +36,15 @@ def test_import_aborts_kept_steps(lab: Lab) -> None:
     cluster.sluice("rewind", "s", 1).must()
     for step in range(1, 10):
         cluster.put(step, noise(18 * MIB, step), "--attempt", 1)
-    cluster.await_status(lambda now: any(step["memory_bytes"] == 0 for step in now["buffers"]))
+    before = cluster.await_status(_only_on_flash)
     cluster.reboot()
     kept = cluster.steps()
     assert kept
     assert load(cluster, "--skip-gaps").code == DATA_LOST
     expect(cluster.steps() == kept, "steps were aborted")
+    cluster.sluice("next", "s", "--consumer", 0)  # It is told of the loss.
+    for step in _only_on_flash(before):
+        expect(cluster.gives(step, noise(18 * MIB, step)), f"step {step} was changed")
 
 
 def test_import_aborts_whole_step(lab: Lab) -> None:
