@@ -11,6 +11,7 @@
 
 #include "base/codec.h"
 #include "io/descriptor.h"
+#include "sim/plan.h"
 #include "sim/simulation.h"
 
 namespace sluice::sim {
@@ -22,6 +23,7 @@ struct Options {
   std::size_t jobs = std::thread::hardware_concurrency();
   std::uint64_t replay_every = 20;
   std::size_t max_failures = 20;
+  bool only_recovery = false;
   bool verbose = false;
 };
 
@@ -38,6 +40,17 @@ struct Total {
 // A report is far smaller than a pipe's buffer, so the child never waits for it to be read.
 constexpr std::size_t kMaxReportBytes = 64 * kKiB;
 constexpr rlim_t kCpuSecondsPerSeed = 120;
+
+// Whether a fifth or more of the seed's faults reboot hosts or wipe them.
+bool DwellsOnRecovery(std::uint64_t seed) {
+  Rng rng(seed);
+  const std::vector<Fault> faults = Plan::Draw(rng).faults;
+  const auto kinds = std::ranges::count_if(faults, [](Fault fault) {
+    return fault == Fault::kRebootMost || fault == Fault::kOutlast || fault == Fault::kLoseDisk ||
+           fault == Fault::kLoseLedger;
+  });
+  return kinds > 0 && 5 * kinds >= std::ssize(faults);
+}
 
 Report RunSeed(std::uint64_t seed, const Options& options) {
   Report report = Simulate(seed, options.verbose);
@@ -77,13 +90,18 @@ Report Collect(const Child& child, int status) {
 int RunSeeds(const Options& options) {
   std::map<pid_t, Child> running;
   std::map<std::string, Total> totals;
+  std::uint64_t drawn = 0;
   std::uint64_t launched = 0;
   std::size_t failures = 0;
-  const auto more = [&] { return launched < options.count && failures < options.max_failures; };
+  const auto more = [&] { return drawn < options.count && failures < options.max_failures; };
   while (more() || !running.empty()) {
     while (more() && running.size() < options.jobs) {
-      running.insert(Launch(options.first + launched++, options));
+      const std::uint64_t seed = options.first + drawn++;
+      if (options.only_recovery && !DwellsOnRecovery(seed)) continue;
+      running.insert(Launch(seed, options));
+      ++launched;
     }
+    if (running.empty()) break;
     int status = 0;
     const Child child = std::move(running.extract(wait(&status)).mapped());
     const Report report = Collect(child, status);
@@ -118,6 +136,8 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failures, "Start no seed after this many failures")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  app.add_flag("--only-recovery", options.only_recovery,
+               "Skip the seeds in which few faults reboot hosts or wipe them");
   app.add_flag("--verbose", options.verbose, "Print the plan, faults, calls and nodes' logs");
   CLI11_PARSE(app, argc, argv);
   return sluice::sim::RunSeeds(options);
