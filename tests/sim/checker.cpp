@@ -36,6 +36,15 @@ bool IsPlacedOn(const Machine& machine, const FragmentId& id) {
   return !placement || placement->nodes[id.index] == machine.id;
 }
 
+bool HasOnlyFilesOfEarlierEras(const Machine& machine) {
+  const store::Store& store = machine.node->store();
+  const core::State& state = machine.node->ledger().state();
+  return !state.missing_disks.empty() && store.Usage().memory_used == 0 &&
+         std::ranges::all_of(store.Generations(), [&](Generation generation) {
+           return static_cast<LogIndex>(generation) < state.era_began_at;
+         });
+}
+
 }  // namespace
 
 void Checker::Look() {
@@ -407,13 +416,28 @@ void Checker::LogState() const {
   }
 }
 
+bool Checker::DisksWereLostPastTheParity() const {
+  std::set<std::string> hosts;
+  for (const Machine& machine : cluster_.machines()) {
+    if (machine.data_losses > 0) hosts.insert(machine.host);
+  }
+  return hosts.size() > plan_.policy.parity;
+}
+
 std::string Checker::Leftovers() const {
+  return LeftoversBut([](const Machine&) { return false; });
+}
+
+std::string Checker::LeftoversOfThisEra() const { return LeftoversBut(HasOnlyFilesOfEarlierEras); }
+
+std::string Checker::LeftoversBut(bool (*excused)(const Machine&)) const {
   if (!buffers_.empty()) return buffers_.begin()->second.Name() + " is not freed";
   for (const Machine& machine : cluster_.machines()) {
     if (!machine.node || machine.gone) continue;
     if (sightings_[machine.id].index != index_) return machine.address + " is behind";
     const NodeUsage usage = machine.node->store().Usage();
-    if (usage.memory_used + usage.flash_used + machine.disk.flash.UsedBytes() > 0) {
+    if (usage.memory_used + usage.flash_used + machine.disk.flash.UsedBytes() > 0 &&
+        !excused(machine)) {
       return fmt::format("{} holds {} bytes in memory and {} on flash, in files of {}",
                          machine.address, usage.memory_used, usage.flash_used,
                          machine.disk.flash.UsedBytes());

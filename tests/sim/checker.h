@@ -26,6 +26,9 @@ class Checker {
 
   // What the nodes still hold or disagree on, in words. Empty once all is clean.
   [[nodiscard]] std::string Leftovers() const;
+  // Likewise, but for files of steps from before the last salvage, which missing disks may bring.
+  [[nodiscard]] std::string LeftoversOfThisEra() const;
+  [[nodiscard]] bool DisksWereLostPastTheParity() const;
   // For when repair has had ample time: what is left undone must be for want of room.
   void CheckRepairIsStarved();
   void LogState() const;
@@ -55,6 +58,7 @@ class Checker {
   void CheckStripes(const core::Buffer& buffer, const core::PlacementView& placement);
   void CheckStarved(const core::State& state, const core::Buffer& buffer,
                     const core::PlacementView& placement);
+  [[nodiscard]] std::string LeftoversBut(bool (*excused)(const Machine&)) const;
   void CheckHistory();
   void CheckStep(const StepHistory& step, const core::Buffer& buffer);
 

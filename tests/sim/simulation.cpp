@@ -68,8 +68,7 @@ class Simulation {
     nemesis_.AwaitProtection();
     Await([&] { return nemesis_.Calm(); }, kPhaseLimit,
           [&] { return "awaiting " + nemesis_.Awaiting(); });
-    // Until then, the files of steps that they might bring are kept.
-    if (std::ranges::any_of(cluster_.machines(), AwaitsDisks)) nemesis_.GiveUpMissingDisks();
+    if (std::ranges::any_of(cluster_.machines(), AwaitsDisks)) GiveUpMissingDisks();
     AwaitEmpty();
     OrphanAStep();
     AwaitEmpty();
@@ -89,6 +88,15 @@ class Simulation {
 
   static bool AwaitsDisks(const Machine& machine) {
     return machine.node && !machine.node->ledger().state().missing_disks.empty();
+  }
+
+  // Until then, the files of steps that they might bring are kept, and nothing else.
+  void GiveUpMissingDisks() {
+    Await([&] { return checker_.LeftoversOfThisEra().empty(); }, kPhaseLimit,
+          [&] { return "before forget, " + checker_.LeftoversOfThisEra(); });
+    if (checker_.Leftovers().empty()) return;
+    stage_.report.Count("reached: files wait for missing disks");
+    if (checker_.DisksWereLostPastTheParity()) nemesis_.GiveUpMissingDisks();
   }
 
   void AwaitEmpty() {

@@ -58,7 +58,7 @@ std::vector<std::uint64_t> DrawArenas(Rng& rng, const Plan& plan, std::int64_t p
 
 class RoomTest : public testing::TestWithParam<std::uint64_t> {
  protected:
-  RoomTest() {
+  explicit RoomTest(bool several_have_flash = false) {
     Rng& rng = rng_;
     Plan plan = PlanFor(rng.OneOf({3U, 4U, 6U, 10U, 12U}), kSteps);
     plan.nodes_per_host = plan.nodes >= 6 ? rng.OneOf({1U, 1U, 2U}) : 1;
@@ -67,6 +67,7 @@ class RoomTest : public testing::TestWithParam<std::uint64_t> {
     for (std::uint64_t stream = rng.Between(1, 3); stream > 0; --stream) {
       plan.streams.push_back(DrawStream(rng, fmt::format("s{}", stream)));
     }
+    if (several_have_flash && plan.streams.size() > 1) plan.flash_bytes = 16 * kMiB;
     const std::vector<std::uint64_t> arenas = DrawArenas(rng, plan, rng.OneOf({100, 150, 250}));
     rig_.emplace(std::move(plan), GetParam());
     for (Machine& machine : rig_->cluster.machines())
@@ -154,26 +155,44 @@ class RoomTest : public testing::TestWithParam<std::uint64_t> {
     });
   }
 
+  // A reader needs a step of every stream before it releases any.
+  void PutAndReadEveryStep() {
+    for (Step step = 0; step < kSteps; ++step) {
+      ASSERT_TRUE(ResumeProducers(step == 0 ? 4s : 200ms));
+      ASSERT_TRUE(Await([&] { return AllHave(step) && NoneWithRoomIsUnfinished(); })) << step;
+      PauseAll();
+      for (const StreamPlan& stream : rig_->plan.streams) {
+        RankProcess& reader = *rig_->workload.RanksOf<Consumer>(stream).front();
+        reader.process().loop().Resume();
+        ASSERT_TRUE(Await([&] { return state().streams.at(stream.name).freed.Has(step); }));
+        reader.process().loop().Pause();
+      }
+    }
+  }
+
   Rng rng_{GetParam()};
   std::optional<Rig> rig_;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RoomTest, testing::Range<std::uint64_t>(1, 41));
 
-// A reader needs a step of every stream before it releases any.
 TEST_P(RoomTest, AStepWithRoomIsFinishedThoughNothingIsReleased) {
   ASSERT_TRUE(DeclareFirstSteps());
-  for (Step step = 0; step < kSteps; ++step) {
-    ASSERT_TRUE(ResumeProducers(step == 0 ? 4s : 200ms));
-    ASSERT_TRUE(Await([&] { return AllHave(step) && NoneWithRoomIsUnfinished(); })) << step;
-    PauseAll();
-    for (const StreamPlan& stream : rig_->plan.streams) {
-      RankProcess& reader = *rig_->workload.RanksOf<Consumer>(stream).front();
-      reader.process().loop().Resume();
-      ASSERT_TRUE(Await([&] { return state().streams.at(stream.name).freed.Has(step); }));
-      reader.process().loop().Pause();
-    }
-  }
+  PutAndReadEveryStep();
+}
+
+// Flash makes room for a stream that nobody had heard of, and a stream that is alone needs none.
+class UndeclaredRoomTest : public RoomTest {
+ protected:
+  UndeclaredRoomTest() : RoomTest(/*several_have_flash=*/true) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UndeclaredRoomTest, testing::Range<std::uint64_t>(1, 41));
+
+TEST_P(UndeclaredRoomTest, NoStreamNeedsToDeclareAhead) {
+  PauseAll();
+  ASSERT_TRUE(rig_->Run(2s));
+  PutAndReadEveryStep();
 }
 
 }  // namespace
