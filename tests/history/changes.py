@@ -1,6 +1,6 @@
 """Nodes join and leave, while others fail."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -97,8 +97,8 @@ class Changes:
             self.join()
 
     @contextmanager
-    def draining(self, node: Event, *, keeps_files: bool = False) -> Iterator[Event]:
-        """The body runs at some moment of the drain, or just after it."""
+    def draining(self, node: Event, removed: Callable[[], bool] = lambda: False) -> Iterator[Event]:
+        """The body runs during the drain, or just after it, and may have `removed` the node."""
         status = self.make_room_to_leave(node)
         self._log.write("leaving", node=node["id"])
         with ThreadPoolExecutor() as pool:
@@ -108,14 +108,14 @@ class Changes:
             # If `remove` has overtaken it, a drain must say that the node's files still count.
             error = drain.exception()
             refused = isinstance(error, CommandError) and error.exit_code == 1
-            if not (keeps_files and refused and "keep its files" in str(error)):
+            if not (removed() and refused and "keep its files" in str(error)):
                 drain.result()
         # If it was killed as it left, then starting it again may have made it join anew.
         for again in self._cluster.await_health()["nodes"]:
             if again["id"] == node["id"]:
                 self._nemesis.announce("drain_again", [node := again])
                 self._cluster.dismiss("drain", node["id"])
-        self._log.write("left", node=node["id"], remains=[] if keeps_files else remains_of(node))
+        self._log.write("left", node=node["id"], remains=[] if removed() else remains_of(node))
 
     def _kill_and_maybe_wipe(self, nodes: list[Event], leaving: int | None = None) -> None:
         kill(nodes, leaving)

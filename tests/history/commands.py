@@ -16,6 +16,7 @@ from .nemesis import Fault, Nemesis
 from .record import Event
 
 KEEPSAKE_BYTES = 2 << 20  # Its stripes reach most nodes.
+REFUSED = 1  # the exit code
 
 Attempt = Callable[..., Ended]
 
@@ -110,7 +111,7 @@ class Commands:
         self._changes.make_room_to_leave(leaver)
         with self._trying(must_refuse=False) as attempt:
             log.write("leaving", node=leaver["id"])
-            if self._remove_among_losses(leaver, attempt):
+            if self._remove_among_losses(leaver, attempt) == 0:
                 log.write("left", node=leaver["id"], remains=[])
                 self._nemesis.restart()
                 self._changes.join()
@@ -119,9 +120,11 @@ class Commands:
                 self._nemesis.restart()
 
     def remove_while_draining(self, nodes: list[Event]) -> None:
-        draining = self._changes.draining(nodes[0], keeps_files=True)  # as `remove` leaves them
+        """Unless `remove` refuses, the node keeps its files, and the drain may have to say so."""
+        exit_code = REFUSED
+        draining = self._changes.draining(nodes[0], removed=lambda: exit_code != REFUSED)
         with self._trying(must_refuse=False) as attempt, draining:
-            self._remove_among_losses(nodes[0], attempt)
+            exit_code = self._remove_among_losses(nodes[0], attempt)
             self._nemesis.restart()
 
     def take_down(self) -> None:
@@ -137,7 +140,7 @@ class Commands:
         message = ended.stderr.decode(errors="replace")
         self._nemesis.log.write("taken_down", message=message, remains=remains)
 
-    def _remove_among_losses(self, leaver: Event, attempt: Attempt) -> bool:
+    def _remove_among_losses(self, leaver: Event, attempt: Attempt) -> int:
         others = [node for node in self._everyone if node["id"] != leaver["id"]]
         lost = self._nemesis.victims(self._settled | {"nodes": others})
         voters = sum(node["voter"] for node in self._everyone)
@@ -147,7 +150,7 @@ class Commands:
         kill([leaver, *lost], leaving=leaver["id"])
         wipe(lost)
         words = "remove", str(leaver["id"]), f"--cluster={self._cluster.file}", "--wait=15"
-        return attempt(*words).returncode == 0
+        return attempt(*words).returncode
 
     def _keepsake(self) -> Keepsake:
         return Keepsake(self._cluster.sluice, self._cluster.file)

@@ -40,6 +40,7 @@ class History:
         self.unwatched: set[str] = set()  # Their ends are only when their deaths were noticed.
         self.unsampled: set[int] = set()
         self.stalls: list[tuple[float, float]] = []
+        self.cuts: list[tuple[float, float, int]] = []  # and the host that is cut off
         self.notes: list[Event] = []
 
     def call(self, name: str, who: str, op: str, at: float, code: str = "ok", **more: Any) -> None:
@@ -74,6 +75,9 @@ class History:
             if name not in self.unwatched:
                 log.append({"type": "hung", **end})
             log.append({"type": "ended", "exit_code": self.exit_codes[name], **end})
+        for start, stop, host in self.cuts:
+            log.append({"type": "healed", "since_ns": ns(machine, start), "ns": ns(machine, stop)})
+            log[-1] |= {"hosts": [host]}
         for start, stop in self.stalls:
             log.append({"type": "stall", "since_ns": ns(machine, start), "ns": ns(machine, stop)})
         for second in sorted(set(range(LAST_SECOND + 1)) - self.unsampled):

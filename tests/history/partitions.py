@@ -157,9 +157,16 @@ class Partitions:
     @contextmanager
     def _cut(self, links: Iterable[Link], rule: str) -> Iterator[None]:
         since_ns = time.monotonic_ns()
-        self._cluster.network.cut(links, rule)
+        cut = set(links)
+        self._cluster.network.cut(cut, rule)
         try:
             yield
         finally:
             self._cluster.network.heal()
-            self._nemesis.log.write("healed", since_ns=since_ns)
+            self._nemesis.log.write("healed", since_ns=since_ns, hosts=self._cut_off(cut))
+
+    def _cut_off(self, cut: set[Link]) -> list[int]:
+        """The places in CLIENTS of the hosts that keep their links to no majority of the nodes."""
+        nodes = self._cluster.nodes
+        kept = (sum(cut.isdisjoint(between([host], [node])) for node in nodes) for host in CLIENTS)
+        return [place for place, count in enumerate(kept) if 2 * count <= len(nodes)]

@@ -63,13 +63,14 @@ class Process:
     name: str
     rank: Rank
     machine: int
+    host: int = 0  # among that machine's network namespaces
     exit_code: int | None = None
     # It died between these two. A busy machine may take seconds to notice.
     last_alive: float = -inf
     ended: float = inf
     pauses: list[tuple[float, float]] = field(default_factory=list)  # when it was stopped
     stalls: list[tuple[float, float]] = field(default_factory=list)  # of its whole machine
-    cuts: list[tuple[float, float]] = field(default_factory=list)  # of any part of the network
+    cuts: list[tuple[float, float]] = field(default_factory=list)  # of its host from most nodes
 
     @property
     def absences(self) -> list[tuple[float, float]]:
@@ -123,6 +124,10 @@ def moment_of(event: Event, machine: int) -> Moment:
     return Moment(machine, event["ns"] / 1e9)
 
 
+def spans_of(ends: Iterable[Event]) -> list[tuple[float, float]]:
+    return [(end["since_ns"] / 1e9, end["ns"] / 1e9) for end in ends]
+
+
 def pair_calls(process: Process, events: list[Event]) -> Iterator[Call]:
     """A process makes one call at a time, so invocations and returns alternate."""
     for index in range(0, len(events), 2):
@@ -141,7 +146,8 @@ class Record:
             for event in events:
                 self._follow_processes(event, machine)
         for name, process in self.processes.items():
-            process.stalls, process.cuts = self.stalls(process.machine), self.cuts(process.machine)
+            process.stalls = self.stalls(process.machine)
+            process.cuts = self.cuts(process.machine, process.host)
             for last in logs[name][-1:]:
                 process.last_alive = max(process.last_alive, last["ns"] / 1e9)
         self.order = Order(
@@ -174,10 +180,12 @@ class Record:
             yield from ((moment_of(each, machine), each) for each in events if each["type"] == kind)
 
     def stalls(self, machine: int) -> list[tuple[float, float]]:
-        return self._spans(machine, "stall")
+        return spans_of(each for each in self.machines[machine] if each["type"] == "stall")
 
-    def cuts(self, machine: int) -> list[tuple[float, float]]:
-        return self._spans(machine, "healed")
+    def cuts(self, machine: int, host: int | None = None) -> list[tuple[float, float]]:
+        """Of any link, or only those that cut `host` off."""
+        cuts = (each for each in self.machines[machine] if each["type"] == "healed")
+        return spans_of(each for each in cuts if host is None or host in each["hosts"])
 
     def steps(self, stream: str) -> list[int]:
         return sorted(step for name, step in self._by_step if name == stream and step is not None)
@@ -197,16 +205,13 @@ class Record:
         """Whether `first` had certainly succeeded when `second` was invoked."""
         return first.ok and self.order.before(first.returned, second.invoked)
 
-    def _spans(self, machine: int, kind: str) -> list[tuple[float, float]]:
-        ends = (each for each in self.machines[machine] if each["type"] == kind)
-        return [(end["since_ns"] / 1e9, end["ns"] / 1e9) for end in ends]
-
     def _follow_processes(self, event: Event, machine: int) -> None:
         match event["type"]:
             case "started":
                 stream = self.streams[event["stream"]["name"]] = Stream(**event["stream"])
                 rank = Rank(stream.name, event["group"], event["rank"])
-                self.processes[event["process"]] = Process(event["process"], rank, machine)
+                name = event["process"]
+                self.processes[name] = Process(name, rank, machine, event.get("host", 0))
             case "hung":
                 self.processes[event["process"]].last_alive = event["ns"] / 1e9
             case "ended":

@@ -65,6 +65,13 @@ class LostProducerTest(DoctoredHistory):
         self.history.stalls = [(32, 34)]
         self.assert_violates()
 
+    def test_only_a_cut_of_its_own_host_can_silence_a_producer(self) -> None:
+        del self.history.ends["p1"]
+        self.history.cuts = [(32, 35, 1)]
+        self.assert_violates("only_silent_producers_are_lost")
+        self.history.cuts = [(32, 35, 0)]
+        self.assert_violates()
+
     def test_death_that_is_noticed_late(self) -> None:
         self.history.ends["p1"] = 36
         self.assert_violates("only_silent_producers_are_lost")

@@ -111,7 +111,7 @@ class Workload:
                 watches.append(pool.submit(exchange_beacons, self._log, peers, stop))
             tasks = [
                 pool.submit(self._run_rank, *rank, host)
-                for rank, host in zip(own, cycle(self._settings.hosts))
+                for rank, host in zip(own, cycle(range(len(self._settings.hosts))))
             ]
             try:
                 while time.monotonic() < self._deadline:
@@ -130,7 +130,7 @@ class Workload:
         log_status(self._log, status, asked_ns)
         return status is not None and is_healthy(status) and is_empty(status)
 
-    def _run_rank(self, stream: Stream, group: str, number: int, host: Sequence[str]) -> None:
+    def _run_rank(self, stream: Stream, group: str, number: int, host: int) -> None:
         rank_name = f"{stream.name}.{group or 'producer'}-{number}"
         random = Random(rank_name)
         reached = 0
@@ -146,8 +146,8 @@ class Workload:
                 "wind_down_ns": int(self._wind_down * 1e9),
             }
             path = self._log.folder / f"{name}.jsonl"
-            self._log.write("started", process=name, **options)
-            command = [*host, *self._program(stream), json.dumps(options)]
+            self._log.write("started", process=name, host=host, **options)
+            command = [*self._settings.hosts[host], *self._program(stream), json.dumps(options)]
             exit_code = self._run_process(path, command)
             self._log.write("ended", process=name, exit_code=exit_code)
             if exit_code != -signal.SIGKILL or time.monotonic() > self._deadline:
