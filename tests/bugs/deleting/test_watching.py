@@ -2,7 +2,6 @@
 
 import socket
 import subprocess
-import time
 
 from lab import SLUICE, Lab, eventually, expect
 
@@ -44,15 +43,17 @@ def test_status_finds_one_node_among_many_that_are_silent(lab: Lab) -> None:
 def test_short_wait_overruns(lab: Lab) -> None:
     cluster = lab.up()
     cluster.kill()
+    options = "--cluster", cluster.file, "--consumer", 0, "--wait", "10ms"
 
-    def ends_in_time() -> bool:
-        began = time.monotonic()
-        assert cluster.sluice("release", "s", 0, "--consumer", 0, "--wait", "10ms").code == 75
-        return time.monotonic() - began < 1.5
+    def overruns() -> bool:
+        """It is timed against a second's sleep, which a busy machine delays as well."""
+        command = lab.spawn(SLUICE, "release", "s", 0, *options)
+        lab.spawn("sh", "-c", f"'{SLUICE}' --version && sleep 1").wait()
+        in_time = eventually(lambda: command.poll() is not None, 0.5)
+        assert command.wait() == 75
+        return not in_time
 
-    # A busy machine may spoil a round.
-    in_time = eventually(lambda: all(ends_in_time() for _ in range(3)))
-    expect(in_time, "it took more than a second longer")
+    expect(sum(overruns() for _ in range(6)) <= 1, "it took more than a second longer")
 
 
 def test_short_wait_fails_on_silent_node(lab: Lab) -> None:

@@ -67,5 +67,10 @@ def test_kept_step_returns_lost(lab: Lab) -> None:
     cluster.await_status(lambda status: status["quorum"])
 
     observer = cluster.connect().observer("mesh")
-    error = error_of(lambda: observer.open(0)["a"][...])
-    expect(error is None or isinstance(error, AlreadyFreedError), error)
+    if 0 in cluster.steps("mesh"):
+        expect((observer.open(0)["a"][...] == filled(size)["a"]).all(), "it has other bytes")
+        shown = [step for step in cluster.status()["buffers"] if step["stream"] == "mesh"]
+        expect(shown[0]["state"] != "lost", shown)
+    else:
+        error = error_of(lambda: observer.open(0))
+        expect(isinstance(error, AlreadyFreedError), error)

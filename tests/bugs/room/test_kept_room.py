@@ -162,6 +162,9 @@ def test_two_parities_stop_puts(lab: Lab) -> None:
     cluster = lab.up("--nodes", 3, "--parity", 2)
     cluster.kill(0)
     cluster.await_status(lambda status: status["nodes"][0]["state"] == "dead")
+    # A busy machine may delay one.
+    quick = (cluster.try_put(0, b"x", stream=stream, wait=2).code == 0 for stream in "ab")
+    expect(any(quick), "puts wait")
     steps = {0: b"x", 1: noise(4 * MIB, 1)}
     for step, data in steps.items():
         put = cluster.try_put(step, data)
