@@ -206,6 +206,7 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   GenerationSet written_, spilled_, damaged_;
   std::uint64_t refusals_ = 0;
   std::uint64_t reported_refusals_ = 0;
+  bool was_full_ = false;  // Since the last news.
 };
 
 }  // namespace sluice::store

@@ -132,8 +132,8 @@ void Keeper::Audit() {
       unclaimed_.Keep(current->first) ? ForgetWork(current->first) : Forget(current->first);
     }
   }
-  // A store that refuses with memory to spare has a full index.
-  const bool needs_room = (news.flash_blocked && !news.flash_hung) || (news.refused && !Full());
+  const bool stays_full = unclaimed_.NoteFlash(news.flash_full, now);
+  const bool needs_room = news.index_full || (stays_full && SpillsAreAwaited());
   for (const Generation generation : unclaimed_.GiveUp(needs_room)) Forget(generation);
   audited_ = true;
   shedder_.Note(news.flash_blocked, !Whole() && Full());

@@ -3,6 +3,12 @@
 #include "core/membership/brought.h"
 
 namespace sluice::node {
+namespace {
+
+// Outlasts the rewriting of a file to make room, and a disk that others fill for a moment.
+constexpr Duration kFullPatience = 2s;
+
+}  // namespace
 
 bool Unclaimed::FreeMayBeUndone(Generation generation) const {
   const auto freed = state_.remembered.find(generation);
@@ -27,6 +33,11 @@ bool Unclaimed::Keep(Generation generation) {
   }
   kept_.insert(generation);
   return true;
+}
+
+bool Unclaimed::NoteFlash(bool full, Instant now) {
+  full_since_ = full ? std::optional(full_since_.value_or(now)) : std::nullopt;
+  return full_since_ && now - *full_since_ >= kFullPatience;
 }
 
 std::set<Generation> Unclaimed::GiveUp(bool room_is_needed) {

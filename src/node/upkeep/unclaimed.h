@@ -3,6 +3,7 @@
 // those of a step that was only kept for observers, until the entry that freed it is on disk.
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "core/state.h"
@@ -18,6 +19,8 @@ class Unclaimed {
   [[nodiscard]] bool FreeMayBeUndone(Generation generation) const;
   // For a generation that the ledger lacks. Whether it stays, and then only on flash.
   [[nodiscard]] bool Keep(Generation generation);
+  // At each audit. Returns whether it has been full for too long to wait for other room.
+  [[nodiscard]] bool NoteFlash(bool full, Instant now);
   // Those that stay no longer.
   [[nodiscard]] std::set<Generation> GiveUp(bool room_is_needed);
 
@@ -27,6 +30,7 @@ class Unclaimed {
   const core::State& state_;
   store::Store& store_;
   std::set<Generation> kept_;
+  std::optional<Instant> full_since_;
 };
 
 }  // namespace sluice::node

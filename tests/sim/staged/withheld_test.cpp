@@ -260,6 +260,27 @@ TEST_P(WithheldTest, FilesOfUnknownStepsMakeWayForNewOnes) {
   EXPECT_EQ(flash.UsedBytes(), 0);
 }
 
+TEST_P(WithheldTest, TheyStayWhileFlashFailsOrNothingWaitsForIt) {
+  using Faults = FakeDirectory::Faults;
+  for (const auto& [faults, steps] :
+       {std::pair(Faults{.write_failure_percent = 100}, kBacklog), {{.capacity_bytes = 0}, 4}}) {
+    const Steps evicted = StartBehindTheBackOf(3, {0});
+    RebootStaleWithout({1, 2});
+    FakeDirectory& flash = machine(0).disk.flash;
+    const std::uint64_t unclaimed = flash.UsedBytes();
+    flash.faults() = faults;
+    writer_ = user().OpenWriter("other");
+    for (Step step = 0; step < steps && Put(step, 5s);) ++step;
+    world().RunFor(10s);
+    ASSERT_GT(machine(0).node->Usage().flash_errors, 0);
+    ASSERT_EQ(flash.UsedBytes(), unclaimed) << steps;
+    user().Administer("other", core::Rewind{0});
+    flash.faults() = {};
+    Return({1, 2});
+    ExpectKept(evicted);
+  }
+}
+
 TEST_P(WithheldTest, TheTrueFoldersAreEnoughWhicheverStoodInMeanwhile) {
   const Steps evicted = StartWithBacklog(3);
   world().RunFor(3s);

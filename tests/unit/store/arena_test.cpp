@@ -49,7 +49,9 @@ TEST_F(ArenaTest, TheWorstFragmentationRefusesNothingThatFitsAndSurvivesARestart
   }
   store_->TakeNews();
   EXPECT_EQ(peer_->Put(Id(3), length), DataOutcome::kFull);
-  EXPECT_TRUE(store_->TakeNews().refused);
+  const StoreNews news = store_->TakeNews();
+  EXPECT_TRUE(news.refused);
+  EXPECT_FALSE(news.index_full);
 
   const std::uint64_t used = usage().memory_used;
   Start();
@@ -87,6 +89,8 @@ TEST_F(ArenaTest, TheIndexHoldsAnArenaOfSmallFragmentsButRefusesOneOfTinyOnes) {
 
   std::uint32_t count = 0;
   while (Insert(*store_, Id(2, count), 8)) ++count;
+  EXPECT_TRUE(store_->TakeNews().index_full);
+  EXPECT_FALSE(store_->TakeNews().index_full);
   EXPECT_LE(count * 32, IndexBytesFor(arena_.size()));
   EXPECT_EQ(usage().memory_used, count * StoredBytes(8));
   store_->Drop(Generation{2});
