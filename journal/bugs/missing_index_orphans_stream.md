@@ -1,13 +1,14 @@
 # missing_index_orphans_stream
 
-**Found by** a model, testing the fix of [export_cannot_mend_index](export_cannot_mend_index.md).
+**Found by** a model, testing the fixes to export.
 
-**How it showed.** With the index missing, and a stream in the folder that the cluster lacks, the export exited with 0 where the manual said 1.
+**How it showed.** An export's `.sluice.json` was deleted, and a cluster that lacked one of its streams exported to the folder. That exited with 0, and wrote an index
+without the stream, so an import passed over its steps in silence.
 
-**Cause.** The manual said too much. That stream's files are left alone, and with no index no import could read them before either.
+**Cause.** With no index, the export looked for saved steps only under the streams that it was saving.
 
-**Fix.** The manual says which steps are meant.
+**Fix.** It looks under every other entry too, and refuses as it does for a damaged index. Only a step's own record counts, so a folder with a user's files is still accepted.
 
-**Test.** None.
+**Test.** `test_missing_index_orphans_stream`.
 
-**Cost.** None.
+**Cost.** Such an export saves nothing, and needs another folder.

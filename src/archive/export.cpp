@@ -43,6 +43,11 @@ std::optional<std::set<fs::path>> VisibleEntries(const fs::path& folder) {
   return entries;
 }
 
+bool HasSavedStep(const fs::path& stream_folder) {
+  return std::ranges::any_of(VisibleEntries(stream_folder).value_or(std::set<fs::path>()),
+                             [](const fs::path& step) { return Manifest::Read(step).has_value(); });
+}
+
 // Whether the cluster has every step that `folder` has of this stream.
 bool HasOnlyStepsOf(const fs::path& folder, const std::string& stream,
                     const wire::StreamImage& image) {
@@ -69,10 +74,10 @@ class Exporter {
 
   Status Run() {
     Result<Index> earlier = Index::Read(folder_);
-    Status readable =
-        earlier || earlier.error().code == Code::kUnavailable
-            ? Status()
-            : Fail(Code::kSystem, "{}. Export to another folder", earlier.error().message);
+    const bool missing = !earlier && earlier.error().code == Code::kUnavailable;
+    Status readable = earlier || missing ? Status()
+                                         : Fail(Code::kSystem, "{}. Export to another folder",
+                                                earlier.error().message);
     if (!readable && earlier.error().code != Code::kDataLost) return readable;
     index_ = std::move(earlier).value_or(Index{});
     const bool leads = options_.part.Leads();
@@ -82,6 +87,12 @@ class Exporter {
       if (Status looked = Look(); !looked) return looked;
       if (round == 0) {
         if (!readable && leads && !HasOnlyLiveSteps()) return readable;
+        if (missing && leads && HasStepsOfOtherStreams()) {
+          return Fail(Code::kSystem,
+                      "{} has lost its index, and has steps that a new one would leave out. Export "
+                      "to another folder",
+                      Quoted(folder_.native()));
+        }
         context_.drafts.DiscardDead(live_);
         at_start = index_;
       }
@@ -216,6 +227,13 @@ class Exporter {
     for (const auto& [name, stream] : index_.streams) claimed.insert(folder_ / FileNameFor(name));
     const auto entries = VisibleEntries(folder_);
     return entries && std::ranges::includes(claimed, *entries);
+  }
+
+  // Than those that it has looked at. A folder with no index may also hold a user's own files.
+  [[nodiscard]] bool HasStepsOfOtherStreams() const {
+    std::set<fs::path> others = VisibleEntries(folder_).value_or(std::set<fs::path>());
+    for (const auto& [name, clashes] : streams_) others.erase(folder_ / FileNameFor(name));
+    return std::ranges::any_of(others, HasSavedStep);
   }
 
   [[nodiscard]] Status CheckNotPutBack(const wire::StreamImage& image) const {

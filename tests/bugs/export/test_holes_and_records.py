@@ -131,6 +131,20 @@ def test_export_cannot_mend_index(lab: Lab) -> None:
     expect(refused.code == 1 and index.read_text() == "{", refused)
 
 
+def test_missing_index_orphans_stream(lab: Lab) -> None:
+    """Nor is a missing one replaced by one that leaves out a stream. Other files do not count."""
+    first, second = lab.up(), lab.up(name="second")
+    first.put(0, b"only here")
+    second.put(0, b"another", stream="other")
+    Path("saved/plots/0").mkdir(parents=True)
+    Path("saved/notes").write_text("mine")
+    save(first).must()
+    index = Path("saved/.sluice.json")
+    index.unlink()
+    refused = save(second)
+    expect(refused.code == 1 and not index.exists(), refused)
+
+
 def test_k18_read_only_import_false_gaps(lab: Lab) -> None:
     """An import from a read-only folder can be repeated after its steps were read."""
     first = lab.up()
