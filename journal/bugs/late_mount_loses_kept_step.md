@@ -13,5 +13,4 @@ The step gave `data_lost`, also after the mount and another restart.
 
 **Cost.** None.
 
-**Still open** as `kept_step_awaits_no_mount`: until that restart the step is called lost. Waiting for the mount was not built. A kept step may never
-be freed, so after a real purge the node would go without flash for good.
+Until that restart the step was still called lost: see [kept_step_awaits_no_mount](kept_step_awaits_no_mount.md).

@@ -15,6 +15,7 @@
 #include "launch/safeguard.h"
 #include "launch/turn.h"
 #include "node/daemon.h"
+#include "node/holdings.h"
 
 namespace sluice::launch {
 namespace {
@@ -23,12 +24,15 @@ namespace fs = std::filesystem;
 
 using StepNames = std::set<std::tuple<std::string, Step, std::uint32_t>>;
 
-// The unreleased steps that have puts, or if `among` is given, those of it that are left. Any may
-// be on flash: after a restart, the ledger knows that only of the evicted ones.
+// The steps that have puts, or if `among` is given, those of it that are left. Any may be on flash:
+// after a restart, the ledger knows that only of the evicted ones. One that is only kept for
+// observers may never be freed, so it counts only until a put waits for room.
 StepNames StepsAtStake(const ClusterStatus& status, const std::optional<StepNames>& among) {
+  const bool puts_wait = std::ranges::any_of(
+      status.buffers, [](const BufferStatus& step) { return !step.waiting_for.empty(); });
   StepNames steps;
   for (const BufferStatus& step : status.buffers) {
-    if (step.missing_count == 0 && step.lagging.empty()) continue;
+    if (puts_wait && node::IsOnlyKept(step)) continue;
     StepNames::value_type name{step.stream, step.step, step.attempt};
     if (among ? among->contains(name) : HasPuts(step)) steps.insert(std::move(name));
   }

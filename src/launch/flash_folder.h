@@ -24,8 +24,8 @@ struct AwaitedFlash {
 };
 
 // If it is `awaited`, nothing is created: every call fails, which proves no file lost, until the
-// folder is back, or every step from before this start is released. `rename` is for then, and for
-// when it has been deleted, and another user has taken its name, or a mount has covered it.
+// folder is back, or no step from before this start needs it. `rename` is for then, and for when
+// it has been deleted, and another user has taken its name, or a mount has covered it.
 [[nodiscard]] Result<std::unique_ptr<io::Directory>> OpenFlashFolder(
     std::filesystem::path path, const std::optional<AwaitedFlash>& awaited, RenameFlash rename);
 

@@ -18,8 +18,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
 
 namespace node {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holdings, index, oldest_live, step_count, steps, newest_stored,
-                                   doubt)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holdings, index, oldest_live, step_count, steps,
+                                                newest_stored, doubt, keeps_step)
 
 }  // namespace node
 

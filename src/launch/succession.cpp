@@ -256,10 +256,14 @@ class Succession {
     // Beside the record it was deleted, or moved out. Anywhere else it may only be unmounted.
     const bool beside = fs::path(record_.flash_folder).parent_path() == record_.home;
     if (beside && DataFolder{record_.flash_folder}.ForerunnerIn(place)) return TakeBackFlash(place);
-    heir_.awaits_flash = !beside && Careful() && Examine(FolderStake()).at_risk.Unreleased();
+    const node::Holdings at_risk =
+        !beside && Careful() ? Examine(FolderStake()).at_risk : node::Holdings();
+    heir_.awaits_flash = at_risk.Unreleased();
     if (heir_.awaits_flash) return {};
     // A late mount has covered its stand-in. The device may have steps that are kept for observers.
     if (DataFolder{record_.flash_folder}.ForerunnerIn(place)) return TakeBackFlash(place);
+    heir_.awaits_flash = at_risk.keeps_step && options_.flash != 0;
+    if (heir_.awaits_flash) return {};
     // Under its old name, the old folder would pass for this one if it were mounted over it.
     record_.flash_folder = DataFolder::Renamed(place / fs::path(record_.flash_folder).filename());
     return {};

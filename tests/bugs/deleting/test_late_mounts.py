@@ -6,8 +6,11 @@ import signal
 import pytest
 from operating import gives_all
 
-from lab import MIB, Lab, declaration, eventually, expect, filled, open_bug
+from lab import MIB, PATIENCE, Lab, LocalCluster, Outcome, declaration, eventually, expect, filled
 from lab.cluster import Status
+
+SIZE = 10 * MIB
+DATA_LOST = 6
 
 
 def on_flash(status: Status) -> list[int]:
@@ -38,31 +41,58 @@ def test_late_mount_loses_unevicted_steps(lab: Lab) -> None:
     expect(gives_all(cluster, kept), "the nodes gave up their flash while steps needed it")
 
 
-@pytest.mark.parametrize(
-    "restart", [True, pytest.param(False, marks=open_bug("kept_step_awaits_no_mount"))]
-)
-def test_late_mount_loses_kept_step(lab: Lab, restart: bool) -> None:
-    """So is one that is released, and kept for observers."""
-    size = 10 * MIB
+def start_without_kept_step(lab: Lab) -> LocalCluster:
+    """Step 2 is released, and kept for observers on a device that is not mounted."""
     device = lab.folder / "scratch"
     cluster = lab.up("--flash", "200MiB", "--flash-dir", device)
     client = cluster.connect()
     writer, reader = client.writer("s"), client.reader("s", "g")
     for step in range(3):
-        writer.put(step, filled(size), declaration(size, keep_newest=True))
+        writer.put(step, filled(SIZE), declaration(SIZE, keep_newest=True))
     cluster.await_status(lambda now: 2 in on_flash(now))
     for _ in range(3):
         reader.next().release()
     cluster.power_off()
 
-    unmounted = device.rename(lab.folder / "unmounted")
+    device.rename(lab.folder / "unmounted")
     device.mkdir()
     cluster.up()
-    eventually(lambda: len(list(device.iterdir())) == 3, 10)
+    return cluster
+
+
+def mount(lab: Lab) -> None:
+    (lab.folder / "scratch").rename(lab.folder / "covered")
+    (lab.folder / "unmounted").rename(lab.folder / "scratch")
+
+
+def observe(cluster: LocalCluster) -> Outcome:
+    return cluster.sluice("get", "s", 2, "--array", "a", "--observe", "-o", "-", "--wait", 2)
+
+
+@pytest.mark.parametrize("restart", [True, False])
+def test_kept_step_awaits_no_mount(lab: Lab, restart: bool) -> None:
+    """So is one that is released, and kept for observers. Until then it is not called lost."""
+    cluster = start_without_kept_step(lab)
+    early = observe(cluster)
+    expect(early.code not in (0, DATA_LOST), early)
     if restart:
         cluster.kill(how=signal.SIGTERM)
-    device.rename(lab.folder / "covered")
-    unmounted.rename(device)
+        cluster.up()
+    mount(lab)
+    expect(eventually(lambda: len(observe(cluster).out) == SIZE), "the step is lost")
+
+
+def test_late_mount_loses_kept_step(lab: Lab) -> None:
+    """Puts that need flash get new folders, and a restart after the mount finds the old ones."""
+    cluster = start_without_kept_step(lab)
+    client = cluster.connect()
+    writer, reader = client.writer("other"), client.reader("other", "g")
+    for step in range(12):
+        writer.put(step, filled(SIZE), declaration(SIZE), timeout=PATIENCE)
+    assert len(list((lab.folder / "scratch").iterdir())) == 3
+    for _ in range(12):
+        reader.next().release()
+    cluster.kill(how=signal.SIGTERM)
+    mount(lab)
     cluster.up()
-    get = ("get", "s", 2, "--array", "a", "--observe", "-o", "-")
-    expect(eventually(lambda: len(cluster.sluice(*get).out) == size, 20 if restart else 3), "lost")
+    expect(eventually(lambda: len(observe(cluster).out) == SIZE), "the step is lost")
