@@ -3,6 +3,7 @@
 
 #include <adios2/common/ADIOSConfig.h>
 
+#include <optional>
 #include <vector>
 
 #include "base/basics.h"
@@ -20,6 +21,8 @@ class Ranks {
   // MPI_COMM_NULL is a program that does not use MPI.
   explicit Ranks(MPI_Comm communicator);
 #endif
+  // All of the program's, if it uses MPI. Nothing collective may be called on them.
+  [[nodiscard]] static std::optional<Ranks> World();
 
   [[nodiscard]] std::uint32_t rank() const { return rank_; }
   [[nodiscard]] std::uint32_t size() const { return size_; }

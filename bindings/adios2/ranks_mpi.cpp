@@ -15,6 +15,14 @@ Ranks::Ranks(MPI_Comm communicator) : communicator_(communicator) {
   MPI_Comm_size(communicator, &size_);
 }
 
+std::optional<Ranks> Ranks::World() {
+  int begun = 0;
+  int ended = 0;
+  MPI_Initialized(&begun);
+  MPI_Finalized(&ended);
+  return begun != 0 && ended == 0 ? std::optional(Ranks(MPI_COMM_WORLD)) : std::nullopt;
+}
+
 void Ranks::Barrier() const {
   if (size_ > 1) MPI_Barrier(communicator_);
 }

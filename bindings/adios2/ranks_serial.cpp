@@ -3,6 +3,7 @@
 // NOLINTBEGIN(readability-convert-member-functions-to-static)
 namespace sluice::adios {
 
+std::optional<Ranks> Ranks::World() { return std::nullopt; }
 void Ranks::Barrier() const {}
 Bytes Ranks::Broadcast(Bytes bytes) const { return bytes; }
 std::vector<Bytes> Ranks::AllGather(const Bytes& bytes) const { return {bytes}; }

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "catalog.h"
 #include "client/porter.h"
+#include "job.h"
 #include "patience.h"
 
 namespace sluice::adios {
@@ -46,6 +47,13 @@ std::vector<Run> EarlierRuns(const std::string& stream, const Ranks& ranks,
   return runs;
 }
 
+Error Explain(const Client& client, const Error& error, Timeout patience) {
+  if (error.code != Code::kUnavailable) return error;
+  const Result<ClusterStatus> status = client.GetStatus(patience);
+  if (!status || status->has_quorum) return error;
+  return {Code::kUnavailable, "the cluster has no quorum: " + status->awaiting};
+}
+
 Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, bool reopens,
                               const Settings& settings) {
   const Step first = settings.first_step.value_or(0);
@@ -55,17 +63,13 @@ Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, b
       client::Porter(client)
           .Read({stream}, patience)
           .and_then([&](const wire::StreamImage& image) -> Result<std::uint32_t> {
-            if (image.record.empty()) return 0;
+            if (image.record.empty() && image.mark.empty()) return 0;
             if (settings.first_step && !reopens) return client.NewAttempt(stream, first, patience);
             return client.NewAttemptIfRead(stream, first, patience);
           });
-  if (!attempt && attempt.error().code == Code::kUnavailable) {
-    if (const Result<ClusterStatus> status = client.GetStatus(patience);
-        status && !status->has_quorum) {
-      return Fail(Code::kUnavailable, "the cluster has no quorum: {}", status->awaiting);
-    }
-  }
-  if (attempt || attempt.error().code != Code::kConflict) return attempt;
+  if (attempt) return attempt;
+  if (attempt.error().code != Code::kConflict)
+    return Fail(Explain(client, attempt.error(), patience));
   if (reopens) {
     return Fail(Code::kConflict,
                 "stream {} has steps of this run that are not read yet, which a file would lose; "
@@ -146,12 +150,50 @@ Result<Run> GoOn(const std::string& stream, std::span<const Run> runs, const Set
   return next;
 }
 
-Result<Run> BeginAnew(const std::string& stream, bool reopens, const Settings& settings) {
-  return Connect(settings)
-      .and_then([&](const Client& client) { return MakeWay(client, stream, reopens, settings); })
-      .map([&](std::uint32_t attempt) {
-        return Run{attempt, settings.first_step.value_or(0), Draw()};
-      });
+// Without FirstStep nothing is discarded, so the job's other ranks need no mark.
+Result<Run> BeginAnew(const std::string& stream, bool reopens, const Openers& openers,
+                      const Settings& settings) {
+  const Result<std::uint32_t> attempt = Connect(settings).and_then(
+      [&](const Client& client) { return MakeWay(client, stream, reopens, settings); });
+  if (!attempt) return Fail(attempt.error());
+  const Run run{*attempt, settings.first_step.value_or(0), Draw()};
+  if (!settings.first_step || openers.AreWholeJob()) return run;
+  return Connect(settings, run.attempt)
+      .and_then([&](const Client& client) {
+        return client::Porter(client).Mark(stream, Encode(openers.MarkOf(run.key, run.step)),
+                                           std::max(settings.open_timeout, kLeastPatience));
+      })
+      .map([&] { return run; });
+}
+
+// For ranks of which none has opened the stream. Others of their job may have.
+Result<Run> BeginOrJoin(const std::string& stream, bool appends, const Openers& openers,
+                        const Settings& settings) {
+  if (!settings.first_step || openers.AreWholeJob()) {
+    return BeginAnew(stream, /*reopens=*/false, openers, settings);
+  }
+  const Step first = *settings.first_step;
+  const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
+  const Result<wire::StreamImage> image = Connect(settings).and_then([&](const Client& client) {
+    return client::Porter(client).Read({stream, first}, patience).map_error([&](const Error& why) {
+      return Explain(client, why, patience);
+    });
+  });
+  if (!image) return Fail(image.error());
+  const Result<RunMark> mark = Decode<RunMark>(image->mark);
+  const Kinship kinship = mark ? openers.KinshipTo(*mark, first) : Kinship::kOtherJob;
+  if (kinship == Kinship::kSameJob && appends) {
+    return Run{core::AttemptOf(image->epoch), std::max(first, image->end), mark->key};
+  }
+  if (kinship != Kinship::kUnknown || image->end <= first) {
+    return BeginAnew(stream, /*reopens=*/kinship != Kinship::kOtherJob, openers, settings);
+  }
+  return Fail(
+      Code::kConflict,
+      "the steps of stream {} from {} on may be from other ranks of this job, and FirstStep "
+      "would discard them. If they are, open the stream on all ranks together first. If "
+      "this is a restart, run `sluice rewind` to that step first",
+      Quoted(stream), first);
 }
 
 }  // namespace
@@ -162,10 +204,15 @@ Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
   if (appends && earlier.empty() && !settings.first_step) {
     Refuse("to append to an earlier run, set the parameter FirstStep to the step that comes next");
   }
+  const Openers openers(ranks);
   Result<Run> found;
   if (ranks.rank() == 0) {
-    found = appends && !earlier.empty() ? GoOn(stream, earlier, settings)
-                                        : BeginAnew(stream, !earlier.empty(), settings);
+    if (earlier.empty()) {
+      found = BeginOrJoin(stream, appends, openers, settings);
+    } else {
+      found = appends ? GoOn(stream, earlier, settings)
+                      : BeginAnew(stream, /*reopens=*/true, openers, settings);
+    }
     if (found) found->opening = Draw();
   }
   MustAll(ranks, found);

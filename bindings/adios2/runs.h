@@ -22,7 +22,7 @@ struct Run {
   std::optional<Digest> sent{};  // Its declaration, if some ranks may have put it.
 };
 
-// Collective. Only these ranks' first Open of a stream may discard steps, and only with FirstStep.
+// Collective. Only a program's first Open of a stream may discard steps, and only with FirstStep.
 [[nodiscard]] Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
                            const Settings& settings);
 // For this process's later Opens of the stream.

@@ -10,7 +10,7 @@
 
 If the ledger has freed the last step and forgotten its declaration, it is taken for the torn one. Nothing unread is lost then, and readers are told of the rewind.
 
-**Still open,** as `adios_first_step_in_turns`: with `FirstStep` set, ranks that have never opened the stream look exactly like a restarted job. They can make no collective call with the others, and MPI has no name for a job. The launcher's names, such as `PMIX_NAMESPACE`, hold a pid and repeat in containers, so a real restart could be taken for the same run and mix its steps with the old ones. Neither was tried.
+Ranks that have never opened the stream are the matter of [adios_first_step_in_turns](adios_first_step_in_turns.md).
 
 **Test.** `tests/bugs/adios/test_appends.py`.
 

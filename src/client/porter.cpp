@@ -45,7 +45,14 @@ Result<core::Epoch> Porter::Import(const std::string& stream, core::Epoch epoch,
 
 Status Porter::Rewind(const std::string& stream, Step first, Token token, Timeout timeout) const {
   return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
-    return session.Administer(tries, stream, core::Rewind{.first = first, .token = token});
+    return session.Administer(tries, stream,
+                              core::Rewind{.first = first, .token = token, .keeps_mark = true});
+  });
+}
+
+Status Porter::Mark(const std::string& stream, Bytes note, Timeout timeout) const {
+  return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.Administer(tries, stream, core::Mark{std::move(note)});
   });
 }
 

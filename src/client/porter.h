@@ -21,9 +21,12 @@ class Porter {
   // Gives the stream's epoch afterwards. It does not wait for room.
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
                                            core::Import::Action action, Timeout timeout) const;
-  // As Client::Rewind, but the stream's image shows by the token whether it has taken effect.
+  // As Client::Rewind, but the stream's image shows by the token whether it has taken effect. It
+  // keeps the stream's mark.
   [[nodiscard]] Status Rewind(const std::string& stream, Step first, Token token,
                               Timeout timeout) const;
+  // In the client's attempt. See core::Mark.
+  [[nodiscard]] Status Mark(const std::string& stream, Bytes note, Timeout timeout) const;
   // It takes no rank from the stream's own writers, and is neither closed nor detached.
   [[nodiscard]] Writer WriterWithoutLease(const std::string& stream, core::Epoch epoch,
                                           Rank participant) const;

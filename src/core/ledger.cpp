@@ -98,7 +98,8 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
 
 // A stream whose only open was withdrawn is not, since it must refuse that open if it comes late.
 bool IsBlank(const Stream& stream) {
-  return stream.Unused() && stream.takeovers.opens_from == 0 && stream.withdrawn.last.empty();
+  return stream.Unused() && stream.takeovers.opens_from == 0 && stream.withdrawn.last.empty() &&
+         stream.mark.empty();
 }
 
 Outcome OutcomeOf(Status status) {

@@ -42,6 +42,7 @@ struct StreamContext {
 [[nodiscard]] Status Apply(StreamContext& context, const CloseStream& close);
 [[nodiscard]] Status Apply(StreamContext& context, const Abort& abort);
 [[nodiscard]] Status Apply(StreamContext& context, const Rewind& rewind);
+[[nodiscard]] Status Apply(StreamContext& context, const Mark& mark);
 [[nodiscard]] Status Apply(StreamContext& context, const LapseClaim& lapse);
 
 // late_commands.cpp

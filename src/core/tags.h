@@ -151,6 +151,7 @@ struct Tags<core::Stream> {
     field(101, stream.closed_meanwhile.intervals);
     field(102, stream.groups_lost_in);
     field(103, stream.closed_meanwhile.strides);
+    field(104, stream.mark);
   }
 };
 

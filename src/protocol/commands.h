@@ -29,7 +29,7 @@ struct Sync {};
 struct StreamCommand {
   using Action = std::variant<Sync, Declare, SetWriter, Commit, Pin, Unpin, Release, CloseStream,
                               Abort, Retire, Rewind, SetLost, WithdrawWriter, WithdrawPins, Resume,
-                              Confirm, LapseClaim, Postpone, Delivered, EndHold, Import>;
+                              Confirm, LapseClaim, Postpone, Delivered, EndHold, Import, Mark>;
   std::string stream;
   Epoch epoch = 0;
   Action action;

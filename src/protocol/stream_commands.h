@@ -31,6 +31,12 @@ struct Rewind {
   Token token{};
   LogIndex as_of = kWhenApplied;
   bool spares_steps = false;  // It is refused if it would discard one.
+  bool keeps_mark = false;    // The run that marked the stream goes on.
+};
+// Leaves a note for the other processes of the attempt's program. The first stands, until a rewind.
+struct Mark {
+  static constexpr std::size_t kMaxBytes = 64;
+  Bytes note;
 };
 // From the leader: a rewind that was refused as late has not come again. See late_commands.h.
 struct EndHold {

@@ -46,6 +46,7 @@ struct StreamImage {
   Step end = 0;                         // One past its highest step, live or freed.
   Token rewound_by{};                   // Of its last rewind, while that is remembered.
   std::optional<Digest> declared{};     // Of the `only` step, while that is live or remembered.
+  Bytes mark{};                         // See core::Mark.
 };
 
 }  // namespace sluice::wire

@@ -193,6 +193,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   bytes += stream.last_seals.size() * kSealMark + stream.writers.metadata_bytes +
            stream.takeovers.metadata_bytes;
   bytes += stream.withdrawn.last.size() * kNote;
+  bytes += Cost(Block(stream.mark.size()), stream.mark.size());
   for (const auto& [named, group] : stream.groups) {
     bytes += kGroup + NameCost(named) + group.behind.runs.size() * kRunOfRanks;
     if (group.newcomers) bytes += group.newcomers->heard.size() * kNote;

@@ -172,6 +172,7 @@ struct Stream {
   Attempt attempt = 0;
   Attempt attempt_at_era = 0;       // When the era began.
   std::vector<PastRewind> rewinds;  // The last few. The first stands for all before it too.
+  Bytes mark;                       // See Mark.
   std::optional<Loss> loss;
   LogIndex withheld_at = 0;  // The salvage that keeps all its live steps from readers, or 0.
   Era handed_back_in = 0;

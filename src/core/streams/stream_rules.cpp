@@ -84,6 +84,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   stream.held_at = 0;
   stream.ForgetWriters();
   stream.retired.clear();
+  if (!rewind.keeps_mark) stream.mark = Bytes();
   stream.ending.Open();
   if (stream.loss && stream.loss->Covers(rewind.first)) {
     stream.awaits_restore = true;
@@ -96,6 +97,14 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     Apply(state, buffer, Expire{buffer.progress});
   }
   context.Changed();
+  return {};
+}
+
+Status Apply(StreamContext& context, const Mark& mark) {
+  if (mark.note.size() > Mark::kMaxBytes) {
+    return Fail(Code::kTooLarge, "a stream's mark can have {} bytes", Mark::kMaxBytes);
+  }
+  if (context.stream.mark.empty()) context.stream.mark = mark.note;
   return {};
 }
 

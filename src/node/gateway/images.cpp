@@ -29,6 +29,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     image.imported_to = stream.origin->imported_to;
   }
   image.end = stream.End();
+  image.mark = stream.mark;
   if (!stream.rewinds.empty()) image.rewound_by = stream.rewinds.back().token;
   if (request.only) {
     const core::Buffer* buffer = state.FindLive(stream, *request.only);

@@ -150,6 +150,7 @@ class Program {
       {"read", [this] { Open(adios2::Mode::Read); }},
       {"split", [this] { MPI_Comm_split(MPI_COMM_WORLD, rank_ < Word<int>(), 0, &ranks_); }},
       {"cluster", [this] { setenv("SLUICE_CLUSTER", Word().c_str(), 1); }},
+      {"job", [this] { setenv("PMIX_NAMESPACE", Word().c_str(), 1); }},
       {"value", [this] { PutValue({}); }},
       {"local-value", [this] { PutValue({adios2::LocalValueDim}); }},
       {"max", [this] { Say(Variable().Max()); }},

@@ -2,8 +2,8 @@
 
 import os
 
-from lab import Lab, expect, open_bug
-from lab.adios import adios
+from lab import Lab, expect
+from lab.adios import Paused, adios, throws
 
 OVERLAP = "begin; put x 2 0 9 9; put x 2 1 9; try end"
 
@@ -12,9 +12,9 @@ def step(value: int) -> str:
     return f"begin; put x 1 0 {value}; end"
 
 
-def turn(calls: str, *ranks: int) -> str:
-    """The ranks append, while the others wait."""
-    each = f"append s; {calls}; close".split("; ")
+def turn(calls: str, *ranks: int, mode: str = "append") -> str:
+    """The ranks open the stream, while the others wait."""
+    each = f"{mode} s; {calls}; close".split("; ")
     return "".join(f"@{rank} {call};" for call in each for rank in ranks) + "barrier;"
 
 
@@ -82,14 +82,6 @@ def test_adios_refused_step_renumbers(lab: Lab) -> None:
     expect_steps(0, 1)
 
 
-@open_bug("adios_first_step_in_turns")
-def test_adios_first_step_in_turns(lab: Lab) -> None:
-    """A program's later `Append` discards nothing, also on ranks that have not opened before."""
-    lab.up()
-    assert adios(f"split 1; {turn(step(0), 0)} {turn(step(1), 1)}", 2, FirstStep=0) == []
-    expect_steps(0, 1)
-
-
 def test_adios_torn_step_forgotten(lab: Lab) -> None:
     """The next `Append` of the ranks that tore a step discards it, also if others join them."""
     cluster = lab.up()
@@ -97,3 +89,62 @@ def test_adios_torn_step_forgotten(lab: Lab) -> None:
     torn = f"write s; {step(0)}; close; split 2; @0 append s; @1 append s; {tear}; barrier;"
     assert len(adios(torn + turn(step(1), 2) + f"split 3; append s; {step(2)}; close", 3)) == 2
     expect(cluster.steps() == [0, 2, 3], cluster.steps())
+
+
+def test_adios_first_step_in_turns(lab: Lab) -> None:
+    """A program's later `Append` discards nothing, also on ranks that have not opened before."""
+    lab.up()
+    assert adios(f"split 1; {turn(step(0), 0)} {turn(step(1), 1)}", 2, FirstStep=0) == []
+    expect_steps(0, 1)
+
+
+def test_a_rank_joins_its_jobs_run_after_a_restart_and_a_torn_step(lab: Lab) -> None:
+    """It does so also once the run's steps are read, and their readers hear of no rewind."""
+    cluster = lab.up()
+    assert adios(f"write s; {step(0)}; {step(9)}; close", 2) == []
+    first = turn(step(1), 0) + turn(OVERLAP, 0) + turn(step(2), 0)
+    later = f"pause; barrier; {turn(step(3), 1)} {turn(step(4), 0)}"
+    writer = Paused(f"split 1; {first} {later}", 2, FirstStep=1)
+    expect_steps(0, 1, 2)
+    expect(writer.finish() == [] and cluster.steps() == [3, 4], cluster.steps())
+    expect_steps(3, 4)
+
+
+def test_a_write_by_other_ranks_of_the_job_spares_unread_steps(lab: Lab) -> None:
+    lab.up()
+    turns = turn(step(0), 0, mode="write") + turn(step(1), 1, mode="write")
+    said = adios(f"split 1; {turns}", 2, FirstStep=0)
+    expect(throws(said, "of this run"), said)
+    expect_steps(0)
+
+
+def test_a_restart_on_some_ranks_is_not_taken_for_a_turn(lab: Lab) -> None:
+    """Another job is known by its name, by its first step, or by opening on the same rank."""
+    cluster = lab.up()
+    for name, rank, first, value in [
+        (None, 0, 1, 10),
+        (None, 1, 1, 11),
+        ("again", 0, 1, 12),
+        ("again", 0, 1, 13),
+        ("again", 1, 0, 14),
+    ]:
+        named = f"job {name};" if name else ""
+        assert adios(f"{named} split 1; {turn(step(value), rank)}", 2, FirstStep=first) == []
+        expect(cluster.steps() == [first], cluster.steps())
+    expect_steps(14)
+
+
+def test_ranks_that_may_or_may_not_be_of_the_job_are_refused(lab: Lab) -> None:
+    """The launcher gives no name, or one that it has given before."""
+    cluster = lab.up()
+    said = adios(f"job; split 1; {turn(step(0), 0)} {turn(step(1), 1)}", 2, FirstStep=0)
+    expect(throws(said, "other ranks of this job"), said)
+    expect_steps(0)
+
+    assert adios(f"job again; split 1; {turn(step(2), 0)}", 2, FirstStep=1) == []
+    restart = f"job again; split 1; {turn(step(3), 1)}"
+    expect(throws(adios(restart, 2, FirstStep=1), "sluice rewind"), "two runs were mixed")
+    assert cluster.steps() == [1]
+    cluster.sluice("rewind", "s", 1).must()
+    assert adios(restart, 2, FirstStep=1) == []
+    expect_steps(3)

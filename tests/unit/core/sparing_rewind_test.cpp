@@ -26,5 +26,26 @@ TEST(SparingRewind, IsRefusedOnlyIfItWouldDiscardAStep) {
   EXPECT_FALSE(rewind(0));
 }
 
+TEST(Mark, StandsUntilAnotherRunBegins) {
+  Rig rig;
+  const Bytes first{std::byte{1}};
+  const Bytes second{std::byte{2}};
+  const auto in = [&](core::Epoch attempt, const core::StreamCommand::Action& action) {
+    return rig.Apply(core::StreamCommand{"sst", rig.state().era + attempt, action}).error;
+  };
+  ASSERT_FALSE(in(0, core::Mark{first}));
+  const core::Stream& stream = rig.state().streams.at("sst");
+  ASSERT_FALSE(in(0, core::Mark{second}));
+  ASSERT_FALSE(in(0, core::Rewind{.token = Token{1}, .keeps_mark = true}));
+  EXPECT_EQ(stream.mark, first);
+
+  ASSERT_FALSE(in(1, core::Rewind{.token = Token{2}}));
+  EXPECT_TRUE(in(0, core::Mark{first}));
+  EXPECT_TRUE(in(2, core::Mark{Bytes(core::Mark::kMaxBytes + 1)}));
+  EXPECT_TRUE(stream.mark.empty());
+  ASSERT_FALSE(in(2, core::Mark{second}));
+  EXPECT_EQ(stream.mark, second);
+}
+
 }  // namespace
 }  // namespace sluice::test
