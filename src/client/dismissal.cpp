@@ -1,6 +1,8 @@
 // Sending a node away. The cluster file is rewritten before, since that node may be the last one
 // that it lists, and after, since a founding anew would wait for a listed node that has left.
+#include <algorithm>
 #include <future>
+#include <ranges>
 
 #include "client/driver.h"
 #include "io/threads.h"
@@ -15,7 +17,7 @@ using client::Session;
 using client::Tries;
 using Clock = std::chrono::steady_clock;
 
-constexpr Timeout kLeastFilePatience = 1s;
+constexpr Timeout kLeastPatience = 1s;
 constexpr Timeout kInterruptPeriod = 100ms;
 
 Session::Steps<ClusterStatus> StatusWithQuorum(Session& session, Tries& tries) {
@@ -27,6 +29,14 @@ Session::Steps<ClusterStatus> StatusWithQuorum(Session& session, Tries& tries) {
     const bool again = co_await tries.Retry(why);
     if (!again) co_return Fail(why);
   }
+}
+
+Result<ClusterStatus> SurveyThoseThatStay(Driver& driver, Timeout timeout) {
+  return driver.Run<ClusterStatus>(timeout, StatusWithQuorum).map([](ClusterStatus status) {
+    std::erase_if(status.nodes,
+                  [](const NodeStatus& each) { return each.state == NodeState::kDraining; });
+    return status;
+  });
 }
 
 // A file that has gone, or has become another cluster's, leads nobody here.
@@ -47,7 +57,7 @@ Status ListNodes(const Driver& driver, const ClusterStatus& status, Timeout time
   if (Status started = io::Thread::StartDetached([listing] { (*listing)(); }); !started) {
     return started;
   }
-  for (Timeout left = std::max(timeout, kLeastFilePatience); left > Timeout();
+  for (Timeout left = std::max(timeout, kLeastPatience); left > Timeout();
        left -= kInterruptPeriod) {
     if (listed.wait_for(kInterruptPeriod) == std::future_status::ready) return listed.get();
     if (driver.Interrupted()) return Driver::Cancelled();
@@ -61,16 +71,23 @@ Status Dismiss(Driver& driver, std::uint32_t node, Timeout timeout, const Reques
     const auto spent = std::chrono::floor<Timeout>(Clock::now() - began);
     return timeout == kForever ? kForever : timeout - std::min(spent, timeout);
   };
-  Result<ClusterStatus> status = driver.Run<ClusterStatus>(timeout, StatusWithQuorum);
+  Result<ClusterStatus> status = SurveyThoseThatStay(driver, timeout);
   if (!status) return Fail(status.error());
-  std::vector<NodeStatus>& nodes = status->nodes;
-  std::erase_if(nodes, [](const NodeStatus& each) { return each.state == NodeState::kDraining; });
-  return ListNodes(driver, *status, left())
-      .and_then([&] { return driver.Run<void>(left(), request); })
-      .and_then([&] {
-        std::erase_if(nodes, [&](const NodeStatus& each) { return each.id == node; });
-        return ListNodes(driver, *status, left());
-      });
+  Status done = ListNodes(driver, *status, left()).and_then([&] {
+    return driver.Run<void>(left(), request);
+  });
+  if (!done) return done;
+  // Others may be sending nodes away too. Whoever writes last has looked again after that. A look
+  // that fails does not undo the dismissal.
+  for (std::vector<NodeId> listed; status;
+       status = SurveyThoseThatStay(driver, std::max(left(), kLeastPatience))) {
+    std::erase_if(status->nodes, [&](const NodeStatus& each) { return each.id == node; });
+    const auto ids = std::views::transform(status->nodes, &NodeStatus::id);
+    if (std::ranges::is_permutation(ids, listed)) break;
+    listed.assign(ids.begin(), ids.end());
+    if (Status written = ListNodes(driver, *status, left()); !written) return written;
+  }
+  return {};
 }
 
 }  // namespace

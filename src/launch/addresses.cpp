@@ -130,6 +130,14 @@ std::optional<std::string> AddressTowards(std::span<const Address> members) {
   return std::nullopt;
 }
 
+bool IsOwnHost(const std::string& host) {
+  const auto binds = [](const io::Endpoint& endpoint) {
+    const io::Descriptor socket(::socket(endpoint.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    return ::bind(socket.get(), endpoint.get(), endpoint.length) == 0;
+  };
+  return std::ranges::any_of(io::Resolve({host, 0}).value_or(std::vector<io::Endpoint>()), binds);
+}
+
 bool Listens(const Address& address) {
   const auto accepts = [](const io::Endpoint& endpoint) {
     const io::Descriptor socket(

@@ -31,6 +31,9 @@ struct Whereabouts {
 // that resolves to anything but loopback. It sends nothing.
 [[nodiscard]] std::optional<std::string> AddressTowards(std::span<const Address> members);
 
+// Whether that name or address is one of this machine's.
+[[nodiscard]] bool IsOwnHost(const std::string& host);
+
 // Whether something there accepts a connection within a moment.
 [[nodiscard]] bool Listens(const Address& address);
 

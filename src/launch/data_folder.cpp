@@ -11,6 +11,7 @@
 
 #include "base/checksum.h"
 #include "io/ownership.h"
+#include "launch/machine.h"
 #include "node/arena_file.h"
 #include "wire/settings_file.h"
 
@@ -21,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = "sluice-";
 constexpr const char* kSignatureName = "owner";
+constexpr const char* kMachineName = "machine";
 // An attribute and no file, so that a folder with no spills is empty.
 constexpr const char* kFlashSignature = "user.sluice.owner";
 
@@ -123,7 +125,11 @@ Status DataFolder::Remove() const {
 
 Status DataFolder::Sign(const fs::path& node_folder) const {
   const std::string signature = fs::absolute(node_folder);
-  if (kind == DataKind::kMemory) return wire::WriteText(path / kSignatureName, signature);
+  if (kind == DataKind::kMemory) {
+    return wire::WriteText(path / kSignatureName, signature).and_then([&] {
+      return wire::WriteText(path / kMachineName, HostName());
+    });
+  }
   if (::setxattr(path.c_str(), kFlashSignature, signature.data(), signature.size(), 0) == 0) {
     return {};
   }
@@ -139,6 +145,10 @@ std::optional<fs::path> DataFolder::Signer() const {
   }
   const auto signature = wire::ReadText(path / kSignatureName);
   return signature ? std::optional<fs::path>(*signature) : std::nullopt;
+}
+
+bool DataFolder::WasSignedOn(const std::string& machine) const {
+  return Exists() && wire::ReadText(path / kMachineName).value_or("") == machine;
 }
 
 Status CreatePrivateFolder(const fs::path& path) {

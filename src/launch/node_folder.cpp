@@ -29,7 +29,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, id, machine, home, c
                                                 run, founders, cluster_id, cluster_file, memory,
                                                 memory_folder, flash_folder, removed, has_left,
                                                 stopped, discarded, logs_to_file, holdings,
-                                                founding, founded_file, has_moved)
+                                                founding, founded_file, has_moved, signed_on)
 
 namespace {
 

@@ -35,6 +35,7 @@ struct NodeRecord {
   std::string founded_file;
   std::uint64_t memory = 0;
   std::string memory_folder;
+  std::string signed_on;  // As in DataFolder::WasSignedOn, of that folder.
   std::string flash_folder;
   bool removed = false;
   bool has_left = false;   // It was removed once, so its cluster has certainly been founded.

@@ -265,6 +265,7 @@ class NodeProcess {
   }
 
   Status OpenMemoryIn(const fs::path& parent) {
+    record_.signed_on = HostName();
     return Reserve(parent, DataKind::kMemory, record_.memory_folder)
         .and_then([&] { return NodeFolder(record_.memory_folder).Claim(); })
         .and_then([&](io::Descriptor lock) {

@@ -104,6 +104,7 @@ class Succession {
     // The others may have read its port already.
     const auto earlier = folder_.ReadArrival();
     if (earlier && earlier->run == options_.run) record_.control = earlier->control;
+    record_.has_moved = IsAwayFromItsFounding();
     if (last_) return {};
     // A node whose folder was deleted has lost its lock there, but still writes its ledger there.
     for (const DataFolder& memory : DataFolder::FindIn(options_.MemoryPlace())) {
@@ -113,6 +114,15 @@ class Succession {
                   Quoted(folder_.path().native()));
     }
     return {};
+  }
+
+  // For a founder that has no record to say so.
+  [[nodiscard]] bool IsAwayFromItsFounding() const {
+    if (!options_.Meets() || !cluster_ || options_.id >= cluster_->founders.size()) return false;
+    const Address& first = cluster_->founders[options_.id];
+    const wire::NodeAddresses listed = cluster_->Contacts();
+    return !IsOwnHost(first.host) ||
+           (listed.contains(options_.id) && listed.at(options_.id).host != first.host);
   }
 
   [[nodiscard]] bool NeedsRoom(bool resumes) const {
@@ -296,8 +306,9 @@ Result<Inheritance> Inherit(const NodeOptions& options, const NodeFolder& folder
 
 Status CheckMayMoveHere(const NodeFolder& folder) {
   const auto last = folder.Read();
-  // If its memory is here, the machine has only been renamed.
-  if (!last || folder.IsHere() || DataFolder{last->memory_folder}.Exists()) return {};
+  if (!last || folder.IsHere()) return {};
+  // Then the machine has only been renamed. What an earlier stay left here has the same path.
+  if (DataFolder{last->memory_folder}.WasSignedOn(last->signed_on)) return {};
   return CheckMayStartWithout(
       {.cluster_id = last->cluster_id,
        .folder = folder.ClusterFolder(last->id),

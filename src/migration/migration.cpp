@@ -35,11 +35,17 @@ Groups TakeGroups(v2::Stream& stream) {
   return groups;
 }
 
+// Version 2 did not note whether a writer has gone on since a rewind over lost steps.
+void AssumeRestore(core::Stream& stream) {
+  stream.awaits_restore = stream.loss && stream.loss->resumed_at;
+}
+
 Bytes ConvertDormant(ByteView record) {
   auto old = Reread<v2::Stream>(record);
   Groups groups = TakeGroups(old);
   auto stream = Reread<core::Stream>(Encode(old));
   stream.groups = std::move(groups);
+  AssumeRestore(stream);
   return Encode(stream);
 }
 
@@ -55,6 +61,7 @@ core::State Convert(Bytes encoded) {
   core::RewriteDormant(state, ConvertDormant);
   for (auto& [name, stream] : state.streams) {
     stream.groups = std::move(groups.at(name));
+    AssumeRestore(stream);
     const auto owed = [](const auto& group) { return group.second.IsOwedNews(); };
     if (std::ranges::any_of(stream.groups, owed)) core::ReckonStream(state, name, stream);
   }

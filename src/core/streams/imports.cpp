@@ -181,7 +181,9 @@ Status Apply(StreamContext& context, const ImportStep& import) {
   if (!found && found.error().code != Code::kNotYet) return Fail(found.error());
   if (found && (*found)->fingerprint != import.fingerprint &&
       (*found)->generation != import.known_as) {
-    return Fail(Code::kConflict, "the cluster has another step of that number");
+    return Fail(
+        Code::kConflict,
+        "the cluster has another step of that number; to replace it, rewind the stream to it");
   }
   Status there = found ? CheckReleases(context, import, (*found)->declaration())
                        : DeclareImported(context, import);

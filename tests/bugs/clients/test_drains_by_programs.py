@@ -1,5 +1,6 @@
 """A program that drains nodes keeps the cluster file true."""
 
+import json
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -56,3 +57,17 @@ def test_drain_after_chdir_strands_cluster(lab: Lab) -> None:
         client.drain_node(founder["id"])
         await_exit([founder["pid"]])
     expect(cluster.gives(0, b"kept", wait=5), "cluster.json lists only nodes that have left")
+
+
+def test_parallel_drains_stay_listed(lab: Lab) -> None:
+    """Each host of a shrinking job drains its own node. A founding anew would await those."""
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    for node in range(3, 7):
+        cluster.start(node)
+    cluster.await_protected(7)
+    leaving = {node: cluster.connect() for node in range(3, 7)}
+    with ThreadPoolExecutor(len(leaving)) as pool:
+        list(pool.map(lambda node: leaving[node].drain_node(node), leaving))
+    listed = json.loads(cluster.file.read_text())["nodes"]
+    expect([node["id"] for node in listed] == [0, 1, 2], listed)

@@ -1,5 +1,6 @@
 """An import harms nothing that the cluster has, and its steps behave as those that were put."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -290,3 +291,24 @@ def test_import_lockstep_stalls(lab: Lab) -> None:
                 assert np.all(step["a"][:] == number)
 
     expect(error_of(read_in_step) is None and importer.wait() == 0, "the import stalled")
+
+
+def test_import_cannot_be_repeated_after_upgrade(lab: Lab) -> None:
+    """Release 0.2.0 imported steps by plain puts, and left receipts that name no attempt."""
+    first = lab.up()
+    for step in range(3):
+        first.put(step, b"saved")
+    save(first).must()
+    second = lab.up(name="second")
+    for step in range(2):
+        second.put(step, b"saved")
+    second.release(0).must()
+    assert load(second).code == 1, "with no receipt, they may be other steps"
+
+    cluster = f"{json.loads(second.file.read_text())['cluster_id']}-{second.status()['founding']}"
+    index = json.loads(Path("saved/.sluice.json").read_text())
+    for entry in index["contents"]["streams"][0]["steps"][:2]:
+        receipt = Path("saved/s", str(entry["step"]), f".imported-{cluster}")
+        receipt.write_text(f"{entry['fingerprint']:016x}\n")
+    imported = load(second)
+    expect(imported.code == 0 and second.steps() == [1, 2], imported)
