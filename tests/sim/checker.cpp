@@ -187,7 +187,9 @@ void Checker::Advance(const core::State& state) {
     buffers_.emplace(name, buffer);
     if (buffer.needs_left_copies) rescued_.insert(generation);
     for (const core::PlacementView placement : buffer.placements) CheckStriping(buffer, placement);
-    if (const auto before = earlier.find(name); before != earlier.end()) {
+    // A salvaged state follows from some copy on disk, and not from the one that was seen last.
+    if (const auto before = earlier.find(name);
+        before != earlier.end() && state.index != state.era_began_at) {
       CheckEviction(before->second, buffer, state.index == index_ + 1);
     }
     if (EvictedBytes(buffer) > 0 && evicted_.insert(generation).second) {
