@@ -26,6 +26,10 @@ add_test(NAME history.upkeep
          COMMAND ${local} --disasters upkeep --disaster-seconds 40 --seconds 1 --faults losses --streams tiny)
 if(NOT SLUICE_SANITIZER)
   add_test(NAME history.partitions COMMAND ${local} --seconds 40 --faults partitions)
+  add_test(NAME history.changes
+           COMMAND ${local} --disasters changes --disaster-seconds 25 --seconds 1 --faults losses --streams tiny)
+  add_test(NAME history.dormant
+           COMMAND ${local} --seconds 20 --faults losses --crowd --streams kept mortal mortal-pair scripted)
   set_tests_properties(history.partitions PROPERTIES SKIP_RETURN_CODE 77)
 endif()
 get_directory_property(tests TESTS)

@@ -8,6 +8,7 @@ import sys
 import tempfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -17,6 +18,7 @@ from .check import report
 from .cluster import ClusterError, LocalCluster
 from .commands import Commands
 from .disasters import DECKS, LOSSES, Disasters
+from .dormancy import crowded
 from .faults import Ailments, Losses, calm
 from .host import VERBS, Host
 from .machine import MachineLog
@@ -74,6 +76,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--faults", nargs="+", choices=(*KINDS, "partitions"), default=KINDS)
     local.add_argument("--disaster-seconds", type=float, default=0, help="go past the parity first")
     local.add_argument("--disasters", choices=DECKS, default=DECKS[0])
+    local.add_argument("--crowd", action="store_true", help="make idle streams go dormant")
     local.add_argument("--keep", action="store_true", help="keep the record of a good run too")
     local.add_argument("--sanitized", action="store_true", help="nodes may outgrow --memory")
     local.set_defaults(run=run_local)
@@ -175,7 +178,12 @@ def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
         settings = replace(settings, hosts=nemesis.cluster.client_hosts())
     faults = [fault for kind in args.faults for fault in decks[kind]]
     rests = REST_SECONDS if "losses" in args.faults else REST_SECONDS[:-1]  # Others take longer.
-    under_load(settings, nemesis.log, lambda seconds: nemesis.run(seconds, faults, rests))
+
+    def strike(seconds: float) -> None:
+        with crowded(nemesis.cluster) if args.crowd else nullcontext():
+            nemesis.run(seconds, faults, rests)
+
+    under_load(settings, nemesis.log, strike)
     nemesis.cluster.check_for_crashes()
     copy_logs(nemesis.cluster, nemesis.log.folder)
     if not isinstance(nemesis.cluster, RoutedCluster):  # Its nodes are not of `sluice up`.

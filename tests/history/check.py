@@ -5,6 +5,7 @@ from statistics import median
 
 from . import (
     discards,
+    dormancy,
     eviction,
     liveness,
     lost_steps,
@@ -37,6 +38,7 @@ CHECKS = (
     pressure.an_empty_cluster_takes_steps,
     pressure.steps_are_stored_once,
     observers.observers_see_the_newest_step,
+    observers.kept_steps_wait_for_the_next,
     discards.discards_never_mix_attempts,
     restarts.restarts_lose_nothing_in_silence,
     lost_steps.only_lost_steps_are_shown_lost,
@@ -106,6 +108,7 @@ def summary(record: Record) -> list[str]:
         f"the largest resident size was {membership.peak_resident_bytes(record) / 2**20:.1f} MiB",
         f"{len(excess)} steps of large puts took {median(excess or [0]):.2f} times full stripes",
         f"{restarts.survivors_read(record)} gets of steps that had outlived most voters' logs",
+        f"{dormancy.times_dormant(record)} times, a stream that was in use went dormant",
         "answers: " + ", ".join(f"{op} {code} {n}" for (op, code), n in sorted(answers.items())),
         f"{faults.total()} faults recorded: {dict(faults)}",
     ]

@@ -68,6 +68,16 @@ class LocalCluster:
     def add(self) -> int:
         return int(self._run("add", f"--dir={self.folder}", f"--wait={self._patience}"))
 
+    @contextmanager
+    def adding(self) -> Iterator[None]:
+        """It is interrupted afterwards, since `up` would wait for it. A started node goes on."""
+        command = [str(self.sluice), "add", f"--dir={self.folder}"]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as add:
+            try:
+                yield
+            finally:
+                add.terminate()
+
     def dismiss(self, verb: str, node: int, *options: str) -> None:
         """`drain` or `remove`."""
         self._run(verb, str(node), f"--cluster={self.file}", f"--wait={self._patience}", *options)

@@ -13,7 +13,7 @@ from .record import Event
 # covered, or every record of the cluster.
 LOSSES = ("voters", "disks", "everything")
 HOARDING_SECONDS = 4
-DECKS = ("losses", "upkeep")
+DECKS = ("losses", "upkeep", "changes")
 
 Disaster = Callable[[Event], None]
 
@@ -38,6 +38,12 @@ class Disasters:
         deck: list[Disaster] = [self.drain_then_reboot_all, self.reboot_all_while_draining]
         deck += [self.pause_then_reboot_all, self.repair_then_reboot_all]
         deck += [self.rebuild_then_reboot_all]
+        return self._random.sample(deck, len(deck))
+
+    def changes(self) -> list[Disaster]:
+        """Most voters or all hosts reboot while a node joins or leaves."""
+        deck: list[Disaster] = [self.reboot_while_joining, self.join_then_reboot_all]
+        deck += [self.reboot_most_voters_while_draining, self.remove_then_reboot_all]
         return self._random.sample(deck, len(deck))
 
     def run(self, shuffled: Callable[[], list[Disaster]], seconds: float) -> None:
@@ -101,6 +107,50 @@ class Disasters:
             reboot(now["nodes"], leaving=leaver["id"])
             self._nemesis.restart()
         self._nemesis.log.write("recovered")
+
+    def reboot_most_voters_while_draining(self, status: Event) -> None:
+        """A drain may move votes at any moment, so all but one of the nodes reboot."""
+        leaver = self._random.choice(status["nodes"])
+        with self._changes.draining(leaver) as now:
+            rebooted = self._random.sample(now["nodes"], len(now["nodes"]) - 1)
+            self._nemesis.log.write("disaster", loses=["voters"])
+            reboot(rebooted, leaving=leaver["id"])
+            self._nemesis.restart()
+        self._nemesis.log.write("recovered")
+
+    def reboot_while_joining(self, status: Event) -> None:
+        """The new node is spared, and may have the furthest state."""
+        log = self._nemesis.log
+        log.write("joining")
+        with self._cluster.adding():
+            self._nemesis.hesitate()
+            log.write("disaster", loses=["voters"])
+            reboot(status["nodes"])
+        self._nemesis.restart()
+        now = self._cluster.await_health()["nodes"]
+        new = {node["id"] for node in now} - {node["id"] for node in status["nodes"]}
+        if new:
+            log.write("joined", node=new.pop())
+        else:
+            log.write("stayed_out")
+        log.write("recovered")
+
+    def join_then_reboot_all(self, _status: Event) -> None:
+        self._changes.join()
+        self.reboot_all_and_lose_disks(self._cluster.await_health())
+
+    def remove_then_reboot_all(self, status: Event) -> None:
+        leaver = self._random.choice(status["nodes"])
+        status = self._changes.make_room_to_leave(leaver)
+        log = self._nemesis.log
+        log.write("leaving", node=leaver["id"])
+        kill([leaver])
+        wipe([leaver])
+        self._cluster.await_health(has_a_dead_node)
+        self._cluster.dismiss("remove", leaver["id"])
+        log.write("left", node=leaver["id"], remains=[])
+        others = [node for node in status["nodes"] if node["id"] != leaver["id"]]
+        self.reboot_all(status | {"nodes": others})
 
     def pause_then_reboot_all(self, status: Event) -> None:
         """The others repair around the nodes, which then take their fragments back."""

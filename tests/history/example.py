@@ -84,7 +84,7 @@ class History:
             log.append({"type": "status", "ns": ns(machine, second + 0.5), "quorum": True})
             node = self.node | self.node_changes.get(second, {})
             log[-1] |= {"protected": second not in self.unprotected, "nodes": [node]}
-            log[-1] |= {"asked_ns": ns(machine, second + 0.4)}
+            log[-1] |= {"asked_ns": ns(machine, second + 0.4), "streams": [self.stream.name]}
             log[-1] |= {"buffers": self.buffers.get(second, []), **self.cover}
         for tick in range(LAST_SECOND * 20 if self.beacons else 0):
             log.append({"type": "beacon", "ns": ns(machine, tick / 20 + 0.01)})

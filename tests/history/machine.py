@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from .record import Event
+from .record import CROWD, Event
 
 BEACON = struct.Struct("<iq")  # the sender's number and its clock
 BEACON_SECONDS = 0.005
@@ -69,6 +69,7 @@ def log_status(log: MachineLog, status: Event | None, asked_ns: int) -> None:
         parity_fragments=status["parity_fragments"],
         failure_domain=status["failure_domain"],
         nodes=[{name: node[name] for name in NODE_FIELDS + NODE_SIZES} for node in status["nodes"]],
+        streams=[each["name"] for each in status["streams"] if not each["name"].startswith(CROWD)],
         buffers=[{name: each[name] for name in BUFFER_FIELDS} for each in status["buffers"]],
     )
 

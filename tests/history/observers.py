@@ -22,6 +22,16 @@ def observers_see_the_newest_step(record: Record) -> Iterator[str]:
                 yield f"{call}, though step {later} was complete and not yet freed"
 
 
+def kept_steps_wait_for_the_next(record: Record) -> Iterator[str]:
+    for call in record.calls:
+        stream = call.rank.stream
+        if call.op == "peek" and call.code == "already_freed" and record.streams[stream].kept:
+            later = (step for step in record.steps(stream) if step > call.details["step"])
+            puts = (put for step in later for put in record.on_step(stream, step, "put"))
+            if all(record.order.before(call.returned, put.invoked) for put in puts):
+                yield f"{call}, before anybody had begun a later step"
+
+
 def _was_there_throughout(record: Record, call: Call, step: int) -> bool:
     stream = call.rank.stream
     puts = [put for put in record.on_step(stream, step, "put") if record.done_before(put, call)]

@@ -15,6 +15,7 @@ Event = dict[str, Any]
 
 RETRYABLE = frozenset({"backpressure", "unavailable", "not_yet"})
 NO_ANSWER = "no_answer"  # The process ended during the call.
+CROWD = "crowd-"  # begins the names of streams that only take up the ledger
 LONG_STALL_SECONDS = 0.5  # Half of what it takes to lose the shortest lease.
 
 
@@ -45,6 +46,7 @@ class Stream:
     listed: bool = False  # Cells are scattered along one axis, so pieces have index lists.
     observed: bool = False  # An observer reads beside the consumers.
     mortal: bool = False  # Producers often die between steps, and stay away for long.
+    kept: bool = False  # It has `keep_newest`, and a shared array that each put repeats.
     slowdown: int = 1  # times the workload's pace
 
     @property

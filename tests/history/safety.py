@@ -9,6 +9,7 @@ from .record import NO_ANSWER, RETRYABLE, Call, Event, Rank, Record, domain_of
 OPENS = ("next", "open")
 RELEASES = ("release", "give_up")
 STEP_IS_GONE = frozenset({"already_freed", "aborted"})
+SHARED_BYTES = 8
 CANCELLED = "cancelled by the recorder"
 
 # What each call may answer besides success and a retryable error. Other checks ask for the cause.
@@ -274,7 +275,9 @@ def sightings(record: Record) -> Iterator[tuple[Moment, Event, list[Call]]]:
 
 def retries_are_counted_once(record: Record) -> Iterator[str]:
     for moment, buffer, puts in sightings(record):
-        if buffer["written_bytes"] > sum(part[0].details["bytes"] for part in parts_of(puts)):
+        put = sum(part[0].details["bytes"] for part in parts_of(puts))
+        put += SHARED_BYTES if record.streams[buffer["stream"]].kept else 0
+        if buffer["written_bytes"] > put:
             yield f"{moment}: {buffer} holds more than was put"
 
 

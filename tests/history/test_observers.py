@@ -1,6 +1,8 @@
 """The checks reject each of these changes to an honest observer's calls."""
 
-from .example import DoctoredHistory
+from dataclasses import replace
+
+from .example import STREAM, DoctoredHistory
 
 
 class ObserverTest(DoctoredHistory):
@@ -24,6 +26,12 @@ class ObserverTest(DoctoredHistory):
     def test_step_is_freed_too_soon(self) -> None:
         self.calls["late peek"]["at"] = 7.5
         self.assert_violates("freed_only_after_all_release")
+
+    def test_kept_step_is_freed_before_the_next_is_begun(self) -> None:
+        self.history.stream = replace(STREAM, kept=True)
+        self.assert_violates("kept_steps_wait_for_the_next")
+        self.calls["late peek"]["at"] = 20
+        self.assert_violates()
 
     def test_step_is_shown_twice_as_new(self) -> None:
         self.history.call("again", "c1", "observe", 4.7, step=0, newer=False)

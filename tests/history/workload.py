@@ -15,9 +15,10 @@ from itertools import count, cycle
 from pathlib import Path
 from random import Random
 
+from .cluster import run_sluice
 from .liveness import is_empty, is_healthy
 from .machine import MachineLog, exchange_beacons, fetch_status, log_stalls, log_status
-from .record import Stream, read_events
+from .record import Event, Stream, read_events
 
 # The longest outlasts the fill timeout and the checker's slack, so that silence would show.
 RESTART_DELAYS = (0, 0, 0, 0, 0.1, 0.3, 0.3, 1.5, 5.5)
@@ -76,14 +77,16 @@ STREAMS = (
     Stream("mortal-pair", 2, ONE_GROUP, 8 << 10, queue_limit=3, mortal=True),
     *_RESTARTED_STREAMS,
     *(replace(each, name=f"doomed-{each.name}") for each in _RESTARTED_STREAMS),
+    Stream("kept", 2, ONE_GROUP, 256 << 10, queue_limit=3, observed=True, kept=True, slowdown=4),
 )
+SEED_STRIDE = 22  # It stays as it is when streams are added, so that the others' seeds do too.
 DOOMED_STREAMS = [stream.name for stream in STREAMS if stream.name.startswith("doomed-")]
-USUAL_STREAMS = [s.name for s in STREAMS if s.name not in {"huge", "wide", *DOOMED_STREAMS}]
+USUAL_STREAMS = [s.name for s in STREAMS if s.name not in {"huge", "wide", "kept", *DOOMED_STREAMS}]
 
 
 def streams(seed: int, names: list[str]) -> list[Stream]:
     return [
-        replace(each, name=f"{each.name}-{seed}", seed=len(STREAMS) * seed + index)
+        replace(each, name=f"{each.name}-{seed}", seed=SEED_STRIDE * seed + index)
         for index, each in enumerate(STREAMS)
         if each.name in names
     ]
@@ -116,7 +119,7 @@ class Workload:
             try:
                 while time.monotonic() < self._deadline:
                     done = all(task.done() for task in tasks)
-                    if self._sample_shows_rest() and done:
+                    if self._sample_shows_rest(drop_kept_steps=done) and done:
                         break
                     time.sleep(STATUS_SECONDS)
             finally:
@@ -124,11 +127,21 @@ class Workload:
         for task in [*tasks, *watches]:
             task.result()
 
-    def _sample_shows_rest(self) -> bool:
+    def _sample_shows_rest(self, *, drop_kept_steps: bool) -> bool:
         asked_ns = time.monotonic_ns()
         status = fetch_status(self._settings.sluice, self._settings.cluster)
         log_status(self._log, status, asked_ns)
+        if status is not None and drop_kept_steps:
+            self._drop_kept_step(status)
         return status is not None and is_healthy(status) and is_empty(status)
+
+    def _drop_kept_step(self, status: Event) -> None:
+        """Only one that is alone, complete and released, so that any other stays to be seen."""
+        name = f"kept-{self._settings.seed}"
+        steps = [each for each in status["buffers"] if each["stream"] == name]
+        if len(steps) == 1 and not steps[0]["lagging"] and not steps[0]["missing_count"]:
+            words = name, str(steps[0]["step"]), f"--cluster={self._settings.cluster}"
+            run_sluice(self._settings.sluice, "abort", *words)
 
     def _run_rank(self, stream: Stream, group: str, number: int, host: int) -> None:
         rank_name = f"{stream.name}.{group or 'producer'}-{number}"

@@ -89,4 +89,22 @@ std::uint64_t PayloadOf(const std::vector<Block>& blocks);
 bool AreStrided(const std::vector<Block>& blocks);
 CellHashes HashesOf(const std::vector<Block>& blocks);
 
+// A rank's memory for the shared array, if the stream has one. It counts as one more cell.
+struct SharedValue {
+  const StreamPlan& stream;
+  std::uint64_t value = 0;
+
+  template <class SourceOrTarget>
+  std::vector<SourceOrTarget> With(std::vector<SourceOrTarget> pieces) {
+    if (!stream.kept) return pieces;
+    pieces.push_back(
+        {.array = kSharedArray, .box = {{0}, {1}}, .dtype = DType::kUint64, .data = &value});
+    return pieces;
+  }
+  [[nodiscard]] CellHashes With(CellHashes hashes) const {
+    if (stream.kept) hashes[kSharedArray] = std::to_string(value);
+    return hashes;
+  }
+};
+
 }  // namespace sluice::history

@@ -144,7 +144,8 @@ class Consumer {
   }
 
   Status Get(const OpenStep& open, std::vector<Block> blocks) {
-    const std::vector<Target> pieces = TargetsOf(blocks, stream());
+    SharedValue shared{stream()};
+    const std::vector<Target> pieces = shared.With(TargetsOf(blocks, stream()));
     return Persist([&] {
       const Timeout timeout = Invoke("get", open.step());
       const Status got = process_.dice().OneIn(2)
@@ -154,7 +155,7 @@ class Consumer {
       const bool strayed =
           !std::ranges::all_of(blocks, &Block::GapsAreClear) || (!got && IsStillWrittenTo(blocks));
       return process_.Return(got, {{"ns", returned},
-                                   {"cells", got ? HashesOf(blocks) : CellHashes{}},
+                                   {"cells", got ? shared.With(HashesOf(blocks)) : CellHashes{}},
                                    {"bytes", PayloadOf(blocks)},
                                    {"boxes", pieces.size()},
                                    {"strided", AreStrided(blocks)},

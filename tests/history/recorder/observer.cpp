@@ -23,12 +23,13 @@ void Peek(Process& process, const OpenStep& open) {
   const StepPlan plan = PlanStep(stream, open.step());
   std::vector<Block> blocks = BlocksToGet(plan, /*whole=*/false, process.dice(), process.dice());
   const Timeout timeout = process.Invoke("peek", {{"step", open.step()}});
-  const Status got = open.Get(TargetsOf(blocks, stream), timeout);
+  SharedValue shared{stream};
+  const Status got = open.Get(shared.With(TargetsOf(blocks, stream)), timeout);
   const std::int64_t returned = MonotonicNs();  // Checking the bytes is not part of the call.
   const bool strayed = !std::ranges::all_of(blocks, &Block::GapsAreClear);
-  std::ignore = process.Return(
-      got,
-      {{"ns", returned}, {"cells", got ? HashesOf(blocks) : CellHashes{}}, {"strayed", strayed}});
+  std::ignore = process.Return(got, {{"ns", returned},
+                                     {"cells", got ? shared.With(HashesOf(blocks)) : CellHashes{}},
+                                     {"strayed", strayed}});
 }
 
 }  // namespace

@@ -108,7 +108,8 @@ StepPlan PlanStep(const StreamPlan& stream, Step step) {
                       .participants = stream.participants,
                       .consumers = stream.groups,
                       .fill_timeout = stream.fill_timeout,
-                      .queue_limit = stream.queue_limit};
+                      .queue_limit = stream.queue_limit,
+                      .keep_newest = stream.kept};
   plan.declaration.attributes = {
       Attribute::Of("lot", Dice{stream.seed, step / stream.steady_steps, 1}.Bits())};
   const std::uint64_t arrays = dice.Between(1, stream.most_arrays);
@@ -120,6 +121,10 @@ StepPlan PlanStep(const StreamPlan& stream, Step step) {
     plan.arrays.push_back(std::move(array));
     plan.arrays.back().tiles = PlanTiles(stream, step, i);
     plan.declaration.arrays.push_back(plan.arrays.back().spec);
+  }
+  if (stream.kept) {
+    plan.declaration.arrays.push_back(
+        {.name = kSharedArray, .dtype = DType::kUint64, .shape = {1}, .shared = true});
   }
   return plan;
 }

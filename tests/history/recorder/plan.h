@@ -48,7 +48,10 @@ struct StreamPlan {
   bool mortal = false;             // Producers often die between steps.
   bool listed = false;             // Each array's cells are scattered along one axis.
   bool hoarded = false;            // Steps stay unread until some have left memory.
+  bool kept = false;  // It has `keep_newest`, and a shared array that each put repeats.
 };
+
+inline constexpr const char* kSharedArray = "time";
 
 // The cells [first, last) along one axis.
 struct Span {

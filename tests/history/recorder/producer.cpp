@@ -118,13 +118,14 @@ class Producer {
   Status Put(Part& part, bool second_version, Mode mode) {
     Dice noise{options().stream.seed, part.step, options().rank, part.index, second_version};
     for (Block& block : part.blocks) block.FillWithNoise(noise.Bits());
-    const std::vector<Source> pieces = SourcesOf(part.blocks, options().stream);
+    SharedValue shared{options().stream, Dice{options().stream.seed, part.step}.Bits()};
+    const std::vector<Source> pieces = shared.With(SourcesOf(part.blocks, options().stream));
     const Timeout timeout = process_.Invoke("put", {{"step", part.step},
                                                     {"part", part.index},
                                                     {"seal", part.seal},
                                                     {"bytes", PayloadOf(part.blocks)},
                                                     {"strided", AreStrided(part.blocks)},
-                                                    {"cells", HashesOf(part.blocks)}});
+                                                    {"cells", shared.With(HashesOf(part.blocks))}});
     const PutOptions how{.seal = part.seal, .timeout = timeout};
     Status put =
         mode == Mode::kBlocking
