@@ -12,16 +12,22 @@ from lab import Lab, error_of, expect, open_bug
 from sluice.errors import ProducerLostError
 
 
-def test_k13_get_after_rewind_returned(lab: Lab) -> None:
-    """A get of a shared array fails once its step has been discarded."""
+@pytest.mark.parametrize("discard", ["rewind", "abort"])
+@pytest.mark.parametrize("shared", [True, False])
+def test_k13_get_after_rewind_returned(lab: Lab, discard: str, shared: bool) -> None:
+    """A get fails once its step has been discarded, though the open brought its value or plan."""
     cluster = lab.up()
     client = cluster.connect()
-    arrays = [sluice.Array("time", "int64", (1,), shared=True)]
+    arrays = [sluice.Array("time", "int64", (1,), shared=shared)]
     with client.writer("s") as writer:
-        writer.put(0, {"time": np.array([7])}, sluice.Declaration(arrays, consumers={"g": 1}))
-    step = client.reader("s", "g").next()
-    cluster.connect().rewind("s", 0)
-    time.sleep(1)  # A get that starts just after its open may miss the rewind.
+        for n in (0, 1):
+            writer.put(n, {"time": np.array([7])}, sluice.Declaration(arrays, consumers={"g": 1}))
+    reader = client.reader("s", "g")
+    with reader.next() as first:
+        assert first["time"][...].tolist() == [7]
+    step = reader.next()
+    getattr(cluster.connect(), discard)("s", 1)
+    time.sleep(1)  # A get that starts just after its open may miss that.
 
     expect(error_of(lambda: step["time"][...]), "the discarded value was returned")
 
