@@ -10,4 +10,4 @@
 
 **Test.** The Fortran tests in tests/bindings. The finder's own program was not kept.
 
-**Cost.** A whole array of assumed size, which used not to compile, is taken for empty.
+**Cost.** [fortran_assumed_texts_dropped](fortran_assumed_texts_dropped.md).

@@ -112,3 +112,25 @@ def test_a_piece_whose_memory_could_vanish_does_not_compile(
     build(program("kept"))
     with pytest.raises(AssertionError, match=r"piece\.f90:7"):
         build(program(values))
+
+
+def test_fortran_assumed_texts_dropped(build: Build, tmp_path: Path) -> None:
+    """Texts of assumed size are refused, by the compiler or by the call."""
+
+    def program(argument: str) -> Path:
+        source = tmp_path / "texts.f90"
+        source.write_text(
+            "use sluice\ntype(sluice_declaration) :: layout\ntype(sluice_status) :: status\n"
+            "call layout%create(1, status)\ncall describe(['lon', 'lat'])\n"
+            "print '(l1)', status%code == sluice_invalid_argument\ncontains\n"
+            "subroutine describe(names)\ncharacter(3), intent(in) :: names(*)\n"
+            f"call layout%set_attribute('a', {argument}, status)\nend subroutine\nend\n"
+        )
+        return source
+
+    assert run(build(program("names(:2)"))) == "F\n"
+    try:
+        said = run(build(program("names")))
+    except AssertionError as refusal:
+        said = str(refusal)
+    assert said == "T\n" or "texts.f90:10:" in said

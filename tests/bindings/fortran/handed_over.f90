@@ -131,6 +131,9 @@ contains
     call layout%set_attribute("one", trim(names(2))//"itude", status); call ok()
     call layout%set_attribute("none", deferred(2:1), status); call ok()
     call layout%set_attribute("none", pack(spaced, spaced == "time"), status); call ok()
+    n = command_argument_count()
+    call layout%set_attribute("none", spaced(3:n + 1), status); call ok()
+    call layout%set_attribute("none", spaced(:n - 1), status); call ok()
     call writer%seal(0, status, layout); call ok()
 
     call open_next()
