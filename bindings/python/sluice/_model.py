@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _native
 from ._attributes import Encoded, decode_all, encode_all
+from ._iterators import begin_use
 from ._lists import Start
 from .errors import InvalidArgumentError
 
@@ -37,11 +38,12 @@ Targets: TypeAlias = Mapping[str, NDArray[Any]] | Iterable[Piece]
 
 
 def flatten(pieces: Sources, start: Start | None) -> Iterable[_native.Piece]:
-    """Lists pieces in the one form that the extension takes."""
+    """Lists pieces in the one form that the extension takes. Call `end_use` after a success."""
     if isinstance(pieces, Mapping):
         return [(array, data, start) for array, data in pieces.items()]
     if start is not None:
         raise InvalidArgumentError("`start` goes with a dict of arrays; a Piece has its own")
+    begin_use(pieces)
     return pieces
 
 

@@ -2,16 +2,22 @@
 
 from __future__ import annotations
 
+import gc
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, ItemsView, Iterable, Iterator, Mapping, Sequence, ValuesView
+from functools import partial
 from itertools import starmap
-from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, TypeVar
+from operator import getitem
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
+from weakref import WeakSet
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from . import _native
 from ._handle import Handle
+from ._iterators import end_use
+from ._lending import BoundRead, Items, Lendable, Values, reads
 from ._lists import IndexList, Start
 from ._model import Array, Declaration, Piece, Targets, compiled, flatten
 from ._selection import Index, Selection
@@ -75,7 +81,7 @@ class Opener:
         return Step(native, self, catalog)
 
 
-class Step(Mapping[str, "Variable"]):
+class Step(Lendable, Mapping[str, "Variable"]):
     """A complete step, pinned in the cluster's memory. It maps names to `Variable`.
 
     A `with` block releases it if it ends normally, and only unpins it if it raises. Once it has
@@ -101,6 +107,7 @@ class Step(Mapping[str, "Variable"]):
         self._owed = opener._owed
         self._was_read = False
         self._handed_on = False  # To something that reads it later, unseen by a loop or block.
+        self._reads_to_come: WeakSet[BoundRead] = WeakSet()
         self._handle = Handle(native, f"step {self.number} of stream '{origin.stream}'")
         self._origin = origin
         self._fingerprint = native.fingerprint()
@@ -114,10 +121,8 @@ class Step(Mapping[str, "Variable"]):
         return self.declaration.attrs
 
     @property
-    def __dask_graph__(self) -> NoReturn:
-        """Dask looks for this in every argument of a task. A step is no graph."""
-        self._handed_on = True
-        raise AttributeError("__dask_graph__")
+    def _lender(self) -> Step:
+        return self
 
     def __enter__(self) -> Step:
         return self
@@ -136,6 +141,13 @@ class Step(Mapping[str, "Variable"]):
     def __getitem__(self, name: str) -> Variable:
         return Variable(self, self._array(name))
 
+    def values(self) -> ValuesView[Variable]:
+        return Values(self)
+
+    def items(self) -> ItemsView[str, Variable]:
+        return Items(self)
+
+    @reads
     def read(
         self, arrays: str | Iterable[str] | Mapping[str, Index] | None = None
     ) -> dict[str, NDArray[Any]]:
@@ -148,6 +160,7 @@ class Step(Mapping[str, "Variable"]):
         self.read_into(whole)
         return whole
 
+    @reads
     def read_into(self, pieces: Targets, *, start: Start | None = None) -> None:
         """Fills the caller's arrays or views in place, in one request.
 
@@ -155,8 +168,10 @@ class Step(Mapping[str, "Variable"]):
         After an error their contents are unspecified.
         """
         self._call(lambda native: native.get(flatten(pieces, start), self.timeout))
+        end_use(pieces)
         self._was_read = True
 
+    @reads
     def to_xarray(
         self,
         arrays: str | Iterable[str] | None = None,
@@ -205,13 +220,18 @@ class Step(Mapping[str, "Variable"]):
 
     def _end(self) -> None:
         """The release at the end of a loop's body or a block."""
-        if self._handle.is_open and self._handed_on and self._consumes:
+        if self._handle.is_open and self._consumes and self._may_be_read_later():
             raise InvalidArgumentError(
                 f"{self._handle.description} was pickled or wrapped lazily, and may not have been "
                 "read yet, so it is not released: call step.release() once you have the results"
             )
         self._owed[id(self)] = self
         self._pay_release()
+
+    def _may_be_read_later(self) -> bool:
+        if self._reads_to_come:
+            gc.collect()  # Garbage reads nothing.
+        return self._handed_on or bool(self._reads_to_come)
 
     def _pay_release(self) -> None:
         """After a timeout or an interrupt it stays owed, and the reader's next open repeats it."""
@@ -245,7 +265,7 @@ class Step(Mapping[str, "Variable"]):
         self._was_read = True  # Also by a rank whose selection is empty.
 
 
-class Variable:
+class Variable(Lendable):
     """One array of an open step. Indexing it reads just that part, as NumPy would pick it."""
 
     name: str
@@ -288,14 +308,12 @@ class Variable:
         return np.empty((0,) * self.ndim, self.dtype)
 
     @property
-    def __dask_graph__(self) -> NoReturn:
-        """Dask looks for this in every argument of a task. A variable is no graph."""
-        self._step._handed_on = True
-        raise AttributeError("__dask_graph__")
+    def _lender(self) -> Step:
+        return self._step
 
-    def __dask_tokenize__(self) -> tuple[str, int, str]:
-        self._step._handed_on = True
-        return "sluice", self._step._fingerprint, self.name
+    @property
+    def _part(self) -> tuple[str, ...]:
+        return "Variable", self.name
 
     def __reduce__(self) -> tuple[Callable[..., Variable], tuple[Any, ...]]:
         """Another process reads this very step as an observer, for as long as it is not freed."""
@@ -306,6 +324,7 @@ class Variable:
         place = (step._origin, step.number, step._fingerprint, step.timeout)
         return observed_variable, (*place, self._array)
 
+    @reads
     def __getitem__(self, index: Any) -> Any:
         """An array, or a NumPy scalar if the index leaves no axis."""
         values = self.read(index)
@@ -314,7 +333,7 @@ class Variable:
     def __iter__(self) -> Iterator[Any]:
         if not self.shape:
             raise TypeError(f"array '{self.name}' has no axis to iterate over")
-        return map(self.__getitem__, range(self.shape[0]))
+        return map(partial(getitem, self), range(self.shape[0]))
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:
@@ -331,12 +350,14 @@ class Variable:
     def __ne__(self, other: object) -> Any:
         return self.read() != other
 
+    @reads
     def read(self, index: Index = ..., *, out: NDArray[Any] | None = None) -> NDArray[Any]:
         """Reads a selection into a new array, or in place into `out`, which may be any view."""
         selection = Selection(self._array, index, out)
         self._step._fill([selection])
         return selection.out
 
+    @reads
     def holes(self) -> list[tuple[slice, ...]]:
         """Disjoint boxes that cover what nobody put, each usable as an index."""
         boxes = self._holes_within([0] * self.ndim, self.shape).tolist()

@@ -3,6 +3,7 @@
 import functools
 import os
 from collections.abc import Callable
+from weakref import WeakSet
 
 from . import _native
 from ._handle import Handle
@@ -39,6 +40,7 @@ class _Unopened(Step):
     ) -> None:
         self.number, self.timeout = number, timeout
         self._origin, self._fingerprint = origin, fingerprint
+        self._reads_to_come = WeakSet()
 
     @property
     def _handle(self) -> Handle[_native.Step]:  # type: ignore[override]

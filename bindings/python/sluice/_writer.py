@@ -8,9 +8,10 @@ import time
 
 from . import _native
 from ._handle import Handle
+from ._iterators import end_use
 from ._lists import Start
 from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten
-from .errors import CancelledError, RetryableError, SluiceError, UnavailableError
+from .errors import CancelledError, SluiceError, UnavailableError
 
 _POLL_SECONDS = 0.005
 
@@ -22,7 +23,8 @@ class _Unset(enum.Enum):
 class PendingPut:
     """A put in the background. It keeps its arrays alive; leave them unchanged until it is done."""
 
-    def __init__(self, native: _native.PendingPut) -> None:
+    def __init__(self, native: _native.PendingPut, pieces: object) -> None:
+        self._pieces = pieces
         self._handle = Handle(native, "the put's writer")
         self._reported = False  # Its own error has been raised. An interrupt is not that.
 
@@ -37,6 +39,7 @@ class PendingPut:
         except SluiceError:
             self._reported = True
             raise
+        end_use(self._pieces)
 
 
 class Writer:
@@ -86,6 +89,7 @@ class Writer:
         declared = _optional(declaration)
         sources = flatten(pieces, start)
         self._handle.get().put(step, declared, sources, seal, timeout)
+        end_use(pieces)
 
     def start_put(
         self,
@@ -99,13 +103,14 @@ class Writer:
     ) -> PendingPut:
         """As `put`, but returns at once.
 
-        If it fails and nobody waits for it, a later call of this writer raises the error. A
-        retryable one comes as the cause of a CancelledError: it is this put that must be repeated.
+        If it fails and nobody waits for it, a later call of this writer does nothing but raise a
+        CancelledError, whose cause is this put's error.
         """
         self._collect(block=False)
         declared = _optional(declaration)
         sources = flatten(pieces, start)
-        put = PendingPut(self._handle.get().start_put(step, declared, sources, seal, timeout))
+        native = self._handle.get().start_put(step, declared, sources, seal, timeout)
+        put = PendingPut(native, sources)
         self._pending.append(put)
         return put
 
@@ -147,11 +152,12 @@ class Writer:
         with self._collecting:
             while self._pending and (block or self._pending[0].done()):
                 put = self._pending[0]
+                put._handle.get()  # A closed or inherited writer is the present call's mistake.
                 try:
                     if not put._reported:
                         put.wait()
-                except RetryableError as error:
-                    # Repeating the present call would succeed, and leave that put out.
+                except SluiceError as error:
+                    # A handler would take its code for the present call's, and repeat or skip that.
                     raise CancelledError(f"an earlier start_put failed: {error}") from error
                 if self._pending[:1] == [put]:
                     del self._pending[0]

@@ -1,19 +1,25 @@
 """Only an explicit end or a real read releases a step, and an interrupt drops nothing."""
 
 import contextlib
+import inspect
 import os
 import pickle
 import signal
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import dask.array
+import dask.bag
 import numpy as np
 import pytest
 
 import sluice
 from sluice import Array, Client, Step, errors
-from support import declare, held_steps, put_steps, running_cluster
+from support import PATIENCE, declare, held_steps, put_steps, running_cluster
 
 WRAPPERS: dict[str, Callable[[Step], object]] = {
     "loop_frees_lazy": lambda step: step.to_xarray(lazy=True).chunk()["sst"].expand_dims("time"),
@@ -124,3 +130,63 @@ def test_loop_forgets_release(tmp_path: Path) -> None:
         with running_cluster(tmp_path):
             assert [int(each["n"][()]) for each in reader] == [1]
             assert held_steps(client, "sea") == []
+
+
+LENDERS: dict[str, Callable[[Step], Any]] = {
+    "a variable's read": lambda step: dask.delayed(step["sst"].read)(),
+    "a variable's indexing": lambda step: dask.delayed(step["sst"].__getitem__)(0),
+    "read": lambda step: dask.delayed(step.read)("sst"),
+    "to_xarray": lambda step: dask.delayed(step.to_xarray)(),
+    "values": lambda step: dask.delayed(lambda all: [each[...] for each in all])(step.values()),
+    "items": lambda step: dask.delayed(lambda all: dict(all)["sst"][...])(step.items()),
+    "a bag of steps": lambda step: dask.bag.from_sequence([step]).map(Step.read),
+    "a bag's argument": lambda step: dask.bag.range(1, 1).map(lambda _, its: its.read(), step),
+    "a partial read": lambda step: dask.delayed(partial(step["sst"].read, 0))(),
+    "a partial read_into": lambda step: dask.delayed(
+        partial(step.read_into, {"time": np.empty(())})
+    )(),
+}
+
+
+@pytest.mark.parametrize("lender", LENDERS)
+@pytest.mark.parametrize("ending", ["block", "loop"])
+def test_loop_frees_delayed_read(client: Client, stream: str, lender: str, ending: str) -> None:
+    put_dataset(client, stream)
+    steps = iter(client.reader(stream, "analysis"))
+    step = next(steps)
+    assert step["time"][()] == 6
+    task = LENDERS[lender](step)
+    with pytest.raises(errors.InvalidArgumentError, match=r"call step\.release"):
+        next(steps) if ending == "loop" else step.__exit__(None)
+    task.compute(scheduler="synchronous")
+    assert held_steps(client, stream) == [0]
+
+
+def test_a_block_keeps_a_step_whose_read_waits_for_a_thread(client: Client, stream: str) -> None:
+    put_dataset(client, stream)
+    step, go = client.reader(stream, "analysis").next(), threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(go.wait, PATIENCE)
+        with pytest.raises(errors.InvalidArgumentError, match=r"call step\.release"), step:
+            future = pool.submit(step["sst"].read)
+        go.set()
+        assert future.result().sum() == 24
+
+
+def test_methods_that_were_called_or_dropped_keep_no_step(client: Client, stream: str) -> None:
+    put_dataset(client, stream)
+    with ThreadPoolExecutor(1) as pool, client.reader(stream, "analysis").next() as step:
+        read, rows, unread = step["sst"].read, iter(step["sst"]), step["time"]
+        assert read(0).sum() + pool.submit(step["sst"].read).result().sum() == 30
+        assert list(inspect.signature(step["sst"].read).parameters) == ["index", "out"]
+        cycle: list[object] = [step.read]
+        cycle.append(cycle)
+        del cycle
+    assert held_steps(client, stream) == []
+    del rows, unread
+
+
+def test_a_variables_read_can_be_pickled(client: Client, stream: str) -> None:
+    put_dataset(client, stream)
+    step = client.reader(stream, "analysis").next()
+    assert pickle.loads(pickle.dumps(step["sst"].read))(0).sum() == 6

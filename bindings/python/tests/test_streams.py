@@ -5,7 +5,7 @@ import itertools
 import weakref
 from collections.abc import Callable
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 import pytest
@@ -15,7 +15,9 @@ import sluice
 from sluice import Client, Piece, Reader, errors
 from support import (
     declaration_of,
+    declare,
     die,
+    hand_over,
     held_steps,
     put_steps,
     run_until_killed,
@@ -319,8 +321,9 @@ def test_a_failed_put_that_nobody_waited_for_is_raised(client: Client, stream: s
         writer.start_put(0, {"n": 7}).wait()
     put_steps(writer, range(1, 2))  # That error has been seen, so it is not raised again.
     writer.start_put(1, {"n": 7})
-    with pytest.raises(errors.ConflictError):
+    with pytest.raises(errors.CancelledError) as raised:
         writer.close()
+    assert isinstance(raised.value.__cause__, errors.ConflictError)
     writer.close()
     assert [step["n"][()] for step in client.reader(stream, "analysis")] == [0, 1]
 
@@ -332,6 +335,64 @@ def test_an_earlier_puts_timeout_is_not_raised_as_retryable(client: Client, stre
         with pytest.raises(errors.CancelledError, match=r"earlier.*step 7") as raised:
             put_steps(writer, range(8, 9))
         assert isinstance(raised.value.__cause__, errors.RetryableError)
+
+
+def test_earlier_abort_skips_put(client: Client, stream: str) -> None:
+    """The manual's answer to AbortedError, to go on to the next step, would leave a put out."""
+    client.declare(stream, 0, declaration_of({"n": np.array(0)}))
+    client.abort(stream, 0)
+    with client.writer(stream) as writer:
+        wait_until(writer.start_put(0, {"n": 0}).done)
+        with pytest.raises(errors.CancelledError, match="earlier") as raised:
+            put_steps(writer, range(1, 2))
+        assert isinstance(raised.value.__cause__, errors.AbortedError)
+        put_steps(writer, range(1, 2))
+    assert [step["n"][()] for step in client.reader(stream, "analysis")] == [1]
+
+
+@pytest.mark.parametrize("kind", [iter, lambda pieces: (piece for piece in pieces)])
+@pytest.mark.parametrize("background", [False, True])
+def test_repeated_iterator_puts_nothing(
+    client: Client, stream: str, kind: Any, background: bool
+) -> None:
+    def put(pieces: Any, timeout: float) -> None:
+        if background:
+            writer.start_put(0, pieces, timeout=timeout).wait()
+        else:
+            writer.put(0, pieces, timeout=timeout)
+
+    pieces = [sluice.Piece("n", np.array(7))]
+    with client.writer(stream) as writer:
+        once = kind(pieces)
+        with pytest.raises(errors.RetryableError):
+            put(once, 0)  # Nobody has declared it.
+        client.declare(stream, 0, declare(sluice.Array("n", "i8", fill=0)))
+        with pytest.raises(errors.InvalidArgumentError, match="used up"):
+            put(once, 60)
+        put(kind(pieces), 60)
+    assert [step["n"][()] for step in client.reader(stream, "analysis")] == [7]
+
+
+def test_a_read_is_not_repeated_with_a_used_iterator(client: Client, stream: str) -> None:
+    step = hand_over(client, stream, {"n": np.array(7)})
+    once = iter([sluice.Piece("other", np.array(0))])
+    with pytest.raises(errors.NoSuchArrayError):
+        step.read_into(once)
+    with pytest.raises(errors.InvalidArgumentError, match="used up"):
+        step.read_into(once)
+
+
+def test_iterators_of_pieces_are_not_kept(client: Client, stream: str) -> None:
+    step = hand_over(client, stream, {"n": np.array(7)})
+    failed, read = ((sluice.Piece(name, np.array(0)) for name in names) for names in ("x", "n"))
+    alive = [weakref.ref(failed), weakref.ref(read)]
+    with pytest.raises(errors.NoSuchArrayError):
+        step.read_into(failed)
+    del failed
+    gc.collect()
+    step.read_into(read)
+    del read
+    assert [each() for each in alive] == [None, None]
 
 
 def test_status_describes_the_nodes(client: Client) -> None:

@@ -1,10 +1,14 @@
 """What Python hands to xarray and to dask."""
 
+from functools import partial
+
 import dask
 import numpy as np
+import pytest
+import xarray
 
 import sluice
-from lab import Lab, error_of, expect
+from lab import Lab, error_of, expect, open_bug
 
 
 def test_loop_frees_delayed(lab: Lab) -> None:
@@ -38,6 +42,38 @@ def test_loop_frees_delayed_step(lab: Lab) -> None:
 
     error_of(start_tasks)
     expect(cluster.steps() == [0], "the step was freed before its task ran")
+
+
+@open_bug("block_frees_step_of_closure")
+@pytest.mark.parametrize("holder", ["closure", "partial"])
+def test_block_frees_step_of_closure(lab: Lab, holder: str) -> None:
+    """Nor does a block release one that a function of the program's own is yet to read."""
+    cluster = lab.up()
+    cluster.put(0, b"1234")
+    tasks = []
+
+    def start_task() -> None:
+        with cluster.connect().reader("s", "consumers").next() as step:
+            read = partial(sluice.Step.read, step) if holder == "partial" else lambda: step.read()
+            tasks.append(dask.delayed(read)())
+
+    error_of(start_task)
+    assert tasks
+    expect(cluster.steps() == [0], "the step was freed before its task ran")
+
+
+@open_bug("dataarray_of_unnamed_axes")
+def test_dataarray_of_unnamed_axes(lab: Lab) -> None:
+    """xarray takes a variable whose axes have no names, as it takes a NumPy array."""
+    cluster = lab.up()
+    cluster.put(0, b"1234")
+    variable = cluster.connect().reader("s", "consumers").next()["bytes"]
+    assert not variable.dims
+    try:
+        values = xarray.DataArray(variable).values.tobytes()
+    except ValueError:
+        values = None
+    expect(values == b"1234", "xarray refused the variable")
 
 
 def test_empty_times_are_floats(lab: Lab) -> None:
