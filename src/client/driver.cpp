@@ -88,9 +88,7 @@ Driver::Driver(std::unique_ptr<io::EventLoop> loop, ClientOptions options)
     : cluster_file_(FromAnyFolder(options.cluster_file)),
       loop_(std::move(loop)),
       session_(std::make_unique<Session>(
-          *loop_, InBackground([file = std::move(options.cluster_file)] {
-            return wire::ReadClusterFile(file);
-          }),
+          *loop_, InBackground([file = cluster_file_] { return wire::ReadClusterFile(file); }),
           HostName(),
           [](io::Loop& on, const wire::Credentials& credentials) {
             return transfer::CreateParallelPath(on, credentials,
