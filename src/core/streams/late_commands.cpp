@@ -24,7 +24,10 @@ bool Outdated(const Stream& stream, const StreamCommand::Action& action) {
   if (const auto* close = std::get_if<CloseStream>(&action)) {
     return close->as_of < stream.recalled_at;
   }
-  if (const auto* writer = std::get_if<SetWriter>(&action)) return writer->opened_at < stream.life;
+  // A look may have come first in the entry that began this life.
+  if (const auto* writer = std::get_if<SetWriter>(&action)) {
+    return stream.life != 0 && writer->opened_at <= stream.life;
+  }
   const auto* declare = std::get_if<Declare>(&action);
   return declare != nullptr && stream.closed() && declare->as_of < written_at &&
          !stream.live.contains(declare->step) && !stream.freed.Has(declare->step);

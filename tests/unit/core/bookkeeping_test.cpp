@@ -168,6 +168,8 @@ TEST_F(ManyStreams, PastTheLimitNewNamesAreRefusedUntilAnOperatorForgetsTheOld) 
   rig_.Apply(forget);
   EXPECT_EQ(core::TotalRoom(rig_.state()), room);
   EXPECT_TRUE(StreamOf("2").Unused());
+  // Its look may have come before that command in their entry, and shown the name's old life.
+  EXPECT_EQ(Attach("new0").value_or(Error{}).code, Code::kUnavailable);
   for (std::size_t run = 0; run < 1000; ++run) UseAndClose(fmt::format("new{}", run));
   ASSERT_EQ(rig_.state().FindStream("new0"), nullptr);
   rig_.Apply(forget);  // A late copy.
