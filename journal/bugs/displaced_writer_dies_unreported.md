@@ -8,7 +8,7 @@ rank was borrowed.
 **Cause.** The borrower's detach forgot every earlier writer of the rank, with a close that one had made meanwhile.
 
 **Fix.** A detach keeps the earlier writers of other clients that are neither ended nor lost. The leader gives the rank back to one whose renewal it hears later than any could have been on
-its way, and forgets one whose lease lapses. So a writer that died before its successor opened is still not reported again. A close that came while the rank was borrowed counts at the
+its way, and [passes over](paused_displaced_writer_forgotten.md) one whose lease lapses. So a writer that died before its successor opened is still not reported again. A close that came while the rank was borrowed counts at the
 detach, unless a step was declared in between.
 
 My first version kept one time of such a close for the whole stream. A model, testing it, made one rank's late close revive another's stale one, which ended the stream falsely. It is now a set of ranks.

@@ -1,5 +1,6 @@
 // Writers' leases: who has each rank of a stream, and whether it is alive.
 #include <algorithm>
+#include <ranges>
 
 #include "core/budget/metadata.h"
 #include "core/budget/metadata_room.h"
@@ -14,6 +15,8 @@ namespace {
 
 // Reopeners are counted up to this many, however short of memory the ledger is.
 constexpr std::size_t kFewReopeners = 64;
+// Of a rank that is detached. Nothing tells those that are paused from those that are dead.
+constexpr std::size_t kSilentWritersKept = 4;
 
 // For a rank that was lost, and is back. The steps that lack it wait for it anew.
 void WelcomeBack(StreamContext& context, Rank rank) {
@@ -34,18 +37,51 @@ void ForgetPredecessors(Stream& stream, Rank rank) {
   }
 }
 
-// For a rank whose holder detaches. Earlier writers that may still be running stay, for the leader
-// to listen for. One of the holder's own client has been replaced on purpose.
-void KeepOnlyRunning(Stream& stream, const SetWriter& detach) {
-  std::vector<Predecessor> running;
-  while (std::optional<Predecessor> last = stream.takeovers.TakeNewest(detach.participant)) {
-    const WriterLease& lease = last->lease;
-    stream.ending.OnWriterLeft(lease.token);
-    if (lease.state == Attachment::kAttached && !last->lost && lease.session != detach.session) {
-      running.push_back(*std::move(last));
+// The leader may have stopped hearing it, but it has not ended.
+bool IsAttached(const Predecessor& writer) { return writer.lease.state == Attachment::kAttached; }
+
+// The newest of the rank's earlier writers that is running, or has closed. Older ones have no say.
+const WriterLease* NextInLine(const Stream& stream, Rank rank) {
+  const auto& all = stream.takeovers.predecessors;
+  const std::ranges::subrange own(all.lower_bound({rank, 0}), all.lower_bound({rank + 1, 0}));
+  for (const Predecessor& writer : own | std::views::values | std::views::reverse) {
+    const bool closed = writer.lease.state == Attachment::kClosed;
+    if (closed ? stream.closed_meanwhile.Has(rank) : IsAttached(writer) && !writer.lost) {
+      return &writer.lease;
     }
   }
-  for (const Predecessor& writer : running) stream.takeovers.Keep(detach.participant, writer);
+  return nullptr;
+}
+
+// Whether a writer that opened after this one is running, besides the rank's holder.
+bool HasRunningSuccessor(const Stream& stream, Rank rank, LogIndex opened_at) {
+  const WriterLease* next = NextInLine(stream, rank);
+  return next != nullptr && next->state == Attachment::kAttached && next->opened_at > opened_at;
+}
+
+// For a rank whose holder has detached: an earlier writer has closed it, and no later one runs.
+bool IsOwedClose(const Stream& stream, Rank rank) {
+  const WriterLease* next = NextInLine(stream, rank);
+  return stream.closed_meanwhile.Has(rank) &&
+         (next == nullptr || next->state == Attachment::kClosed);
+}
+
+// For a rank whose holder detaches. Earlier writers that may be running or paused stay, for the
+// leader to listen for. One of the holder's own client has been replaced on purpose.
+void KeepThoseWithASay(Stream& stream, const SetWriter& detach) {
+  const Rank rank = detach.participant;
+  std::vector<Predecessor> kept;
+  std::size_t silent = 0;
+  while (std::optional<Predecessor> last = stream.takeovers.TakeNewest(rank)) {
+    const WriterLease& lease = last->lease;
+    stream.ending.OnWriterLeft(lease.token);
+    const bool may_run = IsAttached(*last) && lease.session != detach.session &&
+                         (!last->lost || ++silent <= kSilentWritersKept);
+    if (may_run || (lease.state == Attachment::kClosed && stream.closed_meanwhile.Has(rank))) {
+      kept.push_back(*std::move(last));
+    }
+  }
+  for (const Predecessor& writer : kept) stream.takeovers.Keep(rank, writer);
 }
 
 // An open is never refused for the sake of its withdrawal: the rank may be the one that a full
@@ -111,30 +147,38 @@ WriterLease LeaseFor(const SetWriter& change) {
   return {change.token, change.session, change.state, change.host, change.opened_at};
 }
 
-// For a writer that has the rank, or takes it.
-Status Record(StreamContext& context, const SetWriter& change) {
-  const Rank rank = change.participant;
-  // That close counts as it would have just after this detach.
-  const bool closed_meanwhile = context.stream.closed_meanwhile.Has(rank);
-  if (closed_meanwhile) context.stream.closed_meanwhile.Erase(rank);
-  if (change.state == Attachment::kAttached) {
-    if (change.claim >= RankClaim::kIfUnowned)
-      context.stream.takeovers.Forget(rank, 0, change.token);
-    Attach(context, rank, LeaseFor(change), change.claim == RankClaim::kTentative);
-    return {};
-  }
-  WriterLease lease = LeaseFor(change);
-  if (lease.state == Attachment::kDetached && !closed_meanwhile) {
-    KeepOnlyRunning(context.stream, change);
-    SetLease(context.stream, rank, lease);
-    return CloseIfLastReopener(context, change.token);
-  }
+void ForgetClose(Stream& stream, Rank rank) {
+  if (stream.closed_meanwhile.Has(rank)) stream.closed_meanwhile.Erase(rank);
+}
+
+Status CloseRank(StreamContext& context, Rank rank, WriterLease lease) {
   lease.state = Attachment::kClosed;
+  ForgetClose(context.stream, rank);
   ForgetPredecessors(context.stream, rank);
   SetLease(context.stream, rank, lease);
   context.stream.ending.OnWriterClosed();
   return CloseIfAllHave(context).and_then(
-      [&] { return CloseIfLastReopener(context, change.token); });
+      [&] { return CloseIfLastReopener(context, lease.token); });
+}
+
+// For a writer that has the rank, or takes it.
+Status Record(StreamContext& context, const SetWriter& change) {
+  Stream& stream = context.stream;
+  const Rank rank = change.participant;
+  if (change.state == Attachment::kAttached) {
+    if (change.claim >= RankClaim::kIfUnowned) {
+      stream.takeovers.Forget(rank, 0, change.token);
+      ForgetClose(stream, rank);
+    }
+    Attach(context, rank, LeaseFor(change), change.claim == RankClaim::kTentative);
+    return {};
+  }
+  if (change.state == Attachment::kDetached) KeepThoseWithASay(stream, change);
+  if (change.state == Attachment::kClosed || IsOwedClose(stream, rank)) {
+    return CloseRank(context, rank, LeaseFor(change));
+  }
+  SetLease(stream, rank, LeaseFor(change));
+  return CloseIfLastReopener(context, change.token);
 }
 
 void NoteOfPredecessor(StreamContext& context, WriterLease& earlier, const SetWriter& change) {
@@ -147,20 +191,27 @@ void NoteOfPredecessor(StreamContext& context, WriterLease& earlier, const SetWr
     stream.closed_meanwhile.Add(change.participant);
 }
 
-// The leader has heard an earlier writer since the rank's holder detached, or has given up on it.
-// Like a put that takes the rank back, this reopens no stream.
-void HandBack(StreamContext& context, const SetLost& verdict, const WriterLease& holder) {
+// The leader has heard an earlier writer since the rank's holder detached, or finds it silent. Like
+// a put that takes the rank back, this reopens no stream.
+Status HandBack(StreamContext& context, const SetLost& verdict, const WriterLease& holder) {
   Stream& stream = context.stream;
-  const WriterLease* earlier = stream.takeovers.Find(verdict.participant, 0, verdict.token);
-  if (earlier == nullptr) return;
+  const Rank rank = verdict.participant;
+  const WriterLease* earlier = stream.takeovers.Find(rank, 0, verdict.token);
+  if (earlier == nullptr) return {};
   WriterLease lease = *earlier;
-  stream.takeovers.Forget(verdict.participant, 0, verdict.token);
-  if (verdict.lost || lease.state != Attachment::kAttached ||
-      stream.ending.state > Ending::State::kClosing) {
-    return;
+  if (lease.state == Attachment::kAttached) {
+    stream.takeovers.predecessors.at({rank, lease.opened_at}).lost = verdict.lost;
+  }
+  if (IsOwedClose(stream, rank)) return CloseRank(context, rank, holder);
+  if (HasRunningSuccessor(stream, rank, lease.opened_at)) return {};
+  if (lease.state == Attachment::kAttached && verdict.lost) return {};
+  stream.takeovers.Forget(rank, 0, verdict.token);
+  if (lease.state != Attachment::kAttached || stream.ending.state > Ending::State::kClosing) {
+    return {};
   }
   lease.opened_at = holder.opened_at + 1;  // So that any later open still takes the rank.
-  Attach(context, verdict.participant, lease, /*tentative=*/false);
+  Attach(context, rank, lease, /*tentative=*/false);
+  return {};
 }
 
 // Whether a writer that does not have the rank may take it, if no later one has opened it.
@@ -195,7 +246,8 @@ Status Apply(StreamContext& context, const SetWriter& change) {
   }
   // A successor's lease is not this writer's to take or end. But the successor may be withdrawn.
   if (WriterLease* earlier = stream.takeovers.Find(rank, change.opened_at, change.token)) {
-    const bool vacant = holder && holder->state == Attachment::kDetached;
+    const bool vacant = holder && holder->state == Attachment::kDetached &&
+                        !HasRunningSuccessor(stream, rank, earlier->opened_at);
     if (change.claim >= RankClaim::kIfUnowned || (vacant && change.state == Attachment::kClosed)) {
       // That is judged below, as for any earlier writer.
       if (change.state == Attachment::kClosed) earlier->state = change.state;
@@ -208,7 +260,8 @@ Status Apply(StreamContext& context, const SetWriter& change) {
     if (change.state == Attachment::kAttached && change.claim < RankClaim::kIfUnowned) {
       NoteOvertaken(context, rank, LeaseFor(change), change.claim == RankClaim::kTentative);
     }
-    context.displaced = holder->state == Attachment::kDetached && !stream.closed();
+    context.displaced = holder->state == Attachment::kDetached && !stream.closed() &&
+                        !HasRunningSuccessor(stream, rank, change.opened_at);
     return {};
   }
   if (!MayTake(stream, change, holder)) return {};
@@ -242,7 +295,7 @@ Status Apply(StreamContext& context, const WithdrawWriter& withdrawal) {
 
 Status Apply(StreamContext& context, const SetLost& change) {
   const std::optional<WriterLease> writer = context.stream.writers.Find(change.participant);
-  if (writer && writer->state == Attachment::kDetached) HandBack(context, change, *writer);
+  if (writer && writer->state == Attachment::kDetached) return HandBack(context, change, *writer);
   if (!writer || writer->token != change.token || writer->state != Attachment::kAttached) return {};
   const bool was_lost = context.stream.lost.contains(change.participant);
   MarkLost(context.stream, change.participant, change.lost);

@@ -286,7 +286,8 @@ void Warden::ReviewDisplaced(Commands& commands) {
       watched.emplace(token, since);
       const Lease& lease = LeaseOf(earlier.lease.session);
       const bool runs = lease.heard && lease.since > since + timeouts.in_touch;
-      if (!runs && !HasLapsed(lease, timeouts.writer_lease, timeouts)) continue;
+      const bool known_silent = earlier.lost && earlier.lease.state == core::Attachment::kAttached;
+      if (!runs && (known_silent || !HasLapsed(lease, timeouts.writer_lease, timeouts))) continue;
       commands.emplace_back(
           core::StreamCommand{name, stream.epoch(), core::SetLost{place.first, token, !runs}});
     }

@@ -64,6 +64,33 @@ TEST_F(OneRank, IsWatchedAgainIfADisplacedWriterOutlivesTheOthers) {
   EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "model"));
 }
 
+TEST_F(OneRank, IsWatchedAgainIfADisplacedWriterWasOnlyPaused) {
+  model_.Put(writer_, 0);
+  for (const Step step : {1, 2}) {
+    model_.Pause();
+    if (step == 2) users_.Pass(5s);  // So that it is lost.
+    Borrow(step);
+    users_.Pass(1min);
+    model_.Resume();
+    EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+    model_.Pause();
+    EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "model"));
+    model_.Resume();
+    users_.Pass(5s);
+  }
+}
+
+TEST_F(OneRank, IsClosedByAWriterThatWasPausedDuringAnEarlierBorrowing) {
+  model_.Pause();
+  Borrow(0);
+  users_.Pass(5s);
+  const User::WriterPtr script = other_.OpenWriter("s");
+  model_.Resume();
+  model_.Close(writer_);
+  other_.Detach(script);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
+}
+
 TEST_F(OneRank, IsNotHandedBackToAWriterThatDiedBeforeItsSuccessorOpened) {
   model_.Put(writer_, 0);
   model_.Pause();
@@ -95,6 +122,46 @@ TEST_F(OneRank, IsClosedByAWriterThatClosedDuringASecondBorrowing) {
   const User::WriterPtr script = other_.OpenWriter("s");
   model_.Close(writer_);
   other_.Detach(script);
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
+}
+
+TEST_F(OneRank, IsClosedByAWriterThatClosedDuringTwoBorrowings) {
+  for (const bool in_order : {true, false}) {
+    const User::WriterPtr closing = model_.OpenWriter("s");
+    model_.Put(closing, in_order ? 0 : 1);
+    const User::WriterPtr first = other_.OpenWriter("s");
+    model_.Close(closing);
+    User another = users_.Connect(in_order ? "second" : "third");
+    const User::WriterPtr second = another.OpenWriter("s");
+    if (in_order) other_.Detach(first);
+    another.Detach(second);
+    if (!in_order) other_.Detach(first);
+    EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
+  }
+}
+
+TEST_F(OneRank, IsNotClosedByAWriterWhoseSuccessorRuns) {
+  User next = users_.Connect("next");
+  for (const Step step : {0, 1, 2}) {
+    const User::WriterPtr old = model_.OpenWriter("s");
+    next.Put(next.OpenWriter("s"), step);
+    const User::WriterPtr script = other_.OpenWriter("s");
+    if (step == 0) model_.Close(old);
+    other_.Detach(script);
+    if (step == 2) users_.Pass(3s);
+    model_.Close(old);
+    EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet)) << step;
+  }
+  next.Pause();
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "next"));
+}
+
+TEST_F(OneRank, IsClosedByAWriterThatOutlivedAKilledBorrower) {
+  User killed = users_.Connect("killed");
+  const User::WriterPtr script = killed.OpenWriter("s");
+  killed.Pause();
+  Borrow(0);
+  model_.Close(writer_);
   EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
 }
 
