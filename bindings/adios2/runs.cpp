@@ -39,9 +39,7 @@ std::vector<Run> EarlierRuns(const std::string& stream, const Ranks& ranks,
   for (const Bytes& bytes : ranks.AllGather(own)) {
     if (!bytes.empty()) runs.push_back(Must(Decode<Run>(bytes)));
   }
-  const auto place = [](const Run& run) {
-    return std::tuple(run.attempt, run.step, run.sent.has_value());
-  };
+  const auto place = [](const Run& run) { return std::tuple(run.attempt, run.step, run.sent); };
   std::ranges::stable_sort(runs, {}, place);
   runs.erase(std::ranges::unique(runs, {}, place).begin(), runs.end());
   return runs;
@@ -54,18 +52,31 @@ Error Explain(const Client& client, const Error& error, Timeout patience) {
   return {Code::kUnavailable, "the cluster has no quorum: " + status->awaiting};
 }
 
-Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, bool reopens,
-                              const Settings& settings) {
-  const Step first = settings.first_step.value_or(0);
+std::uint64_t Draw() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+Token TokenOf(const Run& run, std::uint32_t attempt) { return Token{HashOf(run.key, attempt)}; }
+
+// Gives the attempt in which the run begins.
+Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, const Run& run,
+                              bool reopens, const Settings& settings) {
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
+  const client::Porter porter(client);
   // Readers would be told of a rewind, so a stream that has no history is spared one.
   Result<std::uint32_t> attempt =
-      client::Porter(client)
-          .Read({stream}, patience)
+      porter.Read({stream}, patience)
           .and_then([&](const wire::StreamImage& image) -> Result<std::uint32_t> {
             if (image.record.empty() && image.mark.empty()) return 0;
-            if (settings.first_step && !reopens) return client.NewAttempt(stream, first, patience);
-            return client.NewAttemptIfRead(stream, first, patience);
+            if (!reopens) {
+              return settings.first_step ? client.NewAttempt(stream, run.step, patience)
+                                         : client.NewAttemptIfRead(stream, run.step, patience);
+            }
+            const std::uint32_t next = core::AttemptOf(image.epoch) + 1;
+            const core::Rewind own{
+                .first = run.step, .token = TokenOf(run, next), .spares_steps = true};
+            return porter.Rewind(stream, own, patience).map([&] { return next; });
           });
   if (attempt) return attempt;
   if (attempt.error().code != Code::kConflict)
@@ -82,13 +93,6 @@ Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, b
               Quoted(stream));
 }
 
-std::uint64_t Draw() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>()(device);
-}
-
-Token TokenOf(const Run& run, std::uint32_t attempt) { return Token{HashOf(run.key, attempt)}; }
-
 Result<Client> Connect(const Settings& settings, std::optional<std::uint32_t> attempt = {}) {
   return Client::Connect({settings.cluster_file, settings.open_timeout, {}, attempt});
 }
@@ -100,8 +104,9 @@ Result<Run> RewindToTornStep(const std::string& stream, const Run& run, const Se
   return Connect(settings, run.attempt)
       .and_then([&](const Client& client) {
         return client.OpenWriter(stream, 0, patience).and_then([&](const Writer& /*open*/) {
-          return client::Porter(client).Rewind(stream, run.step, TokenOf(run, next.attempt),
-                                               patience);
+          const core::Rewind own{
+              .first = run.step, .token = TokenOf(run, next.attempt), .keeps_mark = true};
+          return client::Porter(client).Rewind(stream, own, patience);
         });
       })
       .map([&] { return next; });
@@ -133,10 +138,16 @@ Result<Run> GoOn(const std::string& stream, const Run& run, const Settings& sett
   // If another run has begun, opening the writers says so.
   if (attempt != run.attempt && image->rewound_by != TokenOf(run, attempt)) return run;
 
-  const Run after_all{attempt, std::max(run.step, image->end), run.key};
-  if (!run.sent || image->declared.value_or(*run.sent) != *run.sent) return after_all;
+  const Step least = attempt == run.attempt ? run.step : settings.first_step.value_or(0);
+  Run after_all{attempt, std::max(least, image->end), run.key};
+  const bool forgotten = image->declared == Digest{};
+  if (!run.sent || (!forgotten && image->declared.value_or(*run.sent) != *run.sent)) {
+    return after_all;
+  }
   if (attempt == run.attempt && image->end <= run.step + 1) {
-    return RewindToTornStep(stream, run, settings);
+    if (!forgotten || run.by_whole_job) return RewindToTornStep(stream, run, settings);
+    after_all.passes_unknown_step = true;
+    return after_all;
   }
   return AbortIfTorn(stream, run, attempt, settings).map([&] { return after_all; });
 }
@@ -150,13 +161,16 @@ Result<Run> GoOn(const std::string& stream, std::span<const Run> runs, const Set
   return next;
 }
 
-// Without FirstStep nothing is discarded, so the job's other ranks need no mark.
-Result<Run> BeginAnew(const std::string& stream, bool reopens, const Openers& openers,
-                      const Settings& settings) {
-  const Result<std::uint32_t> attempt = Connect(settings).and_then(
-      [&](const Client& client) { return MakeWay(client, stream, reopens, settings); });
+// Without FirstStep nothing is discarded, so the job's other ranks need no mark. A program that
+// has opened the stream before keeps its `key`, so that they can follow.
+Result<Run> BeginAnew(const std::string& stream, std::optional<std::uint64_t> key,
+                      const Openers& openers, const Settings& settings) {
+  Run run{0, settings.first_step.value_or(0), key.value_or(Draw())};
+  const Result<std::uint32_t> attempt = Connect(settings).and_then([&](const Client& client) {
+    return MakeWay(client, stream, run, key.has_value(), settings);
+  });
   if (!attempt) return Fail(attempt.error());
-  const Run run{*attempt, settings.first_step.value_or(0), Draw()};
+  run.attempt = *attempt;
   if (!settings.first_step || openers.AreWholeJob()) return run;
   return Connect(settings, run.attempt)
       .and_then([&](const Client& client) {
@@ -170,7 +184,7 @@ Result<Run> BeginAnew(const std::string& stream, bool reopens, const Openers& op
 Result<Run> BeginOrJoin(const std::string& stream, bool appends, const Openers& openers,
                         const Settings& settings) {
   if (!settings.first_step || openers.AreWholeJob()) {
-    return BeginAnew(stream, /*reopens=*/false, openers, settings);
+    return BeginAnew(stream, std::nullopt, openers, settings);
   }
   const Step first = *settings.first_step;
   const Timeout patience = std::max(settings.open_timeout, kLeastPatience);
@@ -185,9 +199,10 @@ Result<Run> BeginOrJoin(const std::string& stream, bool appends, const Openers& 
   if (kinship == Kinship::kSameJob && appends) {
     return Run{core::AttemptOf(image->epoch), std::max(first, image->end), mark->key};
   }
-  if (kinship != Kinship::kUnknown || image->end <= first) {
-    return BeginAnew(stream, /*reopens=*/kinship != Kinship::kOtherJob, openers, settings);
-  }
+  if (kinship == Kinship::kSameJob) return BeginAnew(stream, mark->key, openers, settings);
+  if (kinship == Kinship::kOtherJob) return BeginAnew(stream, std::nullopt, openers, settings);
+  // With a key, it discards no step that has come since the look. It must not be that run's.
+  if (image->end <= first) return BeginAnew(stream, Draw(), openers, settings);
   return Fail(
       Code::kConflict,
       "the steps of stream {} from {} on may be from other ranks of this job, and FirstStep "
@@ -211,14 +226,23 @@ Run BeginRun(const std::string& stream, bool appends, const Ranks& ranks,
       found = BeginOrJoin(stream, appends, openers, settings);
     } else {
       found = appends ? GoOn(stream, earlier, settings)
-                      : BeginAnew(stream, /*reopens=*/true, openers, settings);
+                      : BeginAnew(stream, earlier.back().key, openers, settings);
     }
-    if (found) found->opening = Draw();
+    if (found) {
+      found->opening = Draw();
+      found->by_whole_job = openers.AreWholeJob();
+    }
   }
   MustAll(ranks, found);
   const auto run = Must(Decode<Run>(ranks.Broadcast(Encode(*found))));
   // Its rewind stands, also if the writers then fail to open.
   RememberRun(stream, settings, run);
+  if (run.passes_unknown_step) {
+    Refuse(
+        "step {} of stream {} has been read, and may be the one that these ranks failed to put, "
+        "or other ranks'; the next Append goes on after it",
+        run.step - 1, Quoted(stream));
+  }
   return run;
 }
 

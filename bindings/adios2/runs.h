@@ -15,11 +15,13 @@ namespace sluice::adios {
 struct Run {
   std::uint32_t attempt = 0;
   Step step = 0;
-  std::uint64_t key = 0;  // Drawn as the run begins. It marks the rewinds of its torn steps.
+  std::uint64_t key = 0;  // Drawn by the program's first Open. It marks its later rewinds.
   // Drawn by each Open. It is in the declarations, and tells them from those of other ranks.
   std::uint64_t opening = 0;
-  bool torn = false;             // The step's EndStep has failed.
-  std::optional<Digest> sent{};  // Its declaration, if some ranks may have put it.
+  bool torn = false;                 // The step's EndStep has failed.
+  std::optional<Digest> sent{};      // Its declaration, if some ranks may have put it.
+  bool by_whole_job = false;         // Of the last Open. So no other ranks can have put that step.
+  bool passes_unknown_step = false;  // The step before may be their torn one, or another's.
 };
 
 // Collective. Only a program's first Open of a stream may discard steps, and only with FirstStep.

@@ -8,7 +8,7 @@
 
 **Fix.** `Append` asks the ledger where the stream ends. It rewinds only over a step that is the last, and is not another's. To tell, each `Open` draws a number, which is an attribute of the header array and so part of the declaration's digest. Not marking a step torn after `conflict` would be too little: the put may fail in an outage, and the other rank come afterwards. A torn step that others have followed is aborted if it is unfinished. The rewind's token derives from a key of the run, so that the other ranks can tell it from a restart, and follow it.
 
-If the ledger has freed the last step and forgotten its declaration, it is taken for the torn one. Nothing unread is lost then, and readers are told of the rewind.
+If the ledger has freed the last step and forgotten its declaration, see [adios_append_rewinds_forgotten_step](adios_append_rewinds_forgotten_step.md).
 
 Ranks that have never opened the stream are the matter of [adios_first_step_in_turns](adios_first_step_in_turns.md).
 

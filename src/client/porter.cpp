@@ -43,10 +43,10 @@ Result<core::Epoch> Porter::Import(const std::string& stream, core::Epoch epoch,
   });
 }
 
-Status Porter::Rewind(const std::string& stream, Step first, Token token, Timeout timeout) const {
+Status Porter::Rewind(const std::string& stream, const core::Rewind& rewind,
+                      Timeout timeout) const {
   return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
-    return session.Administer(tries, stream,
-                              core::Rewind{.first = first, .token = token, .keeps_mark = true});
+    return session.Administer(tries, stream, rewind);
   });
 }
 

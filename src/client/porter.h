@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/lists/covering.h"
+#include "protocol/stream_commands.h"
 #include "sluice/client.h"
 #include "wire/export_messages.h"
 
@@ -21,9 +22,8 @@ class Porter {
   // Gives the stream's epoch afterwards. It does not wait for room.
   [[nodiscard]] Result<core::Epoch> Import(const std::string& stream, core::Epoch epoch,
                                            core::Import::Action action, Timeout timeout) const;
-  // As Client::Rewind, but the stream's image shows by the token whether it has taken effect. It
-  // keeps the stream's mark.
-  [[nodiscard]] Status Rewind(const std::string& stream, Step first, Token token,
+  // As Client::Rewind, but the stream's image shows by the token whether it has taken effect.
+  [[nodiscard]] Status Rewind(const std::string& stream, const core::Rewind& rewind,
                               Timeout timeout) const;
   // In the client's attempt. See core::Mark.
   [[nodiscard]] Status Mark(const std::string& stream, Bytes note, Timeout timeout) const;

@@ -45,7 +45,7 @@ struct StreamImage {
   std::vector<std::string> unlisted{};  // The dormant streams that owe their consumers news.
   Step end = 0;                         // One past its highest step, live or freed.
   Token rewound_by{};                   // Of its last rewind, while that is remembered.
-  std::optional<Digest> declared{};     // Of the `only` step, while that is live or remembered.
+  std::optional<Digest> declared{};     // Of the `only` step unless discarded. Zero if forgotten.
   Bytes mark{};                         // See core::Mark.
 };
 

@@ -35,7 +35,12 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     const core::Buffer* buffer = state.FindLive(stream, *request.only);
     if (buffer != nullptr && stream.withheld_at == 0) image.steps.push_back(ImageOf(*buffer));
     if (buffer == nullptr) buffer = state.FindRemembered(stream, *request.only);
-    if (buffer != nullptr) image.declared = buffer->declared;
+    if (buffer != nullptr) {
+      image.declared = buffer->declared;
+    } else if (stream.freed.Has(*request.only) && !stream.aborted.contains(*request.only) &&
+               !stream.given_up.contains(*request.only)) {
+      image.declared = Digest{};
+    }
     return image;
   }
   if (!stream.Unused()) image.record = core::PortableRecord(stream);

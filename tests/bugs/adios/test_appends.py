@@ -1,8 +1,9 @@
 """ADIOS2 programs that append after an error, or whose ranks take turns to append."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, expect
+from lab import Lab, declaration, expect, filled
 from lab.adios import Paused, adios, throws
 
 OVERLAP = "begin; put x 2 0 9 9; put x 2 1 9; try end"
@@ -148,3 +149,46 @@ def test_ranks_that_may_or_may_not_be_of_the_job_are_refused(lab: Lab) -> None:
     cluster.sluice("rewind", "s", 1).must()
     assert adios(restart, 2, FirstStep=1) == []
     expect_steps(3)
+
+
+def test_adios_two_tears_of_one_number(lab: Lab) -> None:
+    """`Append` discards the step that some of its ranks tore, whatever the others failed at."""
+    lab.up()
+    undeclared = turn(f"put {'x' * 300} 1 0 9; try end", 0)
+    tear = "@1 put y 3 0 9 9; @2 put y 3 1 9 9; @1 try end; @2 try end"
+    torn = f"@1 append s; @2 append s; {tear}; @1 close; @2 close; barrier;"
+    last = f"split 3; append s; {step(1)}; close"
+    assert len(adios(f"write s; {step(0)}; close; split 1; {undeclared} {torn} {last}", 3)) == 3
+    expect_steps(0, 1)
+
+
+def test_adios_append_after_rewrite_refused(lab: Lab) -> None:
+    """`Append` goes on after the steps with which other ranks have begun the stream again."""
+    cluster = lab.up()
+    turns = turn(step(5), 0, mode="write") + turn(step(6), 1)
+    writer = Paused(f"write s; {step(0)}; {step(1)}; close; pause; split 1; {turns}", 2)
+    expect_steps(0, 1)
+    said = writer.finish()
+    expect(said == [] and cluster.steps() == [0, 1], said)
+
+
+def test_adios_append_rewinds_forgotten_step(lab: Lab) -> None:
+    """An `Append` after a failure spares another rank's step, also in a dormant stream."""
+    cluster = lab.up()
+    turns = turn(f"put {'x' * 300} 1 0 9; try end", 0) + turn(step(1), 1)
+    again = f"pause; @0 try append s; {turn(step(2), 0)}"
+    writer = Paused(f"write s; {step(0)}; close; split 1; {turns} {again}", 2)
+    expect_steps(0, 1)
+    client = cluster.connect()
+
+    def finish(name: str) -> None:
+        with client.writer(name) as member:
+            member.put(0, filled(1), declaration(1))
+        client.reader(name, "g").release(0)
+
+    with ThreadPoolExecutor(32) as pool:  # Each waits for the disks.
+        list(pool.map(finish, (f"member-{number}" for number in range(1000))))
+    assert "s" not in [stream["name"] for stream in cluster.status()["streams"]]
+    said = writer.finish()
+    expect(len(said) == 1 and "goes on after it" in said[0], said)
+    expect(cluster.steps() == [2], cluster.steps())
