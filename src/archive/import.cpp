@@ -208,11 +208,8 @@ class Importer {
       whole_.streams.insert(name);
       whole_.bytes += sizes.all_steps;
       whole_.one_step_of_each += sizes.largest_step.bytes;
-      waiting_.push_back(name);
+      (saved.steps.empty() ? stepless_ : waiting_).push_back(name);
     }
-    // The ledger may lack room for all the names.
-    std::ranges::stable_partition(
-        waiting_, [&](const std::string& name) { return !index_.streams.at(name).steps.empty(); });
     if (Status seen = launch::Retry(patience, [&] { return Survey(); }); !seen) return seen;
     for (;;) {
       active_.remove_if([&](const StreamImport& stream) {
@@ -220,6 +217,7 @@ class Importer {
         return stream.done();
       });
       BeginMore();
+      if (waiting_.empty()) BeginStepless();
       if (active_.empty()) return shortfall_.Verdict("imported");
       Status advanced = AwaitParts(
           patience, [&] { return Advance(); }, [&] { return WrittenBytes(); });
@@ -244,18 +242,32 @@ class Importer {
   bool BeginMore() {
     const std::size_t before = active_.size();
     for (; HasMore(); waiting_.pop_front()) {
-      const auto& [name, saved] = *index_.streams.find(waiting_.front());
-      if (!window_.TryBegin(name, sizes_.at(name).largest_step.bytes)) break;
-      active_.emplace_back(context_, choices_, shortfall_, name, saved, sizes_.at(name));
+      if (!window_.TryBegin(waiting_.front(), sizes_.at(waiting_.front()).largest_step.bytes))
+        break;
+      Begin(waiting_.front());
     }
     return active_.size() > before;
   }
 
+  // Likewise. They need no room, and have as many places again.
+  bool BeginStepless() {
+    const std::size_t before = active_.size();
+    for (; !stepless_.empty() && active_.size() < 2 * kStreamsAtOnce; stepless_.pop_front()) {
+      Begin(stepless_.front());
+    }
+    return active_.size() > before;
+  }
+
+  void Begin(const std::string& stream) {
+    const auto& [name, saved] = *index_.streams.find(stream);
+    active_.emplace_back(context_, choices_, shortfall_, name, saved, sizes_.at(name));
+  }
+
   Status Advance() {
     Status advanced = AdvanceAny(active_);
-    if (advanced || !IsRetryable(advanced.error().code) || !HasMore()) return advanced;
+    if (advanced || !IsRetryable(advanced.error().code)) return advanced;
     // Consumers may have read a finished stream, and be waiting for one that has not begun.
-    return Survey() && BeginMore() ? Status() : advanced;
+    return (HasMore() && Survey() && BeginMore()) || BeginStepless() ? Status() : advanced;
   }
 
   [[nodiscard]] std::uint64_t WrittenBytes() const {
@@ -268,6 +280,8 @@ class Importer {
   const Index& index_;
   const ImportChoices& choices_;
   std::deque<std::string> waiting_;
+  // The ledger may lack room for all the names, so these go last, or when no other can go on.
+  std::deque<std::string> stepless_;
   std::map<std::string, Sizes> sizes_;
   ExportSize whole_;
   StreamWindow window_;
