@@ -40,8 +40,11 @@ Script Operator::Forget() {
   const auto forget = [this](client::Tries& tries) {
     return caller_.session().ForgetStreams(tries);
   };
-  const Status forgotten = co_await caller_.Try<void>("forget", forget, kPatience);
-  if (!forgotten) awaiting_ = fmt::format("forget ({})", forgotten.error().message);
+  Status forgotten;
+  do {
+    forgotten = co_await caller_.Try<void>("forget", forget, kPatience);
+  } while (caller_.Again(forgotten, false));
+  caller_.Expect(forgotten);
   co_return {};
 }
 

@@ -66,8 +66,7 @@ class Simulation {
     Await([&] { return workload_.Finished(); }, kPhaseLimit,
           [] { return "the ranks did not finish"; });
     nemesis_.AwaitProtection();
-    Await([&] { return nemesis_.Calm(); }, kPhaseLimit,
-          [&] { return "awaiting " + nemesis_.Awaiting(); });
+    AwaitOperator();
     if (std::ranges::any_of(cluster_.machines(), AwaitsDisks)) GiveUpMissingDisks();
     AwaitEmpty();
     OrphanAStep();
@@ -97,6 +96,12 @@ class Simulation {
     if (checker_.Leftovers().empty()) return;
     stage_.report.Count("reached: files wait for missing disks");
     if (checker_.DisksWereLostPastTheParity()) nemesis_.GiveUpMissingDisks();
+    AwaitOperator();
+  }
+
+  void AwaitOperator() {
+    Await([&] { return nemesis_.Calm(); }, kPhaseLimit,
+          [&] { return "awaiting " + nemesis_.Awaiting(); });
   }
 
   void AwaitEmpty() {
