@@ -69,11 +69,21 @@ class LocalCluster:
         return int(self._run("add", f"--dir={self.folder}", f"--wait={self._patience}"))
 
     @contextmanager
-    def adding(self) -> Iterator[None]:
-        """It is interrupted afterwards, since `up` would wait for it. A started node goes on."""
+    def adding(self, members: set[int]) -> Iterator[None]:
+        """From when the new node logs. `add` is then interrupted, since `up` would wait for it."""
+        taken = {f"node-{node}" for node in members}
+
+        def logs() -> set[tuple[Path, int]]:
+            paths = self.folder.glob("node-*/node.log")
+            others = (path for path in paths if path.parent.name not in taken)
+            return {(path, path.stat().st_size) for path in others}
+
+        before = logs()
         command = [str(self.sluice), "add", f"--dir={self.folder}"]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as add:
             try:
+                while add.poll() is None and logs() == before:
+                    time.sleep(0.002)
                 yield
             finally:
                 add.terminate()

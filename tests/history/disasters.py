@@ -122,17 +122,14 @@ class Disasters:
         """The new node is spared, and may have the furthest state."""
         log = self._nemesis.log
         log.write("joining")
-        with self._cluster.adding():
+        members = {node["id"] for node in status["nodes"]}
+        with self._cluster.adding(members):
             self._nemesis.hesitate()
             log.write("disaster", loses=["voters"])
             reboot(status["nodes"])
         self._nemesis.restart()
-        now = self._cluster.await_health()["nodes"]
-        new = {node["id"] for node in now} - {node["id"] for node in status["nodes"]}
-        if new:
-            log.write("joined", node=new.pop())
-        else:
-            log.write("stayed_out")
+        (new,) = {node["id"] for node in self._cluster.await_health()["nodes"]} - members
+        log.write("joined", node=new)
         log.write("recovered")
 
     def join_then_reboot_all(self, _status: Event) -> None:

@@ -26,8 +26,6 @@ def _follow_members(events: list[Event]) -> Iterator[str]:
             case "joined":
                 joining, changed_ns = joining - 1, event["ns"]
                 members.add(event["node"])
-            case "stayed_out":
-                joining -= 1
             case "leaving":
                 leaving.add(event["node"])
             case "staying":
