@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "core/ledger.h"
+#include "core/admission/room.h"
+#include "core/budget/loan.h"
 #include "core/membership/membership.h"
 #include "core/steps/moves.h"
 #include "protocol/declaration.h"
@@ -360,6 +362,32 @@ void Checker::CheckStep(const StepHistory& step, const core::Buffer& buffer) {
   }
 }
 
+// Repair leaves admitted steps their room. What it brings `off_flash` into memory also leaves the
+// next step of each stream that has no backlog on flash. See docs/admission.md.
+std::uint64_t Checker::RoomBesideNextSteps(const core::State& state, bool off_flash) const {
+  std::uint64_t kept = 0;
+  for (const auto& [name, stream] : state.streams) {
+    std::size_t evicted = 0;
+    for (const Generation generation : std::views::values(stream.live)) {
+      kept += state.buffers.at(generation).promised_bytes;
+      evicted += state.buffers.at(generation).evicted() ? 1 : 0;
+    }
+    if (off_flash && evicted <= 1 && !stream.closed()) {
+      kept += core::ReservationFor(state, stream.newest.expected_bytes, stream.newest.participants);
+    }
+  }
+  if (kept == 0) return std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t free = 0;
+  for (const Machine& machine : cluster_.machines()) {
+    if (!machine.node) continue;
+    const NodeUsage usage = machine.node->Usage();
+    // Less than a fragment is of no use to a step.
+    free += core::Excess(usage.memory_capacity - usage.memory_used,
+                         StoredBytes(state.policy.max_fragment_bytes));
+  }
+  return core::Excess(free, kept);
+}
+
 void Checker::CheckRepairIsStarved() {
   LogState();
   for (const Machine& machine : cluster_.machines()) {
@@ -376,6 +404,7 @@ void Checker::CheckStarved(const core::State& state, const core::Buffer& buffer,
                            const core::PlacementView& placement) {
   for (std::uint32_t fragment = 0; fragment < placement.nodes.size(); ++fragment) {
     const bool misplaced = core::Misplaced(state, placement, fragment);
+    const std::uint64_t bytes = StoredBytes(placement.striping.Length(fragment));
     for (const Machine& machine : cluster_.machines()) {
       if (!machine.node || machine.id >= state.nodes.size()) continue;
       const bool could_take = misplaced ? core::CanAdopt(state, placement, fragment, machine.id)
@@ -393,7 +422,12 @@ void Checker::CheckStarved(const core::State& state, const core::Buffer& buffer,
         const std::uint64_t taken = usage.flash_used + store::SegmentBytesFor(1);
         room = std::min(room, usage.flash_capacity - std::min(usage.flash_capacity, taken));
       }
-      report_.Require(!could_take || room < StoredBytes(placement.striping.Length(fragment)),
+      if (misplaced && could_take) {
+        const bool off_flash = buffer.ShareOf(placement.nodes[fragment]).evicted > 0 &&
+                               !core::HasFlashFor(state.nodes[machine.id], bytes);
+        room = std::min(room, RoomBesideNextSteps(state, off_flash));
+      }
+      report_.Require(!could_take || room < bytes,
                       "repair of {} is stuck, though {} has room", buffer.Name(), machine.address);
     }
   }

@@ -56,6 +56,7 @@ class Checker {
   void TakeInventory(const Machine& machine, Sighting& seen, bool restarted);
   void CheckFragments();
   void CheckStripes(const core::Buffer& buffer, const core::PlacementView& placement);
+  [[nodiscard]] std::uint64_t RoomBesideNextSteps(const core::State& state, bool off_flash) const;
   void CheckStarved(const core::State& state, const core::Buffer& buffer,
                     const core::PlacementView& placement);
   [[nodiscard]] std::string LeftoversBut(bool (*excused)(const Machine&)) const;
