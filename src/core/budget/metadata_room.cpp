@@ -83,6 +83,20 @@ bool IsTooFarAhead(const State& state, const Stream& stream, Step step, const Gr
          !FitsBesideOldest(state, stream, step, growth);
 }
 
+// At most one step that readers have yet to open comes before it, and its stream by itself would
+// leave half of the budget. Then it is other streams' backlogs that an earlier step would wait for.
+bool IsNoBacklogYet(const State& state, const Stream& stream, Step step, const Growth& growth) {
+  std::uint64_t own = stream.metadata_bytes + growth.whole;
+  std::size_t unopened = 0;
+  for (const auto& [number, generation] : stream.live) {
+    const Buffer& buffer = state.buffers.at(generation);
+    own += buffer.whole_metadata + (number != step ? buffer.promised_metadata : 0);
+    if (number < step && buffer.state() != BufferState::kReading) ++unopened;
+    if (unopened > 1 || own > MetadataBudget(state) / 2) return false;
+  }
+  return true;
+}
+
 bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Growth& growth) {
   const std::uint64_t budget = MetadataBudget(state);
   const Buffer* buffer = state.FindLive(stream, step);
@@ -92,7 +106,10 @@ bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Gr
   const std::uint64_t total = TotalWith(state, buffer, growth.added);
   if (total <= AheadLimit(state)) return true;
   // It leaves an eighth to other streams, and half to an earlier step that may yet turn up.
-  if (total > budget / 2 && HasGapBefore(stream, step)) return false;
+  if (total > budget / 2 && HasGapBefore(stream, step) &&
+      !IsNoBacklogYet(state, stream, step, growth)) {
+    return false;
+  }
   if (IsNextToFinish(stream, buffer) || FollowsOpenSteps(state, stream, step)) {
     return total <= FinishingLimit(state);
   }

@@ -4,9 +4,10 @@ from functools import partial
 from itertools import count
 
 import numpy as np
+import pytest
 
 import sluice
-from lab import MIB, Lab, declaration, error_of, eventually, expect, filled
+from lab import KIB, MIB, Lab, declaration, error_of, eventually, expect, filled
 
 
 def boxes_of(rank: int, ranks: int, boxes: int, seed: int = 0) -> list[sluice.Piece]:
@@ -80,3 +81,24 @@ def test_moves_overfill_ledger(lab: Lab) -> None:
         cluster.sluice("add", "--dir", cluster.folder).must()
         cluster.sluice("drain", node, "--wait", 25)
         expect(refusal_of_new(client, f"new{node}") is None, "the ledger is full")
+
+
+@pytest.mark.parametrize("steps", [(1, 2, 3), (0, 10, 20, 30)])
+def test_ledger_backlog_blocks_gapped_stream(lab: Lab, steps: tuple[int, ...]) -> None:
+    """No backlog blocks the step that a reader needs next, however the stream numbers its steps."""
+    client = lab.up().connect()
+    first, *later = steps
+    ice, reader = client.writer("ice"), client.reader("ice", "g")
+    ice.put(first, filled(KIB), declaration(KIB))
+    previous = reader.next()
+
+    probes, held = client.writer("probes"), 0
+    while not error_of(partial(probes.put, held, filled(KIB), declaration(KIB), timeout=2)):
+        held += 1
+
+    for step in later:  # The reader takes differences, so it releases a step once it has the next.
+        put = partial(ice.put, step, filled(KIB), declaration(KIB), timeout=30)
+        expect(error_of(put) is None, f"the backlog of another stream blocks step {step}")
+        current = reader.next()
+        previous.release()
+        previous = current
