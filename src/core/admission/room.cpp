@@ -228,7 +228,7 @@ std::uint64_t RoomToAdopt(const State& state) {
 std::uint64_t RoomBeyondPromises(const State& state, NodeId node) {
   const std::size_t width = state.policy.parity + 1;
   const Node& own = state.nodes[node];
-  if (LiveDomains(state) != width) return 0;
+  if (LiveDomains(state) < width) return 0;
   const std::uint64_t taken =
       own.memory_used() + own.info.memory_bytes / kSlack + WithMargin(state.promised_bytes) / width;
   return own.info.memory_bytes - std::min(own.info.memory_bytes, taken);

@@ -79,6 +79,22 @@ TEST(RepairRoom, ForWhatFlashCannotTakeLeavesTheStepsThatReadersNeed) {
   EXPECT_GE(left, core::ReservationFor(rig.state(), 8 * kMiB, 1));
 }
 
+TEST(RepairRoom, IsAllThatAnEmptyReplacementHasBeyondItsPartOfThePromises) {
+  Rig rig({.nodes = 3});
+  rig.Apply("done", DeclareOf(0, StepOf(4 * kMiB, 1)));
+  ASSERT_FALSE(rig.Apply("done", rig.Store("done", {0, 0, 0, 4 * kMiB})).error);
+  rig.Apply("late", DeclareOf(0, StepOf(11 * kMiB, 1)));
+  const NodeId lost = rig.Find("done", 0)->placements[0].nodes[0];
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(lost)});
+  core::Join empty{rig.state().nodes[lost].info};
+  empty.node.id = 3;
+  empty.node.memory_bytes = 64 * kMiB;
+  ASSERT_FALSE(rig.Apply(empty).error);
+  ASSERT_GT(rig.state().promised_bytes, 22 * kMiB);
+  EXPECT_GT(core::RoomBeyondPromises(rig.state(), 3), 48 * kMiB);
+  EXPECT_LT(core::RoomBeyondPromises(rig.state(), 3), 53 * kMiB);
+}
+
 // Each node has so many mebibytes.
 core::State ClusterOf(const std::vector<std::uint64_t>& memories) {
   std::vector<core::NodeInfo> founders;
