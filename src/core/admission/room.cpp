@@ -19,6 +19,12 @@ constexpr std::uint64_t kSlack = 80;
 // what they could in mirrors. Otherwise a tiny node that joined would put an end to backlogs.
 constexpr std::int64_t kTooSmallToSpare = 4;
 
+// What is left of a node when it refuses a fragment is of no use either.
+std::uint64_t SlackOf(const Overview& state, const Node& node) {
+  const std::uint64_t memory = node.info.memory_bytes;
+  return std::min(memory, std::max(memory / kSlack, StoredBytes(state.policy.max_fragment_bytes)));
+}
+
 struct Domain {
   std::int64_t free = 0;
   std::int64_t resident = 0;  // What its loss would bring into the others' memory to stay.
@@ -32,7 +38,7 @@ std::vector<Domain> Domains(const Overview& state, Counts counts, bool empty) {
   std::vector<std::optional<Domain>> by_id(state.nodes.size());
   for (const Node& node : state.nodes) {
     if (!counts(node)) continue;
-    const std::uint64_t usable = node.info.memory_bytes - node.info.memory_bytes / kSlack;
+    const std::uint64_t usable = node.info.memory_bytes - SlackOf(state, node);
     const std::uint64_t used = empty ? state.dormant_loan_bytes : node.memory_used();
     if (node.domain >= by_id.size()) by_id.resize(node.domain + 1);
     Domain domain = by_id[node.domain].value_or(Domain{});
@@ -230,7 +236,7 @@ std::uint64_t RoomBeyondPromises(const State& state, NodeId node) {
   const Node& own = state.nodes[node];
   if (LiveDomains(state) < width) return 0;
   const std::uint64_t taken =
-      own.memory_used() + own.info.memory_bytes / kSlack + WithMargin(state.promised_bytes) / width;
+      own.memory_used() + SlackOf(state, own) + WithMargin(state.promised_bytes) / width;
   return own.info.memory_bytes - std::min(own.info.memory_bytes, taken);
 }
 
@@ -240,7 +246,7 @@ std::uint64_t RoomBeside(const State& state, NodeId node, std::uint64_t kept) {
   // Clients deal fragments evenly, so a small node's part is no smaller.
   const std::uint64_t part =
       (WithMargin(kept) + BytesToBringOver(state)) / std::ranges::count_if(state.nodes, Live);
-  const std::uint64_t taken = own.memory_used() + own.info.memory_bytes / kSlack + part;
+  const std::uint64_t taken = own.memory_used() + SlackOf(state, own) + part;
   return own.info.memory_bytes - std::min(own.info.memory_bytes, taken);
 }
 
