@@ -4,9 +4,9 @@
 
 #include <ranges>
 
-#include "core/ledger.h"
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
+#include "core/ledger.h"
 #include "core/membership/membership.h"
 #include "core/steps/moves.h"
 #include "protocol/declaration.h"
@@ -427,8 +427,8 @@ void Checker::CheckStarved(const core::State& state, const core::Buffer& buffer,
                                !core::HasFlashFor(state.nodes[machine.id], bytes);
         room = std::min(room, RoomBesideNextSteps(state, off_flash));
       }
-      report_.Require(!could_take || room < bytes,
-                      "repair of {} is stuck, though {} has room", buffer.Name(), machine.address);
+      report_.Require(!could_take || room < bytes, "repair of {} is stuck, though {} has room",
+                      buffer.Name(), machine.address);
     }
   }
 }

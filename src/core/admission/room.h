@@ -42,8 +42,8 @@ struct Room {
 }
 // How much each node may be taking over from others at once, and leave what is promised to steps.
 [[nodiscard]] std::uint64_t RoomToAdopt(const State& state);
-// The fullest domains may limit the room, and no domain gets more than one copy of what is promised.
-// So a node may take over all that it has free beyond that. 0 if puts double up.
+// The fullest domains may limit the room, and no domain gets more than one copy of what is
+// promised. So a node may take over all that it has free beyond that. 0 if puts double up.
 [[nodiscard]] std::uint64_t RoomBeyondPromises(const State& state, NodeId node);
 // What a node has free beyond its part of `kept`, and of what repair will bring into memory.
 [[nodiscard]] std::uint64_t RoomBeside(const State& state, NodeId node, std::uint64_t kept);
