@@ -178,7 +178,7 @@ TEST_F(ManyStreams, PastTheLimitNewNamesAreRefusedUntilAnOperatorForgetsTheOld) 
 
 TEST_F(ManyStreams, NewNamesWaitWhileStepsHoldTheMemoryThatTheyWouldBorrow) {
   for (const core::Node& node : rig_.state().nodes) {
-    const core::RepairLoad load{.unspilled_bytes = node.info.memory_bytes - 310 * kKiB};
+    const core::RepairLoad load{.unspilled_bytes = node.info.memory_bytes - 260 * kKiB};
     rig_.Apply(core::ReportRepair{rig_.ReceiptOf(node.info.id), load});
   }
   std::size_t runs = 0;
