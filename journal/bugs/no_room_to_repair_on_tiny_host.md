@@ -18,3 +18,6 @@ Steps that an earlier release striped keep their width.
 **Still open.** A backlog may always hold four steps, or a stream could not go on. If a small host cannot hold its parts of those, or has a node down, repair may
 wait for releases: `test_no_room_to_repair_large_steps`. Narrower stripes for every uneven cluster would mend that, but would refuse steps that fit today, and the
 width cannot follow the size of steps, since clients learn it with the map. That was not built.
+
+A limit of two steps was built and run. It repaired that test's steps of 64 MiB, but not steps of 96 MiB, and beside a small host it held a writer to two steps in memory where three fit, which failed
+`RepairRoom.OnASmallHostLeavesRoomForLargeStepsToFollowOneAnother`. It only moves the bound, so it stayed out.
