@@ -43,11 +43,7 @@ With the rules above, 12 of 1,196 clusters still withheld their steps at the end
 Such a copy has a higher index, but knows no more of the lost entries than its own salvage did. It now speaks only for that much, and for what ended on its side.
 Taking its index at face value would have deleted steps that it never knew.
 
-## What is still open
-
-`true_folders_undo_what_ended_meanwhile`. A survivor that missed a salvage begins its own at the same index. If all then restart with their true folders, the longer
-branch wins as vouched, and nobody asks the survivor what ended on its side. A salvage would have to compare the eras of the copies as well as their indices.
-It was found too late for that to be built and tested.
+A survivor that missed a salvage begins its own at the same index. See [rival histories](rival-histories.md) for what happens when all then restart with their true folders.
 
 ## What it costs
 

@@ -3,8 +3,7 @@
 **Problem.** After a loss past the parity, some answers are needlessly poor: a wait, or a loss that is reported and is not real.
 
 **Choice.** They stay. In each case a second history leaves the same nodes in the same state, and there the better answer would be a silent loss
-or a wrong one. Each is given here with that history. Two of them could be told apart at a price, and so are choices and not proofs: the steps in memory,
-for which a sound fix is not built, and the joiner that has left, which is unsafe only because an id may be used again.
+or a wrong one. Each is given here with that history. One of them could be told apart at a price, and so is a choice and not a proof: the steps in memory.
 
 ## Steps in the survivors' memory
 
@@ -36,9 +35,3 @@ which the ledger must outlast, and which two parities cover. A time limit would 
 A salvage waits for the dead where [no intact disk would know of their return](witnesses.md). One reason was that going on would delete their steps, and
 [that is gone](brought-steps.md). The other remains: they may be serving. In `ItMayEvenBeServingWithNodesThatNoCopyInReachKnows`, a protected cluster loses
 one disk and is paused, and looks to two of its nodes like one that needs a salvage. With the wait taken out, that test fails.
-
-## A joiner that has left
-
-`salvage_awaits_drained_joiner`. The cluster file shows that a founder has left, since it listed them all. A joiner that it lacks may have come after
-the list was made. A list of removed ids would mend the test, but an id may join again, with the file unchanged or another host's copy of it.
-A salvage would then pass over a node that may be serving. The wait names the node, and an empty one ends it.

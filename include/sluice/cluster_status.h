@@ -150,6 +150,9 @@ struct ClusterStatus {
   std::vector<std::uint32_t> foreign_nodes{};
   // If new steps may have to wait for the ledger's memory: what holds that, in words.
   std::string ledger_full{};
+  // The last entry of the ledger that it reflects. Within one founding, a later status has a
+  // higher.
+  std::uint64_t as_of = 0;
 };
 
 }  // namespace sluice

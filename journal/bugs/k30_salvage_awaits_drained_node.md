@@ -14,5 +14,4 @@ The simulator's fault no longer spares a survivor that knows the newest map.
 
 **Cost.** None.
 
-A node that joined later, and whose removal no survivor has heard of, is still awaited like any other that is listed as alive. Its silence proves nothing:
-see [`salvage_awaits_drained_joiner`](../what-no-survivor-knows.md#a-joiner-that-has-left).
+A node that joined later was still awaited, until [salvage_awaits_drained_joiner](salvage_awaits_drained_joiner.md) was fixed.

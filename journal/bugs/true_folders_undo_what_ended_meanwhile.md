@@ -1,15 +1,16 @@
 # true_folders_undo_what_ended_meanwhile
 
-**Open. No fix has been tried.**
+**Found by** a model, testing [the steps that returning disks bring](../brought-steps.md).
 
-**Found by** a model, testing [the steps that returning disks bring](../brought-steps.md). The case of a rewind is older than that fix.
+**How it showed.** Node 0 was down through one reboot of the others. After a power cut those started with unmounted folders, so the steps on flash were
+withheld. One was released, or the stream was rewound. All were then started with their true folders, and a get gave the step that had ended.
 
-**How it shows.** Node 0 is down through one reboot of the others. After a power cut those start with unmounted folders, so the steps on flash are
-withheld. One is released, or the stream is rewound. All are then started with their true folders, and a get gives the step that had ended.
+**Cause.** A salvage took the copy with the highest index to have all that the others had. Node 0's was of another history, and nobody asked what had ended there.
 
-**Cause,** from the logs. The two salvages have the same first index, so the last takes the longer branch as vouched, and counts node 0's disk as its
-own. Node 0's copy has the end, but only missing disks are asked, and that branch has none.
+**Fix.** A salvage also fetches the furthest copy of every other era, and [ends what that saw end](../rival-histories.md). A node that comes later says so before it joins.
 
-**What a fix needs.** A salvage must compare the eras of the copies as well as their indices.
+**Tests.** `test_true_folders_undo_what_ended_meanwhile`, and the first three of `RivalsTest`.
 
-**Test.** `test_true_folders_undo_what_ended_meanwhile` in tests/bugs/recovery, which is expected to fail.
+**Cost.** One more fetch in a salvage for each other era that some node's copy is in.
+
+Steps that node 0's side never knew are [another matter](rewind_beside_true_folders_is_undone.md).

@@ -32,7 +32,8 @@ Testimony Canvass::OwnTestimony() const {
           .committed = std::max(host_.Applied(), file_.witnessed()),
           .promised_to = promised ? promise_.coordinator : kNoNode,
           .applied = host_.Applied(),
-          .disk = host_.OnDisk()};
+          .disk = host_.OnDisk(),
+          .branch = host_.OwnBranch()};
 }
 
 bool Canvass::Hear(NodeId from, const Testimony& testimony) {

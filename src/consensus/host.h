@@ -20,6 +20,12 @@ struct Disk {
   std::uint64_t pledged = 0;  // The highest ballot of a salvage that the node has granted.
 };
 
+// Where a node's own state stood, before any of another history took its place.
+struct Branch {
+  std::uint64_t era = 0;
+  LogIndex index = 0;
+};
+
 // The nodes that may hold a later log or state than a member's, by what it has.
 struct Roster {
   std::map<NodeId, NodeId> living;  // With their failure domains, as far as those are known.
@@ -56,6 +62,14 @@ class Host {
   [[nodiscard]] virtual bool OutlastLosses(const std::set<NodeId>& nodes) const = 0;
   // Whether the dead and the nodes that have lost their disks could have gone on without the rest.
   [[nodiscard]] virtual bool MayHaveBeenLeftBehind(const Disks& disks) const = 0;
+  // Salvages that had no disk in common leave states that no index can order. So the next one also
+  // takes a copy of each that the host lacks.
+  [[nodiscard]] virtual Branch OwnBranch() const { return {}; }
+  [[nodiscard]] virtual Bytes CopyOfBranch() const { return {}; }
+  [[nodiscard]] virtual bool LacksBranch(NodeId /*holder*/, const Branch& /*branch*/) {
+    return false;
+  }
+  virtual void TakeBranch(ByteView /*copy*/) {}
   // These two work on a copy of the state, with `unapplied` applied to it.
   // `members` that it does not know are taken to be living.
   [[nodiscard]] virtual Roster RosterFor(const std::set<NodeId>& members,

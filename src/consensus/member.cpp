@@ -58,10 +58,11 @@ class RaftMember final : public Member {
       refounding_.OnRenounce(from, *renounce);
     } else if (const auto* testimony = std::get_if<Testimony>(&head)) {
       refounding_.OnTestimony(from, *testimony);
-    } else if (std::holds_alternative<Fetch>(head)) {
-      Send(host_, from, Fetched{host_.Snapshot()});
+    } else if (const auto* fetch = std::get_if<Fetch>(&head)) {
+      Send(host_, from,
+           Fetched{fetch->branch ? host_.CopyOfBranch() : host_.Snapshot(), fetch->branch});
     } else if (const auto* fetched = std::get_if<Fetched>(&head)) {
-      host_.Restore(fetched->state);
+      fetched->branch ? host_.TakeBranch(fetched->state) : host_.Restore(fetched->state);
     } else {
       refounding_.OnInquire(from, std::get<Inquire>(head));
     }

@@ -57,6 +57,7 @@ struct Testimony {
   Inquire answers;
   LogIndex applied = 0;
   Disk disk{};
+  Branch branch{};
 };
 // With its entries, a whole log for a voter that has none yet.
 struct Founding {
@@ -64,9 +65,12 @@ struct Founding {
   Snapshot snapshot;
 };
 // Asks for the host's state, for a salvage.
-struct Fetch {};
+struct Fetch {
+  bool branch = false;
+};
 struct Fetched {
   Bytes state;
+  bool branch = false;
 };
 
 using Message = std::variant<RaftMessage, Inquire, Renounce, Testimony, Founding, Fetch, Fetched>;

@@ -77,6 +77,26 @@ bool Salvage::AwaitsTheDead() const {
   return witnesses_in_at_ > now_ - kPatienceForTheDead || host_.MayHaveBeenLeftBehind(DisksHeard());
 }
 
+void Salvage::Ask(NodeId node, Fetch fetch) {
+  if (now_ < fetch_due_) return;
+  Send(host_, node, fetch);
+  fetch_due_ = now_ + DeliveryAllowance(file_.state_bytes());
+}
+
+bool Salvage::FetchesBranches(const Testimonies& testimonies) {
+  const Testimony* furthest = nullptr;
+  for (const Testimony& one : testimonies) {
+    if (!host_.LacksBranch(NodeOf(one.seat), one.branch)) continue;
+    if (NodeOf(one.seat) == canvass_.self()) {
+      host_.TakeBranch(host_.CopyOfBranch());
+    } else if (furthest == nullptr || one.branch.index > furthest->branch.index) {
+      furthest = &one;
+    }
+  }
+  if (furthest != nullptr) Ask(NodeOf(furthest->seat), Fetch{.branch = true});
+  return furthest != nullptr;
+}
+
 std::optional<Snapshot> Salvage::Pursue() {
   CallWitnesses();
   const Testimonies testimonies = canvass_.Survey(witnesses_);
@@ -89,14 +109,12 @@ std::optional<Snapshot> Salvage::Pursue() {
   const Testimony furthest = std::ranges::max(all, {}, &Testimony::applied);
   // A further state may name more witnesses, and be in a later era.
   if (furthest.applied > host_.Applied()) {
-    if (now_ < fetch_due_) return std::nullopt;
-    Send(host_, NodeOf(furthest.seat), Fetch{});
-    fetch_due_ = now_ + DeliveryAllowance(file_.state_bytes());
+    Ask(NodeOf(furthest.seat), Fetch{});
     return std::nullopt;
   }
   if (testimonies.size() < witnesses_.size()) return std::nullopt;
   witnesses_in_at_ = witnesses_in_at_.value_or(now_);
-  if (AwaitsTheDead()) return std::nullopt;
+  if (AwaitsTheDead() || FetchesBranches(all)) return std::nullopt;
 
   const auto granted = [&](const Testimony& testimony) { return canvass_.Granted(testimony); };
   const auto willing = [&](const Testimony& testimony) { return canvass_.Willing(testimony); };

@@ -53,6 +53,9 @@ class Salvage {
   [[nodiscard]] std::set<NodeId> Missed() const;
   [[nodiscard]] Disks DisksHeard() const;
   [[nodiscard]] bool AwaitsTheDead() const;
+  void Ask(NodeId node, Fetch fetch);
+  // Returns whether any is still to come.
+  [[nodiscard]] bool FetchesBranches(const Testimonies& testimonies);
   [[nodiscard]] bool Pledged(const Testimonies& grants) const;
   [[nodiscard]] Snapshot Complete(const Testimonies& grants);
 

@@ -12,6 +12,7 @@
 #include "core/membership/disk_copies.h"
 #include "core/membership/lineage.h"
 #include "core/membership/membership.h"
+#include "core/membership/rivals.h"
 #include "core/membership/salvage.h"
 #include "core/membership/withheld.h"
 #include "core/rules.h"
@@ -292,6 +293,8 @@ void Ledger::Salvage(const NewEra& era) {
   core::Salvage(state_, era);
 }
 
+void Ledger::Meet(const State& rival) { std::ignore = Apply(state_, WhatEndedIn(rival, state_)); }
+
 Bytes Ledger::Snapshot() const {
   if (earlier_) return earlier_->Snapshot();
   Bytes snapshot{kLedgerFormat};
@@ -318,15 +321,20 @@ Status Ledger::Replace(ByteView snapshot) {
     });
   }
   // There is no room for two states, so the old one waits encoded, in case the new one is bad.
-  const Bytes old = Encode(std::exchange(state_, {}));
+  const Landmark reached = LandmarkOf(state_);
+  Displaced old{state_.era, state_.index, Encode(std::exchange(state_, {}))};
   codec::Reader head(snapshot);
   std::ignore = head.Next<std::pair<std::byte, LogIndex>>();
   if (on_loan_) on_loan_(LoanIn(head.rest()));
   Result<State> state = Decode<State>(head.rest());
-  state_ = state ? std::move(*state) : Decode<State>(old).value();
+  state_ = state ? std::move(*state) : Decode<State>(old.snapshot).value();
   RebuildLookups(state_);
   if (!state) return Fail(state.error());
   earlier_.reset();
+  if (displaced_ || HasPassed(state_, reached)) return {};
+  const Bytes front = Encode(std::pair(kLedgerFormat, old.index));
+  old.snapshot.insert(old.snapshot.begin(), front.begin(), front.end());
+  displaced_ = std::move(old);
   return {};
 }
 

@@ -69,6 +69,17 @@ class Ledger {
   [[nodiscard]] Status Replace(ByteView snapshot);
   // See salvage.h.
   void Salvage(const NewEra& era);
+  // Only right after that. See rivals.h.
+  void Meet(const State& rival);
+
+  // A state that a snapshot of another history has replaced, until it is let go of.
+  struct Displaced {
+    Era era = 0;
+    LogIndex index = 0;
+    Bytes snapshot;
+  };
+  [[nodiscard]] const std::optional<Displaced>& displaced() const { return displaced_; }
+  void LetGoOfDisplaced() { displaced_.reset(); }
 
  private:
   void ApplyBatch(ByteView batch, Incarnation origin, Applied& applied);
@@ -79,6 +90,7 @@ class Ledger {
   OnLoan on_loan_;
   std::unique_ptr<EarlierLedger> earlier_;
   State state_;
+  std::optional<Displaced> displaced_;
 };
 
 }  // namespace sluice::core

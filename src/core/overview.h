@@ -49,6 +49,7 @@ struct Overview {
   bool may_lack_streams = false;
   Era era = 0;
   LogIndex era_began_at = 0;
+  Era salvaged_into = 0;       // The last salvage's era. Another may have begun at the same index.
   Era vouched_since = 0;       // The disks have vouched for every salvage since this era.
   LogIndex disk_due = 0;       // The last entry that must reach disk. See disk_copies.h.
   LogIndex on_disk = 0;        // The last that is known to have.

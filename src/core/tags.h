@@ -61,6 +61,7 @@ struct Tags<core::State> {
     field(72, state.may_lack_streams);
     field(74, state.members);
     field(75, state.missing_disks);
+    field(76, state.salvaged_into);
   }
 };
 

@@ -199,7 +199,7 @@ class NodeProcess {
     return wire::ReadOwnClusterFile(ClusterFilePath()).and_then([&](const wire::ClusterFile& now) {
       wire::NodeAddresses nodes = now.Contacts();
       const bool listed = std::exchange(nodes[options_.id], record_.control) == record_.control;
-      return listed ? Status() : wire::ListNodes(ClusterFilePath(), nodes);
+      return listed ? Status() : wire::ListNodes(ClusterFilePath(), nodes, now.listed_at);
     });
   }
 

@@ -190,10 +190,11 @@ class StagingNode final : public Node {
       summoned_before_ = std::exchange(summoned_at_, self_.loop.Now());
     } else {
       if constexpr (std::is_same_v<Message, wire::Entry>) {
+        if (referee_.OfAnotherSalvage()) return;
         referee_.Compare(message.index - 1, message.outcomes_hash);
       } else if constexpr (std::is_same_v<Message, wire::Pulse>) {
-        referee_.Compare(message.index, message.outcomes_hash);
         referee_.Hear(message);
+        referee_.Compare(message.index, message.outcomes_hash);
       }
       feed_.Receive(from, message);
       FollowFeed();
@@ -334,7 +335,9 @@ class StagingNode final : public Node {
     if (io_.on_joined && state().FindNode(self_.receipt()) != nullptr) {
       std::exchange(io_.on_joined, {})(View());
     }
-    enrolment_->Tick(/*may_join=*/!voucher_ || !voucher_->HasToSpeak());
+    const bool waits = (voucher_ && voucher_->HasToSpeak()) || referee_.OfAnotherSalvage();
+    if (!waits && feed_.Current() && !referee_.differs()) replica_.rivals().Tell(proposer_);
+    enrolment_->Tick(/*may_join=*/!waits && !replica_.rivals().HasToTell());
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
     uplink_.Tick();
     self_.loop.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));

@@ -62,6 +62,14 @@ struct Vouch {
   Unheard unheard{};  // Who else might know more. It counts if no further copy has been heard.
 };
 
+// A copy of another history has turned up. See core/membership/rivals.h.
+struct MeetRival {
+  Landmark seen;
+  // What it knows of the live steps, and the ledger does not.
+  std::vector<Generation> ended{};
+  std::vector<Vouch::Released> releases{};
+};
+
 struct BroughtHistory {
   Bytes record;  // See core/streams/portable.h.
   Era era = 0;

@@ -71,7 +71,16 @@ Result<NodeAddresses> NodesFrom(const json& list) {
   return nodes;
 }
 
-void AddNodes(const NodeAddresses& nodes, json& document) {
+ListedAt ListedAtFrom(const json& document) {
+  const auto found = document.find("listed_at");
+  if (found == document.end()) return {};
+  return {found->at("founding").get<FoundingId>(), found->at("index").get<LogIndex>()};
+}
+
+void AddNodes(const NodeAddresses& nodes, const ListedAt& listed_at, json& document) {
+  if (listed_at.index != 0) {
+    document["listed_at"] = {{"founding", listed_at.founding}, {"index", listed_at.index}};
+  }
   for (const auto& [id, address] : nodes) {
     document["nodes"].push_back({{"id", id}, {"address", FormatAddress(address)}});
   }
@@ -121,8 +130,10 @@ Result<ClusterFile> Read(const std::filesystem::path& path, Trust trust) {
     if (!founders) return Fail(founders.error());
     auto nodes = NodesFrom(document.value("nodes", json::array()));
     if (!nodes) return Fail(nodes.error());
-    ClusterFile file{
-        .policy = *policy, .founders = std::move(*founders), .nodes = std::move(*nodes)};
+    ClusterFile file{.policy = *policy,
+                     .founders = std::move(*founders),
+                     .nodes = std::move(*nodes),
+                     .listed_at = ListedAtFrom(document)};
     document.at("cluster_id").get_to(file.credentials.cluster_id);
     std::error_code unreadable;  // Opening the key then says why.
     const auto folder = std::filesystem::canonical(path, unreadable).parent_path();
@@ -241,13 +252,14 @@ Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& fi
                   {"min_fragment_bytes", file.policy.min_fragment_bytes},
                   {"max_fragment_bytes", file.policy.max_fragment_bytes}}}};
   for (const Address& founder : file.founders) document["founders"] += FormatAddress(founder);
-  AddNodes(file.nodes, document);
+  AddNodes(file.nodes, file.listed_at, document);
   return Validate(file).and_then([&] { return WriteJson(key_file, key); }).and_then([&] {
     return WriteJson(path, document);
   });
 }
 
-Status ListNodes(const std::filesystem::path& file_or_folder, const NodeAddresses& nodes) {
+Status ListNodes(const std::filesystem::path& file_or_folder, const NodeAddresses& nodes,
+                 const ListedAt& listed_at) {
   std::error_code error;
   const std::filesystem::path path = canonical(ClusterFileIn(file_or_folder), error);
   if (error) return Fail(FileError("read", file_or_folder, error.value()));
@@ -255,7 +267,8 @@ Status ListNodes(const std::filesystem::path& file_or_folder, const NodeAddresse
     struct stat before {};
     if (::stat(path.c_str(), &before) != 0) return Fail(FileError("read", path, errno));
     document.erase("nodes");
-    AddNodes(nodes, document);
+    document.erase("listed_at");
+    AddNodes(nodes, listed_at, document);
     if (Status written = WriteJson(path, document); !written) return written;
     // Only root may keep the owner, and only a member the group.
     std::ignore = ::lchown(path.c_str(), ::geteuid() == 0 ? before.st_uid : -1, before.st_gid);
@@ -272,7 +285,7 @@ Status ListNodesOf(const std::filesystem::path& file_or_folder, const ClusterSta
     if (!address) return Fail(address.error());
     nodes.emplace(node.id, std::move(*address));
   }
-  return ListNodes(file_or_folder, nodes);
+  return ListNodes(file_or_folder, nodes, {status.founding, status.as_of});
 }
 
 }  // namespace sluice::wire

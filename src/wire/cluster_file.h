@@ -19,6 +19,12 @@ namespace sluice::wire {
 
 using NodeAddresses = std::map<NodeId, Address>;
 
+// Where the ledger stood when a list of its nodes was made. It had no others then.
+struct ListedAt {
+  FoundingId founding = 0;
+  LogIndex index = 0;
+};
+
 struct ClusterFile {
   Credentials credentials;  // The key is kept in its own file, which cluster.json names.
   StripePolicy policy;
@@ -26,6 +32,7 @@ struct ClusterFile {
   std::vector<Address> founders;
   // Those of all nodes, as of the last time that one left. Empty until then.
   NodeAddresses nodes;
+  ListedAt listed_at{};
 
   // The nodes through which the others are found.
   [[nodiscard]] NodeAddresses Contacts() const;
@@ -63,7 +70,7 @@ inline constexpr const char* kClusterFileName = "cluster.json";
 // Replaces the file's `nodes` atomically, and keeps the rest of it, its permissions and its key
 // file.
 [[nodiscard]] Status ListNodes(const std::filesystem::path& file_or_folder,
-                               const NodeAddresses& nodes);
+                               const NodeAddresses& nodes, const ListedAt& listed_at = {});
 // The same with the nodes that the cluster has. kUnavailable if it has no quorum to vouch for them.
 [[nodiscard]] Status ListNodesOf(const std::filesystem::path& file_or_folder,
                                  const ClusterStatus& status);

@@ -24,7 +24,8 @@ struct Pulse {
   Shunning shunning{};
   std::uint64_t outcomes_hash = 0;  // The leader's, at `index`.
   FoundingId founding = 0;
-  Era era = 0;  // At `index`.
+  Era era = 0;  // At `index`, like the next.
+  Era salvaged_into = 0;
 };
 // From a node that knows of no leader. Answered by a Pulse, if there is one.
 struct Seek {

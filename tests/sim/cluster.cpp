@@ -41,6 +41,14 @@ void Cluster::ListInstead(const Machine& leaving, const Machine& replacement) {
   file_.nodes[replacement.id] = {replacement.address, kControlPort};
 }
 
+void Cluster::ListWithout(const Machine& leaving, const core::Overview& state) {
+  file_.nodes.clear();
+  for (const Machine& one : machines_) {
+    if (one.id != leaving.id) file_.nodes[one.id] = {one.address, kControlPort};
+  }
+  file_.listed_at = {state.founding(), state.index};
+}
+
 Disk Cluster::BlankDisk() {
   return {Bytes(plan_.arena_bytes),
           FakeDirectory(FakeDirectory::Kind::kBuffered, world_.rng().Next()),

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "core/overview.h"
 #include "node/node.h"
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/world.h"
@@ -59,6 +60,7 @@ class Cluster {
   void CutPower(Machine& machine);
   // Edits the cluster file, as `sluice drain` and `sluice remove` do.
   void ListInstead(const Machine& leaving, const Machine& replacement);
+  void ListWithout(const Machine& leaving, const core::Overview& state);
   [[nodiscard]] Disk BlankDisk();
 
   node::Past past;  // For the nodes that start from now on.

@@ -169,24 +169,9 @@ void TakeReleases(const Stream& stream, Buffer& buffer, const BroughtStep& recor
     buffer.groups[group].gave_up = record.releases[group].gave_up;
     for (const Rank rank : record.releases[group].ranks) release(group, rank);
   }
-  for (const auto& [by, steps] : stream.ended_meanwhile) {
-    const auto& [consumer, epoch] = by;
-    const std::optional<std::size_t> group = FindGroup(buffer.declaration(), consumer.group);
-    // The salvaged ledger could not tell that a release by number was of an earlier attempt's step.
-    const Attempt attempt = AttemptOf(buffer.epoch);
-    const bool outdated = EraOf(epoch) != EraOf(buffer.epoch) &&
-                          LastReadIn(stream, consumer).value_or(attempt) < attempt;
-    if (outdated) continue;
-    if (group && epoch >= buffer.epoch && steps.Has(buffer.step)) release(*group, consumer.rank);
+  for (const auto& [noted, epoch] : ReleasedMeanwhile(stream, stream, buffer)) {
+    release(noted.group, noted.rank);
   }
-}
-
-bool AbortedMeanwhile(const Stream& stream, const BroughtStep& record) {
-  return std::ranges::any_of(stream.ended_meanwhile, [&](const auto& entry) {
-    const auto& [consumer, epoch] = entry.first;
-    return consumer.observes() && AttemptOf(epoch) >= AttemptOf(record.epoch) &&
-           entry.second.Has(record.step);
-  });
 }
 
 // Under the generation that its fragments have.
@@ -212,7 +197,7 @@ Status Take(const Target& to, BroughtStep& record) {
   State& state = to.state;
   Stream& stream = to.stream;
   if (stream.withheld_at != to.salvage || stream.remembered.contains(record.step) ||
-      AbortedMeanwhile(stream, record)) {
+      AbortedMeanwhile(stream, record.step, record.epoch)) {
     return {};
   }
   const auto malformed = [&] {
@@ -331,6 +316,32 @@ Status Apply(State& state, Bring& bring) {
   if (state.metadata_bytes > MetadataBudget(state)) std::ignore = BorrowForNewStream(state);
   state.changes->streams.insert(name);
   return taken;
+}
+
+bool AbortedMeanwhile(const Stream& stream, Step step, Epoch declared_in) {
+  return std::ranges::any_of(stream.ended_meanwhile, [&](const auto& entry) {
+    const auto& [consumer, epoch] = entry.first;
+    return consumer.observes() && AttemptOf(epoch) >= AttemptOf(declared_in) &&
+           entry.second.Has(step);
+  });
+}
+
+std::vector<std::pair<Vouch::Released, Epoch>> ReleasedMeanwhile(const Stream& notes,
+                                                                 const Stream& history,
+                                                                 const Buffer& buffer) {
+  std::vector<std::pair<Vouch::Released, Epoch>> releases;
+  const Attempt attempt = AttemptOf(buffer.epoch);
+  for (const auto& [by, steps] : notes.ended_meanwhile) {
+    const auto& [consumer, epoch] = by;
+    const std::optional<std::size_t> group = FindGroup(buffer.declaration(), consumer.group);
+    // The salvaged ledger could not tell that a release by number was of an earlier attempt's step.
+    const bool outdated = EraOf(epoch) != EraOf(buffer.epoch) &&
+                          LastReadIn(history, consumer).value_or(attempt) < attempt;
+    if (outdated || !group || epoch < buffer.epoch || !steps.Has(buffer.step)) continue;
+    releases.push_back(
+        {{buffer.generation, static_cast<std::uint32_t>(*group), consumer.rank}, epoch});
+  }
+  return releases;
 }
 
 void NoteMeanwhile(State& state, Stream& stream, const StreamCommand& command) {

@@ -31,5 +31,9 @@ namespace sluice::core {
 [[nodiscard]] Status Apply(State& state, Bring& bring);
 // After a command has succeeded: notes what a step that is brought later must not undo.
 void NoteMeanwhile(State& state, Stream& stream, const StreamCommand& command);
+[[nodiscard]] bool AbortedMeanwhile(const Stream& stream, Step step, Epoch declared_in);
+// Each with its caller's epoch. `history` is the record of the stream that came with the step.
+[[nodiscard]] std::vector<std::pair<Vouch::Released, Epoch>> ReleasedMeanwhile(
+    const Stream& notes, const Stream& history, const Buffer& buffer);
 
 }  // namespace sluice::core

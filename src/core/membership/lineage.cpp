@@ -27,12 +27,16 @@ Status Apply(State& state, const Attest& attest) {
   const Landmark& seen = attest.seen;
   // The handles of any other era are refused as it is.
   const bool trusted = seen.era == state.era || state.Continues(seen.era);
-  // The ledger was put back to before a salvage.
-  const bool later = attest.by_node && seen.era > state.era && seen.index >= state.index;
-  if (later || (trusted && !HasPassed(state, seen))) {
-    PutAllInDoubt(state, NextEra(std::max(state.era, seen.era), HashOf(seen.reign, seen.index)));
-  }
+  // The ledger was put back to before a salvage, or has had another in its place.
+  const bool unnoticed = !state.may_lack_streams && !HasPassed(state, seen);
+  const bool later =
+      attest.by_node && seen.era > state.era && (seen.index >= state.index || unnoticed);
+  if (later || (trusted && !HasPassed(state, seen))) PutAllInDoubt(state, EraAfter(state, seen));
   return {};
+}
+
+Era EraAfter(const Overview& state, const Landmark& seen) {
+  return NextEra(std::max(state.era, seen.era), HashOf(seen.reign, seen.index));
 }
 
 Status Apply(State& state, const MeetFounding& meeting) {

@@ -17,6 +17,8 @@ namespace sluice::core {
 [[nodiscard]] Status Apply(State& state, const BeginReign& begin);
 [[nodiscard]] Status Apply(State& state, const Attest& attest);
 [[nodiscard]] Status Apply(State& state, const MeetFounding& meeting);
+// For a ledger that turns out never to have been there.
+[[nodiscard]] Era EraAfter(const Overview& state, const Landmark& seen);
 // After each entry that has commands.
 void ExtendReign(Overview& state);
 // Before a salvage moves the index.

@@ -88,7 +88,7 @@ void Salvage(State& state, const NewEra& next) {
   CutReignShort(state);
   state.index = state.era_began_at = state.disk_due = state.map_version = next.first_index;
   state.last_generation = Generation{next.first_index + GenerationsLeftFree(next)};
-  state.era = next.era;
+  state.era = state.salvaged_into = next.era;
   if (!next.vouched) state.vouched_since = next.era;
   state.may_lack_streams |= !next.vouched;
   for (auto& [name, stream] : state.streams) {

@@ -149,6 +149,19 @@ void AwaitDisks(State& state, const std::optional<MissingDisks>& missing) {
   ForgetUnawaitedDisks(state);
 }
 
+std::vector<Vouch::Released> ReleasesOnlyIn(const Buffer& other, const Buffer& buffer) {
+  std::vector<Vouch::Released> releases;
+  const std::size_t groups = std::min(other.groups.size(), buffer.groups.size());
+  for (std::uint32_t group = 0; group < groups; ++group) {
+    for (const Rank rank : other.groups[group].released.Members()) {
+      if (buffer.groups[group].released.Lacks(rank)) {
+        releases.push_back({buffer.generation, group, rank});
+      }
+    }
+  }
+  return releases;
+}
+
 Status Apply(State& state, const Vouch& vouch) {
   const auto found = state.missing_disks.find(vouch.salvage);
   if (found == state.missing_disks.end()) return {};

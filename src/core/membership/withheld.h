@@ -24,6 +24,9 @@ void NoteNewDisk(const State& state, Node& node);
 [[nodiscard]] MissingDisks MissedBy(const State& copy, const DiskIds& disks);
 // For one that begins at the state's index, and has marked the streams whose steps it withholds.
 void AwaitDisks(State& state, const std::optional<MissingDisks>& missing);
+// Those that another copy's record of the same step has, and this one lacks.
+[[nodiscard]] std::vector<Vouch::Released> ReleasesOnlyIn(const Buffer& other,
+                                                          const Buffer& buffer);
 [[nodiscard]] Status Apply(State& state, const Vouch& vouch);
 
 // They stay out of the freed steps, so that they read as lost.

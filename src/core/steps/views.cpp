@@ -61,6 +61,7 @@ ClusterStatus StatusOf(const State& state) {
                                  PutsDoubleUp(state) ? 1U : 0U),
       .parity_fragments = state.policy.parity};
   status.founding = state.founding();
+  status.as_of = state.index;
   status.may_lack_streams = state.may_lack_streams;
   for (const Node& node : state.nodes) {
     if (HasLeft(state, node)) continue;

@@ -70,7 +70,8 @@ void Feed::Pulse(std::uint64_t term, const wire::Shunning& shunning) {
                        .shunning = shunning,
                        .outcomes_hash = state_.outcomes_hash,
                        .founding = state_.founding(),
-                       .era = state_.era});
+                       .era = state_.era,
+                       .salvaged_into = state_.salvaged_into});
 }
 
 void Feed::Greet(NodeId node) {

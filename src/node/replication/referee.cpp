@@ -43,13 +43,22 @@ void Referee::Compare(LogIndex index, std::uint64_t outcomes_hash) {
 // Within one history, eras only rise. A leader whose index does not may have been deposed.
 void Referee::Hear(const wire::Pulse& pulse) {
   const core::State& state = ledger_.state();
-  if (pulse.term != feed_.term() || pulse.founding != state.founding()) return;
+  if (pulse.term < feed_.term() || pulse.founding != state.founding()) return;
   first_pulse_at_ = std::min(first_pulse_at_.value_or(pulse.index), pulse.index);
-  if (pulse.era <= state.era || pulse.index > state.index || pulse.index == first_pulse_at_) return;
+  leaders_salvage_ = {EraStart(pulse.index), pulse.salvaged_into};
+  const bool put_back = pulse.era > state.era && pulse.index <= state.index;
+  if (!put_back && !OfAnotherSalvage()) return;
+  if (pulse.term != feed_.term() || pulse.index == first_pulse_at_) return;
   if (!std::exchange(left_out_of_, pulse.era)) {
     spdlog::error("the cluster was put back to before this node's ledger; taking the leader's");
   }
   sources_ = {pulse.leader};
+}
+
+bool Referee::OfAnotherSalvage() const {
+  const auto& [first, era] = leaders_salvage_;
+  return first != 0 && first == EraStart(ledger_.state().index) &&
+         era != ledger_.state().salvaged_into && feed_.leader() != self_.id();
 }
 
 void Referee::CallRound() {
@@ -106,7 +115,7 @@ void Referee::Tick(bool leads, std::size_t voters) {
   if (reloading() && !early_ && requests_.Due(now, kRequestPeriod + Timeouts(state).slack)) {
     peers_.Send(sources_[self_.loop.Random() % sources_.size()], wire::Reload{});
   }
-  const bool wanted = doubted_at_ || (leads && (unchecked_ || round_));
+  const bool wanted = doubted_at_ || OfAnotherSalvage() || (leads && (unchecked_ || round_));
   if (wanted && !proposing_ && rounds_.Due(now, PeriodOf(state))) CallRound();
 }
 
@@ -118,7 +127,7 @@ void Referee::Receive(NodeId from, wire::Reload /*request*/) {
 // The replica never moves back, or ahead of the entries that its subscribers have been sent.
 void Referee::Receive(const wire::Reloaded& reply) {
   if (!reloading()) return;
-  if (std::exchange(left_out_of_, std::nullopt) > ledger_.state().era) {
+  if (std::exchange(left_out_of_, std::nullopt) > ledger_.state().era || OfAnotherSalvage()) {
     if (ledger_.Replace(reply.snapshot)) EndReload(true);
     return;
   }

@@ -9,7 +9,8 @@
 // decisions. A replica that has another stops answering, and calls for a comparison at once.
 //
 // A replica may also be ahead of a cluster that was put back (core/membership/lineage.h). Once that
-// has begun another era, the replica gives up its own history for the leader's.
+// has begun another era, the replica gives up its own history for the leader's. So does one that
+// has had a salvage of its own, at the same index as the leader's.
 #pragma once
 
 #include <functional>
@@ -28,7 +29,9 @@ class Referee {
           Proposer& proposer, std::function<void(bool gone_back)> on_reloaded);
 
   // While it does, or may, nothing is answered or dropped by this replica's word.
-  [[nodiscard]] bool differs() const { return reloading() || doubted_at_.has_value(); }
+  [[nodiscard]] bool differs() const { return reloading() || doubted_at_ || OfAnotherSalvage(); }
+  // The leader's entries have this replica's indices, but do not follow from its state.
+  [[nodiscard]] bool OfAnotherSalvage() const;
 
   // Another replica had this `outcomes_hash` at that entry.
   void Compare(LogIndex index, std::uint64_t outcomes_hash);
@@ -65,9 +68,10 @@ class Referee {
   bool unchecked_ = false;              // Commands have been applied since the last round began.
   std::size_t voters_ = 0;
   std::vector<NodeId> sources_;  // The voters that had the right hash, if this replica had not.
-  std::optional<wire::Reloaded> early_;     // Until the replica has come as far.
-  std::optional<LogIndex> first_pulse_at_;  // The lowest index that a leader has told of.
-  std::optional<Era> left_out_of_;          // An era that its own history does not lead to.
+  std::optional<wire::Reloaded> early_;       // Until the replica has come as far.
+  std::optional<LogIndex> first_pulse_at_;    // The lowest index that a leader has told of.
+  std::optional<Era> left_out_of_;            // An era that its own history does not lead to.
+  std::pair<LogIndex, Era> leaders_salvage_;  // Its first index, and its era.
   bool proposing_ = false;
   Pace rounds_;
   Pace doubts_;

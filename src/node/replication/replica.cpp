@@ -20,6 +20,7 @@ void Replica::Send(NodeId to, Bytes message) {
 
 void Replica::Apply(LogIndex index, ByteView entry) {
   Check(index == state().index + 1, "entries are applied in order");
+  rivals_.ForgetFetched();
   feed_.Publish(index, entry);
   // Subscribers then apply it while this node does, not afterwards.
   if (feed_.subscribers() > 0) self_.loop.SendNow();
@@ -32,6 +33,7 @@ void Replica::Restore(ByteView snapshot) {
     spdlog::error("cannot read the ledger: {}", restored.error().message);
   }
   if (!restored.value_or(false)) return;
+  rivals_.ForgetFetched();
   feed_.Restart();
   hooks_.on_restored();
 }
@@ -56,12 +58,15 @@ bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& disks) const {
   });
 }
 
-// The cluster file listed it at the founding, and only a removal takes a node off that list.
+// It had joined when the cluster file's list was made, and only a removal takes a node off that.
 // Release 0.1.0 did not record when a node joined.
 bool Replica::HasLeftSince(const core::Node& node) const {
   const wire::NodeAddresses& listed = self_.cluster.nodes;
-  return node.joined_at == 0 && state().founding() != kUnnamedFounding && !listed.empty() &&
-         !listed.contains(node.info.id);
+  const auto [founding, index] = self_.cluster.listed_at;
+  const bool joined_before = node.joined_at == 0
+                                 ? state().founding() != kUnnamedFounding
+                                 : founding == state().founding() && node.joined_at <= index;
+  return joined_before && !listed.empty() && !listed.contains(node.info.id);
 }
 
 consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
@@ -88,6 +93,16 @@ consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
 // and are left out if steps are kept or withheld.
 Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Disks& disks,
                        LogIndex first_index) {
+  if (std::optional<core::Ledger> successor = rivals_.Successor(disks)) {
+    spdlog::error(
+        "the ledger's last entries are lost, and its longest copy is of a history that "
+        "was given up; it goes on from the later one");
+    const Era last = std::max(state().era, successor->state().era);
+    successor->Salvage({first_index, NextEra(last, self_.loop.Random()), /*vouched=*/true});
+    successor->Meet(state());
+    rivals_.Reconcile(*successor);
+    return successor->Snapshot();
+  }
   const std::set<NodeId> forgetful = core::Forgetful(state(), disks);
   const bool vouched = core::DisksVouch(state(), forgetful);
   core::NewEra next{first_index, NextEra(state().era, self_.loop.Random()), vouched};
@@ -107,6 +122,7 @@ Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Dis
   }
   const std::size_t known = copy.state().buffers.size();
   copy.Salvage(next);
+  rivals_.Reconcile(copy);
   const std::size_t kept = copy.state().buffers.size();
   spdlog::error(
       "the ledger's last entries are lost; of the {} steps that it knows, it {}", known,

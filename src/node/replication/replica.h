@@ -7,6 +7,7 @@
 #include "core/ledger.h"
 #include "node/replication/feed.h"
 #include "node/replication/place_in_line.h"
+#include "node/replication/rivals.h"
 
 namespace sluice::node {
 
@@ -24,6 +25,7 @@ class Replica final : public consensus::Host {
 
   // Set once a snapshot has been refused.
   [[nodiscard]] const std::optional<Error>& unreadable() const { return unreadable_; }
+  [[nodiscard]] Rivals& rivals() { return rivals_; }
 
   void Send(NodeId to, Bytes message) override;
   [[nodiscard]] bool Backlogged(NodeId to) const override { return peers_.UnsentBytes(to) > 0; }
@@ -37,6 +39,12 @@ class Replica final : public consensus::Host {
   void Pledge(std::uint64_t ballot) override { hooks_.pledge(ballot); }
   [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& nodes) const override;
   [[nodiscard]] bool MayHaveBeenLeftBehind(const consensus::Disks& disks) const override;
+  [[nodiscard]] consensus::Branch OwnBranch() const override { return rivals_.OwnBranch(); }
+  [[nodiscard]] Bytes CopyOfBranch() const override { return rivals_.OwnCopy(); }
+  [[nodiscard]] bool LacksBranch(NodeId holder, const consensus::Branch& branch) override {
+    return rivals_.Lacks(holder, branch);
+  }
+  void TakeBranch(ByteView copy) override { rivals_.Take(copy); }
   [[nodiscard]] consensus::Roster RosterFor(const std::set<NodeId>& members,
                                             std::span<const ByteView> unapplied) override;
   [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, const consensus::Disks& disks,
@@ -52,6 +60,7 @@ class Replica final : public consensus::Host {
   core::Ledger& ledger_;
   Peers& peers_;
   Feed& feed_;
+  Rivals rivals_{ledger_};
   Hooks hooks_;
   PlaceInLine place_;
   std::optional<Error> unreadable_;

@@ -131,14 +131,7 @@ void Voucher::TellFromCopy(core::Vouch& vouch) const {
       if (buffer.lasting_from <= vouch.through) vouch.ended.push_back(generation);
       continue;
     }
-    for (std::uint32_t group = 0; group < std::min(known->groups.size(), buffer.groups.size());
-         ++group) {
-      for (const Rank rank : known->groups[group].released.Members()) {
-        if (buffer.groups[group].released.Lacks(rank)) {
-          vouch.releases.push_back({generation, group, rank});
-        }
-      }
-    }
+    std::ranges::copy(core::ReleasesOnlyIn(*known, buffer), std::back_inserter(vouch.releases));
   }
 }
 

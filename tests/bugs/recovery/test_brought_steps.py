@@ -57,6 +57,28 @@ def mount(lab: Lab, cluster: Nodes, nodes: tuple[int, ...]) -> None:
         await_step(cluster, 4)
 
 
+def miss_reboot(cluster: Nodes) -> None:
+    """For node 0, which is down."""
+    cluster.power_off(*LATE)
+    for node in LATE:
+        cluster.start(node)
+    await_all(cluster)
+
+
+def reboot_with_true_folders(lab: Lab, cluster: Nodes) -> None:
+    copy = cluster.state_folder(0) / "ledger/ledger.copy"
+    cluster.sluice("rewind", "last-marker", 0).must()
+    assert eventually(lambda: b"last-marker" in copy.read_bytes(), seconds=20)  # Node 0 knows.
+    cluster.power_off(0, 1, 2)
+    for node in LATE:
+        shutil.rmtree(cluster.state_folder(node))
+        (lab.folder / f"unmounted-{node}").rename(cluster.state_folder(node))
+    for node in range(3):
+        cluster.start(node)
+    await_all(cluster)
+    cluster.await_protected(3)
+
+
 def await_step(cluster: Nodes, step: int) -> None:
     cluster.await_status(
         lambda now: any(
@@ -90,10 +112,7 @@ def test_other_stream_takes_brought_steps_place(lab: Lab) -> None:
     cluster = lab.nodes(3, "--flash", "400MiB")
     cluster.start_all()
     leave_node_0_behind(cluster)
-    cluster.power_off(*LATE)  # An earlier reboot, which node 0 misses.
-    for node in LATE:
-        cluster.start(node)
-    await_all(cluster)
+    miss_reboot(cluster)
     for step in range(5):
         cluster.put(step, noise(MIB, step))
     spill(cluster)
@@ -105,7 +124,6 @@ def test_other_stream_takes_brought_steps_place(lab: Lab) -> None:
     expect(not gone, f"steps {gone} are gone")
 
 
-@open_bug("true_folders_undo_what_ended_meanwhile")
 def test_true_folders_undo_what_ended_meanwhile(lab: Lab) -> None:
     """A withheld step that is released or rewound is deleted, and no disk adds it."""
     cluster = lab.nodes(3, "--flash", "400MiB")
@@ -114,25 +132,28 @@ def test_true_folders_undo_what_ended_meanwhile(lab: Lab) -> None:
         cluster.put(step, noise(MIB, step))
     spill(cluster)
     leave_node_0_behind(cluster)
-    cluster.power_off(*LATE)  # An earlier reboot, which node 0 misses.
-    for node in LATE:
-        cluster.start(node)
-    await_all(cluster)
+    miss_reboot(cluster)
     for step in range(40):
         cluster.put(step, b"busy", stream="other")
     cluster.sluice("rewind", "other", 0).must()
     reboot(lab, cluster, LATE)
     assert not cluster.gives(2, noise(MIB, 2))  # It is withheld.
     cluster.release(2).must()
-    copy = cluster.state_folder(0) / "ledger/ledger.copy"
-    cluster.sluice("rewind", "last-marker", 0).must()
-    assert eventually(lambda: b"last-marker" in copy.read_bytes(), seconds=20)  # Node 0 knows.
-    cluster.power_off(0, 1, 2)
-    for node in LATE:
-        shutil.rmtree(cluster.state_folder(node))
-        (lab.folder / f"unmounted-{node}").rename(cluster.state_folder(node))
-    for node in range(3):
-        cluster.start(node)
-    await_all(cluster)
-    cluster.await_protected(3)
+    reboot_with_true_folders(lab, cluster)
+    expect(not cluster.gives(2, noise(MIB, 2), wait=3), "step 2 has come back")
+
+
+@open_bug("rewind_beside_true_folders_is_undone")
+def test_rewind_beside_true_folders_is_undone(lab: Lab) -> None:
+    """Nor does a rewound step come back that was put after the reboot which node 0 missed."""
+    cluster = lab.nodes(3, "--flash", "400MiB")
+    cluster.start_all()
+    leave_node_0_behind(cluster)
+    miss_reboot(cluster)
+    for step in range(5):
+        cluster.put(step, noise(MIB, step))
+    spill(cluster)
+    reboot(lab, cluster, LATE)
+    cluster.sluice("rewind", "s", 0).must()
+    reboot_with_true_folders(lab, cluster)
     expect(not cluster.gives(2, noise(MIB, 2), wait=3), "step 2 has come back")

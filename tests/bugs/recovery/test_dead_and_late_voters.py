@@ -107,7 +107,6 @@ def test_empty_voter_waits_for_silent_one(lab: Lab) -> None:
     expect(cluster.reaches(lambda now: now["quorum"], 5), "the ledger waits for the fifth")
 
 
-@open_bug("salvage_awaits_drained_joiner")
 def test_salvage_awaits_drained_joiner(lab: Lab) -> None:
     """Nor does a salvage wait for a drained node that was no founder."""
     cluster = lab.nodes(6)

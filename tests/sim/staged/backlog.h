@@ -75,8 +75,8 @@ class Backlog : public testing::TestWithParam<std::uint64_t> {
   void CutPower(const Nodes& nodes) {
     for (const NodeId node : nodes) cluster().CutPower(machine(node));
   }
-  void PowerUp() {
-    Nodes nodes = All();
+  void PowerUp() { PowerUp(All()); }
+  void PowerUp(Nodes nodes) {
     while (!nodes.empty()) {
       std::swap(world().rng().Pick(nodes), nodes.back());
       cluster().Start(machine(nodes.back()));

@@ -251,6 +251,23 @@ TEST_P(WitnessesTest, AFounderThatTheFileNoLongerListsIsAwaitedOnlyIfTheDisksVou
   }
 }
 
+TEST_P(WitnessesTest, NorIsAJoinerUnlessItCameAfterTheListWasMade) {
+  for (const bool came_after : {false, true}) {
+    Start(6);
+    const Nodes voters = Voters();
+    Machine& joiner = cluster().Add("joiner");
+    cluster().ListWithout(joiner, StateOf(0));
+    cluster().Start(joiner);
+    world().RunFor(10s);
+    if (!came_after) cluster().ListWithout(joiner, StateOf(0));
+    CutPower(All());
+    for (const NodeId node : voters) machine(node).disk = cluster().BlankDisk();
+    Revive({0, 1, 2, 3, 4, 5});
+    world().RunFor(15s);
+    EXPECT_EQ(user().GetStatus().has_quorum, !came_after);
+  }
+}
+
 TEST_P(WitnessesTest, TheFirstVotersAfterASalvageAreOnDifferentHosts) {
   Plan plan = PlanFor(9, 0);
   plan.nodes_per_host = 3;

@@ -1,0 +1,184 @@
+// Node 0 and two wrong folders salvage the ledger, and the two true folders do so without it.
+#include "sim/staged/backlog.h"
+
+namespace sluice::sim {
+namespace {
+
+class RivalsTest : public Backlog {
+ protected:
+  // Returns the steps that have left memory.
+  Steps PutSteps(Step first) {
+    for (Step step = first; step < kBacklog; ++step) Must(Put(step));
+    world().RunFor(3s);
+    Check(Evicted().size() >= 4, "the backlog outgrows memory");
+    return Evicted();
+  }
+  // Node 0 goes down, and misses reboots of the others. Their history then grows long.
+  void GoOnWithoutNode0(int reboots = 1) {
+    world().RunFor(3s);
+    CutPower({0});
+    world().RunFor(30s);
+    for (; reboots > 0; --reboots) {
+      CutPower({1, 2});
+      PowerUp({1, 2});
+      world().RunFor(10s);
+    }
+    for (int i = 0; i < 100; ++i) user().Administer("other", core::Rewind{0});
+  }
+  // As a mount point that is empty does, it leaves the nodes their flash.
+  void SwapStateFolders(const Nodes& nodes) {
+    for (const NodeId node : nodes) {
+      std::swap(machine(node).disk.ledger,
+                mislaid_.try_emplace(node, cluster().BlankDisk()).first->second.ledger);
+    }
+  }
+  void RebootSwappingStateFolders(const Nodes& nodes) {
+    CutPower(All());
+    SwapStateFolders(nodes);
+    PowerUp();
+    world().RunFor(15s);
+  }
+  // So that an ended step would be readable, if the ledger had it.
+  void EndKeepingFiles(const std::function<void()>& end) {
+    std::vector<FakeDirectory> flash;
+    for (const NodeId node : All()) flash.push_back(machine(node).disk.flash);
+    end();
+    world().RunFor(2s);
+    CutPower(All());
+    for (const NodeId node : All()) machine(node).disk.flash = flash[node];
+  }
+  void ReleaseByNumber(Step step) { Must(user().Release(User::OpenReader("s"), step)); }
+  // Reads them all the time, since a moment is enough.
+  void ExpectNeverRead(const Steps& ended) {
+    for (const Instant end = world().Now() + 15s; world().Now() < end; world().RunFor(20ms)) {
+      for (const Step step : ended) ASSERT_FALSE(Read(step)) << "step " << step << " is back";
+    }
+  }
+
+  std::map<NodeId, Disk> mislaid_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RivalsTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(RivalsTest, WhatEndedMeanwhileStaysEndedThoughTheTrueFoldersHaveTheLongerHistory) {
+  for (const int missed_reboots : {1, 2}) {
+    const Steps evicted = StartWithBacklog(3);
+    mislaid_.clear();
+    GoOnWithoutNode0(missed_reboots);
+    RebootSwappingStateFolders({1, 2});
+    const Steps ended{*evicted.begin(), *evicted.rbegin()};
+    EndKeepingFiles([&] {
+      ReleaseByNumber(*evicted.begin());
+      user().Administer("s", core::Abort{*evicted.rbegin()});
+    });
+    SwapStateFolders({1, 2});
+    PowerUp();
+    ExpectNeverRead(ended);
+    ExpectKept(evicted, ended);
+    Reboot(All());
+    ExpectKept(evicted, ended);
+  }
+}
+
+TEST_P(RivalsTest, SoDoesWhatWasRewoundMeanwhile) {
+  for (const bool known_to_node_0 : {true, false}) {
+    mislaid_.clear();
+    Start(3);
+    world().RunFor(5s);
+    if (!known_to_node_0) FillDisks({0});
+    const Steps evicted = PutSteps(0);
+    GoOnWithoutNode0();
+    MendDisks({0});
+    RebootSwappingStateFolders({1, 2});
+    EndKeepingFiles([&] { user().Administer("s", core::Rewind{0}); });
+    SwapStateFolders({1, 2});
+    PowerUp();
+    ExpectNeverRead(evicted);
+  }
+}
+
+TEST_P(RivalsTest, ItsNodeNeedNotRestartForThat) {
+  groups_.push_back({"other", 1});
+  const Steps evicted = StartWithBacklog(3);
+  GoOnWithoutNode0();
+  RebootSwappingStateFolders({1, 2});
+  ReleaseByNumber(*evicted.begin());
+  CutPower({1, 2});
+  SwapStateFolders({1, 2});
+  PowerUp();
+  ExpectNeverRead({*evicted.begin()});
+  ExpectKept(evicted, {*evicted.begin()});
+}
+
+TEST_P(RivalsTest, ANodeThatComesLateSaysWhatEndedAndAppliesNoEntryOfTheOtherSalvage) {
+  for (const int entries_meanwhile : {0, 200}) {
+    const Steps evicted = StartWithBacklog(3);
+    mislaid_.clear();
+    world().RunFor(3s);
+    CutPower({0});
+    world().RunFor(30s);
+    RebootSwappingStateFolders({1, 2});
+    EndKeepingFiles([&] {
+      ReleaseByNumber(*evicted.begin());
+      for (int i = 0; i < entries_meanwhile; ++i) user().Administer("b", core::Rewind{0});
+    });
+    SwapStateFolders({1, 2});
+    PowerUp({1, 2});
+    world().RunFor(15s);
+    for (int i = 0; i < 50; ++i) user().Administer("other", core::Rewind{0});
+    RestartModelAt(kBacklog);
+
+    cluster().Start(machine(0));
+    const LogIndex copied = StateOf(0).index;
+    ASSERT_EQ(EraStart(copied), EraStart(StateOf(1).index));
+    ASSERT_TRUE(world().RunUntil(
+        [&] {
+          if (StateOf(0).FindStream("other") != nullptr) return true;
+          return StateOf(0).index != copied || machine(0).node->View().has_quorum;
+        },
+        10s));
+    ASSERT_TRUE(StateOf(0).missing_disks.empty()) << "it has gone on from its own salvage";
+    world().RunFor(5s);
+    EXPECT_TRUE(Ok(Read(kBacklog)));
+    attempt_ = 0;
+    ExpectKept(evicted, {*evicted.begin()});
+  }
+}
+
+// Nothing shows that they came before that rewind, and here they did not.
+TEST_P(RivalsTest, ItsRewindEndsNoStepThatTheTrueFoldersTookLater) {
+  StartWithBacklog(3);
+  world().RunFor(3s);
+  CutPower({0});
+  world().RunFor(30s);
+  RebootSwappingStateFolders({1, 2});
+  user().Administer("s", core::Rewind{0});
+  world().RunFor(2s);
+  CutPower(All());
+  SwapStateFolders({1, 2});
+  PowerUp({1, 2});
+  world().RunFor(15s);
+  RestartModelAt(0);
+  for (Step step = 1; step < kBacklog; ++step) Must(Put(step));
+  cluster().Start(machine(0));
+  world().RunFor(15s);
+  for (Step step = 0; step < kBacklog; ++step) EXPECT_TRUE(Ok(Read(step))) << step;
+}
+
+TEST_P(RivalsTest, TheLongerHistoryDoesNotWinOnceItsFolderHasJoinedTheOther) {
+  const Steps before = StartWithBacklog(3);
+  GoOnWithoutNode0(2);
+  RebootSwappingStateFolders({1, 2});
+  CutPower({1});
+  SwapStateFolders({1});
+  PowerUp();
+  world().RunFor(15s);
+  ExpectKept(before);
+  RestartModelAt(0);
+  const Steps evicted = PutSteps(1);
+  RebootSwappingStateFolders({2});
+  ExpectKept(evicted);
+}
+
+}  // namespace
+}  // namespace sluice::sim
