@@ -56,7 +56,8 @@ Status DiscardOnExit(const std::filesystem::path& shared_folder, const std::stri
   for (; !Interrupted(); std::this_thread::sleep_for(200ms)) {
     if (node::IsArenaOf(record.memory_folder, holding.arena)) continue;
     holding = {};
-    auto held = recall().and_then([&] { return HoldArenaFor(record); });
+    if (!recall()) continue;  // The node may yet move here.
+    auto held = HoldArenaFor(record);
     if (!held) return Fail(held.error());
     holding = std::move(*held);
   }

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import socket
+from pathlib import Path
 
 import pytest
 from operating import Process, log_in, stop
@@ -149,3 +150,18 @@ def test_a_host_that_is_only_renamed_keeps_its_steps(lab: Lab) -> None:
         socket.sethostname(name)
         cluster.up()
         expect(cluster.gives(0, b"kept"), name)
+
+
+def test_holder_refuses_spare_host(lab: Lab) -> None:
+    """A lost host's node goes on from a spare, with the recipe's two commands in its order."""
+    site = Site(lab)
+    site.stop(4)
+    site.reboot(4)
+    site.await_up(4)
+    words = ["--dir", site.cluster.folder, "--id", 4, "--run", 1]
+    holder = lab.spawn(*site.on(5), "discard-on-exit", *words, start_new_session=True)
+    expect(not eventually(lambda: holder.poll() is not None, 1), "it did not wait for the node")
+    site.start(4, 5)
+    site.cluster.await_protected(5)
+    stop([holder])
+    expect(not list(Path("/dev/shm/h5").iterdir()), "the arena outlasts the job")
