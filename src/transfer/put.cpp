@@ -51,7 +51,7 @@ class PutTransfer final : public Job {
     Checksum encoded_as = 0;  // Of the checksums that the digest and the parity were made with.
     InFlight in_flight;
     int nodes_tried = 0;
-    bool asked_twice = false;
+    bool asked_suspect = false;
     Instant asked_at;
   };
 
@@ -148,16 +148,26 @@ class PutTransfer final : public Job {
     return std::span(try_->placement.nodes).subspan(fragment - fragment % width, width);
   }
 
-  // On a slow link, one connection can starve while the others work. So a node that gave no answer
-  // is asked once more, if no other can take its place in a long try.
+  // On a slow link, some connections can starve while the others work. So if no other node can take
+  // a fragment in a long try, one that has been silent is asked all the same.
+  std::optional<NodeId> SuspectFor(Store& store, std::optional<NodeId> silent) {
+    if (context_.loop.Now() - try_->began_at <= kLongTry ||
+        std::exchange(store.asked_suspect, true)) {
+      return std::nullopt;
+    }
+    const Links& links = context_.links;
+    if (silent && links.StandingOf(*silent) == Standing::kSuspect) return silent;
+    const auto domain_of = [&](NodeId node) { return links.DomainOf(node); };
+    for (const NodeId node : context_.placer.Suspects()) {
+      if (std::ranges::count(StripeOf(store.index), domain_of(node), domain_of) == 0) return node;
+    }
+    return std::nullopt;
+  }
+
   void Place(Store& store, std::optional<NodeId> silent = std::nullopt) {
     try_->placement.nodes[store.index] = kNoNode;
     std::optional<NodeId> node = context_.placer.Pick(store.route, StripeOf(store.index));
-    if (!node && silent && context_.links.StandingOf(*silent) == Standing::kSuspect &&
-        context_.loop.Now() - try_->began_at > kLongTry &&
-        !std::exchange(store.asked_twice, true)) {
-      node = silent;
-    }
+    if (!node) node = SuspectFor(store, silent);
     if (!node || ++store.nodes_tried > kMaxNodesPerFragment) return Restart();
     SendTo(*node, store);
   }

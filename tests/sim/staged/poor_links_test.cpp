@@ -37,6 +37,8 @@ class PoorLinksTest : public Backlog {
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PoorLinksTest, testing::Range<std::uint64_t>(1, 4));
+// In these, a slow put once had only full and suspect nodes left for a fragment.
+INSTANTIATE_TEST_SUITE_P(Starved, PoorLinksTest, testing::Values(506, 515, 561));
 
 TEST_P(PoorLinksTest, ALeaderThatReachesOnlyTheVotersHandsOver) {
   Start(10);
