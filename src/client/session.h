@@ -265,6 +265,9 @@ class Session {
   std::unique_ptr<transfer::Transfer> second_opinion_;
   std::uint64_t max_parcel_bytes_ = 0;
   KnownCuts known_cuts_;
+  // By their puts' places: the tables that unfinished calls found lost, and under which map.
+  std::map<Digest, Error> lost_tables_;
+  std::uint64_t lost_tables_in_ = 0;
   Sideline sideline_{loop_};
   Instant decided_at_;  // When Decide last had an answer.
   // The news that readers which have gone had given their callers. By stream and consumer.

@@ -16,7 +16,8 @@ auto Nonsense() { return Fail(Code::kSystem, "a node sent a plan that makes no s
 struct Session::Table {
   Digest layout;
   core::Patch listing;
-  Bytes bytes;  // None if it is lost.
+  Bytes bytes;     // None if it is lost.
+  Digest place{};  // Of its put.
 };
 
 Session::Steps<std::shared_ptr<KnownCut>> Session::CutOf(Tries& tries, StepState& step) {
@@ -111,11 +112,25 @@ Session::Steps<std::vector<Session::Table>> Session::ReadTables(Tries& tries, co
         stored.offset > stored.end() || stored.end() != plan->puts[put].striping.bytes) {
       co_return Nonsense();
     }
-    tables.push_back({plan->layouts[put], stored, Bytes(listing->table_bytes)});
+    tables.push_back({plan->layouts[put], stored, Bytes(listing->table_bytes),
+                      DigestOf(Encode(std::pair(plan->generation, plan->puts[put])))});
   }
-  if (tables.empty()) co_return tables;
-  const Status read = co_await FetchTables(tries, lookup, tables, lost);
-  if (!read) co_return Fail(read.error());
+  // To find the lost ones takes a few round trips for each, so a repeated call goes on from there.
+  if (std::exchange(lost_tables_in_, gateway_.map_version()) != gateway_.map_version())
+    lost_tables_.clear();
+  for (Table& table : tables) {
+    const auto known = lost_tables_.find(table.place);
+    if (known == lost_tables_.end()) continue;
+    table.bytes.clear();
+    lost = known->second;
+  }
+  const auto rest =
+      std::ranges::stable_partition(tables, [](const Table& table) { return table.bytes.empty(); });
+  if (!rest.empty()) {
+    const Status read = co_await FetchTables(tries, lookup, std::span(rest), lost);
+    if (!read) co_return Fail(read.error());
+  }
+  for (const Table& table : tables) lost_tables_.erase(table.place);
   std::erase_if(tables, [](const Table& table) { return table.bytes.empty(); });
   co_return tables;
 }
@@ -146,6 +161,7 @@ Session::Steps<void> Session::FetchTables(Tries& tries, const Lookup& lookup,
   if (tables.size() == 1) {
     tables.front().bytes.clear();
     lost = read.error();
+    lost_tables_.emplace(tables.front().place, read.error());
     co_return Status();
   }
   const std::size_t half = tables.size() / 2;
@@ -168,7 +184,7 @@ Session::Steps<transfer::GetJob> Session::PrepareTables(const Lookup& lookup,
     puts.emplace(layout, puts.size());
   }
   transfer::GetJob job{.generation = plan->generation, .on_flash = plan->on_flash};
-  for (auto& [layout, listing, bytes] : tables) {
+  for (auto& [layout, listing, bytes, place] : tables) {
     const auto put = puts.find(layout);
     if (put == puts.end() || put->second >= plan->puts.size()) co_return Nonsense();
     const auto offset = static_cast<std::int64_t>(listing.end() - bytes.size());

@@ -134,6 +134,39 @@ TEST_P(LostStepsTest, WhatOneNodeWroteOffIsRebuiltIfTheOtherReturnsBeforeItDoes)
   ExpectProtected(MislayFilesUntil(written_off, {3}));
 }
 
+TEST_P(LostStepsTest, ShortGetsThatAreRepeatedFindAllLostLists) {
+  Start(5);
+  constexpr std::int64_t kPuts = 400;
+  const Declaration declaration{.arrays = {{"a", DType::kUint32, {kPuts}}}, .consumers = groups_};
+  const auto schema = client::Schema::Of(declaration).value();
+  const std::uint32_t value = 7;
+  for (std::int64_t index = 0; index < kPuts; ++index) {
+    const IndexList list = IndexList::Of({&index, 1}).value();
+    const Source piece{"a", {{0}, {1}}, DType::kUint32, &value, {}, list};
+    const client::PutCall put{0, schema, {piece}, /*seal=*/index + 1 == kPuts};
+    Must(user().Wait(user().Start(User::kPatience, &client::Session::Put, writer_, put)));
+  }
+  const auto holders = std::views::keys(StateOf(0).buffers.begin()->second.shares);
+  Nodes rebooted(holders.begin(), holders.end());
+  rebooted.resize(2);
+  Reboot(rebooted);
+  world().RunFor(10s);
+
+  Link far = users_->plan.link;
+  far.latency = 3ms;
+  world().network().SetLink("user", far);
+  const User::StepPtr open = Must(Open(0));
+  std::vector<std::uint32_t> values(kPuts);
+  const std::vector<Target> whole{{"a", {{0}, {kPuts}}, DType::kUint32, values.data()}};
+  Status got;
+  int tries = 0;
+  do {
+    got = user().Wait(user().Start(500ms, &client::Session::Get, open, whole));
+  } while (!got && IsRetryable(got.error().code) && ++tries < kPuts);
+  EXPECT_TRUE(FailsWith(got, Code::kDataLost));
+  EXPECT_GT(tries, 0);
+}
+
 TEST_P(LostStepsTest, StepsThatARebootCaughtOnTheirWayToFlashDoNotStopTheCluster) {
   Start(3);
   for (const NodeId node : All()) machine(node).loops[3]->Pause();
