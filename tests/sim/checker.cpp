@@ -38,6 +38,16 @@ bool IsPlacedOn(const Machine& machine, const FragmentId& id) {
   return !placement || placement->nodes[id.index] == machine.id;
 }
 
+std::uint64_t FreeOrEvictable(const core::State& state, const Machine& machine) {
+  const NodeUsage usage = machine.node->Usage();
+  std::uint64_t room = usage.memory_capacity - usage.memory_used;
+  for (const core::Buffer& buffer : std::views::values(state.buffers)) {
+    const core::Share share = buffer.ShareOf(machine.id);
+    if (buffer.MayLeaveMemory()) room += share.spilled - share.evicted;
+  }
+  return room;
+}
+
 bool HasOnlyFilesOfEarlierEras(const Machine& machine) {
   const store::Store& store = machine.node->store();
   const core::State& state = machine.node->ledger().state();
@@ -380,10 +390,9 @@ std::uint64_t Checker::RoomBesideNextSteps(const core::State& state, bool off_fl
   std::uint64_t free = 0;
   for (const Machine& machine : cluster_.machines()) {
     if (!machine.node) continue;
-    const NodeUsage usage = machine.node->Usage();
     // Less than a fragment is of no use to a step.
-    free += core::Excess(usage.memory_capacity - usage.memory_used,
-                         StoredBytes(state.policy.max_fragment_bytes));
+    free +=
+        core::Excess(FreeOrEvictable(state, machine), StoredBytes(state.policy.max_fragment_bytes));
   }
   return core::Excess(free, kept);
 }
@@ -412,11 +421,7 @@ void Checker::CheckStarved(const core::State& state, const core::Buffer& buffer,
                                               !sightings_[machine.id].in_memory.contains(
                                                   {buffer.generation, placement.put, fragment});
       const NodeUsage usage = machine.node->Usage();
-      std::uint64_t room = usage.memory_capacity - usage.memory_used;
-      for (const auto& [generation, other] : state.buffers) {
-        const core::Share share = other.ShareOf(machine.id);
-        if (other.MayLeaveMemory()) room += share.spilled - share.evicted;
-      }
+      std::uint64_t room = FreeOrEvictable(state, machine);
       // What is on a draining node's flash moves only to flash, where it takes a file of its own.
       if (misplaced && core::MovesOnFlash(state, buffer, placement.nodes[fragment])) {
         const std::uint64_t taken = usage.flash_used + store::SegmentBytesFor(1);
