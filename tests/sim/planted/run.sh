@@ -8,8 +8,7 @@ shopt -s inherit_errexit
 
 jobs=${1:-$(nproc)}
 seeds=${2:-5000}
-planted=$(cd "$(dirname "$0")" && pwd)
-root=$(cd "$planted/../../.." && pwd)
+root=$(cd "$(dirname "$0")/../../.." && pwd)
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 
@@ -35,7 +34,7 @@ by_seed() {
 }
 
 missed=0
-for bug in "$planted"/*.patch; do
+for bug in tests/sim/planted/*.patch; do
   patch --quiet --fuzz=0 -p1 <"$bug"
   if read -r program filter < <(sed -n 's/^Caught by: //p' "$bug"); then
     failure=$(by_test "$program" "$filter")
