@@ -59,14 +59,25 @@ class Round {
   Round(State& state, Victims& vital, Victims& offered)
       : state_(state), vital_(vital), offered_(offered) {}
 
-  bool AdmitDue(Buffer& buffer) { return WithLoan(buffer, &Round::FindRoomForDue); }
-  bool AdmitBacklog(Buffer& buffer) { return WithLoan(buffer, &Round::FindRoomForBacklog); }
+  bool AdmitDue(Buffer& buffer) {
+    if (IsSuspended(buffer)) return false;
+    const std::int64_t need = RoomToAdmit(state_, buffer);
+    if (WithLoan(buffer, need, &Round::FindRoomForDue)) return true;
+    // Backlogs left it room for one loss. After that loss, they cannot leave it room for another.
+    const std::int64_t least = RoomWithNoFurtherLoss(state_, buffer);
+    return least < need && need == ReservationFor(state_, buffer) &&
+           least <= FreeRoom(state_).all - BytesToBringOver(state_) &&
+           WithLoan(buffer, least, &Round::FindRoomForDue);
+  }
+  bool AdmitBacklog(Buffer& buffer) {
+    return !IsSuspended(buffer) &&
+           WithLoan(buffer, RoomToAdmit(state_, buffer), &Round::FindRoomForBacklog);
+  }
 
  private:
   // A step's records and its fragments are admitted together, or neither is.
-  bool WithLoan(Buffer& buffer, bool (Round::*find_room)(Buffer&, std::int64_t)) {
-    if (IsSuspended(buffer)) return false;
-    const std::int64_t need = RoomToAdmit(state_, buffer);
+  bool WithLoan(Buffer& buffer, std::int64_t need,
+                bool (Round::*find_room)(Buffer&, std::int64_t)) {
     const std::uint64_t before = state_.loan_bytes;
     SetLoan(state_, LoanToFill(state_, buffer, need));
     raised_loan_ = state_.loan_bytes > before;

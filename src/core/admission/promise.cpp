@@ -35,6 +35,13 @@ std::uint64_t Mirrored(const State& state, const Buffer& buffer) {
   return Scaled(Unwritten(buffer), 1 + state.policy.parity, 1);
 }
 
+// As if one host that is down were up.
+std::int64_t ReservationBeforeTheLoss(const State& state, const Buffer& buffer,
+                                      std::uint64_t bytes) {
+  return ReservationFor(PolicyInUse(state), std::min(LiveDomains(state) + 1, StayingDomains(state)),
+                        bytes, buffer.declaration().participants);
+}
+
 // Two ranks or more have put all the stream's steps, and at most one has begun to follow them. The
 // others seem to wait for that one, since ranks that run side by side are held side by side.
 bool RanksTakeTurns(const State& state, const Stream& stream, const Buffer& late) {
@@ -124,8 +131,13 @@ std::int64_t RoomToAdmit(const State& state, const Buffer& buffer) {
 }
 
 std::int64_t LeastRoomFor(const State& state, const Buffer& buffer) {
-  return ReservationFor(PolicyInUse(state), std::min(LiveDomains(state) + 1, StayingDomains(state)),
-                        buffer.expected_bytes, buffer.declaration().participants);
+  return ReservationBeforeTheLoss(state, buffer, buffer.expected_bytes);
+}
+
+std::int64_t RoomWithNoFurtherLoss(const State& state, const Buffer& buffer) {
+  return std::max(
+      ReservationBeforeTheLoss(state, buffer, buffer.expected_bytes + buffer.lists.room),
+      TookBefore(state.streams.at(buffer.stream), buffer.expected_bytes));
 }
 
 const Buffer* LateStepAtRisk(const State& state, const Buffer& buffer) {

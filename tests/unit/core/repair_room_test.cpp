@@ -95,6 +95,22 @@ TEST(RepairRoom, IsAllThatAnEmptyReplacementHasBeyondItsPartOfThePromises) {
   EXPECT_LT(core::RoomBeyondPromises(rig.state(), 3), 53 * kMiB);
 }
 
+TEST(RepairRoom, AndTheRoomThatABacklogLeftAreEnoughForAnotherStreamsStep) {
+  Rig rig({.nodes = 5, .memory_bytes = 28 * kMiB});
+  const auto write = [&](const std::string& stream, Step step, std::uint64_t bytes) {
+    rig.Apply(stream, DeclareOf(step, StepOf(bytes, 1)));
+    return rig.Find(stream, step)->has_room() &&
+           !rig.Apply(stream, rig.Store(stream, {step, 0, 0, bytes})).error;
+  };
+  ASSERT_TRUE(write("ice", 0, 38 * kMiB));
+  rig.Apply("ice", core::Release{0, {"analysis", 0}});
+  for (Step step = 0; write("ocean", step, 2 * kMiB);) ++step;
+  rig.Apply(core::DeclareDead{rig.ReceiptOf(1)});
+  rig.Apply("ice", DeclareOf(1, StepOf(38 * kMiB, 1)));
+  EXPECT_TRUE(rig.Find("ice", 1)->has_room());
+  EXPECT_GE(core::FreeRoom(rig.state()).all, core::BytesToBringOver(rig.state()));
+}
+
 // Each node has so many mebibytes.
 core::State ClusterOf(const std::vector<std::uint64_t>& memories) {
   std::vector<core::NodeInfo> founders;
