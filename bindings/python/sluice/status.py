@@ -118,3 +118,4 @@ class ClusterStatus:
     may_lack_streams: bool
     foreign_nodes: list[int]
     ledger_full: str
+    as_of: int
