@@ -176,7 +176,7 @@ void Checker::EnterEra(const core::State& state) {
 }
 
 StepName Checker::NameOf(const core::Buffer& buffer) const {
-  return {buffer.stream, buffer.step, history_.Count(buffer.stream, buffer.epoch)};
+  return history_.NameOf(buffer.stream, buffer.step, history_.Count(buffer.stream, buffer.epoch));
 }
 
 void Checker::Advance(const core::State& state) {
