@@ -10,4 +10,4 @@
 
 **Test.** `OneRank.IsWatchedAgainIfADisplacedWriterWasOnlyPaused` and `IsClosedByAWriterThatWasPausedDuringAnEarlierBorrowing`.
 
-**Cost.** Dead writers of a detached rank stay in the ledger, at about 300 bytes each, until it is closed or its stream is rewound or goes dormant. A detach keeps only four that are known to be silent. One that dies in its pause still passes for one that had died before.
+**Cost.** Dead writers of a detached rank stay in the ledger, at about 300 bytes each, until it is closed or its stream is rewound or goes dormant. A detach keeps only four that are known to be silent. If two live writers of a rank are both paused, the first that is heard keeps it, and the other's close counts only once that one has detached. One that dies in its pause still passes for one that had died before.

@@ -30,15 +30,18 @@ void WelcomeBack(StreamContext& context, Rank rank) {
   }
 }
 
-// For a rank whose holder's open will not be withdrawn.
-void ForgetPredecessors(Stream& stream, Rank rank) {
+// For a rank whose holder's open will not be withdrawn. True if the last reopener was among them.
+bool ForgetPredecessors(Stream& stream, Rank rank) {
+  bool none_left = false;
   while (const std::optional<Predecessor> last = stream.takeovers.TakeNewest(rank)) {
-    stream.ending.OnWriterLeft(last->lease.token);
+    none_left |= stream.ending.OnWriterLeft(last->lease.token);
   }
+  return none_left;
 }
 
 // The leader may have stopped hearing it, but it has not ended.
 bool IsAttached(const Predecessor& writer) { return writer.lease.state == Attachment::kAttached; }
+bool IsRunning(const Predecessor& writer) { return IsAttached(writer) && !writer.lost; }
 
 // The newest of the rank's earlier writers that is running, or has closed. Older ones have no say.
 const WriterLease* NextInLine(const Stream& stream, Rank rank) {
@@ -46,7 +49,7 @@ const WriterLease* NextInLine(const Stream& stream, Rank rank) {
   const std::ranges::subrange own(all.lower_bound({rank, 0}), all.lower_bound({rank + 1, 0}));
   for (const Predecessor& writer : own | std::views::values | std::views::reverse) {
     const bool closed = writer.lease.state == Attachment::kClosed;
-    if (closed ? stream.closed_meanwhile.Has(rank) : IsAttached(writer) && !writer.lost) {
+    if (closed ? stream.closed_meanwhile.Has(rank) : IsRunning(writer)) {
       return &writer.lease;
     }
   }
@@ -74,9 +77,9 @@ void KeepThoseWithASay(Stream& stream, const SetWriter& detach) {
   std::size_t silent = 0;
   while (std::optional<Predecessor> last = stream.takeovers.TakeNewest(rank)) {
     const WriterLease& lease = last->lease;
-    stream.ending.OnWriterLeft(lease.token);
     const bool may_run = IsAttached(*last) && lease.session != detach.session &&
                          (!last->lost || ++silent <= kSilentWritersKept);
+    if (!may_run || last->lost) stream.ending.OnWriterLeft(lease.token);
     if (may_run || (lease.state == Attachment::kClosed && stream.closed_meanwhile.Has(rank))) {
       kept.push_back(*std::move(last));
     }
@@ -119,8 +122,11 @@ Status CloseIfAllHave(StreamContext& context) {
 // For a writer that goes without having declared a step, as one that only repeats a put does.
 Status CloseIfLastReopener(StreamContext& context, Token token) {
   Stream& stream = context.stream;
+  // From the end, since the leader's verdicts come in the order of the ranks.
+  const auto displaced = stream.takeovers.predecessors | std::views::values | std::views::reverse;
   const bool last = stream.ending.ReopenedByAll()
-                        ? stream.attached_writers == 0 && stream.former.missed.empty()
+                        ? stream.attached_writers == 0 && stream.former.missed.empty() &&
+                              std::ranges::none_of(displaced, IsRunning)
                         : stream.ending.OnWriterLeft(token);
   return last ? Apply(context, CloseStream{context.state.index}) : Status();
 }
@@ -154,8 +160,9 @@ void ForgetClose(Stream& stream, Rank rank) {
 Status CloseRank(StreamContext& context, Rank rank, WriterLease lease) {
   lease.state = Attachment::kClosed;
   ForgetClose(context.stream, rank);
-  ForgetPredecessors(context.stream, rank);
+  const bool no_reopener = ForgetPredecessors(context.stream, rank);
   SetLease(context.stream, rank, lease);
+  if (no_reopener) return Apply(context, CloseStream{context.state.index});
   context.stream.ending.OnWriterClosed();
   return CloseIfAllHave(context).and_then(
       [&] { return CloseIfLastReopener(context, lease.token); });
@@ -181,14 +188,23 @@ Status Record(StreamContext& context, const SetWriter& change) {
   return CloseIfLastReopener(context, change.token);
 }
 
-void NoteOfPredecessor(StreamContext& context, WriterLease& earlier, const SetWriter& change) {
-  if (!Advances(earlier, change)) return;
+Status NoteOfPredecessor(StreamContext& context, WriterLease& earlier, const SetWriter& change) {
+  if (!Advances(earlier, change)) return {};
   earlier.state = change.state;
-  if (change.state != Attachment::kClosed) return;
   Stream& stream = context.stream;
-  stream.ending.OnWriterClosed();
-  if (!stream.closed_meanwhile.Has(change.participant))
-    stream.closed_meanwhile.Add(change.participant);
+  if (change.state == Attachment::kClosed) {
+    stream.ending.OnWriterClosed();
+    if (!stream.closed_meanwhile.Has(change.participant)) {
+      stream.closed_meanwhile.Add(change.participant);
+    }
+  }
+  return CloseIfLastReopener(context, change.token);
+}
+
+// Whether the stream is open for that writer, and not only for others that have reopened it.
+bool IsOpenFor(const Ending& ending, Token writer) {
+  return ending.state <= Ending::State::kClosing || ending.ReopenedByAll() ||
+         (ending.state == Ending::State::kReopened && ending.reopeners.contains(writer));
 }
 
 // The leader has heard an earlier writer since the rank's holder detached, or finds it silent. Like
@@ -203,11 +219,13 @@ Status HandBack(StreamContext& context, const SetLost& verdict, const WriterLeas
     stream.takeovers.predecessors.at({rank, lease.opened_at}).lost = verdict.lost;
   }
   if (IsOwedClose(stream, rank)) return CloseRank(context, rank, holder);
+  if (lease.state == Attachment::kAttached && verdict.lost) {
+    return CloseIfLastReopener(context, verdict.token);
+  }
   if (HasRunningSuccessor(stream, rank, lease.opened_at)) return {};
-  if (lease.state == Attachment::kAttached && verdict.lost) return {};
   stream.takeovers.Forget(rank, 0, verdict.token);
-  if (lease.state != Attachment::kAttached || stream.ending.state > Ending::State::kClosing) {
-    return {};
+  if (lease.state != Attachment::kAttached || !IsOpenFor(stream.ending, verdict.token)) {
+    return CloseIfLastReopener(context, verdict.token);
   }
   lease.opened_at = holder.opened_at + 1;  // So that any later open still takes the rank.
   Attach(context, rank, lease, /*tentative=*/false);
@@ -252,8 +270,7 @@ Status Apply(StreamContext& context, const SetWriter& change) {
       // That is judged below, as for any earlier writer.
       if (change.state == Attachment::kClosed) earlier->state = change.state;
     } else {
-      NoteOfPredecessor(context, *earlier, change);
-      return {};
+      return NoteOfPredecessor(context, *earlier, change);
     }
   }
   if (holder && change.opened_at < holder->opened_at) {

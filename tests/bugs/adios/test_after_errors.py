@@ -166,6 +166,14 @@ def test_adios_blocks_vanish_after_outage(lab: Lab) -> None:
     expect(said == ["2", "2"], said)
 
 
+def test_blocks_that_are_first_asked_for_after_their_step_are_refused(lab: Lab) -> None:
+    """BP5 and SST still have them. Here they are freed with the step, and the error says so."""
+    lab.up()
+    assert adios("write s; begin; put x 3 0 7; put x 3 1 8 9; end; close") == []
+    said = adios("read s; begin; block 1 x; end; try blocks x; try count x; close")
+    expect(len(said) == 2 and all("before its EndStep" in line for line in said), said)
+
+
 def test_adios_failed_begin_frees_step(lab: Lab) -> None:
     """A step stays if its variable has the name of one that the IO already has, on any rank."""
     lab.up()

@@ -165,6 +165,46 @@ TEST_F(OneRank, IsClosedByAWriterThatOutlivedAKilledBorrower) {
   EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
 }
 
+// Its stream was closed with a rank that has only detached, and then the model opens it again.
+class ReopenedRank : public OneRank {
+ protected:
+  void SetUp() override {
+    const User::WriterPtr second = model_.OpenWriter("s", 1);
+    for (const User::WriterPtr& writer : {writer_, second}) model_.Put(writer, 0, 2);
+    for (const User::WriterPtr& writer : {writer_, second}) model_.Detach(writer);
+    other_.Administer("s", core::CloseStream{});
+    reopener_ = model_.OpenWriter("s");
+  }
+  void Borrow() { other_.Detach(other_.OpenWriter("s")); }
+
+  User::WriterPtr reopener_;
+};
+
+TEST_F(ReopenedRank, StaysOpenAndWatchedAfterABorrowing) {
+  Borrow();
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kNotYet));
+  model_.Pause();
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kProducerLost, "model"));
+}
+
+TEST_F(ReopenedRank, ClosesAgainOnceItsDisplacedReopenerEnds) {
+  for (const bool closes : {false, true}) {
+    for (const Duration later : {0s, 3s}) {
+      Borrow();
+      users_.Pass(later);
+      closes ? model_.Close(reopener_) : model_.Detach(reopener_);
+      EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream)) << closes << " " << later / 1s;
+      reopener_ = model_.OpenWriter("s");
+    }
+  }
+}
+
+TEST_F(ReopenedRank, ClosesAgainIfItsReopenerWasKilledAndReplaced) {
+  model_.Pause();
+  Borrow();
+  EXPECT_TRUE(FailsWith(Verdict(), Code::kEndOfStream));
+}
+
 TEST_F(OneRank, IsNotClosedByTheLateCloseOfAnother) {
   const User::WriterPtr slow = model_.OpenWriter("s", 1);
   model_.Close(writer_);

@@ -101,11 +101,12 @@ TEST_F(Writers, ALateRepeatOfAnEndedWritersOpenKeepsNoStreamOpen) {
 TEST_F(Writers, ThatDetachWithoutANewStepLeaveAClosedStreamClosed) {
   Apply(DeclareOf(0, StepOf(100, 2)));
   Apply(core::CloseStream{});
-  Open(0);  // Its process is killed, and run again.
+  const core::SetWriter killed = Open(0);  // Its process is run again.
   const core::SetWriter first = Open(0);
   const core::SetWriter second = Open(1);
   Apply(DeclareOf(0, StepOf(100, 2)));
   Detach(first);
+  Apply(core::SetLost{0, killed.token});
   EXPECT_FALSE(stream().closed());
   Detach(second);
   EXPECT_TRUE(stream().closed());
