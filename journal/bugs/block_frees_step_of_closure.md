@@ -23,6 +23,9 @@ raises, and the step is gone. A step or variable in the program's own list fares
 No threshold parts them. Asking the collector who holds the step took 8 ms a step with only dask and xarray loaded, and does not say whether the holder will read.
 At a module's top level a closure holds no reference to the step at all, and looks like any helper that has been called already.
 
+A reading method that a pool calls many times, as in `pool.map(step["a"].read, rows)`, keeps the step only until its first call ends (`pool_frees_step_of_called_method`).
+Keeping it for as long as the method is held would refuse a block that names the method and has finished with it.
+
 The only complete rule is that no loop or block ever releases, which breaks the manual's two usual ways to read.
 
 **Test.** `test_block_frees_step_of_closure`, expected to fail.

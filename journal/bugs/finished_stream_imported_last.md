@@ -6,7 +6,7 @@
 
 **Cause.** Streams with no steps began only after all the others.
 
-**Fix.** They also begin as soon as no other can go on.
+**Fix.** They also begin as soon as no other can go on for lack of room. At first any wait let them begin, also one for a lost part. A tester showed that they then used up the names of an export that fitted, and ran `stepless_streams_crowd_out_import_again`, with 4,570 streams, by hand.
 
 **Test.** `test_finished_stream_imported_last` in tests/bugs/export.
 

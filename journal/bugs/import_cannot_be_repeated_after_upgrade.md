@@ -1,13 +1,18 @@
 # import_cannot_be_repeated_after_upgrade
 
+**Open.** Nothing is lost: the import refuses, and the folder stays whole.
+
 **Found by** a model, testing the operator's tools.
 
-**How it showed.** Release 0.2.0 imported a folder, and the cluster was upgraded. A repeat exited with 1, saying that the cluster had another step of that number, and put none of the later steps.
+**How it shows.** Release 0.2.0 imported a folder, and the cluster was upgraded. A repeat exits with 1, saying that the cluster has another step of that
+number, and puts none of the later steps.
 
 **Cause.** That release imported by plain puts, so the cluster's step has a fingerprint of its own.
 
-**Fix.** A receipt of 0.2.0 vouches for a complete or freed step of the stream's first attempt, where a number has only ever had one step. A step that such an import left half put, or put after a rewind, cannot be told from a writer's. The refusal now names the way out, a rewind, and the upgrade steps say to finish imports first.
+**What was tried.** A receipt of 0.2.0 was made to vouch for a complete or freed step of the stream's first attempt, since I took a number to have only one step
+until a rewind. That passed the finder's script for a finished import. It was wrong, and caused [a loss](old_receipt_vouches_for_other_step.md), so it was taken back.
+Comparing the bytes would be sound for a live step, but not for one that is freed or half put.
 
-**Test.** `test_import_cannot_be_repeated_after_upgrade` in tests/bugs/export.
+The refusal now names the way out, a rewind, and the upgrade steps say to finish imports first.
 
-**Cost.** None.
+**Test.** `test_import_cannot_be_repeated_after_upgrade` in tests/bugs/export, which is expected to fail.

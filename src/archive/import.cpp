@@ -185,13 +185,17 @@ class StreamImport {
   bool done_ = false;
 };
 
-// Gives each stream a turn. Fails if none could use it.
+bool LacksRoom(const Status& status) {
+  return !status && status.error().code == Code::kBackpressure;
+}
+
+// Gives each stream a turn. Fails if none could use it, for lack of room if any did.
 Status AdvanceAny(std::list<StreamImport>& streams) {
   Status any = Fail(Code::kNotYet, "");
   for (StreamImport& stream : streams) {
     Status advanced = stream.Advance();
     if (!advanced && !IsRetryable(advanced.error().code)) return advanced;
-    if (!any) any = std::move(advanced);
+    if (!any && (advanced || !LacksRoom(any))) any = std::move(advanced);
   }
   return any;
 }
@@ -267,7 +271,8 @@ class Importer {
     Status advanced = AdvanceAny(active_);
     if (advanced || !IsRetryable(advanced.error().code)) return advanced;
     // Consumers may have read a finished stream, and be waiting for one that has not begun.
-    return (HasMore() && Survey() && BeginMore()) || BeginStepless() ? Status() : advanced;
+    if (HasMore() && Survey() && BeginMore()) return {};
+    return LacksRoom(advanced) && BeginStepless() ? Status() : advanced;
   }
 
   [[nodiscard]] std::uint64_t WrittenBytes() const {
@@ -280,7 +285,7 @@ class Importer {
   const Index& index_;
   const ImportChoices& choices_;
   std::deque<std::string> waiting_;
-  // The ledger may lack room for all the names, so these go last, or when no other can go on.
+  // The ledger may lack room for all the names, so these go last, or when the others lack room.
   std::deque<std::string> stepless_;
   std::map<std::string, Sizes> sizes_;
   ExportSize whole_;

@@ -59,26 +59,11 @@ Status StepImport::SendDeclaration() const {
   return context_.porter.Read({stream_, step_}, options_.patience)
       .and_then([&](const wire::StreamImage& image) {
         for (const wire::StepImage& step : image.steps) {
-          const bool is_ours = step.fingerprint == manifest_.fingerprint ||
-                               (step.complete && CameByEarlierRelease(step.put_in));
-          if (is_ours) import.known_as = step.generation;
+          if (step.fingerprint == manifest_.fingerprint) import.known_as = step.generation;
         }
-        auto sent = context_.porter.Import(stream_, epoch_, std::move(import), options_.patience);
-        // The other step that it remembers, and has freed, was this one.
-        if (!sent && sent.error().code == Code::kConflict && image.steps.empty() &&
-            image.declared && CameByEarlierRelease(image.epoch)) {
-          sent.error().code = Code::kAlreadyFreed;
-        }
-        return sent;
+        return context_.porter.Import(stream_, epoch_, std::move(import), options_.patience);
       })
       .map([](core::Epoch) {});
-}
-
-// Release 0.2.0 imported a step as any writer would put it. Until a rewind, a number has only one.
-bool StepImport::CameByEarlierRelease(core::Epoch put_in) const {
-  const auto receipt =
-      ReadReceipt(context_.folder, {stream_, step_, manifest_.fingerprint}, context_.cluster);
-  return receipt && !receipt->attempt && core::AttemptOf(put_in) == 0;
 }
 
 Status StepImport::Declare() {

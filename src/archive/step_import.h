@@ -65,7 +65,6 @@ class StepImport {
 
  private:
   [[nodiscard]] Status SendDeclaration() const;
-  [[nodiscard]] bool CameByEarlierRelease(core::Epoch put_in) const;
   [[nodiscard]] Status Put(const std::function<void()>& before_seal);
   [[nodiscard]] Status PutShare(Rank rank, const Client& client, ByteSpan buffer) const;
   [[nodiscard]] Status PutNothing(PutOptions options) const;

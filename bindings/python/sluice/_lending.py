@@ -57,7 +57,8 @@ class BoundRead(Lendable):
     def __init__(self, function: Callable[..., Any], owner: Lendable) -> None:
         self.__wrapped__ = MethodType(function, owner)
         self.__self__, self.__name__, self.__doc__ = owner, function.__name__, function.__doc__
-        owner._lender._reads_to_come.add(self)
+        self.__func__, self.__qualname__ = function, function.__qualname__
+        owner._lender._reads_to_come[id(self)] = self
 
     @property
     def _lender(self) -> Step:
@@ -66,6 +67,12 @@ class BoundRead(Lendable):
     @property
     def _part(self) -> tuple[str, ...]:
         return *self.__self__._part, self.__name__
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, BoundRead) and self.__wrapped__ == other.__wrapped__
+
+    def __hash__(self) -> int:
+        return hash(self.__wrapped__)
 
     def __repr__(self) -> str:
         return repr(self.__wrapped__)
@@ -77,7 +84,7 @@ class BoundRead(Lendable):
         try:
             return self.__wrapped__(*arguments, **options)
         finally:
-            self._lender._reads_to_come.discard(self)
+            self._lender._reads_to_come.pop(id(self), None)
 
 
 class _Binder:

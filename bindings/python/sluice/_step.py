@@ -9,7 +9,7 @@ from functools import partial
 from itertools import starmap
 from operator import getitem
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
-from weakref import WeakSet
+from weakref import WeakValueDictionary
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -107,7 +107,7 @@ class Step(Lendable, Mapping[str, "Variable"]):
         self._owed = opener._owed
         self._was_read = False
         self._handed_on = False  # To something that reads it later, unseen by a loop or block.
-        self._reads_to_come: WeakSet[BoundRead] = WeakSet()
+        self._reads_to_come: WeakValueDictionary[int, BoundRead] = WeakValueDictionary()
         self._handle = Handle(native, f"step {self.number} of stream '{origin.stream}'")
         self._origin = origin
         self._fingerprint = native.fingerprint()

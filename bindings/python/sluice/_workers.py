@@ -3,7 +3,7 @@
 import functools
 import os
 from collections.abc import Callable
-from weakref import WeakSet
+from weakref import WeakValueDictionary
 
 from . import _native
 from ._handle import Handle
@@ -40,7 +40,7 @@ class _Unopened(Step):
     ) -> None:
         self.number, self.timeout = number, timeout
         self._origin, self._fingerprint = origin, fingerprint
-        self._reads_to_come = WeakSet()
+        self._reads_to_come = WeakValueDictionary()
 
     @property
     def _handle(self) -> Handle[_native.Step]:  # type: ignore[override]

@@ -62,6 +62,17 @@ def test_block_frees_step_of_closure(lab: Lab, holder: str) -> None:
     expect(cluster.steps() == [0], "the step was freed before its task ran")
 
 
+def test_a_reading_method_is_like_any_other(lab: Lab) -> None:
+    """Each of two that are equal keeps the step until it has been called."""
+    cluster = lab.up()
+    cluster.put(0, b"1234")
+    step = cluster.connect().reader("s", "consumers").next()
+    first, second = step.read, step.read
+    expect(first == second and first.__qualname__ == "Step.read", first)
+    first()
+    expect(error_of(lambda: step.__exit__(None)) and cluster.steps() == [0], "it was freed")
+
+
 @open_bug("dataarray_of_unnamed_axes")
 def test_dataarray_of_unnamed_axes(lab: Lab) -> None:
     """xarray takes a variable whose axes have no names, as it takes a NumPy array."""

@@ -11,13 +11,16 @@ from lab import (
     MIB,
     PATIENCE,
     SLUICE,
+    Cluster,
     Lab,
+    Outcome,
     Status,
     declaration,
     error_of,
     expect,
     filled,
     noise,
+    open_bug,
     run,
 )
 from sluice import errors
@@ -293,7 +296,7 @@ def test_import_lockstep_stalls(lab: Lab) -> None:
     expect(error_of(read_in_step) is None and importer.wait() == 0, "the import stalled")
 
 
-def test_import_cannot_be_repeated_after_upgrade(lab: Lab) -> None:
+def import_over_old_receipts(lab: Lab, data: bytes) -> tuple[Outcome, Cluster]:
     """Release 0.2.0 imported steps by plain puts, and left receipts that name no attempt."""
     first = lab.up()
     for step in range(3):
@@ -301,14 +304,23 @@ def test_import_cannot_be_repeated_after_upgrade(lab: Lab) -> None:
     save(first).must()
     second = lab.up(name="second")
     for step in range(2):
-        second.put(step, b"saved")
+        second.put(step, data)
     second.release(0).must()
-    assert load(second).code == 1, "with no receipt, they may be other steps"
-
     cluster = f"{json.loads(second.file.read_text())['cluster_id']}-{second.status()['founding']}"
     index = json.loads(Path("saved/.sluice.json").read_text())
     for entry in index["contents"]["streams"][0]["steps"][:2]:
         receipt = Path("saved/s", str(entry["step"]), f".imported-{cluster}")
         receipt.write_text(f"{entry['fingerprint']:016x}\n")
-    imported = load(second)
-    expect(imported.code == 0 and second.steps() == [1, 2], imported)
+    return load(second), second
+
+
+@open_bug("import_cannot_be_repeated_after_upgrade")
+def test_import_cannot_be_repeated_after_upgrade(lab: Lab) -> None:
+    imported, cluster = import_over_old_receipts(lab, b"saved")
+    expect(imported.code == 0 and cluster.steps() == [1, 2], imported)
+
+
+def test_old_receipt_vouches_for_other_step(lab: Lab) -> None:
+    """Every founding from one cluster file shares those receipts."""
+    imported, cluster = import_over_old_receipts(lab, b"other")
+    expect(imported.code == 1 and cluster.gives(1, b"other"), imported)
