@@ -12,4 +12,4 @@ Judging every step by its own stream's records was rejected: two such backlogs w
 
 **Test.** `test_ledger_backlog_blocks_gapped_stream`.
 
-**Cost.** Beside other backlogs, a step that fills a gap late may find two later steps of its stream in its room, where it found one.
+**Cost.** It caused [later_step_takes_gap_fillers_records](later_step_takes_gap_fillers_records.md).

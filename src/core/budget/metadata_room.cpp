@@ -97,6 +97,20 @@ bool IsNoBacklogYet(const State& state, const Stream& stream, Step step, const G
   return true;
 }
 
+// Whether, once the ledger holds `total`, a step like the stream's largest could still fill its
+// gap. That does not matter if readers have gone past the gap, and need this very step next.
+bool LeavesRoomForGap(const State& state, const Stream& stream, Step step, const Growth& growth,
+                      std::uint64_t total) {
+  if (!FollowsGap(stream, step) && FollowsOpenSteps(state, stream, step)) return true;
+  std::uint64_t largest = growth.whole;
+  for (const auto& [number, generation] : stream.live) {
+    const Buffer& buffer = state.buffers.at(generation);
+    const std::uint64_t to_come = number == step ? growth.whole : buffer.promised_metadata;
+    largest = std::max(largest, buffer.whole_metadata + to_come);
+  }
+  return total + largest + largest / 8 <= FinishingLimit(state);
+}
+
 bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Growth& growth) {
   const std::uint64_t budget = MetadataBudget(state);
   const Buffer* buffer = state.FindLive(stream, step);
@@ -107,7 +121,8 @@ bool BacklogMayAdd(const State& state, const Stream& stream, Step step, const Gr
   if (total <= AheadLimit(state)) return true;
   // It leaves an eighth to other streams, and half to an earlier step that may yet turn up.
   if (total > budget / 2 && HasGapBefore(stream, step) &&
-      !IsNoBacklogYet(state, stream, step, growth)) {
+      !(IsNoBacklogYet(state, stream, step, growth) &&
+        LeavesRoomForGap(state, stream, step, growth, total))) {
     return false;
   }
   if (IsNextToFinish(stream, buffer) || FollowsOpenSteps(state, stream, step)) {

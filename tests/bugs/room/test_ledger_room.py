@@ -102,3 +102,28 @@ def test_ledger_backlog_blocks_gapped_stream(lab: Lab, steps: tuple[int, ...]) -
         current = reader.next()
         previous.release()
         previous = current
+
+
+def put_many_arrays(writer: sluice.Writer, step: int, timeout: float) -> None:
+    """A step with about 150 KiB of records."""
+    names = [f"a{array}_{step}" for array in range(800)]
+    arrays = [sluice.Array(name, "uint8", (8,)) for name in names]
+    data = {name: np.ones(8, np.uint8) for name in names}
+    writer.put(step, data, sluice.Declaration(arrays, consumers={"g": 1}), timeout=timeout)
+
+
+def test_later_step_takes_gap_fillers_records(lab: Lab) -> None:
+    """Room is kept for a number that was skipped, so the step that a reader needs next gets in."""
+    client = lab.up().connect()
+    ice, reader = client.writer("ice"), client.reader("ice", "g", timeout=10)
+    kept_open = []
+    for step in range(2):
+        put_many_arrays(ice, step, 10)
+        kept_open.append(reader.next())
+
+    probes, held = client.writer("probes"), 0
+    while not error_of(partial(probes.put, held, filled(KIB), declaration(KIB), timeout=2)):
+        held += 1
+
+    error_of(partial(put_many_arrays, ice, 3, 2))  # It may get in, or wait.
+    expect(error_of(partial(put_many_arrays, ice, 2, 20)) is None, "step 3 took the room of step 2")
