@@ -3,7 +3,7 @@
 **Found by** a model, reading the Python package as a tester of the clients.
 
 **How it showed.** A `put` of a generator of pieces timed out. Repeating it, as the manual advises, succeeded and sealed the rank's part
-with nothing in it, so readers got the fill value. A repeated `read_into` succeeded with nothing read.
+with nothing in it, so readers got the fill value. A repeated `read_into` succeeded with nothing read, as did `read` and `to_xarray` with an iterator of names.
 
 **Cause.** The first call had used the iterator up.
 

@@ -148,7 +148,7 @@ std::optional<fs::path> DataFolder::Signer() const {
 }
 
 bool DataFolder::WasSignedOn(const std::string& machine) const {
-  return Exists() && wire::ReadText(path / kMachineName).value_or("") == machine;
+  return Exists() && wire::ReadText(path / kMachineName) == machine;
 }
 
 Status CreatePrivateFolder(const fs::path& path) {

@@ -50,7 +50,8 @@ struct DataFolder {
   // The path of the node's own folder, as of its last start.
   [[nodiscard]] Status Sign(const std::filesystem::path& node_folder) const;
   [[nodiscard]] std::optional<std::filesystem::path> Signer() const;
-  // Of memory: whether it was signed while its machine had this name. Earlier releases gave none.
+  // Of memory: whether it was signed while its machine had this name. Never if an earlier release
+  // signed it.
   [[nodiscard]] bool WasSignedOn(const std::string& machine) const;
 
   bool operator==(const DataFolder&) const = default;

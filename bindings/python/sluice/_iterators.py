@@ -16,7 +16,7 @@ def begin_use(pieces: object) -> None:
         return
     if id(pieces) in _unfinished:
         raise InvalidArgumentError(
-            "an earlier call has used up this iterator of pieces: make it anew, or pass a list"
+            "an earlier call has used up this iterator: make it anew, or pass a list"
         )
     for key in list(_unfinished):
         if sys.getrefcount(_unfinished.get(key)) <= _OURS:

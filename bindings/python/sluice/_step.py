@@ -16,7 +16,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from . import _native
 from ._handle import Handle
-from ._iterators import end_use
+from ._iterators import begin_use, end_use
 from ._lending import BoundRead, Items, Lendable, Values, reads
 from ._lists import IndexList, Start
 from ._model import Array, Declaration, Piece, Targets, compiled, flatten
@@ -158,6 +158,7 @@ class Step(Lendable, Mapping[str, "Variable"]):
             return {name: selection.out for name, selection in selections.items()}
         whole = {array.name: np.empty(array.shape, array.dtype) for array in self._named(arrays)}
         self.read_into(whole)
+        end_use(arrays)
         return whole
 
     @reads
@@ -192,7 +193,9 @@ class Step(Lendable, Mapping[str, "Variable"]):
         from ._xarray import to_dataset  # xarray is optional, and slow to import.
 
         self._handed_on |= lazy
-        return to_dataset(self, self._named(arrays), isel or {}, lazy, decode_times)
+        dataset = to_dataset(self, self._named(arrays), isel or {}, lazy, decode_times)
+        end_use(arrays)
+        return dataset
 
     def release(self) -> None:
         """Says that this consumer is done with the step, for good. Does nothing after `unpin`."""
@@ -249,8 +252,10 @@ class Step(Lendable, Mapping[str, "Variable"]):
         return self._arrays[name]
 
     def _named(self, names: str | Iterable[str] | None) -> Sequence[Array]:
+        """Call `end_use` after a success."""
         if names is None:
             return self.declaration.arrays
+        begin_use(names)
         return [self._array(name) for name in ([names] if isinstance(names, str) else names)]
 
     def _fill(self, selections: Iterable[Selection]) -> None:

@@ -373,6 +373,17 @@ def test_repeated_iterator_puts_nothing(
     assert [step["n"][()] for step in client.reader(stream, "analysis")] == [7]
 
 
+@pytest.mark.parametrize("method", ["read", "to_xarray"])
+def test_a_used_iterator_of_names_is_refused(client: Client, stream: str, method: str) -> None:
+    read = getattr(hand_over(client, stream, {"n": np.array(7)}), method)
+    names = iter(["n", "absent"])
+    with pytest.raises(errors.SluiceError, match="absent"):
+        read(names)
+    with pytest.raises(errors.InvalidArgumentError, match="used up"):
+        read(names)
+    assert read(iter(["n"]))["n"] == 7
+
+
 def test_a_read_is_not_repeated_with_a_used_iterator(client: Client, stream: str) -> None:
     step = hand_over(client, stream, {"n": np.array(7)})
     once = iter([sluice.Piece("other", np.array(0))])

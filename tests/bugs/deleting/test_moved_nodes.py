@@ -1,5 +1,6 @@
 """Nodes of a shared folder go on from other hosts."""
 
+import json
 import shutil
 import signal
 import socket
@@ -124,7 +125,8 @@ def test_founder_without_record_gives_old_host(lab: Lab, cleared_by: str) -> Non
     expect(cluster.reaches(is_back), cluster.file.read_text())
 
 
-def test_up_on_the_first_host_again_drops_steps(lab: Lab) -> None:
+@pytest.mark.parametrize("signed", [True, False])
+def test_up_on_the_first_host_again_drops_steps(lab: Lab, signed: bool) -> None:
     """A cluster's folder is in a home that two login hosts share."""
     log_in(lab, "first")
     cluster = lab.up()
@@ -135,6 +137,11 @@ def test_up_on_the_first_host_again_drops_steps(lab: Lab) -> None:
     cluster.put(0, b"acknowledged", "--attempt", 1)
     cluster.kill(how=signal.SIGTERM)
     log_in(lab, "first")
+    if not signed:  # As earlier releases leave it.
+        for file in Path("/dev/shm").glob("*/machine"):
+            file.unlink()
+        for file in cluster.folder.glob("*/node.json"):
+            file.write_text(json.dumps(json.loads(file.read_text()) | {"signed_on": ""}))
     again = cluster.sluice("up", "--dir", cluster.folder)
     expect(again.code == 1, again)
     log_in(lab, "second")
