@@ -15,7 +15,7 @@ a release. So a step that the others hold whole may have been released, and a re
 | Keep every complete step | Built. In 12 of 600 simulator seeds a step came twice, or after its abort |
 | Keep them for observers only | The same for observers. They would also hold memory until a rewind, which other streams may need |
 | Trust a leader that survived | Only if each election first reached the disks, so releases would wait for a disk after every election. It helps in two cases of five |
-| Have a release wait until more of the step's holders than the parity covers have applied it | Sound, and not built. Every release would wait for nodes with no vote, and for the repair of any that is down. It saves only steps of a few stripes: with 3 of 64 hosts lost, one 8+1 stripe in 20 is gone anyway |
+| Have a release wait until some of the step's holders have applied it | Built, and [left out](bugs/k07_reboot_drops_surviving_steps.md): it stalls releases under lesser faults. It saves only steps of a few stripes: with 3 of 64 hosts lost, one 8+1 stripe in 20 is gone anyway |
 
 ## A stream that nobody knows
 

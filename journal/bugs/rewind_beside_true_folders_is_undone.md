@@ -1,6 +1,6 @@
 # rewind_beside_true_folders_is_undone
 
-**Open. The disks do not hold what a fix would need.**
+**Open. Nothing records the order that a fix would need.**
 
 **Found by** a model, fixing [true_folders_undo_what_ended_meanwhile](true_folders_undo_what_ended_meanwhile.md).
 
@@ -12,5 +12,14 @@ what it holds here, and those steps are the only copy of results that nobody has
 deletes them here deletes them there. Planted as `end-a-later-step`, it loses all 14 steps of `RivalsTest.ItsRewindEndsNoStepThatTheTrueFoldersTookLater`.
 
 For the same reason the true folders serve a step that node 0's side released, for as long as node 0 is down: they cannot tell that from a node that is only dead.
+
+A stream that has gone dormant on that side, and that `sluice forget` has then wiped, has no ends left to tell.
+
+**Not built.** A second model read this argument, and found two ways around it.
+
+| Option | Verdict |
+|---|---|
+| Each node notes the last era that it joined beside the cluster file, outside its own folder | It would order the sides wherever that folder is shared by both starts and writable. It came too late to be built and soaked, and a mistake in it deletes steps |
+| Withhold the doubtful steps | It deletes none at once. But in the other order nothing would ever hand them back, and the rewind that the stream needs would delete them |
 
 **Test.** `test_rewind_beside_true_folders_is_undone` in tests/bugs/recovery, which is expected to fail.

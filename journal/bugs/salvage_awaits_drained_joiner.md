@@ -14,4 +14,6 @@ join has a higher index for it, and waits. To a copy that does not, the node is 
 
 **Tests.** `WitnessesTest.NorIsAJoinerUnlessItCameAfterTheListWasMade`, and `test_salvage_awaits_drained_joiner`.
 
+**A regression.** Python's status lacked the new field, so every `status()` raised until that was added. A model found it within minutes. The bindings' tests had not been run.
+
 **Cost.** One more field in `cluster.json`, and in the status. Nodes with an outdated copy of the file still wait, and name the node.

@@ -9,7 +9,7 @@ withheld. One was released, or the stream was rewound. All were then started wit
 
 **Fix.** A salvage also fetches the furthest copy of every other era, and [ends what that saw end](../rival-histories.md). A node that comes later says so before it joins.
 
-**Tests.** `test_true_folders_undo_what_ended_meanwhile`, and the first three of `RivalsTest`.
+**Tests.** `test_true_folders_undo_what_ended_meanwhile`, and `RivalsTest`.
 
 **Cost.** One more fetch in a salvage for each other era that some node's copy is in.
 

@@ -321,7 +321,7 @@ Status Ledger::Replace(ByteView snapshot) {
     });
   }
   // There is no room for two states, so the old one waits encoded, in case the new one is bad.
-  const Landmark reached = LandmarkOf(state_);
+  const Overview former = state_;
   Displaced old{state_.era, state_.index, Encode(std::exchange(state_, {}))};
   codec::Reader head(snapshot);
   std::ignore = head.Next<std::pair<std::byte, LogIndex>>();
@@ -331,7 +331,7 @@ Status Ledger::Replace(ByteView snapshot) {
   RebuildLookups(state_);
   if (!state) return Fail(state.error());
   earlier_.reset();
-  if (displaced_ || HasPassed(state_, reached)) return {};
+  if (displaced_ || !IsRival(former, state_)) return {};
   const Bytes front = Encode(std::pair(kLedgerFormat, old.index));
   old.snapshot.insert(old.snapshot.begin(), front.begin(), front.end());
   displaced_ = std::move(old);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/membership/brought.h"
+#include "core/membership/disk_copies.h"
 #include "core/membership/lineage.h"
 #include "core/membership/salvage.h"
 #include "core/membership/withheld.h"
@@ -28,6 +29,34 @@ Fork ForkOf(const Overview& state, const Overview& other) {
     return {shared, &reign == &state.reigns.back() ? shared : reign.last};
   }
   return {};
+}
+
+// Its last reign, if that came after a salvage of its own.
+const Reign* ReignApart(const Overview& other, const Fork& fork) {
+  const auto reigns = std::views::reverse(other.reigns);
+  const auto last = std::ranges::find(reigns, false, &Reign::cut_short);
+  const bool apart = fork.shared != 0 && last != reigns.end() && EraStart(last->last) > fork.shared;
+  return apart ? &*last : nullptr;
+}
+
+// Both sides use the same indices, so a salvage of this one could seem to have cut the other short.
+Landmark LandmarkApart(const Overview& other, const Fork& fork) {
+  const Reign* const reign = ReignApart(other, fork);
+  if (reign == nullptr || EraStart(other.on_disk) <= fork.shared) return LandmarkOf(other);
+  return {other.era, reign->id, reign->last, reign->last};
+}
+
+// It may have stopped waiting for them since, but still knows the disks that it took instead.
+bool WentOnWithoutDisks(const Overview& other, const Overview& state, const Fork& fork) {
+  if (other.missing_disks.upper_bound(fork.shared) != other.missing_disks.end()) return true;
+  std::set<NodeId> replaced;
+  for (NodeId id = 0; id < std::min(other.nodes.size(), state.nodes.size()); ++id) {
+    const Node& node = other.nodes[id];
+    if (node.disk_since > fork.shared && node.info.disk != state.nodes[id].info.disk) {
+      replaced.insert(id);
+    }
+  }
+  return other.vouched_since != state.vouched_since && !DisksVouch(other, replaced);
 }
 
 // `theirs` is the other's record of the stream, and lacks the step.
@@ -65,10 +94,14 @@ void TakeRelease(State& state, const Vouch::Released& release) {
 
 }  // namespace
 
+bool IsRival(const Overview& other, const Overview& state) {
+  return !HasPassed(state, LandmarkOf(other)) || ReignApart(other, ForkOf(state, other)) != nullptr;
+}
+
 MeetRival WhatEndedIn(const State& other, const State& state) {
-  MeetRival rival{LandmarkOf(other)};
   const Fork fork = ForkOf(state, other);
-  if (other.missing_disks.upper_bound(fork.shared) == other.missing_disks.end()) return rival;
+  MeetRival rival{LandmarkApart(other, fork)};
+  if (!WentOnWithoutDisks(other, state, fork)) return rival;
   for (const auto& [name, stream] : state.streams) {
     if (stream.live.empty()) continue;
     const Stream* const awake = other.FindStream(name);

@@ -11,6 +11,8 @@
 
 namespace sluice::core {
 
+// Otherwise `other` is an earlier state of this one's history, or has only what a salvage cut off.
+[[nodiscard]] bool IsRival(const Overview& other, const Overview& state);
 // It has ends only if `other` has gone on while it missed disks. If it had them all, somebody has
 // put this one back on purpose, and its steps stay.
 [[nodiscard]] MeetRival WhatEndedIn(const State& other, const State& state);

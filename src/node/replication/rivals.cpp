@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "core/membership/disk_copies.h"
-#include "core/membership/lineage.h"
 #include "core/membership/rivals.h"
 #include "migration/migration.h"
 
@@ -56,7 +55,7 @@ void Rivals::Take(ByteView copy) {
   if (!other) return;
   Fetched& fetched = fetched_[other->state().era];
   if (other->state().index <= fetched.index) return;
-  const bool earlier = core::HasPassed(ledger_.state(), core::LandmarkOf(other->state()));
+  const bool earlier = !core::IsRival(other->state(), ledger_.state());
   fetched = {other->state().index, earlier ? Bytes() : Bytes(copy.begin(), copy.end())};
 }
 
@@ -85,7 +84,7 @@ std::optional<core::Ledger> Rivals::Successor(const consensus::Disks& disks) con
 void Rivals::Reconcile(core::Ledger& salvaged) const {
   for (const Fetched& fetched : std::views::values(fetched_)) {
     const auto other = fetched.copy.empty() ? std::nullopt : Open(fetched.copy);
-    if (!other || core::HasPassed(salvaged.state(), core::LandmarkOf(other->state()))) continue;
+    if (!other || !core::IsRival(other->state(), salvaged.state())) continue;
     spdlog::error("some nodes' folders hold another history of the ledger; its ends count too");
     salvaged.Meet(other->state());
   }

@@ -1,4 +1,5 @@
 // A replica whose state has come to differ from the others', as a bad build or bad memory would do.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/periods.h"
@@ -45,6 +46,22 @@ TEST(Referee, AReplicaThatDiffersAnswersNobodyUntilItIsReloaded) {
   EXPECT_TRUE(test::Ok(user.Wait(opened)));
   users.Pass(2s);
   EXPECT_TRUE(gateway.node->View().has_quorum);
+}
+
+// An open bug, k05_tie_goes_to_damaged_replica: this passes for as long as the last check fails.
+TEST(Referee, ATieDoesNotGoToTheDamagedReplica) {
+  int spread = 0;
+  for (const NodeId odd : {0, 1}) {
+    Users users;
+    users.cluster.Kill(users.cluster.machines()[2]);
+    users.Pass(3s);
+    User user = users.Connect("user");
+    StateOf(users.cluster.machines()[odd]).nodes[0].times_declared_dead = 7;
+    user.Administer("s", core::Rewind{0});
+    users.Pass(10s);
+    spread += StateOf(users.cluster.machines()[1 - odd]).nodes[0].times_declared_dead == 7;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spread, 0), "spread");
 }
 
 TEST(Referee, AnIdleClusterStopsComparing) {

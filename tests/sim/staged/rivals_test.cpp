@@ -1,4 +1,5 @@
 // Node 0 and two wrong folders salvage the ledger, and the two true folders do so without it.
+#include "node/replication/disk_copy.h"
 #include "sim/staged/backlog.h"
 
 namespace sluice::sim {
@@ -95,6 +96,55 @@ TEST_P(RivalsTest, SoDoesWhatWasRewoundMeanwhile) {
     PowerUp();
     ExpectNeverRead(evicted);
   }
+}
+
+TEST_P(RivalsTest, ItStaysEndedIfThatSideStopsRightAfterAnotherSalvage) {
+  const Steps evicted = StartWithBacklog(3);
+  GoOnWithoutNode0(2);
+  RebootSwappingStateFolders({1, 2});
+  EndKeepingFiles([&] { user().Administer("s", core::Rewind{0}); });
+  const auto note = [&] { return Must(node::DiskCopy::Read(machine(0).disk.ledger)).state().era; };
+  const Era before = note();
+  std::vector<FakeDirectory> flash;
+  for (const NodeId node : All()) flash.push_back(machine(node).disk.flash);
+  PowerUp();
+  while (note() == before) world().RunFor(5ms);
+  CutPower(All());
+  for (const NodeId node : All()) machine(node).disk.flash = flash[node];
+  SwapStateFolders({1, 2});
+  PowerUp();
+  ExpectNeverRead(evicted);
+}
+
+TEST_P(RivalsTest, ItStaysEndedIfThatSideHasStoppedWaitingForTheDisks) {
+  const Steps evicted = StartWithBacklog(3);
+  GoOnWithoutNode0(3);
+  RebootSwappingStateFolders({1, 2});
+  EndKeepingFiles([&] {
+    user().Administer("s", core::Rewind{0});
+    Must(user().Wait(user().Start(User::kPatience, &client::Session::ForgetStreams)));
+    world().RunFor(3s);
+    Reboot(All());
+    world().RunFor(10s);
+    ASSERT_TRUE(StateOf(0).missing_disks.empty());
+  });
+  SwapStateFolders({1, 2});
+  PowerUp();
+  ExpectNeverRead(evicted);
+}
+
+TEST_P(RivalsTest, TheSalvageItselfEndsItThoughItsNodeDiesBeforeItCanSpeak) {
+  const Steps evicted = StartWithBacklog(3);
+  GoOnWithoutNode0();
+  RebootSwappingStateFolders({1, 2});
+  EndKeepingFiles([&] { ReleaseByNumber(*evicted.begin()); });
+  SwapStateFolders({1, 2});
+  for (const NodeId node : All()) cluster().Start(machine(node));
+  const Era before = StateOf(1).era;
+  ASSERT_TRUE(world().RunUntil([&] { return StateOf(1).era != before; }, 20s));
+  CutPower({0});
+  world().RunFor(15s);
+  ExpectKept(evicted, {*evicted.begin()});
 }
 
 TEST_P(RivalsTest, ItsNodeNeedNotRestartForThat) {

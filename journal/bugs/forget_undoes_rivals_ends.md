@@ -1,0 +1,13 @@
+# forget_undoes_rivals_ends
+
+**Found by** a model, testing the fix of [true_folders_undo_what_ended_meanwhile](true_folders_undo_what_ended_meanwhile.md).
+
+**How it showed.** On the side with the wrong folders, the operator ran `rewind` and `sluice forget`, and the hosts rebooted. With the true folders the rewound step was back, in 3 of 3 runs.
+
+**Cause.** Only a side that went on without disks ends anything. That was read from its list of the disks that it waits for, which `forget` lets go of.
+
+**Fix.** It also shows in the nodes' records: that side has taken other disks than these, for more nodes than the parity covers, and has not vouched for all since.
+
+**Test.** `RivalsTest.ItStaysEndedIfThatSideHasStoppedWaitingForTheDisks`.
+
+**Cost.** None.
