@@ -26,7 +26,7 @@ Only the chosen one was built.
 ## Which one goes on
 
 One thing does prove an order. If a node reported the longer history on its disk, and that same disk now holds the other, it has left the one for the other.
-The salvage then goes on from the other, provided that all its living nodes have answered and their disks vouch for it.
+The salvage then waits for the other's living nodes too, and goes on from it if their disks vouch for it.
 
 ## What is left
 

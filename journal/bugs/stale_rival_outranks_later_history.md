@@ -1,6 +1,6 @@
 # stale_rival_outranks_later_history
 
-**Found by** a model, reading the salvage for [true_folders_undo_what_ended_meanwhile](true_folders_undo_what_ended_meanwhile.md). It was shown in the simulator only.
+**Found by** a model, reading the salvage for [true_folders_undo_what_ended_meanwhile](true_folders_undo_what_ended_meanwhile.md). It was first shown in the simulator.
 
 **How it showed.** Node 0 missed reboots, and then went on with two wrong folders. Node 1 got its true folder back, and the model wrote new steps. Node 2's folder returned
 at the next reboot, and the new steps on flash were lost.

@@ -85,8 +85,10 @@ void Salvage::Ask(NodeId node, Fetch fetch) {
 
 bool Salvage::FetchesBranches(const Testimonies& testimonies) {
   const Testimony* furthest = nullptr;
+  bool lacked = false;
   for (const Testimony& one : testimonies) {
     if (!host_.LacksBranch(NodeOf(one.seat), one.branch)) continue;
+    lacked = true;
     if (NodeOf(one.seat) == canvass_.self()) {
       host_.TakeBranch(host_.CopyOfBranch());
     } else if (furthest == nullptr || one.branch.index > furthest->branch.index) {
@@ -94,7 +96,8 @@ bool Salvage::FetchesBranches(const Testimonies& testimonies) {
     }
   }
   if (furthest != nullptr) Ask(NodeOf(furthest->seat), Fetch{.branch = true});
-  return furthest != nullptr;
+  if (lacked) roster_basis_.reset();  // It may name more witnesses.
+  return lacked;
 }
 
 std::optional<Snapshot> Salvage::Pursue() {

@@ -54,7 +54,7 @@ class Salvage {
   [[nodiscard]] Disks DisksHeard() const;
   [[nodiscard]] bool AwaitsTheDead() const;
   void Ask(NodeId node, Fetch fetch);
-  // Returns whether any is still to come.
+  // Returns whether any was lacking.
   [[nodiscard]] bool FetchesBranches(const Testimonies& testimonies);
   [[nodiscard]] bool Pledged(const Testimonies& grants) const;
   [[nodiscard]] Snapshot Complete(const Testimonies& grants);
@@ -66,7 +66,7 @@ class Salvage {
   const Instant& now_;
 
   std::optional<Roster> roster_;
-  std::pair<LogIndex, Position> roster_basis_;
+  std::optional<std::pair<LogIndex, Position>> roster_basis_;
   std::set<NodeId> witnesses_;
   std::set<NodeId> bystanders_;
   std::optional<Instant> witnesses_in_at_;  // When they first had all answered.

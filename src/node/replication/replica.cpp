@@ -10,6 +10,17 @@
 #include "migration/migration.h"
 
 namespace sluice::node {
+namespace {
+
+bool VouchFor(const consensus::Disks& disks, const core::Overview& state) {
+  const auto heard = [&](const core::Node& node) {
+    return node.removed || node.dead || disks.contains(node.info.id);
+  };
+  return std::ranges::all_of(state.nodes, heard) &&
+         core::DisksVouch(state, core::Forgetful(state, disks));
+}
+
+}  // namespace
 
 Replica::Replica(const Self& self, core::Ledger& ledger, Peers& peers, Feed& feed, Hooks hooks)
     : self_(self), ledger_(ledger), peers_(peers), feed_(feed), hooks_(std::move(hooks)) {}
@@ -86,6 +97,14 @@ consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
       roster.living[id] = node.domain;
     }
   }
+  const std::optional<core::Ledger> successor = rivals_.Successor();
+  if (!successor) return roster;
+  for (const core::Node& node : successor->state().nodes) {
+    if (node.removed || node.dead || roster.living.contains(node.info.id)) continue;
+    peers_.Learn(node.info.id, node.info.control);
+    roster.living[node.info.id] = node.domain;
+    roster.dead.erase(node.info.id);
+  }
   return roster;
 }
 
@@ -93,7 +112,8 @@ consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
 // and are left out if steps are kept or withheld.
 Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Disks& disks,
                        LogIndex first_index) {
-  if (std::optional<core::Ledger> successor = rivals_.Successor(disks)) {
+  if (std::optional<core::Ledger> successor = rivals_.Successor();
+      successor && VouchFor(disks, successor->state())) {
     spdlog::error(
         "the ledger's last entries are lost, and its longest copy is of a history that "
         "was given up; it goes on from the later one");

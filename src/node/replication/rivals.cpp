@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "core/membership/disk_copies.h"
 #include "core/membership/rivals.h"
 #include "migration/migration.h"
 
@@ -59,24 +58,15 @@ void Rivals::Take(ByteView copy) {
   fetched = {other->state().index, earlier ? Bytes() : Bytes(copy.begin(), copy.end())};
 }
 
-std::optional<core::Ledger> Rivals::Successor(const consensus::Disks& disks) const {
+std::optional<core::Ledger> Rivals::Successor() const {
   // Within one history, eras only rise.
   for (const auto& [era, fetched] : std::views::reverse(fetched_)) {
     std::optional<core::Ledger> other = fetched.copy.empty() ? std::nullopt : Open(fetched.copy);
-    if (!other) continue;
-    const core::State& theirs = other->state();
     std::set<NodeId> holders;
     for (const auto& [node, held] : holders_) {
       if (held == era) holders.insert(node);
     }
-    const auto heard = [&](const core::Node& node) {
-      return node.removed || node.dead || disks.contains(node.info.id);
-    };
-    if (core::WasLeftFor(ledger_.state(), theirs, holders) &&
-        std::ranges::all_of(theirs.nodes, heard) &&
-        core::DisksVouch(theirs, core::Forgetful(theirs, disks))) {
-      return other;
-    }
+    if (other && core::WasLeftFor(ledger_.state(), other->state(), holders)) return other;
   }
   return std::nullopt;
 }

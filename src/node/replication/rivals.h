@@ -27,8 +27,8 @@ class Rivals {
   [[nodiscard]] bool Lacks(NodeId holder, const consensus::Branch& branch);
   void Take(ByteView copy);
 
-  // One that has taken over from the replica's history, and that these disks vouch for.
-  [[nodiscard]] std::optional<core::Ledger> Successor(const consensus::Disks& disks) const;
+  // One that has taken over from the replica's history.
+  [[nodiscard]] std::optional<core::Ledger> Successor() const;
   // Ends in a ledger that has just been salvaged what any of them saw end.
   void Reconcile(core::Ledger& salvaged) const;
   // After the replica has moved.

@@ -23,8 +23,8 @@ class RivalsTest : public Backlog {
       CutPower({1, 2});
       PowerUp({1, 2});
       world().RunFor(10s);
+      for (int i = 0; i < 100; ++i) user().Administer("other", core::Rewind{0});
     }
-    for (int i = 0; i < 100; ++i) user().Administer("other", core::Rewind{0});
   }
   // As a mount point that is empty does, it leaves the nodes their flash.
   void SwapStateFolders(const Nodes& nodes) {
@@ -216,18 +216,27 @@ TEST_P(RivalsTest, ItsRewindEndsNoStepThatTheTrueFoldersTookLater) {
 }
 
 TEST_P(RivalsTest, TheLongerHistoryDoesNotWinOnceItsFolderHasJoinedTheOther) {
-  const Steps before = StartWithBacklog(3);
-  GoOnWithoutNode0(2);
-  RebootSwappingStateFolders({1, 2});
-  CutPower({1});
-  SwapStateFolders({1});
-  PowerUp();
-  world().RunFor(15s);
-  ExpectKept(before);
-  RestartModelAt(0);
-  const Steps evicted = PutSteps(1);
-  RebootSwappingStateFolders({2});
-  ExpectKept(evicted);
+  for (const Duration node_0_late_by : {0s, 20s}) {
+    mislaid_.clear();
+    attempt_ = 0;
+    const Steps before = StartWithBacklog(3);
+    GoOnWithoutNode0(2);
+    RebootSwappingStateFolders({1, 2});
+    CutPower({1});
+    SwapStateFolders({1});
+    PowerUp();
+    world().RunFor(15s);
+    ExpectKept(before);
+    RestartModelAt(0);
+    const Steps evicted = PutSteps(1);
+    CutPower(All());
+    SwapStateFolders({2});
+    PowerUp({1, 2});
+    world().RunFor(node_0_late_by);
+    PowerUp();
+    world().RunFor(15s);
+    ExpectKept(evicted);
+  }
 }
 
 }  // namespace
