@@ -65,7 +65,7 @@ def miss_reboot(cluster: Nodes) -> None:
     await_all(cluster)
 
 
-def reboot_with_true_folders(lab: Lab, cluster: Nodes) -> None:
+def reboot_with_true_folders(lab: Lab, cluster: Nodes, protected: bool = True) -> None:
     copy = cluster.state_folder(0) / "ledger/ledger.copy"
     cluster.sluice("rewind", "last-marker", 0).must()
     assert eventually(lambda: b"last-marker" in copy.read_bytes(), seconds=20)  # Node 0 knows.
@@ -76,7 +76,8 @@ def reboot_with_true_folders(lab: Lab, cluster: Nodes) -> None:
     for node in range(3):
         cluster.start(node)
     await_all(cluster)
-    cluster.await_protected(3)
+    if protected:
+        cluster.await_protected(3)
 
 
 def await_step(cluster: Nodes, step: int) -> None:
@@ -157,3 +158,26 @@ def test_rewind_beside_true_folders_is_undone(lab: Lab) -> None:
     cluster.sluice("rewind", "s", 0).must()
     reboot_with_true_folders(lab, cluster)
     expect(not cluster.gives(2, noise(MIB, 2), wait=3), "step 2 has come back")
+
+
+@open_bug("true_folders_stay_withheld")
+def test_true_folders_stay_withheld(lab: Lab) -> None:
+    """Steps that were readable while wrong folders stood in stay so with the true ones."""
+    cluster = lab.nodes(3, "--flash", "400MiB")
+    cluster.start_all()
+    for step in range(5):
+        cluster.put(step, noise(MIB, step))
+    spill(cluster)
+    for node in LATE:
+        cluster.power_off(node)
+        cluster.state_folder(node).rename(lab.folder / f"unmounted-{node}")
+        cluster.start(node)
+        cluster.await_protected(3)
+    assert cluster.gives(2, noise(MIB, 2))
+    for step in range(20):
+        cluster.put(step, bytes(4 * MIB), stream="new")
+    cluster.await_status(
+        lambda now: any(one["stream"] == "new" and one["flash_bytes"] for one in now["buffers"])
+    )
+    reboot_with_true_folders(lab, cluster, protected=False)
+    expect(eventually(lambda: cluster.gives(2, noise(MIB, 2)), seconds=5), "it stays withheld")
