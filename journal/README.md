@@ -107,6 +107,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Repairing around a living node](shedding.md) | Others take over the fragments that its flash or its memory cannot keep |
 | [Steps that a salvage cannot vouch for](withheld-steps.md) | They are withheld until the missing disks return, and nodes with no vote keep their copies fresh |
 | [Steps that only the mislaid disks know](brought-steps.md) | Returning disks bring their records, and keepers hold on to spill files that the ledger does not know |
+| [Rival histories](rival-histories.md) | The longer one goes on, and takes the other's ends first |
 | [What no survivor knows](what-no-survivor-knows.md) | Why five answers after a loss past the parity cannot be better |
 
 ## Commands, sites and languages
@@ -136,6 +137,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [The history check](history-check.md) | Clients record hashes under faults, and a separate program judges them |
 | [Checking past the promises](checking-reboots.md) | After any disaster, no loss in silence and none without need |
 | [Making the history check strict again](stricter-history.md) | Eased rules are put back. It has partitions on one machine, and reboots after upkeep |
+| [A second reading](second-reading.md) | Verdicts on tests that had been eased, and on consensus and the migration |
 | [Promises that are narrower than they were](narrower-promises.md) | Each with its reason, and the limits that have no fix |
 | [Keeping CI within its time](ci-time.md) | Simulated tests run first on all cores, and not under ThreadSanitizer |
 | [Fuzzing](fuzzing.md) | libFuzzer, with mutations of fields as well as bytes |
