@@ -156,7 +156,9 @@ class RealDirectory final : public Directory {
 
   Result<std::uint64_t> FreeBytes() override {
     struct statvfs info {};
-    if (fstatvfs(folder_.get(), &info) < 0) return Cannot("measure", path_);
+    const Descriptor reached = Reach();  // The device may have been mounted anew.
+    const int folder = reached ? reached.get() : folder_.get();
+    if (fstatvfs(folder, &info) < 0) return Cannot("measure", path_);
     // A file system with no limit, such as ramfs, reports no blocks.
     if (info.f_blocks == 0) return std::numeric_limits<std::uint64_t>::max();
     return std::uint64_t{info.f_bavail} * info.f_frsize;

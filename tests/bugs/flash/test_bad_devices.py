@@ -3,7 +3,7 @@
 import signal
 from pathlib import Path
 
-from lab import MIB, Lab, Nodes, Status, expect, noise, open_bug, wait_until
+from lab import MIB, Lab, Nodes, Status, expect, noise, open_bug, run, wait_until
 
 STEP_BYTES = 12 * MIB
 
@@ -73,3 +73,21 @@ def test_evicted_before_it_is_on_flash(lab: Lab) -> None:
         if step["state"] == "ready" and max(step["memory_bytes"], step["flash_bytes"]) < with_parity
     ]
     expect(not early, f"steps {early} are wholly neither in memory nor on flash")
+
+
+def test_remounted_flash_takes_no_writes(lab: Lab) -> None:
+    """A file system fails, and is mounted again under the running nodes, which then spill again."""
+    disk, place = lab.folder / "disk", lab.folder / "scratch"
+    for folder in (disk, place):
+        folder.mkdir()
+    device = lab.spawn("bindfs", "-f", disk, place)
+    wait_until(place.is_mount, "the device")
+    cluster = lab.up("--flash", "400MiB", "--flash-dir", place)
+    device.kill()
+    device.wait()
+    run("umount", "-l", place).must()
+    lab.spawn("bindfs", "-f", disk, place)
+    wait_until(place.is_mount, "the device")
+    for step in range(10):
+        put = cluster.try_put(step, noise(STEP_BYTES, step), wait=30)
+        expect(put.code == 0, put)
