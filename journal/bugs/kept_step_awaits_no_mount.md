@@ -8,7 +8,7 @@ The step gave `data_lost`, also after the mount, until the nodes were restarted.
 **Cause.** Only unreleased steps made a node wait for a missing flash folder. With a new, empty one, its files counted as deleted.
 
 **Fix.** A kept step makes it wait too, so gets are `unavailable` until the mount. Such a step may never be freed, and after a real purge the node
-must not go without flash for good. So the step counts only until a put waits for room. A node's record notes whether it has one.
+must not go without flash for good. So the step counts only [until something waits for flash](kept_step_blocks_drain.md). A node's record notes whether it has one.
 
 Taking a folder back under a running store would need no such limit. It was not built: the store lists its folder once, and the mount hides whatever was spilled meanwhile.
 

@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "base/text.h"
+#include "core/admission/waits.h"
 #include "io/threads.h"
 #include "launch/data_folder.h"
 #include "launch/safeguard.h"
@@ -24,15 +25,23 @@ namespace fs = std::filesystem;
 
 using StepNames = std::set<std::tuple<std::string, Step, std::uint32_t>>;
 
+bool FlashIsAwaited(const ClusterStatus& status) {
+  const auto awaits = [](const BufferStatus& step) {
+    return core::WaitsForMemory(step) || (step.moving_bytes > 0 && !node::IsOnlyKept(step));
+  };
+  return std::ranges::any_of(status.buffers, awaits) ||
+         std::ranges::count(status.nodes, NodeState::kDraining, &NodeStatus::state) > 0;
+}
+
 // The steps that have puts, or if `among` is given, those of it that are left. Any may be on flash:
 // after a restart, the ledger knows that only of the evicted ones. One that is only kept for
-// observers may never be freed, so it counts only until a put waits for room.
+// observers may never be freed, so it goes on counting only while parity does not cover it, and
+// nothing waits for flash.
 StepNames StepsAtStake(const ClusterStatus& status, const std::optional<StepNames>& among) {
-  const bool puts_wait = std::ranges::any_of(
-      status.buffers, [](const BufferStatus& step) { return !step.waiting_for.empty(); });
+  const bool awaited = FlashIsAwaited(status);
   StepNames steps;
   for (const BufferStatus& step : status.buffers) {
-    if (puts_wait && node::IsOnlyKept(step)) continue;
+    if (among && node::IsOnlyKept(step) && (awaited || !step.stranded)) continue;
     StepNames::value_type name{step.stream, step.step, step.attempt};
     if (among ? among->contains(name) : HasPuts(step)) steps.insert(std::move(name));
   }

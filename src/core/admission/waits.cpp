@@ -17,6 +17,8 @@ namespace sluice::core {
 namespace {
 
 constexpr std::size_t kListedStreams = 3;
+constexpr std::string_view kLedgerIsFull = "the ledger is full";
+constexpr std::string_view kQueueLimit = "the queue limit";
 
 struct Holder {
   std::int64_t bytes = 0;
@@ -101,6 +103,12 @@ std::string WhyLedgerIsFull(const State& state) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+bool WaitsForMemory(const BufferStatus& step) {
+  const std::string& why = step.waiting_for;
+  return !why.empty() && why != kOlderStepWaits && !why.starts_with(kLedgerIsFull) &&
+         !why.starts_with(kQueueLimit);
+}
+
 const Buffer* Waits::LateStepThatHolds(const Buffer& buffer) {
   const Buffer* late = LateStepAtRisk(state_, buffer);
   if (late == nullptr) return nullptr;
@@ -126,15 +134,15 @@ std::string Waits::Why(const Buffer& buffer) {
   }
   const Step oldest = state_.streams.at(buffer.stream).live.begin()->first;
   if (buffer.short_of && oldest == buffer.step) {
-    return "the ledger is full; release other steps, or raise the nodes' --memory";
+    return fmt::format("{}; release other steps, or raise the nodes' --memory", kLedgerIsFull);
   }
   if (OverQueueLimit(state_, buffer)) {
-    return fmt::format("the queue limit of {} is reached; step {} must be released first",
+    return fmt::format("{} of {} is reached; step {} must be released first", kQueueLimit,
                        buffer.declaration().queue_limit, oldest);
   }
   if (buffer.short_of ||
       (oldest != buffer.step && !IsSuspended(buffer) && !HasMetadataRoomToFill(state_, buffer))) {
-    return fmt::format("the ledger is full; step {} must be released first", oldest);
+    return fmt::format("{}; step {} must be released first", kLedgerIsFull, oldest);
   }
   if (oldest == buffer.step && !IsDue(state_, buffer)) {
     return "later steps fill memory, and the rest is kept for the step that a reader opens";

@@ -7,8 +7,14 @@
 
 #include "core/admission/room.h"
 #include "core/state.h"
+#include "sluice/cluster_status.h"
 
 namespace sluice::core {
+
+inline constexpr std::string_view kOlderStepWaits = "an older step is waiting";
+
+// By the reason that it gives. Only then could flash help it.
+[[nodiscard]] bool WaitsForMemory(const BufferStatus& step);
 
 // For one state. It finds out what holds the room only once, however many buffers wait.
 class Waits {

@@ -39,7 +39,7 @@ BufferStatus StatusOf(const State& state, Waits& waits, const Stream& stream, co
         {buffer.declaration().consumers[group].name, released.absent(), released.FirstAbsent()});
   }
   if (status.state == BufferState::kWaiting) {
-    status.waiting_for = explain_wait ? waits.Why(buffer) : "an older step is waiting";
+    status.waiting_for = explain_wait ? waits.Why(buffer) : std::string(kOlderStepWaits);
   } else if (explain_wait && waits.HoldsPuts(buffer)) {
     status.waiting_for = waits.Why(buffer);
   }

@@ -1,12 +1,26 @@
 """Hosts reboot, and their nodes start before their flash is mounted."""
 
 import os
+import shutil
 import signal
+from functools import partial
 
 import pytest
 from operating import gives_all
 
-from lab import MIB, PATIENCE, Lab, LocalCluster, Outcome, declaration, eventually, expect, filled
+from lab import (
+    KIB,
+    MIB,
+    PATIENCE,
+    Lab,
+    LocalCluster,
+    Outcome,
+    declaration,
+    error_of,
+    eventually,
+    expect,
+    filled,
+)
 from lab.cluster import Status
 
 SIZE = 10 * MIB
@@ -95,4 +109,60 @@ def test_late_mount_loses_kept_step(lab: Lab) -> None:
     cluster.kill(how=signal.SIGTERM)
     mount(lab)
     cluster.up()
+    expect(eventually(lambda: len(observe(cluster).out) == SIZE), "the step is lost")
+
+
+def test_kept_step_blocks_drain(lab: Lab) -> None:
+    """A kept step that parity has rebuilt does not leave a node without flash, or stall a drain."""
+    flash = ["--flash", "400MiB", "--flash-dir", lab.folder / "scratch"]
+    cluster = lab.up("--nodes", 4, "--memory", "128MiB", *flash)
+    client = cluster.connect()
+    writer, reader = client.writer("s"), client.reader("s", "g")
+    for step in range(14):
+        writer.put(step, filled(SIZE), declaration(SIZE, keep_newest=True))
+    cluster.await_status(lambda now: now["buffers"][-1]["flash_bytes"] > 13 * MIB)
+    for _ in range(14):
+        reader.next().release()
+    (node,) = cluster.nodes(1)
+    cluster.power_off()
+    shutil.rmtree(node["data_dirs"][1])
+    cluster.up()
+    cluster.await_protected(4)
+
+    writer = client.writer("other")
+    for step in range(13):
+        writer.put(step, filled(SIZE), declaration(SIZE))
+    cluster.await_status(lambda now: now["buffers"][12]["flash_bytes"] > 10 * MIB)
+    drained = cluster.sluice("drain", 3, "--wait", PATIENCE)
+    expect(drained.code == 0, drained)
+
+
+def test_purged_kept_step_holds_drain(lab: Lab) -> None:
+    """Every step is released, the hosts reboot, and their scratch is purged."""
+    device = lab.folder / "scratch"
+    cluster = lab.up("--nodes", 4, "--flash", "200MiB", "--flash-dir", device)
+    client = cluster.connect()
+    with client.writer("s") as writer:
+        for step in range(5):
+            writer.put(step, filled(SIZE), declaration(SIZE, keep_newest=True))
+    cluster.await_status(lambda now: now["buffers"][-1]["flash_bytes"] >= 15 * MIB)
+    reader = client.reader("s", "g")
+    for _ in range(5):
+        reader.next().release()
+    cluster.power_off()
+    shutil.rmtree(device)
+    device.mkdir()
+    cluster.up()
+    drained = cluster.sluice("drain", 3, "--wait", PATIENCE)
+    expect(drained.code == 0, drained)
+
+
+def test_queue_limit_ends_wait_for_mount(lab: Lab) -> None:
+    """A put that flash could not help does not make a kept step lost."""
+    cluster = start_without_kept_step(lab)
+    writer = cluster.connect().writer("other")
+    for step in range(2):
+        error_of(partial(writer.put, step, filled(KIB), declaration(KIB, queue_limit=1), timeout=3))
+    expect(observe(cluster).code != DATA_LOST, "the step is called lost")
+    mount(lab)
     expect(eventually(lambda: len(observe(cluster).out) == SIZE), "the step is lost")
