@@ -7,7 +7,7 @@ The step gave `data_lost`, also after the mount and another restart.
 
 **Cause.** With no step unreleased, each node took a new flash folder. The mount covered that, so the next start took yet another, and never looked for the first.
 
-**Fix.** It looks for the earlier folder before it takes a new one.
+**Fix.** It looks for the earlier folder before it takes a new one. That was first done only at the start, and failed in 1 of 40 runs, where nodes had waited for the covered folder. Now it looks when that wait ends too.
 
 **Test.** `test_late_mount_loses_kept_step`.
 

@@ -140,7 +140,7 @@ class FlashFolder final : public io::Directory {
   Status Replace() {
     const std::scoped_lock lock(mutex_);
     if (settled_ || DataFolder{path_}.Exists()) return {};
-    return rename_().map([&](fs::path path) { path_ = std::move(path); });
+    return rename_(true).map([&](fs::path path) { path_ = std::move(path); });
   }
 
   // A write creates a deleted folder again, and the turn was the old one's.
@@ -164,7 +164,7 @@ class FlashFolder final : public io::Directory {
 
   Status Rename() {
     const std::scoped_lock lock(mutex_);
-    return rename_().map([&](fs::path path) {
+    return rename_(false).map([&](fs::path path) {
       path_ = std::move(path);
       real_.reset();
     });

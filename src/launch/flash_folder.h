@@ -13,8 +13,9 @@
 
 namespace sluice::launch {
 
-// Creates a folder under another name, and returns it once that is in the node's record.
-using RenameFlash = std::function<Result<std::filesystem::path>()>;
+// Creates a folder under another name, and returns it once that is in the node's record. If the
+// store has yet to list one, it may be an earlier folder of the node's instead, with its files.
+using RenameFlash = std::function<Result<std::filesystem::path>(bool unlisted)>;
 
 // Whom to ask whether a missing folder still matters.
 struct AwaitedFlash {

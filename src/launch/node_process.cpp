@@ -289,7 +289,7 @@ class NodeProcess {
     }
     const fs::path parent =
         kept ? fs::path(record_.flash_folder).parent_path() : options_.FlashPlace(folder_);
-    const auto replace = [this, parent] { return ReplaceFlash(parent); };
+    const auto replace = [this, parent](bool unlisted) { return ReplaceFlash(parent, unlisted); };
     std::optional<AwaitedFlash> awaited;
     if (awaits_flash_) {
       const auto joined = std::make_shared<std::promise<ClusterStatus>>();
@@ -313,9 +313,12 @@ class NodeProcess {
 
   // Under its old name, the old folder would pass for this one if it were mounted over it. After a
   // failure the record still names the old one, which may yet come back into use.
-  Result<fs::path> ReplaceFlash(const fs::path& parent) {
+  Result<fs::path> ReplaceFlash(const fs::path& parent, bool unlisted) {
     const std::scoped_lock lock(record_mutex_);
-    const fs::path path = DataFolder::Renamed(parent / fs::path(record_.flash_folder).filename());
+    const fs::path missing = parent / fs::path(record_.flash_folder).filename();
+    const auto earlier =
+        unlisted ? DataFolder{record_.flash_folder}.ForerunnerIn(parent) : std::nullopt;
+    const fs::path path = earlier ? earlier->path : DataFolder::Renamed(missing);
     NodeRecord next = record_;
     next.flash_folder = path;
     const Status made =

@@ -96,7 +96,8 @@ def test_kept_step_awaits_no_mount(lab: Lab, restart: bool) -> None:
     expect(eventually(lambda: len(observe(cluster).out) == SIZE), "the step is lost")
 
 
-def test_late_mount_loses_kept_step(lab: Lab) -> None:
+@pytest.mark.parametrize("unreleased", [False, True])
+def test_late_mount_loses_kept_step(lab: Lab, unreleased: bool) -> None:
     """Puts that need flash get new folders, and a restart after the mount finds the old ones."""
     cluster = start_without_kept_step(lab)
     client = cluster.connect()
@@ -106,9 +107,13 @@ def test_late_mount_loses_kept_step(lab: Lab) -> None:
     assert len(list((lab.folder / "scratch").iterdir())) == 3
     for _ in range(12):
         reader.next().release()
+    if unreleased:  # Then the nodes first wait for the folders that the mount has covered.
+        cluster.put(0, b"unread", stream="third")
     cluster.kill(how=signal.SIGTERM)
     mount(lab)
     cluster.up()
+    if unreleased:
+        cluster.release(0, stream="third").must()
     expect(eventually(lambda: len(observe(cluster).out) == SIZE), "the step is lost")
 
 
