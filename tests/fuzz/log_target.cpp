@@ -1,5 +1,6 @@
 // The ledger's log file. Whatever loads must take another entry, and load again with it.
 #include "base/checksum.h"
+#include "base/era.h"
 #include "consensus/log_file.h"
 #include "fuzz/target.h"
 #include "sim/fakes/fake_directory.h"
@@ -60,6 +61,7 @@ bool Accepts(const File& file) {
   if (!first.Load() || first.log().empty()) return false;
   Member::Open(0, directory, host, 1, Instant(1h)).value()->Tick(Instant(2h));
 
+  if (!ValidTerm(first.term() + kEraSpan)) return false;  // The member may have run out of terms.
   first.Append({first.term(), {}, Bytes(1)});
   if (!ValidRun(first.log().last(), {}, first.term())) return false;  // The indices have run out.
   LogFile second(directory, host);
