@@ -21,6 +21,19 @@ fault: a writer of a new name that opened during a `forget` was told that its st
 One rule was eased. The simulator called it an eviction under a pin when a salvage went on from a copy in which a pinned step had more
 evicted bytes than in the last state before the reboot. It no longer compares those two states.
 
+## What the long runs, the plants and the fuzzers found
+
+| Found by | What | Whose fault |
+|---|---|---|
+| 7 seeds in 20,800 | A false `too_large` after an open that raced with `forget` | The product's |
+| About 1 in 20,000 | A get of a lost step with index lists sought its lost tables anew in each call, and never ended within 500 ms | The product's |
+| 2 in 50,000 | An admitted step could not be put, since its room lay in pieces smaller than a fragment. I first blamed the simulator's tiny nodes, but `--max-fragment 1MiB` showed it on real ones | The product's |
+| 1 in 32,000 | Repair was stuck beside an empty node | The product's |
+| 2 in 32,000 | Files waited for a `forget` that had been cancelled | The simulator's |
+| 1 in 28,000 | "Freed before all released", of a stream that began after a salvage. Checker and ranks named the step differently | The simulator's |
+| The log's fuzzer | A file whose term is the last valid one does not load after the next ballot | The fuzzer's |
+| The plants | No test failed any more when a returning disk named the wrong steps as ended. By reading, the history that it brings and the meeting of rival histories now end them too. Returning the disks one at a time did not show it either | The plant was dropped, and the line has no test of its own |
+
 ## Consensus
 
 All of `src/consensus` was read but the parser of messages, which is fuzzed. It showed no bug. These were the suspicions:

@@ -105,21 +105,24 @@ TEST_P(WithheldTest, NoReaderGetsThemMeanwhile) {
   for (const BufferStatus& step : status.buffers) EXPECT_EQ(step.state, BufferState::kLost);
 }
 
+// Disks that return together cause a salvage. One at a time, they vouch to the running ledger.
 TEST_P(WithheldTest, AStepThatOnlyTheMissingDisksSawEndDoesNotComeBack) {
-  const Steps evicted = StartWithBacklog(3);
-  world().RunFor(2s);
-  std::vector<FakeDirectory> flash;
-  for (const NodeId node : All()) flash.push_back(machine(node).disk.flash);
-  const Steps ended{*evicted.begin(), *evicted.rbegin()};
-  HangDisks({0});
-  user().Release(Must(Open(*evicted.begin())));
-  user().Administer("s", core::Abort{*evicted.rbegin()});
-  CutPower(All());
-  for (const NodeId node : All()) machine(node).disk.flash = flash[node];
-  RebootWithout({1, 2});
-  ExpectWithheld(ended);
-  Return({1, 2});
-  ExpectKept(evicted, ended);
+  for (const std::vector<Nodes>& returns : {std::vector<Nodes>{{1, 2}}, {Nodes{1}, Nodes{2}}}) {
+    const Steps evicted = StartWithBacklog(3);
+    world().RunFor(2s);
+    std::vector<FakeDirectory> flash;
+    for (const NodeId node : All()) flash.push_back(machine(node).disk.flash);
+    const Steps ended{*evicted.begin(), *evicted.rbegin()};
+    HangDisks({0});
+    user().Release(Must(Open(*evicted.begin())));
+    user().Administer("s", core::Abort{*evicted.rbegin()});
+    CutPower(All());
+    for (const NodeId node : All()) machine(node).disk.flash = flash[node];
+    RebootWithout({1, 2});
+    ExpectWithheld(ended);
+    for (const Nodes& nodes : returns) Return(nodes);
+    ExpectKept(evicted, ended);
+  }
 }
 
 TEST_P(WithheldTest, NorDoesItComeTwiceToOneOfItsConsumers) {
