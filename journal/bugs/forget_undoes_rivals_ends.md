@@ -6,8 +6,8 @@
 
 **Cause.** Only a side that went on without disks ends anything. That was read from its list of the disks that it waits for, which `forget` lets go of.
 
-**Fix.** It also shows in the nodes' records: that side has taken other disks than these, for more nodes than the parity covers, and has not vouched for all since.
+**Fix.** The ledger keeps the index of the last salvage that missed disks, and nothing clears it. The first fix [inferred that instead](replaced_disks_empty_restored_cluster.md), and was wrong.
 
 **Test.** `RivalsTest.ItStaysEndedIfThatSideHasStoppedWaitingForTheDisks`.
 
-**Cost.** None.
+**Cost.** One more field in the ledger.

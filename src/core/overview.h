@@ -56,6 +56,7 @@ struct Overview {
   LogIndex rearranged_at = 0;  // The last death, removal, or move of a fragment that goes to flash.
   std::vector<Reign> reigns;   // The last few, oldest first.
   std::map<LogIndex, MissingDisks> missing_disks;  // By the first index of the salvage.
+  LogIndex missed_disks_at = 0;                    // The last of those, also once it is let go of.
 
   std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
   std::uint64_t index_bytes = 0;     // The part of that for each store's index.

@@ -62,6 +62,7 @@ struct Tags<core::State> {
     field(74, state.members);
     field(75, state.missing_disks);
     field(76, state.salvaged_into);
+    field(77, state.missed_disks_at);
   }
 };
 

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "core/membership/brought.h"
-#include "core/membership/disk_copies.h"
 #include "core/membership/lineage.h"
 #include "core/membership/salvage.h"
 #include "core/membership/withheld.h"
@@ -44,19 +43,6 @@ Landmark LandmarkApart(const Overview& other, const Fork& fork) {
   const Reign* const reign = ReignApart(other, fork);
   if (reign == nullptr || EraStart(other.on_disk) <= fork.shared) return LandmarkOf(other);
   return {other.era, reign->id, reign->last, reign->last};
-}
-
-// It may have stopped waiting for them since, but still knows the disks that it took instead.
-bool WentOnWithoutDisks(const Overview& other, const Overview& state, const Fork& fork) {
-  if (other.missing_disks.upper_bound(fork.shared) != other.missing_disks.end()) return true;
-  std::set<NodeId> replaced;
-  for (NodeId id = 0; id < std::min(other.nodes.size(), state.nodes.size()); ++id) {
-    const Node& node = other.nodes[id];
-    if (node.disk_since > fork.shared && node.info.disk != state.nodes[id].info.disk) {
-      replaced.insert(id);
-    }
-  }
-  return other.vouched_since != state.vouched_since && !DisksVouch(other, replaced);
 }
 
 // `theirs` is the other's record of the stream, and lacks the step.
@@ -101,7 +87,7 @@ bool IsRival(const Overview& other, const Overview& state) {
 MeetRival WhatEndedIn(const State& other, const State& state) {
   const Fork fork = ForkOf(state, other);
   MeetRival rival{LandmarkApart(other, fork)};
-  if (!WentOnWithoutDisks(other, state, fork)) return rival;
+  if (other.missed_disks_at <= fork.shared) return rival;
   for (const auto& [name, stream] : state.streams) {
     if (stream.live.empty()) continue;
     const Stream* const awake = other.FindStream(name);

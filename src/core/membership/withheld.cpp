@@ -144,6 +144,7 @@ MissingDisks MissedBy(const State& copy, const DiskIds& disks) {
 void AwaitDisks(State& state, const std::optional<MissingDisks>& missing) {
   if (missing) {
     state.missing_disks[state.index] = *missing;
+    state.missed_disks_at = state.index;
     HandBackIfVouched(state, state.index);
   }
   ForgetUnawaitedDisks(state);

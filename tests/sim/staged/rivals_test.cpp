@@ -239,5 +239,32 @@ TEST_P(RivalsTest, TheLongerHistoryDoesNotWinOnceItsFolderHasJoinedTheOther) {
   }
 }
 
+TEST_P(RivalsTest, AHistoryThatOnlyReplacedItsDisksEndsNoStepOfABackup) {
+  const Steps evicted = StartWithBacklog(3);
+  world().RunFor(3s);
+  CutPower(All());
+  const std::array backup{machine(0).disk, machine(1).disk, machine(2).disk};
+  PowerUp();
+  world().RunFor(15s);
+  for (const NodeId node : {1, 2}) {
+    CutPower({node});
+    machine(node).disk = cluster().BlankDisk();
+    PowerUp();
+    world().RunFor(20s);
+  }
+  for (const Step step : evicted) user().Release(Must(Open(step)));
+  world().RunFor(3s);
+  CutPower(All());
+  const Disk later = machine(0).disk;
+  for (const NodeId node : All()) machine(node).disk = backup[node];
+  PowerUp();
+  world().RunFor(15s);
+  CutPower({0});
+  machine(0).disk = later;
+  PowerUp();
+  world().RunFor(15s);
+  ExpectKept(evicted);
+}
+
 }  // namespace
 }  // namespace sluice::sim
