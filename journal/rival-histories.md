@@ -31,3 +31,5 @@ The salvage then waits for the other's living nodes too, and goes on from it if 
 ## What is left
 
 [Ends of steps that one side never knew](bugs/rewind_beside_true_folders_is_undone.md). Steps that were put on the side that does not go on are lost, and reported.
+
+By reading, the wait for the later history's nodes may name one that has been drained, if no copy in reach knows of that. An empty node with its id ends the wait.

@@ -15,6 +15,9 @@ For the same reason the true folders serve a step that node 0's side released, f
 
 A stream that has gone dormant on that side, and that `sluice forget` has then wiped, has no ends left to tell.
 
+**One case is not explained.** In one run of a model's random faults, a step was released while nodes 0 and 2 had wrong folders and node 2 was down. The next start had wrong folders
+for nodes 1 and 2, and the one after that for none. The step was then served, although node 1's true folder should have had the release. It was reported too late to be traced, and has no test.
+
 **Not built.** A second model read this argument, and found two ways around it.
 
 | Option | Verdict |
