@@ -31,6 +31,8 @@ evicted bytes than in the last state before the reboot. It no longer compares th
 | 1 in 32,000 | Repair was stuck beside an empty node | The product's |
 | 2 in 32,000 | Files waited for a `forget` that had been cancelled | The simulator's |
 | 1 in 28,000 | "Freed before all released", of a stream that began after a salvage. Checker and ranks named the step differently | The simulator's |
+| 2 in 29,000 that dwell on recovery | `reached_flash` was set while one fragment had never been written: a node's spilled bytes stay when a spilled fragment leaves it. No copy was deleted, and the flag only makes moves more careful | The product's, and not fixed |
+| 1 of those | A drain waited while readers held their steps, though one node had room. Every other node's flash was full. The cause is not known | Not fixed |
 | The log's fuzzer | A file whose term is the last valid one does not load after the next ballot | The fuzzer's |
 | The plants | No test failed any more when a returning disk named the wrong steps as ended. By reading, the history that it brings and the meeting of rival histories now end them too. Returning the disks one at a time did not show it either | The plant was dropped, and the line has no test of its own |
 
