@@ -70,7 +70,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 |---|---|
 | [What to compare with](baseline.md) | Commit 280226d, before any tuning |
 | [The figures of 0.1.0](figures-of-0.1.0.md) | Kept as they stood, when the manual stopped being run history |
-| [What the fixes of 0.3.0 cost](cost-of-0.3.0.md) | No speed that can be measured. Beside a killed producer, readers give up a few more steps |
+| [What the fixes of 0.3.0 cost](cost-of-0.3.0.md) | About 10% for tiny steps, and nothing measurable for the main job. Beside a killed producer, readers give up a few more steps |
 | [The first profile](speed.md) | Nodes lend their pages, and tiny puts ride in their request. Some options that it rejected were taken later |
 | [The defaults, between machines](trade-offs-between-machines.md) | Only placement changed |
 | [Small steps](small-steps.md) | Fewer round trips, brief polling, and threads for replies |
@@ -138,6 +138,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Checking past the promises](checking-reboots.md) | After any disaster, no loss in silence and none without need |
 | [Making the history check strict again](stricter-history.md) | Eased rules are put back. It has partitions on one machine, and reboots after upkeep |
 | [A second reading](second-reading.md) | Verdicts on tests that had been eased, and on consensus and the migration |
+| [The last checks of 0.3.0](last-checks.md) | What was run on the final code, and the seeds that still fail |
 | [Promises that are narrower than they were](narrower-promises.md) | Each with its reason, and the limits that have no fix |
 | [Keeping CI within its time](ci-time.md) | Simulated tests run first on all cores, and not under ThreadSanitizer |
 | [Fuzzing](fuzzing.md) | libFuzzer, with mutations of fields as well as bytes |

@@ -52,3 +52,20 @@ The same method, at efe14e7 and f448fbe. The cores waited 1.4, 0.6 and 4.5 s for
 
 The medians of `tiny` and `lockstep` are 11% lower, and that of `tidewater-one-machine` 5%. The two slow runs are those that waited for their host, and
 the quiet one is level with 0.2.0. So I take it for noise, but three runs do not show that.
+
+## After the last fix
+
+The same method, at efe14e7 and d29dff0, after one untimed run of each. The cores waited 1.6, 3.5 and 2.7 s for their host in the runs of 0.2.0, and 2.9, 2.0 and 6.7 s in the others.
+
+| Workload | GB/s written, 0.2.0 | With the fixes | Median stall in ms, 0.2.0 | With the fixes |
+|---|---|---|---|---|
+| `tidewater-one-machine` | 3.77, 3.74, 3.84 | 3.73, 3.78, 3.48 | 446, 504, 496 | 490, 491, 509 |
+| `bulk` | 8.89, 9.41, 9.20 | 9.91, 9.25, 9.66 | 98, 95, 98 | 91, 92, 93 |
+| `tiny` | 0.224, 0.207, 0.222 | 0.206, 0.193, 0.199 | 3.8, 4.1, 3.8 | 4.2, 4.4, 4.3 |
+| `lockstep` | 2.63, 2.59, 2.59 | 2.56, 2.62, 2.54 | 7.6, 7.6, 7.5 | 7.6, 7.7, 7.8 |
+| `late-producer` | 0.738, 0.713, 0.762 | 0.693, 0.701, 0.690 | 37, 35, 38 | 35, 33, 34 |
+| `fill-to-refusal` | 1.99, 1.99, 1.95 | 1.96, 1.99, 1.97 | 14, 14, 16 | 15, 14, 15 |
+
+`tiny` is 10% lower, in every run and on a quiet machine, so it was not noise after all. I did not find which fix costs that. The main job's median is 1% lower, and its worst run 8%.
+
+`fill-to-refusal` held 3,087,007,744 bytes in every run of both, which is 64% of nine nodes of 512 MiB. A node's process is 2 MiB larger.

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 from functools import partial
+from pathlib import Path
 
 import pytest
 from operating import gives_all
@@ -20,6 +21,8 @@ from lab import (
     eventually,
     expect,
     filled,
+    open_bug,
+    run,
 )
 from lab.cluster import Status
 
@@ -171,3 +174,43 @@ def test_queue_limit_ends_wait_for_mount(lab: Lab) -> None:
     expect(observe(cluster).code != DATA_LOST, "the step is called lost")
     mount(lab)
     expect(eventually(lambda: len(observe(cluster).out) == SIZE), "the step is lost")
+
+
+@open_bug("pressure_ends_wait_for_mount")
+def test_pressure_ends_wait_for_mount(lab: Lab) -> None:
+    """A kept step is not called lost because puts needed flash before the mount."""
+    cluster = start_without_kept_step(lab)
+    writer = cluster.connect().writer("other")
+    for step in range(12):
+        writer.put(step, filled(SIZE), declaration(SIZE), timeout=PATIENCE)
+    expect(observe(cluster).code != DATA_LOST, "the step is called lost")
+
+
+@open_bug("late_mount_covers_rebuilt_kept_step")
+def test_late_mount_covers_rebuilt_kept_step(lab: Lab) -> None:
+    """Once the device is mounted, the node spills to it, and puts go on."""
+    place, disk = lab.folder / "scratch", lab.folder / "disk"
+    disk.mkdir()
+    cluster = lab.up("--flash", "400MiB", "--flash-dir", place)
+    client = cluster.connect()
+    with client.writer("s") as writer:
+        for step in range(3):
+            writer.put(step, filled(SIZE), declaration(SIZE, keep_newest=True))
+    cluster.await_status(lambda now: 2 in on_flash(now))
+    for opened in client.reader("s", "g"):
+        opened.release()
+    late, *others = (Path(node["data_dirs"][1]) for node in cluster.nodes())
+    cluster.power_off(0)
+    shutil.move(late, disk)
+    for folder in others:  # The other hosts see no change.
+        (disk / folder.name).mkdir()
+        run("mount", "--bind", folder, disk / folder.name).must()
+    cluster.up()
+    eventually(lambda: sum(any(folder.iterdir()) for folder in place.iterdir()) == 3, 6)
+    cluster.reaches(lambda now: now["protected"], 3)
+    run("mount", "--rbind", disk, place).must()
+
+    writer = client.writer("other")
+    for step in range(12):
+        error = error_of(partial(writer.put, step, filled(SIZE), declaration(SIZE), timeout=10))
+        expect(error is None, f"put {step} waits beside empty flash")
