@@ -20,6 +20,7 @@ add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-restrict;-Wno-stringo
 
 option(SLUICE_CLIENT_ONLY "Build only the client libraries, which need fewer dependencies" OFF)
 option(SLUICE_PORTABLE "Build only what is installed, and need no libstdc++ of the host" OFF)
+option(SLUICE_UNITY "Compile several files at a time. Linters need it off" ON)
 
 include(CTest)
 include(cmake/Sanitizers.cmake)

@@ -65,8 +65,8 @@ fuzz:
 	scripts/fuzz.sh build-fuzz $(FUZZ_SECONDS) $(FUZZ_TARGETS)
 
 lint:
-	$(call configure,lint,build,-DBUILD_TESTING=ON)
-	scripts/lint.sh build
+	$(call configure,lint,build-lint,-DBUILD_TESTING=ON -DSLUICE_UNITY=OFF)
+	scripts/lint.sh build-lint
 
 install: all
 	cmake --install build --prefix "$(PREFIX)"
@@ -76,4 +76,4 @@ portable:
 	scripts/portable.sh
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-portable
+	rm -rf build build-asan build-tsan build-lint build-fuzz build-portable

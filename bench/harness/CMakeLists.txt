@@ -1,4 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
 add_library(sluice_bench STATIC ${sources})
+sluice_unity(sluice_bench)
 target_include_directories(sluice_bench PUBLIC ${PROJECT_SOURCE_DIR}/bench)
 target_link_libraries(sluice_bench PUBLIC sluice_launch)

@@ -17,8 +17,8 @@ using client::Session;
 using client::Tries;
 using Clock = std::chrono::steady_clock;
 
-constexpr Timeout kLeastPatience = 1s;
-constexpr Timeout kInterruptPeriod = 100ms;
+constexpr Timeout kLeastDismissalPatience = 1s;
+constexpr Timeout kDismissalPoll = 100ms;
 
 Session::Steps<ClusterStatus> StatusWithQuorum(Session& session, Tries& tries) {
   for (;;) {
@@ -57,9 +57,9 @@ Status ListNodes(const Driver& driver, const ClusterStatus& status, Timeout time
   if (Status started = io::Thread::StartDetached([listing] { (*listing)(); }); !started) {
     return started;
   }
-  for (Timeout left = std::max(timeout, kLeastPatience); left > Timeout();
-       left -= kInterruptPeriod) {
-    if (listed.wait_for(kInterruptPeriod) == std::future_status::ready) return listed.get();
+  for (Timeout left = std::max(timeout, kLeastDismissalPatience); left > Timeout();
+       left -= kDismissalPoll) {
+    if (listed.wait_for(kDismissalPoll) == std::future_status::ready) return listed.get();
     if (driver.Interrupted()) return Driver::Cancelled();
   }
   return Fail(Code::kUnavailable, "the file system of the cluster file does not answer");
@@ -80,7 +80,7 @@ Status Dismiss(Driver& driver, std::uint32_t node, Timeout timeout, const Reques
   // Others may be sending nodes away too. Whoever writes last has looked again after that. A look
   // that fails does not undo the dismissal.
   for (std::vector<NodeId> listed; status;
-       status = SurveyThoseThatStay(driver, std::max(left(), kLeastPatience))) {
+       status = SurveyThoseThatStay(driver, std::max(left(), kLeastDismissalPatience))) {
     std::erase_if(status->nodes, [&](const NodeStatus& each) { return each.id == node; });
     const auto ids = std::views::transform(status->nodes, &NodeStatus::id);
     if (std::ranges::is_permutation(ids, listed)) break;

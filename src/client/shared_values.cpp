@@ -8,14 +8,14 @@
 namespace sluice::client {
 namespace {
 
-tl::unexpected<Error> Refuse(const ArraySpec& array, std::string_view why) {
+tl::unexpected<Error> RefuseValue(const ArraySpec& array, std::string_view why) {
   return Fail(Code::kInvalidArgument, "array {} is shared, so {}", Quoted(array.name), why);
 }
 
 Status Take(const Source& piece, const ArraySpec& array, Bytes& value) {
-  if (!value.empty()) return Refuse(array, "one put has it only once");
+  if (!value.empty()) return RefuseValue(array, "one put has it only once");
   if (piece.list || piece.box != geometry::Whole(array.shape)) {
-    return Refuse(array, "it must be put whole, and with no index list");
+    return RefuseValue(array, "it must be put whole, and with no index list");
   }
   value.resize(core::ArrayBytes(array));
   geometry::Gather(static_cast<const std::byte*>(piece.data),

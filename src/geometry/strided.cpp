@@ -12,7 +12,7 @@
 namespace sluice::geometry {
 namespace {
 
-using Axis = Strided::Axis;
+using StridedAxis = Strided::Axis;
 
 constexpr std::size_t kPrefetchBytes = 8 * kKiB;
 // More than a busy core's share of the caches.
@@ -83,7 +83,7 @@ struct Line {
   const std::int64_t* picks = nullptr;
 };
 
-Line LineOf(const Axis& axis, std::uint64_t from, std::uint64_t most) {
+Line LineOf(const StridedAxis& axis, std::uint64_t from, std::uint64_t most) {
   return {std::min(axis.count - from, most), axis.stride,
           axis.picks.empty() ? nullptr : &axis.picks.values()[from]};
 }
@@ -93,7 +93,7 @@ std::int64_t Along(const Line& line, std::uint64_t index) {
                                               : static_cast<std::int64_t>(index));
 }
 
-std::int64_t Along(const Axis& axis, std::uint64_t index) {
+std::int64_t Along(const StridedAxis& axis, std::uint64_t index) {
   return Along(LineOf(axis, 0, axis.count), index);
 }
 
@@ -206,13 +206,13 @@ std::size_t MoveSome(typename Way::Spread* base, const Strided& pattern, std::ui
     Way::Move(strided, packed, part);
     return part;
   }
-  const Axis& last = pattern.axes.back();
+  const StridedAxis& last = pattern.axes.back();
   const std::uint64_t column = position / run % last.count;
   const std::uint64_t row_bytes = run * last.count;
   const Line columns = LineOf(last, column, bytes / run);
   Line rows{.count = 1};
   if (columns.count == last.count && pattern.axes.size() > 1) {
-    const Axis& outer = pattern.axes[pattern.axes.size() - 2];
+    const StridedAxis& outer = pattern.axes[pattern.axes.size() - 2];
     rows = LineOf(outer, position / row_bytes % outer.count, bytes / row_bytes);
   }
   MovePlane<Way>(run, strided, rows, columns, packed);
@@ -236,7 +236,7 @@ bool Ascends(const Strided& pattern) {
   std::int64_t extent = 0;  // From the first byte to just past the last, over the axes so far.
   if (__builtin_add_overflow(pattern.run_bytes, 0, &extent)) return false;
   for (std::size_t i = pattern.axes.size(); i-- > 0;) {
-    const Axis& axis = pattern.axes[i];
+    const StridedAxis& axis = pattern.axes[i];
     if (axis.count == 0 || extent == 0) return false;
     if (axis.count > 1 && axis.stride < extent) return false;
     const Picks& picks = axis.picks;
@@ -288,7 +288,7 @@ void Strided::Repeat(const Choice& indices, std::int64_t stride) {
 
 std::uint64_t Strided::bytes() const {
   std::uint64_t total = run_bytes;
-  for (const Axis& axis : axes) total *= axis.count;
+  for (const StridedAxis& axis : axes) total *= axis.count;
   return total;
 }
 
@@ -315,7 +315,7 @@ std::uint64_t Strided::PositionsBefore(std::int64_t limit) const {
   if (limit <= offset || inner_bytes == 0) return 0;
   std::uint64_t ahead = static_cast<std::uint64_t>(limit) - static_cast<std::uint64_t>(offset);
   std::uint64_t before = 0;
-  for (const Axis& axis : axes) {
+  for (const StridedAxis& axis : axes) {
     if (axis.count == 1) continue;
     inner_bytes /= axis.count;
     const auto stride = static_cast<std::uint64_t>(axis.stride);
@@ -331,9 +331,9 @@ std::uint64_t Strided::PositionsBefore(std::int64_t limit) const {
 }
 
 void Narrow(Strided pattern, std::uint64_t from, std::uint64_t to, const VisitPart& visit) {
-  const auto has_picks = [](const Axis& axis) { return !axis.picks.empty(); };
+  const auto has_picks = [](const StridedAxis& axis) { return !axis.picks.empty(); };
   while (std::ranges::any_of(pattern.axes, has_picks)) {
-    Axis& outer = pattern.axes.front();
+    StridedAxis& outer = pattern.axes.front();
     const std::uint64_t inner_bytes = pattern.bytes() / outer.count;
     const std::uint64_t first = from / inner_bytes;
     const std::uint64_t count = (to - 1) / inner_bytes + 1 - first;

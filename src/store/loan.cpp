@@ -7,7 +7,7 @@ namespace {
 
 // Each takes the kernel up to half a millisecond.
 constexpr std::uint64_t kPieceBytes = kMiB;
-constexpr std::uint64_t kBytesAtOnce = 32 * kPieceBytes;
+constexpr std::uint64_t kBytesLentAtOnce = 32 * kPieceBytes;
 
 }  // namespace
 
@@ -29,10 +29,10 @@ Status Loan::Resume() {
 
 std::uint64_t Loan::Set(std::uint64_t bytes) {
   const std::uint64_t before = bytes_;
-  while (bytes_ > bytes && before - bytes_ < kBytesAtOnce) {
+  while (bytes_ > bytes && before - bytes_ < kBytesLentAtOnce) {
     if (!TakeBackLast()) return bytes_ - bytes;
   }
-  RaiseTo(std::min(bytes, before + kBytesAtOnce));
+  RaiseTo(std::min(bytes, before + kBytesLentAtOnce));
   return 0;
 }
 

@@ -6,6 +6,7 @@ target_link_libraries(cluster_rank PRIVATE sluice_flow)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(cluster_test ${sources} harness/flow_test.cpp)
+sluice_unity(cluster_test)
 target_link_libraries(cluster_test PRIVATE sluice_flow GTest::gmock_main)
 set_source_files_properties(harness/flow_test.cpp PROPERTIES
                             COMPILE_DEFINITIONS SLUICE_RANK_PROGRAM="$<TARGET_FILE:cluster_rank>")

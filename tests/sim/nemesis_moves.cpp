@@ -5,7 +5,7 @@ namespace sluice::sim {
 namespace {
 
 // Repair may have to wait for releases.
-constexpr Duration kLongestHold = 40s;
+constexpr Duration kLongestMoveHold = 40s;
 
 }  // namespace
 
@@ -13,7 +13,7 @@ Script Nemesis::Outlast() {
   if (history_.holding || destroying_) co_return {};
   history_.holding = true;
   const io::Lifetime hold;
-  loop_.After(kLongestHold, hold.Guard([this] { history_.holding = false; }));
+  loop_.After(kLongestMoveHold, hold.Guard([this] { history_.holding = false; }));
   co_await io::Sleep(loop_, rng_.Between(1s, 6s));
   // What is rebuilt then stays in memory, and its only synced copy with its old holder.
   const bool disks_fill = rng_.Percent(50);
@@ -34,7 +34,7 @@ void Nemesis::FillFlash(std::uint64_t percent) {
   for (const Machine& machine : cluster_.machines()) {
     if (!rng_.Percent(percent)) continue;
     limit(machine.id, 0);
-    loop_.After(kLongestHold,
+    loop_.After(kLongestMoveHold,
                 std::bind_front(limit, machine.id, FakeDirectory::Faults().capacity_bytes));
   }
 }

@@ -11,7 +11,7 @@ namespace {
 using Entry = Leases::Entry;
 
 template <class Entries>
-auto PlaceIn(Entries& entries, Rank rank) {
+auto PlaceOfRank(Entries& entries, Rank rank) {
   return std::ranges::lower_bound(entries, rank % Leases::kPageRanks, {}, &Entry::place);
 }
 
@@ -19,14 +19,14 @@ Rank FirstOfPage(Rank rank) { return rank - rank % Leases::kPageRanks; }
 
 // These two return what the value adds to the page's cost, or took from it.
 template <class T>
-std::uint64_t Refer(std::vector<T>& values, const T& value, std::uint8_t& index) {
+std::uint64_t ReferToValue(std::vector<T>& values, const T& value, std::uint8_t& index) {
   index = std::ranges::find(values, value) - values.begin();
   return index < values.size() ? 0 : LeasedMetadata(PushBack(values, value));
 }
 
 template <class T>
-std::uint64_t LetGo(std::vector<T>& values, std::uint8_t index, std::vector<Entry>& entries,
-                    std::uint8_t Entry::*field) {
+std::uint64_t DropValue(std::vector<T>& values, std::uint8_t index, std::vector<Entry>& entries,
+                        std::uint8_t Entry::*field) {
   if (std::ranges::find(entries, index, field) != entries.end()) return 0;
   const std::uint64_t cost = LeasedMetadata(values[index]);
   values.erase(values.begin() + index);
@@ -40,7 +40,7 @@ std::uint64_t LetGo(std::vector<T>& values, std::uint8_t index, std::vector<Entr
 std::optional<WriterLease> Leases::Find(Rank rank) const {
   const auto page = pages.find(FirstOfPage(rank));
   if (page == pages.end()) return std::nullopt;
-  const auto entry = PlaceIn(page->second.entries, rank);
+  const auto entry = PlaceOfRank(page->second.entries, rank);
   if (entry == page->second.entries.end() || entry->place != rank % kPageRanks) return std::nullopt;
   return page->second.LeaseOf(*entry);
 }
@@ -49,7 +49,7 @@ std::size_t Leases::CountBelow(Rank end) const {
   std::size_t count = 0;
   for (auto page = pages.begin(); page != pages.lower_bound(end); ++page) {
     const std::vector<Entry>& entries = page->second.entries;
-    count += page->first == FirstOfPage(end) ? PlaceIn(entries, end) - entries.begin()
+    count += page->first == FirstOfPage(end) ? PlaceOfRank(entries, end) - entries.begin()
                                              : std::ssize(entries);
   }
   return count;
@@ -70,10 +70,10 @@ void Leases::Set(Rank rank, const WriterLease& lease) {
   Entry entry{lease.token, lease.opened_at, static_cast<std::uint8_t>(rank % kPageRanks)};
   entry.state = lease.state;
   metadata_bytes += (added ? kLeasePageMetadata : 0) + LeasedMetadata(entry) +
-                    Refer(page.sessions, lease.session, entry.session) +
-                    Refer(page.hosts, lease.host, entry.host);
+                    ReferToValue(page.sessions, lease.session, entry.session) +
+                    ReferToValue(page.hosts, lease.host, entry.host);
   MakeRoomFor(1, page.entries);
-  page.entries.insert(PlaceIn(page.entries, rank), entry);
+  page.entries.insert(PlaceOfRank(page.entries, rank), entry);
   ++leases;
 }
 
@@ -81,15 +81,15 @@ void Leases::Erase(Rank rank) {
   const auto found = pages.find(FirstOfPage(rank));
   if (found == pages.end()) return;
   auto& [entries, sessions, hosts] = found->second;
-  const auto place = PlaceIn(entries, rank);
+  const auto place = PlaceOfRank(entries, rank);
   if (place == entries.end() || place->place != rank % kPageRanks) return;
   const Entry entry = *place;
   entries.erase(place);
   if (entries.size() < entries.capacity() / 2) entries.shrink_to_fit();
   --leases;
   metadata_bytes -= LeasedMetadata(entry) +
-                    LetGo(sessions, entry.session, entries, &Entry::session) +
-                    LetGo(hosts, entry.host, entries, &Entry::host);
+                    DropValue(sessions, entry.session, entries, &Entry::session) +
+                    DropValue(hosts, entry.host, entries, &Entry::host);
   if (!entries.empty()) return;
   pages.erase(found);
   metadata_bytes -= kLeasePageMetadata;

@@ -11,7 +11,7 @@
 namespace sluice::node {
 namespace {
 
-constexpr Duration kRoundPeriod = 250ms;
+constexpr Duration kCallPeriod = 250ms;
 constexpr std::size_t kNodesInARound = 4;
 // Time enough to hand over the lead.
 constexpr Duration kChoiceLasts = 2s;
@@ -33,7 +33,7 @@ void Outreach::Review(const std::vector<NodeId>& silent, const std::vector<NodeI
   std::erase_if(reached_, [&](const auto& entry) {
     return !is_silent(entry.first.second) || now - entry.second > Timeouts(state_).dead;
   });
-  if (silent.size() < 2 || chosen_at_ > now - kRest || !rounds_.Due(now, kRoundPeriod)) return;
+  if (silent.size() < 2 || chosen_at_ > now - kRest || !rounds_.Due(now, kCallPeriod)) return;
   Choose(now);
   for (std::size_t sent = 0; sent < std::min(silent.size(), kNodesInARound); ++sent) {
     const NodeId node = silent[next_++ % silent.size()];

@@ -5,13 +5,13 @@
 namespace sluice::sim {
 namespace {
 
-constexpr NodeId kNodes = 48;
+constexpr NodeId kRelayNodes = 48;
 constexpr NodeId kNodesPerHost = 2;
 constexpr std::size_t kFanOut = 3;
-constexpr NodeId kTopRelay = kNodes - 1;  // Over half of the cluster is below it.
+constexpr NodeId kTopRelay = kRelayNodes - 1;  // Over half of the cluster is below it.
 
 Plan LargePlan() {
-  Plan plan = PlanFor(kNodes, 1000);
+  Plan plan = PlanFor(kRelayNodes, 1000);
   plan.nodes_per_host = kNodesPerHost;
   plan.tree.fan_out = kFanOut;
   plan.streams.front().declaration.participants = 8;
@@ -46,13 +46,13 @@ class Relays : public testing::Test {
     const auto so_far = [this](NodeId to, NodeId from) {
       return rig_.world.network().Messages(At(from).address, At(to).address, kControlPort);
     };
-    std::vector messages(kNodes, std::vector<std::uint64_t>(kNodes));
-    for (NodeId to = 0; to < kNodes; ++to) {
-      for (NodeId from = 0; from < kNodes; ++from) messages[to][from] = so_far(to, from);
+    std::vector messages(kRelayNodes, std::vector<std::uint64_t>(kRelayNodes));
+    for (NodeId to = 0; to < kRelayNodes; ++to) {
+      for (NodeId from = 0; from < kRelayNodes; ++from) messages[to][from] = so_far(to, from);
     }
     action();
-    for (NodeId to = 0; to < kNodes; ++to) {
-      for (NodeId from = 0; from < kNodes; ++from) {
+    for (NodeId to = 0; to < kRelayNodes; ++to) {
+      for (NodeId from = 0; from < kRelayNodes; ++from) {
         messages[to][from] = so_far(to, from) - messages[to][from];
       }
     }
@@ -84,8 +84,8 @@ TEST_F(Relays, NoNodeHearsFromMoreThanAFewEvenInASurvey) {
     Run(operator_.AwaitProtection());
     LongestWaitIn(2s);
   });
-  for (NodeId node = 0; node < kNodes; ++node) {
-    EXPECT_GE(std::ranges::count(messages[node], 0), kNodes - kMostSenders) << node;
+  for (NodeId node = 0; node < kRelayNodes; ++node) {
+    EXPECT_GE(std::ranges::count(messages[node], 0), kRelayNodes - kMostSenders) << node;
   }
 }
 

@@ -8,7 +8,7 @@
 namespace sluice::sim {
 namespace {
 
-constexpr std::uint32_t kNodes = 7;
+constexpr std::uint32_t kPacedNodes = 7;
 
 // Its readers hold every step, and then the last node restarts with no disk.
 class WipedNode {
@@ -70,7 +70,7 @@ class WipedNode {
 };
 
 TEST(RepairPace, ManyFragmentsShareARoundTripOfALongLink) {
-  Plan plan = PlanFor(kNodes, 120);
+  Plan plan = PlanFor(kPacedNodes, 120);
   plan.arena_bytes = 4 * kMiB;
   plan.link.latency = 10ms;
   WipedNode wiped(plan);
@@ -81,7 +81,7 @@ TEST(RepairPace, ManyFragmentsShareARoundTripOfALongLink) {
 
 // Six devices supply what one has to write, so the node's arena stays full.
 TEST(RepairPace, LittleIsReadThatThereIsNoRoomFor) {
-  Plan plan = PlanFor(kNodes, 60);
+  Plan plan = PlanFor(kPacedNodes, 60);
   plan.policy.data = 1;
   plan.arena_bytes = 256 * kKiB;
   plan.flash_bytes = 16 * kMiB;
@@ -96,7 +96,7 @@ TEST(RepairPace, LittleIsReadThatThereIsNoRoomFor) {
 
 TEST(RepairPace, ADeadNodesStepsAreProtectedNewestFirstAndAllWithinASecond) {
   constexpr Step kSteps = 120;
-  Plan plan = PlanFor(kNodes, kSteps);
+  Plan plan = PlanFor(kPacedNodes, kSteps);
   plan.arena_bytes = 16 * kMiB;
   plan.streams[0].declaration.arrays[0].shape[0] *= 4;
   plan.streams[0].declaration.queue_limit = 0;

@@ -10,10 +10,10 @@
 namespace sluice::sim {
 namespace {
 
-constexpr Step kSteps = 60;
+constexpr Step kBacklogSteps = 60;
 
 Plan WithBacklog() {
-  Plan plan = PlanFor(4, kSteps);
+  Plan plan = PlanFor(4, kBacklogSteps);
   plan.streams[0].declaration.queue_limit = 0;
   plan.streams[0].producer_pace = 1ms;
   plan.arena_bytes = 256 * kKiB;
@@ -28,7 +28,7 @@ class SlowFlash : public testing::Test {
   void SetUp() override {
     rig_.history.holding = true;
     ASSERT_TRUE(
-        rig_.Await([&] { return Buffers().size() == kSteps && Newest().complete(); }, 120s));
+        rig_.Await([&] { return Buffers().size() == kBacklogSteps && Newest().complete(); }, 120s));
     ASSERT_TRUE(rig_.Run(10s));
     ASSERT_GT(victim().node->Usage().flash_used, 15 * rig_.plan.flash_bytes_per_s);
     ASSERT_EQ(Newest().ShareOf(victim().id).evicted, 0);
@@ -104,7 +104,7 @@ TEST_F(SlowFlash, ARestartedNodeJoinsBeforeItHasReadItsFlashAndRebuildsNothing) 
 
 // The reader takes one break, and otherwise keeps up.
 Duration RunWithBreak(std::uint64_t flash_bytes, std::uint64_t flash_bytes_per_s, Duration pause) {
-  Plan plan = PlanFor(4, kSteps);
+  Plan plan = PlanFor(4, kBacklogSteps);
   plan.streams[0].declaration.queue_limit = 0;
   plan.arena_bytes = 256 * kKiB;
   plan.flash_bytes = flash_bytes;
@@ -115,7 +115,7 @@ Duration RunWithBreak(std::uint64_t flash_bytes, std::uint64_t flash_bytes_per_s
   rig.history.holding = true;
   EXPECT_TRUE(rig.Run(pause));
   rig.history.holding = false;
-  EXPECT_TRUE(rig.Await([&] { return rig.StepsRead() == kSteps; }, 600s));
+  EXPECT_TRUE(rig.Await([&] { return rig.StepsRead() == kBacklogSteps; }, 600s));
   return rig.world.Now() - began;
 }
 

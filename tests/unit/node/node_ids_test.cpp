@@ -9,7 +9,7 @@
 namespace sluice::node {
 namespace {
 
-core::State ClusterOf(NodeId founders, NodeId joiner) {
+core::State ClusterWithIds(NodeId founders, NodeId joiner) {
   std::vector<core::NodeInfo> nodes;
   for (NodeId id = 0; id < founders; ++id) nodes.push_back({.id = id});
   core::State state = core::Genesis({}, nodes);
@@ -18,17 +18,17 @@ core::State ClusterOf(NodeId founders, NodeId joiner) {
 }
 
 TEST(NodeIds, AHighOneLengthensNoWait) {
-  const core::State dense = ClusterOf(3, 3);
-  const core::State sparse = ClusterOf(3, kMaxNodes - 1);
+  const core::State dense = ClusterWithIds(3, 3);
+  const core::State sparse = ClusterWithIds(3, kMaxNodes - 1);
   EXPECT_EQ(Timeouts(sparse).dead, Timeouts(dense).dead);
   EXPECT_EQ(Timeouts(sparse).heartbeat_period, Timeouts(dense).heartbeat_period);
   EXPECT_EQ(PlaceInLine().In(sparse, kMaxNodes - 1), 3);
 }
 
 TEST(NodeIds, AHighOneDeepensNoTree) {
-  EXPECT_TRUE(Tree(ClusterOf(3, kMaxNodes - 1), 3, {}, {}).flat());
-  const Tree dense(ClusterOf(40, 40), 40, {}, {});
-  const Tree sparse(ClusterOf(40, kMaxNodes - 1), 40, {}, {});
+  EXPECT_TRUE(Tree(ClusterWithIds(3, kMaxNodes - 1), 3, {}, {}).flat());
+  const Tree dense(ClusterWithIds(40, 40), 40, {}, {});
+  const Tree sparse(ClusterWithIds(40, kMaxNodes - 1), 40, {}, {});
   for (NodeId node = 0; node < 40; ++node) {
     EXPECT_EQ(sparse.Above(node), dense.Above(node) == 40 ? kMaxNodes - 1 : dense.Above(node));
   }

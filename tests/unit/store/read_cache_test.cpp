@@ -4,13 +4,13 @@ namespace sluice::store {
 namespace {
 
 // Several times what the page cache holds.
-constexpr std::uint32_t kFragments = 32;
+constexpr std::uint32_t kCachedFragments = 32;
 
 class ReadCacheTest : public Rig {
  protected:
   ReadCacheTest() {
     Start();
-    Fill(1, kFragments);
+    Fill(1, kCachedFragments);
     Evict(1);
     std::ranges::fill(arena_, std::byte{});  // So that only cached copies can be found there.
     Start();
@@ -18,7 +18,7 @@ class ReadCacheTest : public Rig {
 
   // One of four readers, each of which wants a quarter of every row.
   void ReadColumn(std::int64_t column) {
-    for (std::uint32_t index = 0; index < kFragments; ++index) {
+    for (std::uint32_t index = 0; index < kCachedFragments; ++index) {
       const auto selection = Every(Id(1, index), column * 64, 64, kUsualBytes / 256, 256);
       ASSERT_TRUE(peer_->Ask(selection).body == Selected(selection, kUsualBytes));
     }
@@ -42,7 +42,7 @@ TEST_F(ReadCacheTest, ARecordThatIsHalfReadOutlastsThoseThatAreFinished) {
     return peer_->OutcomeOf(Every(Id(1, index), half * 64, 64, kUsualBytes / 128, 128));
   };
   ASSERT_EQ(read_half(0, 0), DataOutcome::kDone);
-  for (std::uint32_t index = 1; index < kFragments; ++index) {
+  for (std::uint32_t index = 1; index < kCachedFragments; ++index) {
     for (const std::int64_t half : {0, 1}) ASSERT_EQ(read_half(index, half), DataOutcome::kDone);
   }
   ASSERT_EQ(read_half(0, 1), DataOutcome::kDone);
@@ -52,18 +52,18 @@ TEST_F(ReadCacheTest, ARecordThatIsHalfReadOutlastsThoseThatAreFinished) {
 TEST_F(ReadCacheTest, WorksInScatteredRoom) {
   const std::uint32_t count = FillUp(2, 10'000);
   for (std::uint32_t index = 0; index < count; index += 2) store_->Drop(Id(2, index));
-  ExpectReadable(1, kFragments / 2);
+  ExpectReadable(1, kCachedFragments / 2);
   const std::uint64_t fetched = usage().flash_read_bytes;
-  ExpectReadable(1, kFragments / 2);
+  ExpectReadable(1, kCachedFragments / 2);
   EXPECT_EQ(usage().flash_read_bytes, fetched);
 }
 
 TEST_F(ReadCacheTest, ThinReadsAreNotWidened) {
-  for (std::uint32_t index = 0; index < kFragments; ++index) {
+  for (std::uint32_t index = 0; index < kCachedFragments; ++index) {
     const auto selection = Every(Id(1, index), 100'000, 8, 10, 800);
     ASSERT_TRUE(peer_->Ask(selection).body == Selected(selection, kUsualBytes));
   }
-  EXPECT_LE(usage().flash_read_bytes, kFragments * 6 * io::kDirectAlignment);
+  EXPECT_LE(usage().flash_read_bytes, kCachedFragments * 6 * io::kDirectAlignment);
 }
 
 TEST_F(ReadCacheTest, NothingIsWidenedWithoutRoomToKeepIt) {
@@ -89,14 +89,14 @@ TEST_F(ReadCacheTest, ARestartFindsOnlyWhatWasStored) {
   ReadColumn(0);
   Start();
   EXPECT_EQ(usage().memory_used, 4 * StoredBytes(kUsualBytes));
-  ExpectReadable(1, kFragments);
+  ExpectReadable(1, kCachedFragments);
   ExpectReadable(2, 4);
 }
 
 TEST_F(ReadCacheTest, ABadCopyIsFetchedAgainAndIsNoLoss) {
   ReadColumn(0);
   ASSERT_TRUE(Damage(arena_, Id(1)));
-  ExpectReadable(1, kFragments);
+  ExpectReadable(1, kCachedFragments);
   EXPECT_THAT(store_->TakeNews().damaged, testing::IsEmpty());
 }
 
@@ -108,7 +108,7 @@ TEST_F(ReadCacheTest, ADroppedFragmentIsNotServed) {
 
 class ReadAheadTest : public ReadCacheTest {
  protected:
-  void Expect(std::uint32_t count = kFragments) {
+  void Expect(std::uint32_t count = kCachedFragments) {
     std::vector<FragmentId> fragments;
     for (std::uint32_t index = 0; index < count; ++index) fragments.push_back(Id(1, index));
     store_->ExpectReads(std::move(fragments));
@@ -120,11 +120,11 @@ class ReadAheadTest : public ReadCacheTest {
 };
 
 TEST_F(ReadAheadTest, WhatIsExpectedIsServedThoughTheDeviceThenHangs) {
-  Expect(kFragments / 2);
-  EXPECT_EQ(FragmentsFetched(), kFragments / 2);
+  Expect(kCachedFragments / 2);
+  EXPECT_EQ(FragmentsFetched(), kCachedFragments / 2);
   EXPECT_EQ(usage().memory_used, 0);
   flash_loop_->Pause();
-  ExpectReadable(1, kFragments / 2);
+  ExpectReadable(1, kCachedFragments / 2);
 }
 
 TEST_F(ReadAheadTest, KeepsJustAheadOfAReaderWhenRoomIsShortAndFetchesNothingTwice) {
@@ -133,17 +133,17 @@ TEST_F(ReadAheadTest, KeepsJustAheadOfAReaderWhenRoomIsShortAndFetchesNothingTwi
   Expect();
   const std::uint64_t ahead = FragmentsFetched();
   ASSERT_THAT(ahead, testing::AllOf(testing::Ge(4), testing::Le(5)));
-  for (std::uint32_t index = 0; index < kFragments; ++index) {
+  for (std::uint32_t index = 0; index < kCachedFragments; ++index) {
     ASSERT_TRUE(peer_->ReadsBack(Id(1, index), kUsualBytes));
     world_.RunFor(10ms);
-    ASSERT_EQ(FragmentsFetched(), std::min<std::uint64_t>(index + 1 + ahead, kFragments));
+    ASSERT_EQ(FragmentsFetched(), std::min<std::uint64_t>(index + 1 + ahead, kCachedFragments));
   }
 }
 
 TEST_F(ReadAheadTest, TakesNoRoomFromPuts) {
   Expect();
   EXPECT_EQ(FillUp(2, kUsualBytes), usage().memory_capacity / StoredBytes(kUsualBytes));
-  ExpectReadable(1, kFragments);
+  ExpectReadable(1, kCachedFragments);
 }
 
 TEST_F(ReadAheadTest, NeverServesARecordThatHadRottedOnFlash) {

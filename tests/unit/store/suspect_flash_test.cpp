@@ -9,7 +9,7 @@ using testing::Contains;
 constexpr Generation kMet{1};
 constexpr Generation kUntouched{2};
 constexpr Generation kNew{3};
-constexpr std::uint32_t kFragments = 8;  // One file.
+constexpr std::uint32_t kSuspectFragments = 8;  // One file.
 
 // The second of two evicted steps has rotted, which only a check of the whole device can find.
 class SuspectFlash : public Rig {
@@ -19,11 +19,11 @@ class SuspectFlash : public Rig {
     scrub_period_ = 1h;
     Start();
     for (const std::uint64_t generation : {1, 2}) {
-      Fill(generation, kFragments);
+      Fill(generation, kSuspectFragments);
       Evict(generation);
     }
     ASSERT_EQ(files().size(), 2);
-    ASSERT_TRUE(Damage(files().rbegin()->second, Id(2, kFragments - 1)));
+    ASSERT_TRUE(Damage(files().rbegin()->second, Id(2, kSuspectFragments - 1)));
     world_.RunFor(10s);
     ASSERT_FALSE(Suspect());
   }

@@ -16,7 +16,7 @@ namespace {
 
 using geometry::Strided;
 
-constexpr Generation kGeneration{7};
+constexpr Generation kParallelGeneration{7};
 constexpr NodeId kNodes = 5;
 constexpr std::uint64_t kSectionBytes = 100 * kKiB;
 
@@ -75,16 +75,17 @@ class ParallelPathTest : public testing::Test {
   }
 
   PutJob JobFor(const Bytes& source) {
-    return {kGeneration, {{source.data(), {.run_bytes = source.size()}}}, 0, [this](PutId put) {
-              abandoned.insert(put);
-            }};
+    return {
+        kParallelGeneration, {{source.data(), {.run_bytes = source.size()}}}, 0, [this](PutId put) {
+          abandoned.insert(put);
+        }};
   }
   Result<StoredPut> Put() {
     return Await<StoredPut>([&](auto done) { return path->Put(JobFor(bytes), done); });
   }
   static GetJob JobFor(const Placement& placement, Bytes& into) {
     const Strided all{.run_bytes = into.size()};
-    return {kGeneration, {placement}, {{0, all, into.data(), all}}};
+    return {kParallelGeneration, {placement}, {{0, all, into.data(), all}}};
   }
   Result<Bytes> Get(const Placement& placement) {
     Bytes got(bytes.size());
@@ -141,7 +142,7 @@ TEST_F(ParallelPathTest, DividesStridedPartsOfSeveralPuts) {
   Bytes expected(rows.bytes());
   geometry::Gather(bytes.data(), rows, 0, expected);
   std::vector got(3, Bytes(rows.bytes()));
-  GetJob job{kGeneration, puts};
+  GetJob job{kParallelGeneration, puts};
   for (std::uint32_t i = 0; i < got.size(); ++i)
     job.parts.push_back({i % 2, rows, got[i].data(), packed});
   ASSERT_TRUE(Await<void>([&](auto done) { return path->Get(job, done); }));

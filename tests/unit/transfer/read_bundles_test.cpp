@@ -10,8 +10,8 @@ namespace {
 using testing::Each;
 using testing::SizeIs;
 
-constexpr std::uint32_t kNodes = 5;
-constexpr std::uint32_t kDataFragments = kNodes - 1;
+constexpr std::uint32_t kBundledNodes = 5;
+constexpr std::uint32_t kDataFragments = kBundledNodes - 1;
 
 // All of `puts` puts of one stripe each, which start on successive nodes.
 GetJob WholePuts(std::uint32_t puts, std::uint32_t fragment_bytes) {
@@ -20,8 +20,8 @@ GetJob WholePuts(std::uint32_t puts, std::uint32_t fragment_bytes) {
   const StripePolicy policy{.min_fragment_bytes = fragment_bytes};
   for (std::uint32_t put = 0; put < puts; ++put) {
     Placement placement{PutId{put + 1}, Striping::For(bytes, kDataFragments, policy), {}};
-    for (std::uint32_t column = 0; column < kNodes; ++column) {
-      placement.nodes.push_back((put + column) % kNodes);
+    for (std::uint32_t column = 0; column < kBundledNodes; ++column) {
+      placement.nodes.push_back((put + column) % kBundledNodes);
     }
     job.puts.push_back(placement);
     job.parts.push_back({put, {.run_bytes = bytes}, nullptr, {.run_bytes = bytes}});
@@ -47,7 +47,7 @@ std::vector<ReadBundles::Bundle> BundlesOf(const GetJob& job, std::uint64_t most
 
 TEST(ReadBundles, GatherEachNodesSmallReads) {
   const GetJob job = WholePuts(10, 64 * kKiB);
-  EXPECT_THAT(BundlesOf(job, 8 * kMiB), SizeIs(kNodes));
+  EXPECT_THAT(BundlesOf(job, 8 * kMiB), SizeIs(kBundledNodes));
 }
 
 TEST(ReadBundles, FitTheWindow) {
