@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Sluice VERSION 0.3.0 LANGUAGES C CXX DESCRIPTION "Staging buffers for coupled simulations")
+project(Sluice VERSION 0.4.0 LANGUAGES C CXX DESCRIPTION "Staging buffers for coupled simulations")
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -28,6 +28,9 @@ include(cmake/Dependencies.cmake)
 include(cmake/Fortran.cmake)
 include(cmake/Targets.cmake)
 
+if(NOT SLUICE_CLIENT_ONLY)
+  add_subdirectory(sealed)
+endif()
 add_subdirectory(src)
 set(folders bench/harness apps bindings examples bench)
 if(SLUICE_CLIENT_ONLY)

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "extremes.h"
 #include "geometry/strided.h"
+#include "protocol/declaration.h"
 
 namespace sluice::adios {
 namespace {
@@ -202,7 +203,7 @@ void StepWriter::Send(std::vector<Attribute> attributes) {
   try {
     MustAll(ranks_, put);
   } catch (...) {
-    run_.sent = DigestOf(Encode(declaration));
+    run_.sent = core::DigestOfDeclaration(declaration);
     throw;
   }
 }

@@ -8,6 +8,7 @@
 #include "archive/files.h"
 #include "core/streams/portable.h"
 #include "geometry/box.h"
+#include "migration/migration.h"
 #include "protocol/declaration.h"
 #include "wire/settings_file.h"
 
@@ -18,7 +19,7 @@ namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
 constexpr const char* kFileName = ".sluice.json";
-constexpr int kFormat = 2;
+constexpr int kFormat = 3;
 
 Checksum ChecksumOfText(std::string_view text) { return ChecksumOf(as_bytes(std::span(text))); }
 
@@ -207,6 +208,7 @@ Json StreamJson(const std::pair<const std::string, Index::Stream>& named) {
           {"epoch", stream.epoch},
           {"landmark", {era, reign, index, on_disk}},
           {"record", Hex(core::PortableRecord(stream.record))},
+          {"record_format", static_cast<int>(core::kLedgerFormat)},
           {"steps", Each(stream.steps, EntryJson)}};
 }
 
@@ -217,7 +219,9 @@ Index::Stream StreamFrom(const Json& json) {
     if (json.at("closed")) stream.record.ending.Close();
     return stream;
   }
-  Result<core::Stream> record = core::OpenRecord(BytesFrom(json["record"]));
+  const bool is_present = json.value("record_format", 0) == static_cast<int>(core::kLedgerFormat);
+  const auto open = is_present ? core::OpenRecord : migration::OpenEarlierRecord;
+  Result<core::Stream> record = open(BytesFrom(json["record"]));
   if (!record) throw std::runtime_error(record.error().message);
   stream.record = std::move(*record);
   stream.epoch = json.at("epoch");

@@ -145,7 +145,7 @@ Status PreparePatch(const Schema& schema, const core::Patch& wanted,
 Result<std::shared_ptr<const Schema>> Schema::Of(Declaration declaration) {
   if (Status valid = core::CheckDeclaration(declaration); !valid) return Fail(valid.error());
   auto schema = std::make_shared<Schema>();
-  schema->digest_ = DigestOf(Encode(declaration));
+  schema->digest_ = core::DigestOfDeclaration(declaration);
   schema->has_shared_ = std::ranges::any_of(declaration.arrays, &ArraySpec::shared);
   for (const ArraySpec& array : declaration.arrays) {
     schema->arrays_.emplace(array.name, schema->arrays_.size());

@@ -30,9 +30,6 @@
 namespace sluice::core {
 namespace {
 
-// Covers the encodings of State and of Batch. A snapshot's first byte.
-constexpr std::byte kLedgerFormat{3};
-
 // No batch is as short as the format, and version 1 had only batches.
 bool HasPresentFormat(ByteView entry) {
   codec::Reader reader(entry);
@@ -154,8 +151,7 @@ void Ledger::EndMigration() {
 
 Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
   if (earlier_ && !HasPresentFormat(entry)) {
-    ++state_.index;
-    if (earlier_->Apply(entry)) static_cast<Overview&>(state_) = earlier_->ConvertedOverview();
+    earlier_->Apply(entry, state_);
     return {};
   }
   EndMigration();

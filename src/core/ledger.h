@@ -11,6 +11,9 @@
 
 namespace sluice::core {
 
+// Covers the encodings of State and of Batch, and the rules. A snapshot's first byte.
+inline constexpr std::byte kLedgerFormat{4};
+
 // The outcomes of one batch's commands, in order.
 struct Answered {
   std::uint64_t serial = 0;
@@ -32,10 +35,9 @@ struct Applied {
 class EarlierLedger {
  public:
   virtual ~EarlierLedger() = default;
-  // Returns whether the entry changed the nodes, or what they have on disk.
-  virtual bool Apply(ByteView entry) = 0;
+  // Keeps the Overview in `state` up to date, apart from the nodes' sums.
+  virtual void Apply(ByteView entry, State& state) = 0;
   [[nodiscard]] virtual Bytes Snapshot() const = 0;
-  [[nodiscard]] virtual Overview ConvertedOverview() const = 0;
   [[nodiscard]] virtual State Converted() const = 0;
 };
 // Opens a snapshot that is not in the present format, or refuses it.
@@ -52,8 +54,7 @@ class Ledger {
       : migration_(migration), on_loan_(std::move(on_loan)) {}
   explicit Ledger(State state) : state_(std::move(state)) {}
 
-  // While an earlier release's entries are being applied, only its index, its nodes and what they
-  // have on disk keep up.
+  // While an earlier release's entries are being applied, only its Overview keeps up.
   [[nodiscard]] const State& state() const { return state_; }
   // Brings the rest up to date. Only entries of the present format may follow, and the first of
   // those does this by itself.

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/basics.h"
+#include "base/checksum.h"
 #include "sluice/model.h"
 
 namespace sluice::core {
@@ -13,6 +14,9 @@ namespace sluice::core {
 // `kind` says what the name is of, for the message.
 [[nodiscard]] Status CheckName(std::string_view kind, std::string_view name);
 [[nodiscard]] Status CheckDeclaration(const Declaration& declaration);
+
+// What names it in the ledger. It stays the same when a release adds fields that it does not set.
+[[nodiscard]] Digest DigestOfDeclaration(const Declaration& declaration);
 
 // The rest take valid declarations.
 

@@ -8,6 +8,7 @@
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
 #include "fuzz/target.h"
+#include "protocol/declaration.h"
 #include "wire/control_messages.h"
 #include "wire/status_json.h"
 
@@ -43,7 +44,7 @@ Ledger Founded() {
 // The fuzzer cannot guess a digest, so an empty one stands for the right one.
 void FillInDigest(std::optional<Named<Declaration>>& named) {
   if (named && named->body && named->digest == Digest{}) {
-    named->digest = DigestOf(Encode(*named->body));
+    named->digest = core::DigestOfDeclaration(*named->body);
   }
 }
 void FillInDigest(std::optional<Named<PackedLayout>>& named) {

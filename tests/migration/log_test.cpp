@@ -6,15 +6,24 @@
 
 #include "core/steps/plans.h"
 #include "core/streams/streams.h"
+#include "ledger3/migration/v1/rules.h"
+#include "ledger3/migration/v2/core/ledger.h"
+#include "ledger3/migration/v2/core/streams/streams.h"
 #include "migration/migration.h"
 #include "migration/stored.h"
-#include "migration/v1/rules.h"
-#include "migration/v2/core/ledger.h"
-#include "migration/v2/core/streams/streams.h"
+#include "migration/structure.h"
 #include "support/results.h"
 
 namespace sluice::test {
 namespace {
+
+namespace v1 = migration::old::migration::v1;
+namespace v2 = migration::old::migration::v2;
+
+template <class T>
+void ExpectSame(const T& is, const auto& was) {
+  EXPECT_EQ(Encode(is), Encode(migration::OldValue(was).As<T>()));
+}
 
 struct Log {
   Bytes snapshot;
@@ -36,32 +45,32 @@ std::vector<std::string> NamesInLogs() {
   return names;
 }
 
-void ExpectSameStep(const core::Buffer& buffer, const migration::v1::Buffer& old) {
+void ExpectSameStep(const core::Buffer& buffer, const v1::Buffer& old) {
   EXPECT_EQ(std::tie(buffer.stream, buffer.step, buffer.epoch, buffer.reservation, buffer.expired),
             std::tie(old.stream, old.step, old.epoch, old.reservation, old.expired));
   EXPECT_EQ(buffer.sealed.members, old.sealed.members);
   EXPECT_EQ(buffer.written_bytes, old.written_bytes);
-  EXPECT_EQ(Encode(buffer.shares), Encode(old.shares));
-  EXPECT_EQ(Encode(buffer.groups), Encode(old.groups));
+  ExpectSame(buffer.shares, old.shares);
+  ExpectSame(buffer.groups, old.groups);
 
   core::Layout whole;
   core::Append(whole, 0, 1, {{0}, buffer.declaration().arrays[0].shape});
   const core::Plan plan = core::PlanFor(buffer, whole);
   ASSERT_EQ(plan.puts.size(), old.puts.size());
   for (const Placement& put : plan.puts) {
-    const std::uint64_t first = old.placed[old.lookups->by_id.at(put.put)].first_node;
+    const std::uint64_t first =
+        old.placed[old.lookups->by_id.at(migration::old::PutId(put.put))].first_node;
     EXPECT_TRUE(std::ranges::equal(put.nodes,
                                    std::span(old.fragment_nodes).subspan(first, put.nodes.size())));
   }
 }
 
-void ExpectSameGroup(const core::Group& group, const migration::v2::Group& old) {
+void ExpectSameGroup(const core::Group& group, const v2::Group& old) {
   EXPECT_EQ(std::tie(group.ranks, group.declared_at, group.reached),
             std::tie(old.ranks, old.declared_at, old.reached));
-  EXPECT_EQ(Encode(group.newcomers), Encode(old.newcomers));
+  ExpectSame(group.newcomers, old.newcomers);
   for (Rank rank = 0; rank < old.ranks; ++rank) {
-    EXPECT_EQ(Encode(group.behind.Find(rank)),
-              Encode(rank < old.behind.size() ? old.behind[rank] : std::nullopt));
+    ExpectSame(group.behind.Find(rank), rank < old.behind.size() ? old.behind[rank] : std::nullopt);
   }
 }
 
@@ -101,9 +110,9 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
   std::size_t dormant_behind = 0;
   std::size_t restores = 0;
   for (const Log& log : Logs(2)) {
-    migration::v2::Ledger old;
+    v2::Ledger old;
     core::Ledger ledger(migration::Open);
-    ASSERT_TRUE(Must(old.Restore(log.snapshot)) && Must(ledger.Restore(log.snapshot)));
+    ASSERT_TRUE(old.Restore(log.snapshot).value() && Must(ledger.Restore(log.snapshot)));
     for (const auto& [entry, checksum] : log.entries) {
       old.ApplyEntry(entry, {});
       ledger.ApplyEntry(entry, {});
@@ -118,19 +127,19 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     const core::State& state = ledger.state();
     ASSERT_EQ(state.buffers.size(), old.state().buffers.size());
     for (const auto& [generation, was] : old.state().buffers) {
-      const core::Buffer& is = state.buffers.at(generation);
+      const core::Buffer& is = state.buffers.at(Generation(generation));
       EXPECT_EQ(
           std::tie(is.stream, is.step, is.epoch, is.written_bytes, is.lost, is.sealed.members),
           std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.lost,
                    was.sealed.members));
-      EXPECT_EQ(Encode(is.placements), Encode(was.placements));
-      EXPECT_EQ(Encode(is.groups), Encode(was.groups));
+      ExpectSame(is.placements, was.placements);
+      ExpectSame(is.groups, was.groups);
     }
     steps += state.buffers.size();
 
     for (const std::string& name : NamesInLogs()) {
       const auto* const in_use = old.state().FindStream(name);
-      const auto was = in_use != nullptr ? *in_use : migration::v2::Recall(old.state(), name);
+      const auto was = in_use != nullptr ? *in_use : v2::Recall(old.state(), name);
       const core::Stream* const kept = state.FindStream(name);
       const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
       EXPECT_EQ(is.epoch(), was.epoch()) << name;
@@ -154,27 +163,28 @@ TEST(Version1Log, IsConvertedWithEveryStepAtTheFirstNewEntry) {
   std::size_t steps = 0;
   std::size_t freed = 0;
   for (const Log& log : Logs(1)) {
-    auto old = Must(Decode<migration::v1::State>(ByteView(log.snapshot).subspan(1)));
-    migration::v1::RebuildLookups(old);
+    auto old = migration::old::Decode<v1::State>(ByteView(log.snapshot).subspan(1)).value();
+    v1::RebuildLookups(old);
     core::Ledger ledger(migration::Open);
     ASSERT_TRUE(Must(ledger.Restore(log.snapshot)));
     for (const auto& [entry, checksum] : log.entries) {
       ledger.ApplyEntry(entry, {});
-      migration::v1::ApplyEntry(old, entry);
+      v1::ApplyEntry(old, entry);
     }
     core::Ledger converted(migration::Open);
     ASSERT_TRUE(Must(converted.Restore(ledger.Snapshot())));
     const core::State& state = converted.state();
     ASSERT_EQ(state.buffers.size(), old.buffers.size());
     for (const auto& [generation, buffer] : old.buffers) {
-      ExpectSameStep(state.buffers.at(generation), buffer);
+      ExpectSameStep(state.buffers.at(Generation(generation)), buffer);
     }
     for (const auto& [name, stream] : old.streams) {
       EXPECT_EQ(state.streams.at(name).epoch(), stream.epoch());
       EXPECT_EQ(state.streams.at(name).freed.intervals, stream.freed.intervals);
     }
     for (const auto& [generation, buffer] : state.remembered) {
-      EXPECT_EQ(buffer.puts.size(), old.remembered.at(generation).puts.size());
+      EXPECT_EQ(buffer.puts.size(),
+                old.remembered.at(migration::old::Generation(generation)).puts.size());
     }
     steps += state.buffers.size();
     freed += state.remembered.size();

@@ -4,6 +4,7 @@
 
 #include "core/admission/room.h"
 #include "core/membership/membership.h"
+#include "protocol/declaration.h"
 
 namespace sluice::test {
 namespace {
@@ -53,7 +54,7 @@ Declaration StepOf(std::uint64_t bytes, std::uint32_t participants, std::uint32_
 }
 
 core::Declare DeclareOf(Step step, const Declaration& declaration) {
-  return {step, core::Named<Declaration>{DigestOf(Encode(declaration)), declaration}};
+  return {step, core::Named<Declaration>{core::DigestOfDeclaration(declaration), declaration}};
 }
 
 Rig::Rig(const RigOptions& options) : ledger_(Found(options)) {}

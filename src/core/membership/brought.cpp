@@ -179,7 +179,7 @@ Buffer& Create(const Target& to, BroughtStep& record) {
   State& state = to.state;
   const Generation last = std::max(state.last_generation, record.generation);
   state.last_generation = Generation{static_cast<std::uint64_t>(record.generation) - 1};
-  const Digest declared = DigestOf(Encode(record.declaration));
+  const Digest declared = DigestOfDeclaration(record.declaration);
   Buffer& buffer = CreateBuffer(state, to.name, record.step, declared,
                                 std::make_shared<const Declaration>(std::move(record.declaration)));
   state.last_generation = last;

@@ -103,7 +103,7 @@ bool IsDueAgain(const Stream& stream, const Buffer& buffer) {
 
 Status DeclareImported(StreamContext& context, const ImportStep& import) {
   const Declaration shown = import.settings.AppliedTo(import.declaration);
-  Declare declare{import.step, {{DigestOf(Encode(import.declaration)), import.declaration}}};
+  Declare declare{import.step, {{DigestOfDeclaration(import.declaration), import.declaration}}};
   const bool restores = context.stream.awaits_restore;
   Status declared = CheckDeclaration(shown)
                         .and_then([&] { return CheckReleases(context, import, shown); })
@@ -117,7 +117,7 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
   const bool same_attempts = stream.origin && stream.origin->epoch == stream.epoch();
   const Attempt attempt = same_attempts ? import.attempt.value_or(0) : stream.attempt;
   buffer.fingerprint = import.fingerprint;
-  buffer.origin = {import.settings, DigestOf(Encode(shown)), std::min(attempt, stream.attempt),
+  buffer.origin = {import.settings, DigestOfDeclaration(shown), std::min(attempt, stream.attempt),
                    import.export_may_fit};
   UpdateLine(context.state, stream);
   stream.newest.participants = import.attempt ? shown.participants : 0;

@@ -1,6 +1,7 @@
 // A paused gateway may send a command again long after its caller has had an answer.
 #include <gtest/gtest.h>
 
+#include "protocol/declaration.h"
 #include "scenarios/rig.h"
 
 namespace sluice::test {
@@ -71,7 +72,7 @@ TEST(LateRepeats, ASealWhoseAnswerWasLostSucceedsAfterItsStepIsForgotten) {
   core::Commit other = unanswered;
   ++other.contents.low;
   core::Commit redeclared = unanswered;
-  redeclared.declared = DigestOf(Encode(StepOf(200, 2))).low;
+  redeclared.declared = core::DigestOfDeclaration(StepOf(200, 2)).low;
   rig.Apply("sst", unanswered);
   rig.Apply("sst", core::Release{0, {"analysis", 0}});
   for (Step step = 1; step <= 4; ++step) {

@@ -4,6 +4,7 @@
 #include "core/ledger.h"
 #include "core/membership/membership.h"
 #include "core/steps/verdicts.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {
@@ -20,7 +21,7 @@ class SalvageTest : public testing::Test {
   static Declare Declaring(Step step) {
     const Declaration declaration{
         .arrays = {{"a", DType::kUint32, {4}}}, .participants = 1, .consumers = {{"g", 1}}};
-    return {step, Named<Declaration>{DigestOf(Encode(declaration)), declaration}};
+    return {step, Named<Declaration>{core::DigestOfDeclaration(declaration), declaration}};
   }
 
   std::optional<Error> Do(Epoch epoch, StreamCommand::Action action) {

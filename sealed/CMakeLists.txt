@@ -1,0 +1,22 @@
+# Makes each archive the library sluice_ledger<N>, which links the one before it. See README.md.
+file(GLOB archives CONFIGURE_DEPENDS ledger-*.tar.xz)
+list(SORT archives COMPARE NATURAL)
+set(earlier)
+foreach(archive ${archives})
+  string(REGEX REPLACE ".*ledger-([0-9]+)[.]tar[.]xz" "ledger\\1" name ${archive})
+  set(folder ${CMAKE_CURRENT_BINARY_DIR}/${name})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${archive})
+  if(${archive} IS_NEWER_THAN ${folder}/ORIGIN)
+    file(REMOVE_RECURSE ${folder})
+    file(ARCHIVE_EXTRACT INPUT ${archive} DESTINATION ${folder} TOUCH)
+  endif()
+
+  file(GLOB units ${folder}/units/*)
+  add_library(sluice_${name} STATIC ${units})
+  target_include_directories(sluice_${name} SYSTEM PUBLIC ${folder} PRIVATE ${xxhash_INCLUDE_DIR})
+  target_link_libraries(sluice_${name} PUBLIC ${earlier} Boost::headers fmt::fmt-header-only tl::expected)
+  # Nothing that a warning, a linter or a sanitizer found here could be changed.
+  target_compile_options(sluice_${name} PRIVATE -O1 -g0 -w -fno-sanitize=all)
+  set_target_properties(sluice_${name} PROPERTIES UNITY_BUILD OFF EXPORT_COMPILE_COMMANDS OFF)
+  set(earlier sluice_${name})
+endforeach()

@@ -1,0 +1,25 @@
+// What the conversion must do beyond copying fields. Each rule is in a file of its own, and is
+// declared and listed here. It finds all fields that both records have already copied.
+#pragma once
+
+#include <initializer_list>
+
+#include "core/state.h"
+#include "ledger3/core/state.h"
+
+namespace sluice::migration {
+
+namespace old = sluice_ledger3;
+
+// For each stream's record: one in use, a dormant one, or the portable one of an export.
+using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
+
+// For the whole state, once its streams are done and its lookups are built. Every replica must get
+// the same result. It may use today's rules, and must keep the state's sums in step.
+using StateRule = void (*)(const old::core::State& was, core::State& state);
+
+inline const std::initializer_list<StreamRule> kStreamRules{};
+
+inline const std::initializer_list<StateRule> kStateRules{};
+
+}  // namespace sluice::migration
