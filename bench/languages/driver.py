@@ -32,6 +32,7 @@ def main(stream: str, steps: int, arrays: int, nz: int, ny: int, nx: int, halo: 
             started = perf_counter()
             with reader.open(number) as step:
                 step.read_into(pieces)
+                step.release()
             print(put_s, perf_counter() - started)
             for n, plane in enumerate(planes):
                 if not np.array_equal(plane, first_plane + (number + n * ny * nx)):

@@ -74,6 +74,7 @@ def main(library_path: str, stream: str, path: str) -> None:
         for number in range(own.steps):
             with reader.open(number) as step:
                 step.read_into(pieces[number % own.period])
+                step.release()
             library.VerifyStep(c_int64(number))
 
 

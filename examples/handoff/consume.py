@@ -4,3 +4,4 @@ import sluice
 
 for step in sluice.connect().reader("demo", "analysis"):
     print(f"step {step.number}:", *step["temp"][1, 2:5].astype(int))
+    step.release()

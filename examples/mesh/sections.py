@@ -6,3 +6,4 @@ section = sluice.IndexList([9, 4, 11, 4])
 for step in sluice.connect().reader("mesh", "analysis"):
     print("surface:", *step["temp"][:, 0].astype(int))
     print("section:", *step["temp"][section, 1].astype(int))
+    step.release()

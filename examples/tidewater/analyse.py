@@ -22,6 +22,7 @@ def bands(reader: sluice.Reader, rows: slice) -> Iterator[dict[str, Field]]:
     """This rank's part of each step, until the model closes the stream."""
     for step in reader:
         yield step.read(dict.fromkeys(FIELDS, rows))
+        step.release()
 
 
 def analyse(folder: Path, ranks: int, rank: int) -> None:
@@ -40,6 +41,7 @@ def analyse(folder: Path, ranks: int, rank: int) -> None:
     if rank == 0:
         with client.reader("summary", "report").open(0) as step:
             report(step.read(), folder)
+            step.release()
 
 
 def report(results: dict[str, Field], folder: Path) -> None:

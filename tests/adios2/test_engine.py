@@ -127,6 +127,7 @@ def test_each_side_may_use_sluice_itself() -> None:
         with client.reader("s", "adios2").open(1) as step:
             assert step["ocean/temp"][3, :2].tolist() == [1112, 1113]
             assert step["time"][()] == 0.5
+            step.release()
         declaration = sluice.Declaration(
             [sluice.Array("a", "int32", (3,))], consumers={"adios2": 1}
         )

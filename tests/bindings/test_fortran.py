@@ -85,6 +85,7 @@ def test_python_reads_across_fortran_tiles(build: Build) -> None:
             assert (t.dtype.name, t.shape) == ("float32", (3, 10, 12))
             assert (t.dims, t.units) == (("z", "y", "x"), "K")
             np.testing.assert_array_equal(t[box], expected[box])
+            step.release()
 
 
 @pytest.mark.usefixtures("cluster")

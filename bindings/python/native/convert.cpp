@@ -181,8 +181,8 @@ Declaration ToDeclaration(py::handle declaration) {
   return result;
 }
 
-py::object FromDeclaration(const Declaration& declaration) {
-  const py::object decode_array = Import("sluice._model", "decode_array");
+py::object FromDeclaration(const Declaration& declaration, const py::object& decode_array,
+                           const py::object& make) {
   py::list arrays;
   for (const ArraySpec& spec : declaration.arrays) {
     arrays.append(
@@ -194,7 +194,7 @@ py::object FromDeclaration(const Declaration& declaration) {
   }
   py::dict consumers;
   for (const auto& [name, ranks] : declaration.consumers) consumers[FromText(name)] = ranks;
-  return Call(Import("sluice._model", "Declaration"), py::make_tuple(arrays),
+  return Call(make, py::make_tuple(arrays),
               py::dict("consumers"_a = consumers, "participants"_a = declaration.participants,
                        "fill_timeout"_a = Seconds(declaration.fill_timeout).count(),
                        "expected_bytes"_a = declaration.expected_bytes,

@@ -38,7 +38,9 @@ Declaration ToDeclaration(py::handle declaration);
 
 // Bytes that are not UTF-8, which other languages can put in a name, survive the round trip.
 py::str FromText(std::string_view text);
-py::object FromDeclaration(const Declaration& declaration);
+// The package passes in what makes its Array and Declaration, whose module imports this one.
+py::object FromDeclaration(const Declaration& declaration, const py::object& decode_array,
+                           const py::object& make);
 py::object FromStatus(const ClusterStatus& status);
 
 }  // namespace sluice::python

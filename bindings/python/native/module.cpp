@@ -111,7 +111,10 @@ void BindReader(const py::module_& module) {
       .def("number", &OpenStep::step)
       .def("attempt", &OpenStep::attempt)
       .def("fingerprint", &OpenStep::fingerprint)
-      .def("declaration", [](const OpenStep& self) { return FromDeclaration(self.declaration()); })
+      .def("declaration",
+           [](const OpenStep& self, const py::object& decode_array, const py::object& make) {
+             return FromDeclaration(self.declaration(), decode_array, make);
+           })
       .def("is_declared_as", [](const OpenStep& self,
                                 const Declaration& other) { return self.declaration() == other; })
       .def("get",

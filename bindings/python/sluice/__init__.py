@@ -3,6 +3,7 @@
     client = sluice.connect()
     for step in client.reader("ocean", "analysis"):
         print(step.number, step["temp"][0, 100:200, :].mean())
+        step.release()
 
 Shapes are in C order and indices count from 0. Timeouts are in seconds, and None waits for ever.
 Every call retries by itself until its timeout, lets other threads run, and honours Ctrl-C.
@@ -14,7 +15,8 @@ from ._lists import IndexList
 from ._model import Array, Declaration, Piece
 from ._observer import Observer
 from ._reader import Reader
-from ._step import Step, Variable
+from ._step import Step
+from ._variable import Variable
 from ._writer import PendingPut, Writer
 from .errors import SluiceError
 

@@ -10,7 +10,7 @@ from ._handle import Handle
 from ._model import DEFAULT_TIMEOUT, Declaration, compiled
 from ._observer import Observer
 from ._reader import Reader
-from ._step import Origin
+from ._workers import Origin
 from ._writer import Writer
 from .status import ClusterStatus
 

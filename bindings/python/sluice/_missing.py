@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 import xarray
@@ -11,9 +11,7 @@ from numpy.typing import NDArray
 
 from ._lists import IndexList
 from ._model import Array
-
-if TYPE_CHECKING:
-    from ._step import Variable
+from ._variable import Variable
 
 _Index = tuple[int | slice | IndexList, ...]
 Coding: TypeAlias = dict[str, Any]

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from types import MappingProxyType
@@ -14,7 +14,6 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _native
 from ._attributes import Encoded, decode_all, encode_all
-from ._iterators import begin_use
 from ._lists import Start
 from .errors import InvalidArgumentError
 
@@ -33,17 +32,27 @@ class Piece(NamedTuple):
     start: Start | None = None
 
 
-Sources: TypeAlias = Mapping[str, ArrayLike] | Iterable[Piece]
-Targets: TypeAlias = Mapping[str, NDArray[Any]] | Iterable[Piece]
+Sources: TypeAlias = Mapping[str, ArrayLike] | Sequence[Piece]
+Targets: TypeAlias = Mapping[str, NDArray[Any]] | Sequence[Piece]
 
 
-def flatten(pieces: Sources, start: Start | None) -> Iterable[_native.Piece]:
-    """Lists pieces in the one form that the extension takes. Call `end_use` after a success."""
+def require_list(given: object, what: str, forms: str) -> None:
+    """Any other iterable may yield only once, and a repeated call would succeed with nothing."""
+    if not isinstance(given, Sequence | Mapping):
+        kind = f"{type(given).__module__}.{type(given).__name__}".removeprefix("builtins.")
+        raise TypeError(
+            f"the {what} must be {forms}, not {kind}. If that yields {what}, write "
+            f"`{what} = list({what})` before the call"
+        )
+
+
+def flatten(pieces: Sources, start: Start | None) -> Sequence[_native.Piece]:
+    """Lists pieces in the one form that the extension takes."""
+    require_list(pieces, "pieces", 'a dict such as {"temp": array}, or a list of sluice.Piece')
     if isinstance(pieces, Mapping):
         return [(array, data, start) for array, data in pieces.items()]
     if start is not None:
         raise InvalidArgumentError("`start` goes with a dict of arrays; a Piece has its own")
-    begin_use(pieces)
     return pieces
 
 
@@ -68,7 +77,7 @@ class Array:
         shape: int | Iterable[int] = (),
         *,
         fill: complex | np.number[Any] | None = None,
-        dims: str | Iterable[str] = (),
+        dims: str | Iterable[str] | None = None,
         units: str = "",
         attrs: Mapping[str, object] | None = None,
         shared: bool = False,
@@ -77,7 +86,7 @@ class Array:
             name=name,
             dtype=np.dtype(dtype),
             shape=tuple(shape) if isinstance(shape, Iterable) else (shape,),
-            dims=(dims,) if isinstance(dims, str) else tuple(dims),
+            dims=(dims,) if isinstance(dims, str) else tuple(() if dims is None else dims),
             units=units,
             shared=bool(shared),
             _attributes=encode_all(attrs),

@@ -1,17 +1,17 @@
-from collections.abc import Iterable, Sequence
-from typing import SupportsIndex, TypeAlias
+from collections.abc import Callable, Sequence
+from typing import SupportsIndex, TypeAlias, TypeVar
 
-from . import _model
 from .status import ClusterStatus
 
 Piece: TypeAlias = tuple[str, object, Sequence[SupportsIndex | IndexList] | IndexList | None]
 _Seconds: TypeAlias = float | None
+_Made = TypeVar("_Made")
 
 def version() -> str: ...
 def check_timeout(timeout: float, /) -> float: ...
 
 class Declaration:
-    def __init__(self, declaration: _model.Declaration, /) -> None: ...
+    def __init__(self, declaration: object, /) -> None: ...
 
 class IndexList:
     def __init__(self, indices: object, axes: int, /) -> None: ...
@@ -25,7 +25,7 @@ class Writer:
         self,
         step: int,
         declaration: Declaration | None,
-        pieces: Iterable[Piece],
+        pieces: Sequence[Piece],
         seal: bool,
         timeout: _Seconds,
         /,
@@ -34,7 +34,7 @@ class Writer:
         self,
         step: int,
         declaration: Declaration | None,
-        pieces: Iterable[Piece],
+        pieces: Sequence[Piece],
         seal: bool,
         timeout: _Seconds,
         /,
@@ -46,9 +46,9 @@ class Step:
     def number(self) -> int: ...
     def attempt(self) -> int: ...
     def fingerprint(self) -> int: ...
-    def declaration(self) -> _model.Declaration: ...
+    def declaration(self, array: Callable[..., object], make: Callable[..., _Made], /) -> _Made: ...
     def is_declared_as(self, declaration: Declaration, /) -> bool: ...
-    def get(self, pieces: Iterable[Piece], timeout: _Seconds, /) -> None: ...
+    def get(self, pieces: Sequence[Piece], timeout: _Seconds, /) -> None: ...
     def holes(
         self, array: str, start: Sequence[int], count: Sequence[int], timeout: _Seconds, /
     ) -> tuple[int, bytes]: ...

@@ -17,7 +17,7 @@ from .errors import HoleError, InvalidArgumentError
 
 _Term: TypeAlias = SupportsIndex | slice | list[int] | IndexList | EllipsisType | None
 Index: TypeAlias = _Term | tuple[_Term, ...]
-Getter: TypeAlias = Callable[[Iterable[Piece]], None]
+Getter: TypeAlias = Callable[[list[Piece]], None]
 
 SCRATCH_BYTES = 8 << 20
 

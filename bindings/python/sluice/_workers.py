@@ -1,15 +1,10 @@
-"""Variables that are unpickled, as by dask's workers."""
+"""Finds a step again in a process that has unpickled it, as dask's workers do."""
 
 import functools
 import os
-from collections.abc import Callable
-from weakref import WeakValueDictionary
+from typing import NamedTuple
 
 from . import _native
-from ._handle import Handle
-from ._model import Array
-from ._observer import Observer
-from ._step import Origin, Step, Variable, _Answer
 from .errors import (
     AlreadyFreedError,
     EndOfStreamError,
@@ -17,65 +12,57 @@ from .errors import (
     NotYetError,
     ProducerLostError,
     RewoundError,
-    SystemFailureError,
 )
 
-_REPLACED = "since its variable was pickled: the stream was rewound, or the cluster is another"
+_REPLACED = "since it was pickled: the stream was rewound, or the cluster is another"
 
 
-def observed_variable(
-    origin: Origin, number: int, fingerprint: int, timeout: float | None, array: Array
-) -> Variable:
-    return Variable(_Unopened(origin, number, fingerprint, timeout), array)
+class Origin(NamedTuple):
+    """Where a reader's or an observer's steps come from."""
+
+    cluster_file: bytes
+    cluster_id: str
+    stream: str
 
 
-class _Unopened(Step):
-    """All that a variable needs of its step, which is opened only when it is read.
+class Place(NamedTuple):
+    """All that another process needs to find one step, and to tell it from a later attempt's."""
 
-    An error while unpickling would end a pool's worker, and the task would never be answered.
-    """
+    origin: Origin
+    number: int
+    fingerprint: int
 
-    def __init__(
-        self, origin: Origin, number: int, fingerprint: int, timeout: float | None
-    ) -> None:
-        self.number, self.timeout = number, timeout
-        self._origin, self._fingerprint = origin, fingerprint
-        self._reads_to_come = WeakValueDictionary()
+    def __str__(self) -> str:
+        return f"step {self.number} of stream '{self.origin.stream}'"
 
-    @property
-    def _handle(self) -> Handle[_native.Step]:  # type: ignore[override]
-        place = (self._origin, self.number, self._fingerprint, self.timeout)
-        return _step(os.getpid(), *place)._handle
 
-    def _call(self, read: Callable[[_native.Step], _Answer]) -> _Answer:
-        try:
-            return super()._call(read)
-        except (SystemFailureError, MemoryError):
-            # A client that has run out of memory takes no more calls, and a worker has no other.
-            _step.cache_clear()
-            _client.cache_clear()
-            raise
+def observe(place: Place, timeout: float | None) -> _native.Step:
+    """Opens that very step as an observer."""
+    return _step(os.getpid(), place, timeout)
+
+
+def forget_clients() -> None:
+    """The next `observe` connects anew."""
+    _step.cache_clear()
+    _client.cache_clear()
 
 
 # Tasks come by the thousand, and each brings its variable. A forked child needs its own.
 @functools.lru_cache(maxsize=64)
-def _step(
-    process: int, origin: Origin, number: int, fingerprint: int, timeout: float | None
-) -> Step:
+def _step(process: int, place: Place, timeout: float | None) -> _native.Step:
+    origin = place.origin
     client = _client(process, origin.cluster_file, origin.cluster_id, timeout)
-    handle = Handle(client.open_observer(origin.stream), "a worker's observer")
-    observer = Observer(handle, origin, timeout)
-    name = f"step {number} of stream '{origin.stream}'"
-    if number not in observer.steps():  # It was complete, so waiting would not bring it back.
-        observer.timeout = 1 if timeout is None else min(timeout, 1)
+    observer = client.open_observer(origin.stream)
+    if place.number not in observer.steps(timeout):  # It was complete, so waiting is of no use.
+        timeout = 1 if timeout is None else min(timeout, 1)
     try:
-        step = observer.open(number)
+        step = observer.open(place.number, timeout)
     except (NotYetError, IncompleteError, EndOfStreamError, ProducerLostError) as error:
-        gone = RewoundError(f"{name} has been discarded {_REPLACED}")
-        gone.step = number
+        gone = RewoundError(f"{place} has been discarded {_REPLACED}")
+        gone.step = place.number
         raise gone from error
-    if step._fingerprint != fingerprint:
-        raise AlreadyFreedError(f"{name} has been replaced {_REPLACED}")
+    if step.fingerprint() != place.fingerprint:
+        raise AlreadyFreedError(f"{place} has been replaced {_REPLACED}")
     return step
 
 

@@ -8,7 +8,6 @@ import time
 
 from . import _native
 from ._handle import Handle
-from ._iterators import end_use
 from ._lists import Start
 from ._model import DEFAULT_TIMEOUT, Declaration, Sources, compiled, flatten
 from .errors import CancelledError, SluiceError, UnavailableError
@@ -23,8 +22,7 @@ class _Unset(enum.Enum):
 class PendingPut:
     """A put in the background. It keeps its arrays alive; leave them unchanged until it is done."""
 
-    def __init__(self, native: _native.PendingPut, pieces: object) -> None:
-        self._pieces = pieces
+    def __init__(self, native: _native.PendingPut) -> None:
         self._handle = Handle(native, "the put's writer")
         self._reported = False  # Its own error has been raised. An interrupt is not that.
 
@@ -39,7 +37,6 @@ class PendingPut:
         except SluiceError:
             self._reported = True
             raise
-        end_use(self._pieces)
 
 
 class Writer:
@@ -89,7 +86,6 @@ class Writer:
         declared = _optional(declaration)
         sources = flatten(pieces, start)
         self._handle.get().put(step, declared, sources, seal, timeout)
-        end_use(pieces)
 
     def start_put(
         self,
@@ -110,7 +106,7 @@ class Writer:
         declared = _optional(declaration)
         sources = flatten(pieces, start)
         native = self._handle.get().start_put(step, declared, sources, seal, timeout)
-        put = PendingPut(native, sources)
+        put = PendingPut(native)
         self._pending.append(put)
         return put
 

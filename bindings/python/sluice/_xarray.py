@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
 
 import numpy as np
 import xarray
@@ -14,22 +14,23 @@ from xarray.core import indexing
 from ._lists import IndexList
 from ._missing import Coding, is_time, masked, masked_type, take_coding
 from ._model import Array
+from ._selection import Index
+from ._variable import Variable
 from .errors import InvalidArgumentError
-
-if TYPE_CHECKING:
-    from ._step import Step, Variable
 
 _ALL = slice(None)
 
 
 def to_dataset(
-    step: Step,
+    step: Mapping[str, Variable],
+    read: Callable[[Mapping[str, Index]], dict[str, NDArray[Any]]],
     arrays: Sequence[Array],
+    step_attrs: Mapping[str, Any],
     isel: Mapping[str, int | slice | IndexList],
     lazy: bool,
     decode_times: bool,
 ) -> xarray.Dataset:
-    arrays = _with_coordinates(step, arrays)
+    arrays = _with_coordinates(step, step_attrs, arrays)
     known = {dim for array in arrays for dim in _dims(array)}
     if unknown := isel.keys() - known:
         raise InvalidArgumentError(f"no dimensions {sorted(unknown)} among {sorted(known)}")
@@ -43,7 +44,7 @@ def to_dataset(
     codings = {
         array.name: take_coding(array, described[array.name], decode_times) for array in arrays
     }
-    values = step.read(
+    values = read(
         {name: at for name, at in indices.items() if not lazy or "units" in codings[name]}
     )
     for array in arrays:
@@ -64,7 +65,7 @@ def to_dataset(
         name: each.attrs.pop("bounds") for name, each in variables.items() if "bounds" in each.attrs
     }
     dataset: xarray.Dataset = xarray.decode_cf(
-        xarray.Dataset(variables, attrs={"step": step.number} | dict(step.attrs)),
+        xarray.Dataset(variables, attrs=step_attrs),
         decode_times=decode_times,
         decode_timedelta=False,
     )
@@ -132,18 +133,20 @@ class _LazyArray(BackendArray):
         return values
 
 
-def _with_coordinates(step: Step, arrays: Sequence[Array]) -> list[Array]:
+def _with_coordinates(
+    step: Mapping[str, Variable], step_attrs: Mapping[str, Any], arrays: Sequence[Array]
+) -> list[Array]:
     """Adds the arrays that are named after their dimensions, or that their attributes refer to."""
     wanted = list(arrays)
     seen = {array.name for array in arrays}
     for array in wanted:  # It grows meanwhile.
         referring = (array.attrs.get("coordinates"), array.attrs.get("bounds"))
-        texts = [*referring, step.attrs.get("coordinates")]
+        texts = [*referring, step_attrs.get("coordinates")]
         names = [name for text in texts if isinstance(text, str) for name in text.split()]
         for name in [*array.dims, *names]:
-            if name in step._arrays and name not in seen:
+            if name in step and name not in seen:
                 seen.add(name)
-                wanted.append(step._arrays[name])
+                wanted.append(step[name]._array)
     return wanted
 
 

@@ -7,7 +7,7 @@ import re
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, NoReturn, TypeAlias
 
@@ -59,7 +59,23 @@ def hand_over(client: sluice.Client, stream: str, arrays: dict[str, Values]) -> 
     return client.reader(stream, "analysis").next()
 
 
-def skip_all(reader: sluice.Reader) -> list[int]:
+def backlog(client: sluice.Client, stream: str, steps: int) -> sluice.Reader:
+    """A reader of a closed stream, whose steps are those of `put_steps`."""
+    with client.writer(stream) as writer:
+        put_steps(writer, range(steps))
+    return client.reader(stream, "analysis")
+
+
+def read_all(reader: Iterable[sluice.Step], name: str = "n") -> list[Any]:
+    """Reads one array of every step, and releases the step."""
+    values = []
+    for step in reader:
+        values.append(step[name][...])
+        step.release()
+    return values
+
+
+def skip_all(reader: Iterable[sluice.Step]) -> list[int]:
     """Releases every step unread, and returns their numbers."""
     numbers = []
     for step in reader:

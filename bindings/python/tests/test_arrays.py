@@ -38,6 +38,7 @@ def test_views_are_put_and_filled_in_place(
     with hand_over(client, stream, {"t": view(source)}) as step:
         assert_array_equal(step["t"].read(), view(source))
         step.read_into({"t": view(target)})
+        step.release()
     assert_array_equal(target, expected)
 
 
@@ -56,6 +57,7 @@ def test_a_view_is_sent_once_with_no_temporary(client: Client, stream: str) -> N
         expected = view.copy()
         view[...] = 0
         assert peak_growth(lambda: step["t"].read(out=view)) < view.nbytes / 2
+        step.release()
     assert_array_equal(view, expected)
 
 
@@ -65,6 +67,7 @@ def test_every_type_keeps_its_values(client: Client, stream: str) -> None:
         for name, values in step.read().items():
             assert_array_equal(values, arrays[name], strict=True)
         assert list(step) == list(arrays)
+        step.release()
 
 
 def test_sources_need_not_be_plain_numpy_arrays(client: Client, stream: str) -> None:
@@ -86,6 +89,7 @@ def test_sources_need_not_be_plain_numpy_arrays(client: Client, stream: str) -> 
     with client.reader(stream, "analysis").next() as step:
         for name, values in expected.items():
             assert_array_equal(np.asarray(step[name]), values, strict=True)
+        step.release()
 
 
 @pytest.mark.parametrize("fill", [-999.0, np.nan])
@@ -114,6 +118,7 @@ def test_land_tiles_read_as_the_fill_value_and_are_listed(
             step["unfilled"][...]
         # The enclosing box has holes, but the selection steps over them.
         assert_array_equal(step["unfilled"][5:10, ::23], values[5:10, ::23])
+        step.release()
 
 
 def test_ranks_with_nothing_to_put_or_read_still_count(client: Client, stream: str) -> None:
@@ -125,8 +130,11 @@ def test_ranks_with_nothing_to_put_or_read_still_count(client: Client, stream: s
             writer.put(0, [Piece("t", values)] if rank == 7 else nothing, declaration)
     for step in client.reader(stream, "analysis", 0):
         assert_array_equal(step["t"][:], values)
+        step.release()
     assert held_steps(client, stream) == [0]
-    assert [step.read([]) for step in client.reader(stream, "analysis", 1)] == [{}]
+    with client.reader(stream, "analysis", 1).next() as step:
+        assert step.read([]) == {}
+        step.release()
     wait_until(lambda: not held_steps(client, stream))
 
 
@@ -138,6 +146,7 @@ def test_each_step_has_its_own_shape(client: Client, stream: str) -> None:
     for step, size in zip(client.reader(stream, "analysis"), sizes, strict=True):
         assert step["p"].shape == (size,)
         assert_array_equal(step["p"][:], field(size))
+        step.release()
 
 
 def test_scattered_runs_take_one_call_a_rank(client: Client, stream: str) -> None:
@@ -145,12 +154,13 @@ def test_scattered_runs_take_one_call_a_rank(client: Client, stream: str) -> Non
     owners = np.random.default_rng(1).permutation(7000) % 7
     declaration = declaration_of({"t": values.ravel()}, participants=7)
     for rank in range(7):
-        runs = (Piece("t", values[run], [3 * run]) for run in np.flatnonzero(owners == rank))
+        runs = [Piece("t", values[run], [3 * run]) for run in np.flatnonzero(owners == rank)]
         with client.writer(stream, rank) as writer:
             writer.put(0, runs, declaration)
     thirds = np.empty((3, 7000))
     with client.reader(stream, "analysis").next() as step:
-        step.read_into(Piece("t", third, [7000 * at]) for at, third in enumerate(thirds))
+        step.read_into([Piece("t", third, [7000 * at]) for at, third in enumerate(thirds)])
+        step.release()
     assert_array_equal(thirds.ravel(), values.ravel())
 
 
@@ -159,6 +169,7 @@ def test_many_small_arrays_go_in_one_call(client: Client, stream: str, count: in
     values = field(count, 5)
     with hand_over(client, stream, {f"v{at}": row for at, row in enumerate(values)}) as step:
         assert_array_equal(list(step.read().values()), values)
+        step.release()
 
 
 def test_an_absent_array_differs_from_a_step_not_yet_there(client: Client, stream: str) -> None:
@@ -174,8 +185,10 @@ def test_an_absent_array_differs_from_a_step_not_yet_there(client: Client, strea
             assert "mean" not in step
             with pytest.raises(errors.NoSuchArrayError, match=r"^step 23 .* has no array 'mean'"):
                 step["mean"]
+            step.release()
         with reader.next() as step:
             assert step["time"][()] == step["mean"][-1] == 24
+            step.release()
         reader.timeout = 0.2
         with pytest.raises(errors.NotYetError):
             reader.next()
@@ -205,3 +218,4 @@ def test_xarray_gets_dimensions_units_and_coordinates(client: Client, stream: st
         assert part["t"].encoding["_FillValue"] == -1
         with pytest.raises(errors.InvalidArgumentError, match="depth"):
             step.to_xarray(isel={"depth": 0})
+        step.release()

@@ -113,6 +113,7 @@ def test_ranks_put_a_shared_array_alike_or_not_at_all(
             assert step["z"].holes() == []
             assert_array_equal(step["z"][4:1:-1, 3:], FIELD[4:1:-1, 3:])
             assert_array_equal(step.read()["t"], np.repeat([0, 1, 2], tile))
+            step.release()
         put(2, number, number + 0.5)
         with pytest.raises(errors.ConflictError):
             put(2, number, -1.0)
@@ -179,7 +180,7 @@ def test_a_loop_releases_no_step_that_was_only_wrapped(client: sluice.Client, st
     step = next(steps)
     dask.array.from_array(step["t"], chunks=2)
     step.to_xarray(lazy=True).chunk()
-    with pytest.raises(errors.InvalidArgumentError, match="wrapped lazily"):
+    with pytest.raises(errors.InvalidArgumentError, match="is not released"):
         next(steps)
     assert held_steps(client, stream) == [0]
 

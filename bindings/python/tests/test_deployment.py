@@ -51,6 +51,7 @@ def test_small_arrays_share_round_trips_and_cost_linear_bytes(client: Client, st
         before = traffic()
         with hand_over(client, f"{stream}-{count}", arrays) as step:
             np.testing.assert_equal(step.read(), arrays)
+            step.release()
         moved, segments = traffic() - before
         return moved, segments
 
@@ -148,6 +149,7 @@ def test_default_nodes_in_a_small_cgroup_outlive_readers_that_stop(
         for number in range(taken):
             with client.reader("backlog", "analysis").next() as step:
                 np.testing.assert_array_equal(step["t"], values + number)
+                step.release()
         pids = {str(node.pid) for node in client.status().nodes if node.up}
         assert len(pids) == 3
         assert pids == set((cgroup / "cgroup.procs").read_text().split())

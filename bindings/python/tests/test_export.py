@@ -56,7 +56,7 @@ def test_every_type_and_shape_comes_back_and_opens_in_zarr(
     }
     with client.writer(stream) as writer:
         writer.put(3, arrays, declaration_of(arrays))
-    (step,) = (step.read() for step in move(stream).reader(stream, "analysis"))
+    (step,) = (step.keep().read() for step in move(stream).reader(stream, "analysis"))
     group = zarr.open_group(str(move.folder), mode="r")[f"{stream}/3"]
     assert set(step) == set(group) == set(arrays)
     for name, values in arrays.items():

@@ -23,6 +23,7 @@ from support import (
     declaration_of,
     hand_over,
     put_steps,
+    read_all,
     run_forked,
     run_program,
     running_cluster,
@@ -54,7 +55,7 @@ def interrupted() -> Iterator[None]:
 
 def test_other_threads_run_while_one_waits(client: Client, stream: str) -> None:
     with ThreadPoolExecutor() as pool, client.writer(stream) as writer:
-        waiting = pool.submit(lambda: [step["n"][()] for step in client.reader(stream, "analysis")])
+        waiting = pool.submit(lambda: read_all(client.reader(stream, "analysis")))
         time.sleep(0.2)
         put_steps(writer, range(3))
         writer.close()
@@ -66,6 +67,7 @@ def test_threads_share_one_client(client: Client, stream: str) -> None:
         values = np.random.default_rng(seed).random(50_000)
         with hand_over(client, f"{stream}-{seed}", {"t": values}) as step:
             assert_array_equal(step["t"][:], values)
+            step.release()
 
     with ThreadPoolExecutor(8) as pool:
         assert len(list(pool.map(round_trip, range(32)))) == 32
@@ -84,7 +86,7 @@ def test_threads_that_share_a_reader_each_see_their_own_steps_arrays(
             writer.put(step, arrays, declaration_of(arrays))
     reader = client.reader(stream, "analysis")
     reader.open(0)
-    monkeypatch.setattr("sluice._step.compiled", compiled_after_a_thread_switch)
+    monkeypatch.setattr("sluice._opener.compiled", compiled_after_a_thread_switch)
     assert_array_equal(reader.open(0)["t"][:], np.arange(5))
 
 
@@ -118,6 +120,7 @@ def test_ctrl_c_just_before_a_step_arrives_does_not_skip_it(client: Client, stre
                     reader.next()
                 with reader.next() as opened:
                     assert opened.number == step
+                    opened.release()
     finally:
         signal.signal(signal.SIGINT, previous)
 
@@ -135,6 +138,7 @@ def test_ctrl_c_ends_a_get(client: Client, stream: str) -> None:
             for pid in nodes:
                 os.kill(pid, signal.SIGCONT)
         assert_array_equal(step["t"][:], values)
+        step.release()
 
 
 def test_ctrl_c_ends_a_delayed_put(client: Client, stream: str) -> None:
@@ -145,7 +149,7 @@ def test_ctrl_c_ends_a_delayed_put(client: Client, stream: str) -> None:
             put_steps(writer, range(1, 2), queue_limit=1)
         reader.release(0)
         put_steps(writer, range(1, 2), queue_limit=1)
-    assert [step["n"][()] for step in reader] == [1]
+    assert read_all(reader) == [1]
 
 
 def test_ctrl_c_ends_a_close_that_waits_for_a_put(client: Client, stream: str) -> None:
@@ -165,6 +169,7 @@ def test_a_handler_that_returns_does_not_disturb_a_call(client: Client, stream: 
             client.reader(stream, "analysis", timeout=0.5).next()
         with hand_over(client, stream, {"t": values}) as step:
             assert_array_equal(step["t"][:], values)
+            step.release()
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, previous)
@@ -193,7 +198,7 @@ def test_a_node_restart_needs_no_retry_loop(tmp_path: Path, stream: str) -> None
             time.sleep(0.5)
             subprocess.run(["sluice", "up", "--dir", tmp_path], check=True)
             putting.result()
-        assert [step["n"][()] for step in client.reader(stream, "analysis")] == list(range(10))
+        assert read_all(client.reader(stream, "analysis")) == list(range(10))
 
 
 def test_a_forked_child_is_refused_and_spares_its_parent(client: Client, stream: str) -> None:

@@ -18,6 +18,7 @@ VALUES = np.arange(5 * 7 * 11, dtype=np.int32).reshape(5, 7, 11)
 def step(client: Client, stream: str) -> Iterator[Step]:
     with hand_over(client, stream, {"t": VALUES, "row": VALUES[0, 0]}) as opened:
         yield opened
+        opened.release()
 
 
 def random_index(draw: random.Random) -> tuple[Any, ...]:
@@ -71,6 +72,7 @@ def test_a_sparse_selection_needs_little_memory(client: Client, stream: str) -> 
     out = np.empty_like(values[::8, ::8])
     with hand_over(client, stream, {"t": values}) as step:
         assert peak_growth(lambda: step["t"].read(np.s_[::8, ::8], out=out)) < values.nbytes / 2
+        step.release()
     assert_array_equal(out, values[::8, ::8])
 
 

@@ -37,12 +37,14 @@ def test_holes_stay_out_of_a_mean(client: Client, stream: str, dtype: str, fill:
         assert step.to_xarray()["t"].mean() == 5
         assert step.to_xarray(isel={"x": 3})["t"].isnull()
         assert step.to_xarray(isel={"x": 0})["t"] == 4
+        step.release()
 
 
 def test_land_that_the_model_wrote_is_masked_too(client: Client, stream: str) -> None:
     array = Array("t", "f4", 3, fill=1e20)
     with step_of(client, stream, array, Piece("t", np.array([5, 1e20], "f4"))) as step:
         assert_array_equal(step.to_xarray()["t"], [5, np.nan, np.nan])
+        step.release()
 
 
 def test_zeros_that_were_put_are_values(client: Client, stream: str) -> None:
@@ -53,6 +55,7 @@ def test_zeros_that_were_put_are_values(client: Client, stream: str) -> None:
     with step_of(client, stream, array, Piece("rain", rain, (1, 0))) as step:
         for isel in selections:
             assert_array_equal(step.to_xarray(isel=isel)["rain"], expected.isel(isel))
+        step.release()
 
 
 def test_large_integers_are_not_rounded(client: Client, stream: str) -> None:
@@ -60,6 +63,7 @@ def test_large_integers_are_not_rounded(client: Client, stream: str) -> None:
     array = Array("id", "i8", 3, fill=2**63 - 1)
     with step_of(client, stream, array, Piece("id", values)) as step:
         masked = step.to_xarray()["id"].values
+        step.release()
     assert_array_equal(masked[:2].astype("i8"), values)
     assert np.isnan(masked[2])
 
@@ -73,6 +77,7 @@ def test_a_fill_value_that_would_change_is_refused(fill: Any) -> None:
 def test_a_variable_compares_by_its_values(client: Client, stream: str) -> None:
     with step_of(client, stream, Array("flag", "i4"), Piece("flag", np.int32(0))) as step:
         assert (bool(step["flag"]), step["flag"] == 0, step["flag"] != 0) == (False, True, False)
+        step.release()
 
 
 def test_a_data_array_with_its_axes_swapped_is_refused(client: Client, stream: str) -> None:
@@ -103,3 +108,4 @@ def test_scattered_holes_among_zeros_are_found_in_any_selection(
         picked = [7, 2, 2, 10]
         got = step.to_xarray(isel={"x": IndexList(picked)})["rain"]
         assert_array_equal(got, expected.isel(x=picked))
+        step.release()

@@ -12,7 +12,7 @@ import pytest
 import sluice
 from sluice import Array, Client, Declaration, Piece, errors
 from sluice.errors import InvalidArgumentError
-from support import ROOT, declaration_of, declare, hand_over
+from support import ROOT, declaration_of, declare, hand_over, read_all
 
 GOOD = np.ones((2, 3))
 
@@ -53,7 +53,9 @@ def test_a_wrong_put(
         with pytest.raises(error, match=message):
             writer.put(**(right | wrong))
         writer.put(**right, timeout=float("inf"))
-    assert [step["t"][:].sum() for step in client.reader(stream, "analysis")] == [GOOD.sum()]
+    assert [values.sum() for values in read_all(client.reader(stream, "analysis"), "t")] == [
+        GOOD.sum()
+    ]
 
 
 def test_groups_in_another_order_make_another_declaration(client: Client, stream: str) -> None:
@@ -112,6 +114,7 @@ def test_memory_that_cannot_be_filled_is_refused(client: Client, stream: str) ->
             step.read_into([Piece("t", GOOD.tolist())])
         with pytest.raises(errors.NoSuchArrayError, match="salt"):
             step.read_into({"salt": GOOD.copy()})
+        step.release()
 
 
 def test_overlapping_tiles_are_refused(client: Client, stream: str) -> None:
@@ -124,6 +127,7 @@ def test_overlapping_tiles_are_refused(client: Client, stream: str) -> None:
 def test_closed_objects_say_so(client: Client, stream: str) -> None:
     with hand_over(client, stream, {"t": GOOD}) as step:
         variable = step["t"]
+        step.release()
     with pytest.raises(InvalidArgumentError, match=f"step 0 of stream '{stream}' is closed"):
         variable[0]
     client.close()
@@ -140,6 +144,7 @@ def test_a_loop_over_a_misspelt_group_does_not_end_silently(client: Client, stre
 def test_names_are_any_text(client: Client, stream: str) -> None:
     with hand_over(client, f"{stream} {{}}%s/海", {"θ {0}": GOOD}) as step:
         assert list(step) == ["θ {0}"]
+        step.release()
 
 
 def test_a_missing_cluster_is_named(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

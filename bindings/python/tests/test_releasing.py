@@ -1,13 +1,11 @@
-"""Only an explicit end or a real read releases a step, and an interrupt drops nothing."""
+"""Only `release` releases a step, and a loop or block that forgets it says so."""
 
 import contextlib
-import inspect
+import itertools
 import os
 import pickle
 import signal
-import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,16 +16,24 @@ import numpy as np
 import pytest
 
 import sluice
-from sluice import Array, Client, Step, errors
-from support import PATIENCE, declare, held_steps, put_steps, running_cluster
+from sluice import Array, Client, Reader, Step, errors
+from support import (
+    backlog,
+    declare,
+    held_steps,
+    read_all,
+    running_cluster,
+    wait_until,
+)
 
-WRAPPERS: dict[str, Callable[[Step], object]] = {
-    "loop_frees_lazy": lambda step: step.to_xarray(lazy=True).chunk()["sst"].expand_dims("time"),
-    "loop_frees_pickled": lambda step: pickle.dumps(step["sst"]),
-    "loop_frees_probed_scalar": lambda step: dask.array.from_array(step["time"]),
-    "an unnamed scalar": lambda step: dask.array.from_array(step["time"], name=False),
-    "read and wrapped": lambda step: (step["time"][()], dask.array.from_array(step["sst"])),
-}
+
+class BugInUserCodeError(Exception):
+    pass
+
+
+def refused(step: int = 0) -> contextlib.AbstractContextManager[object]:
+    advice = r"add the line `step\.release\(\)` .* or `step\.keep\(\)`"
+    return pytest.raises(errors.InvalidArgumentError, match=f"step {step} .* {advice}")
 
 
 def put_dataset(client: Client, stream: str) -> None:
@@ -37,57 +43,195 @@ def put_dataset(client: Client, stream: str) -> None:
         writer.put(0, {"time": np.array(6.0), "sst": np.ones((4, 6), "f4")}, declare(time, sst))
 
 
-@pytest.mark.parametrize("wrapper", WRAPPERS)
-def test_a_loop_keeps_a_step_that_was_handed_on(client: Client, stream: str, wrapper: str) -> None:
+TASKS: dict[str, Callable[[Step], Any]] = {
+    "a variable's read": lambda step: dask.delayed(step["sst"].read)(),
+    "a variable's indexing": lambda step: dask.delayed(step["sst"].__getitem__)(0),
+    "read": lambda step: dask.delayed(step.read)("sst"),
+    "to_xarray": lambda step: dask.delayed(step.to_xarray)(),
+    "values": lambda step: dask.delayed(lambda all: [each[...] for each in all])(step.values()),
+    "items": lambda step: dask.delayed(lambda all: dict(all)["sst"][...])(step.items()),
+    "a bag of steps": lambda step: dask.bag.from_sequence([step]).map(Step.read),
+    "a bag's argument": lambda step: dask.bag.range(1, 1).map(lambda _, its: its.read(), step),
+    "a partial read": lambda step: dask.delayed(partial(step["sst"].read, 0))(),
+    "a partial read_into": lambda step: dask.delayed(
+        partial(step.read_into, {"time": np.empty(())})
+    )(),
+    "a closure": lambda step: dask.delayed(lambda: step.read())(),
+}
+USES: dict[str, Callable[[Step], object]] = {
+    "nothing": lambda step: None,
+    "a whole read": Step.read,
+    "an empty read": lambda step: step["sst"][0:0, 0:0],
+    "loop_frees_lazy": lambda step: step.to_xarray(lazy=True).chunk()["sst"].expand_dims("time"),
+    "loop_frees_pickled": lambda step: pickle.dumps(step["sst"]),
+    "loop_frees_probed_scalar": lambda step: dask.array.from_array(step["time"]),
+    "an unnamed scalar": lambda step: dask.array.from_array(step["time"], name=False),
+    "read and wrapped": lambda step: (step["time"][()], dask.array.from_array(step["sst"])),
+}
+
+
+@pytest.mark.parametrize("use", USES)
+@pytest.mark.parametrize("ending", ["block", "loop"])
+def test_no_use_of_a_step_releases_it(client: Client, stream: str, use: str, ending: str) -> None:
     put_dataset(client, stream)
-    with pytest.raises(errors.InvalidArgumentError, match=r"call step\.release"):
-        [WRAPPERS[wrapper](step) for step in client.reader(stream, "analysis")]
+    steps = iter(client.reader(stream, "analysis"))
+    step = next(steps)
+    USES[use](step)
+    with refused():
+        next(steps) if ending == "loop" else step.__exit__(None)
+    assert held_steps(client, stream) == [0]
+    assert step["sst"][...].sum() == 24
+    step.release()
+    assert list(steps) == []
+    assert held_steps(client, stream) == []
+
+
+@pytest.mark.parametrize("task", TASKS)
+@pytest.mark.parametrize("ending", ["block", "loop"])
+def test_loop_frees_delayed_read(client: Client, stream: str, task: str, ending: str) -> None:
+    put_dataset(client, stream)
+    steps = iter(client.reader(stream, "analysis"))
+    step = next(steps)
+    assert step["time"][()] == 6
+    delayed = TASKS[task](step)
+    with refused():
+        next(steps) if ending == "loop" else step.__exit__(None)
+    delayed.compute(scheduler="synchronous")
     assert held_steps(client, stream) == [0]
 
 
-def test_a_block_keeps_a_step_that_was_handed_on(client: Client, stream: str) -> None:
-    put_dataset(client, stream)
-    step = client.reader(stream, "analysis").next()
-    with pytest.raises(errors.InvalidArgumentError, match=r"call step\.release"), step:
-        lazy = step.to_xarray(lazy=True)
-    assert float(lazy["sst"].sum()) == 24
+@pytest.mark.parametrize(
+    "collect",
+    [
+        list,
+        lambda reader: [step["n"] for step in reader],
+        lambda reader: [step["n"][()] for step in reader],
+        lambda reader: list(itertools.islice(reader, 2)),
+        lambda reader: dict(enumerate(reader)),
+    ],
+)
+def test_collecting_steps_releases_none(
+    client: Client, stream: str, collect: Callable[[Reader], object]
+) -> None:
+    reader = backlog(client, stream, 3)
+    with refused():
+        collect(reader)
+    assert held_steps(client, stream) == [0, 1, 2]
+    assert read_all(reader) == [0, 1, 2]
+
+
+def test_an_exception_or_a_break_releases_nothing(client: Client, stream: str) -> None:
+    def resumes_at() -> int:
+        return client.reader(stream, "analysis").next().number
+
+    def fail_in_loop(number: int) -> None:
+        for step in client.reader(stream, "analysis"):
+            step.read()
+            if step.number == number:
+                raise BugInUserCodeError
+            step.release()
+
+    with pytest.raises(BugInUserCodeError), backlog(client, stream, 5).next():
+        raise BugInUserCodeError
+    assert resumes_at() == 0
+    with pytest.raises(BugInUserCodeError):
+        fail_in_loop(1)
+    assert resumes_at() == 1
+    for step in client.reader(stream, "analysis"):
+        step.read()
+        break
+    assert resumes_at() == 1
+
+
+def test_a_block_that_raises_ends_the_pin_and_leaves_the_choice(
+    client: Client, stream: str
+) -> None:
+    def is_pinned() -> bool:
+        return [each.state for each in client.status().buffers if each.stream == stream] == [
+            "reading"
+        ]
+
+    steps = iter(backlog(client, stream, 1))
+    step = next(steps)
+    assert is_pinned()
+    with pytest.raises(BugInUserCodeError), step:
+        raise BugInUserCodeError
+    wait_until(lambda: not is_pinned())
+    with refused():
+        next(steps)
+    assert step["n"][()] == 0
     step.release()
     assert held_steps(client, stream) == []
+
+
+ENDS: dict[str, tuple[Callable[[Reader, Step], object], list[int]]] = {
+    "release": (lambda _, step: step.release(), []),
+    "by number": (lambda reader, step: reader.release(step.number), []),
+    "opened again": (lambda reader, step: reader.open(step.number).release(), []),
+    "keep": (lambda _, step: step.keep(), [0, 1]),
+    "unpin": (lambda _, step: step.unpin(), [0, 1]),
+}
+
+
+@pytest.mark.parametrize("name", ENDS)
+@pytest.mark.parametrize("ending", ["block", "loop"])
+def test_what_lets_a_loop_or_block_end(client: Client, stream: str, name: str, ending: str) -> None:
+    end, left = ENDS[name]
+    reader = backlog(client, stream, 2)
+    if ending == "loop":
+        for step in reader:
+            end(reader, step)
+    else:
+        for _ in range(2):
+            with reader.next() as step:
+                end(reader, step)
+    assert held_steps(client, stream) == left
+
+
+def test_releasing_another_step_does_not_count(client: Client, stream: str) -> None:
+    reader = backlog(client, stream, 2)
+    with refused(1), reader.open(1):
+        reader.release(0)
+
+
+def test_release_does_nothing_after_unpin(client: Client, stream: str) -> None:
+    with backlog(client, stream, 1).next() as step:
+        step.unpin()
+        step.release()
+    assert held_steps(client, stream) == [0]
 
 
 def test_an_observers_block_needs_no_release(client: Client, stream: str) -> None:
     put_dataset(client, stream)
     with client.observer(stream).latest() as step:
         assert float(step.to_xarray(lazy=True)["sst"].sum()) == 24
+    with client.observer(stream).latest() as step:
+        step.keep()
+    assert step["time"][()] == 6
 
 
-def test_a_relay_has_read_what_it_puts(client: Client, stream: str) -> None:
+def test_a_relay_puts_a_steps_variables(client: Client, stream: str) -> None:
     put_dataset(client, stream)
     with client.writer(f"{stream}-copy") as writer:
         for step in client.reader(stream, "analysis"):
             writer.put(step.number, dict(step), step.declaration)
-    assert held_steps(client, stream) == []
+            step.release()
+    assert read_all(client.reader(f"{stream}-copy", "analysis"), "time") == [6]
 
 
-def test_a_rank_that_reads_nothing_has_read(client: Client, stream: str) -> None:
-    put_dataset(client, stream)
-    assert [step["sst"][0:0, 0:0].size for step in client.reader(stream, "analysis")] == [0]
-    assert held_steps(client, stream) == []
-
-
+@pytest.mark.parametrize("call", ["next", "same loop", "new loop"])
 def test_interrupted_next_skips_step(
-    client: Client, stream: str, monkeypatch: pytest.MonkeyPatch
+    client: Client, stream: str, monkeypatch: pytest.MonkeyPatch, call: str
 ) -> None:
     def interrupt(*_: object) -> None:
         raise KeyboardInterrupt
 
-    with client.writer(stream) as writer:
-        put_steps(writer, range(3))
-    reader = client.reader(stream, "analysis")
+    reader = backlog(client, stream, 3)
+    steps = iter(reader)
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):  # noqa: PT012
         patch.setattr(Step, "__init__", interrupt)
-        reader.next()
-    assert [int(step["n"][()]) for step in reader] == [0, 1, 2]
+        reader.next() if call == "next" else next(steps)
+    assert read_all(steps if call == "same loop" else iter(reader)) == [0, 1, 2]
 
 
 @contextlib.contextmanager
@@ -112,81 +256,21 @@ def test_repeated_close_drops_put(client: Client, stream: str, first: str) -> No
         writer.close()
 
 
-def test_loop_forgets_release(tmp_path: Path) -> None:
+@pytest.mark.parametrize("by_number", [False, True])
+def test_loop_forgets_release(tmp_path: Path, by_number: bool) -> None:
+    """A release that timed out is repeated, so the step is neither given twice nor left behind."""
     with running_cluster(tmp_path) as file, sluice.connect(file) as client:
-        with client.writer("sea") as writer:
-            put_steps(writer, range(2))
+        reader = backlog(client, "sea", 2)
         pids = [node.pid for node in client.status().nodes]
-        reader = client.reader("sea", "analysis")
-        steps = iter(reader)
-        step = next(steps)
+        step = next(iter(reader))
         assert step["n"][()] == 0
-        step.timeout = 1
+        step.timeout = reader.timeout = 1
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
         with pytest.raises(errors.RetryableError):
-            next(steps)
-        step.timeout = reader.timeout
+            reader.release(0) if by_number else step.release()
+        del step
+        reader.timeout = 60
         with running_cluster(tmp_path):
-            assert [int(each["n"][()]) for each in reader] == [1]
+            assert read_all(reader) == [1]
             assert held_steps(client, "sea") == []
-
-
-LENDERS: dict[str, Callable[[Step], Any]] = {
-    "a variable's read": lambda step: dask.delayed(step["sst"].read)(),
-    "a variable's indexing": lambda step: dask.delayed(step["sst"].__getitem__)(0),
-    "read": lambda step: dask.delayed(step.read)("sst"),
-    "to_xarray": lambda step: dask.delayed(step.to_xarray)(),
-    "values": lambda step: dask.delayed(lambda all: [each[...] for each in all])(step.values()),
-    "items": lambda step: dask.delayed(lambda all: dict(all)["sst"][...])(step.items()),
-    "a bag of steps": lambda step: dask.bag.from_sequence([step]).map(Step.read),
-    "a bag's argument": lambda step: dask.bag.range(1, 1).map(lambda _, its: its.read(), step),
-    "a partial read": lambda step: dask.delayed(partial(step["sst"].read, 0))(),
-    "a partial read_into": lambda step: dask.delayed(
-        partial(step.read_into, {"time": np.empty(())})
-    )(),
-}
-
-
-@pytest.mark.parametrize("lender", LENDERS)
-@pytest.mark.parametrize("ending", ["block", "loop"])
-def test_loop_frees_delayed_read(client: Client, stream: str, lender: str, ending: str) -> None:
-    put_dataset(client, stream)
-    steps = iter(client.reader(stream, "analysis"))
-    step = next(steps)
-    assert step["time"][()] == 6
-    task = LENDERS[lender](step)
-    with pytest.raises(errors.InvalidArgumentError, match=r"call step\.release"):
-        next(steps) if ending == "loop" else step.__exit__(None)
-    task.compute(scheduler="synchronous")
-    assert held_steps(client, stream) == [0]
-
-
-def test_a_block_keeps_a_step_whose_read_waits_for_a_thread(client: Client, stream: str) -> None:
-    put_dataset(client, stream)
-    step, go = client.reader(stream, "analysis").next(), threading.Event()
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(go.wait, PATIENCE)
-        with pytest.raises(errors.InvalidArgumentError, match=r"call step\.release"), step:
-            future = pool.submit(step["sst"].read)
-        go.set()
-        assert future.result().sum() == 24
-
-
-def test_methods_that_were_called_or_dropped_keep_no_step(client: Client, stream: str) -> None:
-    put_dataset(client, stream)
-    with ThreadPoolExecutor(1) as pool, client.reader(stream, "analysis").next() as step:
-        read, rows, unread = step["sst"].read, iter(step["sst"]), step["time"]
-        assert read(0).sum() + pool.submit(step["sst"].read).result().sum() == 30
-        assert list(inspect.signature(step["sst"].read).parameters) == ["index", "out"]
-        cycle: list[object] = [step.read]
-        cycle.append(cycle)
-        del cycle
-    assert held_steps(client, stream) == []
-    del rows, unread
-
-
-def test_a_variables_read_can_be_pickled(client: Client, stream: str) -> None:
-    put_dataset(client, stream)
-    step = client.reader(stream, "analysis").next()
-    assert pickle.loads(pickle.dumps(step["sst"].read))(0).sum() == 6

@@ -36,6 +36,7 @@ def test_offsets_past_40_bits(client: Client, stream: str) -> None:
         assert_array_equal(step["t"][far - 1 : far + 4], [-1, 1, 2, 3, -1])
         assert_array_equal(step["t"][3 :: 2**40], [-1, -1, 1, -1])
         assert step["t"].holes() == [(slice(0, far),), (slice(far + 3, 2**42),)]
+        step.release()
 
 
 def test_getting_and_dropping_arrays_leaks_nothing(client: Client, stream: str) -> None:
@@ -47,6 +48,7 @@ def test_getting_and_dropping_arrays_leaks_nothing(client: Client, stream: str) 
     with hand_over(client, stream, {"t": np.arange(2 * MIB)}) as step:
         warm = resident_after(20)
         assert resident_after(480) - warm < 32 * MIB
+        step.release()
 
 
 def test_ten_thousand_steps_leak_nothing(client: Client, stream: str) -> None:
@@ -61,6 +63,7 @@ def test_ten_thousand_steps_leak_nothing(client: Client, stream: str) -> None:
             writer.start_put(number, {"t": values}, declaration)
             with reader.next() as step:
                 assert step["t"][-1] == number
+                step.release()
         return [memory_bytes("RssAnon", pid) for pid in [None, *nodes]]
 
     with client.writer(stream) as writer:

@@ -1,11 +1,9 @@
-"""Streams start, end, fail and restart, and steps are released exactly when they should be."""
+"""Streams start, end, fail and restart."""
 
 import gc
-import itertools
 import weakref
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import NoReturn
 
 import numpy as np
 import pytest
@@ -15,11 +13,10 @@ import sluice
 from sluice import Client, Piece, Reader, errors
 from support import (
     declaration_of,
-    declare,
     die,
-    hand_over,
     held_steps,
     put_steps,
+    read_all,
     run_until_killed,
     skip_all,
     wait_until,
@@ -37,6 +34,7 @@ def read_steps(reader: Reader, count: int) -> list[int]:
     for _ in range(count):
         with reader.next() as step:
             numbers.append(step["n"][()])
+            step.release()
     return numbers
 
 
@@ -44,7 +42,7 @@ def test_a_closed_stream_ends_after_its_backlog(client: Client, stream: str) -> 
     with client.writer(stream) as writer:
         put_steps(writer, range(5))
     reader = client.reader(stream, "analysis")
-    assert [step["n"][()] for step in reader] == [0, 1, 2, 3, 4]
+    assert read_all(reader) == [0, 1, 2, 3, 4]
     with pytest.raises(errors.EndOfStreamError):
         reader.next()
     wait_until(lambda: not held_steps(client, stream))
@@ -94,78 +92,6 @@ def test_a_detached_writer_is_carried_on_by_another(client: Client, stream: str)
     assert skip_all(client.reader(stream, "analysis")) == [0, 1, 2, 3]
 
 
-def test_only_a_block_that_ends_normally_releases(client: Client, stream: str) -> None:
-    def resumes_at() -> int:
-        return client.reader(stream, "analysis").next().number
-
-    def fail_in_loop(number: int) -> None:
-        for step in client.reader(stream, "analysis"):
-            if step.number == number:
-                raise BugInUserCodeError
-            step.read()
-
-    with client.writer(stream) as writer:
-        put_steps(writer, range(5))
-    with pytest.raises(BugInUserCodeError), client.reader(stream, "analysis").next():
-        raise BugInUserCodeError
-    assert resumes_at() == 0
-    with pytest.raises(BugInUserCodeError):
-        fail_in_loop(1)
-    assert resumes_at() == 1
-    for _ in client.reader(stream, "analysis"):
-        break
-    assert resumes_at() == 1
-
-
-@pytest.mark.parametrize(
-    "collect",
-    [
-        list,
-        lambda reader: [step for step in reader if step.number >= 0],
-        lambda reader: [step["n"] for step in reader],
-        lambda reader: list(itertools.islice(reader, 2)),
-        lambda reader: dict(enumerate(reader)),
-    ],
-)
-def test_steps_that_are_kept_for_later_are_not_released_unread(
-    client: Client, stream: str, collect: Callable[[sluice.Reader], object]
-) -> None:
-    with client.writer(stream) as writer:
-        put_steps(writer, range(3))
-    with pytest.raises(errors.InvalidArgumentError, match=r"step 0 .* without reading"):
-        collect(client.reader(stream, "analysis"))
-    assert [step["n"][()] for step in client.reader(stream, "analysis")] == [0, 1, 2]
-
-
-def test_a_loop_may_skip_a_step_or_read_none_of_its_values(client: Client, stream: str) -> None:
-    arrays = {"t": np.arange(4)}
-    with client.writer(stream) as writer:
-        for number in range(2):
-            writer.put(number, arrays, declaration_of(arrays))
-    for step in client.reader(stream, "analysis"):
-        if step.number == 0:
-            step.release()
-        else:
-            assert step["t"][2:2:3].size == 0
-    wait_until(lambda: not held_steps(client, stream))
-
-
-def test_the_loop_does_not_release_a_step_that_failed_or_was_unpinned(
-    client: Client, stream: str
-) -> None:
-    with client.writer(stream) as writer:
-        put_steps(writer, range(4))
-    for step in client.reader(stream, "analysis"):
-        if step.number == 1:
-            with pytest.raises(BugInUserCodeError), step:
-                raise BugInUserCodeError
-        elif step.number == 2:
-            step.unpin()
-        else:
-            step.read()
-    assert skip_all(client.reader(stream, "analysis")) == [1, 2]
-
-
 def test_a_killed_consumer_resumes_and_counts_once(
     cluster: Path, client: Client, stream: str, tmp_path: Path
 ) -> None:
@@ -177,6 +103,7 @@ def test_a_killed_consumer_resumes_and_counts_once(
                 die()
             with (tmp_path / "results").open("a") as results:
                 print(value, file=results)
+            step.release()
         raise AssertionError("the stream ended early")
 
     with client.writer(stream) as writer:
@@ -185,7 +112,7 @@ def test_a_killed_consumer_resumes_and_counts_once(
         run_until_killed(consumer)
     assert (tmp_path / "results").read_text().split() == [str(step) for step in range(50)]
     assert skip_all(client.reader(stream, "analysis", 0)) == [50]
-    assert [step["n"][()] for step in client.reader(stream, "analysis", 1)] == list(range(51))
+    assert read_all(client.reader(stream, "analysis", 1)) == list(range(51))
     wait_until(lambda: not held_steps(client, stream))
 
 
@@ -204,6 +131,7 @@ def test_a_rewind_starts_a_new_attempt(client: Client, stream: str) -> None:
     for number in range(12):
         with reader.next() as step:
             assert_array_equal(step["t"][:], number)
+            step.release()
 
     with pytest.raises(errors.ConflictError):
         put(old, 2, 13, value=-13)
@@ -221,7 +149,7 @@ def test_a_rewind_starts_a_new_attempt(client: Client, stream: str) -> None:
     with pytest.raises(errors.RewoundError) as told:
         reader.next()
     assert told.value.step == 10
-    assert [list(step["t"][:]) for step in reader] == [[-n] * 6 for n in range(10, 17)]
+    assert [list(values) for values in read_all(reader, "t")] == [[-n] * 6 for n in range(10, 17)]
 
 
 def test_a_consumer_that_ends_on_a_rewind_is_told_until_it_confirms(
@@ -298,6 +226,7 @@ def test_a_work_array_can_be_refilled_when_put_returns(client: Client, stream: s
     with client.reader(stream, "analysis").open(0) as step:
         assert_array_equal(step["t"][:], 1)
         assert_array_equal(step["s"][:], 2)
+        step.release()
 
 
 def test_a_pending_put_keeps_its_arrays_alive(client: Client, stream: str) -> None:
@@ -312,6 +241,7 @@ def test_a_pending_put_keeps_its_arrays_alive(client: Client, stream: str) -> No
     assert alive() is None
     with client.reader(stream, "analysis").next() as step:
         assert_array_equal(step["t"][:], np.arange(1e6))
+        step.release()
 
 
 def test_a_failed_put_that_nobody_waited_for_is_raised(client: Client, stream: str) -> None:
@@ -325,7 +255,7 @@ def test_a_failed_put_that_nobody_waited_for_is_raised(client: Client, stream: s
         writer.close()
     assert isinstance(raised.value.__cause__, errors.ConflictError)
     writer.close()
-    assert [step["n"][()] for step in client.reader(stream, "analysis")] == [0, 1]
+    assert read_all(client.reader(stream, "analysis")) == [0, 1]
 
 
 def test_an_earlier_puts_timeout_is_not_raised_as_retryable(client: Client, stream: str) -> None:
@@ -347,63 +277,7 @@ def test_earlier_abort_skips_put(client: Client, stream: str) -> None:
             put_steps(writer, range(1, 2))
         assert isinstance(raised.value.__cause__, errors.AbortedError)
         put_steps(writer, range(1, 2))
-    assert [step["n"][()] for step in client.reader(stream, "analysis")] == [1]
-
-
-@pytest.mark.parametrize("kind", [iter, lambda pieces: (piece for piece in pieces)])
-@pytest.mark.parametrize("background", [False, True])
-def test_repeated_iterator_puts_nothing(
-    client: Client, stream: str, kind: Any, background: bool
-) -> None:
-    def put(pieces: Any, timeout: float) -> None:
-        if background:
-            writer.start_put(0, pieces, timeout=timeout).wait()
-        else:
-            writer.put(0, pieces, timeout=timeout)
-
-    pieces = [sluice.Piece("n", np.array(7))]
-    with client.writer(stream) as writer:
-        once = kind(pieces)
-        with pytest.raises(errors.RetryableError):
-            put(once, 0)  # Nobody has declared it.
-        client.declare(stream, 0, declare(sluice.Array("n", "i8", fill=0)))
-        with pytest.raises(errors.InvalidArgumentError, match="used up"):
-            put(once, 60)
-        put(kind(pieces), 60)
-    assert [step["n"][()] for step in client.reader(stream, "analysis")] == [7]
-
-
-@pytest.mark.parametrize("method", ["read", "to_xarray"])
-def test_a_used_iterator_of_names_is_refused(client: Client, stream: str, method: str) -> None:
-    read = getattr(hand_over(client, stream, {"n": np.array(7)}), method)
-    names = iter(["n", "absent"])
-    with pytest.raises(errors.SluiceError, match="absent"):
-        read(names)
-    with pytest.raises(errors.InvalidArgumentError, match="used up"):
-        read(names)
-    assert read(iter(["n"]))["n"] == 7
-
-
-def test_a_read_is_not_repeated_with_a_used_iterator(client: Client, stream: str) -> None:
-    step = hand_over(client, stream, {"n": np.array(7)})
-    once = iter([sluice.Piece("other", np.array(0))])
-    with pytest.raises(errors.NoSuchArrayError):
-        step.read_into(once)
-    with pytest.raises(errors.InvalidArgumentError, match="used up"):
-        step.read_into(once)
-
-
-def test_iterators_of_pieces_are_not_kept(client: Client, stream: str) -> None:
-    step = hand_over(client, stream, {"n": np.array(7)})
-    failed, read = ((sluice.Piece(name, np.array(0)) for name in names) for names in ("x", "n"))
-    alive = [weakref.ref(failed), weakref.ref(read)]
-    with pytest.raises(errors.NoSuchArrayError):
-        step.read_into(failed)
-    del failed
-    gc.collect()
-    step.read_into(read)
-    del read
-    assert [each() for each in alive] == [None, None]
+    assert read_all(client.reader(stream, "analysis")) == [1]
 
 
 def test_status_describes_the_nodes(client: Client) -> None:

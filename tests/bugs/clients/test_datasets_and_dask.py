@@ -8,7 +8,7 @@ import pytest
 import xarray
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
 def test_loop_frees_delayed(lab: Lab) -> None:
@@ -44,7 +44,6 @@ def test_loop_frees_delayed_step(lab: Lab) -> None:
     expect(cluster.steps() == [0], "the step was freed before its task ran")
 
 
-@open_bug("block_frees_step_of_closure")
 @pytest.mark.parametrize("holder", ["closure", "partial"])
 def test_block_frees_step_of_closure(lab: Lab, holder: str) -> None:
     """Nor does a block release one that a function of the program's own is yet to read."""
@@ -63,7 +62,7 @@ def test_block_frees_step_of_closure(lab: Lab, holder: str) -> None:
 
 
 def test_a_reading_method_is_like_any_other(lab: Lab) -> None:
-    """Each of two that are equal keeps the step until it has been called."""
+    """Two are equal, and calling one lets no block release the step."""
     cluster = lab.up()
     cluster.put(0, b"1234")
     step = cluster.connect().reader("s", "consumers").next()
@@ -73,7 +72,6 @@ def test_a_reading_method_is_like_any_other(lab: Lab) -> None:
     expect(error_of(lambda: step.__exit__(None)) and cluster.steps() == [0], "it was freed")
 
 
-@open_bug("dataarray_of_unnamed_axes")
 def test_dataarray_of_unnamed_axes(lab: Lab) -> None:
     """xarray takes a variable whose axes have no names, as it takes a NumPy array."""
     cluster = lab.up()

@@ -26,6 +26,7 @@ def test_daemon_thread_segfaults_at_exit(lab: Lab) -> None:
                     writer.put(number, filled(2 * MIB), declaration(2 * MIB))
                     with reader.next() as step:
                         step["a"][:]
+                        step.release()
             for stream in {streams}:
                 threading.Thread(target=hand_off, args=(stream,), daemon=True).start()
             time.sleep(0.1)

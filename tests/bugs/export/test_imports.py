@@ -292,6 +292,7 @@ def test_import_lockstep_stalls(lab: Lab) -> None:
         for stream, number in order:
             with client.reader(stream, "g", timeout=PATIENCE).open(number) as step:
                 assert np.all(step["a"][:] == number)
+                step.release()
 
     expect(error_of(read_in_step) is None and importer.wait() == 0, "the import stalled")
 

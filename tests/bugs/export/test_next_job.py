@@ -43,6 +43,7 @@ ANALYSIS = f"""\
     for step in sluice.connect().reader("ocean", "g"):
         step.read()
         pathlib.Path("read-%d" % step.number).touch()
+        step.release()
     pathlib.Path("ended-" + os.environ["SLURM_JOB_ID"]).touch()
     """
 

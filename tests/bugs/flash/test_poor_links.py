@@ -23,6 +23,7 @@ def test_mtu_black_hole_stalls_gets(lab: Lab) -> None:
             began = time.monotonic()
             with reader.open(step) as opened:
                 assert opened["a"][:].all()
+                opened.release()
             seconds.append(time.monotonic() - began)
             time.sleep(0.2)
         print(sorted(seconds[-3:])[1])

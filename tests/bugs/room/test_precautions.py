@@ -99,6 +99,7 @@ def test_claim_blocks_second_open_step(lab: Lab) -> None:
     ocean.put(0, filled(large), declaration(large))
     client.reader("ocean", "g").release(0)
     ice.put(0, filled(small), declaration(small))
-    with client.reader("ice", "g").next():
+    with client.reader("ice", "g").next() as step:
         put = partial(ice.put, 1, filled(small), declaration(small), timeout=10)
         expect(error_of(put) is None, "ice's second step waits in a nearly empty cluster")
+        step.release()

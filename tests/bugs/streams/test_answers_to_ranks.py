@@ -25,6 +25,7 @@ def test_k13_get_after_rewind_returned(lab: Lab, discard: str, shared: bool) -> 
     reader = client.reader("s", "g")
     with reader.next() as first:
         assert first["time"][...].tolist() == [7]
+        first.release()
     step = reader.next()
     getattr(cluster.connect(), discard)("s", 1)
     time.sleep(1)  # A get that starts just after its open may miss that.

@@ -29,6 +29,7 @@ def read_lists(client: sluice.Client) -> None:
     with client.reader("mesh", "g").next() as step:
         assert step["cells"][:].tolist() == list(range(0, 120, 10))
         assert step["cells"][sluice.IndexList([9, 4])].tolist() == [90, 40]
+        step.release()
 
 
 def finish_and_read_all(cluster: LocalCluster, store: str) -> None:
@@ -114,6 +115,7 @@ def test_an_earlier_full_ledger_opens_whole(lab: Lab, store: str) -> None:
     for number in whole:
         with reader.next() as step:
             assert step[f"{number}-{0:0>200}"][0] == values(number)[0]
+            step.release()
     put_wide(client.writer("wide"), len(whole))
 
 

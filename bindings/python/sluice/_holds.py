@@ -1,0 +1,180 @@
+"""What a consumer has said about each step that it has opened.
+
+Only the program knows when it has finished with a step, so nothing here releases one unasked.
+Threads and signal handlers may come between any two lines. There is no lock, which a fork could
+inherit taken: each table is changed, and copied, by single operations of a dict.
+"""
+
+from __future__ import annotations
+
+import enum
+import threading
+import weakref
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from . import _native
+from ._access import Opened
+from ._workers import Origin
+from .errors import InvalidArgumentError, RetryableError, RewoundError, SluiceError
+
+_BRIEFLY = 0.1  # Seconds for which an exception on its way out, such as Ctrl-C, may be held up.
+
+
+class State(enum.Enum):
+    OPEN = enum.auto()  # The program has said nothing, so its loop or block may not end.
+    KEPT = enum.auto()  # It will release the step later.
+    LEFT = enum.auto()  # It has unpinned the step, or its release was refused.
+    OWED = enum.auto()  # Its release timed out or was interrupted, and the reader repeats it.
+    RELEASED = enum.auto()
+
+
+class Hold(Opened):
+    """A consumer's step, from its opening to its release."""
+
+    def __init__(
+        self, native: _native.Step, origin: Origin, timeout: float | None, holds: Holds
+    ) -> None:
+        super().__init__(native, origin, timeout)
+        self.state = State.OPEN
+        self._holds = weakref.ref(holds)  # A cycle would keep the pin until the next collection.
+        self._unreleased: _native.Step | None = native  # For the reader, even after an unpin.
+        self._from_loop = False
+        self._in_body: tuple[weakref.ref[object], threading.Thread] | None = None
+        holds.add(self)
+
+    def keep(self) -> None:
+        if self.state is State.OPEN:
+            self.become(State.KEPT)
+
+    def release(self) -> None:
+        if self._handle.is_open:
+            native, holds = self._handle.get(), self._holds()
+            same = holds.find(lambda other: other.place == self.place) if holds else [self]
+            release_all(same, lambda: native.release(self.timeout))
+            self._handle.drop()
+
+    def unpin(self) -> None:
+        if self._handle.is_open:
+            self._handle.get().unpin(self.timeout)
+            self._handle.drop()
+            self.become(State.LEFT)
+
+    def end_block(self, *, raised: bool) -> None:
+        if not raised:
+            self._demand_an_end("the `with` block has ended")
+        elif self.state is State.OPEN:
+            # The traceback may keep the step for long. A later read pins it again.
+            with suppress(SluiceError):
+                self._handle.get().unpin(_BRIEFLY)
+
+    def begin_body(self, loop: object) -> None:
+        """`loop` is about to yield the step on this thread."""
+        self._in_body = weakref.ref(loop), threading.current_thread()
+        self._from_loop = True
+        self._tell_reader()
+
+    def end_body(self) -> None:
+        """The loop that yielded the step is asked for the next."""
+        self._in_body = None
+        self._demand_an_end("the loop has moved on")
+
+    @property
+    def is_unfinished(self) -> bool:
+        """Whether a loop yielded it, and the program has neither released nor kept it."""
+        return self._from_loop and self.state in (State.OPEN, State.LEFT)
+
+    @property
+    def is_in_another_threads_loop(self) -> bool:
+        in_body = self._in_body
+        if in_body is None:
+            return False
+        loop, thread = in_body
+        return loop() is not None and thread is not threading.current_thread() and thread.is_alive()
+
+    def put_back(self) -> None:
+        """Lets the reader give the step again. This one can still be read and released."""
+        self._from_loop = False
+        self._tell_reader()
+        if native := self._unreleased:
+            native.put_back()
+
+    def repeat_release(self, timeout: float | None) -> None:
+        if native := self._unreleased:
+            with suppress(RewoundError):  # The open that follows reports the rewind, once.
+                release_all([self], partial(native.release, timeout))
+
+    def become(self, state: State) -> None:
+        if self.state is not State.RELEASED:
+            self.state = state
+        if state is State.RELEASED:
+            self._unreleased = None
+        self._tell_reader()
+
+    def _tell_reader(self) -> None:
+        if holds := self._holds():
+            holds.note(self)
+
+    def _demand_an_end(self, event: str) -> None:
+        if self.state is State.OPEN:
+            raise InvalidArgumentError(
+                f"{event}, but {self.place} is not released, and stays in the cluster: add the "
+                "line `step.release()` where you have finished with it, or `step.keep()` if a "
+                "thread, a task or later code will release it"
+            )
+
+
+def release_all(holds: list[Hold], release: Callable[[], None]) -> None:
+    """Makes the call that releases one step, and tells each opening of it how that went."""
+    outcome = State.OWED
+    try:
+        release()
+        outcome = State.RELEASED
+    except SluiceError as error:
+        if not isinstance(error, RetryableError):
+            outcome = State.LEFT
+        raise
+    finally:
+        for hold in holds:
+            hold.become(outcome)
+
+
+class Holds:
+    """One reader's steps that are not released."""
+
+    def __init__(self) -> None:
+        self._all: weakref.WeakValueDictionary[int, Hold] = weakref.WeakValueDictionary()
+        self._due: dict[int, Hold] = {}  # Owed or unfinished, even if the program has dropped them.
+
+    def add(self, hold: Hold) -> None:
+        self._all[id(hold)] = hold
+
+    def note(self, hold: Hold) -> None:
+        """Its state has changed."""
+        if hold.state is State.OWED or hold.is_unfinished:
+            self._due[id(hold)] = hold
+        else:
+            self._due.pop(id(hold), None)
+        if hold.state is State.RELEASED:
+            self._all.pop(id(hold), None)
+
+    def find(self, matches: Callable[[Hold], bool]) -> list[Hold]:
+        alive = (reference() for reference in self._all.valuerefs())
+        return [hold for hold in alive if hold and matches(hold)]
+
+    def repeat_releases(self, timeout: float | None) -> None:
+        for hold in self._due.copy().values():
+            if hold.state is State.OWED:
+                hold.repeat_release(timeout)
+
+    def put_back_unfinished(self) -> None:
+        """A new loop begins with what earlier loops have left unreleased."""
+        for key, hold in self._due.copy().items():
+            if hold.is_unfinished and not hold.is_in_another_threads_loop:
+                with suppress(KeyError):  # Of two loops that begin at once, only one gets it.
+                    self._due.pop(key).put_back()
+
+    def drop_due(self) -> None:
+        """The reader is closed, so the steps that only it has lose their pins."""
+        self._due.clear()
