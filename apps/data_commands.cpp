@@ -19,20 +19,21 @@ namespace {
 // For giving up a lease or a pin, which would otherwise lapse by itself.
 constexpr Timeout kGoodbyeTimeout = 3s;
 
-// A cluster that has been out of reach until --wait ran out is not waited for again.
+// A goodbye keeps to --wait like any call that is worth finishing. A cluster that has been out of
+// reach until --wait ran out is not waited for again.
 Timeout GoodbyeAfter(const Status& work, const Connection& connection) {
   const bool unreachable = !work && work.error().code == Code::kUnavailable;
-  return unreachable ? std::min(kGoodbyeTimeout, connection.Remaining()) : kGoodbyeTimeout;
+  return std::min(kGoodbyeTimeout, unreachable ? connection.Remaining() : connection.Rest());
 }
 
 // The script may be killed before it acts on a rewind or a loss, or may be gone already. So only
 // its own `confirm` counts its consumer as told.
-Status ExitIfNews(const Reader& reader, Status status) {
+Status ExitIfNews(const Reader& reader, const Connection& connection, Status status) {
   if (status) return status;
   const Code code = status.error().code;
   if (code != Code::kRewound && code != Code::kDataLost) return status;
   if (std::fflush(stdout) != 0) return Fail(Code::kSystem, "cannot write the output");
-  if (reader.Postpone(kGoodbyeTimeout).value_or(true)) {
+  if (reader.Postpone(GoodbyeAfter(status, connection)).value_or(true)) {
     status.error().message +=
         ". This consumer is told so until its script has dealt with that and runs `sluice confirm`";
   }
@@ -233,7 +234,8 @@ class Get {
     const Result<Reader> reader = consumer_.Open(connection_);
     if (!reader) return Fail(reader.error());
     return ExitIfNews(
-        *reader, reader->Open(step_, connection_.Remaining()).and_then([&](const OpenStep& step) {
+        *reader, connection_,
+        reader->Open(step_, connection_.Remaining()).and_then([&](const OpenStep& step) {
           return Write(step);
         }));
   }
@@ -369,7 +371,7 @@ class Release {
 
   Status Run() {
     return consumer_.Open(connection_).and_then([&](const Reader& reader) {
-      return ExitIfNews(reader, reader.Release(step_, connection_.Remaining()));
+      return ExitIfNews(reader, connection_, reader.Release(step_, connection_.Remaining()));
     });
   }
 
@@ -392,7 +394,7 @@ class Next {
     const Result<OpenStep> step = reader->Next(connection_.Remaining());
     if (step) {
       fmt::print("{}\n", step->step());
-      std::ignore = step->Unpin(kGoodbyeTimeout);
+      std::ignore = step->Unpin(GoodbyeAfter({}, connection_));
       return {};
     }
     const Error& error = step.error();
@@ -400,7 +402,7 @@ class Next {
     const bool names_step = error.code == Code::kIncomplete || error.code == Code::kRewound ||
                             error.code == Code::kDataLost;
     if (names_step && error.step) fmt::print("{}\n", *error.step);
-    return ExitIfNews(*reader, Fail(error));
+    return ExitIfNews(*reader, connection_, Fail(error));
   }
 
  private:

@@ -1,6 +1,7 @@
 """A restarter that uses only the command line. It is started, and records, like the recorder."""
 
 import json
+import os
 import re
 import subprocess
 import sys
@@ -211,4 +212,6 @@ class Script:
 
 
 if __name__ == "__main__":
+    # ThreadSanitizer would sleep for a second at the end of each command, which is timed whole.
+    os.environ["TSAN_OPTIONS"] = os.environ.get("TSAN_OPTIONS", "") + " atexit_sleep_ms=0"
     Script(sys.argv[1], json.loads(sys.argv[2])).run()
