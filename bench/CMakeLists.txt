@@ -3,4 +3,5 @@ add_subdirectory(meshes)
 
 find_package(CLI11 REQUIRED)
 add_executable(bare_step bare_step/load.cpp bare_step/main.cpp bare_step/serve.cpp)
+sluice_unity(bare_step)
 target_link_libraries(bare_step PRIVATE sluice_bench CLI11::CLI11)

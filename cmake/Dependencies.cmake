@@ -43,6 +43,17 @@ endif()
 find_package(spdlog REQUIRED)
 find_package(prometheus-cpp REQUIRED)
 
+# The client takes fmt as headers, so that a model needs no further library. All else links fmt and
+# spdlog compiled, which saves each batch of files up to half its time: see journal/ci-time.md.
+add_library(sluice_node_fmt INTERFACE)
+if(SLUICE_PORTABLE)
+  add_library(deps::spdlog ALIAS spdlog::spdlog_header_only)
+else()
+  add_library(deps::spdlog ALIAS spdlog::spdlog)
+  target_link_libraries(sluice_node_fmt INTERFACE fmt::fmt)
+  target_compile_options(sluice_node_fmt INTERFACE -UFMT_HEADER_ONLY)
+endif()
+
 # Where scripts/set-up.sh unpacks libraft.
 list(APPEND CMAKE_PREFIX_PATH ${PROJECT_SOURCE_DIR}/build/deps/usr)
 sluice_find_c_library(raft raft.h libraft.a)

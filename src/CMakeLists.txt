@@ -20,12 +20,12 @@ sluice_layer(transfer sluice_wire deps::isal)
 sluice_layer(client sluice_transfer)
 
 if(NOT SLUICE_CLIENT_ONLY)
-  sluice_layer(core sluice_protocol)
+  sluice_layer(core sluice_protocol sluice_node_fmt)
   sluice_layer(migration sluice_core sluice_ledger3)
-  sluice_layer(consensus sluice_io deps::raft)
-  sluice_layer(store sluice_wire)
+  sluice_layer(consensus sluice_io deps::raft sluice_node_fmt)
+  sluice_layer(store sluice_wire sluice_node_fmt)
   sluice_layer(port sluice_store)
-  sluice_layer(node sluice_migration sluice_consensus sluice_port sluice_transfer spdlog::spdlog_header_only
+  sluice_layer(node sluice_migration sluice_consensus sluice_port sluice_transfer deps::spdlog
                prometheus-cpp::pull)
   sluice_layer(launch sluice_node sluice_client)
   sluice_layer(archive sluice_launch)

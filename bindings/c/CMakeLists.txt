@@ -2,6 +2,7 @@
 # objects, because a linker takes from an archive only what is called.
 add_library(sluice_shared SHARED boundary.cpp client.cpp observing.cpp reading.cpp writing.cpp
             $<TARGET_OBJECTS:sluice_client> $<TARGET_OBJECTS:sluice_base>)
+sluice_unity(sluice_shared)
 add_library(Sluice::sluice ALIAS sluice_shared)
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(sluice_shared PROPERTIES OUTPUT_NAME sluice EXPORT_NAME sluice

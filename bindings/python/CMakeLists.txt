@@ -31,6 +31,7 @@ endforeach()
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/native/exports.map)
 Python_add_library(sluice_python MODULE WITH_SOABI
                    native/calls.cpp native/convert.cpp native/module.cpp native/pieces.cpp)
+sluice_unity(sluice_python)
 target_link_libraries(sluice_python PRIVATE sluice_client pybind11::headers)
 target_link_options(sluice_python PRIVATE LINKER:--version-script=${exports})
 set_target_properties(sluice_python PROPERTIES OUTPUT_NAME _native

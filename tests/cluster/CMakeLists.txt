@@ -1,4 +1,5 @@
 add_library(sluice_flow STATIC harness/flow.cpp harness/traffic.cpp)
+sluice_unity(sluice_flow)
 target_link_libraries(sluice_flow PUBLIC sluice_test_support)
 
 add_executable(cluster_rank harness/rank_main.cpp)

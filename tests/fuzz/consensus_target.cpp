@@ -20,7 +20,7 @@ struct Delivery {
   WithEntries<Message> message;
   std::uint8_t ticks = 0;  // Afterwards.
 };
-using Script = std::vector<Delivery>;
+using Deliveries = std::vector<Delivery>;
 
 // Its state is its index.
 class CountingHost final : public sim::LoneHost {
@@ -58,12 +58,12 @@ void TakeSeat(WithEntries<Message>& message, SeatId own) {
 }
 
 // Whether it came to apply an entry.
-bool Accepts(const Script& script) {
+bool Accepts(const Deliveries& deliveries) {
   sim::FakeDirectory directory;
   CountingHost host;
   Instant now(1h);
   const std::unique_ptr<Member> member = Member::Open(0, directory, host, 1, now).value();
-  for (Delivery delivery : script) {
+  for (Delivery delivery : deliveries) {
     TakeSeat(delivery.message, member->seat().id);
     member->Receive(delivery.from, Encode(delivery.message), now);
     for (int tick = 0; tick < delivery.ticks; ++tick) {
@@ -76,7 +76,7 @@ bool Accepts(const Script& script) {
   return host.Applied() > kGenesisIndex;
 }
 
-Corpus<Script> Scripts() {
+Corpus<Deliveries> DeliveryLists() {
   const Membership voters{{kOwn, Role::kVoter}, {kFirst, Role::kVoter}, {kSecond, Role::kVoter}};
   const auto image = [&](LogIndex index) { return Snapshot{{1, index}, voters, Encode(index)}; };
   const auto raft = [](Term term, decltype(RaftMessage::body) body, std::uint8_t ticks = 0,
@@ -102,6 +102,6 @@ Corpus<Script> Scripts() {
 
 }  // namespace
 
-FuzzTarget ConsensusTarget() { return StructuredTarget("consensus", Accepts, Scripts); }
+FuzzTarget ConsensusTarget() { return StructuredTarget("consensus", Accepts, DeliveryLists); }
 
 }  // namespace sluice::fuzz

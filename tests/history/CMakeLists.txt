@@ -1,7 +1,8 @@
 file(GLOB sources CONFIGURE_DEPENDS recorder/*.cpp)
 add_executable(history_recorder ${sources})
+sluice_unity(history_recorder)
 target_link_libraries(history_recorder
-                      PRIVATE sluice_client deps::xxhash fmt::fmt nlohmann_json::nlohmann_json)
+                      PRIVATE sluice_client deps::xxhash sluice_node_fmt nlohmann_json::nlohmann_json)
 
 find_package(Python REQUIRED COMPONENTS Interpreter)
 add_test(NAME history.checker

@@ -3,6 +3,7 @@ target_include_directories(sluice_ledger_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(sluice_ledger_rig PUBLIC sluice_node)
 
 add_executable(scenario_test line.cpp player.cpp scenario_test.cpp)
+sluice_unity(scenario_test)
 target_link_libraries(scenario_test PRIVATE sluice_ledger_rig GTest::gtest_main)
 target_compile_definitions(scenario_test
                            PRIVATE SLUICE_SCENARIOS="${CMAKE_CURRENT_SOURCE_DIR}/scripts")

@@ -1,7 +1,8 @@
 file(GLOB fakes CONFIGURE_DEPENDS fakes/*.cpp)
 add_library(sluice_fakes STATIC ${fakes})
+sluice_unity(sluice_fakes)
 target_include_directories(sluice_fakes PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(sluice_fakes PUBLIC sluice_base)
+target_link_libraries(sluice_fakes PUBLIC sluice_base sluice_node_fmt)
 
 if(SLUICE_SANITIZER STREQUAL "thread")
   return()  # The simulator has one thread.
