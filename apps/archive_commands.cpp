@@ -1,4 +1,4 @@
-// export and import.
+// export, import and prune.
 
 #include <charconv>
 #include <cstdlib>
@@ -36,7 +36,12 @@ archive::Part ParsePart(const std::string& typed) {
                   Quoted(typed), kMaxRanks));
 }
 
-// What the two have in common.
+void Tell(const std::string& line) {
+  fmt::print("{}\n", Escaped(line));
+  std::fflush(stdout);
+}
+
+// What an export and an import have in common.
 struct Transfer {
   void Define(CLI::App& app, const char* flag) {
     app.add_option("STREAM", streams, "Only these streams [default: all]")->check(NotEmpty());
@@ -52,12 +57,7 @@ struct Transfer {
   }
 
   [[nodiscard]] archive::Options Start() {
-    return {connection.Start(), threads, connection.Patience(),
-            [](const std::string& line) {
-              fmt::print("{}\n", Escaped(line));
-              std::fflush(stdout);
-            },
-            part};
+    return {connection.Start(), threads, connection.Patience(), Tell, part};
   }
 
   Connection connection;
@@ -84,6 +84,13 @@ class Import {
     app.add_flag("--skip-gaps", choices_.skip_gaps, "Go on past a step that is missing or damaged");
     app.add_flag("--keep-open", choices_.keep_open,
                  "Close no stream, since a model will go on with it");
+    CLI::Option* const restore = app.add_flag(
+        "--restore", choices_.restore,
+        "Take rewound steps too, and rewind a stream to the first step that the cluster has lost");
+    app.add_option("--of-attempt", choices_.attempt,
+                   "Take the rewound steps that this attempt put, though a later one has gone on")
+        ->transform(Number(0, UINT32_MAX))
+        ->needs(restore);
   }
 
   Status Run() {
@@ -95,11 +102,26 @@ class Import {
   archive::ImportChoices choices_;
 };
 
+class Prune {
+ public:
+  void Define(CLI::App& app) {
+    app.add_option("STREAM", streams_, "Only these streams [default: all]")->check(NotEmpty());
+    app.add_option("--from", folder_, "The export's folder")->required()->check(NotEmpty());
+  }
+
+  Status Run() { return archive::Prune(folder_, streams_, {.tell = Tell}); }
+
+ private:
+  std::string folder_;
+  std::set<std::string> streams_;
+};
+
 }  // namespace
 
 void AddArchiveCommands(const CommandGroup& group) {
   group.Add<Export>("export", "Save the unreleased steps in a folder, as Zarr, and verify them");
   group.Add<Import>("import", "Put the steps of an export into this cluster");
+  group.Add<Prune>("prune", "Delete an export's steps that a rewind has discarded");
 }
 
 }  // namespace sluice::cli

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -18,6 +19,9 @@ namespace sluice::archive {
 struct ImportChoices {
   bool skip_gaps = false;
   bool keep_open = false;  // The streams that were closed.
+  // Takes the rewound steps too, and rewinds a stream to the first step that the cluster has lost.
+  bool restore = false;
+  std::optional<std::uint32_t> attempt;  // With `restore`: takes the rewound steps put in this one.
 };
 
 // Restores each stream's record, and puts its steps in order, released by those who had released
@@ -25,5 +29,9 @@ struct ImportChoices {
 [[nodiscard]] Status Import(const std::filesystem::path& folder,
                             const std::set<std::string>& streams, const ImportChoices& choices,
                             const Options& options);
+
+// Deletes the saved steps that a rewind has discarded. It needs no cluster.
+[[nodiscard]] Status Prune(const std::filesystem::path& folder,
+                           const std::set<std::string>& streams, const Options& options);
 
 }  // namespace sluice::archive

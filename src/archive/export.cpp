@@ -197,7 +197,15 @@ class Exporter {
     streams_[name] = ours.and_then([&] {
       Index::Stream& saved = index_.streams[name];
       saved.cluster = cluster_;
-      return Update(folder_, name, saved, *image);
+      const std::size_t rewound = saved.rewound.size();
+      Result<std::set<Step>> clashes = Update(folder_, name, saved, *image);
+      if (saved.rewound.size() > rewound && options_.part.Leads()) {
+        options_.tell(fmt::format(
+            "Kept the rewound steps of stream {} apart: `sluice import --restore` puts them back, "
+            "and `sluice prune` deletes them",
+            Quoted(name)));
+      }
+      return clashes;
     });
     const Result<std::set<Step>>& clashes = streams_[name];
     for (const wire::StepImage& step : image->steps) {

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "archive/archive.h"
+#include "archive/restore.h"
+#include "archive/rewound_steps.h"
 #include "archive/step_import.h"
 #include "archive/stream_record.h"
 #include "archive/stream_window.h"
@@ -37,7 +39,7 @@ Sizes SizesOf(const fs::path& folder, const std::string& name, const Index::Stre
     core::StepSize& largest = sizes.largest_step;
     sizes.largest_after[step] = largest;
     if (!entry.fingerprint) continue;
-    const Result<Manifest> manifest = ReadSaved(folder, {name, step, *entry.fingerprint});
+    const Result<Manifest> manifest = FindSaved(folder, {name, step, *entry.fingerprint});
     const auto [bytes, ranks] = manifest ? ImportedSize(*manifest) : core::StepSize{};
     largest = {std::max(largest.bytes, bytes), std::max(largest.participants, ranks)};
     sizes.all_steps += bytes;
@@ -62,12 +64,16 @@ class StreamImport {
   Status Advance() {
     if (!epoch_) return Begin();
     if (at_ == saved_.steps.end()) return End();
-    const Result<bool> whole = Prepare(step_, at_).and_then([&] {
+    Result<bool> whole = Prepare(step_, at_).and_then([&] {
       if (!had_gap_) step_->Follow(Source());
       return step_->Advance([this] { DeclareNext(); });
     });
     if (whole && !*whole) return {};
     const bool unreadable = step_ && step_->unreadable();
+    if (!whole && step_ && (unreadable || whole.error().code == Code::kDataLost) &&
+        Rewind(at_->first, whole.error())) {
+      return {};
+    }
     if (!whole && !unreadable && EndsTheImport(whole.error())) return Fail(whole.error());
     if (!whole) NoteGap(whole.error());
     step_ = std::exchange(next_, nullptr);
@@ -85,22 +91,42 @@ class StreamImport {
 
   Status Begin() {
     const Timeout patience = context_.options.patience;
-    const Result<core::Epoch> epoch =
+    Result<core::Epoch> epoch =
         context_.porter.Read({name_, 0}, patience).and_then([&](const wire::StreamImage& image) {
           return context_.porter.Import(name_, image.epoch, RecordToImport(), patience);
         });
     if (!epoch && EndsTheImport(epoch.error())) return Fail(epoch.error());
+    if (!epoch && epoch.error().code == Code::kDataLost && Rewind({}, epoch.error())) return {};
     if (!epoch) {
       shortfall_.Note(fmt::format("stream {} was not imported", Quoted(name_)), epoch.error());
       done_ = true;
       return {};
     }
     epoch_ = *epoch;
-    if (const Status whole = CheckNoLoss(saved_); !whole) {
+    if (const Status whole = CheckNoLoss(saved_); !whole && !std::exchange(loss_noted_, true)) {
       shortfall_.Note(fmt::format("stream {} was not exported whole", Quoted(name_)),
                       whole.error());
     }
     return {};
+  }
+
+  // Where the cluster has lost a step, or is in doubt. If it may not, it says why in `loss`.
+  bool Rewind(std::optional<Step> lost, Error& loss) {
+    if (!choices_.restore || (rewound_to_ && (!lost || lost == rewound_to_))) return false;
+    const Result<Step> first =
+        context_.options.part.count > 1
+            ? Fail(Code::kConflict, "the other parts would not know of the rewind")
+            : RewindToRestore(context_, name_, saved_, lost);
+    if (!first) {
+      loss.message += ". It was not rewound, since " + first.error().message;
+      return false;
+    }
+    context_.options.tell(fmt::format("Rewound stream {} to step {}", Quoted(name_), *first));
+    rewound_to_ = *first;
+    step_.reset();
+    next_.reset();
+    epoch_.reset();
+    return true;
   }
 
   // As in core::ImportStream.
@@ -156,6 +182,26 @@ class StreamImport {
     done_ = true;
   }
 
+  // Only the operator knows whether they are wanted. In their own cluster, an import has no other
+  // purpose than to restore, so there it does not succeed without an answer.
+  Status NameRewound() {
+    if (!FirstToRestore(saved_)) return {};
+    return context_.porter.Read({name_, 0}, context_.options.patience)
+        .map([&](const wire::StreamImage& image) {
+          const std::optional<Step> first = FirstToRestore(saved_, image.end);
+          if (!first) return;
+          const std::string what = fmt::format(
+              "the rewound steps of stream {}, from {} on, were left out", Quoted(name_), *first);
+          const Error advice{Code::kConflict,
+                             "give --restore to put them, or delete them with `sluice prune`"};
+          if (saved_.cluster == context_.cluster) {
+            shortfall_.Note(what, advice);
+          } else if (context_.options.part.Leads()) {
+            context_.options.tell(fmt::format("Note: {}: {}", what, advice.message));
+          }
+        });
+  }
+
   Status End() {
     if (saved_.record.closed() && !choices_.keep_open && context_.options.part.Leads()) {
       const Step end = saved_.steps.empty() ? 0 : saved_.steps.rbegin()->first + 1;
@@ -167,8 +213,7 @@ class StreamImport {
         shortfall_.Note(fmt::format("stream {} was not closed", Quoted(name_)), closed.error());
       }
     }
-    done_ = true;
-    return {};
+    return NameRewound().map([&] { done_ = true; });
   }
 
   StepImport::Context& context_;
@@ -181,6 +226,8 @@ class StreamImport {
   Place at_;
   std::unique_ptr<StepImport> step_;
   std::unique_ptr<StepImport> next_;
+  std::optional<Step> rewound_to_;  // By this import, last.
+  bool loss_noted_ = false;
   bool had_gap_ = false;
   bool done_ = false;
 };
@@ -298,24 +345,18 @@ class Importer {
 
 Status Import(const fs::path& folder, const std::set<std::string>& streams,
               const ImportChoices& choices, const Options& options) {
-  Result<Index> index = Index::Read(folder);
-  if (!index && index.error().code == Code::kUnavailable) {
-    return Fail(Code::kInvalidArgument, "{} is no export: {}", Quoted(folder.native()),
-                index.error().message);
-  }
-  if (!index && Manifest::Read(folder)) {
-    return Fail(Code::kInvalidArgument, "{} is one step: name the export that it is in",
-                Quoted(folder.native()));
-  }
+  Result<Index> index = ReadExport(folder, streams);
   if (!index) return Fail(index.error());
-  for (const std::string& stream : streams) {
-    if (index->streams.contains(stream)) continue;
-    return Fail(Code::kInvalidArgument, "{} has no stream {}", Quoted(folder.native()),
-                Quoted(stream));
-  }
   std::erase_if(index->streams, [&](const auto& stream) {
     return !streams.empty() && !streams.contains(stream.first);
   });
+  for (auto& [name, saved] : index->streams) {
+    if (!choices.restore) break;
+    if (Status taken = TakeRewound(saved, choices.attempt); !taken) {
+      return Fail(taken.error().code, "stream {} was not restored: {}", Quoted(name),
+                  taken.error().message);
+    }
+  }
   return Connect(options).and_then([&](const Connected& connected) {
     StepImport::Context context{folder, options, connected.client, connected.cluster};
     return Importer(context, *index, choices).Run();

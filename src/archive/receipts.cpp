@@ -10,7 +10,7 @@ namespace {
 namespace fs = std::filesystem;
 
 fs::path PathOf(const fs::path& folder, const LiveStep& step, const std::string& cluster) {
-  return FolderOf(folder, step.stream, step.step) / (".imported-" + FileNameFor(cluster));
+  return PlaceOf(folder, step) / (".imported-" + FileNameFor(cluster));
 }
 
 }  // namespace

@@ -200,6 +200,24 @@ Index::Entry EntryFrom(const Json& json) {
   return entry;
 }
 
+constexpr std::array<std::string_view, 3> kFates{"awaits_choice", "restored", "replaced"};
+
+Json RewoundJson(const Index::Rewound& old) {
+  Json json = EntryJson({old.step, old.entry});
+  json["put_in"] = old.put_in;
+  json["fate"] = kFates.at(static_cast<std::size_t>(old.fate));
+  return json;
+}
+
+Index::Rewound RewoundFrom(const Json& json) {
+  const auto* fate = std::ranges::find(kFates, json.at("fate").get<std::string>());
+  Index::Rewound old{json.at("step"), EntryFrom(json), json.at("put_in"),
+                     static_cast<Index::Rewound::Fate>(fate - kFates.begin())};
+  if (fate == kFates.end() || !old.entry.fingerprint)
+    throw std::runtime_error("a bad rewound step");
+  return old;
+}
+
 Json StreamJson(const std::pair<const std::string, Index::Stream>& named) {
   const Index::Stream& stream = named.second;
   const auto& [era, reign, index, on_disk] = stream.landmark;
@@ -209,7 +227,8 @@ Json StreamJson(const std::pair<const std::string, Index::Stream>& named) {
           {"landmark", {era, reign, index, on_disk}},
           {"record", Hex(core::PortableRecord(stream.record))},
           {"record_format", static_cast<int>(core::kLedgerFormat)},
-          {"steps", Each(stream.steps, EntryJson)}};
+          {"steps", Each(stream.steps, EntryJson)},
+          {"rewound", Each(stream.rewound, RewoundJson)}};
 }
 
 Index::Stream StreamFrom(const Json& json) {
@@ -225,6 +244,7 @@ Index::Stream StreamFrom(const Json& json) {
   if (!record) throw std::runtime_error(record.error().message);
   stream.record = std::move(*record);
   stream.epoch = json.at("epoch");
+  if (json.contains("rewound")) stream.rewound = Each(json["rewound"], RewoundFrom);
   const Json& landmark = json.at("landmark");
   stream.landmark = {landmark.at(0), landmark.at(1), landmark.at(2), landmark.at(3)};
   return stream;

@@ -24,12 +24,25 @@ struct Index {
     std::optional<core::Attempt> attempt{};
     std::optional<Era> seen_in{};  // The last in which the cluster was seen to have it.
   };
+  // A saved step that a rewind has discarded. See rewound_steps.h.
+  struct Rewound {
+    enum class Fate : std::uint8_t {
+      kAwaitsChoice,  // Nothing has been put in its place.
+      kRestored,      // By an import.
+      kReplaced,      // A writer has gone on.
+    };
+    Step step = 0;
+    Entry entry;  // Its attempt is the last in which the cluster was seen to have it.
+    core::Attempt put_in = 0;
+    Fate fate = Fate::kAwaitsChoice;
+  };
   struct Stream {
     std::string cluster;  // As in Connected.
     core::Epoch epoch = 0;
     core::Landmark landmark{};
     core::Stream record{};  // See core/streams/portable.h.
     std::map<Step, Entry> steps{};
+    std::vector<Rewound> rewound{};
   };
 
   std::map<std::string, Stream> streams;

@@ -2,18 +2,84 @@
 
 #include "archive/files.h"
 #include "base/text.h"
+#include "launch/data_folder.h"
+#include "wire/settings_file.h"
 
 namespace sluice::archive {
 
 namespace fs = std::filesystem;
 
-Result<Manifest> ReadSaved(const fs::path& folder, const LiveStep& live) {
-  Result<Manifest> manifest = Manifest::Read(FolderOf(folder, live.stream, live.step));
-  if (manifest ? manifest->fingerprint == live.fingerprint
+namespace {
+
+fs::path PlaceAside(const fs::path& folder, const LiveStep& live) {
+  return AsideOf(folder, live.stream) / fmt::format("{}-{:016x}", live.step, live.fingerprint);
+}
+
+Result<Manifest> ReadStepAt(const fs::path& place, std::uint64_t fingerprint) {
+  Result<Manifest> manifest = Manifest::Read(place);
+  if (manifest ? manifest->fingerprint == fingerprint
                : manifest.error().code != Code::kUnavailable) {
     return manifest;
   }
   return Fail(Code::kDataLost, "its export was not finished");
+}
+
+}  // namespace
+
+Result<Index> ReadExport(const fs::path& folder, const std::set<std::string>& streams) {
+  Result<Index> index = Index::Read(folder);
+  if (!index && index.error().code == Code::kUnavailable) {
+    return Fail(Code::kInvalidArgument, "{} is no export: {}", Quoted(folder.native()),
+                index.error().message);
+  }
+  if (!index && Manifest::Read(folder)) {
+    return Fail(Code::kInvalidArgument, "{} is one step: name the export that it is in",
+                Quoted(folder.native()));
+  }
+  if (!index) return index;
+  for (const std::string& stream : streams) {
+    if (index->streams.contains(stream)) continue;
+    return Fail(Code::kInvalidArgument, "{} has no stream {}", Quoted(folder.native()),
+                Quoted(stream));
+  }
+  return index;
+}
+
+fs::path AsideOf(const fs::path& folder, const std::string& stream) {
+  return folder / ".rewound" / FileNameFor(stream);
+}
+
+Status SetAside(const fs::path& folder, const std::string& stream, Step step) {
+  const fs::path home = FolderOf(folder, stream, step);
+  const Result<Manifest> there = Manifest::Read(home);
+  if (!there) {
+    const Code code = there.error().code;
+    return code == Code::kUnavailable || code == Code::kDataLost ? Remove(home)
+                                                                 : Fail(there.error());
+  }
+  const fs::path aside = PlaceAside(folder, {stream, step, there->fingerprint});
+  return launch::CreateFolders(aside.parent_path())
+      .and_then([&] { return Remove(aside); })  // An older copy of the same step.
+      .and_then([&]() -> Status {
+        if (::rename(home.c_str(), aside.c_str()) == 0) return {};
+        return Fail(wire::FileError("create", aside, errno));
+      })
+      .and_then([&] { return SyncFolder(aside.parent_path()); })
+      .and_then([&] { return SyncFolder(aside.parent_path().parent_path()); });
+}
+
+fs::path PlaceOf(const fs::path& folder, const LiveStep& live) {
+  fs::path aside = PlaceAside(folder, live);
+  if (LastTouched(aside) != 0 && !ReadSaved(folder, live)) return aside;
+  return FolderOf(folder, live.stream, live.step);
+}
+
+Result<Manifest> ReadSaved(const fs::path& folder, const LiveStep& live) {
+  return ReadStepAt(FolderOf(folder, live.stream, live.step), live.fingerprint);
+}
+
+Result<Manifest> FindSaved(const fs::path& folder, const LiveStep& live) {
+  return ReadStepAt(PlaceOf(folder, live), live.fingerprint);
 }
 
 Status LoadChunks(const fs::path& place, const Manifest& manifest, const Batch& batch,
@@ -31,9 +97,9 @@ Status LoadChunks(const fs::path& place, const Manifest& manifest, const Batch& 
 }
 
 Status VerifySaved(const fs::path& folder, const LiveStep& live, Crew& crew) {
-  return ReadSaved(folder, live).and_then([&](const Manifest& manifest) {
+  return FindSaved(folder, live).and_then([&](const Manifest& manifest) {
     const std::vector<Batch> batches = BatchesOf(manifest);
-    const fs::path place = FolderOf(folder, live.stream, live.step);
+    const fs::path place = PlaceOf(folder, live);
     return crew.Run(batches.size(), [&](std::size_t number, const Client&, ByteSpan buffer) {
       return LoadChunks(place, manifest, batches[number], buffer);
     });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 
 #include "archive/chunks.h"
@@ -17,8 +18,24 @@ struct LiveStep {
   auto operator<=>(const LiveStep&) const = default;
 };
 
-// Fails with kDataLost unless the export in `folder` has that very step. Reads no chunk.
+// The index of an export that a user has named, which must have those streams.
+[[nodiscard]] Result<Index> ReadExport(const std::filesystem::path& folder,
+                                       const std::set<std::string>& streams);
+
+// Where a stream's steps go when others take their numbers.
+[[nodiscard]] std::filesystem::path AsideOf(const std::filesystem::path& folder,
+                                            const std::string& stream);
+// Frees the folder of that number. A step that is there is kept aside, and anything else deleted.
+[[nodiscard]] Status SetAside(const std::filesystem::path& folder, const std::string& stream,
+                              Step step);
+// The folder of its number, unless it has been set aside.
+[[nodiscard]] std::filesystem::path PlaceOf(const std::filesystem::path& folder,
+                                            const LiveStep& live);
+
+// Fails with kDataLost unless that very step is in the folder of its number. Reads no chunk.
 [[nodiscard]] Result<Manifest> ReadSaved(const std::filesystem::path& folder, const LiveStep& live);
+// Likewise, wherever it is.
+[[nodiscard]] Result<Manifest> FindSaved(const std::filesystem::path& folder, const LiveStep& live);
 // Reads the batch's files from `place`, the step's folder, and checks them.
 [[nodiscard]] Status LoadChunks(const std::filesystem::path& place, const Manifest& manifest,
                                 const Batch& batch, ByteSpan buffer);

@@ -271,10 +271,9 @@ Status StepExport::WriteRecords() {
       .and_then([&] { return manifest_.Write(place_); });
 }
 
-// The index names this step only if what is there has ended, or is no step at all.
 // The reports go last, since a part that finds neither its report nor the step starts anew.
 Status StepExport::Publish() const {
-  if (Status removed = Remove(home_); !removed) return removed;
+  if (Status free = SetAside(context_.folder, live_.stream, live_.step); !free) return free;
   if (::rename(place_.c_str(), home_.c_str()) != 0) {
     return Fail(wire::FileError("create", home_, errno));
   }

@@ -33,7 +33,7 @@ Result<std::unique_ptr<StepImport>> StepImport::Of(Context& context, const std::
                                                    core::Epoch epoch, Step step,
                                                    const Index::Entry& entry) {
   if (!entry.fingerprint) return Fail(Unfinished());
-  return ReadSaved(context.folder, {stream, step, *entry.fingerprint}).map([&](Manifest manifest) {
+  return FindSaved(context.folder, {stream, step, *entry.fingerprint}).map([&](Manifest manifest) {
     return std::make_unique<StepImport>(context, stream, epoch, step, entry, std::move(manifest));
   });
 }
@@ -46,7 +46,7 @@ StepImport::StepImport(Context& context, const std::string& stream, core::Epoch 
       epoch_(epoch),
       step_(step),
       entry_(entry),
-      place_(FolderOf(context.folder, stream, step)),
+      place_(PlaceOf(context.folder, {stream, step, manifest.fingerprint})),
       manifest_(std::move(manifest)),
       batches_(BatchesOf(manifest_, kChunksToPut)),
       declaration_(ForImporters(manifest_, batches_.size())) {}
@@ -170,13 +170,10 @@ Status StepImport::CheckReadable() {
   Status readable = context_.crew.Run(share.size(), read);
   if (readable || readable.error().code == Code::kAlreadyFreed) return {};
   if (readable.error().code == Code::kCancelled) return readable;
-  // The ledger may not know of the loss yet, and an export would then drop what is rewound.
-  const auto noted =
-      context_.porter.Import(stream_, epoch_, core::AwaitRestore{}, options_.patience);
-  if (!noted) return Fail(noted.error());
   unreadable_ = true;
   readable.error().message +=
-      ". The cluster cannot give its own copy: to put it anew, rewind the stream to it";
+      ". The cluster cannot give its own copy: to put it anew, rewind the stream to it, or give "
+      "--restore";
   return readable;
 }
 

@@ -3,61 +3,16 @@
 #include <algorithm>
 #include <ranges>
 
-#include "archive/receipts.h"
-#include "core/streams/news.h"
+#include "archive/rewound_steps.h"
+#include "archive/saved_step.h"
 #include "core/streams/portable.h"
 
 namespace sluice::archive {
 namespace {
 
-bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record) {
-  const core::Attempt attempt = entry.attempt.value_or(0);
-  return attempt < record.attempt && core::FirstDiscardedSince(record, attempt) <= step;
-}
-
 // For a step that the cluster no longer has. Only a salvage drops one that has not ended.
 bool HasEnded(Step step, const Index::Entry& entry, const core::Stream& record, core::Epoch now) {
-  return entry.seen_in == core::EraOf(now) || record.freed.Has(step) ||
-         WasRewound(step, entry, record);
-}
-
-// A restore begins with a rewind, which then does not say that the steps are unwanted.
-Status CheckNotRestoring(const Index::Stream& saved, const wire::StreamImage& image,
-                         const core::Stream& record) {
-  if (!image.awaits_restore) return {};
-  for (const auto& [step, entry] : saved.steps) {
-    const auto live = std::ranges::find(image.steps, step, &wire::StepImage::step);
-    const bool back = record.freed.Has(step) || (live != image.steps.end() && live->complete);
-    if (back || !entry.fingerprint || !WasRewound(step, entry, record)) continue;
-    return Fail(Code::kConflict,
-                "it was rewound after a loss, and the folder may have the only copy of step {}: "
-                "finish importing it, let the model go on, or choose another folder",
-                step);
-  }
-  return {};
-}
-
-// Release 0.2.0 did not say whether a step came before a rewind or after it. Nor does an import
-// that could leave no receipt here.
-Status CheckAttemptsKnown(const Index::Stream& saved, const std::map<Step, Index::Entry>& live,
-                          const core::Stream& record, core::Attempt imported_in) {
-  for (const auto& [step, entry] : saved.steps) {
-    const bool may_be_lost = record.loss && record.loss->Covers(step) && !record.freed.Has(step);
-    if (!entry.fingerprint || live.contains(step) || !may_be_lost ||
-        !WasRewound(step, entry, record)) {
-      continue;
-    }
-    if (entry.attempt &&
-        (imported_in <= *entry.attempt || WasRewound(step, {.attempt = imported_in}, record))) {
-      continue;
-    }
-    return Fail(
-        Code::kConflict,
-        "the folder may have the only copy of step {}, which the cluster may have had since "
-        "its rewind, and lost: rewind the stream and import it, or choose another folder",
-        step);
-  }
-  return {};
+  return entry.seen_in == core::EraOf(now) || record.freed.Has(step);
 }
 
 std::map<Step, Index::Entry> EntriesOf(const wire::StreamImage& image) {
@@ -91,18 +46,8 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
   Result<core::Stream> record =
       image.record.empty() ? core::Stream() : core::OpenRecord(image.record);
   if (!record) return Fail(record.error());
-  if (Status free = CheckNotRestoring(saved, image, *record); !free) return Fail(free.error());
+  FollowRewinds(folder, name, saved, image, *record);
   std::map<Step, Index::Entry> entries = EntriesOf(image);
-  // The rewind with which a step was restored has not discarded it.
-  for (auto& [step, entry] : saved.steps) {
-    if (!entry.fingerprint || record->freed.Has(step) || !WasRewound(step, entry, *record))
-      continue;
-    const auto receipt = ReadReceipt(folder, {name, step, *entry.fingerprint}, saved.cluster);
-    if (receipt) entry.attempt = std::max(entry.attempt, receipt->attempt);
-  }
-  if (Status known = CheckAttemptsKnown(saved, entries, *record, image.imported_in); !known) {
-    return Fail(known.error());
-  }
   // An import of that very step is under way.
   for (const wire::StepImage& step : image.steps) {
     const auto entry = saved.steps.find(step.step);
@@ -116,7 +61,7 @@ Result<std::set<Step>> Update(const std::filesystem::path& folder, const std::st
     const bool is_taken = live != entries.end();
     if (!entry.fingerprint || (is_taken && live->second.fingerprint == entry.fingerprint) ||
         HasEnded(step, entry, *record, image.epoch) ||
-        (is_taken && !ReadSaved(folder, {name, step, *entry.fingerprint}))) {
+        (is_taken && !FindSaved(folder, {name, step, *entry.fingerprint}))) {
       continue;
     }
     if (is_taken) clashes.insert(step);

@@ -1,5 +1,6 @@
 #include "archive/zarr.h"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 #include <cstring>
@@ -19,13 +20,7 @@ using Json = nlohmann::json;
 
 static_assert(std::endian::native == std::endian::little);
 
-Json NumberJson(std::integral auto value) { return value; }
-
-Json NumberJson(std::floating_point auto value) {
-  if (std::isfinite(value)) return value;
-  if (std::isnan(value)) return "NaN";
-  return value > 0 ? "Infinity" : "-Infinity";
-}
+Json NumberJson(auto value) { return value; }
 
 template <class Part>
 Json NumberJson(std::complex<Part> value) {
@@ -42,6 +37,34 @@ Json NumbersJson(DType dtype, ByteView packed) {
     return numbers;
   });
 }
+
+// Zarr spells the fill values that JSON lacks as texts.
+Json SpellNonFinite(Json number) {
+  if (number.is_array()) std::ranges::transform(number, number.begin(), SpellNonFinite);
+  if (!number.is_number_float() || std::isfinite(number.get<double>())) return number;
+  if (std::isnan(number.get<double>())) return "NaN";
+  return number > 0 ? "Infinity" : "-Infinity";
+}
+
+// In an attribute a text would stay one. Zarr's own writer leaves such numbers bare.
+std::string JsonText(const Json& json) {
+  std::vector<std::string> parts;
+  if (json.is_array()) {
+    std::ranges::transform(json, std::back_inserter(parts), JsonText);
+    return fmt::format("[{}]", fmt::join(parts, ", "));
+  }
+  if (json.is_object()) {
+    for (const auto& item : json.items()) {
+      parts.push_back(fmt::format("  {}: {}", JsonText(item.key()), JsonText(item.value())));
+    }
+    return fmt::format("{{\n{}\n}}", fmt::join(parts, ",\n"));
+  }
+  const Json spelt = SpellNonFinite(json);
+  if (json.is_number() && spelt.is_string()) return spelt;
+  return json.dump(-1, ' ', true, Json::error_handler_t::replace);
+}
+
+bool IsNan(const Json& value) { return value.is_number_float() && std::isnan(value.get<double>()); }
 
 Json AttributesJson(std::span<const Attribute> attributes) {
   Json all = Json::object();
@@ -63,7 +86,7 @@ std::string TypeCode(DType dtype) {
 // one of the missing values.
 void KeepFillAttribute(Json& attributes, const Json& fill) {
   const Json own = attributes.value("_FillValue", fill);
-  if (own == fill || !own.is_number()) return;
+  if (own == fill || !own.is_number() || IsNan(own)) return;
   Json missing = attributes.value("missing_value", Json::array());
   if (!missing.is_array()) missing = Json::array({missing});
   missing.push_back(own);
@@ -73,7 +96,7 @@ void KeepFillAttribute(Json& attributes, const Json& fill) {
 Status WriteNode(const fs::path& folder, const char* kind, Json description,
                  const Json& attributes) {
   const auto save = [&](const char* name, const Json& json) {
-    return SaveText(folder / name, json.dump(2, ' ', true, Json::error_handler_t::replace) + "\n");
+    return SaveText(folder / name, JsonText(json) + "\n");
   };
   description["zarr_format"] = 2;
   return launch::CreateFolders(folder)
@@ -94,6 +117,10 @@ Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::si
   if (manifest.findings.clashes.contains(array)) return SyncFolder(folder);
   const Storage storage(manifest, array);
   Json attributes = AttributesJson(spec.attributes);
+  // These mask nothing, and would keep strict parsers from reading the others.
+  for (const char* mark : {"_FillValue", "missing_value"}) {
+    if (IsNan(attributes.value(mark, Json()))) attributes.erase(mark);
+  }
   if (!spec.units.empty()) attributes["units"] = spec.units;
   std::vector<std::string> dims = spec.dims;
   while (dims.size() < spec.shape.size()) {
@@ -109,8 +136,9 @@ Status WriteArray(const fs::path& step_folder, const Manifest& manifest, std::si
                    {"compressor", nullptr},
                    {"filters", nullptr}};
   if (!storage.fill().empty()) {
-    description["fill_value"] = NumbersJson(storage.dtype(), storage.fill())[0];
-    KeepFillAttribute(attributes, description["fill_value"]);
+    const Json fill = NumbersJson(storage.dtype(), storage.fill())[0];
+    description["fill_value"] = SpellNonFinite(fill);
+    KeepFillAttribute(attributes, fill);
   }
   return WriteNode(folder, ".zarray", std::move(description), attributes);
 }

@@ -145,10 +145,8 @@ struct Tags<core::Stream> {
     field(73, stream.ended_meanwhile);
     field(74, stream.handed_back_in);
     field(80, stream.origin);
-    field(81, stream.awaits_restore);
     field(82, stream.restored_to);
     field(83, stream.dormant_name);
-    field(84, stream.imported_in);
     field(100, stream.newest_discarded);
     field(101, stream.closed_meanwhile.intervals);
     field(102, stream.groups_lost_in);

@@ -80,12 +80,8 @@ struct CloseImported {
   Step end = 0;
 };
 
-// The cluster could not give its own copy of a step, so a rewind that follows begins a restore.
-struct AwaitRestore {};
-
 struct Import {
-  using Action = std::variant<ImportStream, ImportStep, ContinueImport, AbortImport, CloseImported,
-                              AwaitRestore>;
+  using Action = std::variant<ImportStream, ImportStep, ContinueImport, AbortImport, CloseImported>;
   Action action;
 };
 

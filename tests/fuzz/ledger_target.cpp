@@ -219,7 +219,6 @@ Script ImportARewoundStream() {
           wire::Open{"s", 1, {0, {"g", 0}}},
           On(Import{ContinueImport{1, 2}}, 1),
           On(Import{AbortImport{1, 2}}, 1),
-          On(Import{AwaitRestore{}}, 1),
           On(Import{CloseImported{3}}, 1),
           On(Rewind{1, Token{1}}, 1)};
 }

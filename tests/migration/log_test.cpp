@@ -108,7 +108,6 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
   std::size_t steps = 0;
   std::size_t behind = 0;
   std::size_t dormant_behind = 0;
-  std::size_t restores = 0;
   for (const Log& log : Logs(2)) {
     v2::Ledger old;
     core::Ledger ledger(migration::Open);
@@ -144,8 +143,6 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
       EXPECT_EQ(is.epoch(), was.epoch()) << name;
       EXPECT_EQ(is.freed.intervals, was.freed.intervals) << name;
-      EXPECT_EQ(is.awaits_restore, was.loss && was.loss->resumed_at) << name;
-      restores += is.awaits_restore ? 1 : 0;
       ASSERT_EQ(is.groups.size(), was.groups.size()) << name;
       for (const auto& [named, group] : was.groups) {
         ExpectSameGroup(is.groups.at(named), group);
@@ -155,7 +152,6 @@ TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
   }
   EXPECT_GT(behind, 0);
   EXPECT_GT(dormant_behind, 0);
-  EXPECT_GT(restores, 0);
   EXPECT_GT(steps, 50);
 }
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "archive/rewound_steps.h"
 #include "archive/stream_record.h"
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
@@ -23,13 +24,15 @@ class OldBackup : public testing::Test {
 
 TEST_F(OldBackup, KeepsAStepThatTheClusterMayHaveLost) {
   record_.loss.emplace();
-  EXPECT_FALSE(Updates());
+  EXPECT_TRUE(Updates());
+  EXPECT_TRUE(archive::TakeRewound(saved_, {}).has_value());
   EXPECT_TRUE(saved_.steps.contains(0));
 }
 
-TEST_F(OldBackup, DropsAStepThatOnlyARewindCanHaveEnded) {
+TEST_F(OldBackup, ImportsARewoundStepOnlyToRestoreIt) {
   EXPECT_TRUE(Updates());
   EXPECT_TRUE(saved_.steps.empty());
+  EXPECT_EQ(archive::FirstToRestore(saved_), 0);
 }
 
 }  // namespace

@@ -116,7 +116,6 @@ Buffer& CreateBuffer(State& state, const std::string& stream_name, Step step,
 
   NoteOrder(state, stream, step);
   NoteBeginning(state, stream, step);
-  stream.awaits_restore = false;
   // A consumer that a reboot made the ledger forget would not be told of the rewind that follows.
   const auto known = [&](const ConsumerGroup& group) {
     const auto noted = stream.groups.find(group.name);

@@ -78,7 +78,6 @@ Status Apply(StreamContext& context, const ImportStream& import) {
                 Quoted(context.name));
   }
   takes ? Take(state, stream, *record, import) : LearnProgress(stream, *record);
-  stream.imported_in = stream.attempt;
   context.Changed();
   return {};
 }
@@ -104,14 +103,12 @@ bool IsDueAgain(const Stream& stream, const Buffer& buffer) {
 Status DeclareImported(StreamContext& context, const ImportStep& import) {
   const Declaration shown = import.settings.AppliedTo(import.declaration);
   Declare declare{import.step, {{DigestOfDeclaration(import.declaration), import.declaration}}};
-  const bool restores = context.stream.awaits_restore;
   Status declared = CheckDeclaration(shown)
                         .and_then([&] { return CheckReleases(context, import, shown); })
                         .and_then([&] { return Apply(context, declare); });
   if (!declared) return declared;
 
   Stream& stream = context.stream;
-  stream.awaits_restore = restores;
   Buffer& buffer = *context.state.FindLive(stream, import.step);
   // Only a stream that has its first cluster's attempts can number the step's among them.
   const bool same_attempts = stream.origin && stream.origin->epoch == stream.epoch();
@@ -206,11 +203,6 @@ Status Apply(StreamContext& context, const AbortImport& abort) {
 Status Apply(StreamContext& context, const CloseImported& close) {
   if (context.stream.HasLiveWriter() || context.stream.End() > close.end) return {};
   return Apply(context, CloseStream{});
-}
-
-Status Apply(StreamContext& context, const AwaitRestore& /*notice*/) {
-  context.stream.awaits_restore = true;
-  return {};
 }
 
 bool TookRecordInThisEra(const Stream& stream) {

@@ -180,9 +180,6 @@ struct Stream {
   LogIndex went_on_after = 0;
   std::map<std::pair<Consumer, Epoch>, StepSet> ended_meanwhile;
   std::optional<StreamOrigin> origin;
-  // It was rewound over lost steps, and only imports have put any since.
-  bool awaits_restore = false;
-  Attempt imported_in = 0;   // The last in which an import began.
   std::string dormant_name;  // Only while it is dormant and owes news, for an export to find it.
   // Where an import left it, in a cluster that may have had later steps, until a writer goes on.
   std::optional<Step> restored_to;

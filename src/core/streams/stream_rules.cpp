@@ -12,19 +12,6 @@
 #include "protocol/declaration.h"
 
 namespace sluice::core {
-namespace {
-
-// It is not called lost while its holders may return, but they may never.
-bool MayBeLost(const State& state, const Buffer& buffer) {
-  const auto is_absent = [&](NodeId id) {
-    const Node& node = state.nodes[id];
-    return node.dead || node.removed || node.recovering;
-  };
-  const auto absent = std::ranges::count_if(std::views::keys(buffer.shares), is_absent);
-  return buffer.lost || std::cmp_greater(absent, state.policy.parity);
-}
-
-}  // namespace
 
 Status Apply(StreamContext& context, const CloseStream& close) {
   if (context.stream.ending.reopened_at > close.as_of) return {};
@@ -68,7 +55,6 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   GiveUpWithheld(state, stream);
   for (const auto& [step, generation] : std::map(stream.live)) {
     if (step < rewind.first) continue;
-    stream.awaits_restore |= MayBeLost(state, state.buffers.at(generation));
     Discard(state, state.buffers.at(generation));
   }
   if (rewind.first <= stream.restored_to) stream.restored_to.reset();
@@ -87,7 +73,6 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
   if (!rewind.keeps_mark) stream.mark = Bytes();
   stream.ending.Open();
   if (stream.loss && stream.loss->Covers(rewind.first)) {
-    stream.awaits_restore = true;
     stream.loss->resumed_at = rewind.first;
   }
   NoteRewind(stream, rewind);

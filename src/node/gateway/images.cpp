@@ -44,8 +44,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     return image;
   }
   if (!stream.Unused()) image.record = core::PortableRecord(stream);
-  image.awaits_restore = stream.awaits_restore;
-  image.imported_in = stream.imported_in;
+  image.has_live_writer = stream.HasLiveWriter();
   image.withholds_steps = stream.withheld_at != 0 && !stream.live.empty();
   if (stream.withheld_at != 0) return image;
   for (const Generation generation : std::views::values(stream.live)) {

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from moves import DATA_LOST, TRY_AGAIN, await_disks, load, moved, save
 
-from lab import MIB, Cluster, Lab, Nodes, declaration, expect, filled, noise, open_bug, shell
+from lab import MIB, Cluster, Lab, Nodes, declaration, expect, filled, noise, shell
 
 STEPS = [0, 1, 2]
 
@@ -53,8 +53,9 @@ def test_import_passes_steps_whose_flash_is_gone(lab: Lab) -> None:
 def restore_around_an_export(cluster: Cluster) -> None:
     """A regular export falls between a restore's rewind and its import."""
     cluster.sluice("rewind", "s", 0).must()
-    save(cluster)
-    imported = load(cluster)
+    save(cluster).must()
+    expect(load(cluster).code == 1, "an import that restored nothing succeeded")
+    imported = load(cluster, "--restore")
     expect(cluster.steps() == [0, 1, 2, 3], imported)
 
 
@@ -64,9 +65,14 @@ def test_advised_rewind_empties_backup(lab: Lab) -> None:
     restore_around_an_export(cluster)
 
 
-@open_bug("rewind_over_unnoticed_purge")
 def test_rewind_over_unnoticed_purge(lab: Lab) -> None:
     restore_around_an_export(purge_flash(lab))
+
+
+def test_a_restore_rewinds_over_purged_flash_by_itself(lab: Lab) -> None:
+    cluster = purge_flash(lab)
+    load(cluster, "--restore").must()
+    expect(all(cluster.gives(step, noise(20 * MIB, step)) for step in range(4)), "not restored")
 
 
 def test_rewind_over_stranded_steps_empties_backup(lab: Lab) -> None:
@@ -74,7 +80,7 @@ def test_rewind_over_stranded_steps_empties_backup(lab: Lab) -> None:
     cluster = lose_two_hosts(lab)
     cluster.sluice("rewind", "s", 0).must()
     save(cluster)
-    imported = load(cluster)
+    imported = load(cluster, "--restore")
     expect(cluster.steps() == STEPS, imported)
 
 
@@ -88,7 +94,7 @@ def test_second_rewind_empties_backup(lab: Lab) -> None:
     cluster.put(3, b"later", "--attempt", 1)
     cluster.sluice("rewind", "s", 0).must()
     save(cluster)
-    imported = load(cluster)
+    imported = load(cluster, "--restore")
     expect(cluster.steps() == STEPS, imported)
 
 
@@ -158,7 +164,7 @@ def test_export_drops_restored_steps_again(lab: Lab) -> None:
     cluster.reboot()
     save(cluster, "s")
     second = lab.up(name="second")
-    imported = load(second)
+    imported = load(second, "--restore")
     expect(second.steps() == STEPS, imported)
 
 

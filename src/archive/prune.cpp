@@ -1,0 +1,57 @@
+#include <algorithm>
+
+#include "archive/archive.h"
+#include "archive/files.h"
+#include "archive/saved_step.h"
+#include "base/text.h"
+#include "launch/turn.h"
+#include "protocol/declaration.h"
+
+namespace sluice::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+Status PruneStream(const fs::path& folder, const std::string& name, Index::Stream& saved,
+                   const Options& options) {
+  for (const Index::Rewound& old : saved.rewound) {
+    if (old.fate == Index::Rewound::Fate::kRestored) continue;
+    // A step that is half deleted must not keep its name.
+    const LiveStep step{name, old.step, old.entry.fingerprint.value()};
+    if (ReadSaved(folder, step)) {
+      if (Status moved = SetAside(folder, name, old.step); !moved) return moved;
+    }
+    options.tell(fmt::format("Pruned {}, of attempt {}", core::NameOf(name, old.step), old.put_in));
+  }
+  saved.rewound.clear();
+  std::set<fs::path> needed;
+  for (const auto& [step, entry] : saved.steps) {
+    if (entry.fingerprint) needed.insert(PlaceOf(folder, {name, step, *entry.fingerprint}));
+  }
+  std::error_code error;
+  std::vector<fs::path> unneeded;
+  for (fs::directory_iterator aside(AsideOf(folder, name), error), end; !error && aside != end;
+       aside.increment(error)) {
+    if (!needed.contains(aside->path())) unneeded.push_back(aside->path());
+  }
+  for (const fs::path& place : unneeded) {
+    if (Status removed = Remove(place); !removed) return removed;
+  }
+  return {};
+}
+
+}  // namespace
+
+Status Prune(const fs::path& folder, const std::set<std::string>& streams, const Options& options) {
+  const Result<io::Descriptor> turn = launch::TakeTurn(folder, options.patience);
+  if (!turn) return Fail(turn.error());
+  Result<Index> index = ReadExport(folder, streams);
+  if (!index) return Fail(index.error());
+  for (auto& [name, saved] : index->streams) {
+    if (!streams.empty() && !streams.contains(name)) continue;
+    if (Status pruned = PruneStream(folder, name, saved, options); !pruned) return pruned;
+  }
+  return index->Write(folder);
+}
+
+}  // namespace sluice::archive

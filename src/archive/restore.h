@@ -1,0 +1,16 @@
+// The rewind with which an import replaces the steps that a cluster has lost.
+#pragma once
+
+#include <string>
+
+#include "archive/step_import.h"
+
+namespace sluice::archive {
+
+// Rewinds the stream to `lost`, or else to the first saved step that the cluster neither has nor
+// has freed, and gives that step. It refuses while a writer is at work, and unless the folder has a
+// sound copy of every step that the rewind would discard.
+[[nodiscard]] Result<Step> RewindToRestore(StepImport::Context& context, const std::string& name,
+                                           const Index::Stream& saved, std::optional<Step> lost);
+
+}  // namespace sluice::archive

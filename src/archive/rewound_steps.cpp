@@ -1,0 +1,119 @@
+#include "archive/rewound_steps.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "archive/receipts.h"
+#include "core/streams/news.h"
+
+namespace sluice::archive {
+namespace {
+
+using Fate = Index::Rewound::Fate;
+
+void SetRewoundApart(Index::Stream& saved, const core::Stream& record) {
+  for (Index::Rewound& old : saved.rewound) {
+    if (old.fate == Fate::kRestored && WasRewound(old.step, old.entry, record)) {
+      old.fate = Fate::kAwaitsChoice;
+    }
+  }
+  std::erase_if(saved.steps, [&](const auto& numbered) {
+    const auto& [step, entry] = numbered;
+    // The last export saw it, so only the rewinds since then count.
+    const Index::Entry seen{.attempt = std::max(entry.attempt.value_or(0), saved.record.attempt)};
+    if (!entry.fingerprint || !WasRewound(step, seen, record)) return false;
+    if (std::ranges::none_of(saved.rewound, [&](const Index::Rewound& old) {
+          return old.entry.fingerprint == entry.fingerprint;
+        })) {
+      saved.rewound.push_back({step, entry, entry.attempt.value_or(0)});
+      saved.rewound.back().entry.attempt = seen.attempt;
+    }
+    return true;
+  });
+}
+
+// The attempt in which an import has put the step again, if no rewind has reached it since.
+std::optional<core::Attempt> RestoredIn(const std::filesystem::path& folder,
+                                        const std::string& name, const Index::Stream& saved,
+                                        const Index::Rewound& old, const wire::StreamImage& image,
+                                        const core::Stream& record) {
+  const auto live = std::ranges::find(image.steps, old.step, &wire::StepImage::step);
+  if (live != image.steps.end() && live->fingerprint == old.entry.fingerprint)
+    return record.attempt;
+  const auto receipt =
+      ReadReceipt(folder, {name, old.step, old.entry.fingerprint.value()}, saved.cluster);
+  if (!receipt || WasRewound(old.step, {.attempt = receipt->attempt}, record)) return std::nullopt;
+  return receipt->attempt;
+}
+
+// Whether a writer has put steps where the rewind made room. An import puts steps in order, so the
+// stream's last step tells.
+bool IsReplaced(const Index::Stream& saved, const Index::Rewound& old,
+                const wire::StreamImage& image, const core::Stream& record) {
+  if (image.end <= core::FirstDiscardedSince(record, old.entry.attempt.value_or(0))) return false;
+  return std::ranges::none_of(saved.rewound, [&](const Index::Rewound& other) {
+    return other.fate == Fate::kRestored && other.step + 1 == image.end;
+  });
+}
+
+}  // namespace
+
+bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record) {
+  const core::Attempt attempt = entry.attempt.value_or(0);
+  return attempt < record.attempt && core::FirstDiscardedSince(record, attempt) <= step;
+}
+
+void FollowRewinds(const std::filesystem::path& folder, const std::string& name,
+                   Index::Stream& saved, const wire::StreamImage& image,
+                   const core::Stream& record) {
+  SetRewoundApart(saved, record);
+  for (Index::Rewound& old : saved.rewound) {
+    if (old.fate == Fate::kRestored) continue;
+    const auto attempt = RestoredIn(folder, name, saved, old, image, record);
+    if (!attempt) continue;
+    old.fate = Fate::kRestored;
+    old.entry.attempt = attempt;
+    old.entry.seen_in.reset();  // So only a release shows that it has ended.
+    saved.steps[old.step] = old.entry;
+  }
+  for (Index::Rewound& old : saved.rewound) {
+    if (old.fate != Fate::kAwaitsChoice || !WasRewound(old.step, old.entry, record)) continue;
+    if (IsReplaced(saved, old, image, record)) old.fate = Fate::kReplaced;
+  }
+  // Those that are restored serve only to tell an import's steps from a writer's.
+  if (!FirstToRestore(saved)) {
+    std::erase_if(saved.rewound, [](const auto& old) { return old.fate == Fate::kRestored; });
+  }
+}
+
+std::optional<Step> FirstToRestore(const Index::Stream& saved, Step from) {
+  std::optional<Step> first;
+  for (const Index::Rewound& old : saved.rewound) {
+    if (old.fate != Fate::kAwaitsChoice || old.step < from) continue;
+    first = std::min(first.value_or(old.step), old.step);
+  }
+  return first;
+}
+
+Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt) {
+  std::map<Step, Index::Entry> taken;
+  std::set<core::Attempt> attempts;
+  for (const Index::Rewound& old : saved.rewound) {
+    attempts.insert(old.put_in);
+    if (attempt ? old.put_in != attempt : old.fate != Fate::kAwaitsChoice) continue;
+    // Consumers are told of the rewind, so each is due the step again.
+    taken[old.step] = {.fingerprint = old.entry.fingerprint,
+                       .releases = std::vector<core::GroupReleases>(old.entry.releases.size()),
+                       .attempt = saved.record.attempt};
+  }
+  if (taken.empty() && attempt) {
+    return Fail(Code::kInvalidArgument, "it has no rewound step of attempt {}{}", *attempt,
+                attempts.empty() ? "" : fmt::format(", only of {}", fmt::join(attempts, ", ")));
+  }
+  if (attempt) saved.steps.erase(saved.steps.lower_bound(taken.begin()->first), saved.steps.end());
+  for (auto& [step, entry] : taken) saved.steps[step] = std::move(entry);
+  saved.rewound.clear();
+  return {};
+}
+
+}  // namespace sluice::archive

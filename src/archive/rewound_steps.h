@@ -1,0 +1,30 @@
+// Saved steps that a rewind has discarded. Nothing shows whether they were unwanted, or were lost
+// and are about to be restored. So an export keeps them apart, and the operator says which.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "archive/records.h"
+#include "wire/export_messages.h"
+
+namespace sluice::archive {
+
+// Whether a rewind that `record` has, and `entry` came before, reaches the step.
+[[nodiscard]] bool WasRewound(Step step, const Index::Entry& entry, const core::Stream& record);
+
+// Moves those of `saved.steps` that have been rewound since the last export to `saved.rewound`, and
+// moves back those that an import has restored. `record` is the image's.
+void FollowRewinds(const std::filesystem::path& folder, const std::string& name,
+                   Index::Stream& saved, const wire::StreamImage& image,
+                   const core::Stream& record);
+
+// The first rewound step that nothing has replaced, from `from` on.
+[[nodiscard]] std::optional<Step> FirstToRestore(const Index::Stream& saved, Step from = 0);
+
+// Adds the rewound steps that nothing has replaced to `saved.steps`. Given an attempt, it takes
+// those that were put in it instead, in place of all steps from their first on.
+[[nodiscard]] Status TakeRewound(Index::Stream& saved, std::optional<core::Attempt> attempt);
+
+}  // namespace sluice::archive
