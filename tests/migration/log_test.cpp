@@ -1,17 +1,20 @@
-// Logs of disorderly use, which earlier releases applied. See journal/trials/record_logs.cpp and
-// record_logs_2.cpp.
+// Logs of disorderly use, which earlier releases applied. See journal/trials/record_logs*.cpp.
 #include <gtest/gtest.h>
 
 #include <fstream>
 
 #include "core/steps/plans.h"
 #include "core/streams/streams.h"
+#include "ledger3/core/ledger.h"
+#include "ledger3/core/streams/streams.h"
+#include "ledger3/migration/migration.h"
 #include "ledger3/migration/v1/rules.h"
 #include "ledger3/migration/v2/core/ledger.h"
 #include "ledger3/migration/v2/core/streams/streams.h"
 #include "migration/migration.h"
 #include "migration/stored.h"
 #include "migration/structure.h"
+#include "protocol/declaration.h"
 #include "support/results.h"
 
 namespace sluice::test {
@@ -75,7 +78,7 @@ void ExpectSameGroup(const core::Group& group, const v2::Group& old) {
 }
 
 class EarlierLog : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2, 3));
 
 TEST_P(EarlierLog, GivesTheReleasesStateAfterEveryEntry) {
   for (const Log& log : Logs(GetParam())) {
@@ -97,11 +100,59 @@ TEST_P(EarlierLog, KeepsItsNodesUpToDateBeforeItIsConverted) {
     const core::Overview before = ledger.state();
     ledger.EndMigration();
     const core::State& after = ledger.state();
-    EXPECT_EQ(std::tie(before.index, before.on_disk), std::tie(after.index, after.on_disk));
+    EXPECT_EQ(std::tie(before.index, before.on_disk, before.era, before.map_version),
+              std::tie(after.index, after.on_disk, after.era, after.map_version));
+    EXPECT_TRUE(GetParam() < 3 || Encode(before.reigns) == Encode(after.reigns));
     EXPECT_TRUE(std::ranges::equal(before.nodes, after.nodes, [](const auto& a, const auto& b) {
       return a.state() == b.state() && Encode(a.info) == Encode(b.info);
     }));
   }
+}
+
+TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
+  namespace v3 = migration::old::core;
+  std::size_t steps = 0;
+  std::size_t dormant = 0;
+  for (const Log& log : Logs(3)) {
+    v3::Ledger old;
+    core::Ledger ledger(migration::Open);
+    ASSERT_TRUE(old.Restore(log.snapshot).value() && Must(ledger.Restore(log.snapshot)));
+    for (const auto& [entry, checksum] : log.entries) {
+      old.ApplyEntry(entry, {});
+      ledger.ApplyEntry(entry, {});
+    }
+    core::Ledger converted(migration::Open);
+    ASSERT_TRUE(Must(converted.Restore(old.Snapshot())));
+    for (core::Ledger* replica : {&ledger, &converted}) replica->ApplyEntry(core::EntryOf({}), {});
+    EXPECT_EQ(ledger.Snapshot(), converted.Snapshot());
+    EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
+    EXPECT_FALSE(v3::Ledger(migration::old::migration::Open).Restore(ledger.Snapshot()));
+
+    const core::State& state = ledger.state();
+    ASSERT_EQ(state.buffers.size(), old.state().buffers.size());
+    for (const auto& [generation, was] : old.state().buffers) {
+      const core::Buffer& is = state.buffers.at(Generation(generation));
+      EXPECT_EQ(std::tie(is.stream, is.step, is.epoch, is.written_bytes, is.sealed.members),
+                std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.sealed.members));
+      EXPECT_EQ(core::DigestOfDeclaration(is.declaration()), is.declared);
+      ExpectSame(is.placements, was.placements);
+      ExpectSame(is.groups, was.groups);
+    }
+    steps += state.buffers.size();
+
+    for (const std::string& name : NamesInLogs()) {
+      const auto* const in_use = old.state().FindStream(name);
+      const auto was = in_use != nullptr ? *in_use : v3::Recall(old.state(), name);
+      const core::Stream* const kept = state.FindStream(name);
+      const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
+      EXPECT_EQ(std::pair(is.epoch(), is.closed()), std::pair(was.epoch(), was.closed())) << name;
+      ExpectSame(is.freed, was.freed);
+      ExpectSame(is.groups, was.groups);
+      dormant += state.dormant.Find(name) != nullptr ? 1 : 0;
+    }
+  }
+  EXPECT_GT(steps, 50);
+  EXPECT_GT(dormant, 50);
 }
 
 TEST(Version2Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {

@@ -5,14 +5,16 @@ Each was in /mnt/cluster on the host "recorded", and is unpacked there in the te
 
 import json
 import secrets
+import shutil
 import socket
+from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 import sluice
-from lab import MIB, Lab, LocalCluster, run
+from lab import MIB, Lab, LocalCluster, Nodes, run
 
 STORES = Path(__file__).with_name("stores")
 HOME = Path("/mnt")
@@ -20,6 +22,7 @@ STEP_BYTES = 8 * MIB
 HALF = STEP_BYTES // 2
 CELLS = [[3, 10, 8, 0, 5, 6], [1, 2, 11, 4, 9, 7]]  # Each rank's, in the stream "mesh".
 SHORT_STREAMS = [f"short-{number}" for number in range(1200)]
+ON_FLASH = range(4, 7)  # Of "ocean", in the stores of record_salvages.py.
 
 
 def values(step: int) -> NDArray[np.uint8]:
@@ -50,22 +53,48 @@ def move_in(lab: Lab) -> LocalCluster:
     return lab.use(LocalCluster(HOME / "cluster"))
 
 
+def move_in_nodes(lab: Lab, founders: int) -> Nodes:
+    """Each node has its flash in its own folder, so a wrong folder hides both."""
+    move_in(lab)
+    return Lab(HOME).nodes(founders, "--flash", "256MiB")
+
+
+def start_with_folders(cluster: Nodes, true: Iterable[int], wrong: Iterable[int] = ()) -> None:
+    for node in true:
+        cluster.start(node, "--state-dir", cluster.state_folder(node))
+    for node in wrong:
+        cluster.start(node, "--state-dir", HOME / f"cluster-typo-{node}")
+
+
 def pack(name: str) -> None:
-    left_out = ["--exclude=node.log", "--exclude=crash.log", "--exclude=*.key"]
+    left_out = [f"--exclude={name}" for name in ("node.log", "crash.log", "*.key")]
+    folders = [path.relative_to("/") for path in HOME.glob("cluster*") if path.is_dir()]
     memory = [folder.relative_to("/") for folder in Path("/dev/shm").iterdir() if folder.is_dir()]
     anonymous = ["--owner=0", "--group=0", "--numeric-owner"]
     archive = STORES / f"{name}.tar.xz"
-    run("tar", "-cJf", archive, *left_out, *anonymous, "-C", "/", "mnt/cluster", *memory).must()
+    run("tar", "-cJf", archive, *left_out, *anonymous, "-C", "/", *folders, *memory).must()
 
 
 def unpack(lab: Lab, name: str) -> LocalCluster:
     cluster = move_in(lab)
+    extract(name)
+    return cluster
+
+
+def unpack_nodes(lab: Lab, name: str, founders: int) -> Nodes:
+    """Starts no node."""
+    cluster = move_in_nodes(lab, founders)
+    shutil.rmtree(cluster.folder)
+    extract(name)
+    return cluster
+
+
+def extract(name: str) -> None:
     run("tar", "-xf", STORES / f"{name}.tar.xz", "-C", "/").must()
     # The archive has no key, and its hosts are not meant to have rebooted.
-    key = cluster.folder / "cluster.key"
+    key = HOME / "cluster/cluster.key"
     key.touch(mode=0o600)
-    named = json.loads(cluster.file.read_text())["cluster_id"]
+    named = json.loads(key.with_suffix(".json").read_text())["cluster_id"]
     key.write_text(json.dumps({"cluster_id": named, "key": secrets.token_hex(32)}))
     for note in Path("/dev/shm").glob("*/log/boot"):
         note.write_text(Path("/proc/sys/kernel/random/boot_id").read_text())
-    return cluster

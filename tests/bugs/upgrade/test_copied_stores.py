@@ -22,7 +22,7 @@ def test_upgrade_copy_takes_memory(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize(
-    "store", ["0.1.0-stopped", "0.1.0-killed", "0.2.0-stopped", "0.2.0-killed"]
+    "store", ["0.1.0-stopped", "0.1.0-killed", "0.2.0-stopped", "0.2.0-killed", "0.3.0-killed"]
 )
 def test_no_command_replaces_an_earlier_store(lab: Lab, store: str) -> None:
     cluster = unpack(lab, store)

@@ -1,5 +1,6 @@
 """What earlier releases left opens whole. record_stores.py says what each store has."""
 
+import json
 import signal
 from pathlib import Path
 
@@ -11,8 +12,9 @@ import sluice
 from lab import Lab, LocalCluster, declaration, error_of, expect, filled, open_bug, run
 from sluice import errors
 
-MADE_BY_0_2 = ["0.2.0-stopped", "0.2.0-killed"]
-USED = ["0.1.0-stopped", "0.1.0-killed", *MADE_BY_0_2, "0.2.0-upgraded"]
+MADE_SINCE_0_2 = ["0.2.0-stopped", "0.2.0-killed", "0.3.0-stopped", "0.3.0-killed"]
+UPGRADED = ["0.2.0-upgraded", "0.3.0-upgraded"]
+USED = ["0.1.0-stopped", "0.1.0-killed", *MADE_SINCE_0_2, *UPGRADED]
 EVICTED = range(3, 8)  # Of "ocean", in all of those.
 WIDE_STEPS = 9  # Those that a full ledger took.
 
@@ -43,16 +45,16 @@ def finish_and_read_all(cluster: LocalCluster, store: str) -> None:
     read(client.reader("stalled", "g"), range(1))
 
     rewound = client.reader("rewound", "g")
-    if store in MADE_BY_0_2:  # Release 0.1.0 owed a new reader no news.
+    if store in MADE_SINCE_0_2:  # Release 0.1.0 owed a new reader no news.
         with pytest.raises(errors.RewoundError):
             rewound.next()
     put(client, "rewound", 1)
     read(rewound, range(2))
 
-    if store.startswith("0.2.0"):
+    if not store.startswith("0.1.0"):
         read_lists(client)
     # Release 0.1.0 forgot finished streams, and 0.2.0 made them dormant.
-    if store in MADE_BY_0_2:
+    if store in MADE_SINCE_0_2:
         for name in SHORT_STREAMS[::100]:
             with pytest.raises((errors.AlreadyFreedError, errors.ConflictError)):
                 client.writer(name).put(0, filled(1, 2), declaration(1))
@@ -93,7 +95,7 @@ def test_an_earlier_store_is_not_deleted_unread(lab: Lab, store: str) -> None:
     finish_and_read_all(cluster, store)
 
 
-@pytest.mark.parametrize("store", [*MADE_BY_0_2, "0.2.0-upgraded"])
+@pytest.mark.parametrize("store", [*MADE_SINCE_0_2, *UPGRADED])
 def test_an_earlier_store_keeps_its_flash_through_a_reboot(lab: Lab, store: str) -> None:
     cluster = unpack(lab, store)
     run("rm", "-r", *Path("/dev/shm").iterdir()).must()
@@ -104,7 +106,7 @@ def test_an_earlier_store_keeps_its_flash_through_a_reboot(lab: Lab, store: str)
         assert np.array_equal(reader.open(number)["field"][:], values(number))
 
 
-@pytest.mark.parametrize("store", ["0.1.0-full", "0.2.0-full"])
+@pytest.mark.parametrize("store", ["0.1.0-full", "0.2.0-full", "0.3.0-full"])
 def test_an_earlier_full_ledger_opens_whole(lab: Lab, store: str) -> None:
     cluster = unpack(lab, store)
     cluster.up()
@@ -119,8 +121,9 @@ def test_an_earlier_full_ledger_opens_whole(lab: Lab, store: str) -> None:
     put_wide(client.writer("wide"), len(whole))
 
 
-def test_an_earlier_export_is_imported(lab: Lab) -> None:
-    run("tar", "-xf", STORES / "0.2.0-export.tar.xz").must()
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_an_earlier_export_is_imported(lab: Lab, release: str) -> None:
+    run("tar", "-xf", STORES / f"{release}-export.tar.xz").must()
     cluster = lab.up("--memory", "128MiB", "--nodes", 4)
     imported = cluster.sluice("import", "--from", "saved")
     assert imported.code == 3
@@ -128,19 +131,24 @@ def test_an_earlier_export_is_imported(lab: Lab) -> None:
     client = cluster.connect()
     read(client.reader("ocean", "g"), range(1, 12))
     read_lists(client)
+    if release != "0.2.0":  # Whose exports had no stream's record.
+        with pytest.raises(errors.RewoundError):
+            client.reader("rewound", "g").next()
 
 
-@pytest.mark.parametrize("store", ["0.1.0-stopped", "0.2.0-stopped"])
+@pytest.mark.parametrize("store", ["0.1.0-stopped", "0.2.0-stopped", "0.3.0-stopped"])
 def test_upgrade_old_release_destroys(lab: Lab, store: str) -> None:
-    """Both earlier releases refuse a log, and 0.2.0 a copy, whose header has a version above 1."""
+    """Earlier releases refuse a log, a copy or an export whose version is above 2."""
     cluster = unpack(lab, store)
     start(cluster)
     put(cluster.connect(), "new", 0)
     folders = [cluster.folder / f"node-{node}" for node in range(4)]
-    cluster.await_status(lambda _: all(version(f / "ledger/ledger.copy") > 1 for f in folders))
+    cluster.await_status(lambda _: all(version(f / "ledger/ledger.copy") > 2 for f in folders))
+    cluster.sluice("export", "--to", "saved", "new").must()
+    assert json.loads(Path("saved/.sluice.json").read_text())["format"] == 3
     nodes = cluster.kill(how=signal.SIGTERM)
     logs = [Path(node["data_dirs"][0], "log/ledger.log") for node in nodes if node["voter"]]
-    assert [version(log) for log in logs] == [2] * 4
+    assert [version(log) for log in logs] == [3] * 4
 
 
 @open_bug("upgrade_reboot_drops_flash")
