@@ -22,7 +22,13 @@ class Nemesis {
   // The storm is over, every fault has been undone, and any wait for protection has ended.
   [[nodiscard]] bool Calm() const { return active_ == 0; }
   // In words, for when it is not.
-  [[nodiscard]] std::string Awaiting() const { return operator_.awaiting(); }
+  [[nodiscard]] std::string Awaiting() const {
+    return operator_.awaiting().empty() ? "the end of a fault" : operator_.awaiting();
+  }
+  // For how long it has kept most hosts off, in all. No cluster could get on in that time.
+  [[nodiscard]] Duration TimeWithoutPower() const {
+    return without_power_ + (power_cut_at_ ? loop_.Now() - *power_cut_at_ : Duration());
+  }
 
  private:
   using Victims = std::vector<Machine*>;
@@ -104,6 +110,8 @@ class Nemesis {
   FakeLoop& loop_;
   Operator operator_;
 
+  std::optional<Instant> power_cut_at_;  // While it lasts.
+  Duration without_power_{};             // In earlier cuts.
   std::size_t active_ = 0;
   std::size_t restarting_ = 0;
   bool destroying_ = false;

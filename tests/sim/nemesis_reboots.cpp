@@ -33,7 +33,10 @@ Script Nemesis::Reboot(Victims victims, Victims spoilt, std::vector<Disk> older,
       Spoil(*spoilt.back(), AnyLossOfDisks(), std::move(older.back()));
     }
     for (Machine* machine : victims) Spoil(*machine, DiskLoss::kMemory, cluster_.BlankDisk());
+    power_cut_at_ = loop_.Now();
     co_await AWhile();
+    without_power_ = TimeWithoutPower();
+    power_cut_at_.reset();
     for (std::size_t id = 0; id < cluster_.machines().size(); ++id) {
       cluster_.Start(*rng_.Pick(victims));
       co_await io::Sleep(loop_, rng_.Between(0ms, rng_.Percent(90) ? 20ms : 1s));

@@ -99,12 +99,14 @@ Script Operator::AwaitStatus(std::string what, std::function<bool(const ClusterS
   while (true) {
     const Result<ClusterStatus> status =
         co_await caller_.Try<ClusterStatus>("status", ask, kPatience);
-    if (status && good(*status)) co_return {};
+    if (status && good(*status)) break;
     if (status || status.error().code != Code::kCancelled) {
       awaiting_ = fmt::format("{} ({})", what, status ? Summary(*status) : status.error().message);
     }
     co_await caller_.Sleep(kPollPeriod);
   }
+  awaiting_.clear();
+  co_return {};
 }
 
 io::Coroutine<Status> Operator::Dismiss(NodeId node, bool drain) {

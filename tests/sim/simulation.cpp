@@ -9,7 +9,7 @@
 namespace sluice::sim {
 namespace {
 
-// For each phase of a run, in virtual time.
+// For each phase of a run, in virtual time. Power cuts do not count.
 constexpr Duration kPhaseLimit = 180s;
 // Beyond the fill timeout: a lease's lapse, and the leader's noticing it.
 constexpr Duration kIncompleteSlack = 2s;
@@ -80,7 +80,11 @@ class Simulation {
       checker_.Look();
       return !stage_.report.failure.empty() || done();
     };
-    if (stage_.world.RunUntil(over, limit)) return;
+    for (Duration left = limit; left > 0s;) {
+      const Duration without_power = nemesis_.TimeWithoutPower();
+      if (stage_.world.RunUntil(over, left)) return;
+      left = nemesis_.TimeWithoutPower() - without_power;
+    }
     checker_.LogState();
     stage_.report.Require(false, "no progress: {}{}", otherwise(), workload_.Unfinished());
   }
