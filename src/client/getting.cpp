@@ -143,25 +143,57 @@ Session::Steps<void> Session::Fetch(Tries& tries, const std::string& stream, Log
     if (std::exchange(missed, std::nullopt) == sought) co_return outcome;
 
     const wire::CheckLoss check{job->generation};
-    io::Signal<Status> done;
-    const auto transfer = data_->Get(std::move(*job), done.Setter());
-    outcome = co_await done;
+    auto running = RunGet(tries, std::move(*job), index);
+    outcome = co_await running;
     if (outcome) co_return outcome;
     if (outcome.error().code == Code::kDataLost) {
       const Result<core::Outcome> synced = co_await Sync(tries, stream);
       if (!synced) co_return Fail(synced.error());
-      auto checking = Submit(tries, check);
-      const Result<core::Outcome> proven = co_await checking;
-      if (proven) {
+      auto checking = Insist<core::Outcome>(tries, check);
+      const Result<core::Outcome> checked = co_await checking;
+      if (!checked) co_return Fail(checked.error());
+      index = checked->index;
+      if (!checked->error) {
         missed = std::move(sought);
-        index = proven->index;
         continue;
       }
-      index = synced->index;
-      outcome = Fail(proven.error());
+      outcome = Fail(*checked->error);
     }
+    // The next `prepare` fails, and says how it ended.
+    if (outcome.error().code == Code::kAlreadyFreed) outcome.error().code = Code::kUnavailable;
     const bool again = co_await tries.Retry(outcome.error());
     if (!again) co_return outcome;
+  }
+}
+
+Session::Steps<void> Session::RunGet(Tries& tries, transfer::GetJob job, LogIndex& index) {
+  io::Signal<Status> done;
+  io::Signal<bool> absences;
+  Steps<void> ending = AwaitEnd(tries, job.generation, absences, index);
+  ending.Start(done.Setter());
+  const io::Lifetime running;
+  job.on_absent = running.Guard([&absences] { absences.Setter()(true); });
+  const auto transfer = data_->Get(std::move(job), done.Setter());
+  co_return co_await done;
+}
+
+Session::Steps<void> Session::AwaitEnd(Tries& tries, Generation generation,
+                                       io::Signal<bool>& absences, LogIndex& index) {
+  // A node that has come back empty lacks every fragment, and each of its readers asks.
+  constexpr Duration kRest = 200ms;
+  const wire::CheckLoss check{generation};
+  for (;;) {
+    co_await absences;
+    absences = {};
+    auto asked = Ask<core::Outcome>(tries.Left(), check);
+    const Result<core::Outcome> answer = co_await asked;
+    if (answer && answer->error && answer->error->code == Code::kAlreadyFreed) {
+      index = answer->index;
+      co_return Fail(*answer->error);
+    }
+    if (!answer) absences.Setter()(true);
+    auto rested = io::Sleep(loop_, kRest);
+    co_await rested;
   }
 }
 

@@ -220,6 +220,12 @@ class Session {
   // of `index`, which this advances.
   Steps<void> Fetch(Tries& tries, const std::string& stream, LogIndex& index,
                     std::function<Steps<transfer::GetJob>()> prepare);
+  // The job's transfer, which is given up with kAlreadyFreed as soon as the step is found to have
+  // ended. It could otherwise wait long for a silent node, whose fragments nobody can use.
+  Steps<void> RunGet(Tries& tries, transfer::GetJob job, LogIndex& index);
+  // Asks the ledger after each of the `absences`, until it says that the step has ended.
+  Steps<void> AwaitEnd(Tries& tries, Generation generation, io::Signal<bool>& absences,
+                       LogIndex& index);
 
   // tables.cpp
   // A step whose tables are to be read, by a consumer or by a producer.

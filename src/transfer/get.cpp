@@ -200,6 +200,7 @@ class GetTransfer final : public Job {
     read->rebuild = std::make_unique<Rebuild>(context_, *this, job_.generation, *wanted.placement,
                                               wanted.fragment, wanted.hull_offset, hull);
     read->in_flight = Take(read->rebuild->cost());
+    if (job_.on_absent) read->rebuild->on_absent = [this] { context_.loop.Post(job_.on_absent); };
     if (read->failure) read->rebuild->NoteFailure(*read->failure);
     read->rebuild->Start([this, read, hull](Status status) {
       if (!status) return Finish(std::move(status));

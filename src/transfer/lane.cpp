@@ -100,6 +100,9 @@ std::unique_ptr<Transfer> Lane::Put(PutJob job, Done<StoredPut> done) {
 }
 
 std::unique_ptr<Transfer> Lane::Get(GetJob job, Done<void> done) {
+  if (job.on_absent) {
+    job.on_absent = [&home = home_, tell = std::move(job.on_absent)] { home.Post(tell); };
+  }
   auto start = [this, job = std::move(job)](Done<void> ended) mutable {
     return path_->Get(std::move(job), std::move(ended));
   };

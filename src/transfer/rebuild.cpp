@@ -167,6 +167,7 @@ void Rebuild::Note(Column& column, const Answer& answer) {
     findings.ruled_out = true;
     if (answer->outcome == wire::DataOutcome::kAbsent) {
       findings.absent_from = answer->from.incarnation;
+      if (on_absent) on_absent();
     }
   } else {
     findings.ruled_out = column.last_resort || findings.failures >= kMaxTimesUnreached;

@@ -39,6 +39,9 @@ class Rebuild {
   void MarkAsRepair() { for_repair_ = true; }
   void Start(Done done);
 
+  // Called for each fragment that is found absent. It must not destroy this.
+  std::function<void()> on_absent;
+
  private:
   static constexpr std::size_t kMaxWidth = kMaxDataFragments + kMaxParityFragments;
   using ColumnNumbers = boost::container::static_vector<std::uint32_t, kMaxWidth>;

@@ -85,6 +85,9 @@ struct GetJob {
   std::vector<Placement> puts;
   std::vector<Part> parts;
   bool on_flash = false;  // Some of the step has left memory.
+  // Told, in a task of its own, of each fragment that a node says it does not have. That task may
+  // come after the transfer has ended.
+  std::function<void()> on_absent{};
 
   [[nodiscard]] std::uint64_t bytes() const;
 };

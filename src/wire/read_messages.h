@@ -62,8 +62,8 @@ struct StepList {
   std::vector<Step> complete;
 };
 
-// More of a stripe is absent than its parity covers. Answered by a core::Outcome, which has an
-// error if that is no proof of a loss.
+// Fragments of the step are absent. Answered by a core::Outcome, which has an error if that proves
+// no loss, however many they are: kAlreadyFreed if the step has ended in any way.
 struct CheckLoss {
   Generation generation{};
 };

@@ -99,7 +99,8 @@ std::optional<std::pair<Generation, Duration>> Lookups::RoomAwaitedBy(
 
 Status Lookups::CheckLoss(Generation generation) const {
   const core::Buffer* buffer = state_.FindBuffer(generation);
-  return buffer != nullptr ? core::CheckNoCopiesLeft(state_, *buffer) : Status();
+  if (buffer == nullptr) return Fail(Code::kAlreadyFreed, "the step ended while it was being read");
+  return core::CheckNoCopiesLeft(state_, *buffer);
 }
 
 Result<const core::Buffer*> Lookups::BufferFor(const wire::Observe& observe) const {
