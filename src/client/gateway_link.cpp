@@ -111,12 +111,21 @@ void GatewayLink::OnClosed(const Error& why) {
 void GatewayLink::OnPong(const wire::Pong& pong) {
   awaiting_pong_ = false;
   slack_ = std::clamp<Timeout>(pong.slack, 0ms, 1min);
-  if (pong.healthy) hooks_.on_heard(loop_.Now() - std::exchange(heard_at_, loop_.Now()));
+  voter_calls_.NoteGatewaysAnswer(pong);
+  pong.healthy ? NoteHeard() : CallVotersIfDue({});
   const auto needs_leader = [](const auto& entry) { return entry.second.needs_leader; };
   if (!pong.healthy && loop_.Now() - dialled_at_ > kLeastStay &&
       std::ranges::all_of(asked_, needs_leader)) {
     MoveOn("has no leader; `sluice status` says what is awaited");
   }
+}
+
+void GatewayLink::NoteHeard() {
+  hooks_.on_heard(loop_.Now() - std::exchange(heard_at_, loop_.Now()));
+}
+
+void GatewayLink::CallVotersIfDue(Duration awake) {
+  if (voter_calls_.Due(awake)) voter_calls_.Renew(hooks_.ping(), map_, credentials());
 }
 
 void GatewayLink::Heed(wire::Shunning shunning) {
@@ -227,6 +236,7 @@ void GatewayLink::Arm(Duration period) {
 
 void GatewayLink::Tick(Duration period) {
   const Duration late = loop_.Now() - tick_at_;
+  CallVotersIfDue(period);
   if (channel_) Watch(period);
   if (ever_answered_) (void)Dial();
   const Duration age = asked_.empty() ? 2 * kLongestTick : loop_.Now() - active_at_;
@@ -255,7 +265,7 @@ void GatewayLink::Watch(Duration period) {
     scouts_.SendOut(loop_, cluster_);
     scouted_at_ = now;
   }
-  // The leader allows no time for a wait at a node that it is known not to hear.
+  // A node that its peers find silent too is not worth a long wait.
   const bool written_off = node_ && shunning_.Silent(*node_);
   if (silence < (written_off ? std::min(patience_, kLongestLeaseGap) : patience_) + slack_) {
     if (node_ && silence >= kShortestTick / 2) hooks_.on_doubt(*node_);

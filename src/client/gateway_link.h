@@ -1,5 +1,6 @@
 // A client's connection to its gateway, which may be any node. It renews the client's lease, and
-// moves to another node when this one is silent, shunned or cut off from the leader.
+// moves to another node when this one is silent, shunned or cut off from the leader. Meanwhile
+// the voters renew the lease.
 #pragma once
 
 #include <functional>
@@ -7,6 +8,7 @@
 #include <memory>
 
 #include "client/scouts.h"
+#include "client/voter_calls.h"
 #include "io/shortage.h"
 #include "io/silence.h"
 #include "wire/cluster_file.h"
@@ -77,6 +79,8 @@ class GatewayLink final : private io::Receiver {
   io::Landing OnHead(ByteView head, std::size_t body_bytes) override;
   void OnClosed(const Error& why) override;
   void OnPong(const wire::Pong& pong);
+  void NoteHeard();
+  void CallVotersIfDue(Duration awake);
   void Adopt(wire::Shunning shunning);
 
   Status Dial();
@@ -101,6 +105,7 @@ class GatewayLink final : private io::Receiver {
   std::size_t failures_ = 0;     // In a row.
   std::size_t silences_ = 0;     // Among those.
   Scouts scouts_;
+  VoterCalls voter_calls_{loop_, [this] { NoteHeard(); }};
 
   std::unique_ptr<io::Channel> channel_;
   Address address_;

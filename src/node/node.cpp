@@ -185,9 +185,9 @@ class StagingNode final : public Node {
     } else if constexpr (std::is_same_v<Message, wire::Clocks>) {
       if (from == feed_.leader()) clocks_ = {std::move(message), self_.loop.Now()};
     } else if constexpr (std::is_same_v<Message, wire::Summons>) {
+      port_.RepeatLeases();
       if (feed_.InTouch()) peers_.Send(from, wire::Upward{.heartbeats = {TakeHeartbeat()}});
       feed_.LeaveBranch();
-      summoned_before_ = std::exchange(summoned_at_, self_.loop.Now());
     } else {
       if constexpr (std::is_same_v<Message, wire::Entry>) {
         if (referee_.OfAnotherSalvage()) return;
@@ -209,14 +209,11 @@ class StagingNode final : public Node {
   }
 
   [[nodiscard]] wire::Pong Pong() const {
-    return {.healthy = feed_.Current() && !proposer_.Stuck() && !Unheard() && !referee_.differs(),
-            .slack = std::chrono::floor<Timeout>(Timeouts(state()).slack),
-            .busy = Spared()};
-  }
-
-  // A node that the leader can hear answers its first summons, and gets no second.
-  [[nodiscard]] bool Unheard() const {
-    return summoned_before_ > self_.loop.Now() - Timeouts(state()).suspect;
+    return {
+        .healthy = feed_.Current() && !proposer_.Stuck() && !feed_.Unheard() && !referee_.differs(),
+        .slack = std::chrono::floor<Timeout>(Timeouts(state()).slack),
+        .busy = Spared(),
+        .lifeline = feed_.lifeline()};
   }
 
   [[nodiscard]] bool Spared() const {
@@ -378,8 +375,6 @@ class StagingNode final : public Node {
   ControlPort port_;
   std::uint64_t route_ = 0;
   decltype(wire::Shunning::version) shunning_version_;
-  std::optional<Instant> summoned_at_;
-  std::optional<Instant> summoned_before_;
   Pace audits_;
   Pace heartbeats_;
   Pace warnings_;

@@ -44,8 +44,9 @@ struct Timeouts {
   // A client may need as long as its longest gap again, to find another gateway.
   Duration writer_lease = in_touch + 2 * kLongestLeaseGap;
   Duration pin_lease = in_touch + 4 * kLongestLeaseGap;
-  // What a lease gains while some node is silent, since its client may be waiting for that one.
-  Duration lease_grace = kMostGatewayPatience + slack;
+  // What a lease gains while some node is silent. One that is cut off goes on answering its clients
+  // for `in_touch`, and only then do they call the voters.
+  Duration lease_grace = kLongestLeaseGap;
   // A batch has waited so long that clients would do better elsewhere.
   Duration stuck = 2 * in_touch + 1s;
   // Clients route around a silent node by themselves, so this only decides when repair starts, and

@@ -7,6 +7,7 @@
 #include "protocol/commands.h"
 #include "sluice/cluster_status.h"
 #include "wire/export_messages.h"
+#include "wire/lifeline.h"
 #include "wire/put_messages.h"
 #include "wire/read_messages.h"
 #include "wire/shunning.h"
@@ -25,6 +26,7 @@ struct Pong {
   bool healthy = false;  // In touch with the leader.
   Timeout slack{};       // How much longer than usual a healthy node may be silent.
   bool busy = false;     // A new client would be served better by another node.
+  Lifeline lifeline{};
 };
 
 // Has the id of the request that the client no longer wants. No reply.

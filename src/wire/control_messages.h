@@ -27,7 +27,11 @@ struct Introduce {
 };
 // Answered on the same connection, with an Origin.
 struct LinkCheck {};
+// From a client whose gateway fails it, to a voter. Answered on the same connection, with a Pong.
+struct Renew {
+  Ping ping;
+};
 
-using ControlMessage = std::variant<Request, Introduce, LinkCheck, PeerMessage>;
+using ControlMessage = std::variant<Request, Introduce, LinkCheck, PeerMessage, Renew>;
 
 }  // namespace sluice::wire

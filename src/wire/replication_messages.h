@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/node_commands.h"
+#include "wire/lifeline.h"
 #include "wire/shunning.h"
 
 namespace sluice::wire {
@@ -26,6 +27,8 @@ struct Pulse {
   FoundingId founding = 0;
   Era era = 0;  // At `index`, like the next.
   Era salvaged_into = 0;
+  Lifeline lifeline{};
+  std::vector<NodeId> unheard{};  // By the leader, though it has summoned them. In order.
 };
 // From a node that knows of no leader. Answered by a Pulse, if there is one.
 struct Seek {

@@ -59,6 +59,12 @@ class ControlPort::Connection final : public io::Receiver {
     return client_ && parts_.self.loop.Now() - heard_at_ > kStallPatience / 2;
   }
 
+  void RepeatLease() const {
+    if (client_ && parts_.self.loop.Now() - heard_at_ <= kLongestLeaseGap) {
+      port_.NoteRenewal({session_});
+    }
+  }
+
   bool MayGather(std::size_t head_bytes) override {
     if (!client_) return true;
     room_ = port_.intake_.TryTake(serial_, head_bytes);
@@ -139,6 +145,12 @@ class ControlPort::Connection final : public io::Receiver {
     return true;
   }
 
+  bool Handle(const wire::Renew& renewal) {
+    port_.NoteRenewal(renewal.ping);
+    channel_->Send({Encode(parts_.pong())});
+    return true;
+  }
+
   bool Handle(wire::PeerMessage message) {
     if (peer_ == kNoNode) return false;
     if (parts_.peers.Vet(peer_, origin_)) parts_.deliver(peer_, std::move(message));
@@ -169,9 +181,7 @@ class ControlPort::Connection final : public io::Receiver {
 
   void Serve(std::uint64_t id, const wire::Ping& ping, Instant /*deadline*/) {
     session_ = ping.session;
-    wire::Heartbeat& leases = port_.leases_;
-    leases.sessions.push_back(ping.session);
-    leases.putting.insert(leases.putting.end(), ping.putting.begin(), ping.putting.end());
+    port_.NoteRenewal(ping);
     Reply(id, parts_.pong());
   }
 
@@ -322,7 +332,16 @@ std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {
   return refusal;
 }
 
+void ControlPort::NoteRenewal(const wire::Ping& ping) {
+  leases_.sessions.push_back(ping.session);
+  leases_.putting.insert(leases_.putting.end(), ping.putting.begin(), ping.putting.end());
+}
+
 wire::Heartbeat ControlPort::TakeLeases() { return std::exchange(leases_, {}); }
+
+void ControlPort::RepeatLeases() {
+  for (const auto& [serial, connection] : connections_) connection->RepeatLease();
+}
 
 bool ControlPort::LongMessageArrives(NodeId from) {
   const auto serial = last_from_.find(from);

@@ -40,6 +40,8 @@ class ControlPort {
   void Announce();
   // The clients heard from since the last call.
   [[nodiscard]] wire::Heartbeat TakeLeases();
+  // Adds those to them that are not yet due to renew again, for when heartbeats have been lost.
+  void RepeatLeases();
   // Whether bytes have come from the node since this was last asked, but no whole message.
   [[nodiscard]] bool LongMessageArrives(NodeId from);
   // Of the long replies that clients have yet to take, and the short ones among them.
@@ -49,6 +51,7 @@ class ControlPort {
   class Connection;
 
   const Bytes& MapReply();
+  void NoteRenewal(const wire::Ping& ping);
   void LetIn(std::uint64_t serial, Intake::Room room);
   void CloseStalled(const std::set<std::uint64_t>& serials);
   // Why there is no room for one more client, if so.

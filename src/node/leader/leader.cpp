@@ -38,7 +38,7 @@ Leader::Leader(const Self& self, const core::State& state, consensus::Member& me
       step_timer_(step_timer),
       outreach_(outreach),
       term_(member.term()),
-      warden_(state),
+      warden_(state, feed.lifeline().spread),
       jury_(state, term_, feed.shunning(), self.loop.Now()),
       bodies_(state),
       flusher_(self.loop, [this] { Flush(); }),
@@ -94,10 +94,21 @@ void Leader::Tick() {
   const Instant now = self_.loop.Now();
   warden_.Advance(now - std::exchange(ticked_at_, now));
   ReviewHealth();
-  if (pulses_.Due(now, kPulsePeriod)) feed_.Pulse(term_, jury_.shunning());
+  if (pulses_.Due(now, kPulsePeriod)) Pulse();
   if (greetings_.Due(now, kGreetingPeriod)) CallOnTheSilent();
   if (reviews_.Due(now, Timeouts(state_).heartbeat_period / 2)) Review();
   FlushSoon();
+}
+
+void Leader::Pulse() {
+  feed_.Pulse(term_, jury_.shunning(), {VoterNodes(), warden_.spread()},
+              SilentFor(Timeouts(state_).in_touch));
+}
+
+std::vector<NodeId> Leader::VoterNodes() const {
+  std::vector<NodeId> voters;
+  for (const consensus::Seat& voter : member_.Voters()) voters.push_back(voter.node);
+  return voters;
 }
 
 // The top of the tree must be told who leads, as must those whom a detour has taken there, and the
@@ -122,7 +133,7 @@ void Leader::ReviewHealth() {
   const Instant now = self_.loop.Now();
   if (!jury_.Review(step_timer_.At(now), now)) return;
   const Tree before = feed_.tree();
-  feed_.Pulse(term_, jury_.shunning());
+  Pulse();
   for (NodeId node = 0; node < state_.nodes.size(); ++node) {
     const auto shunned = [this](NodeId above) { return jury_.shunning().Has(above); };
     if (AnyUpstream(before, node, shunned)) feed_.Greet(node);
@@ -130,21 +141,17 @@ void Leader::ReviewHealth() {
   if (jury_.shunning().Has(self_.id())) Steer();
 }
 
-void Leader::ReviewReach() {
-  const Duration suspect = Timeouts(state_).suspect;
+std::vector<NodeId> Leader::SilentFor(Duration period) const {
   std::vector<NodeId> silent;
   for (const core::Node& node : state_.nodes) {
-    if (!node.removed && warden_.SilenceOf(node.info.id) > suspect) silent.push_back(node.info.id);
+    if (!node.removed && warden_.SilenceOf(node.info.id) > period) silent.push_back(node.info.id);
   }
-  std::vector<NodeId> voters;
-  for (const consensus::Seat& voter : member_.Voters()) voters.push_back(voter.node);
-  outreach_.Review(silent, voters);
+  return silent;
 }
 
 void Leader::Review() {
-  ReviewReach();
+  outreach_.Review(SilentFor(Timeouts(state_).suspect), VoterNodes());
   if (!review_in_flight_) {
-    warden_.Hear(jury_.shunning());
     std::vector<core::Command> verdicts = warden_.Review(member_.Voters());
     for (const Receipt& node : jury_.Unreachable(self_.loop.Now())) {
       verdicts.emplace_back(core::DeclareDead{node});

@@ -32,9 +32,11 @@ class Leader {
  private:
   void Take(wire::Propose proposal);
   void Flush();
+  void Pulse();
+  [[nodiscard]] std::vector<NodeId> VoterNodes() const;
   void CallOnTheSilent();
   void ReviewHealth();
-  void ReviewReach();
+  [[nodiscard]] std::vector<NodeId> SilentFor(Duration period) const;
   void Review();
   void Log(std::vector<core::Command> verdicts);
   void Steer();

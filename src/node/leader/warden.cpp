@@ -23,6 +23,8 @@ constexpr Duration kLeaseReviewPeriod = 250ms;
 // So that a pass over very many writers takes only a small part of the leader's time.
 constexpr Duration kLeaseReviewPeriodPerWriter = 8us;
 constexpr Duration kForgetAfter = 10s;
+// So that a voter gets at most 5,000 renewals a second, even if every gateway fails.
+constexpr Duration kSpreadPerClient = 200us;
 
 // Longer than a live client is silent, so that the voters usually hear of no clock at all.
 constexpr Duration kWorthTelling = 2 * kLongestLeaseGap;
@@ -63,7 +65,6 @@ void Warden::Hear(const wire::Heartbeat& heartbeat) {
     Lease& lease = leases_[session];
     lease.since = now_;
     lease.heard = true;
-    lease.gateway = heartbeat.node;
   }
   for (const auto& [writer, step] : heartbeat.putting) putting_[writer] = {step, now_};
   for (const Generation generation : heartbeat.receiving) {
@@ -94,6 +95,7 @@ std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& vo
   erase_if(leases_, [this](auto& entry) {
     return !std::exchange(entry.second.needed, false) && now_ - entry.second.since > kForgetAfter;
   });
+  ReviewSpread();
   Duration longest = Timeouts(state_).suspect;
   Duration period{};
   for (const auto& [name, stream] : state_.streams) {
@@ -132,7 +134,6 @@ Duration Warden::SilenceOf(NodeId node) const {
 }
 
 void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands) {
-  std::vector<NodeId> silent;
   for (const core::Node& node : state_.nodes) {
     if (node.removed) continue;
     const Receipt receipt{node.info.id, node.info.incarnation};
@@ -145,8 +146,7 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
     if (!node.dead && now_ - watch.since > Timeouts(state_).dead) {
       commands.emplace_back(core::DeclareDead{receipt});
     }
-    if (!node.dead && SilenceOf(receipt.node) > Timeouts(state_).resend)
-      silent.push_back(receipt.node);
+    if (SilenceOf(receipt.node) > Timeouts(state_).resend) node_silent_at_ = now_;
     // A dead voter keeps its seat while no other node can take it, which may be for ever.
     const bool votes =
         !node.dead && std::ranges::count(voters, receipt.node, &consensus::Seat::node) > 0;
@@ -154,16 +154,6 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
       commands.emplace_back(core::Remove{receipt.node, state_.map_version});
     }
   }
-  if (silent.empty()) return;
-  // Clients do not move to a node that is shunned, while they have many others to choose from. But
-  // after an election they all move.
-  const auto avoided = [&](NodeId node) { return shunning_.Silent(node) && nodes_[node].heard_at; };
-  if (2 * silent.size() >= state_.NodeCount() || !std::ranges::all_of(silent, avoided)) {
-    node_silent_at_ = now_;
-    return;
-  }
-  shunned_at_ = now_;
-  for (const NodeId node : silent) nodes_[node].shunned_at = now_;
 }
 
 void Warden::ReviewFills(Commands& commands) {
@@ -245,11 +235,9 @@ void Warden::ReviewWriters(Commands& commands) {
     stream.writers.ForEachAttached([&](Rank rank, const auto& writer, SessionId session) {
       Lease& lease = LeaseOf(session);
       // An open is a sign of life too, and may overtake the renewal that went before it.
-      if (writer.opened_at > lease.newest_open)
-        lease = {.since = now_,
-                 .newest_open = writer.opened_at,
-                 .gateway = lease.gateway,
-                 .needed = true};
+      if (writer.opened_at > lease.newest_open) {
+        lease = {.since = now_, .newest_open = writer.opened_at, .needed = true};
+      }
       if (stream.ending.IsTentative(writer.token)) {
         if (!HasLapsed(lease, timeouts.writer_lease, timeouts)) return;
         const core::WithdrawWriter withdrawal{rank, writer.token, writer.opened_at, true};
@@ -260,9 +248,9 @@ void Warden::ReviewWriters(Commands& commands) {
       const bool was_lost = stream.lost.contains(rank);
       lease.awaited = lease.awaited || !was_lost;
       const Duration timeout = stream.newest.fill_timeout;
-      const bool lapsed =
-          HasLapsed(lease, timeouts.writer_lease, timeouts) ||
-          silence > std::max(timeout, timeouts.writer_lease) + kLongOverdue + timeouts.slack;
+      const bool lapsed = HasLapsed(lease, timeouts.writer_lease, timeouts) ||
+                          silence > std::max(timeout, timeouts.writer_lease) + kLongOverdue +
+                                        timeouts.slack + spread_;
       const bool lost =
           was_lost ? !lease.heard || silence > timeouts.in_touch : silence > timeout && lapsed;
       if (lost == was_lost) return;
@@ -335,14 +323,21 @@ void Warden::ReviewHolds(Commands& commands) {
   held_since_ = std::move(watched);
 }
 
-// Renewals come through the nodes. So while one is silent, a client's silence proves nothing until
-// it has had the time to leave that node. It also needs the time to reach a new leader.
+// A client that has lost its gateway keeps the spread that it last heard, so that shrinks only once
+// each has had its turn.
+void Warden::ReviewSpread() {
+  const auto needed = std::chrono::floor<Timeout>(kSpreadPerClient * leases_.size());
+  if (needed < spread_ && now_ - spread_needed_at_ < kForgetAfter + spread_) return;
+  spread_ = needed;
+  spread_needed_at_ = now_;
+}
+
+// A client's silence proves nothing until it has had a working way to be heard. It needs the time
+// to reach a new leader. If a node has been silent too, it needs the time to notice, and its turn
+// to call the voters.
 bool Warden::HasLapsed(const Lease& lease, Duration period, const Timeouts& timeouts) const {
-  if (now_ <= period) return false;
-  const auto gateway = nodes_.find(lease.gateway);
-  const Duration shunned_at = gateway != nodes_.end() ? gateway->second.shunned_at : shunned_at_;
-  return now_ - std::max({lease.since, node_silent_at_, shunned_at}) > period ||
-         now_ - lease.since > period + timeouts.lease_grace;
+  if (node_silent_at_ <= lease.since) return now_ - lease.since > period;
+  return now_ > period + spread_ && now_ - lease.since > period + timeouts.lease_grace + spread_;
 }
 
 Warden::Lease& Warden::LeaseOf(SessionId session) {

@@ -17,7 +17,9 @@ namespace sluice::node {
 
 class Warden {
  public:
-  explicit Warden(const core::State& state) : state_(state), spill_policy_(state) {}
+  // `spread` is the last that clients were told: see wire/lifeline.h.
+  explicit Warden(const core::State& state, Timeout spread = {})
+      : state_(state), spread_(spread), spill_policy_(state) {}
 
   // Before anything else. `age` is how long ago they were read.
   void Inherit(const wire::Clocks& clocks, Duration age);
@@ -25,13 +27,13 @@ class Warden {
   [[nodiscard]] std::optional<wire::Clocks> TakeClocks() { return std::exchange(clocks_, {}); }
 
   void Hear(const wire::Heartbeat& heartbeat);
-  void Hear(wire::Shunning shunning) { shunning_ = std::move(shunning); }
   // Time in which the leader itself did not run is not held against anyone.
   void Advance(Duration elapsed);
 
   // What is overdue. The same commands come up again until they are applied.
   [[nodiscard]] std::vector<core::Command> Review(const std::vector<consensus::Seat>& voters);
   [[nodiscard]] std::vector<consensus::Candidate> Candidates() const;
+  [[nodiscard]] Timeout spread() const { return spread_; }
   [[nodiscard]] bool HeardWithin(NodeId node, Duration period) const;
   // Counted from the start of the term, for a node that has not been heard.
   [[nodiscard]] Duration SilenceOf(NodeId node) const;
@@ -44,14 +46,12 @@ class Warden {
     bool dead = false;
     Duration since{};
     std::optional<Duration> heard_at;
-    Duration shunned_at{};  // When it was last silent, and only its own clients could be there.
     std::uint64_t seat = 0;
     std::pair<std::uint64_t, std::uint64_t> pulse;  // Of the heartbeat that named `seat`.
   };
   struct Lease {
     Duration since{};
     LogIndex newest_open = 0;  // Of its writers.
-    NodeId gateway = kNoNode;  // Of its last renewal.
     bool heard = false;        // Otherwise `since` is when it was first needed, or opened a writer.
     bool needed = false;
     bool awaited = false;  // It has a writer that is not lost.
@@ -73,6 +73,7 @@ class Warden {
   void ReviewPins(Commands& commands);
   void ReviewIdleStreams(Commands& commands);
   void ReviewHolds(Commands& commands);
+  void ReviewSpread();
   [[nodiscard]] wire::Clocks ReadClocks();
   // Whether every missing rank has been putting `lately`. If so, the clock starts when they were.
   bool Excuse(const core::Buffer& buffer, Fill& fill, Duration lately) const;
@@ -82,9 +83,9 @@ class Warden {
 
   const core::State& state_;
   Duration now_{};
-  Duration node_silent_at_{};  // When any client may last have been at a silent node.
-  Duration shunned_at_{};      // The latest of the nodes'.
-  wire::Shunning shunning_;
+  Duration node_silent_at_{};  // When some node, living or dead, last was.
+  Timeout spread_;
+  Duration spread_needed_at_{};
   Duration next_step_review_{};
   Duration next_lease_review_{};
   boost::unordered_flat_map<NodeId, NodeWatch> nodes_;

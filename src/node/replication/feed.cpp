@@ -61,7 +61,8 @@ void Feed::GoBack() {
   Subscribe(true);
 }
 
-void Feed::Pulse(std::uint64_t term, const wire::Shunning& shunning) {
+void Feed::Pulse(std::uint64_t term, const wire::Shunning& shunning, wire::Lifeline lifeline,
+                 std::vector<NodeId> unheard) {
   Receive(self_.id(), {.term = term,
                        .serial = pulse_.serial + 1,
                        .leader = self_.id(),
@@ -71,7 +72,9 @@ void Feed::Pulse(std::uint64_t term, const wire::Shunning& shunning) {
                        .outcomes_hash = state_.outcomes_hash,
                        .founding = state_.founding(),
                        .era = state_.era,
-                       .salvaged_into = state_.salvaged_into});
+                       .salvaged_into = state_.salvaged_into,
+                       .lifeline = std::move(lifeline),
+                       .unheard = std::move(unheard)});
 }
 
 void Feed::Greet(NodeId node) {

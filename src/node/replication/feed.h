@@ -2,6 +2,7 @@
 // who leads. Raft itself involves only the voters, and tells even them of a commit late.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -22,6 +23,7 @@ class Feed {
     return {pulse_.term, pulse_.serial};
   }
   [[nodiscard]] const wire::Shunning& shunning() const { return pulse_.shunning; }
+  [[nodiscard]] const wire::Lifeline& lifeline() const { return pulse_.lifeline; }
   [[nodiscard]] const Tree& tree() const { return tree_; }
   // The next node on the way to the leader. On the leader, itself.
   [[nodiscard]] NodeId upstream() const { return upstream_; }
@@ -32,6 +34,10 @@ class Feed {
   [[nodiscard]] bool InTouch() const { return Lately(heard_at_); }
   // and whether this replica had caught up with it then.
   [[nodiscard]] bool Current() const { return Lately(current_at_); }
+  // Whether the leader has said that it does not hear this node.
+  [[nodiscard]] bool Unheard() const {
+    return std::ranges::binary_search(pulse_.unheard, self_.id());
+  }
   // Whether it has every entry that the leader is known to have applied.
   [[nodiscard]] bool CaughtUp() const { return replica_.Applied() >= pulse_.index; }
 
@@ -44,7 +50,8 @@ class Feed {
   // The same, if that may be behind where it was.
   void GoBack();
   // On the leader, about every 50 ms.
-  void Pulse(std::uint64_t term, const wire::Shunning& shunning);
+  void Pulse(std::uint64_t term, const wire::Shunning& shunning, wire::Lifeline lifeline = {},
+             std::vector<NodeId> unheard = {});
   // Tells a node who leads, if that is known.
   void Greet(NodeId node);
   void SendToSubscribers(const wire::PeerMessage& message);

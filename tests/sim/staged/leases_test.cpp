@@ -180,7 +180,7 @@ TEST(Leases, LapseWhenAProducerFallsSilentWithItsGateway) {
   user.Put(writer, 0);
   user.Gateway().process->Pause();
   user.process().Pause();
-  EXPECT_TRUE(LostWithin(users, 7s));
+  EXPECT_TRUE(LostWithin(users, 3500ms));
 }
 
 }  // namespace

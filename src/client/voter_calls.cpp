@@ -1,0 +1,63 @@
+#include "client/voter_calls.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/periods.h"
+
+namespace sluice::client {
+namespace {
+
+// From one answer of a gateway's to the time when the next is overdue.
+constexpr Duration kMissedAfter = kLongestLeaseGap * 3 / 2;
+
+}  // namespace
+
+void VoterCalls::NoteGatewaysAnswer(const wire::Pong& pong) {
+  Learn(pong);
+  until_missed_ = pong.healthy ? kMissedAfter + std::clamp<Timeout>(pong.slack, 0ms, 1min) : 0ms;
+  if (pong.healthy) until_turn_ = lifeline_.spread * (loop_.Random() % 1024) / 1024;
+}
+
+void VoterCalls::Learn(const wire::Pong& pong) {
+  if (!pong.healthy && !lifeline_.voters.empty()) return;
+  lifeline_ = {pong.lifeline.voters, std::clamp<Timeout>(pong.lifeline.spread, 0ms, 1h)};
+}
+
+bool VoterCalls::Due(Duration awake) {
+  std::erase_if(calls_, [this](const auto& entry) {
+    return !entry.second.channel || loop_.Now() - entry.second.dialled_at > kMostGatewayPatience;
+  });
+  const Duration waited = std::min(awake, until_missed_);
+  until_missed_ -= waited;
+  until_turn_ -= awake - waited;
+  if (until_missed_ > 0ms || until_turn_ > 0ms || lifeline_.voters.empty()) return false;
+  until_turn_ = std::max<Duration>(kLeasePeriod, lifeline_.spread);
+  return true;
+}
+
+// A call that is under way is left to end, since a long link may take more than a turn.
+void VoterCalls::Renew(const wire::Ping& ping, const ClusterMap& map,
+                       const wire::Credentials& credentials) {
+  const Bytes renewal = Encode(wire::ControlMessage(wire::Renew{ping}));
+  for (const NodeId voter : lifeline_.voters) {
+    if (voter >= map.nodes.size() || calls_.contains(voter)) continue;
+    Call& call = calls_.try_emplace(voter, *this).first->second;
+    call.dialled_at = loop_.Now();
+    call.channel = wire::Dial(loop_, map.nodes[voter].control, credentials);
+    call.channel->Limit(kKiB, 0);
+    call.channel->Start(call);
+    call.channel->Send({renewal});
+  }
+}
+
+io::Landing VoterCalls::Call::OnHead(ByteView head, std::size_t /*body_bytes*/) {
+  const Result<wire::Pong> pong = Decode<wire::Pong>(head);
+  channel.reset();
+  if (!pong) return {};
+  calls.Learn(*pong);
+  if (pong->healthy) calls.on_heard_();
+  return {};
+}
+
+}  // namespace sluice::client

@@ -1,0 +1,47 @@
+// Renews a client's lease through all voters at once, while no gateway does: see wire/lifeline.h.
+// Each call has a connection of its own, and takes none of a voter's places for clients.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "io/loop.h"
+#include "wire/control_messages.h"
+#include "wire/handshake.h"
+
+namespace sluice::client {
+
+class VoterCalls {
+ public:
+  // `on_heard` is called when a renewal has reached a voter that has a leader.
+  VoterCalls(io::Loop& loop, std::function<void()> on_heard)
+      : loop_(loop), on_heard_(std::move(on_heard)) {}
+
+  void NoteGatewaysAnswer(const wire::Pong& pong);
+  // `awake` is the time since the last call, less any in which this process did not run.
+  [[nodiscard]] bool Due(Duration awake);
+  void Renew(const wire::Ping& ping, const ClusterMap& map, const wire::Credentials& credentials);
+
+ private:
+  struct Call final : io::Receiver {
+    explicit Call(VoterCalls& owner) : calls(owner) {}
+    io::Landing OnHead(ByteView head, std::size_t body_bytes) override;
+    void OnClosed(const Error& /*why*/) override { channel.reset(); }
+
+    VoterCalls& calls;
+    std::unique_ptr<io::Channel> channel;  // Until it has ended.
+    Instant dialled_at;
+  };
+
+  void Learn(const wire::Pong& pong);
+
+  io::Loop& loop_;
+  std::function<void()> on_heard_;
+  wire::Lifeline lifeline_;
+  Duration until_missed_{};  // Of the gateway's next answer.
+  Duration until_turn_{};    // Counts down once that has been missed.
+  std::map<NodeId, Call> calls_;
+};
+
+}  // namespace sluice::client
