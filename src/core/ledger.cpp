@@ -30,10 +30,20 @@
 namespace sluice::core {
 namespace {
 
-// No batch is as short as the format, and version 1 had only batches.
-bool HasPresentFormat(ByteView entry) {
+// No batch is as short as the format. Version 1 had only batches, and Raft's own entries are empty.
+std::byte FormatOf(ByteView entry) {
   codec::Reader reader(entry);
-  return reader.Length() > 0 && std::ranges::equal(reader.View(), std::array{kLedgerFormat});
+  const ByteView first = reader.Length() > 0 ? reader.View() : ByteView();
+  return first.size() == 1 ? first[0] : std::byte{1};
+}
+
+// To go on without it would lose calls that were acknowledged. Part of it may have been applied, so
+// nothing more may be answered or saved either.
+[[noreturn]] void StopAt(LogIndex index, ByteView entry) {
+  Panic(
+      fmt::format("entry {} of the ledger's log cannot be decoded: it has format {}, and this "
+                  "release writes format {}",
+                  index, FormatOf(entry), kLedgerFormat));
 }
 
 // After a salvage: the rewind itself, whatever ends the steps that were kept, and an import's puts.
@@ -150,7 +160,7 @@ void Ledger::EndMigration() {
 }
 
 Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
-  if (earlier_ && !HasPresentFormat(entry)) {
+  if (earlier_ && FormatOf(entry) < kLedgerFormat) {
     earlier_->Apply(entry, state_);
     return {};
   }
@@ -158,12 +168,10 @@ Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
   ++state_.index;
   const std::uint64_t lent = state_.lent_bytes();
   Applied applied;
-  // Raft's own entries are empty. What is malformed ends early, at one place on every replica.
-  codec::Reader reader(entry);
-  for (std::size_t batches = reader.Length(); batches > 0; --batches) {
-    ApplyBatch(reader.View(), origin, applied);
+  if (!entry.empty()) {
+    if (!ApplyBatches(entry, origin, applied)) StopAt(state_.index, entry);
+    ExtendReign(state_);
   }
-  if (!entry.empty()) ExtendReign(state_);
   if (applied.had_commands) TrimHistories(state_);
   if (state_.changes->room) Admit(state_);
   if (on_loan_ && state_.lent_bytes() > lent) on_loan_(state_.lent_bytes());
@@ -173,8 +181,19 @@ Applied Ledger::ApplyEntry(ByteView entry, Incarnation origin) {
   return applied;
 }
 
+bool Ledger::ApplyBatches(ByteView entry, Incarnation origin, Applied& applied) {
+  if (FormatOf(entry) != kLedgerFormat) return false;
+  codec::Reader reader(entry);
+  const std::size_t batches = reader.Length() - 1;
+  std::ignore = reader.View();
+  for (std::size_t batch = 0; batch < batches; ++batch) {
+    if (!ApplyBatch(reader.View(), origin, applied)) return false;
+  }
+  return reader.Finished();
+}
+
 // Reads a Batch a few commands at a time, so that each is applied while it is in cache.
-void Ledger::ApplyBatch(ByteView batch, Incarnation origin, Applied& applied) {
+bool Ledger::ApplyBatch(ByteView batch, Incarnation origin, Applied& applied) {
   codec::Reader reader(batch);
   const bool own = reader.Next<decltype(Batch::origin)>() == origin;
   Answered answer{reader.Next<decltype(Batch::serial)>()};
@@ -196,7 +215,7 @@ void Ledger::ApplyBatch(ByteView batch, Incarnation origin, Applied& applied) {
   };
   for (std::size_t left = reader.Length(); left > 0; --left) {
     auto command = reader.Next<Command>();
-    if (!reader.ok()) break;
+    if (!reader.ok()) return false;
     if (auto* combined = std::get_if<CombinedCommits>(&command)) {
       for (CombinedCommits::Put& put : combined->puts) add(Separate(*combined, std::move(put)));
     } else {
@@ -204,7 +223,8 @@ void Ledger::ApplyBatch(ByteView batch, Incarnation origin, Applied& applied) {
     }
   }
   execute();
-  if (own && reader.Finished()) applied.answered.push_back(std::move(answer));
+  if (own) applied.answered.push_back(std::move(answer));
+  return reader.Finished();
 }
 
 Outcome Ledger::Execute(Command& command, Applied& applied) {

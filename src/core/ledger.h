@@ -60,7 +60,8 @@ class Ledger {
   // those does this by itself.
   void EndMigration();
 
-  // Applies the next log entry, and answers its batches from `origin`.
+  // Applies the next log entry, and answers its batches from `origin`. One that cannot be decoded
+  // ends the process. A node encodes each command anew, so no client can cause that.
   Applied ApplyEntry(ByteView entry, Incarnation origin);
 
   [[nodiscard]] Bytes Snapshot() const;
@@ -83,7 +84,9 @@ class Ledger {
   void LetGoOfDisplaced() { displaced_.reset(); }
 
  private:
-  void ApplyBatch(ByteView batch, Incarnation origin, Applied& applied);
+  // These two return whether all of it could be decoded.
+  [[nodiscard]] bool ApplyBatches(ByteView entry, Incarnation origin, Applied& applied);
+  [[nodiscard]] bool ApplyBatch(ByteView batch, Incarnation origin, Applied& applied);
   Outcome Execute(Command& command, Applied& applied);
   Outcome Execute(StreamCommand& command);
 

@@ -8,6 +8,7 @@
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
 #include "fuzz/target.h"
+#include "protocol/combined_commits.h"
 #include "protocol/declaration.h"
 #include "wire/control_messages.h"
 #include "wire/status_json.h"
@@ -63,7 +64,7 @@ class Replicas {
       if (auto* declare = std::get_if<Declare>(&sent->action)) FillInDigest(declare->declaration);
       if (auto* commit = std::get_if<Commit>(&sent->action)) FillInDigest(commit->layout);
     }
-    const Bytes entry = Encode(std::vector<Bytes>{Encode(Batch{kOrigin, 1, {std::move(command)}})});
+    const Bytes entry = EntryOf({Encode(Batch{kOrigin, 1, Combine({std::move(command)})})});
     const Outcome outcome = first_.ApplyEntry(entry, kOrigin).answered.at(0).outcomes.at(0);
     const Outcome other = second_.ApplyEntry(entry, kOrigin).answered.at(0).outcomes.at(0);
     const auto gist = [](const Outcome& of) {

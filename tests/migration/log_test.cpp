@@ -109,6 +109,12 @@ TEST_P(EarlierLog, KeepsItsNodesUpToDateBeforeItIsConverted) {
   }
 }
 
+TEST(Version3Log, PassesNoLaterEntryToTheSealedRules) {
+  core::Ledger ledger(migration::Open);
+  ASSERT_TRUE(Must(ledger.Restore(Logs(3).front().snapshot)));
+  EXPECT_DEATH(ledger.ApplyEntry(Encode(std::vector<Bytes>{{std::byte{99}}}), {}), "has format 99");
+}
+
 TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
   namespace v3 = migration::old::core;
   std::size_t steps = 0;

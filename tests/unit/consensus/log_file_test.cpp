@@ -151,15 +151,15 @@ TEST_F(LogFileTest, CatchesUpAfterAFailedWrite) {
 
 // upgrade_old_release_destroys
 TEST_F(LogFileTest, OfAnEarlierFormatTakesThePresentOneBeforeItTakesAnEntry) {
-  SetVersion(1);
+  SetVersion(2);
   LogFile opened = Reopen();
   ASSERT_TRUE(Add(opened, 3));
-  EXPECT_EQ(contents()[8], std::byte{2});
+  EXPECT_EQ(contents()[8], std::byte{3});
   EXPECT_EQ(Reopen().log().last(), (Position{3, 13}));
 }
 
 TEST_F(LogFileTest, RefusesALaterFormat) {
-  SetVersion(3);
+  SetVersion(4);
   const Status loaded = LogFile(disk, *this).Load();
   ASSERT_FALSE(loaded);
   EXPECT_THAT(loaded.error().message, testing::HasSubstr("later release"));

@@ -70,36 +70,28 @@ TEST(BadCommands, WritersAloneCannotOutgrowTheLedger) {
   EXPECT_FALSE(rig.Apply("sst", core::SetWriter{0, Token{2}, SessionId{2}}).error);
 }
 
-TEST(BadCommands, AMalformedEntryOnlyTakesItsIndex) {
-  core::Ledger ledger;
+TEST(BadEntries, StopTheNode) {
   const Bytes junk(3, std::byte{0xFF});
-  for (const Bytes& entry : {junk, Encode(std::vector<Bytes>{junk})}) {
-    EXPECT_TRUE(ledger.ApplyEntry(entry, Incarnation{}).answered.empty());
+  const Bytes batch = Encode(core::Batch{.commands = {core::Barrier{}}});
+  const auto in_format = [&](int format) {
+    return Encode(std::vector{Bytes{static_cast<std::byte>(format)}, batch});
+  };
+  const int present = static_cast<int>(core::kLedgerFormat);
+  Bytes overlong = in_format(present);
+  overlong.emplace_back();
+  for (const Bytes& entry : {junk, core::EntryOf({junk}), Encode(std::vector{batch}), overlong,
+                             in_format(present - 1), in_format(present + 1)}) {
+    EXPECT_DEATH(core::Ledger().ApplyEntry(entry, {}), "entry 1 .* cannot be decoded");
   }
-  EXPECT_EQ(ledger.state().index, 2);
+  EXPECT_EQ(core::Ledger().ApplyEntry(in_format(present), {}).answered.size(), 1);
 }
 
-TEST(BadCommands, ABatchThatIsCutShortKeepsItsWholeCommandsAndIsNotAnswered) {
+TEST(BadEntries, ABatchThatIsCutShortIsNeverPassedOver) {
   const Rig rig;
-  const auto batch_of = [&](std::initializer_list<Step> steps) {
-    core::Batch batch{.origin = Rig::kOrigin, .serial = *steps.begin()};
-    for (const Step step : steps) {
-      batch.commands.push_back(rig.About("sst", DeclareOf(step, StepOf(100))));
-    }
-    return Encode(batch);
-  };
-  const Bytes both = batch_of({0, 1});
-  for (Bytes cut(both.begin(), both.end() - 1); !cut.empty(); cut.pop_back()) {
-    core::Ledger ledger;
-    ASSERT_TRUE(ledger.Restore(rig.ledger().Snapshot()).value_or(false));
-    const core::Applied applied =
-        ledger.ApplyEntry(Encode(std::vector{cut, batch_of({2})}), Rig::kOrigin);
-    ASSERT_EQ(applied.answered.size(), 1);
-    EXPECT_EQ(applied.answered.front().serial, 2);
-    const auto& live = ledger.state().streams.at("sst").live;
-    EXPECT_EQ(live.contains(0), cut.size() >= batch_of({0}).size());
-    EXPECT_FALSE(live.contains(1));
-    EXPECT_TRUE(live.contains(2));
+  const Bytes whole = Encode(core::Batch{
+      .origin = Rig::kOrigin, .commands = {rig.About("sst", DeclareOf(0, StepOf(100)))}});
+  for (Bytes cut(whole.begin(), whole.end() - 1); !cut.empty(); cut.pop_back()) {
+    EXPECT_DEATH(core::Ledger().ApplyEntry(core::EntryOf({cut, whole}), {}), "cannot be decoded");
   }
 }
 

@@ -83,7 +83,7 @@ TEST(Golden, SnapshotKeepsItsMeaning) {
 
   // It carries on from the middle of step 8.
   const core::Batch rest{Rig::kOrigin, 1, {rig.About("sst", rig.Store("sst", {8, 1, 100, 300}))}};
-  restored.ApplyEntry(Encode(std::vector<Bytes>{Encode(rest)}), Rig::kOrigin);
+  restored.ApplyEntry(core::EntryOf({Encode(rest)}), Rig::kOrigin);
   const ClusterStatus status = core::StatusOf(restored.state());
   ASSERT_EQ(status.buffers.size(), 2);
   EXPECT_EQ(status.buffers[0].state, BufferState::kReading);

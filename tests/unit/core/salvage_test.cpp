@@ -26,7 +26,7 @@ class SalvageTest : public testing::Test {
 
   std::optional<Error> Do(Epoch epoch, StreamCommand::Action action) {
     const Batch batch{Incarnation{1}, 1, {StreamCommand{"s", epoch, std::move(action)}}};
-    const Bytes entry = Encode(std::vector<Bytes>{Encode(batch)});
+    const Bytes entry = EntryOf({Encode(batch)});
     return ledger_.ApplyEntry(entry, batch.origin).answered.at(0).outcomes.at(0).error;
   }
   void Free(std::initializer_list<Step> steps) {
