@@ -56,6 +56,7 @@ class Up {
     AddStartTimeout(app, wait_);
     AddDiscard(app, leftovers_,
                "Replace a dead cluster, or start without missing data, even if steps are lost");
+    AddAcceptLossAfter(app, options_.accept_loss_after);
     AddResourceFlags(app, options_);
     AddStripeFlags(app, options_.policy);
   }
@@ -112,6 +113,9 @@ class Up {
     cluster.set_unreleased(leftovers_);
     Status ready = leftovers_ == Unreleased::kRefuse ? cluster.CheckIsHere() : Status();
     if (ready && moved) ready = cluster.Follow(kept.memory_dir, kept.flash_dir);
+    if (ready && options_.accept_loss_after) {
+      ready = wire::AcceptLossAfter(cluster.cluster_file(), *options_.accept_loss_after);
+    }
     while (ready && Given("--nodes") && cluster.options().nodes < options_.nodes) {
       ready = cluster.Add().map([](NodeId) {});
     }

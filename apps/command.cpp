@@ -21,6 +21,16 @@ CLI::Validator Transform(const Parse& parse, const std::string& type_name) {
   return {transform, type_name};
 }
 
+CLI::Option* AddTime(CLI::App& app, const std::string& flag, auto& value, const std::string& help) {
+  const auto milliseconds = [](const std::string& text) {
+    return ParseDuration(text).map([](Timeout time) -> std::uint64_t { return time.count(); });
+  };
+  return app
+      .add_option_function<std::uint64_t>(
+          flag, [&value](std::uint64_t count) { value = Timeout(count); }, help)
+      ->transform(Transform(milliseconds, "TIME"));
+}
+
 }  // namespace
 
 void Say(const std::string& line) { std::fputs((line + "\n").c_str(), stderr); }
@@ -70,14 +80,13 @@ CLI::Validator NotEmpty() {
 
 CLI::Option* AddDuration(CLI::App& app, const std::string& flag, Timeout& value,
                          const std::string& help) {
-  const auto milliseconds = [](const std::string& text) {
-    return ParseDuration(text).map([](Timeout time) -> std::uint64_t { return time.count(); });
-  };
-  return app
-      .add_option_function<std::uint64_t>(
-          flag, [&value](std::uint64_t count) { value = Timeout(count); }, help)
-      ->transform(Transform(milliseconds, "TIME"))
+  return AddTime(app, flag, value, help)
       ->default_str(fmt::format("{:g}s", std::chrono::duration<double>(value).count()));
+}
+
+CLI::Option* AddDuration(CLI::App& app, const std::string& flag, std::optional<Timeout>& value,
+                         const std::string& help) {
+  return AddTime(app, flag, value, help);
 }
 
 }  // namespace sluice::cli

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include <CLI/CLI.hpp>
@@ -53,6 +54,7 @@ class CommandGroup {
 
 void AddClusterCommands(const CommandGroup& group);
 void AddNodeCommands(const CommandGroup& group);
+void AddRecoverCommand(const CommandGroup& group);
 void AddDataCommands(const CommandGroup& group);
 void AddStreamCommands(const CommandGroup& group);
 void AddArchiveCommands(const CommandGroup& group);
@@ -68,6 +70,8 @@ void AddBenchCommand(const CommandGroup& group);
 
 // The help shows `value` as the default.
 CLI::Option* AddDuration(CLI::App& app, const std::string& flag, Timeout& value,
+                         const std::string& help);
+CLI::Option* AddDuration(CLI::App& app, const std::string& flag, std::optional<Timeout>& value,
                          const std::string& help);
 
 }  // namespace sluice::cli

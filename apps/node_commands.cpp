@@ -51,6 +51,7 @@ class Node {
                "Replace another run, or start without missing data, even if steps are lost");
     app.add_flag("--discard-on-exit", options_.discard_on_exit,
                  "Delete its data when it is stopped by SIGTERM");
+    AddAcceptLossAfter(app, options_.accept_loss_after);
     AddResourceFlags(app, options_);
     // With a cluster file, that says how to stripe.
     for (CLI::Option* flag : AddStripeFlags(app, options_.policy)) flag->needs("--dir");
@@ -152,6 +153,7 @@ class Init {
     app.add_flag("--force", force_,
                  "Replace those of another cluster, if it has no unreleased step");
     AddDiscard(app, unreleased_, "Replace them even if it has, or does not answer");
+    AddAcceptLossAfter(app, accept_loss_after_);
     AddStripeFlags(app, policy_);
   }
 
@@ -161,7 +163,10 @@ class Init {
     RequireUsage(wire::CheckFounding(founders->size(), policy_));
     const fs::path path = fs::path(folder_) / launch::kClusterFileName;
     if (Status free = CheckReplaceable(path); !free) return free;
-    const wire::ClusterFile file{wire::NewCredentials(), policy_, *founders};
+    const wire::ClusterFile file{.credentials = wire::NewCredentials(),
+                                 .policy = policy_,
+                                 .founders = *founders,
+                                 .accept_loss_after = accept_loss_after_};
     return launch::CreateFolders(folder_)
         .and_then([&] { return wire::WriteClusterFile(path, file); })
         .map([&] {
@@ -205,6 +210,7 @@ class Init {
   bool force_ = false;
   launch::Unreleased unreleased_ = launch::Unreleased::kRefuse;
   StripePolicy policy_;
+  std::optional<Timeout> accept_loss_after_;
 };
 
 enum class Dismissal : std::uint8_t { kDrain, kRemove };
@@ -334,6 +340,7 @@ void AddNodeCommands(const CommandGroup& group) {
   group.Add<Init>("init", "Write the cluster file and key for nodes that share no folder");
   group.Add<Dismiss<Dismissal::kDrain>>("drain", "Move a node's data away, then remove the node");
   group.Add<Dismiss<Dismissal::kRemove>>("remove", "Declare that a dead node will never return");
+  AddRecoverCommand(group);
 }
 
 }  // namespace sluice::cli

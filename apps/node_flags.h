@@ -25,6 +25,12 @@ inline CLI::Option* AddDiscard(CLI::App& app, launch::Unreleased& unreleased,
       "--discard", [&unreleased] { unreleased = launch::Unreleased::kDiscard; }, help);
 }
 
+inline void AddAcceptLossAfter(CLI::App& app, std::optional<Timeout>& patience) {
+  AddDuration(app, "--accept-loss-after", patience,
+              "If more folders are missing than the parity covers, give up every step after this "
+              "long [default: wait for `sluice recover`]");
+}
+
 inline std::vector<CLI::Option*> AddStripeFlags(CLI::App& app, StripePolicy& policy) {
   const auto add = [&](const char* flag, std::uint32_t& value, const CLI::Validator& type,
                        const char* help) {

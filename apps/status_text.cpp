@@ -151,6 +151,9 @@ std::string Health(const ClusterStatus& status) {
     text +=
         "Streams may have been lost whole, so unknown ones are in doubt until `sluice forget`.\n";
   }
+  if (status.keeps_lost_files) {
+    text += "The files of lost steps stay on flash, and take up room, until `sluice forget`.\n";
+  }
   if (!status.foreign_nodes.empty()) {
     const std::vector<NodeId> foreign(status.foreign_nodes.begin(), status.foreign_nodes.end());
     text += fmt::format("Another founding of this cluster runs on {}: see the nodes' logs.\n",

@@ -127,6 +127,10 @@ sluice_code sluice_drain_node(const sluice_client* client, uint32_t node, int64_
   return Guard([&] { return Unwrap(client).DrainNode(node, ToTimeout(timeout_ms)); });
 }
 
+sluice_code sluice_accept_loss(const sluice_client* client, int64_t timeout_ms) {
+  return Guard([&] { return Unwrap(client).AcceptLoss(ToTimeout(timeout_ms)); });
+}
+
 sluice_code sluice_remove_node(const sluice_client* client, uint32_t node, int64_t timeout_ms) {
   return Guard([&] { return Unwrap(client).RemoveNode(node, ToTimeout(timeout_ms)); });
 }

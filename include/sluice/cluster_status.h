@@ -141,8 +141,8 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;  // Removed nodes are left out.
   std::vector<StreamStatus> streams;
   std::vector<BufferStatus> buffers;
-  // Drawn when the cluster was founded, and kept through restarts and salvages. A cluster that lost
-  // every copy of its ledger has another. 0 if the node that answered has no ledger yet.
+  // Drawn when the cluster was founded, and kept through restarts and salvages. A cluster that has
+  // accepted the loss of its disks has another. 0 if the node that answered has no ledger yet.
   std::uint64_t founding = 0;
   // Streams may have been lost whole, so those that it does not know are in doubt.
   bool may_lack_streams = false;
@@ -153,6 +153,11 @@ struct ClusterStatus {
   // The last entry of the ledger that it reflects. Within one founding, a later status has a
   // higher.
   std::uint64_t as_of = 0;
+  // Without a quorum: the nodes that Client::AcceptLoss would go on without, or without whose
+  // folders.
+  std::vector<std::uint32_t> missing_nodes{};
+  // Files of lost steps take up flash, until Client::ForgetStreams deletes them.
+  bool keeps_lost_files = false;
 };
 
 }  // namespace sluice

@@ -351,6 +351,9 @@ sluice_code sluice_drain_node(const sluice_client* client, uint32_t node, int64_
 // Declares that a dead node will never return. Fails with SLUICE_CONFLICT while an unreleased step
 // may be unreadable without it.
 sluice_code sluice_remove_node(const sluice_client* client, uint32_t node, int64_t timeout_ms);
+// Has a cluster that waits for missing nodes or folders go on without them. If the parity does not
+// cover them, every step is lost for good. Does nothing to a cluster that has a quorum.
+sluice_code sluice_accept_loss(const sluice_client* client, int64_t timeout_ms);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

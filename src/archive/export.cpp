@@ -174,7 +174,6 @@ class Exporter {
     if (!names) return Fail(names.error());
     live_.clear();
     streams_.clear();
-    withholding_.clear();
     for (const std::string& name : *names) {
       if (Status looked = LookAt(name); !looked) return looked;
     }
@@ -192,7 +191,6 @@ class Exporter {
       if (wanted_.empty()) return {};
       return Fail(Code::kInvalidArgument, "the cluster has no stream {}", Quoted(name));
     }
-    if (image->withholds_steps) withholding_.insert(name);
     const Status ours = is_ours ? CheckNotPutBack(*image) : CheckUnclaimed(name, *image);
     streams_[name] = ours.and_then([&] {
       Index::Stream& saved = index_.streams[name];
@@ -267,8 +265,7 @@ class Exporter {
         continue;
       }
       const Index::Stream& stream = index_.streams.at(name);
-      if (const Status whole = withholding_.contains(name) ? Fail(Withheld()) : CheckNoLoss(stream);
-          !whole) {
+      if (const Status whole = CheckNoLoss(stream); !whole) {
         shortfall.Note(fmt::format("stream {} was not exported whole", Quoted(name)),
                        whole.error());
       }
@@ -278,12 +275,6 @@ class Exporter {
       }
     }
     return shortfall.Verdict("exported");
-  }
-
-  [[nodiscard]] static Error Withheld() {
-    return {Code::kDataLost,
-            "its ledger was salvaged, and the cluster withholds its steps on flash until the "
-            "missing disks return"};
   }
 
   [[nodiscard]] static Error Clash() {
@@ -318,7 +309,6 @@ class Exporter {
   // At the last look: each stream's clashes or why it is refused, and the steps that were complete.
   std::map<std::string, Result<std::set<Step>>> streams_;
   std::set<LiveStep> live_;
-  std::set<std::string> withholding_;
   bool may_lack_streams_ = false;
   std::map<LiveStep, Status> outcomes_;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 
 namespace sluice {
 
@@ -9,6 +10,9 @@ namespace sluice {
 // next multiple of this, past any number that the lost entries can have handed out. It is five
 // years of 100,000 entries a second.
 inline constexpr std::uint64_t kEraSpan = std::uint64_t{1} << 44U;
+
+// One that goes on without missing disks leaps by this many, past the salvages that only they know.
+inline constexpr std::uint64_t kErasLeapt = 64;
 
 // The count with which that one's era began.
 constexpr std::uint64_t EraStart(std::uint64_t count) { return count - count % kEraSpan; }
@@ -23,12 +27,18 @@ constexpr Era FirstEra(std::uint64_t random) { return (random >> 25U) * kAttempt
 constexpr Era NextEra(Era last, std::uint64_t random) {
   return last + (1 + (random >> 44U)) * kAttemptsPerEra;
 }
+// Higher than the kErasLeapt that can follow `last`.
+constexpr Era EraAfterLeap(Era last, std::uint64_t random) {
+  return NextEra(last + kErasLeapt * NextEra(0, UINT64_MAX), random);
+}
 
-// Names one founding of a cluster, whatever salvages follow it. Nodes that all come back empty
-// found their cluster anew, under the same id and key but with another of these. 0 stands for none.
+// Names one founding of a cluster, whatever salvages follow it. A cluster that goes on without
+// missing disks keeps its id and key, but has another of these. 0 stands for none.
 using FoundingId = std::uint64_t;
 // That of every cluster which a release without them founded.
 inline constexpr FoundingId kUnnamedFounding = 1;
+// Those from which a founding has gone on by an accepted loss, with the index at which it did.
+using GivenUpFoundings = std::map<FoundingId, std::uint64_t>;
 
 constexpr FoundingId NewFounding(std::uint64_t random) { return random | FoundingId{1} << 63U; }
 

@@ -44,8 +44,9 @@ GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what,
     on_reply(std::move(dialled.error()));
     return {*this, kUnasked};
   }
-  const bool needs_leader =
-      !std::holds_alternative<wire::Survey>(what) && !std::holds_alternative<wire::Ping>(what);
+  const bool needs_leader = !std::holds_alternative<wire::Survey>(what) &&
+                            !std::holds_alternative<wire::Ping>(what) &&
+                            !std::holds_alternative<wire::AcceptLoss>(what);
   if (Status sent = Send(++serial_, patience, std::move(what)); !sent) {
     on_reply(std::move(sent.error()));
     return {*this, kUnasked};
@@ -100,8 +101,8 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
 }
 
 void GatewayLink::OnClosed(const Error& why) {
-  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it may be the channel's.
-  const Error error = why;
+  Error error = why;  // It may be the channel's.
+  if (error.code == Code::kUnavailable && !awaited_.empty()) error.message += "; " + awaited_;
   channel_.reset();
   awaiting_pong_ = false;
   ++failures_;
@@ -110,13 +111,15 @@ void GatewayLink::OnClosed(const Error& why) {
 
 void GatewayLink::OnPong(const wire::Pong& pong) {
   awaiting_pong_ = false;
+  if (pong.healthy || !pong.awaiting.empty()) awaited_ = pong.awaiting;
   slack_ = std::clamp<Timeout>(pong.slack, 0ms, 1min);
   voter_calls_.NoteGatewaysAnswer(pong);
   pong.healthy ? NoteHeard() : CallVotersIfDue({});
   const auto needs_leader = [](const auto& entry) { return entry.second.needs_leader; };
   if (!pong.healthy && loop_.Now() - dialled_at_ > kLeastStay &&
       std::ranges::all_of(asked_, needs_leader)) {
-    MoveOn("has no leader; `sluice status` says what is awaited");
+    MoveOn(awaited_.empty() ? "has no leader; `sluice status` says what is awaited"
+                            : "has no leader");
   }
 }
 

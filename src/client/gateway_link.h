@@ -119,6 +119,7 @@ class GatewayLink final : private io::Receiver {
   Instant scouted_at_;
   Instant heard_at_ = loop_.Now();
   bool awaiting_pong_ = false;
+  std::string awaited_;  // Why the cluster has no leader, as a node last said.
   io::Silence silence_;  // Since the ping.
   Duration patience_;
   Duration slack_{};

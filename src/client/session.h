@@ -118,6 +118,9 @@ class Session {
   Steps<void> RemoveUnlessNeeded(Tries& tries, std::uint32_t node);
   Steps<ClusterStatus> GetStatus(Tries& tries);
 
+  // accepting_loss.cpp
+  Steps<void> AcceptLoss(Tries& tries);
+
   // porter.cpp
   Steps<wire::StreamImage> ReadStream(Tries& tries, wire::ReadStream request);
   Steps<core::Outcome> Import(Tries& tries, core::StreamCommand command);

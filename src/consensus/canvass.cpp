@@ -16,6 +16,12 @@ bool CanYieldTo(Position last, const Testimony& testimony) {
   return testimony.last <= last && testimony.committed <= last.index;
 }
 
+Disks DisksOf(const Testimonies& testimonies) {
+  Disks disks;
+  for (const Testimony& one : testimonies) disks[NodeOf(one.seat)] = {one.disk.id, one.provenance};
+  return disks;
+}
+
 std::string NameNodes(std::vector<NodeId> nodes) {
   std::ranges::sort(nodes);
   return fmt::format("node{} {}", nodes.size() == 1 ? "" : "s", fmt::join(nodes, ", "));
@@ -33,7 +39,7 @@ Testimony Canvass::OwnTestimony() const {
           .promised_to = promised ? promise_.coordinator : kNoNode,
           .applied = host_.Applied(),
           .disk = host_.OnDisk(),
-          .branch = host_.OwnBranch()};
+          .provenance = host_.Provenance()};
 }
 
 bool Canvass::Hear(NodeId from, const Testimony& testimony) {

@@ -19,6 +19,11 @@ using Testimonies = std::vector<Testimony>;
 [[nodiscard]] const Testimony* FindTestimony(const Testimonies& testimonies, SeatId seat);
 // Whether the testimony's node loses nothing by taking a log that ends at `last`.
 [[nodiscard]] bool CanYieldTo(Position last, const Testimony& testimony);
+[[nodiscard]] Disks DisksOf(const Testimonies& testimonies);
+// Otherwise the silent may be serving, or going on without these, and cannot be given up.
+[[nodiscard]] inline bool MostAnswer(std::size_t heard, std::size_t silent) {
+  return heard > silent;
+}
 // Whether it is a salvage's ballot.
 [[nodiscard]] inline bool StartsEra(Term ballot) { return ballot == EraStart(ballot); }
 [[nodiscard]] std::string NameNodes(std::vector<NodeId> nodes);

@@ -20,20 +20,31 @@ struct Disk {
   std::uint64_t pledged = 0;  // The highest ballot of a salvage that the node has granted.
 };
 
-// Where a node's own state stood, before any of another history took its place.
-struct Branch {
-  std::uint64_t era = 0;
-  LogIndex index = 0;
-};
-
 // The nodes that may hold a later log or state than a member's, by what it has.
 struct Roster {
   std::map<NodeId, NodeId> living;  // With their failure domains, as far as those are known.
   std::set<NodeId> dead;            // They may have returned since.
   std::set<NodeId> others;          // So may these, which have left or never joined.
 };
-// The ids of some nodes' disks.
-using Disks = std::map<NodeId, std::uint64_t>;
+// What a node has shown to a salvage.
+struct ShownDisk {
+  std::uint64_t id = 0;
+  Bytes provenance;
+};
+using Disks = std::map<NodeId, ShownDisk>;
+
+// What the ledger cannot go on without, unless the host accepts the loss.
+struct Lack {
+  std::set<NodeId> silent{};
+  std::set<NodeId> disks{};  // With those of the silent. Empty if the parity covers them all.
+
+  [[nodiscard]] bool empty() const { return silent.empty() && disks.empty(); }
+  [[nodiscard]] std::set<NodeId> Nodes() const {
+    std::set<NodeId> nodes = silent;
+    nodes.insert(disks.begin(), disks.end());
+    return nodes;
+  }
+};
 
 // What the log drives. Every node has one, and other nodes also feed it committed entries, so it
 // may be ahead of this member's log. No call here calls back into the member.
@@ -56,28 +67,28 @@ class Host {
   // How many nodes have their turn before this one.
   [[nodiscard]] virtual std::size_t PlaceOf(NodeId self) { return self; }
   [[nodiscard]] virtual Disk OnDisk() const = 0;
+  // Which history its state is of, for another host to judge.
+  [[nodiscard]] virtual Bytes Provenance() const { return {}; }
   // Starts writing the ballot to it.
   virtual void Pledge(std::uint64_t ballot) = 0;
   // Whether a later salvage is sure to hear of a ballot that these nodes have on disk.
   [[nodiscard]] virtual bool OutlastLosses(const std::set<NodeId>& nodes) const = 0;
   // Whether the dead and the nodes that have lost their disks could have gone on without the rest.
   [[nodiscard]] virtual bool MayHaveBeenLeftBehind(const Disks& disks) const = 0;
-  // Salvages that had no disk in common leave states that no index can order. So the next one also
-  // takes a copy of each that the host lacks.
-  [[nodiscard]] virtual Branch OwnBranch() const { return {}; }
-  [[nodiscard]] virtual Bytes CopyOfBranch() const { return {}; }
-  [[nodiscard]] virtual bool LacksBranch(NodeId /*holder*/, const Branch& /*branch*/) {
-    return false;
+  // See Lack::disks.
+  [[nodiscard]] virtual std::set<NodeId> MissingDisks(const Disks& /*disks*/,
+                                                      const std::set<NodeId>& /*silent*/) const {
+    return {};
   }
-  virtual void TakeBranch(ByteView /*copy*/) {}
+  [[nodiscard]] virtual bool Accepts(const Lack& /*lack*/) const { return false; }
   // These two work on a copy of the state, with `unapplied` applied to it.
   // `members` that it does not know are taken to be living.
   [[nodiscard]] virtual Roster RosterFor(const std::set<NodeId>& members,
                                          std::span<const ByteView> unapplied) = 0;
   // A snapshot at `first_index` that is safe to go on from, whatever entries are missing. No node
-  // that has answered has a later state, and these are their `disks`.
+  // that has answered has a later state, and these are their `disks`. It has accepted `lack`.
   [[nodiscard]] virtual Bytes Salvage(std::span<const ByteView> unapplied, const Disks& disks,
-                                      LogIndex first_index) = 0;
+                                      const Lack& lack, LogIndex first_index) = 0;
 
  protected:
   ~Host() = default;

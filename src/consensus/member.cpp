@@ -58,11 +58,10 @@ class RaftMember final : public Member {
       refounding_.OnRenounce(from, *renounce);
     } else if (const auto* testimony = std::get_if<Testimony>(&head)) {
       refounding_.OnTestimony(from, *testimony);
-    } else if (const auto* fetch = std::get_if<Fetch>(&head)) {
-      Send(host_, from,
-           Fetched{fetch->branch ? host_.CopyOfBranch() : host_.Snapshot(), fetch->branch});
+    } else if (std::holds_alternative<Fetch>(head)) {
+      Send(host_, from, Fetched{host_.Snapshot()});
     } else if (const auto* fetched = std::get_if<Fetched>(&head)) {
-      fetched->branch ? host_.TakeBranch(fetched->state) : host_.Restore(fetched->state);
+      host_.Restore(fetched->state);
     } else {
       refounding_.OnInquire(from, std::get<Inquire>(head));
     }
@@ -108,6 +107,10 @@ class RaftMember final : public Member {
     owed_ = 0;
   }
 
+  void LeaveGroupBefore(std::uint64_t term) override {
+    if (raft_seat_.live() && file_.term() < term) DropLog();
+  }
+
   [[nodiscard]] std::optional<Error> TakeWriteError() override { return file_.TakeWriteError(); }
 
   [[nodiscard]] Seat seat() const override { return {self_, raft_seat_.seat()}; }
@@ -128,6 +131,7 @@ class RaftMember final : public Member {
     return voters;
   }
   [[nodiscard]] std::string Awaiting() const override { return refounding_.Awaiting(); }
+  [[nodiscard]] Lack Lacking() const override { return refounding_.Lacking(); }
 
  private:
   [[nodiscard]] const Log& log() const { return file_.log(); }

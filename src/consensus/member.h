@@ -47,6 +47,8 @@ class Member {
 
   // For when the host has gone back to another history. It starts again with an empty seat.
   virtual void DropLog() = 0;
+  // The same, if it has a seat in a group of an earlier term, which that term has done without.
+  virtual void LeaveGroupBefore(std::uint64_t term) = 0;
 
   // Why the log could not be written, if that has happened since this was last asked.
   [[nodiscard]] virtual std::optional<Error> TakeWriteError() = 0;
@@ -66,6 +68,8 @@ class Member {
   [[nodiscard]] virtual std::vector<Seat> Voters() const = 0;
   // With a log but no leader: what is awaited, in words. Else empty.
   [[nodiscard]] virtual std::string Awaiting() const = 0;
+  // What of that it would go on without, if the host accepted the loss.
+  [[nodiscard]] virtual Lack Lacking() const = 0;
 };
 
 }  // namespace sluice::consensus

@@ -57,7 +57,7 @@ struct Testimony {
   Inquire answers;
   LogIndex applied = 0;
   Disk disk{};
-  Branch branch{};
+  Bytes provenance{};
 };
 // With its entries, a whole log for a voter that has none yet.
 struct Founding {
@@ -65,12 +65,9 @@ struct Founding {
   Snapshot snapshot;
 };
 // Asks for the host's state, for a salvage.
-struct Fetch {
-  bool branch = false;
-};
+struct Fetch {};
 struct Fetched {
   Bytes state;
-  bool branch = false;
 };
 
 using Message = std::variant<RaftMessage, Inquire, Renounce, Testimony, Founding, Fetch, Fetched>;

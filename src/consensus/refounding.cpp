@@ -44,6 +44,18 @@ bool Refounding::Quorate(const Testimonies& testimonies) const {
   return roll.silent.size() + roll.empty.size() + 2 <= roll.majority;
 }
 
+Lack Refounding::Awaited(const Testimonies& testimonies) const {
+  if (log_.empty() || host_.InTouch() || Quorate(testimonies)) return {};
+  const std::vector<NodeId> silent = canvass_.RollOf(testimonies).silent;
+  return {.silent = {silent.begin(), silent.end()}};
+}
+
+bool Refounding::NeedsSalvage(const Testimonies& testimonies) const {
+  if (salvage_.Lost(testimonies)) return true;
+  const Lack awaited = Awaited(testimonies);
+  return !awaited.empty() && host_.Accepts(awaited);
+}
+
 bool Refounding::ShouldCoordinate(const Testimonies& testimonies) const {
   const auto yields = [&](const Testimony& testimony) {
     return CanYieldTo(log_.last(), testimony);
@@ -92,7 +104,7 @@ void Refounding::Poll() {
   }
   if (!unfounded.empty() && now_ >= offer_due_) Offer(unfounded);
 
-  if (salvage_.Lost(testimonies) && canvass_.Foremost(testimonies) && now_ >= outranked_until_) {
+  if (NeedsSalvage(testimonies) && canvass_.Foremost(testimonies) && now_ >= outranked_until_) {
     if (std::optional<Snapshot> salvaged = salvage_.Pursue()) Launch(std::move(*salvaged));
   } else {
     salvage_.DismissWitnesses();
@@ -232,6 +244,17 @@ std::string Refounding::Awaiting() const {
     return "a majority of the ledger's voters came back empty";
   return fmt::format("the ledger has no leader; start {} again, with or without data",
                      NameNodes(canvass_.RollOf(testimonies).silent));
+}
+
+Lack Refounding::Lacking() const {
+  if (!Leaderless()) return {};
+  if (!salvage_.witnesses().empty()) return salvage_.lack();
+  const Testimonies testimonies = canvass_.Survey(canvass_.Members());
+  if (!canvass_.Foremost(testimonies) || salvage_.Lost(testimonies)) return {};
+  Lack lack = Awaited(testimonies);
+  if (!MostAnswer(testimonies.size(), lack.silent.size())) return {};
+  if (!lack.empty()) lack.disks = host_.MissingDisks(DisksOf(testimonies), lack.silent);
+  return lack;
 }
 
 }  // namespace sluice::consensus

@@ -11,7 +11,8 @@
 // group can commit nothing more, and the coordinator has all it did commit even if one node came
 // back with old data. Once the whole electorate has answered, one log in every majority will do.
 //
-// If a majority of the logs is gone, a salvage (salvage.h) takes the place of steps 2 to 4.
+// If a majority of the logs is gone, a salvage (salvage.h) takes the place of steps 2 to 4. So it
+// does if the host gives up the silent voters that a recovery quorum needs.
 // journal/ledger-replication.md has the argument.
 #pragma once
 
@@ -35,10 +36,14 @@ class Refounding {
   void OnTestimony(NodeId from, const Testimony& testimony);
   void OnFounding(Founding founding, std::vector<Entry> entries);
   [[nodiscard]] std::string Awaiting() const;
+  [[nodiscard]] Lack Lacking() const;
 
  private:
   [[nodiscard]] bool Leaderless() const;
   [[nodiscard]] bool Quorate(const Testimonies& testimonies) const;
+  // The voters that a recovery quorum waits for.
+  [[nodiscard]] Lack Awaited(const Testimonies& testimonies) const;
+  [[nodiscard]] bool NeedsSalvage(const Testimonies& testimonies) const;
   [[nodiscard]] bool ShouldCoordinate(const Testimonies& testimonies) const;
   [[nodiscard]] Testimonies Grants() const;
 

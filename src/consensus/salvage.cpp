@@ -40,6 +40,7 @@ void Salvage::DismissWitnesses() {
   witnesses_.clear();
   bystanders_.clear();
   witnesses_in_at_.reset();
+  lack_ = {};
 }
 
 // A member that answers may still hold a seat, and must give that up, whatever the state calls it.
@@ -65,42 +66,36 @@ std::set<NodeId> Salvage::Missed() const {
 }
 
 Disks Salvage::DisksHeard() const {
-  Disks disks;
-  for (const std::set<NodeId>* nodes : {&witnesses_, &roster_.value().dead}) {
-    for (const Testimony& one : canvass_.Survey(*nodes)) disks[NodeOf(one.seat)] = one.disk.id;
-  }
+  Disks disks = DisksOf(canvass_.Survey(witnesses_));
+  disks.merge(DisksOf(canvass_.Survey(roster_.value().dead)));
   return disks;
 }
 
-bool Salvage::AwaitsTheDead() const {
-  if (Missed().empty()) return false;
-  return witnesses_in_at_ > now_ - kPatienceForTheDead || host_.MayHaveBeenLeftBehind(DisksHeard());
+bool Salvage::Accepted(std::set<NodeId> silent) {
+  lack_.disks = host_.MissingDisks(DisksHeard(), silent);
+  lack_.silent = std::move(silent);
+  return lack_.empty() || host_.Accepts(lack_);
 }
 
-void Salvage::Ask(NodeId node, Fetch fetch) {
+bool Salvage::HasEnough(const Testimonies& testimonies) {
+  std::set<NodeId> silent = witnesses_;
+  for (const Testimony& testimony : testimonies) silent.erase(NodeOf(testimony.seat));
+  if (!MostAnswer(testimonies.size(), silent.size())) return false;
+  if (!silent.empty() && !Accepted(silent)) return false;
+  witnesses_in_at_ = witnesses_in_at_.value_or(now_);
+  const bool all_in = silent.empty() && Missed().empty();
+  if (host_.MayHaveBeenLeftBehind(DisksHeard())) silent.merge(Missed());
+  return Accepted(std::move(silent)) && (all_in || now_ - *witnesses_in_at_ >= kPatienceForTheDead);
+}
+
+void Salvage::FetchFrom(NodeId node) {
   if (now_ < fetch_due_) return;
-  Send(host_, node, fetch);
+  Send(host_, node, Fetch{});
   fetch_due_ = now_ + DeliveryAllowance(file_.state_bytes());
 }
 
-bool Salvage::FetchesBranches(const Testimonies& testimonies) {
-  const Testimony* furthest = nullptr;
-  bool lacked = false;
-  for (const Testimony& one : testimonies) {
-    if (!host_.LacksBranch(NodeOf(one.seat), one.branch)) continue;
-    lacked = true;
-    if (NodeOf(one.seat) == canvass_.self()) {
-      host_.TakeBranch(host_.CopyOfBranch());
-    } else if (furthest == nullptr || one.branch.index > furthest->branch.index) {
-      furthest = &one;
-    }
-  }
-  if (furthest != nullptr) Ask(NodeOf(furthest->seat), Fetch{.branch = true});
-  if (lacked) roster_basis_.reset();  // It may name more witnesses.
-  return lacked;
-}
-
 std::optional<Snapshot> Salvage::Pursue() {
+  lack_ = {};
   CallWitnesses();
   const Testimonies testimonies = canvass_.Survey(witnesses_);
   if (!canvass_.Foremost(testimonies)) {
@@ -112,19 +107,17 @@ std::optional<Snapshot> Salvage::Pursue() {
   const Testimony furthest = std::ranges::max(all, {}, &Testimony::applied);
   // A further state may name more witnesses, and be in a later era.
   if (furthest.applied > host_.Applied()) {
-    Ask(NodeOf(furthest.seat), Fetch{});
+    FetchFrom(NodeOf(furthest.seat));
     return std::nullopt;
   }
-  if (testimonies.size() < witnesses_.size()) return std::nullopt;
-  witnesses_in_at_ = witnesses_in_at_.value_or(now_);
-  if (AwaitsTheDead() || FetchesBranches(all)) return std::nullopt;
+  if (!HasEnough(testimonies)) return std::nullopt;
 
   const auto granted = [&](const Testimony& testimony) { return canvass_.Granted(testimony); };
   const auto willing = [&](const Testimony& testimony) { return canvass_.Willing(testimony); };
-  if (!Proposed() || canvass_.ballot() <= host_.Applied() ||
-      !std::ranges::all_of(testimonies, willing)) {
+  const Term least = EraStart(host_.Applied()) + (lack_.disks.empty() ? 1 : kErasLeapt) * kEraSpan;
+  if (!Proposed() || canvass_.ballot() < least || !std::ranges::all_of(testimonies, willing)) {
     const Term term = std::ranges::max(all, {}, &Testimony::term).term;
-    canvass_.Propose(EraStart(std::max(term, host_.Applied())) + kEraSpan);
+    canvass_.Propose(std::max(EraStart(term) + kEraSpan, least));
   } else if (std::ranges::all_of(testimonies, granted) && Pledged(testimonies)) {
     return Complete(testimonies);
   }
@@ -157,7 +150,9 @@ Snapshot Salvage::Complete(const Testimonies& grants) {
   for (const Seat& seat : Balance(candidates, 1).Spread(candidates, kSmallSet)) {
     membership.push_back({seat.id, Role::kVoter});
   }
-  return {{start, start}, std::move(membership), host_.Salvage(Unapplied(), DisksHeard(), start)};
+  return {{start, start},
+          std::move(membership),
+          host_.Salvage(Unapplied(), DisksHeard(), lack_, start)};
 }
 
 std::string Salvage::Awaiting() const {
@@ -165,7 +160,7 @@ std::string Salvage::Awaiting() const {
   if (!canvass_.Foremost(testimonies)) return {};
   std::set<NodeId> silent = witnesses_;
   for (const Testimony& testimony : testimonies) silent.erase(NodeOf(testimony.seat));
-  if (silent.empty() && host_.MayHaveBeenLeftBehind(DisksHeard())) silent = Missed();
+  silent.insert(lack_.silent.begin(), lack_.silent.end());
   if (!silent.empty()) {
     return fmt::format(
         "the ledger has no leader, and no log in reach is known to be whole; start {} again, "

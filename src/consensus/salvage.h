@@ -8,6 +8,9 @@
 // A state may be so old that those it calls dead have returned and gone on. So they are asked too,
 // and get a while to answer. They are awaited for good if nobody else would know of their return.
 //
+// If more disks are missing than the host can do without, it waits, and asks for no grant. The host
+// may accept their loss, and that of silent nodes as long as most answer.
+//
 // Enough of the grants must be on disk first. Another reboot would otherwise start a second era at
 // the same index, and a node that had kept its power would take the one's entries for the other's.
 #pragma once
@@ -41,6 +44,8 @@ class Salvage {
   // The rest of the roster, who need only say how they stand.
   [[nodiscard]] const std::set<NodeId>& bystanders() const { return bystanders_; }
   void DismissWitnesses();
+  // Empty too while so many are silent that no loss could be accepted.
+  [[nodiscard]] const Lack& lack() const { return lack_; }
   // Whether this member has put a salvage's ballot to them.
   [[nodiscard]] bool Proposed() const;
   // For the operator, while there are witnesses.
@@ -52,10 +57,10 @@ class Salvage {
   // The dead that have not answered.
   [[nodiscard]] std::set<NodeId> Missed() const;
   [[nodiscard]] Disks DisksHeard() const;
-  [[nodiscard]] bool AwaitsTheDead() const;
-  void Ask(NodeId node, Fetch fetch);
-  // Returns whether any was lacking.
-  [[nodiscard]] bool FetchesBranches(const Testimonies& testimonies);
+  // Brings `lack_` up to date, and returns whether the salvage may go on.
+  [[nodiscard]] bool HasEnough(const Testimonies& testimonies);
+  [[nodiscard]] bool Accepted(std::set<NodeId> silent);
+  void FetchFrom(NodeId node);
   [[nodiscard]] bool Pledged(const Testimonies& grants) const;
   [[nodiscard]] Snapshot Complete(const Testimonies& grants);
 
@@ -69,7 +74,8 @@ class Salvage {
   std::optional<std::pair<LogIndex, Position>> roster_basis_;
   std::set<NodeId> witnesses_;
   std::set<NodeId> bystanders_;
-  std::optional<Instant> witnesses_in_at_;  // When they first had all answered.
+  std::optional<Instant> witnesses_in_at_;  // When they first had all answered, or were given up.
+  Lack lack_;
   Instant fetch_due_;
   Instant stranded_at_;
 };

@@ -8,13 +8,10 @@
 #include "core/admission/admission.h"
 #include "core/admission/awaited.h"
 #include "core/budget/metadata.h"
-#include "core/membership/brought.h"
 #include "core/membership/disk_copies.h"
 #include "core/membership/lineage.h"
 #include "core/membership/membership.h"
-#include "core/membership/rivals.h"
 #include "core/membership/salvage.h"
-#include "core/membership/withheld.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/steps/prefetch.h"
@@ -285,7 +282,6 @@ Outcome Ledger::Execute(StreamCommand& command) {
     context.stream.disk_due = state_.disk_due = state_.index;
     if (std::holds_alternative<Confirm>(command.action)) context.stream.confirmed_at = state_.index;
   }
-  if (!outcome.error) NoteMeanwhile(state_, context.stream, command);
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;
   outcome.displaced = context.displaced;
@@ -308,8 +304,6 @@ void Ledger::Salvage(const NewEra& era) {
   EndMigration();
   core::Salvage(state_, era);
 }
-
-void Ledger::Meet(const State& rival) { std::ignore = Apply(state_, WhatEndedIn(rival, state_)); }
 
 Bytes Ledger::Snapshot() const {
   if (earlier_) return earlier_->Snapshot();
@@ -337,20 +331,15 @@ Status Ledger::Replace(ByteView snapshot) {
     });
   }
   // There is no room for two states, so the old one waits encoded, in case the new one is bad.
-  const Overview former = state_;
-  Displaced old{state_.era, state_.index, Encode(std::exchange(state_, {}))};
+  const Bytes old = Encode(std::exchange(state_, {}));
   codec::Reader head(snapshot);
   std::ignore = head.Next<std::pair<std::byte, LogIndex>>();
   if (on_loan_) on_loan_(LoanIn(head.rest()));
   Result<State> state = Decode<State>(head.rest());
-  state_ = state ? std::move(*state) : Decode<State>(old.snapshot).value();
+  state_ = state ? std::move(*state) : Decode<State>(old).value();
   RebuildLookups(state_);
   if (!state) return Fail(state.error());
   earlier_.reset();
-  if (displaced_ || !IsRival(former, state_)) return {};
-  const Bytes front = Encode(std::pair(kLedgerFormat, old.index));
-  old.snapshot.insert(old.snapshot.begin(), front.begin(), front.end());
-  displaced_ = std::move(old);
   return {};
 }
 

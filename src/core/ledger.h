@@ -71,17 +71,6 @@ class Ledger {
   [[nodiscard]] Status Replace(ByteView snapshot);
   // See salvage.h.
   void Salvage(const NewEra& era);
-  // Only right after that. See rivals.h.
-  void Meet(const State& rival);
-
-  // A state that a snapshot of another history has replaced, until it is let go of.
-  struct Displaced {
-    Era era = 0;
-    LogIndex index = 0;
-    Bytes snapshot;
-  };
-  [[nodiscard]] const std::optional<Displaced>& displaced() const { return displaced_; }
-  void LetGoOfDisplaced() { displaced_.reset(); }
 
  private:
   // These two return whether all of it could be decoded.
@@ -94,7 +83,6 @@ class Ledger {
   OnLoan on_loan_;
   std::unique_ptr<EarlierLedger> earlier_;
   State state_;
-  std::optional<Displaced> displaced_;
 };
 
 }  // namespace sluice::core

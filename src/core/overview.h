@@ -2,7 +2,8 @@
 // no more of it.
 #pragma once
 
-#include <map>
+#include <algorithm>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -18,14 +19,10 @@ struct Reign {
   bool cut_short = false;  // By a salvage, which may lack its later entries.
 };
 
-// What a salvage that lacked too many disks has heard of them since. See membership/withheld.h.
-struct MissingDisks {
-  Era era = 0;  // Of the copy that it went on from.
-  Unheard unheard{};
-  std::set<std::uint64_t> heard{};
-  LogIndex known_through = 0;  // The ledger has every step on flash of the copy that ends here.
-  LogIndex furthest = 0;       // Past that, while a further copy's are being brought.
-  LogIndex brought_at = 0;
+// No node deletes the files of steps that the ledger has lost, nor its older copy of the ledger.
+struct KeptFiles {
+  LogIndex since = 0;
+  Generation through{};
 };
 
 struct Overview {
@@ -55,14 +52,24 @@ struct Overview {
   LogIndex on_disk = 0;        // The last that is known to have.
   LogIndex rearranged_at = 0;  // The last death, removal, or move of a fragment that goes to flash.
   std::vector<Reign> reigns;   // The last few, oldest first.
-  std::map<LogIndex, MissingDisks> missing_disks;  // By the first index of the salvage.
-  LogIndex missed_disks_at = 0;                    // The last of those, also once it is let go of.
+  // See membership/missing_disks.h for these two.
+  GivenUpFoundings given_up;
+  std::optional<KeptFiles> kept_files;  // Until `sluice forget`.
 
   std::uint64_t metadata_bytes = 0;  // A bound on the ledger's memory, apart from the dormant loan.
   std::uint64_t index_bytes = 0;     // The part of that for each store's index.
 
   // 0 on a node that has no ledger yet.
   [[nodiscard]] FoundingId founding() const { return index == 0 ? 0 : founded_as; }
+  [[nodiscard]] bool IsOrSucceeds(FoundingId other) const {
+    return other == founding() || given_up.contains(other);
+  }
+  // The index at which it last went on without missing disks, or 0.
+  [[nodiscard]] LogIndex LossAcceptedAt() const {
+    LogIndex last = 0;
+    for (const auto& [earlier, at] : given_up) last = std::max(last, at);
+    return last;
+  }
   // For all that grows with the cluster, since ids may be far apart.
   [[nodiscard]] std::size_t NodeCount() const { return members != 0 ? members : nodes.size(); }
   [[nodiscard]] std::uint64_t lent_bytes() const { return loan_bytes + dormant_loan_bytes; }

@@ -60,9 +60,9 @@ struct Tags<core::State> {
     field(71, state.other_foundings);
     field(72, state.may_lack_streams);
     field(74, state.members);
-    field(75, state.missing_disks);
     field(76, state.salvaged_into);
-    field(77, state.missed_disks_at);
+    field(120, state.given_up);
+    field(121, state.kept_files);
   }
 };
 
@@ -87,7 +87,6 @@ struct Tags<core::Node> {
     field(60, node.removed_at);
     field(70, node.returned_at);
     field(71, node.disk_since);
-    field(72, node.earlier_disk);
   }
 };
 
@@ -139,11 +138,7 @@ struct Tags<core::Stream> {
     field(50, stream.most_open);
     field(51, stream.largest_to_come);
     field(52, stream.fine_cut);
-    field(70, stream.withheld_at);
     field(71, stream.confirmed_at);
-    field(72, stream.went_on_after);
-    field(73, stream.ended_meanwhile);
-    field(74, stream.handed_back_in);
     field(80, stream.origin);
     field(82, stream.restored_to);
     field(83, stream.dormant_name);

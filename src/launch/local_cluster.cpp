@@ -294,7 +294,9 @@ Status LocalCluster::Found() {
       .and_then([&] { return AllotPorts(); })
       .and_then([&] { return Save(); })  // First, or a lone cluster file would pass for `init`'s.
       .and_then([&] {
-        wire::ClusterFile file{.credentials = wire::NewCredentials(), .policy = options_.policy};
+        wire::ClusterFile file{.credentials = wire::NewCredentials(),
+                               .policy = options_.policy,
+                               .accept_loss_after = options_.accept_loss_after};
         for (std::size_t node = 0; node < options_.nodes; ++node) {
           file.founders.push_back({address_, ports_[2 * node]});
         }

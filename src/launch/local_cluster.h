@@ -31,6 +31,7 @@ struct LocalOptions {
   std::uint16_t metrics_port = 0;      // Node i serves metrics on this port + i. 0: none.
   // The nodes remove their data and exit if the process that started them dies.
   bool temporary = false;
+  std::optional<Timeout> accept_loss_after{};  // The cluster file keeps it.
 
   [[nodiscard]] std::filesystem::path MemoryPlace() const {
     return memory_dir.empty() ? kSharedMemory : memory_dir;

@@ -285,8 +285,10 @@ Status NodeFolder::RemoveData() const {
 // The folder may have been there before, with files of the user's own.
 void NodeFolder::RemoveLedger() const {
   if (!io::IsOwn(ledger_folder())) return;
-  for (const fs::path& draft : EntriesStartingWith(ledger_folder(), io::kDraftPrefix)) {
-    ::unlink(draft.c_str());
+  for (const std::string_view prefix :
+       {std::string_view(io::kDraftPrefix), node::DiskCopy::kAsidePrefix}) {
+    for (const fs::path& file : EntriesStartingWith(ledger_folder(), prefix))
+      ::unlink(file.c_str());
   }
   for (const char* name : {node::DiskCopy::kName, node::DiskCopy::kNoteName}) {
     ::unlink((ledger_folder() / name).c_str());

@@ -362,6 +362,8 @@ class NodeProcess {
                             .flash_bytes_per_s = options_.flash_bytes_per_s,
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};
     config.past = RecallPast();
+    config.state_dir = folder_.path();
+    if (options_.accept_loss_after) config.cluster.accept_loss_after = options_.accept_loss_after;
     if (options_.flash != 0) config.data_dirs.push_back(record_.flash_folder);
     const std::size_t threads =
         options_.threads != 0 ? options_.threads : DefaultThreads(record_.memory, NodesHere());
@@ -402,11 +404,12 @@ class NodeProcess {
   }
 
   [[nodiscard]] node::Past RecallPast() const {
-    node::Past past{
-        .known = OwnsClusterFile(),
-        .foundings = {record_.founding, wire::ReadFounding(FoundedFile(), record_.cluster_id)},
-        .ended_empty = EndedEmpty(),
-        .has_left = record_.has_left};
+    const FoundingId noted = wire::ReadFounding(FoundedFile(), record_.cluster_id);
+    node::Past past{.known = OwnsClusterFile(),
+                    .foundings = {record_.founding, noted},
+                    .ended_empty = EndedEmpty(),
+                    .has_left = record_.has_left,
+                    .last_served = noted};
     past.foundings.erase(0);
     return past;
   }

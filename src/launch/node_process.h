@@ -36,9 +36,10 @@ struct NodeOptions {
   std::optional<std::uint64_t> ledger_memory;  // Part of `memory`. Empty: the usual share.
   std::uint64_t flash = 0;
   std::uint64_t flash_bytes_per_s = 0;
-  std::uint32_t threads = 0;         // 0: a share of the machine.
-  std::filesystem::path memory_dir;  // Empty: /dev/shm.
-  std::filesystem::path flash_dir;   // Empty: the node's folder.
+  std::optional<Timeout> accept_loss_after{};  // In place of the cluster file's.
+  std::uint32_t threads = 0;                   // 0: a share of the machine.
+  std::filesystem::path memory_dir;            // Empty: /dev/shm.
+  std::filesystem::path flash_dir;             // Empty: the node's folder.
 
   // For steps that another run left here, or that may need data of this node which is missing.
   Unreleased unreleased = Unreleased::kRefuse;

@@ -18,8 +18,10 @@ using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
 // the same result. It may use today's rules, and must keep the state's sums in step.
 using StateRule = void (*)(const old::core::State& was, core::State& state);
 
+void LoseWithheldSteps(const old::core::State& was, core::State& state);
+
 inline const std::initializer_list<StreamRule> kStreamRules{};
 
-inline const std::initializer_list<StateRule> kStateRules{};
+inline const std::initializer_list<StateRule> kStateRules{LoseWithheldSteps};
 
 }  // namespace sluice::migration

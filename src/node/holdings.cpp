@@ -80,7 +80,7 @@ struct Onlooker final : consensus::Host {
     return {};
   }
   Bytes Salvage(std::span<const ByteView> /*unapplied*/, const consensus::Disks& /*disks*/,
-                LogIndex /*first_index*/) override {
+                const consensus::Lack& /*lack*/, LogIndex /*first_index*/) override {
     return {};
   }
 

@@ -15,7 +15,6 @@
 #include "node/replication/enrolment.h"
 #include "node/replication/referee.h"
 #include "node/replication/replica.h"
-#include "node/replication/voucher.h"
 #include "port/data_server.h"
 #include "store/served.h"
 #include "transfer/stand_in.h"
@@ -46,7 +45,8 @@ Self SelfOf(const NodeConfig& config, const NodeIo& io) {
                    .memory_bytes = store::Store::Capacity(io.arena.size()),
                    .flash_bytes = io.flash != nullptr ? config.flash_bytes : 0,
                    .ledger_bytes = config.ledger_bytes,
-                   .lends = config.lends_to_ledger},
+                   .lends = config.lends_to_ledger,
+                   .state_dir = config.state_dir},
           .cluster = config.cluster,
           .loop = *io.control,
           .tree = config.tree};
@@ -61,9 +61,11 @@ class StagingNode final : public Node {
         peers_(self_, state(), [this](auto message) { Deliver(self_.id(), std::move(message)); }),
         disk_copy_(self_, ledger_, proposer_, *io_.disk, *io_.disk_loop, OwnerOf(config),
                    config.log_slack_bytes),
-        replica_(self_, ledger_, peers_, feed_,
+        replica_(self_, ledger_, peers_, feed_, impasse_,
                  {std::bind_front(&StagingNode::OnApplied, this), [this] { OnRestored(); },
-                  [this] { return disk_copy_.disk(); },
+                  [this] {
+                    return consensus::Disk{self_.info.disk, disk_copy_.disk().pledged};
+                  },
                   std::bind_front(&DiskCopy::Pledge, &disk_copy_)}),
         feed_(self_, state(), peers_, replica_),
         uplink_(self_, state(), peers_, feed_),
@@ -85,15 +87,15 @@ class StagingNode final : public Node {
 
   Status Open(const NodeConfig& config) {
     if (Status loaded = disk_copy_.Load(); !loaded) return loaded;
-    self_.info.disk = disk_copy_.disk().id;
-    voucher_.emplace(self_, state(), feed_, proposer_, disk_copy_);
+    self_.info.disk = config.disk_is_absent ? core::kNoDisk : disk_copy_.disk().id;
+    replica_.NoteFolder(config.past.last_served);
     auto member = consensus::Member::Open(self_.id(), *io_.log, replica_, self_.loop.Random(),
                                           self_.loop.Now(), config.log_slack_bytes);
     if (!member) return Fail(member.error());
     if (replica_.unreadable()) return Fail(*replica_.unreadable());
     member_ = std::move(*member);
-    enrolment_.emplace(self_, state(), peers_, feed_, *member_, proposer_, keeper_, config.past,
-                       !store_->Generations().empty());
+    enrolment_.emplace(self_, state(), peers_, feed_, *member_, proposer_, keeper_, impasse_,
+                       config.past, !store_->Generations().empty());
     self_.loop.Post(lifetime_.Guard([this] { Tick(); }));
     return {};
   }
@@ -166,6 +168,9 @@ class StagingNode final : public Node {
       FollowLeadership();
     } else if constexpr (std::is_same_v<Message, wire::Seek>) {
       enrolment_->Receive(from, std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::Stalled> ||
+                         std::is_same_v<Message, wire::Consent>) {
+      impasse_.Receive(std::move(message));
     } else if constexpr (std::is_same_v<Message, wire::Whereabouts>) {
       peers_.Overhear(message.node, message.control);
     } else if constexpr (std::is_same_v<Message, wire::Reload>) {
@@ -192,13 +197,23 @@ class StagingNode final : public Node {
       if constexpr (std::is_same_v<Message, wire::Entry>) {
         if (referee_.OfAnotherSalvage()) return;
         referee_.Compare(message.index - 1, message.outcomes_hash);
+      } else if constexpr (std::is_same_v<Message, wire::Subscribe>) {
+        if (!message.leaving && MayHaveAnotherHistory()) return;
       } else if constexpr (std::is_same_v<Message, wire::Pulse>) {
+        if (message.term < state().LossAcceptedAt()) return;  // That leader was given up.
         referee_.Hear(message);
         referee_.Compare(message.index, message.outcomes_hash);
       }
       feed_.Receive(from, message);
       FollowFeed();
     }
+  }
+
+  // Its folder may be ahead of a cluster that was put back, and nodes that followed its last
+  // process would take that state from it.
+  [[nodiscard]] bool MayHaveAnotherHistory() const {
+    return state().index != 0 && state().FindNode(self_.receipt()) == nullptr &&
+           (!feed_.InTouch() || referee_.differs());
   }
 
   void Answer(NodeId from, const wire::Probe& probe) {
@@ -213,7 +228,8 @@ class StagingNode final : public Node {
         .healthy = feed_.Current() && !proposer_.Stuck() && !feed_.Unheard() && !referee_.differs(),
         .slack = std::chrono::floor<Timeout>(Timeouts(state()).slack),
         .busy = Spared(),
-        .lifeline = feed_.lifeline()};
+        .lifeline = feed_.lifeline(),
+        .awaiting = impasse_.Heard()};
   }
 
   [[nodiscard]] bool Spared() const {
@@ -226,15 +242,34 @@ class StagingNode final : public Node {
     return std::ranges::count(member_->Voters(), member_->seat()) > 0;
   }
 
+  [[nodiscard]] consensus::Lack Lacking() const {
+    if (feed_.InTouch()) return {};
+    return state().index == 0 ? enrolment_->Lacking() : member_->Lacking();
+  }
+
+  [[nodiscard]] std::string Awaiting() const {
+    const std::string awaiting = member_->Awaiting();
+    return awaiting.empty() ? enrolment_->Awaiting() : impasse_.Describe(Lacking(), awaiting);
+  }
+
+  // Not before it follows a leader, since its folder may be of a founding that was given up.
+  void NoteFounding() {
+    const FoundingId founding = state().founding();
+    if (!feed_.Current() || founding == 0 || std::exchange(noted_, founding) == founding) return;
+    replica_.NoteServing();
+    if (io_.on_founded) io_.disk_loop->Post(std::bind_front(io_.on_founded, founding));
+  }
+
   wire::Report ReportFor(const wire::Probe& probe) {
     if (!referee_.differs()) keeper_.Audit();
     const bool sound = !referee_.differs() && keeper_.Sound();
     // A voter that has yet to get its first log, or takes no entries, protects nothing.
     const std::uint64_t seat = member_->KeepsUp() ? member_->seat().id : 0;
-    wire::Report report{probe, self_.id(), self_.info.incarnation, seat,
-                        sound, Usage(),    member_->Awaiting()};
+    wire::Report report{probe,   self_.id(), self_.info.incarnation, seat, sound,
+                        Usage(), Awaiting()};
     report.whole = !referee_.differs() && keeper_.Whole() && !keeper_.DoubtsFlash();
-    if (report.awaiting.empty()) report.awaiting = enrolment_->Awaiting();
+    report.as_of = state().index;
+    report.missing = Lacking().Nodes();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
     for (const auto& [node, foreigner] : peers_.foreigners()) report.foreigners.push_back(node);
     if (!leader_) return report;
@@ -305,7 +340,10 @@ class StagingNode final : public Node {
     lookout_.Tick(Votes());
     if (lookout_.FindsSilent(feed_.leader())) member_->Distrust(feed_.leader());
     HearLongMessages();
+    member_->LeaveGroupBefore(std::max(state().LossAcceptedAt(), peers_.GivenUpAt()));
     member_->Tick(now);
+    const consensus::Lack lack = Lacking();
+    impasse_.Tick(lack, lack.empty() ? "" : Awaiting(), feed_.InTouch());
     if (const auto error = member_->TakeWriteError(); error && warnings_.Due(now, kWarningPeriod)) {
       spdlog::error("a write to the ledger's log failed: {}", error->message);
     }
@@ -316,9 +354,7 @@ class StagingNode final : public Node {
     FollowFeed();
     proposer_.Tick();
     // Ahead of the first copy of the ledger, for which a stream's first writer waits.
-    if (io_.on_founded && state().founding() != 0) {
-      io_.disk_loop->Post(std::bind_front(std::exchange(io_.on_founded, {}), state().founding()));
-    }
+    NoteFounding();
     disk_copy_.Tick(Votes());
     gateway_.Tick();
     port_.Tick();
@@ -326,15 +362,11 @@ class StagingNode final : public Node {
       stand_in_.SetMap(core::MapOf(state()));
     }
     referee_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
-    if (state().FindNode(self_.receipt()) != nullptr) voucher_.reset();
-    if (voucher_ && !referee_.differs()) voucher_->Tick();
     if (!referee_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
     if (io_.on_joined && state().FindNode(self_.receipt()) != nullptr) {
       std::exchange(io_.on_joined, {})(View());
     }
-    const bool waits = (voucher_ && voucher_->HasToSpeak()) || referee_.OfAnotherSalvage();
-    if (!waits && feed_.Current() && !referee_.differs()) replica_.rivals().Tell(proposer_);
-    enrolment_->Tick(/*may_join=*/!waits && !replica_.rivals().HasToTell());
+    enrolment_->Tick(/*may_join=*/!referee_.OfAnotherSalvage());
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
     uplink_.Tick();
     self_.loop.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));
@@ -352,6 +384,7 @@ class StagingNode final : public Node {
       std::bind_front(&store::ReadService::TryTakeScratch, &store_->served().reads)};
   std::uint64_t stand_in_map_version_ = 0;
   Peers peers_;
+  Impasse impasse_{self_, state(), peers_};
   DiskCopy disk_copy_;
   Replica replica_;
   Feed feed_;
@@ -368,11 +401,11 @@ class StagingNode final : public Node {
   VitalsMeter vitals_;
   StepTimer step_timer_{state()};  // Every node keeps one, so that a new leader knows the times.
   std::unique_ptr<consensus::Member> member_;
-  std::optional<Voucher> voucher_;
   std::optional<Enrolment> enrolment_;
   std::optional<Leader> leader_;
   std::pair<wire::Clocks, Instant> clocks_;  // The leader's, and when they came.
   ControlPort port_;
+  FoundingId noted_ = 0;
   std::uint64_t route_ = 0;
   decltype(wire::Shunning::version) shunning_version_;
   Pace audits_;

@@ -43,6 +43,8 @@ struct NodeConfig {
   DescriptorShares descriptors{};
   TreeShape tree{};  // The same on every node.
   Past past{};
+  std::string state_dir{};      // The path of NodeIo::disk, for messages.
+  bool disk_is_absent = false;  // That folder is not mounted, so NodeIo::disk keeps nothing.
 };
 
 // All of it outlives the node, and the loops have stopped before the node is destroyed.
@@ -61,8 +63,8 @@ struct NodeIo {
   // Called on the control loop once the node has been removed from the cluster, and may exit. Or
   // with the reason why it may not join.
   std::function<void(const std::optional<Error>& refusal)> on_removed;
-  // Called on the disk's loop, once the node has a ledger: to record what Past::foundings is to
-  // say.
+  // Called on the disk's loop, once the node has caught up with a leader, and again if the founding
+  // changes: to record what Past is to say.
   std::function<void(FoundingId)> on_founded;
   // Called on the control loop with its View, once the ledger first lists this process.
   std::function<void(ClusterStatus)> on_joined;

@@ -51,7 +51,7 @@ struct StateHash {
 using Command =
     std::variant<Barrier, StreamCommand, BufferCommand, Join, Recovered, DeclareDead, Drain, Remove,
                  ReportRepair, HashState, StateHash, OnDisk, ForgetStreams, BeginReign, Attest,
-                 CombinedCommits, MeetFounding, Vouch, AwaitStream, EndAwait, Bring, MeetRival>;
+                 CombinedCommits, MeetFounding, AwaitStream, EndAwait>;
 
 // One node's commands, combined. A log entry is a list of encoded batches: see core::EntryOf.
 struct Batch {

@@ -9,6 +9,9 @@
 
 namespace sluice::core {
 
+// In place of a disk's id, for a node whose folder is absent or does not count.
+inline constexpr std::uint64_t kNoDisk = UINT64_MAX;
+
 struct NodeInfo {
   NodeId id = kNoNode;
   Incarnation incarnation{};
@@ -23,6 +26,7 @@ struct NodeInfo {
   bool lends = false;  // The ledger may borrow from its memory for fragments.
   // Drawn anew whenever the node finds that its disk lacks what an earlier process reported on it.
   std::uint64_t disk = 0;
+  std::string state_dir{};  // The path of that disk, for messages.
 };
 
 // A node has started, or is back after being declared dead.

@@ -1,6 +1,7 @@
 // Between a client and its gateway, which may be any node.
 #pragma once
 
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -27,6 +28,7 @@ struct Pong {
   Timeout slack{};       // How much longer than usual a healthy node may be silent.
   bool busy = false;     // A new client would be served better by another node.
   Lifeline lifeline{};
+  std::string awaiting{};  // Which folders the cluster waits for, if that is why it has no leader.
 };
 
 // Has the id of the request that the client no longer wants. No reply.
@@ -34,12 +36,17 @@ struct Cancel {};
 
 // Answered by a ClusterStatus.
 struct Survey {};
+// Likewise. The cluster is to go on without these nodes or their folders, if it waits for no
+// others.
+struct AcceptLoss {
+  std::set<NodeId> nodes;
+};
 
 struct Request {
   // The ledger's own commands are answered by a core::Outcome.
   using What = std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey,
                             core::Barrier, core::Drain, core::Remove, Disown, Inspect, Observe,
-                            ListSteps, core::ForgetStreams, ReadStream, CheckLoss>;
+                            ListSteps, core::ForgetStreams, ReadStream, CheckLoss, AcceptLoss>;
   std::uint64_t id = 0;
   Timeout patience{};  // After this long, the gateway answers with what it is waiting for.
   What what;

@@ -22,6 +22,7 @@ using nlohmann::json;
 constexpr std::uint32_t kFormat = 1;
 constexpr std::size_t kMaxIdBytes = 64;
 constexpr std::size_t kMaxHostBytes = 253;
+constexpr const char* kAcceptLossKey = "accept_loss_after";
 
 std::string Hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
 
@@ -86,6 +87,28 @@ void AddNodes(const NodeAddresses& nodes, const ListedAt& listed_at, json& docum
   }
 }
 
+std::string DurationText(Timeout time) {
+  return time.count() % 1000 == 0 ? fmt::format("{}s", time / 1s)
+                                  : fmt::format("{}ms", time.count());
+}
+
+// Atomically, and keeping its permissions.
+Status EditClusterFile(const std::filesystem::path& file_or_folder, const auto& edit) {
+  std::error_code error;
+  const std::filesystem::path path = canonical(ClusterFileIn(file_or_folder), error);
+  if (error) return Fail(FileError("read", file_or_folder, error.value()));
+  return ReadJson(path, [&](json document) -> Status {
+    struct stat before {};
+    if (::stat(path.c_str(), &before) != 0) return Fail(FileError("read", path, errno));
+    edit(document);
+    if (Status written = WriteJson(path, document); !written) return written;
+    // Only root may keep the owner, and only a member the group.
+    std::ignore = ::lchown(path.c_str(), ::geteuid() == 0 ? before.st_uid : -1, before.st_gid);
+    if (::chmod(path.c_str(), before.st_mode & ALLPERMS) == 0) return {};
+    return Fail(FileError("write", path, errno));
+  });
+}
+
 Status Validate(const ClusterFile& file) {
   if (!IsWord(file.credentials.cluster_id, kMaxIdBytes, "-_")) {
     return Fail(Code::kInvalidArgument, "cluster_id must be 1 to {} letters, digits or dashes",
@@ -134,6 +157,12 @@ Result<ClusterFile> Read(const std::filesystem::path& path, Trust trust) {
                      .founders = std::move(*founders),
                      .nodes = std::move(*nodes),
                      .listed_at = ListedAtFrom(document)};
+    if (document.contains(kAcceptLossKey)) {
+      const Result<Timeout> patience =
+          ParseDuration(document.at(kAcceptLossKey).get<std::string>());
+      if (!patience) return Fail(patience.error());
+      file.accept_loss_after = *patience;
+    }
     document.at("cluster_id").get_to(file.credentials.cluster_id);
     std::error_code unreadable;  // Opening the key then says why.
     const auto folder = std::filesystem::canonical(path, unreadable).parent_path();
@@ -253,6 +282,7 @@ Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& fi
                   {"max_fragment_bytes", file.policy.max_fragment_bytes}}}};
   for (const Address& founder : file.founders) document["founders"] += FormatAddress(founder);
   AddNodes(file.nodes, file.listed_at, document);
+  if (file.accept_loss_after) document[kAcceptLossKey] = DurationText(*file.accept_loss_after);
   return Validate(file).and_then([&] { return WriteJson(key_file, key); }).and_then([&] {
     return WriteJson(path, document);
   });
@@ -260,21 +290,16 @@ Status WriteClusterFile(const std::filesystem::path& path, const ClusterFile& fi
 
 Status ListNodes(const std::filesystem::path& file_or_folder, const NodeAddresses& nodes,
                  const ListedAt& listed_at) {
-  std::error_code error;
-  const std::filesystem::path path = canonical(ClusterFileIn(file_or_folder), error);
-  if (error) return Fail(FileError("read", file_or_folder, error.value()));
-  return ReadJson(path, [&](json document) -> Status {
-    struct stat before {};
-    if (::stat(path.c_str(), &before) != 0) return Fail(FileError("read", path, errno));
+  return EditClusterFile(file_or_folder, [&](json& document) {
     document.erase("nodes");
     document.erase("listed_at");
     AddNodes(nodes, listed_at, document);
-    if (Status written = WriteJson(path, document); !written) return written;
-    // Only root may keep the owner, and only a member the group.
-    std::ignore = ::lchown(path.c_str(), ::geteuid() == 0 ? before.st_uid : -1, before.st_gid);
-    if (::chmod(path.c_str(), before.st_mode & ALLPERMS) == 0) return {};
-    return Fail(FileError("write", path, errno));
   });
+}
+
+Status AcceptLossAfter(const std::filesystem::path& file_or_folder, Timeout patience) {
+  return EditClusterFile(
+      file_or_folder, [&](json& document) { document[kAcceptLossKey] = DurationText(patience); });
 }
 
 Status ListNodesOf(const std::filesystem::path& file_or_folder, const ClusterStatus& status) {

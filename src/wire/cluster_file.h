@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,8 @@ struct ClusterFile {
   // Those of all nodes, as of the last time that one left. Empty until then.
   NodeAddresses nodes;
   ListedAt listed_at{};
+  // How long the cluster waits for missing folders before it goes on without them. None: for ever.
+  std::optional<Timeout> accept_loss_after{};
 
   // The nodes through which the others are found.
   [[nodiscard]] NodeAddresses Contacts() const;
@@ -74,5 +77,7 @@ inline constexpr const char* kClusterFileName = "cluster.json";
 // The same with the nodes that the cluster has. kUnavailable if it has no quorum to vouch for them.
 [[nodiscard]] Status ListNodesOf(const std::filesystem::path& file_or_folder,
                                  const ClusterStatus& status);
+// Replaces the file's `accept_loss_after` likewise.
+[[nodiscard]] Status AcceptLossAfter(const std::filesystem::path& file_or_folder, Timeout patience);
 
 }  // namespace sluice::wire

@@ -12,10 +12,12 @@ namespace sluice::wire {
 inline constexpr std::size_t kMaxRequestBytes = 32 * kMiB;
 inline constexpr std::size_t kMaxReplyBytes = 2 * kGiB;  // and between nodes: snapshots
 
-// Whose ledger a node has. Nodes of two foundings take nothing from each other.
+// Whose ledger a node has. Nodes of two foundings take nothing from each other, unless
+// one has gone on from the other.
 struct Origin {
   FoundingId founding = 0;
   bool used = false;  // By any client.
+  GivenUpFoundings given_up{};
   bool operator==(const Origin&) const = default;
 };
 // First on a connection between nodes, and again when its sender's origin has changed.

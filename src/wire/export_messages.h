@@ -37,7 +37,6 @@ struct StreamImage {
   Bytes record{};           // See core/streams/portable.h. Empty if the stream is unused.
   std::vector<StepImage> steps{};
   bool has_live_writer = false;
-  bool withholds_steps = false;  // They are left out.
   // If the one step that was asked for is of the export that began the stream: as in StreamOrigin.
   std::uint64_t import_source = 0;
   Step imported_to = 0;

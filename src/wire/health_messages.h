@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -76,6 +77,8 @@ struct Report {
   std::vector<std::pair<NodeId, std::uint64_t>> voters;  // With their seats. From the leader only.
   std::vector<NodeId> foreigners{};  // Nodes of another founding that it has lately heard.
   bool whole = false;                // It holds all that it should, and has no doubt of its flash.
+  LogIndex as_of = 0;
+  std::set<NodeId> missing{};  // It would go on without them, given Consent.
 };
 
 }  // namespace sluice::wire

@@ -19,6 +19,6 @@ struct Upward {
 
 using PeerMessage =
     std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Upward, Summons, Probe, Report,
-                 Whereabouts, Reload, Reloaded, Complaints, Clocks, Echo>;
+                 Whereabouts, Reload, Reloaded, Complaints, Clocks, Echo, Stalled, Consent>;
 
 }  // namespace sluice::wire

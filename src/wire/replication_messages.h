@@ -46,6 +46,17 @@ struct Whereabouts {
   Address control;
 };
 
+// From the node that would salvage or found the cluster, while it waits for missing folders.
+struct Stalled {
+  std::string awaiting;
+};
+// To that node, as its Report described it: an operator gives these up.
+struct Consent {
+  Incarnation incarnation{};
+  LogIndex as_of = 0;
+  std::set<NodeId> nodes;
+};
+
 // Starts or renews a feed of committed entries.
 struct Subscribe {
   LogIndex applied = 0;

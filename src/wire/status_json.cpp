@@ -91,6 +91,8 @@ std::string StatusJson(const ClusterStatus& status) {
                       {"losses_covered", status.losses_covered},
                       {"quorum", status.has_quorum},
                       {"awaiting", status.awaiting},
+                      {"missing_nodes", status.missing_nodes},
+                      {"keeps_lost_files", status.keeps_lost_files},
                       {"founding", fmt::format("{:016x}", status.founding)},
                       {"may_lack_streams", status.may_lack_streams},
                       {"foreign_nodes", status.foreign_nodes},

@@ -33,7 +33,7 @@ class LostLedger : public FlowTest {
   }
   void WipeAndRestart(const std::vector<NodeId>& nodes) {
     Wipe(nodes);
-    Must(cluster().Up());
+    UpAcceptingLoss();
   }
 
   void ExpectLossAndThenNewSteps() {
@@ -87,7 +87,7 @@ TEST_F(LostLedger, TwoOfThreeNodesWhileTheThirdRestarts) {
   const std::vector<NodeId> voters = Voters(3);
   Wipe({voters[1], voters[2]});
   Must(cluster().Kill(voters[0]));
-  Must(cluster().Up());
+  UpAcceptingLoss();
   ExpectLossAndThenNewSteps();
 }
 

@@ -83,7 +83,7 @@ TEST_F(Reboots, ThatEmptyEveryDiskNeverLeaveHalfAStepToBeRead) {
   std::ignore = before.writer(1);
   KillAtOnce(All());
   for (const NodeId node : All()) Must(cluster().Wipe(node));
-  Must(cluster().Up());
+  UpAcceptingLoss();
   EXPECT_TRUE(FailsWith(before.Put(0, 1), Code::kDataLost));
   EXPECT_TRUE(FailsWith(NewFlow().Read(0), Code::kDataLost));
 }
@@ -134,6 +134,7 @@ TEST_F(Reboots, LeaveAClientAbleToFindNodesOnOtherPorts) {
                        "--memory", "64MiB", "--interface", host, "--state-dir",
                        cluster().folder() / fmt::format("node-{}", node)})));
   }
+  Must(client.AcceptLoss(kPatience));
   Flow after(client, {.stream = "ice"});
   EXPECT_TRUE(Ok(after.Produce(0)));
   EXPECT_TRUE(Ok(after.Consume(0)));

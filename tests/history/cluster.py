@@ -9,6 +9,7 @@ import subprocess
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -61,6 +62,19 @@ class LocalCluster:
     def up(self) -> None:
         """Starts the nodes that are not running."""
         self._run("up", f"--dir={self.folder}")
+
+    def up_accepting_loss(self) -> None:
+        """The same, as an operator who gives up the folders that the cluster says it waits for."""
+
+        def waits_for_folders(status: Event) -> bool:
+            return "Mount them" in status["awaiting"]
+
+        with ThreadPoolExecutor() as pool:
+            starting = pool.submit(self.up)
+            while not starting.done():
+                if self.await_status(waits_for_folders, 0.5):
+                    self._run("recover", "--accept-loss", f"--cluster={self.file}")
+            starting.result()
 
     def down(self) -> None:
         self._run("down", f"--dir={self.folder}", "--discard")

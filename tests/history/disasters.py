@@ -210,7 +210,7 @@ class Disasters:
         wipe(wiped)
         for node in wiped if happens["everything"] else []:
             (self._cluster.folder / f"node-{node['id']}/node.json").unlink()
-        self._nemesis.restart()
+        self._nemesis.restart(accept_loss=happens["disks"])
         self._cluster.await_health()
         self._nemesis.log.write("recovered")
 

@@ -63,6 +63,6 @@ class Nemesis:
     def hesitate(self) -> None:
         time.sleep(0.01 * 2 ** self.random.uniform(0, 6))
 
-    def restart(self) -> None:
+    def restart(self, accept_loss: bool = False) -> None:
         time.sleep(self.random.choice(OUTAGE_SECONDS))
-        self.cluster.up()
+        (self.cluster.up_accepting_loss if accept_loss else self.cluster.up)()

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "core/steps/plans.h"
+#include "core/steps/verdicts.h"
 #include "core/streams/streams.h"
 #include "ledger3/core/ledger.h"
 #include "ledger3/core/streams/streams.h"
@@ -118,6 +119,7 @@ TEST(Version3Log, PassesNoLaterEntryToTheSealedRules) {
 TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
   namespace v3 = migration::old::core;
   std::size_t steps = 0;
+  std::size_t withheld = 0;
   std::size_t dormant = 0;
   for (const Log& log : Logs(3)) {
     v3::Ledger old;
@@ -135,8 +137,16 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     EXPECT_FALSE(v3::Ledger(migration::old::migration::Open).Restore(ledger.Snapshot()));
 
     const core::State& state = ledger.state();
-    ASSERT_EQ(state.buffers.size(), old.state().buffers.size());
+    const std::size_t withheld_before = withheld;
     for (const auto& [generation, was] : old.state().buffers) {
+      if (old.state().FindStream(was.stream)->withheld_at != 0) {
+        ++withheld;
+        EXPECT_TRUE(state.kept_files && Generation(generation) <= state.kept_files->through);
+        const auto read =
+            core::BufferToRead(state, was.stream, *state.FindStream(was.stream), was.step, {});
+        EXPECT_TRUE(FailsWith(read, Code::kDataLost));
+        continue;
+      }
       const core::Buffer& is = state.buffers.at(Generation(generation));
       EXPECT_EQ(std::tie(is.stream, is.step, is.epoch, is.written_bytes, is.sealed.members),
                 std::tie(was.stream, was.step, was.epoch, was.written_bytes, was.sealed.members));
@@ -144,6 +154,7 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
       ExpectSame(is.placements, was.placements);
       ExpectSame(is.groups, was.groups);
     }
+    EXPECT_EQ(state.buffers.size() + withheld - withheld_before, old.state().buffers.size());
     steps += state.buffers.size();
 
     for (const std::string& name : NamesInLogs()) {
@@ -158,6 +169,7 @@ TEST(Version3Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
     }
   }
   EXPECT_GT(steps, 50);
+  EXPECT_GT(withheld, 0);
   EXPECT_GT(dormant, 50);
 }
 

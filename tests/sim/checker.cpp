@@ -7,6 +7,7 @@
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
 #include "core/ledger.h"
+#include "core/membership/disk_copies.h"
 #include "core/membership/membership.h"
 #include "core/steps/moves.h"
 #include "protocol/declaration.h"
@@ -24,11 +25,6 @@ std::uint64_t EvictedBytes(const core::Buffer& buffer) {
   std::uint64_t bytes = 0;
   for (const auto& [node, share] : buffer.shares) bytes += share.evicted;
   return bytes;
-}
-
-// No fault brings a missing disk back, so to its readers such a step is gone.
-bool IsWithheld(const core::State& state, const core::Buffer& buffer) {
-  return state.FindStream(buffer.stream)->withheld_at != 0;
 }
 
 // In its own view. It may also have an old copy of a fragment that has moved.
@@ -51,9 +47,9 @@ std::uint64_t FreeOrEvictable(const core::State& state, const Machine& machine) 
 bool HasOnlyFilesOfEarlierEras(const Machine& machine) {
   const store::Store& store = machine.node->store();
   const core::State& state = machine.node->ledger().state();
-  return !state.missing_disks.empty() && store.Usage().memory_used == 0 &&
+  return state.kept_files && store.Usage().memory_used == 0 &&
          std::ranges::all_of(store.Generations(), [&](Generation generation) {
-           return static_cast<LogIndex>(generation) < state.era_began_at;
+           return generation <= state.kept_files->through;
          });
 }
 
@@ -98,6 +94,8 @@ void Checker::LookAtLedger(const Machine& machine, const core::Ledger& ledger) {
     report_.Require(digests_.try_emplace({era, index}, digest).first->second == digest,
                     "replicas: {} differs from another at index {}", machine.address, index);
   }
+  report_.Require(one_history_.Admits(ledger.state()), "{} has a second history of the ledger",
+                  machine.address);
   const bool new_era = eras_.insert(era).second;
   if (new_era) EnterEra(ledger.state());
   if (new_era || (era == era_ && index > index_)) Advance(ledger.state());
@@ -158,12 +156,11 @@ void Checker::EnterEra(const core::State& state) {
   if (eras_.size() == 1) return;
   report_.Require(salvage_allowed_, "the ledger was salvaged, though it had not been lost");
   report_.Count("reached: ledger salvaged");
+  if (state.LossAcceptedAt() == state.era_began_at) report_.Count("reached: loss accepted");
+  report_.Require(state.Continues(state.vouched_since) || accepted_loss_allowed_,
+                  "a salvage went on without enough disks, though nobody had accepted that");
   history_.survivors = lasting_;
   for (const core::Buffer& buffer : std::views::values(state.buffers)) {
-    if (IsWithheld(state, buffer)) {
-      report_.Count("reached: step is withheld", buffer.Name());
-      continue;
-    }
     const StepName name = NameOf(buffer);
     report_.Count("reached: step survives a salvage", buffer.Name());
     report_.Require(name.step < history_.RewoundTo(name.stream, name.epoch),
@@ -194,7 +191,6 @@ void Checker::Advance(const core::State& state) {
   }
   const auto earlier = std::exchange(buffers_, {});
   for (const auto& [generation, buffer] : state.buffers) {
-    if (IsWithheld(state, buffer)) continue;
     const StepName name = NameOf(buffer);
     buffers_.emplace(name, buffer);
     if (buffer.needs_left_copies) rescued_.insert(generation);
@@ -213,7 +209,7 @@ void Checker::Advance(const core::State& state) {
                     "promise 3: {} was freed before all its consumers released it", buffer.Name());
   }
   index_ = state.index;
-  withholds_ = buffers_.size() < state.buffers.size();
+  disks_covered_ = core::DisksThatMayBeLost(state);
 }
 
 void Checker::CheckWriters(const std::string& name, const core::Stream& stream) {
@@ -455,14 +451,6 @@ void Checker::LogState() const {
                  buffer.Name(), StateName(buffer.state()), buffer.reservation.value_or(0),
                  buffer.spill_order, shares);
   }
-}
-
-bool Checker::DisksWereLostPastTheParity() const {
-  std::set<std::string> hosts;
-  for (const Machine& machine : cluster_.machines()) {
-    if (machine.data_losses > 0) hosts.insert(machine.host);
-  }
-  return hosts.size() > plan_.policy.parity;
 }
 
 std::string Checker::Leftovers() const {

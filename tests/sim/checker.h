@@ -4,6 +4,7 @@
 #include "core/state.h"
 #include "sim/cluster.h"
 #include "sim/history.h"
+#include "sim/one_history.h"
 
 namespace sluice::sim {
 
@@ -21,14 +22,15 @@ class Checker {
   // Likewise, those that a protected cluster has just said are wholly on flash.
   void ExpectStepsOnFlashToLast(const ClusterStatus& status);
   void AllowSalvage(bool allowed) { salvage_allowed_ = allowed; }
-  [[nodiscard]] bool withholds() const { return withholds_; }
+  void AllowAcceptedLoss(bool allowed) { accepted_loss_allowed_ = allowed; }
+  // In failure domains, by the furthest ledger.
+  [[nodiscard]] std::size_t disks_covered() const { return disks_covered_; }
   [[nodiscard]] Era era() const { return era_; }
 
   // What the nodes still hold or disagree on, in words. Empty once all is clean.
   [[nodiscard]] std::string Leftovers() const;
-  // Likewise, but for files of steps from before the last salvage, which missing disks may bring.
+  // Likewise, but for files of steps whose loss was accepted in advance.
   [[nodiscard]] std::string LeftoversOfThisEra() const;
-  [[nodiscard]] bool DisksWereLostPastTheParity() const;
   // For when repair has had ample time: what is left undone must be for want of room.
   void CheckRepairIsStarved();
   void LogState() const;
@@ -69,17 +71,19 @@ class Checker {
   Report& report_;
   bool flash_harmed_ = false;  // Some fault may have taken a copy off flash.
   bool loss_allowed_ = false;
-  bool withholds_ = false;  // The ledger has steps that wait for missing disks.
+  bool accepted_loss_allowed_ = false;
   bool salvage_allowed_ = false;
 
   std::vector<Sighting> sightings_;
   // An era that reached no disk may be followed by another with the same indices.
   std::map<std::pair<Era, LogIndex>, Digest> digests_;
+  OneHistory one_history_;
   std::set<Era> eras_;
   std::set<StepName> lasting_;
   // From the furthest that any replica has been.
   Era era_ = 0;
   LogIndex index_ = 0;
+  std::size_t disks_covered_ = 1;
   std::map<StepName, core::Buffer> buffers_;
   std::set<Generation> rescued_;  // From a loss, at the price of two fragments on one host.
   std::set<Generation> evicted_;

@@ -9,6 +9,7 @@ Cluster::Cluster(World& world, const Plan& plan, Report& report)
       plan_(plan),
       report_(report),
       file_{.credentials = {"simulated", {std::byte{1}}}, .policy = plan.policy} {
+  file_.accept_loss_after = plan.accept_loss_after;
   for (std::uint32_t id = 0; id < plan.nodes; ++id) {
     Machine& founder = Add(fmt::format("host{}", id / plan.nodes_per_host));
     file_.founders.push_back({founder.address, kControlPort});
@@ -68,7 +69,9 @@ node::NodeConfig Cluster::ConfigOf(const Machine& machine) const {
           .flash_bytes_per_s = machine.flash_bytes_per_s,
           .log_slack_bytes = plan_.log_slack_bytes,
           .tree = plan_.tree,
-          .past = past};
+          .past = past,
+          .state_dir = machine.address + "/state",
+          .disk_is_absent = machine.disk_is_absent};
 }
 
 void Cluster::Start(Machine& machine) {

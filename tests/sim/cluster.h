@@ -35,7 +35,8 @@ struct Machine {
   std::uint32_t data_losses = 0;  // Other than by a reboot.
   // To read, since it started. Its store may then not know yet of all that it holds.
   bool flash_has_failed = false;
-  bool gone = false;  // Never to be started again.
+  bool disk_is_absent = false;  // For its next start.
+  bool gone = false;            // Never to be started again.
 
   Process* process = nullptr;
   std::vector<FakeLoop*> loops{};
@@ -61,6 +62,8 @@ class Cluster {
   // Edits the cluster file, as `sluice drain` and `sluice remove` do.
   void ListInstead(const Machine& leaving, const Machine& replacement);
   void ListWithout(const Machine& leaving, const core::Overview& state);
+  // For the nodes that start from now on.
+  void AcceptLossAfter(std::optional<Timeout> patience) { file_.accept_loss_after = patience; }
   [[nodiscard]] Disk BlankDisk();
 
   node::Past past;  // For the nodes that start from now on.

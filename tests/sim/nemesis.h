@@ -18,7 +18,7 @@ class Nemesis {
 
   void Start() { Launch(Storm()); }
   void AwaitProtection() { Launch(operator_.AwaitProtection()); }
-  void GiveUpMissingDisks() { Launch(operator_.Forget()); }
+  void ForgetLostFiles() { Launch(operator_.Forget()); }
   // The storm is over, every fault has been undone, and any wait for protection has ended.
   [[nodiscard]] bool Calm() const { return active_ == 0; }
   // In words, for when it is not.
@@ -72,6 +72,8 @@ class Nemesis {
   Script LoseLedger();
   Script WipeVoters(Victims victims);
   Script ChooseMostVoters(Victims& victims);
+  // Acts for the operator, if the folders of the `wiped` are more than the parity covers.
+  Script AwaitSalvage(Victims wiped);
   Script RecoverFromSalvage();
   Script RebootMost();
   // `promised` is the status that the first power cut follows, if there is one.

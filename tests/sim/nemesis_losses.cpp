@@ -224,23 +224,44 @@ Script Nemesis::WipeVoters(Victims victims) {
   checker_.AllowLoss();
   checker_.AllowSalvage(true);
   const std::uint64_t era = checker_.era();
+  Victims wiped;
   for (Machine* machine : victims) {
-    Spoil(*machine, rng_.OneOf({DiskLoss::kWhole, DiskLoss::kMemory}), cluster_.BlankDisk());
+    const DiskLoss loss = rng_.OneOf({DiskLoss::kWhole, DiskLoss::kMemory});
+    Spoil(*machine, loss, cluster_.BlankDisk());
+    if (loss == DiskLoss::kWhole) wiped.push_back(machine);
   }
   world_.network().Heal();
   co_await AWhile();
   for (Machine* machine : victims) cluster_.Start(*machine);
-  co_await operator_.AwaitStatus("a salvage", &ClusterStatus::has_quorum);
+  co_await AwaitSalvage(std::move(wiped));
   if (checker_.era() == era) report_.Count("reached: the votes had moved away in time");
   co_return co_await RecoverFromSalvage();
 }
 
-Script Nemesis::RecoverFromSalvage() {
-  // Withheld steps are lost ones, and keep the cluster unprotected until they are rewound.
-  const auto settled = [this](const ClusterStatus& status) {
-    return status.is_protected || (status.has_quorum && checker_.withholds());
+Script Nemesis::AwaitSalvage(Victims wiped) {
+  std::set<std::string> hosts;
+  for (const Machine* machine : wiped) hosts.insert(machine->host);
+  bool waits = false;
+  const auto over_or_waits = [&](const ClusterStatus& status) {
+    const auto is_wiped = [&](NodeId node) {
+      return std::ranges::count(wiped, node, &Machine::id) > 0;
+    };
+    waits = hosts.size() > checker_.disks_covered() && !plan_.accept_loss_after &&
+            status.missing_nodes.size() > 1 && std::ranges::all_of(status.missing_nodes, is_wiped);
+    return status.has_quorum || waits;
   };
-  co_await operator_.AwaitStatus("protection", settled);
+  checker_.AllowAcceptedLoss(hosts.size() > checker_.disks_covered() && plan_.accept_loss_after);
+  co_await operator_.AwaitStatus("a salvage", over_or_waits);
+  if (!waits) co_return {};
+  report_.Count("reached: salvage waits for the operator");
+  co_await AWhile();
+  checker_.AllowAcceptedLoss(true);
+  co_return co_await operator_.AcceptLoss();
+}
+
+Script Nemesis::RecoverFromSalvage() {
+  co_await operator_.AwaitProtection();
+  checker_.AllowAcceptedLoss(false);
   checker_.AllowSalvage(false);
   for (const StreamPlan& stream : plan_.streams) co_await RestartFromCheckpoint(stream);
   co_await operator_.AwaitProtection();

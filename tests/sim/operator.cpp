@@ -36,15 +36,17 @@ Script Operator::Drain(NodeId node) {
   co_return {};
 }
 
-Script Operator::Forget() {
-  const auto forget = [this](client::Tries& tries) {
-    return caller_.session().ForgetStreams(tries);
-  };
-  Status forgotten;
+Script Operator::Forget() { return Insist("forget", &client::Session::ForgetStreams); }
+
+Script Operator::AcceptLoss() { return Insist("accept loss", &client::Session::AcceptLoss); }
+
+Script Operator::Insist(const char* what, Order order) {
+  const auto give = [&](client::Tries& tries) { return (caller_.session().*order)(tries); };
+  Status done;
   do {
-    forgotten = co_await caller_.Try<void>("forget", forget, kPatience);
-  } while (caller_.Again(forgotten, false));
-  caller_.Expect(forgotten);
+    done = co_await caller_.Try<void>(what, give, kPatience);
+  } while (caller_.Again(done, false));
+  caller_.Expect(done);
   co_return {};
 }
 

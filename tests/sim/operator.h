@@ -17,6 +17,7 @@ class Operator {
   // Until the node has been declared dead, and so can be removed.
   Script Remove(NodeId node);
   Script Forget();
+  Script AcceptLoss();
   Script Rewind(std::string stream, Step first);
   Script Abort(std::string stream, Step step);
   Script Retire(std::string stream, core::Retiree who);
@@ -25,7 +26,10 @@ class Operator {
   [[nodiscard]] const std::string& awaiting() const { return awaiting_; }
 
  private:
-  // Tries until the answer is final.
+  using Order = client::Session::Steps<void> (client::Session::*)(client::Tries&);
+
+  // These two try until the answer is final.
+  Script Insist(const char* what, Order order);
   io::Coroutine<Status> Administer(const char* what, std::string stream,
                                    core::StreamCommand::Action action);
   io::Coroutine<Status> Dismiss(NodeId node, bool drain);

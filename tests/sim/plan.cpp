@@ -125,6 +125,7 @@ Plan Plan::Draw(Rng& rng) {
   plan.odd_flash = plan.flash_bytes > plan.arena_bytes && aside.Percent(30);
   if (plan.odd_flash)
     plan.faults.insert(plan.faults.end(), 1 + plan.faults.size() / 3, Fault::kOutlast);
+  if (aside.Percent(30)) plan.accept_loss_after = aside.OneOf<Timeout>({0s, 5s});
   return plan;
 }
 

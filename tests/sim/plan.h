@@ -74,6 +74,7 @@ struct Plan {
   std::uint64_t flash_bytes_per_s = 0;
   // Some nodes have none, or little, or slow, and a fault is often followed by a reboot of all.
   bool odd_flash = false;
+  std::optional<Timeout> accept_loss_after{};  // Otherwise the operator is asked.
   Link link;
   Duration post_jitter{};
 

@@ -67,7 +67,7 @@ class Simulation {
           [] { return "the ranks did not finish"; });
     nemesis_.AwaitProtection();
     AwaitOperator();
-    if (std::ranges::any_of(cluster_.machines(), AwaitsDisks)) GiveUpMissingDisks();
+    if (std::ranges::any_of(cluster_.machines(), KeepsLostFiles)) ForgetLostFiles();
     AwaitEmpty();
     OrphanAStep();
     AwaitEmpty();
@@ -89,17 +89,17 @@ class Simulation {
     stage_.report.Require(false, "no progress: {}{}", otherwise(), workload_.Unfinished());
   }
 
-  static bool AwaitsDisks(const Machine& machine) {
-    return machine.node && !machine.node->ledger().state().missing_disks.empty();
+  static bool KeepsLostFiles(const Machine& machine) {
+    return machine.node && machine.node->ledger().state().kept_files;
   }
 
-  // Until then, the files of steps that they might bring are kept, and nothing else.
-  void GiveUpMissingDisks() {
+  // Until then, the files of the lost steps are kept, and nothing else.
+  void ForgetLostFiles() {
     Await([&] { return checker_.LeftoversOfThisEra().empty(); }, kPhaseLimit,
           [&] { return "before forget, " + checker_.LeftoversOfThisEra(); });
     if (checker_.Leftovers().empty()) return;
-    stage_.report.Count("reached: files wait for missing disks");
-    if (checker_.DisksWereLostPastTheParity()) nemesis_.GiveUpMissingDisks();
+    stage_.report.Count("reached: files wait for forget");
+    nemesis_.ForgetLostFiles();
     AwaitOperator();
   }
 

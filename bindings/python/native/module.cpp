@@ -182,6 +182,8 @@ void BindClient(const py::module_& module) {
            [](const Client& self, Arg timeout) {
              return FromStatus(Await(&Client::GetStatus, self, ToTimeout(timeout)));
            })
+      .def("accept_loss", [](const Client& self,
+                             Arg timeout) { Await(&Client::AcceptLoss, self, ToTimeout(timeout)); })
       .def("abort", OnStep(&Client::Abort))
       .def("rewind", OnStep(&Client::Rewind))
       .def("drain_node", OnNode(&Client::DrainNode))

@@ -111,6 +111,14 @@ class Client:
         """Describes the cluster. Answers even without a quorum, as long as one node does."""
         return self._handle.get().status(timeout)
 
+    def accept_loss(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Has a cluster that waits for the `missing_nodes` of its status go on without them.
+
+        If the parity does not cover them, every step is lost for good. It does nothing to a
+        cluster that has a quorum.
+        """
+        self._handle.get().accept_loss(timeout)
+
     def drain_node(self, node: int, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Starts moving a node's fragments and vote away. It is removed when nothing is left."""
         self._handle.get().drain_node(node, timeout)

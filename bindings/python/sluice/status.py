@@ -119,3 +119,5 @@ class ClusterStatus:
     foreign_nodes: list[int]
     ledger_full: str
     as_of: int
+    missing_nodes: list[int]
+    keeps_lost_files: bool

@@ -201,9 +201,6 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   for (const Consumer& consumer : std::views::keys(stream.postponed)) {
     bytes += Cost(128, 36) + NameCost(consumer.group);
   }
-  for (const auto& [by, steps] : stream.ended_meanwhile) {
-    bytes += kGroup + NameCost(by.first.group) + steps.notes() * kNote;
-  }
   if (stream.origin) bytes += (1 + stream.origin->steps.notes()) * kNote;
   if (stream.loss) {
     for (const auto& [named, told] : stream.loss->told) {

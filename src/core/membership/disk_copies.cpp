@@ -14,15 +14,6 @@ bool IsOneOf(const StreamCommand::Action& action) {
   return (std::holds_alternative<Kinds>(action) || ...);
 }
 
-// In failure domains. With no parity it is still one, since the ledger outlives a node.
-std::size_t DisksThatMayBeLost(const Overview& state) { return std::max(LossesCovered(state), 1U); }
-
-// The disks list it as alive, so every salvage waits for it. Its death may be news to them.
-bool Awaited(const Overview& state, const Node& node) {
-  if (node.removed || (node.dead && node.listed_at <= state.on_disk)) return false;
-  return std::max(node.joined_at, node.returned_at) <= state.on_disk;
-}
-
 // How many of so many awaited domains must have an entry. One is spared, if any can be.
 std::size_t DisksNeeded(const Overview& state, std::size_t awaited) {
   return std::clamp<std::size_t>(awaited, 2, DisksThatMayBeLost(state) + 2) - 1;
@@ -42,6 +33,26 @@ LogIndex OnDiskIn(std::size_t domains, const Overview& state, const auto& counts
   return furthest[domains - 1];
 }
 
+// A disk that has replaced another is news too, and the old one may only be unmounted. If that
+// returned, a salvage would take it for the one that was counted on. So until the news is on disk,
+// it must reach so many of the domains that the disks know already, or all of them.
+LogIndex OnKnownDisksIn(std::size_t domains, const Overview& state, const auto& may_count) {
+  const auto replaced = [&](const Node& node) {
+    return !node.removed && node.disk_since > state.on_disk;
+  };
+  const auto known = [&](const Node& node) {
+    return may_count(node) && !replaced(node) && node.joined_at <= state.on_disk;
+  };
+  if (std::ranges::none_of(state.nodes, replaced)) return state.index;
+  std::set<NodeId> there_are;
+  for (const Node& node : state.nodes) {
+    if (known(node)) there_are.insert(node.domain);
+  }
+  if (there_are.empty()) return state.index;
+  return OnDiskIn(std::min(domains, there_are.size()), state,
+                  [&](const Node& node) { return !node.dead && known(node); });
+}
+
 // A node that has joined or returned is news to the disks, and a salvage hears of it only through
 // those that it awaits. So that news must outlast their losses too. Where they are too few to spare
 // any, one will do, and the salvage makes up for it: see MayHaveBeenLeftBehind.
@@ -57,19 +68,17 @@ LogIndex OnDiskOfTheAwaited(const Overview& state) {
       return !node.dead && !node.removed && node.joined_at <= state.on_disk;
     });
   }
-  return OnDiskIn(needed, state, awaited);
+  const auto listed = [&](const Node& node) { return Awaited(state, node); };
+  return std::min(OnDiskIn(needed, state, awaited), OnKnownDisksIn(needed, state, listed));
 }
 
 LogIndex SafelyOnDisk(const Overview& state) {
   const std::size_t enough = DisksThatMayBeLost(state) + 1;
   const auto alive = [](const Node& node) { return !node.dead && !node.removed; };
   const LogIndex through = OnDiskIn(enough, state, alive);
-  return through == 0 ? 0 : std::min(through, OnDiskOfTheAwaited(state));
-}
-
-bool HasItsDisk(const Overview& state, NodeId node, std::uint64_t disk) {
-  return node < state.nodes.size() && state.nodes[node].info.id == node &&
-         state.nodes[node].info.disk == disk;
+  if (through == 0) return 0;
+  const auto maybe_alive = [&](const Node& node) { return alive(node) || Awaited(state, node); };
+  return std::min({through, OnDiskOfTheAwaited(state), OnKnownDisksIn(enough, state, maybe_alive)});
 }
 
 }  // namespace
@@ -141,6 +150,18 @@ LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awai
   return std::max(state.era_began_at, known != nullptr ? known->disk_due : state.disk_due);
 }
 
+std::size_t DisksThatMayBeLost(const Overview& state) { return std::max(LossesCovered(state), 1U); }
+
+bool Awaited(const Overview& state, const Node& node) {
+  if (node.removed || (node.dead && node.listed_at <= state.on_disk)) return false;
+  return std::max(node.joined_at, node.returned_at) <= state.on_disk;
+}
+
+void NoteNewDisk(const Overview& state, Node& node) {
+  node.on_disk = 0;
+  if (node.info.disk != 0) node.disk_since = state.index;
+}
+
 bool Listed(const Overview& state, const Node& node) {
   return !node.removed && !node.dead && node.listed_at <= state.on_disk;
 }
@@ -151,49 +172,6 @@ bool OutlastLosses(const Overview& state, const std::set<NodeId>& nodes) {
     if (nodes.contains(node.info.id) && Listed(state, node)) domains.insert(node.domain);
   }
   return domains.size() > DisksThatMayBeLost(state);
-}
-
-// They would have needed most of the votes, and the dead keep that many only in a small cluster.
-// And every awaited disk that knew of their return would have to be among the lost.
-bool MayHaveBeenLeftBehind(const Overview& state, const std::map<NodeId, std::uint64_t>& disks) {
-  std::set<NodeId> domains;
-  std::set<NodeId> intact;
-  std::set<NodeId> lost;
-  std::set<NodeId> awaited;  // At least, by any later state that the intact disks know nothing of.
-  for (const Node& node : state.nodes) {
-    if (node.removed) continue;
-    const auto disk = disks.find(node.info.id);
-    const bool has_it = disk != disks.end() && HasItsDisk(state, disk->first, disk->second);
-    domains.insert(node.domain);
-    if (has_it) intact.insert(node.domain);
-    if (!has_it && !node.dead) lost.insert(node.domain);
-    if (!node.dead && Awaited(state, node)) awaited.insert(node.domain);
-  }
-  return lost.size() >= DisksNeeded(state, awaited.size()) && intact.size() <= 2 &&
-         domains.size() > 2 * intact.size();
-}
-
-std::set<NodeId> Forgetful(const Overview& state, const std::map<NodeId, std::uint64_t>& disks) {
-  const bool left_behind = MayHaveBeenLeftBehind(state, disks);
-  std::set<NodeId> forgetful;
-  for (const auto& [id, disk] : disks) {
-    const bool dead = id < state.nodes.size() && state.nodes[id].dead;
-    if (!HasItsDisk(state, id, disk) && (!dead || left_behind)) forgetful.insert(id);
-  }
-  return forgetful;
-}
-
-bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful) {
-  std::set<NodeId> domains;
-  std::size_t strangers = 0;  // They may have joined in the entries that are lost.
-  for (const NodeId id : forgetful) {
-    if (id < state.nodes.size() && !state.nodes[id].removed) {
-      domains.insert(state.nodes[id].domain);
-    } else {
-      ++strangers;
-    }
-  }
-  return domains.empty() || domains.size() + strangers <= DisksThatMayBeLost(state);
 }
 
 }  // namespace sluice::core

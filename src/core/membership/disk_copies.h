@@ -17,7 +17,6 @@
 // - a node is declared dead or removed: `protected`, and the removed node's exit
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 
@@ -51,18 +50,15 @@ enum class Awaits : std::uint8_t {
 [[nodiscard]] Awaits AwaitedByReader(std::optional<Code> refusal, bool resumes);
 [[nodiscard]] LogIndex EntryAwaited(const State& state, const std::string& stream, Awaits awaits);
 
+// In failure domains. With no parity it is still one, since the ledger outlives a node.
+[[nodiscard]] std::size_t DisksThatMayBeLost(const Overview& state);
+// The disks list it as alive, so every salvage waits for it. Its death may be news to them.
+[[nodiscard]] bool Awaited(const Overview& state, const Node& node);
+// For a node that is about to be given another disk.
+void NoteNewDisk(const Overview& state, Node& node);
 // Whether every salvage will ask the node, and knows its present disk.
 [[nodiscard]] bool Listed(const Overview& state, const Node& node);
 // Whether some disk of these nodes is sure to be found by the next salvage.
 [[nodiscard]] bool OutlastLosses(const Overview& state, const std::set<NodeId>& nodes);
-// The rest take the ids of the disks of the nodes that have answered a salvage.
-// Whether the dead, with those that have lost their disks, could have gone on without the others.
-[[nodiscard]] bool MayHaveBeenLeftBehind(const Overview& state,
-                                         const std::map<NodeId, std::uint64_t>& disks);
-// Those whose disk is not the one that the state knows, and may have been counted on.
-[[nodiscard]] std::set<NodeId> Forgetful(const Overview& state,
-                                         const std::map<NodeId, std::uint64_t>& disks);
-// Whether the furthest of the nodes' states has every entry that was reported on disk.
-[[nodiscard]] bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful);
 
 }  // namespace sluice::core

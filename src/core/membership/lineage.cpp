@@ -60,6 +60,15 @@ Landmark LandmarkOf(const Overview& state) {
   return {state.era, state.reigns.back().id, state.reigns.back().last, state.on_disk};
 }
 
+Landmark LandmarkOnDisk(const Overview& state) {
+  const auto reign = std::ranges::find_if(
+      state.reigns, [&](const Reign& one) { return !one.cut_short && one.last >= state.on_disk; });
+  // The first that is kept may have begun after that entry.
+  const bool forgotten = state.reigns.size() == kKeptReigns && reign == state.reigns.begin();
+  if (reign == state.reigns.end() || forgotten) return {};
+  return {state.era, reign->id, state.on_disk, state.on_disk};
+}
+
 bool HasPassed(const Overview& state, const Landmark& landmark) {
   const auto covers = [&](const Reign& reign) {
     if (reign.cut_short) return landmark.on_disk <= reign.last && reign.last < landmark.index;

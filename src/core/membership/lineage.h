@@ -25,6 +25,8 @@ void ExtendReign(Overview& state);
 void CutReignShort(Overview& state);
 
 [[nodiscard]] Landmark LandmarkOf(const Overview& state);
+// The last entry that it knows to be on disk. No salvage that the disks vouch for cuts that off.
+[[nodiscard]] Landmark LandmarkOnDisk(const Overview& state);
 // Whether it has all that it had there, apart from what a salvage has since put in doubt.
 [[nodiscard]] bool HasPassed(const Overview& state, const Landmark& landmark);
 

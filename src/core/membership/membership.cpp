@@ -7,7 +7,7 @@
 #include "core/admission/room.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata.h"
-#include "core/membership/withheld.h"
+#include "core/membership/disk_copies.h"
 #include "core/steps/losses.h"
 #include "core/steps/moves.h"
 
@@ -57,15 +57,17 @@ void MapChanged(State& state) {
   state.changes->room = true;
 }
 
-void Enrol(State& state, const NodeInfo& info) {
+void Enrol(State& state, NodeInfo info) {
   if (info.id >= state.nodes.size()) state.nodes.resize(info.id + 1);
   Node& node = state.nodes[info.id];
+  // A disk that is absent has not been replaced.
+  if (info.disk == kNoDisk && !node.removed) info.disk = node.info.disk;
   node.domain = DomainFor(state, info);
   if (node.removed) node.joined_at = state.index;
   if (node.dead) node.returned_at = state.index;
   if (node.removed || node.dead || node.info.disk != info.disk) node.listed_at = state.index;
   if (node.info.disk != info.disk) NoteNewDisk(state, node);
-  node.info = info;
+  node.info = std::move(info);
   node.lent_bytes = state.lent_bytes();
   node.draining = node.draining && !node.removed;
   node.dead = false;
@@ -130,7 +132,7 @@ Status Apply(State& state, const Join& join) {
   for (auto& [generation, buffer] : state.buffers) {
     const Share share = buffer.ShareOf(id);
     state.SetShare(buffer, id, {share.bytes, share.evicted, share.evicted});
-    if (before.info.disk == join.node.disk || share.evicted == 0) continue;
+    if (before.info.disk == state.nodes[id].info.disk || share.evicted == 0) continue;
     // What it had evicted was on the old disk. It is rebuilt in memory, and passed on to flash.
     buffer.unsynced.try_emplace(id, Unsynced{state.index}).first->second.bytes = share.evicted;
     state.Reckon(buffer);

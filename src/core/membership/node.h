@@ -25,8 +25,7 @@ struct Node {
   LogIndex returned_at = 0;  // After it was last declared dead.
   LogIndex listed_at = 0;    // Since when it has been dead, or alive with its present disk.
   LogIndex removed_at = 0;
-  LogIndex disk_since = 0;         // When it came with its present disk in place of another.
-  std::uint64_t earlier_disk = 0;  // See NoteNewDisk.
+  LogIndex disk_since = 0;  // When it came with its present disk in place of another.
   Unsaved<std::uint64_t> flash_bytes_due;  // Its shares of the buffers that go to flash.
 
   [[nodiscard]] std::uint64_t memory_used() const {

@@ -4,7 +4,6 @@
 
 #include "core/membership/disk_copies.h"
 #include "core/membership/lineage.h"
-#include "core/membership/withheld.h"
 #include "core/steps/buffers.h"
 #include "core/streams/news.h"
 #include "core/streams/streams.h"
@@ -56,25 +55,6 @@ void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
   while (!stream.remembered.empty()) ForgetRemembered(state, stream.remembered.begin()->second);
 }
 
-// Takes those that it withholds out of `doubted`.
-void Withhold(const State& state, const NewEra& next, Stream& stream, std::vector<Step>& doubted) {
-  if (stream.withheld_at != 0 && !stream.live.empty()) return doubted.clear();
-  const std::size_t withheld = std::erase_if(doubted, [&](Step step) {
-    const Buffer& buffer = *state.FindLive(stream, step);
-    // A later entry may never have been committed.
-    return next.missing && buffer.lasting() && buffer.lasting_from <= next.missing->known_through;
-  });
-  stream.withheld_at = withheld > 0 ? state.index : 0;
-}
-
-// The missing disks may have had a salvage of their own at the same index, and may bring its steps.
-// It has counted from there, or like this one from a random place in the upper half of the span.
-std::uint64_t GenerationsLeftFree(const NewEra& next) {
-  constexpr std::uint64_t kPlaces = 1U << 20U;
-  if (!next.missing) return 0;
-  return kEraSpan / 2 + next.era / kAttemptsPerEra % kPlaces * (kEraSpan / 4 / kPlaces);
-}
-
 std::optional<Step> LowestStep(const Stream& stream) {
   std::set<Step> firsts;
   if (!stream.live.empty()) firsts.insert(stream.live.begin()->first);
@@ -87,18 +67,17 @@ std::optional<Step> LowestStep(const Stream& stream) {
 void Salvage(State& state, const NewEra& next) {
   CutReignShort(state);
   state.index = state.era_began_at = state.disk_due = state.map_version = next.first_index;
-  state.last_generation = Generation{next.first_index + GenerationsLeftFree(next)};
+  state.last_generation = Generation{next.first_index};
   state.era = state.salvaged_into = next.era;
   if (!next.vouched) state.vouched_since = next.era;
   state.may_lack_streams |= !next.vouched;
   for (auto& [name, stream] : state.streams) {
-    std::vector<Step> dropped = StepsToDrop(state, stream);
-    Withhold(state, next, stream, dropped);
+    const std::vector<Step> dropped = StepsToDrop(state, stream);
     SalvageRecord(state, stream);
     Drop(state, stream, dropped);
     ReckonStream(state, name, stream);
   }
-  AwaitDisks(state, next.missing);
+  next.accepted ? GiveUpDisks(state, *next.accepted) : AwaitTheDead(state, next.disks);
 }
 
 void PutAllInDoubt(State& state, Era era) {
@@ -113,6 +92,14 @@ void PutAllInDoubt(State& state, Era era) {
     ReckonStream(state, name, stream);
     state.changes->streams.insert(name);
   }
+}
+
+void DropAsLost(State& state, Stream& stream, const std::vector<Step>& steps) {
+  const StepSet freed = stream.freed;
+  const std::uint64_t freed_steps = stream.freed_steps;
+  for (const Step step : steps) Discard(state, *state.FindLive(stream, step));
+  stream.freed = freed;
+  stream.freed_steps = freed_steps;
 }
 
 void SalvageRecord(const State& state, Stream& stream) {
@@ -157,14 +144,7 @@ Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step s
 }
 
 Epoch EpochForRelease(const State& state, const Stream& stream, Epoch epoch, Step step) {
-  const Buffer* const buffer = state.FindLive(stream, step);
-  const bool handed_back =
-      stream.handed_back_in != 0 && stream.handed_back_in >= state.vouched_since;
-  const bool withheld = (stream.withheld_at != 0 || handed_back) && buffer != nullptr &&
-                        EraOf(buffer->epoch) <= EraOf(epoch) && EraOf(epoch) < stream.era;
-  if (!withheld && !LostNothingSince(state, stream, epoch)) {
-    return EpochForStep(state, stream, epoch, step);
-  }
+  if (!LostNothingSince(state, stream, epoch)) return EpochForStep(state, stream, epoch, step);
   return stream.era + std::min(AttemptOf(epoch), stream.attempt_at_era);
 }
 

@@ -2,11 +2,11 @@
 //
 // Those entries may have released, aborted or rewound any step that was only in memory, so none of
 // those is kept. The end of a step that was sent to flash is on disk before anyone is told of it
-// (disk_copies.h), so those stay if the disks vouch for the state, and are withheld (withheld.h)
-// if not. Each stream that may have lost a step remembers where, and takes no more until it is
-// rewound.
+// (disk_copies.h), so those stay if the disks vouch for the state (missing_disks.h). Each stream
+// that may have lost a step remembers where, and takes no more until it is rewound.
 #pragma once
 
+#include "core/membership/missing_disks.h"
 #include "core/state.h"
 
 namespace sluice::core {
@@ -15,8 +15,8 @@ struct NewEra {
   LogIndex first_index = 0;
   Era era = 0;
   bool vouched = false;  // The state has every entry that was reported on disk.
-  // If not, and disks may yet return: steps are withheld for them.
-  std::optional<MissingDisks> missing{};
+  DiskIds disks{};
+  std::optional<AcceptedLoss> accepted{};
 };
 
 void Salvage(State& state, const NewEra& next);
@@ -26,6 +26,9 @@ void PutAllInDoubt(State& state, Era era);
 // Their effect on one stream's own record. A dormant stream has it when it is recalled.
 void SalvageRecord(const State& state, Stream& stream);
 
+// They stay out of the freed steps, so that they read as lost.
+void DropAsLost(State& state, Stream& stream, const std::vector<Step>& steps);
+
 // For a step that is about to be declared, or with none, a stream that is closed. If it is the
 // first that a ledger which may lack streams sees of this one, all before it is in doubt
 // (lineage.h).
@@ -34,8 +37,7 @@ void NoteBeginning(const State& state, Stream& stream, std::optional<Step> step)
 // For a caller in `epoch` who has the step open. If salvages since have kept that very step, this
 // is the epoch that stands for the caller's in the present era. Otherwise it is the caller's own.
 [[nodiscard]] Epoch EpochForStep(const State& state, const Stream& stream, Epoch epoch, Step step);
-// The same for its release, which must also count if the step is or was withheld, and may be by
-// number.
+// The same for its release, which may be by number.
 [[nodiscard]] Epoch EpochForRelease(const State& state, const Stream& stream, Epoch epoch,
                                     Step step);
 // Whether a release in that epoch has nothing left to do. Otherwise one of an earlier era names a

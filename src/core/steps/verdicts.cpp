@@ -5,7 +5,6 @@
 
 #include "base/text.h"
 #include "core/admission/waits.h"
-#include "core/membership/withheld.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/imports.h"
 #include "core/streams/news.h"
@@ -229,7 +228,6 @@ Result<const Buffer*> BufferToRead(const State& state, const std::string& name,
     return stream.freed.Has(step) ? Gone(name, stream, step)
                                   : NothingToRead(state, NameOf(name, step), stream);
   }
-  if (stream.withheld_at != 0) return Fail(WhyWithheld(state, stream, *buffer));
   if (consumer.observes()) return buffer;
   const Result<std::size_t> group = GroupOf(*buffer, consumer);
   if (!group) return Fail(group.error());
@@ -247,7 +245,7 @@ Result<const Buffer*> NextToRead(const State& state, const std::string& name, co
   const std::optional<Step> given_up = FirstUntold(stream, consumer, told);
   const std::optional<std::string> unknown = has_read ? std::nullopt : WhyUnknown(stream, consumer);
   for (const auto& [step, generation] : stream.live) {
-    if (stream.withheld_at != 0 || (given_up && *given_up <= step)) break;
+    if (given_up && *given_up <= step) break;
     const Buffer& buffer = state.buffers.at(generation);
     if (!FindGroup(buffer.declaration(), consumer.group)) continue;
     const Result<std::size_t> group = GroupOf(buffer, consumer);
@@ -277,7 +275,7 @@ Result<const Buffer*> NewestToObserve(const State& state, const std::string& nam
   const Buffer* coming = nullptr;
   for (const auto& [step, generation] : std::views::reverse(stream.live)) {
     const Buffer& buffer = state.buffers.at(generation);
-    if (stream.withheld_at != 0 || after >= std::pair(buffer.epoch, step)) break;
+    if (after >= std::pair(buffer.epoch, step)) break;
     if (buffer.complete()) return &buffer;
     if (coming == nullptr || !IsOverdue(stream, buffer)) coming = &buffer;
   }

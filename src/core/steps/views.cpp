@@ -11,10 +11,9 @@ namespace {
 
 BufferStatus StatusOf(const State& state, Waits& waits, const Stream& stream, const Buffer& buffer,
                       bool explain_wait) {
-  const bool lost = buffer.lost || stream.withheld_at != 0;
   BufferStatus status{.stream = buffer.stream,
                       .step = buffer.step,
-                      .state = lost ? BufferState::kLost : buffer.state(),
+                      .state = buffer.lost ? BufferState::kLost : buffer.state(),
                       .written_bytes = buffer.written_bytes,
                       .participants = buffer.declaration().participants,
                       .missing_count = buffer.sealed.absent(),
@@ -61,6 +60,7 @@ ClusterStatus StatusOf(const State& state) {
                                  PutsDoubleUp(state) ? 1U : 0U),
       .parity_fragments = state.policy.parity};
   status.founding = state.founding();
+  status.keeps_lost_files = state.kept_files.has_value();
   status.as_of = state.index;
   status.may_lack_streams = state.may_lack_streams;
   for (const Node& node : state.nodes) {

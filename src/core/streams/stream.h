@@ -174,11 +174,6 @@ struct Stream {
   std::vector<PastRewind> rewinds;  // The last few. The first stands for all before it too.
   Bytes mark;                       // See Mark.
   std::optional<Loss> loss;
-  LogIndex withheld_at = 0;  // The salvage that keeps all its live steps from readers, or 0.
-  Era handed_back_in = 0;
-  // See core/membership/brought.h for these two. An observer stands for an abort.
-  LogIndex went_on_after = 0;
-  std::map<std::pair<Consumer, Epoch>, StepSet> ended_meanwhile;
   std::optional<StreamOrigin> origin;
   std::string dormant_name;  // Only while it is dormant and owes news, for an export to find it.
   // Where an import left it, in a cluster that may have had later steps, until a writer goes on.

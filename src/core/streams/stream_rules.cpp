@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "core/membership/withheld.h"
 #include "core/rules.h"
 #include "core/steps/buffers.h"
 #include "core/streams/give_ups.h"
@@ -39,8 +38,7 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     return Fail(Code::kTooLarge, "a stream can be rewound {} times; go on under another name",
                 stream.attempt);
   }
-  if (rewind.spares_steps && stream.withheld_at == 0 &&
-      stream.live.lower_bound(rewind.first) != stream.live.end()) {
+  if (rewind.spares_steps && stream.live.lower_bound(rewind.first) != stream.live.end()) {
     stream.held_at = 0;  // It will not come again.
     return Fail(Code::kConflict, "{} is not read yet",
                 NameOf(context.name, stream.live.lower_bound(rewind.first)->first));
@@ -52,7 +50,6 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
                 Quoted(context.name), kMaxGroupsNoted, stream.dropped_groups_reached);
   }
   if (state.may_lack_streams && stream.attempt == 0 && stream.End() == 0) NoteUnknownGroups(stream);
-  GiveUpWithheld(state, stream);
   for (const auto& [step, generation] : std::map(stream.live)) {
     if (step < rewind.first) continue;
     Discard(state, state.buffers.at(generation));

@@ -176,6 +176,7 @@ void RewriteDormant(State& state, const std::function<Bytes(ByteView)>& rewrite)
 Status Apply(State& state, const ForgetStreams& forget) {
   if (state.dormant.forgotten_at > forget.as_of) return {};
   if (state.era_began_at <= forget.as_of) state.may_lack_streams = false;
+  if (state.kept_files && state.kept_files->since <= forget.as_of) state.kept_files.reset();
   ChangeDormant(state, [&] {
     state.dormant = {.forgotten_at = state.index};
     TrySetDormantLoan(state, 0);

@@ -191,6 +191,10 @@ class ControlPort::Connection final : public io::Receiver {
     Start(id, parts_.surveyor.Serve(deadline));
   }
 
+  void Serve(std::uint64_t id, wire::AcceptLoss loss, Instant deadline) {
+    Start(id, parts_.surveyor.Serve(deadline, std::move(loss.nodes)));
+  }
+
   template <class What>
   void Serve(std::uint64_t id, What what, Instant deadline) {
     if (unattested_ && core::HasPassed(parts_.state, *unattested_)) unattested_.reset();

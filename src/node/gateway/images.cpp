@@ -33,7 +33,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   if (!stream.rewinds.empty()) image.rewound_by = stream.rewinds.back().token;
   if (request.only) {
     const core::Buffer* buffer = state.FindLive(stream, *request.only);
-    if (buffer != nullptr && stream.withheld_at == 0) image.steps.push_back(ImageOf(*buffer));
+    if (buffer != nullptr) image.steps.push_back(ImageOf(*buffer));
     if (buffer == nullptr) buffer = state.FindRemembered(stream, *request.only);
     if (buffer != nullptr) {
       image.declared = buffer->declared;
@@ -45,8 +45,6 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   }
   if (!stream.Unused()) image.record = core::PortableRecord(stream);
   image.has_live_writer = stream.HasLiveWriter();
-  image.withholds_steps = stream.withheld_at != 0 && !stream.live.empty();
-  if (stream.withheld_at != 0) return image;
   for (const Generation generation : std::views::values(stream.live)) {
     const core::Buffer& buffer = state.buffers.at(generation);
     wire::StepImage& step = image.steps.emplace_back(ImageOf(buffer));

@@ -212,8 +212,7 @@ wire::StepList Lookups::CompleteSteps(const std::string& name) const {
   wire::StepList steps;
   if (const core::Stream* stream = state_.FindStream(name)) {
     for (const auto& [step, generation] : stream->live) {
-      if (stream->withheld_at == 0 && !stream->unfinished.contains(step))
-        steps.complete.push_back(step);
+      if (!stream->unfinished.contains(step)) steps.complete.push_back(step);
     }
   }
   return steps;

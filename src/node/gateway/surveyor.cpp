@@ -32,7 +32,7 @@ Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, con
                    Proposer& proposer)
     : self_(self), state_(state), steps_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
 
-io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline) {
+io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline, std::set<NodeId> given_up) {
   const Timeouts timeouts(state_);
   io::Signal<bool> synced;
   if (feed_.InTouch()) {
@@ -60,6 +60,7 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline) {
     const bool all_in = co_await Await(*reports, round);
     if (all_in) break;
   }
+  if (!has_quorum) PassOnConsent(*reports, given_up);
   co_return Summarise(*reports, has_quorum);
 }
 
@@ -70,11 +71,27 @@ void Surveyor::Receive(wire::Report report) {
     (*reports)[NodeId{report.node}] = std::move(report);
 }
 
+std::set<NodeId> Surveyor::Unlisted() const {
+  std::set<NodeId> nodes = state_.index == 0 ? peers_.Acquaintances() : std::set<NodeId>();
+  nodes.erase(nodes.begin(), nodes.lower_bound(self_.cluster.founders.size()));
+  return nodes;
+}
+
+void Surveyor::PassOnConsent(const Reports& reports, const std::set<NodeId>& given_up) {
+  for (const auto& [node, report] : reports) {
+    if (report.missing.empty() || !std::ranges::includes(given_up, report.missing)) continue;
+    peers_.Send(node, wire::Consent{report.incarnation, report.as_of, report.missing});
+  }
+}
+
 void Surveyor::AskTheRest(const Reports& reports, std::uint64_t survey) {
   const std::size_t nodes = std::max(state_.nodes.size(), self_.cluster.founders.size());
   for (NodeId node = 0; node < nodes; ++node) {
     const bool removed = node < state_.nodes.size() && core::HasLeft(state_, state_.nodes[node]);
     if (!removed && !reports.contains(node)) peers_.Send(node, wire::Probe{self_.id(), survey});
+  }
+  for (const NodeId node : Unlisted()) {
+    if (!reports.contains(node)) peers_.Send(node, wire::Probe{self_.id(), survey});
   }
 }
 
@@ -97,7 +114,9 @@ bool Surveyor::AllIn(const Reports& reports, Instant asked_at) const {
         reports.contains(node) ? feed_.shunning().Silent(node) : !peers_.BrokeSince(node, asked_at);
     if (!gone && unsettled) return false;
   }
-  return true;
+  return std::ranges::all_of(Unlisted(), [&](NodeId node) {
+    return reports.contains(node) || peers_.FailedSince(node, asked_at);
+  });
 }
 
 std::vector<bool> Surveyor::Serving(const Reports& reports) const {
@@ -157,12 +176,14 @@ ClusterStatus Surveyor::Summarise(const Reports& reports, bool has_quorum) const
   status.foreign_nodes.assign(foreigners.begin(), foreigners.end());
   steps_.NoteAbsences(status, serving);
   if (has_quorum) return status;
-  const auto explains = [](const auto& report) { return !report.second.awaiting.empty(); };
-  const auto explained = std::ranges::find_if(reports, explains);
   status.awaiting =
-      explained != reports.end()
-          ? explained->second.awaiting
-          : fmt::format("node {} reaches no leader, and no voter that has its log", self_.id());
+      fmt::format("node {} reaches no leader, and no voter that has its log", self_.id());
+  const auto explained = std::ranges::max_element(reports, {}, [](const auto& report) {
+    return std::pair(!report.second.missing.empty(), !report.second.awaiting.empty());
+  });
+  if (explained == reports.end() || explained->second.awaiting.empty()) return status;
+  status.awaiting = explained->second.awaiting;
+  status.missing_nodes.assign(explained->second.missing.begin(), explained->second.missing.end());
   return status;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "io/coroutine.h"
 #include "node/replication/proposer.h"
@@ -16,13 +17,17 @@ class Surveyor {
            Proposer& proposer);
 
   // A node that is merely silent is waited for as long as the leader would wait, or until
-  // `deadline`. Every node gets one full round, however early that is.
-  io::Coroutine<wire::Reply::What> Serve(Instant deadline);
+  // `deadline`. Every node gets one full round, however early that is. A node that waits for
+  // none but the `given_up` is told to go on.
+  io::Coroutine<wire::Reply::What> Serve(Instant deadline, std::set<NodeId> given_up = {});
   void Receive(wire::Report report);
 
  private:
   using Reports = std::map<NodeId, wire::Report>;
 
+  // On a node with no ledger: the others, beyond the founders, that have called it.
+  [[nodiscard]] std::set<NodeId> Unlisted() const;
+  void PassOnConsent(const Reports& reports, const std::set<NodeId>& given_up);
   void AskTheRest(const Reports& reports, std::uint64_t survey);
   // Returns whether all came in before `patience` had passed.
   io::Coroutine<bool> Await(const Reports& reports, Duration patience);

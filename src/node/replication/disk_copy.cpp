@@ -63,6 +63,13 @@ Status Store(io::Directory& directory, const char* name, bool whole, const Bytes
   return directory.Append(name, bytes).and_then([&] { return directory.Sync(name); });
 }
 
+Status SetAside(io::Directory& directory, LogIndex through) {
+  return io::ReadRecordFile(directory, kFormat).and_then([&](const io::RecordFile& file) {
+    if (file.payloads.empty()) return Status();
+    return directory.Write(fmt::format("{}{}", DiskCopy::kAsidePrefix, through), file.contents);
+  });
+}
+
 Status StoreNote(io::Directory& directory, bool whole, const auto& note) {
   const Bytes bytes = WithRecord(whole ? io::StartRecordFile(kNoteFormat) : Bytes(), note);
   return Store(directory, DiskCopy::kNoteName, whole, bytes);
@@ -114,7 +121,7 @@ Status DiskCopy::LoadCopy() {
   const bool own =
       file->payloads.size() >= kFirstEntries && Decode<std::uint64_t>(file->payloads[0]) == owner_;
   has_file_ = own && !file->outdated;
-  return own ? Replay(*file, ledger_) : Status();
+  return own ? Replay(*file, ledger_).map([this] { file_through_ = state_.index; }) : Status();
 }
 
 // A new id is on disk before the node joins with it, so a node that has yet to write a copy is not
@@ -199,10 +206,13 @@ void DiskCopy::Write() {
     bytes = whole ? WholeFile() : TakeEntries();
     unwritten_ = BegunRecord();
   }
+  const bool keeps = copies && state_.kept_files && file_through_ < state_.kept_files->since;
+  const LogIndex kept_through = keeps ? file_through_ : 0;
   auto done = lifetime_.Guard(std::bind_front(&DiskCopy::OnWritten, this, note, copies));
-  disk_loop_.Post([&directory = directory_, &loop = self_.loop, copies, whole, note,
+  disk_loop_.Post([&directory = directory_, &loop = self_.loop, copies, whole, note, kept_through,
                    bytes = std::move(bytes), done]() mutable {
-    Status written = copies ? Store(directory, kName, whole, std::exchange(bytes, {})) : Status();
+    Status written = kept_through != 0 ? SetAside(directory, kept_through) : Status();
+    if (written && copies) written = Store(directory, kName, whole, std::exchange(bytes, {}));
     if (written) written = StoreNote(directory, whole, note);
     loop.Post([done = std::move(done), written = std::move(written)]() mutable { done(written); });
   });
@@ -236,7 +246,7 @@ void DiskCopy::OnWritten(const Note& note, bool copied, const Status& written) {
   }
   note_ = note;
   if (!copied || in_vain) return;
-  written_ = note.through;
+  written_ = file_through_ = note.through;
   has_file_ = true;
   // Also if a later entry has come due meanwhile, which on a busy ledger one always has.
   if (Owes()) Report();

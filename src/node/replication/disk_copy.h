@@ -8,6 +8,8 @@
 // A node that reports an entry on disk promises that its next process will either have that entry,
 // or give its disk another id. A copy that has lost its end looks like one whose last append was
 // torn, so after each write a second, small file notes how far the copy goes.
+//
+// A copy from before a loss that nobody has looked at (core::KeptFiles) is set aside, not replaced.
 #pragma once
 
 #include <optional>
@@ -24,6 +26,7 @@ class DiskCopy {
  public:
   static constexpr const char* kName = "ledger.copy";
   static constexpr const char* kNoteName = "ledger.note";
+  static constexpr std::string_view kAsidePrefix = "ledger.copy-through-";
 
   // `owner` tells this cluster and node from others. `proposer` is not used until the first Tick.
   DiskCopy(const Self& self, core::Ledger& ledger, Proposer& proposer, io::Directory& directory,
@@ -79,7 +82,8 @@ class DiskCopy {
   Note note_;                 // The last that was synced.
   std::uint64_t ballot_ = 0;  // For the next one.
   bool has_file_ = false;
-  bool keeping_up_ = false;  // It votes, or has stepped in for voters whose disks hang.
+  LogIndex file_through_ = 0;  // How far the file goes, whichever process wrote it.
+  bool keeping_up_ = false;    // It votes, or has stepped in for voters whose disks hang.
   // A record begun, with the entries since the last write. None if that must be a snapshot.
   std::optional<Bytes> unwritten_;
   std::size_t room_for_entries_ = 0;  // In the file, until a new snapshot is cheaper.

@@ -24,8 +24,8 @@ constexpr Duration kHearOutSurvivors = 5s;
 }  // namespace
 
 Enrolment::Enrolment(const Self& self, const core::Overview& state, Peers& peers, Feed& feed,
-                     consensus::Member& member, Proposer& proposer, const Keeper& keeper, Past past,
-                     bool has_fragments)
+                     consensus::Member& member, Proposer& proposer, const Keeper& keeper,
+                     const Impasse& impasse, Past past, bool has_fragments)
     : self_(self),
       state_(state),
       peers_(peers),
@@ -33,6 +33,7 @@ Enrolment::Enrolment(const Self& self, const core::Overview& state, Peers& peers
       member_(member),
       proposer_(proposer),
       keeper_(keeper),
+      impasse_(impasse),
       past_(std::move(past)),
       saw_cluster_(past_.has_left || has_fragments),
       unattested_(core::LandmarkOf(state)) {
@@ -61,7 +62,7 @@ void Enrolment::Tick(bool may_join) {
   }
   all_blank_since_.reset();
   Attest();
-  if (feed_.leader() == self_.id()) CallOnFormerFounders();
+  if (feed_.leader() == self_.id()) CallOnStrays();
   const core::Node* node = state_.FindNode(self_.receipt());
   if (node != nullptr) enrolled_in_ = state_.era;
   if (proposing_ || !may_join || !feed_.Current() || Dismissed()) return;
@@ -86,15 +87,33 @@ bool Enrolment::Dismissed() const {
 std::string Enrolment::Awaiting() const {
   if (saw_cluster_ && state_.index == 0 && !feed_.InTouch()) {
     return fmt::format(
-        "node {} has served before but has no copy of the ledger; start every node, and if none "
-        "has a "
-        "copy, run `sluice down --discard`",
-        self_.id());
+        "{} has served before but has no copy of the ledger; start every node with its own "
+        "folder, and if none has a copy, run `sluice down --discard`",
+        NameFolders({self_.info}));
   }
   if (self_.id() != contacts_.front() || !Blank() || FoundedBefore()) return "";
+  if (const consensus::Lack lack = Lacking(); !lack.empty()) {
+    std::vector<core::NodeInfo> nodes;
+    for (const NodeId node : lack.disks) nodes.push_back(seekers_.at(node).seek.node);
+    return fmt::format(
+        "the cluster has run before, and no node has its ledger, so it is not founded anew until "
+        "these have their own folders again: {}. {}",
+        NameFolders(nodes), impasse_.WayOut());
+  }
   if (Absent().empty()) return "the listed nodes are empty, and give others a moment to speak";
   return fmt::format("the cluster starts once all its nodes are running; waiting for node {}",
                      fmt::join(Absent(), ", "));
+}
+
+consensus::Lack Enrolment::Lacking() const {
+  if (self_.id() != contacts_.front() || !Blank() || FoundedBefore() || !Absent().empty())
+    return {};
+  const bool has_run = !Recalled().empty();
+  consensus::Lack lack;
+  for (const NodeId node : contacts_) {
+    if (has_run || seekers_.at(node).seek.node.disk == core::kNoDisk) lack.disks.insert(node);
+  }
+  return lack;
 }
 
 std::string Enrolment::DescribeForeigners() const {
@@ -141,13 +160,15 @@ std::set<FoundingId> Enrolment::Recalled() const {
 }
 
 // A second founding would forget acknowledged data, so it takes the word of every node in the
-// cluster file that it has nothing of a first, and the silence of all others.
+// cluster file that it has nothing of a first, and the silence of all others. If a first is known
+// of, its folders may only be unmounted, so it takes consent too.
 void Enrolment::ConsiderFounding() {
   if (FoundedBefore() || !Absent().empty()) return all_blank_since_.reset();
   const Instant now = self_.loop.Now();
   all_blank_since_ = all_blank_since_.value_or(now);
   const Duration unrecalled = past_.known ? 0s : kHearOutStrangers;
-  if (now - *all_blank_since_ >= (Recalled().empty() ? unrecalled : kHearOutSurvivors)) Found();
+  if (now - *all_blank_since_ < (Recalled().empty() ? unrecalled : kHearOutSurvivors)) return;
+  if (const consensus::Lack lack = Lacking(); lack.empty() || impasse_.Accepts(lack)) Found();
 }
 
 void Enrolment::Seek() {
@@ -163,10 +184,15 @@ void Enrolment::Seek() {
 }
 
 // An old copy of the cluster file still lists the nodes that have left, and its first would found.
-void Enrolment::CallOnFormerFounders() {
+// And the silent nodes that an accepted loss did without may be serving.
+void Enrolment::CallOnStrays() {
   if (!calls_.Due(self_.loop.Now(), kCallPeriod)) return;
   for (const core::Node& node : std::views::take_while(state_.nodes, &core::Node::removed)) {
     feed_.Greet(node.info.id);
+  }
+  if (state_.given_up.empty()) return;
+  for (const core::Node& node : state_.nodes) {
+    if (node.dead && !node.removed && node.info.disk == core::kNoDisk) feed_.Greet(node.info.id);
   }
 }
 
@@ -180,8 +206,9 @@ void Enrolment::MeetForeigners() {
   if (peers_.foreigners().empty()) return;
   if (warnings_.Due(self_.loop.Now(), kWarningPeriod)) spdlog::error("{}", DescribeForeigners());
   for (const auto& [node, foreigner] : peers_.foreigners()) {
-    const auto [founding, used] = foreigner.origin;
-    if (used && !proposing_ && feed_.Current() && !state_.other_foundings.contains(founding)) {
+    const FoundingId founding = foreigner.origin.founding;
+    if (foreigner.origin.used && !proposing_ && feed_.Current() &&
+        !state_.other_foundings.contains(founding)) {
       Propose(core::MeetFounding{founding});
     }
   }

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "node/replication/impasse.h"
 #include "node/replication/past.h"
 #include "node/upkeep/keeper.h"
 
@@ -14,8 +15,8 @@ class Enrolment {
  public:
   // `has_fragments`: an earlier process left some in the store.
   Enrolment(const Self& self, const core::Overview& state, Peers& peers, Feed& feed,
-            consensus::Member& member, Proposer& proposer, const Keeper& keeper, Past past,
-            bool has_fragments);
+            consensus::Member& member, Proposer& proposer, const Keeper& keeper,
+            const Impasse& impasse, Past past, bool has_fragments);
 
   void Receive(NodeId from, wire::Seek seek);
   void Tick(bool may_join);
@@ -26,6 +27,8 @@ class Enrolment {
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
   // What a cluster that is not yet founded is waiting for, if this node knows.
   [[nodiscard]] std::string Awaiting() const;
+  // The folders that keep it from founding the cluster anew.
+  [[nodiscard]] consensus::Lack Lacking() const;
   // For the operator, while Peers has foreigners.
   [[nodiscard]] std::string DescribeForeigners() const;
 
@@ -45,7 +48,7 @@ class Enrolment {
   void Found();
 
   void Seek();
-  void CallOnFormerFounders();
+  void CallOnStrays();
   void MeetForeigners();
   void Attest();
   void Propose(core::Command command);
@@ -57,6 +60,7 @@ class Enrolment {
   consensus::Member& member_;
   Proposer& proposer_;
   const Keeper& keeper_;
+  const Impasse& impasse_;
   const Past past_;
   const bool saw_cluster_;
 

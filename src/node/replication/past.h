@@ -13,7 +13,8 @@ struct Past {
   bool known = true;
   std::set<FoundingId> foundings{};  // By the node's record, and the one beside the cluster file.
   FoundingId ended_empty = 0;        // It held no unreleased step when the node last stopped.
-  bool has_left = false;  // An earlier process was removed from this cluster, and so saw it.
+  bool has_left = false;       // An earlier process was removed from this cluster, and so saw it.
+  FoundingId last_served = 0;  // By the record beside the cluster file alone.
 };
 
 }  // namespace sluice::node

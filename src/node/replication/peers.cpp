@@ -115,13 +115,24 @@ void Peers::Overhear(NodeId node, const Address& address) {
   if (node < kMaxNodes) LinkTo(node).overheard = address;
 }
 
-wire::Origin Peers::origin() const { return {state_.founding(), state_.metadata_bytes > 0}; }
+wire::Origin Peers::origin() const {
+  return {state_.founding(), state_.metadata_bytes > 0, state_.given_up};
+}
 
 bool Peers::Vet(NodeId node, const wire::Origin& theirs) {
   const FoundingId own = state_.founding();
-  if (theirs.founding == own || theirs.founding == 0 || own == 0) return true;
+  if (state_.IsOrSucceeds(theirs.founding) || theirs.founding == 0 || own == 0) return true;
+  if (const auto ours = theirs.given_up.find(own); ours != theirs.given_up.end()) {
+    given_up_.insert(*ours);
+    return true;
+  }
   foreigners_[node] = {theirs, self_.loop.Now()};
   return false;
+}
+
+LogIndex Peers::GivenUpAt() const {
+  const auto found = given_up_.find(state_.founding());
+  return found != given_up_.end() ? found->second : 0;
 }
 
 std::size_t Peers::UnsentBytes(NodeId to) const {

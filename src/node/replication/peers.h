@@ -39,6 +39,8 @@ class Peers {
   [[nodiscard]] wire::Origin origin() const;
   // Whether a node of that origin may be listened to. If not, it is noted as a foreigner.
   [[nodiscard]] bool Vet(NodeId node, const wire::Origin& theirs);
+  // The index at which a later founding has gone on without this node's, if a peer has said so.
+  [[nodiscard]] LogIndex GivenUpAt() const;
   struct Foreigner {
     wire::Origin origin;
     Instant heard_at;
@@ -68,6 +70,7 @@ class Peers {
   std::map<NodeId, std::unique_ptr<Link>> links_;
   std::set<NodeId> unreached_;
   std::map<NodeId, Foreigner> foreigners_;
+  GivenUpFoundings given_up_;  // Only those that this node has had.
   Pace checks_;
   io::Lifetime lifetime_;
 };

@@ -6,24 +6,48 @@
 #include <ranges>
 
 #include "core/membership/disk_copies.h"
-#include "core/membership/withheld.h"
+#include "core/membership/lineage.h"
 #include "migration/migration.h"
 
 namespace sluice::node {
 namespace {
 
-bool VouchFor(const consensus::Disks& disks, const core::Overview& state) {
-  const auto heard = [&](const core::Node& node) {
-    return node.removed || node.dead || disks.contains(node.info.id);
-  };
-  return std::ranges::all_of(state.nodes, heard) &&
-         core::DisksVouch(state, core::Forgetful(state, disks));
+Lineage LineageOf(const consensus::ShownDisk& disk) {
+  return Decode<Lineage>(disk.provenance).value_or(Lineage());
+}
+
+// A node that has since served a founding of which the state knows nothing has had its folder given
+// up, though that may be the very one that the state lists.
+bool IsBarred(const core::Overview& state, const consensus::ShownDisk& disk) {
+  const FoundingId served = LineageOf(disk).last_served;
+  return served != 0 && !state.IsOrSucceeds(served) && !state.other_foundings.contains(served);
+}
+
+// Only folders that were put back can be, or those that release 0.3.0 went on without.
+bool IsOfAnotherHistory(const core::Overview& state, const consensus::ShownDisk& disk) {
+  const Lineage lineage = LineageOf(disk);
+  return lineage.founding == state.founding() && !core::HasPassed(state, lineage.landmark);
+}
+
+core::DiskIds IdsOf(const core::Overview& state, const consensus::Disks& disks,
+                    const std::set<NodeId>& silent = {}) {
+  core::DiskIds ids;
+  for (const NodeId node : silent) ids[node] = core::kNoDisk;
+  for (const auto& [node, disk] : disks)
+    ids[node] = IsBarred(state, disk) ? core::kNoDisk : disk.id;
+  return ids;
 }
 
 }  // namespace
 
-Replica::Replica(const Self& self, core::Ledger& ledger, Peers& peers, Feed& feed, Hooks hooks)
-    : self_(self), ledger_(ledger), peers_(peers), feed_(feed), hooks_(std::move(hooks)) {}
+Replica::Replica(const Self& self, core::Ledger& ledger, Peers& peers, Feed& feed,
+                 const Impasse& impasse, Hooks hooks)
+    : self_(self),
+      ledger_(ledger),
+      peers_(peers),
+      feed_(feed),
+      impasse_(impasse),
+      hooks_(std::move(hooks)) {}
 
 void Replica::Send(NodeId to, Bytes message) {
   peers_.Send(to, wire::Consensus{std::move(message)});
@@ -31,7 +55,6 @@ void Replica::Send(NodeId to, Bytes message) {
 
 void Replica::Apply(LogIndex index, ByteView entry) {
   Check(index == state().index + 1, "entries are applied in order");
-  rivals_.ForgetFetched();
   feed_.Publish(index, entry);
   // Subscribers then apply it while this node does, not afterwards.
   if (feed_.subscribers() > 0) self_.loop.SendNow();
@@ -39,14 +62,38 @@ void Replica::Apply(LogIndex index, ByteView entry) {
 }
 
 void Replica::Restore(ByteView snapshot) {
-  const Result<bool> restored = ledger_.Restore(snapshot);
+  const Result<bool> restored =
+      CheckIsKin(snapshot).and_then([&] { return ledger_.Restore(snapshot); });
   if (!restored && !std::exchange(unreadable_, restored.error())) {
     spdlog::error("cannot read the ledger: {}", restored.error().message);
   }
   if (!restored.value_or(false)) return;
-  rivals_.ForgetFetched();
   feed_.Restart();
   hooks_.on_restored();
+}
+
+// Peers vet each other, but the log in memory may have been written beside another folder.
+Status Replica::CheckIsKin(ByteView snapshot) const {
+  const FoundingId served = folder_ ? folder_->last_served : 0;
+  if (state().index == 0 || served == 0 || state().IsOrSucceeds(served)) return {};
+  core::Ledger other(migration::Open);
+  if (Status read = other.Replace(snapshot); !read) return read;
+  const FoundingId founding = other.state().founding();
+  if (state().IsOrSucceeds(founding) || other.state().IsOrSucceeds(state().founding())) return {};
+  return Fail(Code::kConflict,
+              "the memory of {} is of founding {:016x}, but that folder is of {:016x}: start it "
+              "with the folder that it last had, or with an empty one",
+              NameFolders({self_.info}), founding, state().founding());
+}
+
+void Replica::NoteFolder(FoundingId last_served) {
+  folder_ = {state().founding(), last_served, core::LandmarkOnDisk(state())};
+}
+
+// The state may since have been replaced by one that a salvage has fetched.
+Bytes Replica::Provenance() const {
+  const FoundingId founding = state().founding();
+  return Encode(folder_.value_or(Lineage{founding, founding, core::LandmarkOnDisk(state())}));
 }
 
 core::Ledger Replica::CopyWith(std::span<const ByteView> entries) const {
@@ -60,7 +107,8 @@ bool Replica::OutlastLosses(const std::set<NodeId>& nodes) const {
   return core::OutlastLosses(state(), nodes);
 }
 
-bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& disks) const {
+bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& shown) const {
+  const core::DiskIds disks = IdsOf(state(), shown);
   return std::ranges::any_of(state().nodes, [&](const core::Node& node) {
     if (node.removed || disks.contains(node.info.id)) return false;
     if (!HasLeftSince(node)) return node.dead && core::MayHaveBeenLeftBehind(state(), disks);
@@ -69,14 +117,26 @@ bool Replica::MayHaveBeenLeftBehind(const consensus::Disks& disks) const {
   });
 }
 
+std::set<NodeId> Replica::MissingDisks(const consensus::Disks& disks,
+                                       const std::set<NodeId>& silent) const {
+  std::set<NodeId> missing = core::Forgetful(state(), IdsOf(state(), disks, silent));
+  bool can_go_on = core::DisksVouch(state(), missing) || core::HadNoDisks(state(), missing);
+  for (const auto& [node, disk] : disks) {
+    if (!IsOfAnotherHistory(state(), disk)) continue;
+    missing.insert(node);
+    can_go_on = false;
+  }
+  return can_go_on ? std::set<NodeId>() : missing;
+}
+
 // It had joined when the cluster file's list was made, and only a removal takes a node off that.
 // Release 0.1.0 did not record when a node joined.
 bool Replica::HasLeftSince(const core::Node& node) const {
   const wire::NodeAddresses& listed = self_.cluster.nodes;
   const auto [founding, index] = self_.cluster.listed_at;
   const bool joined_before = node.joined_at == 0
-                                 ? state().founding() != kUnnamedFounding
-                                 : founding == state().founding() && node.joined_at <= index;
+                                 ? !state().IsOrSucceeds(kUnnamedFounding)
+                                 : state().IsOrSucceeds(founding) && node.joined_at <= index;
   return joined_before && !listed.empty() && !listed.contains(node.info.id);
 }
 
@@ -97,59 +157,36 @@ consensus::Roster Replica::RosterFor(const std::set<NodeId>& members,
       roster.living[id] = node.domain;
     }
   }
-  const std::optional<core::Ledger> successor = rivals_.Successor();
-  if (!successor) return roster;
-  for (const core::Node& node : successor->state().nodes) {
-    if (node.removed || node.dead || roster.living.contains(node.info.id)) continue;
-    peers_.Learn(node.info.id, node.info.control);
-    roster.living[node.info.id] = node.domain;
-    roster.dead.erase(node.info.id);
-  }
   return roster;
 }
 
 // Entries that were never applied may never have been committed. They only narrow what is in doubt,
-// and are left out if steps are kept or withheld.
+// and are left out if steps are kept.
 Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Disks& disks,
-                       LogIndex first_index) {
-  if (std::optional<core::Ledger> successor = rivals_.Successor();
-      successor && VouchFor(disks, successor->state())) {
-    spdlog::error(
-        "the ledger's last entries are lost, and its longest copy is of a history that "
-        "was given up; it goes on from the later one");
-    const Era last = std::max(state().era, successor->state().era);
-    successor->Salvage({first_index, NextEra(last, self_.loop.Random()), /*vouched=*/true});
-    successor->Meet(state());
-    rivals_.Reconcile(*successor);
-    return successor->Snapshot();
+                       const consensus::Lack& lack, LogIndex first_index) {
+  core::NewEra next{first_index, NextEra(state().era, self_.loop.Random())};
+  next.disks = IdsOf(state(), disks, lack.silent);
+  const std::set<NodeId> forgetful = core::Forgetful(state(), next.disks);
+  next.vouched = lack.disks.empty() && core::DisksVouch(state(), forgetful);
+  if (!lack.disks.empty()) {
+    next.era = EraAfterLeap(state().era, self_.loop.Random());
+    next.accepted = {.founding = NewFounding(self_.loop.Random()),
+                     .silent = lack.silent,
+                     .keeps_files = !impasse_.OperatorAccepts(lack)};
+    for (const NodeId node : lack.Nodes()) {
+      next.accepted->stand_ins[node] = disks.contains(node) ? disks.at(node).id : core::kNoDisk;
+    }
   }
-  const std::set<NodeId> forgetful = core::Forgetful(state(), disks);
-  const bool vouched = core::DisksVouch(state(), forgetful);
-  core::NewEra next{first_index, NextEra(state().era, self_.loop.Random()), vouched};
-  core::Ledger copy = CopyWith({});
+  core::Ledger copy = CopyWith(next.vouched ? std::span<const ByteView>() : unapplied);
   copy.EndMigration();
-  if (!vouched && !core::HadNoDisks(state(), forgetful)) {
-    next.missing = core::MissedBy(copy.state(), disks);
-  }
-  const bool withholds =
-      next.missing &&
-      (!state().missing_disks.empty() ||
-       std::ranges::any_of(std::views::values(copy.state().buffers), &core::Buffer::lasting));
-  if (!vouched && !withholds) {
-    copy = core::Ledger();
-    copy = CopyWith(unapplied);
-    copy.EndMigration();
-  }
   const std::size_t known = copy.state().buffers.size();
   copy.Salvage(next);
-  rivals_.Reconcile(copy);
-  const std::size_t kept = copy.state().buffers.size();
   spdlog::error(
       "the ledger's last entries are lost; of the {} steps that it knows, it {}", known,
-      vouched
-          ? fmt::format("keeps the {} that were sent to flash", kept)
-          : fmt::format("withholds {} and keeps none, because nodes {} have lost their disks too",
-                        kept, fmt::join(forgetful, ", ")));
+      next.vouched
+          ? fmt::format("keeps the {} that were sent to flash", copy.state().buffers.size())
+          : fmt::format("keeps none, because nodes {} have lost their disks too",
+                        fmt::join(next.accepted ? lack.disks : forgetful, ", ")));
   return copy.Snapshot();
 }
 

@@ -6,10 +6,17 @@
 
 #include "core/ledger.h"
 #include "node/replication/feed.h"
+#include "node/replication/impasse.h"
 #include "node/replication/place_in_line.h"
-#include "node/replication/rivals.h"
 
 namespace sluice::node {
+
+// Which history a node's copy of the ledger is of.
+struct Lineage {
+  FoundingId founding = 0;
+  FoundingId last_served = 0;
+  core::Landmark landmark;
+};
 
 class Replica final : public consensus::Host {
  public:
@@ -21,11 +28,16 @@ class Replica final : public consensus::Host {
   };
 
   // `feed` is not used until the first entry or snapshot.
-  Replica(const Self& self, core::Ledger& ledger, Peers& peers, Feed& feed, Hooks hooks);
+  Replica(const Self& self, core::Ledger& ledger, Peers& peers, Feed& feed, const Impasse& impasse,
+          Hooks hooks);
 
   // Set once a snapshot has been refused.
   [[nodiscard]] const std::optional<Error>& unreadable() const { return unreadable_; }
-  [[nodiscard]] Rivals& rivals() { return rivals_; }
+  // Once the ledger has what the node's folder holds, and nothing else. `last_served` is as in
+  // Past.
+  void NoteFolder(FoundingId last_served);
+  // Once it has caught up with a leader, whose history then takes the folder's place.
+  void NoteServing() { folder_.reset(); }
 
   void Send(NodeId to, Bytes message) override;
   [[nodiscard]] bool Backlogged(NodeId to) const override { return peers_.UnsentBytes(to) > 0; }
@@ -36,32 +48,35 @@ class Replica final : public consensus::Host {
   [[nodiscard]] bool InTouch() const override { return feed_.InTouch(); }
   [[nodiscard]] std::size_t PlaceOf(NodeId self) override { return place_.In(state(), self); }
   [[nodiscard]] consensus::Disk OnDisk() const override { return hooks_.disk(); }
+  [[nodiscard]] Bytes Provenance() const override;
   void Pledge(std::uint64_t ballot) override { hooks_.pledge(ballot); }
   [[nodiscard]] bool OutlastLosses(const std::set<NodeId>& nodes) const override;
   [[nodiscard]] bool MayHaveBeenLeftBehind(const consensus::Disks& disks) const override;
-  [[nodiscard]] consensus::Branch OwnBranch() const override { return rivals_.OwnBranch(); }
-  [[nodiscard]] Bytes CopyOfBranch() const override { return rivals_.OwnCopy(); }
-  [[nodiscard]] bool LacksBranch(NodeId holder, const consensus::Branch& branch) override {
-    return rivals_.Lacks(holder, branch);
+  [[nodiscard]] std::set<NodeId> MissingDisks(const consensus::Disks& disks,
+                                              const std::set<NodeId>& silent) const override;
+  [[nodiscard]] bool Accepts(const consensus::Lack& lack) const override {
+    return impasse_.Accepts(lack);
   }
-  void TakeBranch(ByteView copy) override { rivals_.Take(copy); }
   [[nodiscard]] consensus::Roster RosterFor(const std::set<NodeId>& members,
                                             std::span<const ByteView> unapplied) override;
   [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, const consensus::Disks& disks,
-                              LogIndex first_index) override;
+                              const consensus::Lack& lack, LogIndex first_index) override;
 
  private:
   [[nodiscard]] const core::State& state() const { return ledger_.state(); }
   // Whether a node that the state lists is known to have been removed after it.
   [[nodiscard]] bool HasLeftSince(const core::Node& node) const;
+  // Fails if the snapshot is of a founding that has nothing to do with the folder's.
+  [[nodiscard]] Status CheckIsKin(ByteView snapshot) const;
   [[nodiscard]] core::Ledger CopyWith(std::span<const ByteView> entries) const;
 
   const Self& self_;
   core::Ledger& ledger_;
   Peers& peers_;
   Feed& feed_;
-  Rivals rivals_{ledger_};
+  const Impasse& impasse_;
   Hooks hooks_;
+  std::optional<Lineage> folder_;
   PlaceInLine place_;
   std::optional<Error> unreadable_;
 };

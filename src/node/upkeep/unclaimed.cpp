@@ -1,7 +1,5 @@
 #include "node/upkeep/unclaimed.h"
 
-#include "core/membership/brought.h"
-
 namespace sluice::node {
 namespace {
 
@@ -18,12 +16,12 @@ bool Unclaimed::FreeMayBeUndone(Generation generation) const {
          state_.on_disk < state_.streams.at(buffer.stream).disk_due;
 }
 
-bool Unclaimed::MayReturn(Generation generation) const {
-  return core::MayBeBrought(state_, generation) || FreeMayBeUndone(generation);
+bool Unclaimed::IsOfALoss(Generation generation) const {
+  return state_.kept_files && generation <= state_.kept_files->through;
 }
 
 bool Unclaimed::Keep(Generation generation) {
-  if (!MayReturn(generation)) return false;
+  if (!IsOfALoss(generation) && !FreeMayBeUndone(generation)) return false;
   for (const store::HeldFragment& fragment : store_.Inventory(generation)) {
     if (!fragment.on_flash && !fragment.shadowed) {
       store_.Drop(fragment.id);
@@ -44,7 +42,7 @@ std::set<Generation> Unclaimed::GiveUp(bool room_is_needed) {
   std::set<Generation> given_up;
   std::erase_if(kept_, [&](Generation generation) {
     if (state_.FindBuffer(generation) != nullptr) return true;
-    if (!room_is_needed && MayReturn(generation)) return false;
+    if (IsOfALoss(generation) || (!room_is_needed && FreeMayBeUndone(generation))) return false;
     given_up.insert(generation);
     return true;
   });

@@ -1,6 +1,6 @@
-// Fragments on flash of steps that a salvaged ledger does not know, but that a returning disk may
-// yet bring (core/membership/brought.h). They stay until then, or until their room is needed. So do
-// those of a step that was only kept for observers, until the entry that freed it is on disk.
+// Fragments on flash that stay, though the ledger lacks their steps. Those of a loss that nobody
+// has looked at stay until `sluice forget` (core::KeptFiles). Those of a step that was only kept
+// for observers stay until the entry that freed it is on disk, or their room is needed.
 #pragma once
 
 #include <optional>
@@ -25,7 +25,7 @@ class Unclaimed {
   [[nodiscard]] std::set<Generation> GiveUp(bool room_is_needed);
 
  private:
-  [[nodiscard]] bool MayReturn(Generation generation) const;
+  [[nodiscard]] bool IsOfALoss(Generation generation) const;
 
   const core::State& state_;
   store::Store& store_;

@@ -172,9 +172,10 @@ def test_export_passes_withheld_steps(lab: Lab) -> None:
     cluster.start(0)
     for node in (1, 2):
         cluster.start(node, "--state-dir", lab.folder / f"typo-{node}")
-    cluster.await_status(lambda status: status["quorum"])
-    assert cluster.sluice("next", "s", "--consumer", 0).code == DATA_LOST
-    cluster.sluice("confirm", "s", "--consumer", 0).must()
+    cluster.await_refusal(1, 2)
+    exported = cluster.sluice("export", "s", "--to", "early", "--wait", 2)
+    expect(exported.code != 0 and "Mount them" in exported.err, exported)
+    cluster.accept_loss(1, 2)
     exported = save(cluster, "s")
     expect(exported.code == DATA_LOST, exported)
 

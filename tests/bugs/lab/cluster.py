@@ -59,6 +59,17 @@ class Cluster:
 
         return self.await_status(holds)
 
+    def await_refusal(self, *nodes: int) -> Status:
+        """Until every node runs, and the cluster says that it waits for the folders of these."""
+        return self.await_status(
+            lambda now: "Mount them" in now["awaiting"] and now["missing_nodes"] == list(nodes)
+        )
+
+    def accept_loss(self, *nodes: int) -> None:
+        """Gives up the folders of these nodes, for which the cluster must be waiting."""
+        self.await_refusal(*nodes)
+        self.sluice("recover", "--accept-loss").must()
+
     def steps(self, stream: str = "s") -> list[int]:
         return [step["step"] for step in self.status()["buffers"] if step["stream"] == stream]
 

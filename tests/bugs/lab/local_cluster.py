@@ -13,6 +13,10 @@ class LocalCluster(Cluster):
         """Also starts the nodes that have been stopped."""
         self.sluice("up", "--dir", self.folder, "--wait", PATIENCE, *options).must()
 
+    def up_in_vain(self) -> None:
+        """Starts the nodes of a cluster that will wait for missing folders."""
+        assert self.sluice("up", "--dir", self.folder, "--wait", 1).code != 0
+
     def nodes(self, *ids: int) -> list[Status]:
         """With no ids, all that are up."""
         nodes = self.status()["nodes"]

@@ -41,11 +41,9 @@ def test_newer_voter_ignored(lab: Lab) -> None:
     expect(rejoined, "node 4 runs, and stays dead")
 
 
-@pytest.mark.parametrize(
-    "at_once", [False, pytest.param(True, marks=open_bug("newest_stream_lost_whole", race=True))]
-)
+@pytest.mark.parametrize("at_once", [False, True])
 def test_lost_voters_hide_streams(lab: Lab, at_once: bool) -> None:
-    """When all voters lose their disks, a consumer is told that its stream is lost."""
+    """When all voters lose their disks, a consumer is told, and not left to wait."""
     cluster = lab.up("--nodes", 8)
     voters = [node["id"] for node in cluster.await_protected()["nodes"] if node["voter"]]
     copies = [cluster.folder / f"node-{node}/ledger/ledger.copy" for node in range(8)]
@@ -55,9 +53,15 @@ def test_lost_voters_hide_streams(lab: Lab, at_once: bool) -> None:
     if not at_once:
         eventually(lambda: any(b"ocean" in copy.read_bytes() for copy in others), seconds=20)
     lose_ledgers(cluster, voters)
-    cluster.up()
-    told = cluster.sluice("next", "ocean", "--consumer", 0, "--wait", 3 if at_once else 30)
-    expect(told.code == 6, told)
+    cluster.up_in_vain()
+    cluster.await_refusal(*voters)
+    told = cluster.sluice("next", "ocean", "--consumer", 0, "--wait", 3)
+    expect(told.code == 75 and all(f"node-{node}'" in told.err for node in voters), told)
+    accepted = cluster.sluice("recover", "--accept-loss")
+    expect(accepted.code == 0 and b"forgotten" in accepted.out, accepted)
+    if not at_once:
+        told = cluster.sluice("next", "ocean", "--consumer", 0, "--wait", 30)
+        expect(told.code == 6, told)
 
 
 def test_k30_salvage_awaits_drained_node(lab: Lab) -> None:
@@ -67,7 +71,7 @@ def test_k30_salvage_awaits_drained_node(lab: Lab) -> None:
     leaving = [node["id"] for node in nodes if not node["voter"]][-1]
     cluster.sluice("drain", leaving).must()
     lose_ledgers(cluster, [node["id"] for node in nodes if node["voter"]])
-    started = cluster.sluice("up", "--dir", cluster.folder, "--wait", 60)
+    started = cluster.sluice("up", "--dir", cluster.folder, "--wait", 60, "--accept-loss-after", 0)
     expect(started.code == 0, started)
 
 
@@ -93,9 +97,8 @@ def test_dead_voters_keep_cluster_unprotected(lab: Lab) -> None:
     expect(cluster.reaches(lambda now: now["protected"]), "it stays unprotected")
 
 
-@open_bug("empty_voter_waits_for_silent_one")
 def test_empty_voter_waits_for_silent_one(lab: Lab) -> None:
-    """Calls go on with four of five voters, one of them empty, before the fifth is called dead."""
+    """With one voter empty, calls wait for a silent one until the operator gives that up."""
     cluster = lab.nodes(5)
     cluster.start_all()
     cluster.put(0, b"kept")
@@ -104,7 +107,14 @@ def test_empty_voter_waits_for_silent_one(lab: Lab) -> None:
     cluster.power_off(3)
     for node in (2, 3):
         cluster.start(node)
-    expect(cluster.reaches(lambda now: now["quorum"], 5), "the ledger waits for the fifth")
+    cluster.await_status(lambda now: now["missing_nodes"] == [4])
+    expect(cluster.sluice("recover").code == 75, "it went on unasked")
+    cluster.sluice("recover", "--accept-loss").must()
+    expect(cluster.status()["quorum"], "the ledger waits for the fifth")
+    # The fifth may have held the only record of its release.
+    expect(cluster.get(0).code == 6, "the step in memory was not reported lost")
+    cluster.start(4)
+    cluster.await_protected(5)
 
 
 def test_salvage_awaits_drained_joiner(lab: Lab) -> None:
@@ -123,5 +133,5 @@ def test_salvage_awaits_drained_joiner(lab: Lab) -> None:
     for node in range(6):
         if node != survivor:
             shutil.rmtree(cluster.state_folder(node) / "ledger")
-        cluster.start(node)
+        cluster.start(node, "--accept-loss-after", 0)
     expect(cluster.reaches(lambda now: now["quorum"], 10), "it waits for node 6")

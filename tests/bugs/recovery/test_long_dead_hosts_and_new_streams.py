@@ -88,7 +88,9 @@ def test_a_good_stop_hides_no_later_loss(lab: Lab, then: str) -> None:
         stop_and_clear(cluster, 0, 1, 2)
     else:
         cluster.wipe(*((1, 2) if then == "the others go on" else (0, 1, 2)))
-    cluster.start_all()
+    for node in range(3):
+        cluster.start(node)
+    cluster.accept_loss(0, 1, 2)
     expect(first_of_a_new_stream(cluster) == 6, "step 0 was passed over")
 
 
@@ -99,5 +101,7 @@ def test_new_stream_called_lost_past_the_parity(lab: Lab) -> None:
     cluster.power_off(0, 1, 2)
     for node in (1, 2):
         shutil.rmtree(cluster.state_folder(node) / "ledger")
-    cluster.start_all()
+    for node in range(3):
+        cluster.start(node)
+    cluster.accept_loss(1, 2)
     expect(first_of_a_new_stream(cluster) == 0, cluster.status())

@@ -1,10 +1,11 @@
-"""Clusters that release 0.3.0 salvaged keep their steps. record_salvages.py says what each has."""
+"""Clusters that release 0.3.0 salvaged keep their files. record_salvages.py says what each has."""
 
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
-from stored_clusters import ON_FLASH, put, start_with_folders, unpack_nodes, values
+from stored_clusters import HOME, ON_FLASH, put, start_with_folders, unpack_nodes, values
 
 import sluice
 from lab import Lab, Nodes, error_of, eventually
@@ -26,6 +27,10 @@ def is_served(client: sluice.Client, number: int) -> bool:
     return error_of(lambda: client.reader("ocean", "g", timeout=5).open(number)) is None
 
 
+def files_of(pattern: str) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in HOME.glob(f"**/{pattern}")}
+
+
 def test_a_rebooted_store_keeps_its_steps_and_its_doubt(lab: Lab) -> None:
     cluster = unpack_nodes(lab, "0.3.0-rebooted", 3)
     start_with_folders(cluster, range(3))
@@ -38,19 +43,49 @@ def test_a_rebooted_store_keeps_its_steps_and_its_doubt(lab: Lab) -> None:
     await_steps(cluster, range(ON_FLASH.start, ON_FLASH.stop + 1))
 
 
-@pytest.mark.parametrize(
-    ("store", "nodes", "aborted"),
-    [("withheld", 3, 1), ("rivals", 3, 1), ("unknown", 5, 0), ("brought", 5, 0)],
-)
-def test_withheld_steps_come_back_with_their_disks(
-    lab: Lab, store: str, nodes: int, aborted: int
-) -> None:
+STORES = [("withheld", 3), ("rivals", 3), ("unknown", 5), ("brought", 5)]
+SPILL_FILES = "*-flash*/*"
+
+
+@pytest.mark.parametrize(("store", "nodes"), STORES)
+def test_the_true_folders_find_a_cluster_that_waits(lab: Lab, store: str, nodes: int) -> None:
+    """It changes nothing, so the operator can still choose the history to go on from."""
     cluster = unpack_nodes(lab, f"0.3.0-{store}", nodes)
     for node in range(nodes):
         shutil.rmtree(cluster.memory_folder(node), ignore_errors=True)
+    before = files_of(SPILL_FILES) | files_of("ledger.*")
     start_with_folders(cluster, range(nodes))
-    await_steps(cluster, ON_FLASH[aborted:])
-    assert not any(is_served(cluster.connect(), number) for number in ON_FLASH[:aborted])
+    cluster.await_status(lambda now: "Mount them" in now["awaiting"])
+    assert not is_served(cluster.connect(), ON_FLASH[0])
+    assert before
+    assert before == files_of(SPILL_FILES) | files_of("ledger.*")
+    if store == "brought":
+        return  # Three folders of five have given up the earlier history.
+    cluster.power_off(*range(nodes))
+    shutil.rmtree(cluster.state_folder(0) / "ledger")
+    start_with_folders(cluster, range(nodes))
+    await_steps(cluster, ON_FLASH)
+
+
+@pytest.mark.parametrize(("store", "nodes"), STORES)
+def test_no_file_goes_until_forget(lab: Lab, store: str, nodes: int) -> None:
+    """The cluster goes on in its wrong folders and is rewound, and then the true ones return."""
+    cluster = unpack_nodes(lab, f"0.3.0-{store}", nodes)
+    wrong = range(3 if store == "brought" else 1, nodes)
+    spilled, copies = files_of(SPILL_FILES), files_of("ledger.copy")
+    start_with_folders(cluster, range(wrong.start), wrong=wrong)
+    cluster.connect().rewind("ocean", 0)
+    for node in wrong:
+        cluster.await_protected(nodes)
+        cluster.power_off(node)
+        start_with_folders(cluster, [node])
+    assert cluster.await_protected(nodes)["keeps_lost_files"]
+    assert not any(is_served(cluster.connect(), number) for number in ON_FLASH[:2])
+    assert spilled
+    assert spilled.items() <= files_of(SPILL_FILES).items()
+    assert set(copies.values()) <= set(files_of("ledger.copy*").values())
+    cluster.sluice("forget").must()
+    assert eventually(lambda: len(files_of(SPILL_FILES)) < len(spilled) / 2)
 
 
 def test_withheld_steps_are_not_served_without_their_disks(lab: Lab) -> None:

@@ -144,4 +144,15 @@ void FlowTest::Revive(NodeId node) {
   AwaitProtected();
 }
 
+void FlowTest::UpAcceptingLoss() {
+  for (NodeId node = 0; node < nodes(); ++node) Must(cluster().Start(node));
+  const Client client = Connect();
+  ASSERT_TRUE(Eventually([&] {
+    const Result<ClusterStatus> status = client.GetStatus(kPatience);
+    return status && status->awaiting.find("Mount them") != std::string::npos;
+  }));
+  Must(client.AcceptLoss(kPatience));
+  Must(cluster().WaitUntilReady());
+}
+
 }  // namespace sluice::test

@@ -88,6 +88,8 @@ class FlowTest : public ClusterTest {
   void AwaitEmpty();
   // Starts a node that is down, and waits until the cluster could lose another.
   void Revive(NodeId node);
+  // Starts the nodes that are down, and gives up the folders for which the cluster must then wait.
+  void UpAcceptingLoss();
 };
 
 }  // namespace sluice::test

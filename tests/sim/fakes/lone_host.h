@@ -21,7 +21,8 @@ class LoneHost : public consensus::Host {
     return {};
   }
   [[nodiscard]] Bytes Salvage(std::span<const ByteView> /*unapplied*/,
-                              const consensus::Disks& /*disks*/, LogIndex /*era*/) override {
+                              const consensus::Disks& /*disks*/, const consensus::Lack& /*lack*/,
+                              LogIndex /*era*/) override {
     Panic("nothing is salvaged");
   }
 

@@ -57,8 +57,11 @@ TEST_P(FoundingsTest, EmptyFoundersHearOutTheNodesThatJoined) {
     world().RunFor(recorded ? 3s : 500ms);
     for (const NodeId late : {3, 4}) machine(late).process->Resume();
     world().RunFor(10s);
-    for (const NodeId node : All()) EXPECT_EQ(StateOf(node).founding(), first_);
     NewUser();
+    EXPECT_THAT(user().GetStatus().missing_nodes, testing::ElementsAreArray(Founders()));
+    user().AcceptLoss();
+    world().RunFor(2s);
+    for (const NodeId node : All()) EXPECT_TRUE(StateOf(node).IsOrSucceeds(first_));
     EXPECT_TRUE(FailsWith(Next(User::OpenReader("s")), Code::kDataLost));
   }
 }
@@ -84,6 +87,9 @@ TEST_P(FoundingsTest, AFoundingAnewTellsReadersOfWhatWritersDoNotWriteAgain) {
   Wipe(All());
   Revive(All());
   NewUser();
+  world().RunFor(60s);
+  EXPECT_TRUE(FailsWith(ObserveLatest(), Code::kUnavailable, "is not founded anew"));
+  user().AcceptLoss();
   EXPECT_TRUE(FailsWith(ObserveLatest(), Code::kNotYet, "that were lost"));
   EXPECT_NE(user().GetStatus().founding, first_);
   EXPECT_TRUE(user().GetStatus().may_lack_streams);
@@ -151,6 +157,7 @@ TEST_P(FoundingsTest, ASalvageFromACopyThatKnowsNoStreamPassesOverNoStep) {
   Wipe(voters);
   PowerUp();
   NewUser();
+  user().AcceptLoss();
   const User::WriterPtr writer = user().OpenWriter("late");
   user().Put(writer, 1);
   user().Close(writer);

@@ -8,12 +8,14 @@ namespace {
 
 using Nodes = std::vector<NodeId>;
 
-// The checker fails any salvage here.
+// The checker fails any salvage here, and no lost disk stands in the way of one.
 class SalvageTest : public testing::Test {
  protected:
   // The first five nodes vote.
   void Start(std::uint32_t nodes) {
-    rig_.emplace(PlanFor(nodes, 1), 1);
+    Plan plan = PlanFor(nodes, 1);
+    plan.accept_loss_after = 0s;
+    rig_.emplace(std::move(plan), 1);
     rig_->checker.AllowLoss();
     ASSERT_TRUE(rig_->Await([&] { return rig_->workload.Finished(); }, 10s));
     Run(1s);

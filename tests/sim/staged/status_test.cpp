@@ -103,6 +103,10 @@ TEST_F(StatusTest, NamesTheNodeThatASalvageAwaits) {
 
   rig_.checker.AllowSalvage(true);
   rig_.cluster.Start(machine(4));
+  ASSERT_TRUE(rig_.Run(3s));
+  EXPECT_THAT(Ask().missing_nodes, testing::ElementsAre(0, 1, 3, 4));
+  rig_.checker.AllowAcceptedLoss(true);
+  Do(operator_.AcceptLoss());
   Do(operator_.AwaitProtection());
   EXPECT_GT(rig_.checker.era(), 0);
 }

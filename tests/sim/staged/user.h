@@ -95,6 +95,7 @@ class User {
   Status Release(const ReaderPtr& reader, Step step) {
     return Wait(Start<void, ReaderPtr, Step>(kPatience, &client::Session::Release, reader, step));
   }
+  void AcceptLoss() { test::Must(Wait(Start(kPatience, &client::Session::AcceptLoss))); }
   ClusterStatus GetStatus() {
     return test::Must(Wait(Start(kPatience, &client::Session::GetStatus)));
   }

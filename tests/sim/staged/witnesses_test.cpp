@@ -235,6 +235,9 @@ TEST_P(WitnessesTest, ANodeWithNoVoteSoonKnowsOfAStreamAndARemoval) {
   for (const NodeId node : voters) machine(node).disk = cluster().BlankDisk();
   Revive({0, 1, 2, 3, 4, 5, 6});
   user_.emplace(world(), cluster(), "newcomer");
+  world().RunFor(5s);
+  EXPECT_THAT(user().GetStatus().missing_nodes, testing::ElementsAreArray(voters));
+  user().AcceptLoss();
   EXPECT_TRUE(FailsWith(Next(User::OpenReader("late")), Code::kDataLost));
 }
 
@@ -243,6 +246,7 @@ TEST_P(WitnessesTest, AFounderThatTheFileNoLongerListsIsAwaitedOnlyIfTheDisksVou
     Start(7);
     const Nodes voters = Voters();
     cluster().ListInstead(machine(6), machine(5));
+    cluster().AcceptLossAfter(0s);
     CutPower(All());
     for (const NodeId node : vouch ? Nodes() : voters) machine(node).disk = cluster().BlankDisk();
     Revive({0, 1, 2, 3, 4, 5});
@@ -260,6 +264,7 @@ TEST_P(WitnessesTest, NorIsAJoinerUnlessItCameAfterTheListWasMade) {
     cluster().Start(joiner);
     world().RunFor(10s);
     if (!came_after) cluster().ListWithout(joiner, StateOf(0));
+    cluster().AcceptLossAfter(0s);
     CutPower(All());
     for (const NodeId node : voters) machine(node).disk = cluster().BlankDisk();
     Revive({0, 1, 2, 3, 4, 5});

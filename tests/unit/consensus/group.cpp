@@ -42,7 +42,7 @@ Roster Group::Node::RosterFor(const std::set<NodeId>& /*members*/,
 }
 
 Bytes Group::Node::Salvage(std::span<const ByteView> /*unapplied*/, const Disks& /*disks*/,
-                           LogIndex /*era*/) {
+                           const Lack& /*lack*/, LogIndex /*era*/) {
   group_.violation_ = "the log was salvaged";
   return Snapshot();
 }

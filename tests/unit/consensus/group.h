@@ -52,7 +52,7 @@ class Group {
     [[nodiscard]] Roster RosterFor(const std::set<NodeId>& members,
                                    std::span<const ByteView> unapplied) override;
     [[nodiscard]] Bytes Salvage(std::span<const ByteView> unapplied, const Disks& disks,
-                                LogIndex era) override;
+                                const Lack& lack, LogIndex era) override;
 
     std::unique_ptr<Member> member;  // Null while it is down.
     sim::FakeDirectory disk;

@@ -1,0 +1,56 @@
+// recover: going on without the nodes or folders that a cluster waits for.
+
+#include "connection.h"
+#include "launch/readiness.h"
+
+namespace sluice::cli {
+namespace {
+
+class Recover {
+ public:
+  void Define(CLI::App& app) {
+    app.add_flag("--accept-loss", accepts_loss_,
+                 "Go on without them for good, and give up the steps that need them");
+    connection_.Define(app);
+  }
+
+  Status Run() {
+    const auto client = connection_.Connect();
+    if (!client) return Fail(client.error());
+    const auto before = client->GetStatus(connection_.Remaining());
+    if (!before) return Fail(before.error());
+    if (before->has_quorum) {
+      fmt::print("The cluster waits for nothing, so nothing was given up\n");
+      return {};
+    }
+    if (!accepts_loss_) return Fail(Code::kUnavailable, "{}", before->awaiting);
+    return client->AcceptLoss(connection_.Remaining())
+        .and_then([&] { return client->GetStatus(connection_.Rest()); })
+        .map([&](const ClusterStatus& after) { Announce(*before, after); });
+  }
+
+ private:
+  static void Announce(const ClusterStatus& before, const ClusterStatus& after) {
+    const std::vector<NodeId> missing(before.missing_nodes.begin(), before.missing_nodes.end());
+    if (!after.buffers.empty() || !after.may_lack_streams) {
+      fmt::print("The cluster goes on, and has kept its steps on flash\n");
+    } else {
+      fmt::print(
+          "The cluster goes on without what {} had. Every step is lost, and streams that began "
+          "after the surviving copy of the ledger was written are forgotten\n",
+          missing.empty() ? "the missing nodes" : launch::NameNodes(missing));
+    }
+    fmt::print("Rewind each stream that reports data_lost, and start its writers again\n");
+  }
+
+  Connection connection_{1min};
+  bool accepts_loss_ = false;
+};
+
+}  // namespace
+
+void AddRecoverCommand(const CommandGroup& group) {
+  group.Add<Recover>("recover", "Say which nodes or folders are missing, or go on without them");
+}
+
+}  // namespace sluice::cli

@@ -1,0 +1,94 @@
+#include "core/membership/missing_disks.h"
+
+#include <algorithm>
+
+#include "core/membership/disk_copies.h"
+
+namespace sluice::core {
+namespace {
+
+// A folder of a founding that is older still is kept apart, like any other founding's.
+constexpr std::size_t kKeptGivenUp = 16;
+
+bool HasItsDisk(const Overview& state, NodeId node, std::uint64_t disk) {
+  return disk != kNoDisk && node < state.nodes.size() && state.nodes[node].info.id == node &&
+         state.nodes[node].info.disk == disk;
+}
+
+bool ShowsItsDisk(const Overview& state, const Node& node, const DiskIds& disks) {
+  const auto shown = disks.find(node.info.id);
+  return shown != disks.end() && HasItsDisk(state, shown->first, shown->second);
+}
+
+}  // namespace
+
+// Another salvage misses at most so many of the awaited domains, so it has one of any more.
+bool MayHaveBeenLeftBehind(const Overview& state, const DiskIds& disks) {
+  std::set<NodeId> intact;
+  std::set<NodeId> lost;
+  for (const Node& node : state.nodes) {
+    if (node.removed || node.dead) continue;
+    if (!ShowsItsDisk(state, node, disks)) lost.insert(node.domain);
+    if (Awaited(state, node)) intact.insert(node.domain);
+  }
+  for (const NodeId domain : lost) intact.erase(domain);
+  return !lost.empty() && intact.size() <= DisksThatMayBeLost(state);
+}
+
+std::set<NodeId> Forgetful(const Overview& state, const DiskIds& disks) {
+  const bool left_behind = MayHaveBeenLeftBehind(state, disks);
+  std::set<NodeId> forgetful;
+  for (const auto& [id, disk] : disks) {
+    const bool dead = id < state.nodes.size() && state.nodes[id].dead;
+    if (!HasItsDisk(state, id, disk) && (!dead || left_behind)) forgetful.insert(id);
+  }
+  return forgetful;
+}
+
+bool DisksVouch(const Overview& state, const std::set<NodeId>& forgetful) {
+  std::set<NodeId> domains;
+  std::size_t strangers = 0;  // They may have joined in the entries that are lost.
+  for (const NodeId id : forgetful) {
+    if (id < state.nodes.size() && !state.nodes[id].removed) {
+      domains.insert(state.nodes[id].domain);
+    } else {
+      ++strangers;
+    }
+  }
+  return domains.empty() || domains.size() + strangers <= DisksThatMayBeLost(state);
+}
+
+bool HadNoDisks(const Overview& state, const std::set<NodeId>& nodes) {
+  return std::ranges::all_of(nodes, [&](NodeId node) {
+    return node >= state.nodes.size() || state.nodes[node].info.disk == 0;
+  });
+}
+
+void AwaitTheDead(Overview& state, const DiskIds& disks) {
+  if (!MayHaveBeenLeftBehind(state, disks)) return;
+  for (Node& node : state.nodes) {
+    if (node.dead && !node.removed && ShowsItsDisk(state, node, disks))
+      node.listed_at = state.index;
+  }
+}
+
+void GiveUpDisks(Overview& state, const AcceptedLoss& loss) {
+  if (state.given_up.size() == kKeptGivenUp) {
+    state.given_up.erase(
+        std::ranges::min_element(state.given_up, {}, &GivenUpFoundings::value_type::second));
+  }
+  state.given_up[std::exchange(state.founded_as, loss.founding)] = state.index;
+  state.kept_files.reset();
+  if (loss.keeps_files) state.kept_files = {state.index, Generation{state.index}};
+  for (const auto& [id, disk] : loss.stand_ins) {
+    if (id >= state.nodes.size() || state.nodes[id].removed) continue;
+    Node& node = state.nodes[id];
+    NoteNewDisk(state, node);
+    node.info.disk = disk;
+    node.dead |= loss.silent.contains(id);
+    // No disk that counts lists the silent as alive any more.
+    node.listed_at = node.dead ? 0 : state.index;
+  }
+}
+
+}  // namespace sluice::core

@@ -1,0 +1,233 @@
+// More nodes than the parity covers come back without their folders, and later with them.
+#include "sim/one_history.h"
+#include "sim/staged/mislaid.h"
+
+namespace sluice::sim {
+namespace {
+
+class MissingDisksTest : public Mislaid {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MissingDisksTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(MissingDisksTest, TheClusterWaitsForThemAndGoesOnByItself) {
+  for (const auto& [nodes, mislaid] :
+       {std::pair(3, Nodes{1, 2}), {9, {1, 7}}, {9, {0, 1, 2, 3, 4}}}) {
+    const Steps evicted = StartWithBacklogOnDisk(nodes);
+    const FoundingId founding = StateOf(0).founding();
+    RebootSwapping(mislaid);
+    ExpectToWaitFor(mislaid);
+    for (const NodeId node : mislaid) RestartSwapping(node);
+    ExpectKept(evicted);
+    EXPECT_EQ(user().GetStatus().founding, founding);
+    EXPECT_FALSE(user().GetStatus().may_lack_streams);
+  }
+}
+
+TEST_P(MissingDisksTest, MeanwhileNothingIsServedWrittenOrDeleted) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  CutPower(All());
+  const auto ledger = machine(0).disk.ledger.files();
+  std::vector<FakeDirectory> flash = Flash();
+  RebootSwapping({1, 2});
+  const std::string named = "node 1 ('n1/state' on host 'host1'), node 2 ('n2/state'";
+  EXPECT_TRUE(FailsWith(Read(*evicted.begin()), Code::kUnavailable, named));
+  EXPECT_TRUE(FailsWith(Put(kBacklog), Code::kUnavailable, named));
+  EXPECT_TRUE(FailsWith(
+      user().Wait(user().Start(5s, &client::Session::Rewind, "s", Step{0}, /*spares_steps=*/false)),
+      Code::kUnavailable, named));
+  EXPECT_THAT(user().GetStatus().awaiting, testing::HasSubstr(named));
+  EXPECT_TRUE(machine(0).disk.ledger.files() == ledger);
+  for (const NodeId node : All())
+    EXPECT_TRUE(machine(node).disk.flash.files() == flash[node].files());
+  RebootSwapping({1, 2});
+  ExpectKept(evicted);
+}
+
+TEST_P(MissingDisksTest, ItOutlastsFurtherRebootsAndWaitsForEnoughOfThem) {
+  const Steps evicted = StartWithBacklogOnDisk(5);
+  RebootSwapping({1, 2, 3});
+  Reboot(All());
+  RestartSwapping(1);
+  RebootSwapping({});
+  ExpectToWaitFor({2, 3});
+  RestartSwapping(2);
+  ExpectKept(evicted);
+}
+
+TEST_P(MissingDisksTest, AStepThatOnlyTheySawEndDoesNotComeBack) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  const Steps ended{*evicted.begin(), *evicted.rbegin()};
+  HangDisks({0});
+  EndKeepingFiles([&] {
+    user().Release(Must(Open(*evicted.begin())));
+    user().Administer("s", core::Abort{*evicted.rbegin()});
+  });
+  RebootSwapping({1, 2});
+  ExpectNeverRead(ended);
+  RestartSwapping(1);
+  ExpectKept(evicted, ended);
+}
+
+TEST_P(MissingDisksTest, AReleaseOfAStepThatWasOpenAllAlongCounts) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  const User::StepPtr open = Must(Open(*evicted.begin()));
+  RebootSwapping({1, 2});
+  EXPECT_TRUE(FailsWith(user().Wait(StartRelease(open)), Code::kUnavailable));
+  RebootSwapping({1, 2});
+  user().Release(open);
+  ExpectKept(evicted, {*evicted.begin()});
+}
+
+TEST_P(MissingDisksTest, StepsThatNoSurvivorKnewAreKeptToo) {
+  for (const auto& [nodes, stale, mislaid] :
+       {std::tuple(3, Nodes{0}, Nodes{1, 2}), {9, {5, 6, 7, 8}, {0, 1, 2, 3, 4}}}) {
+    Start(nodes);
+    mislaid_.clear();
+    world().RunFor(5s);
+    FillDisks(stale);
+    const Steps evicted = PutBacklog();
+    CutPower(All());
+    MendDisks(All());
+    RebootSwapping(mislaid);
+    ExpectToWaitFor(mislaid);
+    RebootSwapping(mislaid);
+    ExpectKept(evicted);
+  }
+}
+
+TEST_P(MissingDisksTest, ANodeThatHasMissedRebootsDoesNotGoOnAlone) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  GoOnWithoutNode0(2);
+  RebootSwapping({1, 2});
+  ExpectToWaitFor({1, 2});
+  RebootSwapping({1, 2});
+  ExpectKept(evicted);
+}
+
+// Nodes 1 and 2 would otherwise find their own disks, and miss only that of node 0.
+TEST_P(MissingDisksTest, AFolderThatStandsInCountsOnlyOnceTheOthersKnowOfIt) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  CutPower(All());
+  LeaveRoomForNotesOnly({2});
+  RebootSwapping({1});
+  EXPECT_TRUE(FailsWith(Read(*evicted.begin()), Code::kUnavailable, "disk"));
+  MendDisks({2});
+  EndKeepingFiles([&] { user().Release(Must(Open(*evicted.begin()))); });
+  RebootSwapping({0, 1});
+  ExpectToWaitFor({0, 1});
+  RebootSwapping({0});
+  ExpectKept(evicted, {*evicted.begin()});
+}
+
+// Two of four hosts are dead. Each of the living could otherwise go on with one of those.
+TEST_P(MissingDisksTest, WhereTooFewLiveEveryDiskOfTheDeadCounts) {
+  const Steps evicted = StartWithBacklogOnDisk(4);
+  for (const NodeId node : {3, 2}) {
+    CutPower({node});
+    world().RunFor(40s);
+  }
+  RebootSwapping({1}, {0, 1, 2});
+  ExpectToWaitFor({1, 3});
+  PowerUp();
+  ExpectKept(evicted);
+}
+
+TEST_P(MissingDisksTest, AnAbsentFolderIsNotReplacedButIsMissing) {
+  const Steps evicted = StartWithBacklogOnDisk(3);
+  const auto set_absent = [&](const Nodes& nodes, bool absent) {
+    for (const NodeId node : nodes) machine(node).disk_is_absent = absent;
+  };
+  for (const NodeId node : {1, 2}) {
+    set_absent({node}, true);
+    mislaid_.emplace(node, cluster().BlankDisk().ledger).first->second.faults().capacity_bytes =
+        200;
+    RestartSwapping(node);
+  }
+  RebootSwapping({});
+  ExpectToWaitFor({1, 2});
+  set_absent({1, 2}, false);
+  RebootSwapping({1, 2});
+  ExpectKept(evicted);
+}
+
+// At each turn some hosts are down, and each other has any folder that it ever had, or a new one.
+// Whenever the cluster goes on, a step is released.
+class AnyFoldersTest : public Mislaid {
+ protected:
+  void Begin(std::uint32_t nodes, std::uint32_t parity) {
+    parity_ = parity;
+    unread_ = StartWithBacklogOnDisk(nodes);
+    ended_.clear();
+    history_ = {};
+    spares_.assign(nodes, {});
+  }
+  void Pass(Duration span) {
+    const auto forked = [&] {
+      return std::ranges::any_of(cluster().machines(), [&](const Machine& one) {
+        return one.node && !history_.Admits(one.node->ledger().state());
+      });
+    };
+    ASSERT_FALSE(world().RunUntil(forked, span)) << "the ledger has two histories";
+  }
+  void ChangeFolder(NodeId node) {
+    std::vector<FakeDirectory>& spares = spares_[node];
+    if (spares.empty() || world().rng().Percent(20)) spares.push_back(cluster().BlankDisk().ledger);
+    std::swap(machine(node).disk.ledger, world().rng().Pick(spares));
+  }
+  void Turn() {
+    Rng& rng = world().rng();
+    const bool all = rng.Percent(60);
+    for (const NodeId node : All()) {
+      if (!all && rng.Percent(65)) continue;
+      CutPower({node});
+      if (rng.Percent(30)) ChangeFolder(node);
+      if (rng.Percent(85)) cluster().Start(machine(node));
+    }
+    // A host may go down, or its disk hang, at any moment of the salvage.
+    Pass(rng.Between(0s, 6s));
+    if (const auto node = static_cast<NodeId>(rng.Below(All().size())); machine(node).node) {
+      if (rng.Percent(20)) HangDisks({node});
+      if (rng.Percent(20)) CutPower({node});
+    }
+    Pass(rng.OneOf<Duration>({5s, 30s}));
+  }
+  void ReleaseOne() {
+    if (unread_.empty()) return;
+    const Step step = unread_.extract(unread_.begin()).value();
+    const Status released = user().Wait(user().Start<void, User::ReaderPtr, Step>(
+        5s, &client::Session::Release, User::OpenReader("s"), step));
+    if (released) ended_.insert(step);
+  }
+
+  Steps unread_;
+  Steps ended_;
+  OneHistory history_;
+  std::vector<std::vector<FakeDirectory>> spares_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyFoldersTest, testing::Range<std::uint64_t>(1, 201));
+
+TEST_P(AnyFoldersTest, NoSeriesOfThemMakesTwoHistoriesOrBringsAStepBack) {
+  constexpr std::array kClusters{std::pair(3U, 1U), std::pair(3U, 1U), std::pair(4U, 1U),
+                                 std::pair(5U, 1U), std::pair(5U, 2U)};
+  const auto [nodes, parity] = kClusters[GetParam() % kClusters.size()];
+  Begin(nodes, parity);
+  for (int turn = 0; turn < 12 && !HasFailure(); ++turn) {
+    Turn();
+    const auto serves = [](const Machine& one) { return one.node && one.node->Leading(); };
+    const auto leader = std::ranges::find_if(cluster().machines(), serves);
+    if (leader == cluster().machines().end()) continue;
+    const core::State& state = StateOf(leader->id);
+    for (const core::Buffer& buffer : std::views::values(state.buffers)) {
+      EXPECT_FALSE(ended_.contains(buffer.step)) << buffer.Name() << " is back";
+    }
+    for (const Step step : unread_) EXPECT_TRUE(state.FindStream("s")->live.contains(step)) << step;
+    // One that has seen nothing, and so cannot tell the ledger that it has gone back.
+    user_.emplace(world(), cluster(), fmt::format("user{}", turn));
+    ReleaseOne();
+    user_.reset();
+  }
+}
+
+}  // namespace
+}  // namespace sluice::sim
