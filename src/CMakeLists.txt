@@ -16,6 +16,7 @@ sluice_layer(geometry sluice_base)
 sluice_layer(protocol sluice_geometry)
 sluice_layer(io sluice_base Threads::Threads)
 sluice_layer(wire sluice_io sluice_protocol deps::sodium nlohmann_json::nlohmann_json)
+set_property(SOURCE wire/spoken_protocol.cpp PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
 sluice_layer(transfer sluice_wire deps::isal)
 sluice_layer(client sluice_transfer)
 

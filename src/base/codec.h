@@ -1,7 +1,7 @@
 // The one encoding of wire messages, log entries and snapshots. See docs/formats.md.
 //
 // A struct is its fields in order, so changing one changes the format: raise the version with it.
-// One that has Tags may gain fields.
+// One that has Tags may gain fields, and so may all the parts of a Growable message.
 // Decoding checks every length against the input, and so is safe on bytes from anywhere.
 #pragma once
 
@@ -76,6 +76,19 @@ concept Tagged = !requires {
   typename Tags<T>::None;
 };
 
+// A message that says `using Growable = void;` has the encoding of growable.h instead, with all its
+// parts. That is compiled in one place: see wire/growable_messages.h.
+template <class T>
+concept Growable = requires {
+  typename T::Growable;
+};
+class Writer;
+class Reader;
+template <class T>
+void WriteGrowable(Writer& out, const T& message);
+template <class T>
+void ReadGrowable(Reader& in, T& message);
+
 // Such a field is left out.
 template <class T>
 bool IsEmpty(const T& field) {
@@ -133,6 +146,9 @@ class Writer {
   }
 
  private:
+  template <class MoreFields>
+  friend class GrowableWriter;
+
   template <class T>
   void Put(const T& value) {
     if constexpr (std::is_same_v<T, std::byte>) {
@@ -165,6 +181,8 @@ class Writer {
     } else if constexpr (kIs<T, std::variant>) {
       Varint(value.index());
       std::visit([this](const auto& held) { this->Put(held); }, value);
+    } else if constexpr (Growable<T>) {
+      WriteGrowable(*this, value);
     } else if constexpr (Tagged<T>) {
       Tags<T>::Visit(value, [this](unsigned tag, const auto& field) {
         if (IsEmpty(field)) return;
@@ -196,6 +214,23 @@ class Writer {
       Put(entries[index].first);
       Put(*entries[index].second);
     }
+  }
+
+  // What is put between these two gets its length in front. Most lengths take one byte.
+  std::size_t BeginSized() {
+    Put(std::byte{});
+    return used_;
+  }
+  void EndSized(std::size_t start) {
+    std::size_t length = used_ - start;
+    if (const std::size_t more = VarintBytes(length) - 1; more > 0) {
+      if (out_.size() - used_ < more) MakeSpace();
+      std::memmove(&out_[start + more], &out_[start], length);
+      used_ += more;
+    }
+    for (; length >= 0x80; length >>= 7U)
+      out_[start++ - 1] = static_cast<std::byte>(length | 0x80U);
+    out_[start - 1] = static_cast<std::byte>(length);
   }
 
   void Append(ByteView bytes) {
@@ -244,6 +279,8 @@ class Reader {
 
   [[nodiscard]] bool Finished() const { return ok_ && in_.empty(); }
   [[nodiscard]] bool ok() const { return ok_; }
+  // Fails the reader unless it `holds`, and returns whether that is still ok.
+  bool Expect(bool holds) { return ok_ = ok_ && holds; }
   [[nodiscard]] ByteView rest() const { return in_; }
 
   template <class T>
@@ -304,6 +341,8 @@ class Reader {
       value = std::make_shared<Held>(Next<Held>());
     } else if constexpr (kIs<T, std::variant>) {
       ReadVariant(value);
+    } else if constexpr (Growable<T>) {
+      ReadGrowable(*this, value);
     } else if constexpr (Tagged<T>) {
       std::uint64_t next = Varint();
       Tags<T>::Visit(value, [this, &next](unsigned tag, auto& field) {

@@ -17,6 +17,7 @@ namespace sluice::wire {
 
 // Renews the session's lease.
 struct Ping {
+  using Growable = void;
   SessionId session{};
   // Writers that are not late for a step, or for later ones: see client/attendance.h.
   std::vector<std::pair<Token, Step>> putting;
@@ -24,6 +25,7 @@ struct Ping {
   core::Landmark seen{};  // The furthest. A gateway heeds only a connection's first.
 };
 struct Pong {
+  using Growable = void;
   bool healthy = false;  // In touch with the leader.
   Timeout slack{};       // How much longer than usual a healthy node may be silent.
   bool busy = false;     // A new client would be served better by another node.
@@ -43,6 +45,7 @@ struct AcceptLoss {
 };
 
 struct Request {
+  using Growable = void;
   // The ledger's own commands are answered by a core::Outcome.
   using What = std::variant<Ping, Cancel, core::StreamCommand, Begin, Open, Locate, Survey,
                             core::Barrier, core::Drain, core::Remove, Disown, Inspect, Observe,
@@ -55,6 +58,7 @@ struct Request {
 // A changed ClusterMap is sent, with id 0, ahead of any reply that could depend on it, and a
 // changed Shunning at once. An Error with id 0 refuses the client, which then hangs up.
 struct Reply {
+  using Growable = void;
   using What = std::variant<Pong, Error, core::Outcome, Grant, Opened, core::Plan, ClusterStatus,
                             ClusterMap, Shunning, StepList, StreamImage>;
   std::uint64_t id = 0;

@@ -82,6 +82,7 @@ struct Routing {
 };
 
 struct DataRequest {
+  using Growable = void;
   using What = std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment,
                             ReadNotice, PaddedPing>;
   std::uint64_t id = 0;
@@ -110,6 +111,7 @@ enum class DataOutcome : std::uint8_t {
 
 // Replies may come in any order.
 struct DataReply {
+  using Growable = void;
   std::uint64_t id = 0;
   DataOutcome outcome = DataOutcome::kDone;
   // Addresses get reused, so the caller checks that this is the node it meant.

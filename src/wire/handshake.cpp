@@ -1,5 +1,6 @@
 // The caller sends Hello, the listener Challenge, the caller Proof and then its frames. Each proof
-// is an HMAC of its sender's role and both nonces, so it cannot be replayed or reflected.
+// is an HMAC of its sender's role, the whole Hello, and the listener's nonce and version. So it
+// cannot be replayed or reflected, and nobody in between can choose the version.
 #include "wire/handshake.h"
 
 #include <sodium.h>
@@ -8,7 +9,7 @@
 #include <limits>
 #include <optional>
 
-#include "base/codec.h"
+#include "base/growable.h"
 
 namespace sluice::wire {
 namespace {
@@ -36,10 +37,13 @@ constexpr std::string_view kMagic = "sluice";
 struct Hello {
   std::string cluster_id;
   Nonce nonce{};
+  Protocol protocol{};
+  VersionRange versions{};
 };
 struct Challenge {
   Nonce nonce{};
   Mac mac{};
+  std::uint32_t version = 0;  // The newest that both speak.
 };
 struct Proof {
   Mac mac{};
@@ -52,10 +56,26 @@ using Message = std::variant<Hello, Challenge, Proof, Refusal>;
 enum class Role : std::uint8_t { kCaller, kListener };
 
 struct Transcript {
-  Role prover{};
-  Nonce caller{};
+  Bytes hello;  // As it was sent, with any fields that this release does not know.
   Nonce listener{};
+  std::uint32_t version = 0;
 };
+
+VersionRange RangeOf(const Versions& spoken, Protocol protocol) {
+  return protocol == Protocol::kPeers ? VersionRange{spoken.peers, spoken.peers} : spoken.clients;
+}
+
+std::string Mismatch(Protocol protocol, const VersionRange& caller, const VersionRange& node) {
+  const auto text = [](const VersionRange& range) {
+    return range.oldest == range.newest
+               ? fmt::format("version {}", range.newest)
+               : fmt::format("versions {} to {}", range.oldest, range.newest);
+  };
+  std::string_view advice = "link the program with the library of the nodes' release";
+  if (protocol == Protocol::kPeers) advice = "run the same release on every node";
+  return fmt::format("the caller speaks protocol {} and the node {}; {}", text(caller), text(node),
+                     advice);
+}
 
 // A stranger's words, made fit for a log.
 std::string Printable(std::string text) {
@@ -68,12 +88,17 @@ std::string Printable(std::string text) {
 class GuardedChannel final : public io::Channel, private io::Receiver {
  public:
   GuardedChannel(io::Loop& loop, std::unique_ptr<io::Channel> inner, Role role,
-                 const Credentials& credentials, std::string peer)
+                 const Credentials& credentials, const Versions& spoken, std::string peer)
       : inner_(std::move(inner)),
-        pending_(std::make_unique<Pending>(loop, role, credentials, std::move(peer))) {
+        pending_(std::make_unique<Pending>(loop, role, credentials, spoken, std::move(peer))) {
     inner_->Limit(kMaxStrangerHeadBytes, 0);
-    OwnNonce() = {loop.Random(), loop.Random()};
-    if (role == Role::kCaller) Say(Hello{credentials.cluster_id, OwnNonce()});
+  }
+
+  void Call(Protocol protocol) {
+    const Hello hello{pending_->credentials.cluster_id, NewNonce(), protocol,
+                      RangeOf(pending_->spoken, protocol)};
+    pending_->transcript.hello = codec::EncodeGrowable(Message(hello));
+    Say(hello);
   }
 
   void Start(io::Receiver& receiver) override {
@@ -110,15 +135,19 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
  private:
   // All that is needed only until the peer has proved itself.
   struct Pending {
-    Pending(io::Loop& on, Role as, Credentials own, std::string other)
-        : loop(on), role(as), credentials(std::move(own)), peer(std::move(other)) {}
+    Pending(io::Loop& on, Role as, Credentials own, const Versions& versions, std::string other)
+        : loop(on),
+          role(as),
+          credentials(std::move(own)),
+          spoken(versions),
+          peer(std::move(other)) {}
 
     io::Loop& loop;
     Role role;
     Credentials credentials;
+    Versions spoken;
     std::string peer;
-    Nonce caller_nonce{};
-    Nonce listener_nonce{};
+    Transcript transcript;
     bool challenged = false;
     std::optional<std::string> refusal;
     std::vector<io::Frame> held;
@@ -145,14 +174,15 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
   void Read(ByteView head) {
     const auto envelope = Decode<Envelope>(head);
     if (!envelope || envelope->magic != kMagic) return Refuse("the peer does not speak Sluice");
-    if (envelope->version != kProtocolVersion) {
+    if (envelope->version != kHandshakeVersion) {
       const bool calling = pending_->role == Role::kCaller;
       return Refuse(fmt::format("the caller speaks protocol version {} and the node version {}",
-                                calling ? kProtocolVersion : envelope->version,
-                                calling ? envelope->version : kProtocolVersion));
+                                calling ? kHandshakeVersion : envelope->version,
+                                calling ? envelope->version : kHandshakeVersion));
     }
-    const auto message = Decode<Message>(envelope->rest);
+    const auto message = codec::DecodeGrowable<Message>(envelope->rest);
     if (!message) return Refuse("the handshake is malformed");
+    if (pending_->transcript.hello.empty()) pending_->transcript.hello = envelope->rest;
     std::visit([this](const auto& kind) { On(kind); }, *message);
   }
 
@@ -162,14 +192,22 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
       return Refuse(fmt::format("the caller wants cluster '{}' but the node belongs to '{}'",
                                 Printable(hello.cluster_id), pending_->credentials.cluster_id));
     }
-    pending_->caller_nonce = hello.nonce;
+    if (hello.protocol > Protocol::kPeers) return Refuse("the node does not know that protocol");
+    const VersionRange own = RangeOf(pending_->spoken, hello.protocol);
+    Transcript& transcript = pending_->transcript;
+    transcript.version = std::min(own.newest, hello.versions.newest);
+    if (transcript.version < std::max(own.oldest, hello.versions.oldest)) {
+      return Refuse(Mismatch(hello.protocol, hello.versions, own));
+    }
+    transcript.listener = NewNonce();
     pending_->challenged = true;
-    Say(Challenge{OwnNonce(), MacOf(Role::kListener)});
+    Say(Challenge{transcript.listener, MacOf(Role::kListener), transcript.version});
   }
 
   void On(const Challenge& challenge) {
     if (!Expect(Role::kCaller, false)) return;
-    pending_->listener_nonce = challenge.nonce;
+    pending_->transcript.listener = challenge.nonce;
+    pending_->transcript.version = challenge.version;
     if (!Verify(challenge.mac, Role::kListener)) return;
     Say(Proof{MacOf(Role::kCaller)});
     Open();
@@ -199,7 +237,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
   // HMAC-SHA-256 has one implementation in libsodium, so it needs no sodium_init and its globals.
   [[nodiscard]] Mac MacOf(Role prover) const {
     static_assert(sizeof(Credentials::key) == crypto_auth_hmacsha256_KEYBYTES);
-    const Bytes text = Encode(Transcript{prover, pending_->caller_nonce, pending_->listener_nonce});
+    const Bytes text = Encode(std::pair(prover, pending_->transcript));
     Mac mac{};
     crypto_auth_hmacsha256(
         reinterpret_cast<unsigned char*>(mac.data()),
@@ -208,12 +246,11 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
     return mac;
   }
 
-  Nonce& OwnNonce() {
-    return pending_->role == Role::kCaller ? pending_->caller_nonce : pending_->listener_nonce;
-  }
+  Nonce NewNonce() { return {pending_->loop.Random(), pending_->loop.Random()}; }
 
   void Say(const Message& message) {
-    inner_->Send({Encode(Envelope{std::string(kMagic), kProtocolVersion, Encode(message)})});
+    inner_->Send(
+        {Encode(Envelope{std::string(kMagic), kHandshakeVersion, codec::EncodeGrowable(message)})});
   }
 
   void Open() {
@@ -256,15 +293,18 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
 }  // namespace
 
 std::unique_ptr<io::Channel> Dial(io::Loop& loop, const Address& address,
-                                  const Credentials& credentials) {
-  return std::make_unique<GuardedChannel>(loop, loop.Connect(address), Role::kCaller, credentials,
-                                          FormatAddress(address));
+                                  const Credentials& credentials, Protocol protocol,
+                                  const Versions& spoken) {
+  auto channel = std::make_unique<GuardedChannel>(loop, loop.Connect(address), Role::kCaller,
+                                                  credentials, spoken, FormatAddress(address));
+  channel->Call(protocol);
+  return channel;
 }
 
 std::unique_ptr<io::Channel> Admit(io::Loop& loop, std::unique_ptr<io::Channel> accepted,
-                                   const Credentials& credentials) {
+                                   const Credentials& credentials, const Versions& spoken) {
   return std::make_unique<GuardedChannel>(loop, std::move(accepted), Role::kListener, credentials,
-                                          "a caller");
+                                          spoken, "a caller");
 }
 
 }  // namespace sluice::wire

@@ -1,4 +1,5 @@
-// Every connection starts with both ends proving that they hold the cluster's key.
+// Every connection starts with both ends proving that they hold the cluster's key, and agreeing
+// on a version.
 #pragma once
 
 #include <array>
@@ -6,23 +7,28 @@
 #include <string>
 
 #include "io/loop.h"
+#include "wire/versions.h"
 
 namespace sluice::wire {
-
-inline constexpr std::uint32_t kProtocolVersion = 4;
 
 struct Credentials {
   std::string cluster_id;
   std::array<std::byte, 32> key{};
 };
 
+// Nodes speak to each other's data ports as clients do.
+enum class Protocol : std::uint8_t { kClients, kPeers };
+
 // Both return a channel that holds frames back until the peer has proved itself, and only then
 // applies Limit: a stranger gets a few hundred bytes and a few seconds. A refusal reaches both
 // receivers as kDenied, with the reason. ReceivedBytes counts from the proof.
 [[nodiscard]] std::unique_ptr<io::Channel> Dial(io::Loop& loop, const Address& address,
-                                                const Credentials& credentials);
+                                                const Credentials& credentials,
+                                                Protocol protocol = Protocol::kClients,
+                                                const Versions& spoken = SpokenVersions());
 [[nodiscard]] std::unique_ptr<io::Channel> Admit(io::Loop& loop,
                                                  std::unique_ptr<io::Channel> accepted,
-                                                 const Credentials& credentials);
+                                                 const Credentials& credentials,
+                                                 const Versions& spoken = SpokenVersions());
 
 }  // namespace sluice::wire

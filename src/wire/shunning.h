@@ -26,6 +26,7 @@ struct Verdict {
 };
 
 struct Shunning {
+  using Growable = void;
   // The leader's term, and a count in it. It grows when a node or an ailment comes or goes.
   std::pair<std::uint64_t, std::uint64_t> version{};
   std::vector<Verdict> verdicts{};

@@ -156,7 +156,7 @@ TEST_F(Strangers, WithAnotherProtocolVersionAreToldBoth) {
   const Bytes hello = Encode(Envelope{});
   EXPECT_THAT(Socket(ControlPort()).SendPrefix(hello.size(), 0).Send(hello).LastWords(),
               testing::Optional(testing::HasSubstr(
-                  fmt::format("version 99 and the node version {}", wire::kProtocolVersion))));
+                  fmt::format("version 99 and the node version {}", wire::kHandshakeVersion))));
 }
 
 TEST_F(Strangers, ThatSendNonsenseOrHugeFramesAreCutOff) {

@@ -1,4 +1,5 @@
 // Frames from a peer that has no key, to either side of the handshake. None may get through.
+#include "base/growable.h"
 #include "fuzz/endpoint.h"
 #include "fuzz/target.h"
 #include "sim/fakes/world.h"
@@ -40,16 +41,33 @@ bool Accepts(const Talk& talk) {
 
 // A message of the given kind, in the envelope that docs/formats.md describes.
 Bytes Say(std::uint8_t kind, const auto& message) {
-  return Encode(std::pair(std::pair(std::string("sluice"), wire::kProtocolVersion),
-                          Encode(std::pair(kind, message))));
+  Bytes rest = codec::EncodeGrowable(message);
+  rest.insert(rest.begin(), std::byte{kind});
+  return Encode(std::pair(std::pair(std::string("sluice"), wire::kHandshakeVersion), rest));
 }
+
+struct Hello {
+  std::string cluster_id;
+  std::array<std::uint64_t, 2> nonce{};
+  wire::Protocol protocol{};
+  wire::VersionRange versions;
+};
+struct Challenge {
+  std::array<std::uint64_t, 2> nonce{};
+  std::array<std::byte, 32> mac{};
+};
+template <class T>
+struct OneField {
+  T field;
+};
 
 Corpus<Talk> Talks() {
   const std::array<std::uint64_t, 2> nonce{1, 2};
   const std::array<std::byte, 32> mac{};
-  return {{{true, {Say(0, std::pair(std::string("cluster"), nonce)), Say(2, mac)}},
-           {false, {Say(1, std::pair(nonce, mac))}},
-           {false, {Say(3, std::string("different cluster keys"))}}}};
+  const Hello hello{"cluster", nonce, {}, wire::SpokenVersions().clients};
+  return {{{true, {Say(0, hello), Say(2, OneField<std::array<std::byte, 32>>{mac})}},
+           {false, {Say(1, Challenge{nonce, mac})}},
+           {false, {Say(3, OneField<std::string>{"different cluster keys"})}}}};
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "node/replication/peers.h"
 
+#include <spdlog/spdlog.h>
+
 #include "io/silence.h"
 
 namespace sluice::node {
@@ -23,7 +25,10 @@ class Peers::Link final : public io::Receiver {
     std::ignore = peers_.Vet(node_, Decode<wire::Origin>(head).value_or(wire::Origin()));
     return {};
   }
-  void OnClosed(const Error& /*why*/) override {
+  void OnClosed(const Error& why) override {
+    if (why.code == Code::kDenied && std::exchange(refusal_, why.message) != why.message) {
+      spdlog::error("node {} is not reached: {}", node_, why.message);
+    }
     channel.reset();
     failed_at = peers_.self_.loop.Now();
     ++failures;
@@ -48,6 +53,7 @@ class Peers::Link final : public io::Receiver {
  private:
   Peers& peers_;
   NodeId node_;
+  std::string refusal_;  // The last that was logged.
 };
 
 Peers::Peers(const Self& self, const core::Overview& state,
@@ -75,7 +81,8 @@ void Peers::SendPrepared(NodeId to, Bytes head) {
     if ((!address || link.failed_at) && to >= self_.cluster.founders.size()) unreached_.insert(to);
     if (!address) return;
     link.dialled = *address;
-    link.channel = wire::Dial(self_.loop, *address, self_.cluster.credentials);
+    link.channel =
+        wire::Dial(self_.loop, *address, self_.cluster.credentials, wire::Protocol::kPeers);
     link.channel->Limit(kKiB, 0);
     link.channel->Start(link);
     link.silence = {};

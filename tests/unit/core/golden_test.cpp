@@ -56,10 +56,11 @@ TEST(Golden, LedgerEncodings) {
 }
 
 TEST(Golden, WireEncodings) {
-  ExpectUnchanged<wire::ControlMessage>("control-message", wire::kProtocolVersion);
-  ExpectUnchanged<wire::Reply>("control-reply", wire::kProtocolVersion);
-  ExpectUnchanged<wire::DataRequest>("data-request", wire::kProtocolVersion);
-  ExpectUnchanged<wire::DataReply>("data-reply", wire::kProtocolVersion);
+  const unsigned version = wire::SpokenVersions().clients.newest;
+  ExpectUnchanged<wire::ControlMessage>("control-message", version);
+  ExpectUnchanged<wire::Reply>("control-reply", version);
+  ExpectUnchanged<wire::DataRequest>("data-request", version);
+  ExpectUnchanged<wire::DataReply>("data-reply", version);
 }
 
 // Examples cannot tell two fields of one type apart. What a real snapshot means can.

@@ -25,7 +25,7 @@ class HandshakeTest : public testing::Test {
  protected:
   HandshakeTest() {
     server_.Listen(address_.port, server_.loop(), [this](std::unique_ptr<io::Channel> accepted) {
-      node_.Adopt(guarded_ ? Admit(server_.loop(), std::move(accepted), credentials_)
+      node_.Adopt(guarded_ ? Admit(server_.loop(), std::move(accepted), credentials_, spoken_)
                            : std::move(accepted));
     });
   }
@@ -45,6 +45,7 @@ class HandshakeTest : public testing::Test {
   io::Loop& client_ = world_.Spawn("rank").loop();
   Address address_{"node", 1};
   Credentials credentials_{"ours", {std::byte{7}}};
+  Versions spoken_ = SpokenVersions();
   bool guarded_ = true;
   Recorder node_;
   Recorder caller_;
@@ -95,9 +96,9 @@ TEST_F(HandshakeTest, ANodeTellsALaterCallerItsVersion) {
   caller_.channel->Send({Encode(Envelope{.version = 99, .rest = io::BytesOf("anything")})});
   world_.RunFor(1s);
   ExpectDenied(node_,
-               HasSubstr(fmt::format("version 99 and the node version {}", kProtocolVersion)));
+               HasSubstr(fmt::format("version 99 and the node version {}", kHandshakeVersion)));
   ASSERT_EQ(caller_.heads.size(), 1);
-  EXPECT_EQ(Decode<Envelope>(io::BytesOf(caller_.heads[0])).value().version, kProtocolVersion);
+  EXPECT_EQ(Decode<Envelope>(io::BytesOf(caller_.heads[0])).value().version, kHandshakeVersion);
 }
 
 TEST_F(HandshakeTest, ACallerNamesALaterNodesVersion) {
@@ -106,7 +107,49 @@ TEST_F(HandshakeTest, ACallerNamesALaterNodesVersion) {
   world_.RunFor(10ms);
   node_.channel->Send({Encode(Envelope{.version = 99})});
   world_.RunFor(1s);
-  ExpectDenied(caller_, HasSubstr(fmt::format("{} and the node version 99", kProtocolVersion)));
+  ExpectDenied(caller_, HasSubstr(fmt::format("{} and the node version 99", kHandshakeVersion)));
+}
+
+TEST_F(HandshakeTest, AClientNeedsOnlyOneVersionInCommon) {
+  spoken_ = {.clients = {4, 6}, .peers = 9};
+  for (const VersionRange versions : {VersionRange{4, 4}, {1, 5}, {6, 8}}) {
+    caller_.Adopt(Dial(client_, address_, credentials_, Protocol::kClients, {versions, 4}));
+    caller_.channel->Send({io::BytesOf("request")});
+    world_.RunFor(1s);
+  }
+  EXPECT_THAT(node_.heads, ElementsAre("request", "request", "request"));
+}
+
+TEST_F(HandshakeTest, AClientWithNoVersionInCommonIsToldBothRanges) {
+  spoken_.clients = {5, 6};
+  caller_.Adopt(Dial(client_, address_, credentials_, Protocol::kClients, {{4, 4}, spoken_.peers}));
+  world_.RunFor(1s);
+  ExpectDenied(caller_, HasSubstr("version 4 and the node versions 5 to 6; link the program"));
+}
+
+TEST_F(HandshakeTest, NodesNeedTheSameVersion) {
+  spoken_.peers = 5;
+  caller_.Adopt(Dial(client_, address_, credentials_, Protocol::kPeers, {spoken_.clients, 4}));
+  world_.RunFor(1s);
+  ExpectDenied(caller_, HasSubstr("version 4 and the node version 5; run the same release"));
+}
+
+TEST_F(HandshakeTest, NobodyInBetweenCanLowerTheVersion) {
+  spoken_.clients = {4, 6};
+  Recorder relay;
+  Recorder upstream;
+  server_.Listen(2, server_.loop(), [&](auto accepted) { relay.Adopt(std::move(accepted)); });
+  caller_.Adopt(Dial(client_, {"node", 2}, credentials_, Protocol::kClients, spoken_));
+  upstream.Adopt(client_.Connect(address_));
+  world_.RunFor(10ms);
+  Bytes hello = io::BytesOf(relay.heads.at(0));
+  std::byte& newest = hello[hello.size() - 3];  // Before the ends of its two structs.
+  ASSERT_EQ(std::exchange(newest, std::byte{4}), std::byte{6});
+  upstream.channel->Send({hello});
+  world_.RunFor(10ms);
+  relay.channel->Send({io::BytesOf(upstream.heads.at(0))});
+  world_.RunFor(1s);
+  ExpectDenied(caller_, HasSubstr("key"));
 }
 
 TEST_F(HandshakeTest, ARecordedHandshakeCannotBeReplayed) {
