@@ -62,7 +62,7 @@ class StagingNode final : public Node {
         disk_copy_(self_, ledger_, proposer_, *io_.disk, *io_.disk_loop, OwnerOf(config),
                    config.log_slack_bytes),
         replica_(self_, ledger_, peers_, feed_, impasse_,
-                 {std::bind_front(&StagingNode::OnApplied, this), [this] { OnRestored(); },
+                 {std::bind_front(&StagingNode::OnApplied, this), [this] { OnJumped(); },
                   [this] {
                     return consensus::Disk{self_.info.disk, disk_copy_.disk().pledged};
                   },
@@ -138,6 +138,12 @@ class StagingNode final : public Node {
     for (const std::string& stream : applied.changes.streams) gateway_.Wake(stream);
     if (applied.changes.on_disk) gateway_.OnDiskProgress();
     if (leader_) leader_->FlushSoon();
+  }
+
+  // Until the member is open, the snapshot is from this node's own log.
+  void OnJumped() {
+    if (member_) referee_.OnCopied();
+    OnRestored();
   }
 
   void OnRestored() {
@@ -390,8 +396,13 @@ class StagingNode final : public Node {
   Feed feed_;
   Uplink uplink_;
   Proposer proposer_;
-  Referee referee_{self_, ledger_,   peers_,
-                   feed_, proposer_, std::bind_front(&StagingNode::OnReloaded, this)};
+  Referee referee_{self_,
+                   ledger_,
+                   peers_,
+                   feed_,
+                   proposer_,
+                   disk_copy_,
+                   std::bind_front(&StagingNode::OnReloaded, this)};
   Repairer repairer_;
   Keeper keeper_;
   Gateway gateway_;

@@ -42,10 +42,16 @@ struct Barrier {};
 // Every replica hashes its state at the end of this entry, and each voter says what it got.
 struct HashState {};
 struct StateHash {
+  enum class Standing : std::uint8_t {
+    kOwn,       // It has applied every entry itself, since the replicas last agreed.
+    kCopied,    // It has taken another's snapshot since then.
+    kDisputed,  // Its own, but in a tie with that of a node which is not dead.
+  };
   NodeId node = kNoNode;
   LogIndex index = 0;
   std::uint64_t hash = 0;
   std::uint64_t voters = 0;
+  Standing standing = Standing::kOwn;
 };
 
 using Command =

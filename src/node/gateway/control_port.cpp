@@ -231,10 +231,7 @@ class ControlPort::Connection final : public io::Receiver {
     if (!added) return;
     ++port_.calls_;
     entry->second.answer.Start([this, id](wire::Reply::What what) {
-      if (parts_.referee.differs()) {
-        what = Error{Code::kUnavailable,
-                     fmt::format("node {} is reloading its ledger", parts_.self.id())};
-      }
+      if (parts_.referee.differs()) what = Error{Code::kUnavailable, parts_.referee.Awaiting()};
       Reply(id, std::move(what));
       End(id);
     });

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "node/replication/hash_votes.h"
+
 namespace sluice::node {
 namespace {
 
@@ -19,12 +21,13 @@ Duration PeriodOf(const core::Overview& state) {
 }  // namespace
 
 Referee::Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
-                 Proposer& proposer, std::function<void(bool)> on_reloaded)
+                 Proposer& proposer, DiskCopy& disk_copy, std::function<void(bool)> on_reloaded)
     : self_(self),
       ledger_(ledger),
       peers_(peers),
       feed_(feed),
       proposer_(proposer),
+      disk_copy_(disk_copy),
       on_reloaded_(std::move(on_reloaded)) {}
 
 // If the other is the odd one, it goes on differing until it has reloaded. That must not keep this
@@ -74,7 +77,24 @@ void Referee::OnApplied(const core::Applied& applied) {
   round_ = {ledger_.state().index, *applied.hash};
   unchecked_ = false;
   if (voters_ == 0) return;
-  proposer_.Propose(core::StateHash{self_.id(), round_->index, round_->own_hash, voters_});
+  proposer_.Propose(
+      core::StateHash{self_.id(), round_->index, round_->own_hash, voters_, OwnStanding()});
+}
+
+void Referee::OnCopied() {
+  copied_ = true;
+  if (tie_) doubted_at_ = ledger_.state().index;  // It may have jumped over the verdict.
+}
+
+// Stopping a node is how an operator says which side of a tie to give up.
+core::StateHash::Standing Referee::OwnStanding() const {
+  using Standing = core::StateHash::Standing;
+  const std::vector<core::Node>& nodes = ledger_.state().nodes;
+  const auto runs = [&](NodeId id) {
+    return id < nodes.size() && !nodes[id].dead && !nodes[id].removed;
+  };
+  if (copied_) return Standing::kCopied;
+  return tie_ && std::ranges::any_of(tie_->rivals, runs) ? Standing::kDisputed : Standing::kOwn;
 }
 
 void Referee::Count(const core::StateHash& vote) {
@@ -87,24 +107,52 @@ void Referee::Count(const core::StateHash& vote) {
 }
 
 void Referee::Judge(bool over) {
-  if (!round_ || round_->votes.empty()) return;
-  const std::vector<core::StateHash>& votes = round_->votes;
-  const auto backers = [&](const core::StateHash& vote) -> std::size_t {
-    return std::ranges::count(votes, vote.hash, &core::StateHash::hash);
-  };
-  // A tie goes to the first in the log, which is the same for every replica.
-  const core::StateHash best = std::ranges::max(votes, {}, backers);
-  if ((over ? votes.size() : backers(best)) <= best.voters / 2) return;
+  if (!round_) return;
+  const auto [right_hash, tied] = JudgeHashes(round_->votes, over);
+  if (tied) NoteTie();
+  if (!right_hash) return;
   if (doubted_at_ < round_->index) doubted_at_.reset();
+  tie_.reset();
   sources_.clear();
-  if (best.hash != round_->own_hash) {
+  copied_ = right_hash != round_->own_hash;
+  if (copied_) {
     spdlog::error("this node's ledger differs from the others' at entry {}; reloading it",
                   round_->index);
-    for (const core::StateHash& vote : votes) {
-      if (vote.hash == best.hash) sources_.push_back(vote.node);
+    for (const core::StateHash& vote : round_->votes) {
+      if (vote.hash == right_hash) sources_.push_back(vote.node);
     }
   }
   round_.reset();
+}
+
+void Referee::NoteTie() {
+  const bool known = tie_.has_value();
+  if (!known) tie_.emplace();
+  for (const core::StateHash& vote : round_->votes) {
+    if (vote.standing == core::StateHash::Standing::kCopied) continue;
+    tie_->parties.insert(vote.node);
+    if (vote.hash != round_->own_hash) tie_->rivals.insert(vote.node);
+  }
+  if (!known) spdlog::error("{}", Awaiting());
+}
+
+std::string Referee::Awaiting() const {
+  if (!tie_) return fmt::format("node {} is reloading its ledger", self_.id());
+  return fmt::format(
+      "the ledgers of nodes {} differ, and nothing shows yet which is right; start the voters that "
+      "are down, and if that does not settle it, stop the node whose memory has failed",
+      fmt::join(tie_->parties, ", "));
+}
+
+// The copy may be too far behind the feed, and is then read again once it has caught up.
+void Referee::OnReread(const Result<std::shared_ptr<const core::Ledger>>& copy) {
+  if (!tie_ || tie_->replay != Tie::Replay::kUnderWay) return;
+  tie_->replay = Tie::Replay::kDue;
+  const LogIndex index = copy ? (*copy)->state().index : 0;
+  if (index == 0 || index > ledger_.state().index || !ReloadFrom(index, (*copy)->Snapshot()))
+    return;
+  tie_->replay = Tie::Replay::kDone;
+  CallRound();
 }
 
 void Referee::Tick(bool leads, std::size_t voters) {
@@ -114,6 +162,11 @@ void Referee::Tick(bool leads, std::size_t voters) {
   if (early_ && early_->index <= state.index) Receive(*std::exchange(early_, std::nullopt));
   if (reloading() && !early_ && requests_.Due(now, kRequestPeriod + Timeouts(state).slack)) {
     peers_.Send(sources_[self_.loop.Random() % sources_.size()], wire::Reload{});
+  }
+  if (tie_ && tie_->replay == Tie::Replay::kDue && voters > 0 && !copied_ &&
+      replays_.Due(now, PeriodOf(state))) {
+    tie_->replay = Tie::Replay::kUnderWay;
+    disk_copy_.Reread(lifetime_.Guard(std::bind_front(&Referee::OnReread, this)));
   }
   const bool wanted = doubted_at_ || OfAnotherSalvage() || (leads && (unchecked_ || round_));
   if (wanted && !proposing_ && rounds_.Due(now, PeriodOf(state))) CallRound();
@@ -135,16 +188,25 @@ void Referee::Receive(const wire::Reloaded& reply) {
     early_ = reply;
     return;
   }
-  const std::optional<std::vector<Bytes>> newer = feed_.EntriesAfter(reply.index);
-  if (!newer || !ledger_.Replace(reply.snapshot)) return;
+  ReloadFrom(reply.index, reply.snapshot);
+}
+
+bool Referee::ReloadFrom(LogIndex index, ByteView snapshot) {
+  const std::optional<std::vector<Bytes>> newer = feed_.EntriesAfter(index);
+  if (!newer || !ledger_.Replace(snapshot)) return false;
   for (const Bytes& entry : *newer) std::ignore = ledger_.ApplyEntry(entry, {});
   EndReload(false);
+  return true;
 }
 
 void Referee::EndReload(bool gone_back) {
   sources_.clear();
   round_.reset();
-  if (gone_back) doubted_at_.reset();
+  if (gone_back) {
+    doubted_at_.reset();
+    tie_.reset();
+    copied_ = true;
+  }
   unchecked_ = true;
   on_reloaded_(gone_back);
 }

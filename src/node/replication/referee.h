@@ -5,6 +5,9 @@
 // another's. One that differs fetches a snapshot from such a voter, and applies the newer entries
 // again.
 //
+// On a tie nobody answers. Each voter replays its copy on disk, whose checksums make it a record of
+// what the replica should be. If they still differ, they wait for another voter: see hash_votes.h.
+//
 // That is too dear to do often. So entries and pulses also carry their sender's running hash of its
 // decisions. A replica that has another stops answering, and calls for a comparison at once.
 //
@@ -15,9 +18,11 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "core/ledger.h"
+#include "node/replication/disk_copy.h"
 #include "node/replication/proposer.h"
 
 namespace sluice::node {
@@ -26,17 +31,24 @@ class Referee {
  public:
   // `on_reloaded` is told whether the replica has given up its history.
   Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
-          Proposer& proposer, std::function<void(bool gone_back)> on_reloaded);
+          Proposer& proposer, DiskCopy& disk_copy, std::function<void(bool gone_back)> on_reloaded);
 
   // While it does, or may, nothing is answered or dropped by this replica's word.
-  [[nodiscard]] bool differs() const { return reloading() || doubted_at_ || OfAnotherSalvage(); }
+  [[nodiscard]] bool differs() const {
+    return reloading() || doubted_at_ || tie_ || OfAnotherSalvage();
+  }
   // The leader's entries have this replica's indices, but do not follow from its state.
   [[nodiscard]] bool OfAnotherSalvage() const;
+
+  // In words, while it differs.
+  [[nodiscard]] std::string Awaiting() const;
 
   // Another replica had this `outcomes_hash` at that entry.
   void Compare(LogIndex index, std::uint64_t outcomes_hash);
   void Hear(const wire::Pulse& pulse);
   void OnApplied(const core::Applied& applied);
+  // The replica has jumped to another's snapshot.
+  void OnCopied();
   // `voters` is 0 on a node that has no vote.
   void Tick(bool leads, std::size_t voters);
   void Receive(NodeId from, wire::Reload request);
@@ -49,23 +61,37 @@ class Referee {
     std::vector<core::StateHash> votes{};
   };
 
+  struct Tie {
+    enum class Replay : std::uint8_t { kDue, kUnderWay, kDone };
+    std::set<NodeId> parties;  // The voters whose own states have differed,
+    std::set<NodeId> rivals;   // and those among them that had another than this one.
+    Replay replay = Replay::kDue;
+  };
+
   [[nodiscard]] bool reloading() const { return !sources_.empty(); }
   void CallRound();
   void EndReload(bool gone_back);
   void Count(const core::StateHash& vote);
-  // Ends the round if a majority has voted and, unless it is `over`, has voted alike.
   void Judge(bool over);
+  void NoteTie();
+  [[nodiscard]] core::StateHash::Standing OwnStanding() const;
+  void OnReread(const Result<std::shared_ptr<const core::Ledger>>& copy);
+  // Takes the snapshot, and applies the feed's newer entries to it. False if it cannot.
+  bool ReloadFrom(LogIndex index, ByteView snapshot);
 
   const Self& self_;
   core::Ledger& ledger_;
   Peers& peers_;
   const Feed& feed_;
   Proposer& proposer_;
+  DiskCopy& disk_copy_;
   std::function<void(bool)> on_reloaded_;
 
   std::optional<Round> round_;
   std::optional<LogIndex> doubted_at_;  // Until a round at a later entry has ended.
   bool unchecked_ = false;              // Commands have been applied since the last round began.
+  std::optional<Tie> tie_;
+  bool copied_ = false;  // From another replica since the last verdict, or about to be.
   std::size_t voters_ = 0;
   std::vector<NodeId> sources_;  // The voters that had the right hash, if this replica had not.
   std::optional<wire::Reloaded> early_;       // Until the replica has come as far.
@@ -76,6 +102,8 @@ class Referee {
   Pace rounds_;
   Pace doubts_;
   Pace requests_;
+  Pace replays_;
+  io::Lifetime lifetime_;
 };
 
 }  // namespace sluice::node

@@ -1,5 +1,4 @@
 // A replica whose state has come to differ from the others', as a bad build or bad memory would do.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/periods.h"
@@ -48,20 +47,83 @@ TEST(Referee, AReplicaThatDiffersAnswersNobodyUntilItIsReloaded) {
   EXPECT_TRUE(gateway.node->View().has_quorum);
 }
 
-// An open bug, k05_tie_goes_to_damaged_replica: this passes for as long as the last check fails.
-TEST(Referee, ATieDoesNotGoToTheDamagedReplica) {
-  int spread = 0;
-  for (const NodeId odd : {0, 1}) {
-    Users users;
-    users.cluster.Kill(users.cluster.machines()[2]);
-    users.Pass(3s);
-    User user = users.Connect("user");
-    StateOf(users.cluster.machines()[odd]).nodes[0].times_declared_dead = 7;
-    user.Administer("s", core::Rewind{0});
-    users.Pass(10s);
-    spread += StateOf(users.cluster.machines()[1 - odd]).nodes[0].times_declared_dead == 7;
+// The third voter is down, and one of the others has a flipped bit.
+class Tie : public testing::TestWithParam<NodeId> {
+ protected:
+  void SetUp() override {
+    users_.cluster.Kill(third_);
+    users_.Pass(7s);
+    user_.emplace(users_.world, users_.cluster, "user");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spread, 0), "spread");
+
+  void Damage() { StateOf(odd_).nodes[0].times_declared_dead = 7; }
+  static bool Damaged(const Machine& machine) {
+    return StateOf(machine).nodes[0].times_declared_dead == 7;
+  }
+  static bool Answers(const Machine& machine) { return machine.node->View().has_quorum; }
+  void Compare() {
+    const auto call = user_->Start(1s, &client::Session::Administer, "s", core::Rewind{0});
+    users_.Pass(10s);
+  }
+  // After a failed write, the copy on disk is written anew from memory.
+  void DamageTheCopyToo() {
+    odd_.disk.ledger.faults().capacity_bytes = 0;
+    user_->GetStatus();
+    users_.Pass(5s);
+    Damage();
+    odd_.disk.ledger.faults() = {};
+    users_.Pass(3s);
+  }
+  void ExpectNoAnswers() {
+    EXPECT_FALSE(users_.world.RunUntil([&] { return Answers(sound_) || Answers(odd_); }, 10s));
+    EXPECT_FALSE(Damaged(sound_));
+  }
+  void ExpectMended(const std::vector<const Machine*>& machines) {
+    users_.Pass(15s);
+    for (const Machine* machine : machines) {
+      EXPECT_FALSE(Damaged(*machine)) << machine->id;
+      EXPECT_TRUE(Answers(*machine)) << machine->id;
+    }
+    user_->Administer("t", core::Rewind{0});
+  }
+
+  Users users_;
+  Machine& odd_ = users_.cluster.machines()[GetParam() % 3];
+  Machine& sound_ = users_.cluster.machines()[(GetParam() + 1 + GetParam() / 3) % 3];
+  Machine& third_ = users_.cluster.machines()[3 - odd_.id - sound_.id];
+  std::optional<User> user_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Places, Tie, testing::Range<NodeId>(0, 6));
+
+TEST_P(Tie, IsSettledByTheCopiesOnDisk) {
+  Damage();
+  Compare();
+  ExpectMended({&odd_, &sound_});
+}
+
+TEST_P(Tie, WaitsForTheThirdIfTheCopyIsDamagedToo) {
+  DamageTheCopyToo();
+  Compare();
+  ExpectNoAnswers();
+  const auto status = user_->Wait(user_->Start(5s, &client::Session::GetStatus));
+  EXPECT_TRUE(test::FailsWith(status, Code::kUnavailable, "nothing shows yet which is right"));
+  users_.cluster.Start(third_);
+  ExpectMended({&odd_, &sound_, &third_});
+}
+
+TEST_P(Tie, IsNotSettledByAThirdThatCopiesOneOfThem) {
+  DamageTheCopyToo();
+  Compare();
+  third_.disk = users_.cluster.BlankDisk();
+  users_.cluster.Start(third_);
+  ExpectNoAnswers();
+  sound_.process->Pause();
+  EXPECT_FALSE(users_.world.RunUntil([&] { return Answers(odd_) || Answers(third_); }, 4s));
+  sound_.process->Resume();
+  ExpectNoAnswers();
+  users_.cluster.Kill(odd_);
+  ExpectMended({&sound_, &third_});
 }
 
 TEST(Referee, AnIdleClusterStopsComparing) {

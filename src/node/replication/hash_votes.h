@@ -1,0 +1,22 @@
+// Which state is right, by the hashes that the voters have put in the log for one entry.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "protocol/commands.h"
+
+namespace sluice::node {
+
+struct HashVerdict {
+  std::optional<std::uint64_t> right_hash;
+  // Most voters have voted, and nothing shows which of their states is right.
+  bool tied = false;
+};
+
+// A replica that was copied from another only repeats that one's word, so it is no witness. The
+// state with most witnesses is right: at once if those are most voters, and otherwise when most
+// have voted and the vote is `over`. One witness is too few while another that runs has differed.
+[[nodiscard]] HashVerdict JudgeHashes(std::span<const core::StateHash> votes, bool over);
+
+}  // namespace sluice::node
