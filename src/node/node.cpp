@@ -13,8 +13,8 @@
 #include "node/leader/leader.h"
 #include "node/replication/disk_copy.h"
 #include "node/replication/enrolment.h"
-#include "node/replication/referee.h"
 #include "node/replication/replica.h"
+#include "node/replication/replica_checker.h"
 #include "port/data_server.h"
 #include "store/served.h"
 #include "transfer/stand_in.h"
@@ -75,7 +75,7 @@ class StagingNode final : public Node {
         gateway_(self_, state(), proposer_, feed_, [this] { return port_.UnsentBytes(); }),
         surveyor_(self_, state(), peers_, feed_, proposer_),
         lookout_(self_, state(), peers_, feed_),
-        port_({self_, state(), peers_, feed_, gateway_, surveyor_, referee_,
+        port_({self_, state(), peers_, feed_, gateway_, surveyor_, replica_checker_,
                [this] { return Pong(); },
                [this](NodeId from, auto message) { Deliver(from, std::move(message)); },
                config.descriptors}) {
@@ -120,7 +120,7 @@ class StagingNode final : public Node {
   [[nodiscard]] std::size_t Subscribers() const override { return feed_.subscribers(); }
   [[nodiscard]] ClusterStatus View() const override {
     ClusterStatus status = core::StatusOf(state());
-    status.has_quorum = feed_.Current() && !referee_.differs();
+    status.has_quorum = feed_.Current() && !replica_checker_.differs();
     feed_.shunning().Mark(status);
     return status;
   }
@@ -130,10 +130,10 @@ class StagingNode final : public Node {
 
   void OnApplied(ByteView entry, core::Applied applied) {
     disk_copy_.OnApplied(entry);
-    referee_.OnApplied(applied);
+    replica_checker_.OnApplied(applied);
     step_timer_.OnChanges(applied.changes, self_.loop.Now());
     // Room is given back before anyone hears that there is room.
-    if (!referee_.differs()) keeper_.OnChanges(applied.changes);
+    if (!replica_checker_.differs()) keeper_.OnChanges(applied.changes);
     for (core::Answered& batch : applied.answered) proposer_.OnApplied(std::move(batch));
     for (const std::string& stream : applied.changes.streams) gateway_.Wake(stream);
     if (applied.changes.on_disk) gateway_.OnDiskProgress();
@@ -142,7 +142,7 @@ class StagingNode final : public Node {
 
   // Until the member is open, the snapshot is from this node's own log.
   void OnJumped() {
-    if (member_) referee_.OnCopied();
+    if (member_) replica_checker_.OnCopied();
     OnRestored();
   }
 
@@ -180,9 +180,9 @@ class StagingNode final : public Node {
     } else if constexpr (std::is_same_v<Message, wire::Whereabouts>) {
       peers_.Overhear(message.node, message.control);
     } else if constexpr (std::is_same_v<Message, wire::Reload>) {
-      referee_.Receive(from, message);
+      replica_checker_.Receive(from, message);
     } else if constexpr (std::is_same_v<Message, wire::Reloaded>) {
-      referee_.Receive(message);
+      replica_checker_.Receive(message);
     } else if constexpr (std::is_same_v<Message, wire::Probe>) {
       Answer(from, message);
     } else if constexpr (std::is_same_v<Message, wire::Report>) {
@@ -201,14 +201,14 @@ class StagingNode final : public Node {
       feed_.LeaveBranch();
     } else {
       if constexpr (std::is_same_v<Message, wire::Entry>) {
-        if (referee_.OfAnotherSalvage()) return;
-        referee_.Compare(message.index - 1, message.outcomes_hash);
+        if (replica_checker_.OfAnotherSalvage()) return;
+        replica_checker_.Compare(message.index - 1, message.outcomes_hash);
       } else if constexpr (std::is_same_v<Message, wire::Subscribe>) {
         if (!message.leaving && MayHaveAnotherHistory()) return;
       } else if constexpr (std::is_same_v<Message, wire::Pulse>) {
         if (message.term < state().LossAcceptedAt()) return;  // That leader was given up.
-        referee_.Hear(message);
-        referee_.Compare(message.index, message.outcomes_hash);
+        replica_checker_.Hear(message);
+        replica_checker_.Compare(message.index, message.outcomes_hash);
       }
       feed_.Receive(from, message);
       FollowFeed();
@@ -219,7 +219,7 @@ class StagingNode final : public Node {
   // process would take that state from it.
   [[nodiscard]] bool MayHaveAnotherHistory() const {
     return state().index != 0 && state().FindNode(self_.receipt()) == nullptr &&
-           (!feed_.InTouch() || referee_.differs());
+           (!feed_.InTouch() || replica_checker_.differs());
   }
 
   void Answer(NodeId from, const wire::Probe& probe) {
@@ -230,12 +230,12 @@ class StagingNode final : public Node {
   }
 
   [[nodiscard]] wire::Pong Pong() const {
-    return {
-        .healthy = feed_.Current() && !proposer_.Stuck() && !feed_.Unheard() && !referee_.differs(),
-        .slack = std::chrono::floor<Timeout>(Timeouts(state()).slack),
-        .busy = Spared(),
-        .lifeline = feed_.lifeline(),
-        .awaiting = impasse_.Heard()};
+    return {.healthy = feed_.Current() && !proposer_.Stuck() && !feed_.Unheard() &&
+                       !replica_checker_.differs(),
+            .slack = std::chrono::floor<Timeout>(Timeouts(state()).slack),
+            .busy = Spared(),
+            .lifeline = feed_.lifeline(),
+            .awaiting = impasse_.Heard()};
   }
 
   [[nodiscard]] bool Spared() const {
@@ -267,13 +267,13 @@ class StagingNode final : public Node {
   }
 
   wire::Report ReportFor(const wire::Probe& probe) {
-    if (!referee_.differs()) keeper_.Audit();
-    const bool sound = !referee_.differs() && keeper_.Sound();
+    if (!replica_checker_.differs()) keeper_.Audit();
+    const bool sound = !replica_checker_.differs() && keeper_.Sound();
     // A voter that has yet to get its first log, or takes no entries, protects nothing.
     const std::uint64_t seat = member_->KeepsUp() ? member_->seat().id : 0;
     wire::Report report{probe,   self_.id(), self_.info.incarnation, seat, sound,
                         Usage(), Awaiting()};
-    report.whole = !referee_.differs() && keeper_.Whole() && !keeper_.DoubtsFlash();
+    report.whole = !replica_checker_.differs() && keeper_.Whole() && !keeper_.DoubtsFlash();
     report.as_of = state().index;
     report.missing = Lacking().Nodes();
     if (!peers_.foreigners().empty()) report.awaiting = enrolment_->DescribeForeigners();
@@ -367,12 +367,12 @@ class StagingNode final : public Node {
     if (std::exchange(stand_in_map_version_, state().map_version) != state().map_version) {
       stand_in_.SetMap(core::MapOf(state()));
     }
-    referee_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
-    if (!referee_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
+    replica_checker_.Tick(leader_.has_value(), Votes() ? member_->Voters().size() : 0);
+    if (!replica_checker_.differs() && audits_.Due(now, kAuditPeriod)) keeper_.Audit();
     if (io_.on_joined && state().FindNode(self_.receipt()) != nullptr) {
       std::exchange(io_.on_joined, {})(View());
     }
-    enrolment_->Tick(/*may_join=*/!referee_.OfAnotherSalvage());
+    enrolment_->Tick(/*may_join=*/!replica_checker_.OfAnotherSalvage());
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
     uplink_.Tick();
     self_.loop.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));
@@ -396,13 +396,13 @@ class StagingNode final : public Node {
   Feed feed_;
   Uplink uplink_;
   Proposer proposer_;
-  Referee referee_{self_,
-                   ledger_,
-                   peers_,
-                   feed_,
-                   proposer_,
-                   disk_copy_,
-                   std::bind_front(&StagingNode::OnReloaded, this)};
+  ReplicaChecker replica_checker_{self_,
+                                  ledger_,
+                                  peers_,
+                                  feed_,
+                                  proposer_,
+                                  disk_copy_,
+                                  std::bind_front(&StagingNode::OnReloaded, this)};
   Repairer repairer_;
   Keeper keeper_;
   Gateway gateway_;

@@ -231,7 +231,8 @@ class ControlPort::Connection final : public io::Receiver {
     if (!added) return;
     ++port_.calls_;
     entry->second.answer.Start([this, id](wire::Reply::What what) {
-      if (parts_.referee.differs()) what = Error{Code::kUnavailable, parts_.referee.Awaiting()};
+      if (parts_.replica_checker.differs())
+        what = Error{Code::kUnavailable, parts_.replica_checker.Awaiting()};
       Reply(id, std::move(what));
       End(id);
     });

@@ -10,7 +10,7 @@
 #include "node/gateway/gateway.h"
 #include "node/gateway/intake.h"
 #include "node/gateway/surveyor.h"
-#include "node/replication/referee.h"
+#include "node/replication/replica_checker.h"
 
 namespace sluice::node {
 
@@ -23,7 +23,7 @@ class ControlPort {
     const Feed& feed;
     Gateway& gateway;
     Surveyor& surveyor;
-    const Referee& referee;
+    const ReplicaChecker& replica_checker;
     std::function<wire::Pong()> pong;
     std::function<void(NodeId, wire::PeerMessage)> deliver;
     DescriptorShares descriptors;

@@ -27,11 +27,12 @@
 
 namespace sluice::node {
 
-class Referee {
+class ReplicaChecker {
  public:
   // `on_reloaded` is told whether the replica has given up its history.
-  Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
-          Proposer& proposer, DiskCopy& disk_copy, std::function<void(bool gone_back)> on_reloaded);
+  ReplicaChecker(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
+                 Proposer& proposer, DiskCopy& disk_copy,
+                 std::function<void(bool gone_back)> on_reloaded);
 
   // While it does, or may, nothing is answered or dropped by this replica's word.
   [[nodiscard]] bool differs() const {

@@ -12,7 +12,7 @@ core::State& StateOf(const Machine& machine) {
 }
 
 // The leader, the other voters and a node with no vote each take their turn.
-TEST(Referee, AReplicaThatDiffersIsReloadedWhileStepsGoOn) {
+TEST(ReplicaChecker, AReplicaThatDiffersIsReloadedWhileStepsGoOn) {
   Rig rig(PlanFor(6, 1000), 1);
   for (const Machine& odd : rig.cluster.machines()) {
     const Step read = rig.StepsRead();
@@ -28,7 +28,7 @@ TEST(Referee, AReplicaThatDiffersIsReloadedWhileStepsGoOn) {
   }
 }
 
-TEST(Referee, AReplicaThatDiffersAnswersNobodyUntilItIsReloaded) {
+TEST(ReplicaChecker, AReplicaThatDiffersAnswersNobodyUntilItIsReloaded) {
   Users users;
   User user = users.Connect("user");
   const User::WriterPtr writer = user.OpenWriter("s");
@@ -126,7 +126,7 @@ TEST_P(Tie, IsNotSettledByAThirdThatCopiesOneOfThem) {
   ExpectMended({&sound_, &third_});
 }
 
-TEST(Referee, AnIdleClusterStopsComparing) {
+TEST(ReplicaChecker, AnIdleClusterStopsComparing) {
   Users users;
   users.Pass(3s);
   const core::State& state = StateOf(users.cluster.machines()[0]);
@@ -136,7 +136,7 @@ TEST(Referee, AnIdleClusterStopsComparing) {
 }
 
 // It takes a step for freed, so it refuses a declaration that the others accept.
-TEST(Referee, AReplicaThatDecidesDifferentlyStopsAnsweringWithinAPulse) {
+TEST(ReplicaChecker, AReplicaThatDecidesDifferentlyStopsAnsweringWithinAPulse) {
   for (NodeId odd = 0; odd < 6; ++odd) {
     Users users(1, PlanFor(6, 0));
     User user = users.Connect("user");

@@ -1,4 +1,4 @@
-#include "node/replication/referee.h"
+#include "node/replication/replica_checker.h"
 
 #include <spdlog/spdlog.h>
 
@@ -20,8 +20,9 @@ Duration PeriodOf(const core::Overview& state) {
 
 }  // namespace
 
-Referee::Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Feed& feed,
-                 Proposer& proposer, DiskCopy& disk_copy, std::function<void(bool)> on_reloaded)
+ReplicaChecker::ReplicaChecker(const Self& self, core::Ledger& ledger, Peers& peers,
+                               const Feed& feed, Proposer& proposer, DiskCopy& disk_copy,
+                               std::function<void(bool)> on_reloaded)
     : self_(self),
       ledger_(ledger),
       peers_(peers),
@@ -32,7 +33,7 @@ Referee::Referee(const Self& self, core::Ledger& ledger, Peers& peers, const Fee
 
 // If the other is the odd one, it goes on differing until it has reloaded. That must not keep this
 // replica from answering, hence the pace.
-void Referee::Compare(LogIndex index, std::uint64_t outcomes_hash) {
+void ReplicaChecker::Compare(LogIndex index, std::uint64_t outcomes_hash) {
   const core::State& state = ledger_.state();
   if (index != state.index || outcomes_hash == state.outcomes_hash || differs() ||
       !doubts_.Due(self_.loop.Now(), PeriodOf(state))) {
@@ -44,7 +45,7 @@ void Referee::Compare(LogIndex index, std::uint64_t outcomes_hash) {
 }
 
 // Within one history, eras only rise. A leader whose index does not may have been deposed.
-void Referee::Hear(const wire::Pulse& pulse) {
+void ReplicaChecker::Hear(const wire::Pulse& pulse) {
   const core::State& state = ledger_.state();
   if (pulse.term < feed_.term() || pulse.founding != state.founding()) return;
   first_pulse_at_ = std::min(first_pulse_at_.value_or(pulse.index), pulse.index);
@@ -58,18 +59,18 @@ void Referee::Hear(const wire::Pulse& pulse) {
   sources_ = {pulse.leader};
 }
 
-bool Referee::OfAnotherSalvage() const {
+bool ReplicaChecker::OfAnotherSalvage() const {
   const auto& [first, era] = leaders_salvage_;
   return first != 0 && first == EraStart(ledger_.state().index) &&
          era != ledger_.state().salvaged_into && feed_.leader() != self_.id();
 }
 
-void Referee::CallRound() {
+void ReplicaChecker::CallRound() {
   if (std::exchange(proposing_, true)) return;
   proposer_.Propose(core::HashState{}, [this](const core::Outcome&) { proposing_ = false; });
 }
 
-void Referee::OnApplied(const core::Applied& applied) {
+void ReplicaChecker::OnApplied(const core::Applied& applied) {
   unchecked_ = unchecked_ || applied.had_commands;
   for (const core::StateHash& vote : applied.hashes) Count(vote);
   if (!applied.hash) return;
@@ -81,13 +82,13 @@ void Referee::OnApplied(const core::Applied& applied) {
       core::StateHash{self_.id(), round_->index, round_->own_hash, voters_, OwnStanding()});
 }
 
-void Referee::OnCopied() {
+void ReplicaChecker::OnCopied() {
   copied_ = true;
   if (tie_) doubted_at_ = ledger_.state().index;  // It may have jumped over the verdict.
 }
 
 // Stopping a node is how an operator says which side of a tie to give up.
-core::StateHash::Standing Referee::OwnStanding() const {
+core::StateHash::Standing ReplicaChecker::OwnStanding() const {
   using Standing = core::StateHash::Standing;
   const std::vector<core::Node>& nodes = ledger_.state().nodes;
   const auto runs = [&](NodeId id) {
@@ -97,7 +98,7 @@ core::StateHash::Standing Referee::OwnStanding() const {
   return tie_ && std::ranges::any_of(tie_->rivals, runs) ? Standing::kDisputed : Standing::kOwn;
 }
 
-void Referee::Count(const core::StateHash& vote) {
+void ReplicaChecker::Count(const core::StateHash& vote) {
   if (!round_ || vote.index != round_->index ||
       std::ranges::count(round_->votes, vote.node, &core::StateHash::node) > 0) {
     return;
@@ -106,7 +107,7 @@ void Referee::Count(const core::StateHash& vote) {
   Judge(false);
 }
 
-void Referee::Judge(bool over) {
+void ReplicaChecker::Judge(bool over) {
   if (!round_) return;
   const auto [right_hash, tied] = JudgeHashes(round_->votes, over);
   if (tied) NoteTie();
@@ -125,7 +126,7 @@ void Referee::Judge(bool over) {
   round_.reset();
 }
 
-void Referee::NoteTie() {
+void ReplicaChecker::NoteTie() {
   const bool known = tie_.has_value();
   if (!known) tie_.emplace();
   for (const core::StateHash& vote : round_->votes) {
@@ -136,7 +137,7 @@ void Referee::NoteTie() {
   if (!known) spdlog::error("{}", Awaiting());
 }
 
-std::string Referee::Awaiting() const {
+std::string ReplicaChecker::Awaiting() const {
   if (!tie_) return fmt::format("node {} is reloading its ledger", self_.id());
   return fmt::format(
       "the ledgers of nodes {} differ, and nothing shows yet which is right; start the voters that "
@@ -145,7 +146,7 @@ std::string Referee::Awaiting() const {
 }
 
 // The copy may be too far behind the feed, and is then read again once it has caught up.
-void Referee::OnReread(const Result<std::shared_ptr<const core::Ledger>>& copy) {
+void ReplicaChecker::OnReread(const Result<std::shared_ptr<const core::Ledger>>& copy) {
   if (!tie_ || tie_->replay != Tie::Replay::kUnderWay) return;
   tie_->replay = Tie::Replay::kDue;
   const LogIndex index = copy ? (*copy)->state().index : 0;
@@ -155,7 +156,7 @@ void Referee::OnReread(const Result<std::shared_ptr<const core::Ledger>>& copy) 
   CallRound();
 }
 
-void Referee::Tick(bool leads, std::size_t voters) {
+void ReplicaChecker::Tick(bool leads, std::size_t voters) {
   voters_ = voters;
   const Instant now = self_.loop.Now();
   const core::Overview& state = ledger_.state();
@@ -166,19 +167,19 @@ void Referee::Tick(bool leads, std::size_t voters) {
   if (tie_ && tie_->replay == Tie::Replay::kDue && voters > 0 && !copied_ &&
       replays_.Due(now, PeriodOf(state))) {
     tie_->replay = Tie::Replay::kUnderWay;
-    disk_copy_.Reread(lifetime_.Guard(std::bind_front(&Referee::OnReread, this)));
+    disk_copy_.Reread(lifetime_.Guard(std::bind_front(&ReplicaChecker::OnReread, this)));
   }
   const bool wanted = doubted_at_ || OfAnotherSalvage() || (leads && (unchecked_ || round_));
   if (wanted && !proposing_ && rounds_.Due(now, PeriodOf(state))) CallRound();
 }
 
-void Referee::Receive(NodeId from, wire::Reload /*request*/) {
+void ReplicaChecker::Receive(NodeId from, wire::Reload /*request*/) {
   if (reloading() || peers_.UnsentBytes(from) > 0) return;
   peers_.Send(from, wire::Reloaded{ledger_.state().index, ledger_.Snapshot()});
 }
 
 // The replica never moves back, or ahead of the entries that its subscribers have been sent.
-void Referee::Receive(const wire::Reloaded& reply) {
+void ReplicaChecker::Receive(const wire::Reloaded& reply) {
   if (!reloading()) return;
   if (std::exchange(left_out_of_, std::nullopt) > ledger_.state().era || OfAnotherSalvage()) {
     if (ledger_.Replace(reply.snapshot)) EndReload(true);
@@ -191,7 +192,7 @@ void Referee::Receive(const wire::Reloaded& reply) {
   ReloadFrom(reply.index, reply.snapshot);
 }
 
-bool Referee::ReloadFrom(LogIndex index, ByteView snapshot) {
+bool ReplicaChecker::ReloadFrom(LogIndex index, ByteView snapshot) {
   const std::optional<std::vector<Bytes>> newer = feed_.EntriesAfter(index);
   if (!newer || !ledger_.Replace(snapshot)) return false;
   for (const Bytes& entry : *newer) std::ignore = ledger_.ApplyEntry(entry, {});
@@ -199,7 +200,7 @@ bool Referee::ReloadFrom(LogIndex index, ByteView snapshot) {
   return true;
 }
 
-void Referee::EndReload(bool gone_back) {
+void ReplicaChecker::EndReload(bool gone_back) {
   sources_.clear();
   round_.reset();
   if (gone_back) {
