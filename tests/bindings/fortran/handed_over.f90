@@ -129,11 +129,13 @@ contains
     call layout%set_array("3", sluice_int32, status, [1, 1], dims=deferred); call ok()
     call layout%set_attribute("3", deferred, status); call ok()
     call layout%set_attribute("one", trim(names(2))//"itude", status); call ok()
-    call layout%set_attribute("none", deferred(2:1), status); call ok()
-    call layout%set_attribute("none", pack(spaced, spaced == "time"), status); call ok()
+    call layout%set_attribute("none", deferred(2:1), status); call sent_to_empty_texts()
+    call layout%set_attribute("none", pack(spaced, spaced == "time"), status); call sent_to_empty_texts()
     n = command_argument_count()
-    call layout%set_attribute("none", spaced(3:n + 1), status); call ok()
-    call layout%set_attribute("none", spaced(:n - 1), status); call ok()
+    call layout%set_attribute("none", spaced(3:n + 1), status); call sent_to_empty_texts()
+    call layout%set_attribute("none", spaced(:n - 1), status); call sent_to_empty_texts()
+    call layout%set_empty_texts("none", status); call ok()
+    call layout%set_empty_texts("nothing", status, array="1"); call ok()
     call writer%seal(0, status, layout); call ok()
 
     call open_next()
@@ -147,6 +149,14 @@ contains
     call expect(attribute%text == "latitude" .and. .not. attribute%is_list, "one text is no list")
     call step%attribute("none", attribute, status); call ok()
     call expect(size(attribute%texts) == 0, "a list may be empty")
+    call step%attribute("nothing", attribute, status, array="1"); call ok()
+    call expect(attribute%is_text .and. attribute%is_list .and. size(attribute%texts) == 0, &
+                "so may an array's")
+  end subroutine
+
+  subroutine sent_to_empty_texts()
+    call expect(status%code == sluice_invalid_argument, "an empty list of texts is refused")
+    call expect(index(status%message, "set_empty_texts") > 0, "the refusal names the other call")
   end subroutine
 
   ! fortran_upper_bound_refused

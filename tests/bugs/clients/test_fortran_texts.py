@@ -2,10 +2,9 @@
 
 from pathlib import Path
 
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 
 
-@open_bug("fortran_forwarded_texts_dropped")
 def test_fortran_forwarded_texts_dropped(lab: Lab) -> None:
     """Texts whose number is unknown are refused, and not taken for none."""
     said = run(lab.compile(Path(__file__).with_name("forwarded_texts.f90"))).must().text.strip()
