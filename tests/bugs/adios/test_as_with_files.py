@@ -31,8 +31,10 @@ def test_adios_section_garbage(lab: Lab) -> None:
 def test_adios_late_shape_ignored(lab: Lab) -> None:
     """A shape that is set between the last `Put` and the step's end counts."""
     lab.up()
-    writer = "begin; put x 4 0 1 2; shape 2 x; end; begin; put x 2 0 1 2 3; shape 3 x"
+    writer = "begin; put x 4 0 1 2; shape 2 x; end; begin; put x 2 0 1 2 3; shape 3 x; end"
     assert expect_as_with_files(writer, "all x") == ["1 2", "1 2 3", "end"]
+    ended_by_close = "put x 4 0 1 2 3; shape 3 x"
+    assert expect_as_with_files(ended_by_close, "all x", stream="t") == ["1 2 3", "end"]
 
 
 def test_adios_blocks_renumbered(lab: Lab) -> None:
