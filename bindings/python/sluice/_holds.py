@@ -10,7 +10,7 @@ from __future__ import annotations
 import enum
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 
@@ -42,7 +42,7 @@ class Hold(Opened):
         self._unreleased: _native.Step | None = native  # For the reader, even after an unpin.
         self._from_loop = False
         self._in_body: tuple[weakref.ref[object], threading.Thread] | None = None
-        holds.add(self)
+        self._tell_reader()
 
     def keep(self) -> None:
         if self.state is State.OPEN:
@@ -51,7 +51,8 @@ class Hold(Opened):
     def release(self) -> None:
         if self._handle.is_open:
             native, holds = self._handle.get(), self._holds()
-            same = holds.find(lambda other: other.place == self.place) if holds else [self]
+            others = holds.of(self.place.number) if holds else []
+            same = {self, *(other for other in others if other.place == self.place)}
             release_all(same, lambda: native.release(self.timeout))
             self._handle.drop()
 
@@ -95,10 +96,10 @@ class Hold(Opened):
 
     def put_back(self) -> None:
         """Lets the reader give the step again. This one can still be read and released."""
-        self._from_loop = False
-        self._tell_reader()
         if native := self._unreleased:
             native.put_back()
+        self._from_loop = False
+        self._tell_reader()
 
     def repeat_release(self, timeout: float | None) -> None:
         if native := self._unreleased:
@@ -125,7 +126,7 @@ class Hold(Opened):
             )
 
 
-def release_all(holds: list[Hold], release: Callable[[], None]) -> None:
+def release_all(holds: Iterable[Hold], release: Callable[[], None]) -> None:
     """Makes the call that releases one step, and tells each opening of it how that went."""
     outcome = State.OWED
     try:
@@ -144,24 +145,26 @@ class Holds:
     """One reader's steps that are not released."""
 
     def __init__(self) -> None:
-        self._all: weakref.WeakValueDictionary[int, Hold] = weakref.WeakValueDictionary()
+        # By step. A WeakValueDictionary has callbacks, in which Ctrl-C would be ignored.
+        self._openings: dict[int, list[weakref.ref[Hold]]] = {}
         self._due: dict[int, Hold] = {}  # Owed or unfinished, even if the program has dropped them.
 
-    def add(self, hold: Hold) -> None:
-        self._all[id(hold)] = hold
-
     def note(self, hold: Hold) -> None:
-        """Its state has changed."""
+        """It is new, or its state has changed."""
         if hold.state is State.OWED or hold.is_unfinished:
             self._due[id(hold)] = hold
         else:
             self._due.pop(id(hold), None)
-        if hold.state is State.RELEASED:
-            self._all.pop(id(hold), None)
+        number = hold.place.number
+        openings = [each for each in {hold, *self.of(number)} if each.state is not State.RELEASED]
+        if openings:
+            self._openings[number] = [weakref.ref(each) for each in openings]
+        else:
+            self._openings.pop(number, None)
 
-    def find(self, matches: Callable[[Hold], bool]) -> list[Hold]:
-        alive = (reference() for reference in self._all.valuerefs())
-        return [hold for hold in alive if hold and matches(hold)]
+    def of(self, number: int) -> list[Hold]:
+        """The openings of that step number, of any attempt."""
+        return [hold for reference in self._openings.get(number, []) if (hold := reference())]
 
     def repeat_releases(self, timeout: float | None) -> None:
         for hold in self._due.copy().values():
@@ -172,8 +175,13 @@ class Holds:
         """A new loop begins with what earlier loops have left unreleased."""
         for key, hold in self._due.copy().items():
             if hold.is_unfinished and not hold.is_in_another_threads_loop:
-                with suppress(KeyError):  # Of two loops that begin at once, only one gets it.
+                try:
                     self._due.pop(key).put_back()
+                except KeyError:
+                    pass  # Another thread's loop began at the same time, and has it.
+                except BaseException:
+                    self.note(hold)  # After an interrupt, it is still due.
+                    raise
 
     def drop_due(self) -> None:
         """The reader is closed, so the steps that only it has lose their pins."""

@@ -58,8 +58,7 @@ class Reader(Opener):
         One that a rewind discarded raises RewoundError, until `next` or `open` has reported that.
         """
         native = self._handle.get()
-        opened = self._holds.find(lambda hold: hold.place.number == step)
-        release_all(opened, lambda: native.release(step, self.timeout))
+        release_all(self._holds.of(step), lambda: native.release(step, self.timeout))
 
     def confirm(self) -> None:
         """Says that this consumer has dealt with its RewoundError or DataLostError.

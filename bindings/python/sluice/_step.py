@@ -48,6 +48,7 @@ class Step(Mapping[str, Variable]):
         self.declaration = catalog.declaration
         self._arrays = catalog.arrays
         self._access = access
+        self._fingerprint = access.place.fingerprint
 
     def __repr__(self) -> str:
         return f"<sluice {self._access.place}, with {len(self)} arrays>"
@@ -67,7 +68,7 @@ class Step(Mapping[str, Variable]):
         self._access.timeout = seconds
 
     def __dask_tokenize__(self) -> tuple[object, ...]:
-        return "sluice", self._access.place.fingerprint
+        return "sluice", self._fingerprint
 
     def __enter__(self) -> Step:
         return self

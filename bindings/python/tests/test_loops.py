@@ -1,11 +1,18 @@
 """A loop stops only at the end of the stream, and a repeated one passes over no step."""
 
+import itertools
 import os
 import signal
+import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import FrameType
+from typing import Any
 
 import pytest
 
+import sluice
 from sluice import Client, Observer, Reader, errors
 from support import PATIENCE, backlog, held_steps, put_steps, read_all, skip_all
 
@@ -130,3 +137,43 @@ def test_a_loop_takes_up_what_another_threads_loop_has_left(client: Client, stre
         failed = pool.submit(lambda: list(reader))
         assert "step 0" in str(failed.exception())
         assert skip_all(reader) == [0, 1]
+
+
+class InterruptError(BaseException):
+    pass
+
+
+def is_interrupted(line: int, body: Callable[[], object]) -> bool:
+    """Raises in `body` as it comes to that many lines of the package, as a signal handler might."""
+    lines, package = itertools.count(), str(Path(sluice.__file__).parent)
+
+    def trace(frame: FrameType, event: str, _: object) -> Any:
+        if event == "line" and next(lines) == line:
+            raise InterruptError
+        return trace if frame.f_code.co_filename.startswith(package) else None
+
+    sys.settrace(trace)
+    try:
+        body()
+    except InterruptError:
+        return True
+    finally:
+        sys.settrace(None)
+    return False
+
+
+def test_no_interrupt_makes_a_new_loop_pass_over_a_step(client: Client, stream: str) -> None:
+    def analyse() -> None:
+        for step in reader:
+            seen.add(step.number)
+            step.release()
+
+    for line in itertools.count():
+        reader, seen = backlog(client, f"{stream}-{line}", 2), set[int]()
+        next(iter(reader))
+        interrupted = is_interrupted(line, analyse)
+        analyse()
+        assert (seen, held_steps(client, f"{stream}-{line}")) == ({0, 1}, []), line
+        if not interrupted:
+            break
+    assert line > 100

@@ -5,6 +5,7 @@ import itertools
 import os
 import pickle
 import signal
+import sys
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
@@ -232,6 +233,17 @@ def test_interrupted_next_skips_step(
         patch.setattr(Step, "__init__", interrupt)
         reader.next() if call == "next" else next(steps)
     assert read_all(steps if call == "same loop" else iter(reader)) == [0, 1, 2]
+
+
+def test_dropping_a_step_runs_no_python_code(client: Client, stream: str) -> None:
+    """Ctrl-C is ignored if it comes inside a finalizer or a weak reference's callback."""
+    reader = backlog(client, stream, 1)
+    step = reader.next()
+    events = []
+    sys.setprofile(lambda frame, event, _: events.append(event))
+    del step
+    sys.setprofile(None)
+    assert "call" not in events
 
 
 @contextlib.contextmanager
