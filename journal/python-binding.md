@@ -2,7 +2,7 @@
 
 **Problem.** Python should move arrays about as fast as C++, with any version of NumPy.
 
-**Choice.** The extension reaches arrays through `memoryview`. A loop over a reader releases a step when it asks for the next.
+**Choice.** The extension reaches arrays through `memoryview`.
 
 The goal was 90% of C++'s rate on large arrays and 50% on 400 small ones, in little code. All figures are from one
 32-core machine under heavy other load (load average 50 to 450), so trust only their order of size.
@@ -51,6 +51,8 @@ Turning a declaration of 400 arrays into Python objects takes 1.4 ms, more than 
 last one and compares it in C++.
 
 ## When a loop releases a step
+
+This was the rule up to 0.3.0. It lost steps, and now [only `release()` releases](releasing-in-python.md).
 
 If `for step in reader:` released nothing, the most natural program would fill the cluster and stall the model. So the
 loop releases a step when it asks for the next. An iterator cannot tell `break` from an exception, so neither releases:

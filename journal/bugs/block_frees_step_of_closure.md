@@ -1,6 +1,6 @@
 # block_frees_step_of_closure
 
-**Open.** It is what is left of [loop_frees_delayed_read](loop_frees_delayed_read.md).
+It was what was left of [loop_frees_delayed_read](loop_frees_delayed_read.md).
 
 **Found by** a model, testing the clients.
 
@@ -26,6 +26,8 @@ At a module's top level a closure holds no reference to the step at all, and loo
 A reading method that a pool calls many times, as in `pool.map(step["a"].read, rows)`, keeps the step only until its first call ends (`pool_frees_step_of_called_method`).
 Keeping it for as long as the method is held would refuse a block that names the method and has finished with it.
 
-The only complete rule is that no loop or block ever releases, which breaks the manual's two usual ways to read.
+**Fix.** [Only `release()` releases](../releasing-in-python.md).
 
-**Test.** `test_block_frees_step_of_closure`, expected to fail.
+**Test.** `test_block_frees_step_of_closure` and `test_pool_frees_step_of_called_method`.
+
+**Cost.** Every loop and block needs `step.release()`.

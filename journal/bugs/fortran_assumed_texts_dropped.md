@@ -12,3 +12,5 @@
 **Test.** `test_fortran_assumed_texts_dropped`, in tests/bindings.
 
 **Cost.** None.
+
+**Since 0.4.0** every empty list of texts is refused, and has [a call of its own](fortran_forwarded_texts_dropped.md).

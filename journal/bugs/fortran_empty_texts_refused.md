@@ -11,3 +11,5 @@
 **Test.** The Fortran tests in tests/bindings. The finder's own program was not kept.
 
 **Cost.** [fortran_assumed_texts_dropped](fortran_assumed_texts_dropped.md).
+
+**Since 0.4.0** every empty list of texts is refused, and has [a call of its own](fortran_forwarded_texts_dropped.md).

@@ -12,6 +12,6 @@ one array still releases a step whose other variables the program has kept by it
 
 A step that is itself the argument was missed at first, and is now marked likewise.
 
-**Test.** `test_loop_frees_delayed` and `test_loop_frees_delayed_step`. `test_a_relay_has_read_what_it_puts` shows that a put's own look at its data marks nothing.
+**Since 0.4.0** that fix is gone. [Only `release()` releases](../releasing-in-python.md).
 
-**Cost.** As for loop_frees_lazy.
+**Test.** `test_loop_frees_delayed` and `test_loop_frees_delayed_step`.

@@ -13,8 +13,6 @@ bound reading method that still exists, and of which no call has ended, counts a
 of one and a thread pool. Mere existence would not do: a pool drops its task only after it has given the result, so right programs would be refused at random.
 A function of the program's own is still unseen: [block_frees_step_of_closure](block_frees_step_of_closure.md).
 
-**Test.** `test_loop_frees_delayed_read`, `test_a_block_keeps_a_step_whose_read_waits_for_a_thread` and
-`test_methods_that_were_called_or_dropped_keep_no_step`, in bindings/python/tests.
+**Since 0.4.0** that fix is gone. [Only `release()` releases](../releasing-in-python.md).
 
-**Cost.** About 1 µs for each such method that a read goes through. A program that computes such a task inside the block, or names a reading
-method and never calls it, must add `step.release()`.
+**Test.** `test_loop_frees_delayed_read`.

@@ -11,6 +11,6 @@ step with its field unread.
 handed to dask or pickled is released only by `release()`. A loop or a `with` block that ends without that raises, and leaves the step open
 and in the cluster. An observer's block has nothing to release, and is left alone.
 
-**Test.** `test_a_loop_keeps_a_step_that_was_handed_on`, `test_a_block_keeps_a_step_that_was_handed_on`.
+**Since 0.4.0** that fix is gone. [Only `release()` releases](../releasing-in-python.md).
 
-**Cost.** Programs that wrap a step and compute inside the loop or block must add `step.release()`.
+**Test.** `test_no_use_of_a_step_releases_it`.

@@ -8,6 +8,6 @@
 
 **Fix.** The rule of [loop_frees_lazy](loop_frees_lazy.md). The script's control waits inside the loop, and now needs a `release()` there.
 
-**Test.** `test_a_loop_keeps_a_step_that_was_handed_on`.
+**Since 0.4.0** that fix is gone. [Only `release()` releases](../releasing-in-python.md).
 
-**Cost.** As there.
+**Test.** `test_no_use_of_a_step_releases_it`.

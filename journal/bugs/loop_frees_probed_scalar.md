@@ -10,6 +10,6 @@
 which it makes even with `name=False`. Probes then need no recognising, so a rank whose own selection is `[0:0]` has now read the step, as
 any other empty selection has.
 
-**Test.** `test_a_loop_keeps_a_step_that_was_handed_on`, `test_a_rank_that_reads_nothing_has_read`.
+**Since 0.4.0** that fix is gone. [Only `release()` releases](../releasing-in-python.md).
 
-**Cost.** As there.
+**Test.** `test_no_use_of_a_step_releases_it`.

@@ -10,6 +10,6 @@ with nothing in it, so readers got the fill value. A repeated `read_into` succee
 **Fix.** An iterator is remembered from the start of its call until that succeeds, and is refused meanwhile. Keeping its pieces for the repeat would not
 help if the iterator itself had raised halfway. Refusing empty iterators would refuse a rank that has no pieces.
 
-**Test.** `test_repeated_iterator_puts_nothing`, `test_a_read_is_not_repeated_with_a_used_iterator` and `test_iterators_of_pieces_are_not_kept`.
+**Since 0.4.0** that fix is gone, because it missed [wrappers](wrapped_iterator_puts_nothing.md). No iterator is taken.
 
-**Cost.** A failed call's iterator lives until a later call that is given one. An object that only wraps an iterator, and is none itself, is not recognised.
+**Test.** `test_iterables.py`, in bindings/python/tests.
