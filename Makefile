@@ -4,6 +4,7 @@
 #   make demo        a verified hand-off through one node's death
 #   make tidewater   the example: a Fortran/MPI ocean model feeding Python analysis
 #   make test        all tests; test-asan and test-tsan run the C++ ones under sanitizers
+#   make compile     only builds the tests; so do compile-asan and compile-tsan
 #   make fuzz        each parser under libFuzzer, for FUZZ_SECONDS; FUZZ_TARGETS picks some
 #   make lint        clang-format, clang-tidy, ruff, mypy and shellcheck
 #   make install     into PREFIX
@@ -12,8 +13,8 @@
 PREFIX ?= /usr/local
 CMAKE_FLAGS ?=
 FUZZ_SECONDS ?= 60
-# A test may run a whole cluster.
-TEST_JOBS ?= $(shell echo $$(($$(nproc) / 4 + 1)))
+# A test may run a whole cluster, though that sleeps for most of the time.
+TEST_JOBS ?= $(shell echo $$((($$(nproc) * 3 + 1) / 4)))
 
 # $(call configure,set-up level,folder,options)
 define configure
@@ -21,24 +22,27 @@ define configure
 cmake -S . -B $(2) -G Ninja --log-level=WARNING $(3) $(CMAKE_FLAGS)
 endef
 
-# $(call run_tests,folder,options)
-# Tests in simulated time take every core, so they run before the others and never beside them.
-define run_tests
+# $(call compile_tests,folder,options)
+define compile_tests
 $(call configure,test,$(1),-DBUILD_TESTING=ON $(2))
 cmake --build $(1)
-ctest --test-dir $(1) -L simulated -j $$(nproc) --output-on-failure --output-junit junit-simulated.xml; first=$$?; \
-ctest --test-dir $(1) -LE simulated -j $(TEST_JOBS) --output-on-failure --no-tests=error --output-junit junit.xml && exit $$first
 endef
 
-.PHONY: all demo tidewater test test-asan test-tsan fuzz lint install portable clean
+# $(call run_tests,folder)
+run_tests = ctest --test-dir $(1) -j $(TEST_JOBS) --output-on-failure --no-tests=error --output-junit junit.xml
+
+.PHONY: all demo tidewater compile compile-asan compile-tsan test test-asan test-tsan fuzz lint \
+  install portable clean
 .NOTPARALLEL:
 
 all:
 	$(call configure,build,build,-DBUILD_TESTING=OFF)
 	cmake --build build
 
-demo:
+build/build.ninja:
 	$(call configure,build,build,-DBUILD_TESTING=OFF)
+
+demo: build/build.ninja
 	cmake --build build --target sluice
 	build/bin/sluice bench bench/workloads/demo.json
 
@@ -47,14 +51,23 @@ tidewater:
 	cmake --build build
 	examples/tidewater/run.sh
 
-test:
+compile:
+	$(call compile_tests,build)
+
+compile-asan:
+	$(call compile_tests,build-asan,-DSLUICE_SANITIZER=address)
+
+compile-tsan:
+	$(call compile_tests,build-tsan,-DSLUICE_SANITIZER=thread)
+
+test: compile
 	$(call run_tests,build)
 
-test-asan:
-	$(call run_tests,build-asan,-DSLUICE_SANITIZER=address)
+test-asan: compile-asan
+	$(call run_tests,build-asan)
 
-test-tsan:
-	$(call run_tests,build-tsan,-DSLUICE_SANITIZER=thread)
+test-tsan: compile-tsan
+	$(call run_tests,build-tsan)
 
 FUZZ_OPTIONS = -DCMAKE_C_COMPILER=clang-22 -DCMAKE_CXX_COMPILER=clang++-22 \
   -DCMAKE_Fortran_COMPILER=NOTFOUND -DSLUICE_SANITIZER=address -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link

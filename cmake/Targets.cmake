@@ -22,10 +22,12 @@ function(sluice_layer folder)
   add_library(sluice_${folder} STATIC ${sources})
   target_link_libraries(sluice_${folder} PUBLIC ${ARGN})
   sluice_unity(sluice_${folder})
+  # Under make, which pip uses, each layer would otherwise wait for those that it links.
+  set_target_properties(sluice_${folder} PROPERTIES OPTIMIZE_DEPENDENCIES ON)
 endfunction()
 
-# For a GoogleTest program that starts no thread or process, and whose time is simulated. Its tests
-# can share a busy machine, and ThreadSanitizer could find nothing in them.
+# For a GoogleTest program that starts no thread or process, and whose time is simulated. Load cannot
+# change what its tests see, and ThreadSanitizer could find nothing in them.
 function(sluice_discover_simulated name)
   if(SLUICE_SANITIZER STREQUAL "thread")
     set_target_properties(${name} PROPERTIES EXCLUDE_FROM_ALL ON)

@@ -53,5 +53,5 @@ install_adios2() {
 
 install_packages
 has_libraft || scripts/fetch-libraft.sh build/deps
-if [[ $1 == lint ]]; then install_ruff; fi
 if [[ $1 == test || $1 == lint ]]; then install_adios2; fi
+if [[ $1 == lint ]]; then install_ruff; fi

@@ -2,8 +2,7 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
-# A first run starts tests in this order, so the few long ones come before the many in `bugs`.
-foreach(folder support scenarios bench cli sim cluster migration history fuzz bindings adios2 install slurm bugs)
+foreach(folder support scenarios bench cli sim cluster migration history fuzz bindings adios2 install slurm bugs order)
   add_subdirectory(${folder})
 endforeach()
 

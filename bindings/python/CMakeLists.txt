@@ -54,7 +54,7 @@ if(BUILD_TESTING)
     cmake_path(GET test STEM name)
     string(REPLACE "test_" "python." name ${name})
     add_test(NAME ${name} COMMAND ${Python_EXECUTABLE} -B -m pytest -q ${test})
-    set_tests_properties(${name} PROPERTIES LABELS python TIMEOUT 600 ENVIRONMENT_MODIFICATION
+    set_tests_properties(${name} PROPERTIES LABELS python TIMEOUT 600 COST 20 ENVIRONMENT_MODIFICATION
       "PYTHONPATH=set:${PROJECT_BINARY_DIR}/python;PATH=path_list_prepend:${PROJECT_BINARY_DIR}/bin")
   endforeach()
 endif()

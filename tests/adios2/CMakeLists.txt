@@ -10,5 +10,5 @@ if(TARGET sluice_python AND EXISTS ${PROJECT_SOURCE_DIR}/build/deps/adios2/bin/m
                                     adios2_calls
                       BUILD_ALWAYS ON INSTALL_COMMAND "")
   sluice_python_tests(adios2)
-  set_tests_properties(adios2.engine PROPERTIES TIMEOUT 1800 PROCESSORS 4)
+  set_tests_properties(adios2.engine PROPERTIES TIMEOUT 1800)
 endif()

@@ -13,7 +13,7 @@ foreach(file ${files})
   list(TRANSFORM functions REPLACE "\ndef test_" "")
   foreach(name ${functions})
     add_test(NAME bugs.${family}.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run.sh ${file}::test_${name})
-    set_tests_properties(bugs.${family}.${name} PROPERTIES LABELS bugs TIMEOUT 600 SKIP_RETURN_CODE 77
+    set_tests_properties(bugs.${family}.${name} PROPERTIES LABELS bugs TIMEOUT 600 COST 10 SKIP_RETURN_CODE 77
                          ENVIRONMENT "SLUICE_BUILD=${PROJECT_BINARY_DIR};PYTHON=${Python_EXECUTABLE}")
   endforeach()
 endforeach()

@@ -15,6 +15,6 @@ add_dependencies(cluster_test cluster_rank)
 
 # Suites named Heavy* take gigabytes, so they run one at a time, and start first.
 gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST TEST_FILTER "-Heavy*"
-                     PROPERTIES TIMEOUT 600 LABELS cluster)
+                     PROPERTIES TIMEOUT 600 LABELS cluster COST 3)
 gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST TEST_FILTER "Heavy*"
                      PROPERTIES TIMEOUT 900 LABELS cluster RESOURCE_LOCK memory COST 1000)

@@ -126,8 +126,8 @@ def copy_sources(source: Path) -> None:
 
 
 def copy_objects(folder: Path) -> None:
-    for part in ("src", "apps", "bindings", "examples", "bench"):
-        for file in (BUILD / part).rglob("*.cpp.o"):
+    for part in ("sealed", "src", "apps", "bindings", "examples", "bench"):
+        for file in (BUILD / part).rglob("*.c[px][px].o"):
             copy = folder / file.relative_to(BUILD)
             copy.parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(file, copy)

@@ -129,7 +129,11 @@ TEST_F(ParallelPathTest, APutHasTheSameBytesAndDigestOnAnyNumberOfThreads) {
   for (int round = 0; round < 3; ++round) {
     const StoredPut stored = Put().value();
     EXPECT_EQ(stored.digest, digest);
-    EXPECT_EQ(stored.receipts.size(), kNodes);
+    // As a rule that is every node, but fragments move away from one that answers late.
+    std::set holders(stored.placement.nodes.begin(), stored.placement.nodes.end());
+    holders.erase(kNoNode);
+    EXPECT_GE(holders.size(), stored.placement.striping.width());
+    EXPECT_TRUE(std::ranges::equal(stored.receipts, holders, {}, &Receipt::node));
     EXPECT_TRUE(Get(stored.placement) == bytes);
   }
   EXPECT_TRUE(abandoned.empty());
