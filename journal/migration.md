@@ -1,4 +1,7 @@
-# Opening the release's ledger
+# Opening an earlier release's ledger
+
+Each release's ledger is now a [sealed archive](#version-4-sealing-the-ledger-of-030). The first sections tell how it came to that. The folders
+`v1` and `v2` that they name are inside the archive.
 
 ## The problem
 
@@ -71,3 +74,52 @@ Seven stores and an export, made by the two releases' own programs, are in `test
 releases' bugs: a cluster of six never said `protected` with a dead voter, and a drain after a removal never ended with the default
 stripes. So the stores have stripes of 2+1. I also expected 0.1.0's store to owe a new reader news of its rewind. That release made no such
 promise and kept no such record, so the tests ask it only of 0.2.0's.
+
+## Version 4: sealing the ledger of 0.3.0
+
+I had assumed that the shared types could not change, but `Declaration` must. A review added one field to it, and all 48 logs of version 2 broke, because the
+"frozen" copy included 11 live headers. Each release also added some 10,000 lines to `src`, to be formatted, linted and sanitized for ever.
+
+| Option | Why, or why not |
+|---|---|
+| Gates on the version inside the rules | The review counted 154 changed hunks in one release, and the recorded logs reach 79% of the rules' lines. Not built |
+| Log effects in place of commands | It needs speculative state on the leader, and deltas for 170 fields. Not built |
+| The sources unchanged, compiled with `-Dsluice=sluice_r3` | The review's trial. But one file can then never see both sets of types, so only bytes cross, and a conversion must parse them by hand |
+| **The sources with their namespace and includes renamed by a script** | Chosen. A bridge sees the old and the new record side by side |
+
+[`scripts/seal.py`](../scripts/seal.py) makes an archive of 181 KB from a commit. It contains the two older copies, so 11,400 lines left `src`. It also groups the 131 C++
+sources into 18 units. Files share a unit only if neither mentions a private name of the other, since two private overloads can compile together and
+choose differently. The units are built at `-O1`, without warnings, lint or sanitizers: nobody could act on a finding.
+
+### The conversion
+
+Decoding old bytes as the new record, as version 3 did, breaks as soon as a field is deleted or a plain struct grows. So values are copied by their structure.
+I first meant to write a template over each pair of old and new types. But field numbers are plain arguments of `Tags::Visit`, so every one of a stream's 60 fields
+would be instantiated against every other, and a tree of untyped values in between would take several times the ledger's memory. `OldValue` instead is a lazy view that
+hides the old type. Code is compiled once for each type, and nothing is copied twice. The price is that a misfit shows when it runs, so one test converts a
+state of 0.3.0 that has every field set. A plain struct that loses a field and gains another of the same shape would pass unnoticed.
+
+While old entries are replayed, only the `Overview` is kept up. It used to be refreshed when the nodes changed. But 0.3.0 keeps reigns and foundings there, which a salvage
+reads, so all but the nodes is now copied after every entry. The nodes are not, since that would cost the cluster's size for each entry.
+
+| Trap | What was done |
+|---|---|
+| A stored step has the digest of its encoded declaration | `DigestOfDeclaration` hashes the first fields as 0.3.0 did, and later ones only if they are set |
+| Dormant streams and exports hold encoded streams | The same conversion and rules apply. An export now names its records' format |
+| 0.3.0 would apply an entry of version 4 as its own | The log file, the copy on disk and the export have new versions, which it refuses |
+| An entry that could not be decoded was skipped | It ends the process |
+
+Ending the process is crude, but an entry is applied as it is read, so the state is half changed by then, and an orderly stop would save it. Checking each entry first would decode
+every commit twice on every node. No client can cause it: a gateway decodes a request and encodes the command anew, and the ledger's fuzz target
+now goes through the same combining and encoding. A later release's files are refused earlier, by their headers, with a plain message.
+
+### How I know
+
+[A program](trials/record_logs_3.cpp) built at f2b4145 recorded 32 logs. Of those, 27 end with dormant streams, 19 with a loan, 7 with a removed node and 2 with withheld steps, and
+one brings steps. The archive gives the recorded checksum after every entry of these and of the 80 older logs. My first recording withheld nothing, since the churn had sent no step to flash.
+
+Nine stores and an export were made by that release's own programs. My first four of salvaged clusters lacked their logs: the pattern that left out
+`cluster-*.log` also matched `cluster-node-0/log/ledger.log`, so every stopped cluster looked rebooted. Only a test of a step in memory showed it.
+
+I also ran 0.3.0's own programs on an upgraded store, stopped and rebooted. `up`, `down` and `import` refused, `clean` removed nothing, no ledger, arena or spill
+file changed, and the stopped store then opened whole again. The project's tests cannot run those programs, so they check the versions that those refuse.

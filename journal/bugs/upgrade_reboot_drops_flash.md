@@ -14,4 +14,9 @@
 acknowledge a rewind and stop before they have deleted a file. After the reboot both leave the same log, records and spill files. Serving the steps
 is right in the first and a wrong answer in the second, so they must be reported lost in both. Only an operator may know which it was, and there is no option for saying so.
 
+**A second look,** by another model, agrees. At 08ccc9f the only files that a node syncs are spill files and its settings, a rewind is acknowledged
+before any file is deleted, and no log line names a rewind or a release. So nothing on the rebooted hosts tells the two histories apart. If every
+host reboots it is worse: no copy of the ledger is left, and a spill file has neither a stream's name nor a declaration. An operator's option would
+help only the first case, for one old release, and was not built. It is a [limit in the manual](../../docs/upgrading.md#from-release-010).
+
 **Test.** `test_upgrade_reboot_drops_flash` in tests/bugs/upgrade, which is expected to fail.
