@@ -78,7 +78,7 @@ def programs_of(cluster: LocalCluster) -> set[Path]:
     return {Path(f"/proc/{node['pid']}/exe").resolve() for node in cluster.nodes()}
 
 
-@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=lambda how: how.name)
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=["stopped", "killed"])
 def test_ranks_see_a_pause_and_no_error(lab: Lab, how: signal.Signals) -> None:
     cluster = lab.up("--nodes", 5)
     model = Model(cluster)
