@@ -9,41 +9,63 @@ namespace sluice::test {
 class Examples {
  public:
   template <class T>
-  std::vector<T> Of() {
-    std::vector<T> examples;
-    if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
-      examples.push_back(Number<T>());
-    } else if constexpr (codec::kIs<T, std::chrono::duration>) {
-      examples.emplace_back(Number<typename T::rep>());
-    } else if constexpr (codec::SelfPacking<T>) {
-      examples.push_back(T({3, 4, 300}));
-    } else if constexpr (requires { typename T::mapped_type; }) {
-      for (auto& entry : Of<std::pair<typename T::key_type, typename T::mapped_type>>()) {
-        examples.emplace_back().insert(std::move(entry));
-      }
-    } else if constexpr (codec::Collection<T>) {
-      for (const auto& item : Of<typename T::value_type>()) {
-        T& items = examples.emplace_back();
-        items.insert(items.end(), item);
-      }
-    } else if constexpr (codec::FixedArray<T>) {
-      examples.emplace_back().fill(Of<typename T::value_type>()[0]);
-    } else if constexpr (codec::kIs<T, std::optional>) {
-      for (auto& held : Of<typename T::value_type>()) examples.emplace_back(std::move(held));
-    } else if constexpr (codec::kIs<T, std::shared_ptr>) {
-      using Held = std::remove_const_t<typename T::element_type>;
-      for (const Held& held : Of<Held>()) examples.push_back(std::make_shared<Held>(held));
-    } else if constexpr (codec::kIs<T, std::variant>) {
-      boost::mp11::mp_for_each<T>([&]<class Kind>(const Kind&) {
-        for (Kind& held : Of<Kind>()) examples.emplace_back(std::move(held));
-      });
-    } else {
-      examples = OfStruct<T>();
+  static std::vector<T> Of() {
+    std::vector<T> examples(ExtentOf<T>().examples);
+    for (std::size_t index = 0; index < examples.size(); ++index) {
+      Examples().Fill(examples[index], index);
     }
     return examples;
   }
 
  private:
+  struct Extent {
+    std::size_t examples;
+    unsigned numbers;  // that one pass over the type draws
+  };
+
+  template <class T>
+  static Extent ExtentOf() {
+    static const Extent extent = [] {
+      Examples pass;
+      T value{};
+      const std::size_t examples = pass.Fill(value, 0);
+      return Extent{examples, pass.count_};
+    }();
+    return extent;
+  }
+
+  // Returns how many examples T has. It works in place, since lists and copies of every part of the
+  // ledger take minutes to compile.
+  template <class T>
+  std::size_t Fill(T& value, std::size_t index) {
+    if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
+      value = Number<T>();
+    } else if constexpr (codec::kIs<T, std::chrono::duration>) {
+      value = T(Number<typename T::rep>());
+    } else if constexpr (codec::SelfPacking<T>) {
+      value = T({3, 4, 300});
+    } else if constexpr (requires { typename T::mapped_type; }) {
+      return FillWithOne<std::pair<typename T::key_type, typename T::mapped_type>>(value, index);
+    } else if constexpr (codec::Collection<T>) {
+      return FillWithOne<typename T::value_type>(value, index);
+    } else if constexpr (codec::FixedArray<T>) {
+      typename T::value_type item{};
+      Fill(item, 0);
+      value.fill(item);
+    } else if constexpr (codec::kIs<T, std::optional>) {
+      return Fill(value.emplace(), index);
+    } else if constexpr (codec::kIs<T, std::shared_ptr>) {
+      const auto held = std::make_shared<std::remove_const_t<typename T::element_type>>();
+      value = held;
+      return Fill(*held, index);
+    } else if constexpr (codec::kIs<T, std::variant>) {
+      return FillVariant(value, index);
+    } else if constexpr (!std::is_empty_v<T> && !codec::kIs<T, Unsaved>) {
+      return FillStruct(value, index);
+    }
+    return 1;
+  }
+
   // As large as fits, so that a change of width shows too.
   template <class T>
   T Number() {
@@ -56,33 +78,53 @@ class Examples {
     }
   }
 
-  // Gives `use` a function that picks each field.
-  template <class T>
-  static void ForEachField(const auto& use) {
-    boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<T>>>([&](auto field) {
-      use([](T & value) -> auto& { return boost::pfr::get<decltype(field)::value>(value); });
-    });
+  template <class Item, class T>
+  std::size_t FillWithOne(T& items, std::size_t index) {
+    Item item{};
+    const std::size_t examples = Fill(item, index);
+    items.clear();
+    if constexpr (requires { items.push_back(std::move(item)); }) {
+      items.push_back(std::move(item));
+    } else {
+      items.insert(items.end(), std::move(item));
+    }
+    return examples;
+  }
+
+  // The examples of each alternative in turn.
+  template <class... Kinds>
+  std::size_t FillVariant(std::variant<Kinds...>& value, std::size_t index) {
+    std::size_t examples = 0;
+    const auto pass = [&]<class Kind>(std::type_identity<Kind>) {
+      const Extent extent = ExtentOf<Kind>();
+      if (index >= examples && index < examples + extent.examples) {
+        Fill(value.template emplace<Kind>(), index - examples);
+      } else {
+        count_ += extent.numbers;
+      }
+      examples += extent.examples;
+    };
+    (pass(std::type_identity<Kinds>()), ...);
+    return examples;
   }
 
   // As many as its richest field has.
   template <class T>
-  std::vector<T> OfStruct() {
-    std::vector<T> examples(1);
-    const auto fill = [&](auto field_of) {
-      const auto values = Of<std::remove_reference_t<decltype(field_of(examples[0]))>>();
-      examples.resize(std::max(examples.size(), values.size()), T(examples[0]));
-      for (std::size_t index = 0; index < examples.size(); ++index) {
-        field_of(examples[index]) = values[index % values.size()];
-      }
+  std::size_t FillStruct(T& value, std::size_t index) {
+    std::size_t examples = 1;
+    const auto fill = [&]<class Field>(Field& field) {
+      const std::size_t own = ExtentOf<Field>().examples;
+      examples = std::max(examples, own);
+      Fill(field, index < examples ? index % own : 0);
     };
     if constexpr (codec::kIs<T, std::pair>) {
-      fill([](T & pair) -> auto& { return pair.first; });
-      fill([](T & pair) -> auto& { return pair.second; });
+      fill(value.first);
+      fill(value.second);
     } else if constexpr (std::is_same_v<T, core::State>) {
-      ForEachField<core::Overview>(fill);
-      ForEachField<core::Records>(fill);
-    } else if constexpr (!std::is_empty_v<T> && !codec::kIs<T, Unsaved>) {
-      ForEachField<T>(fill);
+      boost::pfr::for_each_field(static_cast<core::Overview&>(value), fill);
+      boost::pfr::for_each_field(static_cast<core::Records&>(value), fill);
+    } else {
+      boost::pfr::for_each_field(value, fill);
     }
     return examples;
   }

@@ -45,7 +45,7 @@ unsigned LedgerFormat() { return std::to_integer<unsigned>(core::Ledger().Snapsh
 template <class T>
 void ExpectUnchanged(const std::string& name, unsigned version) {
   Lines present;
-  for (const T& example : Examples().Of<T>()) present.push_back(Hex(Encode(example)));
+  for (const T& example : Examples::Of<T>()) present.push_back(Hex(Encode(example)));
   EXPECT_TRUE(Golden(name, version, present) == present)
       << "the encoding of " << name << " has changed: see the top of this file";
 }
