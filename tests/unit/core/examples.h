@@ -27,7 +27,7 @@ class Examples {
   static Extent ExtentOf() {
     static const Extent extent = [] {
       Examples pass;
-      T value{};
+      T value{};  // NOLINT(bugprone-invalid-enum-default-initialization)
       const std::size_t examples = pass.Fill(value, 0);
       return Extent{examples, pass.count_};
     }();
